@@ -17,7 +17,7 @@ A reload restarts a process whose own port has changed, since no command could r
 
 ## Cost
 
-While a peer is down, each process that dials it reads the file once a second. The live page and `/status` name the old hosts until the controllers are restarted.
+While a peer is down, each process that dials it reads the file once a second.
 
 ## Test
 

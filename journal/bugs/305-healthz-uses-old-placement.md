@@ -1,4 +1,4 @@
-# 305. `/healthz` judges the voters by the machines that they had when the replica started (open)
+# 305. `/healthz` judged the voters by the machines that they had when the replica started
 
 **Found by** a model that tested the newest fixes.
 
@@ -7,6 +7,8 @@
 
 **Cause.** The fix of bug 244 reads each replica's machine from the cluster file once, into `Site::replica_machines`. The fix of bug 246 follows a move only when it dials.
 
-**Fix.** None has been tried.
+**Fix.** `Site` has no machines any more. The verdict takes them from the addresses that the replica would dial now. So do two other users of the old placement: the live page's addresses, and the check of a growth in `POST /v1/fabric`.
 
-**Test.** `test_a_replica_knows_that_a_spare_has_left_its_machine` in `tests/e2e/test_machines.py`, which is expected to fail.
+**Cost.** A replica that is asked for its verdict reads the cluster file at most once a second, on another thread.
+
+**Test.** `test_a_replica_knows_that_a_spare_has_left_its_machine` in `tests/e2e/test_machines.py`.

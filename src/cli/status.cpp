@@ -4,6 +4,7 @@
 #include "control/operator/views.h"
 #include "deploy/new_mark.h"
 #include "runtime/clients/member_key.h"
+#include "runtime/clients/revocation_probe.h"
 #include "runtime/net/tls.h"
 
 namespace heliostat {
@@ -34,11 +35,11 @@ class Status final : public OperatorCommand {
       survey = status_survey(all_nodes_of(cluster));
       HELIO_TRY(conduct(*member, survey));
     }
-    const auto status = status_json(*cluster.site, all_nodes_of(cluster), survey);
+    const auto status = status_json(*cluster.site, all_nodes_of(cluster), survey, cluster.replica_machines());
     if (!status.at("leader").is_null()) unmark_new(cluster);
     fmt::print("{}", json_ ? status.dump(2) + "\n" : status_text(status));
     if (is_locked_out(cluster, survey)) {
-      return failed("{}{}", kRevoked,
+      return failed("{}{}", why_turned_away(cluster),
                     cluster.token.empty() ? "" : ". If the replicas have lost their disks, name no token");
     }
     if (status.at("replicas").empty())

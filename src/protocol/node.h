@@ -123,10 +123,9 @@ struct Site {
   const Topology topology;
   // Packets a second, each way, that no process should pass. 0 means any. Live, the cluster file sets it.
   std::int64_t packet_budget = fabric.rehearsal.packet_budget;
-  bool real_tors = layout.first_switch > 0;   // Also beside emulated spines, if the cluster has a ToRs file.
-  bool may_have_run_0_5 = true;               // False if a later release made the cluster's credentials.
-  std::vector<std::string> replica_machines;  // By number. Empty without a cluster file.
-  bool virtual_time = false;                  // For observers. No role may behave differently because of it.
+  bool real_tors = layout.first_switch > 0;  // Also beside emulated spines, if the cluster has a ToRs file.
+  bool may_have_run_0_5 = true;              // False if a later release made the cluster's credentials.
+  bool virtual_time = false;                 // For observers. No role may behave differently because of it.
 };
 
 // What differs each time a node starts.

@@ -137,11 +137,6 @@ def test_init_tries_the_loss_of_a_machine_that_has_only_tors(heliostat, tmp_path
     assert "no static or rotor path" in refusal
 
 
-class VerdictsDiffer(AssertionError):
-    pass
-
-
-@pytest.mark.xfail(reason="bug 305: a replica keeps the placement of its start", strict=True, raises=VerdictsDiffer)
 def test_a_replica_knows_that_a_spare_has_left_its_machine(machines, heliostat):
     machines.found(3)
     assert machines.host_of("controller:3") == machines.host_of("controller:0")
@@ -156,10 +151,7 @@ def test_a_replica_knows_that_a_spare_has_left_its_machine(machines, heliostat):
     def verdict():
         return wait_until(lambda: json.loads(subprocess.run(ask, capture_output=True).stdout or "null"))["healthy"]
 
-    try:
-        wait_until(verdict, 10)
-    except AssertionError:
-        raise VerdictsDiffer from None
+    wait_until(verdict, 10)
 
 
 def test_a_growth_must_survive_the_loss_of_each_machine(heliostat, tmp_path):

@@ -60,12 +60,11 @@ Json replicas_json(const ControllerStatus& best, const Survey& survey) {
 }
 
 // Null where no placement would help: with too few voters, or with every controller on one machine.
-Json crowded_machine_json(const Site& site, const ControllerStatus& best) {
+Json crowded_machine_json(const std::vector<std::string>& machines, const ControllerStatus& best) {
   ReplicaSet voters;
   for (const ReplicaView& member : best.replicas) {
     if (member.voter) voters.add(member.id);
   }
-  const std::vector<std::string>& machines = site.replica_machines;
   const bool spread = std::ranges::adjacent_find(machines, std::not_equal_to()) != machines.end();
   if (!best.leading || !spread || voters.size() < kVotersToSurviveOneLoss) return nullptr;
   const std::string machine = machine_with_half_of(voters, machines);
@@ -191,7 +190,8 @@ Survey status_survey(std::span<const NodeId> nodes, bool connected) {
   return survey;
 }
 
-Json status_json(const Site& site, std::span<const NodeId> nodes, const Survey& survey) {
+Json status_json(const Site& site, std::span<const NodeId> nodes, const Survey& survey,
+                 const std::vector<std::string>& replica_machines) {
   std::vector<NodeId> replicas(nodes.begin(), nodes.end());
   std::erase_if(replicas, [](NodeId node) { return node.role != Role::kController; });
   const ControllerStatus nobody{.refusal = why_nobody_answers(replicas, survey)};
@@ -222,7 +222,7 @@ Json status_json(const Site& site, std::span<const NodeId> nodes, const Survey& 
                {"target_changes_left", if_led(best.target_changes_left)},
                {"voters", if_led(std::ranges::count_if(best.replicas, &ReplicaView::voter))},
                {"voters_wanted", if_led(best.voters_wanted)},
-               {"crowded_machine", crowded_machine_json(site, best)},
+               {"crowded_machine", crowded_machine_json(replica_machines, best)},
                {"tors", site.fabric.tors},
                {"hosts", site.layout.hosts},
                {"replicas", replicas_json(best, survey)},

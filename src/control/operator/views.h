@@ -12,7 +12,9 @@ namespace heliostat {
 // Asks what status_json() and TrafficView need. `nodes` are all those of the cluster, spares included. It
 // waits longer unless the client is `connected` to them from an earlier survey.
 Survey status_survey(std::span<const NodeId> nodes, bool connected = false);
-nlohmann::ordered_json status_json(const Site& site, std::span<const NodeId> nodes, const Survey& survey);
+// `replica_machines` are by number, and empty without a cluster file.
+nlohmann::ordered_json status_json(const Site& site, std::span<const NodeId> nodes, const Survey& survey,
+                                   const std::vector<std::string>& replica_machines = {});
 std::string status_text(const nlohmann::ordered_json& status);
 
 // Adds the questions whose answers wiring_json() needs.

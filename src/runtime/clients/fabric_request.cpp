@@ -12,7 +12,7 @@ namespace {
 Result<> check_losses_after_growth(const Cluster& cluster, const Fabric& next) {
   const Site& present = *cluster.site;
   std::map<std::string, std::vector<NodeId>> shares;
-  for (const NodeId id : cluster.working_nodes()) shares[cluster.find(id)->address.host].push_back(id);
+  for (const NodeId id : cluster.working_nodes()) shares[cluster.present_address(id).host].push_back(id);
   // The leader refuses a change of spines.
   if (shares.size() == 1 || next.spine_count() != present.fabric.spine_count()) return {};
   Layout layout = present.layout;

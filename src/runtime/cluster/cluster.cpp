@@ -226,7 +226,6 @@ Result<Cluster> load_cluster(const fs::path& path) {
                       first_switch(cluster, fabric)};
   auto site = std::make_shared<Site>(std::move(fabric), layout);
   site->packet_budget = cluster.packet_budget;
-  site->replica_machines = cluster.replica_machines();
   std::error_code ignored;
   site->real_tors |= fs::exists(cluster.folder / kTorsFileName, ignored);
   site->may_have_run_0_5 = !made_after_0_5(cluster.credentials());

@@ -94,7 +94,8 @@ bool uses_https(const Cluster& cluster) {
 }
 
 Address http_address(const Cluster& cluster, const Member& member) {
-  return {uses_https(cluster) ? member.address.host : cluster.listen_address(member).host, member.http_port};
+  return {uses_https(cluster) ? cluster.present_address(member.id).host : cluster.listen_address(member).host,
+          member.http_port};
 }
 
 std::string http_url(const Cluster& cluster, const Member& member) {

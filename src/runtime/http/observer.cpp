@@ -47,7 +47,9 @@ class SurveySlice final : public Node {
 };
 
 Json judged_status(const Cluster& cluster, const Survey& survey) {
-  Json view = status_json(*cluster.site, all_nodes_of(cluster), survey);
+  std::vector<std::string> machines;
+  for (const NodeId id : replicas_of(cluster)) machines.push_back(cluster.present_address(id).host);
+  Json view = status_json(*cluster.site, all_nodes_of(cluster), survey, machines);
   // A replica read its fabric.toml when it started, and `replicas` shows the settings that it uses now.
   view["unused_settings"] = Json::object();
   judge_health(view);
