@@ -121,6 +121,13 @@ def test_mistakes_are_named_and_change_nothing(rig):
 
 def test_a_body_that_says_nothing_is_as_good_as_none(rig):
     assert [rig.post("/v1/pause", body).code for body in ["", "{}", "{}\n"]] == [200] * 3
+    rig.healthy()
+    for path, holder in [("/v1/history", "viewer"), ("/metrics", "viewer"), ("/healthz", None), ("/", None)]:
+        for how in [[], ["-H", "Transfer-Encoding: chunked"], ["-H", "Expect: 100-continue"]]:
+            def code(body):
+                return rig.curl(path, "-X", "GET", "-d", body, *how, holder=holder).code
+
+            assert [code(body) for body in ["{}\n", "x", "{}" + " " * 5000 + "x"]] == [200, 400, 400], (path, how)
 
 
 def test_each_token_opens_only_its_own_routes(rig):

@@ -29,6 +29,7 @@ constexpr Duration kLinger = 1s;
 // A client may close its end after the request, and still read a prompt answer.
 constexpr Duration kHalfClosedPatience = 1s;
 constexpr std::size_t kBodyBufferBytes = 64 << 10;
+constexpr std::size_t kShortBodyBytes = 64;
 
 HttpResponse unreadable(beast::error_code error, const Caller& caller = {}) {
   const bool over_limit = error == http::error::header_limit || error == http::error::body_limit ||
@@ -88,6 +89,8 @@ class Exchange {
     Screening screened = context_.service->screen(request_);
     if (!screened) co_return std::move(screened.error());
     const Caller& caller = *screened;
+    if (request_.method != "POST" && !parser_.is_done()) co_await read_short_body();
+    if (error_) co_return unreadable(error_, caller);
     if (caller.credential.empty()) co_return context_.service->answer(request_);
     if (const Result<> room = slot_.assign_to(caller); !room)
       co_return too_many_requests(room.error().message);
@@ -109,11 +112,28 @@ class Exchange {
     const auto& head = parser_.get();
     head_only_ = head.method() == http::verb::head;
     request_.method = head_only_ ? "GET" : std::string(head.method_string());
-    request_.body_unread = request_.method != "POST" && !parser_.is_done();
     request_.set_target(head.target());
     request_.host = head[http::field::host];
     request_.origin = head[http::field::origin];
     request_.authorization = head[http::field::authorization];
+  }
+
+  awaitable<void> invite_body() {
+    static constexpr std::string_view kGoOn = "HTTP/1.1 100 Continue\r\n\r\n";
+    if (beast::iequals(parser_.get()[http::field::expect], "100-continue"))
+      co_await asio::async_write(stream_, asio::buffer(kGoOn), noting_error());
+  }
+
+  // Enough to see whether it says anything. The caller may have no token, so it gets only the head's time.
+  awaitable<void> read_short_body() {
+    co_await invite_body();
+    auto& room = parser_.get().body();
+    room.data = short_body_.data();
+    room.size = short_body_.size();
+    if (!error_) co_await http::async_read(stream_, buffer_, parser_, noting_error());
+    if (error_ == http::error::need_buffer) error_.clear();
+    request_.body = {short_body_.data(), short_body_.size() - room.size};
+    request_.body_unread = !parser_.is_done();
   }
 
   awaitable<RequestBody::Done> read_body(std::size_t most_bytes) {
@@ -121,10 +141,7 @@ class Exchange {
     parser_.body_limit(most_bytes);
     buffer_.max_size(kBodyBufferBytes);
     buffer_.reserve(kBodyBufferBytes);
-    if (beast::iequals(parser_.get()[http::field::expect], "100-continue")) {
-      static constexpr std::string_view kGoOn = "HTTP/1.1 100 Continue\r\n\r\n";
-      co_await asio::async_write(stream_, asio::buffer(kGoOn), noting_error());
-    }
+    co_await invite_body();
     // The parser's own string would take at once all the memory that the client declares.
     for (std::vector<char> block(kBodyBufferBytes); !error_ && !parser_.is_done();) {
       auto& room = parser_.get().body();
@@ -200,6 +217,7 @@ class Exchange {
   beast::flat_buffer buffer_{kMaxHttpHeadBytes};
   http::request_parser<http::buffer_body> parser_;
   std::optional<RequestBody> body_;
+  std::array<char, kShortBodyBytes> short_body_{};
   HttpRequest request_;
   std::stop_source abandon_;
   Time given_up_at_ = kNever;

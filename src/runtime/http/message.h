@@ -41,7 +41,7 @@ struct HttpRequest {
   std::string origin;
   std::string authorization;
   std::string_view body;
-  bool body_unread = false;     // It has one, but only that of a POST is read.
+  bool body_unread = false;     // It goes on. Only that of a POST is read whole.
   std::optional<Requester> by;  // What `authorization` shows, once the router has checked it.
   std::stop_token abandoned;    // Asked to stop when nobody waits for the answer any more.
 
