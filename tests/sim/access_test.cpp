@@ -199,6 +199,23 @@ TEST_F(Access, ARestoreThatKeepsPlanningIsNoRepeatADayLater) {
   EXPECT_THAT(lit(2), IsEmpty());
 }
 
+TEST_F(Access, AJobThatKeepsPlanningEveryFewMinutesIsNotOneLongRepeat) {
+  const std::string backup = call(TakeBackup{}).backup;
+  must(connect(circuit(2, 0, 5)));
+  for (const Duration later : {0min, 4min, 8min, 12min, 16min}) {
+    for (const NodeId id : replicas_) {
+      impostors_[id] = [=, this](Boot boot) {
+        boot.date = [=, this] { return simulator_.now() + later; };
+        return make_node(site_, id, boot);
+      };
+    }
+    restart_replicas();
+    must(Restore{backup, true});
+  }
+  must(RollBack{});
+  EXPECT_THAT(lit(2), IsEmpty());
+}
+
 TEST_F(Access, ARollbackIsSafeToRepeat) {
   must(connect(circuit(2, 0, 1)));
   must(connect(circuit(2, 0, 5)));

@@ -24,15 +24,6 @@ bool moves_circuits(const RequestRecord& record) {
          !record.what.starts_with("replica ");
 }
 
-// Whether the last asks for the same as the one before, and nothing else has moved circuits between them.
-bool ends_with_repeat(const std::vector<RequestRecord>& records, bool pauses_planning) {
-  constexpr Duration kLatestRepeatBesidePlanner = 10min;
-  const RequestRecord& last = records.back();
-  const auto before = std::find_if(records.rbegin() + 1, records.rend(), moves_circuits);
-  return before != records.rend() && before->what == last.what && without_checksum(last.what) != last.what &&
-         (pauses_planning || last.at < before->at + kLatestRepeatBesidePlanner);
-}
-
 // Null if all are passed over. A point that 0.5.0 kept says so only through its record.
 const RollbackPoint* last_schedules_point(const RequestHistory& history) {
   for (const RollbackPoint& point : history.points | std::views::reverse) {
@@ -41,6 +32,22 @@ const RollbackPoint* last_schedules_point(const RequestHistory& history) {
     if (!point.passed_over && !undoes) return &point;
   }
   return nullptr;
+}
+
+// Whether the last asks for the same as the one before, and nothing else has moved circuits between them. The
+// planner has, if it has run for long since the first of the repeats.
+bool ends_with_repeat(const RequestHistory& history, bool pauses_planning) {
+  constexpr Duration kLatestRepeatBesidePlanner = 10min;
+  const std::vector<RequestRecord>& records = history.records;
+  const RequestRecord& last = records.back();
+  const auto before = std::find_if(records.rbegin() + 1, records.rend(), moves_circuits);
+  if (before == records.rend() || before->what != last.what || without_checksum(last.what) == last.what)
+    return false;
+  if (pauses_planning) return true;
+  const RollbackPoint* point = last_schedules_point(history);
+  if (point == nullptr) return false;
+  const auto first = std::ranges::find(records, point->before, &RequestRecord::number);
+  return first != records.end() && last.at < first->at + kLatestRepeatBesidePlanner;
 }
 
 }  // namespace
@@ -89,7 +96,7 @@ void RequestHistory::keep_wiring_before(RequestId request, const Wiring& wiring,
                                         bool pauses_planning) {
   if (records.empty() || records.back().request != request) return;
   const bool passed_over = is_rollback(records.back()) || is_cancel(records.back()) ||
-                           (last_has_begun && !points.empty() && ends_with_repeat(records, pauses_planning));
+                           (last_has_begun && !points.empty() && ends_with_repeat(*this, pauses_planning));
   points.push_back({records.back().number, KeptPorts(port_table(wiring)), passed_over});
   // However many are passed over, the point that a rollback goes back to stays.
   if (points.size() > kMostPoints)
