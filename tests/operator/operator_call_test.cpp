@@ -144,6 +144,29 @@ TEST_F(Call, WaitsLongerForAReplicaThatIsOnlySlowToAnswer) {
   EXPECT_EQ(length_given([&] { driver_.disconnect(kFirst); }), 700ms);
 }
 
+TEST(PausedCall, IsRefusedWithinASecondUnlessThePauseTakesMostOfItOrOutlastsIt) {
+  for (const Duration pause : {100ms, 150ms, 200ms, 300ms, 490ms}) {
+    for (Duration from; from < OperatorCall::kRefuseAfter && from + pause < 950ms; from += 10ms) {
+      OperatorCall call({kFirst}, {kId, SetPaused{}}, 5s);
+      Outbox out;
+      Time now = kStart;
+      for (; !call.result(); now += 1ms) {
+        if (now == kStart + from + 1ms) call.held_up(now += pause, pause);
+        call.tick(now, out);
+      }
+      EXPECT_LT(now - kStart, 1s) << pause.count() << " " << from.count();
+    }
+  }
+}
+
+TEST_F(Call, AsksAgainAfterAPauseThatEndsPastItsDeadline) {
+  driver_.wait(400ms);
+  call_->held_up(driver_.now += 400ms, 400ms);
+  driver_.wait(20ms);
+  says_it_leads(kFirst, 1);
+  EXPECT_EQ(copies_sent(kFirst), 1);
+}
+
 TEST_F(Call, TakesNoSparesWordThatThereIsNoMajority) {
   EXPECT_EQ(length_given([&] { says_it_hears(node_of(ReplicaId(6)), 0); }), 700ms);
 }

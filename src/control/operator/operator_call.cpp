@@ -74,6 +74,14 @@ void OperatorCall::disconnected(Time now, NodeId peer) {
   if (unreachable_.size() == replicas_.size()) hopeless_since_ = hopeless_since_.value_or(now);
 }
 
+void OperatorCall::held_up(Time now, Duration span) {
+  const bool has_listened = now - span >= listening_.end();
+  if (!has_listened || span >= kPromised / 2 || now >= *started_ + kPromised)
+    return listening_.held_up(now, span);
+  if (span >= kLeastListening)
+    listen_anew_until_ = std::min(now + kLeastListening, *started_ + kListenAnewWithin);
+}
+
 void OperatorCall::weigh_prospects(Time now, const OperatorReply& reply) {
   if (reply.leader || reply.status->leading) leader_known_at_ = now;
   if (reply.leader || could_elect(reply.status->replicas)) {
@@ -201,12 +209,14 @@ Time OperatorCall::deadline() const {
                    hopeless_since_ && !awaits_switches ? *hopeless_since_ + kRefuseHopelessAfter : kNever});
 }
 
+Time OperatorCall::give_up_at() const { return std::max({deadline(), listening_.end(), listen_anew_until_}); }
+
 Time OperatorCall::tick(Time now, Outbox& out) {
   if (!started_) {
     started_ = timed_from_ = now;
     listening_.start(now);
   }
-  if (!result_ && now >= std::max(deadline(), listening_.end())) give_up(now);
+  if (!result_ && now >= give_up_at()) give_up(now);
   if (result_) return kNever;
   if (now >= survey_at_) {
     survey_at_ = now + kSurveyEvery;
@@ -214,7 +224,7 @@ Time OperatorCall::tick(Time now, Outbox& out) {
       out.send(replica, OperatorRequest{survey_id(), ShowStatus{request_.id, former_id_}});
     if (!committed_) evidence_.ask_switches(*started_, out);
   }
-  return std::min(survey_at_, std::max(deadline(), listening_.end()));
+  return std::min(survey_at_, give_up_at());
 }
 
 void OperatorCall::give_up(Time now) {

@@ -28,6 +28,10 @@ class OperatorCall : public Node {
   // But a client that is held up gives up only once it has listened for this long. That is little, so that
   // the refusal on a machine that is merely busy still comes within a second.
   static constexpr Duration kLeastListening = 150ms;
+  static constexpr Duration kPromised = 1s;
+  // After a pause it listens anew. If it had listened enough before, and the pause neither took most of that
+  // second nor outlasted it, it stops this long after its start.
+  static constexpr Duration kListenAnewWithin = 900ms;
 
   // With `may_repeat`, an earlier call may have had the same id. Only a leader can then say kRefused.
   OperatorCall(std::vector<NodeId> replicas, OperatorRequest request, Duration timeout,
@@ -38,7 +42,7 @@ class OperatorCall : public Node {
 
   void receive(Time now, NodeId from, Message message, Outbox& out) override;
   void disconnected(Time now, NodeId peer) override;
-  void held_up(Time now, Duration span) override { listening_.held_up(now, span); }
+  void held_up(Time now, Duration span) override;
   Time tick(Time now, Outbox& out) override;
 
   // Set once the call has ended. Never kNotLeader; kCommitted if time ran out before the switches held it.
@@ -60,6 +64,7 @@ class OperatorCall : public Node {
   void refuse_without_leader(const std::string& why);
   [[nodiscard]] RequestId survey_id() const;
   [[nodiscard]] Time deadline() const;
+  [[nodiscard]] Time give_up_at() const;
   [[nodiscard]] bool in_doubt() const;
   [[nodiscard]] bool known_committed() const { return evidence_.proven() && !log_in_doubt_; }
 
@@ -74,6 +79,7 @@ class OperatorCall : public Node {
   bool may_repeat_;
   std::optional<Time> started_;
   Patience listening_{std::min(timeout_, kLeastListening)};
+  Time listen_anew_until_ = kLongAgo;
   Time timed_from_;
   std::optional<Time> hopeless_since_;
   std::set<NodeId> unreachable_;
