@@ -2,6 +2,8 @@
 
 #include "cli/cluster_option.h"
 #include "emulation/feeders/pinger.h"
+#include "runtime/clients/revocation_probe.h"
+#include "runtime/net/tls.h"
 #include "runtime/runtime.h"
 
 namespace heliostat {
@@ -37,7 +39,8 @@ class Ping : public Command {
       const NodeId host = node_of(cluster.site->layout.host_of(TorId(tor)));
       const std::string trouble = runtime->transport().trouble(host);
       if (!reply && !trouble.empty())
-        return failed("cannot reach {}, the host of ToR {}: {}", host.name(), tor, trouble);
+        return failed("cannot reach {}, the host of ToR {}: {}", host.name(), tor,
+                      trouble == kRevoked ? why_turned_away(cluster) : trouble);
     }
     print(HELIO_TRY(std::move(reply)));
     return {};

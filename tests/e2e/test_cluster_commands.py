@@ -7,6 +7,8 @@ import signal
 import pytest
 from live_support import SMALL_FABRIC, pids, wait_until, write_inputs
 from operator_support import Rig
+from test_access import REPLICAS, await_code, issue, token_path
+from test_revocation import cut_off_a_follower
 
 
 def test_explain_says_it_once(rig):
@@ -80,6 +82,26 @@ def test_a_repeat_after_a_growth_has_no_effect(local, heliostat, tmp_path):
     assert "later request" in heliostat("fabric", "apply", "greedy.toml", "--request-id", 7, status=1).stderr
     heliostat("schedule", "apply", "wiring.json", "--request-id", 8)
     assert heliostat("history").stdout == history
+
+
+def test_a_token_that_rotates_itself_at_a_lagging_replica_is_not_left_without_one(rig):
+    issue(rig, "ana")
+    lone, rest = cut_off_a_follower(rig)
+    leader = rig.json("status")["leader"]
+    path = "/v1/credentials/rotate?name=ana&request_id=41"
+    token = rig.post(path, holder="ana", node=REPLICAS[lone]).body["token"]
+    await_code(rig, "ana", 401, [REPLICAS[each] for each in rest])
+    rig.kill(REPLICAS[leader])
+    assert rig.post(path, holder="ana", node=REPLICAS[lone]).body["token"] == token
+
+
+def test_a_command_says_why_a_token_that_the_folder_began_with_is_refused(rig):
+    rig.healthy()
+    (rig.folder / "credentials" / "operator.pem").unlink()  # A ping would show that first.
+    for command, kind in [(["status"], "viewer"), (["schedule", "pause"], "operator"), (["ping", 0, 9], "operator"),
+                          (["notices", "ready", "--job", "j"], "scheduler")]:
+        said = rig.heliostat(*command, "--token-file", token_path(rig, kind), status=1).stderr
+        assert "only for HTTP" in said, command
 
 
 def test_a_committed_rotation_comes_only_with_the_token_that_works(rig):

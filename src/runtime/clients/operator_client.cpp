@@ -5,6 +5,7 @@
 #include "base/codec.h"
 #include "control/operator/health.h"
 #include "control/operator/operator_call.h"
+#include "runtime/clients/revocation_probe.h"
 #include "runtime/clients/version_probe.h"
 #include "runtime/net/permissions.h"
 #include "runtime/net/tls.h"
@@ -105,7 +106,7 @@ Result<OperatorReply> call_controller(const Cluster& cluster, decltype(OperatorR
     const auto turned_away = [&](NodeId replica) {
       return runtime->transport().trouble(replica) == kRevoked;
     };
-    if (std::ranges::any_of(replicas_of(cluster), turned_away)) reply.text = kRevoked;
+    if (std::ranges::any_of(replicas_of(cluster), turned_away)) reply.text = why_turned_away(cluster);
     for (const NodeId replica : replicas_of(cluster)) {
       if (runtime->transport().trouble(replica) == kExpired)
         reply.text += fmt::format(" ({}: {})", replica.name(), kExpired);

@@ -148,6 +148,11 @@ bool has_issued_token(const Keyring& keyring, std::string_view name) {
   return listed != nullptr && listed->holder.key != PublicKey();
 }
 
+bool is_callers_own(const Keyring& keyring, std::string_view name, const HttpRequest& request) {
+  const NamedCredential* listed = keyring.find_name(name);
+  return listed != nullptr && listed->holder == request.by;
+}
+
 // A new token comes with any outcome in which it may have been accepted.
 Result<HttpResponse> change_credential(const Cluster& cluster, const std::shared_ptr<IdleRuntimes>& idle,
                                        const KeptKeyring& keyring, ChangeCredential::Action action,
@@ -178,10 +183,15 @@ Result<HttpResponse> change_credential(const Cluster& cluster, const std::shared
         "it at that replica, or rotate the credential";
   }
   // What has committed under this id may be another replica's token, and no leader has said.
+  const std::shared_ptr<const Keyring> own = keyring.current();
   if (gives_token && reply.outcome == Outcome::kCommitted && request.query.contains("request_id") &&
-      keyring.current()->find_key(change.key) == nullptr) {
-    gives_token = false;
-    reply.text += ". Its token may be another replica's: repeat it at the one that was asked first";
+      own->find_key(change.key) == nullptr) {
+    // A caller that has rotated itself can repeat nothing once this replica has caught up.
+    gives_token = is_callers_own(*own, change.name, request);
+    if (gives_token) reply.outcome = Outcome::kUnknown;
+    reply.text += gives_token
+                      ? ". The token is the new one unless another replica was asked first"
+                      : ". Its token may be another replica's: repeat it at the one that was asked first";
   }
   Json answer = outcome_json(reply);
   if (gives_token) answer["token"] = token;
