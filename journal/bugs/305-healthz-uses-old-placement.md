@@ -9,6 +9,9 @@
 
 **Fix.** `Site` has no machines any more. The verdict takes them from the addresses that the replica would dial now. So do two other users of the old placement: the live page's addresses, and the check of a growth in `POST /v1/fabric`.
 
+The first try passed the test and failed the script: the addresses are read in the background, so the first verdict had the old ones.
+A survey now waits for that read, for up to 500 ms.
+
 **Cost.** A replica that is asked for its verdict reads the cluster file at most once a second, on another thread.
 
 **Test.** `test_a_replica_knows_that_a_spare_has_left_its_machine` in `tests/e2e/test_machines.py`.

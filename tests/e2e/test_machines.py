@@ -6,6 +6,7 @@ import re
 import shutil
 import signal
 import subprocess
+import time
 import tomllib
 
 import pytest
@@ -151,6 +152,11 @@ def test_a_replica_knows_that_a_spare_has_left_its_machine(machines, heliostat):
     def verdict():
         return wait_until(lambda: json.loads(subprocess.run(ask, capture_output=True).stdout or "null"))["healthy"]
 
+    time.sleep(1)  # The replica may go by a cluster file that is so old.
+    token = (machines.file.parent / "credentials" / "viewer.token").read_text().strip()
+    first_answer = subprocess.run([*ask[:-1], "-H", "@-", url.replace("healthz", "v1/status")], capture_output=True,
+                                  text=True, input=f"Authorization: Bearer {token}")
+    assert json.loads(first_answer.stdout)["crowded_machine"] is None
     wait_until(verdict, 10)
 
 

@@ -11,6 +11,7 @@ namespace {
 // A growth changes the wiring and each host's ToRs, and nothing else that a machine's loss could cost.
 Result<> check_losses_after_growth(const Cluster& cluster, const Fabric& next) {
   const Site& present = *cluster.site;
+  if (cluster.moves) cluster.moves->refresh();
   std::map<std::string, std::vector<NodeId>> shares;
   for (const NodeId id : cluster.working_nodes()) shares[cluster.present_address(id).host].push_back(id);
   // The leader refuses a change of spines.

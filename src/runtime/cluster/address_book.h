@@ -18,6 +18,8 @@ class AddressBook {
   // Answers from memory, and at most once a second looks at the file in the background, so a disk that hangs
   // holds up no caller. Empty until the file has been read. One that cannot be read changes nothing.
   [[nodiscard]] std::optional<Address> find(NodeId id) const;
+  // For a caller that will not ask twice: waits until memory is at most a second old, unless the disk hangs.
+  void refresh() const;
 
  private:
   struct Shared;  // With the thread that reads.

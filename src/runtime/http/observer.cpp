@@ -162,6 +162,7 @@ Result<> Observer::survey(Findings& findings) {
                   cluster_.members.size());
   const bool connected = runtime_ != nullptr;
   if (!connected) runtime_ = HELIO_TRY(Runtime::create(cluster_));
+  if (cluster_.moves) cluster_.moves->refresh();
   Rest rest(std::max(findings.began + kLeastGap, clock_now() + kLeastRest));
   HELIO_TRY(runtime_->run(rest, [&] { return rest.over(); }));
 
