@@ -1,5 +1,7 @@
 #include "emulation/data_plane/byte_timeline.h"
 
+#include <algorithm>
+
 namespace heliostat {
 namespace {
 
@@ -39,8 +41,17 @@ BytesMoved& ByteTimeline::entry(std::int64_t round) {
     for (const Path path : all_values<Path>()) add_to(next.delivered[path], oldest.delivered[path]);
   }
   const Time start = rounds_.start_of(round);
-  auto later = entries_.end();
-  while (later != entries_.begin() && later[-1].from > start) --later;
+  // No more entries than rounds come after this one, and under load there is one for each.
+  const std::int64_t newer = std::clamp<std::int64_t>(newest_ - round, 0, std::ssize(entries_));
+  newest_ = std::max(newest_, round);
+  const auto not_after = [&](const BytesMoved& each) {
+    ++work_;
+    return each.from <= start;
+  };
+  auto later = entries_.end() - newer;
+  if (later != entries_.end() && not_after(*later))
+    later = std::partition_point(later, entries_.end(), not_after);
+  ++work_;
   if (later != entries_.begin() && later[-1].at > start) return later[-1];
   return *entries_.insert(later, {.from = start, .at = rounds_.start_of(round + 1)});
 }

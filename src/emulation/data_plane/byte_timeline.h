@@ -21,6 +21,8 @@ class ByteTimeline {
 
   // What has been entered since the last call.
   std::vector<BytesMoved> take() { return std::exchange(entries_, {}); }
+  // The entries that it has looked at so far.
+  [[nodiscard]] std::int64_t work() const { return work_; }
 
  private:
   BytesMoved& entry(std::int64_t round);
@@ -28,6 +30,8 @@ class ByteTimeline {
   Rounds rounds_;
   Ledger& ledger_;
   std::vector<BytesMoved> entries_;  // In order of time.
+  std::int64_t newest_ = 0;          // No entry is of a later round.
+  std::int64_t work_ = 0;
 };
 
 }  // namespace heliostat

@@ -1,5 +1,7 @@
 #include "emulation/data_plane/circuit_ports.h"
 
+#include <bit>
+
 namespace heliostat {
 
 CircuitPorts::CircuitPorts(const Fabric& fabric, TorId tor, Dispatcher& dispatcher)
@@ -38,22 +40,24 @@ void CircuitPorts::avoid(const Outages& outages) {
   }
 }
 
-CircuitPorts::Set CircuitPorts::avoided(TorId dst) const {
-  Set ports = avoided_;
-  for (std::size_t index = 0; !broken_.empty() && index < ports_.size(); ++index)
-    ports |= Set{broken_.has(SpineId(first_spine_ + index), dst)} << index;
+CircuitPorts::Set CircuitPorts::working(Set ports, TorId dst) const {
+  ports &= ~avoided_;
+  for (Set left = broken_.empty() ? 0 : ports; left != 0; left &= left - 1) {
+    const auto index = static_cast<std::size_t>(std::countr_zero(left));
+    if (broken_.has(SpineId(first_spine_ + index), dst)) ports &= ~(Set{1} << index);
+  }
   return ports;
 }
 
 CircuitPorts::Set CircuitPorts::usable_to(TorId dst) const {
   Set ports = 0;
   for (std::size_t index = 0; index < dsts_.size(); ++index) ports |= Set{dsts_[index] == dst} << index;
-  return ports & ~avoided(dst);
+  return working(ports, dst);
 }
 
 std::optional<GrantedPort> CircuitPorts::newest_to(TorId dst) const {
   for (std::size_t port = 0; port < ports_.size(); ++port) {
-    if (const auto [to, grant] = newest(port); to == dst && (avoided(dst) >> port & 1) == 0)
+    if (const auto [to, grant] = newest(port); to == dst && working(Set{1} << port, dst) != 0)
       return GrantedPort{SpineId(first_spine_ + port), grant};
   }
   return std::nullopt;

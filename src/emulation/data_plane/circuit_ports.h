@@ -60,7 +60,7 @@ class CircuitPorts {
 
   // How a port will be once all changes are made.
   [[nodiscard]] std::pair<TorId, GrantId> newest(std::size_t port) const;
-  [[nodiscard]] Set avoided(TorId dst) const;
+  [[nodiscard]] Set working(Set ports, TorId dst) const;
 
   Time next_change_ = kNever;
   Set avoided_ = 0;

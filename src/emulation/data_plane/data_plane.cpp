@@ -253,6 +253,8 @@ Bytes DataPlane::held() const {
 
 std::vector<BytesMoved> DataPlane::take_bytes_moved() { return parts_->timeline.take(); }
 
+std::int64_t DataPlane::booking_work() const { return parts_->receivers.work() + parts_->timeline.work(); }
+
 std::optional<FeedRecord> DataPlane::feed(std::uint64_t id) const { return parts_->ingress.feed(id); }
 
 void DataPlane::describe(const RecordRequest& request, HostRecord& record) const {

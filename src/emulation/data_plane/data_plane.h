@@ -42,6 +42,8 @@ class DataPlane {
   [[nodiscard]] std::optional<FeedRecord> feed(std::uint64_t id) const;
   // When the bytes moved that the ledger has counted as accepted or delivered since the last call.
   std::vector<BytesMoved> take_bytes_moved();
+  // A count of the steps that entering bytes in its books has taken. A late host cannot put those off.
+  [[nodiscard]] std::int64_t booking_work() const;
 
  private:
   struct Parts;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bitset>
+#include <numeric>
 
 namespace heliostat {
 namespace {
@@ -14,6 +15,13 @@ Rate through_relays(Rate rotors, const RotorReach& reach) {
   if (reach.slots == 0) return {};
   const std::int64_t spare = reach.slots % reach.peers;
   return rotors * (reach.slots - spare + spare * spare / reach.peers) / reach.slots;
+}
+
+// Steps of this length visit each of so many places once, and spread evenly from the first.
+std::size_t golden_stride(std::size_t places) {
+  std::size_t stride = places * 618 / 1000;
+  while (std::gcd(stride, places) > 1) ++stride;
+  return stride;
 }
 
 }  // namespace
@@ -65,11 +73,14 @@ std::optional<Paths::Detour> Paths::rotor_detour(TorId src, TorId dst) {
   const std::vector<SpineId>& spines = working_[SpineKind::kRotor];
   const std::size_t slots = site_.topology.rotor_slots();
   const std::size_t choices = spines.size() * slots;
-  // A few draws first: the slots that follow an unusable one mostly lead to the same dead host.
+  // A few draws, and then every choice. Slots that follow each other mostly lead to the same host, and on by
+  // the same spine, so those are tried far apart.
   constexpr std::size_t kDraws = 4;
   std::size_t choice = 0;
   for (std::size_t tried = 0; choices > 0 && tried < kDraws + choices; ++tried) {
-    choice = tried < kDraws ? draw(choices) : (choice + 1) % choices;
+    if (tried == kDraws && !(on_some_rotor(src) && on_some_rotor(dst))) break;
+    choice = tried < kDraws ? draw(choices) : (choice + detour_stride_) % choices;
+    ++relays_tried_;
     const SpineId first = spines[choice / slots];
     const TorId relay = site_.topology.rotor_dst(first, choice % slots, src);
     if (relay == kNoTor || relay == dst || outages_.down(relay)) continue;
@@ -166,6 +177,11 @@ void Paths::sample_static_routes() {
   static_hops_ = all.hops * 1000 / all.routes;
 }
 
+bool Paths::on_some_rotor(TorId tor) const {
+  return std::ranges::any_of(working_[SpineKind::kRotor],
+                             [&](SpineId spine) { return !outages_.bars(spine, tor, tor); });
+}
+
 bool Paths::has_own_outage(TorId tor) const {
   return std::ranges::any_of(working_[SpineKind::kRotor],
                              [&](SpineId spine) { return outages_.bars(spine, tor, tor); });
@@ -177,6 +193,7 @@ void Paths::survey_uplinks() {
   for (const SpineId spine : fabric.spines()) {
     if (!outages_.down(spine)) working_[fabric.kind_of(spine)].push_back(spine);
   }
+  detour_stride_ = golden_stride(working_[SpineKind::kRotor].size() * site_.topology.rotor_slots());
   whole_rotors_ = working_[SpineKind::kRotor];
   std::erase_if(whole_rotors_, [&](SpineId spine) {
     return outages_.drains.has_any_port(spine) || !outages_.links.on(spine).empty();

@@ -52,6 +52,8 @@ class Paths {
 
   std::optional<SpineId> rotor_spine(TorId src, TorId dst);
   std::optional<Detour> rotor_detour(TorId src, TorId dst);
+  // By all calls of that.
+  [[nodiscard]] std::int64_t relays_tried() const { return relays_tried_; }
   StaticRoute shortest_route(TorId src, TorId dst) { return router_.route(src, dst); }
   StaticRoute sprayed_route(TorId src, TorId dst);
   std::optional<SpineId> any_spine(SpineKind kind);
@@ -74,6 +76,7 @@ class Paths {
  private:
   [[nodiscard]] RotorReach survey_rotors(TorId tor) const;
   void sample_static_routes();
+  [[nodiscard]] bool on_some_rotor(TorId tor) const;
   [[nodiscard]] bool has_own_outage(TorId tor) const;
   void survey_uplinks();
   [[nodiscard]] bool works(SpineId spine, TorId src, TorId dst) const {
@@ -91,6 +94,8 @@ class Paths {
   std::int64_t pair_share_percent_ = 100;
   std::int64_t static_hops_ = 1000;
   std::uint32_t turn_;
+  std::size_t detour_stride_ = 1;
+  std::int64_t relays_tried_ = 0;
 };
 
 }  // namespace heliostat

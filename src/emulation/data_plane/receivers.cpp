@@ -72,7 +72,8 @@ void Receivers::arrive(Time now, Duration clock_ahead, Traffic& traffic) {
   for (DatedLosses* losses : {&at_relays_, &dropped_early_, &lost_by_spread_, &on_long_routes_})
     losses->forget_old(round_);
   for (const RouteNote& note : traffic.route_notes) take(note);
-  for (const SpreadFrame& frame : traffic.spread_frames) take(frame);
+  for (const SpreadFrame& frame : traffic.spread_frames)
+    spread_[Rounds::number_of(frame.round, round_)] += frame.bytes;
   for (const CircuitFrame& frame : traffic.circuit_frames) take(frame);
   for (const RotorFrame& frame : traffic.rotor_frames) take(frame);
   for (StaticFrame& frame : traffic.static_frames) take(std::move(frame));
@@ -109,7 +110,8 @@ void Receivers::lose(Time now, const RelayLoss& loss) {
 }
 
 Time Receivers::advance(Time now, UplinkPorts::Stall stall) {
-  return std::min(to_servers_.advance(now), settle_flows(now, stall));
+  const Time deal_at = deal_spread(now);
+  return std::min({deal_at, to_servers_.advance(now), settle_flows(now, stall)});
 }
 
 Time Receivers::settle_flows(Time now, UplinkPorts::Stall stall) {
@@ -136,6 +138,7 @@ Queueing Receivers::queueing() const {
 void Receivers::count_held(ByteCounter& held) const {
   for (const auto& [tor, sink] : sinks_) held += sink.flows.held();
   to_servers_.count_held(held);
+  for (const auto& [round, bytes] : spread_) held += bytes;
 }
 
 bool Receivers::ours(TorId tor, Bytes bytes) {
@@ -239,12 +242,21 @@ void Receivers::take(const RouteNote& note) {
       [&](std::int64_t round, const Cargo& part) { on_long_routes_.add(part.dst, round, part.bytes); });
 }
 
-void Receivers::take(const SpreadFrame& frame) {
-  const std::int64_t round = Rounds::number_of(frame.round, round_);
-  const Bytes each = frame.bytes / std::ssize(dropped_);
-  Bytes rest = frame.bytes;
+// Once a round, and before flows are given what is left.
+Time Receivers::deal_spread(Time now) {
+  if (spread_.empty()) return kNever;
+  if (now < std::min(deal_at_, settle_at_)) return deal_at_;
+  round_ = rounds_.number_at(now);
+  for (const auto& [round, bytes] : std::exchange(spread_, {})) take_spread(round, bytes);
+  deal_at_ = now + rounds_.length();
+  return kNever;
+}
+
+void Receivers::take_spread(std::int64_t round, Bytes bytes) {
+  const Bytes each = bytes / std::ssize(dropped_);
+  Bytes rest = bytes;
   for (const TorId tor : id_range<TorId>(first_.value, first_.value + dropped_.size())) {
-    Cargo part{.dst = tor, .rounds = {frame.round}, .bytes = each};
+    Cargo part{.dst = tor, .rounds = {Round(round)}, .bytes = each};
     const Bytes lost = at_relays_.take(tor, round, each);
     lost_by_spread_.add(tor, round, lost);
     drop(tor, part, lost);
@@ -272,6 +284,7 @@ void Receivers::squeeze(TorId tor, CapacityBook& book, Cargo& cargo) {
 }
 
 Bytes Receivers::charge(TorId tor, CapacityBook& book, const Cargo& cargo) {
+  ++work_;
   Bytes excess;
   const auto admit = [&](Round label, Bytes bytes, std::int64_t further_rounds) {
     const std::int64_t first = Rounds::number_of(label, round_);

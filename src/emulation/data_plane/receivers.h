@@ -34,6 +34,8 @@ class Receivers {
   // For the links to the servers, and for downlinks that flows fill. The link model counts the rest.
   [[nodiscard]] Queueing queueing() const;
   void count_held(ByteCounter& held) const;
+  // How often it has charged bytes to a ToR.
+  [[nodiscard]] std::int64_t work() const { return work_; }
 
  private:
   // What streams took in a round, of all downlinks, the static ones and the servers.
@@ -59,7 +61,9 @@ class Receivers {
   void take(const CircuitFrame& frame);
   void take(RotorFrame frame);
   void take(StaticFrame frame);
-  void take(const SpreadFrame& frame);
+  void take_spread(std::int64_t round, Bytes bytes);
+  // Returns when to call it again.
+  Time deal_spread(Time now);
   void take(const RouteNote& note);
   void take_from_rotors(Path path, Cargo cargo);
   // Returns what to drop of bytes that have passed the book of their own kind of downlink, if they have one.
@@ -100,10 +104,15 @@ class Receivers {
   CapacityBook downlinks_;  // Both kinds. Spread bytes are only here, as they take whichever has room.
   CapacityBook servers_;
   ServerQueues to_servers_;
+  // By round. Each frame is for all our ToRs, and a round's bytes come in many, so they are dealt out
+  // together.
+  std::map<std::int64_t, Bytes> spread_;
+  Time deal_at_ = kLongAgo;
   NoteCopies notes_;
   Queueing of_flows_;
   std::map<TorId, Sink> sinks_;
   Time settle_at_ = kNever;
+  std::int64_t work_ = 0;
 };
 
 }  // namespace heliostat
