@@ -1,7 +1,7 @@
 // What a schedule's steps do, and when, beside the planner and through stalls, outages and changes of the
 // date.
-#include <gtest/gtest-spi.h>
-
+#include "emulation/switch/optics.h"
+#include "emulation/switch/switch_node.h"
 #include "sim/operating.h"
 
 namespace heliostat::operating {
@@ -282,10 +282,91 @@ TEST_P(UnheardSteps, GoOnWithoutADeadSwitchThoughAReplicaThatCannotLeadReachesMo
 TEST_P(UnheardSteps, KeepTheirSpacingIfTheSwitchRestarts) {
   begin_steps(1);
   simulator_.restart(spine(2));
-  const Time second = when_lit(circuit(2, 1, 2));
-  const Duration gap = when_lit(circuit(2, 2, 3)) - second;
-  // Bug 311: the switch answers at once, but moves nothing for a lease.
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(gap, kGap - 15ms), "gap");
+  expect_spacing_of_the_rest();
+}
+
+TEST_P(UnheardSteps, KeepTheirSpacingIfTheSwitchIsBackJustInTime) {
+  begin_steps(2);
+  simulator_.kill(spine(3));
+  wait(1100ms);
+  simulator_.restart(spine(3));
+  expect_spacing_of_the_rest();
+}
+
+TEST_P(UnheardSteps, KeepTheirSpacingIfTheLeaderDiesWhileTheSwitchStarts) {
+  begin_steps(2);
+  simulator_.restart(spine(3));
+  wait(kGap + 100ms);
+  simulator_.kill(leader());
+  expect_spacing_of_the_rest();
+}
+
+TEST_P(UnheardSteps, GoOnWithoutASwitchThatKeepsRestarting) {
+  begin_steps(2);
+  for (int restarts = 0; restarts < 9; ++restarts, wait(500ms)) simulator_.restart(spine(3));
+  EXPECT_THAT(lit(2), testing::Contains(circuit(2, 6, 7)));
+}
+
+// While it is frozen it does nothing, which its driver notices soon after a setting.
+class FreezingDevice final : public SwitchDriver {
+ public:
+  FreezingDevice(Optics& optics, const bool& frozen) : optics_(optics), frozen_(frozen) {}
+
+  void apply(Time now, Authority authority, std::span<const PortSetting> batch) override {
+    if (!frozen_) return optics_.apply(now, authority, batch);
+    owed_since_ = std::min(owed_since_, now);
+    authority_ = authority;
+    owed_.insert(owed_.end(), batch.begin(), batch.end());
+  }
+  Time poll(Time now, DeviceNews& news) override {
+    if (!frozen_ && std::exchange(owed_since_, kNever) != kNever)
+      optics_.apply(now, authority_, std::exchange(owed_, {}));
+    news.silent_since = owed_since_ < now - 70ms ? owed_since_ : kNever;
+    return frozen_ ? now + 1ms : optics_.poll(now, news);
+  }
+
+ private:
+  Optics& optics_;
+  const bool& frozen_;
+  Time owed_since_ = kNever;
+  Authority authority_;
+  std::vector<PortSetting> owed_;
+};
+
+class StepsOnADevice : public UnheardSteps {
+ protected:
+  StepsOnADevice() {
+    impostors_[spine(3)] = [this](const Boot& boot) {
+      return make_driven_switch(site_, SpineId(3), boot, std::make_unique<FreezingDevice>(optics_, frozen_));
+    };
+    simulator_.restart(spine(3));
+    wait(2s);
+    begin_steps(2);
+  }
+
+  Optics optics_{site_.fabric};
+  bool frozen_ = false;
+};
+INSTANTIATE_TEST_SUITE_P(StagedOrNot, StepsOnADevice, testing::Bool());
+
+TEST_P(StepsOnADevice, KeepTheirSpacingIfItIsLostForAWhile) {
+  optics_.set_reachable(false);
+  wait(1s);
+  optics_.set_reachable(true);
+  expect_spacing_of_the_rest();
+}
+
+TEST_P(StepsOnADevice, KeepTheirSpacingIfItFreezesForAWhile) {
+  frozen_ = true;
+  wait(1s);
+  frozen_ = false;
+  expect_spacing_of_the_rest();
+}
+
+TEST_P(StepsOnADevice, GoOnWithoutOneThatStaysLost) {
+  const Time began = simulator_.now();
+  optics_.set_reachable(false);
+  EXPECT_LT(when_lit(circuit(2, 6, 7)) - began, 6 * kGap + 1100ms);
 }
 
 Fabric with_waiting_stages() {

@@ -170,7 +170,7 @@ void SchedulePlayer::log_progress(Time now, Duration elapsed) {
 
 std::string SchedulePlayer::why_held() const {
   if (unanswered_ && !waits_for_)
-    return fmt::format("step {} waits until spine {} has answered for the steps before it", next_step_ + 1,
+    return fmt::format("step {} waits until spine {} has taken the steps before it", next_step_ + 1,
                        *unanswered_);
   if (!waits_for_) return "";
   return fmt::format(

@@ -32,20 +32,24 @@ void StepDeliveries::add(Time now, Duration at, std::span<const Change> changes,
 
 std::optional<Duration> StepDeliveries::settle(Time now) {
   std::optional<Duration> late;
+  for (Awaited& awaited : awaited_) {
+    const bool acts = switches_.acts_on(awaited.spine, awaited.since, awaited.epoch);
+    const bool acted = std::exchange(awaited.acts, acts);
+    if (acts && !acted && now >= awaited.late_from) late = std::min(awaited.at, late.value_or(awaited.at));
+  }
+  // A switch may answer before it finds that its device does not.
   std::erase_if(awaited_, [&](const Awaited& awaited) {
-    if (!switches_.has_answered(awaited.spine, awaited.since, awaited.epoch))
-      return is_given_up(now, awaited);
-    if (now >= awaited.late_from) late = std::min(awaited.at, late.value_or(awaited.at));
-    return true;
+    if (!awaited.acts) return is_given_up(now, awaited);
+    return now >= awaited.late_from || switches_.finished(awaited.spine, awaited.epoch);
   });
   return late;
 }
 
 bool StepDeliveries::is_given_up(Time now, const Awaited& awaited) const {
-  const Time silent_from =
-      std::min(std::max(switches_.heard_at(awaited.spine), switches_.began_at()), awaited.since);
-  return now >=
-         std::max(silent_from, cut_off_at_) + state_.fabric().control.quiet_after + kTimeToCompareReach;
+  const Time idle_from =
+      std::min(std::max(switches_.moving_at(awaited.spine), switches_.began_at()), awaited.since);
+  return now >= std::max(idle_from, cut_off_at_) + state_.fabric().control.quiet_after + kTimeToCompareReach +
+                    switches_.time_to_start(awaited.spine);
 }
 
 std::optional<SpineId> StepDeliveries::overdue(Time now) const {

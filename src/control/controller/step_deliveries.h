@@ -8,7 +8,7 @@
 namespace heliostat {
 
 // Follows a schedule's committed steps to the switches that they name. Steps that went on committing behind
-// one that has not arrived would all land with it.
+// one that has not arrived would all land with it. A step has arrived once its switch holds it and can move.
 //
 // A switch that is really down is not waited for. But a leader cannot at once tell that from a broken link of
 // its own, which a hand-over will mend.
@@ -40,6 +40,7 @@ class StepDeliveries {
     Duration at;
     Time since;
     Time late_from;
+    bool acts = false;  // As of the last settle().
   };
 
   [[nodiscard]] bool is_given_up(Time now, const Awaited& awaited) const;

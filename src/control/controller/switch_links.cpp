@@ -52,6 +52,7 @@ void SwitchLinks::take(Time now, SpineId spine, const SwitchStatus& status) {
   if (before.failed != status.failed || before.deaf != status.deaf) update_useless(spine);
   if (planner_ != nullptr) pass_on_news(now, spine, before, status);
   if (status.device_silent) return;
+  if (link.usable) link.moving_at = now;
   stalls_.heard();
   end_stall(spine);
 }
@@ -164,6 +165,7 @@ void SwitchLinks::disconnected(Time now, SpineId spine) {
   Link& link = links_[spine];
   // The silence counts from here, so that the switch has all of `quiet_after` to connect again.
   if (!std::exchange(link.broken, true) && now < link.heard_at + control_.quiet_after) link.heard_at = now;
+  if (link.usable && !link.status.device_silent) link.moving_at = link.heard_at;
   update_usable(now, spine);
 }
 
@@ -336,6 +338,18 @@ bool SwitchLinks::failed(const Circuit& circuit) const {
 
 bool SwitchLinks::finished(SpineId spine, Epoch epoch) const {
   return links_[spine].usable && links_[spine].status.settled >= epoch;
+}
+
+bool SwitchLinks::acts_on(SpineId spine, Time since, Epoch epoch) const {
+  const Link& link = links_[spine];
+  return link.usable && !link.status.device_silent && !stalls_.stalled(spine) && link.heard_at >= since &&
+         link.status.applied.epoch >= epoch;
+}
+
+Duration SwitchLinks::time_to_start(SpineId spine) const {
+  const Link& link = links_[spine];
+  if (link.status.boot == link.served || stopped(spine)) return 0s;
+  return ControlSettings::honoured(std::max(link.status.lease, state_.spine(spine).earlier_lease));
 }
 
 bool SwitchLinks::stopped(SpineId spine) const {

@@ -62,14 +62,13 @@ class SwitchLinks {
   [[nodiscard]] bool frozen(Time now, SpineId spine) const {
     return !links_[spine].broken && now >= links_[spine].heard_at + control_.quiet_after;
   }
-  // kLongAgo if this leader never has. A connection that breaks in use counts as its last word.
-  [[nodiscard]] Time heard_at(SpineId spine) const { return links_[spine].heard_at; }
-  // Whether it has answered since then, and holds that epoch unless it is in no state to be given any.
-  [[nodiscard]] bool has_answered(SpineId spine, Time since, Epoch epoch) const {
-    const Link& link = links_[spine];
-    return !link.broken && link.heard_at >= since &&
-           (link.status.applied.epoch >= epoch || !commandable(spine));
-  }
+  // When it last said that it makes moves as they come, or kLongAgo. A connection that breaks in use counts
+  // as its last word.
+  [[nodiscard]] Time moving_at(SpineId spine) const { return links_[spine].moving_at; }
+  // Whether it has said since then that it holds that epoch, and still makes moves as they come.
+  [[nodiscard]] bool acts_on(SpineId spine, Time since, Epoch epoch) const;
+  // How long a boot that has yet to serve must wait for earlier leases. Zero for any other.
+  [[nodiscard]] Duration time_to_start(SpineId spine) const;
   // The highest epoch that any switch holds.
   [[nodiscard]] Epoch highest_epoch() const;
   [[nodiscard]] std::vector<SwitchView> views() const;
@@ -87,6 +86,7 @@ class SwitchLinks {
     Incarnation admitting;
     Incarnation served;  // The last boot that said it was serving.
     Time heard_at = kLongAgo;
+    Time moving_at = kLongAgo;
     Time probed_at = kLongAgo;
     Time whole_at = kLongAgo;
   };
