@@ -108,6 +108,11 @@ void CommittedState::name_in_target(SpineId spine, TorId src) {
   if (!target_.test_set((spine.value - facts_.shape.first_spine) * fabric_.tors + src.value)) ++target_size_;
 }
 
+std::optional<TorId> CommittedState::target_of(SpineId spine, TorId src) const {
+  if (!target_.test((spine.value - facts_.shape.first_spine) * fabric_.tors + src.value)) return std::nullopt;
+  return target_connections_[spine].dst_of(src);
+}
+
 void CommittedState::clear_target() {
   for (const Change& change : target()) target_connections_.apply({change.spine, change.src, kNoTor});
   target_.reset();

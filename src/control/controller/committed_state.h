@@ -102,6 +102,8 @@ class CommittedState {
   }
   // Changes that operators have asked for, and that stages may not all have carried yet.
   [[nodiscard]] std::vector<Change> target() const;
+  // The receiver that the target gives the sender, or kNoTor. Empty if it does not name that port.
+  [[nodiscard]] std::optional<TorId> target_of(SpineId spine, TorId src) const;
   [[nodiscard]] std::size_t target_size() const { return target_size_; }
   [[nodiscard]] bool has_target() const { return target_size_ > 0; }
   // Whether the last schedule still waits for its first step.

@@ -36,12 +36,12 @@ void Rollout::committed(Time now, const Entry& entry) {
                  [&](const StageEntry& staged) {
                    count_committed();
                    if (following_) planner_->follow(now, staged.stage.changes);
-                   staged.step ? player_.step_committed(now, staged.stage.changes)
+                   staged.step ? player_.step_committed(now, staged.stage.changes, true)
                                : player_.stage_committed(now, staged.stage.changes);
                  },
                  [&](const TargetEntry& target) {
                    count_target_entry();
-                   player_.step_committed(now, target.changes);
+                   player_.step_committed(now, target.changes, false);
                  },
                  [&](const TargetReachedEntry&) {
                    count_target_entry();
@@ -125,6 +125,7 @@ Time Rollout::advance(Time now) {
   choose_planner(now, by_script);
   // A new leader's planner takes in the rows while the switches answer.
   if (!switches_.surveyed(now)) return switches_.survey_deadline();
+  withhold_target(now);
   if (planner_ && !std::exchange(knows_switches_, true)) switches_.feed(now, planner_.get());
   if (!facts.halted.empty() || (!by_script && !planner_)) return kNever;
   if (by_script && held_during_ != facts.revision) stage_waiting_pins(now);
@@ -163,6 +164,18 @@ void Rollout::choose_planner(Time now, bool by_script) {
   if (by_script ? orphans_ > 0 || player_.due(now) > now + kShortestPlanning : uncommitted_ > 0) return;
   following_ = by_script;
   start_planner(now);
+}
+
+// A planner never gives up on a change, so it takes a new one to be rid of it.
+void Rollout::withhold_target(Time now) {
+  const bool withheld = player_.withholds_target(now);
+  if (std::exchange(withheld_, withheld) == withheld || !planner_ || following_) return;
+  if (withheld) {
+    stop_planner();
+    choose_planner(now, false);
+  } else {
+    planner_->add_target(now, state_.target());
+  }
 }
 
 // The committed circuit on the change's transmit port, if it should be drained.
@@ -259,7 +272,7 @@ Time Rollout::plan(Time now) {
     draining_ = false;
     orphans_ = uncommitted_;
   }
-  if (target_open_ && !following_ && planner_->target_left() == 0) {
+  if (target_open_ && !following_ && !withheld_ && planner_->target_left() == 0) {
     target_open_ = false;
     ++reaching_;
     propose(TargetReachedEntry{});
@@ -294,7 +307,7 @@ void Rollout::start_planner(Time now) {
   if (!following_) planner_->set_pins(now, state_.facts().pins);
   if (!state_.facts().drains.empty()) planner_->set_drained(now, state_.facts().drains);
   if (following_) return;
-  planner_->add_target(now, state_.target());
+  if (!withheld_) planner_->add_target(now, state_.target());
   target_open_ = state_.has_target();
 }
 

@@ -37,12 +37,14 @@ void SchedulePlayer::begin(Time now, const ScheduleEntry& entry) {
   interrupted_ = held_ = inherited_ = false;
   std::ranges::fill(stages_, std::nullopt);
   waits_for_.reset();
+  withholds_for_.reset();
   deliveries_.clear();
   made_.clear();
 }
 
 // A new leader learns what the steps so far have connected. Returns whether it has.
 bool SchedulePlayer::recall_steps() {
+  if (!state_.facts().schedule) return true;
   const StoredSchedule& schedule = state_.facts().schedule->schedule;
   if (schedule.staged) return true;
   for (std::size_t work = 0; recalled_ < next_step_ && work < kChangesRecalledInATurn; ++recalled_) {
@@ -55,17 +57,17 @@ bool SchedulePlayer::recall_steps() {
 }
 
 void SchedulePlayer::follow_deliveries(Time now) {
-  if (std::exchange(inherited_, false)) {
+  if (std::exchange(inherited_, false) && state_.facts().schedule) {
     const ScheduleStep& last = state_.facts().schedule->schedule.steps[next_step_ - 1];
-    deliveries_.add(now, last.at, last.stage.changes, true);
+    deliveries_.add(now, last.at, last.stage.changes, StepDeliveries::Kind::kInherited);
   }
   if (const std::optional<Duration> late = deliveries_.settle(now)) start_ = std::max(start_, now - *late);
 }
 
-void SchedulePlayer::step_committed(Time now, std::span<const Change> changes) {
+void SchedulePlayer::step_committed(Time now, std::span<const Change> changes, bool staged) {
   const Proposed step = in_flight_.front();
   in_flight_.pop_front();
-  take_effect(now, step, changes);
+  take_effect(now, step, changes, staged ? StepDeliveries::Kind::kStage : StepDeliveries::Kind::kTarget);
   note_commit_time(now - step.when);
 }
 
@@ -76,12 +78,13 @@ void SchedulePlayer::stage_proposed(Time now, bool for_steps) {
 void SchedulePlayer::stage_committed(Time now, std::span<const Change> changes) {
   const std::optional<Proposed> stage = stages_.front();
   stages_.pop_front();
-  if (stage) take_effect(now, *stage, changes);
+  deliveries_.staged(changes);
+  if (stage) take_effect(now, *stage, changes, StepDeliveries::Kind::kStage);
 }
 
 // A step takes effect when it and its stages have committed and reached the switches. Either may be slow.
-void SchedulePlayer::take_effect(Time now, const Proposed& entry, std::span<const Change> changes) {
-  if (state_.facts().schedule) deliveries_.add(now, entry.at, changes);
+void SchedulePlayer::take_effect(Time now, const Proposed& entry, std::span<const Change> changes, StepDeliveries::Kind kind) {
+  if (state_.facts().schedule || kind == StepDeliveries::Kind::kTarget) deliveries_.add(now, entry.at, changes, kind);
   if (overdue(now, entry)) start_ = std::max(start_, now - usual_commit_.value_or(0s) - entry.at);
 }
 
@@ -141,6 +144,19 @@ std::optional<std::uint64_t> SchedulePlayer::take_due(Time now, bool target_open
   return next_step_++;
 }
 
+bool SchedulePlayer::withholds_target(Time now) {
+  if (unlit_from_ == 0 || !state_.has_target()) {
+    withholds_for_.reset();
+    return false;
+  }
+  if (now < withhold_due_) return withholds_for_.has_value();
+  if (!recall_steps()) return true;
+  withhold_due_ = now + state_.fabric().control.stuck_after;
+  follow_deliveries(now);
+  withholds_for_ = deliveries_.removal_waits(now) ? made_.find_aged_dark() : std::nullopt;
+  return withholds_for_.has_value();
+}
+
 bool SchedulePlayer::may_remove(Time now, Duration step_at, bool target_open) {
   // A step that has yet to commit may darken a circuit that is lit now.
   if (made_.has_recent() && has_steps_in_flight()) return false;
@@ -169,13 +185,13 @@ void SchedulePlayer::log_progress(Time now, Duration elapsed) {
 }
 
 std::string SchedulePlayer::why_held() const {
-  if (unanswered_ && !waits_for_)
-    return fmt::format("step {} waits until spine {} has taken the steps before it", next_step_ + 1,
-                       *unanswered_);
-  if (!waits_for_) return "";
-  return fmt::format(
-      "step {} removes circuits, and waits until spine {} has lit those of the steps before it",
-      next_step_ + 1, waits_for_->spine);
+  if (const std::optional<Circuit> dark = withholds_for_ ? withholds_for_ : waits_for_) {
+    return fmt::format(
+        "step {} removes circuits, and waits until spine {} has lit those of the steps before it",
+        withholds_for_ ? next_step_ : next_step_ + 1, dark->spine);
+  }
+  if (!unanswered_) return "";
+  return fmt::format("step {} waits until spine {} has taken the steps before it", next_step_ + 1, *unanswered_);
 }
 
 }  // namespace heliostat

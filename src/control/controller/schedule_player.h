@@ -23,7 +23,7 @@ class SchedulePlayer {
   // Call right after the state has applied a schedule that this leader proposed.
   void begin(Time now, const ScheduleEntry& entry);
   // Call for each step that take_due() gave, when it has committed.
-  void step_committed(Time now, std::span<const Change> changes);
+  void step_committed(Time now, std::span<const Change> changes, bool staged);
   // Call both for each stage of the planner's. `for_steps` is whether it may carry changes of steps.
   void stage_proposed(Time now, bool for_steps);
   void stage_committed(Time now, std::span<const Change> changes);
@@ -33,6 +33,9 @@ class SchedulePlayer {
   [[nodiscard]] bool has_steps_in_flight() const { return !in_flight_.empty(); }
   // The step to propose now, if any. `target_open` is whether a step's changes may yet be in no stage.
   std::optional<std::uint64_t> take_due(Time now, bool target_open);
+  // Whether the planner must not be given the target now. A step that it holds back for the sake of traffic may
+  // remove a circuit only as long as it could still start.
+  bool withholds_target(Time now);
   // When to call take_due() again, apart from after any input.
   [[nodiscard]] Time next() const { return next_; }
   // Why the step that is due does not start. Empty unless one is held.
@@ -46,7 +49,7 @@ class SchedulePlayer {
 
   bool recall_steps();
   void follow_deliveries(Time now);
-  void take_effect(Time now, const Proposed& entry, std::span<const Change> changes);
+  void take_effect(Time now, const Proposed& entry, std::span<const Change> changes, StepDeliveries::Kind kind);
   [[nodiscard]] bool is_stalled(Time now) const;
   void note_commit_time(Duration took);
   [[nodiscard]] bool overdue(Time now, const Proposed& step) const;
@@ -65,6 +68,8 @@ class SchedulePlayer {
   bool interrupted_ = true;  // By a change of leader or a wait for circuits, since the last step.
   bool held_ = false;
   std::optional<Circuit> waits_for_;
+  std::optional<Circuit> withholds_for_;
+  Time withhold_due_ = kLongAgo;
   std::optional<SpineId> unanswered_;  // The switch that holds up the step that is due.
   StepDeliveries deliveries_;
   std::deque<Proposed> in_flight_;

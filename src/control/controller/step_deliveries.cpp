@@ -13,27 +13,32 @@ constexpr Duration kTimeToCompareReach = 1s;
 StepDeliveries::StepDeliveries(const CommittedState& state, const SwitchLinks& switches)
     : state_(state), switches_(switches) {}
 
-void StepDeliveries::add(Time now, Duration at, std::span<const Change> changes, bool inherited) {
+void StepDeliveries::add(Time now, Duration at, std::span<const Change> changes, Kind kind) {
+  const bool inherited = kind == Kind::kInherited;
   // A switch that has been given no move yet answers only its next heartbeat.
   const ControlSettings& control = state_.fabric().control;
   const Time late_from = inherited ? now : now + control.heartbeat() + control.stuck_after;
   const std::ptrdiff_t first = std::ssize(awaited_);
-  std::optional<SpineId> last;
+  auto awaited = awaited_.end();
   for (const Change& change : changes) {
     const SpineId spine = change.spine;
-    if (std::exchange(last, spine) == spine ||
-        std::ranges::count(awaited_ | std::views::drop(first), spine, &Awaited::spine) > 0)
-      continue;
-    awaited_.push_back({spine, state_.spine(spine).last.epoch, at, now, late_from});
-    // Any answer to this leader will do.
-    if (inherited) awaited_.back().since = switches_.began_at();
+    if (awaited == awaited_.end() || awaited->spine != spine)
+      awaited = std::ranges::find(awaited_.begin() + first, awaited_.end(), spine, &Awaited::spine);
+    if (awaited == awaited_.end()) {
+      // For an inherited step, any answer to this leader will do.
+      const Time since = inherited ? switches_.began_at() : now;
+      awaited = awaited_.insert(awaited, {spine, state_.spine(spine).last.epoch, at, since, late_from});
+    }
+    if (kind != Kind::kStage && unstaged_.add(change)) awaited->unstaged.push_back(change.src);
   }
 }
 
 std::optional<Duration> StepDeliveries::settle(Time now) {
   std::optional<Duration> late;
   for (Awaited& awaited : awaited_) {
-    const bool acts = switches_.acts_on(awaited.spine, awaited.since, awaited.epoch);
+    std::vector<TorId>& senders = awaited.unstaged;
+    while (!senders.empty() && !unstaged_.has(awaited.spine, senders.back())) senders.pop_back();
+    const bool acts = senders.empty() && switches_.acts_on(awaited.spine, awaited.since, awaited.epoch);
     const bool acted = std::exchange(awaited.acts, acts);
     if (acts && !acted && now >= awaited.late_from) late = std::min(awaited.at, late.value_or(awaited.at));
   }
@@ -46,8 +51,7 @@ std::optional<Duration> StepDeliveries::settle(Time now) {
 }
 
 bool StepDeliveries::is_given_up(Time now, const Awaited& awaited) const {
-  const Time idle_from =
-      std::min(std::max(switches_.moving_at(awaited.spine), switches_.began_at()), awaited.since);
+  const Time idle_from = std::max(switches_.moving_at(awaited.spine), switches_.began_at());
   return now >= std::max(idle_from, cut_off_at_) + state_.fabric().control.quiet_after + kTimeToCompareReach +
                     switches_.time_to_start(awaited.spine);
 }
@@ -55,6 +59,14 @@ bool StepDeliveries::is_given_up(Time now, const Awaited& awaited) const {
 std::optional<SpineId> StepDeliveries::overdue(Time now) const {
   if (awaited_.empty() || now < awaited_.front().late_from) return std::nullopt;
   return awaited_.front().spine;
+}
+
+bool StepDeliveries::removal_waits(Time now) const {
+  return std::ranges::any_of(awaited_, [&](const Awaited& awaited) {
+    const auto removes = [&](TorId src) { return unstaged_.would_remove(awaited.spine, src); };
+    return now >= awaited.late_from && switches_.serving(awaited.spine) &&
+           std::ranges::any_of(awaited.unstaged | std::views::reverse, removes);
+  });
 }
 
 }  // namespace heliostat

@@ -4,11 +4,13 @@
 #include <vector>
 
 #include "control/controller/switch_links.h"
+#include "control/controller/unstaged_ports.h"
 
 namespace heliostat {
 
 // Follows a schedule's committed steps to the switches that they name. Steps that went on committing behind
-// one that has not arrived would all land with it. A step has arrived once its switch holds it and can move.
+// one that has not arrived would overtake it, or land with it. A step has arrived once stages have carried all
+// its changes, and each switch holds them and can move.
 //
 // A switch that is really down is not waited for. But a leader cannot at once tell that from a broken link of
 // its own, which a hand-over will mend.
@@ -22,16 +24,24 @@ class StepDeliveries {
   void set_cut_off(Time now, bool cut_off) {
     if (cut_off) cut_off_at_ = now;
   }
-  // Call once the changes have committed. `at` is their time in the schedule. `inherited` ones are an earlier
-  // leader's, and count as late: nothing says when they arrived.
-  void add(Time now, Duration at, std::span<const Change> changes, bool inherited = false);
+  enum class Kind : std::uint8_t {
+    kStage,
+    kTarget,     // Stages have yet to carry them.
+    kInherited,  // An earlier leader's, of either kind. They count as late: nothing says when they arrived.
+  };
+  // Call once the changes have committed. `at` is their time in the schedule.
+  void add(Time now, Duration at, std::span<const Change> changes, Kind kind);
+  // Call for each of the planner's stages, once it has committed.
+  void staged(std::span<const Change> changes) { unstaged_.staged(changes); }
   void clear() { awaited_.clear(); }
   // Forgets those that need no more waiting. Returns the earliest `at` of any that has just arrived late.
   std::optional<Duration> settle(Time now);
 
   [[nodiscard]] bool empty() const { return awaited_.empty(); }
-  // A switch that should have answered by now.
+  // A spine at which a step should have arrived by now.
   [[nodiscard]] std::optional<SpineId> overdue(Time now) const;
+  // Whether the planner holds back an overdue change that removes a circuit of a switch in service.
+  [[nodiscard]] bool removal_waits(Time now) const;
 
  private:
   struct Awaited {
@@ -40,13 +50,15 @@ class StepDeliveries {
     Duration at;
     Time since;
     Time late_from;
-    bool acts = false;  // As of the last settle().
+    std::vector<TorId> unstaged;  // Senders. The last still is, as of the last settle().
+    bool acts = false;            // Likewise.
   };
 
   [[nodiscard]] bool is_given_up(Time now, const Awaited& awaited) const;
 
   const CommittedState& state_;
   const SwitchLinks& switches_;
+  UnstagedPorts unstaged_{state_};
   Time cut_off_at_ = kLongAgo;
   std::vector<Awaited> awaited_;  // Oldest first. No step starts while one is overdue, which bounds it.
 };

@@ -1,0 +1,92 @@
+// A step that waits because the traffic of a circuit that it removes has no other way.
+#include <gtest/gtest-spi.h>
+
+#include "sim/carrying.h"
+
+namespace heliostat::operating {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+// The parameter is whether the leader dies during the wait.
+class StepBehindTraffic : public Carrying, public testing::WithParamInterface<bool> {
+ protected:
+  static ScheduleStep step(Duration at, int spine, int src, int dst) {
+    return {at, {{{SpineId(spine), TorId(src), dst < 0 ? kNoTor : TorId(dst)}}}};
+  }
+  void load_both_circuits(Duration span) {
+    send({{0, 1, gbps(560)}}, span);
+    wait(200ms);
+  }
+  void maybe_elect() {
+    if (GetParam()) simulator_.kill(leader().first);
+    wait(1s);
+  }
+  Time when_lit(const Circuit& awaited) {
+    for (const Time give_up = simulator_.now() + 10s; simulator_.now() < give_up; wait(1ms)) {
+      if (std::ranges::count(lit(awaited.spine.value), awaited) > 0) break;
+    }
+    return simulator_.now();
+  }
+  // Step 1 gives 0->1 a circuit on spine 5, and step 2 would remove that on spine 4. Returns once the switch
+  // of the first has died, and the traffic has ended.
+  void lose_the_replacement(const std::vector<ScheduleStep>& more) {
+    ASSERT_EQ(outcome_of(connect(circuit(4, 0, 1))), Outcome::kDone);
+    ApplySchedule apply{{.steps = {step(0s, 5, 0, 1), step(500ms, 4, 0, -1)}}};
+    std::ranges::copy(more, std::back_inserter(apply.schedule.steps));
+    begin(apply);
+    wait(100ms);
+    load_both_circuits(3s);
+    wait(500ms);
+    maybe_elect();
+    simulator_.kill(spine(5));
+    wait(3s);
+  }
+  void expect_removal_only_once_it_is_back() {
+    EXPECT_THAT(lit(4), ElementsAre(circuit(4, 0, 1)));
+    EXPECT_THAT(leader().second.schedule_waits, HasSubstr("step 2 removes circuits, and waits until spine 5"));
+    simulator_.restart(spine(5));
+    wait(2s);
+    EXPECT_THAT(lit(4), IsEmpty());
+  }
+  std::pair<NodeId, ControllerStatus> leader() {
+    std::erase_if(replicas_, [&](NodeId id) { return simulator_.node(id) == nullptr; });
+    return Carrying::leader();
+  }
+};
+INSTANTIATE_TEST_SUITE_P(UnderOneLeaderAndTwo, StepBehindTraffic, testing::Bool());
+
+TEST_P(StepBehindTraffic, TakesTheLaterStepsWithIt) {
+  for (const int id : {4, 5}) ASSERT_EQ(outcome_of(connect(circuit(id, 0, 1))), Outcome::kDone);
+  load_both_circuits(3s);
+  begin(ApplySchedule{{.steps = {step(0s, 4, 0, 2), step(300ms, 5, 3, 4), step(600ms, 5, 5, 6)}}});
+  wait(500ms);
+  maybe_elect();
+  EXPECT_THAT(leader().second.schedule_waits, HasSubstr("step 2 waits until spine 4"));
+  Time last = when_lit(circuit(4, 0, 2));
+  for (const Circuit& next : {circuit(5, 3, 4), circuit(5, 5, 6)}) {
+    const Duration gap = when_lit(next) - last;
+    EXPECT_GT(gap, 285ms);
+    EXPECT_LT(gap, 400ms);
+    last += gap;
+  }
+}
+
+TEST_P(StepBehindTraffic, KeepsACircuitWhoseReplacementHasGoneDarkMeanwhile) {
+  lose_the_replacement({step(600ms, 5, 3, 4)});
+  expect_removal_only_once_it_is_back();
+  EXPECT_THAT(lit(5), Contains(circuit(5, 3, 4)));
+}
+
+TEST_P(StepBehindTraffic, KeepsItAsTheLastStepToo) {
+  lose_the_replacement({});
+  if (!GetParam()) return expect_removal_only_once_it_is_back();
+  // Expected to fail: what is left of bug 323. The log forgets a schedule's steps once the last has begun.
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(lit(4), ElementsAre(circuit(4, 0, 1))), "lit(4)");
+}
+
+}  // namespace
+}  // namespace heliostat::operating
