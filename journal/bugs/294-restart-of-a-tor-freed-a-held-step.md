@@ -18,7 +18,15 @@ Holding every step that removes a circuit of a ToR that is off would be simpler,
 
 **Cost.** A request with a circuit of a ToR that has just gone off waits about 3 s by default, and as long again after an election.
 
-**What remains.** Only the leader remembers the third rule's verdict. If a ToR is off for over 3 s and the leader has never seen the new circuit with both ends running, a step goes ahead though that ToR's own port, or its peer's carrier, is faulty.
-The old circuit carries nothing at that time.
+**A long outage.** Two cases were left: a ToR's own port was faulty before it went off, but no circuit had been tried there; and an election lost the third rule's verdict.
 
-**Tests.** `HeldStep.*` and `UnreachedEnd.*` in `tests/sim/circuit_ends_test.cpp`. `CircuitEnds.AStepDuringALongOutageKeepsTheCircuitThatWillWorkAgain` is expected to fail.
+- The leader now also notes a host that one spine serves worse than another for twice `quiet_after_ms`: unreached or deaf there. Being off excuses nothing at that spine until it has served the host well for as long.
+- Heartbeats hand both verdicts to the switch, whose statuses repeat them. So they outlast a change of leader, or a restart of the switch.
+
+I first meant each switch to report how long ago it had lost the host, and the leader to compare. But a switch that was frozen or restarted would then make all others look faulty.
+The cost is a few bytes in each command and status. A ToR whose interfaces are shut one by one, over half a second apart, before it is switched off holds up steps that count on the first ones.
+
+**What cannot be known.** A fault that arises while the ToR is off, or a lack of carrier where no circuit was tried, looks exactly like the healthy ToR of bug 223, whose step must go. The old circuit carries nothing at that time.
+A verdict is also lost if the leader and that switch both restart at once during the outage.
+
+**Tests.** `HeldStep.*`, `UnreachedEnd.*` and `LongOutage.*` in `tests/sim/circuit_ends_test.cpp`.

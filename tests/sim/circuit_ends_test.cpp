@@ -1,8 +1,6 @@
 // Every fault at either end of a circuit, against everything that counts on the circuit.
 #include "sim/circuit_ends.h"
 
-#include <gtest/gtest-spi.h>
-
 namespace heliostat::operating {
 namespace {
 
@@ -148,19 +146,57 @@ TEST_P(UnreachedEnd, IsNotExcusedByAPeerThatIsOffNorByASilentSwitch) {
   }
 }
 
-// Expected to fail: what is left of bug 294.
-TEST_F(CircuitEnds, AStepDuringALongOutageKeepsTheCircuitThatWillWorkAgain) {
-  ASSERT_EQ(outcome_of(connect(circuit(2, 0, 1))), Outcome::kDone);
-  intakes_[{3, 0}] = Intake::nothing();
-  wait(1s);
+TEST_P(HeldStep, OutlastsAnElectionDuringAnOutage) {
+  hold();
   simulator_.kill(host(0));
+  wait(1s);
+  for (const NodeId id : replicas_) simulator_.restart(id);
+  stop_for(host(0), restart_time() + 3s);
+  EXPECT_THAT(lit(2), Contains(circuit(2, 0, 1)));
+}
+
+TEST_P(UnreachedEnd, IsRememberedThroughItsOutageByTheLeaderAndByTheSwitch) {
+  ASSERT_EQ(outcome_of(connect(circuit(2, 0, 1))), Outcome::kDone);
+  strike();
+  wait(500ms);
+  const NodeId faulty = host(std::get<1>(GetParam()));
+  simulator_.kill(faulty);
+  stop_for(spine(3), 0s);
+  for (const NodeId id : replicas_) simulator_.restart(id);
+  wait(restart_time() + 2s);
+  begin(move(2, 3));
+  stop_for(faulty, 1s);
+  EXPECT_THAT(lit(2), Contains(circuit(2, 0, 1)));
+}
+
+TEST_P(UnreachedEnd, HoldsUpNoStepIfItWasMendedBeforeItsOutage) {
+  ASSERT_EQ(outcome_of(connect(circuit(2, 0, 1))), Outcome::kDone);
+  strike();
+  wait(500ms);
+  mend();
+  simulator_.kill(host(std::get<1>(GetParam())));
+  wait(500ms);
+  EXPECT_EQ(outcome_of(move(2, 3)), Outcome::kDone);
+}
+
+class LongOutage : public CircuitEnds, public testing::WithParamInterface<std::pair<int, InterfaceState>> {};
+INSTANTIATE_TEST_SUITE_P(OfASenderThatIsDownOrADeafReceiver, LongOutage,
+                         testing::Values(std::pair{0, InterfaceState::kDown},
+                                         std::pair{1, InterfaceState::kUp}));
+
+TEST_P(LongOutage, AStepKeepsTheCircuitThatWillWorkAgain) {
+  const auto [tor, state] = GetParam();
+  ASSERT_EQ(outcome_of(connect(circuit(2, 0, 1))), Outcome::kDone);
+  intakes_[{3, tor}] = Intake::nothing(state);
+  wait(1s);
+  simulator_.kill(host(tor));
   wait(5s);
   begin(ApplySchedule{
       {.steps = {{0s, {{{SpineId(3), TorId(0), TorId(1)}}}}, {100ms, {{{SpineId(2), TorId(0), kNoTor}}}}}}});
   wait(1s);
-  simulator_.restart(host(0));
+  simulator_.restart(host(tor));
   wait(4s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(lit(2), Contains(circuit(2, 0, 1))), "lit(2)");
+  EXPECT_THAT(lit(2), Contains(circuit(2, 0, 1)));
 }
 
 using SpoiltSpineInUse = FaultyEnd;

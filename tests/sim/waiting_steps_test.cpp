@@ -47,7 +47,8 @@ class StepBehindTraffic : public Carrying, public testing::WithParamInterface<bo
   }
   void expect_removal_only_once_it_is_back() {
     EXPECT_THAT(lit(4), ElementsAre(circuit(4, 0, 1)));
-    EXPECT_THAT(leader().second.schedule_waits, HasSubstr("step 2 removes circuits, and waits until spine 5"));
+    EXPECT_THAT(leader().second.schedule_waits,
+                HasSubstr("step 2 removes circuits, and waits until spine 5"));
     simulator_.restart(spine(5));
     wait(2s);
     EXPECT_THAT(lit(4), IsEmpty());

@@ -18,11 +18,15 @@ IdVector<HostId, CutHosts::Sightings> CutHosts::gather(std::span<const SpineEnds
                                                        const IsFresh& fresh) const {
   IdVector<HostId, Sightings> seen(layout_.hosts);
   IdVector<HostId, std::ptrdiff_t> misses(layout_.hosts, 0);
+  IdVector<HostId, std::ptrdiff_t> deaf(layout_.hosts, 0);
   const std::ptrdiff_t answering = std::ranges::count_if(spines, &SpineEnds::answers);
   const bool reports_arrive = std::ranges::any_of(layout_.all_hosts(), fresh);
   for (const SpineEnds& ends : spines) {
     if (ends.answers) {
       for (const HostId host : ends.status->unreached) ++misses[host];
+      for (const TorId tor : ends.status->deaf) {
+        if (const HostId host = layout_.host_of(tor); tor == layout_.first_tor(host)) ++deaf[host];
+      }
       for (const HostId host : ends.status->shut) seen[host].heard = true;
     } else if (!reports_arrive) {
       for (const TorId tor : ends.wiring->tors()) {
@@ -35,6 +39,7 @@ IdVector<HostId, CutHosts::Sightings> CutHosts::gather(std::span<const SpineEnds
       std::ranges::all_of(spines, [](const SpineEnds& ends) { return ends.serves || ends.emptied; });
   for (const HostId host : seen.ids()) {
     seen[host].served = misses[host] < answering;
+    seen[host].receives = misses[host] + deaf[host] < answering;
     seen[host].heard = seen[host].heard || seen[host].served || fresh(host);
     seen[host].hidden = seen[host].hidden || (seen[host].heard && !all_serve);
   }
@@ -49,16 +54,20 @@ void CutHosts::update(Time now, std::span<const SpineEnds> spines, const IsFresh
   for (const SpineEnds& ends : spines) {
     const std::span<const HostId> unreached =
         ends.serves ? ends.status->unreached : std::span<const HostId>();
-    if (ends.serves && seen.size() == 0 && !(unreached.empty() && ends.status->unusable.empty()))
+    if (ends.serves && seen.size() == 0 &&
+        !(unreached.empty() && ends.status->unusable.empty() && ends.status->deaf.empty()))
       seen = gather(spines, fresh);
-    if (ends.serves) note_spoilt(now, ends, seen);
+    if (ends.serves) {
+      note_spoilt(now, ends, seen);
+      note_worse(now, ends, seen);
+    }
     AtSpine& at = spines_[ends.spine];
     std::erase_if(at.unreached,
                   [&](const auto& entry) { return !std::ranges::binary_search(unreached, entry.first); });
     const std::vector<HostId> cut_before = std::exchange(at.cut, {});
     at.off.clear();
     for (const HostId host : unreached) {
-      const auto [served, heard, hidden] = seen[host];
+      const auto [served, receives, heard, hidden] = seen[host];
       const bool shut = std::ranges::binary_search(ends.status->shut, host);
       const bool off = !served && !hidden && (shut || !heard);
       Pending& since = at.unreached[host];
@@ -85,11 +94,48 @@ void CutHosts::note_spoilt(Time now, const SpineEnds& ends, const IdVector<HostI
   }
 }
 
+// A host that has just gone seems mended for as long.
+void CutHosts::note_worse(Time now, const SpineEnds& ends, const IdVector<HostId, Sightings>& seen) {
+  const SwitchStatus& status = *ends.status;
+  std::map<HostId, Worse>& worse = spines_[ends.spine].worse;
+  for (const HostId host : status.unreached) worse.try_emplace(host);
+  for (const TorId tor : status.deaf) worse.try_emplace(layout_.host_of(tor));
+  for (auto entry = worse.begin(); entry != worse.end();) {
+    auto& [host, known] = *entry;
+    const bool unreached = std::ranges::binary_search(status.unreached, host);
+    const bool deaf = std::ranges::binary_search(status.deaf, layout_.first_tor(host));
+    const bool is_worse = unreached ? seen[host].served : deaf && seen[host].receives;
+    if (has_held(now, known.since, is_worse, 2 * control_.quiet_after)) known.spoilt = true;
+    const bool mended = has_held(now, known.mended, !unreached && !deaf, 2 * control_.quiet_after);
+    entry = mended ? worse.erase(entry) : std::next(entry);
+  }
+}
+
+KnownFaults CutHosts::faults(SpineId spine) const {
+  KnownFaults faults;
+  for (const auto& [host, known] : spines_[spine].worse) {
+    if (known.spoilt) faults.hosts.push_back(host);
+  }
+  for (const auto& [circuit, known] : spines_[spine].unusable) {
+    if (known.spoilt) faults.circuits.push_back(circuit);
+  }
+  return faults;
+}
+
+void CutHosts::recall(SpineId spine, const KnownFaults& faults) {
+  for (const HostId host : faults.hosts) spines_[spine].worse[host].spoilt = true;
+  for (const Circuit& circuit : faults.circuits) spines_[spine].unusable[circuit].spoilt = true;
+}
+
 // An end that is off gives no light, which may explain that the other has no carrier, but nothing else.
 bool CutHosts::excuses(const Circuit& circuit, const SwitchStatus& status) const {
   const AtSpine& at = spines_[circuit.spine];
   if (const auto known = at.unusable.find(circuit); known != at.unusable.end() && known->second.spoilt)
     return false;
+  for (const TorId tor : {circuit.src, circuit.dst}) {
+    const auto known = at.worse.find(layout_.host_of(tor));
+    if (known != at.worse.end() && known->second.spoilt) return false;
+  }
   const auto is_off = [&](TorId tor) { return std::ranges::binary_search(at.off, layout_.host_of(tor)); };
   const auto is_sound = [&](TorId tor) {
     const bool deaf = tor == circuit.dst && std::ranges::binary_search(status.deaf, tor) &&

@@ -34,6 +34,9 @@ class CutHosts {
   void add_ports(SpineId spine, std::vector<SwitchPort>& ports) const;
   // Of an unusable circuit: whether nothing is known to be wrong with it, but that an end is off.
   [[nodiscard]] bool excuses(const Circuit& circuit, const SwitchStatus& status) const;
+  [[nodiscard]] KnownFaults faults(SpineId spine) const;
+  // Takes over an earlier leader's.
+  void recall(SpineId spine, const KnownFaults& faults);
 
  private:
   // Since when each verdict has held.
@@ -45,7 +48,13 @@ class CutHosts {
     Time both_run = kNever;  // Since then.
     bool spoilt = false;     // It has been unusable while both ends ran, so being off is not the cause.
   };
+  struct Worse {
+    Time since = kNever;
+    Time mended = kNever;  // Since then.
+    bool spoilt = false;   // This spine has served it worse than another, and has not served it well since.
+  };
   struct AtSpine {
+    std::map<HostId, Worse> worse;
     std::map<HostId, Pending> unreached;
     std::map<Circuit, Unusable> unusable;
     std::vector<HostId> off;  // These two are sorted.
@@ -53,6 +62,7 @@ class CutHosts {
   };
   struct Sightings {
     bool served = false;
+    bool receives = false;  // At some spine.
     bool heard = false;
     bool hidden = false;  // Only a switch that does not answer could tell.
   };
@@ -60,6 +70,7 @@ class CutHosts {
   [[nodiscard]] IdVector<HostId, Sightings> gather(std::span<const SpineEnds> spines,
                                                    const IsFresh& fresh) const;
   void note_spoilt(Time now, const SpineEnds& ends, const IdVector<HostId, Sightings>& seen);
+  void note_worse(Time now, const SpineEnds& ends, const IdVector<HostId, Sightings>& seen);
 
   const ControlSettings& control_;
   const Layout& layout_;

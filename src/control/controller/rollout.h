@@ -76,7 +76,7 @@ class Rollout {
   std::size_t orphans_ = 0;         // The first of those, for which winding_down() waits.
   bool draining_ = false;           // The planner has yet to return some more.
   bool target_open_;                // The log holds a target, and no entry yet that says it was reached.
-  bool withheld_ = false;  // The planner has not been given it.
+  bool withheld_ = false;           // The planner has not been given it.
   std::size_t reaching_ = 0;        // Such entries that have not committed.
   std::size_t target_entries_ = 0;  // Of both kinds, that have not committed.
   std::optional<std::size_t> entries_ahead_;  // Those of them that were there when the next stage was ready.

@@ -83,8 +83,10 @@ void SchedulePlayer::stage_committed(Time now, std::span<const Change> changes) 
 }
 
 // A step takes effect when it and its stages have committed and reached the switches. Either may be slow.
-void SchedulePlayer::take_effect(Time now, const Proposed& entry, std::span<const Change> changes, StepDeliveries::Kind kind) {
-  if (state_.facts().schedule || kind == StepDeliveries::Kind::kTarget) deliveries_.add(now, entry.at, changes, kind);
+void SchedulePlayer::take_effect(Time now, const Proposed& entry, std::span<const Change> changes,
+                                 StepDeliveries::Kind kind) {
+  if (state_.facts().schedule || kind == StepDeliveries::Kind::kTarget)
+    deliveries_.add(now, entry.at, changes, kind);
   if (overdue(now, entry)) start_ = std::max(start_, now - usual_commit_.value_or(0s) - entry.at);
 }
 
@@ -191,7 +193,8 @@ std::string SchedulePlayer::why_held() const {
         withholds_for_ ? next_step_ : next_step_ + 1, dark->spine);
   }
   if (!unanswered_) return "";
-  return fmt::format("step {} waits until spine {} has taken the steps before it", next_step_ + 1, *unanswered_);
+  return fmt::format("step {} waits until spine {} has taken the steps before it", next_step_ + 1,
+                     *unanswered_);
 }
 
 }  // namespace heliostat

@@ -33,8 +33,8 @@ class SchedulePlayer {
   [[nodiscard]] bool has_steps_in_flight() const { return !in_flight_.empty(); }
   // The step to propose now, if any. `target_open` is whether a step's changes may yet be in no stage.
   std::optional<std::uint64_t> take_due(Time now, bool target_open);
-  // Whether the planner must not be given the target now. A step that it holds back for the sake of traffic may
-  // remove a circuit only as long as it could still start.
+  // Whether the planner must not be given the target now. A step that it holds back for the sake of traffic
+  // may remove a circuit only as long as it could still start.
   bool withholds_target(Time now);
   // When to call take_due() again, apart from after any input.
   [[nodiscard]] Time next() const { return next_; }
@@ -49,7 +49,8 @@ class SchedulePlayer {
 
   bool recall_steps();
   void follow_deliveries(Time now);
-  void take_effect(Time now, const Proposed& entry, std::span<const Change> changes, StepDeliveries::Kind kind);
+  void take_effect(Time now, const Proposed& entry, std::span<const Change> changes,
+                   StepDeliveries::Kind kind);
   [[nodiscard]] bool is_stalled(Time now) const;
   void note_commit_time(Duration took);
   [[nodiscard]] bool overdue(Time now, const Proposed& step) const;

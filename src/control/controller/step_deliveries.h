@@ -9,8 +9,8 @@
 namespace heliostat {
 
 // Follows a schedule's committed steps to the switches that they name. Steps that went on committing behind
-// one that has not arrived would overtake it, or land with it. A step has arrived once stages have carried all
-// its changes, and each switch holds them and can move.
+// one that has not arrived would overtake it, or land with it. A step has arrived once stages have carried
+// all its changes, and each switch holds them and can move.
 //
 // A switch that is really down is not waited for. But a leader cannot at once tell that from a broken link of
 // its own, which a hand-over will mend.

@@ -44,6 +44,7 @@ void SwitchLinks::take(Time now, SpineId spine, const SwitchStatus& status) {
   if (status.boot == link.status.boot && status.sequence <= link.status.sequence) return;
   const SwitchStatus before = std::exchange(link.status, status);
   link.status.lit.clear();
+  if (before.sequence == 0) cut_.recall(spine, status.faults);
   link.heard_at = now;
   link.broken = false;
   if (status.serving) link.served = status.boot;
@@ -235,7 +236,10 @@ Time SwitchLinks::advance(Time now, Outbox& out) {
       send_whole(now, spine, out);
     if (now >= next_multiple(link.probed_at, control_.heartbeat())) {
       link.probed_at = now;
-      out.send(node_of(spine), command_for(spine));
+      SwitchCommand heartbeat = command_for(spine);
+      if (KnownFaults faults = cut_.faults(spine); commandable(spine) && faults != link.status.faults)
+        heartbeat.faults = std::move(faults);
+      out.send(node_of(spine), std::move(heartbeat));
       update_usable(now, spine);
     }
     next = std::min(
