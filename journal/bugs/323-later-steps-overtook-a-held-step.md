@@ -7,7 +7,7 @@ And a step that had waited so removed a pair's only lit circuit, though the swit
 
 **Cause.** A step counted as taken once its changes had joined the target. The planner could hold them without limit, and nothing judged them again.
 
-**Fix.** The rule of [311](311-steps-land-together-after-switch-restart.md) now covers this: a step has arrived only once stages have carried all its changes. `UnstagedPorts` follows them.
+**Fix.** The rule of [311](311-steps-landed-together-after-switch-restart.md) now covers this: a step has arrived only once stages have carried all its changes. `UnstagedPorts` follows them.
 While an overdue removal waits and an earlier step's circuit is dark, the leader replaces the planner with one that lacks the target, and gives it the target when the light is back.
 
 Waiting for the whole target to be reached would be simpler, but it stays open for a dead switch.
