@@ -170,20 +170,15 @@ def test_the_recording_of_a_dense_plan_gives_the_same_circuits(rehearse, tmp_pat
     assert table(tmp_path / "first/circuits.csv") == table(tmp_path / "again/circuits.csv")
 
 
-class OtherCircuits(Exception):
-    pass
-
-
-@pytest.mark.xfail(reason="bug 312: two circuits come up 6 us sooner", strict=True, raises=OtherCircuits)
-def test_the_recording_of_a_dense_plan_gives_the_same_circuits_with_slower_disks(rehearse, tmp_path):
-    times = [100_000, 103_200, 103_250]
+@pytest.mark.parametrize("sync_us", [3000, 4700])
+def test_the_recording_of_a_dense_plan_gives_the_same_circuits_with_slower_disks(rehearse, tmp_path, sync_us):
+    times = [100_000, 100_200 + sync_us, 100_250 + sync_us]
     steps = [{"at_us": at, "spine": 48 + step, "connect": [[step, 7]]} for step, at in enumerate(times)]
     plan = "".join(json.dumps(line) + "\n" for line in [{"version": 1}, *steps])
-    fabric = "[rehearsal]\ndisk_sync_us = 3000\n"
+    fabric = f"[rehearsal]\ndisk_sync_us = {sync_us}\n"
     rehearse([(0, 3, 4, 100_000, 300_000)], out="first", fabric=fabric, schedule=plan)
     rehearse(out="again", fabric=fabric, schedule=(tmp_path / "first/schedule.jsonl").read_text())
-    if table(tmp_path / "first/circuits.csv") != table(tmp_path / "again/circuits.csv"):
-        raise OtherCircuits
+    assert table(tmp_path / "first/circuits.csv") == table(tmp_path / "again/circuits.csv")
 
 
 def test_a_schedule_that_changes_nothing_is_not_called_late(rehearse):

@@ -100,11 +100,11 @@ bool Rollout::next_stage_waits() {
 }
 
 // A step that went ahead of a waiting stage would delay its commit in the same way. So it lets the stage go
-// first, but not for so long that it would move the later steps.
+// first, which can take two commits, but not for so long that it would move the later steps.
 Time Rollout::steps_yield_until(Time now) {
   if (!entries_ahead_ || following_) return kLongAgo;
   const Time due = player_.due(now);
-  return due <= now ? due + site_.fabric.flight_time() / 2 : kLongAgo;
+  return due <= now ? due + site_.fabric.flight_time() - 1ms : kLongAgo;
 }
 
 // A pause, a pin or a drain is done only once the moves before it have committed. Those of a rollout by whole
