@@ -182,6 +182,16 @@ TEST_F(Access, TheSameScheduleAfterOtherChangesIsNoRepeat) {
   EXPECT_THAT(lit(2), ElementsAre(circuit(2, 0, 5)));
 }
 
+TEST_F(Access, ARequestThatMovesNothingDoesNotHideARepeat) {
+  must(SetPins{.pin = {circuit(3, 2, 3)}});
+  must(connect(circuit(2, 0, 1)));
+  must(connect(circuit(2, 0, 5)));
+  must(SetPins{.unpin = {circuit(3, 2, 3)}});
+  must(connect(circuit(2, 0, 5)));
+  must(RollBack{});
+  EXPECT_THAT(lit(2), ElementsAre(circuit(2, 0, 1)));
+}
+
 TEST_F(Access, ARestoreThatKeepsPlanningIsNoRepeatADayLater) {
   const std::string backup = call(TakeBackup{}).backup;
   must(connect(circuit(2, 0, 5)));

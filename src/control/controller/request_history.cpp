@@ -19,9 +19,13 @@ bool is_rollback(const RequestRecord& record) { return record.what.starts_with("
 
 bool is_cancel(const RequestRecord& record) { return record.what.contains("(steps: 0,"); }
 
-bool moves_circuits(const RequestRecord& record) {
-  return !is_cancel(record) && record.what != "schedule pause" && !record.what.starts_with("credential ") &&
-         !record.what.starts_with("replica ");
+// A schedule counts even if it changed nothing. `next` is the record after it.
+bool moved_circuits(const RequestRecord& record, const RequestRecord& next) {
+  if (is_cancel(record) || record.what == "schedule pause" || record.what.starts_with("credential ") ||
+      record.what.starts_with("replica "))
+    return false;
+  return next.epoch != record.epoch || record.what.starts_with("schedule apply") ||
+         record.what.starts_with("restore") || is_rollback(record);
 }
 
 // Null if all are passed over. A point that 0.5.0 kept says so only through its record.
@@ -40,7 +44,8 @@ bool ends_with_repeat(const RequestHistory& history, bool pauses_planning) {
   constexpr Duration kLatestRepeatBesidePlanner = 10min;
   const std::vector<RequestRecord>& records = history.records;
   const RequestRecord& last = records.back();
-  const auto before = std::find_if(records.rbegin() + 1, records.rend(), moves_circuits);
+  auto before = records.rbegin() + 1;
+  while (before != records.rend() && !moved_circuits(*before, *(before - 1))) ++before;
   if (before == records.rend() || before->what != last.what || without_checksum(last.what) == last.what)
     return false;
   if (pauses_planning) return true;
