@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <map>
 #include <set>
 
@@ -24,6 +25,12 @@ using FileNames = std::set<fs::path>;  // In `credentials`.
 bool may_exist(const fs::path& path) {
   std::error_code error;
   return fs::exists(path, error) || error;
+}
+
+bool is_for_clients(const fs::path& name) {
+  return std::ranges::any_of(all_values<Credential>(), [&](Credential kind) {
+    return name == identity_file({}, kind) || name == token_file({}, kind);
+  });
 }
 
 void add_credentials_of(const Cluster& cluster, NodeId node, FileNames& names) {
@@ -63,8 +70,10 @@ Result<> write_share(const Cluster& cluster, const fs::path& folder, const FileN
   for (const fs::path& made : {folder, credentials}) HELIO_TRY(make_share_folder(made));
   std::error_code error;
   for (const fs::path& held : fs::directory_iterator(credentials, error)) {
-    // The key of a process that has moved away. What the cluster's folder lacks is not ours to delete.
-    const bool stale = !names.contains(held.filename()) && may_exist(cluster.credentials() / held.filename());
+    // The key of a process that has moved away, or a client's that was deleted. Any other file is not ours.
+    const fs::path name = held.filename();
+    const bool stale =
+        !names.contains(name) && (is_for_clients(name) || may_exist(cluster.credentials() / name));
     if (stale && unlink(held.c_str()) != 0) return system_failure("remove", held.string());
   }
   if (error) return failed("cannot list {}: {}", credentials.string(), error.message());

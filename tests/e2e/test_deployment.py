@@ -90,8 +90,10 @@ def test_split_takes_a_deleted_file_out_of_the_shares(heliostat, tmp_path):
     heliostat("cluster", "split", "--cluster", "c")
     assert len(list(tmp_path.glob("c/machines/*/devices.toml"))) == 4
     (tmp_path / "c/devices.toml").unlink()
+    (tmp_path / "c/credentials/operator.token").unlink()
     heliostat("cluster", "split", "--cluster", "c")
     assert not list(tmp_path.glob("c/machines/*/devices.toml"))
+    assert {file.name for file in tmp_path.glob("c/machines/*/credentials/operator.*")} == {"operator.pem"}
 
 
 def test_a_restarted_host_has_its_circuits_before_the_next_loses_its_own(local, heliostat):
