@@ -50,7 +50,7 @@ Result<ReplicaSet> spares_unseen(const Cluster& cluster, const Survey& survey) {
 }
 
 Result<OperatorReply> try_to_resume(const Cluster& folder, const std::vector<ReplicaId>& gone) {
-  const Cluster cluster = HELIO_TRY(with_member_key(folder));
+  const Cluster cluster = HELIO_TRY(with_accepted_member_key(folder));
   const std::vector<NodeId> replicas = replicas_of(cluster);
   Survey everyone;
   ask_before_resume(*cluster.site, replicas, everyone);

@@ -27,22 +27,42 @@ std::optional<Keyring> leaders_keyring(const Cluster& member) {
   return shown && shown->access ? std::optional(shown->access->keyring) : std::nullopt;
 }
 
+// Spares last.
+std::vector<NodeId> replicas_with_keys(const Cluster& cluster) {
+  if (cluster.serving) return {*cluster.serving};
+  std::vector<NodeId> replicas;
+  for (const bool spare : {false, true}) {
+    for (const Member& member : cluster.members) {
+      if (member.id.role == Role::kController && member.spare == spare &&
+          access(identity_file(cluster.credentials(), member.id).c_str(), R_OK) == 0)
+        replicas.push_back(member.id);
+    }
+  }
+  return replicas;
+}
+
 }  // namespace
 
 Result<Cluster> with_member_key(Cluster cluster) {
-  for (const bool spare : {false, true}) {
-    for (const Member& member : cluster.members) {
-      if (!cluster.serving && member.id.role == Role::kController && member.spare == spare &&
-          access(identity_file(cluster.credentials(), member.id).c_str(), R_OK) == 0)
-        cluster.serving = member.id;
-    }
+  if (const std::vector<NodeId> replicas = replicas_with_keys(cluster); !replicas.empty()) {
+    cluster.serving = replicas.front();
+    return cluster;
   }
-  if (cluster.serving) return cluster;
   return bad_input(
       "{}: this command needs a replica's own key, controller-N.pem. Run it on a controller's machine, or in "
       "the "
       "folder that `cluster init` wrote",
       cluster.credentials().string());
+}
+
+Result<Cluster> with_accepted_member_key(const Cluster& cluster) {
+  const std::vector<NodeId> holders = replicas_with_keys(cluster);
+  Cluster member = cluster;
+  for (const NodeId id : holders) {
+    member.serving = id;
+    if (id == holders.back() || !is_revoked_at_any(member, replicas_of(cluster))) break;
+  }
+  return with_member_key(std::move(member));
 }
 
 Result<std::optional<Requester>> operator_behind(const Cluster& cluster, NodeId replica) {
@@ -58,7 +78,7 @@ Result<std::optional<Requester>> operator_behind(const Cluster& cluster, NodeId 
 }
 
 std::optional<Cluster> as_member_to_restore(const Cluster& cluster, const Keyring& saved) {
-  Result<Cluster> member = with_member_key(cluster);
+  Result<Cluster> member = with_accepted_member_key(cluster);
   const std::optional<Keyring> logged = member ? leaders_keyring(*member) : std::nullopt;
   if (!logged) return std::nullopt;
   const Result<Requester> holder = token_holder(cluster);
@@ -70,7 +90,7 @@ std::optional<Cluster> as_member_to_restore(const Cluster& cluster, const Keyrin
 }
 
 std::optional<Cluster> as_member_to_read(const Cluster& cluster) {
-  Result<Cluster> member = with_member_key(cluster);
+  Result<Cluster> member = with_accepted_member_key(cluster);
   if (!member || !cluster.token.empty()) return std::nullopt;
   const std::optional<Keyring> logged = leaders_keyring(*member);
   const auto issued = [](const NamedCredential& each) { return each.holder.key != PublicKey(); };

@@ -7,6 +7,8 @@ namespace heliostat {
 
 // The cluster, set to show the key of a replica that its folder holds.
 Result<Cluster> with_member_key(Cluster cluster);
+// Passes over the keys that a running replica refuses as revoked.
+Result<Cluster> with_accepted_member_key(const Cluster& cluster);
 
 // The operator's credential that a command would have shown to that replica, for a request made with a
 // replica's key. Empty if there is none, or if that key was asked for by name.

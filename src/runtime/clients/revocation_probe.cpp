@@ -9,22 +9,47 @@
 
 namespace heliostat {
 
-Result<> check_not_revoked(const Cluster& cluster, Permission needed, std::span<const NodeId> nodes) {
+namespace {
+
+struct Reception {
+  bool accepted = false;  // Each by at least one node.
+  bool revoked = false;
+};
+
+// Once one node has let the client in, the others get `grace` to say otherwise.
+Result<Reception> try_entering(const Cluster& cluster, Permission needed, std::span<const NodeId> nodes,
+                               Duration grace) {
   constexpr Duration kTimeToBeJudged = 2s;
   EventLoop loop;
   const std::unique_ptr<Transport> transport =
       HELIO_TRY(Transport::create(loop, cluster, {Role::kClient}, needed));
   transport->handlers.disconnected = [](NodeId /*peer*/) {};
   for (const NodeId node : nodes) transport->keep_connected(node);
-  for (const Time deadline = clock_now() + kTimeToBeJudged; clock_now() < deadline;) {
+  Reception reception;
+  for (Time deadline = clock_now() + kTimeToBeJudged; clock_now() < deadline;) {
     loop.wait(std::min(deadline, transport->flush(clock_now())));
-    if (!transport->connected_peers().empty()) return {};
-    if (std::ranges::none_of(nodes, [&](NodeId node) { return transport->trouble(node).empty(); })) break;
+    const std::vector<NodeId> connected = transport->connected_peers();
+    if (!connected.empty() && !std::exchange(reception.accepted, true)) deadline = clock_now() + grace;
+    const auto has_judged = [&](NodeId node) {
+      return std::ranges::count(connected, node) > 0 || !transport->trouble(node).empty();
+    };
+    if (std::ranges::all_of(nodes, has_judged)) break;
   }
-  const bool revoked =
+  reception.revoked =
       std::ranges::any_of(nodes, [&](NodeId node) { return transport->trouble(node) == kRevoked; });
-  return revoked ? failed("no credential here may {}: {}", name_of(needed), why_turned_away(cluster))
-                 : Result<>();
+  return reception;
+}
+
+}  // namespace
+
+Result<> check_not_revoked(const Cluster& cluster, Permission needed, std::span<const NodeId> nodes) {
+  const Reception reception = HELIO_TRY(try_entering(cluster, needed, nodes, 0s));
+  if (reception.accepted || !reception.revoked) return {};
+  return failed("no credential here may {}: {}", name_of(needed), why_turned_away(cluster));
+}
+
+bool is_revoked_at_any(const Cluster& cluster, std::span<const NodeId> nodes) {
+  return try_entering(cluster, Permission::kView, nodes, 200ms).value_or(Reception()).revoked;
 }
 
 // Only the keyring could tell an original token from an issued one that was copied over its file.

@@ -10,6 +10,9 @@ namespace heliostat {
 // For a client that would otherwise take a refusal for an outage. Fails if none of the nodes lets it in
 // promptly, and one says that its credential is revoked.
 Result<> check_not_revoked(const Cluster& cluster, Permission needed, std::span<const NodeId> nodes);
+// Whether any of the nodes promptly says so, though others may not have heard.
+bool is_revoked_at_any(const Cluster& cluster, std::span<const NodeId> nodes);
+
 // What to tell a client whose credential was turned away.
 std::string why_turned_away(const Cluster& cluster);
 
