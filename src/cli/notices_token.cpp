@@ -21,8 +21,8 @@ Result<Keyring> find_keyring(const Cluster& cluster) {
     if (std::error_code ignored; !exists(data, ignored))
       return failed("only a running cluster can tell which token the schedulers have now: {}", shown.text);
     KeptKeyring kept;
-    kept.open(
-        KeptStore(data, HELIO_TRY(cluster_id(cluster.credentials())), nullptr).read()[KeptPart::kKeyring]);
+    const KeptStore store(data, HELIO_TRY(cluster_id(cluster.credentials())), nullptr);
+    kept.open(store.read(cluster.site->may_have_run_0_5)[KeptPart::kKeyring]);
     latest.take(kept.held(), HeldKeyring::Trust::kGrants);
   }
   return latest.in_force();

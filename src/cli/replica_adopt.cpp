@@ -1,5 +1,3 @@
-#include <unistd.h>
-
 #include "cli/cluster_option.h"
 #include "control/consensus/clone.h"
 #include "control/consensus/recovery.h"
@@ -7,13 +5,13 @@
 #include "deploy/node_pool.h"
 #include "runtime/cluster/credentials.h"
 #include "runtime/data_folder.h"
+#include "runtime/kept_store.h"
 
 namespace heliostat {
 namespace {
 
 Result<> leave_credentials_behind(const std::filesystem::path& data) {
-  const std::filesystem::path kept = data / name_of(KeptPart::kKeyring);
-  if (unlink(kept.c_str()) != 0 && errno != ENOENT) return system_failure("remove", kept.native());
+  HELIO_TRY(set_keyring_aside(data));
   HELIO_TRY(replace_whole_file(data / kInheritedLogFile, "", kPrivateFile));
   return sync_path(data);
 }

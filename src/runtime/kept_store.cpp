@@ -24,22 +24,59 @@ struct KeptFile {
   std::string bytes;
 };
 
-Result<std::string> read_kept_file(const std::filesystem::path& path, ClusterId cluster) {
+// Its cluster is 0 if it names none.
+Result<KeptFile> read_kept_file(const std::filesystem::path& path) {
   const std::string whole = HELIO_TRY(read_whole_file(path));
-  // A killed process may have left a new name that no sync covered.
-  HELIO_TRY(sync_folder_of(path));
-  if (const auto body = checked_body(kFirstKeyringMark, whole)) return std::string(*body);
+  if (const auto body = checked_body(kFirstKeyringMark, whole)) return KeptFile{.bytes = std::string(*body)};
   const auto body = checked_body(kKeptMark, whole);
   if (!body) return failed("{} is damaged", path.string());
-  const KeptFile file = HELIO_TRY(decode<KeptFile>(*body));
-  return file.cluster == cluster ? file.bytes : "";
+  return decode<KeptFile>(*body);
+}
+
+KeptRecord read_kept_record(const std::filesystem::path& path, ClusterId cluster, bool may_have_run_0_5) {
+  if (access(path.c_str(), F_OK) != 0 && (errno == ENOENT || errno == ENOTDIR)) return {};
+  // A killed process may have left a new name that no sync covered.
+  const Result<> synced = sync_folder_of(path);
+  Result<KeptFile> file = synced ? read_kept_file(path) : std::unexpected(synced.error());
+  if (!file) {
+    log_line(path.filename().native(), file.error().message);
+    return {.damaged = true};
+  }
+  const bool ours = file->cluster == cluster || (file->cluster == ClusterId() && may_have_run_0_5);
+  return ours ? KeptRecord{std::move(file->bytes)} : KeptRecord();
+}
+
+std::filesystem::path keyring_in(const std::filesystem::path& folder) {
+  return folder / name_of(KeptPart::kKeyring);
+}
+
+std::filesystem::path keyring_aside(const std::filesystem::path& folder, ClusterId cluster) {
+  return folder / "former-keyrings" / fmt::format("{:016x}", cluster.value);
+}
+
+ClusterId owner_of_keyring(const std::filesystem::path& folder) {
+  return read_kept_file(keyring_in(folder)).value_or(KeptFile()).cluster;
 }
 
 }  // namespace
 
+Result<> set_keyring_aside(const std::filesystem::path& folder) {
+  const std::filesystem::path kept = keyring_in(folder);
+  const ClusterId owner = owner_of_keyring(folder);
+  if (owner == ClusterId())
+    return unlink(kept.c_str()) == 0 || errno == ENOENT ? Result<>()
+                                                        : system_failure("remove", kept.native());
+  const std::filesystem::path aside = keyring_aside(folder, owner);
+  HELIO_TRY(make_private_folder(aside.parent_path()));
+  if (std::rename(kept.c_str(), aside.c_str()) != 0) return system_failure("move", kept.native());
+  return sync_folder_of(aside);
+}
+
 struct KeptStore::Shared {
   [[nodiscard]] Result<> write(KeptPart part, const std::string& bytes) const {
     HELIO_TRY(make_private_folder(folder));
+    const ClusterId owner = part == KeptPart::kKeyring ? owner_of_keyring(folder) : cluster;
+    if (owner != cluster && owner != ClusterId()) HELIO_TRY(set_keyring_aside(folder));
     HELIO_TRY(replace_whole_file(folder / name_of(part),
                                  with_checksum(kKeptMark, encode(KeptFile{cluster, bytes})), kPrivateFile));
     return sync_path(folder);
@@ -82,15 +119,13 @@ KeptStore::~KeptStore() {
   shared_->closed.notify_all();
 }
 
-KeptRecords KeptStore::read() const {
+KeptRecords KeptStore::read(bool may_have_run_0_5) const {
+  const ClusterId cluster = shared_->cluster;
   KeptRecords records;
-  for (const KeptPart part : all_values<KeptPart>()) {
-    const std::filesystem::path path = shared_->folder / name_of(part);
-    if (access(path.c_str(), F_OK) != 0 && (errno == ENOENT || errno == ENOTDIR)) continue;
-    Result<std::string> bytes = read_kept_file(path, shared_->cluster);
-    if (!bytes) log_line(name_of(part), bytes.error().message);
-    records[part] = bytes ? KeptRecord{*std::move(bytes)} : KeptRecord{.damaged = true};
-  }
+  for (const KeptPart part : all_values<KeptPart>())
+    records[part] = read_kept_record(shared_->folder / name_of(part), cluster, may_have_run_0_5);
+  if (KeptRecord& keyring = records[KeptPart::kKeyring]; keyring.bytes.empty() && !keyring.damaged)
+    keyring = read_kept_record(keyring_aside(shared_->folder, cluster), cluster, false);
   return records;
 }
 

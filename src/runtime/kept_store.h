@@ -22,8 +22,9 @@ class KeptStore {
   KeptStore& operator=(const KeptStore&) = delete;
   ~KeptStore();
 
-  // What another cluster has left in the folder counts as nothing.
-  [[nodiscard]] KeptRecords read() const;
+  // What another cluster has left in the folder counts as nothing. A keyring of 0.5.0 names no cluster, and
+  // is taken for this one's if it may be.
+  [[nodiscard]] KeptRecords read(bool may_have_run_0_5) const;
   // Tries until the bytes are durable, or later ones take their place.
   void replace(KeptPart part, std::string bytes);
 
@@ -31,5 +32,9 @@ class KeptStore {
   struct Shared;  // With the thread that writes, which a hung disk may keep beyond the store's end.
   std::shared_ptr<Shared> shared_;
 };
+
+// Takes the keyring out of a data folder. If it names a cluster, that one finds it again on its return, so
+// that it keeps its revocations.
+Result<> set_keyring_aside(const std::filesystem::path& folder);
 
 }  // namespace heliostat

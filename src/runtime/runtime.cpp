@@ -34,6 +34,7 @@ Result<std::unique_ptr<Runtime>> Runtime::create(const Cluster& cluster, NodeId 
   raise_descriptor_limit();
   std::unique_ptr<Runtime> made(new Runtime(self));
   Runtime& runtime = *made;
+  runtime.may_have_run_0_5_ = cluster.site->may_have_run_0_5;
   runtime.transport_ = HELIO_TRY(Transport::create(runtime.loop_, cluster, self, needed, connections));
   runtime.keyrings_.emplace(cluster, self, *runtime.transport_);
   runtime.keyrings_->on_news = [&runtime] { runtime.tick_at_ = kAtOnce; };
@@ -71,7 +72,7 @@ KeptRecords Runtime::open_store(const std::filesystem::path& folder, ClusterId c
   store_.emplace(folder, cluster, [this](KeptPart part, std::string bytes) {
     post([this, part, bytes = std::move(bytes)] { node_->kept(clock_now(), part, bytes); });
   });
-  KeptRecords records = store_->read();
+  KeptRecords records = store_->read(may_have_run_0_5_);
   keyrings_->open(records[KeptPart::kKeyring]);
   return records;
 }

@@ -95,6 +95,7 @@ class Runtime {
   HomeCores cores_;
   EventLoop loop_;
   std::unique_ptr<Transport> transport_;
+  bool may_have_run_0_5_ = true;  // As in Site.
   std::unique_ptr<DataFolder> disk_;
   std::optional<KeptStore> store_;
   std::optional<KeyringExchange> keyrings_;

@@ -166,3 +166,51 @@ def test_replicas_that_are_put_back_revive_no_token_however_many_were_revoked_si
     issue(rig, "bo")
     await_metrics(rig, "bo", 200, REPLICAS + OTHERS)
     await_metrics(rig, "first", 401, REPLICAS + OTHERS)
+
+
+def test_a_folder_that_adopts_its_log_back_has_its_revocations_and_restores_its_tokens(heliostat, local, tmp_path):
+    def move_data(source, target):
+        heliostat("down", "--cluster", source)
+        shutil.rmtree(target / "data", ignore_errors=True)
+        (source / "data").rename(target / "data")
+        for replica in range(3):
+            heliostat("replica", "adopt", replica, "--cluster", target)
+        heliostat("up", "--cluster", target)
+
+    heliostat("credential", "issue", "ana", "--out", "ana")
+    heliostat("credential", "revoke", "operator")
+    heliostat("credential", "issue", "the-marker", "--out", "marker", "--token-file", "ana")
+    heliostat("backup", "saved", "--token-file", "ana")
+    await_kept(local, b"the-marker")
+    heliostat("down")
+    new = tmp_path / "new"
+    try:
+        heliostat("up", "--fabric", "f.toml", "--cluster", new)
+        heliostat("down", "--cluster", new)
+        move_data(local, new)
+        heliostat("credential", "issue", "of-the-second", "--out", "second", "--cluster", new)
+        for kept in new.glob("data/*/keyring"):
+            wait_until(lambda: b"of-the-second" in kept.read_bytes())
+        move_data(new, local)
+    finally:
+        heliostat("down", "--cluster", new)
+    assert "revoked" in heliostat("schedule", "pause", status=1).stderr
+    heliostat("restore", "saved", "--undo-later")
+    heliostat("schedule", "pause", "--token-file", "ana")
+    heliostat("schedule", "pause", "--token-file", "second", status=1)
+
+
+def test_a_forced_resume_passes_over_the_revoked_key_of_a_removed_replica(rig):
+    file = rig.folder / "cluster.toml"
+    listed = file.read_text()
+    rig.start("controller:3")
+    wait_until(lambda: rig.metric("controller:3", "") is not None)
+    rig.heliostat("replica", "add", 3)
+    rig.heliostat("replica", "remove", 0)
+    rig.heliostat("credential", "revoke", "controller:0")
+    rig.heliostat("credential", "issue", "later", "--out", rig.folder / "credentials" / "later.token")
+    await_code(rig, "later", 200, ["controller:1"])
+    file.write_text(listed)  # As in a folder that those commands were not run in.
+    rig.kill("controller:0", "controller:2", "controller:3")
+    rig.heliostat("replica", "force-resume", 0, 2, 3)
+    rig.status_when(lambda status: status["accepting_schedules"])

@@ -140,3 +140,19 @@ def test_a_backup_whose_oldest_request_ids_are_forgotten_undoes_no_undrain(helio
         assert json.loads(heliostat("status", "--json").stdout)["drains"] == []
     finally:
         heliostat("down")
+
+
+def test_a_clone_that_is_copied_over_its_data_has_only_its_own_credentials(heliostat, stored, binary, tmp_path):
+    heliostat("cluster", "clone", "new", "--replicas", 3)
+    new = tmp_path / "new"
+    for keyring in tmp_path.glob("heliostat-cluster/data/controller-*/keyring"):
+        shutil.copy(keyring, new / "data" / keyring.parent.name)
+    (new / "nodes.json").write_text("[]")
+    rig = Rig(heliostat, binary, new)
+    try:
+        rig.start("controller:0")
+        wait_until(lambda: rig.curl("/metrics", holder="viewer").code == 200)
+        token = (tmp_path / "ana-2.token").read_text().strip()
+        assert rig.curl("/metrics", "-H", f"Authorization: Bearer {token}", holder=None).code == 401
+    finally:
+        rig.close()

@@ -1,4 +1,5 @@
 #include <boost/algorithm/string/replace.hpp>
+#include <thread>
 
 #include "live/live_fixture.h"
 #include "runtime/cluster/credentials.h"
@@ -22,6 +23,17 @@ class ClusterFileTest : public NetworkTest {
 
   std::string original_ = must(read_whole_file(cluster_.folder / "cluster.toml"));
 };
+
+TEST_F(ClusterFileTest, ARefreshedAddressBookHasReadTheFileThoughNobodyHasDialled) {
+  const auto first_answer_is_fresh = [&] {
+    const AddressBook book(cluster_.folder / "cluster.toml");
+    std::this_thread::sleep_for(1s);
+    book.refresh();
+    return book.find(kSwitch).has_value();
+  };
+  // On a busy machine, the read may count as hung.
+  EXPECT_TRUE(first_answer_is_fresh() || first_answer_is_fresh() || first_answer_is_fresh());
+}
 
 TEST_F(ClusterFileTest, LoadsWhatWasWrittenAndListensOnLoopback) {
   const Cluster loaded = must(load_cluster(cluster_.folder / "cluster.toml"));

@@ -26,7 +26,7 @@ class KeptStores : public FolderTest {
     durable.get_future().wait();
   }
 
-  KeptRecords read(ClusterId cluster = kOurs) { return KeptStore(data_, cluster, nullptr).read(); }
+  KeptRecords read(ClusterId cluster = kOurs) { return KeptStore(data_, cluster, nullptr).read(true); }
 
   std::filesystem::path data_ = folder_ / "data";
 };
@@ -65,6 +65,7 @@ TEST_F(KeptStores, ReadsTheKeyringOfAnEarlierRelease) {
   must(make_private_folder(data_));
   must(replace_whole_file(data_ / "keyring", with_checksum("heliostat keyring 1", "old"), kPrivateFile));
   EXPECT_EQ(read()[KeptPart::kKeyring].bytes, "old");
+  EXPECT_EQ(KeptStore(data_, kOurs, nullptr).read(false)[KeptPart::kKeyring].bytes, "");
 }
 
 }  // namespace

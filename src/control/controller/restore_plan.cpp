@@ -246,6 +246,8 @@ Result<RestorePlan> plan_restore(const Site& site, const CommittedState& state, 
   }
   if (!earlier && !foreign && (backup.origin || may_be_ours(site, present, backup)))
     take_credentials(present, backup, plan);
+  // A log that has had its requests may lack its credentials, as after an adoption.
+  if (earlier && !foreign && backup.origin) plan.entry.keyring = backup.keyring;
   note_credentials(present, backup, plan);
 
   const SavedOrders orders =
