@@ -67,7 +67,7 @@ TEST_F(ExporterFaultsTest, NamesTheRecordWhoseTimeIsWrong) {
 }
 
 TEST_F(ExporterFaultsTest, AStoppedClockIsWrongEvenInMostRecords) {
-  Records records = {{}, {.start = 1s}};
+  Records records = {{}, {.start = 1s, .bytes = 2000}};
   for (int port = 1; port <= 5; ++port) records.push_back({.start = -900 * 24h, .src_port = port});
   expect_wrong(kNfdump, text_of(kNfdump, records), "in:4: the record starts 900.0 days before", SizeIs(2));
 }

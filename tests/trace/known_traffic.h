@@ -35,17 +35,16 @@ struct KnownExporter {
   bool restarts = true;  // If the recording's counters do.
 };
 
-// One recording, drawn from a seed.
+// One recording, drawn from a seed. With `on_the_edge`, connections start in the last millisecond of a second.
 struct KnownTraffic {
-  explicit KnownTraffic(std::uint64_t seed) : random(seed) {
+  explicit KnownTraffic(std::uint64_t seed, bool on_the_edge = false) : random(seed) {
     const Duration interval = pick<Duration>({200ms, 1s, 1s, 2s, 5s, 60s});
     style = static_cast<RecordStyle>(random.below(4));
     if (style == RecordStyle::kTotals) fault = static_cast<CounterFault>(random.below(3));
     if (random.chance(0.4)) copying = static_cast<Copying>(random.below(4));
     named = random.chance(0.5);
     // Rounding leaves no way to tell brief records that follow one another, or samples, from copies.
-    whole_starts =
-        interval >= 2s && (copying != Copying::kEachInterface || interval >= 60s) && random.chance(0.4);
+    whole_starts = interval >= 2s && random.chance(0.4);
     whole_ends = whole_starts && interval >= 5s && copying == Copying::kNone && random.chance(0.5);
     jitter = pick<Duration>({0s, interval / 100});
     counts_follow_jitter = random.chance(0.5);
@@ -54,6 +53,7 @@ struct KnownTraffic {
     const bool steady = random.chance(0.5);
     for (std::int64_t left = random.between(1, 4); left > 0; --left) add_connection(interval, steady);
     for (std::size_t port = 0; port < connections.size(); ++port) {
+      if (on_the_edge) connections[port].start += 999ms - connections[port].start % 1s;
       for (std::size_t exporter = 0; exporter < exporters.size(); ++exporter)
         export_connection(port, exporter);
     }

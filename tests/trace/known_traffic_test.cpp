@@ -40,8 +40,8 @@ class KnownTrafficTest : public ImportTest {
   }
 
   // Every other user gives --counters unasked.
-  void expect_true_bytes(int seed) {
-    KnownTraffic traffic(seed);
+  void expect_true_bytes(int seed, bool on_the_edge = false) {
+    KnownTraffic traffic(seed, on_the_edge);
     options_ = {.map = map_};
     if (seed % 2 == 0) answer("--counters", traffic);
     const Result<ImportReport> report = import_as_told(traffic);
@@ -65,19 +65,38 @@ TEST_F(KnownTrafficTest, TellsApartUnnamedExportersWhoseStartsAreRoundedToDiffer
   for (const int seed : {6171, 22591}) expect_true_bytes(seed);
 }
 
-// Expected to fail: bug 262.
-TEST_F(KnownTrafficTest, TellsApartUnnamedExportersThatEachAddAFinalTotal) {
-  EXPECT_NONFATAL_FAILURE(expect_true_bytes(18908), "seed 18908 has");
+TEST_F(KnownTrafficTest, GivesTheTrueBytesOfConnectionsThatStartAsASecondEnds) {
+  for (int seed = 1; seed <= 500; ++seed) expect_true_bytes(seed, true);
+  for (const int seed : {1337, 2415, 3418, 3511, 3557}) expect_true_bytes(seed, true);
 }
 
-// Expected to fail: bug 314.
+TEST_F(KnownTrafficTest, TellsApartUnnamedExportersThatEachAddAFinalTotal) {
+  for (const int seed : {8383, 15547, 17000, 18908, 35971}) expect_true_bytes(seed);
+}
+
+// Expected to fail: bug 262.
+TEST_F(KnownTrafficTest, TellsApartUnnamedViewsOfAFlowWithinOneSecond) {
+  EXPECT_NONFATAL_FAILURE(expect_true_bytes(70809), "seed 70809 has");
+}
+
 TEST_F(KnownTrafficTest, ACopyWhoseStartIsRoundedToTheNextSecondCountsOnce) {
-  options_ = {.map = map_, .repeats = Repeats::kSkip};
-  import_rows(ImportFormat::kNfdump,
-              "ts,td,pr,sa,sp,da,dp,ibyt,ra\n"
-              "1700000000,4,6,10.0.1.1,5,10.0.2.1,443,1000,192.0.2.1\n"
-              "1700000001,4,6,10.0.1.1,5,10.0.2.1,443,1000,192.0.2.1\n");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(report_.kept.bytes, Bytes(1000)), "report_.kept.bytes");
+  const auto twice = [](double seconds) {
+    return fmt::format(
+        "ts,td,pr,sa,sp,da,dp,ibyt,ra\n"
+        "1700000000,{0},6,10.0.1.1,5,10.0.2.1,443,1000,192.0.2.1\n"
+        "1700000001,{0},6,10.0.1.1,5,10.0.2.1,443,1000,192.0.2.1\n",
+        seconds);
+  };
+  for (const double seconds : {0.01, 1.0, 1.9, 2.0, 4.0}) {
+    const bool may_follow = seconds < 2;
+    options_ = {.map = map_};
+    EXPECT_EQ(refusal(try_import(ImportFormat::kNfdump, twice(seconds))).contains("--repeats"), may_follow) << seconds;
+    for (const Repeats repeats : {Repeats::kSkip, Repeats::kKeep}) {
+      options_.repeats = repeats;
+      import_rows(ImportFormat::kNfdump, twice(seconds));
+      EXPECT_EQ(report_.kept.bytes, Bytes(may_follow && repeats == Repeats::kKeep ? 2000 : 1000)) << seconds;
+    }
+  }
 }
 
 TEST_F(KnownTrafficTest, ASampledCounterWrapsBeforeItsRateIsApplied) {

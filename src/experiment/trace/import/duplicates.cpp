@@ -9,6 +9,7 @@ namespace heliostat {
 namespace {
 
 constexpr Duration kSampleSilence = 60s;  // A flow can live this long between two samples of it.
+constexpr std::int64_t kMostBlend = 80;  // Readings that differ by one part in this only mix like views.
 constexpr std::size_t kMaxEpisodeSightings = std::size_t{1} << 20;
 
 // What one observer saw of an episode.
@@ -106,6 +107,38 @@ class CoveredTimes {
   std::vector<Stretch> stretches_;  // In order, with pauses between them.
 };
 
+// Calls `take(sighting, counts)` for each, until that fails.
+Result<> judge_sightings(std::span<Sighting> by_observer, auto&& take) {
+  CoveredTimes covered;
+  boost::container::small_vector<const Sighting*, 8> kept;
+  for (const Account& account : accounts_of(by_observer)) {
+    covered.add({kept.data(), kept.size()});
+    kept.clear();
+    // An exporter on the same path may bridge a pause with one record. One on another path fills it.
+    const bool on_other_path = std::ranges::all_of(account.sightings, [&](const Sighting& sighting) {
+      return sighting.names_exporter() && !covered.overlap(sighting);
+    });
+    for (const Sighting& sighting : account.sightings) {
+      const Duration middle = sighting.row.start + sighting.row.duration / 2;
+      const bool fills_pauses = on_other_path && sighting.row.duration > 0s;  // Samples always leave some.
+      const bool counts = sighting.row.bytes > Bytes(0) &&
+                          !(fills_pauses ? covered.hold(middle) : covered.surround(middle));
+      HELIO_TRY(take(sighting, counts));
+      if (counts) kept.push_back(&sighting);
+    }
+  }
+  return {};
+}
+
+Bytes bytes_that_count(std::span<Sighting> by_observer) {
+  Bytes sum;
+  std::ignore = judge_sightings(by_observer, [&](const Sighting& sighting, bool counts) -> Result<> {
+    if (counts) sum = std::min(sum + sighting.row.bytes, kMaxTraceBytes);
+    return {};
+  });
+  return sum;
+}
+
 }  // namespace
 
 Result<> DuplicateFilter::add(const Sighting& sighting) {
@@ -164,8 +197,9 @@ Result<> DuplicateFilter::flush() {
     HELIO_TRY(intake_.keep(episode_.front().row));
   } else {
     observed_ = episode_;
-    if (const auto doubt = infer_observers(observed_, intake_.options().repeats)) return stop_at(*doubt);
+    if (const auto doubt = infer_observers(observed_, intake_.options().repeats, Preference::kFirst)) return stop_at(*doubt);
     if (HELIO_TRY(resolve_overlaps())) {
+      HELIO_TRY(check_other_reading());
       HELIO_TRY(keep_best_observers());
     } else {
       for (const Sighting& sighting : episode_) HELIO_TRY(postponed_.add(sighting));
@@ -176,15 +210,35 @@ Result<> DuplicateFilter::flush() {
   return {};
 }
 
+// Past check_counters(), an exporter's counts are increments wherever that matters.
+Counters DuplicateFilter::counters() const {
+  return intake_.options().counters.value_or(exporters_known_ ? Counters::kIncrements : Counters::kTotals);
+}
+
+Result<> DuplicateFilter::check_other_reading() {
+  const auto of_second = std::ranges::find_if(observed_, [](const Sighting& each) {
+    return !each.names_exporter() && each.observer != kUnknownObserver;
+  });
+  if (of_second == observed_.end()) return {};
+  std::vector<Sighting> other = episode_;
+  if (infer_observers(other, intake_.options().repeats, Preference::kNearest)) return {};
+  Overlaps ignored;
+  for_each_observer(other, [&](std::span<Sighting> records) {
+    remove_overlaps(records, counters(), intake_.options(), ignored);
+  });
+  const Bytes kept = bytes_that_count(observed_);
+  const Bytes others = bytes_that_count(other);
+  if (std::max(kept, others) - std::min(kept, others) <= kept / kMostBlend) return {};
+  return stop_at({RecordInDoubt::Kind::kTangle, of_second->row});
+}
+
 Result<bool> DuplicateFilter::resolve_overlaps() {
   const std::optional<Counters> given = intake_.options().counters;
-  // Past check_counters(), an exporter's counts are increments wherever that matters.
-  const Counters counters = given.value_or(exporters_known_ ? Counters::kIncrements : Counters::kTotals);
   OverlapOutcome all;
   for_each_observer(observed_, [&](std::span<Sighting> records) {
     const std::uint64_t exporter =
         records.front().names_exporter() ? records.front().observer : kUnknownObserver;
-    const OverlapOutcome outcome = remove_overlaps(records, counters, intake_.options(), overlaps_[exporter]);
+    const OverlapOutcome outcome = remove_overlaps(records, counters(), intake_.options(), overlaps_[exporter]);
     all.counters_mattered |= outcome.counters_mattered;
     if (!all.doubt) all.doubt = outcome.doubt;
   });
@@ -198,28 +252,11 @@ Result<> DuplicateFilter::keep_best_observers() {
     intake_.report().skipped[SkipCause::kDuplicate].bytes += std::max(sighting.repeated, Bytes(0));
     HELIO_TRY(intake_.count_bytes(sighting.row, std::max(Bytes(0) - sighting.repeated, Bytes(0))));
   }
-  CoveredTimes covered;
-  boost::container::small_vector<const Sighting*, 8> kept;
-  for (const Account& account : accounts_of(observed_)) {
-    covered.add({kept.data(), kept.size()});
-    kept.clear();
-    // An exporter on the same path may bridge a pause with one record. One on another path fills it.
-    const bool on_other_path = std::ranges::all_of(account.sightings, [&](const Sighting& sighting) {
-      return sighting.names_exporter() && !covered.overlap(sighting);
-    });
-    for (const Sighting& sighting : account.sightings) {
-      const Duration middle = sighting.row.start + sighting.row.duration / 2;
-      const bool fills_pauses = on_other_path && sighting.row.duration > 0s;  // Samples always leave some.
-      if (sighting.row.bytes == Bytes(0) ||
-          (fills_pauses ? covered.hold(middle) : covered.surround(middle))) {
-        intake_.skip(SkipCause::kDuplicate, sighting.row.bytes);
-        continue;
-      }
-      HELIO_TRY(intake_.keep(sighting.row));
-      kept.push_back(&sighting);
-    }
-  }
-  return {};
+  return judge_sightings(observed_, [&](const Sighting& sighting, bool counts) -> Result<> {
+    if (counts) return intake_.keep(sighting.row);
+    intake_.skip(SkipCause::kDuplicate, sighting.row.bytes);
+    return {};
+  });
 }
 
 }  // namespace heliostat

@@ -36,6 +36,9 @@ class DuplicateFilter {
   [[nodiscard]] Result<> stop_at(const RecordInDoubt& doubt) const;
   // Takes out of each observer's records what it had counted before. False if that has to wait.
   Result<bool> resolve_overlaps();
+  // Stops if sharing out the unnamed records another way would give other traffic.
+  Result<> check_other_reading();
+  [[nodiscard]] Counters counters() const;
   Result<> keep_best_observers();
 
   ImportIntake& intake_;

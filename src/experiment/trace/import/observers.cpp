@@ -14,6 +14,48 @@ bool is_identical(const Sighting& a, const Sighting& b) {
   return a.row.start == b.row.start && a.end() == b.end() && a.row.bytes == b.row.bytes;
 }
 
+// The two starts of a record that was exported twice may be rounded to different seconds. `equals` differ only
+// in their starts, and are in order of those. Returns one that may as well follow the one before it.
+const Sighting* align_rounded_copies(std::span<Sighting> equals, std::optional<Repeats> repeats) {
+  const Sighting* in_doubt = nullptr;
+  for (auto first = equals.begin(); first != equals.end();) {
+    auto last = std::adjacent_find(first, equals.end(), [](const Sighting& a, const Sighting& b) {
+      return b.row.start > a.row.start + 1s;
+    });
+    const std::span row(first, last == equals.end() ? last : last + 1);
+    first += std::ssize(row);
+    const Duration from = row.front().row.start;
+    const std::int64_t steps = (row.back().row.start - from) / 1s;
+    // Three or more that fit one after another are a stream's.
+    const bool may_follow = row.front().row.duration * steps < 1s * (steps + 1);
+    if (steps == 0 || (may_follow && (steps > 1 || repeats == Repeats::kKeep))) continue;
+    if (may_follow && !repeats) in_doubt = &row.back();
+    for (Sighting& each : row) each.row.start -= (each.row.start - from) % 2s;
+  }
+  return in_doubt;
+}
+
+// Of named records. An unnamed one that overlaps its copy is taken for another exporter's.
+std::optional<RecordInDoubt> align_rounded_starts(std::span<Sighting> records, std::optional<Repeats> repeats) {
+  const auto is_whole = [](const Sighting& each) { return each.has_ports() && each.row.start % 1s == 0s; };
+  if (!std::ranges::all_of(records, is_whole)) return std::nullopt;
+  const auto likeness = [](const Sighting& each) {
+    return std::tuple(each.observer, each.row.duration, each.row.bytes);
+  };
+  std::ranges::sort(records, {}, [&](const Sighting& each) {
+    return std::tuple(likeness(each), each.row.start, each.row.line);
+  });
+  std::optional<RecordInDoubt> doubt;
+  while (!records.empty()) {
+    const std::span<Sighting> equals = std::ranges::equal_range(records, likeness(records.front()), {}, likeness);
+    records = records.subspan(equals.size());
+    if (equals.front().row.duration == 0s) continue;  // Samples are alike by chance.
+    const Sighting* record = align_rounded_copies(equals, repeats);
+    if (record != nullptr && !doubt) doubt = {RecordInDoubt::Kind::kRepeat, record->row};
+  }
+  return doubt;
+}
+
 // An exporter that records a packet on each of two interfaces may date it twice.
 void align_starts(std::span<Sighting> named) {
   for (std::size_t index = 1; index < named.size(); ++index) {
@@ -31,8 +73,8 @@ void align_starts(std::span<Sighting> named) {
 // Of records that name no exporter, which are in order of start and end.
 class ObserverFinder {
  public:
-  ObserverFinder(std::span<Sighting> records, std::optional<Repeats> repeats)
-      : records_(records), repeats_(repeats), rounded_(std::ranges::all_of(records, [](const Sighting& each) {
+  ObserverFinder(std::span<Sighting> records, std::optional<Repeats> repeats, Preference preference)
+      : records_(records), repeats_(repeats), preference_(preference), rounded_(std::ranges::all_of(records, [](const Sighting& each) {
           return each.row.start % 1s == 0s;
         })) {}
 
@@ -44,7 +86,7 @@ class ObserverFinder {
       for (Sighting& record : run) {
         if (&record == run.data() || (!updates && !is_identical(record, *latest_[observer]))) {
           observer = observer_of(record);
-          ++runs_of_[observer];
+          if (++runs_of_[observer] > 1) overlap_of_[observer] = latest_[observer]->end() - record.row.start;
         }
         latest_[observer] = &record;
         record.observer = 2 * observer;
@@ -116,10 +158,22 @@ class ObserverFinder {
              !repeats(before, record);
     };
     const std::size_t exact = first_that([&](const Sighting* before) {
-      return before != nullptr && before->end() == record.row.start && follows(*before);
+      if (before == nullptr) return false;
+      // An exporter may add the same lag to every end.
+      const Duration overlap = before->end() - record.row.start;
+      const bool as_usual = overlap > 0s && end_together(overlap, 0s) && !rounded_ && overlap == overlap_of_[before->observer / 2];
+      return as_usual ? !repeats(*before, record) : overlap == 0s && follows(*before);
     });
     if (exact + 1 < latest_.size()) return exact;
-    return first_that([&](const Sighting* before) { return before == nullptr || follows(*before); });
+    std::size_t chosen = first_that([&](const Sighting* before) { return before == nullptr || follows(*before); });
+    if (preference_ == Preference::kFirst) return chosen;
+    const auto gap = [&](std::size_t observer) {
+      return std::chrono::abs(latest_[observer]->end() - record.row.start);
+    };
+    for (std::size_t other = chosen + 1; other < latest_.size() && latest_[other] != nullptr; ++other) {
+      if (gap(other) < gap(chosen) && follows(*latest_[other])) chosen = other;
+    }
+    return chosen;
   }
 
   // Two views of a brief flow need not overlap, as the exporters' clocks differ.
@@ -131,7 +185,7 @@ class ObserverFinder {
         before.row.duration >= 100ms && (gap <= usual_gap || runs_of_[before.observer / 2] > 1);
     // Or they may have rounded one start to different seconds.
     const bool straddles =
-        rounded_ && row.start - before.row.start == 1s && std::chrono::abs(before.row.duration - 1s) > 100ms;
+        rounded_ && row.start - before.row.start == 1s && (std::chrono::abs(before.row.duration - 1s) > 100ms || row.duration == 0s);
     if ((goes_on && !straddles) || !alike(row.bytes, before.row.bytes) ||
         row.start - before.row.start > kClockSlack)
       return false;
@@ -141,21 +195,25 @@ class ObserverFinder {
 
   std::span<Sighting> records_;
   std::optional<Repeats> repeats_;
+  Preference preference_;
   bool rounded_;  // Every start is a whole second.
   std::array<const Sighting*, kMaxInferredObservers> latest_{};
   std::array<std::size_t, kMaxInferredObservers> runs_of_{};
+  std::array<Duration, kMaxInferredObservers> overlap_of_{};  // Between its last two records.
   std::optional<RecordInDoubt> doubt_;
 };
 
 }  // namespace
 
-std::optional<RecordInDoubt> infer_observers(std::span<Sighting> records, std::optional<Repeats> repeats) {
+std::optional<RecordInDoubt> infer_observers(std::span<Sighting> records, std::optional<Repeats> repeats, Preference preference) {
+  const auto named_ones = std::ranges::partition(records, [](const Sighting& each) { return each.observer == kUnknownObserver; });
+  if (const std::optional<RecordInDoubt> doubt = align_rounded_starts(named_ones, repeats)) return doubt;
   std::ranges::sort(records, {}, [](const Sighting& each) {
     return std::tuple(each.observer, each.row.start, each.end(), each.row.bytes, each.row.line);
   });
   const auto named = std::ranges::upper_bound(records, kUnknownObserver, {}, &Sighting::observer);
   align_starts({named, records.end()});
-  const std::optional<RecordInDoubt> doubt = ObserverFinder({records.begin(), named}, repeats).run();
+  const std::optional<RecordInDoubt> doubt = ObserverFinder({records.begin(), named}, repeats, preference).run();
   std::ranges::sort(records, {}, [](const Sighting& each) {
     return std::tuple(each.observer, each.end(), each.row.duration, each.row.bytes, each.row.line);
   });

@@ -93,7 +93,7 @@ class OverlapRemover {
     if (instant_ && instant_->start > row.start && row.bytes == covered->bytes + instant_->bytes)
       added = Bytes(0);
     if (totals_ && !seems && row.start % 1s == 0s && added > Bytes(0))
-      total_ = {.start = row.start, .end = record.end(), .rest = added, .of_several = covered->pieces > 1};
+      total_ = {.start = row.start, .end = record.end(), .rest = added, .of_several = covered->pieces > 1 || later_bytes(record) == added};
     record.row.bytes = added;
     record.repeated = row.bytes - added;
     if (!seems && row.start == covered->start && further > 0s)
@@ -142,14 +142,30 @@ class OverlapRemover {
            (row.bytes < covered.stated && !may_have_wrapped(record, covered));
   }
 
-  [[nodiscard]] bool has_rest_after(const Sighting& record, const Counted& covered) const {
+  [[nodiscard]] std::span<const Sighting> few_from(const Sighting& record) const {
     constexpr std::size_t kMostLookedAt = 8;
     const std::span<const Sighting> next =
         records_.subspan(static_cast<std::size_t>(&record - records_.data()));
-    return std::ranges::any_of(next.first(std::min(next.size(), kMostLookedAt)), [&](const Sighting& rest) {
+    return next.first(std::min(next.size(), kMostLookedAt));
+  }
+
+  [[nodiscard]] bool has_rest_after(const Sighting& record, const Counted& covered) const {
+    return std::ranges::any_of(few_from(record), [&](const Sighting& rest) {
       return rest.row.start > record.row.start && rest.end() < record.end() + 1s &&
              covered.bytes + rest.row.bytes == record.row.bytes;
     });
+  }
+
+  // Of the records that begin after a total does, and only seem to end after it. Copies count once.
+  [[nodiscard]] Bytes later_bytes(const Sighting& total) const {
+    Bytes sum;
+    std::pair<Duration, Bytes> last;
+    for (const Sighting& part : few_from(total)) {
+      const std::pair mark(part.row.start, part.row.bytes);
+      if (part.row.start > total.row.start && part.end() < total.end() + 1s && std::exchange(last, mark) != mark)
+        sum += part.row.bytes;
+    }
+    return sum;
   }
 
   // With such starts, a connection's last records can also seem to end after its total.
