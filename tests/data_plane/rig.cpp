@@ -33,7 +33,7 @@ struct Rig::Host final : UplinkPorts, ArrivalListener {
 
   [[nodiscard]] const Outages& outages() const override { return rig.announced_; }
   [[nodiscard]] const Outages& failures() const override { return rig.failures_; }
-  [[nodiscard]] Duration clock_ahead(SpineId /*spine*/) const override { return ahead; }
+  [[nodiscard]] ClockOffset clock(SpineId /*spine*/) const override { return offset; }
   [[nodiscard]] Time now() const { return rig.now_ + ahead; }
   Traffic& traffic_for(SpineId spine) override { return pending[spine]; }
   // A pair that the step before named, and this one does not, is recorded with no bytes.
@@ -56,6 +56,7 @@ struct Rig::Host final : UplinkPorts, ArrivalListener {
   Time feeder_due;
   Time due;
   Duration ahead{};
+  ClockOffset offset;
   bool halted = false;
 };
 
@@ -173,7 +174,27 @@ void Rig::halt(HostId host) {
   hosts_[host]->halted = true;
 }
 
-void Rig::set_clock(HostId host, Duration ahead) { hosts_[host]->ahead = ahead; }
+void Rig::set_clock(HostId host, Duration ahead) {
+  hosts_[host]->ahead = ahead;
+  hosts_[host]->offset = {};
+  hosts_[host]->offset.note(hosts_[host]->now(), now_);
+}
+
+void Rig::jump_clock(HostId id, Duration forward) {
+  Host& host = *hosts_[id];
+  host.offset.note(host.now(), now_ + spines_ahead_);
+  host.ahead += forward;
+  host.offset.note(host.now(), now_ + spines_ahead_);
+  host.due = now_;
+}
+
+void Rig::jump_spine_clocks(Duration forward) {
+  for (const auto& host : hosts_) {
+    host->offset.note(host->now(), now_ + spines_ahead_);
+    host->offset.note(host->now(), now_ + spines_ahead_ + forward);
+  }
+  spines_ahead_ += forward;
+}
 
 const DataPlane& Rig::plane_of(int tor) const { return hosts_[site_.layout.host_of(TorId(tor))]->plane; }
 

@@ -61,6 +61,9 @@ class Rig {
   void halt(HostId host);
   // Before the host has had any traffic.
   void set_clock(HostId host, Duration ahead);
+  // The hosts learn of it at once. A host's jump must be over 20 s. The link model's clock stays.
+  void jump_clock(HostId id, Duration forward);
+  void jump_spine_clocks(Duration forward);
   // Whether the link model's answers are lost from now on.
   void lose_answers(bool lose) { loses_answers_ = lose; }
   // The feeders do not run until then.
@@ -105,6 +108,7 @@ class Rig {
   Time trace_start_;
   Time now_ = trace_start_ - 1ms;
   Time stalled_until_;
+  Duration spines_ahead_{};
   Ledger ledger_;  // One for all.
   EventLog events_;
   Outages dead_;

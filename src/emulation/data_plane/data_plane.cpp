@@ -69,6 +69,12 @@ struct DataPlane::Parts {
     reporter.note(now, batch);
   }
 
+  // A buffer's peak is that of the latest replay.
+  void notice_feed(std::uint64_t feed) {
+    if (std::exchange(last_feed, feed) == feed || ingress.feed(feed)) return;
+    for (Sender& each : senders) each.restart_peak();
+  }
+
   // For how long a ToR waits for a feed that said more would follow.
   [[nodiscard]] Duration patience() const {
     return site.fabric.control.quiet_after + site.fabric.data_plane.longest_step();
@@ -144,6 +150,7 @@ struct DataPlane::Parts {
   TorId first;
   UplinkPorts& ports;
   bool knows_outages = false;
+  std::uint64_t last_feed = 0;
   ByteTimeline timeline;
   Grain grain;
   Paths paths;
@@ -171,6 +178,7 @@ void DataPlane::serve(Time now, NodeId client, IngressRequest request, Outbox& o
                  [&](IngressHello& hello) { reply(parts_->ingress.greet(now, hello)); },
                  [&](ArrivalBatch& batch) {
                    const bool wants_answer = batch.wants_answer;
+                   parts_->notice_feed(batch.feed);
                    const ArrivalAck ack = parts_->ingress.accept(
                        now, std::move(batch), [&](const ArrivalBatch& taken) { parts_->take(now, taken); });
                    if (wants_answer || !ack.known) reply(ack);
@@ -191,7 +199,7 @@ void DataPlane::client_left(NodeId client) { parts_->probes.client_left(client);
 
 void DataPlane::arrive(Time now, SpineId spine, Traffic traffic, Outbox& out) {
   parts_->learn_outages(now);
-  parts_->receivers.arrive(now, parts_->ports.clock_ahead(spine), traffic);
+  parts_->receivers.arrive(now, parts_->ports.clock(spine), traffic);
   for (LoadAnswer& answer : traffic.load_answers) {
     if (spine != parts_->paths.first_spine()) continue;
     parts_->hear(now, answer);

@@ -8,6 +8,10 @@ namespace {
 constexpr std::size_t kHopsBetweenShortcuts = 16;
 constexpr std::size_t kMostUnannouncedHops = 8;
 
+Duration stated_offset(const ClockOffset& clock, Time at) {
+  return std::clamp(clock.offset_at(at), -kMostClockAhead, kMostClockAhead);
+}
+
 }  // namespace
 
 Dispatcher::Dispatcher(const Site& site, HostId host, const Grain& grain, Paths& paths, UplinkPorts& ports,
@@ -42,7 +46,7 @@ void Dispatcher::send(TorId src, Path path, Cargo cargo) {
 // failure must not lose it.
 void Dispatcher::send(FlowNote note) {
   const auto post = [&](SpineId spine, FlowNote copy) {
-    copy.clock_ahead = ports_.clock_ahead(spine);
+    copy.clock_ahead = stated_offset(ports_.clock(spine), copy.until);
     batcher_[spine].flow_notes.push_back(std::move(copy));
   };
   const std::optional<SpineId> first = paths_.spine_that_reaches(note.dst);
@@ -54,7 +58,7 @@ void Dispatcher::send(FlowNote note) {
 void Dispatcher::send(CircuitNote note) {
   const std::optional<SpineId> spine = paths_.spine_that_reaches(note.dst);
   if (!spine) return;
-  note.clock_ahead = ports_.clock_ahead(*spine);
+  note.clock_ahead = stated_offset(ports_.clock(*spine), note.at);
   batcher_[*spine].circuit_notes.push_back(note);
 }
 

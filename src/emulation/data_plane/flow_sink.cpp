@@ -7,7 +7,7 @@ namespace heliostat {
 namespace {
 
 constexpr Duration kForgetSilentAfter = 1h;  // Only faults leave a pair with flows and no news.
-constexpr Duration kOldestTurn = 10s;        // Only a jump of its source's clock dates a flow earlier.
+constexpr Duration kOldestTurn = 10s;        // Bounds the work when a source wakes from a long pause.
 constexpr std::int64_t kSlicesInRound = 4;
 
 }  // namespace

@@ -65,7 +65,7 @@ Receivers::Receivers(const Site& site, HostId host, Bytes piece, Dispatcher& dis
       servers_(server_book(site.fabric, dropped_.size())),
       to_servers_(site.fabric, dropped_.size(), timeline) {}
 
-void Receivers::arrive(Time now, Duration clock_ahead, Traffic& traffic) {
+void Receivers::arrive(Time now, const ClockOffset& clock, Traffic& traffic) {
   now_ = now;
   round_ = rounds_.number_at(now);
   prefetch(traffic);
@@ -77,15 +77,18 @@ void Receivers::arrive(Time now, Duration clock_ahead, Traffic& traffic) {
   for (const CircuitFrame& frame : traffic.circuit_frames) take(frame);
   for (const RotorFrame& frame : traffic.rotor_frames) take(frame);
   for (StaticFrame& frame : traffic.static_frames) take(std::move(frame));
+  const auto skew_of = [&](Duration source_ahead, Time at) {
+    return std::clamp(clock.offset_for(now, at - source_ahead), -kMostClockAhead, kMostClockAhead) - source_ahead;
+  };
   for (const FlowNote& note : traffic.flow_notes) {
     if (!ours(note.dst, Bytes()) || !notes_.is_first(now, note)) continue;
-    const Duration skew = clock_ahead - note.clock_ahead;
+    const Duration skew = skew_of(note.clock_ahead, note.until);
     note_delay_ = std::max({note_delay(site_), note_delay_ - note_delay_ / 16,
                             std::min(now - (note.from + skew), FlowSink::kLatestNote)});
     sink(note.dst).flows.note(now, skew, note);
   }
   for (const CircuitNote& note : traffic.circuit_notes) {
-    if (ours(note.dst, Bytes())) sink(note.dst).flows.note(now, clock_ahead - note.clock_ahead, note);
+    if (ours(note.dst, Bytes())) sink(note.dst).flows.note(now, skew_of(note.clock_ahead, note.at), note);
   }
 }
 

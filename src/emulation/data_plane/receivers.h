@@ -22,8 +22,8 @@ class Receivers {
   Receivers(const Site& site, HostId host, Bytes piece, Dispatcher& dispatcher, Ledger& ledger,
             ByteTimeline& timeline, EventLog& events);
 
-  // Takes all but the probes. Our clock is so far ahead of the spine that they came by.
-  void arrive(Time now, Duration clock_ahead, Traffic& traffic);
+  // Takes all but the probes. The clock is that of the spine that they came by.
+  void arrive(Time now, const ClockOffset& clock, Traffic& traffic);
   // Takes these bytes out of that ToR's rotor frames of the same round.
   void lose(Time now, const RelayLoss& loss);
   // Takes the ToRs' downlinks that work from `paths`.

@@ -109,6 +109,7 @@ class alignas(64) Sender {
   void paths_changed();
 
   [[nodiscard]] const TorTotals& totals() const { return totals_; }
+  void restart_peak() { totals_.peak_buffer = status().buffered; }
   [[nodiscard]] const Queueing& queueing() const { return queueing_; }
   void count_held(ByteCounter& held) const;
   void list_flows(std::vector<WaitingFlow>& flows) const;

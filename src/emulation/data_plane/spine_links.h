@@ -30,9 +30,7 @@ class SpineLinks final : public UplinkPorts {
   Traffic& traffic_for(SpineId spine) override { return links_.pending(FrameLinks::Peer(spine.value)); }
   [[nodiscard]] const Outages& outages() const override { return outages_; }
   [[nodiscard]] const Outages& failures() const override { return failures_; }
-  [[nodiscard]] Duration clock_ahead(SpineId spine) const override {
-    return std::clamp(spines_[spine].clock.offset(), -kMostClockAhead, kMostClockAhead);
-  }
+  [[nodiscard]] ClockOffset clock(SpineId spine) const override { return spines_[spine].clock; }
   [[nodiscard]] Stall last_stall() const override { return last_stall_; }
   // Adds the byte accounts and the unusable spines. A host is ready only if every spine reaches every host,
   // apart from those that are drained.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "emulation/links/clock_offset.h"
 #include "fabric/topology.h"
 #include "protocol/ingress.h"
 
@@ -22,7 +23,7 @@ class UplinkPorts {
   // The same without the drains, which still work.
   [[nodiscard]] virtual const Outages& failures() const { return outages(); }
   // How far this host's clock is ahead of the spine's.
-  [[nodiscard]] virtual Duration clock_ahead(SpineId /*spine*/) const { return {}; }
+  [[nodiscard]] virtual ClockOffset clock(SpineId /*spine*/) const { return {}; }
   // The last time for which this host did not run, and that was long enough for others to take it for down.
   struct Stall {
     Time from = kLongAgo;
