@@ -262,6 +262,20 @@ def test_results_of_earlier_releases_are_read_and_replaced(heliostat, tmp_path, 
         heliostat(*FOLDER_COMMANDS[command], "--out", command)
 
 
+@pytest.mark.parametrize("edited", [False, True])
+def test_a_page_with_the_seal_of_release_0_5_is_replaced_unless_edited(heliostat, tmp_path, link, edited):
+    """That release put a page's bare checksum beside it, and left it out of the folder's list."""
+    heliostat(*FOLDER_COMMANDS["rehearse"], "--out", "r")
+    page, listed = tmp_path / "r/report.html", tmp_path / "r/.heliostat-results"
+    seal, html = page.read_bytes().split(b"\n", 1)
+    page.unlink()
+    page.write_bytes(html + b"mine" * edited)
+    (tmp_path / "r/.report.html.heliostat").write_bytes(seal.split()[2])
+    listed.write_text("".join(line for line in listed.read_text().splitlines(True) if "report" not in line))
+    heliostat(*FILE_COMMANDS["generate"], "--out", page, status=2)
+    heliostat(*FOLDER_COMMANDS["rehearse"], "--out", "r", status=2 * edited)
+
+
 @pytest.mark.parametrize("second", FOLDER_COMMANDS)
 def test_a_folder_takes_one_run_at_a_time_and_another_after_a_kill(binary, heliostat, tmp_path, link, second):
     with long_rehearsal(binary, tmp_path):
@@ -283,7 +297,7 @@ def files_in(folder):
     return {file: file.read_bytes() for file in folder.rglob("*") if file.is_file()}
 
 
-@pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGKILL])
+@pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGKILL])
 def test_a_comparison_that_fails_keeps_the_earlier_one_whole(binary, heliostat, tmp_path, link, number):
     """The second candidate's schedule goes on for a day, so the first has ended when the signal comes."""
     heliostat(*FOLDER_COMMANDS["compare"], "--out", "c")

@@ -136,6 +136,8 @@ SealState seal_of(const fs::path& path, std::string_view kind) {
     return kind == kPageKind ? within : SealState::kBroken;
   const std::string sealed = seal_beside(path);
   if (sealed.empty()) return SealState::kNone;
+  if (begins_like(path, "^<!DOCTYPE html>"))  // Release 0.5.0 sealed pages as it did traces.
+    return kind == kPageKind && sealed == checksum_of(path) ? SealState::kWhole : SealState::kBroken;
   return sealed == seal_text(checksum_of(path), kind) ? SealState::kWhole : SealState::kBroken;
 }
 
