@@ -125,7 +125,8 @@ class FlowSink {
   [[nodiscard]] Duration until_a_change(Duration span) const;
   void carry_out(const PairPart& share, Duration planned, Duration span, const Room& room);
   void space_endings(Duration span, const Room& room);
-  void count_late(const PairPart& share, Bytes served, std::int64_t flows_ended, Duration span,
+  // `rest` is what it served off the circuits.
+  void count_late(const PairPart& share, Bytes rest, std::int64_t flows_ended, Duration span,
                   const Room& room) const;
   void finish_if_done(Pair& pair, FlowId id, const Flow& flow) const;
 

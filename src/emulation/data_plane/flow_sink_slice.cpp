@@ -175,11 +175,13 @@ void FlowSink::carry_out(const PairPart& share, Duration planned, Duration span,
     served += part.group->serve(keeps_up ? part.group->backlog() : scaled(part.given, span, planned), done);
     behind |= !keeps_up;
   }
-  pair.arrivals.date(Rounds(fabric_).number_at(clock_), served);
+  const Bytes on_circuits(
+      mul_div(served.value, share.on_circuits.value, std::max<std::int64_t>(share.given.value, 1)));
+  pair.arrivals.date(Rounds(fabric_).number_at(clock_), served, on_circuits, behind);
   if (behind) {
-    count_late(share, served, ended, span, room);
+    count_late(share, served - on_circuits, ended, span, room);
   } else {
-    pair.arrivals.served(served);
+    pair.arrivals.served(served - on_circuits);
   }
 }
 
@@ -211,13 +213,9 @@ void FlowSink::space_endings(Duration span, const Room& room) {
 // A source that is held back sends evenly. That takes the static spines while the rotors are dark, or full.
 // On the rotors, relayed bytes take the place of direct ones. A flow's last slot's worth waits for the
 // rotors.
-void FlowSink::count_late(const PairPart& share, Bytes served, std::int64_t flows_ended, Duration span,
+void FlowSink::count_late(const PairPart& share, Bytes rest, std::int64_t flows_ended, Duration span,
                           const Room& room) const {
   PairArrivals& arrivals = share.pair->arrivals;
-  const Bytes on_circuits(
-      mul_div(served.value, share.on_circuits.value, std::max<std::int64_t>(share.given.value, 1)));
-  arrivals.served_late(Path::kCircuit, on_circuits);
-  const Bytes rest = served - on_circuits;
   if (room.rotors + room.statics == Rate()) return arrivals.served(rest);
   const Rate all = std::clamp(off_circuits_, Rate(1), room.rotors + room.statics);
   const auto part = [&](Bytes bytes, Rate rate) {

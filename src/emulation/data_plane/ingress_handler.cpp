@@ -69,7 +69,12 @@ Bytes IngressHandler::enter_steps(const ArrivalBatch& batch) {
   Cursor at;
   for (const ArrivalStep& step : batch.steps) {
     for (const ArrivalRun& run : std::span(batch.runs).subspan(at.runs, step.runs)) all += run.bytes;
-    for (const ArrivalFlow& flow : std::span(batch.flows).subspan(at.flows, step.flows)) all += flow.bytes;
+    for (const ArrivalFlow& flow : std::span(batch.flows).subspan(at.flows, step.flows)) {
+      const Time start = batch.trace_start + step.start + flow.delay;
+      timeline_.accept(start, start, flow.bytes);
+      all += flow.bytes;
+      entered += flow.bytes;
+    }
     at = {at.steps + 1, at.runs + step.runs, at.flows + step.flows};
     const bool same_next = at.steps < batch.steps.size() && batch.steps[at.steps].start == step.start &&
                            batch.steps[at.steps].end == step.end;

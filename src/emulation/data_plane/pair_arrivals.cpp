@@ -58,10 +58,13 @@ void PairArrivals::take(Time now, std::uint32_t batch, Path path, Bytes bytes) {
   if (found->second.noted && found->second.missing <= Bytes()) batches_.erase(found);
 }
 
-void PairArrivals::date(std::int64_t round, Bytes bytes) {
+void PairArrivals::date(std::int64_t round, Bytes bytes, Bytes on_circuits, bool late) {
   if (bytes == Bytes()) return;
-  if (by_round_.empty() || by_round_.back().round != round) by_round_.push_back({round, Bytes()});
+  if (by_round_.empty() || by_round_.back().round != round) by_round_.push_back({round});
   by_round_.back().bytes += bytes;
+  by_round_.back().on_circuits += on_circuits;
+  if (late) by_round_.back().late_on_circuits += on_circuits;
+  unserved_ -= std::min(unserved_, on_circuits);
   // Those bytes were lost.
   if (by_round_.size() > kMostOpenBatches) by_round_.erase(by_round_.begin());
 }
@@ -97,28 +100,44 @@ void PairArrivals::deliver(Time now, std::int64_t round, bool all_served, ByteTi
     });
   }
   if (all_served) unserved_ = Bytes();
-  const Bytes due = held() - unserved_ - sweep_batches(now);
-  if (due <= Bytes()) return;
-  const Bytes late = on_all_paths(late_);
-  const Bytes served = std::max(late + on_time_, due);
-  const Bytes recounted(mul_div(due.value, late.value, served.value));
-  on_time_ -= std::min(on_time_, due - recounted);
-  EnumArray<Path, Bytes> parts = take_parts(late_, recounted);
-  const EnumArray<Path, Bytes> as_sent = take_parts(held_, due - recounted);
-  take_parts(held_, recounted);
-  for (const Path path : all_values<Path>()) parts[path] += as_sent[path];
-  enter(parts, round, timeline);
+  Bytes due = held() - unserved_ - sweep_batches(now);
+  // Bytes belong to the rounds in which they were served, however late their frames came.
+  for (auto served = by_round_.begin(); served != by_round_.end() && due > Bytes(); ++served) {
+    const Bytes bytes = std::min(served->bytes, due);
+    const auto take = [&](Bytes& whole) {
+      const Bytes part(mul_div(whole.value, bytes.value, served->bytes.value));
+      whole -= part;
+      return part;
+    };
+    enter({served->round, bytes, take(served->on_circuits), take(served->late_on_circuits)}, timeline);
+    served->bytes -= bytes;
+    due -= bytes;
+  }
+  std::erase_if(by_round_, [](const Served& served) { return served.bytes == Bytes(); });
+  if (due > Bytes()) enter({round, due}, timeline);
 }
 
-void PairArrivals::enter(EnumArray<Path, Bytes> bytes, std::int64_t round_now, ByteTimeline& timeline) {
-  const auto enter_part = [&](std::int64_t round, Bytes most) {
-    const EnumArray<Path, Bytes> part = take_parts(bytes, std::min(most, on_all_paths(bytes)));
-    for (const Path path : all_values<Path>()) timeline.deliver(round, path, part[path]);
-    return on_all_paths(part);
-  };
-  for (Served& served : by_round_) served.bytes -= enter_part(served.round, served.bytes);
-  std::erase_if(by_round_, [](const Served& served) { return served.bytes == Bytes(); });
-  enter_part(round_now, on_all_paths(bytes));
+void PairArrivals::enter(const Served& part, ByteTimeline& timeline) {
+  const Bytes as_sent_on_circuits = std::min(part.on_circuits, held_[Path::kCircuit]);
+  const Bytes on_circuits = std::min(part.on_circuits, as_sent_on_circuits + part.late_on_circuits);
+  held_[Path::kCircuit] -= as_sent_on_circuits;
+  const Bytes rest = part.bytes - on_circuits;
+  const Bytes late = on_all_paths(late_);
+  const Bytes recounted(mul_div(rest.value, late.value, std::max({late + on_time_, rest, Bytes(1)}).value));
+  on_time_ -= std::min(on_time_, rest - recounted);
+  EnumArray<Path, Bytes> parts = take_parts(late_, recounted);
+  parts[Path::kCircuit] += on_circuits;
+  const EnumArray<Path, Bytes> as_sent = take_off_circuits(rest - recounted);
+  take_off_circuits(recounted + on_circuits - as_sent_on_circuits);
+  for (const Path path : all_values<Path>()) timeline.deliver(part.round, path, parts[path] + as_sent[path]);
+}
+
+EnumArray<Path, Bytes> PairArrivals::take_off_circuits(Bytes bytes) {
+  const Bytes on_circuits = std::exchange(held_[Path::kCircuit], Bytes());
+  EnumArray<Path, Bytes> taken = take_parts(held_, std::min(bytes, held()));
+  taken[Path::kCircuit] = bytes - on_all_paths(taken);
+  held_[Path::kCircuit] = on_circuits - taken[Path::kCircuit];
+  return taken;
 }
 
 Bytes PairArrivals::held() const { return on_all_paths(held_); }

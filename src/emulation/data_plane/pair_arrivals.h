@@ -17,8 +17,9 @@ class PairArrivals {
   void expect(const FlowNote& note);
   void take(Time now, std::uint32_t batch, Path path, Bytes bytes);
 
-  // The ToR has served so much in that round. The next two say how.
-  void date(std::int64_t round, Bytes bytes);
+  // The ToR has served so much in that round, with a part on the circuits that were lit then. It is `late` if
+  // it has held the source back. The next two say how it served the rest.
+  void date(std::int64_t round, Bytes bytes, Bytes on_circuits, bool late);
   // It has served so much as it came.
   void served(Bytes bytes);
   // Or it has held the source back, which would then have used the paths that had room.
@@ -53,11 +54,14 @@ class PairArrivals {
   struct Served {
     std::int64_t round = 0;
     Bytes bytes;
+    Bytes on_circuits;       // Of those.
+    Bytes late_on_circuits;  // Of those again. The source may have sent them otherwise.
   };
 
   void expect(std::uint32_t first, std::uint32_t last, Batch batch);
-  // Bytes belong to the rounds in which they were served, however late their frames came.
-  void enter(EnumArray<Path, Bytes> bytes, std::int64_t round_now, ByteTimeline& timeline);
+  void enter(const Served& part, ByteTimeline& timeline);
+  // Takes so much of what is held, from the circuits' bytes only if there are no others.
+  EnumArray<Path, Bytes> take_off_circuits(Bytes bytes);
   [[nodiscard]] bool arrived(const Flow& flow) const;
   // Returns the bytes that wait for their notes.
   Bytes sweep_batches(Time now);
@@ -71,10 +75,10 @@ class PairArrivals {
   bool changed_ = false;
   EnumArray<Path, Bytes> held_;
   Bytes unserved_;
-  // Served, and not yet delivered.
+  // Served off the circuits, and not yet delivered.
   Bytes on_time_;
   EnumArray<Path, Bytes> late_;
-  std::vector<Served> by_round_;  // The same bytes, oldest first.
+  std::vector<Served> by_round_;  // With the circuits, oldest first.
 };
 
 }  // namespace heliostat
