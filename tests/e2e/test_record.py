@@ -131,3 +131,28 @@ def test_a_recording_names_earlier_drains_and_outlives_a_replay_that_fails(helio
     heliostat("down")
     heliostat("replay", "t.csv", "--out", "r", status=1)
     assert {file.name: file.read_bytes() for file in (tmp_path / "r").iterdir()} == earlier
+
+
+def test_each_replay_has_its_own_fullest_buffer(heliostat, local, tmp_path):
+    """The first burst overflows, and the second fills the buffer in part, between two polls."""
+    peaks = []
+    for size in [10**10, 10**8, 0]:
+        burst = f"105000,0,1,{size},100\n" if size else ""
+        (tmp_path / "t.csv").write_text(f"start_us,src,dst,bytes,duration_us\n0,2,3,1000,300000\n{burst}")
+        heliostat("replay", "t.csv", "--out", "r")
+        peaks.append(json.loads((tmp_path / "r/summary.json").read_text())["peak_buffer_bytes"])
+    assert peaks[0] > peaks[1] > 10**6 > peaks[2]
+
+
+def test_a_recording_names_a_pause_and_a_drain_that_come_during_it(heliostat, start, tmp_path):
+    (tmp_path / "t.csv").write_text("start_us,src,dst,bytes,duration_us\n1000,0,1,100000000000,8000000\n")
+    replay = start("replay", "t.csv", "--out", "r")
+    wait_until(lambda: any(spine["lit"] for spine in json.loads(heliostat("schedule", "show", "--json").stdout)["spines"]))
+    heliostat("schedule", "pause")
+    heliostat("drain", "--spine", 5)
+    time.sleep(0.5)
+    heliostat("schedule", "resume")
+    assert replay.wait() == 0
+    assert {"automatic planning was paused for part of the run", "drained during the run: spine 5"} <= set(
+        kept_promises(tmp_path / "r")["warnings"])
+    assert "drained" in heliostat("crosscheck", "--trace", "t.csv", "--results", "r", status=2).stderr

@@ -55,6 +55,56 @@ def test_a_step_that_the_traffic_held_back_is_named(play, gbps, until_us, passes
     assert len(warnings) == bool(warning) and all(warning in text and "300.0 ms" in text for text in warnings)
 
 
+def test_a_step_that_a_flow_held_back_to_its_end_fails(play):
+    steps = [(at_us, spine, [0, dst]) for at_us, dst in [(0, 1), (300_000, 2)] for spine in range(4, 12)]
+    fabric = "[static]\nspines = 2\n[rotor]\nspines = 2\n[demand_aware]\nspines = 8\n"
+    result = play("compare", [(100_000, 0, 1, 250 * 10**9, "")], schedule=plan(*steps), fabric=fabric, status=1)
+    assert "step of 300.0 ms went on only after" in result["candidates"][0]["summary"]["warnings"][0]
+
+
+def test_a_flow_is_accepted_at_its_start_and_takes_circuits_once_they_are_lit(play, tmp_path):
+    play("rehearse", [(100_000, 0, 1, 200 * 10**9, "")],
+         schedule=plan(*((289_000, spine, [0, 1]) for spine in range(48, 64))))
+    with open(tmp_path / "r/timeseries.csv") as file:
+        rows = {float(row["time_ms"]): row for row in csv.DictReader(file)}
+    assert [at for at, row in rows.items() if float(row["accepted_gbps"]) > 0] == [120]
+    assert all(float(row["circuit_gbps"]) == 0 for at, row in rows.items() if at < 300)
+    assert [float(rows[at]["circuit_gbps"]) for at in (320, 340)] == pytest.approx([1600, 1600], rel=0.02)
+
+
+def test_many_earlier_steps_do_not_excuse_a_held_one(play):
+    idle = [(spine, [src, src + spine]) for spine in range(4, 12) for src in range(10, 41)]
+    steps = ([(0, spine, [0, 1]) for spine in range(4, 12)] + [(100 * n, *each) for n, each in enumerate(idle, 1)]
+             + [(300_000, spine, [0, 2]) for spine in range(4, 12)])
+    fabric = "[static]\nspines = 2\n[rotor]\nspines = 2\n[demand_aware]\nspines = 8\n"
+    result = play("compare", [(100_000, 0, 1, 150 * 10**9, 2_000_000)], tors=64, schedule=plan(*steps), fabric=fabric,
+                  status=1)
+    assert "step of 300.0 ms went on only after" in result["candidates"][0]["summary"]["warnings"][0]
+
+
+def test_the_best_candidate_does_not_neglect_the_needs_that_begin_with_the_trace(play):
+    rows = [(0, src, src + 8, 12_500_000_000, 1_000_000) for src in range(8)] + [(500_000, 9, 0, 750_000_000, 60_000)]
+    assert play("compare", rows, "--policy", "adaptive", schedule=plan((400_000, 48, [9, 0])))["best"] == "adaptive"
+
+
+def test_many_slow_rows_add_up(heliostat, play):
+    score = play("rehearse", [(100_000, 0, 1, 11_250, 100_000)] * 60_000, "--policy", "none")["score"]
+    assert (score["never_met"], score["direct_share"]) == (1, 0)
+    assert "no pair" not in heliostat("trace", "stats", "t.csv").stdout
+
+
+def test_a_direct_share_that_does_not_exist_meets_no_limit(play):
+    result = play("compare", [(0, 0, 1, 10**9, "")], "--policy", "none", "--min-direct-share", 0.9, status=1)
+    assert "direct share is unknown" in result["candidates"][0]["over_limits"][0]
+
+
+@pytest.mark.parametrize("window, share", [([], 0.2), (["--to-ms", 400], 1), (["--from-ms", 200, "--to-ms", 700], 0.5)])
+def test_a_window_has_its_own_direct_share(heliostat, tmp_path, window, share):
+    (tmp_path / "t.csv").write_text(HEADER + "100000,0,1,2500000000,200000\n600000,0,1,10000000000,800000\n")
+    (tmp_path / "c.csv").write_text("spine,src,dst,epoch,up_us,down_us\n48,0,1,1,0,400000\n")
+    assert json.loads(heliostat("score", "t.csv", "c.csv", "--tors", 16, *window).stdout)["direct_share"] == share
+
+
 @pytest.mark.parametrize("setting", ["reconfiguration_us = 8000000", "lock_us = 15000000"])
 def test_a_schedule_is_given_the_time_that_its_switches_need(play, setting):
     steps = [(0, 12, [0, 1]), (100_000, 12, [0, 2]), (200_000, 12, [0, 3])]

@@ -43,7 +43,7 @@ Result<Measures> read_summary(const std::string& name, const Trace& trace) try {
   if (setup.value("trace_digest", trace.digest()) != trace.digest() ||
       setup.at("trace_ms") != in_ms(trace.length()))
     return bad_input("{}: made from another trace, with as many rows and bytes as this one", name);
-  if (!setup.value("drained", Json::array()).empty())
+  if (!setup.value("drained", Json::array()).empty() || !setup.value("drained_later", Json::array()).empty())
     return bad_input("{}: parts of the fabric were drained, and the packet engine models no drains", name);
   const Json& queueing = summary.at("mean_queueing_us");
   Measures measures{.dropped = Bytes(dropped_bytes(summary)),

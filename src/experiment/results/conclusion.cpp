@@ -40,7 +40,8 @@ Json describe_setup(const Experiment& experiment, const Ending& ending) {
           {"trace_bytes", experiment.trace.bytes().value},
           {"trace_ms", in_ms(experiment.trace.length())},
           {"trace_digest", experiment.trace.digest()},
-          {"drained", ending.drained}};
+          {"drained", ending.drained},
+{"drained_later", ending.drained_later}};
 }
 
 Json describe_bytes(const ByteAudit& audit, const Ending& ending, const Trace& trace) {
@@ -144,6 +145,8 @@ std::vector<std::string> warnings(const Experiment& experiment, const Observatio
   if (const std::optional<std::string> held = observed.delays.warning()) all.push_back(*held);
   if (!ending.drained.empty())
     all.push_back(fmt::format("drained at the start: {}", fmt::join(ending.drained, ", ")));
+  if (!ending.drained_later.empty())
+    all.push_back(fmt::format("drained during the run: {}", fmt::join(ending.drained_later, ", ")));
   std::ranges::copy(findings.cautions, std::back_inserter(all));
   if (const EpochRanges& epochs = observed.stages.from_switches(); !epochs.empty()) {
     all.push_back(fmt::format("{} has {} from the switches alone", kScheduleFile, epochs.describe()));
@@ -155,8 +158,11 @@ std::vector<std::string> warnings(const Experiment& experiment, const Observatio
   for (const auto& [name, value] : ending.settings_changed)
     all.push_back(
         fmt::format("{} became {} during the run; {} has its first value", name, value, kSettingsFile));
-  if (experiment.standing_cluster && observed.control.planning_paused())
+  if (experiment.standing_cluster && observed.control.planning_paused()) {
     all.emplace_back("automatic planning is paused; `heliostat schedule resume` starts it");
+  } else if (experiment.standing_cluster && observed.control.paused_in_run()) {
+    all.emplace_back("automatic planning was paused for part of the run");
+  }
   if (!ending.rehearsed && lacks_reports(experiment, observed.control)) {
     all.emplace_back(
         "over a fifth of the ToRs' reports did not arrive: the machine was too busy, or a node was down");

@@ -16,6 +16,7 @@ struct Ending {
   Json faults;
   Json drains = Json::array();
   std::vector<std::string> drained;  // The parts that were drained before the trace.
+  std::vector<std::string> drained_later;  // Others, by an operator.
   std::vector<Setting> settings_changed;
   std::uint64_t unreachable_pairs = 0;
   Duration clock_error{};

@@ -48,7 +48,7 @@ class PollingRunner final : public ExperimentRunner {
       if (schedule_ && !reply->status) schedule_->receive(now, *reply);
       if (reply->status && reply->status->leading) {
         may_be_off_.merge(drained_nodes(site_.layout, reply->status->drains));
-        if (phase_ == Phase::kWaiting || now < ending_.start) note_drained(reply->status->drains);
+        note_drained(now, reply->status->drains);
         settings_.take(reply->status->settings);
       }
       drains_.receive(now, from, *reply, out);
@@ -131,9 +131,15 @@ class PollingRunner final : public ExperimentRunner {
 
   [[nodiscard]] Duration trace_time(Time now) const { return experiment_.cuts.traced(now - ending_.start); }
 
-  void note_drained(const std::vector<DrainView>& drains) {
-    ending_.drained.clear();
-    for (const auto& drain : drains_json(drains)) ending_.drained.push_back(drain.at("name"));
+  void note_drained(Time now, const std::vector<DrainView>& drains) {
+    const bool before = phase_ == Phase::kWaiting || now < ending_.start;
+    if (before) ending_.drained.clear();
+    if (!before && !experiment_.standing_cluster) return;  // Only the run itself drains there.
+    for (const auto& drain : drains_json(drains)) {
+      const std::string name = drain.at("name");
+      if (std::ranges::count(ending_.drained, name) + std::ranges::count(ending_.drained_later, name) == 0)
+        (before ? ending_.drained : ending_.drained_later).push_back(name);
+    }
   }
 
   void give_up(Error error) {

@@ -3,7 +3,9 @@
 #include <map>
 #include <queue>
 
+#include "experiment/trace/fine_rate.h"
 #include "experiment/trace/stats.h"
+#include "fabric/need.h"
 
 namespace heliostat {
 namespace {
@@ -19,12 +21,12 @@ Duration to_three_digits(Duration span) {
 
 class HotSpotSweep {
  public:
-  HotSpotSweep(std::size_t tors, Rate link) : link_(link), sending_(tors), receiving_(tors) {}
+  HotSpotSweep(std::size_t tors, Rate link) : link_(fine_rate(link)), sending_(tors), receiving_(tors) {}
 
   // Rows come in time order.
   void add(const TraceRow& row) {
     end_rows_until(row.start);
-    const Rate rate = std::min(row.bytes / row.duration, kHighestRowRate);
+    const FineRate rate = std::min<FineRate>(fine_rate(row), fine_rate(kHighestRowRate));
     change(row.start, {row.src, row.dst}, rate);
     endings_.push({row.start + row.duration, {row.src, row.dst}, rate});
   }
@@ -41,26 +43,26 @@ class HotSpotSweep {
  private:
   using Pair = std::pair<TorId, TorId>;
   struct PairState {
-    Rate rate;
-    Rate settled_rate;  // Which has held since `settled_at`.
+    FineRate rate = 0;
+    FineRate settled_rate = 0;  // Which has held since `settled_at`.
     Duration settled_at{};
     Duration hot_since{};
   };
   struct Ending {
     Duration at;
     Pair pair;
-    Rate rate;
+    FineRate rate = 0;
 
     friend bool operator>(const Ending& a, const Ending& b) { return a.at > b.at; }
   };
 
   void end_rows_until(Duration time) {
     for (; !endings_.empty() && endings_.top().at <= time; endings_.pop()) {
-      change(endings_.top().at, endings_.top().pair, Rate(0) - endings_.top().rate);
+      change(endings_.top().at, endings_.top().pair, -endings_.top().rate);
     }
   }
 
-  void change(Duration time, Pair pair, Rate step) {
+  void change(Duration time, Pair pair, FineRate step) {
     if (time != now_) settle();
     now_ = time;
     pairs_[pair].rate += step;
@@ -73,7 +75,7 @@ class HotSpotSweep {
       const auto found = pairs_.find(pair);
       if (found == pairs_.end()) continue;
       settle_pair(pair, found->second);
-      if (found->second.rate == Rate(0)) pairs_.erase(found);
+      if (found->second.rate == 0) pairs_.erase(found);
     }
     for (const auto& [src, dst] : changed_) {
       stats_.most_circuits_at_a_tor =
@@ -83,10 +85,10 @@ class HotSpotSweep {
   }
 
   void settle_pair(Pair pair, PairState& state) {
-    const std::int64_t was_due = (state.settled_rate + link_ / 2) / link_;
-    const std::int64_t due = (state.rate + link_ / 2) / link_;
+    const std::int64_t was_due = circuits_due(state.settled_rate, link_);
+    const std::int64_t due = circuits_due(state.rate, link_);
     if (was_due > 0) {
-      stats_.bytes += static_cast<double>((state.settled_rate * (now_ - state.settled_at)).value);
+      stats_.bytes += static_cast<double>(state.settled_rate) * in_ms(now_ - state.settled_at) / 8000;
       stats_.circuit_seconds += static_cast<double>(was_due) * in_ms(now_ - state.settled_at) / 1000;
     } else {
       state.hot_since = now_;
@@ -112,7 +114,7 @@ class HotSpotSweep {
     return 0s;
   }
 
-  Rate link_;
+  std::int64_t link_;  // In bits a second.
   HotSpotStats stats_;
   Duration now_{};
   boost::unordered_flat_map<Pair, PairState> pairs_;

@@ -99,6 +99,9 @@ std::vector<std::string> Limits::exceeded_by(const Json& summary) const {
   }
   if (const Json& share = score.at("direct_share"); least_direct_share && share.is_number()) {
     check(share < *least_direct_share, "the direct share", percent(share), percent(*least_direct_share));
+  } else if (least_direct_share) {
+    check(*least_direct_share > 0, "the direct share", "unknown (no row has a duration and a named pair)",
+          percent(*least_direct_share));
   }
   return exceeded;
 }
@@ -144,7 +147,7 @@ Json main_measures(const Json& summary) {
   add("p50 retarget", retarget_time(score, "p50_ms"));
   add("p99 retarget", retarget_time(score, "p99_ms"));
   add("needs ready", percent(all_needs(score).value("ready_share", Json())));  // Results of 0.3.0 lack it.
-  add("needs never met", count(all_needs(score).at("never_met")));
+  add("needs never met", count(needs_with_start(score).at("never_met")));
   add("missed share", percent(all_needs(score).at("missed_share")));
   add("direct share", percent(score.at("direct_share")));
   add("moves per need", number(score.at("moves_per_need")));

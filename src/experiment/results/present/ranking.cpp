@@ -48,14 +48,24 @@ Figure buffer_share(const Json& summary) {
 }
 
 Figure unmet_share(const Json& summary) {
-  const Figure needs = figure(all_needs(summary.at("score")).at("count"));
-  return needs > 0 ? all_needs(summary.at("score")).at("never_met").get<double>() / *needs : Figure();
+  const Json whole = needs_with_start(summary.at("score"));
+  const Figure needs = figure(whole.at("count"));
+  return needs > 0 ? whole.at("never_met").get<double>() / *needs : Figure();
 }
 
 std::string unmet_text(const Json& summary) {
-  const Json& score = summary.at("score");
-  return fmt::format("{} of {}", count(all_needs(score).at("never_met")),
-                     count(all_needs(score).at("count")));
+  const Json whole = needs_with_start(summary.at("score"));
+  return fmt::format("{} of {}", count(whole.at("never_met")), count(whole.at("count")));
+}
+
+Figure whole_missed_share(const Json& summary) {
+  return figure(needs_with_start(summary.at("score")).at("missed_share"));
+}
+
+std::string whole_missed_text(const Json& summary) {
+  const std::string whole = percent(needs_with_start(summary.at("score")).at("missed_share"));
+  const bool same = whole == percent(all_needs(summary.at("score")).at("missed_share"));
+  return same ? whole : whole + " (needs of time zero included)";
 }
 
 // Less is better. A figure is clearly behind if it exceeds the best by more than both margins.
@@ -95,6 +105,7 @@ constexpr std::array kMeasures = {
     Measure{"its fullest buffer reaches", buffer_share,
             [](const Json& s) { return percent(*buffer_share(s)); }, 0.1, 0},
     // Trading rotors for demand-aware spines improves these even where that costs headroom.
+    Measure{"its missed share is", whole_missed_share, whole_missed_text, 0.005, 0.05, 0.1},
     Measure{"its missed share is",
             [](const Json& s) { return figure(all_needs(s.at("score")).at("missed_share")); },
             [](const Json& s) { return percent(all_needs(s.at("score")).at("missed_share")); }, 0.005, 0.05,

@@ -32,6 +32,7 @@ void ControlTally::follow_leader(NodeId node, const Record& record) {
   leader_ = node;
   term_ = record.term;
   planning_paused_ = record.planning_paused;
+  paused_in_run_ |= planning_paused_ && record.as_of >= start_;
 }
 
 std::int64_t ControlTally::part_in_span(std::uint64_t growth, Time from, Time to) const {

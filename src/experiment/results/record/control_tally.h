@@ -22,6 +22,7 @@ class ControlTally {
   [[nodiscard]] std::int64_t reports_per_second() const;
   // When a leader last said.
   [[nodiscard]] bool planning_paused() const { return planning_paused_; }
+  [[nodiscard]] bool paused_in_run() const { return paused_in_run_; }
   [[nodiscard]] Json to_json() const;
 
  private:
@@ -38,6 +39,7 @@ class ControlTally {
   std::optional<NodeId> leader_;
   Token term_;
   bool planning_paused_ = false;
+  bool paused_in_run_ = false;
   bool disturbed_ = false;
   std::uint64_t term_changes_ = 0;
   std::int64_t needless_elections_ = 0;

@@ -31,8 +31,8 @@ void HostTally::take(HostId host, const HostRecord& record, bool is_baseline) {
     tor.accepted += now.accepted - last.tors[i].accepted;
     tor.dropped += now.dropped - last.tors[i].dropped;
     tor.dropped_as_receiver += now.dropped_as_receiver - last.tors[i].dropped_as_receiver;
-    // A peak that has not risen may date from before the run.
-    if (now.peak_buffer > last.tors[i].peak_buffer)
+    // Until the host has had this run's feed, a peak that has not risen dates from an earlier one.
+    if (record.feed || now.peak_buffer > last.tors[i].peak_buffer)
       tor.peak_buffer = std::max(tor.peak_buffer, now.peak_buffer);
   }
   last.tors = record.tors;

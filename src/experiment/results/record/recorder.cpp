@@ -167,6 +167,8 @@ void Recorder::take_host_events(HostId host, Time origin, const std::vector<Even
                                 const Duration taken = experiment_.cuts.traced(finished.at - origin) -
                                                        experiment_.cuts.traced(finished.flow.began - origin);
                                 observed_.flows.finished(finished.flow, taken);
+                                // Its source was done a little sooner.
+                                observed_.delays.note_traffic(finished.at - origin - experiment_.fabric.data_plane.frame_period);
                                 cuts_were_wrong_ |= taken > finished.at - finished.flow.began;
                               },
                               [&](const HostStalled& stall) {

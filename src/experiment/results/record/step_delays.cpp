@@ -13,13 +13,13 @@ StepDelays::StepDelays(const Experiment& experiment)
 void StepDelays::take_steps_due(Duration at) {
   const std::vector<ScheduleStep>& steps = experiment_.schedule->steps;
   for (; next_step_ < steps.size() && experiment_.cuts.played(steps[next_step_].at) <= at; ++next_step_) {
-    free_from_.push_back(std::max(moved_by_, experiment_.cuts.played(steps[next_step_].at)));
-    moved_by_ = free_from_.back() + experiment_.fabric.demand_aware.longest_dark();
     for (const Change& change : steps[next_step_].stage.changes) {
       const Port port{change.spine, change.src};
       // A change that moves nothing gets no stage.
       if (!wanted_.contains(port) && staged_.try_emplace(port, kNoTor).first->second == change.dst) continue;
-      wanted_[port] = {change.dst, next_step_};
+      Wanted& wanted = wanted_.try_emplace(port, Wanted{.first_step = next_step_}).first->second;
+      wanted.dst = change.dst;
+      wanted.step = next_step_;
     }
   }
 }
@@ -30,14 +30,21 @@ void StepDelays::add_stage(Duration at, const Stage& stage) {
   for (const Change& change : stage.changes) {
     const Port port{change.spine, change.src};
     staged_[port] = change.dst;
-    const auto wanted = wanted_.find(port);
-    if (wanted == wanted_.end() || wanted->second.dst != change.dst) continue;
-    const std::size_t step = wanted->second.step;
-    wanted_.erase(wanted);
-    Duration& free_from = free_from_[step];
-    if (at > free_from + patience_) holds_.push_back({experiment_.schedule->steps[step].at, free_from, at});
-    free_from = std::max(free_from, at + experiment_.fabric.demand_aware.longest_dark());
+    const auto found = wanted_.find(port);
+    if (found == wanted_.end()) continue;
+    const Wanted wanted = found->second;
+    if (wanted.dst == change.dst) wanted_.erase(found);
+    if (const Duration from = free_from(wanted.step); at > from + patience_)
+      holds_.push_back({experiment_.schedule->steps[wanted.step].at, from, at});
+    lit_by_.erase(lit_by_.lower_bound(wanted.first_step), lit_by_.end());
+    lit_by_[wanted.first_step] = at + experiment_.fabric.demand_aware.longest_dark();
   }
+}
+
+Duration StepDelays::free_from(std::size_t step) const {
+  const Duration due = experiment_.cuts.played(experiment_.schedule->steps[step].at);
+  const auto later = lit_by_.upper_bound(step);
+  return later == lit_by_.begin() ? due : std::max(due, std::prev(later)->second);
 }
 
 std::optional<std::string> StepDelays::warning() const {

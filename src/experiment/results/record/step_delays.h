@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <map>
 #include <optional>
 #include <string>
 
@@ -27,6 +28,7 @@ class StepDelays {
   struct Wanted {
     TorId dst;
     std::size_t step = 0;
+    std::size_t first_step = 0;  // Of those that have asked for the port since it last caught up.
   };
   struct Hold {
     Duration due;    // In the schedule.
@@ -35,12 +37,14 @@ class StepDelays {
   };
 
   void take_steps_due(Duration at);
+  // When neither its own time nor a mirror of this or an earlier step stood in its way.
+  [[nodiscard]] Duration free_from(std::size_t step) const;
 
   const Experiment& experiment_;
   Duration patience_;
   std::size_t next_step_ = 0;
-  Duration moved_by_{};              // When the steps so far would have been lit, one after another.
-  std::vector<Duration> free_from_;  // By step: when nothing but its own stages stood in its way.
+  // When the stages so far of each step, and of those before it, were lit. Lists the steps at which it rises.
+  std::map<std::size_t, Duration> lit_by_;
   boost::unordered_flat_map<Port, Wanted> wanted_;
   boost::unordered_flat_map<Port, TorId> staged_;
   Duration traffic_until_;

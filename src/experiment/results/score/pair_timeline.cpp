@@ -33,10 +33,11 @@ void PairTimeline::advance(std::int64_t until_us, const ScoredLink& link, std::v
   open_needs_up_to(now_due);
   for (ScoredNeed& need : needs) accrue(need, until_us, link);
 
-  const Bits span = until_us - now_us;
-  offered += rate * span;
-  direct += std::min<Bits>(rate, Bits{lit} * link.rate) * span;
-  if (lit > 0) carried_each += std::min<Bits>(rate / lit, link.rate) * span;
+  const Microbits span = until_us - now_us;
+  const Microbits counted = std::max<Microbits>(std::min(until_us, link.to_us) - std::max(now_us, link.from_us), 0);
+  offered += rate * counted;
+  direct += std::min<Microbits>(rate, Microbits{lit} * link.rate) * counted;
+  if (lit > 0) carried_each += std::min<Microbits>(rate / lit, link.rate) * span;
   now_us = until_us;
 }
 
@@ -68,7 +69,7 @@ void PairTimeline::accrue(ScoredNeed& need, std::int64_t until_us, const ScoredL
     need.met_us = need.served_since_us;
   need.served = served;
 
-  const Bits worth = std::min<Bits>(link.rate, rate - Bits{need.k - 1} * link.rate);
+  const Microbits worth = std::min<Microbits>(link.rate, rate - Microbits{need.k - 1} * link.rate);
   need.wanted += worth * (until_us - now_us);
   if (!served) need.missed += worth * (until_us - now_us);
   const std::int64_t soonest_us = std::min(until_us, need.onset_us + link.dark_us);

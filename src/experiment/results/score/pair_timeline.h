@@ -6,16 +6,20 @@
 
 #include "experiment/results/distribution.h"
 #include "experiment/results/score/circuit_row.h"
+#include "experiment/trace/fine_rate.h"
 #include "fabric/need.h"
 
 namespace heliostat {
 
-using Bits = __int128;
+// Rates here are in bits a second, and times in microseconds. Their product is millionths of a bit.
+using Microbits = __int128;
 
-// In megabits a second and microseconds, whose product is bits.
 struct ScoredLink {
   std::int64_t rate = 0;
   std::int64_t dark_us = 0;
+  // Traffic counts as offered and direct only between these.
+  std::int64_t from_us = 0;
+  std::int64_t to_us = 0;
 };
 
 // A stretch in which a pair is due its k-th circuit.
@@ -29,20 +33,20 @@ struct ScoredNeed {
   bool served = false;                             // Its circuit is lit now...
   std::int64_t served_since_us = 0;                // ...and has been since then.
   std::int64_t breaks = 0;
-  Bits wanted = 0;
-  Bits missed = 0;
-  Bits while_dark = 0;  // Wanted in the first dark time: missed by a controller that only reacts.
+  Microbits wanted = 0;
+  Microbits missed = 0;
+  Microbits while_dark = 0;  // Wanted in the first dark time: missed by a controller that only reacts.
 };
 
 struct PairTimeline {
-  Bits rate = 0;  // One row's fits in 64 bits, but not the sum of many.
+  FineRate rate = 0;
   std::int64_t lit = 0;
   std::int64_t rows_open = 0;  // Of the trace and of circuits.
   std::int64_t now_us = 0;
   std::int64_t last_needed_us = CircuitRow::kUnknown;  // Of the circuit lit last.
-  Bits offered = 0;
-  Bits direct = 0;
-  Bits carried_each = 0;          // By each lit circuit, if they share the traffic evenly.
+  Microbits offered = 0;
+  Microbits direct = 0;
+  Microbits carried_each = 0;          // By each lit circuit, if they share the traffic evenly.
   std::vector<ScoredNeed> needs;  // In rising order of `k`.
 
   // How many circuits the present rate deserves.

@@ -9,7 +9,7 @@ constexpr std::size_t kMostCellsAcross = 64;
 constexpr std::int64_t kTimeBins = 200;
 constexpr std::size_t kWorstKept = 10;
 
-std::int64_t in_bytes(Bits bits) { return static_cast<std::int64_t>(bits / 8); }
+std::int64_t in_bytes(Microbits bits) { return static_cast<std::int64_t>(bits / 8'000'000); }
 double us_in_ms(std::int64_t us) { return in_ms(std::chrono::microseconds(us)); }
 
 }  // namespace

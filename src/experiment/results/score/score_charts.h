@@ -21,8 +21,8 @@ class ScoreCharts {
 
  private:
   struct Cell {
-    Bits offered = 0;
-    Bits direct = 0;
+    Microbits offered = 0;
+    Microbits direct = 0;
   };
   struct Waits {
     std::int64_t met = 0;

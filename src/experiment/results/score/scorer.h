@@ -17,7 +17,8 @@ namespace heliostat {
 struct ScoreOptions {
   std::size_t threads = 1;
   Duration skew{};  // How far the clocks of two ToRs may differ.
-  // Only needs that start after `window_from`, and no later than `window_to`, are timed.
+  // Only needs that start after `window_from`, and no later than `window_to`, are timed. The direct
+  // share is that of the same time.
   Duration window_from{};
   Duration window_to = Duration::max();
   // Pairs that touch a ToR from `excluded_first` to `excluded_last` are left out.

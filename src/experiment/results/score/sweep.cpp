@@ -10,7 +10,7 @@ constexpr std::int64_t kStaleAfterUs = 100'000;
 Sweep::Sweep(const Fabric& fabric, const Trace& trace, TorId first, TorId end, const ScoreOptions& options)
     : first_(first),
       end_(end),
-      link_{fabric.link.value, whole_us(fabric.demand_aware.shortest_dark())},
+      link_{fine_rate(fabric.link), whole_us(fabric.demand_aware.shortest_dark()), whole_us(options.window_from), whole_us(options.window_to)},
       options_(options),
       traffic_(trace.rows(first, end)),
       next_traffic_(traffic_->next()),
@@ -29,7 +29,7 @@ void Sweep::add(std::span<const CircuitRow> rows) {
     timeline.last_needed_us = row.needed_us;
     endings_.push(
         {.at_us = row.down_us,
-         .carried_at_start = static_cast<std::uint64_t>(timeline.carried_each),
+         .amount = timeline.carried_each,
          .pair = pair,
          .is_circuit = true,
          .is_inherited = row.up_us < 0,
@@ -55,9 +55,9 @@ void Sweep::start_traffic_up_to(std::int64_t at_us) {
     const Pair pair(row.src, row.dst);
     if (row.duration == 0s) ++tally_.flows;
     if (row.duration == 0s || row.dst == kAllTors || excluded(pair)) continue;
-    const std::int64_t rate = (row.bytes / row.duration).value;
+    const FineRate rate = fine_rate(row);
     open(pair, whole_us(row.start)).rate += rate;
-    endings_.push({.at_us = whole_us(row.start + row.duration), .rate = rate, .pair = pair});
+    endings_.push({.at_us = whole_us(row.start + row.duration), .amount = rate, .pair = pair});
   }
 }
 
@@ -80,12 +80,12 @@ void Sweep::end(const Ending& ending) {
   PairTimeline& timeline = entry->second;
   timeline.advance(ending.at_us, link_, ended_);
   const bool was_due = timeline.due(link_) > 0;
-  timeline.rate -= ending.rate;
+  if (!ending.is_circuit) timeline.rate -= ending.amount;
   if (was_due && timeline.due(link_) == 0) note_due(ending.pair, ending.at_us);
   if (ending.is_circuit) {
     --timeline.lit;
-    const std::uint64_t carried = static_cast<std::uint64_t>(timeline.carried_each) - ending.carried_at_start;
-    if (!ending.is_inherited && std::cmp_less(carried, link_.rate * link_.dark_us / 2)) {
+    const Microbits carried = timeline.carried_each - ending.amount;
+    if (!ending.is_inherited && carried < Microbits{link_.rate} * link_.dark_us / 2) {
       ++tally_.circuits_in_vain;
       if (ending.was_stale) ++tally_.circuits_stale;
     }

@@ -28,8 +28,7 @@ class Sweep {
   // The end of a trace row or of a circuit.
   struct Ending {
     std::int64_t at_us = 0;
-    std::int64_t rate = 0;
-    std::uint64_t carried_at_start = 0;  // The low bits of the pair's `carried_each`.
+    __int128 amount = 0;  // A row's rate, or the pair's `carried_each` when a circuit came up.
     Pair pair;
     bool is_circuit = false;
     bool is_inherited = false;  // The circuit was lit before the trace.

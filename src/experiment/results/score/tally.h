@@ -20,8 +20,8 @@ struct ScoreTally {
   // By wait: how much of it the slowest such need took to be seen.
   boost::unordered_flat_map<std::int64_t, std::int64_t> detection_by_wait;
   Distribution first_waits;  // Of the needs of time zero, with 0 for a circuit already lit.
-  Bits first_wanted = 0;
-  Bits first_missed = 0;
+  Microbits first_wanted = 0;
+  Microbits first_missed = 0;
   ScoreCharts charts;
   std::int64_t needs = 0;
   std::int64_t lit_already = 0;  // Needs in the window that had no wait to time.
@@ -30,12 +30,12 @@ struct ScoreTally {
   std::int64_t circuits_in_vain = 0;
   std::int64_t circuits_stale = 0;  // Of those in vain.
   std::int64_t flows = 0;           // Rows with no duration.
-  Bits offered = 0;
-  Bits direct = 0;
-  Bits wanted = 0;
-  Bits missed = 0;
-  Bits unavoidable = 0;  // Missed even by a controller that reacts at once.
-  Bits reactive = 0;     // The same, if no circuit were ever lit already.
+  Microbits offered = 0;
+  Microbits direct = 0;
+  Microbits wanted = 0;
+  Microbits missed = 0;
+  Microbits unavoidable = 0;  // Missed even by a controller that reacts at once.
+  Microbits reactive = 0;     // The same, if no circuit were ever lit already.
 
  private:
   void note_detection(std::int64_t wait_us, std::int64_t detect_us);
