@@ -91,7 +91,7 @@ using Event =
 struct TorTotals {
   ByteCounter accepted;
   ByteCounter dropped;
-  Bytes peak_buffer;  // Since the latest replay began.
+  Bytes peak_buffer;                // Since the latest replay began.
   ByteCounter dropped_as_receiver;  // The part of `dropped` that was on its way to this ToR, or through it.
 };
 

@@ -17,11 +17,13 @@ class ClockJump : public testing::TestWithParam<int> {
     rig_.drain();
     EXPECT_EQ(rig_.finished_flows(), 3);
     Bytes in_time;
-    for (const auto& [at, bytes] : rig_.take_deliveries()) in_time += at >= -10ms && at < 100ms ? bytes : Bytes();
+    for (const auto& [at, bytes] : rig_.take_deliveries())
+      in_time += at >= -10ms && at < 100ms ? bytes : Bytes();
     EXPECT_EQ(in_time, rig_.offered());
   }
 
-  Rig rig_{fabric_of(16, 0, 2), {flow(0, 15, kJumpedFlow / 4), flow(0, 15, kJumpedFlow), flow(0, 15, kJumpedFlow / 2)}};
+  Rig rig_{fabric_of(16, 0, 2),
+           {flow(0, 15, kJumpedFlow / 4), flow(0, 15, kJumpedFlow), flow(0, 15, kJumpedFlow / 2)}};
 };
 
 TEST_P(ClockJump, OfItsSource) {

@@ -147,7 +147,8 @@ def test_each_replay_has_its_own_fullest_buffer(heliostat, local, tmp_path):
 def test_a_recording_names_a_pause_and_a_drain_that_come_during_it(heliostat, start, tmp_path):
     (tmp_path / "t.csv").write_text("start_us,src,dst,bytes,duration_us\n1000,0,1,100000000000,8000000\n")
     replay = start("replay", "t.csv", "--out", "r")
-    wait_until(lambda: any(spine["lit"] for spine in json.loads(heliostat("schedule", "show", "--json").stdout)["spines"]))
+    show = ["schedule", "show", "--json"]
+    wait_until(lambda: any(each["lit"] for each in json.loads(heliostat(*show).stdout)["spines"]))
     heliostat("schedule", "pause")
     heliostat("drain", "--spine", 5)
     time.sleep(0.5)

@@ -35,7 +35,8 @@ struct KnownExporter {
   bool restarts = true;  // If the recording's counters do.
 };
 
-// One recording, drawn from a seed. With `on_the_edge`, connections start in the last millisecond of a second.
+// One recording, drawn from a seed. With `on_the_edge`, connections start in the last millisecond of a
+// second.
 struct KnownTraffic {
   explicit KnownTraffic(std::uint64_t seed, bool on_the_edge = false) : random(seed) {
     const Duration interval = pick<Duration>({200ms, 1s, 1s, 2s, 5s, 60s});

@@ -90,7 +90,8 @@ TEST_F(KnownTrafficTest, ACopyWhoseStartIsRoundedToTheNextSecondCountsOnce) {
   for (const double seconds : {0.01, 1.0, 1.9, 2.0, 4.0}) {
     const bool may_follow = seconds < 2;
     options_ = {.map = map_};
-    EXPECT_EQ(refusal(try_import(ImportFormat::kNfdump, twice(seconds))).contains("--repeats"), may_follow) << seconds;
+    EXPECT_EQ(refusal(try_import(ImportFormat::kNfdump, twice(seconds))).contains("--repeats"), may_follow)
+        << seconds;
     for (const Repeats repeats : {Repeats::kSkip, Repeats::kKeep}) {
       options_.repeats = repeats;
       import_rows(ImportFormat::kNfdump, twice(seconds));

@@ -78,7 +78,8 @@ void Receivers::arrive(Time now, const ClockOffset& clock, Traffic& traffic) {
   for (const RotorFrame& frame : traffic.rotor_frames) take(frame);
   for (StaticFrame& frame : traffic.static_frames) take(std::move(frame));
   const auto skew_of = [&](Duration source_ahead, Time at) {
-    return std::clamp(clock.offset_for(now, at - source_ahead), -kMostClockAhead, kMostClockAhead) - source_ahead;
+    return std::clamp(clock.offset_for(now, at - source_ahead), -kMostClockAhead, kMostClockAhead) -
+           source_ahead;
   };
   for (const FlowNote& note : traffic.flow_notes) {
     if (!ours(note.dst, Bytes()) || !notes_.is_first(now, note)) continue;

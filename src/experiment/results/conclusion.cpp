@@ -41,7 +41,7 @@ Json describe_setup(const Experiment& experiment, const Ending& ending) {
           {"trace_ms", in_ms(experiment.trace.length())},
           {"trace_digest", experiment.trace.digest()},
           {"drained", ending.drained},
-{"drained_later", ending.drained_later}};
+          {"drained_later", ending.drained_later}};
 }
 
 Json describe_bytes(const ByteAudit& audit, const Ending& ending, const Trace& trace) {

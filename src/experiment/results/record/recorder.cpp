@@ -150,33 +150,33 @@ void Recorder::take_host(HostId host, Process& process, const Arrival& arrival, 
 void Recorder::take_host_events(HostId host, Time origin, const std::vector<Event>& events) {
   // The needs of time zero are seen by then. The score leaves them out, and so do the steps.
   const Time first_seen = origin == kNever ? kNever : origin + experiment_.fabric.data_plane.arrival_notice;
-  const Overloaded take_event{[&](const CircuitUp& up) {
-                                observed_.circuits.up(host, up);
-                                if (up.at < origin) return;
-                                observed_.stages.expect(up.epoch);
-                                observed_.guessed.add(up);
-                                cuts_were_wrong_ |= !experiment_.cuts.allows_circuit_at(up.at - origin);
-                                if (up.needed_at > first_seen) observed_.steps.add(host, up);
-                                count_dark_time(up, origin);
-                              },
-                              [&](const CircuitDown& down) { observed_.circuits.down(host, down); },
-                              [&](const FlowFinished& finished) {
-                                if (origin == kNever) return;
-                                // Both of its times are by its source's clock, which is ours in a rehearsal,
-                                // where alone there are cuts.
-                                const Duration taken = experiment_.cuts.traced(finished.at - origin) -
-                                                       experiment_.cuts.traced(finished.flow.began - origin);
-                                observed_.flows.finished(finished.flow, taken);
-                                // Its source was done a little sooner.
-                                observed_.delays.note_traffic(finished.at - origin - experiment_.fabric.data_plane.frame_period);
-                                cuts_were_wrong_ |= taken > finished.at - finished.flow.began;
-                              },
-                              [&](const HostStalled& stall) {
-                                if (stall.at > origin)
-                                  observed_.completeness.note_stall(host,
-                                                                    std::min(stall.span, stall.at - origin));
-                              },
-                              [](const auto& /*not from a host*/) {}};
+  const Overloaded take_event{
+      [&](const CircuitUp& up) {
+        observed_.circuits.up(host, up);
+        if (up.at < origin) return;
+        observed_.stages.expect(up.epoch);
+        observed_.guessed.add(up);
+        cuts_were_wrong_ |= !experiment_.cuts.allows_circuit_at(up.at - origin);
+        if (up.needed_at > first_seen) observed_.steps.add(host, up);
+        count_dark_time(up, origin);
+      },
+      [&](const CircuitDown& down) { observed_.circuits.down(host, down); },
+      [&](const FlowFinished& finished) {
+        if (origin == kNever) return;
+        // Both of its times are by its source's clock, which is ours in a rehearsal,
+        // where alone there are cuts.
+        const Duration taken = experiment_.cuts.traced(finished.at - origin) -
+                               experiment_.cuts.traced(finished.flow.began - origin);
+        observed_.flows.finished(finished.flow, taken);
+        // Its source was done a little sooner.
+        observed_.delays.note_traffic(finished.at - origin - experiment_.fabric.data_plane.frame_period);
+        cuts_were_wrong_ |= taken > finished.at - finished.flow.began;
+      },
+      [&](const HostStalled& stall) {
+        if (stall.at > origin)
+          observed_.completeness.note_stall(host, std::min(stall.span, stall.at - origin));
+      },
+      [](const auto& /*not from a host*/) {}};
   for (const Event& event : events) std::visit(take_event, event);
 }
 

@@ -34,7 +34,8 @@ void PairTimeline::advance(std::int64_t until_us, const ScoredLink& link, std::v
   for (ScoredNeed& need : needs) accrue(need, until_us, link);
 
   const Microbits span = until_us - now_us;
-  const Microbits counted = std::max<Microbits>(std::min(until_us, link.to_us) - std::max(now_us, link.from_us), 0);
+  const Microbits counted =
+      std::max<Microbits>(std::min(until_us, link.to_us) - std::max(now_us, link.from_us), 0);
   offered += rate * counted;
   direct += std::min<Microbits>(rate, Microbits{lit} * link.rate) * counted;
   if (lit > 0) carried_each += std::min<Microbits>(rate / lit, link.rate) * span;

@@ -46,7 +46,7 @@ struct PairTimeline {
   std::int64_t last_needed_us = CircuitRow::kUnknown;  // Of the circuit lit last.
   Microbits offered = 0;
   Microbits direct = 0;
-  Microbits carried_each = 0;          // By each lit circuit, if they share the traffic evenly.
+  Microbits carried_each = 0;     // By each lit circuit, if they share the traffic evenly.
   std::vector<ScoredNeed> needs;  // In rising order of `k`.
 
   // How many circuits the present rate deserves.

@@ -10,7 +10,8 @@ constexpr std::int64_t kStaleAfterUs = 100'000;
 Sweep::Sweep(const Fabric& fabric, const Trace& trace, TorId first, TorId end, const ScoreOptions& options)
     : first_(first),
       end_(end),
-      link_{fine_rate(fabric.link), whole_us(fabric.demand_aware.shortest_dark()), whole_us(options.window_from), whole_us(options.window_to)},
+      link_{fine_rate(fabric.link), whole_us(fabric.demand_aware.shortest_dark()),
+            whole_us(options.window_from), whole_us(options.window_to)},
       options_(options),
       traffic_(trace.rows(first, end)),
       next_traffic_(traffic_->next()),

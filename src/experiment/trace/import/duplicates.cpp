@@ -9,7 +9,7 @@ namespace heliostat {
 namespace {
 
 constexpr Duration kSampleSilence = 60s;  // A flow can live this long between two samples of it.
-constexpr std::int64_t kMostBlend = 80;  // Readings that differ by one part in this only mix like views.
+constexpr std::int64_t kMostBlend = 80;   // Readings that differ by one part in this only mix like views.
 constexpr std::size_t kMaxEpisodeSightings = std::size_t{1} << 20;
 
 // What one observer saw of an episode.
@@ -121,8 +121,8 @@ Result<> judge_sightings(std::span<Sighting> by_observer, auto&& take) {
     for (const Sighting& sighting : account.sightings) {
       const Duration middle = sighting.row.start + sighting.row.duration / 2;
       const bool fills_pauses = on_other_path && sighting.row.duration > 0s;  // Samples always leave some.
-      const bool counts = sighting.row.bytes > Bytes(0) &&
-                          !(fills_pauses ? covered.hold(middle) : covered.surround(middle));
+      const bool counts =
+          sighting.row.bytes > Bytes(0) && !(fills_pauses ? covered.hold(middle) : covered.surround(middle));
       HELIO_TRY(take(sighting, counts));
       if (counts) kept.push_back(&sighting);
     }
@@ -197,7 +197,8 @@ Result<> DuplicateFilter::flush() {
     HELIO_TRY(intake_.keep(episode_.front().row));
   } else {
     observed_ = episode_;
-    if (const auto doubt = infer_observers(observed_, intake_.options().repeats, Preference::kFirst)) return stop_at(*doubt);
+    if (const auto doubt = infer_observers(observed_, intake_.options().repeats, Preference::kFirst))
+      return stop_at(*doubt);
     if (HELIO_TRY(resolve_overlaps())) {
       HELIO_TRY(check_other_reading());
       HELIO_TRY(keep_best_observers());
@@ -238,7 +239,8 @@ Result<bool> DuplicateFilter::resolve_overlaps() {
   for_each_observer(observed_, [&](std::span<Sighting> records) {
     const std::uint64_t exporter =
         records.front().names_exporter() ? records.front().observer : kUnknownObserver;
-    const OverlapOutcome outcome = remove_overlaps(records, counters(), intake_.options(), overlaps_[exporter]);
+    const OverlapOutcome outcome =
+        remove_overlaps(records, counters(), intake_.options(), overlaps_[exporter]);
     all.counters_mattered |= outcome.counters_mattered;
     if (!all.doubt) all.doubt = outcome.doubt;
   });

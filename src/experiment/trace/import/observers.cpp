@@ -14,8 +14,8 @@ bool is_identical(const Sighting& a, const Sighting& b) {
   return a.row.start == b.row.start && a.end() == b.end() && a.row.bytes == b.row.bytes;
 }
 
-// The two starts of a record that was exported twice may be rounded to different seconds. `equals` differ only
-// in their starts, and are in order of those. Returns one that may as well follow the one before it.
+// The two starts of a record that was exported twice may be rounded to different seconds. `equals` differ
+// only in their starts, and are in order of those. Returns one that may as well follow the one before it.
 const Sighting* align_rounded_copies(std::span<Sighting> equals, std::optional<Repeats> repeats) {
   const Sighting* in_doubt = nullptr;
   for (auto first = equals.begin(); first != equals.end();) {
@@ -36,7 +36,8 @@ const Sighting* align_rounded_copies(std::span<Sighting> equals, std::optional<R
 }
 
 // Of named records. An unnamed one that overlaps its copy is taken for another exporter's.
-std::optional<RecordInDoubt> align_rounded_starts(std::span<Sighting> records, std::optional<Repeats> repeats) {
+std::optional<RecordInDoubt> align_rounded_starts(std::span<Sighting> records,
+                                                  std::optional<Repeats> repeats) {
   const auto is_whole = [](const Sighting& each) { return each.has_ports() && each.row.start % 1s == 0s; };
   if (!std::ranges::all_of(records, is_whole)) return std::nullopt;
   const auto likeness = [](const Sighting& each) {
@@ -47,7 +48,8 @@ std::optional<RecordInDoubt> align_rounded_starts(std::span<Sighting> records, s
   });
   std::optional<RecordInDoubt> doubt;
   while (!records.empty()) {
-    const std::span<Sighting> equals = std::ranges::equal_range(records, likeness(records.front()), {}, likeness);
+    const std::span<Sighting> equals =
+        std::ranges::equal_range(records, likeness(records.front()), {}, likeness);
     records = records.subspan(equals.size());
     if (equals.front().row.duration == 0s) continue;  // Samples are alike by chance.
     const Sighting* record = align_rounded_copies(equals, repeats);
@@ -74,9 +76,11 @@ void align_starts(std::span<Sighting> named) {
 class ObserverFinder {
  public:
   ObserverFinder(std::span<Sighting> records, std::optional<Repeats> repeats, Preference preference)
-      : records_(records), repeats_(repeats), preference_(preference), rounded_(std::ranges::all_of(records, [](const Sighting& each) {
-          return each.row.start % 1s == 0s;
-        })) {}
+      : records_(records),
+        repeats_(repeats),
+        preference_(preference),
+        rounded_(
+            std::ranges::all_of(records, [](const Sighting& each) { return each.row.start % 1s == 0s; })) {}
 
   std::optional<RecordInDoubt> run() {
     for (std::span<Sighting> rest = records_; !rest.empty();) {
@@ -161,11 +165,13 @@ class ObserverFinder {
       if (before == nullptr) return false;
       // An exporter may add the same lag to every end.
       const Duration overlap = before->end() - record.row.start;
-      const bool as_usual = overlap > 0s && end_together(overlap, 0s) && !rounded_ && overlap == overlap_of_[before->observer / 2];
+      const bool as_usual = overlap > 0s && end_together(overlap, 0s) && !rounded_ &&
+                            overlap == overlap_of_[before->observer / 2];
       return as_usual ? !repeats(*before, record) : overlap == 0s && follows(*before);
     });
     if (exact + 1 < latest_.size()) return exact;
-    std::size_t chosen = first_that([&](const Sighting* before) { return before == nullptr || follows(*before); });
+    std::size_t chosen =
+        first_that([&](const Sighting* before) { return before == nullptr || follows(*before); });
     if (preference_ == Preference::kFirst) return chosen;
     const auto gap = [&](std::size_t observer) {
       return std::chrono::abs(latest_[observer]->end() - record.row.start);
@@ -184,8 +190,8 @@ class ObserverFinder {
     const bool goes_on =
         before.row.duration >= 100ms && (gap <= usual_gap || runs_of_[before.observer / 2] > 1);
     // Or they may have rounded one start to different seconds.
-    const bool straddles =
-        rounded_ && row.start - before.row.start == 1s && (std::chrono::abs(before.row.duration - 1s) > 100ms || row.duration == 0s);
+    const bool straddles = rounded_ && row.start - before.row.start == 1s &&
+                           (std::chrono::abs(before.row.duration - 1s) > 100ms || row.duration == 0s);
     if ((goes_on && !straddles) || !alike(row.bytes, before.row.bytes) ||
         row.start - before.row.start > kClockSlack)
       return false;
@@ -205,15 +211,18 @@ class ObserverFinder {
 
 }  // namespace
 
-std::optional<RecordInDoubt> infer_observers(std::span<Sighting> records, std::optional<Repeats> repeats, Preference preference) {
-  const auto named_ones = std::ranges::partition(records, [](const Sighting& each) { return each.observer == kUnknownObserver; });
+std::optional<RecordInDoubt> infer_observers(std::span<Sighting> records, std::optional<Repeats> repeats,
+                                             Preference preference) {
+  const auto named_ones =
+      std::ranges::partition(records, [](const Sighting& each) { return each.observer == kUnknownObserver; });
   if (const std::optional<RecordInDoubt> doubt = align_rounded_starts(named_ones, repeats)) return doubt;
   std::ranges::sort(records, {}, [](const Sighting& each) {
     return std::tuple(each.observer, each.row.start, each.end(), each.row.bytes, each.row.line);
   });
   const auto named = std::ranges::upper_bound(records, kUnknownObserver, {}, &Sighting::observer);
   align_starts({named, records.end()});
-  const std::optional<RecordInDoubt> doubt = ObserverFinder({records.begin(), named}, repeats, preference).run();
+  const std::optional<RecordInDoubt> doubt =
+      ObserverFinder({records.begin(), named}, repeats, preference).run();
   std::ranges::sort(records, {}, [](const Sighting& each) {
     return std::tuple(each.observer, each.end(), each.row.duration, each.row.bytes, each.row.line);
   });

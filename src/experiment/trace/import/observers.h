@@ -16,6 +16,7 @@ enum class Preference : std::uint8_t { kFirst, kNearest };
 
 // Gives each record an observer, and leaves them in order of observer, end, duration and bytes. Returns the
 // first doubt that `repeats` does not settle.
-std::optional<RecordInDoubt> infer_observers(std::span<Sighting> records, std::optional<Repeats> repeats, Preference preference);
+std::optional<RecordInDoubt> infer_observers(std::span<Sighting> records, std::optional<Repeats> repeats,
+                                             Preference preference);
 
 }  // namespace heliostat

@@ -93,7 +93,10 @@ class OverlapRemover {
     if (instant_ && instant_->start > row.start && row.bytes == covered->bytes + instant_->bytes)
       added = Bytes(0);
     if (totals_ && !seems && row.start % 1s == 0s && added > Bytes(0))
-      total_ = {.start = row.start, .end = record.end(), .rest = added, .of_several = covered->pieces > 1 || later_bytes(record) == added};
+      total_ = {.start = row.start,
+                .end = record.end(),
+                .rest = added,
+                .of_several = covered->pieces > 1 || later_bytes(record) == added};
     record.row.bytes = added;
     record.repeated = row.bytes - added;
     if (!seems && row.start == covered->start && further > 0s)
@@ -162,7 +165,8 @@ class OverlapRemover {
     std::pair<Duration, Bytes> last;
     for (const Sighting& part : few_from(total)) {
       const std::pair mark(part.row.start, part.row.bytes);
-      if (part.row.start > total.row.start && part.end() < total.end() + 1s && std::exchange(last, mark) != mark)
+      if (part.row.start > total.row.start && part.end() < total.end() + 1s &&
+          std::exchange(last, mark) != mark)
         sum += part.row.bytes;
     }
     return sum;
