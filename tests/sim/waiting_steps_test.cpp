@@ -89,5 +89,62 @@ TEST_P(StepBehindTraffic, KeepsItAsTheLastStepToo) {
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(lit(4), ElementsAre(circuit(4, 0, 1))), "lit(4)");
 }
 
+// The parameter is whether it is a pin that waits, and not a step that disconnects.
+class OrderBehindTraffic : public StepBehindTraffic {
+ protected:
+  void order_under_load(Duration span) {
+    for (const int id : {4, 5}) ASSERT_EQ(outcome_of(connect(circuit(id, 0, 5))), Outcome::kDone);
+    send({{0, 5, gbps(560)}}, span);
+    wait(200ms);
+    if (GetParam()) begin(SetPins{.pin = {circuit(4, 0, 2)}});
+    if (!GetParam()) begin(ApplySchedule{{.steps = {step(0s, 4, 0, -1)}}});
+    wait(200ms);
+  }
+  bool waits() { return std::ranges::count(lit(4), circuit(4, 0, 5)) > 0; }
+};
+INSTANTIATE_TEST_SUITE_P(StepOrPin, OrderBehindTraffic, testing::Bool());
+
+TEST_P(OrderBehindTraffic, OutlastsAStallOrARestartAndEndsWithTheTraffic) {
+  order_under_load(12s);
+  for (const auto& [node, span] : {std::pair{spine(4), 400ms}, {host(0), 1400ms}, {host(1), 1400ms}}) {
+    simulator_.pause(node);
+    wait(span);
+    simulator_.resume(node);
+    wait(1s);
+    ASSERT_TRUE(waits()) << node.name();
+  }
+  simulator_.restart(spine(4));
+  simulator_.kill(leader().first);
+  wait(3s);
+  ASSERT_TRUE(waits());
+  wait(4s);
+  EXPECT_FALSE(waits());
+}
+
+TEST_P(OrderBehindTraffic, EndsOnceTheReceiverStaysDead) {
+  order_under_load(10s);
+  simulator_.kill(host(1));
+  wait(5s);
+  EXPECT_FALSE(waits());
+}
+
+using PinBehindTraffic = OrderBehindTraffic;
+INSTANTIATE_TEST_SUITE_P(Only, PinBehindTraffic, testing::Values(true));
+
+TEST_P(PinBehindTraffic, WaitsBesideAStagedScheduleWhetherItsStepsAreFarOrNear) {
+  order_under_load(4s);
+  ApplySchedule apply{{.staged = true}};
+  for (int index = 0; index < 50; ++index)
+    apply.schedule.steps.push_back(step(2s + index * 100ms, 5, 8, 9 + index % 2));
+  begin(apply);
+  for (const Duration span : {500ms, 2500ms}) {
+    wait(span);
+    ASSERT_TRUE(waits());
+  }
+  wait(1500ms);
+  EXPECT_THAT(lit(4), ElementsAre(circuit(4, 0, 2)));
+  EXPECT_GT(leader().second.schedule_steps_left, 0);
+}
+
 }  // namespace
 }  // namespace heliostat::operating

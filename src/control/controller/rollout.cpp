@@ -52,8 +52,7 @@ void Rollout::committed(Time now, const Entry& entry) {
                    const auto* pins = std::get_if<SetPins>(&setting.change);
                    if (pins != nullptr && !pins->unpin.empty()) forget_withdrawn_changes();
                    if (pins == nullptr ? state_.facts().paused : !pins->pin.empty()) drain_earlier_moves();
-                   if (planner_ && !following_ && pins != nullptr)
-                     planner_->set_pins(now, state_.facts().pins);
+                   if (planner_ && pins != nullptr) planner_->set_pins(now, state_.facts().pins);
                  },
                  [&](const RestoreEntry& restore) {
                    stop_planner();
@@ -128,7 +127,6 @@ Time Rollout::advance(Time now) {
   withhold_target(now);
   if (planner_ && !std::exchange(knows_switches_, true)) switches_.feed(now, planner_.get());
   if (!facts.halted.empty() || (!by_script && !planner_)) return kNever;
-  if (by_script && held_during_ != facts.revision) stage_waiting_pins(now);
   const Time stage_first_until = steps_yield_until(now);
   const Time step_due = now < stage_first_until ? stage_first_until : start_due_steps(now);
   if (!planner_) return step_due;
@@ -144,7 +142,7 @@ Time Rollout::advance(Time now) {
 bool Rollout::scripted(Time now) {
   const CommittedFacts& facts = state_.facts();
   if (!facts.schedule || !facts.schedule->schedule.staged) return false;
-  const bool has_work = !facts.paused || !facts.drains.empty() || state_.has_target();
+  const bool has_work = !facts.paused || !facts.drains.empty() || state_.has_target() || pin_waits();
   if (player_.has_steps_in_flight() || !has_work) return true;
   return player_.due(now) <= now + (planner_ && !following_ && !facts.paused ? 0s : kShortestPlanning);
 }
@@ -155,10 +153,15 @@ bool Rollout::drain_awaits_circuits() const {
   });
 }
 
+bool Rollout::pin_waits() const {
+  return std::ranges::any_of(state_.facts().pins,
+                             [&](const Circuit& pin) { return !state_.wiring().has(pin); });
+}
+
 // A planner starts from the committed wiring, so the stages of the one before it must have committed. One
 // that follows a staged schedule hears of its steps as they commit, and so need not wait for those.
 void Rollout::choose_planner(Time now, bool by_script) {
-  const bool wanted = state_.facts().halted.empty() && (!by_script || drain_awaits_circuits());
+  const bool wanted = state_.facts().halted.empty() && (!by_script || drain_awaits_circuits() || pin_waits());
   if (!wanted || following_ != by_script) stop_planner();
   if (!wanted || planner_) return;
   if (by_script ? orphans_ > 0 || player_.due(now) > now + kShortestPlanning : uncommitted_ > 0) return;
@@ -184,24 +187,16 @@ std::optional<Circuit> Rollout::drained_circuit_at(const Change& change) const {
   return held.dst != kNoTor && state_.facts().drains.covering(held) ? std::optional(held) : std::nullopt;
 }
 
-// A step may have given the port another circuit since the planner chose to disconnect it.
-void Rollout::keep_only_drains(Stage& stage) const {
+// A step may have given the port another circuit since the planner chose to disconnect it. No step touches
+// the ports of a pin.
+void Rollout::keep_only_drains_and_pins(Stage& stage) const {
   stage.blackout = false;
   std::erase_if(stage.changes, [&](const Change& change) {
+    if (change.dst != kNoTor)
+      return !std::ranges::binary_search(state_.facts().pins, Circuit{change.spine, change.src, change.dst});
     const std::optional<Circuit> drained = drained_circuit_at(change);
-    return change.dst != kNoTor || !drained || displaced_.contains(*drained);
+    return !drained || displaced_.contains(*drained);
   });
-}
-
-// A pin may be older than the staged schedule, whose steps leave its ports alone.
-void Rollout::stage_waiting_pins(Time now) {
-  if (uncommitted_ == 0) pins_staged_.clear();
-  Stage stage;
-  for (const Circuit& pin : state_.facts().pins) {
-    if (!state_.wiring().has(pin) && switches_.serving(pin.spine) && pins_staged_.insert(pin).second)
-      stage.changes.push_back({pin.spine, pin.src, pin.dst});
-  }
-  if (!stage.changes.empty()) propose(StageEntry{now, now, std::move(stage)});
 }
 
 // A stage names a spine only through a change, so a spine that has none gets one that moves nothing.
@@ -252,7 +247,7 @@ Time Rollout::plan(Time now) {
     }
   }
   if (being_planned_ && following_) {
-    keep_only_drains(being_planned_->stage);
+    keep_only_drains_and_pins(being_planned_->stage);
     if (being_planned_->stage.changes.empty()) {
       being_planned_.reset();
       entries_ahead_.reset();
@@ -304,7 +299,7 @@ void Rollout::start_planner(Time now) {
   planner_->set_paused(following_ || state_.facts().paused);
   knows_switches_ = false;
   demand_.feed(now, planner_.get());
-  if (!following_) planner_->set_pins(now, state_.facts().pins);
+  planner_->set_pins(now, state_.facts().pins);
   if (!state_.facts().drains.empty()) planner_->set_drained(now, state_.facts().drains);
   if (following_) return;
   if (!withheld_) planner_->add_target(now, state_.target());

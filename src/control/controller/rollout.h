@@ -45,11 +45,11 @@ class Rollout {
   void take_schedule(Time now, const ScheduleEntry& entry);
   bool scripted(Time now);
   [[nodiscard]] bool drain_awaits_circuits() const;
+  [[nodiscard]] bool pin_waits() const;
   void choose_planner(Time now, bool by_script);
   void withhold_target(Time now);
-  void stage_waiting_pins(Time now);
   [[nodiscard]] std::optional<Circuit> drained_circuit_at(const Change& change) const;
-  void keep_only_drains(Stage& stage) const;
+  void keep_only_drains_and_pins(Stage& stage) const;
   [[nodiscard]] Stage stage_of(const ScheduleStep& step) const;
   Time start_due_steps(Time now);
   Time plan(Time now);
@@ -65,8 +65,8 @@ class Rollout {
   const PlannerMaker& planners_;
   Fabric planned_with_;  // Changes only while there is no planner.
   std::unique_ptr<Planner> planner_;
-  bool following_ = false;  // A staged schedule sets the wiring, and the planner only empties drained ports.
-  std::set<Circuit> displaced_;  // Circuits on those ports, by stages that may not have committed yet.
+  bool following_ = false;  // A staged schedule sets the wiring, and the planner only serves drains and pins.
+  std::set<Circuit> displaced_;  // Circuits on drained ports, by stages that may not have committed yet.
   std::optional<StageEntry> being_planned_;  // In virtual time, until its cost has passed.
   bool behind_ = false;  // The last plan left work in hand, so the next does not wait for a batch.
   bool more_ready_ = false;
@@ -82,8 +82,7 @@ class Rollout {
   std::optional<std::size_t> entries_ahead_;  // Those of them that were there when the next stage was ready.
   // Where ToR 0 sends, once all that has been proposed has committed.
   IdVector<SpineId, TorId> first_port_ = IdVector<SpineId, TorId>(site_.fabric.spine_count());
-  std::set<Circuit> pins_staged_;  // Beside a staged schedule. They may not have committed yet.
-  bool paused_;                    // As of the last entry.
+  bool paused_;  // As of the last entry.
   std::optional<std::uint64_t> held_during_;
   SchedulePlayer player_;
 };

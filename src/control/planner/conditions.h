@@ -2,11 +2,15 @@
 #pragma once
 
 #include "control/planner/terms.h"
+#include "fabric/fabric.h"
 
 namespace heliostat::planning {
 
 // How long ago a ToR last reported. One that is gone has been stale for a lease, and is taken to be dead.
 enum class Freshness : std::uint8_t { kFresh, kStale, kGone };
+
+// A process that restarts gets its circuits back a lease after it has started.
+inline Duration longest_restart(const ControlSettings& control) { return 2 * control.lease + 1s; }
 
 struct Conditions {
   explicit Conditions(std::size_t tors)

@@ -3,11 +3,6 @@
 #include <map>
 
 namespace heliostat::planning {
-namespace {
-
-constexpr Duration kTimeToRestart = 1s;
-
-}  // namespace
 
 void DrainedPorts::set(Time now, const DrainSet& drains) {
   const std::size_t tors = board_.fabric().tors;
@@ -68,9 +63,7 @@ bool DrainedPorts::may_go(Effort& effort, Leaving& leaving) {
     since = holds ? std::min(since, now) : kNever;
     return holds && now >= since + span;
   };
-  // A process that restarts gets its circuits back a lease after it has started.
-  if (has_lasted(leaving.broken_since, is_broken(leaving.circuit), 2 * control.lease + kTimeToRestart))
-    return true;
+  if (has_lasted(leaving.broken_since, is_broken(leaving.circuit), longest_restart(control))) return true;
   // A sender that wakes or restarts reports too little at first.
   if (board_.conditions().stale(leaving.circuit.src)) leaving.stale_at = now;
   const bool spare = now >= leaving.stale_at + control.quiet_after && is_spare(effort, leaving.circuit);

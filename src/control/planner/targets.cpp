@@ -52,10 +52,10 @@ void Targets::advance(Effort& effort) {
   for (; turns_left_ > 0 && !effort.spent(); --turns_left_) {
     const Port key = queue_.front();
     queue_.pop_front();
-    const Pending pending = pending_.at(key);
+    Pending& pending = pending_.at(key);
     const CrossConnect circuit{key.spine, tor_of(key.side), pending.dst};
     effort.work += kWorkPerTurn;
-    if (try_draft(effort, circuit, pending.since)) {
+    if (try_draft(effort, circuit, pending)) {
       effort.work += kWorkPerCircuit;
       pending_.erase(key);
       if (circuit.dst != kNoTor) claimed_by_.erase(Port{receiver(circuit.dst), circuit.spine});
@@ -123,8 +123,36 @@ void Targets::enqueue(Time now, CrossConnect circuit) {
   next_pass_ = Time::min();
 }
 
-bool Targets::try_draft(Effort& effort, CrossConnect circuit, Time since) {
+// A circuit carries nothing while its switch or an end is away, and its sender reports too little just after.
+// But its traffic may soon be back, so that makes no room. Returns whether the change must go on waiting.
+bool Targets::outlasts_fault(Effort& effort, CrossConnect circuit, Pending& pending) {
+  if (board_.fabric().planner.rollout != RolloutMode::kLoadAware) return false;
+  const Conditions& conditions = board_.conditions();
+  const ControlSettings& control = board_.fabric().control;
+  bool in_doubt = false;
+  const auto look_at = [&](Side side) {
+    const std::optional<CrossConnect> old = board_.ports().holder(side, circuit.spine);
+    if (!old) return;
+    const bool idle = holds(conditions.down, old->spine) || conditions.gone(old->dst);
+    in_doubt = in_doubt || idle || conditions.stale(old->src);
+    if (!idle || pending.refused || board_.row(old->src).find(old->dst).demand().mean() == Rate()) return;
+    board_.review(effort);
+    ledger_.catch_up(effort);
+    pending.refused = !staging_.admit_drained(*old);
+    effort.work += staging_.take_work();
+  };
+  look_at(sender(circuit.src));
+  if (circuit.dst != kNoTor) look_at(receiver(circuit.dst));
+  pending.doubt_since = in_doubt ? std::min(pending.doubt_since, effort.now) : kNever;
+  if (in_doubt) pending.doubt_at = effort.now;
+  return pending.refused && (in_doubt ? effort.now < pending.doubt_since + longest_restart(control)
+                                      : effort.now < pending.doubt_at + control.quiet_after);
+}
+
+bool Targets::try_draft(Effort& effort, CrossConnect circuit, Pending& pending) {
+  const Time since = pending.since;
   if (!board_.ports().has(circuit)) {
+    if (outlasts_fault(effort, circuit, pending)) return false;
     // The load of a stale ToR is unknown, so it is taken not to fit.
     const bool overdue = effort.now - since >= board_.fabric().planner.stage_deadline;
     if ((circuit.dst != kNoTor && !board_.conditions().usable(circuit.spine)) ||
@@ -144,7 +172,10 @@ bool Targets::try_draft(Effort& effort, CrossConnect circuit, Time since) {
     if (darkens) ledger_.catch_up(effort);
     const bool admitted = staging_.admit(effort.now, {&circuit, 1}, since, Mover::kOperator);
     effort.work += staging_.take_work();
-    if (!admitted) return false;
+    if (!admitted) {
+      pending.refused = pending.refused || overdue;
+      return false;
+    }
     board_.connect(circuit);
     effort.urgent = true;
   }

@@ -35,6 +35,9 @@ class Targets {
   struct Pending {
     TorId dst;
     Time since;
+    bool refused = false;       // For lack of room, and past its deadline.
+    Time doubt_since = kNever;  // These two are of the load of a circuit that it displaces.
+    Time doubt_at = kLongAgo;
   };
 
   [[nodiscard]] bool is_pin(CrossConnect circuit) const;
@@ -42,7 +45,8 @@ class Targets {
   [[nodiscard]] bool touches_stale(CrossConnect circuit) const;
   [[nodiscard]] bool awaits_replacement(Port port) const;
   void enqueue(Time now, CrossConnect circuit);
-  bool try_draft(Effort& effort, CrossConnect circuit, Time since);
+  bool outlasts_fault(Effort& effort, CrossConnect circuit, Pending& pending);
+  bool try_draft(Effort& effort, CrossConnect circuit, Pending& pending);
 
   Board& board_;
   Ledger& ledger_;
