@@ -107,6 +107,12 @@ def test_imported_flows_keep_to_their_servers_links_in_both_engines(heliostat, t
     assert [median["rate"], median["packet"]] == pytest.approx([24_000, 24_000], rel=0.01)
 
 
+def test_a_run_with_failing_ports_is_refused(heliostat, tmp_path):
+    (tmp_path / "f.toml").write_text("[demand_aware]\nport_failure_period_ms = 100\n")
+    rehearse(heliostat, tmp_path, [stream(0, 1, 2, 80, 40)], "--fabric", "f.toml")
+    assert "ports fail" in heliostat("crosscheck", "--trace", "t.csv", "--results", "r", status=2).stderr
+
+
 def test_a_difference_is_shown(heliostat, tmp_path):
     rehearse(heliostat, tmp_path, [stream(0, 1, 2, 80, 40)])
     assert "The engines agree" in crosscheck(heliostat).stdout

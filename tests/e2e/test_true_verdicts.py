@@ -110,7 +110,15 @@ def test_a_schedule_is_given_the_time_that_its_switches_need(play, setting):
     steps = [(0, 12, [0, 1]), (100_000, 12, [0, 2]), (200_000, 12, [0, 3])]
     fabric = f"[static]\nspines = 4\n[rotor]\nspines = 8\n[demand_aware]\nspines = 1\n{setting}\n"
     summary = play("rehearse", [(100_000, 1, 2, 10**8, 2_000_000)], tors=8, schedule=plan(*steps), fabric=fabric)
-    assert summary["warnings"] == [] and summary["score"]["circuits"] == 3
+    (warning,) = summary["warnings"]
+    assert "step of 200.0 ms went on" in warning and warning.endswith("ms late") and summary["score"]["circuits"] == 3
+
+
+@pytest.mark.parametrize("steps, apart_us, warnings", [(50, 2000, 1), (20, 20_000, 0)])
+def test_a_plan_that_is_too_fast_for_the_mirrors_draws_a_warning(play, steps, apart_us, warnings):
+    schedule = plan(*((step * apart_us, 48, [2, 3 + step % 2]) for step in range(steps)))
+    summary = play("rehearse", [(1000, 2, 3, 625_000_000, 500_000)], schedule=schedule)
+    assert ["step of 98.0 ms went on" in text for text in summary["warnings"]] == [True] * warnings
 
 
 @pytest.mark.parametrize("limit", [("--max-missed-share", 0.2), ("--max-p99-ms", 40)])

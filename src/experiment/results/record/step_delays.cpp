@@ -13,8 +13,11 @@ StepDelays::StepDelays(const Experiment& experiment)
 void StepDelays::take_steps_due(Duration at) {
   const std::vector<ScheduleStep>& steps = experiment_.schedule->steps;
   for (; next_step_ < steps.size() && experiment_.cuts.played(steps[next_step_].at) <= at; ++next_step_) {
+    begun_.push_back(false);
     for (const Change& change : steps[next_step_].stage.changes) {
       const Port port{change.spine, change.src};
+      if (Backlog& backlog = backlogs_[port]; std::exchange(backlog.last_dst, change.dst) != change.dst)
+        backlog.changes.emplace_back(change.dst, next_step_);
       // A change that moves nothing gets no stage.
       if (!wanted_.contains(port) && staged_.try_emplace(port, kNoTor).first->second == change.dst) continue;
       Wanted& wanted = wanted_.try_emplace(port, Wanted{.first_step = next_step_}).first->second;
@@ -30,6 +33,7 @@ void StepDelays::add_stage(Duration at, const Stage& stage) {
   for (const Change& change : stage.changes) {
     const Port port{change.spine, change.src};
     staged_[port] = change.dst;
+    follow_backlog(at, change);
     const auto found = wanted_.find(port);
     if (found == wanted_.end()) continue;
     const Wanted wanted = found->second;
@@ -41,6 +45,23 @@ void StepDelays::add_stage(Duration at, const Stage& stage) {
   }
 }
 
+void StepDelays::follow_backlog(Duration at, const Change& change) {
+  auto& changes = backlogs_[{change.spine, change.src}].changes;
+  const auto found = std::ranges::find(changes, change.dst, &std::pair<TorId, std::size_t>::first);
+  if (found == changes.end()) return;
+  const std::size_t step = found->second;
+  const bool in_turn = found == changes.begin();
+  // A connect may need a disconnect that the plan does not have, and may make one that it has needless.
+  if (change.dst == kNoTor && !in_turn) return;
+  changes.erase(changes.begin(), found + 1);
+  if (begun_[step]) return;
+  begun_[step] = true;
+  const Duration due = experiment_.schedule->steps[step].at;
+  const Duration from = experiment_.cuts.played(due);
+  if (change.dst != kNoTor && at - from > (latest_ ? latest_->until - latest_->from : patience_))
+    latest_ = {due, from, at};
+}
+
 Duration StepDelays::free_from(std::size_t step) const {
   const Duration due = experiment_.cuts.played(experiment_.schedule->steps[step].at);
   const auto later = lit_by_.upper_bound(step);
@@ -48,14 +69,14 @@ Duration StepDelays::free_from(std::size_t step) const {
 }
 
 std::optional<std::string> StepDelays::warning() const {
-  if (holds_.empty()) return std::nullopt;
+  if (holds_.empty() && !latest_) return std::nullopt;
   const auto outwaited = std::ranges::find_if(holds_, [&](const Hold& hold) {
     return hold.from + patience_ < traffic_until_ && hold.until >= traffic_until_;
   });
   if (outwaited != holds_.end())
     return fmt::format("{}the step of {:.1f} ms went on only after the traffic had ended", kScheduleHeld,
                        in_ms(outwaited->due));
-  const Hold& first = holds_.front();
+  const Hold& first = holds_.empty() ? *latest_ : holds_.front();
   return fmt::format("the schedule's step of {:.1f} ms went on {:.1f} ms late", in_ms(first.due),
                      in_ms(experiment_.cuts.traced(first.until) - first.due));
 }

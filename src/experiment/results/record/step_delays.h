@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <deque>
 #include <map>
 #include <optional>
 #include <string>
@@ -9,7 +10,7 @@
 
 namespace heliostat {
 
-// Finds the steps of a plan that the controller held back, by matching the stages to the changes that they
+// Finds the steps of a plan that went on late, or that the controller held back, by matching the stages to the changes that they
 // carry out. Times are as played, from the start of the trace.
 class StepDelays {
  public:
@@ -20,7 +21,7 @@ class StepDelays {
   void add_stage(Duration at, const Stage& stage);
   void note_traffic(Duration until) { traffic_until_ = std::max(traffic_until_, until); }
 
-  // Of the first step that outwaited the traffic, or else of the first that was late.
+  // Of the first step that outwaited the traffic, or else of the first that was held, or else of the latest.
   [[nodiscard]] std::optional<std::string> warning() const;
 
  private:
@@ -36,7 +37,14 @@ class StepDelays {
     Duration until;  // When it went on.
   };
 
+  struct Backlog {
+    TorId last_dst = kNoTor;
+    std::deque<std::pair<TorId, std::size_t>> changes;  // That are due and have had no stage, with their steps.
+  };
+
   void take_steps_due(Duration at);
+  // Notes a step that begins late for any reason, such as a plan that is too fast for the mirrors.
+  void follow_backlog(Duration at, const Change& change);
   // When neither its own time nor a mirror of this or an earlier step stood in its way.
   [[nodiscard]] Duration free_from(std::size_t step) const;
 
@@ -49,6 +57,9 @@ class StepDelays {
   boost::unordered_flat_map<Port, TorId> staged_;
   Duration traffic_until_;
   std::vector<Hold> holds_;
+  boost::unordered_flat_map<Port, Backlog> backlogs_;
+  std::vector<bool> begun_;  // By step.
+  std::optional<Hold> latest_;  // The step that began longest after its time, if that was late.
 };
 
 }  // namespace heliostat
