@@ -79,7 +79,8 @@ Result<Json> crosscheck(const std::filesystem::path& trace_file, const std::file
                         const std::function<void(double)>& progress) {
   const Fabric fabric = HELIO_TRY(load_fabric(results / kSettingsFile));
   if (fabric.demand_aware.port_failure_period > 0s)
-    return bad_input("{}: ports fail in this fabric, and the packet engine models no faults", results.string());
+    return bad_input("{}: ports fail in this fabric, and the packet engine models no faults",
+                     results.string());
   const Trace trace = HELIO_TRY(Trace::load(trace_file, fabric.tors));
   const Measures rate = HELIO_TRY(read_measures(results, trace));
   const std::vector<LitCircuit> circuits = HELIO_TRY(read_circuits(results, fabric));

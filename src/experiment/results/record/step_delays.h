@@ -10,8 +10,8 @@
 
 namespace heliostat {
 
-// Finds the steps of a plan that went on late, or that the controller held back, by matching the stages to the changes that they
-// carry out. Times are as played, from the start of the trace.
+// Finds the steps of a plan that went on late, or that the controller held back, by matching the stages to
+// the changes that they carry out. Times are as played, from the start of the trace.
 class StepDelays {
  public:
   // The experiment outlives this.
@@ -39,7 +39,8 @@ class StepDelays {
 
   struct Backlog {
     TorId last_dst = kNoTor;
-    std::deque<std::pair<TorId, std::size_t>> changes;  // That are due and have had no stage, with their steps.
+    std::deque<std::pair<TorId, std::size_t>>
+        changes;  // That are due and have had no stage, with their steps.
   };
 
   void take_steps_due(Duration at);
@@ -58,7 +59,7 @@ class StepDelays {
   Duration traffic_until_;
   std::vector<Hold> holds_;
   boost::unordered_flat_map<Port, Backlog> backlogs_;
-  std::vector<bool> begun_;  // By step.
+  std::vector<bool> begun_;     // By step.
   std::optional<Hold> latest_;  // The step that began longest after its time, if that was late.
 };
 
