@@ -74,6 +74,8 @@ class CapacityBook {
   // A hint that a frame of these rounds is about to be admitted.
   void prefetch(std::size_t tor, std::int64_t first, std::int64_t last) const {
     constexpr std::int64_t kInLine = 64 / sizeof(Entry);
+    heliostat::prefetch(std::span(&sizes_[tor], 1));
+    heliostat::prefetch(std::span(&newest_[tor], 1));
     for (std::int64_t round = first; round < last + kInLine; round += kInLine)
       heliostat::prefetch(std::span(&entries_[place(tor, std::min(round, last))], 1));
   }

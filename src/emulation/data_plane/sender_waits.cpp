@@ -24,7 +24,8 @@ void Sender::count_slot_waits(Duration span) {
       queueing_.add(relayed, *queue.relay_wait + (2 * hop));
     }
     queueing_.add(streams[Path::kStatic], hop * context_.paths.static_hops() / 1000);
-    take_dearest(streams, std::max(on_all_paths(streams) - allotment.streams, Bytes()));
+    if (const Bytes of_flows = on_all_paths(streams) - allotment.streams; of_flows > Bytes())
+      take_dearest(streams, of_flows);
     if (streams[Path::kRotorRelayed] + streams[Path::kStatic] > Bytes()) {
       queueing_.add(streams[Path::kCircuit] + streams[Path::kRotorDirect], rotor_cycle(site));
       rotors_behind |= streams[Path::kStatic] > Bytes() && queue.rotor_slots > 0;
