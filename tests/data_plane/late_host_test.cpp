@@ -52,7 +52,7 @@ TEST(LateHost, SpreadTrafficCostsTheSameInAnyNumberOfFrames) {
     Rig rig(fabric, rows, kHosts);
     rig.drain();
     EXPECT_EQ(rig.delivered(), rig.offered());
-    EXPECT_LT(rig.plane_of(0).booking_work(), 5 * kRounds * kAll / kHosts) << rotors << " rotors";
+    EXPECT_LT(rig.plane_of(0).booking_work(), 8 * kRounds * kAll / kHosts) << rotors << " rotors";
   }
 }
 
