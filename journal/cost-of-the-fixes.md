@@ -25,7 +25,7 @@ The same series again, with `eab740eb`, on a host that was busier. The last row 
 | `squeeze` beside six busy programs | 50.0, 43.4, 25.4 | Never (8,495), never (18,662), 134.7 (2,278) | 16.1, 18.6 |
 | Withheld | 23, 40, 3 s | 112, 9, 23 s | |
 
-Noise does not explain it: 0.5.0 kept up in a run with 40 s withheld, and this commit fell behind in one with 9. The cause is not found. On a shared machine, one seed of `squeeze` gave these, two runs each in turn:
+Noise does not explain it: 0.5.0 kept up in a run with 40 s withheld, and this commit fell behind in one with 9. The cause was [in the emulated hosts](bugs/320-late-host-never-caught-up.md). On a shared machine, one seed of `squeeze` gave these, two runs each in turn:
 
 | Commit | Has | p99 |
 |---|---|---|
@@ -35,4 +35,4 @@ Noise does not explain it: 0.5.0 kept up in a run with 40 s withheld, and this c
 | `4bc09594` | 174's sum for each relay | 37.0, 20.3 |
 | `40144268` | 261 and 267 in the rate model | 22.6, 22.2 |
 
-So no one of those stands out, and the first can already fall behind. The commits after the last were not tried one by one. Under contention, `squeeze` now collapses where 0.5.0 only slowed.
+So no one of those stands out, and the first can already fall behind. The commits after the last were not tried one by one. Under contention, `squeeze` then collapsed where 0.5.0 only slowed.
