@@ -6,7 +6,8 @@
  * replica may have either at any time, and its cluster file may still allow a founding. One switch may lose its store.
  *
  * Nor could the machines, once a write was acknowledged, found a log on folders that are all empty, the switches' too.
- * One of them may be given its share again as it was issued.
+ * Marked shares may be copied over theirs at any time, and one may lose its share and get it again as it was issued.
+ * With READ_ONLY no replica can write its share, and `cluster wait` runs in the first folder or in a copy of it.
  *
  * Every election is unanimous and one step, as is a change of voters; restart.pml and members.pml have the rest. A
  * position stands for a term and an index, which two logs can share.
@@ -29,6 +30,8 @@ Disk disk[N], backup;
 byte kept_log[2];
 bool kept_changed[2], store_lost;
 byte marked = FOUNDERS;  /* Whose shares are marked as new. */
+byte recorded;           /* Whose shares hold a record of the founding. */
+bool first_folder_marked = true;
 
 /* Known only to the checker. */
 byte logs, true_log, true_voters = FOUNDERS, acknowledged, written, without_data;
@@ -63,6 +66,9 @@ inline tell_switches(c) {
 
 inline begin_log() {
   logs++;
+#ifdef READ_ONLY
+  first_folder_marked = false;
+#endif
   for (i : 0 .. 2) { empty_disk(i); disk[i].log = logs; disk[i].position = 1 };
   tell_switches(0)
 }
@@ -76,7 +82,14 @@ inline begin_log() {
 #define NEW_CLUSTER (kept_log[0] == 0 && kept_log[1] == 0)
 #endif
 
-#ifdef ONE_MARK
+#ifdef NO_RECORD
+#define SEEM_NEW marked
+#else
+#define SEEM_NEW (marked & ~recorded)
+#endif
+#if defined(READ_ONLY) && !defined(A_COPY_GIVES_LEAVE)
+#define MARKS_ALLOW(set) ((set) == FOUNDERS && first_folder_marked)
+#elif defined(ONE_MARK)
 #define MARKS_ALLOW(set) ((set) != 0)
 #else
 #define MARKS_ALLOW(set) ((set) == FOUNDERS)
@@ -89,8 +102,9 @@ inline replicate(f, c, news) {
     disk[f].position++; disk[f].writes = disk[f].writes | news; disk[f].log = disk[c].log
   :: else -> copy(disk[f], disk[c])
   fi;
-#ifndef MARKS_STAY
+#if !defined(MARKS_STAY) && !defined(READ_ONLY)
   marked = marked & ~BIT(f);
+  recorded = recorded | BIT(f) & FOUNDERS;
 #endif
   without_data = without_data & ~BIT(f)
 }
@@ -134,7 +148,8 @@ end:
   :: d_step { MAY_LOSE(0); copy(disk[0], backup); lose(0) }
   :: d_step { !store_lost; store_lost = true; kept_log[0] = 0; kept_changed[0] = false }
   :: d_step { logs < 2 && FOUNDERS_EMPTY && NEW_CLUSTER; begin_log(); true_log = (true_log == 0 -> logs : true_log); without_data = 0 }
-  :: assert(written == 0 || !MARKS_ALLOW(marked | BIT(0)) && !MARKS_ALLOW(marked | BIT(2)))
+  :: marked = FOUNDERS
+  :: assert(written == 0 || !MARKS_ALLOW(SEEM_NEW | BIT(0)) && !MARKS_ALLOW(SEEM_NEW | BIT(2)))
   /* The operator gives the log up, and forces a resume on empty disks. */
   :: d_step { logs == 1; begin_log(); true_log = logs; true_voters = FOUNDERS; acknowledged = 0; without_data = 0 }
   od

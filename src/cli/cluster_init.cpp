@@ -2,6 +2,7 @@
 #include "cli/fabric_options.h"
 #include "cli/refuse_pipe.h"
 #include "deploy/budget_fit.h"
+#include "deploy/new_mark.h"
 #include "deploy/placement.h"
 #include "deploy/shares.h"
 #include "runtime/net/link_rules.h"
@@ -48,6 +49,7 @@ class ClusterInit : public Command {
     HELIO_TRY(allow_for_distance(fabric, fabric_.fabric, write_gap(roster, fabric, Role::kController)));
     HELIO_TRY(fit_to_budget(fabric, fabric_.fabric, roster.packet_budget));
     const Cluster cluster = HELIO_TRY(create_cluster(cluster_.path, fabric, roster));
+    HELIO_TRY(note_original_mark(cluster));
     HELIO_TRY(write_shares(cluster));
     fmt::print(
         "Placed {} replicas, {} collectors, {} switches, {} gateways and {} ToR hosts on {} machines.\n"

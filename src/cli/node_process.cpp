@@ -152,7 +152,7 @@ Result<> run_node(const Cluster& cluster, NodeId id, const std::filesystem::path
   std::jthread unmarking;
   boot.cluster = HELIO_TRY(cluster_id(cluster.credentials()));
   if (id.role == Role::kController) {
-    boot.founded = !cluster.marked_new();
+    boot.founded = !is_marked_new(cluster);
     boot.mark_stays = !can_unmark_new(cluster);
     if (!boot.founded) boot.unmark_new = [&] { unmarking = std::jthread([&] { unmark_new(cluster); }); };
     boot.disk = HELIO_TRY(runtime->open_disk(data_folder));

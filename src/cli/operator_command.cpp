@@ -1,6 +1,7 @@
 #include "cli/operator_command.h"
 
 #include "control/operator/operator_call.h"
+#include "deploy/new_mark.h"
 
 namespace heliostat {
 
@@ -25,7 +26,9 @@ Usage OperatorCommand::changing(Usage usage) {
 }
 
 Result<> OperatorCommand::change(const Cluster& cluster, Body body, std::string_view done) const {
-  return present(HELIO_TRY(call_controller(cluster, std::move(body), call_)), done);
+  const OperatorReply reply = HELIO_TRY(call_controller(cluster, std::move(body), call_));
+  if (reply.outcome == Outcome::kDone) unmark_new(cluster);
+  return present(reply, done);
 }
 
 Result<> OperatorCommand::present(const OperatorReply& reply, std::string_view done) const {

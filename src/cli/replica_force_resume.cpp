@@ -3,6 +3,7 @@
 
 #include "cli/operator_command.h"
 #include "control/operator/forced_resume.h"
+#include "deploy/new_mark.h"
 #include "deploy/spare_marks.h"
 #include "runtime/clients/member_key.h"
 #include "runtime/net/permissions.h"
@@ -103,6 +104,7 @@ class ReplicaForceResume final : public OperatorCommand {
     }
     HELIO_TRY(present(
         outcome, "The remaining replicas may now elect a leader; `heliostat status` shows when they have."));
+    unmark_new(cluster);
     for (const ReplicaId replica : gone) note_spare(cluster, replica, true);
     if (!gone.empty()) warn_of_their_return(cluster, gone);
     return {};

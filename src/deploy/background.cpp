@@ -121,7 +121,7 @@ Result<> start_in_background(const Cluster& cluster, bool revive) {
   const std::filesystem::path log_path = cluster.folder / "nodes.log";
   const Descriptor log = HELIO_TRY(open_file(log_path, O_WRONLY | O_CREAT | O_APPEND, kPublicFile));
   ExitWatch exits(log_path, revive);
-  const bool first_start = cluster.marked_new();
+  const bool first_start = is_marked_new(cluster);
   const pid_t supervisor = fork();
   if (supervisor < 0) return system_failure("start", "the supervisor");
   if (supervisor == 0) {

@@ -1,22 +1,58 @@
 #include "deploy/new_mark.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include "deploy/shares.h"
 #include "runtime/clients/member_key.h"
 #include "runtime/clients/operator_client.h"
+#include "runtime/cluster/credentials.h"
 #include "runtime/system/clock.h"
 #include "runtime/system/files.h"
 
 namespace heliostat {
 namespace {
 
+namespace fs = std::filesystem;
+
 constexpr Duration kGiveLeaveEvery = 250ms;
 
-// A service may be allowed to write that one file, and not its folder.
-void spend_mark_in(const std::filesystem::path& folder) {
-  const std::filesystem::path mark = folder / Cluster::kNewMarkName;
+fs::path original_file(const Cluster& cluster) { return cluster.folder / kFoundingFolderName / "original"; }
+
+// Named for the cluster, since a machine's folder may later be given the share of another.
+Result<fs::path> founded_file(const Cluster& cluster) {
+  const ClusterId id = HELIO_TRY(cluster_id(cluster.credentials()));
+  return fs::path(kFoundingFolderName) / fmt::format("done-{:016x}", id.value);
+}
+
+// What no copy of the file shares with it.
+Result<std::string> identity_of_mark(const Cluster& cluster) {
+  const fs::path mark = cluster.folder / Cluster::kNewMarkName;
+  struct statx file{};
+  if (statx(AT_FDCWD, mark.c_str(), AT_SYMLINK_NOFOLLOW, STATX_INO | STATX_BTIME, &file) != 0)
+    return system_failure("examine", mark.string());
+  if ((file.stx_mask & STATX_BTIME) == 0) file.stx_btime = {};
+  return fmt::format("{} {}.{:09}\n", file.stx_ino, file.stx_btime.tv_sec, file.stx_btime.tv_nsec);
+}
+
+bool has_original_mark(const Cluster& cluster) {
+  const Result<std::string> identity = identity_of_mark(cluster);
+  return identity && read_whole_file(original_file(cluster)).value_or("") == *identity;
+}
+
+bool is_writable(const fs::path& path) { return access(path.c_str(), W_OK) == 0; }
+
+Result<> record_founding(const fs::path& file) {
+  HELIO_TRY(make_private_folder(file.parent_path()));
+  HELIO_TRY(open_file(file, O_WRONLY | O_CREAT | O_NOFOLLOW, kPublicFile));
+  return sync_path(file.parent_path());
+}
+
+// A service may be allowed to write the mark, and not its folder.
+void spend_mark_in(const fs::path& folder, const Result<fs::path>& founded) {
+  if (founded) std::ignore = record_founding(folder / *founded);
+  const fs::path mark = folder / Cluster::kNewMarkName;
   if (unlink(mark.c_str()) == 0) {
     std::ignore = sync_path(folder);
   } else if (const Result<Descriptor> file = open_file(mark, O_WRONLY | O_NOFOLLOW)) {
@@ -38,25 +74,39 @@ bool give_leave_to_found(const Cluster& cluster) {
 
 }  // namespace
 
-void unmark_new(const Cluster& cluster) {
-  if (!cluster.marked_new()) return;
+Result<> note_original_mark(const Cluster& cluster) {
+  const fs::path file = original_file(cluster);
+  HELIO_TRY(make_private_folder(file.parent_path()));
+  return replace_whole_file(file, HELIO_TRY(identity_of_mark(cluster)), kPublicFile);
+}
+
+bool is_marked_new(const Cluster& cluster) {
   std::error_code ignored;
-  for (const auto& share : std::filesystem::directory_iterator(shares_folder(cluster), ignored))
-    spend_mark_in(share);
-  spend_mark_in(cluster.folder);
+  if (fs::file_size(cluster.folder / Cluster::kNewMarkName, ignored) != 0) return false;
+  const Result<fs::path> founded = founded_file(cluster);
+  return founded && !fs::exists(cluster.folder / *founded, ignored);
+}
+
+void unmark_new(const Cluster& cluster) {
+  if (!is_marked_new(cluster)) return;
+  const Result<fs::path> founded = founded_file(cluster);
+  std::error_code ignored;
+  for (const auto& share : fs::directory_iterator(shares_folder(cluster), ignored))
+    spend_mark_in(share, founded);
+  spend_mark_in(cluster.folder, founded);
 }
 
 bool can_unmark_new(const Cluster& cluster) {
-  return access(cluster.folder.c_str(), W_OK) == 0 ||
-         access((cluster.folder / Cluster::kNewMarkName).c_str(), W_OK) == 0;
+  const fs::path records = cluster.folder / kFoundingFolderName;
+  if (std::error_code ignored; !fs::exists(records, ignored)) return is_writable(cluster.folder);
+  return is_writable(records) &&
+         (is_writable(cluster.folder) || is_writable(cluster.folder / Cluster::kNewMarkName));
 }
 
 std::function<Result<>()> attend_founding(const Cluster& cluster) {
-  // A read-only share keeps its mark for ever, so that of a share proves nothing.
-  if (!cluster.marked_new() || !can_unmark_new(cluster) || !require_keys(cluster, cluster.working_nodes()))
-    return nullptr;
+  if (!is_marked_new(cluster) || !can_unmark_new(cluster) || !has_original_mark(cluster)) return nullptr;
   return [&cluster, due = clock_now() + kGiveLeaveEvery]() mutable -> Result<> {
-    if (clock_now() < due || !cluster.marked_new()) return {};
+    if (clock_now() < due || !is_marked_new(cluster)) return {};
     if (give_leave_to_found(cluster)) unmark_new(cluster);
     due = clock_now() + kGiveLeaveEvery;
     return {};

@@ -1,4 +1,8 @@
 // The mark of a new cluster, which lets its empty replicas found a log once.
+//
+// Folders get copied, so no copy may renew that right. Whoever allows a founding records it in a file that no
+// share brings along, and so none overwrites. A replica that cannot needs the leave of a command, which only
+// the mark that `cluster init` wrote can give, and no copy of it.
 #pragma once
 
 #include <functional>
@@ -7,7 +11,13 @@
 
 namespace heliostat {
 
-// For a cluster whose log has been founded: takes the mark from its folder and the shares in it.
+// Holds those records. It is empty in a new share, and a service may write there but not in the share itself.
+inline constexpr std::string_view kFoundingFolderName = "founding";
+
+// For a cluster that has just been created: lets its mark be told from copies.
+Result<> note_original_mark(const Cluster& cluster);
+bool is_marked_new(const Cluster& cluster);
+// For a cluster whose log has been founded: spends the mark of its folder, and of the shares in it.
 void unmark_new(const Cluster& cluster);
 bool can_unmark_new(const Cluster& cluster);
 

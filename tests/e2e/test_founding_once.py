@@ -1,10 +1,13 @@
 """The shares of a new cluster let it found one log, and never a second."""
 
 import shutil
-import subprocess
 
 import pytest
 from live_support import wait_until
+
+
+def first_hosts(machines):
+    return [machines.host_of(f"controller:{replica}") for replica in range(3)]
 
 
 def lose_every_disk(machines):
@@ -36,26 +39,22 @@ def test_machines_that_start_without_their_data_found_no_second_log(machines, wr
 
 
 def test_a_share_that_is_put_back_as_it_was_issued_founds_no_second_log(machines):
-    hosts = [machines.host_of(f"controller:{replica}") for replica in range(3)]
+    hosts = first_hosts(machines)
     machines.start()
     wait_until(lambda: not any((machines.share(host) / "new-cluster").exists() for host in hosts), 30)
     lose_every_disk(machines)
+    for host in hosts[:2]:
+        shutil.rmtree(machines.share(host))
     machines.copy_shares(*hosts[:2])
     expect_no_founding(machines, hosts[0])
 
 
-class SecondLog(AssertionError):
-    pass
-
-
 def wait_in_vain(machines, host):
-    wait = [machines.binary, "cluster", "wait", "--timeout-s", "30", "--cluster", machines.share(host)]
-    if subprocess.run(wait).returncode == 0:
-        raise SecondLog
+    machines.status_when(lambda status: "the log is missing" in status["refusal"])
+    machines.heliostat("cluster", "wait", "--timeout-s", 5, "--cluster", machines.share(host), status=1)
     machines.status_when(lambda status: "the log is missing" in status["refusal"])
 
 
-@pytest.mark.xfail(reason="bug 303: `cluster split` hands out the mark again", strict=True, raises=SecondLog)
 def test_shares_that_are_split_again_found_no_second_log(machines):
     host = machines.host_of("controller:0")
     machines.start()
@@ -68,7 +67,6 @@ def test_shares_that_are_split_again_found_no_second_log(machines):
     wait_in_vain(machines, host)
 
 
-@pytest.mark.xfail(reason="bug 304: a machine's copy of the whole folder gives leave", strict=True, raises=SecondLog)
 def test_a_wait_in_a_read_only_copy_of_the_whole_folder_founds_no_second_log(machines):
     host = machines.host_of("controller:0")
     for each in machines.hosts:
@@ -82,3 +80,43 @@ def test_a_wait_in_a_read_only_copy_of_the_whole_folder_founds_no_second_log(mac
     shutil.copytree(machines.folder / "credentials", machines.share(host) / "credentials", dirs_exist_ok=True)
     machines.share(host).chmod(0o700)  # As it is for root. The replica has already found it read-only.
     wait_in_vain(machines, host)
+
+
+@pytest.mark.parametrize("mode", [0o700, 0o500])
+def test_marks_that_are_copied_out_again_from_a_folder_that_never_saw_the_log_count_for_nothing(machines, mode):
+    def start():
+        for host in machines.hosts:
+            machines.share(host).chmod(mode)
+        machines.start()
+
+    start()
+    marks = [machines.share(host) / "new-cluster" for host in first_hosts(machines)]
+    wait_until(lambda: not any(mark.exists() and mark.stat().st_size == 0 for mark in marks))
+    lose_every_disk(machines)
+    machines.copy_shares()
+    assert all(mark.stat().st_size == 0 for mark in marks)
+    start()
+    machines.status_when(lambda status: "the log is missing" in status["refusal"])
+    machines.heliostat("cluster", "wait", "--timeout-s", 3, status=1)
+
+
+def test_only_the_folder_that_init_wrote_gives_leave(machines):
+    for host in machines.hosts:
+        (machines.share(host) / "founding").chmod(0o500)
+    shutil.copytree(machines.folder, machines.root / "copy")
+    machines.start()
+    machines.status_when(lambda status: "cluster wait" in status["refusal"])
+    machines.heliostat("cluster", "wait", "--timeout-s", 3, "--cluster", "copy", status=1)
+    machines.folder.rename(machines.root / "moved")
+    machines.heliostat("cluster", "wait", "--cluster", "moved")
+
+
+def test_machines_that_are_given_the_shares_of_another_cluster_found_its_log(machines):
+    machines.start()
+    machines.heliostat("cluster", "wait")
+    lose_every_disk(machines)
+    shutil.rmtree(machines.folder)
+    machines.heliostat("cluster", "init", "hosts", "--fabric", "f.toml", "--first-port", 23800)
+    machines.copy_shares()
+    machines.start()
+    assert machines.serving()["generation"] == 0

@@ -241,11 +241,6 @@ Result<Roster> parse_roster(std::string_view text, std::string name) {
   return roster;
 }
 
-bool Cluster::marked_new() const {
-  std::error_code ignored;
-  return fs::file_size(folder / kNewMarkName, ignored) == 0;
-}
-
 Result<Cluster> create_cluster(const fs::path& folder, const Fabric& fabric, const Roster& roster) {
   if (cluster_exists(folder)) return bad_input("{}: already holds a cluster", folder.string());
   HELIO_TRY(refuse_what_is_in_the_way(folder, fabric, roster));

@@ -63,7 +63,6 @@ struct Cluster : Roster {
   // Where to dial a member.
   [[nodiscard]] Address present_address(NodeId id) const;
   [[nodiscard]] std::filesystem::path credentials() const { return folder / "credentials"; }
-  [[nodiscard]] bool marked_new() const;
 };
 
 // A name for files, such as "controller-2".
