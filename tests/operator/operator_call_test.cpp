@@ -120,6 +120,12 @@ TEST_F(Witnessed, NotIfTheyObeyALaterGenerationOrAnotherLog) {
   EXPECT_EQ(outcome_after(1s), Outcome::kUnknown);
 }
 
+TEST_F(Witnessed, NotIfTheyHaveLostTheirFoldersAndObeyNobody) {
+  obeys(2);
+  obeys(3, Token(), {});
+  EXPECT_EQ(outcome_after(1s), Outcome::kUnknown);
+}
+
 TEST_F(Call, IsRefusedSoonIfTooFewVotersHearEachOther) {
   EXPECT_EQ(length_given([&] { says_it_hears(kFirst, 2); }), 250ms);
 }

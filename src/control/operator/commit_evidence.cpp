@@ -27,7 +27,8 @@ void CommitEvidence::ask_switches(Time asked_at, Outbox& out) {
 bool CommitEvidence::proven() const {
   return std::ranges::any_of(memories_ | std::views::values, [&](const LogName& log) {
     const auto obeys = [&](const LogName& held) {
-      return generation_of(held.term) == generation_of(log.term) &&
+      // A switch that has had no leader may have lost its folder, and with it a later generation.
+      return held.term != Token() && generation_of(held.term) == generation_of(log.term) &&
              !held.origin.rules_out(held.term, log.origin, log.term);
     };
     return !log.left_behind && log.origin.resumed_at == last_resume_ &&
