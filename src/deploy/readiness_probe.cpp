@@ -24,7 +24,8 @@ void ReadinessProbe::receive(Time now, NodeId from, Message message, Outbox& /*o
   if (const auto* reply = std::get_if<OperatorReply>(&message); reply != nullptr && reply->status) {
     status_due_[from] = now + kProbePause;
     reply->status->disk_stalled ? void(hung_.insert(from)) : void(hung_.erase(from));
-    take(from, *reply->status);
+    take(from, *reply->status,
+         {reply->status->term, reply->status->origin, reply->fenced, reply->log_in_doubt});
   }
   const auto* record = std::get_if<Record>(&message);
   const auto found = awaited_.find(from);
@@ -39,10 +40,19 @@ void ReadinessProbe::receive(Time now, NodeId from, Message message, Outbox& /*o
       (record->ready && node.unconnected.empty()) || (node.said_ready && from.role != Role::kController);
 }
 
-void ReadinessProbe::take(NodeId leader, const ControllerStatus& status) {
+bool ReadinessProbe::Standing::is_below(const Standing& other) const {
+  if (origin.log == other.origin.log && generation_of(term) == generation_of(other.term))
+    return term < other.term;
+  const auto rank = [](const Standing& each) {
+    return std::tuple(!each.fenced, !each.refused, each.origin.resumed_at, each.term);
+  };
+  return rank(*this) < rank(other);
+}
+
+void ReadinessProbe::take(NodeId leader, const ControllerStatus& status, const Standing& standing) {
   if (ready_but_for_drains_ == leader) ready_but_for_drains_.reset();
-  if (!status.leading || status.term < term_) return;
-  term_ = status.term;
+  if (!status.leading || (believed_ && standing.is_below(*believed_))) return;
+  believed_ = standing;
   drained_ = drained_nodes(layout_, status.drains);
   members_.clear();
   out_of_step_.clear();

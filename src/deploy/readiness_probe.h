@@ -40,7 +40,17 @@ class ReadinessProbe : public Node {
     std::vector<SpineId> unconnected;  // As in its last Record.
   };
 
-  void take(NodeId leader, const ControllerStatus& status);
+  // Terms order the leaders of one log and generation. Among others, the switches' choice comes first.
+  struct Standing {
+    Token term;
+    Origin origin;
+    bool fenced = false;   // Too few switches accept it.
+    bool refused = false;  // And one obeys another.
+
+    [[nodiscard]] bool is_below(const Standing& other) const;
+  };
+
+  void take(NodeId leader, const ControllerStatus& status, const Standing& standing);
   [[nodiscard]] bool is_ready(NodeId id, const Awaited& node) const;
 
   const Layout& layout_;
@@ -50,8 +60,8 @@ class ReadinessProbe : public Node {
   bool hosts_at_home_ = false;
   Boots answered_;
   std::set<NodeId> hung_;  // Replicas whose disks do not finish their writes.
-  // By the newest leader that has answered.
-  Token term_;
+  // By the leader of the best standing that has answered.
+  std::optional<Standing> believed_;
   std::set<NodeId> members_;
   std::set<NodeId> out_of_step_;  // Members that it does not hear, or that are catching up.
   std::set<NodeId> drained_;

@@ -1,5 +1,6 @@
 """A replica that was forced alone while the switches were off, was then given up, and comes back."""
 
+import shutil
 import signal
 import subprocess
 import time
@@ -73,7 +74,8 @@ def test_commands_pass_over_a_leader_that_was_given_up(rig, monkeypatch):
         assert command.wait() == 0
 
 
-def test_given_up_replicas_without_a_leader_do_not_call_a_lost_request_committed(rig):
+@pytest.mark.parametrize("blank_switch", [False, True])
+def test_given_up_replicas_without_a_leader_do_not_call_a_lost_request_committed(rig, blank_switch):
     pin = ["schedule", "pin", 6, 0, 1, "--request-id", 41]
     rig.healthy()
     rig.cut_power("controller:2")
@@ -91,15 +93,15 @@ def test_given_up_replicas_without_a_leader_do_not_call_a_lost_request_committed
     wait_until(lambda: "halted" in rig.json("status")["refusal"])  # The switches have heard it.
     rig.heliostat("replica", "clear-halt")
     rig.kill("controller:2")
+    if blank_switch:
+        rig.kill("switch:6")
+        shutil.rmtree(rig.folder / "data" / "switch-6")
+        rig.start("switch:6")
+        wait_until(lambda: rig.curl("/metrics", node="switch:6", holder="viewer").code == 200)
     rig.signal("controller:0", signal.SIGCONT)
     assert rig.json(*pin, status=1)["outcome"] == "unknown"
 
 
-class WaitsForIt(AssertionError):
-    pass
-
-
-@pytest.mark.xfail(reason="bug 306: a wait believes the leader with the highest term", strict=True, raises=WaitsForIt)
 def test_a_wait_passes_over_a_leader_that_was_given_up(rig, monkeypatch):
     force_both_sides(rig, monkeypatch, {}, resumes_alone=2)
     rig.signal("controller:0", signal.SIGCONT)
@@ -110,6 +112,12 @@ def test_a_wait_passes_over_a_leader_that_was_given_up(rig, monkeypatch):
     time.sleep(5)
     rig.signal("collector:0", signal.SIGCONT)
     error = waiting.communicate()[1]
-    if "controller:0" in error:
-        raise WaitsForIt(error)
     assert waiting.returncode == 0, error
+
+
+def test_so_does_a_replay(rig, monkeypatch):
+    force_both_sides(rig, monkeypatch, {}, resumes_alone=2)
+    rig.signal("controller:0", signal.SIGCONT)
+    rig.status_when(lambda status: status["other_leaders"] and status["accepting_schedules"])
+    rig.heliostat("trace", "generate", "drift", "--tors", 16, "--seconds", 1, "--out", "drift.csv")
+    rig.heliostat("replay", "drift.csv", "--out", "r")

@@ -472,7 +472,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
     Record record{.incarnation = boot_,
                   .as_of = now,
                   .ready = raft_.trusted() && raft_.leader().has_value(),
-                  .leading = leads(),
+                  .leading = leads() && !leader_->quorum.superseded(now),
                   .planning_paused = state_.facts().paused,
                   .term = raft_.term(),
                   .row_ages = demand_.row_ages(),

@@ -50,7 +50,8 @@ std::string Founding::why_waiting(Time now) const {
   if (now >= leave_until_) {
     return "the log is missing from this replica's data folder, and its share is read-only. If the cluster "
            "is new, run `heliostat cluster wait` in the folder that `cluster init` wrote, and not in a "
-           "copy. If it is not new, put the data back; or if it is gone, run `heliostat replica force-resume`";
+           "copy. If it is not new, put the data back; or if it is gone, run `heliostat replica "
+           "force-resume`";
   }
   if (silent(now).empty()) return "";
   return fmt::format(

@@ -142,8 +142,21 @@ std::string why_nobody_answers(std::span<const NodeId> replicas, const Survey& s
   return "no controller replica answers";
 }
 
-// The leader's; or without one, that of the replica that knows most. Null if none answered. Dates and
-// generations can mislead, so the switches' choice among logs comes first.
+Json other_leaders_json(std::span<const NodeId> replicas, const ControllerStatus& best,
+                        const Survey& survey) {
+  Json names = Json::array();
+  for (const NodeId replica : replicas) {
+    const ControllerStatus* status = status_of(survey, replica);
+    if (status != nullptr && status->leading &&
+        (status->origin.log != best.origin.log ||
+         generation_of(status->last_entry.term) != generation_of(best.last_entry.term)))
+      names.push_back(replica.name());
+  }
+  return names;
+}
+
+}  // namespace
+
 const ControllerStatus* best_status(const Site& site, std::span<const NodeId> replicas,
                                     const Survey& survey) {
   const bool disputed = std::ranges::any_of(replicas, [&](NodeId replica) {
@@ -162,21 +175,6 @@ const ControllerStatus* best_status(const Site& site, std::span<const NodeId> re
   }
   return best;
 }
-
-Json other_leaders_json(std::span<const NodeId> replicas, const ControllerStatus& best,
-                        const Survey& survey) {
-  Json names = Json::array();
-  for (const NodeId replica : replicas) {
-    const ControllerStatus* status = status_of(survey, replica);
-    if (status != nullptr && status->leading &&
-        (status->origin.log != best.origin.log ||
-         generation_of(status->last_entry.term) != generation_of(best.last_entry.term)))
-      names.push_back(replica.name());
-  }
-  return names;
-}
-
-}  // namespace
 
 Survey status_survey(std::span<const NodeId> nodes, bool connected) {
   constexpr Duration kHandshake = 5ms;  // Of the client's own time, on a busy machine.

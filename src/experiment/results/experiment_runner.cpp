@@ -46,7 +46,7 @@ class PollingRunner final : public ExperimentRunner {
   void receive(Time now, NodeId from, Message message, Outbox& out) override {
     if (const auto* reply = std::get_if<OperatorReply>(&message)) {
       if (schedule_ && !reply->status) schedule_->receive(now, *reply);
-      if (reply->status && reply->status->leading) {
+      if (reply->status && reply->status->leading && !reply->log_in_doubt) {
         may_be_off_.merge(drained_nodes(site_.layout, reply->status->drains));
         note_drained(now, reply->status->drains);
         settings_.take(reply->status->settings);

@@ -1,22 +1,15 @@
 #include "runtime/clients/present_setup.h"
 
+#include "control/operator/forced_resume.h"
 #include "runtime/clients/operator_client.h"
 #include "runtime/runtime.h"
 
 namespace heliostat {
 namespace {
 
-const ControllerStatus* best_informed(const Survey& survey, std::span<const NodeId> replicas) {
-  const auto rank = [](const ControllerStatus& status) {
-    return std::tuple(status.term, status.leading, status.epoch);
-  };
-  const ControllerStatus* best = nullptr;
-  for (const NodeId replica : replicas) {
-    const auto* reply = survey.answer<OperatorReply>(replica);
-    if (reply != nullptr && reply->status && (best == nullptr || rank(*reply->status) > rank(*best)))
-      best = &*reply->status;
-  }
-  return best;
+bool is_fenced(const Survey& survey, NodeId replica) {
+  const auto* reply = survey.answer<OperatorReply>(replica);
+  return reply != nullptr && reply->fenced;
 }
 
 bool is_member(const ControllerStatus& status, NodeId replica) {
@@ -35,12 +28,17 @@ Result<PresentSetup> ask_present_setup(const Cluster& cluster) {
            survey.answer<OperatorReply>(replica) == nullptr;
   };
   HELIO_TRY(runtime->run(survey, [&] {
-    const ControllerStatus* best = best_informed(survey, replicas);
+    const ControllerStatus* best = best_status(*cluster.site, replicas, survey);
     return survey.finished() ||
-           (best != nullptr && best->leading &&
+           (best != nullptr && best->leading && !is_fenced(survey, node_of(best->replica)) &&
             std::ranges::none_of(replicas, [&](NodeId replica) { return seems_gone(*best, replica); }));
   }));
-  const ControllerStatus* best = best_informed(survey, replicas);
+  if (std::ranges::any_of(replicas, [&](NodeId replica) { return is_fenced(survey, replica); })) {
+    survey = Survey();  // The switches must say which log stands.
+    ask_before_resume(*cluster.site, replicas, survey);
+    HELIO_TRY(runtime->run(survey, [&] { return survey.finished(); }));
+  }
+  const ControllerStatus* best = best_status(*cluster.site, replicas, survey);
   const ControllerStatus status = best != nullptr ? *best : ControllerStatus();
 
   std::vector<Setting> applied = settings_unlike(status.settings, list_settings(cluster.site->fabric));
