@@ -5,7 +5,8 @@
  * Checked: a leader that the switch accepts holds every acknowledged write that the operator has not given up.
  *
  * Going back gives up the upgraded log, and may leave the switch's folder as it is: 0.5.0 never opens that. So the
- * step changes nothing that a process can see, and the copies may as well have been started by mistake.
+ * step changes nothing that a switch can see, and the copies may as well have been started by mistake. The boots that
+ * 0.5.0 admits meanwhile are left out, since no switch is told of them.
  *
  * Each macro tested with #ifdef removes one safeguard; see spec/check.
  */

@@ -15,10 +15,16 @@ the replicas' folders.
 somebody starts beside the upgraded cluster (bug 15). Both logs hold acknowledged writes, and only an operator knows which to give up. So the
 refusal stays, and the tester's script, which keeps the switches' folders, still meets it.
 
-**A second attempt.** A switch could forget the log if it saw that 0.5.0 had run in its place. But a switch of 0.5.0 never opens its data folder, so it leaves no trace, and removes
-none that is planted. `spec/upgrades.pml` has what is left. With `THE_LATER_UPGRADE_WINS` it fails in four steps: upgrade, acknowledge a write, upgrade the copies, and take a write
-there. The same steps with the operator's decision to go back are this bug, and no process can see that decision. So any rule that ends the refusal also loses that write.
+**A second attempt.** A switch could forget the log if it saw that 0.5.0 had run in its place. A switch of 0.5.0 never opens its data folder, so it leaves no trace there. With no trace at all,
+any rule that ends the refusal loses a write: `THE_LATER_UPGRADE_WINS` fails in `spec/upgrades.pml`.
+
+**That does not show that no fix is possible,** as this file once said. The log of 0.5.0 admits each boot of a switch, and the model has no such step. Copies that are started by mistake are
+a prefix of the log that was upgraded. So an admission of this switch beyond the end of that prefix shows that 0.5.0 ran in its place afterwards, and the switch could then forget.
+An admission at an earlier position shows nothing, so going back to an older copy would still be refused.
+
+That design was not built. The switch would have to keep the position at which its log was upgraded, and the log that of each admission, so two stored formats would change.
+It would also be the only rule by which a switch lowers its fence, and all to save one command after a step of the manual was skipped.
 
 **Cost.** One command, if the steps were not followed.
 
-**Tests.** `AnotherLogOfTheSameGeneration...` in `tests/sim/founding_test.cpp`.
+**Tests.** `AnotherLogOfTheSameGeneration...` in `tests/sim/founding_test.cpp`. `test_a_second_upgrade_serves_...` in `tests/e2e/test_upgrade_from_0_5.py` is expected to fail.

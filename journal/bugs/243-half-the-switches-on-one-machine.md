@@ -28,3 +28,13 @@ The script now stops at `init`, which refuses. With four machines its runbook en
 
 No placement helps a fabric of two such spines. If either switch alone were enough, the replicas that were given up could serve with one while the survivors served with the other.
 `init` accepts such a fabric, as it does one of one spine, and the lost switch must be moved.
+
+That argument holds only while the switches are the only witnesses. Two ways round it were weighed, and neither was built:
+
+| Design | Finding |
+|---|---|
+| A collector or host as a third witness, asked only after a forced resume | Unsafe: `A_THIRD_WITNESS_ONLY_AFTER_FORCING` fails in `spec/forced.pml`. The replicas that were given up serve with one switch, and the survivors with the other and the witness |
+| The same, with two of the three needed from the start | Safe, as the model with `SWITCHES=3` is. But a second role needs a fence on disk, `init` must find it a third machine, and every request of a cluster that was never forced depends on it |
+| Half are enough again once both switches have kept the new generation | Does not help when the switch was lost before the resume, which is this bug. It would also let one emptied switch revive a given-up leader |
+
+`test_a_fabric_of_two_switches_takes_requests_...` in `tests/e2e/test_machines.py` is expected to fail.

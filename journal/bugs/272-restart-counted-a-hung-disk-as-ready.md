@@ -25,4 +25,5 @@ A wait asks each replica for its record every 50 ms.
 
 ## What was not done
 
-A disk is only known to hang once a write is overdue. The wait does not write in order to find out.
+A disk is only known to hang once a write is overdue. The wait need not write in order to find out, as an idle replica writes an empty record each second: the test hangs the disk of an idle one.
+A disk that began to hang in the last two seconds or so is missed, as is one that begins just after any check.

@@ -8,6 +8,7 @@ archive has its keys, which were made for these tests and guard nothing else.
 
 import json
 import shutil
+import subprocess
 import tarfile
 import time
 from pathlib import Path
@@ -156,3 +157,25 @@ def test_a_clone_that_is_copied_over_its_data_has_only_its_own_credentials(helio
         assert rig.curl("/metrics", "-H", f"Authorization: Bearer {token}", holder=None).code == 401
     finally:
         rig.close()
+
+
+class SwitchesRefuseError(Exception):
+    pass
+
+
+@pytest.mark.xfail(reason="bug 201: the switches remember the first upgrade", strict=True, raises=SwitchesRefuseError)
+def test_a_second_upgrade_serves_though_the_switches_kept_their_folders(heliostat, stored, binary, tmp_path):
+    """That archive has the replicas' folders after 0.5.0 had run on them once more, and admitted its switches."""
+    rig = stored()
+    rig.healthy()
+    heliostat("down")
+    delete_memos(rig.folder / "data")
+    for folder in rig.folder.glob("data/controller-*"):
+        shutil.rmtree(folder)
+    with tarfile.open(Path(__file__).parent / "stored_by_0.5.0" / "ran-again.tar.xz") as archive:
+        archive.extractall(tmp_path)
+    done = subprocess.run([binary, "up", "--no-restart"], cwd=tmp_path, capture_output=True, text=True)
+    if "The switches have obeyed another log" in done.stderr:
+        raise SwitchesRefuseError
+    assert done.returncode == 0, done.stderr
+    assert rig.circuits("pins") == PINS
