@@ -15,7 +15,7 @@ restore (bug 4). Every model had passed, as each began with one log already in p
 | The switches, which now keep their last leader on disk | On one machine their files go with the replicas'. A volume that failed to mount would give a healthy, empty cluster |
 | The mark and every demand-aware switch | Taken. `NO_WITNESS` fails in the model. So does `ONE_WITNESS`, as the founders' machines often hold switches too |
 
-Each replica spends its own mark (bug 226). What remains needs marked shares put back on all the founders, which are empty, while every switch has lost its folder and heard no true leader since.
+Each replica spends its own mark (bug 226), and no copy renews it (bugs 303 and 304). What remains needs all the founders to lose their shares and data, and get marked shares, while every switch has lost its folder and heard no true leader since.
 Even then the logs are never mixed. Any later founding is a forced resume, so it needed no new request, and its generation already outranks
 switches, devices and old disks.
 
@@ -58,7 +58,7 @@ changes of voters, which only rises along a true log. Without that the model fai
 The first model also had a variant without the rule that most voters must have a log. It held, since there every switch answers, and the count
 alone is enough. The rule stays: it keeps such a leader from being elected at all, and asks before a majority's loss is accepted.
 
-`spec/founding.pml` holds over 39,824 states. With three writes, `ANY_LOG` held too: it takes a fourth to show the mixture.
+`spec/founding.pml` holds over 112,988 states. With three writes, `ANY_LOG` held too: it takes a fourth to show the mixture.
 
 A replica that a forced resume had given up used to stop when it was added again, and ask to be emptied. At seed 2979 the leader that was given up
 still ran, and refilled the empty folder before the true one could, every time. Such a replica now starts over by itself, and keeps the new term.

@@ -18,7 +18,7 @@ folders go with the replicas'.
 **Not taken.** Founding only by a command, which strands those who start the machines and poll `status`. Moving the mark to the data folder, which a read-only share forbids too.
 
 **What no replica can tell.** A second log is still founded if every data folder is empty and every founder's share is put back from a copy made before the first start.
-With read-only shares, it takes `cluster wait` in such a copy of the whole folder. Every file that any process reads, and every message that it gets, is then what it was
+Bugs 303 and 304 closed the cases in which a machine keeps its share, or cannot write it. Every file that any process reads, and every message that it gets, is then what it was
 at the first start, when it had to found a log. A rule that refused the one would refuse the other, and founding by a command only moves the mark to that command's folder.
 The manual says to delete `new-cluster` from saved copies.
 

@@ -68,7 +68,8 @@ Result<> make_share_folder(const fs::path& path) {
 
 Result<> write_share(const Cluster& cluster, const fs::path& folder, const FileNames& names) {
   const fs::path credentials = Cluster{.folder = folder}.credentials();
-  for (const fs::path& made : {folder, credentials, folder / kFoundingFolderName}) HELIO_TRY(make_share_folder(made));
+  for (const fs::path& made : {folder, credentials, folder / kFoundingFolderName})
+    HELIO_TRY(make_share_folder(made));
   std::error_code error;
   for (const fs::path& held : fs::directory_iterator(credentials, error)) {
     // The key of a process that has moved away, or a client's that was deleted. Any other file is not ours.
