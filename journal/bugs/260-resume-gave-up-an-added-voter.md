@@ -8,16 +8,23 @@
 **Cause.** The command took the voters from the local file, and empty replicas know only the founders.
 
 **Fix.** The switches now keep the voters beside their count of changes. If that is above the count of the best log, each of those voters must answer or be named.
-`status` says so first. If no replica has a log and half of the switches remember none, the same goes for a spare whose machine is silent too.
+`status` says so first.
 
 **Not taken.** Asking for every spare after every total loss, though most were never started. Going by the count alone was tried first: it asked for spares that had never run, and broke
 the recovery in the scripts of bug 4. It remains for a switch whose file is from before this fix.
 
-**Still open.** If no replica or switch that answers remembers a change of voters, an added voter that is silent can be given up unnamed. On real processes: every data
-folder was lost but that of replica 3, whose machine ran with a `cluster.toml` that had it as a spare. `force-resume 2` went ahead. The same goes by the code where
-the replicas that answer have an old log. This can be told from the good case, as the log is on that machine's disk, but nothing asks a machine which logs it holds.
-That fix has not been tried. `test_nor_is_one_that_is_down_on_a_running_machine` is expected to fail.
+**Second fix.** That left a silent voter that nothing which answered remembered. On real processes, every data folder was lost but that of replica 3, whose machine ran with a file that had it as
+a spare. The first fix took a running machine as proof that it held no voter, and an old log as proof that it knew the voters. Neither is assumed now.
+The command asks the other processes on each silent spare's machine whether its folder has a log. If half of the switches remember no leader, a spare must answer or be named
+unless its machine finds none. So must one with a log, if nothing that answers remembers any change of voters. The look is on a thread of its own, since the disk may hang.
 
-**Cost.** Two bytes in each command to a switch, and in its file `generation`, whose earlier form is still read.
+A spare is not passed over because a replica on its machine is named as gone: with few machines, that is just where its replacement runs.
 
-**Test.** `test_a_voter_that_only_the_switches_know_of_...` and the next, in `tests/e2e/test_recovery_on_machines.py`.
+**What is still taken on trust.** More than half of the switches, if they remember a leader. They mislead only if their folders, and those of all the replicas that answer, are copies from before
+the change. Even then the voter is found, unless its machine is silent, or those copies remember an earlier change.
+Asking for every spare with a log was tried, and broke the recovery in two scripts of bug 4, where a replica that the switches saw removed still has its folder.
+
+**Cost.** Two bytes in each command to a switch, and in its file `generation`, whose earlier form is still read. If a dead machine takes half of the switches with it, the command asks for
+the numbers of its spares too.
+
+**Tests.** `test_a_voter_that_only_the_switches_know_of_...` and the next three, in `tests/e2e/test_recovery_on_machines.py`.

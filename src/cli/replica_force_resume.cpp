@@ -1,4 +1,3 @@
-#include <cstring>
 #include <thread>
 
 #include "cli/operator_command.h"
@@ -21,33 +20,37 @@ void warn_of_their_return(const Cluster& cluster, const std::vector<ReplicaId>& 
   }
 }
 
-// A machine that serves its share would have started a spare that had been made a voter there.
-Result<bool> shows_life(const Cluster& cluster, NodeId spare, const Survey& first) {
-  const std::vector<NodeId> others = cluster.working_nodes(cluster.find(spare)->address.host);
-  if (others.empty()) return first.why_silent(spare).contains(std::strerror(ECONNREFUSED));
-  const auto answered = [&](NodeId id) {
-    return first.answer<OperatorReply>(id) != nullptr || first.answer<Record>(id) != nullptr;
+// Asks the other processes on the machine of each silent spare whether it has a log there.
+Result<SilentSpares> look_for_spares(const Cluster& cluster, const Survey& first) {
+  const std::vector<NodeId> silent = first.silent();
+  const auto beside = [&](NodeId spare) {
+    const std::string& host = cluster.find(spare)->address.host;
+    std::vector<NodeId> nodes = all_nodes_of(cluster);
+    std::erase_if(nodes, [&](NodeId id) {
+      return cluster.find(id)->address.host != host || std::ranges::count(silent, id) > 0;
+    });
+    return nodes;
   };
-  if (std::ranges::any_of(others, answered)) return true;
+  std::vector<NodeId> spares = silent;
+  std::erase_if(spares, [&](NodeId id) { return !cluster.find(id)->spare; });
   Survey second;
-  for (const NodeId id : others) second.ask(id, RecordRequest{.events = false});
-  HELIO_TRY(conduct(cluster, second));
-  return second.silent().size() < others.size();
-}
-
-// They matter only if no replica has a log.
-Result<ReplicaSet> spares_unseen(const Cluster& cluster, const Survey& survey) {
-  const auto has_log = [&](NodeId id) {
-    const auto* reply = survey.answer<OperatorReply>(id);
-    return reply != nullptr && reply->status && reply->status->last_entry.index > 0;
-  };
-  ReplicaSet unseen;
-  if (std::ranges::any_of(replicas_of(cluster), has_log)) return unseen;
-  for (const NodeId id : survey.silent()) {
-    if (cluster.find(id)->spare && !HELIO_TRY(shows_life(cluster, id, survey)))
-      unseen.add(ReplicaId(id.index));
+  for (const NodeId spare : spares) {
+    for (const NodeId id : beside(spare)) second.ask(id, RecordRequest{.logs = true});
   }
-  return unseen;
+  HELIO_TRY(conduct(cluster, second));
+  SilentSpares found;
+  for (const NodeId spare : spares) {
+    const ReplicaId replica(spare.index);
+    bool seen = false;
+    for (const NodeId id : beside(spare)) {
+      const auto* record = second.answer<Record>(id);
+      if (record == nullptr || !record->logs) continue;
+      seen = true;
+      if (record->logs->has(replica)) found.with_log.add(replica);
+    }
+    if (!seen) found.unseen.add(replica);
+  }
+  return found;
 }
 
 Result<OperatorReply> try_to_resume(const Cluster& folder, const std::vector<ReplicaId>& gone) {
@@ -56,9 +59,9 @@ Result<OperatorReply> try_to_resume(const Cluster& folder, const std::vector<Rep
   Survey everyone;
   ask_before_resume(*cluster.site, replicas, everyone);
   HELIO_TRY(conduct(cluster, everyone));
-  const ReplicaSet unseen = HELIO_TRY(spares_unseen(cluster, everyone));
+  const SilentSpares spares = HELIO_TRY(look_for_spares(cluster, everyone));
   const Result<PlannedResume> plan =
-      plan_resume(*cluster.site, replicas, cluster.started_controllers(), gone, everyone, unseen);
+      plan_resume(*cluster.site, replicas, cluster.started_controllers(), gone, everyone, spares);
   if (!plan) return OperatorReply{.outcome = Outcome::kRefused, .text = plan.error().message};
 
   Survey order;

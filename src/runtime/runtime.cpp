@@ -43,9 +43,7 @@ Result<std::unique_ptr<Runtime>> Runtime::create(const Cluster& cluster, NodeId 
     runtime.transport_->write_urgent(clock_now());
   };
   runtime.transport_->handlers.message = [&runtime](NodeId from, Message message) {
-    runtime.stay_awake_for(message);
-    runtime.node_->receive(clock_now(), from, std::move(message), runtime.outbox_);
-    runtime.tick_at_ = kAtOnce;
+    runtime.deliver(from, std::move(message));
   };
   runtime.transport_->handlers.disconnected = [&runtime](NodeId peer) {
     runtime.node_->disconnected(clock_now(), peer);
@@ -55,6 +53,17 @@ Result<std::unique_ptr<Runtime>> Runtime::create(const Cluster& cluster, NodeId 
     runtime.node_->sized_packets(peer, bytes);
   };
   return made;
+}
+
+void Runtime::deliver(NodeId from, Message message) {
+  if (const auto* request = std::get_if<RecordRequest>(&message); request && request->logs && logs_) {
+    return logs_->search([this, from](std::optional<ReplicaSet> found) {
+      post([this, from, found] { outbox_.send(from, Record{.logs = found}); });
+    });
+  }
+  stay_awake_for(message);
+  node_->receive(clock_now(), from, std::move(message), outbox_);
+  tick_at_ = kAtOnce;
 }
 
 Result<DiskImage> Runtime::open_disk(const std::filesystem::path& folder) {
@@ -72,6 +81,7 @@ KeptRecords Runtime::open_store(const std::filesystem::path& folder, ClusterId c
   store_.emplace(folder, cluster, [this](KeptPart part, std::string bytes) {
     post([this, part, bytes = std::move(bytes)] { node_->kept(clock_now(), part, bytes); });
   });
+  logs_.emplace(folder);
   KeptRecords records = store_->read(may_have_run_0_5_);
   keyrings_->open(records[KeptPart::kKeyring]);
   return records;

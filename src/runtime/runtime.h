@@ -16,6 +16,7 @@
 #include "runtime/data_folder.h"
 #include "runtime/kept_store.h"
 #include "runtime/keyring_exchange.h"
+#include "runtime/log_finder.h"
 #include "runtime/memo_file.h"
 #include "runtime/net/transport.h"
 #include "runtime/system/clock.h"
@@ -84,6 +85,7 @@ class Runtime {
   static Result<std::unique_ptr<Runtime>> create(const Cluster& cluster, NodeId self, Permission needed,
                                                  Connections connections);
   [[nodiscard]] BulkShare bulk_share(Time now) const;
+  void deliver(NodeId from, Message message);
   void stay_awake_for(const Message& message);
   Time catch_up();
   void note_hold_up(Time now);
@@ -98,6 +100,7 @@ class Runtime {
   bool may_have_run_0_5_ = true;  // As in Site.
   std::unique_ptr<DataFolder> disk_;
   std::optional<KeptStore> store_;
+  std::optional<LogFinder> logs_;
   std::optional<KeyringExchange> keyrings_;
   Runtime* keyring_keeper_ = this;
   std::optional<MemoFile> memo_;

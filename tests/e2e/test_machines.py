@@ -89,7 +89,7 @@ def test_a_switch_that_was_lost_with_a_replica_is_moved_after_a_forced_resume(ma
     (third,) = set(machines.supervisors) - {kept, dead}
     machines.stop(dead)
     machines.stop(third)
-    heliostat("replica", "force-resume", *(each for each in range(3) if machines.host_of(f"controller:{each}") != kept))
+    heliostat("replica", "force-resume", *(each for each in range(5) if machines.host_of(f"controller:{each}") != kept))
     wait_until(lambda: "1 of 2 demand-aware switches" in machines.status()["refusal"])
     machines.edit(f'"{dead}"', f'"{address(9)}"')
     machines.start(address(9))
@@ -97,6 +97,32 @@ def test_a_switch_that_was_lost_with_a_replica_is_moved_after_a_forced_resume(ma
     heliostat("cluster", "wait", "--timeout-s", 30)
     wait_until(lambda: machines.status()["accepting_schedules"])
     heliostat("schedule", "pin", 7, 0, 1)
+
+
+class NeedsBothSwitchesError(Exception):
+    pass
+
+
+@pytest.mark.xfail(reason="bug 243: two switches are the only witnesses", strict=True, raises=NeedsBothSwitchesError)
+def test_a_fabric_of_two_switches_takes_requests_without_one_after_a_forced_resume(machines, heliostat, binary):
+    machines.found(5)
+    dead = machines.host_of("switch:7")
+    hosts = list(machines.supervisors)
+    for host in hosts:
+        machines.stop(host)
+        shutil.rmtree(machines.folder / host / "data")
+    for host in hosts:
+        machines.start(host)
+    wait_until(lambda: "force-resume" in machines.status()["refusal"])
+    heliostat("replica", "force-resume")
+    heliostat("cluster", "wait")
+    machines.stop(dead)
+    wait_until(lambda: (status := machines.status())["leader"] is not None and "switch:7" in status["missing"])
+    command = [binary, "schedule", "pin", "6", "0", "1"]
+    pin = subprocess.run(command, cwd=machines.folder, capture_output=True, text=True)
+    if "1 of 2 demand-aware switches" in pin.stderr:
+        raise NeedsBothSwitchesError
+    assert pin.returncode == 0, pin.stderr
 
 
 def test_a_reload_moves_a_process_to_another_port(machines, heliostat):

@@ -1,7 +1,6 @@
 """Forced resumes, restores and clones, where each machine has its own files and not all of them agree."""
 
 import shutil
-import subprocess
 import tomllib
 
 import pytest
@@ -90,11 +89,6 @@ def test_nor_is_one_on_a_silent_machine_when_all_others_have_lost_everything(mac
     expect_the_log_of_3(machines)
 
 
-class VoterGivenUpError(Exception):
-    pass
-
-
-@pytest.mark.xfail(reason="bug 260: nothing asks a machine for its logs", strict=True, raises=VoterGivenUpError)
 def test_nor_is_one_that_is_down_on_a_running_machine(machines):
     first = machines.host_of("controller:0")
     file = machines.share(machines.host_of("controller:3")) / "cluster.toml"
@@ -108,10 +102,32 @@ def test_nor_is_one_that_is_down_on_a_running_machine(machines):
     shutil.copytree(machines.root / "log", machines.log_of(3))
     machines.start()
     machines.status_when(lambda status: "force-resume" in status["refusal"], first)
-    force = [machines.binary, "replica", "force-resume", "2", "--cluster", machines.share(first)]
-    done = subprocess.run(force, capture_output=True, text=True, timeout=300)
-    if done.returncode == 0:
-        raise VoterGivenUpError
+    done = machines.heliostat("replica", "force-resume", 2, "--cluster", machines.share(first), status=1)
+    assert "add 3 to the command" in done.stderr
+
+
+@pytest.mark.parametrize("its_machine_runs", [True, False])
+def test_nor_is_one_that_was_added_after_the_other_folders_were_copied(machines, its_machine_runs):
+    first, late = machines.host_of("controller:0"), machines.host_of("controller:3")
+    started(machines)
+    machines.stop()
+    for host in machines.hosts:
+        shutil.copytree(machines.root / host, machines.root / "copies" / host)
+    machines.start()
+    machines.serving()
+    replace_2_by_3(machines)
+    shutil.copytree(machines.log_of(3), machines.root / "copies" / late / "var/data/controller-3")
+    for host in machines.hosts:
+        shutil.rmtree(machines.root / host)
+        shutil.move(machines.root / "copies" / host, machines.root / host)
+    if not its_machine_runs:
+        for folder in machines.root.glob("*/var/data/switch-*"):
+            shutil.rmtree(folder)
+    file = machines.share(machines.host_of("controller:2")) / "cluster.toml"
+    shutil.copy(machines.folder / "cluster.toml", file)
+    machines.start(*(host for host in machines.hosts if its_machine_runs or host != late))
+    machines.status_when(lambda status: "force-resume" in status["refusal"], first)
+    done = machines.heliostat("replica", "force-resume", 2, "--cluster", machines.share(first), status=1)
     assert "add 3 to the command" in done.stderr
 
 

@@ -146,14 +146,19 @@ std::string may_hold_the_log(ReplicaSet silent) {
 }
 
 Result<> check_no_unknown_voter(const Site& site, std::span<const NodeId> replicas,
-                                const ControllerStatus& best, ReplicaSet gone, ReplicaSet unseen,
+                                const ControllerStatus& best, ReplicaSet gone, SilentSpares spares,
                                 const Survey& survey) {
   ReplicaSet doubtful = unknown_voters(site, replicas, best, survey) - gone;
   std::string_view why = "the voters have changed since any log here was written";
-  if (doubtful.empty() && best.last_entry.index == 0 &&
-      2 * remembered_origins(site, survey).size() <= site.fabric.demand_aware.spines) {
-    doubtful = unseen - gone;
-    why = "no replica here has a log, and too few switches remember whether the voters have changed";
+  if (doubtful.empty() && !best.leading) {
+    const std::vector<Origin> origins = remembered_origins(site, survey);
+    if (2 * origins.size() <= site.fabric.demand_aware.spines) {
+      doubtful = (spares.with_log | spares.unseen) - gone;
+      why = "too few switches remember whether the voters have changed";
+    } else if (best.origin.voter_changes == 0 && std::ranges::none_of(origins, &Origin::voter_changes)) {
+      doubtful = spares.with_log - gone;  // It cannot be the folder of a voter that they saw removed.
+      why = "a spare has a log, though nothing here remembers a change of voters";
+    }
   }
   if (doubtful.empty()) return {};
   auto ids = doubtful.ids();
@@ -180,7 +185,7 @@ void ask_before_resume(const Site& site, std::span<const NodeId> replicas, Surve
 
 Result<PlannedResume> plan_resume(const Site& site, std::span<const NodeId> replicas, ReplicaSet started,
                                   const std::vector<ReplicaId>& gone, const Survey& survey,
-                                  ReplicaSet unseen) {
+                                  SilentSpares spares) {
   HELIO_TRY(check_none_out_of_reach(replicas, survey));
   const std::vector<const OperatorReply*> replies = statuses_of(replicas, survey);
   if (replies.empty()) return failed("no controller replica answers");
@@ -218,7 +223,7 @@ Result<PlannedResume> plan_resume(const Site& site, std::span<const NodeId> repl
         *voter, best.replica,
         best.last_entry.index == 0 ? "is empty and knows only the first voters" : "takes it for a voter");
   }
-  HELIO_TRY(check_no_unknown_voter(site, replicas, best, named, unseen, survey));
+  HELIO_TRY(check_no_unknown_voter(site, replicas, best, named, spares, survey));
   Token above = known;
   for (const SpineId spine : site.fabric.spines(SpineKind::kDemandAware)) {
     const auto* record = survey.answer<Record>(node_of(spine));

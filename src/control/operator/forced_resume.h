@@ -12,6 +12,12 @@ struct PlannedResume {
   ForceResume request;
 };
 
+// Those of the cluster file's spares that do not answer, and may have been made voters.
+struct SilentSpares {
+  ReplicaSet with_log;  // Another process on the machine has found one.
+  ReplicaSet unseen;    // None could look.
+};
+
 // Whether more than half of the demand-aware switches have answered that they obey that replica's log.
 bool most_switches_obey(const Site& site, const Survey& survey, const ControllerStatus& status);
 
@@ -21,11 +27,11 @@ void ask_before_resume(const Site& site, std::span<const NodeId> replicas, Surve
 // Picks the best log among the replicas that have answered. Refuses if one of `gone` is among them, or if one
 // of `started` or of that log's voters has neither answered nor been named: it could hold writes that the
 // resume would lose. So could a replica that runs and cannot be talked to, and a spare that may have been
-// made a voter; `unseen` are the spares whose machines show no sign of life. Also refuses to choose between
+// made a voter. Also refuses to choose between
 // logs that were forced apart, unless the switches show which one served.
 Result<PlannedResume> plan_resume(const Site& site, std::span<const NodeId> replicas, ReplicaSet started,
                                   const std::vector<ReplicaId>& gone, const Survey& survey,
-                                  ReplicaSet unseen = {});
+                                  SilentSpares spares = {});
 
 // What an operator must know before following a replica's `refusal`, which may advise a forced resume.
 std::string with_warnings(const std::string& refusal, const Site& site, std::span<const NodeId> replicas,
