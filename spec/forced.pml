@@ -180,6 +180,8 @@ inline answer(s) {
 #define ENOUGH(l) (2 * SIZE(accepted) > SWITCHES || writes[l] != 0 && elections == 0 && branch[l] == 0)
 #elif defined(A_THIRD_WITNESS_ONLY_AFTER_FORCING)
 #define ENOUGH(l) (GENERATION(token[l]) == 0 -> (accepted & 3) != 0 : SIZE(accepted) >= 2)
+#elif defined(A_TIE_BREAKER_ONLY_AFTER_FORCING)
+#define ENOUGH(l) (2 * SIZE(accepted) + (GENERATION(token[l]) == 0 || HAS(accepted, 0)) > SWITCHES)
 #elif defined(HALF_AFTER_FORCING)
 #define ENOUGH(l) (2 * SIZE(accepted) >= SWITCHES)
 #else

@@ -1,40 +1,36 @@
-# 243. `cluster init` put half of the demand-aware switches on one machine
+# 243. After a forced resume, the loss of half of the demand-aware switches stops requests (open)
 
 **Found by** a model that tested the operator's tools.
 
 ## How it showed
 
 Three machines had four such switches. The one with two stayed dead after a power cut. After the forced resume that `status` asked for, every request was refused.
+A fabric of two does the same on any number of machines.
 
 ## Cause
 
-The placement left half of the switches, which is enough only until the first forced resume.
+Half of the switches are enough only until the first forced resume. The survivors then need more than half, so that the replicas which were given up cannot serve with the other half.
 
-## Fix
+## What was done
 
-The check asks `switches_needed`, as the leader does, for a generation after a forced resume. The manual says how to move a lost switch, which bug 246 made possible.
+The manual says how to move the lost switches, which bug 246 made possible. Requests are then taken again.
 
-## Cost
+`cluster init` first refused to put half of the switches on one machine. That was undone: four spines on three machines is an ordinary set-up, which 0.5.0 took, and it survives the loss of any machine
+until a resume is forced.
 
-A fabric of four demand-aware spines needs four machines. The lab now has four.
+## What was tried
 
-## Test
-
-`Placement.LeavesAsManySwitchesAsAForcedResumeNeeds`, and `test_a_switch_that_was_lost_with_a_replica_is_moved_after_a_forced_resume`.
-
-The script now stops at `init`, which refuses. With four machines its runbook ends with schedules accepted.
-
-## What was not done
-
-No placement helps a fabric of two such spines. If either switch alone were enough, the replicas that were given up could serve with one while the survivors served with the other.
-`init` accepts such a fabric, as it does one of one spine, and the lost switch must be moved.
-
-That argument holds only while the switches are the only witnesses. Two ways round it were weighed, and neither was built:
+Any set of switches that is enough after a resume must overlap every set that was enough before. While any half is enough before, no half can be enough after.
+So each design either is unsafe, or takes something from clusters that were never forced. The macros are those of `spec/forced.pml`.
 
 | Design | Finding |
 |---|---|
-| A collector or host as a third witness, asked only after a forced resume | Unsafe: `A_THIRD_WITNESS_ONLY_AFTER_FORCING` fails in `spec/forced.pml`. The replicas that were given up serve with one switch, and the survivors with the other and the witness |
-| The same, with two of the three needed from the start | Safe, as the model with `SWITCHES=3` is. But a second role needs a fence on disk, `init` must find it a third machine, and every request of a cluster that was never forced depends on it |
-| Half are enough again once both switches have kept the new generation | Does not help when the switch was lost before the resume, which is this bug. It would also let one emptied switch revive a given-up leader |
+| After a forced resume, half are enough if one of them is a chosen switch | Unsafe: `A_TIE_BREAKER_ONLY_AFTER_FORCING` fails. The replicas that were given up serve with the other half |
+| The same from the start | Safe, as such sets overlap. But promise 4 would no longer hold for any half. A fabric of two would stop whenever the chosen switch is down or drained, and one of four whenever it and one more are |
+| A collector or host as a third witness beside two switches, asked only after a forced resume | Unsafe: `A_THIRD_WITNESS_ONLY_AFTER_FORCING` fails |
+| The same, with two of the three needed from the start | Safe, as three switches are. But a second role needs a fence on disk, and a machine apart from the switches, and a cluster that was never forced would stop without it and one switch. Not built |
+| Half are enough again once most have kept the new generation | No help when the switches were lost before the resume. It would also let one emptied switch of two revive a given-up leader |
 
-`test_a_fabric_of_two_switches_takes_requests_...` in `tests/e2e/test_machines.py` is expected to fail.
+## Tests
+
+`test_a_switch_that_was_lost_with_a_replica_is_moved_after_a_forced_resume` in `tests/e2e/test_machines.py`. The next test there is expected to fail.

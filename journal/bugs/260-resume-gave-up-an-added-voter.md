@@ -15,16 +15,16 @@ the recovery in the scripts of bug 4. It remains for a switch whose file is from
 
 **Second fix.** That left a silent voter that nothing which answered remembered. On real processes, every data folder was lost but that of replica 3, whose machine ran with a file that had it as
 a spare. The first fix took a running machine as proof that it held no voter, and an old log as proof that it knew the voters. Neither is assumed now.
-The command asks the other processes on each silent spare's machine whether its folder has a log. If half of the switches remember no leader, a spare must answer or be named
+The command asks the other processes on each silent spare's machine whether its folder has a log. If too few switches remember a leader, a spare must answer or be named
 unless its machine finds none. So must one with a log, if nothing that answers remembers any change of voters. The look is on a thread of its own, since the disk may hang.
 
 A spare is not passed over because a replica on its machine is named as gone: with few machines, that is just where its replacement runs.
 
-**What is still taken on trust.** More than half of the switches, if they remember a leader. They mislead only if their folders, and those of all the replicas that answer, are copies from before
-the change. Even then the voter is found, unless its machine is silent, or those copies remember an earlier change.
+**What is still taken on trust.** More than half of the switches, if they remember a leader; or half, with a majority of the voters. So the loss of one machine of three needs no more numbers than it did.
+They mislead only if folders among them were put back from copies made before the change. Even then the voter is found, unless its machine is silent, or those copies remember an earlier change.
 Asking for every spare with a log was tried, and broke the recovery in two scripts of bug 4, where a replica that the switches saw removed still has its folder.
 
-**Cost.** Two bytes in each command to a switch, and in its file `generation`, whose earlier form is still read. If a dead machine takes half of the switches with it, the command asks for
-the numbers of its spares too.
+**Cost.** Two bytes in each command to a switch, and in its file `generation`, whose earlier form is still read. If dead machines take most switches with them, or half and most voters, the command asks for
+the numbers of their spares too.
 
 **Tests.** `test_a_voter_that_only_the_switches_know_of_...` and the next three, in `tests/e2e/test_recovery_on_machines.py`.

@@ -21,13 +21,11 @@ Result<> check_losing(const std::string& machine, const std::vector<NodeId>& los
   const auto held = static_cast<std::size_t>(std::ranges::count_if(lost, [&](NodeId id) {
     return id.role == Role::kSwitch && site.fabric.kind_of(SpineId(id.index)) == SpineKind::kDemandAware;
   }));
-  // The loss itself may call for a forced resume, after which more switches must answer. In a fabric of one
-  // or two, each still has to be somewhere.
-  const std::size_t needed = switches_needed(switches, start_generation(Token(), ReplicaId(), 0));
+  // A fabric's only one has to be somewhere. A forced resume needs more, but lost switches can then be moved.
+  const std::size_t needed = switches_needed(switches, Token());
   if (held > 1 && switches - held < needed) {
     return bad_input(
-        "losing {} would cost {} of the {} demand-aware switches, and {} may have to answer; use more "
-        "machines",
+        "losing {} would cost {} of the {} demand-aware switches, and {} must answer; use more machines",
         machine, held, switches, needed);
   }
   if (site.unreachable_pairs(lost) > 0) {

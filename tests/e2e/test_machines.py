@@ -11,6 +11,7 @@ import tomllib
 
 import pytest
 from live_support import SMALL_FABRIC, pids, wait_until
+from operator_support import delete_memos
 
 
 def address(number):
@@ -97,6 +98,20 @@ def test_a_switch_that_was_lost_with_a_replica_is_moved_after_a_forced_resume(ma
     heliostat("cluster", "wait", "--timeout-s", 30)
     wait_until(lambda: machines.status()["accepting_schedules"])
     heliostat("schedule", "pin", 7, 0, 1)
+
+
+def test_one_machine_of_three_is_given_up_by_the_number_of_its_replica(machines, heliostat):
+    machines.found(3)
+    spares = {machines.host_of(f"controller:{each}") for each in (3, 4)}
+    dead = next(host for host in map(machines.host_of, ["switch:6", "switch:7"]) if host in spares)
+    (replica,) = (each for each in range(3) if machines.host_of(f"controller:{each}") == dead)
+    for host in list(machines.supervisors):
+        machines.stop(host)
+        delete_memos(machines.folder / host)
+    for host in {address(number + 1) for number in range(3)} - {dead}:
+        machines.start(host)
+    wait_until(lambda: f"force-resume {replica}" in machines.status()["refusal"])
+    heliostat("replica", "force-resume", replica)
 
 
 class NeedsBothSwitchesError(Exception):

@@ -232,12 +232,9 @@ TEST(Placement, RefusesWhatOneLostMachineWouldBreak) {
   EXPECT_THAT(error_of(place_on_machines(fabric, machines(5), {})), HasSubstr("no static or rotor path"));
 }
 
-TEST(Placement, LeavesAsManySwitchesAsAForcedResumeNeeds) {
+TEST(Placement, PutsAnyNumberOfDemandAwareSwitchesOnThreeMachines) {
   Fabric fabric;
-  fabric.demand_aware.spines = 4;
-  EXPECT_THAT(error_of(place_on_machines(fabric, machines(3), {})), HasSubstr("2 of the 4 demand-aware"));
-  EXPECT_TRUE(place_on_machines(fabric, machines(4), {}));
-  for (const std::size_t spines : {1, 2, 3, 5, 6}) {
+  for (const std::size_t spines : {1, 2, 3, 4, 5, 6}) {
     fabric.demand_aware.spines = spines;
     EXPECT_TRUE(place_on_machines(fabric, machines(3), {})) << spines;
   }

@@ -145,6 +145,17 @@ std::string may_hold_the_log(ReplicaSet silent) {
                      fmt::join(ids.begin(), ids.end(), ", "));
 }
 
+// A change of voters commits on a majority of them, so one of these would know of it.
+bool most_voters_hold(const ControllerStatus& best, const Survey& survey) {
+  const auto holds = [&](const ReplicaView& member) {
+    const auto* reply = survey.answer<OperatorReply>(node_of(member.id));
+    return member.voter && reply != nullptr && reply->status && reply->status->last_entry.index > 0 &&
+           reply->status->origin.log == best.origin.log;
+  };
+  return 2 * std::ranges::count_if(best.replicas, holds) >
+         std::ranges::count_if(best.replicas, &ReplicaView::voter);
+}
+
 Result<> check_no_unknown_voter(const Site& site, std::span<const NodeId> replicas,
                                 const ControllerStatus& best, ReplicaSet gone, SilentSpares spares,
                                 const Survey& survey) {
@@ -152,9 +163,10 @@ Result<> check_no_unknown_voter(const Site& site, std::span<const NodeId> replic
   std::string_view why = "the voters have changed since any log here was written";
   if (doubtful.empty() && !best.leading) {
     const std::vector<Origin> origins = remembered_origins(site, survey);
-    if (2 * origins.size() <= site.fabric.demand_aware.spines) {
+    const std::size_t switches = site.fabric.demand_aware.spines;
+    if (2 * origins.size() + (most_voters_hold(best, survey) ? 1 : 0) <= switches) {
       doubtful = (spares.with_log | spares.unseen) - gone;
-      why = "too few switches remember whether the voters have changed";
+      why = "too few replicas and switches remember whether the voters have changed";
     } else if (best.origin.voter_changes == 0 && std::ranges::none_of(origins, &Origin::voter_changes)) {
       doubtful = spares.with_log - gone;  // It cannot be the folder of a voter that they saw removed.
       why = "a spare has a log, though nothing here remembers a change of voters";
