@@ -115,9 +115,14 @@ def test_a_wait_passes_over_a_leader_that_was_given_up(rig, monkeypatch):
     assert waiting.returncode == 0, error
 
 
-def test_so_does_a_replay(rig, monkeypatch):
+def test_a_replay_takes_no_settings_from_it(rig, monkeypatch, tmp_path):
     force_both_sides(rig, monkeypatch, {}, resumes_alone=2)
+    unedited = (rig.folder / "fabric.toml").read_text()
+    (tmp_path / "greedy.toml").write_text(unedited.replace('"adaptive"', '"greedy"'))
+    rig.heliostat("fabric", "apply", "greedy.toml")
+    (rig.folder / "fabric.toml").write_text(unedited)
     rig.signal("controller:0", signal.SIGCONT)
     rig.status_when(lambda status: status["other_leaders"] and status["accepting_schedules"])
     rig.heliostat("trace", "generate", "drift", "--tors", 16, "--seconds", 1, "--out", "drift.csv")
     rig.heliostat("replay", "drift.csv", "--out", "r")
+    assert 'policy = "greedy"' in (tmp_path / "r/settings.toml").read_text()
