@@ -124,5 +124,11 @@ def test_a_replay_takes_no_settings_from_it(rig, monkeypatch, tmp_path):
     rig.signal("controller:0", signal.SIGCONT)
     rig.status_when(lambda status: status["other_leaders"] and status["accepting_schedules"])
     rig.heliostat("trace", "generate", "drift", "--tors", 16, "--seconds", 1, "--out", "drift.csv")
-    rig.heliostat("replay", "drift.csv", "--out", "r")
+    for name in SURVIVORS:  # For a moment, so that replica 0 answers first.
+        rig.signal(name, signal.SIGSTOP)
+    replay = subprocess.Popen([rig.binary, "replay", "drift.csv", "--out", "r"], cwd=tmp_path)
+    time.sleep(0.1)
+    for name in SURVIVORS:
+        rig.signal(name, signal.SIGCONT)
+    assert replay.wait() == 0
     assert 'policy = "greedy"' in (tmp_path / "r/settings.toml").read_text()
