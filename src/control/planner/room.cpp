@@ -28,7 +28,11 @@ void Room::set_drained(const DrainSet& drains) {
 bool Room::admits(const Claim& claim) {
   const Case with{claim.victims, false, claim.overdue ? kFullPercent : kUsualPercent, claim.brief};
   const Case without{.once_lit = true, .percent = kFullPercent};
-  if (!fits_fabric(with)) return claim.gainer && !fits_fabric(without);
+  const auto relieves = [&] { return claim.gainer && claim.overdue && overflows(*claim.gainer); };
+  if (!fits_fabric(with)) {
+    if (claim.gainer && !fits_fabric(without)) return true;
+    if (!relieves()) return false;
+  }
   const bool fits_tors = std::ranges::all_of(claim.victims, [&](const Victim& victim) {
     const TorPair pair = victim.circuit.pair();
     const bool may_fill_src = claim.gainer && (claim.overdue || claim.gainer->src == pair.src);
@@ -36,8 +40,15 @@ bool Room::admits(const Claim& claim) {
     return (fits_sender(pair, with) || (may_fill_src && !fits_sender(pair, without))) &&
            (fits_receiver(pair, with) || (may_fill_dst && !fits_receiver(pair, without)));
   });
-  return fits_tors &&
+  return (fits_tors || relieves()) &&
          (!claim.ordered || claim.brief || (fits_relays(claim) && fits_static_links(claim, with.percent)));
+}
+
+// The estimate takes the static links to be evenly loaded, so the sender's own queues are believed too.
+bool Room::overflows(TorPair pair) {
+  const Case whole{.once_lit = true, .percent = 100};
+  return uncarried(pair, board_.row(pair.src).find(pair.dst), whole) > Rate() &&
+         (board_.row(pair.src).congested || !fits_sender(pair, whole) || !fits_receiver(pair, whole));
 }
 
 bool Room::fits_relays(const Claim& claim) {

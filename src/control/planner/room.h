@@ -32,7 +32,8 @@ class Room {
     bool brief = false;    // The move lights every victim's pair again, so buffers count too.
     // A pair whose traffic the move takes off these paths for good. Waiting would not help paths that are
     // overfull without the move, so those do not hold it back: the whole fabric's, this pair's ToRs', or any
-    // once overdue.
+    // once overdue. If this pair's own paths overflow, waiting is what drops traffic, so an overdue move
+    // needs no room for its dark time.
     std::optional<TorPair> gainer;
     bool ordered = false;  // By an operator, or for the sake of a drain.
   };
@@ -69,6 +70,7 @@ class Room {
   [[nodiscard]] bool fits_fabric(const Case& terms) const;
   [[nodiscard]] bool fits_sender(TorPair pair, const Case& terms) const;
   [[nodiscard]] bool fits_receiver(TorPair pair, const Case& terms);
+  [[nodiscard]] bool overflows(TorPair pair);
   [[nodiscard]] StaticLoads::Result static_loads(std::span<const Victim> victims);
   [[nodiscard]] bool fits_relays(const Claim& claim);
   [[nodiscard]] bool fits_static_links(const Claim& claim, std::int64_t percent);
