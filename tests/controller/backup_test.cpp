@@ -164,6 +164,30 @@ TEST(Backups, ManyLaterRequestsDoNotHideWhichLogHasThem) {
   }
 }
 
+TEST(Backups, ALogThatWasPutBackDoesNotPassForTheOneThatHadThemOnceItsNumbersHave) {
+  SavedLog lost(1);
+  SavedLog put_back(1);
+  lost.drain(port_of(1));
+  lost.change(kIssue, "ana", 1);
+  for (int request = 0; request < 1100; ++request) put_back.pause(RequestId(1 + request));
+  EXPECT_FALSE(check_replacement(lost.backup(), put_back.backup()));
+  ASSERT_TRUE(put_back.restore(lost.backup()));
+  EXPECT_TRUE(put_back.facts().drains.has(port_of(1)));
+  EXPECT_NE(put_back.facts().keyring.find_name("ana"), nullptr);
+  EXPECT_TRUE(check_replacement(lost.backup(), put_back.backup()));
+}
+
+TEST(Backups, OneIsReplacedByItsOwnLogAfterThatHasForgottenItsIds) {
+  SavedLog own(1);
+  for (int request = 0; request < 1100; ++request) own.pause();
+  const Backup old = own.backup();
+  for (int round = 0; round < 130; ++round) {
+    for (int request = 0; request < 2000; ++request) own.pause();
+    ASSERT_TRUE(round < 122 || follows(own.backup(), old)) << round;
+  }
+  EXPECT_EQ(own.backup().find_request(old.requests.back().id), nullptr);
+}
+
 TEST(Backups, OneRepeatedRequestDoesNotPassForTheLogThatHadIt) {
   SavedLog lost(1);
   lost.pin();

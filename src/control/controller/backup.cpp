@@ -19,6 +19,14 @@ bool has_forgotten_the_rest(const Backup& later, const Backup& earlier) {
   return earlier.history.back().number + others <= later.history.back().number;
 }
 
+// Whether it is the same log, so much later that it may have forgotten the backup's ids. Until then they
+// decide, since a log that was put back from a copy has the same origin and uses the same numbers again.
+bool has_outgrown(const Backup& later, const Backup& earlier) {
+  return earlier.origin && earlier.origin == later.origin &&
+         later.history.back().number + earlier.requests.size() >
+             earlier.history.back().number + RequestArchive::kLeastKept;
+}
+
 }  // namespace
 
 bool Backup::lists(const RequestRecord& record) const { return is_among(history, record); }
@@ -56,8 +64,7 @@ bool follows(const Backup& later, const Backup& earlier) {
   if (later.lists(last)) return true;
   // A full history drops its oldest records, and has no room for those of a restore.
   if (later.history.size() < RequestHistory::kMostRecords) return false;
-  return remembered || has_forgotten_the_rest(later, earlier) ||
-         (later.history.front().number > last.number && earlier.origin && earlier.origin == later.origin);
+  return remembered || has_forgotten_the_rest(later, earlier) || has_outgrown(later, earlier);
 }
 
 bool has_lost_steps(const Backup& later, const Backup& earlier) {
