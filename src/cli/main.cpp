@@ -8,6 +8,7 @@
 #include "base/files.h"
 #include "cli/command.h"
 #include "runtime/system/log.h"
+#include "runtime/system/process.h"
 
 namespace heliostat {
 namespace {
@@ -126,6 +127,7 @@ Result<> flush_output() {
 
 int main(int argc, char** argv) {
   heliostat::reserve_standard_streams();
+  heliostat::block_real_time_signals();
   heliostat::Result<> outcome;
   try {
     outcome = heliostat::dispatch(argc, argv);

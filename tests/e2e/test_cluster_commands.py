@@ -3,6 +3,7 @@
 import os
 import shutil
 import signal
+import time
 
 import pytest
 from live_support import SMALL_FABRIC, pids, wait_until, write_inputs
@@ -124,3 +125,14 @@ def test_a_committed_rotation_comes_only_with_the_token_that_works(rig):
 
     assert "token" not in repeat_alone_at(2)
     assert repeat_alone_at(0)["token"] == token
+
+
+def test_a_replica_that_is_cut_off_and_reconnected_while_it_does_not_run_comes_back(rig):
+    for name in REPLICAS:
+        rig.curl("/healthz", node=name)  # It then has more threads that could take a signal.
+    for name in REPLICAS * 12:
+        for number in [signal.SIGSTOP, signal.SIGRTMIN + 1, signal.SIGRTMIN + 2, signal.SIGCONT]:
+            rig.signal(name, number)
+            time.sleep(0.01)
+        time.sleep(0.2)  # For a replica that was left cut off to show it.
+        rig.healthy()

@@ -2,8 +2,10 @@
 
 #include <sys/eventfd.h>
 #include <sys/prctl.h>
+#include <sys/signalfd.h>
 #include <sys/socket.h>
 #include <sys/timerfd.h>
+#include <unistd.h>
 
 #include <csignal>
 #include <span>
@@ -157,11 +159,24 @@ void EventLoop::run_posted() {
 SideThread& EventLoop::side_thread() { return side_thread_ ? *side_thread_ : side_thread_.emplace(); }
 
 void EventLoop::on_signal(int signal, Callback handler) {
-  side_thread().on_signal(signal, [this, handler = std::move(handler)] { post(handler); });
   sigset_t signals;
   sigemptyset(&signals);
+  if (signal >= SIGRTMIN) {
+    // One reader takes them all. With a handler, two threads could take one each and overtake each other.
+    real_time_handlers_[signal] = std::move(handler);
+    for (const auto& [number, each] : real_time_handlers_) sigaddset(&signals, number);
+    real_time_signals_.emplace(*this, Descriptor(signalfd(-1, &signals, SFD_NONBLOCK | SFD_CLOEXEC)),
+                               [this] { read_signals(); });
+    return;
+  }
+  side_thread().on_signal(signal, [this, handler = std::move(handler)] { post(handler); });
   sigaddset(&signals, signal);
   pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);
+}
+
+void EventLoop::read_signals() {
+  for (signalfd_siginfo taken{}; read(real_time_signals_->socket_.get(), &taken, sizeof taken) > 0;)
+    real_time_handlers_.at(static_cast<int>(taken.ssi_signo))();
 }
 
 Result<> EventLoop::listen(const Address& address, std::function<void(Descriptor)> on_accept) {

@@ -5,6 +5,7 @@
 
 #include <atomic>
 #include <list>
+#include <map>
 #include <mutex>
 #include <vector>
 
@@ -55,7 +56,8 @@ class EventLoop {
   // does. Only from the loop's own thread.
   void moderate(Duration period);
   void post(Callback work);
-  // Also unblocks the signal.
+  // Also unblocks the signal, unless it is a real-time one. Those must be blocked in every thread. They are
+  // handled in order of arrival, and those that wait together in order of their numbers.
   void on_signal(int signal, Callback handler);
 
   // The host must be numeric. Takes one connection a wait(), so that a crowd queues in the kernel. Those
@@ -77,6 +79,7 @@ class EventLoop {
   void nap(Time until, Time now) const;
   void note_input();
   void run_posted();
+  void read_signals();
   SideThread& side_thread();
 
   Descriptor epoll_;
@@ -90,6 +93,8 @@ class EventLoop {
   std::vector<epoll_event> ready_;
   std::size_t ready_count_ = 0;
   std::list<Listener> listeners_;
+  std::map<int, Callback> real_time_handlers_;
+  std::optional<Watch> real_time_signals_;
   std::mutex mutex_;
   std::vector<Callback> posted_;
   std::size_t dials_ = 0;  // Under way.

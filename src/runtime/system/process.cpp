@@ -45,7 +45,19 @@ struct SchedulingAttributes {
   std::uint64_t period_ns = 0;
 };
 
+sigset_t real_time_signals() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  for (int number = SIGRTMIN; number <= SIGRTMAX; ++number) sigaddset(&signals, number);
+  return signals;
+}
+
 }  // namespace
+
+void block_real_time_signals() {
+  const sigset_t signals = real_time_signals();
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+}
 
 // fork() would make this process's other threads fault on every page that they write, in mid-run.
 Result<ChildProcess> ChildProcess::start(const std::vector<std::string>& command, int log) {
@@ -55,11 +67,9 @@ Result<ChildProcess> ChildProcess::start(const std::vector<std::string>& command
   argv.push_back(nullptr);
   const Descriptor input = HELIO_TRY(open_file("/dev/null", O_RDONLY));
   sigset_t all;
-  sigset_t real_time;
+  const sigset_t real_time = real_time_signals();
   sigset_t before;
   sigfillset(&all);
-  sigemptyset(&real_time);
-  for (int number = SIGRTMIN; number <= SIGRTMAX; ++number) sigaddset(&real_time, number);
   const pid_t parent = getpid();
   const int input_number = input.get();
   char* const* words = argv.data();

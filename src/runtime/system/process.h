@@ -16,6 +16,8 @@ namespace heliostat {
 // These cut a node off from all but clients, and join it again, as a partition would.
 inline int isolate_signal() { return SIGRTMIN + 1; }
 inline int heal_signal() { return SIGRTMIN + 2; }
+// Keeps them for EventLoop::on_signal(). Call it before any thread starts.
+void block_real_time_signals();
 
 // A process that cannot outlive this object, nor the thread that started it, even if it is paused and this
 // process is killed.
