@@ -137,5 +137,5 @@ These were judged by reading. Each gap costs availability, and none loses data.
 | Contradiction 3 | **Holds only after a reboot** | An agent whose process alone restarts could vouch for its disk by a note in `/dev/shm`, as replicas do. With a record of its open Sets, it could also confirm other ports at once. Neither was tried |
 | Contradiction 6 | Holds | |
 | Bug 201 | **Not shown** | A switch of 0.5.0 does leave a trace: the log admits its boot. So the second log can show that this switch ran as 0.5.0 after the first upgrade, which copies started beside the cluster cannot. `upgrades.pml` has no such step. It holds if no switch was admitted meanwhile |
-| Bug 207 | Holds while switches may lose their folders | The switches would refuse that leader. Trusting its voters only once the switches accept it might close the case, at the price of one more assumption. That was not tried |
+| Bug 207 | Holds while switches may lose their folders | The switches would refuse that leader. Trusting its voters only once the switches accept it might close the case, at the price of one more assumption. `spec/revoked.pml` has since shown that a cluster that began on three machines breaks that assumption |
 | Bug 243, two switches | Holds while they are the only witnesses | A collector or host could be a third. That was not tried |

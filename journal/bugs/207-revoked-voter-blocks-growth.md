@@ -22,6 +22,16 @@ inside them can tell the two cases apart. The switches would refuse that leader.
 
 With `THE_REVOKED_NEVER_RUN` the model holds. That assumes what a revocation cannot ensure, least of all for a stolen machine. With the wait, as built, it holds over 10 million states.
 
+**Why the switches cannot make up for it.** A model that reviewed this suggested trusting the voters of a unanimous election only once the switches accept their leader.
+`spec/revoked.pml` tries that, and fails:
+
+1. Two of three switches store the removal, and the cluster grows to five.
+2. The machines of replicas 1 and 2 go back to old disks. In a cluster that began on three machines, those hold most of the switches, whose folders go back too.
+3. Replica 0 boots. Most switches have no record of a change, and accept the leader of the first three.
+
+That is still two lost disks of five. It holds with `OWN_MACHINES`, where no switch loses its folder, if growth also waits until most switches have stored the removal.
+So it would make promise 2 rest on the switches' disks and placement, and every resume after a power cut on their answer, to spare one clone. It was not taken. The model leaves out terms, so even that variant is not shown to be safe.
+
 **Open.** Such a cluster of three stays at four voters until it is cloned.
 
 **Test.** `Access.ARevokedFormerVoterCannotBeAddedAndGrowthThatWaitsForItNamesTheClone`, whose last check is expected to fail.
