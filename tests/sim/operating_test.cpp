@@ -1,4 +1,6 @@
 // An operator's commands against a whole cluster in virtual time, judged by what the optics end up holding.
+#include <gtest/gtest-spi.h>
+
 #include "sim/operating.h"
 
 #include "emulation/feeders/feeder.h"
@@ -23,6 +25,20 @@ TEST_F(Operating, AForcedResumeThatLostAnEpochHaltsUntilItIsCleared) {
   EXPECT_EQ(outcome_of(connect(circuit(2, 6, 7))), Outcome::kDone);
   EXPECT_THAT(lit(2), ElementsAre(circuit(2, 0, 1), circuit(2, 6, 7)));
   EXPECT_THAT(lit(3), IsEmpty());
+}
+
+TEST_F(Operating, ARequestOutlastsAMajorityThatGetsNoProcessorTimeForAWhile) {
+  for (const NodeId id : replicas_) simulator_.pause(id);
+  const OperatorCall& call = begin(connect(circuit(2, 0, 1)));
+  wait(800ms);
+  for (const NodeId id : replicas_) simulator_.resume(id);
+  const Outcome outcome = end(call).outcome;
+  // Bug 30: the client cannot tell them from dead ones.
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, Outcome::kDone), "outcome");
+  EXPECT_EQ(outcome, Outcome::kRefused);
+  wait(2s);
+  EXPECT_THAT(lit(2), IsEmpty());
+  EXPECT_EQ(outcome_of(connect(circuit(2, 0, 1))), Outcome::kDone);
 }
 
 TEST_F(Operating, AHaltOutlivesARestartOfTheController) {
