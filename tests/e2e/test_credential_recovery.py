@@ -189,8 +189,8 @@ def test_a_folder_that_adopts_its_log_back_has_its_revocations_and_restores_its_
         heliostat("down", "--cluster", new)
         move_data(local, new)
         heliostat("credential", "issue", "of-the-second", "--out", "second", "--cluster", new)
-        for kept in new.glob("data/*/keyring"):
-            wait_until(lambda: b"of-the-second" in kept.read_bytes())
+        for data in new.glob("data/*"):
+            wait_until(lambda: (data / "keyring").exists() and b"of-the-second" in (data / "keyring").read_bytes())
         move_data(new, local)
     finally:
         heliostat("down", "--cluster", new)
