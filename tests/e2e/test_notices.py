@@ -157,6 +157,18 @@ def test_notices_outlive_the_leader_and_the_replica_that_took_them(slow_rig):
     assert ask(rig, "never", node=other).body["state"] == "unknown"
 
 
+def test_a_circuit_that_another_job_fills_does_not_make_a_job_ready(slow_rig):
+    rig = slow_rig
+    rig.healthy()
+    rig.heliostat("schedule", "pin", 6, 1, 5)
+    for job in ["first", "second"]:
+        assert rig.post(f"/v1/notices?job={job}", HEADER + row(2_000_000, 1, 10, 20_000_000)).code == 200
+    wait_until(lambda: (7, 1, 10) in rig.circuits("lit"))
+    answer = ask(rig, "second").body
+    assert answer["state"] != "ready"
+    assert answer["circuits_lit"] == 0
+
+
 def test_jobs_send_at_once_and_each_has_its_own_quota(rig, tmp_path):
     (tmp_path / "full.csv").write_text(HEADER + f"{HOUR_US},0,1,9,1\n" * 1_000_000)
     assert rig.json("notices", "send", "full.csv", "--job", "full")["accepted"] == 1_000_000

@@ -68,6 +68,50 @@ TEST_F(Announced, AJobIsRightAboutAPairThatWasSendingAlready) {
   EXPECT_EQ(score("a").right, 1);
 }
 
+TEST_F(Announced, ANoticeAddsToWhatThePairSendsUnannounced) {
+  send(0ms, 1s, 1, 4);
+  announce("a", {notice(200ms, 200ms, 1, 4)});
+  send(230ms, 200ms, 1, 4);
+  EXPECT_EQ(expected_at(180ms), Expected({{1, 8}}));
+  EXPECT_EQ(forecaster.outlook("a").value().awaited.at(0).circuits, 4);
+  EXPECT_EQ(forecaster.outlook("a").value().awaited.at(0).beside, 4);
+  EXPECT_EQ(expected_at(225ms), Expected({{1, 8}})) << "the job is a little late";
+  EXPECT_THAT(expected_at(235ms), IsEmpty());
+  EXPECT_EQ(score("a").right, 4);
+}
+
+TEST_F(Announced, AnnouncedTrafficThatEndsFirstIsNotAddedTo) {
+  announce("a", {notice(100ms, 100ms, 1, 4)});
+  announce("b", {notice(200ms, 100ms, 1, 2)});
+  send(100ms, 100ms, 1, 4);
+  EXPECT_EQ(expected_at(180ms), Expected({{1, 2}}));
+}
+
+TEST_F(Announced, AJobIsNotBlamedForOtherTrafficThatEndsOrNeverComes) {
+  send(0ms, 190ms, 1, 4);
+  announce("liar", {notice(190ms, 100ms, 2, 4)});
+  announce("a", {notice(200ms, 30ms, 1), notice(200ms, 30ms, 2)});
+  send(200ms, 30ms, 1);
+  send(215ms, 15ms, 2);
+  run_to(1s);
+  EXPECT_EQ(score("a").right, 2);
+  EXPECT_EQ(score("a").wrong, 0);
+}
+
+TEST_F(Announced, AnotherJobsTrafficDoesNotEndANotice) {
+  announce("a", {notice(100ms, 100ms, 1)});
+  announce("b", {notice(135ms, 100ms, 1), notice(135ms, 100ms, 2)});
+  run_to(98ms);
+  announce("at short notice", {notice(110ms, 100ms, 2)});
+  send(100ms, 100ms, 1);
+  send(110ms, 100ms, 2);
+  for (const int dst : {1, 2}) send(135ms, 100ms, dst);
+  EXPECT_EQ(expected_at(134ms), Expected({{1, 2}, {2, 2}}));
+  EXPECT_EQ(score("b").right, 0);
+  EXPECT_THAT(expected_at(140ms), IsEmpty());
+  EXPECT_EQ(score("b").right, 2);
+}
+
 TEST_F(Announced, AJobThatIsMostlyWrongIsIgnoredUntilItIsRightAgain) {
   play_rounds("a", 5, 2);
   const int before = asked;

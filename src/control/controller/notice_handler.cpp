@@ -214,7 +214,8 @@ JobReadiness NoticeHandler::readiness(const Forecaster& forecaster, std::string_
       }
     }
     ready.circuits_wanted += pair.circuits;
-    ready.circuits_lit += std::min<std::int64_t>(pair.circuits, std::ranges::count(lit, pair.dst));
+    ready.circuits_lit +=
+        std::clamp<std::int64_t>(std::ranges::count(lit, pair.dst) - pair.beside, 0, pair.circuits);
   }
   return ready;
 }

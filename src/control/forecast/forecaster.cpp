@@ -20,11 +20,15 @@ constexpr std::int64_t kWorkPerSlice = 2500;
 constexpr std::int64_t kWorkPerVisit = 12;
 constexpr std::int64_t kWorkPerChange = 20;
 constexpr std::int64_t kWorkPerNotice = 15;
+constexpr std::int64_t kStreamsPerWork = 16;
 constexpr std::int64_t kTorsPerWork = 32;  // That a pass skips.
 
 constexpr std::size_t kBySequence = 0;
 // Where the sequence foresees this many of a ToR's rises, periods are not worth their CPU time.
 constexpr int kWellForeseenPercent = 90;
+
+// A size is seldom exact, and a circuit too many costs less than one too few.
+Rate with_margin(Rate announced) { return announced * 17 / 16; }
 
 }  // namespace
 
@@ -99,7 +103,7 @@ Forecaster::Slice Forecaster::advance(Time now, const RowReader& rows) {
   for (; notice_due() && slice.work < kWorkPerSlice / 2; slice.work += kWorkPerNotice) {
     auto [job, notice] = notices_.take(*pass_ + reach);
     notice.start -= notice_clock_ahead_;
-    open_notice(now, job, notice);
+    open_notice(now, job, notice, rows(notice.src));
   }
   while (cursor_ < tors_.size() && slice.work < kWorkPerSlice) visit_some(now, rows, slice);
   if (cursor_ == tors_.size() && (!notice_due() || now >= next_pass_)) pass_.reset();
@@ -134,8 +138,28 @@ void Forecaster::visit_some(Time now, const RowReader& rows, Slice& slice) {
   }
 }
 
-// A job is judged by its own rate for the pair. The planner is asked for what all trusted jobs announce.
-void Forecaster::open_notice(Time now, JobId id, const Notice& notice) {
+Forecaster::StreamSum Forecaster::announced(const Tor& tor, JobId id, TorId dst, Time instant) const {
+  StreamSum sum;
+  for (const Stream& stream : tor.streams) {
+    if (stream.dst != dst || stream.start > instant || stream.end <= instant) continue;
+    if (stream.job == id) {
+      sum.own += stream.rate;
+    } else if (notices_.jobs()[stream.job].trusted()) {
+      sum.others += stream.rate;
+    }
+  }
+  return sum;
+}
+
+void Forecaster::grow(Guess& guess, Rate announced) const {
+  guess.whole = std::max(guess.whole, circuits_for(fabric_, announced + guess.unannounced));
+  if (guess.asked > 0)
+    guess.asked = std::max(guess.asked, circuits_for(fabric_, with_margin(announced) + guess.unannounced));
+}
+
+// A job is judged by its own rate for the pair. The planner is asked for what all trusted jobs announce, on
+// top of what the pair sends unannounced.
+void Forecaster::open_notice(Time now, JobId id, const Notice& notice, const RowView& row) {
   Job& job = notices_.jobs()[id];
   Tor& tor = tors_[notice.src];
   const Duration length = notice.duration > 0s ? std::max<Duration>(notice.duration, 1us) : flight_;
@@ -148,25 +172,20 @@ void Forecaster::open_notice(Time now, JobId id, const Notice& notice) {
 
   // Far enough in that a stream which ends as this one starts is not added to it.
   const Time instant = stream.start + std::min(length / 2, flight_);
-  Rate own = stream.rate;
-  Rate others;
   for (const Stream& other : tor.streams) {
-    if (other.dst != stream.dst || other.start > instant) continue;
-    if (other.job == id && other.end + length / 8 >= stream.start)
+    if (other.dst != stream.dst) continue;
+    tor.overtaken |= other.start >= stream.start;
+    if (other.job == id && other.start <= instant && other.end + length / 8 >= stream.start)
       stream.begun = std::min(stream.begun, other.begun);
-    if (other.end <= instant) continue;
-    if (other.job == id) {
-      own += other.rate;
-    } else if (notices_.jobs()[other.job].trusted()) {
-      others += other.rate;
-    }
   }
+  if (tor.overtaken) heard(notice.src);
+  auto [own, others] = announced(tor, id, stream.dst, instant);
+  own += stream.rate;
   if (tor.streams.size() == kMostStreams)
     tor.streams.erase(std::ranges::min_element(tor.streams, {}, &Stream::rate));
   tor.streams.push_back(stream);
 
-  // A size is seldom exact, and a circuit too many costs less than one too few.
-  const std::uint8_t asked = circuits_for(fabric_, (own + others) * 17 / 16);
+  const std::uint8_t asked = circuits_for(fabric_, with_margin(own + others));
   const std::uint8_t claimed = std::max<std::uint8_t>(circuits_for(fabric_, own), 1);
   // What two passes could miss can be neither checked nor worth a dark time.
   if (asked == 0 || stream.end - stream.begun < 2 * pass_period_) return;
@@ -177,16 +196,22 @@ void Forecaster::open_notice(Time now, JobId id, const Notice& notice) {
     return;
   }
   job.presumed_percent = tor.new_jobs.percent(100, kBenefitOfTheDoubt);
-  tor.guesses.open({.start = stream.start,
-                    .until = until,
-                    .under_way = std::max(now, std::min(instant, stream.end - pass_period_)),
-                    .pair = {stream.dst, claimed},
-                    .job = id,
-                    .confidence = static_cast<std::uint8_t>(job.confidence()),
-                    .asked = job.trusted() ? asked : std::uint8_t{0},
-                    .first = job.score.right + job.score.wrong == 0,
-                    .brief = stream.end - stream.begun < 2 * flight_},
-                   flight_);
+  const auto pair = std::ranges::find(row.pairs, stream.dst, &PairDemand::dst);
+  const Rate sent = pair != row.pairs.end() ? pair->demand().mean() : Rate();
+  const StreamSum running = announced(tor, id, stream.dst, now);
+  Guess guess{.start = stream.start,
+              .until = until,
+              .under_way = std::max(now, std::min(instant, stream.end - pass_period_)),
+              .sized_at = instant,
+              .unannounced = std::max(sent - running.own - running.others, Rate()),
+              .pair = {stream.dst, claimed},
+              .job = id,
+              .confidence = static_cast<std::uint8_t>(job.confidence()),
+              .asked = job.trusted() ? asked : std::uint8_t{0},
+              .first = job.score.right + job.score.wrong == 0,
+              .brief = stream.end - stream.begun < 2 * flight_};
+  grow(guess, own + others);
+  tor.guesses.open(guess, flight_);
   heard(notice.src);
 }
 
@@ -195,6 +220,14 @@ std::int64_t Forecaster::visit(Time now, TorId id, const RowView& row) {
   const auto judge_here = [&](const Guess& guess) { judge(now, tor, guess); };
   const GuessList::Judge judging = std::cref(judge_here);
   count_unjudged(tor, -1);
+  std::int64_t work = kWorkPerVisit;
+  if (std::exchange(tor.overtaken, false)) {
+    tor.guesses.resize([&](Guess& guess) {
+      const StreamSum sum = announced(tor, guess.job, guess.pair.dst, guess.sized_at);
+      grow(guess, sum.own + sum.others);
+      work += std::ssize(tor.streams) / kStreamsPerWork;
+    });
+  }
   PairList rises;
   const bool changed = tor.history.take(fabric_, now, row, rises);
   for (const PairCircuits& pair : rises) {
@@ -204,7 +237,7 @@ std::int64_t Forecaster::visit(Time now, TorId id, const RowView& row) {
     tor.foreseen.add(now, foreseen ? 1 : 0, foreseen ? 0 : 1);
     tor.guesses.rose(pair, judging);
   }
-  std::int64_t work = kWorkPerVisit + (changed ? kWorkPerChange : 0);
+  work += changed ? kWorkPerChange : 0;
   Time next = kNever;
   for (std::size_t learner = 0; learner < learners_.size(); ++learner) {
     Forecast& forecast = tor.forecasts[learner];

@@ -22,6 +22,7 @@ struct AwaitedPair {
   TorId src;
   TorId dst;
   int circuits = 0;
+  int beside = 0;  // Those that its other traffic fills come first.
 };
 
 struct JobOutlook {
@@ -103,10 +104,19 @@ class Forecaster {
     forecasting::TrackRecord foreseen;  // Which of its rises the sequence had lit circuits for.
     forecasting::TrackRecord new_jobs;  // Their first guesses. A new name is no way to shed a bad record.
     std::vector<Stream> streams;
+    bool overtaken = false;  // A stream has been added that starts no later than another of its pair.
     std::array<GradeRecords, 2> grades;
   };
 
-  void open_notice(Time now, forecasting::JobId id, const Notice& notice);
+  // What is announced for a pair at one instant, by a job and by the others that are trusted.
+  struct StreamSum {
+    Rate own;
+    Rate others;
+  };
+
+  [[nodiscard]] StreamSum announced(const Tor& tor, forecasting::JobId id, TorId dst, Time instant) const;
+  void grow(forecasting::Guess& guess, Rate announced) const;
+  void open_notice(Time now, forecasting::JobId id, const Notice& notice, const RowView& row);
   void visit_some(Time now, const RowReader& rows, Slice& slice);
   std::int64_t visit(Time now, TorId id, const RowView& row);
   Time open_predictions(Time now, Tor& tor, std::size_t learner);

@@ -22,6 +22,7 @@ void GuessList::open(const Guess& guess, Duration same_start) {
     if (same_event(*known)) known->start = guess.start;
     known->until = std::max(known->until, guess.until);
     known->pair.circuits = std::max(known->pair.circuits, guess.pair.circuits);
+    known->whole = std::max(known->whole, guess.whole);
     if (guess.asked <= known->asked) return;
     known->asked = guess.asked;
     known->grade = guess.grade;
@@ -33,14 +34,20 @@ void GuessList::open(const Guess& guess, Duration same_start) {
   changed_ |= guess.asked > 0;
 }
 
+void GuessList::resize(const std::function<void(Guess&)>& grow) {
+  for (Guess& guess : guesses_) {
+    if (!is_learner(guess.job)) grow(guess);
+  }
+  changed_ = true;
+}
+
 // One rise answers only the first of a source's guesses for the pair.
 void GuessList::rose(PairCircuits pair, const Judge& judge) {
   boost::container::small_vector<JobId, 4> answered;
   std::erase_if(guesses_, [&](Guess& guess) {
     if (guess.pair.dst != pair.dst || std::ranges::count(answered, guess.job) > 0) return false;
-    answered.push_back(guess.job);
-    guess.saw(pair.circuits);
-    if (guess.came < guess.pair.circuits) return false;
+    if (guess.came < guess.pair.circuits) answered.push_back(guess.job);
+    if (!guess.saw(pair.circuits)) return false;
     judge(guess);
     changed_ = true;
     return true;
@@ -53,8 +60,9 @@ void GuessList::expire(const Fabric& fabric, Time now, const RowView& row, const
     if (std::min(guess.under_way, guess.until) > now) return false;
     guess.under_way = kNever;
     const auto pair = std::ranges::find(row.pairs, guess.pair.dst, &PairDemand::dst);
-    if (!is_learner(guess.job) && pair != row.pairs.end()) guess.saw(circuits_for(fabric, pair->rate));
-    if (guess.until > now && guess.came < guess.pair.circuits) return false;
+    const bool all_came =
+        !is_learner(guess.job) && pair != row.pairs.end() && guess.saw(circuits_for(fabric, pair->rate));
+    if (guess.until > now && !all_came) return false;
     judge(guess);
     changed_ = true;
     return true;

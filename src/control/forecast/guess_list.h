@@ -22,17 +22,31 @@ struct Guess {
   Time until;
   Time seen = kNever;       // For a learner, as in its Prediction.
   Time under_way = kNever;  // For a job: when to look whether the pair sends, as it may never have to rise.
+  Time sized_at = kNever;   // For a job: the streams that run at this instant add up.
+  ShortRate unannounced;    // For a job: what the pair was sending that no notice accounts for.
   PairCircuits pair;
   JobId job;
   Grade grade = Grade::kOnce;
   std::uint8_t confidence = 0;
   std::uint8_t asked = 0;  // The circuits that the planner is asked for. None if the source is not trusted.
+  std::uint8_t whole = 0;  // For a job: what the pair will want, with its other traffic.
   bool first = false;      // Its job had yet to be judged on any.
   bool brief = false;     // Over before a ToR is sure of its rate, so that any circuit makes all of it right.
   std::uint8_t came = 0;  // The most circuits that the pair has risen to meanwhile.
 
-  void saw(std::uint8_t circuits) {
-    came = std::max(came, brief && circuits > 0 ? pair.circuits : std::min(circuits, pair.circuits));
+  // The circuits that the pair's other traffic fills.
+  [[nodiscard]] int beside() const { return std::max(whole - pair.circuits, 0); }
+  // How many of its own circuits so many in use would account for.
+  [[nodiscard]] std::uint8_t met_by(int circuits) const {
+    return brief && circuits > 0 ? pair.circuits
+                                 : static_cast<std::uint8_t>(std::clamp<int>(circuits, 0, pair.circuits));
+  }
+  // Returns whether all of its traffic has come. The other traffic may end or fail to come, so once the job's
+  // is due, any of the pair's is to its credit.
+  bool saw(int circuits) {
+    const std::uint8_t own = met_by(circuits - beside());
+    came = std::max(came, under_way == kNever ? met_by(circuits) : own);
+    return own == pair.circuits;
   }
 };
 
@@ -46,6 +60,8 @@ class GuessList {
   // on the same event. Any other would only be kept open until chance made it right. A guess that finds the
   // list full is dropped.
   void open(const Guess& guess, Duration same_start);
+  // Lets `grow` raise what each guess of a job asks for.
+  void resize(const std::function<void(Guess&)>& grow);
   void rose(PairCircuits pair, const Judge& judge);
   // `row` is the ToR's newest.
   void expire(const Fabric& fabric, Time now, const RowView& row, const Judge& judge);

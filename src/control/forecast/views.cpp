@@ -12,7 +12,8 @@ std::optional<JobOutlook> Forecaster::outlook(std::string_view name) const {
   JobOutlook outlook{score_of(job), job.trusted(), job.held.size()};
   for (const TorId tor : job.tors) {
     for (const Guess& guess : tors_[tor].guesses.guesses()) {
-      if (guess.job == *id) outlook.awaited.push_back({tor, guess.pair.dst, guess.pair.circuits});
+      if (guess.job == *id)
+        outlook.awaited.push_back({tor, guess.pair.dst, guess.pair.circuits, guess.beside()});
     }
   }
   return outlook;
