@@ -41,8 +41,9 @@ class SavedLog {
   RequestId announce(decltype(OperatorRequest::body) body, RequestId id = {}) {
     ++requests_;
     if (id == RequestId()) id = RequestId(requests_);
-    commit(RecordEntry{
-        {.request = id, .at = Time(requests_ * 1ms), .what = describe({.body = std::move(body)})}});
+    commit(RecordEntry{{.request = id,
+                        .at = Time(requests_ * 1ms),
+                        .what = describe_for_record({.body = std::move(body)})}});
     return id;
   }
 
@@ -496,6 +497,31 @@ TEST(Rollbacks, FindTheSamePointHoweverOftenTheyAreRepeated) {
     log.finish();
   }
   EXPECT_EQ(log.facts().history.points.size(), RequestHistory::kMostPoints);
+}
+
+TEST(Rollbacks, PassOverAScheduleThatWasCancelledBeforeItBegan) {
+  SavedLog log(1);
+  const auto apply = [&](int dst) {
+    log.schedule(dst, ApplySchedule{.schedule = {.steps = {{}}}, .checksum = std::uint64_t(dst)});
+  };
+  const auto cancel = [&] { log.commit(ScheduleEntry{.request = log.announce(ApplySchedule{})}); };
+  for (const int dst : {1, 2}) {
+    apply(dst);
+    log.finish();
+  }
+  apply(3);
+  apply(5);
+  cancel();
+  EXPECT_EQ(receiver_before(log), TorId(1));
+  for (int repeat = 0; repeat < 2; ++repeat) {
+    apply(5);
+    log.finish();
+    EXPECT_EQ(receiver_before(log), TorId(2));
+  }
+  apply(6);
+  log.schedule(5, RollBack{});
+  log.finish();
+  EXPECT_EQ(receiver_before(log), TorId(5));
 }
 
 TEST(Rollbacks, GoBackToWhenAScheduleBeganOrWasReplacedUnbegun) {

@@ -38,21 +38,22 @@ const RollbackPoint* last_schedules_point(const RequestHistory& history) {
   return nullptr;
 }
 
-// Whether the last asks for the same as the one before, and nothing else has moved circuits between them. The
-// planner has, if it has run for long since the first of the repeats.
+// Whether the last asks for the same as the one that a rollback would undo, and nothing else has moved
+// circuits since. The planner has, if it has run for long.
 bool ends_with_repeat(const RequestHistory& history, bool pauses_planning) {
   constexpr Duration kLatestRepeatBesidePlanner = 10min;
   const std::vector<RequestRecord>& records = history.records;
   const RequestRecord& last = records.back();
-  auto before = records.rbegin() + 1;
-  while (before != records.rend() && !moved_circuits(*before, *(before - 1))) ++before;
-  if (before == records.rend() || before->what != last.what || without_checksum(last.what) == last.what)
-    return false;
-  if (pauses_planning) return true;
   const RollbackPoint* point = last_schedules_point(history);
-  if (point == nullptr) return false;
-  const auto first = std::ranges::find(records, point->before, &RequestRecord::number);
-  return first != records.end() && last.at < first->at + kLatestRepeatBesidePlanner;
+  if (point == nullptr || without_checksum(last.what) == last.what) return false;
+  bool repeats = false;
+  for (auto record = records.rbegin() + 1; record != records.rend(); ++record) {
+    if (record->what != last.what && moved_circuits(*record, *(record - 1))) return false;
+    repeats |= record->what == last.what;
+    if (record->number == point->before)
+      return pauses_planning || last.at < record->at + kLatestRepeatBesidePlanner;
+  }
+  return repeats && pauses_planning;  // The first has left the history.
 }
 
 }  // namespace
@@ -100,8 +101,10 @@ void RequestHistory::committed(RequestId request, Epoch epoch) {
 void RequestHistory::keep_wiring_before(RequestId request, const Wiring& wiring, bool last_has_begun,
                                         bool pauses_planning) {
   if (records.empty() || records.back().request != request) return;
-  const bool passed_over = is_rollback(records.back()) || is_cancel(records.back()) ||
-                           (last_has_begun && !points.empty() && ends_with_repeat(*this, pauses_planning));
+  // A rollback undoes the schedule that waits, and so must its repeat.
+  if (!last_has_begun && !points.empty() && !is_rollback(records.back())) points.back().passed_over = true;
+  const bool passed_over =
+      is_rollback(records.back()) || is_cancel(records.back()) || ends_with_repeat(*this, pauses_planning);
   points.push_back({records.back().number, KeptPorts(port_table(wiring)), passed_over});
   // However many are passed over, the point that a rollback goes back to stays.
   if (points.size() > kMostPoints)

@@ -31,7 +31,7 @@ class KeptPorts {
 struct RollbackPoint {
   std::uint64_t before = 0;  // A record's number.
   KeptPorts ports;
-  bool passed_over = false;  // Of a rollback, a cancel or a repeat.
+  bool passed_over = false;  // Of a rollback, a cancel, a repeat, or a schedule that never began.
 };
 
 // By id and time: a caller may use one id in two logs, but not at the same nanosecond.
