@@ -13,9 +13,9 @@ constexpr Duration kMostStaleAfter = 2s;
 
 // One from every ToR.
 std::int64_t packets_of_full_rows(const Fabric& fabric) {
-  const auto bytes_with = [](std::size_t count) {
+  const auto bytes_with = [&](std::size_t count) {
     DemandRow full;
-    full.pairs.resize(kMaxRowEntries);
+    full.pairs.resize(most_row_entries(fabric.demand_aware.spines));
     std::string encoded;
     encode_message(DemandUpdate{.rows = packed(std::vector(count, full))}, encoded);
     return std::ssize(encoded);

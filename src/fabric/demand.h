@@ -8,10 +8,18 @@
 
 #include "base/id_limits.h"
 #include "base/units.h"
+#include "fabric/settings/spines.h"
 
 namespace heliostat {
 
-inline constexpr std::size_t kMaxRowEntries = 48;
+// A row has room for a pair on each demand-aware spine, and for others that may take their places.
+constexpr std::size_t most_row_entries(std::size_t spines) { return std::max<std::size_t>(spines, 16) + 32; }
+// Pairs under the threshold are named only until a row has this many, which is enough to fill its ports. Each
+// that waits is work for the planner.
+constexpr std::size_t most_light_row_entries(std::size_t spines) { return spines + 8; }
+
+inline constexpr std::size_t kUsualRowEntries = most_row_entries(0);
+inline constexpr std::size_t kMaxRowEntries = most_row_entries(kMaxDemandAwareSpines);
 inline constexpr Rate kMaxDemand = gbps(1'000'000);
 
 inline constexpr std::uint8_t kAlways = 100;
@@ -65,12 +73,12 @@ struct RowView {
   [[nodiscard]] bool well_formed() const;
 };
 
-// A row that holds its pairs in place, so that a table of rows needs no other memory.
+// A row that holds its pairs in place, so that a table of usual rows needs no other memory.
 struct DemandRow {
   TorId src;
   Rate remainder;
   Bytes free_buffer;
-  boost::container::small_vector<PairDemand, kMaxRowEntries> pairs;
+  boost::container::small_vector<PairDemand, kUsualRowEntries> pairs;
   bool congested = false;
 
   [[nodiscard]] RowView view() const {

@@ -353,6 +353,16 @@ TEST(Adaptive, WorksAtTheLimitsOfSize) {
   }
 }
 
+TEST(Adaptive, ExplainsThatAFullReportLeavesAPairOut) {
+  Rig rig(fabric_of(64, 1));
+  DemandRow row{TorId(0), gbps(60), mib(128)};
+  for (const TorId dst : id_range<TorId>(1, 10)) row.pairs.push_back({dst, gbps(30)});
+  rig.report(row);
+  rig.run(1ms);
+  EXPECT_THAT(rig.explain(0, 9), HasSubstr("reports 30.0 Gb/s for ToR 9"));
+  EXPECT_THAT(rig.explain(0, 10), HasSubstr("reports only 9 pairs by name, and 60.0 Gb/s for all the rest"));
+}
+
 TEST(Adaptive, ExplainsACircuitAsItLights) {
   Rig rig(fabric_of(4, 1));
   EXPECT_THAT(rig.explain(0, 1), HasSubstr("under the 50.0 Gb/s that earns a circuit"));

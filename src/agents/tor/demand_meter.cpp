@@ -31,7 +31,8 @@ DemandMeter::DemandMeter(const Site& site, HostId host)
       schedule_(site, host),
       threshold_(site.fabric.planner.threshold(rules_.link)),
       named_from_(site.fabric.planner.lowest_bar(rules_.link)),
-      most_light_(std::min(kMaxRowEntries, 8 + site.fabric.demand_aware.spines)),
+      most_named_(most_row_entries(site.fabric.demand_aware.spines)),
+      most_light_(most_light_row_entries(site.fabric.demand_aware.spines)),
       light_span_(longest_counter_gap(site.fabric)),
       first_(site.layout.first_tor(host)),
       sources_(site.layout.tors_of(host).size()),
@@ -228,7 +229,7 @@ void DemandMeter::name_heaviest(TorId src, Source& source) const {
   std::size_t named = 0;
   for (const auto& [rank, pair] : ranked) {
     const bool light = !std::get<0>(rank) && pair->demand().circuits_wanted(rules_.link, threshold_) == 0;
-    pair->named = named < (light ? most_light_ : kMaxRowEntries);
+    pair->named = named < (light ? most_light_ : most_named_);
     named += pair->named ? 1 : 0;
   }
 }

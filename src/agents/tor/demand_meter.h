@@ -107,8 +107,7 @@ class DemandMeter : public CounterListener {
   ReadSchedule schedule_;
   Rate threshold_;
   Rate named_from_;
-  // Pairs under the threshold are named only until a row has this many, which is enough to fill its ports.
-  // Each that waits is work for the planner.
+  std::size_t most_named_;
   std::size_t most_light_;
   Duration light_span_;  // Over which the light pairs' sum is averaged.
   TorId first_;

@@ -31,22 +31,37 @@ std::string_view condition_of(const Board& board, CrossConnect circuit, SpineSet
   return "is lit";
 }
 
+// How many pairs the row names, if it may have left others out for lack of room. Otherwise 0.
+std::size_t named_in_full_row(const Board& board, const Row& row) {
+  const auto named = static_cast<std::size_t>(
+      std::ranges::count_if(row.pairs, [](const PairEntry& entry) { return entry.rate != ShortRate(); }));
+  return row.remainder != ShortRate() && named >= most_light_row_entries(board.spines()) ? named : 0;
+}
+
 std::string describe_demand(const Board& board, Worth bar, TorPair pair) {
   const Conditions& conditions = board.conditions();
   if (conditions.gone(pair.src))
     return fmt::format("ToR {} has stopped reporting, and is taken for dead. Its demand is unknown.",
                        pair.src);
   const Fabric& fabric = board.fabric();
-  const PairEntry entry = board.row(pair.src).find(pair.dst);
+  const Row& row = board.row(pair.src);
+  const PairEntry entry = row.find(pair.dst);
   const int wanted = board.scale().claim(entry).wanted(bar);
   std::string text =
-      fmt::format("ToR {} {} {:.1f} Gb/s for ToR {}", pair.src,
-                  conditions.stale(pair.src) ? "has stopped reporting. It last reported" : "reports",
-                  in_gbps(entry.rate), pair.dst);
-  if (entry.share != kAlways) text += fmt::format(" during {}% of the time", entry.share);
-  text += wanted == 0 ? fmt::format(", under the {:.1f} Gb/s that earns a circuit.",
-                                    in_gbps(board.scale().rate_of(bar)))
-                      : fmt::format(", which earns {} circuit{}.", wanted, wanted == 1 ? "" : "s");
+      fmt::format("ToR {} {} ", pair.src,
+                  conditions.stale(pair.src) ? "has stopped reporting. It last reported" : "reports");
+  if (const std::size_t named = named_in_full_row(board, row); named > 0 && entry.rate == ShortRate()) {
+    text += fmt::format(
+        "only {} pairs by name, and {:.1f} Gb/s for all the rest. ToR {} is not among the {}, "
+        "which have circuits or are heavier, and come first.",
+        named, in_gbps(row.remainder), pair.dst, named);
+  } else {
+    text += fmt::format("{:.1f} Gb/s for ToR {}", in_gbps(entry.rate), pair.dst);
+    if (entry.share != kAlways) text += fmt::format(" during {}% of the time", entry.share);
+    text += wanted == 0 ? fmt::format(", under the {:.1f} Gb/s that earns a circuit.",
+                                      in_gbps(board.scale().rate_of(bar)))
+                        : fmt::format(", which earns {} circuit{}.", wanted, wanted == 1 ? "" : "s");
+  }
   if (bar < board.threshold()) {
     text += fmt::format(" The load on the other spines has lowered the bar from {:.1f} to {:.1f} Gb/s.",
                         in_gbps(fabric.planner.threshold(fabric.link)), in_gbps(board.scale().rate_of(bar)));

@@ -1,0 +1,42 @@
+"""Which pairs a ToR names in its report, and what that means for their circuits."""
+
+import csv
+import json
+
+import pytest
+
+HEADER = "start_us,src,dst,bytes,duration_us\n"
+
+
+def row(start_us, dst, gbps, duration_us):
+    return f"{start_us},0,{dst},{int(gbps * 125 * duration_us)},{duration_us}\n"
+
+
+def lit_at(folder, time_us):
+    with open(folder / "circuits.csv") as file:
+        return {int(each["dst"]) for each in csv.DictReader(file)
+                if int(each["up_us"]) < time_us < int(each["down_us"])}
+
+
+def test_a_tor_with_64_ports_gets_circuits_to_64_peers(heliostat, tmp_path):
+    (tmp_path / "f.toml").write_text("tors = 128\n[demand_aware]\nspines = 64\n")
+    (tmp_path / "t.csv").write_text(HEADER + "".join(row(1000, dst, 100, 200_000) for dst in range(1, 65)))
+    heliostat("rehearse", "--trace", "t.csv", "--fabric", "f.toml", "--out", "r")
+    assert json.loads((tmp_path / "r/summary.json").read_text())["score"]["never_met"] == 0
+
+
+def test_a_heavy_pair_is_heard_of_while_48_light_ones_have_circuits(heliostat, tmp_path):
+    (tmp_path / "f.toml").write_text("tors = 64\n[demand_aware]\nspines = 48\n")
+    light = "".join(row(1000, dst, 55, 500_000) for dst in range(1, 49))
+    (tmp_path / "t.csv").write_text(HEADER + light + row(100_000, 60, 400, 400_000))
+    heliostat("rehearse", "--trace", "t.csv", "--fabric", "f.toml", "--out", "r")
+    assert 60 in lit_at(tmp_path / "r", 450_000)
+
+
+@pytest.mark.parametrize("gbps", [2, pytest.param(1, marks=pytest.mark.xfail(
+    reason="bug 359: a circuit that carries under 1/64 of a link counts as idle", strict=True))])
+def test_a_notice_breaks_no_circuit_with_traffic(heliostat, tmp_path, gbps):
+    (tmp_path / "t.csv").write_text(HEADER + row(1000, 1, 100, 300_000) + row(1000, 1, gbps, 2_000_000))
+    (tmp_path / "n.csv").write_text(f"notice_us,{HEADER}1300000,{row(1_500_000, 2, 1600, 100_000)}")
+    heliostat("rehearse", "--trace", "t.csv", "--notices", "n.csv", "--tors", 16, "--out", "r")
+    assert 1 in lit_at(tmp_path / "r", 1_900_000)
