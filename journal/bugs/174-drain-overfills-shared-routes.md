@@ -32,11 +32,28 @@ with up to four pairs to two receivers, often with drained rotor ports, and drai
 Taking what goes direct off a sender's rate was wrong all the same: a direct slot relieves only its own turn. It then counted for nothing, until [301](301-relay-check-held-a-schedule.md). Of all 883 cases, 96 dropped before and 9 do now.
 With no margin on the relays, 10 drop and 255 are emptied; with 10%, 8 and 229. It is 5%.
 
-**Still open.** The nine drop up to 0.4% of all traffic. Each has drained rotor ports. In those that I read, the drained traffic seems to tip the relays of another receiver that were nearly full, by taking slots from its senders.
-Seeing that takes a fixed point over all rotor links, as the emulator finds it. I did not try one.
+**All links at once.** The nine had drained rotor ports, and the drained traffic tipped the relays of another receiver by taking slots from its senders. `RotorLoads` now finds the loads of the
+busiest receivers together, in up to six rounds, sharing slots as the rate model does. A change waits if it overfills a relay that the pair uses, or adds to any that is overfull.
+A third sweep had 2,500 cases of 16 to 64 ToRs, in 47 of which traffic is dropped with no drain.
+
+| Of its first 700, each added to the last | Drop for good | Emptied with no loss |
+|---|---|---|
+| Before | 13 | 286 |
+| Rounds over all heavy pairs, always slot by slot | 19 | 316 |
+| A whole cycle at once, unless the slots are few and some pairs have none | 18 | 322 |
+| Spread traffic that has no slot of its own is offered a share of the others, which tilts a heavy pair's choice of relays | 0 | 323 |
+
+Of all 2,500, 52 dropped before and 3 do now, and 1,113 are emptied where 973 were. Of 400 more, with up to 300 ToRs, twelve pairs and whole rotors drained, 35 dropped and 3 do. Two more causes showed there:
+
+- Relays can be loaded over four times as unevenly as the mean, so fabrics of up to 256 ToRs are now judged from an eighth of a receiver's rotors.
+- A replacement evicted another pair by a rate that a collector had kept back. Such an eviction now waits for one report period after a drain.
+
+Calling a relay full at 99% held drains whose sender only fills its own slots, so the margin of 1% is on the rates.
+
+**Still open.** Those six, each with a drained rotor port. Four drop under 2% of all traffic. Two have 300 ToRs and a receiver with one rotor port left, and drop 11 to 13 Gb/s, as they did before. I did not trace them.
 
 **Cost.** While some sender overflows its rotors, judging one circuit reads every row, which is charged to the planner's turn. Only the 512 heaviest pairs are followed along their routes.
 A policy's own moves are judged as before. On fabrics with few rotors, more drains wait that would have dropped nothing: 241 of the second sweep's cases are emptied with no loss, where 339 were.
-Relays are followed only for a receiver that would get over a quarter of its rotors' rate, and for its 32 heaviest senders.
+Relays are followed only for a busy receiver, for its 32 heaviest senders and the 32 heaviest other pairs. Beyond 256 ToRs there are fewer rounds and other pairs.
 
 **Tests.** `DrainedPorts.PairsWhoseStaticRoutesShareLinksShareTheirRoom` and those after it in `tests/planner/drain_test.cpp`. `tests/e2e/test_drain_room.py`, where the open case is expected to fail. `Collector.KeepsNothingBackFromADrainThatWaits`.

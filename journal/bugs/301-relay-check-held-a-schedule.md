@@ -1,6 +1,6 @@
 # 301. The relay check held a step or a drain whose traffic fitted without the circuit
 
-**Found by** a model that tested the fix of [174](174-drain-overfills-shared-routes.md), which caused it. Partly fixed.
+**Found by** a model that tested the fix of [174](174-drain-overfills-shared-routes.md), which caused it.
 
 **How it showed.** On 16 ToRs with two rotor spines, one pair sent 80 Gb/s and every ToR spread 10. That dropped nothing without a circuit, but a step that removed the circuit waited for as long as the traffic lasted.
 
@@ -18,9 +18,9 @@ Random rehearsals that drain every demand-aware spine, before and after:
 
 The three new drops each had drained rotor ports and four pairs to two receivers, like the open case of 174. A wait is the lesser harm, so the slack stays there.
 
-**Still open.** The tester's sweep had 31 cases that kept more on circuits than before the fix of 174, with no need. Ten still do. Each has eight rotor spines or fewer.
-The relays' loads are an estimate that errs towards waiting. An exact answer takes the fixed point that 174 names, which I did not try. Nor does `status` say why such a step waits.
+**The rest.** Ten of the tester's cases still waited. The rounds over all links that [174](174-drain-overfills-shared-routes.md) now has replace both passes, the margin for others' transit and the exception for drained ports.
+They also let transit displace spread traffic from a slot, as a relay does. Rates still get a margin of 1%, and the other checks of room keep their tenth.
 
-**Cost.** Judging a circuit whose receiver is busy reads every row, and may follow its senders twice. Both are charged to the planner's turn.
+**Cost.** Judging a circuit whose receiver is busy reads every row, and follows the heavy pairs for up to six rounds. Both are charged to the planner's turn.
 
-**Tests.** `test_a_drain_ends_if_the_relays_have_room` in `tests/e2e/test_drain_room.py`, where the open case is expected to fail.
+**Tests.** `test_a_drain_ends_if_the_relays_have_room` in `tests/e2e/test_drain_room.py`.

@@ -46,8 +46,12 @@ def drain_all(heliostat, tmp_path, tors, statics, rotors, pairs, spread_gbps, po
     pytest.param(32, 2, 6, [(5, 11, 119), (4, 10, 155), (15, 10, 95), (20, 10, 104)], 7, [(6, 11), (2, 11)], 150,
                  id="direct slots beside drained ports"),
     pytest.param(64, 3, 4, [(32, 12, 80), (36, 12, 112), (26, 40, 108), (35, 40, 46)], 3, [(3, 40), (4, 40)], 150,
-                 id="another receiver's relays",
-                 marks=still_open("only the relays to the drained circuit's own receiver are judged")),
+                 id="another receiver's relays"),
+    pytest.param(16, 2, 4, [(6, 14, 146), (3, 12, 138)], 3, [(4, 3), (5, 3)], 150, id="spread traffic with no slot"),
+    pytest.param(32, 2, 6, [(7, 17, 173), (9, 17, 79)], 0, [(4, 9), (6, 9)], 150, id="many slots"),
+    pytest.param(16, 4, 2, [(15, 6, 148), (10, 6, 72), (5, 0, 119), (12, 6, 93)], 0, [(4, 5)], 150, id="an old rate"),
+    pytest.param(24, 2, 4, [(23, 19, 45), (12, 17, 160), (12, 19, 122)], 7, [(3, 12)], 150, id="a sender of two pairs",
+                 marks=still_open("the relays' loads are an estimate")),
 ])
 def test_a_drain_drops_nothing_for_good(heliostat, tmp_path, tors, statics, rotors, pairs, spread_gbps, ports, at_ms):
     late = drain_all(heliostat, tmp_path, tors, statics, rotors, pairs, spread_gbps, ports, at_ms)
@@ -58,8 +62,7 @@ def test_a_drain_drops_nothing_for_good(heliostat, tmp_path, tors, statics, roto
 @pytest.mark.parametrize("tors, statics, rotors, pairs, spread_gbps", [
     pytest.param(16, 8, 2, [(5, 3, 80)], 10, id="no other pair's transit"),
     pytest.param(32, 4, 2, [(4, 6, 139)], 3, id="direct slots"),
-    pytest.param(16, 8, 2, [(5, 3, 80), (15, 2, 40)], 10, id="within the margin",
-                 marks=pytest.mark.xfail(reason="bug 301: relays are estimated", strict=True, raises=HoldsACircuit)),
+    pytest.param(16, 8, 2, [(5, 3, 80), (15, 2, 40)], 10, id="another pair's transit"),
 ])
 def test_a_drain_ends_if_the_relays_have_room(heliostat, tmp_path, tors, statics, rotors, pairs, spread_gbps):
     for row in drain_all(heliostat, tmp_path, tors, statics, rotors, pairs, spread_gbps, [], 150):

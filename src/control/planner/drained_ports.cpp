@@ -29,7 +29,7 @@ void DrainedPorts::set(Time now, const DrainSet& drains) {
   }
   board_.set_drained(std::move(drained));
   if (leaving_.empty()) board_.drained_ports_emptied();
-  staging_.set_drained(drains);
+  staging_.set_drained(now, drains);
   next_ = 0;
   next_pass_ = now + board_.flight_time();  // The policy has the first turn.
 }

@@ -44,6 +44,16 @@ void PairPaths::rotor_peers(TorId src, std::size_t turn, std::vector<TorId>& pee
   }
 }
 
+bool PairPaths::has_few_relays() const {
+  constexpr std::size_t kFewSlots = 32;
+  const auto lacks_rotors = [&](const Ports& ports) {
+    return std::cmp_less(ports.rotors, fabric_.rotors.spines);
+  };
+  return fabric_.rotors.spines * topology_.rotor_slots() <= kFewSlots &&
+         (!topology_.rotors_generated() || lacks_rotors(usual_ports_) ||
+          std::ranges::any_of(fewer_ports_ | std::views::values, lacks_rotors));
+}
+
 // A large fabric is sampled. Generated rotors give their spare slots to the ToRs just after the sender.
 PairPaths::Relays PairPaths::relays(TorId src, TorId dst) const {
   constexpr std::size_t kSamples = 64;

@@ -32,9 +32,9 @@ class PairPaths {
 
   void set_drained(const DrainSet& drains);
   [[nodiscard]] Relays relays(TorId src, TorId dst) const;
-  // The rotor slots of a cycle that join two ToRs, and what each carries.
+  // The rotor slots of a cycle that join two ToRs, and the rate during each.
   [[nodiscard]] std::int64_t slots(TorId src, TorId dst, bool drained_ports = false) const;
-  [[nodiscard]] Rate slot_rate() const { return rotor_link_ / turns(); }
+  [[nodiscard]] Rate rotor_link() const { return rotor_link_; }
   // Those on which a ToR may pass on what others send.
   [[nodiscard]] std::int64_t onward_slots(TorId relay, TorId dst) const {
     return relay == dst || outages_.drains.has({.tor = relay}) ? 0 : slots(relay, dst);
@@ -42,6 +42,8 @@ class PairPaths {
   [[nodiscard]] std::int64_t turns() const { return static_cast<std::int64_t>(topology_.rotor_slots()); }
   // Sets `peers` to where the ToR's rotor ports lead in one turn of the cycle.
   void rotor_peers(TorId src, std::size_t turn, std::vector<TorId>& peers) const;
+  // Whether a ToR has so few slots, and some pairs none, that their order matters.
+  [[nodiscard]] bool has_few_relays() const;
   [[nodiscard]] std::size_t tors() const { return fabric_.tors; }
   // The rate at which the busiest link is full, when the pair sprays its traffic over all static uplinks.
   [[nodiscard]] Rate static_rate(TorId src, TorId dst);

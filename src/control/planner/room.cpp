@@ -1,14 +1,10 @@
 #include "control/planner/room.h"
 
-#include "control/planner/rotor_loads.h"
-
 namespace heliostat::planning {
 namespace {
 
 constexpr std::int64_t kRotorHops = 2;
 constexpr std::int64_t kBufferPercent = 25;
-// Below this part of its rotors, a receiver's relays are not looked at one by one.
-constexpr std::int64_t kWorstRelaySkew = 4;
 
 }  // namespace
 
@@ -52,41 +48,39 @@ bool Room::overflows(TorPair pair) {
 }
 
 bool Room::fits_relays(const Claim& claim) {
-  const auto overfills = [&](TorPair pair, const Case& terms) {
-    const Rate usable = pairs_.fewest_rotors() * pairs_.relays(pair.src, pair.dst).usable_percent / 100;
-    if (paths_.rotors == Rate() || (received_by(pair.dst, terms) + mean_spread()) * kWorstRelaySkew <= usable)
-      return false;
-    std::vector<StaticLoads::Offer> offers;
-    Rate all_pairs;
-    for (const TorId src : loads_.senders.ids()) {
-      all_pairs += sent_by(src, terms);
-      work_ += std::ssize(board_.row(src).pairs);
-      const TorPair each{src, pair.dst};
-      const PairEntry entry = board_.row(src).find(pair.dst);
-      if (entry.demand().mean() == Rate()) continue;
-      if (const Rate rate = uncarried(each, entry, terms); rate > Rate()) offers.push_back({each, rate});
-    }
-    const RotorLoads rotors(pairs_, pair, std::move(offers), mean_spread(), all_pairs);
-    work_ += (std::ssize(loads_.senders) + rotors.slots_followed()) / kItemsPerWork;
-    return rotors.overfull();
-  };
   return std::ranges::all_of(claim.victims, [&](const Victim& victim) {
     const TorPair pair = victim.circuit.pair();
-    return !overfills(pair, {claim.victims}) || (claim.gainer && overfills(pair, {}));
+    const Rate usable = pairs_.fewest_rotors() * pairs_.relays(pair.src, pair.dst).usable_percent / 100;
+    if (paths_.rotors == Rate() || (received_by(pair.dst, {claim.victims}) + mean_spread()) *
+                                           RotorLoads::worst_skew(board_.fabric().tors) <=
+                                       usable)
+      return true;
+    const RotorLoads with = rotor_loads(pair, claim.victims);
+    if (!with.any_overfull()) return true;
+    if (with.overfull_for_pair() && !claim.gainer) return false;
+    const RotorLoads without = rotor_loads(pair, {});
+    if (claim.gainer && without.overfull_for_pair()) return true;
+    return !with.overfull_for_pair() && !with.is_worse_than(without);
   });
 }
 
-StaticLoads::Result Room::static_loads(std::span<const Victim> victims) {
+RotorLoads Room::rotor_loads(TorPair pair, std::span<const Victim> victims) {
+  RotorLoads rotors(pairs_, pair, offers(victims), mean_spread());
+  work_ += rotors.slots_followed() / kItemsPerWork;
+  return rotors;
+}
+
+std::vector<StaticLoads::Offer> Room::offers(std::span<const Victim> victims) {
   const Case terms{victims};
-  std::vector<StaticLoads::Offer> offers;
+  std::vector<StaticLoads::Offer> all;
   for (const TorId src : loads_.senders.ids()) {
     for (const PairEntry& entry : board_.row(src).pairs) {
       const TorPair pair{src, entry.dst};
-      if (const Rate rate = uncarried(pair, entry, terms); rate > Rate()) offers.push_back({pair, rate});
+      if (const Rate rate = uncarried(pair, entry, terms); rate > Rate()) all.push_back({pair, rate});
     }
     work_ += 1 + std::ssize(board_.row(src).pairs);
   }
-  return statics_.of(std::move(offers));
+  return all;
 }
 
 // More traffic on the rotors pushes some of other senders' onto static links. A trace of that on a link that
@@ -97,10 +91,10 @@ bool Room::fits_static_links(const Claim& claim, std::int64_t percent) {
   Rate more;
   for (const Victim& victim : claim.victims) more += victim.load;
   if (!statics_.any(more)) return true;
-  const StaticLoads::Result with = static_loads(claim.victims);
+  const StaticLoads::Result with = statics_.of(offers(claim.victims));
   const auto ample = [&](const auto& each) { return with.everywhere + each.second <= link * percent / 100; };
   if (std::ranges::all_of(with.routed, ample)) return true;
-  const StaticLoads::Result without = static_loads({});
+  const StaticLoads::Result without = statics_.of(offers({}));
   bool fits = true;
   bool overfull = false;
   for (const PairPaths::Link each : with.routed | std::views::keys) {

@@ -5,7 +5,7 @@
 
 #include "control/planner/advisers/ledger.h"
 #include "control/planner/packet_paths.h"
-#include "control/planner/static_loads.h"
+#include "control/planner/rotor_loads.h"
 
 namespace heliostat::planning {
 
@@ -71,7 +71,8 @@ class Room {
   [[nodiscard]] bool fits_sender(TorPair pair, const Case& terms) const;
   [[nodiscard]] bool fits_receiver(TorPair pair, const Case& terms);
   [[nodiscard]] bool overflows(TorPair pair);
-  [[nodiscard]] StaticLoads::Result static_loads(std::span<const Victim> victims);
+  [[nodiscard]] std::vector<StaticLoads::Offer> offers(std::span<const Victim> victims);
+  [[nodiscard]] RotorLoads rotor_loads(TorPair pair, std::span<const Victim> victims);
   [[nodiscard]] bool fits_relays(const Claim& claim);
   [[nodiscard]] bool fits_static_links(const Claim& claim, std::int64_t percent);
 

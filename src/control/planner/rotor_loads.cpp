@@ -1,75 +1,217 @@
 #include "control/planner/rotor_loads.h"
 
 #include <algorithm>
-#include <numeric>
 
 namespace heliostat::planning {
 namespace {
 
-constexpr std::size_t kMostSendersFollowed = 32;
-// Other pairs' transit takes some of a sender's slots, which leaves the rest fuller than the mean.
-constexpr std::int64_t kMostMarginPercent = 5;
+constexpr std::size_t kMostOwnSenders = 32;
+constexpr std::size_t kMostOtherPairs = 32;
+constexpr std::int64_t kMostRotorRounds = 6;
+// Other receivers and further rounds are given up as the fabric grows. Its pairs have so many relays that
+// they move each other's bytes little.
+constexpr std::size_t kTorsJudgedInFull = 256;
+// For the error of the rates that ToRs report.
+constexpr std::int64_t kRateMarginPercent = 1;
+constexpr std::int64_t kTracesInSlot = 1000;
 
 }  // namespace
 
 RotorLoads::RotorLoads(const PairPaths& paths, TorPair pair, std::vector<StaticLoads::Offer> offers,
-                       Rate spread, Rate all_pairs)
+                       Rate spread)
     : paths_(paths),
       pair_(pair),
-      onward_(paths.tors()),
-      loads_(paths.tors()),
-      used_(paths.tors(), false),
-      all_pairs_(all_pairs),
-      even_(spread) {
-  for (const TorId relay : onward_.ids()) onward_[relay] = paths.onward_slots(relay, pair.dst);
-  std::ranges::sort(offers, std::greater(), [&](const StaticLoads::Offer& offer) {
-    return std::tuple{offer.pair == pair, offer.rate, offer.pair};
-  });
-  for (const StaticLoads::Offer& light : offers | std::views::drop(kMostSendersFollowed)) even_ += light.rate;
-  even_ = even_ / std::max<std::int64_t>(std::reduce(onward_.begin(), onward_.end()), 1);
-  offers.resize(std::min(offers.size(), kMostSendersFollowed));
-  for (const StaticLoads::Offer& heavy : offers) follow(heavy, Rate());
-  // With drained ports, the relays to other receivers may fill first. Nothing judges those, so the slack
-  // stays.
-  if (!overfull() || paths.has_drained_ports()) return;
-  // A sender's own slots to the receiver take others' transit first, which is no more than was just found.
-  const IdVector<TorId, Rate> transit = std::exchange(loads_, IdVector<TorId, Rate>(paths.tors()));
-  for (const StaticLoads::Offer& heavy : offers) {
-    const Rate taken = transit[heavy.pair.src] / std::max<std::int64_t>(onward_[heavy.pair.src], 1);
-    follow(heavy, std::max(paths.slot_rate() - even_ - taken, Rate()));
+      spread_(spread * paths.turns() / static_cast<std::int64_t>(paths.tors() - 1)),
+      light_(paths.tors()),
+      used_(paths.tors(), false) {
+  choose(std::move(offers));
+  const std::int64_t rounds = std::clamp<std::int64_t>(
+      kMostRotorRounds * static_cast<std::int64_t>(kTorsJudgedInFull) / std::ssize(light_), 1,
+      kMostRotorRounds);
+  for (std::int64_t round = 0; round < rounds; ++round) {
+    for (auto from = queues_.begin(); from != queues_.end();) {
+      const auto to = std::find_if(from, queues_.end(),
+                                   [&](const Queue& each) { return each.pair.src != from->pair.src; });
+      follow({std::exchange(from, to), to});
+    }
+    if (!end_round(round)) break;
   }
 }
 
-// Plays two cycles from an empty queue, and counts the second. Amounts are what they add to the mean rate.
-// Each of the pair's own slots takes up to `direct`, and relieves only its own turn.
-void RotorLoads::follow(StaticLoads::Offer offer, Rate direct) {
+std::int64_t RotorLoads::worst_skew(std::size_t tors) { return tors <= kTorsJudgedInFull ? 8 : 4; }
+
+void RotorLoads::choose(std::vector<StaticLoads::Offer> offers) {
+  std::vector<StaticLoads::Offer> followed;
+  const auto take_heaviest = [&](std::span<StaticLoads::Offer> some, std::size_t most) {
+    most = std::min(most, some.size());
+    std::ranges::partial_sort(
+        some, some.begin() + static_cast<std::ptrdiff_t>(most), std::greater(),
+        [&](const auto& offer) { return std::tuple{offer.pair == pair_, offer.rate, offer.pair}; });
+    std::ranges::copy(some.first(most), std::back_inserter(followed));
+    for (const auto& [pair, rate] : some.subspan(most)) light_[pair.dst] += rate * paths_.turns();
+  };
+  const auto others =
+      std::ranges::partition(offers, [&](const auto& offer) { return offer.pair.dst == pair_.dst; });
+  take_heaviest({offers.begin(), others.begin()}, kMostOwnSenders);
+  take_heaviest(others, std::min(kMostOtherPairs, kMostOtherPairs * kTorsJudgedInFull / paths_.tors()));
+  for (const auto& [pair, rate] : followed) {
+    const auto [found, is_new] = receivers_.try_emplace(pair.dst);
+    Receiver& receiver = found->second;
+    queues_.push_back({.pair = pair, .rate = rate * (100 + kRateMarginPercent) / 100, .receiver = &receiver});
+    if (!is_new) continue;
+    receiver.onward = IdVector<TorId, std::int64_t>(paths_.tors());
+    receiver.transit = receiver.arriving = IdVector<TorId, Rate>(paths_.tors());
+    for (const TorId relay : light_.ids())
+      receiver.slots += receiver.onward[relay] = paths_.onward_slots(relay, pair.dst);
+    slots_followed_ += std::ssize(light_);
+  }
+  std::ranges::sort(queues_, {}, &Queue::pair);
+}
+
+Rate RotorLoads::room_in_slot(TorId src, TorId peer) const {
+  Rate taken;
+  if (const auto found = receivers_.find(peer); found != receivers_.end()) {
+    taken = (load(found->second, src) + spread_) / std::max<std::int64_t>(found->second.onward[src], 1);
+  } else {
+    taken = light_[peer] / std::ssize(light_);
+    if (spread_ > Rate()) taken += spread_ / std::max<std::int64_t>(paths_.slots(src, peer), 1);
+  }
+  return std::max(paths_.rotor_link() - taken, Rate());
+}
+
+// The queues of spread traffic for which the sender has no slot, or only full ones, and that the relay leads
+// on.
+std::int64_t RotorLoads::rivals(TorId src, TorId relay) {
+  if (spread_ == Rate() || paths_.tors() > kTorsJudgedInFull) return 0;
+  const auto [found, is_new] = unlinked_rivals_.try_emplace(src, paths_.tors());
+  for (const TorId dst : id_range<TorId>(0, is_new ? paths_.tors() : 0)) {
+    if (dst == src || paths_.slots(src, dst) > 0) continue;
+    for (const TorId each : light_.ids()) found->second[each] += paths_.onward_slots(each, dst) > 0 ? 1 : 0;
+    slots_followed_ += std::ssize(light_);
+  }
+  return found->second[relay] + std::ranges::count_if(filled_, [&](const Receiver* receiver) {
+           return receiver->onward[relay] > 0;
+         });
+}
+
+// Where it matters when each relay comes, this plays two cycles from empty queues, and counts the second.
+// Elsewhere it shares a whole cycle's slots at once.
+void RotorLoads::follow(std::span<Queue> of_sender) {
+  const TorId src = of_sender.front().pair.src;
   const std::int64_t turns = paths_.turns();
-  const Rate others = std::max(all_pairs_ - offer.rate, Rate());
-  const std::int64_t margin_percent = std::min(
-      100 * others.value / std::max<std::int64_t>(paths_.fewest_rotors().value, 1), kMostMarginPercent);
-  Rate backlog;
-  std::vector<TorId> relays;
-  for (std::int64_t turn = 0; turn < 2 * turns; ++turn) {
-    paths_.rotor_peers(offer.pair.src, static_cast<std::size_t>(turn % turns), relays);
-    slots_followed_ += std::ssize(relays);
-    backlog += offer.rate * 100 / (100 - margin_percent) / turns;
-    backlog -= std::min(backlog, direct * std::ranges::count(relays, offer.pair.dst));
-    std::erase_if(relays, [&](TorId relay) { return onward_[relay] == 0; });
-    if (relays.empty()) continue;
-    const Rate each = std::min(backlog / std::ssize(relays), paths_.slot_rate());
-    backlog -= each * std::ssize(relays);
-    if (turn < turns) continue;
-    for (const TorId relay : relays) {
-      loads_[relay] += each;
-      if (offer.pair == pair_) used_[relay] = true;
+  for (Queue& queue : of_sender) {
+    const std::int64_t own = std::max<std::int64_t>(paths_.slots(src, queue.pair.dst), 1);
+    queue.direct = std::min(queue.rate * turns / own, room_in_slot(src, queue.pair.dst));
+    queue.backlog = Rate();
+  }
+  filled_.clear();
+  for (const auto& [dst, receiver] : receivers_) {
+    if (receiver.onward[src] > 0 && room_in_slot(src, dst) == Rate()) filled_.push_back(&receiver);
+  }
+  const bool by_turn = paths_.has_few_relays();
+  std::vector<TorId> peers;
+  for (std::int64_t turn = by_turn ? 0 : turns; turn < 2 * turns; ++turn) {
+    paths_.rotor_peers(src, static_cast<std::size_t>(turn % turns), peers);
+    for (const TorId peer : peers) {
+      Slot& slot = turn_.emplace_back(
+          Slot{.peer = peer, .free = room_in_slot(src, peer), .rivals = rivals(src, peer)});
+      for (Queue& queue : of_sender) {
+        if (queue.pair.dst != peer) continue;
+        slot.free -= queue.direct;
+        queue.backlog -= queue.direct;
+      }
+    }
+    for (Queue& queue : of_sender) queue.backlog += queue.rate;
+    slots_followed_ += std::ssize(peers) * std::ssize(of_sender);
+    if (!by_turn && turn + 1 < 2 * turns) continue;
+    share(of_sender, turn >= turns);
+    turn_.clear();
+  }
+}
+
+// Each slot serves in turn the queues that it can. One that needs less takes from its slots in proportion,
+// and leaves the rest to the others.
+void RotorLoads::share(std::span<Queue> of_sender, bool counts) {
+  const auto uses = [](const Queue& queue, const Slot& slot) {
+    return queue.backlog > Rate() && queue.receiver->onward[slot.peer] > 0;
+  };
+  for (bool again = true; std::exchange(again, false);) {
+    for (Slot& slot : turn_) {
+      const std::int64_t users =
+          std::ranges::count_if(of_sender, [&](const Queue& each) { return uses(each, slot); });
+      again = again || slot.rivals > 0;
+      slot.share = slot.free / std::max<std::int64_t>(users + std::exchange(slot.rivals, 0), 1);
+    }
+    for (Queue& queue : of_sender) {
+      Rate offered;
+      for (const Slot& slot : turn_) offered += uses(queue, slot) ? slot.share : Rate();
+      if (offered == Rate()) continue;
+      const Rate sent = std::min(queue.backlog, offered);
+      for (Slot& slot : turn_) {
+        if (!uses(queue, slot)) continue;
+        const Rate part = slot.share * sent.value / offered.value;
+        slot.free -= part;
+        if (!counts || part == Rate()) continue;
+        queue.receiver->arriving[slot.peer] += part;
+        if (queue.pair == pair_) used_[slot.peer] = true;
+      }
+      queue.backlog -= sent;
+      again = again || (sent < offered && of_sender.size() > 1);
     }
   }
 }
 
-bool RotorLoads::overfull() const {
-  return std::ranges::any_of(used_.ids(), [&](TorId relay) {
-    return used_[relay] && loads_[relay] > (paths_.slot_rate() - even_) * onward_[relay];
+// Later rounds go half of the way, or two senders that relay for each other could take turns for ever. Spread
+// traffic that finds its own link full or missing becomes transit too. Returns whether the loads still move.
+bool RotorLoads::end_round(std::int64_t round) {
+  bool moved = false;
+  for (auto& [dst, receiver] : receivers_) {
+    const std::int64_t slots = std::max<std::int64_t>(receiver.slots, 1);
+    if (round == 0) receiver.even = light_[dst] / slots;
+    Rate displaced;
+    for (const TorId relay : light_.ids()) {
+      const Rate arrived = std::exchange(receiver.arriving[relay], Rate());
+      moved = moved ||
+              std::abs((arrived - receiver.transit[relay]).value) > paths_.rotor_link().value / kTracesInSlot;
+      receiver.transit[relay] = round < 2 ? arrived : (receiver.transit[relay] + arrived) / 2;
+      const Rate room = paths_.rotor_link() * receiver.onward[relay] - load(receiver, relay);
+      if (relay != dst) displaced += spread_ - std::clamp(room, Rate(), spread_);
+    }
+    receiver.even = (light_[dst] + displaced) / slots;
+  }
+  return moved;
+}
+
+Rate RotorLoads::load(const Receiver& receiver, TorId relay) const {
+  return receiver.transit[relay] + receiver.even * receiver.onward[relay];
+}
+
+bool RotorLoads::overfull(const Receiver& receiver, TorId relay) const {
+  return load(receiver, relay) > paths_.rotor_link() * receiver.onward[relay];
+}
+
+bool RotorLoads::any_overfull() const {
+  return std::ranges::any_of(receivers_ | std::views::values, [&](const Receiver& receiver) {
+    return std::ranges::any_of(light_.ids(), [&](TorId relay) { return overfull(receiver, relay); });
   });
+}
+
+bool RotorLoads::overfull_for_pair() const {
+  return std::ranges::any_of(
+      light_.ids(), [&](TorId relay) { return used_[relay] && overfull(receivers_.at(pair_.dst), relay); });
+}
+
+bool RotorLoads::is_worse_than(const RotorLoads& before) const {
+  const Rate trace = paths_.rotor_link() / kTracesInSlot;
+  for (const auto& [dst, receiver] : receivers_) {
+    const auto earlier = before.receivers_.find(dst);
+    if (earlier == before.receivers_.end()) continue;
+    for (const TorId relay : light_.ids()) {
+      if (overfull(receiver, relay) && load(receiver, relay) > load(earlier->second, relay) + trace)
+        return true;
+    }
+  }
+  return false;
 }
 
 }  // namespace heliostat::planning

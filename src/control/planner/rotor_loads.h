@@ -1,33 +1,75 @@
-// What the traffic without circuits puts on the rotor links from each relay to one receiver.
+// What the traffic without circuits puts on the rotor links from relays to the busiest receivers.
 #pragma once
+
+#include <map>
+#include <span>
 
 #include "control/planner/static_loads.h"
 
 namespace heliostat::planning {
 
-// A sender's bytes take the next slots that lead on to the receiver, whatever others send there. So one with
-// few such slots loads its relays more, and a relay drops what its own link cannot take.
+// A slot takes transit first, then what is for its own end, and last first hops. A sender's bytes take the
+// next slots that lead on to their receiver, whatever others send there, and a relay drops what its own link
+// cannot take. So each sender's transit moves the others' bytes, and the loads are found in rounds.
 class RotorLoads {
  public:
-  // `offers` are all pairs with the receiver of `pair`, and `spread` is what else comes to it. `all_pairs`
-  // is what pairs anywhere send without circuits.
-  RotorLoads(const PairPaths& paths, TorPair pair, std::vector<StaticLoads::Offer> offers, Rate spread,
-             Rate all_pairs);
+  // `offers` are of all pairs, and `spread` is what else comes to each ToR. The heaviest are followed, first
+  // those with the receiver of `pair`. The rest are taken to load their receivers' links alike.
+  RotorLoads(const PairPaths& paths, TorPair pair, std::vector<StaticLoads::Offer> offers, Rate spread);
 
-  // Whether a relay that the pair uses is overfull.
-  [[nodiscard]] bool overfull() const;
+  // Below this part of its rotors, a receiver's relays need not be looked at.
+  static std::int64_t worst_skew(std::size_t tors);
+
+  [[nodiscard]] bool any_overfull() const;
+  // Whether a relay that the pair uses is.
+  [[nodiscard]] bool overfull_for_pair() const;
+  // Whether an overfull link has over a trace more than it had.
+  [[nodiscard]] bool is_worse_than(const RotorLoads& before) const;
   [[nodiscard]] std::int64_t slots_followed() const { return slots_followed_; }
 
  private:
-  void follow(StaticLoads::Offer offer, Rate direct);
+  // Amounts are sums over a cycle's turns, so a slot holds the rate of a rotor link.
+  struct Receiver {
+    IdVector<TorId, std::int64_t> onward;  // These three are by relay.
+    IdVector<TorId, Rate> transit;         // Of the pairs that are followed, by the last round.
+    IdVector<TorId, Rate> arriving;        // By this one.
+    std::int64_t slots = 0;
+    Rate even;  // On each slot, of other transit.
+  };
+  struct Queue {
+    TorPair pair;
+    Rate rate;
+    Receiver* receiver = nullptr;
+    Rate direct;   // Of each of its own slots.
+    Rate backlog;  // Below zero while bytes would wait for those.
+  };
+  struct Slot {
+    TorId peer;
+    Rate free;
+    std::int64_t rivals =
+        0;       // Queues of spread traffic. They are offered shares too, but take next to nothing.
+    Rate share;  // For each queue that can use it.
+  };
+
+  void choose(std::vector<StaticLoads::Offer> offers);
+  void follow(std::span<Queue> of_sender);
+  void share(std::span<Queue> of_sender, bool counts);
+  bool end_round(std::int64_t round);
+  std::int64_t rivals(TorId src, TorId relay);
+  [[nodiscard]] Rate room_in_slot(TorId src, TorId peer) const;
+  [[nodiscard]] Rate load(const Receiver& receiver, TorId relay) const;
+  [[nodiscard]] bool overfull(const Receiver& receiver, TorId relay) const;
 
   const PairPaths& paths_;
   TorPair pair_;
-  IdVector<TorId, std::int64_t> onward_;  // These three are by relay.
-  IdVector<TorId, Rate> loads_;
-  IdVector<TorId, bool> used_;
-  Rate all_pairs_;
-  Rate even_;  // On each slot to the receiver, of traffic that is not followed.
+  Rate spread_;                  // Of one sender for one receiver.
+  IdVector<TorId, Rate> light_;  // By receiver, of the pairs that are not followed.
+  std::map<TorId, Receiver> receivers_;
+  std::vector<Queue> queues_;            // Grouped by sender.
+  std::vector<Slot> turn_;               // The one that is being shared.
+  std::vector<const Receiver*> filled_;  // Those whose links from that sender have no room.
+  std::map<TorId, IdVector<TorId, std::int64_t>> unlinked_rivals_;  // By sender, and then relay.
+  IdVector<TorId, bool> used_;                                      // By the pair, as a relay.
   std::int64_t slots_followed_ = 0;
 };
 

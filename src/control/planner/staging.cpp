@@ -35,6 +35,8 @@ HELIO_INNER_LOOP bool Staging::admit(Time now, std::span<const CrossConnect> mov
     return circuit.dst != kNoTor && on_drained_port(circuit.pair()) && !is_victim(circuit.pair());
   };
   if (claim.gainer && (on_drained_port(*claim.gainer) || std::ranges::any_of(move, replaces_drained))) {
+    // Collectors keep small changes of rate back until they hear of the drain.
+    if (now < drained_at_ + board_.fabric().control.report_period) return false;
     claim.gainer.reset();  // The old circuit still carries its traffic.
     claim.ordered = true;
   }

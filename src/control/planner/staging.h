@@ -23,7 +23,10 @@ class Staging {
   bool admit(Time now, std::span<const CrossConnect> move, Time since, Mover mover);
   // Whether a circuit on a drained port may go for good. The ledger already counts it as gone.
   bool admit_drained(CrossConnect circuit);
-  void set_drained(const DrainSet& drains) { room_.set_drained(drains); }
+  void set_drained(Time now, const DrainSet& drains) {
+    drained_at_ = now;
+    room_.set_drained(drains);
+  }
   std::int64_t take_work() { return room_.take_work(); }
   // How soon a refused move is worth offering again.
   [[nodiscard]] Duration retry_after() const { return board_.flight_time() / 12; }
@@ -53,6 +56,7 @@ class Staging {
 
   Victims victims_;  // Of the move in hand.
   std::vector<Hold> holds_;
+  Time drained_at_ = kLongAgo;
   Time refill_at_ = kLongAgo;
   IdVector<Side, std::int16_t> dark_ports_;
   std::int64_t in_wave_ = 0;
