@@ -9,6 +9,6 @@
 **Fix.** An operator's change follows the same rule. If it has been refused for lack of room, or the pair's reported traffic would not fit without the idle circuit, it waits until the fault has lasted for two leases and a second,
 or has been over for `quiet_after_ms`. The second condition needs no memory, so it holds under a new leader too.
 
-**Cost.** Removing a dead circuit that its traffic needs takes 3 s more by default. A new leader that finds the sender itself silent has no report to go by, and lets the change through.
+**Cost.** Removing a dead circuit that its traffic needs takes 3 s more by default. See also [367](367-each-step-waited-anew-for-a-dead-host.md) and [368](368-new-planner-forgot-a-waiting-pin.md).
 
 **Test.** `OrderBehindTraffic` in `tests/sim/waiting_steps_test.cpp`. The tester's script passes with each of its faults.

@@ -47,8 +47,7 @@ class StepBehindTraffic : public Carrying, public testing::WithParamInterface<bo
   }
   void expect_removal_only_once_it_is_back() {
     EXPECT_THAT(lit(4), ElementsAre(circuit(4, 0, 1)));
-    EXPECT_THAT(leader().second.schedule_waits,
-                HasSubstr("step 2 removes circuits, and waits until spine 5"));
+    EXPECT_THAT(leader().second.schedule_waits, HasSubstr("removes circuits, and waits until spine 5"));
     simulator_.restart(spine(5));
     wait(2s);
     EXPECT_THAT(lit(4), IsEmpty());
@@ -87,6 +86,25 @@ TEST_P(StepBehindTraffic, KeepsItAsTheLastStepToo) {
   if (!GetParam()) return expect_removal_only_once_it_is_back();
   // Expected to fail: what is left of bug 323. The log forgets a schedule's steps once the last has begun.
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(lit(4), ElementsAre(circuit(4, 0, 1))), "lit(4)");
+}
+
+using WithheldStep = StepBehindTraffic;
+INSTANTIATE_TEST_SUITE_P(UnderOneLeader, WithheldStep, testing::Values(false));
+
+TEST_P(WithheldStep, OutlastsAnotherScheduleUntilACancel) {
+  lose_the_replacement({});
+  EXPECT_EQ(outcome_of(connect(circuit(4, 8, 9))), Outcome::kCommitted);
+  EXPECT_THAT(lit(4), ElementsAre(circuit(4, 0, 1), circuit(4, 8, 9)));
+  EXPECT_EQ(outcome_of(ApplySchedule{}), Outcome::kDone);
+  EXPECT_EQ(outcome_of(connect(circuit(4, 8, 10))), Outcome::kDone);
+  EXPECT_THAT(lit(4), Contains(circuit(4, 0, 1)));
+}
+
+TEST_P(WithheldStep, OutlastsARestartOfItsOwnSwitch) {
+  lose_the_replacement({});
+  simulator_.restart(spine(4));
+  wait(4s);
+  expect_removal_only_once_it_is_back();
 }
 
 // The parameter is whether it is a pin that waits, and not a step that disconnects.
@@ -128,6 +146,14 @@ TEST_P(OrderBehindTraffic, EndsOnceTheReceiverStaysDead) {
   EXPECT_FALSE(waits());
 }
 
+TEST_P(OrderBehindTraffic, DoesNotWaitForAReceiverThatIsLongDead) {
+  simulator_.kill(host(1));
+  wait(4s);
+  order_under_load(10s);
+  wait(300ms);
+  EXPECT_FALSE(waits());
+}
+
 using PinBehindTraffic = OrderBehindTraffic;
 INSTANTIATE_TEST_SUITE_P(Only, PinBehindTraffic, testing::Values(true));
 
@@ -144,6 +170,42 @@ TEST_P(PinBehindTraffic, WaitsBesideAStagedScheduleWhetherItsStepsAreFarOrNear) 
   wait(1500ms);
   EXPECT_THAT(lit(4), ElementsAre(circuit(4, 0, 2)));
   EXPECT_GT(leader().second.schedule_steps_left, 0);
+}
+
+// The planner is replaced before and after each of these steps.
+class PinBesideSparseSteps : public OrderBehindTraffic {
+ protected:
+  void begin_both() {
+    order_under_load(20s);
+    ApplySchedule apply{{.staged = true}};
+    for (int index = 0; index < 10; ++index)
+      apply.schedule.steps.push_back(step(index * 1500ms, 5, 8, 9 + index % 2));
+    begin(apply);
+    wait(300ms);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Only, PinBesideSparseSteps, testing::Values(true));
+
+TEST_P(PinBesideSparseSteps, OutlastsAStallOfTheSender) {
+  begin_both();
+  simulator_.pause(host(0));
+  wait(2s);
+  simulator_.resume(host(0));
+  wait(2s);
+  EXPECT_TRUE(waits());
+}
+
+TEST_P(PinBesideSparseSteps, EndsOnceTheReceiverStaysDead) {
+  begin_both();
+  simulator_.kill(host(1));
+  wait(4s);
+  EXPECT_FALSE(waits());
+}
+
+TEST_P(PinBehindTraffic, HoldsUpNoScheduleOfOtherPorts) {
+  order_under_load(10s);
+  EXPECT_EQ(outcome_of(connect(circuit(5, 8, 9))), Outcome::kDone);
+  EXPECT_TRUE(waits());
 }
 
 }  // namespace

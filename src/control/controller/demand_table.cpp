@@ -192,7 +192,9 @@ void DemandTable::set_stale(HostId host, bool stale) {
 }
 
 void DemandTable::set_gone(Time now, HostId host) {
-  if (std::exchange(hosts_[host].gone, true) || planner_ == nullptr) return;
+  if (std::exchange(hosts_[host].gone, true)) return;
+  hosts_[host].gone_at = now;
+  if (planner_ == nullptr) return;
   for (const TorId tor : site_.layout.tors_of(host)) planner_->set_gone(now, tor);
 }
 
@@ -202,7 +204,7 @@ void DemandTable::feed(Time now, Planner* planner) {
   for (const TorId tor : rows_.ids()) {
     const Host& host = hosts_[site_.layout.host_of(tor)];
     if (host.stale) planner->set_stale(tor, true);
-    if (host.gone) planner->set_gone(now, tor);
+    if (host.gone) planner->set_gone(host.gone_at, tor);
     if (!host.gone && rows_[tor].stamp.incarnation != Incarnation()) news_.push_back(rows_[tor].row.view());
   }
   tell_planner(now);

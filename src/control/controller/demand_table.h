@@ -54,6 +54,7 @@ class DemandTable {
     Time rows_from = kLongAgo;  // Its oldest row is no older.
     bool stale = true;
     bool gone = false;  // Stale for so long that its lease has all but run out.
+    Time gone_at;
     OrderProgress progress;
     Time vouched_for = kNever;  // When, at the earliest, the report that `vouched` names was sent.
   };

@@ -177,7 +177,7 @@ void Rollout::withhold_target(Time now) {
     stop_planner();
     choose_planner(now, false);
   } else {
-    planner_->add_target(now, state_.target());
+    planner_->add_target(kLongAgo, state_.target());
   }
 }
 
@@ -267,12 +267,22 @@ Time Rollout::plan(Time now) {
     draining_ = false;
     orphans_ = uncommitted_;
   }
-  if (target_open_ && !following_ && !withheld_ && planner_->target_left() == 0) {
+  if (target_open_ && !following_ && !withheld_ && is_target_reached(now)) {
     target_open_ = false;
     ++reaching_;
     propose(TargetReachedEntry{});
   }
   return next;
+}
+
+// The planner counts waiting pins too, which are no part of the target.
+bool Rollout::is_target_reached(Time now) {
+  if (planner_->target_left() == 0) return true;
+  if (target_entries_ > 0 || now < compare_target_from_) return false;
+  compare_target_from_ = now + site_.fabric.control.stuck_after;
+  return pin_waits() && std::ranges::all_of(state_.target(), [&](const Change& change) {
+           return state_.wiring()[change.spine].dst_of(change.src) == change.dst;
+         });
 }
 
 void Rollout::propose(const Entry& entry) {
@@ -299,10 +309,10 @@ void Rollout::start_planner(Time now) {
   planner_->set_paused(following_ || state_.facts().paused);
   knows_switches_ = false;
   demand_.feed(now, planner_.get());
-  planner_->set_pins(now, state_.facts().pins);
+  planner_->set_pins(kLongAgo, state_.facts().pins);
   if (!state_.facts().drains.empty()) planner_->set_drained(now, state_.facts().drains);
   if (following_) return;
-  if (!withheld_) planner_->add_target(now, state_.target());
+  if (!withheld_) planner_->add_target(kLongAgo, state_.target());
   target_open_ = state_.has_target();
 }
 
@@ -328,6 +338,9 @@ std::string Rollout::explain(Time now, TorId src, TorId dst) const {
                                  : "The leader has not begun to plan yet.";
 }
 
-std::size_t Rollout::target_left() const { return planner_ ? planner_->target_left() : 0; }
+std::size_t Rollout::target_left() const {
+  if (withheld_) return state_.target_size();
+  return planner_ ? planner_->target_left() : 0;
+}
 
 }  // namespace heliostat

@@ -53,6 +53,7 @@ class Rollout {
   [[nodiscard]] Stage stage_of(const ScheduleStep& step) const;
   Time start_due_steps(Time now);
   Time plan(Time now);
+  bool is_target_reached(Time now);
   void propose(const Entry& entry);
   void start_planner(Time now);
   void stop_planner();
@@ -72,6 +73,7 @@ class Rollout {
   bool more_ready_ = false;
   bool knows_switches_ = false;  // The planner does.
   Time plan_from_ = kLongAgo;
+  Time compare_target_from_ = kLongAgo;
   std::size_t uncommitted_ = 0;
   std::size_t orphans_ = 0;         // The first of those, for which winding_down() waits.
   bool draining_ = false;           // The planner has yet to return some more.

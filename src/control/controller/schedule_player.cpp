@@ -18,6 +18,7 @@ SchedulePlayer::SchedulePlayer(const Fabric& fabric, const CommittedState& state
       date_(std::move(date)),
       tolerance_(fabric.flight_time()),
       logged_at_(heard_at),
+      switches_(switches),
       deliveries_(state, switches),
       made_(state, switches) {
   const std::optional<RunningSchedule>& running = state.facts().schedule;
@@ -37,7 +38,6 @@ void SchedulePlayer::begin(Time now, const ScheduleEntry& entry) {
   interrupted_ = held_ = inherited_ = false;
   std::ranges::fill(stages_, std::nullopt);
   waits_for_.reset();
-  withholds_for_.reset();
   deliveries_.clear();
   made_.clear();
 }
@@ -146,16 +146,19 @@ std::optional<std::uint64_t> SchedulePlayer::take_due(Time now, bool target_open
   return next_step_++;
 }
 
+// The target outlasts its schedule, and a fault of the step's own switch. So only light, a cancel or the
+// removal of the dark circuit ends the wait.
 bool SchedulePlayer::withholds_target(Time now) {
-  if (unlit_from_ == 0 || !state_.has_target()) {
-    withholds_for_.reset();
-    return false;
-  }
-  if (now < withhold_due_) return withholds_for_.has_value();
+  const auto is_dark = [&](const Circuit& circuit) {
+    return state_.wiring().has(circuit) && !switches_.lit(circuit);
+  };
+  if (state_.has_target() && withholds_for_ && is_dark(*withholds_for_)) return true;
+  const bool withheld = std::exchange(withholds_for_, std::nullopt).has_value();
+  if (unlit_from_ == 0 || !state_.has_target() || (!withheld && now < withhold_due_)) return false;
   if (!recall_steps()) return true;
   withhold_due_ = now + state_.fabric().control.stuck_after;
   follow_deliveries(now);
-  withholds_for_ = deliveries_.removal_waits(now) ? made_.find_aged_dark() : std::nullopt;
+  withholds_for_ = withheld || deliveries_.removal_waits(now) ? made_.find_aged_dark() : std::nullopt;
   return withholds_for_.has_value();
 }
 
@@ -188,9 +191,9 @@ void SchedulePlayer::log_progress(Time now, Duration elapsed) {
 
 std::string SchedulePlayer::why_held() const {
   if (const std::optional<Circuit> dark = withholds_for_ ? withholds_for_ : waits_for_) {
-    return fmt::format(
-        "step {} removes circuits, and waits until spine {} has lit those of the steps before it",
-        withholds_for_ ? next_step_ : next_step_ + 1, dark->spine);
+    return fmt::format("{} removes circuits, and waits until spine {} has lit those of the steps before it",
+                       withholds_for_ ? "a step that has begun" : fmt::format("step {}", next_step_ + 1),
+                       dark->spine);
   }
   if (!unanswered_) return "";
   return fmt::format("step {} waits until spine {} has taken the steps before it", next_step_ + 1,

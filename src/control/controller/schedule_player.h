@@ -72,6 +72,7 @@ class SchedulePlayer {
   std::optional<Circuit> withholds_for_;
   Time withhold_due_ = kLongAgo;
   std::optional<SpineId> unanswered_;  // The switch that holds up the step that is due.
+  const SwitchLinks& switches_;
   StepDeliveries deliveries_;
   std::deque<Proposed> in_flight_;
   std::deque<std::optional<Proposed>> stages_;  // The planner's in flight. Empty if one carries no step.

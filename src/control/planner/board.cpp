@@ -77,6 +77,7 @@ void Board::set_freshness(Time now, TorId tor, Freshness freshness) {
   conditions_.freshness[tor] = freshness;
   if (conditions_.gone(tor)) {
     ++conditions_.tors_gone;
+    conditions_.gone_at[tor] = now;
     assign_row(now, {tor, Rate(), fabric_.buffer});
   }
   mark(tor);

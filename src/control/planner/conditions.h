@@ -14,7 +14,7 @@ inline Duration longest_restart(const ControlSettings& control) { return 2 * con
 
 struct Conditions {
   explicit Conditions(std::size_t tors)
-      : freshness(tors), failed(2 * tors), stuck(2 * tors), drained(2 * tors) {}
+      : freshness(tors), gone_at(tors), failed(2 * tors), stuck(2 * tors), drained(2 * tors) {}
 
   [[nodiscard]] bool stale(TorId tor) const { return freshness[tor] != Freshness::kFresh; }
   [[nodiscard]] bool stale(TorPair pair) const { return stale(pair.src) || stale(pair.dst); }
@@ -26,6 +26,7 @@ struct Conditions {
   }
 
   IdVector<TorId, Freshness> freshness;
+  IdVector<TorId, Time> gone_at;  // Of those that are gone.
   std::size_t tors_gone = 0;
   SpineSet down = 0;
   SpineSet stalled = 0;

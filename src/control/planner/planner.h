@@ -47,7 +47,7 @@ class Planner {
   virtual void set_stale(TorId tor, bool stale) = 0;
   // The ToR's lease has run out. Until it stops being stale, its demand is forgotten, and all its circuits
   // yield to any need.
-  virtual void set_gone(Time now, TorId tor) = 0;
+  virtual void set_gone(Time since, TorId tor) = 0;
   // The circuits of an unusable spine carry nothing, and no new one is put there.
   virtual void set_usable(SpineId spine, bool usable) = 0;
   // The switch of a stalled spine does not answer. Its lit circuits stay and count, but nothing moves there,
@@ -71,6 +71,7 @@ class Planner {
   // even while paused.
   virtual void set_drained(Time now, const DrainSet& drains) = 0;
   // An operator's changes, to be rolled out in stages. They replace earlier targets for the same ports.
+  // Here and for pins, kLongAgo says that an earlier planner may have held them back.
   virtual void add_target(Time now, std::span<const Change> changes) = 0;
   // A stage that was not this planner's has committed. Its circuits are dark until lit() names them. Stages
   // that plan() has yet to return may not allow for it, so the caller must check those.

@@ -47,6 +47,8 @@ void Targets::set_pins(Time now, std::vector<CrossConnect> pins) {
 
 void Targets::advance(Effort& effort) {
   constexpr std::int64_t kWorkPerTurn = 5;
+  const SpineSet down = board_.conditions().down;
+  for_each_spine(down & ~std::exchange(down_, down), [&](Spine spine) { down_since_[spine] = effort.now; });
   if (queue_.empty()) return;
   if (effort.now >= next_pass_) turns_left_ = queue_.size();
   for (; turns_left_ > 0 && !effort.spent(); --turns_left_) {
@@ -123,18 +125,36 @@ void Targets::enqueue(Time now, CrossConnect circuit) {
   next_pass_ = Time::min();
 }
 
+// Since when its switch has been down, or an end that is gone has been silent. kNever if neither holds.
+Time Targets::away_since(CrossConnect circuit) const {
+  const Conditions& conditions = board_.conditions();
+  Time since = holds(down_, circuit.spine) ? down_since_[circuit.spine] : kNever;
+  for (const TorId tor : {circuit.src, circuit.dst}) {
+    if (conditions.gone(tor))
+      since = std::min(since, conditions.gone_at[tor] - board_.fabric().control.lease);
+  }
+  return since;
+}
+
 // A circuit carries nothing while its switch or an end is away, and its sender reports too little just after.
 // But its traffic may soon be back, so that makes no room. Returns whether the change must go on waiting.
 bool Targets::outlasts_fault(Effort& effort, CrossConnect circuit, Pending& pending) {
-  if (board_.fabric().planner.rollout != RolloutMode::kLoadAware) return false;
   const Conditions& conditions = board_.conditions();
   const ControlSettings& control = board_.fabric().control;
+  const bool inherited = pending.since == kLongAgo;
+  if (inherited) pending = {.dst = pending.dst, .since = effort.now, .refused = true};
+  if (board_.fabric().planner.rollout != RolloutMode::kLoadAware) return false;
   bool in_doubt = false;
+  Time fault_since = kLongAgo;  // The latest, if it displaces two circuits.
   const auto look_at = [&](Side side) {
     const std::optional<CrossConnect> old = board_.ports().holder(side, circuit.spine);
     if (!old) return;
     const bool idle = holds(conditions.down, old->spine) || conditions.gone(old->dst);
-    in_doubt = in_doubt || idle || conditions.stale(old->src);
+    if (inherited) pending.doubt_at = effort.now;
+    if (idle || conditions.stale(old->src)) {
+      in_doubt = true;
+      fault_since = std::max(fault_since, away_since(*old));
+    }
     if (!idle || pending.refused || board_.row(old->src).find(old->dst).demand().mean() == Rate()) return;
     board_.review(effort);
     ledger_.catch_up(effort);
@@ -143,16 +163,16 @@ bool Targets::outlasts_fault(Effort& effort, CrossConnect circuit, Pending& pend
   };
   look_at(sender(circuit.src));
   if (circuit.dst != kNoTor) look_at(receiver(circuit.dst));
-  pending.doubt_since = in_doubt ? std::min(pending.doubt_since, effort.now) : kNever;
+  pending.doubt_since = in_doubt ? std::min({pending.doubt_since, fault_since, effort.now}) : kNever;
   if (in_doubt) pending.doubt_at = effort.now;
   return pending.refused && (in_doubt ? effort.now < pending.doubt_since + longest_restart(control)
                                       : effort.now < pending.doubt_at + control.quiet_after);
 }
 
 bool Targets::try_draft(Effort& effort, CrossConnect circuit, Pending& pending) {
-  const Time since = pending.since;
   if (!board_.ports().has(circuit)) {
     if (outlasts_fault(effort, circuit, pending)) return false;
+    const Time since = pending.since;
     // The load of a stale ToR is unknown, so it is taken not to fit.
     const bool overdue = effort.now - since >= board_.fabric().planner.stage_deadline;
     if ((circuit.dst != kNoTor && !board_.conditions().usable(circuit.spine)) ||

@@ -45,6 +45,7 @@ class Targets {
   [[nodiscard]] bool touches_stale(CrossConnect circuit) const;
   [[nodiscard]] bool awaits_replacement(Port port) const;
   void enqueue(Time now, CrossConnect circuit);
+  [[nodiscard]] Time away_since(CrossConnect circuit) const;
   bool outlasts_fault(Effort& effort, CrossConnect circuit, Pending& pending);
   bool try_draft(Effort& effort, CrossConnect circuit, Pending& pending);
 
@@ -59,6 +60,8 @@ class Targets {
   std::size_t turns_left_ = 0;  // In this pass over the queue.
   Time next_pass_ = Time::min();
   std::array<std::size_t, kMaxDemandAwareSpines> drafted_{};
+  SpineSet down_ = 0;  // As of the last advance().
+  std::array<Time, kMaxDemandAwareSpines> down_since_{};
 };
 
 }  // namespace heliostat::planning
