@@ -1,0 +1,23 @@
+# 359. A notice breaks a circuit that carries under 1/64 of a link: open
+
+**Found by** a model that tested notices.
+
+**How it showed.** A pair sent 1 Gb/s over its circuit, and a false notice for another pair took it. Nothing was dropped: the traffic went on over the rotors.
+
+**Cause.** A ToR names no pair under 1/64 of a link, so the planner takes its circuit for idle.
+
+**Tried.** [This patch](../paths/name-light-circuits.patch) names a pair with a circuit at any rate, and passes the case. But then a trickle holds a port against every guess.
+These are the ready shares of rehearsed `training` with notices at 128 ToRs, with 0.1 Gb/s added to each pair of the trace:
+
+| Load | Without the patch | With it |
+|---|---|---|
+| 1 | 1.00 | 0.87 |
+| 1.5 | 1.00 | 0.80 |
+| 2 | 0.92 | 0.72 |
+
+It is also incomplete, by reading: a trickle that began before its circuit was lit is not metered by pair until its rate changes.
+
+**Why it was undone.** Racks that work together are seldom silent between phases, so the patch makes many announced transfers wait a dark time, which is worse than the bug.
+Any fix has that cost: where every port has a trickle, a notice either takes one or gets no circuit.
+
+**Test.** `test_a_notice_breaks_no_circuit_with_traffic[1]`, expected to fail.
