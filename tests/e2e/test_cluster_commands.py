@@ -9,7 +9,7 @@ import pytest
 from live_support import SMALL_FABRIC, pids, wait_until, write_inputs
 from operator_support import Rig
 from test_access import REPLICAS, await_code, issue, token_path
-from test_revocation import cut_off_a_follower
+from test_revocation import await_metrics, cut_off_a_follower
 
 
 def test_explain_says_it_once(rig):
@@ -98,7 +98,6 @@ def test_a_token_that_rotates_itself_at_a_lagging_replica_is_not_left_without_on
 
 def test_a_command_says_why_a_token_that_the_folder_began_with_is_refused(rig):
     rig.healthy()
-    (rig.folder / "credentials" / "operator.pem").unlink()  # A ping would show that first.
     for command, kind in [(["status"], "viewer"), (["schedule", "pause"], "operator"), (["ping", 0, 9], "operator"),
                           (["notices", "ready", "--job", "j"], "scheduler")]:
         said = rig.heliostat(*command, "--token-file", token_path(rig, kind), status=1).stderr
@@ -136,3 +135,28 @@ def test_a_replica_that_is_cut_off_and_reconnected_while_it_does_not_run_comes_b
             time.sleep(0.01)
         time.sleep(0.2)  # For a replica that was left cut off to show it.
         rig.healthy()
+
+
+def test_a_named_token_acts_alone_beside_the_folders_keys(rig):
+    as_ana, as_wall = issue(rig, "ana"), issue(rig, "wall", "--kind", "viewer")
+    await_metrics(rig, "wall", 200, ["tor:0", "tor:1"])
+    rig.heliostat("ping", 0, 9, *as_ana)
+    rig.heliostat("ping", 0, 9, "--timeout-ms", 300, *as_wall, status=1)
+    rig.heliostat("credential", "revoke", "ana")
+    await_metrics(rig, "ana", 401, ["tor:0", "tor:1"])
+    assert "revoked" in rig.heliostat("ping", 0, 9, *as_ana, status=1).stderr
+
+
+class OldTokenWorks(AssertionError):
+    pass
+
+
+@pytest.mark.xfail(reason="bug 352: a rotated token is in the log, not its file", strict=True, raises=OldTokenWorks)
+def test_a_new_token_in_the_folders_file_ends_a_rotated_one(rig):
+    rig.heliostat("credential", "rotate", "viewer", "--out", token_path(rig, "rotated"))
+    await_code(rig, "rotated", 200)
+    shutil.copy(token_path(rig, "rotated"), token_path(rig, "viewer"))
+    await_code(rig, "viewer", 200)
+    token_path(rig, "viewer").write_text("a" * 40)
+    if [rig.curl("/v1/live", holder=holder).code for holder in ["rotated", "viewer"]] != [401, 200]:
+        raise OldTokenWorks

@@ -76,10 +76,12 @@ Result<std::unique_ptr<TlsContext>> TlsContext::create(const Cluster& cluster, N
 // A token file of the folder's counts too, as a rotated token may have been put there.
 Result<std::vector<TlsContext::Identity>> TlsContext::client_identities(const Cluster& cluster,
                                                                         Permission needed) {
+  // Only for reading may a file stand in for a named token, which a process may not have heard of.
+  const bool uses_files = cluster.token.empty() || needed == Permission::kView;
   std::vector<Identity> identities;
   for (const Credential kind : all_values<Credential>()) {
     std::filesystem::path file = identity_file(cluster.credentials(), kind);
-    if (allows(kind, needed) && access(file.c_str(), R_OK) == 0) identities.push_back({std::move(file)});
+    if (uses_files && allows(kind, needed) && access(file.c_str(), R_OK) == 0) identities.push_back({std::move(file)});
   }
   for (const Credential kind : all_values<Credential>()) {
     if (!allows(kind, needed) || !cluster.token.empty()) continue;
