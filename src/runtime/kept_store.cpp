@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "base/codec.h"
+#include "runtime/kept_keyring.h"
 #include "runtime/system/checked_bytes.h"
 #include "runtime/system/files.h"
 #include "runtime/system/log.h"
@@ -52,6 +53,19 @@ std::filesystem::path keyring_in(const std::filesystem::path& folder) {
 
 std::filesystem::path keyring_aside(const std::filesystem::path& folder, ClusterId cluster) {
   return folder / "former-keyrings" / fmt::format("{:016x}", cluster.value);
+}
+
+// A log that returns by adoption lacks every rotation, which must not pass for one that a forced resume lost.
+KeptRecord with_rotations_final(KeptRecord record) {
+  KeptKeyring found;
+  found.open(record);
+  if (record.bytes.empty() || found.damaged()) return record;
+  HeldKeyring held = found.held();
+  for (Revocation& each : held.keyring.revoked) each.rotated.clear();
+  for (HeldKeyring::Heard& each : held.heard) each.revocation.rotated.clear();
+  KeptKeyring kept;
+  kept.take(held, HeldKeyring::Trust::kGrants);
+  return {kept.record()};
 }
 
 ClusterId owner_of_keyring(const std::filesystem::path& folder) {
@@ -125,7 +139,7 @@ KeptRecords KeptStore::read(bool may_have_run_0_5) const {
   for (const KeptPart part : all_values<KeptPart>())
     records[part] = read_kept_record(shared_->folder / name_of(part), cluster, may_have_run_0_5);
   if (KeptRecord& keyring = records[KeptPart::kKeyring]; keyring.bytes.empty() && !keyring.damaged)
-    keyring = read_kept_record(keyring_aside(shared_->folder, cluster), cluster, false);
+    keyring = with_rotations_final(read_kept_record(keyring_aside(shared_->folder, cluster), cluster, false));
   return records;
 }
 

@@ -168,7 +168,9 @@ def test_replicas_that_are_put_back_revive_no_token_however_many_were_revoked_si
     await_metrics(rig, "first", 401, REPLICAS + OTHERS)
 
 
-def test_a_folder_that_adopts_its_log_back_has_its_revocations_and_restores_its_tokens(heliostat, local, tmp_path):
+@pytest.mark.parametrize("forced", [False, True])
+def test_a_folder_that_adopts_its_log_back_has_its_revocations_and_its_tokens(
+        heliostat, binary, local, tmp_path, forced):
     def move_data(source, target):
         heliostat("down", "--cluster", source)
         shutil.rmtree(target / "data", ignore_errors=True)
@@ -178,7 +180,7 @@ def test_a_folder_that_adopts_its_log_back_has_its_revocations_and_restores_its_
         heliostat("up", "--cluster", target)
 
     heliostat("credential", "issue", "ana", "--out", "ana")
-    heliostat("credential", "revoke", "operator")
+    heliostat("credential", *(["rotate", "operator", "--out", "rotated"] if forced else ["revoke", "operator"]))
     heliostat("credential", "issue", "the-marker", "--out", "marker", "--token-file", "ana")
     heliostat("backup", "saved", "--token-file", "ana")
     await_kept(local, b"the-marker")
@@ -191,6 +193,12 @@ def test_a_folder_that_adopts_its_log_back_has_its_revocations_and_restores_its_
         heliostat("credential", "issue", "of-the-second", "--out", "second", "--cluster", new)
         for data in new.glob("data/*"):
             wait_until(lambda: (data / "keyring").exists() and b"of-the-second" in (data / "keyring").read_bytes())
+        if forced:
+            heliostat("down", "--cluster", new)
+            lose(new, "controller-[12]")
+            heliostat("up", "--cluster", new, status=1)
+            heliostat("replica", "force-resume", "--cluster", new)
+            Rig(heliostat, binary, new).healthy()
         move_data(new, local)
     finally:
         heliostat("down", "--cluster", new)
@@ -214,3 +222,31 @@ def test_a_forced_resume_passes_over_the_revoked_key_of_a_removed_replica(rig):
     rig.kill("controller:0", "controller:2", "controller:3")
     rig.heliostat("replica", "force-resume", 0, 2, 3)
     rig.status_when(lambda status: status["accepting_schedules"])
+
+
+def test_a_process_that_returns_with_forgotten_revocations_ends_no_token_of_a_new_log(heliostat, binary, local):
+    def rotate_often(name):
+        heliostat("credential", "issue", name, "--out", name)
+        for turn in range(130):
+            heliostat("credential", "rotate", name, "--out", f"{name}-{turn}")
+
+    with ThreadPoolExecutor(8) as pool:
+        list(pool.map(rotate_often, "abcdefgh"))
+    heliostat("credential", "revoke", "viewer")
+    heliostat("credential", "issue", "the-marker", "--out", "the-marker")
+    await_kept(local, b"the-marker")
+    heliostat("down")
+    kept = local / "data" / "switch-6" / "keyring"
+    late = kept.read_bytes()
+    lose(local, "*")
+    heliostat("up", status=1)
+    heliostat("replica", "force-resume")
+    await_leader(heliostat)
+    heliostat("credential", "issue", "ana", "--out", "ana")
+    heliostat("down")
+    kept.write_bytes(late)
+    heliostat("up")
+    await_metrics(Rig(heliostat, binary, local), "viewer", 401, REPLICAS)
+    heliostat("schedule", "pause")  # The leader has then logged what it heard.
+    listed = json.loads(heliostat("credential", "list", "--json").stdout)["credentials"]
+    assert "ana" in [each["name"] for each in listed]

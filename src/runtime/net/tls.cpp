@@ -81,7 +81,8 @@ Result<std::vector<TlsContext::Identity>> TlsContext::client_identities(const Cl
   std::vector<Identity> identities;
   for (const Credential kind : all_values<Credential>()) {
     std::filesystem::path file = identity_file(cluster.credentials(), kind);
-    if (uses_files && allows(kind, needed) && access(file.c_str(), R_OK) == 0) identities.push_back({std::move(file)});
+    if (uses_files && allows(kind, needed) && access(file.c_str(), R_OK) == 0)
+      identities.push_back({std::move(file)});
   }
   for (const Credential kind : all_values<Credential>()) {
     if (!allows(kind, needed) || !cluster.token.empty()) continue;
