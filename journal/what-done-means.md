@@ -20,8 +20,8 @@ All the circuits must be lit at one moment. Ticking each off once it had been se
 ## Repeats
 
 Looking at the wiring cannot tell a request that was held and later undone from one that was never held. The first must stay `done`, as programs that repeat a request expect, and the second is `replaced`.
-So the log lists the schedules and pins that have not been held, and the leader logs that one has been before it says so. That costs one commit. A request whose client had gone before it was lit, and that has been undone
-since, is `replaced`, which is true of it too.
+So the log lists the schedules and pins that have not been held, and the leader logs that one has been, or has been undone, before it says so. That costs one commit. It goes on watching a request whose client has gone
+(bugs [353](bugs/353-held-schedule-called-replaced.md) and [360](bugs/360-replaced-schedule-became-done.md)).
 
 ## Clearing a halt
 

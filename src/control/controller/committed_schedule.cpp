@@ -20,7 +20,7 @@ Result<> CommittedState::take(Token /*term*/, const TargetReachedEntry& /*entry*
 Result<> CommittedState::take(Token /*term*/, const ScheduleEntry& entry) {
   renew_rollback_point();
   const RequestId before = std::exchange(facts_.last_schedule, entry.request);
-  if (find_request(before) != nullptr) remember(before, facts_.schedule || has_target());
+  if (stands(before)) remember(before, facts_.schedule || has_target());
   remember(entry.request);
   facts_.history.keep_wiring_before(entry.request, wiring_, !schedule_waits(), entry.pause_planning);
   facts_.restated.reset();

@@ -163,6 +163,11 @@ Result<> CommittedState::take(Token /*term*/, const HeldEntry& entry) {
   return {};
 }
 
+Result<> CommittedState::take(Token /*term*/, const UndoneEntry& entry) {
+  if (std::erase(facts_.unheld, entry.request) > 0) remember(entry.request, true);
+  return {};
+}
+
 void CommittedState::await_holding(RequestId id) { push_bounded(facts_.unheld, id, kUnheldKept); }
 
 Result<> CommittedState::take(Token /*term*/, const FabricEntry& entry) {

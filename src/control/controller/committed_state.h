@@ -73,7 +73,7 @@ struct CommittedFacts {
   std::uint64_t revision = 0;       // Counts the entries that named one, and took effect.
   RequestArchive older_requests;
   std::vector<Growth> growths;    // Of the last FabricEntry, and of restores since.
-  std::vector<RequestId> unheld;  // The last schedules, pins and pauses that have had no HeldEntry.
+  std::vector<RequestId> unheld;  // The last schedules, pins and pauses with no HeldEntry or UndoneEntry.
   DrainSet cleared;               // By their last ClearedEntry.
   // What the last schedule asks for until it is held, if it brings back an earlier wiring and pauses
   // planning.
@@ -146,6 +146,7 @@ class CommittedState {
   Result<> take(Token term, const FabricEntry& entry);
   Result<> take(Token term, const EmptiedEntry& entry);
   Result<> take(Token term, const HeldEntry& entry);
+  Result<> take(Token term, const UndoneEntry& entry);
   Result<> take(Token term, const ClearedEntry& entry);
   Result<> take(Token term, const KeyringEntry& entry);
 

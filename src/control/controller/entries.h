@@ -197,6 +197,11 @@ struct HeldEntry {
   RequestId request;
 };
 
+// A later request took away what this one asked for before it was held. The wiring may show no trace of that.
+struct UndoneEntry {
+  RequestId request;
+};
+
 // Whether every host has kept clear of this drained part. Later leaders cannot ask a host that has died.
 struct ClearedEntry {
   Drain part;
@@ -207,7 +212,7 @@ struct ClearedEntry {
 using Entry = std::variant<StageEntry, AdmitEntry, TargetEntry, TargetReachedEntry, ScheduleEntry,
                            SettingEntry, HaltEntry, ClearHaltEntry, ProgressEntry, MembersEntry, PartEntry,
                            RecordEntry, CredentialEntry, RestoreEntry, DrainEntry, FabricEntry, EmptiedEntry,
-                           KeyringEntry, NoticeEntry, HeldEntry, ClearedEntry>;
+                           KeyringEntry, NoticeEntry, HeldEntry, ClearedEntry, UndoneEntry>;
 
 // Null for an entry that rests on no such check.
 auto* checked_at_of(std::convertible_to<const Entry&> auto& entry) {

@@ -26,7 +26,7 @@ bool is_remedy(const OperatorRequest& request) {
 
 bool competes(const OpenRequest& open, const OperatorRequest& request) {
   return open.request.by == request.by && only_reads(open.request) == only_reads(request) &&
-         (open.phase <= OpenRequest::Phase::kCommitting || !is_remedy(request));
+         (open.phase <= OpenRequest::Phase::kCommitting || (open.client && !is_remedy(request)));
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include "control/controller/operator_handler.h"
 
 #include <algorithm>
+#include <set>
 
 #include "base/overloaded.h"
 #include "control/controller/credential_requests.h"
@@ -20,6 +21,7 @@ namespace {
 // all of which must be written again.
 constexpr Duration kBetweenParts = 4ms;
 constexpr Duration kPartsAbandonedAfter = 2s;
+constexpr std::size_t kMostWatchedUnasked = 64;
 
 // Where few spines are left, a drain is checked by a search from each ToR.
 bool is_long_drain(const Site& site, const OperatorRequest& request) {
@@ -63,6 +65,12 @@ void OperatorHandler::client_left(NodeId client) { forget_client(open_, client);
 
 void OperatorHandler::advance(Time now, Outbox& out) {
   bool log_busy = std::ranges::any_of(open_, [&](const OpenRequest& open) { return in_flight(open); });
+  // Only the request names its circuits, so it is watched until the log can tell a repeat how it ended.
+  std::set<RequestId> unasked;
+  const auto stays_watched = [&](const OpenRequest& open) {
+    return open.phase >= Phase::kRollingOut && unasked.size() < kMostWatchedUnasked &&
+           watch_.is_unheld(open.request.id) && unasked.insert(open.request.id).second;
+  };
   for (auto open = open_.begin(); open != open_.end();) {
     std::optional<OperatorReply> reply;
     if (open->phase != Phase::kConfirming || !log_busy) reply = progress(now, *open, out);
@@ -73,8 +81,8 @@ void OperatorHandler::advance(Time now, Outbox& out) {
     }
     const bool committing = !answered && in_flight(*open);
     log_busy |= committing;
-    const bool abandoned = !open->client && !committing;
-    open = answered || abandoned ? open_.erase(open) : std::next(open);
+    const bool stays = !answered && (open->client || committing || stays_watched(*open));
+    open = stays ? std::next(open) : open_.erase(open);
   }
 }
 

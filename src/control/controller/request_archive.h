@@ -9,8 +9,8 @@ namespace heliostat {
 
 struct RememberedRequest {
   RequestId id;
-  bool unfinished =
-      false;  // A schedule that another replaced midway, or a change of members not seen complete.
+  // One that another request replaced or undid before it was done, or a change of members not seen complete.
+  bool unfinished = false;
 };
 
 struct RequestArchive {

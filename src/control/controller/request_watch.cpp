@@ -33,6 +33,11 @@ bool first_step_is_due(const CommittedFacts& facts) {
          running->elapsed >= running->schedule.steps[0].at;
 }
 
+OperatorReply undone_reply() {
+  return {.outcome = Outcome::kReplaced,
+          .text = "a later request undid it before the switches were seen to hold it"};
+}
+
 }  // namespace
 
 void RequestWatch::note_ports(OpenRequest& open) const {
@@ -60,14 +65,19 @@ std::optional<OperatorReply> RequestWatch::outcome(Time now, OpenRequest& open) 
     return std::nullopt;
   if (!steers_circuits(request) && !restates_wiring(request)) return OperatorReply{};
 
-  // The log records that it was held before anybody is told, so that a repeat gets the same answer.
+  // The log records how it ended before anybody is told, so that a repeat gets the same answer.
   std::optional<OperatorReply>& answer = open.awaited.answer;
-  if (!answer) {
-    answer = await_wiring(now, open);
-    if (!answer || answer->outcome != Outcome::kDone) return answer;
-    if (is_unheld(request.id)) proposer_.propose(HeldEntry{request.id});
+  const bool is_news = !answer;
+  if (is_news) answer = await_wiring(now, open);
+  if (!answer) return std::nullopt;
+  const bool done = answer->outcome == Outcome::kDone;
+  if (is_unheld(request.id)) {
+    if (is_news) proposer_.propose(done ? Entry(HeldEntry{request.id}) : Entry(UndoneEntry{request.id}));
+    return std::nullopt;
   }
-  return is_unheld(request.id) ? std::nullopt : answer;
+  // What was seen for another copy of the request may have reached the log first.
+  if (done == state_.stands(request.id)) return answer;
+  return done ? undone_reply() : OperatorReply();
 }
 
 std::optional<OperatorReply> RequestWatch::await_drain(const SetDrained& change) const {
@@ -86,8 +96,8 @@ std::optional<OperatorReply> RequestWatch::await_drain(const SetDrained& change)
 
 std::optional<OperatorReply> RequestWatch::await_wiring(Time now, OpenRequest& open) const {
   const OperatorRequest& request = open.request;
-  const RememberedRequest* remembered = state_.find_request(request.id);
-  if (remembered != nullptr && remembered->unfinished) {
+  if (!state_.stands(request.id)) {
+    if (!is_unheld(request.id)) return undone_reply();
     return OperatorReply{.outcome = Outcome::kReplaced,
                          .text = "another schedule replaced it before it had finished"};
   }
@@ -207,8 +217,7 @@ std::optional<std::vector<std::string>> RequestWatch::await_moves(Time now, cons
 }
 
 OperatorReply RequestWatch::undone(RequestId id) const {
-  if (!is_unheld(id)) return {};
-  return {.outcome = Outcome::kReplaced, .text = "a later request undid it before the switches held it"};
+  return is_unheld(id) ? undone_reply() : OperatorReply();
 }
 
 bool RequestWatch::is_unheld(RequestId id) const { return std::ranges::count(state_.facts().unheld, id) > 0; }

@@ -19,6 +19,8 @@ class RequestWatch {
   void note_ports(OpenRequest& open) const;
   // The final answer, or nothing if the request goes on.
   std::optional<OperatorReply> outcome(Time now, OpenRequest& open);
+  // Whether the log has yet to record how it ended.
+  [[nodiscard]] bool is_unheld(RequestId id) const;
 
  private:
   enum class PortState { kHeld, kWaiting, kUndone, kMovedByPlanner };
@@ -38,7 +40,6 @@ class RequestWatch {
   // Nothing while a switch that can make its moves has some left. Then what to say of those that cannot.
   [[nodiscard]] std::optional<std::vector<std::string>> await_moves(Time now, const OpenRequest& open) const;
   [[nodiscard]] OperatorReply undone(RequestId id) const;
-  [[nodiscard]] bool is_unheld(RequestId id) const;
 
   const CommittedState& state_;
   const SwitchLinks& switches_;

@@ -1,0 +1,114 @@
+// What the repeat of a request is told, long after its first client has had an answer or has gone.
+#include <gtest/gtest-spi.h>
+
+#include "sim/operating.h"
+
+namespace heliostat::operating {
+namespace {
+
+// Spines 2 to 5 are demand-aware.
+class LateRepeats : public Operating {
+ protected:
+  using Body = decltype(OperatorRequest::body);
+
+  LateRepeats() : Operating(fabric_with(3, 4)) {}
+
+  const OperatorCall& begin_as(int id, Body body) {
+    return start(OperatorCall(replicas_, {RequestId(id), std::move(body)}, kPatience));
+  }
+  void begin_and_hang_up(int id, Body body) {
+    begin_as(id, std::move(body));
+    wait(10ms);
+    simulator_.kill({Role::kClient, clients_});
+    wait(10ms);
+  }
+  void restart_replicas() {
+    for (const NodeId id : replicas_) simulator_.restart(id);
+    wait(2s);
+  }
+  void drain_and_undrain() {
+    const OperatorCall& draining = begin(SetDrained{{.spine = SpineId(2)}, true});
+    wait(500ms);
+    simulator_.resume(spine(2));
+    ASSERT_EQ(end(draining).outcome, Outcome::kDone);
+    ASSERT_EQ(outcome_of(SetDrained{{.spine = SpineId(2)}, false}), Outcome::kDone);
+  }
+  static ApplySchedule keeping_planning() {
+    ApplySchedule apply = connect(circuit(2, 0, 1), true);
+    apply.pause_planning = false;
+    return apply;
+  }
+};
+
+TEST_F(LateRepeats, AScheduleThatWasHeldAfterItsClientLeftIsDone) {
+  simulator_.pause(spine(2));
+  begin_and_hang_up(1001, connect(circuit(2, 0, 1), true));
+  simulator_.resume(spine(2));
+  wait(1s);
+  ASSERT_EQ(outcome_of(connect(circuit(2, 0, 2), true)), Outcome::kDone);
+  restart_replicas();
+  EXPECT_EQ(end(begin_as(1001, connect(circuit(2, 0, 1), true))).outcome, Outcome::kDone);
+}
+
+TEST_F(LateRepeats, APinThatWasHeldAfterItsClientLeftIsDone) {
+  simulator_.pause(spine(2));
+  begin_and_hang_up(1001, SetPins{.pin = {circuit(2, 0, 1)}});
+  simulator_.resume(spine(2));
+  wait(1s);
+  ASSERT_EQ(outcome_of(SetPins{.unpin = {circuit(2, 0, 1)}}), Outcome::kDone);
+  ASSERT_EQ(outcome_of(connect(circuit(2, 0, 2), true)), Outcome::kDone);
+  EXPECT_EQ(end(begin_as(1001, SetPins{.pin = {circuit(2, 0, 1)}})).outcome, Outcome::kDone);
+}
+
+TEST_F(LateRepeats, RequestsWhoseClientsLeftKeepNoOtherOut) {
+  simulator_.kill(spine(2));
+  for (int id = 1001; id < 1100; ++id) begin_and_hang_up(id, SetPins{.pin = {circuit(2, 0, 1)}});
+  EXPECT_EQ(outcome_of(SetPins{.pin = {circuit(3, 0, 1)}}), Outcome::kDone);
+}
+
+TEST_F(LateRepeats, OneThatADrainUndidStaysReplacedThoughItKeptPlanning) {
+  ASSERT_EQ(outcome_of(SetPaused{true}), Outcome::kDone);
+  simulator_.pause(spine(2));
+  const OperatorCall& applying = begin_as(1001, keeping_planning());
+  wait(10ms);
+  drain_and_undrain();
+  ASSERT_EQ(end(applying).outcome, Outcome::kReplaced);
+  restart_replicas();
+  EXPECT_EQ(end(begin_as(1001, keeping_planning())).outcome, Outcome::kReplaced);
+  ASSERT_EQ(outcome_of(connect(circuit(3, 0, 2), true)), Outcome::kDone);
+  EXPECT_EQ(end(begin_as(1001, keeping_planning())).outcome, Outcome::kReplaced);
+}
+
+TEST_F(LateRepeats, OneThatADrainUndidAfterItsClientLeftIsReplaced) {
+  ASSERT_EQ(outcome_of(SetPaused{true}), Outcome::kDone);
+  simulator_.pause(spine(2));
+  begin_and_hang_up(1001, keeping_planning());
+  drain_and_undrain();
+  EXPECT_EQ(end(begin_as(1001, keeping_planning())).outcome, Outcome::kReplaced);
+}
+
+// Expected to fail: what is left of bug 353. A new leader does not know an earlier request's circuits.
+TEST_F(LateRepeats, OneThatWasHeldAfterItsClientAndItsLeaderLeftIsDone) {
+  simulator_.kill(spine(2));
+  begin_and_hang_up(1001, connect(circuit(2, 0, 1), true));
+  simulator_.restart(spine(2));
+  restart_replicas();
+  ASSERT_THAT(lit(2), testing::ElementsAre(circuit(2, 0, 1)));
+  ASSERT_EQ(outcome_of(connect(circuit(2, 0, 2), true)), Outcome::kDone);
+  const Outcome outcome = end(begin_as(1001, connect(circuit(2, 0, 1), true))).outcome;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, Outcome::kDone), "outcome");
+}
+
+// Expected to fail: what is left of bug 360, for the same reason.
+TEST_F(LateRepeats, OneThatADrainUndidAfterItsClientAndItsLeaderLeftIsReplaced) {
+  ASSERT_EQ(outcome_of(SetPaused{true}), Outcome::kDone);
+  simulator_.pause(spine(2));
+  begin_and_hang_up(1001, keeping_planning());
+  restart_replicas();
+  drain_and_undrain();
+  const Outcome outcome = end(begin_as(1001, keeping_planning())).outcome;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, Outcome::kReplaced), "outcome");
+}
+
+}  // namespace
+}  // namespace heliostat::operating
