@@ -8,11 +8,10 @@
 #include "deploy/shares.h"
 #include "drivers/gnmi/devices_file.h"
 #include "drivers/tors_file.h"
-#include "runtime/clients/member_key.h"
 #include "runtime/clients/operator_client.h"
+#include "runtime/clients/presence.h"
 #include "runtime/cluster/credentials.h"
 #include "runtime/data_folder.h"
-#include "runtime/net/tls.h"
 #include "runtime/runtime.h"
 
 namespace heliostat {
@@ -22,13 +21,9 @@ namespace fs = std::filesystem;
 
 // A lock on the data shows only the replicas that run on this very copy.
 Result<> check_stopped(const Cluster& old) {
-  Survey survey;
-  for (const NodeId id : replicas_of(old)) survey.ask(id, RecordRequest{.events = false});
-  HELIO_TRY(conduct(with_member_key(old).value_or(old), survey));
-  for (const NodeId id : replicas_of(old)) {
-    // A process with other credentials may be an earlier clone's.
-    const bool refuses = survey.was_turned_away_by(id) && survey.why_silent(id) != kOtherAuthority;
-    if (survey.answer<Record>(id) != nullptr || refuses) {
+  const auto found = HELIO_TRY(look_for(old, replicas_of(old)));
+  for (const auto& [id, presence] : found) {
+    if (presence == Presence::kRunning) {
       return failed("{} is running on {}. Stop the cluster before cloning it", id.name(),
                     old.find(id)->address.host);
     }
@@ -44,6 +39,7 @@ class ClusterClone : public Command {
             {{"FOLDER", &folder_, "The new cluster's folder", true},
              {"--replicas", &replicas_, "How many replicas it has", true, {}, {{1, kMaxReplicas}}},
              cluster_.option(),
+             cluster_.token_option(),
              {"--data", &data_,
               "The folder that has each voter's data/controller-N; by default the old cluster's"}},
             {"heliostat cluster clone larger --replicas 3"}};

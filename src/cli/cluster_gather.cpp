@@ -14,7 +14,8 @@ class ClusterGather : public Command {
              start_option(at_, true),
              {"--out", &experiment_.out, "Folder for the results", true},
              {"--json", &experiment_.json, "Print the summary as JSON"},
-             cluster_.option()},
+             cluster_.option(),
+             cluster_.token_option()},
             {"heliostat cluster gather t.csv --at 1800000000 --out r"}};
   }
 

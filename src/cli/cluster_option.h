@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdlib>
+#include <utility>
 
 #include "cli/command.h"
 #include "runtime/cluster/cluster.h"
@@ -11,18 +12,20 @@ namespace heliostat {
 
 struct ClusterOption {
   std::string path = from_environment("HELIOSTAT_CLUSTER", "heliostat-cluster");
-  std::string token_path = from_environment("HELIOSTAT_TOKEN_FILE", "");
 
   Option option() {
     return {"--cluster", &path,
             "The cluster's folder or its cluster.toml; HELIOSTAT_CLUSTER sets the default"};
   }
+  // Only a command that offers this reads a token. Nodes inherit the variable, and outlive its file.
   Option token_option() {
-    return {"--token-file", &token_path, "A named credential's token; HELIOSTAT_TOKEN_FILE sets the default"};
+    if (!std::exchange(offers_token_, true)) token_path_ = from_environment("HELIOSTAT_TOKEN_FILE", "");
+    return {"--token-file", &token_path_,
+            "A named credential's token; HELIOSTAT_TOKEN_FILE sets the default"};
   }
   [[nodiscard]] Result<Cluster> load() const {
     Cluster cluster = HELIO_TRY(load_cluster(path));
-    if (!token_path.empty()) cluster.token = HELIO_TRY(read_token_file(token_path));
+    if (!token_path_.empty()) cluster.token = HELIO_TRY(read_token_file(token_path_));
     return cluster;
   }
 
@@ -31,6 +34,9 @@ struct ClusterOption {
     const char* value = std::getenv(name);
     return value != nullptr ? value : otherwise;
   }
+
+  bool offers_token_ = false;
+  std::string token_path_;
 };
 
 }  // namespace heliostat

@@ -1,22 +1,16 @@
 #include "cli/cluster_option.h"
 #include "deploy/supervisor.h"
-#include "runtime/clients/member_key.h"
 #include "runtime/clients/operator_client.h"
-#include "runtime/net/tls.h"
+#include "runtime/clients/presence.h"
 
 namespace heliostat {
 namespace {
 
-// The folder's lock shows only a supervisor that keeps its data there.
 Result<> check_none_answers(const Cluster& cluster) {
-  const std::vector<NodeId> nodes = all_nodes_of(cluster);
-  Survey survey;
-  for (const NodeId id : nodes) survey.ask(id, RecordRequest{.events = false});
-  if (!conduct(with_member_key(cluster).value_or(cluster), survey)) return {};
-  for (const NodeId id : nodes) {
-    // A process with other credentials may be a clone's.
-    const bool refuses = survey.was_turned_away_by(id) && survey.why_silent(id) != kOtherAuthority;
-    if (survey.answer<Record>(id) == nullptr && !refuses) continue;
+  const auto found = look_for(cluster, all_nodes_of(cluster));
+  if (!found) return {};
+  for (const auto& [id, presence] : *found) {
+    if (presence != Presence::kRunning) continue;
     return failed(
         "nothing was stopped: {} is still running on {}, but not from this folder. On each machine, stop the "
         "service, or run `heliostat down --data DATA` with the folder that `cluster serve` was given",
@@ -30,7 +24,9 @@ class Down : public Command {
   Usage usage() override {
     return {"down",
             "Stop the processes that `up` or `cluster serve` started on this machine",
-            {cluster_.option(), {"--data", &data_, "The folder that `cluster serve` was given, if any"}},
+            {cluster_.option(),
+             cluster_.token_option(),
+             {"--data", &data_, "The folder that `cluster serve` was given, if any"}},
             {"heliostat down"}};
   }
 
@@ -40,7 +36,9 @@ class Down : public Command {
         data_.empty() ? HELIO_TRY(find_cluster_folder(cluster_.path)).string() : data_;
     if (!find_supervisor(folder)) {
       if (data_.empty()) {
-        if (const Result<Cluster> cluster = cluster_.load()) HELIO_TRY(check_none_answers(*cluster));
+        Result<Cluster> cluster = cluster_.load();
+        if (!cluster) cluster = load_cluster(cluster_.path);  // The token's file may have gone.
+        if (cluster) HELIO_TRY(check_none_answers(*cluster));
       }
       fmt::print("Nothing is running from {}\n", folder.string());
       return {};

@@ -5,6 +5,7 @@
 #include <map>
 #include <numbers>
 #include <numeric>
+#include <ranges>
 #include <set>
 #include <span>
 
@@ -13,6 +14,7 @@
 #include "fabric/toml_file.h"
 #include "formats/text/fields.h"
 #include "formats/text/line_reader.h"
+#include "runtime/clients/presence.h"
 #include "runtime/system/process.h"
 
 namespace heliostat {
@@ -111,6 +113,22 @@ Result<std::uint16_t> another_port(const Roster& roster, const std::string& host
   return port;
 }
 
+// `taken` counts each node's ports that are in use. Chance does not take both, so a process that holds them
+// in silence counts as a paused one of this cluster.
+Result<> check_not_running(const Cluster& cluster, const std::map<NodeId, int>& taken) {
+  const auto nodes = taken | std::views::keys;
+  const auto found = HELIO_TRY(look_for(cluster, std::vector(nodes.begin(), nodes.end())));
+  for (const auto& [id, presence] : found) {
+    if (presence == Presence::kOtherCluster || (presence == Presence::kSilent && taken.at(id) < 2)) continue;
+    return failed(
+        "nothing was started: {} {} on {}, but not from this folder. If `cluster serve --data` runs this "
+        "cluster, the data here is out of date",
+        id.name(), presence == Presence::kRunning ? "is running" : "seems to be running",
+        cluster.find(id)->address.text());
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<Roster> with_replicas(Roster roster, std::size_t replicas) {
@@ -160,6 +178,7 @@ Result<std::vector<ReservedPort>> replace_lost_ports(Cluster& cluster) {
   raise_descriptor_limit();
   std::vector<ReservedPort> held;
   std::vector<std::uint16_t*> lost;
+  std::map<NodeId, int> taken;
   for (Member& member : cluster.members) {
     if (member.address.host != kLoopback) continue;
     for (std::uint16_t* port : {&member.address.port, &member.http_port}) {
@@ -167,11 +186,14 @@ Result<std::vector<ReservedPort>> replace_lost_ports(Cluster& cluster) {
         held.push_back(std::move(*reserved));
       } else if (*port >= kFirstEphemeralPort && !member.spare) {
         lost.push_back(port);
+        ++taken[member.id];
       }
     }
   }
+  if (lost.empty()) return held;
+  HELIO_TRY(check_not_running(cluster, taken));
   for (std::uint16_t* port : lost) *port = held.emplace_back(HELIO_TRY(reserve_port())).port;
-  if (!lost.empty()) HELIO_TRY(save_roster(cluster.folder, cluster));
+  HELIO_TRY(save_roster(cluster.folder, cluster));
   return held;
 }
 

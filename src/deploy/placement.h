@@ -17,7 +17,8 @@ Result<LocalPlacement> place_locally(const Fabric& fabric, const Layout& layout)
 // The ports of an existing cluster. Fails if one is taken, or unless all of it runs on this machine.
 Result<std::vector<ReservedPort>> reserve_again(const Cluster& cluster);
 // While a cluster is down, the kernel may give the ports that it chose for it to other programs. Replaces
-// those, here and in the cluster file, and returns every port that it could reserve.
+// those, here and in the cluster file, and returns every port that it could reserve. Fails if the
+// cluster's own processes hold them.
 Result<std::vector<ReservedPort>> replace_lost_ports(Cluster& cluster);
 
 // A count that is left empty follows from the number of machines.
