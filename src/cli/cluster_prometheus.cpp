@@ -34,6 +34,8 @@ class ClusterPrometheus final : public Command {
               .help = "Seconds between scrapes",
               .range = {{1, 3600}}},
              {"--rules", &rules_, "A file of alert rules for it to load"},
+             {"--token-file", &token_path_,
+              "The token that it scrapes with; by default the folder's viewer.token"},
              {"--targets", &targets_only_, "Print only the targets, for file_sd_configs"}},
             {"heliostat cluster prometheus --rules /usr/share/heliostat/alerts.yml > prometheus.yml",
              "heliostat cluster prometheus --targets > /etc/prometheus/heliostat.json"}};
@@ -43,18 +45,28 @@ class ClusterPrometheus final : public Command {
     const Cluster cluster = HELIO_TRY(cluster_.load());
     if (!rules_.empty() && !std::filesystem::is_regular_file(rules_))
       return bad_input("{}: no such file", rules_);
-    fmt::print("{}", to_text(targets_only_ ? targets_of(cluster) : configuration(cluster), 2));
+    const Json printed = targets_only_ ? targets_of(cluster) : HELIO_TRY(configuration(cluster));
+    fmt::print("{}", to_text(printed, 2));
     return {};
   }
 
  private:
+  // HELIOSTAT_TOKEN_FILE is no default, as it may name an operator's token. Prometheus may be the only user
+  // who can read the file.
+  [[nodiscard]] Result<std::filesystem::path> scraping_token(const Cluster& cluster) const {
+    std::filesystem::path path = token_path_.empty() ? token_file(cluster.credentials(), Credential::kViewer)
+                                                     : std::filesystem::absolute(token_path_);
+    if (std::error_code denied; exists(path, denied) || denied) return path;
+    return bad_input("{}: no such file. Name a viewer's token with --token-file", path.string());
+  }
+
   // JSON is a form of YAML.
-  [[nodiscard]] Json configuration(const Cluster& cluster) const {
+  [[nodiscard]] Result<Json> configuration(const Cluster& cluster) const {
+    const std::filesystem::path token = HELIO_TRY(scraping_token(cluster));
     const std::string interval = fmt::format("{}s", interval_s_);
-    Json job = {
-        {"job_name", "heliostat"},
-        {"scheme", uses_https(cluster) ? "https" : "http"},
-        {"authorization", {{"credentials_file", token_file(cluster.credentials(), Credential::kViewer)}}}};
+    Json job = {{"job_name", "heliostat"},
+                {"scheme", uses_https(cluster) ? "https" : "http"},
+                {"authorization", {{"credentials_file", token}}}};
     // Every certificate has this name, but only the host that its process was first placed on.
     if (uses_https(cluster))
       job["tls_config"] = {{"ca_file", authority_file(cluster.credentials())}, {"server_name", "localhost"}};
@@ -68,6 +80,7 @@ class ClusterPrometheus final : public Command {
   ClusterOption cluster_;
   std::int64_t interval_s_ = 5;
   std::string rules_;
+  std::string token_path_;
   bool targets_only_ = false;
 };
 
