@@ -18,6 +18,17 @@ bool is_locked_out(const Cluster& cluster, const Survey& survey) {
          std::ranges::any_of(replicas, [&](NodeId id) { return survey.why_silent(id) == kRevoked; });
 }
 
+// A replica whose keyring is damaged takes no client's credential until there is a leader.
+bool hides_a_replica(const Cluster& cluster, const Survey& survey) {
+  const std::vector<NodeId> replicas = replicas_of(cluster);
+  const auto leads = [&](NodeId id) {
+    const auto* reply = survey.answer<OperatorReply>(id);
+    return reply != nullptr && reply->status && reply->status->leading;
+  };
+  return std::ranges::none_of(replicas, leads) &&
+         std::ranges::any_of(replicas, [&](NodeId id) { return survey.why_silent(id) == kRevoked; });
+}
+
 class Status final : public OperatorCommand {
  public:
   Usage usage() override {
@@ -31,7 +42,7 @@ class Status final : public OperatorCommand {
     const Cluster cluster = HELIO_TRY(cluster_.load());
     Survey survey = status_survey(all_nodes_of(cluster));
     HELIO_TRY(conduct(cluster, survey));
-    if (const auto member = is_locked_out(cluster, survey) ? as_member_to_read(cluster) : std::nullopt) {
+    if (const auto member = hides_a_replica(cluster, survey) ? as_member_to_read(cluster) : std::nullopt) {
       survey = status_survey(all_nodes_of(cluster));
       HELIO_TRY(conduct(*member, survey));
     }

@@ -31,7 +31,7 @@ void KeptKeyring::open(const KeptRecord& record) {
   damaged_ = !read;
   if (damaged_)
     log_line(name_of(KeptPart::kKeyring),
-             "is damaged, so only viewers get in until a replica has told it anew");
+             "is damaged, so no client gets in until a replica has told it anew");
   put_in_force();
 }
 
@@ -67,10 +67,7 @@ void KeptKeyring::await(const std::function<bool(const Keyring&)>& test, Duratio
 void KeptKeyring::put_in_force() {
   Keyring keyring = held_.in_force();
   keyring.revoke(keyring.term, also_refused_);
-  if (damaged_) {
-    std::erase_if(keyring.credentials,
-                  [](const NamedCredential& each) { return each.holder != Requester{Credential::kViewer}; });
-  }
+  if (damaged_) keyring.credentials.clear();
   const std::scoped_lock lock(mutex_);
   current_ = std::make_shared<const Keyring>(std::move(keyring));
   changed_.notify_all();

@@ -14,7 +14,7 @@ namespace heliostat {
 // rest belongs to the runtime's thread.
 class KeptKeyring {
  public:
-  // If the record is damaged, only the folder's viewer gets in until a replica's word arrives.
+  // If the record is damaged, no client gets in until a replica's word arrives.
   void open(const KeptRecord& record);
   // Says whether held() has changed.
   bool take(const HeldKeyring& news, HeldKeyring::Trust trust);

@@ -64,9 +64,10 @@ bool KeyringExchange::grants(NodeId from, NodeId to) const {
   return from.role != Role::kClient && to.role == Role::kSwitch && !steered(to);
 }
 
+// Revocations go back along every way by which the keyring comes, so any process's can reach a replica.
 bool KeyringExchange::tells(NodeId from, NodeId to) const {
   if (from.role == Role::kClient) return false;
-  return grants(from, to) || to.role == Role::kController || to.role == Role::kCollector;
+  return grants(from, to) || grants(to, from) || to.role == Role::kController || to.role == Role::kCollector;
 }
 
 // No bytes ask the peer for its keyring.

@@ -31,11 +31,11 @@ TEST_F(KeptKeyrings, AReplayOfTheLogBringsBackNothingThatWasRevoked) {
   EXPECT_TRUE(*restarted_.current() == only_ana_.keyring);
 }
 
-TEST_F(KeptKeyrings, ADamagedFileLetsInOnlyViewersUntilALeadersWordArrives) {
+TEST_F(KeptKeyrings, ADamagedFileLetsInNobodyUntilALeadersWordArrives) {
   restarted_.open({.damaged = true});
   restarted_.take(with_ana_, kDecides);
   EXPECT_EQ(restarted_.current()->find({Credential::kOperator}), nullptr);
-  EXPECT_NE(restarted_.current()->find({Credential::kViewer}), nullptr);
+  EXPECT_EQ(restarted_.current()->find({Credential::kViewer}), nullptr);
   EXPECT_TRUE(restarted_.held().keyring.revocations().empty());
   with_ana_.led = true;
   restarted_.take(with_ana_, kDecides);

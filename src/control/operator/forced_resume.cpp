@@ -105,9 +105,9 @@ Result<> check_none_out_of_reach(std::span<const NodeId> replicas, const Survey&
   for (const NodeId replica : replicas) {
     if (!survey.was_turned_away_by(replica)) continue;
     return failed(
-        "controller {} is running, and may be taking writes, but cannot be talked to from here: {}. Give "
-        "every "
-        "machine the same version, fabric.toml and cluster, or else switch that controller off",
+        "controller {} is running, and may be taking writes, but cannot be talked to from here: {}. Ask "
+        "again on its machine, with no token. Give every machine the same version, fabric.toml and cluster, "
+        "or else switch that controller off",
         replica.index, survey.why_silent(replica));
   }
   return {};
