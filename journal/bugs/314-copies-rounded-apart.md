@@ -11,6 +11,6 @@ That was so for records of 10 ms to 4 s.
 
 Aligning unnamed records too merged two exporters that cut a steady flow a second apart, and was undone.
 
-**Cost.** Two equal records on successive whole seconds now need `--repeats`. `AStoppedClockIsWrongEvenInMostRecords` had such a pair by chance, and now has two counts.
+**Cost.** Two equal records on successive whole seconds now need `--repeats`, unless [other records settle it](372-equal-seconds-of-a-stream-taken-for-copies.md). `AStoppedClockIsWrongEvenInMostRecords` had such a pair by chance, and now has two counts.
 
 **Test.** `ACopyWhoseStartIsRoundedToTheNextSecondCountsOnce`. `tests/trace/known_traffic.h` no longer leaves such recordings out, and can start every connection as a second ends. Of 20,000 of those, 217 were wrong before this fix and those of [262](262-import-guessed-unnamed-exporters.md), and 6 are now.

@@ -100,6 +100,28 @@ TEST_F(KnownTrafficTest, ACopyWhoseStartIsRoundedToTheNextSecondCountsOnce) {
   }
 }
 
+TEST_F(KnownTrafficTest, EqualSecondsOfAStreamAreNoCopies) {
+  const auto expect_all_bytes = [&](double seconds, const std::vector<int>& counts, int copies) {
+    std::string text = "ts,td,pr,sa,sp,da,dp,ibyt,ra\n";
+    Bytes sent;
+    for (int start = 1'700'000'000; const int count : counts) {
+      for (int copy = 0; copy < copies; ++copy)
+        text += fmt::format("{},{},6,10.0.1.1,5,10.0.2.1,443,{},192.0.2.1\n", start, seconds, count);
+      sent += Bytes(count);
+      ++start;
+    }
+    import_rows(ImportFormat::kNfdump, text);
+    EXPECT_EQ(report_.kept.bytes, sent) << counts.size() << " records, " << copies << " of each";
+  };
+  for (const auto repeats : {std::optional<Repeats>(), std::optional(Repeats::kSkip)}) {
+    options_ = {.map = map_, .repeats = repeats};
+    for (const int copies : {1, 2}) {
+      expect_all_bytes(1.01, std::vector(200, 1500), copies);
+      expect_all_bytes(1.0, {1000, 2000, 2000, 3000}, copies);
+    }
+  }
+}
+
 TEST_F(KnownTrafficTest, ASampledCounterWrapsBeforeItsRateIsApplied) {
   options_ = {.map = map_, .counters = Counters::kTotals};
   const std::string text = goflow2_line({.duration = 60s, .bytes = 4'000'000'000, .sampling_rate = 10}) +

@@ -14,24 +14,41 @@ bool is_identical(const Sighting& a, const Sighting& b) {
   return a.row.start == b.row.start && a.end() == b.end() && a.row.bytes == b.row.bytes;
 }
 
-// The two starts of a record that was exported twice may be rounded to different seconds. `equals` differ
-// only in their starts, and are in order of those. Returns one that may as well follow the one before it.
-const Sighting* align_rounded_copies(std::span<Sighting> equals, std::optional<Repeats> repeats) {
-  const Sighting* in_doubt = nullptr;
-  for (auto first = equals.begin(); first != equals.end();) {
-    auto last = std::adjacent_find(first, equals.end(), [](const Sighting& a, const Sighting& b) {
-      return b.row.start > a.row.start + 1s;
+auto likeness(const Sighting& each) { return std::tuple(each.observer, each.row.duration, each.row.bytes); }
+
+std::int64_t seconds_between_starts(std::span<const Sighting> row) {
+  return (row.back().row.start - row.front().row.start) / 1s;
+}
+
+// Calls `take` with each row of equal records that start on one second, or on successive ones.
+void for_each_row_of_equals(std::span<Sighting> in_order, auto&& take) {
+  while (!in_order.empty()) {
+    const auto last = std::ranges::adjacent_find(in_order, [](const Sighting& a, const Sighting& b) {
+      return likeness(a) != likeness(b) || b.row.start > a.row.start + 1s;
     });
-    const std::span row(first, last == equals.end() ? last : last + 1);
-    first += std::ssize(row);
-    const Duration from = row.front().row.start;
-    const std::int64_t steps = (row.back().row.start - from) / 1s;
-    // Three or more that fit one after another are a stream's.
-    const bool may_follow = row.front().row.duration * steps < 1s * (steps + 1);
-    if (steps == 0 || (may_follow && (steps > 1 || repeats == Repeats::kKeep))) continue;
-    if (may_follow && !repeats) in_doubt = &row.back();
-    for (Sighting& each : row) each.row.start -= (each.row.start - from) % 2s;
+    const std::span row(in_order.begin(), last == in_order.end() ? last : last + 1);
+    in_order = in_order.subspan(row.size());
+    if (row.front().row.duration > 0s) take(row);  // Samples are alike by chance.
   }
+}
+
+// The two starts of a record that was exported twice may be rounded to different seconds. Takes the records
+// of one exporter, and returns one that may as well follow the one before it.
+const Sighting* align_rounded_copies(std::span<Sighting> records, std::optional<Repeats> repeats) {
+  std::int64_t copies = 0;  // Of each record, if those that keep to one second show it.
+  for_each_row_of_equals(records, [&](std::span<Sighting> row) {
+    if (seconds_between_starts(row) == 0) copies = std::max(copies, std::ssize(row));
+  });
+  const Sighting* in_doubt = nullptr;
+  for_each_row_of_equals(records, [&](std::span<Sighting> row) {
+    const std::int64_t steps = seconds_between_starts(row);
+    const bool may_follow = row.front().row.duration < (steps > 1 ? 1500ms : 2000ms);
+    const bool is_stream = steps > 1 || (copies > 0 && std::ssize(row) >= 2 * copies);
+    if (steps == 0 || (may_follow && (is_stream || repeats == Repeats::kKeep))) return;
+    if (may_follow && !repeats) in_doubt = &row.back();
+    const Duration from = row.front().row.start;
+    for (Sighting& each : row) each.row.start -= (each.row.start - from) % 2s;
+  });
   return in_doubt;
 }
 
@@ -40,19 +57,15 @@ std::optional<RecordInDoubt> align_rounded_starts(std::span<Sighting> records,
                                                   std::optional<Repeats> repeats) {
   const auto is_whole = [](const Sighting& each) { return each.has_ports() && each.row.start % 1s == 0s; };
   if (!std::ranges::all_of(records, is_whole)) return std::nullopt;
-  const auto likeness = [](const Sighting& each) {
-    return std::tuple(each.observer, each.row.duration, each.row.bytes);
-  };
   std::ranges::sort(records, {}, [&](const Sighting& each) {
     return std::tuple(likeness(each), each.row.start, each.row.line);
   });
   std::optional<RecordInDoubt> doubt;
   while (!records.empty()) {
-    const std::span<Sighting> equals =
-        std::ranges::equal_range(records, likeness(records.front()), {}, likeness);
-    records = records.subspan(equals.size());
-    if (equals.front().row.duration == 0s) continue;  // Samples are alike by chance.
-    const Sighting* record = align_rounded_copies(equals, repeats);
+    const std::span<Sighting> own =
+        std::ranges::equal_range(records, records.front().observer, {}, &Sighting::observer);
+    records = records.subspan(own.size());
+    const Sighting* record = align_rounded_copies(own, repeats);
     if (record != nullptr && !doubt) doubt = {RecordInDoubt::Kind::kRepeat, record->row};
   }
   return doubt;
