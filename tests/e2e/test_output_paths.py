@@ -316,3 +316,29 @@ def test_a_comparison_that_fails_keeps_the_earlier_one_whole(binary, heliostat, 
     heliostat("report", "c", "--out", "earlier.html")
     heliostat(*FOLDER_COMMANDS["compare"], "--out", "c")
     assert files_in(tmp_path / "c").keys() == earlier.keys()
+
+
+@pytest.mark.parametrize("command, name", [("rehearse", "settings.toml"), ("compare", "settings.toml"),
+                                           ("compare", "1/settings.toml")])
+@pytest.mark.parametrize("had_results", [True, False])
+def test_a_file_that_is_edited_during_a_run_is_set_aside(binary, heliostat, tmp_path, command, name, had_results):
+    heliostat("trace", "generate", "drift", "--tors", 32, "--seconds", 2, "--out", "t.csv")
+    words = [command, "--trace", "t.csv", "--tors", "32", "--policy", "adaptive", "--threads", "1", "--out", "c"]
+    if had_results:
+        heliostat(*words)
+
+    def stopped_in_mid_run():
+        process.send_signal(signal.SIGSTOP)
+        os.waitpid(process.pid, os.WUNTRACED)
+        return list(tmp_path.rglob("*.partial-*")) or process.send_signal(signal.SIGCONT)
+
+    with subprocess.Popen([binary, *words], cwd=tmp_path) as process:
+        try:
+            wait_until(stopped_in_mid_run)
+            with (tmp_path / "c" / name).open("a") as file:
+                file.write("# Mine\n")
+        finally:
+            process.send_signal(signal.SIGCONT)
+    assert process.returncode == 0
+    assert [str(file.relative_to(tmp_path / "c")) for file in tmp_path.rglob("*.earlier")] == [f"{name}.earlier"]
+    assert (tmp_path / "c" / f"{name}.earlier").read_text().endswith("# Mine\n")

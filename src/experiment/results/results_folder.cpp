@@ -192,8 +192,26 @@ Result<> ResultsFolder::make_room_for_log() {
   return write_list(path_, listed_);
 }
 
+void ResultsFolder::spare_edits() {
+  const EarlierRun present(path_);
+  std::error_code ignored;
+  std::erase_if(unproven_, [](const fs::path& file) { return !is_present(file); });
+  for (const KnownFile& file : known_files()) {
+    const fs::path path = path_ / file.name;
+    const bool will_write = std::ranges::count(to_list_, file.name) > 0;
+    const bool would_go =
+        std::ranges::count(earlier_, path) > 0 ||
+        (will_write && !is_written_in_place(file.name) && std::ranges::count(unproven_, path) == 0);
+    if (!would_go || !fs::is_regular_file(path, ignored) || present.origin_of(file) == FileOrigin::kOurs)
+      continue;
+    std::erase(earlier_, path);
+    if (will_write) unproven_.push_back(path);
+  }
+}
+
 Result<> ResultsFolder::clear() {
   if (cleared_) return {};
+  spare_edits();
   for (const fs::path& file : unproven_) HELIO_TRY(set_aside(file));
   for (const fs::path& file : earlier_) {
     std::error_code error;

@@ -47,6 +47,9 @@ class ResultsFolder {
   Result<> adopt_draft();
 
  private:
+  // Files that were edited or added since the claim are to be set aside, if they are in the way.
+  void spare_edits();
+
   std::filesystem::path path_;
   Descriptor lock_;
   std::vector<std::filesystem::path> earlier_;
