@@ -87,6 +87,14 @@ def test_the_best_candidate_does_not_neglect_the_needs_that_begin_with_the_trace
     assert play("compare", rows, "--policy", "adaptive", schedule=plan((400_000, 48, [9, 0])))["best"] == "adaptive"
 
 
+def test_slower_links_do_not_win_by_having_other_needs(play, tmp_path):
+    """Only the brief row is a need at 400 Gb/s, and much of it passes in the dark time."""
+    (tmp_path / "slow.toml").write_text("link_gbps = 100\n")
+    (tmp_path / "fast.toml").write_text("link_gbps = 400\n")
+    rows = [(1000, 0, 1, 12_500_000_000, 1_000_000), (1000, 2, 3, 2_250_000_000, 60_000)]
+    assert play("compare", rows, "--fabric", "slow.toml", "fast.toml")["tied"] != []
+
+
 def test_many_slow_rows_add_up(heliostat, play):
     score = play("rehearse", [(100_000, 0, 1, 11_250, 100_000)] * 60_000, "--policy", "none")["score"]
     assert (score["never_met"], score["direct_share"]) == (1, 0)

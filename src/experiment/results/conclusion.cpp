@@ -34,6 +34,7 @@ Json describe_setup(const Experiment& experiment, const Ending& ending) {
           {"tors", fabric.tors},
           {"hosts", experiment.layout.hosts},
           {"spines", spines},
+          {"link_gbps", static_cast<double>(fabric.link.value) / 1000},
           {"buffer_bytes", fabric.buffer.value},
           {"dark_ms", in_ms(fabric.demand_aware.shortest_dark())},
           {"trace_rows", experiment.trace.row_count()},

@@ -78,6 +78,8 @@ struct Measure {
   // Against a fabric that has fewer static or rotor spines, only a gap this large counts.
   std::optional<double> least_gap_in_trade;
 
+  // What makes a need depends on the speed of the links, so on these a slower fabric has another task.
+  [[nodiscard]] bool is_of_needs() const { return least_gap_in_trade.has_value(); }
   [[nodiscard]] bool behind(double own, double best, bool traded) const {
     const double gap = traded ? least_gap_in_trade.value_or(least_gap) : least_gap;
     return own > best + std::max(gap, best * least_gap_share);
@@ -90,6 +92,11 @@ bool has_fewer_lasting_spines(const Json& summary, const Json& other) {
   return std::ranges::any_of(std::array{"static", "rotor"}, [&](const char* kind) {
     return summary.at("setup").at("spines").value(kind, 0) < other.at("setup").at("spines").value(kind, 0);
   });
+}
+
+// Results before 0.6.0 do not say.
+bool has_slower_links(const Json& summary, const Json& other) {
+  return summary.at("setup").value("link_gbps", kNoGap) < other.at("setup").value("link_gbps", 0.0);
 }
 
 constexpr std::array kMeasures = {
@@ -131,6 +138,8 @@ std::optional<Defeat> narrow(std::vector<std::size_t>& field, const Measure& mea
   std::vector<Defeat> defeats;
   for (const std::size_t each : field) {
     const auto winner = std::ranges::find_if(best_first, [&](std::size_t i) {
+      if (measure.is_of_needs() && has_slower_links(*entrants[i].summary, *entrants[each].summary))
+        return false;
       return measure.behind(value(each).value_or(0), value(i).value_or(0),
                             has_fewer_lasting_spines(*entrants[i].summary, *entrants[each].summary));
     });
