@@ -16,7 +16,7 @@ The recorder asks every second, and when the trace ends. `setup.policy` lists th
 
 ## Cost
 
-One status request a second to each replica while a standing cluster is recorded. A change that is undone within a second can be missed.
+One status request a second to each replica while a standing cluster is recorded. A change that was undone within a second could be missed: [bug 375](375-brief-drain-or-policy-not-recorded.md).
 
 ## Test
 

@@ -8,6 +8,6 @@
 
 **Fix.** Both draw a warning. Such drains are in `setup.drained_later`, and `crosscheck` refuses them.
 
-**Cost.** None. Drains are read once a second, so a shorter one can still pass unseen.
+**Cost.** None. Drains were read once a second, so a shorter one could pass unseen: [bug 375](375-brief-drain-or-policy-not-recorded.md).
 
 **Test.** `test_a_recording_names_a_pause_and_a_drain_that_come_during_it` in `tests/e2e/test_record.py`.

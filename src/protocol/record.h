@@ -163,6 +163,7 @@ struct Record {
   bool ready = false;    // Has all its sessions, or its leader, and can do its job.
   bool leading = false;  // Not if the switches refuse it, since its term may be above the true leader's.
   bool planning_paused = false;
+  std::uint64_t revision = 0;  // From a replica: rises with each request of an operator that takes effect.
   Token term;
   Epoch applied;  // By a demand-aware switch.
   Ledger ledger;

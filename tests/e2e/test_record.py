@@ -157,3 +157,21 @@ def test_a_recording_names_a_pause_and_a_drain_that_come_during_it(heliostat, st
     assert {"automatic planning was paused for part of the run", "drained during the run: spine 5"} <= set(
         kept_promises(tmp_path / "r")["warnings"])
     assert "drained" in heliostat("crosscheck", "--trace", "t.csv", "--results", "r", status=2).stderr
+
+
+def test_a_recording_names_drains_and_policies_that_last_under_a_second(heliostat, start, tmp_path):
+    (tmp_path / "t.csv").write_text("start_us,src,dst,bytes,duration_us\n1000,0,1,150000000000,12000000\n")
+    settings = heliostat("fabric", "show", "heliostat-cluster/fabric.toml").stdout
+    replay = start("replay", "t.csv", "--out", "r")
+    show = ["schedule", "show", "--json"]
+    wait_until(lambda: any(each["lit"] for each in json.loads(heliostat(*show).stdout)["spines"]))
+    for policy in ["greedy", "none", "helios", "adaptive"]:
+        (tmp_path / "new.toml").write_text(settings.replace('policy = "adaptive"', f'policy = "{policy}"'))
+        heliostat("fabric", "apply", "new.toml")
+        time.sleep(0.3)
+    heliostat("drain", "--spine", 5)
+    time.sleep(0.3)
+    heliostat("undrain", "--spine", 5)
+    assert replay.wait() == 0
+    setup = kept_promises(tmp_path / "r")["setup"]
+    assert (setup["policy"], setup["drained_later"]) == ("adaptive, greedy, none, helios, adaptive", ["spine 5"])

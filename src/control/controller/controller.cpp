@@ -475,6 +475,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
                   .ready = raft_.trusted() && raft_.leader().has_value(),
                   .leading = leads() && !leader_->quorum.superseded(now),
                   .planning_paused = state_.facts().paused,
+                  .revision = state_.facts().revision,
                   .term = raft_.term(),
                   .row_ages = demand_.row_ages(),
                   .guesses = demand_.guess_totals()};

@@ -58,6 +58,8 @@ class PollingRunner final : public ExperimentRunner {
     const std::optional<Arrival> arrival = poller_.receive(now, from, *record);
     if (!arrival) return;
     members_.take(*record);
+    // A drain or a setting may be undone before the next regular status.
+    if (record->leading && std::exchange(revision_, record->revision) != record->revision) next_status_ = now;
     if (phase_ == Phase::kClosing && from.role == Role::kSwitch)
       return recorder_.take_stages(now, from, *arrival, *record);
     if (from.role == Role::kTor && record->host)
@@ -368,6 +370,7 @@ class PollingRunner final : public ExperimentRunner {
   FaultInjector faults_;
   DrainSender drains_;
   Time next_status_ = kLongAgo;
+  std::uint64_t revision_ = 0;  // The leader's.
   std::set<NodeId> may_be_off_;
   OutageWatch outages_;
   SettingsWatch settings_;
