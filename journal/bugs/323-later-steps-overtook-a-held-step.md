@@ -14,7 +14,9 @@ Waiting for the whole target to be reached would be simpler, but it stays open f
 
 **Cost.** A step that takes over 80 ms to roll out moves the later ones. That includes one that waits for its period in a rollout by whole spines.
 
-**Still open.** The log forgets a schedule's steps once the last has joined the target. So a leader that is elected while the last step waits cannot tell which circuits the earlier ones built, and does not hold it for them.
+**Elections.** The log forgets a schedule's steps once the last has joined the target. A leader that is elected while that step waits takes the earlier steps' circuits from the wiring that is kept for a rollback.
+
+**Still open.** That tells it nothing if planning went on, or if another schedule has come since. Nor does a leader hold the step for a circuit that goes dark after another schedule has come.
 Keeping the steps until the target is reached would change the stored state.
 
 **Tests.** `StepBehindTraffic` in `tests/sim/waiting_steps_test.cpp`, where the open case is expected to fail. Both forms of the tester's script pass.

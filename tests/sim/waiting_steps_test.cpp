@@ -83,9 +83,7 @@ TEST_P(StepBehindTraffic, KeepsACircuitWhoseReplacementHasGoneDarkMeanwhile) {
 
 TEST_P(StepBehindTraffic, KeepsItAsTheLastStepToo) {
   lose_the_replacement({});
-  if (!GetParam()) return expect_removal_only_once_it_is_back();
-  // Expected to fail: what is left of bug 323. The log forgets a schedule's steps once the last has begun.
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(lit(4), ElementsAre(circuit(4, 0, 1))), "lit(4)");
+  expect_removal_only_once_it_is_back();
 }
 
 using WithheldStep = StepBehindTraffic;
@@ -98,6 +96,22 @@ TEST_P(WithheldStep, OutlastsAnotherScheduleUntilACancel) {
   EXPECT_EQ(outcome_of(ApplySchedule{}), Outcome::kDone);
   EXPECT_EQ(outcome_of(connect(circuit(4, 8, 10))), Outcome::kDone);
   EXPECT_THAT(lit(4), Contains(circuit(4, 0, 1)));
+}
+
+TEST_P(WithheldStep, OutlastsAnElection) {
+  lose_the_replacement({});
+  simulator_.kill(leader().first);
+  wait(2s);
+  expect_removal_only_once_it_is_back();
+}
+
+// Expected to fail: what is left of bug 323. A new leader knows only what the last schedule has built.
+TEST_P(WithheldStep, OutlastsAnotherScheduleAndThenAnElection) {
+  lose_the_replacement({});
+  ASSERT_EQ(outcome_of(connect(circuit(4, 8, 9))), Outcome::kCommitted);
+  simulator_.kill(leader().first);
+  wait(2s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(lit(4), Contains(circuit(4, 0, 1))), "lit(4)");
 }
 
 TEST_P(WithheldStep, OutlastsARestartOfItsOwnSwitch) {

@@ -22,6 +22,7 @@ SchedulePlayer::SchedulePlayer(const Fabric& fabric, const CommittedState& state
       deliveries_(state, switches),
       made_(state, switches) {
   const std::optional<RunningSchedule>& running = state.facts().schedule;
+  inherits_target_ = !running && state.has_target();
   if (!running) return;
   start_ = heard_at - running->elapsed;
   next_step_ = running->next_step;
@@ -35,7 +36,7 @@ void SchedulePlayer::begin(Time now, const ScheduleEntry& entry) {
   logged_at_ = entry.proposed_at;
   note_commit_time(now - entry.proposed_at);
   next_step_ = unlit_from_ = recalled_ = 0;
-  interrupted_ = held_ = inherited_ = false;
+  interrupted_ = held_ = inherited_ = inherits_target_ = false;
   std::ranges::fill(stages_, std::nullopt);
   waits_for_.reset();
   deliveries_.clear();
@@ -54,6 +55,25 @@ bool SchedulePlayer::recall_steps() {
     work += 1 + step.changes.size();
   }
   return recalled_ == next_step_;
+}
+
+// The log forgets a schedule's steps once the last has joined the target. But unless planning went on, the
+// earlier ones built whatever else differs from the wiring that is kept for a rollback.
+void SchedulePlayer::recall_ended_schedule(Time now) {
+  const CommittedFacts& facts = state_.facts();
+  if (!facts.paused || facts.history.points.empty()) return;
+  const Schedule before = schedule_for(facts.history.points.back().ports.table(), state_.fabric());
+  Stage built;
+  for (const auto& [spine, src, earlier] : before.steps.front().stage.changes) {
+    const TorId dst = state_.wiring()[spine].dst_of(src);
+    if (dst != kNoTor && dst != earlier && !state_.target_of(spine, src))
+      built.changes.push_back({spine, src, dst});
+  }
+  if (built.changes.empty()) return;
+  made_.add(built);
+  made_.age();
+  unlit_from_ = 1;
+  deliveries_.add(now, 0s, state_.target(), StepDeliveries::Kind::kInherited);
 }
 
 void SchedulePlayer::follow_deliveries(Time now) {
@@ -152,6 +172,7 @@ bool SchedulePlayer::withholds_target(Time now) {
   const auto is_dark = [&](const Circuit& circuit) {
     return state_.wiring().has(circuit) && !switches_.lit(circuit);
   };
+  if (std::exchange(inherits_target_, false)) recall_ended_schedule(now);
   if (state_.has_target() && withholds_for_ && is_dark(*withholds_for_)) return true;
   const bool withheld = std::exchange(withholds_for_, std::nullopt).has_value();
   if (unlit_from_ == 0 || !state_.has_target() || (!withheld && now < withhold_due_)) return false;

@@ -48,6 +48,7 @@ class SchedulePlayer {
   };
 
   bool recall_steps();
+  void recall_ended_schedule(Time now);
   void follow_deliveries(Time now);
   void take_effect(Time now, const Proposed& entry, std::span<const Change> changes,
                    StepDeliveries::Kind kind);
@@ -77,6 +78,7 @@ class SchedulePlayer {
   std::deque<Proposed> in_flight_;
   std::deque<std::optional<Proposed>> stages_;  // The planner's in flight. Empty if one carries no step.
   bool inherited_ = false;  // The last step was an earlier leader's, which may not have seen it through.
+  bool inherits_target_ = false;          // Of a schedule that has no step left.
   std::optional<Duration> usual_commit_;  // The quickest that this leader has seen.
 
   std::uint64_t unlit_from_ = 0;
