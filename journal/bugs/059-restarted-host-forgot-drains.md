@@ -16,6 +16,13 @@ no circuit until a leader has repeated the orders. `status` names a host that ca
 A host that no leader has spoken to takes circuits only from those switches. Withholding all circuits would also be safe, but would cost a new host its circuits whenever the collectors are away.
 That costs a byte in each message from a switch, and one write at a host's first start. A new host gets no circuit while there is no leader.
 
-**What is left.** Such a host, if emulated, uses drained static and rotor parts until it reaches a collector. It must forward without a controller, and nothing else can tell it.
+**Static and rotor parts.** Such a host, if emulated, still used those until it reached a collector. It must forward without a controller, so it cannot wait for one, and a first start looks the same.
+I had thought that nothing else could tell it, but the other hosts know. Each message between a host and a spine now names the version of the sender's drains, and carries them if the other end has older ones
+and asks. Spines always ask, and a host asks until it has orders of its own. It does not use a spine whose newer drains have yet to come. A spine counts a host as reachable only once that host has heard it,
+so a restarted spine has the drains before it offers a path to any host that knows them.
 
-**Tests.** `tests/sim/lasting_drains_test.cpp`, `tests/tor/order_keeper_test.cpp`, `SlowTorAgent.ReportsADrainInUseUntilItIsOnDisk`. `LastingDrains.AHostThatHasLostItsFolderKeepsOffDrainedRotors` is expected to fail.
+That costs 18 bytes in each such message, and a copy of the drains from each host to each spine for one round trip after a change.
+
+**Limit.** If no host that knows the drains has been heard by any spine since that spine's start, and no collector is in reach, nothing that the host can reach knows them. That is a first start, and it forwards.
+
+**Tests.** `tests/sim/lasting_drains_test.cpp`, `tests/tor/order_keeper_test.cpp`, `SlowTorAgent.ReportsADrainInUseUntilItIsOnDisk`.

@@ -22,6 +22,21 @@ struct HostOrders {
   [[nodiscard]] DrainSet closed() const { return drains.without(waiting); }
 };
 
+// As in HostOrders.
+struct DrainsVersion {
+  Token term;
+  std::uint64_t count = 0;
+
+  friend auto operator<=>(const DrainsVersion&, const DrainsVersion&) = default;
+};
+
+// What one end of an emulated link knows of the drains.
+struct DrainNews {
+  DrainsVersion version;
+  bool asks = false;  // For newer ones.
+  std::optional<DrainSet> drains;
+};
+
 // Drains are named by a bit each, which every 64th shares.
 constexpr std::uint64_t drain_bit(std::size_t index) { return std::uint64_t{1} << (index % 64); }
 inline constexpr std::uint64_t kEveryDrain = ~std::uint64_t{0};

@@ -12,6 +12,7 @@
 #include "base/units.h"
 #include "protocol/flow_id.h"
 #include "protocol/grant.h"
+#include "protocol/host_orders.h"
 #include "protocol/ledger.h"
 #include "protocol/link_loads.h"
 
@@ -266,6 +267,7 @@ struct Frames {
   Time sent_at;
   // Sorted. From a host: those that it cannot use. From a spine: those that no host which it reaches can use.
   std::vector<SpineId> silent_spines;
+  DrainNews drain_news;
 
   [[nodiscard]] bool well_formed() const {
     return sender != Incarnation() && is_plausible(sent_at) && std::ranges::is_sorted(silent_spines);

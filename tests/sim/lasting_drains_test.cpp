@@ -58,14 +58,46 @@ TEST_F(LastingDrains, ARestartedHostKeepsOffDrainedRotors) {
   EXPECT_EQ(during(500ms).by_rotor, Bytes());
 }
 
-// Expected to fail: what is left of bug 59.
 TEST_F(LastingDrains, AHostThatHasLostItsFolderKeepsOffDrainedRotors) {
   for (const int id : {2, 3}) ASSERT_EQ(drain(id), Outcome::kDone);
   simulator_.replace_disk(host(0), {});
   restart_out_of_the_collectors_reach(host(0));
   send_everywhere();
   const Fate fate = during(500ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(fate.by_rotor, Bytes()), "by_rotor");
+  EXPECT_GT(fate.delivered, Bytes());
+  EXPECT_EQ(fate.by_rotor, Bytes());
+}
+
+TEST_F(LastingDrains, ItDoesSoFromItsStartWithNoControllerAndRestartedSpines) {
+  for (const int id : {2, 3}) ASSERT_EQ(drain(id), Outcome::kDone);
+  for (const NodeId id : replicas_) simulator_.kill(id);
+  send_everywhere();
+  simulator_.replace_disk(host(0), {});
+  for (int id = 0; id < 6; ++id) simulator_.restart(spine(id));
+  simulator_.restart(host(0));
+  EXPECT_EQ(during(1s).by_rotor, Bytes());
+  send_everywhere();
+  expect_no_loss_once_noticed();
+}
+
+TEST_F(LastingDrains, ItHearsOfAnUndrainFromTheSpinesToo) {
+  for (const int id : {2, 3}) ASSERT_EQ(drain(id), Outcome::kDone);
+  simulator_.replace_disk(host(0), {});
+  restart_out_of_the_collectors_reach(host(0));
+  for (const int id : {2, 3}) outcome_of(SetDrained{{.spine = SpineId(id)}, false});
+  send({{0, 1, gbps(80)}, {0, 2, gbps(80)}, {0, 5, gbps(80)}});
+  EXPECT_GT(during(500ms).by_rotor, Bytes());
+}
+
+TEST_F(LastingDrains, HostsThatHaveAllLostTheirFoldersForwardWithNoController) {
+  for (const NodeId id : replicas_) simulator_.kill(id);
+  for (int id = 0; id < 4; ++id) {
+    simulator_.replace_disk(host(id), {});
+    simulator_.restart(host(id));
+  }
+  wait(1s);
+  send_everywhere();
+  expect_no_loss_once_noticed();
 }
 
 TEST_F(LastingDrains, ADrainedHostCountsAsOffOnlyIfTheSpinesDoNotHearIt) {

@@ -16,6 +16,8 @@ SpineLinks::SpineLinks(const Site& site, HostId host, Incarnation boot, Ledger& 
 
 bool SpineLinks::admit(Time now, SpineId spine, Frames& frames) {
   if (!links_.admit(now, FrameLinks::Peer(spine.value), frames)) return false;
+  DrainRelay& relay = links_.relay();
+  if (relay.hear(spine.value, frames.drain_news)) set_drains(now, relay.drains());
   if (!drain_use_.drains().empty()) drain_use_.note(now, spine, frames.traffic);
   Spine& known = spines_[spine];
   // What has waited for us to wake says nothing of the clocks.
@@ -32,7 +34,8 @@ bool SpineLinks::admit(Time now, SpineId spine, Frames& frames) {
   }
   // A link that works one way only is of no use.
   known.misses_us = std::ranges::count(known.quiet_hosts, host_) > 0;
-  if (!known.misses_us) known.usable_until = now + site_.fabric.control.quiet_after;
+  if (!known.misses_us && !relay.awaits(spine.value))
+    known.usable_until = now + site_.fabric.control.quiet_after;
   if (reach_changed_ || failures_.down(spine)) next_sweep_ = kLongAgo;
   return true;
 }
@@ -41,6 +44,11 @@ void SpineLinks::disconnected(SpineId spine) {
   links_.close(FrameLinks::Peer(spine.value));
   spines_[spine] = {};
   next_sweep_ = kLongAgo;
+}
+
+void SpineLinks::follow(Time now, const HostOrders& orders) {
+  links_.relay().follow(orders);
+  set_drains(now, orders.drains);
 }
 
 void SpineLinks::set_drains(Time now, const DrainSet& drains) {

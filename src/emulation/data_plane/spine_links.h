@@ -16,8 +16,8 @@ class SpineLinks final : public UplinkPorts {
   // Returns whether the message's traffic may be taken.
   bool admit(Time now, SpineId spine, Frames& frames);
   void disconnected(SpineId spine);
-  // Takes effect at the next sweep.
-  void set_drains(Time now, const DrainSet& drains);
+  // Takes effect at the next sweep. Until the first call, the drains are those that the spines tell of.
+  void follow(Time now, const HostOrders& orders);
   [[nodiscard]] std::uint64_t drains_in_use() const {
     return drains_ignored_ ? kEveryDrain : drain_use_.in_use();
   }
@@ -46,6 +46,7 @@ class SpineLinks final : public UplinkPorts {
     ClockOffset clock;
   };
 
+  void set_drains(Time now, const DrainSet& drains);
   bool find_failures(Time now);
   bool find_broken_links();
   [[nodiscard]] bool drains_cut_pairs_off() const;

@@ -99,7 +99,7 @@ Time Emulator::follow_agent() {
 void Emulator::follow_orders(Time now) {
   const OrderProgress before = progress_;
   for (const HostOrders& orders : channel_.orders.take()) {
-    links_.set_drains(now, orders.drains);
+    links_.follow(now, orders);
     progress_.orders = orders.id;
   }
   progress_.drains_in_use = links_.drains_in_use();

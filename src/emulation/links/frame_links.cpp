@@ -16,7 +16,8 @@ FrameLinks::FrameLinks(const Site& site, Role peer_role, Incarnation boot, Ledge
       boot_(boot),
       ledger_(ledger),
       links_(calls() ? site.fabric.spine_count() : site.layout.hosts),
-      to_send_(links_.size()) {}
+      to_send_(links_.size()),
+      relay_(calls(), links_.size()) {}
 
 FrameLinks::Account& FrameLinks::account(Peer peer, Incarnation incarnation) {
   std::vector<Account>& accounts = links_[peer].accounts;
@@ -114,6 +115,7 @@ void FrameLinks::close(Peer peer, DropCause cause) {
     written_off_[cause] += open.sent - open.settled;
     open.settled = open.written_off = open.sent;
   }
+  relay_.forget(peer.value);
   links_[peer].peer = Incarnation();
   links_[peer].heard_at = kLongAgo;
   if (!calls()) links_[peer].sent_at = kLongAgo;  // Its silence from now on is no pause.
@@ -164,7 +166,8 @@ void FrameLinks::flush(Time now, std::span<const HostId> quiet_hosts, std::span<
                                               before.passed_on,
                                               before.written_off,
                                               now,
-                                              {silent_spines.begin(), silent_spines.end()}});
+                                              {silent_spines.begin(), silent_spines.end()},
+                                              relay_.news_for(peer.value)});
   });
   recent_.note(now, shown());
 }

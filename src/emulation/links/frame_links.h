@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/work_list.h"
+#include "emulation/links/drain_relay.h"
 #include "protocol/node.h"
 #include "protocol/recent_ledger.h"
 
@@ -52,6 +53,8 @@ class FrameLinks {
   [[nodiscard]] bool is_quiet(Time now, Peer peer) const {
     return now >= links_[peer].heard_at + control_.quiet_after;
   }
+
+  DrainRelay& relay() { return relay_; }
 
   // Sets what the record says of bytes, but for those held.
   void describe(Record& record) const;
@@ -107,6 +110,7 @@ class FrameLinks {
   RecentLedger recent_;
   IdVector<Peer, Link> links_;
   WorkList<Peer> to_send_;
+  DrainRelay relay_;
 };
 
 }  // namespace heliostat

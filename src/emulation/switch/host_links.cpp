@@ -10,6 +10,7 @@ constexpr Duration kWaitForMoreHosts = 10ms;
 
 bool HostLinks::admit(Time now, HostId host, Frames& frames) {
   if (!links_.admit(now, FrameLinks::Peer(host.value), frames)) return false;
+  links_.relay().hear(host.value, frames.drain_news);
   silent_to_[host] = std::move(frames.silent_spines);
   const bool was_deaf = deaf_[host];
   deaf_[host] = frames.unheard;
