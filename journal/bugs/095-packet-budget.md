@@ -56,9 +56,12 @@ So `cluster init` computes what those need if every row is full and always chang
 
 **Test.** `tests/e2e/test_packet_budget.py`.
 
+A growth by `fabric apply` is checked in the same way, over HTTP too, unless the present size does not fit either. It changes no setting by itself, since the leader would refuse that: the error names both remedies.
+`test_a_growth_beyond_the_packet_budget_is_refused_until_that_is_raised` shows it.
+
 ## Still open
 
 | Part | Why | Expected to fail |
 |---|---|---|
-| A budget or `stale_after_ms` that is lowered later, or ToRs that are added | Nothing checks again. Refusing at a node's start would keep existing clusters from starting | `UpdatePace.ABudgetTooSmallForFreshRowsIsKeptToo` |
+| A budget or `stale_after_ms` that is lowered later | They change by an edit and a restart, and not by `fabric apply`, so no command sees the change. Refusing at a node's start would keep existing clusters from starting | `UpdatePace.ABudgetTooSmallForFreshRowsIsKeptToo` |
 | Emulated traffic: the switch that runs the link model took over 50,000 packets a second, and hosts over 25,000 | The trace sets how many bytes those messages have each second, and it is not known when the cluster is laid out. If they fill more packets than the budget, a pace can only queue them without end or drop them. Either falsifies the run. Real ToRs send none | `BudgetedHost.EmulatedTrafficKeepsToTheBudgetToo` |

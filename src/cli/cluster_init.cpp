@@ -1,10 +1,10 @@
 #include "cli/cluster_option.h"
 #include "cli/fabric_options.h"
 #include "cli/refuse_pipe.h"
-#include "deploy/budget_fit.h"
 #include "deploy/new_mark.h"
 #include "deploy/placement.h"
 #include "deploy/shares.h"
+#include "runtime/cluster/budget_fit.h"
 #include "runtime/net/link_rules.h"
 
 namespace heliostat {

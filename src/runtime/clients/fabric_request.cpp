@@ -3,6 +3,7 @@
 #include <map>
 
 #include "fabric/fabric_file.h"
+#include "runtime/cluster/budget_fit.h"
 #include "runtime/cluster/equipment_files.h"
 
 namespace heliostat {
@@ -41,6 +42,7 @@ Result<ApplyFabric> fabric_request(const Cluster& cluster, const NextFabric& fil
                                exists(cluster.folder / kDevicesFileName, ignored))
     return bad_input("nothing was applied: only emulated ToRs can be added, on emulated switches");
   HELIO_TRY(check_losses_after_growth(cluster, next));
+  HELIO_TRY(check_budget_after_growth(cluster.site->fabric, next, cluster.packet_budget));
   if (!next.statics.matchings.empty() || !next.rotors.matchings.empty()) request.fabric_file = to_toml(next);
   return request;
 }

@@ -11,5 +11,7 @@ namespace heliostat {
 // `stale_after` until both fit, even if every ToR's row is full and always changing. It fails if the fabric
 // file, which may be empty, sets a lower value, or if none would do.
 Result<> fit_to_budget(Fabric& fabric, const std::filesystem::path& fabric_file, std::int64_t packet_budget);
+// Fails if they would not fit with more ToRs, unless they do not fit already.
+Result<> check_budget_after_growth(const Fabric& present, const Fabric& next, std::int64_t packet_budget);
 
 }  // namespace heliostat

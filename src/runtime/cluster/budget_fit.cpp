@@ -1,0 +1,80 @@
+#include "runtime/cluster/budget_fit.h"
+
+#include "fabric/toml_file.h"
+#include "protocol/message.h"
+
+namespace heliostat {
+namespace {
+
+constexpr std::int64_t kOrdinaryPacketBytes = 1448;  // At an MTU of 1,500.
+// Of the budget. The leader's other connections need the rest at their slowest.
+constexpr std::int64_t kUnslowedPercent = 80;
+constexpr Duration kMostStaleAfter = 2s;
+
+// One from every ToR.
+std::int64_t packets_of_full_rows(const Fabric& fabric) {
+  const auto bytes_with = [&](std::size_t count) {
+    DemandRow full;
+    full.pairs.resize(most_row_entries(fabric.demand_aware.spines));
+    std::string encoded;
+    encode_message(DemandUpdate{.rows = packed(std::vector(count, full))}, encoded);
+    return std::ssize(encoded);
+  };
+  const std::int64_t row_bytes = bytes_with(1) - bytes_with(0);
+  return 1 + (static_cast<std::int64_t>(fabric.tors) * row_bytes / kOrdinaryPacketBytes);
+}
+
+struct BudgetShortfall {
+  std::int64_t needed = 0;
+  std::optional<Duration> stale_after;  // The least with which the budget would do.
+};
+
+std::optional<BudgetShortfall> shortfall_of(const Fabric& fabric, std::int64_t packet_budget) {
+  if (packet_budget == 0) return std::nullopt;
+  const ControlSettings& control = fabric.control;
+  const std::int64_t rows = packets_of_full_rows(fabric);
+  // The longest waits are those of Pace and UpdatePace.
+  const std::int64_t heartbeats = static_cast<std::int64_t>(fabric.consensus.replicas - 1) * Duration(12s) /
+                                  fabric.consensus.election_timeout;
+  const auto budget_for = [&](Duration stale_after) {
+    const Duration round = std::max(control.report_period, (stale_after - control.report_period) / 2);
+    return 1 + ((heartbeats + 1 + rows * Duration(1s) / round) * 100 / kUnslowedPercent);
+  };
+  const std::int64_t needed = budget_for(control.stale_after);
+  if (needed <= packet_budget) return std::nullopt;
+  Duration enough = control.stale_after;
+  while (budget_for(enough) > packet_budget && enough <= kMostStaleAfter) enough += 1ms;
+  return BudgetShortfall{needed, enough <= kMostStaleAfter ? std::optional(enough) : std::nullopt};
+}
+
+std::string explain_shortfall(const BudgetShortfall& shortfall, const Fabric& fabric,
+                              std::int64_t packet_budget, std::string_view remedy) {
+  const std::optional<Duration> enough = shortfall.stale_after;
+  return fmt::format(
+      "{} packets a second are too few for a leader's heartbeats and the demand of {} ToRs. {} {} or more{}",
+      packet_budget, fabric.tors, remedy, shortfall.needed,
+      enough ? fmt::format(", or set control.stale_after_ms to {} or more", *enough / 1ms) : "");
+}
+
+}  // namespace
+
+Result<> fit_to_budget(Fabric& fabric, const std::filesystem::path& fabric_file, std::int64_t packet_budget) {
+  const std::optional<BudgetShortfall> shortfall = shortfall_of(fabric, packet_budget);
+  if (!shortfall) return {};
+  const TomlFile file =
+      HELIO_TRY(fabric_file.empty() ? TomlFile::parse("", "") : TomlFile::load(fabric_file));
+  if (!shortfall->stale_after || file.root()["control"]["stale_after_ms"].present())
+    return bad_input("{}", explain_shortfall(*shortfall, fabric, packet_budget, "Give --packet-budget"));
+  fabric.control.stale_after = *shortfall->stale_after;
+  return {};
+}
+
+Result<> check_budget_after_growth(const Fabric& present, const Fabric& next, std::int64_t packet_budget) {
+  const std::optional<BudgetShortfall> shortfall = shortfall_of(next, packet_budget);
+  if (!shortfall || shortfall_of(present, packet_budget)) return {};
+  return bad_input(
+      "nothing was applied: {}, and run `heliostat cluster restart` first",
+      explain_shortfall(*shortfall, next, packet_budget, "Set packet_budget in cluster.toml to"));
+}
+
+}  // namespace heliostat
