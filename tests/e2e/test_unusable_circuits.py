@@ -130,6 +130,27 @@ def test_a_sender_whose_carrier_needs_light_gets_its_circuit_where_it_receives(r
             racks.heliostat("schedule", "unpin", lit, 1, 0)
 
 
+def test_a_step_keeps_the_working_circuit_if_the_new_one_would_bring_no_ipv4(racks):
+    for name in ("static1", "far2", "far3"):
+        racks.run("ip", "link", "add", name, "up", "type", "veth", "peer", "name", f"far-{name}")
+        racks.run("ip", "link", "set", f"far-{name}", "up")
+    racks.run("sysctl", "net.ipv4.conf.ocs2.rp_filter=2")
+    sender = 'static_interfaces = ["static1"]\ncircuit_interfaces = ["far2", "far3"]'
+    tors = TORS.replace('"10.0.0.0/16"', '"10.0.0.0/16", "fd00::/32"').replace('socket = "1.sock"', sender)
+    (racks.folder / "heliostat-cluster/tors.toml").write_text(tors)
+    racks.heliostat("cluster", "restart", "tor:0", "tor:1")
+
+    def apply(*steps, options=()):
+        (racks.folder / "s.jsonl").write_text(schedule(*steps))
+        return racks.heliostat("schedule", "apply", "s.jsonl", *options, check=not options)
+
+    apply(connect(3, [1, 0]))
+    apply(connect(2, [1, 0]), {"at_us": 100_000, "spine": 3, "disconnect": [[1, 0]]}, options=("--timeout", 3))
+    assert racks.spines_of(1, 0) == {2, 3}
+    racks.run("sysctl", "net.ipv4.conf.ocs2.rp_filter=0")
+    wait_until(lambda: racks.spines_of(1, 0) == {2})
+
+
 @pytest.fixture
 def link_broken(rig, tmp_path):
     """Restarts the host of ToR 5 with an address for switch 7 at which nothing listens."""

@@ -41,8 +41,8 @@ Intake TorLinks::judge(const RealTor& tor, const Link& link) {
       .ipv4 = !limited(state.rp_filter, has_ipv4, "has rp_filter on") &&
               !limited(forwards_ipv4_ && !state.forwards_ipv4, has_ipv4, "does not forward IPv4"),
       .ipv6 = !limited(!state.ipv6, has_ipv6, "has IPv6 off")};
-  return (has_ipv4 && intake.ipv4) || (has_ipv6 && intake.ipv6) ? intake
-                                                                : Intake::nothing(InterfaceState::kUp);
+  // A circuit that brings anything counts as lit, and so may replace one that works. Only IPv6 is optional.
+  return (has_ipv4 ? intake.ipv4 : has_ipv6 && intake.ipv6) ? intake : Intake::nothing(InterfaceState::kUp);
 }
 
 Intake TorLinks::sendable(std::uint32_t index, Intake receiver) const {
