@@ -16,6 +16,7 @@
 #include "deploy/supervisor.h"
 #include "runtime/clients/member_key.h"
 #include "runtime/clients/operator_client.h"
+#include "runtime/net/tls.h"
 #include "runtime/system/log.h"
 
 namespace heliostat {
@@ -70,7 +71,7 @@ std::string call_for_operator(const Cluster& cluster) {
 // The others may need a moment to elect a leader.
 bool comes_to_serve(const Cluster& cluster) {
   constexpr Duration kTimeToElect = 5s;
-  const Cluster as_member = with_member_key(cluster).value_or(cluster);
+  const Cluster as_member = with_accepted_member_key(cluster).value_or(cluster);
   const std::vector<NodeId> replicas = replicas_of(cluster);
   for (const Time deadline = clock_now() + kTimeToElect; clock_now() < deadline;) {
     Survey survey = status_survey(replicas);
@@ -85,20 +86,35 @@ bool comes_to_serve(const Cluster& cluster) {
   return false;
 }
 
-// Leaves in `stuck` why the cluster runs but will not get ready by itself, and says if the user gave up.
-Result<> await_cluster(const Cluster& cluster, pid_t supervisor, ExitWatch& exits, std::string& stuck,
-                       bool& interrupted) {
-  // Every other credential in the folder may have been revoked.
-  const Cluster as_member = with_member_key(cluster).value_or(cluster);
+// Why a wait has ended early.
+struct WaitCutShort {
+  std::string stuck;  // Why the cluster runs but will not get ready by itself.
+  bool interrupted = false;
+  std::optional<NodeId> better_key;  // A replica has refused the one that was shown.
+};
+
+Result<> await_cluster(const Cluster& cluster, const Cluster& as_member, pid_t supervisor, ExitWatch& exits,
+                       WaitCutShort& cut) {
   const std::unique_ptr<Runtime> runtime = HELIO_TRY(Runtime::create(as_member, Permission::kView));
   runtime->stop_on_interrupt();
   Time ask_at = clock_now() + kAskEvery;
   std::string last_call;
+  const auto turns_it_away = [&](NodeId replica) {
+    return runtime->transport().trouble(replica) == kRevoked;
+  };
   const auto all_live = [&]() -> Result<> {
     HELIO_TRY(exits.check());
     if (clock_now() >= ask_at) {
+      // Only replicas that have started can say that this key is revoked too.
+      if (std::ranges::any_of(replicas_of(cluster), turns_it_away)) {
+        const std::optional<NodeId> key = with_accepted_member_key(cluster).value_or(cluster).serving;
+        if (key != as_member.serving) {
+          cut.better_key = key;
+          return failed("{}", kRevoked);
+        }
+      }
       const std::string call = call_for_operator(as_member);
-      if (std::exchange(last_call, call) == call && !call.empty()) return failed("{}", stuck = call);
+      if (std::exchange(last_call, call) == call && !call.empty()) return failed("{}", cut.stuck = call);
       ask_at = clock_now() + kAskEvery;
     }
     siginfo_t ended{};
@@ -107,7 +123,7 @@ Result<> await_cluster(const Cluster& cluster, pid_t supervisor, ExitWatch& exit
   };
   const Result<Boots> ready =
       await_ready(as_member, *runtime, any_boot(cluster.working_nodes()), kPatience, all_live);
-  interrupted = runtime->stopped();
+  cut.interrupted = runtime->stopped();
   HELIO_TRY(ready);
   return {};
 }
@@ -130,15 +146,21 @@ Result<> start_in_background(const Cluster& cluster, bool revive) {
     flush_log();
     _exit(outcome ? 0 : 1);
   }
-  std::string stuck;
-  bool interrupted = false;
-  const Result<> ready = await_cluster(cluster, supervisor, exits, stuck, interrupted);
+  // Every other credential in the folder may have been revoked.
+  Cluster as_member = with_member_key(cluster).value_or(cluster);
+  WaitCutShort cut;
+  Result<> ready = await_cluster(cluster, as_member, supervisor, exits, cut);
+  for (std::size_t tries = 1; cut.better_key && !cut.interrupted && tries < kMaxReplicas; ++tries) {
+    as_member.serving = std::exchange(cut.better_key, std::nullopt);
+    ready = await_cluster(cluster, as_member, supervisor, exits, cut);
+  }
   if (ready) {
     unmark_new(cluster);
     return {};
   }
-  if (!stuck.empty()) return failed("the processes are left running, but take no schedules: {}", stuck);
-  if (!first_start && !interrupted && comes_to_serve(cluster)) {
+  if (!cut.stuck.empty())
+    return failed("the processes are left running, but take no schedules: {}", cut.stuck);
+  if (!first_start && !cut.interrupted && comes_to_serve(cluster)) {
     return failed("the cluster is left running, and takes schedules, but is not whole: {}; see {}",
                   ready.error().message, log_path.string());
   }

@@ -250,3 +250,13 @@ def test_a_process_that_returns_with_forgotten_revocations_ends_no_token_of_a_ne
     heliostat("schedule", "pause")  # The leader has then logged what it heard.
     listed = json.loads(heliostat("credential", "list", "--json").stdout)["credentials"]
     assert "ana" in [each["name"] for each in listed]
+
+
+def test_up_passes_over_the_revoked_key_of_a_removed_replica(heliostat, local):
+    file = local / "cluster.toml"
+    listed = file.read_text()
+    heliostat("replica", "remove", 0)
+    heliostat("credential", "revoke", "controller:0")
+    heliostat("down")
+    file.write_text(listed)  # As in a folder that those commands were not run in.
+    heliostat("up")
