@@ -174,3 +174,10 @@ def test_nothing_sees_the_future(training, rehearse, tmp_path):
         rehearse("cut", "cut.csv", "--notices", "cut-n.csv")
         assert stages("cut", cut_us) == stages("whole", cut_us) != []
         assert stages("cut", cut_us + 200_000) != stages("whole", cut_us + 200_000)
+
+
+def test_dense_notices_do_not_idle_the_planner(heliostat):
+    heliostat("trace", "generate", "training", "--tors", 4096, "--seconds", 0.6, "--seed", 9201, "--load", 2.2,
+              "--notices", "n.csv", "--out", "t.csv")
+    done = heliostat("rehearse", "--trace", "t.csv", "--notices", "n.csv", "--tors", 4096, "--json", "--out", "r")
+    assert json.loads(done.stdout)["score"]["ready_share"] >= 0.8

@@ -134,7 +134,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
           now, !leader_->quorum.refusal(now).empty() || succession_.has_better_rival(now, raft_));
       const Time rollout_at = leader_->rollout.advance(now);
       next = std::min(next, rollout_at);
-      leader_->notices.propose(now, turn_.staged, rollout_at);
+      leader_->notices.propose(now, turn_.staged, rollout_at, leader_->rollout.busy());
       send_proposals(out);
       if (leader_->drains.advance(now)) give_orders();
       if (keyring_.settle(raft_, state_.facts().keyring, state_.facts().history.records, *this))

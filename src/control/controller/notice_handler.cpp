@@ -26,6 +26,9 @@ constexpr Duration kSweepAfter = 60s;
 // at work, those of a distrusted job wait so long for a stage's write.
 constexpr Duration kLongestHold = 20ms;
 constexpr Duration kPlannerAtWorkFor = 1s;
+// The planner stands still while its stage is held up. So if it has work in hand, any job's notices wait so
+// long after one stage for the next.
+constexpr Duration kWaitForBusyPlanner = 2ms;
 
 }  // namespace
 
@@ -53,7 +56,7 @@ void NoticeHandler::take(NodeId client, OperatorRequest request) {
   if (waiting_.size() < kMostWaiting) waiting_.push_back({client, std::move(request)});
 }
 
-void NoticeHandler::propose(Time now, bool beside_stage, Time rollout_at) {
+void NoticeHandler::propose(Time now, bool beside_stage, Time rollout_at, bool planner_busy) {
   const std::optional<RunningSchedule>& running = state_.facts().schedule;
   const bool step_is_near = running && running->schedule.staged && rollout_at <= now + room_for_write_;
   if (beside_stage) staged_at_ = now;
@@ -61,7 +64,7 @@ void NoticeHandler::propose(Time now, bool beside_stage, Time rollout_at) {
   if (writing() || (step_is_near && !beside_stage)) return;
   if (now < trickle_at_ && raft_.bytes_behind_snapshot() > kMostBehindSnapshot) return;
   const std::optional<Duration> ahead = keeper_.lead_clock(now, raft_);
-  if (!ahead || (!beside_stage && holds_for_stage(now))) return;
+  if (!ahead || (!beside_stage && holds_for_stage(now, planner_busy))) return;
   const std::size_t weight_before = logged_weight_;
   for (; begun_ < waiting_.size() && logged_weight_ < kMostLoggedWeight; ++begun_)
     begin(now, *ahead, waiting_[begun_]);
@@ -77,8 +80,12 @@ void NoticeHandler::propose(Time now, bool beside_stage, Time rollout_at) {
   }
 }
 
-bool NoticeHandler::holds_for_stage(Time now) {
+bool NoticeHandler::holds_for_stage(Time now, bool planner_busy) {
   if (begun_ == waiting_.size() || now >= staged_at_ + kPlannerAtWorkFor) return false;
+  if (planner_busy && now < staged_at_ + kWaitForBusyPlanner) {
+    held_until_ = staged_at_ + kWaitForBusyPlanner;
+    return true;
+  }
   Time until = kNever;
   std::size_t weight = 0;
   for (Waiting& waiting : waiting_ | std::views::drop(begun_)) {

@@ -21,7 +21,7 @@ class NoticeHandler {
   void take(NodeId client, OperatorRequest request);
   // Call it after the rollout's turn, with whether that proposed a stage and when it wants the next. Notices
   // share a stage's write to the log, or have one of their own at a time, clear of a staged schedule's steps.
-  void propose(Time now, bool beside_stage, Time rollout_at);
+  void propose(Time now, bool beside_stage, Time rollout_at, bool planner_busy);
   // Whether such a write of their own has yet to commit.
   [[nodiscard]] bool writing() const { return alone_ && logged_weight_ > 0; }
   // Call it for each NoticeEntry of this term that has a part.
@@ -49,7 +49,7 @@ class NoticeHandler {
     [[nodiscard]] NoticeRequest& body() { return std::get<NoticeRequest>(request.body); }
   };
 
-  bool holds_for_stage(Time now);
+  bool holds_for_stage(Time now, bool planner_busy);
   Time write_due(Time now, const NoticeRequest& request);
   void begin(Time now, Duration ahead, Waiting& waiting);
   [[nodiscard]] std::optional<NoticeEffect> objection(Time now, Waiting& waiting) const;

@@ -32,6 +32,8 @@ class Rollout {
   [[nodiscard]] std::string explain(Time now, TorId src, TorId dst) const;
   [[nodiscard]] std::size_t target_left() const;
   [[nodiscard]] std::string why_schedule_waits() const { return player_.why_held(); }
+  // Whether the planner has a stage or other work in hand.
+  [[nodiscard]] bool busy() const { return planner_ && (being_planned_ || behind_); }
   // Whether stages from before a pause or a pin, or of a planner that has been stopped, may still commit.
   [[nodiscard]] bool winding_down() const { return draining_ || orphans_ > 0; }
 
