@@ -66,6 +66,18 @@ def test_every_lighter_load_is_carried_too(heliostat, tmp_path):
         assert dropped_share(rehearsed_at(heliostat, scale * part)) <= 0.0001
 
 
+def test_a_narrow_band_of_lighter_loads_that_drop_is_found(heliostat, tmp_path):
+    """Under `greedy`, 0.738 is carried, but loads from 0.635 to 0.657 are not."""
+    (tmp_path / "small.toml").write_text("tors = 8\nstatic.spines = 2\nrotor.spines = 2\ndemand_aware.spines = 4\n")
+    (tmp_path / "t.csv").write_text(HEADER + "\n".join("""
+        131652,0,7,659588526,89679 118222,1,6,867231609,91717 135362,2,7,1907580620,173679
+        163145,0,5,1447343426,118393 37824,2,3,732819598,146807 104006,0,*,473892182,36922
+        180846,1,6,988963222,99794 69918,1,5,515129017,42842 109696,7,0,344004458,45799
+        59632,3,2,1411507771,133966""".split()) + "\n")
+    assert dropped_share(rehearsed_at(heliostat, 0.65, "--policy", "greedy")) > 0.0001
+    assert found(heliostat, "--policy", "greedy")["candidates"][0]["scale"] < 0.65
+
+
 def test_the_page_is_red_if_no_candidate_carries_the_trace(heliostat, browser, tmp_path):
     (tmp_path / "small.toml").write_text("servers_gbps = 50\nbuffer_mib = 1\n" + SMALL)
     found(heliostat, "--policy", "none", "--out", "c")

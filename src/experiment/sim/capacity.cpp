@@ -97,10 +97,14 @@ class CandidateSearch {
   Result<> try_lighter_loads() {
     CapacityCandidate unplanned = candidate_;
     unplanned.experiment.fabric.planner.policy = Policy::kNone;
-    for (const double scale : lighter_scales(trials_.scale(), search_.load.scales)) {
+    for (int step = 0; const double scale : lighter_scales(trials_.scale(), search_.load.scales)) {
       if (threads_() == 0) break;
-      trials_.without_circuits.push_back(HELIO_TRY(try_scale(search_, unplanned, scale, threads_())));
-      if (trials_.without_circuits.back().carried()) break;
+      ++step;
+      // Near the answer, moving circuits can drop what having none would not.
+      if (step >= 10 && step % 5 == 0) {
+        trials_.without_circuits.push_back(HELIO_TRY(try_scale(search_, unplanned, scale, threads_())));
+        if (trials_.without_circuits.back().carried()) break;
+      }
       if (std::ranges::count(trials_.all, scale, &Trial::scale) == 0) HELIO_TRY(try_load(scale));
     }
     return {};

@@ -58,7 +58,7 @@ std::optional<double> next_scale(const Trials& trials, const CapacityLimits& lim
 
 std::vector<double> lighter_scales(double answer, ScaleRange range) {
   std::vector<double> scales;
-  for (const int percent : {95, 90, 85, 80, 75, 70, 65, 60, 55, 50, 45, 40, 35, 30, 25, 20, 16, 12}) {
+  for (int percent = 99; percent >= 12; --percent) {
     if (const double scale = answer * percent / 100; scale > range.least)
       scales.push_back(three_digits(scale));
   }

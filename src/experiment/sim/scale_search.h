@@ -14,7 +14,7 @@ struct ScaleRange {
 // one that was not, or the range has run out.
 std::optional<double> next_scale(const Trials& trials, const CapacityLimits& limits, ScaleRange range);
 
-// The loads below an answer that have to be tried too, heaviest first: 5% apart at first, down to an eighth.
+// The loads below an answer that have to be tried too, heaviest first: 1% of it apart, down to an eighth.
 std::vector<double> lighter_scales(double answer, ScaleRange range);
 
 // The heaviest load up to 10% below the answer that lies 1% from those tried, if there is one.
