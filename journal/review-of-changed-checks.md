@@ -139,3 +139,49 @@ These were judged by reading. Each gap costs availability, and none loses data.
 | Bug 201 | **Not shown** | A switch of 0.5.0 does leave a trace: the log admits its boot. So the second log can show that this switch ran as 0.5.0 after the first upgrade, which copies started beside the cluster cannot. `upgrades.pml` has no such step. It holds if no switch was admitted meanwhile |
 | Bug 207 | Holds while switches may lose their folders | The switches would refuse that leader. Trusting its voters only once the switches accept it might close the case, at the price of one more assumption. `spec/revoked.pml` has since shown that a cluster that began on three machines breaks that assumption |
 | Bug 243, two switches | Holds while they are the only witnesses | A collector or host could be a third. That was not tried |
+
+## Changes after `6c2ee05`
+
+A fourth model, which wrote none of them, read the lines that were removed or changed from `6c2ee05` to `8ae8918b`, commit by commit, and three earlier changes. It built nothing, and ran no fault seeds, histories, mutants or Spin models.
+"Run" means with programs that others had built: from `006a1a73`, and from `bf4abfa6` for "before".
+
+| Check | Verdict | Why |
+|---|---|---|
+| `test_drain_room.py`, "a sender of two pairs" | **The new mark excuses a regression** | Run: before, the drain waits and drops nothing. Now it ends, and 2.3 of 495 Gb/s are dropped for good. The fix of [174](bugs/174-drain-overfills-shared-routes.md) and 301 caused that, though its sweep fell from 52 such cases to 3. The old cases have the same inputs and checks |
+| Promise 4, a client that is held up | **Weaker in words, twice** | It now excepts a pause for most of the second, or as the second ends. No client can answer while it is paused, but this one also listens for 150 ms after it wakes, where it used to blame the replicas at once. `PausedCall` holds other pauses to the second, in virtual time |
+| `LeavesAsManySwitchesAsAForcedResumeNeeds` | **Looser, with reason** | Four demand-aware spines on three machines are taken again, as in 0.5.0. That is open bug 243 again, whose expected failure has only two spines |
+| `test_a_switch_that_was_lost_with_a_replica...` | Changed with the product | The resume must name the spares on dead machines too (bug 260). What follows is the same. A new test holds the loss of one machine to one number |
+| `wait_in_vain` | As strict | It waits 5 s for 30, but demands the refusal before and after. Run: both its tests fail before their fixes |
+| `LateHost.SpreadTraffic...` | Looser, and hides nothing | Its limit rose from 19,200 steps to 30,720. The journal counts 19,184 with the fix, and 144,937 without |
+| `expect_removal_only_once_it_is_back` | Slightly looser | The message need not name step 2, which a withheld step's no longer does. The spine and the circuits are checked as before |
+| `NamesTheNodesThatNeverGetReady...`, `AnEarlierSummaryIsGoneForGood...` | Changed with the product; as strict | A failed run must leave the earlier results as they were (bug 297). Five files must be gone at the folder's first sync, where one had to be |
+| `test_a_schedule_is_given_the_time...` | As strict | It demands one warning of lateness, which the manual promises, and no other |
+| `AStoppedClockIsWrongEvenInMostRecords` | As strict | Two equal records a second apart now need `--repeats` (bug 314), so one has another count. The assertion is the same |
+| `known_traffic.h`, `PhysicalLimits` | Stricter | The exclusion and the excuse are gone. By the generator's first draws, seeds 6171, 18908 and 22591 still make the same recordings |
+| `ADamagedFileLetsInNobody...`, the 305 test, `test_a_named_token_acts_alone...`, `...put_back_as_it_was_issued` | Stricter, or as strict | A viewer is refused too, the first answer counts, and the folder's key stays. Deleting a share first keeps the last of these from passing by the new record of the founding |
+| `founding.pml`, `upgrades.pml` | Stricter; a comment | Marked shares may come back at any time. No case left `spec/check` |
+| `share_without_budget` | As strict | It leaves out the mark, which only replicas read, and the data of the share's other processes. The host keeps its own data from start to start |
+| `test_a_drain_that_waits_for_the_disk_of_a_host...` | As strict | A host now writes that file at its first start, so the test replaces it. The assertions are the same. Run: passes |
+| The recorder's writers | Stricter | Every halt now meets a new request |
+| `backup_test`, `kept_store_test`, `rig.cpp`, the rest | As strict | They follow an interface, or wait for a condition |
+
+### Marks that were taken off
+
+| Bugs | Verdict |
+|---|---|
+| 260, 301 to 306, 312, and 174's "another receiver's relays" | Run: each test fails before, and passes now |
+| 59, 294, 309 to 311, 313, 314, and 262's seed | Run: each passes, in unit tests that others had built. Each old input is still tested |
+| 323's last step under a new leader | By reading: the check is the same as under one leader |
+| What is left of 174, 262 and 323 | Each has a new expected failure |
+| What is left of 59, 260, 294 and 303 | **No expected failure.** Their journal files state the limits |
+
+### The journal from bug 320 on
+
+Each file has its finder, symptom, cause, fix, cost and test, and each test that it names exists, with these exceptions.
+
+| Bug | What is lacking |
+|---|---|
+| 364 | Only the manual changed. Its steps were the bug, but no test follows them |
+| 352 | Only the manual changed, so it is open. No fix was built |
+| 345 | Open, and no fix was built. Its mark names no exception, so a rehearsal that fails would pass too |
+| 376 | The number has no file and no report |

@@ -51,6 +51,7 @@ Of all 2,500, 52 dropped before and 3 do now, and 1,113 are emptied where 973 we
 Calling a relay full at 99% held drains whose sender only fills its own slots, so the margin of 1% is on the rates.
 
 **Still open.** Those six, each with a drained rotor port. Four drop under 2% of all traffic. Two have 300 ToRs and a receiver with one rotor port left, and drop 11 to 13 Gb/s, as they did before. I did not trace them.
+The case that is expected to fail is new with these rounds, as a model that reviewed the tests found: before them its drain waited and dropped nothing, and now it ends and drops 2.3 of 495 Gb/s.
 
 **Cost.** While some sender overflows its rotors, judging one circuit reads every row, which is charged to the planner's turn. Only the 512 heaviest pairs are followed along their routes.
 A policy's own moves are judged as before. On fabrics with few rotors, more drains wait that would have dropped nothing: 241 of the second sweep's cases are emptied with no loss, where 339 were.
