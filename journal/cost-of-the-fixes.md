@@ -35,4 +35,16 @@ Noise does not explain it: 0.5.0 kept up in a run with 40 s withheld, and this c
 | `4bc09594` | 174's sum for each relay | 37.0, 20.3 |
 | `40144268` | 261 and 267 in the rate model | 22.6, 22.2 |
 
-So no one of those stands out, and the first can already fall behind. The commits after the last were not tried one by one. Under contention, `squeeze` then collapsed where 0.5.0 only slowed.
+So no one of those stands out, and the first can already fall behind. The commits after the last were not tried one by one. Under contention, `squeeze` collapsed where 0.5.0 only slowed. The cause turned out to be in the emulated hosts: [bug 320](bugs/320-late-host-never-caught-up.md).
+
+## With the fix of bug 320
+
+The same series with `38bedd95`, which also has the fixes of 349 and of most other bugs up to 375, but not those of 59 and 381. The host was quiet again, so this does not show how much of the recovery is the fix's.
+
+| Workload | 0.5.0 | `38bedd95` | Cores, before and after |
+|---|---|---|---|
+| `drift` | 13.0, 12.6, 12.9 | 12.4, 12.9, 12.6 | 16.1, 16.8 |
+| `squeeze` | 16.8, 17.3 (1), 24.5 | 24.4, 23.8, 24.9 | 19.8, 21.2 |
+| `shift` | 16.7, 16.7, 16.8 | 17.2, 18.7, 18.6 | 8.6, 9.8 |
+| `squeeze` beside six busy programs | 20.6, 21.5, 23.2 | 41.0, 37.3, 37.3 | 18.3, 19.1 |
+| Withheld | 8, 5, 15 s | 4, 8, 5 s | |
