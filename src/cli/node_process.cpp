@@ -154,7 +154,12 @@ Result<> run_node(const Cluster& cluster, NodeId id, const std::filesystem::path
   if (id.role == Role::kController) {
     boot.founded = !is_marked_new(cluster);
     boot.mark_stays = !can_unmark_new(cluster);
-    if (!boot.founded) boot.unmark_new = [&] { unmarking = std::jthread([&] { unmark_new(cluster); }); };
+    boot.unmark_new = [&, marked = !boot.founded, own = boot.cluster] {
+      unmarking = std::jthread([&cluster, marked, own](const std::stop_token& stop) {
+        if (marked) unmark_new(cluster);
+        keep_founding_recorded(cluster.folder, own, stop);
+      });
+    };
     boot.disk = HELIO_TRY(runtime->open_disk(data_folder));
     const Result<std::string> memo = open_memo(cluster, id, data_folder, *runtime);
     if (!memo)

@@ -4,6 +4,9 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <condition_variable>
+#include <mutex>
+
 #include "deploy/shares.h"
 #include "runtime/clients/member_key.h"
 #include "runtime/clients/operator_client.h"
@@ -17,13 +20,17 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr Duration kGiveLeaveEvery = 250ms;
+constexpr Duration kCheckRecordEvery = 1s;
 
 fs::path original_file(const Cluster& cluster) { return cluster.folder / kFoundingFolderName / "original"; }
 
 // Named for the cluster, since a machine's folder may later be given the share of another.
-Result<fs::path> founded_file(const Cluster& cluster) {
-  const ClusterId id = HELIO_TRY(cluster_id(cluster.credentials()));
+fs::path founded_file(ClusterId id) {
   return fs::path(kFoundingFolderName) / fmt::format("done-{:016x}", id.value);
+}
+
+Result<fs::path> founded_file(const Cluster& cluster) {
+  return founded_file(HELIO_TRY(cluster_id(cluster.credentials())));
 }
 
 // What no copy of the file shares with it.
@@ -101,6 +108,18 @@ bool can_unmark_new(const Cluster& cluster) {
   if (std::error_code ignored; !fs::exists(records, ignored)) return is_writable(cluster.folder);
   return is_writable(records) &&
          (is_writable(cluster.folder) || is_writable(cluster.folder / Cluster::kNewMarkName));
+}
+
+void keep_founding_recorded(const fs::path& folder, ClusterId id, const std::stop_token& stop) {
+  const fs::path record = folder / founded_file(id);
+  std::mutex mutex;
+  std::condition_variable_any stopped;
+  std::unique_lock lock(mutex);
+  do {
+    std::error_code ignored;
+    if (!fs::exists(record, ignored) && fs::exists(folder / Cluster::kFileName, ignored))
+      std::ignore = record_founding(record);
+  } while (!stopped.wait_for(lock, stop, kCheckRecordEvery, [&] { return stop.stop_requested(); }));
 }
 
 std::function<Result<>()> attend_founding(const Cluster& cluster) {

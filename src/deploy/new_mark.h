@@ -6,6 +6,7 @@
 #pragma once
 
 #include <functional>
+#include <stop_token>
 
 #include "runtime/cluster/cluster.h"
 
@@ -20,6 +21,9 @@ bool is_marked_new(const Cluster& cluster);
 // For a cluster whose log has been founded: spends the mark of its folder, and of the shares in it.
 void unmark_new(const Cluster& cluster);
 bool can_unmark_new(const Cluster& cluster);
+// For a replica that knows of a log of the cluster `id`. Until it is stopped, writes the record in `folder`
+// whenever it is missing: a share may have lost its mark without one, and a copy may delete it.
+void keep_founding_recorded(const std::filesystem::path& folder, ClusterId id, const std::stop_token& stop);
 
 // A step to repeat while waiting for the cluster. In the folder that `cluster init` wrote, while that is
 // marked, it gives replicas with read-only shares leave to found the log, and unmarks it once they have.

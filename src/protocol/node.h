@@ -141,7 +141,7 @@ struct Boot {
   KeptRecords kept;
   // Reads the machine's present date, which may step. Without it, the node's own clock is the date.
   std::function<Time()> date;
-  // Controllers only: takes away the mark of a new cluster, if there is one.
+  // Controllers only: called once it knows of a log, to spend the mark of a new cluster.
   std::function<void()> unmark_new;
   bool mark_stays = false;  // It cannot, as the cluster's folder is read-only.
 };

@@ -100,6 +100,27 @@ def test_marks_that_are_copied_out_again_from_a_folder_that_never_saw_the_log_co
     machines.heliostat("cluster", "wait", "--timeout-s", 3, status=1)
 
 
+@pytest.mark.parametrize("lost", ["between two runs", "to a copy that deletes"])
+def test_a_share_that_lacks_the_record_of_the_founding_gets_it_again(machines, lost):
+    def recorded():
+        shares = map(machines.share, first_hosts(machines))
+        return all(any(share.glob("founding/done-*")) and not (share / "new-cluster").exists() for share in shares)
+
+    machines.start()
+    wait_until(recorded)
+    if lost == "between two runs":
+        machines.stop()
+    for host in first_hosts(machines):
+        next(machines.share(host).glob("founding/done-*")).unlink()
+    if lost == "between two runs":
+        machines.start()
+    wait_until(recorded)
+    lose_every_disk(machines)
+    machines.copy_shares()
+    machines.start()
+    machines.status_when(lambda status: "the log is missing" in status["refusal"])
+
+
 def test_only_the_folder_that_init_wrote_gives_leave(machines):
     for host in machines.hosts:
         (machines.share(host) / "founding").chmod(0o500)

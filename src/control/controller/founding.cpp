@@ -20,16 +20,17 @@ Founding::Founding(const Fabric& fabric, const Boot& boot)
 void Founding::take(Time now, SpineId spine, const Record& record) {
   if (!heard_at_.contains(spine)) return;
   heard_at_[spine] = now;
-  if (record.term != Token()) seems_new_ = false;
+  if (record.term != Token()) knows_of_log_ = true;
 }
 
 void Founding::give_leave(Time now) { leave_until_ = std::max(leave_until_, now + kLeaveLasts); }
 
 void Founding::advance(Time now, Raft& raft, Outbox& out) {
-  seems_new_ = seems_new_ && raft.unfounded();
+  knows_of_log_ = knows_of_log_ || !raft.unfounded();
+  seems_new_ = seems_new_ && !knows_of_log_;
   raft.allow_founding(seems_new_ && now < leave_until_ && silent(now).empty());
   if (!seems_new_) raft.bar_founding();
-  if (!seems_new_ && unmark_) std::exchange(unmark_, nullptr)();
+  if (knows_of_log_ && unmark_) std::exchange(unmark_, nullptr)();
   if (!seems_new_ || now < ask_at_) return;
   ask_at_ = now + ask_every_;
   for (const auto& [spine, heard_at] : heard_at_) {

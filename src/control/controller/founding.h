@@ -29,6 +29,7 @@ class Founding {
   [[nodiscard]] std::vector<SpineId> silent(Time now) const;
 
   bool seems_new_;
+  bool knows_of_log_ = false;
   std::function<void()> unmark_;
   Time leave_until_;
   Duration ask_every_;
