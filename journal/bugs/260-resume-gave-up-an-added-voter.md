@@ -20,8 +20,10 @@ unless its machine finds none. So must one with a log, if nothing that answers r
 
 A spare is not passed over because a replica on its machine is named as gone: with few machines, that is just where its replacement runs.
 
+That fix took a folder that it did not find as proof, and any that it found as a reason to refuse. Bugs 382 and 383 changed both.
+
 **What is still taken on trust.** More than half of the switches, if they remember a leader; or half, with a majority of the voters. So the loss of one machine of three needs no more numbers than it did.
-They mislead only if folders among them were put back from copies made before the change. Even then the voter is found, unless its machine is silent, or those copies remember an earlier change.
+They mislead only if folders among them were put back from copies made before the change. Even then the voter is found, unless its machine is silent, its folder is not beside the others, or those copies remember an earlier change.
 Asking for every spare with a log was tried, and broke the recovery in two scripts of bug 4, where a replica that the switches saw removed still has its folder.
 
 **Cost.** Two bytes in each command to a switch, and in its file `generation`, whose earlier form is still read. If dead machines take most switches with them, or half and most voters, the command asks for

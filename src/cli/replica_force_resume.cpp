@@ -20,35 +20,25 @@ void warn_of_their_return(const Cluster& cluster, const std::vector<ReplicaId>& 
   }
 }
 
-// Asks the other processes on the machine of each silent spare whether it has a log there.
-Result<SilentSpares> look_for_spares(const Cluster& cluster, const Survey& first) {
+// Asks the other processes on the machine of each silent spare whether they see a log beyond `best`.
+Result<ReplicaSet> spares_with_later_logs(const Cluster& cluster, const Survey& first, LogPosition best) {
   const std::vector<NodeId> silent = first.silent();
-  const auto beside = [&](NodeId spare) {
-    const std::string& host = cluster.find(spare)->address.host;
-    std::vector<NodeId> nodes = all_nodes_of(cluster);
-    std::erase_if(nodes, [&](NodeId id) {
-      return cluster.find(id)->address.host != host || std::ranges::count(silent, id) > 0;
-    });
-    return nodes;
-  };
-  std::vector<NodeId> spares = silent;
-  std::erase_if(spares, [&](NodeId id) { return !cluster.find(id)->spare; });
+  ReplicaSet spares;
+  std::set<std::string> hosts;
+  for (const NodeId id : silent) {
+    if (!cluster.find(id)->spare) continue;
+    spares.add(ReplicaId(id.index));
+    hosts.insert(cluster.find(id)->address.host);
+  }
   Survey second;
-  for (const NodeId spare : spares) {
-    for (const NodeId id : beside(spare)) second.ask(id, RecordRequest{.logs = true});
+  for (const NodeId id : all_nodes_of(cluster)) {
+    if (hosts.contains(cluster.find(id)->address.host) && std::ranges::count(silent, id) == 0)
+      second.ask(id, RecordRequest{.logs_of = spares, .logs_after = best});
   }
   HELIO_TRY(conduct(cluster, second));
-  SilentSpares found;
-  for (const NodeId spare : spares) {
-    const ReplicaId replica(spare.index);
-    bool seen = false;
-    for (const NodeId id : beside(spare)) {
-      const auto* record = second.answer<Record>(id);
-      if (record == nullptr || !record->logs) continue;
-      seen = true;
-      if (record->logs->has(replica)) found.with_log.add(replica);
-    }
-    if (!seen) found.unseen.add(replica);
+  ReplicaSet found;
+  for (const NodeId id : all_nodes_of(cluster)) {
+    if (const auto* record = second.answer<Record>(id)) found = found | record->later_logs;
   }
   return found;
 }
@@ -59,9 +49,10 @@ Result<OperatorReply> try_to_resume(const Cluster& folder, const std::vector<Rep
   Survey everyone;
   ask_before_resume(*cluster.site, replicas, everyone);
   HELIO_TRY(conduct(cluster, everyone));
-  const SilentSpares spares = HELIO_TRY(look_for_spares(cluster, everyone));
+  const ReplicaSet later = HELIO_TRY(
+      spares_with_later_logs(cluster, everyone, end_of_best_log(*cluster.site, replicas, everyone)));
   const Result<PlannedResume> plan =
-      plan_resume(*cluster.site, replicas, cluster.started_controllers(), gone, everyone, spares);
+      plan_resume(*cluster.site, replicas, cluster.started_controllers(), gone, everyone, later);
   if (!plan) return OperatorReply{.outcome = Outcome::kRefused, .text = plan.error().message};
 
   Survey order;

@@ -65,7 +65,12 @@ std::string call_for_operator(const Cluster& cluster) {
   for (const ReplicaId id : cluster.started_controllers().ids())
     survey.ask(node_of(id), OperatorRequest{.body = ShowStatus{}});
   if (!conduct(cluster, survey) || !survey.silent().empty()) return "";
-  return why_resume_is_needed(replicas_of(cluster), survey);
+  const std::vector<NodeId> replicas = replicas_of(cluster);
+  const std::string why = why_resume_is_needed(replicas, survey);
+  if (why.empty()) return "";
+  Survey everyone(500ms);
+  ask_before_resume(*cluster.site, replicas, everyone);
+  return conduct(cluster, everyone) ? with_warnings(why, *cluster.site, replicas, everyone) : why;
 }
 
 // The others may need a moment to elect a leader.

@@ -147,7 +147,9 @@ struct RecordRequest {
   std::uint64_t feed = 0;            // The replay that the observer records.
   bool short_reply = false;          // The observer is near, and will soon ask for the rest.
   bool reach = false;                // From a leader: the replica is to find out which nodes it can reach.
-  bool logs = false;  // The runtime answers in place of the node, with nothing but Record::logs.
+  // If it names any, the runtime answers in place of the node, with nothing but Record::later_logs.
+  ReplicaSet logs_of;
+  LogPosition logs_after;
 };
 
 // How many demand-aware switches and collectors have lately answered a replica.
@@ -181,12 +183,12 @@ struct Record {
   std::vector<SpineId> unconnected;  // The switches that a gateway lacks, or a host reaches by a detour.
   std::uint64_t first_event = 0;     // Above `next_event` if the node has forgotten or passed over some.
   std::vector<Event> events;
-  bool more_events = false;        // The record is full; ask again.
-  std::optional<Time> asked_at;    // Echoed by a node with events: names the request, and relates the clocks.
-  ReplicaSet members;              // From a leader: the voters and learners.
-  std::optional<Reach> reach;      // If it was asked for.
-  Origin origin;                   // From a demand-aware switch: that of its leader.
-  std::optional<ReplicaSet> logs;  // The replicas, running or not, whose logs are on this node's machine.
+  bool more_events = false;      // The record is full; ask again.
+  std::optional<Time> asked_at;  // Echoed by a node with events: names the request, and relates the clocks.
+  ReplicaSet members;            // From a leader: the voters and learners.
+  std::optional<Reach> reach;    // If it was asked for.
+  Origin origin;                 // From a demand-aware switch: that of its leader.
+  ReplicaSet later_logs;         // Those found beside this node's folder. There may be others on its machine.
 };
 
 }  // namespace heliostat

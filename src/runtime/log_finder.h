@@ -3,25 +3,26 @@
 #include <filesystem>
 #include <functional>
 #include <future>
-#include <optional>
 
-#include "protocol/membership.h"
+#include "protocol/raft_messages.h"
 
 namespace heliostat {
 
-// Finds out which replicas have a log in the folders beside a node's own. Belongs to one thread.
+// Looks for a cluster's logs in the folders beside a node's own. A log may be kept anywhere, so finding none
+// proves nothing. Belongs to one thread.
 class LogFinder {
  public:
-  // Called on another thread, since a disk may hang. Empty if a folder could not be read.
-  using OnFound = std::function<void(std::optional<ReplicaSet>)>;
+  // Called on another thread, since a disk may hang.
+  using OnFound = std::function<void(ReplicaSet)>;
 
-  explicit LogFinder(const std::filesystem::path& own_folder);
+  LogFinder(const std::filesystem::path& own_folder, ClusterId cluster);
 
-  // Does nothing while an earlier search is under way.
-  void search(OnFound on_found);
+  // For those of `replicas` whose logs go beyond `after`. Does nothing while an earlier search is under way.
+  void search(ReplicaSet replicas, LogPosition after, OnFound on_found);
 
  private:
   std::filesystem::path parent_;
+  ClusterId cluster_;
   std::future<void> search_;
 };
 

@@ -56,9 +56,10 @@ Result<std::unique_ptr<Runtime>> Runtime::create(const Cluster& cluster, NodeId 
 }
 
 void Runtime::deliver(NodeId from, Message message) {
-  if (const auto* request = std::get_if<RecordRequest>(&message); request && request->logs && logs_) {
-    return logs_->search([this, from](std::optional<ReplicaSet> found) {
-      post([this, from, found] { outbox_.send(from, Record{.logs = found}); });
+  if (const auto* request = std::get_if<RecordRequest>(&message);
+      request && !request->logs_of.empty() && logs_) {
+    return logs_->search(request->logs_of, request->logs_after, [this, from](ReplicaSet found) {
+      post([this, from, found] { outbox_.send(from, Record{.later_logs = found}); });
     });
   }
   stay_awake_for(message);
@@ -81,7 +82,7 @@ KeptRecords Runtime::open_store(const std::filesystem::path& folder, ClusterId c
   store_.emplace(folder, cluster, [this](KeptPart part, std::string bytes) {
     post([this, part, bytes = std::move(bytes)] { node_->kept(clock_now(), part, bytes); });
   });
-  logs_.emplace(folder);
+  logs_.emplace(folder, cluster);
   KeptRecords records = store_->read(may_have_run_0_5_);
   keyrings_->open(records[KeptPart::kKeyring]);
   return records;

@@ -83,7 +83,7 @@ def test_the_runbook_for_lost_disks_works_after_the_folders_credentials_were_rot
     lose(local, lost)
     heliostat("up", status=1)
     wait_until(lambda: "force-resume" in heliostat("status").stdout)
-    heliostat("replica", "force-resume")
+    heliostat("replica", "force-resume", *([3, 4] if lost == "*" else []))
     await_leader(heliostat)
     heliostat("restore", "saved")
     assert json.loads(heliostat("status", "--json").stdout)["pins"] == 1

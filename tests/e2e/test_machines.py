@@ -90,7 +90,8 @@ def test_a_switch_that_was_lost_with_a_replica_is_moved_after_a_forced_resume(ma
     (third,) = set(machines.supervisors) - {kept, dead}
     machines.stop(dead)
     machines.stop(third)
-    heliostat("replica", "force-resume", *(each for each in range(5) if machines.host_of(f"controller:{each}") != kept))
+    lost = (each for each in range(3) if machines.host_of(f"controller:{each}") != kept)
+    heliostat("replica", "force-resume", *lost, 3, 4)
     wait_until(lambda: "1 of 2 demand-aware switches" in machines.status()["refusal"])
     machines.edit(f'"{dead}"', f'"{address(9)}"')
     machines.start(address(9))
@@ -129,7 +130,7 @@ def test_a_fabric_of_two_switches_takes_requests_without_one_after_a_forced_resu
     for host in hosts:
         machines.start(host)
     wait_until(lambda: "force-resume" in machines.status()["refusal"])
-    heliostat("replica", "force-resume")
+    heliostat("replica", "force-resume", 3, 4)
     heliostat("cluster", "wait")
     machines.stop(dead)
     wait_until(lambda: (status := machines.status())["leader"] is not None and "switch:7" in status["missing"])

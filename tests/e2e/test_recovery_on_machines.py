@@ -63,10 +63,10 @@ def force_without_3(machines):
     return refusal, machines.status_when(lambda status: True, first)
 
 
-def expect_the_log_of_3(machines):
+def expect_the_log_of_3(machines, *gone):
     machines.start(machines.host_of("controller:3"))
     machines.status_when(lambda status: "the log is missing" in status["refusal"])
-    machines.heliostat("replica", "force-resume")
+    machines.heliostat("replica", "force-resume", *gone)
     machines.status_when(lambda status: status["pins"] == 2)
 
 
@@ -85,11 +85,12 @@ def test_nor_is_one_on_a_silent_machine_when_all_others_have_lost_everything(mac
     replace_2_by_3(machines)
     for host in set(machines.hosts) - {machines.host_of("controller:3")}:
         shutil.rmtree(machines.data(host))
-    assert "add 3 to the command" in force_without_3(machines)[0]
-    expect_the_log_of_3(machines)
+    assert "add 3 4 to the command" in force_without_3(machines)[0]
+    expect_the_log_of_3(machines, 2, 4)
 
 
-def test_nor_is_one_that_is_down_on_a_running_machine(machines):
+@pytest.mark.parametrize("folder", ["beside the others", "its own"])
+def test_nor_is_one_that_is_down_on_a_running_machine(machines, folder):
     first = machines.host_of("controller:0")
     file = machines.share(machines.host_of("controller:3")) / "cluster.toml"
     with_3_spare = file.read_text()
@@ -99,11 +100,15 @@ def test_nor_is_one_that_is_down_on_a_running_machine(machines):
     shutil.move(machines.log_of(3), machines.root / "log")
     for host in machines.hosts:
         shutil.rmtree(machines.data(host))
-    shutil.copytree(machines.root / "log", machines.log_of(3))
+    if folder == "beside the others":
+        shutil.copytree(machines.root / "log", machines.log_of(3))
     machines.start()
     machines.status_when(lambda status: "force-resume" in status["refusal"], first)
     done = machines.heliostat("replica", "force-resume", 2, "--cluster", machines.share(first), status=1)
-    assert "add 3 to the command" in done.stderr
+    assert "add 3 4 to the command" in done.stderr
+    machines.status_when(lambda status: "`heliostat replica force-resume 2 3 4`" in status["refusal"], first)
+    machines.heliostat("replica", "force-resume", 2, 3, 4, "--cluster", machines.share(first))
+    machines.serving()
 
 
 @pytest.mark.parametrize("its_machine_runs", [True, False])
@@ -128,7 +133,37 @@ def test_nor_is_one_that_was_added_after_the_other_folders_were_copied(machines,
     machines.start(*(host for host in machines.hosts if its_machine_runs or host != late))
     machines.status_when(lambda status: "force-resume" in status["refusal"], first)
     done = machines.heliostat("replica", "force-resume", 2, "--cluster", machines.share(first), status=1)
-    assert "add 3 to the command" in done.stderr
+    assert f"add {'3' if its_machine_runs else '3 4'} to the command" in done.stderr
+
+
+@pytest.mark.parametrize("written_by", ["this cluster", "the cluster that was cloned"])
+def test_an_old_log_in_the_folder_of_a_spare_does_not_stand_in_the_way(machines, written_by):
+    started(machines)
+    machines.stop()
+    shutil.copytree(machines.log_of(0), machines.root / "old")
+    if written_by != "this cluster":
+        gather(machines, 0, 1, 2)
+        machines.heliostat("cluster", "clone", "new", "--replicas", 3, "--data", "gathered")
+        machines.start()  # The old log gets ahead of the clone's.
+        machines.serving()
+        machines.heliostat("schedule", "pin", 7, 4, 5)
+        machines.stop()
+        shutil.copytree(machines.log_of(0), machines.root / "old", dirs_exist_ok=True)
+        shutil.rmtree(machines.folder)
+        (machines.root / "new").rename(machines.folder)
+        machines.copy_shares()
+        for replica in range(3):
+            shutil.rmtree(machines.log_of(replica))
+            shutil.copytree(machines.folder / f"data/controller-{replica}", machines.log_of(replica))
+    machines.start()
+    machines.heliostat("cluster", "wait")
+    machines.heliostat("schedule", "pin", 7, 2, 3)
+    machines.stop()
+    shutil.copytree(machines.root / "old", machines.log_of(3))
+    machines.start(*set(machines.hosts) - {machines.host_of("controller:2")})
+    machines.status_when(lambda status: "`heliostat replica force-resume 2`" in status["refusal"])
+    machines.heliostat("replica", "force-resume", 2)
+    assert machines.serving()["pins"] == 2
 
 
 def test_a_removed_replica_that_outlives_the_voters_disks_gives_advice_that_works(rig):
@@ -159,7 +194,7 @@ def test_a_restore_brings_back_a_growth(machines):
         shutil.rmtree(machines.data(host))
     machines.start()
     machines.status_when(lambda status: "the log is missing" in status["refusal"])
-    machines.heliostat("replica", "force-resume")
+    machines.heliostat("replica", "force-resume", 3, 4)
     machines.serving()
     machines.heliostat("restore", "after")
     machines.heliostat("restore", "before", "--undo-later")
@@ -206,7 +241,7 @@ def test_nor_does_a_restore(machines):
         shutil.rmtree(machines.data(host))
     machines.start()
     machines.status_when(lambda status: "the log is missing" in status["refusal"])
-    machines.heliostat("replica", "force-resume")
+    machines.heliostat("replica", "force-resume", 3, 4)
     machines.serving()
     write_larger(machines)
     machines.heliostat("fabric", "apply", "larger.toml")

@@ -35,7 +35,7 @@ def force_both_sides(rig, monkeypatch, environment, resumes_alone=1):
             for name, value in environment.items():
                 patch.setenv(name, value)
             rig.start("controller:0")
-        force(rig, 1, 2)
+        force(rig, 1, 2, 3, 4)  # No switch can say that the spares were never voters.
         rig.status_when(lambda status: status["leader"] == 0)
     rig.signal("controller:0", signal.SIGSTOP)
     (rig.folder / "cluster.toml").write_text(unedited)
@@ -52,7 +52,7 @@ def test_a_wrong_date_does_not_make_a_forced_resume_keep_the_log_that_was_given_
     rig.cut_power("controller:0", *SURVIVORS, *SWITCHES)
     start(rig, "controller:0", *SURVIVORS)
     wait_until(lambda: all(rig.metric(name, "controller_leading") == 0 for name in ["controller:0", *SURVIVORS]))
-    command = [rig.binary, "replica", "force-resume", "--cluster", rig.folder]
+    command = [rig.binary, "replica", "force-resume", "3", "4", "--cluster", rig.folder]
     refused = subprocess.run(command, capture_output=True).returncode != 0  # It may wait for the switches.
     start(rig, *SWITCHES)
     if refused:

@@ -109,7 +109,7 @@ def test_its_backups_go_back_into_its_own_log(heliostat, stored):
 def test_its_backup_goes_into_empty_replicas(heliostat, stored, tmp_path):
     shutil.rmtree(tmp_path / "heliostat-cluster" / "data")
     rig = stored(status=1)
-    heliostat("replica", "force-resume")
+    heliostat("replica", "force-resume", 3, 4)
     rig.healthy()
     heliostat("restore", "late.backup")
     check_state(rig)
@@ -123,7 +123,7 @@ def test_its_backup_brings_no_token_into_a_clone_that_lost_its_disks(heliostat, 
     clone = ["--cluster", "clone"]
     try:
         heliostat("up", *clone, status=1)
-        heliostat("replica", "force-resume", *clone)
+        heliostat("replica", "force-resume", 3, 4, *clone)
         wait_until(lambda: json.loads(heliostat("status", "--json", *clone).stdout)["accepting_schedules"])
         assert "own credentials" in heliostat("restore", "late.backup", *clone).stdout
         heliostat("history", "--token-file", "ana-2.token", *clone, status=1)

@@ -3,11 +3,14 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <sstream>
 
 #include "protocol/generation.h"
 
 namespace heliostat {
 namespace {
+
+constexpr std::string_view kResumeCommand = "replica force-resume";
 
 std::vector<const OperatorReply*> statuses_of(std::span<const NodeId> replicas, const Survey& survey) {
   std::vector<const OperatorReply*> replies;
@@ -123,26 +126,14 @@ std::vector<Origin> remembered_origins(const Site& site, const Survey& survey) {
   return origins;
 }
 
-// The silent ones among the last voters that a switch has obeyed, if those are later than the ones that
-// `best` names. A cluster file cannot rule any out, as only some copies of it are told of a change.
-ReplicaSet unknown_voters(const Site& site, std::span<const NodeId> replicas, const ControllerStatus& best,
-                          const Survey& survey) {
-  const std::vector<Origin> origins = remembered_origins(site, survey);
-  if (best.leading || origins.empty()) return {};
+// The last voters that a switch has obeyed, if those are later than the ones that `best` names.
+ReplicaSet later_voters(const std::vector<Origin>& origins, const ControllerStatus& best, ReplicaSet all) {
+  if (origins.empty()) return {};
   const Origin last = std::ranges::max(
       origins, {}, [](const Origin& each) { return std::pair(each.resumed_at, each.voter_changes); });
   const std::uint64_t known = last.log == best.origin.log ? best.origin.voter_changes : 0;
   if (best.origin.has_replaced(last) || last.voter_changes <= known) return {};
-  ReplicaSet silent = last.voters.empty() ? ReplicaSet::first(replicas.size()) : last.voters;
-  for (const OperatorReply* reply : statuses_of(replicas, survey))
-    silent = silent - ReplicaSet::of(reply->status->replica);
-  return silent;
-}
-
-std::string may_hold_the_log(ReplicaSet silent) {
-  auto ids = silent.ids();
-  return fmt::format("the log may be with a controller that does not answer: {}",
-                     fmt::join(ids.begin(), ids.end(), ", "));
+  return last.voters.empty() ? all : last.voters;
 }
 
 // A change of voters commits on a majority of them, so one of these would know of it.
@@ -156,26 +147,45 @@ bool most_voters_hold(const ControllerStatus& best, const Survey& survey) {
          std::ranges::count_if(best.replicas, &ReplicaView::voter);
 }
 
-Result<> check_no_unknown_voter(const Site& site, std::span<const NodeId> replicas,
-                                const ControllerStatus& best, ReplicaSet gone, SilentSpares spares,
-                                const Survey& survey) {
-  ReplicaSet doubtful = unknown_voters(site, replicas, best, survey) - gone;
-  std::string_view why = "the voters have changed since any log here was written";
-  if (doubtful.empty() && !best.leading) {
-    const std::vector<Origin> origins = remembered_origins(site, survey);
-    const std::size_t switches = site.fabric.demand_aware.spines;
-    if (2 * origins.size() + (most_voters_hold(best, survey) ? 1 : 0) <= switches) {
-      doubtful = (spares.with_log | spares.unseen) - gone;
-      why = "too few replicas and switches remember whether the voters have changed";
-    } else if (best.origin.voter_changes == 0 && std::ranges::none_of(origins, &Origin::voter_changes)) {
-      doubtful = spares.with_log - gone;  // It cannot be the folder of a voter that they saw removed.
-      why = "a spare has a log, though nothing here remembers a change of voters";
-    }
-  }
-  if (doubtful.empty()) return {};
-  auto ids = doubtful.ids();
-  return failed("{}, so {}. Start any that was a voter; or if no such log is left, add {} to the command",
-                why, may_hold_the_log(doubtful), fmt::join(ids.begin(), ids.end(), " "));
+// The silent controllers that may have been made voters since `best` was written. Only enough witnesses rule
+// one out. A cluster file cannot, as only some copies of it are told of a change.
+ReplicaSet possible_voters(const Site& site, std::span<const NodeId> replicas, const ControllerStatus& best,
+                           const Survey& survey, ReplicaSet later_logs = {}) {
+  if (best.leading) return {};
+  const std::vector<Origin> origins = remembered_origins(site, survey);
+  const ReplicaSet all = ReplicaSet::first(replicas.size());
+  const bool witnessed =
+      2 * origins.size() + (most_voters_hold(best, survey) ? 1 : 0) > site.fabric.demand_aware.spines;
+  ReplicaSet possible = witnessed ? later_voters(origins, best, all) : all;
+  // A later log shows that the witnesses are old copies, unless it may be of a voter that they saw removed.
+  if (best.origin.voter_changes == 0 && std::ranges::none_of(origins, &Origin::voter_changes))
+    possible = possible | later_logs;
+  for (const OperatorReply* reply : statuses_of(replicas, survey))
+    possible = possible - ReplicaSet::of(reply->status->replica);
+  return possible;
+}
+
+std::string joined_ids(ReplicaSet replicas, std::string_view separator) {
+  auto ids = replicas.ids();
+  return fmt::to_string(fmt::join(ids.begin(), ids.end(), separator));
+}
+
+std::string may_hold_the_log(ReplicaSet silent) {
+  return fmt::format(
+      "the voters may have changed, so the log may be with a controller that does not answer: {}. Start any "
+      "that was a voter",
+      joined_ids(silent, ", "));
+}
+
+// Has the command that `advice` quotes name `gone` as well.
+std::string also_naming(std::string advice, ReplicaSet gone) {
+  const std::size_t command = advice.find(kResumeCommand);
+  if (command == std::string::npos) return advice;
+  const std::size_t from = command + kResumeCommand.size();
+  const std::size_t length = advice.find('`', from) - from;
+  std::istringstream named(advice.substr(from, length));
+  for (std::size_t id = 0; named >> id && id < kMaxReplicas;) gone.add(ReplicaId(id));
+  return advice.replace(from, length, " " + joined_ids(gone, " "));
 }
 
 }  // namespace
@@ -195,9 +205,14 @@ void ask_before_resume(const Site& site, std::span<const NodeId> replicas, Surve
     survey.ask(node_of(spine), RecordRequest{.events = false});
 }
 
+LogPosition end_of_best_log(const Site& site, std::span<const NodeId> replicas, const Survey& survey) {
+  const std::vector<const OperatorReply*> replies = statuses_of(replicas, survey);
+  return replies.empty() ? LogPosition() : with_best_log(without_shut_out(replies, site, survey)).last_entry;
+}
+
 Result<PlannedResume> plan_resume(const Site& site, std::span<const NodeId> replicas, ReplicaSet started,
                                   const std::vector<ReplicaId>& gone, const Survey& survey,
-                                  SilentSpares spares) {
+                                  ReplicaSet later_logs) {
   HELIO_TRY(check_none_out_of_reach(replicas, survey));
   const std::vector<const OperatorReply*> replies = statuses_of(replicas, survey);
   if (replies.empty()) return failed("no controller replica answers");
@@ -235,7 +250,11 @@ Result<PlannedResume> plan_resume(const Site& site, std::span<const NodeId> repl
         *voter, best.replica,
         best.last_entry.index == 0 ? "is empty and knows only the first voters" : "takes it for a voter");
   }
-  HELIO_TRY(check_no_unknown_voter(site, replicas, best, named, spares, survey));
+  if (const ReplicaSet doubtful = possible_voters(site, replicas, best, survey, later_logs) - named;
+      !doubtful.empty()) {
+    return failed("{}; or if no such log is left, add {} to the command", may_hold_the_log(doubtful),
+                  joined_ids(doubtful, " "));
+  }
   Token above = known;
   for (const SpineId spine : site.fabric.spines(SpineKind::kDemandAware)) {
     const auto* record = survey.answer<Record>(node_of(spine));
@@ -252,11 +271,11 @@ std::string with_warnings(const std::string& refusal, const Site& site, std::spa
   if (replies.empty() || !refusal.contains("force-resume")) return refusal;
   if (const Result<> reached = check_none_out_of_reach(replicas, survey); !reached)
     return reached.error().message;
-  const ReplicaSet doubtful = unknown_voters(site, replicas, with_best_log(replies), survey);
+  const ControllerStatus& best = with_best_log(without_shut_out(replies, site, survey));
+  const ReplicaSet doubtful = possible_voters(site, replicas, best, survey);
   if (doubtful.empty()) return refusal;
-  return fmt::format(
-      "the voters have changed, and {}. Start it first, if you can. The replicas that run say: {}",
-      may_hold_the_log(doubtful), refusal);
+  return fmt::format("{}. Note that {}, before you force a resume", also_naming(refusal, doubtful),
+                     may_hold_the_log(doubtful));
 }
 
 std::string why_resume_is_needed(std::span<const NodeId> replicas, const Survey& survey) {

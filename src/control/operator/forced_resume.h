@@ -12,28 +12,26 @@ struct PlannedResume {
   ForceResume request;
 };
 
-// Those of the cluster file's spares that do not answer, and may have been made voters.
-struct SilentSpares {
-  ReplicaSet with_log;  // Another process on the machine has found one.
-  ReplicaSet unseen;    // None could look.
-};
-
 // Whether more than half of the demand-aware switches have answered that they obey that replica's log.
 bool most_switches_obey(const Site& site, const Survey& survey, const ControllerStatus& status);
 
 // Adds the questions that plan_resume() needs.
 void ask_before_resume(const Site& site, std::span<const NodeId> replicas, Survey& survey);
 
+// Where the log that plan_resume() would pick ends.
+LogPosition end_of_best_log(const Site& site, std::span<const NodeId> replicas, const Survey& survey);
+
 // Picks the best log among the replicas that have answered. Refuses if one of `gone` is among them, or if one
 // of `started` or of that log's voters has neither answered nor been named: it could hold writes that the
 // resume would lose. So could a replica that runs and cannot be talked to, and a spare that may have been
-// made a voter. Also refuses to choose between
-// logs that were forced apart, unless the switches show which one served.
+// made a voter, as one of `later_logs` may. Also refuses to choose between logs that were forced apart,
+// unless the switches show which one served.
 Result<PlannedResume> plan_resume(const Site& site, std::span<const NodeId> replicas, ReplicaSet started,
                                   const std::vector<ReplicaId>& gone, const Survey& survey,
-                                  SilentSpares spares = {});
+                                  ReplicaSet later_logs = {});
 
-// What an operator must know before following a replica's `refusal`, which may advise a forced resume.
+// A replica's `refusal` may advise a forced resume. Adds what an operator must know first, and has the
+// command name the silent controllers that the replica does not know of.
 std::string with_warnings(const std::string& refusal, const Site& site, std::span<const NodeId> replicas,
                           const Survey& survey);
 
