@@ -240,7 +240,7 @@ def test_a_process_that_returns_with_forgotten_revocations_ends_no_token_of_a_ne
     late = kept.read_bytes()
     lose(local, "*")
     heliostat("up", status=1)
-    heliostat("replica", "force-resume")
+    heliostat("replica", "force-resume", 3, 4)
     await_leader(heliostat)
     heliostat("credential", "issue", "ana", "--out", "ana")
     heliostat("down")
