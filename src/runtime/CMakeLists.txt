@@ -1,6 +1,7 @@
 find_package(OpenSSL 3 REQUIRED GLOBAL)
 find_package(Threads REQUIRED GLOBAL)
-heliostat_library(runtime heliostat_forecast heliostat_formats heliostat_operator OpenSSL::SSL Threads::Threads xxhash)
+heliostat_library(runtime heliostat_consensus heliostat_forecast heliostat_formats heliostat_operator OpenSSL::SSL
+                  Threads::Threads xxhash)
 
 # The thread sanitizer cannot follow Asio's fences. Without them it sees the mutex that also orders handlers.
 if(HELIOSTAT_SANITIZE STREQUAL thread)
