@@ -18,3 +18,5 @@ no process had exited.
 **Cost.** None.
 
 **Tests.** `ALeaderThatKnowsItWasForcedOut...` in `tests/sim/switch_quorum_test.cpp`.
+
+A script of the first case empties every data folder. Since [bug 382](382-voter-with-its-own-data-folder-given-up.md) its `force-resume` must name the spares. A copy that does, with the same check, passes.

@@ -1,4 +1,4 @@
-# 389. A static ping's later attempts can be relayed by a drained ToR (open)
+# 389. A static ping's later attempts could be relayed by a drained ToR
 
 **Found by** the history checker's `drained_carry_nothing`, on a starved machine. A model that tested drains repeated it on real processes.
 
@@ -9,6 +9,8 @@ By reading, only probes take such a waypoint.
 
 **Wrong guesses.** In the record every replica had restarted 4 s before, but that did not bring it back. Nor had the hosts fallen back on drained parts: it repeats with pauses far shorter than `quiet_after_ms`.
 
-**Not tried.** Drawing again if the waypoint is drained. Until then `test_history_maintenance.py` can fail on a busy machine, where first attempts are slow.
+**Fix.** A drained waypoint gives way to the next ToR that is not drained. The other callers of `any_tor_but` choose destinations, which may be drained.
 
-**Test.** `test_a_drained_tor_relays_no_second_attempt`, expected to fail.
+**Cost.** The ToR after a drained one is the waypoint twice as often.
+
+**Test.** `test_a_drained_tor_relays_no_second_attempt`.

@@ -6,10 +6,6 @@ import pytest
 from live_support import SMALL_FABRIC
 
 
-class RelayedByDrainedTorError(Exception):
-    pass
-
-
 @pytest.fixture
 def patient_rig(request, monkeypatch):
     """No host gives up on a spine during the test, so none has a reason to use a drained part."""
@@ -17,7 +13,6 @@ def patient_rig(request, monkeypatch):
     return request.getfixturevalue("rig")
 
 
-@pytest.mark.xfail(reason="bug 389: a retry may go by way of any ToR", strict=True, raises=RelayedByDrainedTorError)
 def test_a_drained_tor_relays_no_second_attempt(patient_rig):
     rig = patient_rig
     rig.heliostat("drain", "--tor", 5)
@@ -27,5 +22,4 @@ def test_a_drained_tor_relays_no_second_attempt(patient_rig):
             route = rig.json("ping", 8, 7, "--timeout-ms", 20_000)["route"]
         finally:
             rig.signal("switch:2", signal.SIGCONT)
-        if 5 in [hop["tor"] for hop in route]:
-            raise RelayedByDrainedTorError
+        assert 5 not in [hop["tor"] for hop in route]

@@ -51,9 +51,17 @@ void ProbeHandler::arrive(Probe probe, Outbox& out) {
   }
 }
 
+// A drained ToR relays nothing. If all are drained, this gives the destination itself.
+TorId ProbeHandler::draw_waypoint(Paths& paths, const SendProbe& request) const {
+  TorId tor = paths.any_tor_but(request.src);
+  while (tor != request.dst && (tor == request.src || paths.outages().drains.has({.tor = tor})))
+    tor = TorId((tor.value + 1) % site_.fabric.tors);
+  return tor;
+}
+
 // A detour goes by way of some other ToR, since all the short routes may share the link that has failed.
 std::vector<ProbeHop> ProbeHandler::static_route(Paths& paths, const SendProbe& request) const {
-  const TorId waypoint = request.detour ? paths.any_tor_but(request.src) : request.dst;
+  const TorId waypoint = request.detour ? draw_waypoint(paths, request) : request.dst;
   std::vector<ProbeHop> route;
   TorId at = request.src;
   for (const TorId goal : {waypoint, request.dst}) {

@@ -28,6 +28,7 @@ class ProbeHandler {
     friend bool operator==(const Awaited&, const Awaited&) = default;
   };
 
+  TorId draw_waypoint(Paths& paths, const SendProbe& request) const;
   std::vector<ProbeHop> static_route(Paths& paths, const SendProbe& request) const;
   static std::vector<ProbeHop> rotor_route(Paths& paths, const SendProbe& request);
 
