@@ -48,3 +48,49 @@ The same series with `38bedd95`, which also has the fixes of 349 and of most oth
 | `shift` | 16.7, 16.7, 16.8 | 17.2, 18.7, 18.6 | 8.6, 9.8 |
 | `squeeze` beside six busy programs | 20.6, 21.5, 23.2 | 41.0, 37.3, 37.3 | 18.3, 19.1 |
 | Withheld | 8, 5, 15 s | 4, 8, 5 s | |
+
+## The rehearsed figures, before and after
+
+Every published figure that rests on the model was measured again, by the methods of `bench/reproduce` and the manual. "Before" is what the manual said.
+Most are from `0aabeadf`. Of those, 47 were repeated at `c77cb22a` and came out the same. The scales that drops limit are from `dfef340d`,
+whose search tries more loads ([376](bugs/376-capacity-missed-a-narrow-band.md)), except those at 4,096 ToRs, which are from `c77cb22a`. For `collective` and the coflows, each fabric was searched by itself, and some lighter loads were rehearsed singly.
+
+| Scale with / without the spines | Before | After |
+|---|---|---|
+| `drift`, 97 and 512 ToRs | 2.32 / 1.92, 2.3 / 1.86 | 2.33 / 1.92, 2.35 / 1.87 |
+| `squeeze` | 1.33 / 1.14, 1.35 / 1.12 | 1.38 / 1.18, 1.36 / 1.12 |
+| `overload` | 1.39 / 1.31, 1.32 / 1.22 | 1.39 / 1.31, 1.39 / 1.23 |
+| `shift` | 1.55 / 1.77, 1.73 / 1.71 | 1.66 / 1.84, 1.5 / 1.74 |
+| `training`, learned | 1.95 / 1.74 | 1.93 / 1.74 |
+| With notices, 512 and 4,096 ToRs | 2.27 / 1.74, 2.27 / 1.95 | 2.27 / 1.74, 2.3 / 1.95 |
+| `warm`, `flap`, `alltoall`, `fanout`, `fanin`, `uniform` | | The same |
+| `flows`, gain | +4% | 33.8 / 34.9, -3% |
+| `collective`, gain | +16% | 6.28 / 5.45, +15% |
+| `incast`, gain | -22% | 104 / 131, -21% |
+| Facebook's coflows, gain | -12% | 2.39 / 2.74, -13% |
+| Opera's flows, htsim's permutation and incast | 0%, +36%, -25% | 0%, +36%, -24% |
+
+| At 4,096 ToRs, unless stated | Before | After |
+|---|---|---|
+| p99 on `drift`, `squeeze`, `shift`, ms | 11.4, 13.1, 13.2 | 11.3, 13.7, 13.8 |
+| The same on machines 2 ms apart | 14.2, 19.1, 18.5 | 14.1, 19.1, 18.5 |
+| The same at 16,384 ToRs | 12.1, 18.2, 18.1 | 12.1, 18.6, 19.0 |
+| p99 after the leader is killed, and paused | 13.0, 23.5 | 12.4, 23.0 |
+| `helios`: direct share on `drift`, `squeeze`, `overload` | 0.643, 0.404, 0.363 | 0.592, 0.179, 0.143 |
+| `helios`: p99 on `shift` | 62.3 | 72.7 |
+| `collective` at 512 ToRs, p50 / p99 | 154 / 184 | 146 / 184 |
+| Looking ahead at 512 ToRs, all four: missed share | 3.3% | 3.4% |
+| Of 500 mixes, behind `none`, `greedy`, 0.3.0 and 0.4.0 on | 1, 22, 50, 37 | 0, 28, 43, 36 |
+| Mean drops on them | 5.8% | 5.8% |
+| The fit to 102 machines, worst error | 13% | 15%. With its jitter, p99 on `shift` was 75 ms at `0aabeadf` and 45 at `dfef340d` |
+
+| What got worse | Why |
+|---|---|
+| Jobs with notices at 4,096 ToRs | The controller: [bug 381](bugs/381-notices-idle-the-planner.md). At `0aabeadf` the scale was 2.06, a gain of 6%. It is fixed |
+| `helios` | It had been charged half of what its planning costs ([114](bugs/114-compare-ranked-wrongly.md)). That commit was not tried by itself |
+| `shift` at 512 ToRs | The edge is ragged, and the search now finds more of its holes. Of the 27 loads from 1.46 to 1.72, 0.5.0 drops too much at six and `dfef340d` at four. 0.5.0 itself answers 1.6, so the 1.73 cannot be repeated |
+| `flows` | The search now tries the loads below its answer. It carries 39.3 but not 34.0. 0.5.0 stopped at 35.0 |
+| p99 on `shift` and `squeeze` | On `shift`, the late stages of a burst are planned 0.05 to 0.1 ms later, and commit 0.2 to 0.5 ms slower. Probably they miss a sync. `squeeze` and 16,384 ToRs were not traced |
+| Behind `greedy` | Seven mixes are new, five of them by 4 to 6% at p99. On four, the stages of 0.5.0 do no better on today's links. On seeds 80010, 80174 and 80327 they do, by 5.7%, 4.7% and 0.7 points. That was not traced |
+
+Rehearsals of flows also take longer: `collective` at 512 ToRs took 7.7 core-seconds against 3.4, in one run each on a busy machine.
