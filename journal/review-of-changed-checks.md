@@ -142,7 +142,7 @@ These were judged by reading. Each gap costs availability, and none loses data.
 
 ## Changes after `6c2ee05`
 
-A fourth model, which wrote none of them, read the lines that were removed or changed from `6c2ee05` to `8ae8918b`, commit by commit, and three earlier changes. It built nothing, and ran no fault seeds, histories, mutants or Spin models.
+A fourth model, which wrote none of them, read the lines that were removed or changed from `6c2ee05` to `61b3e974`, and three earlier changes. It built nothing, and ran no fault seeds, histories, mutants or Spin models.
 "Run" means with programs that others had built: from `006a1a73`, and from `bf4abfa6` for "before".
 
 | Check | Verdict | Why |
@@ -150,7 +150,8 @@ A fourth model, which wrote none of them, read the lines that were removed or ch
 | `test_drain_room.py`, "a sender of two pairs" | **The new mark excuses a regression** | Run: before, the drain waits and drops nothing. Now it ends, and 2.3 of 495 Gb/s are dropped for good. The fix of [174](bugs/174-drain-overfills-shared-routes.md) and 301 caused that, though its sweep fell from 52 such cases to 3. The old cases have the same inputs and checks |
 | Promise 4, a client that is held up | **Weaker in words, twice** | It now excepts a pause for most of the second, or as the second ends. No client can answer while it is paused, but this one also listens for 150 ms after it wakes, where it used to blame the replicas at once. `PausedCall` holds other pauses to the second, in virtual time |
 | `LeavesAsManySwitchesAsAForcedResumeNeeds` | **Looser, with reason** | Four demand-aware spines on three machines are taken again, as in 0.5.0. That is open bug 243 again, whose expected failure has only two spines |
-| `test_a_switch_that_was_lost_with_a_replica...` | Changed with the product | The resume must name the spares on dead machines too (bug 260). What follows is the same. A new test holds the loss of one machine to one number |
+| Forced resumes that now name spares, in eight files | Changed with the product; as strict | With too few switches that remember a leader, every silent spare must be named (bugs 260 and 382). What follows each resume is the same, and the expected refusals are still exact. With the switches' folders kept, the tests still name no spare. The test of a wrong date names them too, or it would pass on that refusal. Not run. A script with a bare `force-resume` after a total loss now fails |
+| `test_nor_is_one_that_is_down_on_a_running_machine` | Stricter | It also covers a log in a folder of its own, and follows the advice of `status` to the end |
 | `wait_in_vain` | As strict | It waits 5 s for 30, but demands the refusal before and after. Run: both its tests fail before their fixes |
 | `LateHost.SpreadTraffic...` | Looser, and hides nothing | Its limit rose from 19,200 steps to 30,720. The journal counts 19,184 with the fix, and 144,937 without |
 | `expect_removal_only_once_it_is_back` | Slightly looser | The message need not name step 2, which a withheld step's no longer does. The spine and the circuits are checked as before |
@@ -184,4 +185,4 @@ Each file has its finder, symptom, cause, fix, cost and test, and each test that
 | 364 | Only the manual changed. Its steps were the bug, but no test follows them |
 | 352 | Only the manual changed, so it is open. No fix was built |
 | 345 | Open, and no fix was built. Its mark names no exception, so a rehearsal that fails would pass too |
-| 376 | The number has no file and no report |
+| 387, 388 | Open, with expected failures, and no fix was tried. The fix of 368 caused 387 |

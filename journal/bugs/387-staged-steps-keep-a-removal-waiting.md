@@ -1,6 +1,6 @@
 # 387. Staged steps just over a second apart keep an earlier removal waiting (open)
 
-**Found by** a model that tested the fix of [368](368-new-planner-forgot-a-refusal.md), which caused it.
+**Found by** a model that tested the fix of [368](368-new-planner-forgot-a-waiting-pin.md), which caused it.
 
 **How it showed.** A step's removal waited for traffic. A staged schedule followed, with steps 1.1 s apart and planning paused. The traffic ended, and the circuit was still there ten steps later.
 Before that fix it went in 0.1 s. With steps 1.6 s apart it goes in 1.3 s. Nothing is dropped.
