@@ -1,4 +1,4 @@
-# 294. A restart of a ToR's agent let a held step remove the working circuit
+# 294. A restart of a ToR's agent let a held step remove the working circuit (partly open)
 
 **Found by** a model that tested the fix of [223](223-off-outside-tor-holds-schedule.md), which caused it.
 
@@ -29,4 +29,4 @@ The cost is a few bytes in each command and status. A ToR whose interfaces are s
 **What cannot be known.** A fault that arises while the ToR is off, or a lack of carrier where no circuit was tried, looks exactly like the healthy ToR of bug 223, whose step must go. The old circuit carries nothing at that time.
 A verdict is also lost if the leader and that switch both restart at once during the outage.
 
-**Tests.** `HeldStep.*`, `UnreachedEnd.*` and `LongOutage.*` in `tests/sim/circuit_ends_test.cpp`.
+**Tests.** `HeldStep.*`, `UnreachedEnd.*` and `LongOutage.*` in `tests/sim/circuit_ends_test.cpp`. The restart of both is `AFaultIsRememberedThough...`, which is expected to fail.

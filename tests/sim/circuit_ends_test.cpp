@@ -1,6 +1,8 @@
 // Every fault at either end of a circuit, against everything that counts on the circuit.
 #include "sim/circuit_ends.h"
 
+#include <gtest/gtest-spi.h>
+
 namespace heliostat::operating {
 namespace {
 
@@ -197,6 +199,26 @@ TEST_P(LongOutage, AStepKeepsTheCircuitThatWillWorkAgain) {
   simulator_.restart(host(tor));
   wait(4s);
   EXPECT_THAT(lit(2), Contains(circuit(2, 0, 1)));
+}
+
+// Expected to fail: bug 294. Only the leader and that switch know of the fault.
+TEST_F(CircuitEnds, AFaultIsRememberedThoughTheLeaderAndTheSwitchRestartTogether) {
+  ASSERT_EQ(outcome_of(connect(circuit(2, 0, 1))), Outcome::kDone);
+  intakes_[{3, 1}] = Intake::nothing(InterfaceState::kUp);
+  wait(1s);
+  simulator_.kill(host(1));
+  wait(5s);
+  std::vector<NodeId> restarted = replicas_;
+  restarted.push_back(spine(3));
+  for (const NodeId id : restarted) simulator_.kill(id);
+  for (const NodeId id : restarted) simulator_.restart(id);
+  wait(5s);
+  begin(ApplySchedule{
+      {.steps = {{0s, {{{SpineId(3), TorId(0), TorId(1)}}}}, {100ms, {{{SpineId(2), TorId(0), kNoTor}}}}}}});
+  wait(5s);
+  simulator_.restart(host(1));
+  wait(4s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(lit(2), Contains(circuit(2, 0, 1))), "lit(2)");
 }
 
 using SpoiltSpineInUse = FaultyEnd;
