@@ -18,4 +18,8 @@ controller must be started or named. A look at a folder can add a refusal, and c
 
 **Cost.** After the loss of every data folder, the command is `force-resume 3 4` with the usual two spares. So it is for a new cluster that is started by force.
 
+The scripts that first showed bugs 1 to 4, 6, 7, 9, 11 to 14, 16, 26, 49, 70, 77 to 83, 86 to 88 and 91 empty every folder and run the bare command, so 32 of them now stop at their set-up.
+Copies that run the command which `status` prints pass, with the same checks. That is a high price for a rare case. An untried way to lower it is for each replica to note in its share that it has held a log,
+wherever its data is. A writable share with no such note would then rule a spare out.
+
 **Tests.** `test_nor_is_one_that_is_down_on_a_running_machine` in `tests/e2e/test_recovery_on_machines.py`, and `test_up_leaves_empty_replicas_running_...` in `tests/e2e/test_resuming.py`.
