@@ -8,7 +8,8 @@ import pytest
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
 from tests.history.checker.history import History  # noqa: E402
-from tests.history.checker.schedules import committed_epochs_rise  # noqa: E402
+from tests.history.checker.registers import effect  # noqa: E402
+from tests.history.checker.schedules import acknowledged_finish, committed_epochs_rise  # noqa: E402
 from tests.history.checker.traffic import only_committed_circuits  # noqa: E402
 
 NODE = "controller:0"
@@ -103,3 +104,32 @@ def test_a_status_that_names_no_generation_is_still_judged(tmp_path):
         for at, generation, epoch in [(1, 0, 5), (2, None, 4)]
     ]
     assert [bool(case) for case in committed_epochs_rise(history_of(tmp_path, "", *statuses))] == [False, True]
+
+
+def around_a_forced_resume(tmp_path, *attempts):
+    """The survivor holds what had committed by second 2, and the resume is forced from second 4 to 5."""
+    serving = {"accepting_schedules": True, "epoch": 1, "replicas": [{"id": 0, "epoch": 2}]}
+    request = {"type": "request", "request": {"id": 1}, "error": None}
+    return history_of(
+        tmp_path,
+        "",
+        {"type": "status", "start": 2, "end": 2, "reply": serving},
+        {"type": "voters", "start": 4, "end": 5, "voters": [NODE], "gone": ["controller:1"]},
+        *({**request, "start": start, "end": end, "reply": {"outcome": said}} for start, end, said in attempts),
+    )
+
+
+@pytest.mark.parametrize(
+    "acknowledgements, violations",
+    [([(0, 1)], 1), ([(1, 3)], 0), ([(3, 6)], 0), ([(6, 7)], 1), ([(1, 3), (6, 7)], 1), ([(3, 6), (6, 7)], 1)],
+)
+def test_a_forced_resume_excuses_only_what_may_have_committed_just_before_it(tmp_path, acknowledgements, violations):
+    attempts = [(*when, "committed") for when in acknowledgements]
+    history = around_a_forced_resume(tmp_path, *attempts, (8, 9, "invalid"))
+    assert sum(map(bool, acknowledged_finish(history))) == violations
+
+
+@pytest.mark.parametrize("repeats, sure_by", [([], 6), ([(8, 9, "refused")], 6), ([(8, 9, "done")], 9)])
+def test_a_call_that_spans_a_forced_resume_can_take_effect_again(tmp_path, repeats, sure_by):
+    history = around_a_forced_resume(tmp_path, (3, 6, "committed"), *repeats)
+    assert effect(history, history["request"], ("done", "committed")) == (3, sure_by)

@@ -82,6 +82,27 @@ TEST_F(Call, NorDoesThatOfAReplicaWhichKnowsThatItWasLeftBehind) {
   EXPECT_EQ(outcome_after(6s), Outcome::kUnknown);
 }
 
+class AcrossAForcedResume : public Call {
+ protected:
+  AcrossAForcedResume() {
+    says_it_leads(kFirst, 1);
+    answers(kFirst, Outcome::kCommitted);
+    says(kSecond, {.term = start_generation(Token(1), ReplicaId(1), 1), .leading = true});
+  }
+};
+
+TEST_F(AcrossAForcedResume, WhatTheNewLeaderRefusesIsNoLongerCommitted) {
+  answers(kSecond, Outcome::kRefused);
+  EXPECT_EQ(outcome_after(0s), Outcome::kUnknown);
+}
+
+TEST_F(AcrossAForcedResume, NorIsWhatItDoesNotAnswer) { EXPECT_EQ(outcome_after(6s), Outcome::kUnknown); }
+
+TEST_F(AcrossAForcedResume, WhatItHasKeptStillIs) {
+  answers(kSecond, Outcome::kCommitted);
+  EXPECT_EQ(outcome_after(6s), Outcome::kCommitted);
+}
+
 class Witnessed : public Call {
  protected:
   Witnessed() {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "control/operator/schedule_parts.h"
+#include "protocol/generation.h"
 
 namespace heliostat {
 namespace {
@@ -108,6 +109,8 @@ void OperatorCall::take_status(Time now, NodeId from, const OperatorReply& reply
       unfinished_ = fmt::format("it is not yet safe to switch off ({})", drain->waits);
   }
   if (!status.leading || !should_send(now, from, reply)) return;
+  // A forced resume may have lost what had committed, so this leader must say it again.
+  if (generation_of(status.term) != generation_of(sent_in_term_)) committed_ = false;
   sent_in_term_ = status.term;
   send(now, from, out);
 }

@@ -53,7 +53,8 @@ def effect(history, attempts, outcomes):
     for forced in history.forced():
         repeats = [attempt for attempt in attempts if attempt["end"] > forced["start"] and may_have_effect(attempt)]
         if repeats and start < forced["end"] and end > history.held_until(forced):
-            end = max(end, span(repeats, outcomes)[1])
+            afterwards = [attempt for attempt in repeats if attempt["start"] > forced["end"]]
+            end = max(end, span(afterwards or repeats, outcomes)[1])
     return start, end
 
 

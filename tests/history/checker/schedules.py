@@ -105,13 +105,15 @@ def optics_follow(history):
 def acknowledged_finish(history):
     """A request that was acknowledged gets done or replaced, and a repeat of it is never called invalid."""
     doubts = [(history.held_until(forced), forced["end"]) for forced in history.forced()]
+
+    def promises_nothing(attempt):
+        """It may have committed at any moment of the attempt, and so where a forced resume lost it."""
+        in_doubt = any(start < attempt["end"] and attempt["start"] < end for start, end in doubts)
+        return in_doubt or outcome(attempt) not in ("done", "committed")
+
     for attempts in history.requests():
-        acknowledged = span(attempts, ("done", "committed"))[1]
-        if any(start < acknowledged < end for start, end in doubts):
-            continue  # A forced resume may have lost it.
-        outcomes = list(itertools.dropwhile(lambda said: said not in ("done", "committed"), map(outcome, attempts)))
-        if outcomes:
-            sound = {"done", "replaced"}.intersection(outcomes) and "invalid" not in outcomes
+        if outcomes := list(map(outcome, itertools.dropwhile(promises_nothing, attempts))):
+            sound = {"done", "replaced"}.intersection(map(outcome, attempts)) and "invalid" not in outcomes
             yield expect(sound, attempts[-1], f"it was answered {outcomes}")
 
 
