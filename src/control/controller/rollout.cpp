@@ -169,16 +169,13 @@ void Rollout::choose_planner(Time now, bool by_script) {
   start_planner(now);
 }
 
-// A planner never gives up on a change, so it takes a new one to be rid of it.
+// A planner never gives up on a change, so it takes a new one to be rid of it. It also takes one to give the
+// target back, as the committed target would undo the steps that are still on their way into the log.
 void Rollout::withhold_target(Time now) {
   const bool withheld = player_.withholds_target(now);
   if (std::exchange(withheld_, withheld) == withheld || !planner_ || following_) return;
-  if (withheld) {
-    stop_planner();
-    choose_planner(now, false);
-  } else {
-    planner_->add_target(kLongAgo, state_.target());
-  }
+  stop_planner();
+  choose_planner(now, false);
 }
 
 // The committed circuit on the change's transmit port, if it should be drained.
