@@ -52,8 +52,9 @@ void LogCheck::learn(ReplicaId replica, std::string_view file) {
   const std::vector<DiskFrame> frames = find_frames("", file).value();
   std::size_t end = 0;
   for (const DiskFrame& frame : frames) {
-    // A record that landed after a torn one, in the same sync, is no part of the log.
-    if (frame.offset != std::exchange(end, frame.end)) break;
+    // A record that landed after a torn one, in the same sync, is no part of the log. Nor is it if the first
+    // did not land at all, and left an earlier cycle's record in its place.
+    if (frame.offset != std::exchange(end, frame.end) || frame.cycle != frames.front().cycle) break;
     if (frame.cycle == 0) {
       stored.snapshot = std::max(stored.snapshot, read_snapshot_record(frame).value().snapshot.last.index);
       furthest_snapshot_[replica] = std::max(furthest_snapshot_[replica], stored.snapshot);
