@@ -13,6 +13,8 @@ BYTES_PER_GBPS_US = 125
 COLUMNS = ("start_us", "src", "dst", "bytes", "duration_us")
 NOTICE_US = 50_000
 LEADS_S = (1.5, 3, 6, 12, 24)
+# What a replay says if the cluster, or its own process, was not ready by the start. It has then sent nothing.
+NOT_READY = ("did not come up", "recording must begin before it")
 REHEARSED_FAULTS = "".join(
     f'[[fault]]\nat_ms = {at_ms}\naction = "{action}"\ntarget = "{target}"\n'
     for at_ms, action, target in [(200, "kill", "leader"), (400, "kill", "tor:9"), (600, "restart-old", "leader")]
@@ -85,7 +87,7 @@ def start_replay(pool, cluster, log, folder, rng, seconds):
     def replay(start, lead_s):
         words = ["--notices", folder / "notices.csv", "--out", folder, "--at", start]
         answer = cluster.run("replay", trace, *words, limit_s=seconds + COMMAND_LIMIT_S)
-        if "did not come up" not in answer["error"]:
+        if not any(text in answer["error"] for text in NOT_READY):
             log.add("replay", start, seconds=seconds, lead_s=lead_s, **offered, **answer, **read_results(folder))
 
     for lead_s in LEADS_S:
