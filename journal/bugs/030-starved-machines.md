@@ -55,7 +55,7 @@ Excusing all of a request's 700 ms would break the promise of a second on any bu
 
 In seeds 61008 and 64003, hosts stood still for 0.6 to 1.8 s. That was repeated with `SIGSTOP` during a replay: one host or all for 0.6 s and for 1.8 s, and every process for 1.8 s.
 In all five, accepted equalled delivered plus dropped, accepted plus refused was the same total, and all 20 probes arrived. `replay` exited with 1, and said which hosts did not run and for how long, which is true.
-`bytes_balance` fails on that exit status unless the recorder stood still too. The checker assumes that no process is starved for a second, and is unchanged.
+`bytes_balance` accepts that exit status if the recorder stood still too, or if the kernel says that each named host waited for a processor for that long. A host that is stopped, busy or asleep still fails it.
 A probe is lost if its own host does not run within its timeout, or, until the fix above, if `ping` did not.
 
 ## What cannot be mended or shown

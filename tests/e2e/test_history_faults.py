@@ -10,7 +10,7 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
 from tests.history.checker.history import History  # noqa: E402
 from tests.history.checker.registers import effect  # noqa: E402
 from tests.history.checker.schedules import acknowledged_finish, committed_epochs_rise  # noqa: E402
-from tests.history.checker.traffic import only_committed_circuits  # noqa: E402
+from tests.history.checker.traffic import explains_gap, only_committed_circuits  # noqa: E402
 
 NODE = "controller:0"
 
@@ -133,3 +133,23 @@ def test_a_forced_resume_excuses_only_what_may_have_committed_just_before_it(tmp
 def test_a_call_that_spans_a_forced_resume_can_take_effect_again(tmp_path, repeats, sure_by):
     history = around_a_forced_resume(tmp_path, (3, 6, "committed"), *repeats)
     assert effect(history, history["request"], ("done", "committed")) == (3, sure_by)
+
+
+@pytest.mark.parametrize(
+    "gap, waited_s, sampled, explained",
+    [
+        ("tor:0 did not run for up to 800 ms", 0.8, 5, True),
+        ("tor:0 did not run for up to 800 ms", 0.7, 5, False),
+        ("tor:0 did not run for up to 800 ms", 0.8, 1, False),
+        ("tor:0, tor:1 did not run for up to 800 ms", 0.8, 5, False),
+        ("the feed of tor:0 stopped for up to 800 ms", 0.8, 5, False),
+        ("tor:0 restarted", 0.8, 5, False),
+    ],
+)
+def test_a_host_may_stand_still_only_for_as_long_as_it_was_starved(tmp_path, gap, waited_s, sampled, explained):
+    samples = [
+        {"type": "usage", "start": at, "end": at,
+         "nodes": {"tor:0": {"pid": 7, "starved_s": starved_s}, "tor:1": {"pid": 8, "starved_s": 0}}}
+        for at, starved_s in [(sampled, 0), (sampled + 2, waited_s)]
+    ]
+    assert explains_gap(history_of(tmp_path, "", *samples), {"start": 4, "end": 9}, gap) == explained

@@ -205,8 +205,18 @@ def probes_intact(history):
         yield expect(sound, probe, f"it arrived as {probe['reply']}")
 
 
+def starved(history, span, least_s):
+    """The nodes that waited that long for a processor, by the kernel, between two samples that touch the span."""
+    for old, new in itertools.pairwise(history["usage"]):
+        if span[0] <= new["end"] and old["start"] <= span[1]:
+            for node, usage in new["nodes"].items():
+                before = old["nodes"].get(node, {})
+                if before.get("pid") == usage["pid"] and usage["starved_s"] - before["starved_s"] >= least_s:
+                    yield node
+
+
 def explains_gap(history, replay, gap):
-    """Whether a fault, or a machine that stood still, accounts for one cause of an incomplete record."""
+    """Whether a fault, a machine that stood still or a starved host accounts for one cause of an incomplete record."""
     span = replay["start"] - RECONNECT_S, replay["end"]
     hit = history.disturbed(*span)
     if gap.startswith("the ToRs accepted"):
@@ -217,6 +227,8 @@ def explains_gap(history, replay, gap):
         longest_s = max((stall["end"] - stall["start"] for stall in history.within("stall", *span)), default=0)
         if longest_s >= int(stood[1]) / 2000:
             return True
+        if "did not run" in gap:
+            hit.update(starved(history, (replay["start"], replay["end"]), int(stood[1]) / 1000))
     named = set(re.findall(r"tor:\d+", gap))
     return bool(named) and named <= hit
 
