@@ -150,7 +150,7 @@ A fourth model, which wrote none of them, read the lines that were removed or ch
 | `test_drain_room.py`, "a sender of two pairs" | **The new mark excuses a regression** | Run: before, the drain waits and drops nothing. Now it ends, and 2.3 of 495 Gb/s are dropped for good. The fix of [174](bugs/174-drain-overfills-shared-routes.md) and 301 caused that, though its sweep fell from 52 such cases to 3. The old cases have the same inputs and checks |
 | Promise 4, a client that is held up | **Weaker in words, twice** | It now excepts a pause for most of the second, or as the second ends. No client can answer while it is paused, but this one also listens for 150 ms after it wakes, where it used to blame the replicas at once. `PausedCall` holds other pauses to the second, in virtual time |
 | `LeavesAsManySwitchesAsAForcedResumeNeeds` | **Looser, with reason** | Four demand-aware spines on three machines are taken again, as in 0.5.0. That is open bug 243 again, whose expected failure has only two spines |
-| Forced resumes that now name spares, in eight files | Changed with the product; as strict | With too few switches that remember a leader, every silent spare must be named (bugs 260 and 382). What follows each resume is the same, and the expected refusals are still exact. With the switches' folders kept, the tests still name no spare. The test of a wrong date names them too, or it would pass on that refusal. Not run. A script with a bare `force-resume` after a total loss now fails |
+| Forced resumes that now name spares, in eight files | Changed with the product; as strict | With too few switches that remember a leader, every silent spare must be named (bugs 260 and 382). What follows each resume is the same, and the expected refusals are still exact. With the switches' folders kept, the tests still name no spare. The test of a wrong date names them too, or it would pass on that refusal. Not run. A script with a bare `force-resume` after a total loss failed until the second fix of 382, which put the bare command back in most of these tests |
 | `test_nor_is_one_that_is_down_on_a_running_machine` | Stricter | It also covers a log in a folder of its own, and follows the advice of `status` to the end |
 | `wait_in_vain` | As strict | It waits 5 s for 30, but demands the refusal before and after. Run: both its tests fail before their fixes |
 | `LateHost.SpreadTraffic...` | Looser, and hides nothing | Its limit rose from 19,200 steps to 30,720. The journal counts 19,184 with the fix, and 144,937 without |

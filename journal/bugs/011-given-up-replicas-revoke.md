@@ -19,4 +19,4 @@ member.
 
 **Tests.** `tests/sim/switch_quorum_test.cpp`.
 
-A script of the first case empties every data folder. Since [bug 382](382-voter-with-its-own-data-folder-given-up.md) its `force-resume` must name the spares. A copy that does, with the same check, passes.
+A script of the first case empties every data folder and runs a bare `force-resume`. The first fix of [bug 382](382-voter-with-its-own-data-folder-given-up.md) refused that. Since the second, the script passes unchanged.

@@ -15,4 +15,4 @@ writes only when the generation, the log or the voters change, so elections cost
 **Tests.** `TheyStillRefuse...` in `tests/sim/switch_quorum_test.cpp`, `tests/switch/epoch_gate_test.cpp`, and `spec/forced.pml`, in which
 switches now restart. The fault simulation no longer keeps given-up replicas off while a switch restarts.
 
-A script of the first case empties every data folder. Since [bug 382](382-voter-with-its-own-data-folder-given-up.md) its `force-resume` must name the spares. A copy that does, with the same check, passes.
+A script of the first case empties every data folder and runs a bare `force-resume`. The first fix of [bug 382](382-voter-with-its-own-data-folder-given-up.md) refused that. Since the second, the script passes unchanged.

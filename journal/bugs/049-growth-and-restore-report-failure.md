@@ -16,4 +16,4 @@ that every operator it knew is revoked, `restore` shows a replica's key from the
 **Tests.** `test_every_command_works_once_the_folders_credentials_are_revoked_and_deleted` and `test_a_restore_reports_success_after_the_operator_was_rotated`
 in `tests/e2e/test_revocation.py`.
 
-A script of the first case empties every data folder. Since [bug 382](382-voter-with-its-own-data-folder-given-up.md) its `force-resume` must name the spares. A copy that does, with the same check, passes.
+A script of the first case empties every data folder and runs a bare `force-resume`. The first fix of [bug 382](382-voter-with-its-own-data-folder-given-up.md) refused that. Since the second, the script passes unchanged.

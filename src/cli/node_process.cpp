@@ -12,6 +12,7 @@
 #include "control/controller/controller.h"
 #include "deploy/core_plan.h"
 #include "deploy/new_mark.h"
+#include "deploy/voter_record.h"
 #include "drivers/gnmi/gnmi_driver.h"
 #include "drivers/gnmi/load_grpc.h"
 #include "emulation/roles/make_node.h"
@@ -150,6 +151,7 @@ Result<> run_node(const Cluster& cluster, NodeId id, const std::filesystem::path
   boot.date = date_now;
   bool terminated = false;
   std::jthread unmarking;
+  std::optional<VoterRecord> voters;
   boot.cluster = HELIO_TRY(cluster_id(cluster.credentials()));
   if (id.role == Role::kController) {
     boot.founded = !is_marked_new(cluster);
@@ -160,6 +162,8 @@ Result<> run_node(const Cluster& cluster, NodeId id, const std::filesystem::path
         keep_founding_recorded(cluster.folder, own, stop);
       });
     };
+    boot.member_changes = voters.emplace(cluster, boot.cluster).read();
+    boot.note_members = [&voters](ReplicaSet members) { voters->note(members); };
     boot.disk = HELIO_TRY(runtime->open_disk(data_folder));
     const Result<std::string> memo = open_memo(cluster, id, data_folder, *runtime);
     if (!memo)

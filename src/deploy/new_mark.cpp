@@ -33,14 +33,8 @@ Result<fs::path> founded_file(const Cluster& cluster) {
   return founded_file(HELIO_TRY(cluster_id(cluster.credentials())));
 }
 
-// What no copy of the file shares with it.
 Result<std::string> identity_of_mark(const Cluster& cluster) {
-  const fs::path mark = cluster.folder / Cluster::kNewMarkName;
-  struct statx file{};
-  if (statx(AT_FDCWD, mark.c_str(), AT_SYMLINK_NOFOLLOW, STATX_INO | STATX_BTIME, &file) != 0)
-    return system_failure("examine", mark.string());
-  if ((file.stx_mask & STATX_BTIME) == 0) file.stx_btime = {};
-  return fmt::format("{} {}.{:09}\n", file.stx_ino, file.stx_btime.tv_sec, file.stx_btime.tv_nsec);
+  return identity_of_file(cluster.folder / Cluster::kNewMarkName);
 }
 
 bool has_original_mark(const Cluster& cluster) {
@@ -80,6 +74,14 @@ bool give_leave_to_found(const Cluster& cluster) {
 }
 
 }  // namespace
+
+Result<std::string> identity_of_file(const fs::path& path) {
+  struct statx file{};
+  if (statx(AT_FDCWD, path.c_str(), AT_SYMLINK_NOFOLLOW, STATX_INO | STATX_BTIME, &file) != 0)
+    return system_failure("examine", path.string());
+  if ((file.stx_mask & STATX_BTIME) == 0) file.stx_btime = {};
+  return fmt::format("{} {}.{:09}\n", file.stx_ino, file.stx_btime.tv_sec, file.stx_btime.tv_nsec);
+}
 
 Result<> note_original_mark(const Cluster& cluster) {
   const fs::path file = original_file(cluster);

@@ -15,6 +15,9 @@ namespace heliostat {
 // Holds those records. It is empty in a new share, and a service may write there but not in the share itself.
 inline constexpr std::string_view kFoundingFolderName = "founding";
 
+// A line of text that no copy of the file shares with it.
+Result<std::string> identity_of_file(const std::filesystem::path& path);
+
 // For a cluster that has just been created: lets its mark be told from copies.
 Result<> note_original_mark(const Cluster& cluster);
 bool is_marked_new(const Cluster& cluster);

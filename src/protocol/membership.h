@@ -7,6 +7,7 @@
 #include <cstdint>
 #include <optional>
 #include <ranges>
+#include <string_view>
 
 #include "base/id_limits.h"
 #include "base/units.h"
@@ -56,6 +57,12 @@ struct ReplicaSet {
   }
   friend bool operator==(ReplicaSet, ReplicaSet) = default;
 };
+
+// Whether the members have ever been other than the first voters. Knowledge only rises in this order.
+enum class MemberChanges : std::uint8_t { kUnknown, kNone, kSome };
+constexpr auto enum_names(MemberChanges /*unused*/) {
+  return std::to_array<std::string_view>({"unknown", "none", "some"});
+}
 
 // A replica with an old disk believes in an earlier membership, and can be elected by all of its voters. So
 // enough of those must have stored something newer that one is left to refuse, whichever disks are lost.

@@ -144,6 +144,9 @@ struct Boot {
   // Controllers only: called once it knows of a log, to spend the mark of a new cluster.
   std::function<void()> unmark_new;
   bool mark_stays = false;  // It cannot, as the cluster's folder is read-only.
+  // Controllers only: what its share remembers, and a call that tells the share of its log's members.
+  MemberChanges member_changes = MemberChanges::kUnknown;
+  std::function<void(ReplicaSet)> note_members;
 };
 
 }  // namespace heliostat

@@ -169,6 +169,7 @@ struct ControllerStatus {
   LogPosition last_entry;
   Origin origin;                 // By the last entry of its log, committed or not.
   bool voters_changing = false;  // The last change of voters may not have committed.
+  MemberChanges member_changes = MemberChanges::kUnknown;  // By its share, when it started.
 };
 
 // From a leader that has confirmed its majority since the request arrived.

@@ -83,7 +83,7 @@ def test_the_runbook_for_lost_disks_works_after_the_folders_credentials_were_rot
     lose(local, lost)
     heliostat("up", status=1)
     wait_until(lambda: "force-resume" in heliostat("status").stdout)
-    heliostat("replica", "force-resume", *([3, 4] if lost == "*" else []))
+    heliostat("replica", "force-resume")
     await_leader(heliostat)
     heliostat("restore", "saved")
     assert json.loads(heliostat("status", "--json").stdout)["pins"] == 1
@@ -240,7 +240,7 @@ def test_a_process_that_returns_with_forgotten_revocations_ends_no_token_of_a_ne
     late = kept.read_bytes()
     lose(local, "*")
     heliostat("up", status=1)
-    heliostat("replica", "force-resume", 3, 4)
+    heliostat("replica", "force-resume")
     await_leader(heliostat)
     heliostat("credential", "issue", "ana", "--out", "ana")
     heliostat("down")

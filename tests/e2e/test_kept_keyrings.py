@@ -23,7 +23,7 @@ def test_a_static_switch_tells_a_new_log_of_a_revocation(rig, heliostat):
         if folder != kept.parent:
             shutil.rmtree(folder)
     heliostat("up", status=1)
-    heliostat("replica", "force-resume", 3, 4)
+    heliostat("replica", "force-resume")
     rig.healthy()
     heliostat("restore", "saved")
     await_metrics(rig, "ana", 401, REPLICAS)

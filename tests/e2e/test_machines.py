@@ -130,7 +130,7 @@ def test_a_fabric_of_two_switches_takes_requests_without_one_after_a_forced_resu
     for host in hosts:
         machines.start(host)
     wait_until(lambda: "force-resume" in machines.status()["refusal"])
-    heliostat("replica", "force-resume", 3, 4)
+    heliostat("replica", "force-resume")
     heliostat("cluster", "wait")
     machines.stop(dead)
     wait_until(lambda: (status := machines.status())["leader"] is not None and "switch:7" in status["missing"])

@@ -4,7 +4,7 @@ import shutil
 import tomllib
 
 import pytest
-from live_support import SMALL_FABRIC
+from live_support import SMALL_FABRIC, wait_until
 
 LARGER = SMALL_FABRIC.replace("tors = 16", "tors = 24")
 
@@ -111,6 +111,52 @@ def test_nor_is_one_that_is_down_on_a_running_machine(machines, folder):
     machines.serving()
 
 
+@pytest.mark.parametrize("shares", ["kept", "new", "old copies", "old copies over them", "kept by one"])
+def test_nor_is_one_that_only_shares_could_know_of(machines, shares):
+    """Its own machine has lost its share, and its data folder is not in sight."""
+    hosts = [machines.host_of(f"controller:{replica}") for replica in range(3)]
+    started(machines)
+    wait_until(lambda: all(any(machines.share(host).glob("founding/first-voters-*")) for host in hosts))
+    for host in machines.hosts:
+        shutil.copytree(machines.share(host), machines.root / "copies" / host)
+    machines.start_spare(3)
+    machines.heliostat("replica", "add", 3, "--cluster", machines.share(machines.host_of("controller:3")))
+    wait_until(lambda: all(any(machines.share(host).glob("founding/changed-*")) for host in hosts))
+    machines.stop()
+    for host in machines.hosts:
+        shutil.rmtree(machines.data(host))
+        if host in {"kept": hosts, "kept by one": hosts[:1]}.get(shares, []):
+            machines.copy_shares(host)
+            continue
+        if shares == "old copies over them":  # As `rsync --delete` does it.
+            for record in machines.share(host).glob("founding/*"):
+                record.unlink()
+        else:
+            shutil.rmtree(machines.share(host))
+        if shares == "new":
+            machines.copy_shares(host)
+        else:
+            shutil.copytree(machines.root / "copies" / host, machines.share(host), dirs_exist_ok=True)
+    machines.start()
+    machines.status_when(lambda status: "`heliostat replica force-resume 3 4`" in status["refusal"])
+    assert "add 3 4 to the command" in machines.heliostat("replica", "force-resume", status=1).stderr
+
+
+def test_spares_need_no_naming_if_most_shares_know_that_the_voters_never_changed(machines):
+    hosts = [machines.host_of(f"controller:{replica}") for replica in range(3)]
+    started(machines)
+    wait_until(lambda: all(any(machines.share(host).glob("founding/first-voters-*")) for host in hosts))
+    machines.stop()
+    for host in machines.hosts:
+        shutil.rmtree(machines.data(host))
+    shutil.rmtree(machines.share(hosts[0]))
+    machines.copy_shares()
+    machines.start()
+    machines.status_when(lambda status: "`heliostat replica force-resume`" in status["refusal"])
+    machines.heliostat("replica", "force-resume")
+    machines.serving()
+
+
 @pytest.mark.parametrize("its_machine_runs", [True, False])
 def test_nor_is_one_that_was_added_after_the_other_folders_were_copied(machines, its_machine_runs):
     first, late = machines.host_of("controller:0"), machines.host_of("controller:3")
@@ -194,7 +240,7 @@ def test_a_restore_brings_back_a_growth(machines):
         shutil.rmtree(machines.data(host))
     machines.start()
     machines.status_when(lambda status: "the log is missing" in status["refusal"])
-    machines.heliostat("replica", "force-resume", 3, 4)
+    machines.heliostat("replica", "force-resume")
     machines.serving()
     machines.heliostat("restore", "after")
     machines.heliostat("restore", "before", "--undo-later")
@@ -241,7 +287,7 @@ def test_nor_does_a_restore(machines):
         shutil.rmtree(machines.data(host))
     machines.start()
     machines.status_when(lambda status: "the log is missing" in status["refusal"])
-    machines.heliostat("replica", "force-resume", 3, 4)
+    machines.heliostat("replica", "force-resume")
     machines.serving()
     write_larger(machines)
     machines.heliostat("fabric", "apply", "larger.toml")

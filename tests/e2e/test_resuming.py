@@ -211,9 +211,9 @@ def test_a_cluster_of_several_machines_is_cloned_larger_and_a_stopped_machine_ha
 def test_up_leaves_empty_replicas_running_and_asks_for_a_forced_resume(heliostat, rig):
     heliostat("down")
     shutil.rmtree(rig.folder / "data")
-    assert "`heliostat replica force-resume 3 4`" in heliostat("up", status=1).stderr
+    assert "`heliostat replica force-resume`" in heliostat("up", status=1).stderr
     assert "the log is missing" in rig.json("status")["refusal"]
-    heliostat("replica", "force-resume", 3, 4)
+    heliostat("replica", "force-resume")
     assert rig.healthy()["generation"] == 1
 
 

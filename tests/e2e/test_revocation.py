@@ -290,7 +290,7 @@ def test_a_restore_reports_success_after_the_operator_was_rotated(heliostat, loc
         shutil.rmtree(folder)
     delete_memos(local / "data")
     heliostat("up", status=1)
-    heliostat("replica", "force-resume", *([3, 4] if lost == "*" else []), *as_new)
+    heliostat("replica", "force-resume", *as_new)
     wait_until(lambda: json.loads(heliostat("status", "--json").stdout)["leader"] is not None)
     if lost != "*":
         assert "revoked" in heliostat("credential", "issue", "eve", "--out", "eve", status=1).stderr

@@ -455,6 +455,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
     const Membership& members = raft_.latest_members();
     view.origin = {members.log, members.voter_changes, members.resumed_at, members.voters};
     view.voters_changing = !members.former.empty();
+    view.member_changes = founding_.member_changes();
     view.settings = settings_;
     view.voters_wanted = site_.fabric.consensus.replicas;
     demand_.describe(now, view);

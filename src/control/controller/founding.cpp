@@ -11,6 +11,8 @@ constexpr Duration kLeaveLasts = 2s;
 Founding::Founding(const Fabric& fabric, const Boot& boot)
     : seems_new_(!boot.founded),
       unmark_(boot.unmark_new),
+      member_changes_(boot.member_changes),
+      note_members_(boot.note_members),
       leave_until_(boot.mark_stays ? kLongAgo : kNever),
       ask_every_(fabric.consensus.election_timeout / 4),
       ask_at_(boot.now) {
@@ -31,6 +33,8 @@ void Founding::advance(Time now, Raft& raft, Outbox& out) {
   raft.allow_founding(seems_new_ && now < leave_until_ && silent(now).empty());
   if (!seems_new_) raft.bar_founding();
   if (knows_of_log_ && unmark_) std::exchange(unmark_, nullptr)();
+  const ReplicaSet members = raft.last_entry().index > 0 ? raft.latest_members().all() : noted_;
+  if (std::exchange(noted_, members) != members && note_members_) note_members_(members);
   if (!seems_new_ || now < ask_at_) return;
   ask_at_ = now + ask_every_;
   for (const auto& [spine, heard_at] : heard_at_) {

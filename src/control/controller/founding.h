@@ -20,10 +20,11 @@ class Founding {
 
   void take(Time now, SpineId spine, const Record& record);
   void give_leave(Time now);
-  // Asks the switches while that can matter, and tells `raft` what they say.
+  // Asks the switches while that can matter, and tells `raft` what they say. Keeps the share informed.
   void advance(Time now, Raft& raft, Outbox& out);
   // What a new cluster waits for. Empty if nothing, or if the cluster is not new.
   [[nodiscard]] std::string why_waiting(Time now) const;
+  [[nodiscard]] MemberChanges member_changes() const { return member_changes_; }
 
  private:
   [[nodiscard]] std::vector<SpineId> silent(Time now) const;
@@ -31,6 +32,9 @@ class Founding {
   bool seems_new_;
   bool knows_of_log_ = false;
   std::function<void()> unmark_;
+  MemberChanges member_changes_;
+  std::function<void(ReplicaSet)> note_members_;
+  ReplicaSet noted_;
   Time leave_until_;
   Duration ask_every_;
   Time ask_at_;

@@ -147,6 +147,19 @@ bool most_voters_hold(const ControllerStatus& best, const Survey& survey) {
          std::ranges::count_if(best.replicas, &ReplicaView::voter);
 }
 
+// With no log left, the shares of the first voters are witnesses too. One of any majority has seen the first
+// change. A log that is left may be an old copy, which would have misinformed a new share.
+bool shares_know_of_no_change(const Site& site, const std::vector<const OperatorReply*>& replies) {
+  const ReplicaSet first = ReplicaSet::first(site.fabric.consensus.replicas);
+  ReplicaSet witnesses;
+  for (const OperatorReply* reply : replies) {
+    const ControllerStatus& status = *reply->status;
+    if (status.last_entry.index > 0 || status.member_changes == MemberChanges::kSome) return false;
+    if (status.member_changes == MemberChanges::kNone) witnesses.add(status.replica);
+  }
+  return (witnesses & first).size() >= first.majority();
+}
+
 // The silent controllers that may have been made voters since `best` was written. Only enough witnesses rule
 // one out. A cluster file cannot, as only some copies of it are told of a change.
 ReplicaSet possible_voters(const Site& site, std::span<const NodeId> replicas, const ControllerStatus& best,
@@ -156,7 +169,11 @@ ReplicaSet possible_voters(const Site& site, std::span<const NodeId> replicas, c
   const ReplicaSet all = ReplicaSet::first(replicas.size());
   const bool witnessed =
       2 * origins.size() + (most_voters_hold(best, survey) ? 1 : 0) > site.fabric.demand_aware.spines;
-  ReplicaSet possible = witnessed ? later_voters(origins, best, all) : all;
+  ReplicaSet possible = later_voters(origins, best, all);
+  if (!witnessed) {
+    const bool unchanged = shares_know_of_no_change(site, statuses_of(replicas, survey));
+    possible = possible | (unchanged ? ReplicaSet::first(site.fabric.consensus.replicas) : all);
+  }
   // A later log shows that the witnesses are old copies, unless it may be of a voter that they saw removed.
   if (best.origin.voter_changes == 0 && std::ranges::none_of(origins, &Origin::voter_changes))
     possible = possible | later_logs;
