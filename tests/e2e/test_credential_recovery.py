@@ -32,6 +32,29 @@ def rotate_in_place(heliostat, folder, name):
     shutil.copy(folder.parent / name, folder / "credentials" / f"{name}.token")
 
 
+def revoke_more_than_is_remembered(heliostat):
+    def rotate_often(name):
+        heliostat("credential", "issue", name, "--out", name)
+        for turn in range(130):
+            heliostat("credential", "rotate", name, "--out", f"{name}-{turn}")
+
+    with ThreadPoolExecutor(8) as pool:
+        list(pool.map(rotate_often, "abcdefgh"))
+
+
+def stop_once_kept(heliostat, folder):
+    """Stops the cluster once a switch has stored every change of credentials so far."""
+    heliostat("credential", "issue", "the-marker", "--out", "the-marker")
+    await_kept(folder, b"the-marker")
+    heliostat("down")
+
+
+def put_back_logs(folder, copies):
+    lose(folder, "controller-*")
+    for copy in copies.glob("controller-*"):
+        shutil.copytree(copy, folder / "data" / copy.name)
+
+
 def test_a_revoked_replicas_key_stays_revoked_when_every_log_is_lost(heliostat, binary, local):
     as_thief = [*home_with(Rig(heliostat, binary, local), "controller-4.pem"), "--as-replica", 4]
     heliostat("backup", "saved")
@@ -127,9 +150,7 @@ def test_every_process_follows_replicas_whose_folders_were_put_back_from_copies(
     heliostat("credential", "issue", "eve-the-lost", "--out", local / "credentials" / "eve.token")
     await_kept(local, b"eve-the-lost")
     heliostat("down")
-    lose(local, "controller-*")
-    for copy in tmp_path.glob("copies/controller-*"):
-        shutil.copytree(copy, local / "data" / copy.name)
+    put_back_logs(local, tmp_path / "copies")
     heliostat("up")
     rig = Rig(heliostat, binary, local)
     await_metrics(rig, "eve", 401, REPLICAS + OTHERS)
@@ -138,26 +159,16 @@ def test_every_process_follows_replicas_whose_folders_were_put_back_from_copies(
 
 
 def test_replicas_that_are_put_back_revive_no_token_however_many_were_revoked_since(heliostat, binary, local, tmp_path):
-    def rotate_often(name):
-        heliostat("credential", "issue", name, "--out", name)
-        for turn in range(130):
-            heliostat("credential", "rotate", name, "--out", f"{name}-{turn}")
-
     for name in ["first", "last"]:
         heliostat("credential", "issue", name, "--out", local / "credentials" / f"{name}.token")
     heliostat("down")
     shutil.copytree(local / "data", tmp_path / "copies")
     heliostat("up")
     heliostat("credential", "revoke", "first")
-    with ThreadPoolExecutor(8) as pool:
-        list(pool.map(rotate_often, "abcdefgh"))
+    revoke_more_than_is_remembered(heliostat)
     heliostat("credential", "revoke", "last")
-    heliostat("credential", "issue", "the-marker", "--out", "the-marker")
-    await_kept(local, b"the-marker")
-    heliostat("down")
-    lose(local, "controller-*")
-    for copy in tmp_path.glob("copies/controller-*"):
-        shutil.copytree(copy, local / "data" / copy.name)
+    stop_once_kept(heliostat, local)
+    put_back_logs(local, tmp_path / "copies")
     heliostat("up")
     rig = Rig(heliostat, binary, local)
     await_metrics(rig, "last", 401, REPLICAS)
@@ -225,17 +236,9 @@ def test_a_forced_resume_passes_over_the_revoked_key_of_a_removed_replica(rig):
 
 
 def test_a_process_that_returns_with_forgotten_revocations_ends_no_token_of_a_new_log(heliostat, binary, local):
-    def rotate_often(name):
-        heliostat("credential", "issue", name, "--out", name)
-        for turn in range(130):
-            heliostat("credential", "rotate", name, "--out", f"{name}-{turn}")
-
-    with ThreadPoolExecutor(8) as pool:
-        list(pool.map(rotate_often, "abcdefgh"))
+    revoke_more_than_is_remembered(heliostat)
     heliostat("credential", "revoke", "viewer")
-    heliostat("credential", "issue", "the-marker", "--out", "the-marker")
-    await_kept(local, b"the-marker")
-    heliostat("down")
+    stop_once_kept(heliostat, local)
     kept = local / "data" / "switch-6" / "keyring"
     late = kept.read_bytes()
     lose(local, "*")
