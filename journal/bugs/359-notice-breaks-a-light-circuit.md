@@ -20,4 +20,7 @@ It is also incomplete, by reading: a trickle that began before its circuit was l
 **Why it was undone.** Racks that work together are seldom silent between phases, so the patch makes many announced transfers wait a dark time, which is worse than the bug.
 Any fix has that cost: where every port has a trickle, a notice either takes one or gets no circuit.
 
+**A second design, not built.** The planner could take idle circuits before those with a trickle, and still take a trickle's when it has no other. That needs a new field in every row.
+It would not keep the promise either: the notice in the test asks for all 16 of the sender's ports.
+
 **Test.** `test_a_notice_breaks_no_circuit_with_traffic[1]`, expected to fail.
