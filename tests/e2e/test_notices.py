@@ -174,11 +174,6 @@ def test_a_circuit_that_another_job_fills_does_not_make_a_job_ready(slow_rig):
     assert answer["circuits_lit"] == 0
 
 
-class CalledReadyError(Exception):
-    pass
-
-
-@pytest.mark.xfail(reason="bug 388: a pair's total is capped at the spines", strict=True, raises=CalledReadyError)
 def test_jobs_that_need_more_circuits_than_there_are_spines_are_not_all_ready(slow_rig):
     rig, jobs = slow_rig, ["first", "second", "third"]
     rig.healthy()
@@ -186,8 +181,7 @@ def test_jobs_that_need_more_circuits_than_there_are_spines_are_not_all_ready(sl
         assert rig.post(f"/v1/notices?job={job}", HEADER + row(2_000_000, 1, 10, 20_000_000)).code == 200
     wait_until(lambda: {(6, 1, 10), (7, 1, 10)} <= rig.circuits("lit"))
     wait_until(lambda: all(ask(rig, job).body["state"] != "early" for job in jobs))
-    if all(ask(rig, job).body["state"] == "ready" for job in jobs):
-        raise CalledReadyError
+    assert not all(ask(rig, job).body["state"] == "ready" for job in jobs)
 
 
 def test_jobs_send_at_once_and_each_has_its_own_quota(rig, tmp_path):

@@ -11,6 +11,12 @@ class Announced : public testing::Test, protected ForecastRig {
   Announced() : ForecastRig(Learning::kNone) {}
 
   [[nodiscard]] GuessScore score(std::string_view job) const { return forecaster.outlook(job).value().score; }
+  [[nodiscard]] std::vector<int> beside(std::string_view job) const {
+    const JobOutlook outlook = forecaster.outlook(job).value();
+    std::vector<int> circuits;
+    std::ranges::transform(outlook.awaited, std::back_inserter(circuits), &AwaitedPair::beside);
+    return circuits;
+  }
 
   // Six pairs each 200 ms for `rounds`, of which so many send.
   void play_rounds(std::string_view job, int rounds, int kept) {
@@ -78,6 +84,31 @@ TEST_F(Announced, ANoticeAddsToWhatThePairSendsUnannounced) {
   EXPECT_EQ(expected_at(225ms), Expected({{1, 8}})) << "the job is a little late";
   EXPECT_THAT(expected_at(235ms), IsEmpty());
   EXPECT_EQ(score("a").right, 4);
+}
+
+TEST_F(Announced, OtherTrafficCountsInFullWhereTheSixteenSpinesAreTooFew) {
+  send(0ms, 1s, 1, 16);
+  send(0ms, 1s, 2, 15);
+  announce("a", {notice(200ms, 200ms, 1, 2), notice(200ms, 200ms, 2, 2)});
+  EXPECT_EQ(expected_at(180ms), Expected({{1, 16}, {2, 16}}));
+  EXPECT_THAT(beside("a"), testing::UnorderedElementsAre(16, 15));
+}
+
+TEST_F(Announced, AJobThatIsTooMuchForTheSpinesByItselfAwaitsThemAll) {
+  announce("a", {notice(200ms, 200ms, 1, 20)});
+  run_to(180ms);
+  EXPECT_EQ(forecaster.outlook("a").value().awaited.at(0).circuits, 16);
+  EXPECT_THAT(beside("a"), testing::ElementsAre(0));
+}
+
+TEST_F(Announced, AWithdrawalMakesRoomOnTheSpines) {
+  announce("a", {notice(200ms, 200ms, 1, 16)});
+  announce("b", {notice(200ms, 200ms, 1, 2)});
+  run_to(180ms);
+  EXPECT_THAT(beside("a"), testing::ElementsAre(2));
+  EXPECT_THAT(beside("b"), testing::ElementsAre(16));
+  withdraw("a");
+  EXPECT_THAT(beside("b"), testing::ElementsAre(testing::Le(14)));
 }
 
 TEST_F(Announced, AnnouncedTrafficThatEndsFirstIsNotAddedTo) {

@@ -10,10 +10,14 @@ constexpr std::size_t kRecentBursts = 10;
 
 }  // namespace
 
+int circuits_filled_by(const Fabric& fabric, Rate rate) {
+  return Demand{std::min(rate, kMaxDemand)}.circuits_wanted(fabric.link,
+                                                            fabric.planner.threshold(fabric.link));
+}
+
 std::uint8_t circuits_for(const Fabric& fabric, Rate rate) {
-  const int wanted =
-      Demand{std::min(rate, kMaxDemand)}.circuits_wanted(fabric.link, fabric.planner.threshold(fabric.link));
-  return static_cast<std::uint8_t>(std::min(wanted, static_cast<int>(fabric.demand_aware.spines)));
+  return static_cast<std::uint8_t>(
+      std::min(circuits_filled_by(fabric, rate), static_cast<int>(fabric.demand_aware.spines)));
 }
 
 bool BurstHistory::take(const Fabric& fabric, Time now, const RowView& row, PairList& rises) {

@@ -22,7 +22,7 @@ struct AwaitedPair {
   TorId src;
   TorId dst;
   int circuits = 0;
-  int beside = 0;  // Those that its other traffic fills come first.
+  int beside = 0;  // Those that its other traffic fills come first. They may be more than there are spines.
 };
 
 struct JobOutlook {
@@ -115,6 +115,7 @@ class Forecaster {
   };
 
   [[nodiscard]] StreamSum announced(const Tor& tor, forecasting::JobId id, TorId dst, Time instant) const;
+  [[nodiscard]] int circuits_beside(const Tor& tor, const forecasting::Guess& guess) const;
   void grow(forecasting::Guess& guess, Rate announced) const;
   void open_notice(Time now, forecasting::JobId id, const Notice& notice, const RowView& row);
   void visit_some(Time now, const RowReader& rows, Slice& slice);

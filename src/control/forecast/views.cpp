@@ -13,10 +13,21 @@ std::optional<JobOutlook> Forecaster::outlook(std::string_view name) const {
   for (const TorId tor : job.tors) {
     for (const Guess& guess : tors_[tor].guesses.guesses()) {
       if (guess.job == *id)
-        outlook.awaited.push_back({tor, guess.pair.dst, guess.pair.circuits, guess.beside()});
+        outlook.awaited.push_back(
+            {tor, guess.pair.dst, guess.pair.circuits, circuits_beside(tors_[tor], guess)});
     }
   }
   return outlook;
+}
+
+// A guess counts no further than the spines, as no pair can rise above them. But other traffic that does not
+// fit on them still takes the job's room. What the job itself has too much does not count against it.
+int Forecaster::circuits_beside(const Tor& tor, const Guess& guess) const {
+  const auto spines = static_cast<int>(fabric_.demand_aware.spines);
+  if (guess.whole < spines) return guess.beside();
+  const auto [own, others] = announced(tor, guess.job, guess.pair.dst, guess.sized_at);
+  const int all = circuits_filled_by(fabric_, own + others + guess.unannounced);
+  return guess.beside() + std::max(all - std::max(circuits_filled_by(fabric_, own), spines), 0);
 }
 
 bool Forecaster::distrusts(std::string_view name) const {
