@@ -1,7 +1,8 @@
 // Topology::unreachable_pairs, in memory that grows only with the number of ToRs.
-#include <boost/dynamic_bitset.hpp>
+#include "fabric/reachability.h"
 
-#include "fabric/topology.h"
+#include <boost/dynamic_bitset.hpp>
+#include <limits>
 
 namespace heliostat {
 namespace {
@@ -34,58 +35,79 @@ std::vector<TorRun> runs_of(const TorSet& set, std::size_t step) {
   return runs;
 }
 
-class Reachability {
+}  // namespace
+
+class UnreachableCount::Search {
  public:
-  Reachability(const Topology& topology, const Outages& outages)
+  Search(const Topology& topology, Outages outages)
       : topology_(topology),
-        outages_(outages),
+        outages_(std::move(outages)),
         tors_(topology.tors()),
         down_(tors_),
         barred_(topology.static_spines().size() + topology.rotor_spines().size()) {
-    for (std::size_t tor = 0; tor < tors_; ++tor) down_[tor] = outages.down(TorId(tor));
+    for (std::size_t tor = 0; tor < tors_; ++tor) down_[tor] = outages_.down(TorId(tor));
     no_relay_ = down_;
-    for (const auto& [spine, tor] : outages.drains.parts) {
+    for (const auto& [spine, tor] : outages_.drains.parts) {
       if (tor && !spine) no_relay_.set(tor->value);
       if (tor && spine && spine->value < barred_.size()) bar(*spine, {tor->value, 1});
     }
     for (const SpineId spine : barred_.ids()) {
-      for (const BrokenLinks::Run& run : outages.links.on(spine))
+      for (const BrokenLinks::Run& run : outages_.links.on(spine))
         bar(spine, {run.first.value, std::size_t{run.end.value} - run.first.value});
     }
+    if (rotors_surely_suffice()) return;
+    pivots_ = ~no_relay_;
+    drained_ = no_relay_ - down_;
+    reach_all_.resize(tors_);
+    pivot_ = pivots_.find_first();
+    drained_src_ = drained_.find_first();
   }
 
-  // Relays that reach each other over static spines reach the same others, so one search serves them all.
-  [[nodiscard]] std::uint64_t unreachable_pairs() const {
-    if (rotors_surely_suffice()) return 0;
-    std::uint64_t pairs = 0;
-    TorSet done = no_relay_;
-    TorSet reach_all(tors_);
-    for (std::size_t pivot = 0; pivot < tors_; ++pivot) {
-      if (done[pivot]) continue;
-      const TorSet settled = search(TorId(pivot), &Topology::static_dsts, down_) | down_;
-      const TorSet peers = search(TorId(pivot), &Topology::static_srcs, ~settled | no_relay_);
-      done |= peers;
-      if (settled.all()) {
-        reach_all |= peers;
-        continue;
+  std::optional<std::uint64_t> advance(std::size_t work) {
+    for (work_ = 0; work_ < work; work_ += kSetsOfAStep * down_.num_blocks()) {
+      if (peer_ != TorSet::npos) {
+        pairs_ += beyond_rotors(TorId(peer_), settled_);
+        peer_ = peers_.find_next(peer_);
+      } else if (pivot_ != TorSet::npos) {
+        find_peers(TorId(pivot_));
+        pivot_ = pivots_.find_next(pivot_);
+      } else if (drained_src_ != TorSet::npos) {
+        pairs_ += beyond_drained(TorId(drained_src_));
+        drained_src_ = drained_.find_next(drained_src_);
+      } else {
+        return pairs_;
       }
-      for (std::size_t src = peers.find_first(); src != TorSet::npos; src = peers.find_next(src))
-        pairs += beyond_rotors(TorId(src), settled);
     }
-    const TorSet drained = no_relay_ - down_;
-    for (std::size_t src = drained.find_first(); src != TorSet::npos; src = drained.find_next(src)) {
-      const bool joined = std::ranges::any_of(topology_.static_spines(), [&](SpineId spine) {
-        const TorId next = topology_.static_dst(spine, TorId(src));
-        return works(spine, TorId(src), next) && reach_all[next.value];
-      });
-      if (!joined)
-        pairs += beyond_rotors(TorId(src), search(TorId(src), &Topology::static_dsts, down_) | down_);
-    }
-    return pairs;
+    return std::nullopt;
   }
 
  private:
   using Neighbours = std::span<const TorId> (Topology::*)(TorId) const;
+
+  // Work is counted in words of a set, and in ports. These are the passes over a set, and the words' worth of
+  // adding a run.
+  static constexpr std::size_t kSetsOfAStep = 4;
+  static constexpr std::size_t kWorkOfARun = 16;
+
+  // Relays that reach each other over static spines reach the same others, so one search serves them all.
+  void find_peers(TorId pivot) {
+    settled_ = search(pivot, &Topology::static_dsts, down_) | down_;
+    peers_ = search(pivot, &Topology::static_srcs, ~settled_ | no_relay_);
+    pivots_ -= peers_;
+    if (settled_.all()) {
+      reach_all_ |= peers_;
+    } else {
+      peer_ = peers_.find_first();
+    }
+  }
+
+  [[nodiscard]] std::size_t beyond_drained(TorId src) const {
+    const bool joined = std::ranges::any_of(topology_.static_spines(), [&](SpineId spine) {
+      const TorId next = topology_.static_dst(spine, src);
+      return works(spine, src, next) && reach_all_[next.value];
+    });
+    return joined ? 0 : beyond_rotors(src, search(src, &Topology::static_dsts, down_) | down_);
+  }
 
   void bar(SpineId spine, TorRun ports) {
     barred_[spine].resize(tors_);
@@ -126,6 +148,7 @@ class Reachability {
       const TorId from = stack.back();
       const std::span<const TorId> next = (topology_.*neighbours)(from);
       stack.pop_back();
+      work_ += next.size();
       for (const SpineId spine : topology_.static_spines()) {
         const TorId tor = next[spine.value];
         if (works(spine, from, tor) && !seen.test_set(tor.value) && !no_relay_[tor.value])
@@ -139,11 +162,13 @@ class Reachability {
   void add_sweeps(TorSet& reached, SpineId spine, std::span<const TorRun> senders) const {
     for (const TorRun run : senders) {
       if (topology_.rotors_generated()) {
+        work_ += kWorkOfARun + ((topology_.rotor_slots() + run.count) / TorSet::bits_per_block);
         const TorId first = topology_.rotor_dst(spine, 0, TorId(run.first));
         const TorId last = topology_.rotor_dst(spine, topology_.rotor_slots() - 1, TorId(run.first));
         add(reached, {first.value, (tors_ + last.value - first.value) % tors_ + run.count});
         continue;
       }
+      work_ += run.count * topology_.rotor_slots();
       for (const TorId src : id_range<TorId>(run.first, run.first + run.count)) {
         for (std::size_t slot = 0; slot < topology_.rotor_slots(); ++slot) {
           if (const TorId dst = topology_.rotor_dst(spine, slot, src); dst != kNoTor) reached.set(dst.value);
@@ -163,6 +188,7 @@ class Reachability {
         add_sweeps(reached, spine, runs);
       } else {
         TorSet ends(tors_);
+        work_ += kSetsOfAStep * ends.num_blocks();
         add_sweeps(ends, spine, runs_of(senders - barred_[spine], step));
         reached |= ends - barred_[spine];
       }
@@ -179,17 +205,39 @@ class Reachability {
   }
 
   const Topology& topology_;
-  const Outages& outages_;
+  Outages outages_;
   std::size_t tors_;
   TorSet down_;
   TorSet no_relay_;                   // Down or drained.
   IdVector<SpineId, TorSet> barred_;  // Broken and drained ports. Of size 0 for a spine that has none.
+
+  // The ToRs that are still to be done are the members of each set from its cursor on.
+  TorSet pivots_;
+  std::size_t pivot_ = TorSet::npos;
+  TorSet peers_;  // Of the last pivot.
+  std::size_t peer_ = TorSet::npos;
+  TorSet drained_;
+  std::size_t drained_src_ = TorSet::npos;
+
+  TorSet settled_;  // Those that the peers reach over static spines, or need not reach.
+  TorSet reach_all_;
+  std::uint64_t pairs_ = 0;
+  mutable std::size_t work_ = 0;
 };
 
-}  // namespace
+UnreachableCount::UnreachableCount(const Topology& topology, Outages outages)
+    : search_(std::make_unique<Search>(topology, std::move(outages))) {}
+
+UnreachableCount::~UnreachableCount() = default;
+
+std::optional<std::uint64_t> UnreachableCount::advance(std::size_t work) { return search_->advance(work); }
 
 std::uint64_t Topology::unreachable_pairs(const Outages& outages) const {
-  return Reachability(*this, outages).unreachable_pairs();
+  UnreachableCount count(*this, outages);
+  for (;;) {
+    if (const std::optional<std::uint64_t> pairs = count.advance(std::numeric_limits<std::size_t>::max()))
+      return *pairs;
+  }
 }
 
 }  // namespace heliostat

@@ -77,8 +77,9 @@ class SavedLog {
 
   Result<std::vector<std::string>> restore(const Backup& backup, bool undo_later = true) {
     const Restore request{encode_backup(backup), undo_later};
+    PathCounts counts(site_);
     const RestorePlan plan =
-        HELIO_TRY(plan_restore(site_, state_, origin_, Time(), announce(request), request));
+        HELIO_TRY(plan_restore(site_, counts, state_, origin_, Time(), announce(request), request));
     commit(plan.entry);
     finish();
     return plan.notes;

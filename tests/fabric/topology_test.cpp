@@ -7,6 +7,7 @@
 
 #include "fabric/layout.h"
 #include "fabric/random_fabric.h"
+#include "fabric/reachability.h"
 
 namespace heliostat {
 namespace {
@@ -148,6 +149,19 @@ TEST(Topology, CountsThemSoWithDrainsAndBrokenLinksToo) {
     const Outages outages = random_outages_of_every_kind(fabric, random);
     ASSERT_EQ(topology.unreachable_pairs(outages), count_unreachable_plainly(topology, outages))
         << "seed " << seed;
+  }
+}
+
+TEST(Topology, CountsThemSoInTheSmallestSlices) {
+  for (std::uint64_t seed = 0; seed < 300; ++seed) {
+    Random random(seed);
+    const Fabric fabric = random_fabric(random);
+    const Topology topology(fabric);
+    const Outages outages = random_outages_of_every_kind(fabric, random);
+    UnreachableCount count(topology, outages);
+    std::optional<std::uint64_t> pairs;
+    while (!pairs) pairs = count.advance(1);
+    ASSERT_EQ(pairs, count_unreachable_plainly(topology, outages)) << "seed " << seed;
   }
 }
 

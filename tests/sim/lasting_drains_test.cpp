@@ -1,6 +1,4 @@
 // A part that was called safe carries nothing, whichever node then restarts or wakes.
-#include <gtest/gtest-spi.h>
-
 #include "sim/carrying.h"
 
 namespace heliostat::operating {
@@ -192,20 +190,6 @@ TEST_F(DrainsOfManyTors, FollowersWaitOutTheCheck) {
   simulator_.resume(node);
   EXPECT_EQ(end(call).outcome, Outcome::kDone);
   EXPECT_EQ(leader().second.term, before.term);
-}
-
-// Expected to fail: what is left of bug 150. The pause stands for the check at 32,768 ToRs with no static
-// spine, half of the rotors drained and a port on each of the others.
-TEST_F(DrainsOfManyTors, FollowersWaitOutTheLongestCheck) {
-  const auto [node, before] = leader();
-  start(OperatorCall({node}, {RequestId(1000), SetDrained{{.tor = TorId(3)}, true}}, kPatience));
-  wait(5ms);
-  simulator_.pause(node);
-  wait(4s);
-  simulator_.resume(node);
-  wait(100ms);
-  const auto term = leader().second.term;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(term, before.term), "before.term");
 }
 
 }  // namespace

@@ -30,9 +30,9 @@ OperatorReply BackupRequests::take_backup() const {
           .backup = encode_backup(back_up(state_, origin()))};
 }
 
-Result<Entry> BackupRequests::entry_for(Time now, RequestId id, const Restore& restore,
+Result<Entry> BackupRequests::entry_for(Time now, RequestId id, const Restore& restore, PathCounts& counts,
                                         std::string& note) const {
-  RestorePlan plan = HELIO_TRY(plan_restore(site_, state_, origin(), now, id, restore));
+  RestorePlan plan = HELIO_TRY(plan_restore(site_, counts, state_, origin(), now, id, restore));
   note = fmt::format("{}", fmt::join(plan.notes, "; "));
   return std::move(plan.entry);
 }

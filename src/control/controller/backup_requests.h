@@ -3,6 +3,7 @@
 
 #include "control/consensus/raft.h"
 #include "control/controller/backup.h"
+#include "control/controller/path_counts.h"
 #include "protocol/node.h"
 
 namespace heliostat {
@@ -17,7 +18,7 @@ class BackupRequests {
   [[nodiscard]] bool takes_long(const OperatorRequest& request) const;
   [[nodiscard]] OperatorReply take_backup() const;
   // `note` is for the operator, once the restore is done.
-  [[nodiscard]] Result<Entry> entry_for(Time now, RequestId id, const Restore& restore,
+  [[nodiscard]] Result<Entry> entry_for(Time now, RequestId id, const Restore& restore, PathCounts& counts,
                                         std::string& note) const;
   [[nodiscard]] Result<Entry> entry_for(Time now, RequestId id, const RollBack& back) const;
 

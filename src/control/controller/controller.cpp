@@ -138,7 +138,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
       send_proposals(out);
       if (leader_->drains.advance(now)) give_orders();
       if (keyring_.settle(raft_, state_.facts().keyring, state_.facts().history.records, *this))
-        leader_->operators.advance(now, out);
+        next = std::min(next, leader_->operators.advance(now, out));
     }
     next = std::min(next, notices_.advance(now, raft_, out));
     if (leader_) {

@@ -20,19 +20,11 @@ std::uint64_t tors_of(const ApplyFabric& request) {
 }
 
 // How many pairs the drains leave with no static or rotor path after the growth.
-Result<std::uint64_t> pairs_stranded(const Site& site, const Growth& growth, const DrainSet& drains) {
+Result<std::uint64_t> pairs_stranded(const Site& site, PathCounts& counts, const Growth& growth,
+                                     const DrainSet& drains) {
   if (std::ranges::none_of(drains.parts, [&](const Drain& part) { return takes_paths(site.fabric, part); }))
     return 0;
-  Fabric fabric = site.fabric;
-  fabric.tors = growth.tors;
-  fabric.statics.matchings.clear();
-  fabric.rotors.matchings.clear();
-  if (!growth.fabric_file.empty()) fabric = HELIO_TRY(parse_fabric(growth.fabric_file, "the fabric"));
-  if (fabric.tors != growth.tors || fabric.spine_count() != site.fabric.spine_count())
-    return bad_input("its matchings are for another fabric than its settings");
-  Layout layout = site.layout;
-  layout.tors = fabric.tors;
-  return Site(std::move(fabric), layout).pairs_cut_off_by(drains, {});
+  return counts.cut_off_after(growth, drains);
 }
 
 // A host whose ToRs are all drained may be off, and a growth deals the ToRs out anew. Returns the layout that
@@ -56,9 +48,10 @@ std::string describe_share(HostId host, const Layout& layout) {
                      layout.end_tor(host).value - 1);
 }
 
-Result<> add_growth(const Site& site, const DrainSet& drains, Growth growth, std::vector<Growth>& ahead) {
+Result<> add_growth(const Site& site, PathCounts& counts, const DrainSet& drains, Growth growth,
+                    std::vector<Growth>& ahead) {
   if (growth.tors > kMaxTors) return bad_input("a fabric has at most {} ToRs", kMaxTors);
-  if (const std::uint64_t pairs = HELIO_TRY(pairs_stranded(site, growth, drains)); pairs > 0) {
+  if (const std::uint64_t pairs = HELIO_TRY(pairs_stranded(site, counts, growth, drains)); pairs > 0) {
     return bad_input(
         "nothing was applied: with {} ToRs the static and rotor wiring differs, and the drains would leave "
         "{} pairs "
@@ -93,8 +86,8 @@ std::vector<Growth> growths_ahead(const CommittedFacts& facts) {
   return ahead;
 }
 
-Result<FabricEntry> fabric_entry(const Site& site, const CommittedState& state, RequestId id,
-                                 const ApplyFabric& request) {
+Result<FabricEntry> fabric_entry(const Site& site, PathCounts& counts, const CommittedState& state,
+                                 RequestId id, const ApplyFabric& request) {
   FabricEntry entry{.request = id, .tors = tors_of(request), .growths = growths_ahead(state.facts())};
   if (entry.tors < state.fabric().tors)
     return bad_input("it has {} ToRs, and the cluster {}. A cluster cannot shrink, but ToRs can be drained",
@@ -120,18 +113,18 @@ Result<FabricEntry> fabric_entry(const Site& site, const CommittedState& state, 
   HELIO_TRY(with_settings(state.fabric(), entry.settings));
   if (!grows) return entry;
   const Growth growth{entry.tors, request.fabric_file};
-  HELIO_TRY(add_growth(site, state.facts().drains, growth, entry.growths));
+  HELIO_TRY(add_growth(site, counts, state.facts().drains, growth, entry.growths));
   return entry;
 }
 
-RestoredGrowths restore_growths(const Site& site, const CommittedFacts& facts, const DrainSet& drains,
-                                const std::vector<Growth>& saved) {
+RestoredGrowths restore_growths(const Site& site, PathCounts& counts, const CommittedFacts& facts,
+                                const DrainSet& drains, const std::vector<Growth>& saved) {
   RestoredGrowths restored;
   std::vector<Growth> ahead = growths_ahead(facts);
   for (const Growth& growth : saved) {
     if (growth.tors <= site.fabric.tors || std::ranges::count(ahead, growth.tors, &Growth::tors) > 0)
       continue;
-    if (add_growth(site, drains, growth, ahead)) {
+    if (add_growth(site, counts, drains, growth, ahead)) {
       restored.added.push_back(growth);
     } else {
       restored.left_out.push_back(growth.tors);
@@ -161,11 +154,11 @@ bool takes_paths(const Fabric& fabric, const Drain& part) {
   return !part.spine || fabric.kind_of(*part.spine) != SpineKind::kDemandAware;
 }
 
-Result<> check_growths_allow(const Site& site, const CommittedFacts& facts, const DrainSet& drains,
-                             const Drain& added) {
+Result<> check_growths_allow(const Site& site, PathCounts& counts, const CommittedFacts& facts,
+                             const DrainSet& drains, const Drain& added) {
   if (!takes_paths(site.fabric, added)) return {};
   for (const Growth& growth : growths_ahead(facts)) {
-    const std::uint64_t pairs = HELIO_TRY(pairs_stranded(site, growth, drains));
+    const std::uint64_t pairs = HELIO_TRY(pairs_stranded(site, counts, growth, drains));
     if (pairs == 0) continue;
     return bad_input(
         "the log is ready for {} ToRs, and without {}, {} pairs of those would have no static or rotor path",

@@ -3,12 +3,13 @@
 #pragma once
 
 #include "control/controller/committed_state.h"
+#include "control/controller/path_counts.h"
 #include "protocol/node.h"
 
 namespace heliostat {
 
-Result<FabricEntry> fabric_entry(const Site& site, const CommittedState& state, RequestId id,
-                                 const ApplyFabric& request);
+Result<FabricEntry> fabric_entry(const Site& site, PathCounts& counts, const CommittedState& state,
+                                 RequestId id, const ApplyFabric& request);
 // The answer to one that has committed.
 OperatorReply fabric_outcome(const CommittedState& state, const ApplyFabric& request);
 
@@ -20,14 +21,14 @@ struct RestoredGrowths {
   std::vector<Growth> added;
   std::vector<std::uint64_t> left_out;  // Sizes that the drains do not fit, or that are too many.
 };
-RestoredGrowths restore_growths(const Site& site, const CommittedFacts& facts, const DrainSet& drains,
-                                const std::vector<Growth>& saved);
+RestoredGrowths restore_growths(const Site& site, PathCounts& counts, const CommittedFacts& facts,
+                                const DrainSet& drains, const std::vector<Growth>& saved);
 
 // Whether draining the part can leave a pair without a static or rotor path.
 bool takes_paths(const Fabric& fabric, const Drain& part);
 // `drains` are all that there would be, with `added`.
-Result<> check_growths_allow(const Site& site, const CommittedFacts& facts, const DrainSet& drains,
-                             const Drain& added);
+Result<> check_growths_allow(const Site& site, PathCounts& counts, const CommittedFacts& facts,
+                             const DrainSet& drains, const Drain& added);
 // Fails if, with `drains` in place of the log's, a growth would give a drained host a ToR that is not
 // drained.
 Result<> check_hosts_fit_growths(const Site& site, const CommittedFacts& facts, const DrainSet& drains);

@@ -32,6 +32,7 @@ struct OpenRequest {
   CheckedAt checked_at;          // Of its entry, once that is proposed.
   std::string note;              // For the reply, if that is `done`.
   std::optional<Error> refusal;  // While it waits for the leader to be confirmed.
+  bool counting = false;         // Its check waits for PathCounts.
 };
 
 // Oldest first.

@@ -22,11 +22,17 @@ namespace {
 constexpr Duration kBetweenParts = 4ms;
 constexpr Duration kPartsAbandonedAfter = 2s;
 constexpr std::size_t kMostWatchedUnasked = 64;
+constexpr Duration kBetweenPathSlices = 1ms;  // From start to start.
 
 // Where few spines are left, a drain is checked by a search from each ToR.
 bool is_long_drain(const Site& site, const OperatorRequest& request) {
   constexpr std::size_t kManyTors = 512;
   return site.fabric.tors >= kManyTors && std::holds_alternative<SetDrained>(request.body);
+}
+
+bool may_count_paths(const OperatorRequest& request) {
+  return std::holds_alternative<SetDrained>(request.body) ||
+         std::holds_alternative<ApplyFabric>(request.body) || std::holds_alternative<Restore>(request.body);
 }
 
 OperatorReply refusal_for(const Error& error) {
@@ -48,6 +54,7 @@ OperatorHandler::OperatorHandler(const Site& site, Raft& raft, const CommittedSt
       proposer_(proposer),
       date_(date),
       backups_(site, raft, state),
+      counts_(site),
       watch_(state, switches, rollout, drains, proposer) {}
 
 void OperatorHandler::take(NodeId client, OperatorRequest request, Outbox& out) {
@@ -63,7 +70,8 @@ void OperatorHandler::take(NodeId client, OperatorRequest request, Outbox& out) 
 
 void OperatorHandler::client_left(NodeId client) { forget_client(open_, client); }
 
-void OperatorHandler::advance(Time now, Outbox& out) {
+Time OperatorHandler::advance(Time now, Outbox& out) {
+  Time next = kNever;
   bool log_busy = std::ranges::any_of(open_, [&](const OpenRequest& open) { return in_flight(open); });
   // Only the request names its circuits, so it is watched until the log can tell a repeat how it ended.
   std::set<RequestId> unasked;
@@ -73,17 +81,21 @@ void OperatorHandler::advance(Time now, Outbox& out) {
   };
   for (auto open = open_.begin(); open != open_.end();) {
     std::optional<OperatorReply> reply;
-    if (open->phase != Phase::kConfirming || !log_busy) reply = progress(now, *open, out);
+    const bool has_turn = open->phase != Phase::kConfirming || !log_busy;
+    if (has_turn) reply = progress(now, *open, out);
     const bool answered = reply.has_value();
     if (answered && open->client) {
       reply->id = open->request.id;
       out.send(*open->client, *std::move(reply));
     }
     const bool committing = !answered && in_flight(*open);
-    log_busy |= committing;
+    const bool counting = !answered && open->counting;
+    if (counting && has_turn) next = next_slice_ > now ? next_slice_ : now + kBetweenPathSlices;
+    log_busy |= committing || counting;
     const bool stays = !answered && (open->client || committing || stays_watched(*open));
     open = stays ? std::next(open) : open_.erase(open);
   }
+  return next;
 }
 
 // Whether its entry has been proposed, and may yet take effect.
@@ -95,10 +107,12 @@ bool OperatorHandler::in_flight(const OpenRequest& open) const {
 std::optional<OperatorReply> OperatorHandler::progress(Time now, OpenRequest& open, Outbox& out) {
   if (const auto* part = std::get_if<SchedulePart>(&open.request.body)) return log_part(now, open, *part);
   if (open.phase == Phase::kConfirming) {
+    if (open.counting && !count_paths(now)) return std::nullopt;
     const auto passed = pass_fence(now, open, is_committed(open.request));
     if (!passed) return std::nullopt;
     if (!*passed) return passed->error();
-    if (auto reply = begin(now, open, out)) return reply;
+    open.counting = false;
+    if (auto reply = begin(now, open, out); reply || open.counting) return reply;
     open.phase = Phase::kCommitting;
   }
   const bool commits_now = open.phase == Phase::kCommitting;
@@ -178,19 +192,34 @@ std::optional<OperatorReply> OperatorHandler::begin(Time now, OpenRequest& open,
       apply != nullptr && apply->steps_ahead != held)
     return OperatorReply{
         .outcome = Outcome::kRefused, .text = "its first steps are missing", .steps_held = held};
-  const Result<> submitted = record_and_submit(now, open, out);
+  std::optional<Result<Entry>> checked;
+  if (may_count_paths(open.request)) {
+    counts_.begin_check();
+    checked = checked_entry(now, open);
+    open.counting = !counts_.end_check();
+    if (open.counting) return std::nullopt;
+  }
+  const Result<> submitted = record_and_submit(now, open, std::move(checked), out);
   if (submitted) return std::nullopt;
   return refusal_for(submitted.error());
 }
 
-Result<> OperatorHandler::record_and_submit(Time now, OpenRequest& open, Outbox& out) {
+bool OperatorHandler::count_paths(Time now) {
+  if (now < next_slice_) return false;
+  next_slice_ = now + kBetweenPathSlices;
+  raft_.expect_pause(kLongJobPause);  // For the check that follows, which may work out a larger fabric.
+  return counts_.advance();
+}
+
+Result<> OperatorHandler::record_and_submit(Time now, OpenRequest& open, std::optional<Result<Entry>> checked,
+                                            Outbox& out) {
   const OperatorRequest& request = open.request;
   const RequestRecord record{.request = request.id,
                              .at = date_(now),
                              .by = requester_name(state_.facts().keyring, request),
                              .what = describe_for_record(request)};
   proposer_.propose(RecordEntry{record});
-  Result<> submitted = submit(open, checked_entry(now, open));
+  Result<> submitted = submit(open, checked ? *std::move(checked) : checked_entry(now, open));
   out.notes.push_back(fmt::format("{} asked for: {:?}{}", record.by, without_checksum(record.what),
                                   submitted ? "" : ", which was refused: " + submitted.error().message));
   return submitted;
@@ -218,7 +247,7 @@ Result<Entry> OperatorHandler::checked_entry(Time now, OpenRequest& open) {
             return schedule_entry(state_, now, id, std::move(apply));
           },
           [&](RollBack& back) { return backups_.entry_for(now, id, back); },
-          [&](Restore& restore) { return backups_.entry_for(now, id, restore, open.note); },
+          [&](Restore& restore) { return backups_.entry_for(now, id, restore, counts_, open.note); },
           [&](ChangeCredential& change) { return entry_for(raft_, state_, id, change, open.note); },
           [&](SetPins& pins) -> Result<Entry> {
             HELIO_TRY(check_request(state_, pins));
@@ -226,10 +255,12 @@ Result<Entry> OperatorHandler::checked_entry(Time now, OpenRequest& open) {
           },
           [&](SetPaused& paused) -> Result<Entry> { return SettingEntry{id, paused}; },
           [&](SetDrained& change) -> Result<Entry> {
-            HELIO_TRY(check_request(site_, state_, change));
+            HELIO_TRY(check_request(site_, counts_, state_, change));
             return DrainEntry{id, change};
           },
-          [&](ApplyFabric& apply) -> Result<Entry> { return fabric_entry(site_, state_, id, apply); },
+          [&](ApplyFabric& apply) -> Result<Entry> {
+            return fabric_entry(site_, counts_, state_, id, apply);
+          },
           [&](ClearHalt&) -> Result<Entry> {
             if (halted.empty()) return bad_input("the controller is not halted");
             return ClearHaltEntry{id, switches_.highest_epoch()};

@@ -19,7 +19,8 @@ class OperatorHandler {
 
   void take(NodeId client, OperatorRequest request, Outbox& out);
   void client_left(NodeId client);
-  void advance(Time now, Outbox& out);
+  // Returns when it has work of its own again.
+  Time advance(Time now, Outbox& out);
   // Answers everyone who is still waiting, when the leadership has ended.
   void close(Outbox& out);
 
@@ -33,7 +34,10 @@ class OperatorHandler {
   // Nothing until this leader has been confirmed, or a reply that says why it may not serve.
   std::optional<std::expected<void, OperatorReply>> pass_fence(Time now, OpenRequest& open, bool repeat);
   std::optional<OperatorReply> begin(Time now, OpenRequest& open, Outbox& out);
-  Result<> record_and_submit(Time now, OpenRequest& open, Outbox& out);
+  // Returns whether the count is whole.
+  bool count_paths(Time now);
+  // `checked` is the request's entry, if it has been checked already.
+  Result<> record_and_submit(Time now, OpenRequest& open, std::optional<Result<Entry>> checked, Outbox& out);
   Result<> submit(OpenRequest& open, Result<Entry> checked);
   Result<Entry> checked_entry(Time now, OpenRequest& open);
   [[nodiscard]] std::optional<OperatorReply> answer_if_read(const OperatorRequest& request) const;
@@ -49,6 +53,8 @@ class OperatorHandler {
   Proposer& proposer_;
   const DateReader& date_;
   BackupRequests backups_;
+  PathCounts counts_;
+  Time next_slice_ = kLongAgo;
   RequestWatch watch_;
   OpenRequests open_;
   Time part_logged_at_ = kLongAgo;

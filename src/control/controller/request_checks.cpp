@@ -112,7 +112,8 @@ Result<> check_request(const CommittedState& state, const SetPins& request) {
   return {};
 }
 
-Result<> check_request(const Site& site, const CommittedState& state, const SetDrained& request) {
+Result<> check_request(const Site& site, PathCounts& counts, const CommittedState& state,
+                       const SetDrained& request) {
   const CommittedFacts& facts = state.facts();
   const Drain& part = request.part;
   if (request.drained == facts.drains.has(part)) return {};
@@ -133,8 +134,8 @@ Result<> check_request(const Site& site, const CommittedState& state, const SetD
       return bad_input("{} holds a pinned circuit. `heliostat schedule unpin {} {} {}` frees it", part.name(),
                        pin.spine, pin.src, pin.dst);
   }
-  const std::uint64_t pairs = site.pairs_cut_off_by(drains, {});
-  if (pairs == 0) return check_growths_allow(site, facts, drains, part);
+  const std::uint64_t pairs = counts.cut_off_by(drains);
+  if (pairs == 0) return check_growths_allow(site, counts, facts, drains, part);
   return bad_input("without {}, {} pairs of ToRs would have no static or rotor path", part.name(), pairs);
 }
 

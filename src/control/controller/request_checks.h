@@ -2,6 +2,7 @@
 #pragma once
 
 #include "control/controller/committed_state.h"
+#include "control/controller/path_counts.h"
 #include "protocol/node.h"
 
 namespace heliostat {
@@ -11,6 +12,7 @@ Result<ScheduleEntry> schedule_entry(const CommittedState& state, Time now, Requ
                                      ApplySchedule request);
 Result<PartEntry> part_entry(const CommittedState& state, const SchedulePart& request);
 Result<> check_request(const CommittedState& state, const SetPins& request);
-Result<> check_request(const Site& site, const CommittedState& state, const SetDrained& request);
+Result<> check_request(const Site& site, PathCounts& counts, const CommittedState& state,
+                       const SetDrained& request);
 
 }  // namespace heliostat

@@ -99,8 +99,8 @@ std::vector<Setting> merged_settings(const Backup& present, const Backup& backup
   return backup.orders.settings.empty() || changed ? present.orders.settings : backup.orders.settings;
 }
 
-Result<SavedOrders> merged_orders(const Site& site, const CommittedFacts& facts, const Backup& present,
-                                  const Backup& backup) {
+Result<SavedOrders> merged_orders(const Site& site, PathCounts& counts, const CommittedFacts& facts,
+                                  const Backup& present, const Backup& backup) {
   const auto exists = [&](const Drain& part) {
     return site.id_limits().allows(part.spine.value_or(SpineId())) &&
            site.id_limits().allows(part.tor.value_or(TorId())) &&
@@ -118,7 +118,7 @@ Result<SavedOrders> merged_orders(const Site& site, const CommittedFacts& facts,
   // them unsafe since. Hosts ignore a drain that leaves a pair no path.
   const bool held = orders.drains == present.orders.drains ||
                     (orders.drains == saved.drains && backup.shape == present.shape);
-  if (const std::uint64_t pairs = held ? 0 : site.pairs_cut_off_by(orders.drains, {}); pairs > 0) {
+  if (const std::uint64_t pairs = held ? 0 : counts.cut_off_by(orders.drains); pairs > 0) {
     return bad_input("with the backup's drains{}, {} pairs of ToRs would have no static or rotor path",
                      orders.drains == saved.drains
                          ? fmt::format(", which were for {} ToRs", backup.shape.tors)
@@ -131,7 +131,7 @@ Result<SavedOrders> merged_orders(const Site& site, const CommittedFacts& facts,
     return !facts.drains.has(part) && takes_paths(site.fabric, part);
   });
   if (added == orders.drains.parts.end()) return orders;
-  if (const Result<> fits = check_growths_allow(site, facts, orders.drains, *added); !fits) {
+  if (const Result<> fits = check_growths_allow(site, counts, facts, orders.drains, *added); !fits) {
     return bad_input("the backup's drains do not fit a growth: {}", fits.error().message);
   }
   return orders;
@@ -222,8 +222,8 @@ void note_credentials(const Backup& present, const Backup& backup, RestorePlan& 
 
 }  // namespace
 
-Result<RestorePlan> plan_restore(const Site& site, const CommittedState& state, const BackupOrigin& here,
-                                 Time now, RequestId id, const Restore& request) {
+Result<RestorePlan> plan_restore(const Site& site, PathCounts& counts, const CommittedState& state,
+                                 const BackupOrigin& here, Time now, RequestId id, const Restore& request) {
   const Backup backup = HELIO_TRY(decode_backup(request.backup));
   const Backup present = back_up(state, here);
   HELIO_TRY(check_fit(backup.shape, present.shape));
@@ -251,7 +251,7 @@ Result<RestorePlan> plan_restore(const Site& site, const CommittedState& state, 
   note_credentials(present, backup, plan);
 
   const SavedOrders orders =
-      earlier ? present.orders : HELIO_TRY(merged_orders(site, state.facts(), present, backup));
+      earlier ? present.orders : HELIO_TRY(merged_orders(site, counts, state.facts(), present, backup));
   if (orders.drains != present.orders.drains || !same_settings(orders.settings, present.orders.settings))
     plan.entry.orders = orders;
   HELIO_TRY(keep_clear_of(orders.drains, plan.entry));
@@ -259,7 +259,7 @@ Result<RestorePlan> plan_restore(const Site& site, const CommittedState& state, 
     plan.notes.emplace_back("later changes of drains stay, and no circuit is restored on a drained part");
   if (!same_settings(orders.settings, backup.orders.settings))
     plan.notes.emplace_back("the settings that were applied later stay");
-  RestoredGrowths growths = restore_growths(site, state.facts(), orders.drains, backup.growths);
+  RestoredGrowths growths = restore_growths(site, counts, state.facts(), orders.drains, backup.growths);
   plan.entry.growths = std::move(growths.added);
   for (const std::uint64_t tors : growths.left_out) {
     plan.notes.push_back(

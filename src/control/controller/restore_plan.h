@@ -3,6 +3,7 @@
 #pragma once
 
 #include "control/controller/backup.h"
+#include "control/controller/path_counts.h"
 #include "protocol/node.h"
 
 namespace heliostat {
@@ -14,7 +15,7 @@ struct RestorePlan {
 
 // Fails if the backup does not fit the fabric, or unless the request allows it, if it is another cluster's or
 // lacks requests of this log.
-Result<RestorePlan> plan_restore(const Site& site, const CommittedState& state, const BackupOrigin& here,
-                                 Time now, RequestId id, const Restore& request);
+Result<RestorePlan> plan_restore(const Site& site, PathCounts& counts, const CommittedState& state,
+                                 const BackupOrigin& here, Time now, RequestId id, const Restore& request);
 
 }  // namespace heliostat
