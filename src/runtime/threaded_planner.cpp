@@ -70,6 +70,8 @@ class ThreadedPlanner final : public Planner {
   void set_stale(TorId tor, bool stale) override { add_input(&Planner::set_stale, tor, stale); }
   void set_gone(Time now, TorId tor) override { add_input(&Planner::set_gone, now, tor); }
   void set_usable(SpineId spine, bool usable) override { add_input(&Planner::set_usable, spine, usable); }
+  void recall_tor(TorId tor, Time stale_at) override { add_input(&Planner::recall_tor, tor, stale_at); }
+  void recall_spine(SpineId spine, Time since) override { add_input(&Planner::recall_spine, spine, since); }
   void set_unreached(SpineId spine, std::vector<TorId> tors) override {
     add_input(&Planner::set_unreached, spine, std::move(tors));
   }

@@ -54,7 +54,7 @@ void DemandTable::choose_boot(Time now, const HostAge& report) {
     rows_[tor].stamp = {};
     heard_directly_[tor] = kLongAgo;
   }
-  set_stale(report.host, true);
+  set_stale(now, report.host, true);
 }
 
 void DemandTable::take_age(Time now, Time sent_at, const HostAge& report, Source& source) {
@@ -70,7 +70,7 @@ void DemandTable::take_age(Time now, Time sent_at, const HostAge& report, Source
   host.progress = report.progress.value_or(OrderProgress());
   host.vouched_for = sent_at - report.age;
   host.rows_from = std::max(host.rows_from, host.vouched_for);
-  if (now <= host.vouched_for + control_.stale_after) set_stale(report.host, false);
+  if (now <= host.vouched_for + control_.stale_after) set_stale(now, report.host, false);
 }
 
 void DemandTable::take(Time now, HostId host, const Reports& reports) {
@@ -94,7 +94,7 @@ void DemandTable::take(Time now, HostId host, const Reports& reports) {
   Time oldest = now;
   for (const TorId tor : site_.layout.tors_of(host)) oldest = std::min(oldest, heard_directly_[tor]);
   hosts_[host].rows_from = std::max(hosts_[host].rows_from, oldest);
-  if (now <= oldest + control_.stale_after) set_stale(host, false);
+  if (now <= oldest + control_.stale_after) set_stale(now, host, false);
   tell_planner(now);
 }
 
@@ -173,7 +173,7 @@ void DemandTable::find_stale(Time now) {
   first_sweep_ = std::min(first_sweep_, now);
   for (const HostId host : hosts_.ids()) {
     const Duration age = now - hosts_[host].rows_from;
-    if (age > control_.stale_after) set_stale(host, true);
+    if (age > control_.stale_after) set_stale(now, host, true);
     if (hosts_[host].stale && std::min(age, now - first_sweep_) >= gone_after) set_gone(now, host);
     if (!leading_ || hosts_[host].rows_from == kLongAgo) continue;
     const std::size_t tors = site_.layout.tors_of(host).size();
@@ -182,7 +182,8 @@ void DemandTable::find_stale(Time now) {
   }
 }
 
-void DemandTable::set_stale(HostId host, bool stale) {
+void DemandTable::set_stale(Time now, HostId host, bool stale) {
+  if (hosts_[host].stale) hosts_[host].stale_at = now;
   if (!stale) hosts_[host].gone = false;
   if (std::exchange(hosts_[host].stale, stale) == stale || planner_ == nullptr) return;
   for (const TorId tor : site_.layout.tors_of(host)) {
@@ -205,6 +206,8 @@ void DemandTable::feed(Time now, Planner* planner) {
     const Host& host = hosts_[site_.layout.host_of(tor)];
     if (host.stale) planner->set_stale(tor, true);
     if (host.gone) planner->set_gone(host.gone_at, tor);
+    if (const Time stale_at = host.stale ? now : host.stale_at; now < stale_at + control_.quiet_after)
+      planner->recall_tor(tor, stale_at);
     if (!host.gone && rows_[tor].stamp.incarnation != Incarnation()) news_.push_back(rows_[tor].row.view());
   }
   tell_planner(now);

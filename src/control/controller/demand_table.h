@@ -55,6 +55,7 @@ class DemandTable {
     bool stale = true;
     bool gone = false;  // Stale for so long that its lease has all but run out.
     Time gone_at;
+    Time stale_at = kLongAgo;  // When it last was.
     OrderProgress progress;
     Time vouched_for = kNever;  // When, at the earliest, the report that `vouched` names was sent.
   };
@@ -76,7 +77,7 @@ class DemandTable {
   void choose_boot(Time now, const HostAge& report);
   void take_age(Time now, Time sent_at, const HostAge& report, Source& source);
   void tell_planner(Time now);
-  void set_stale(HostId host, bool stale);
+  void set_stale(Time now, HostId host, bool stale);
   void set_gone(Time now, HostId host);
   void find_stale(Time now);
 

@@ -144,7 +144,9 @@ bool Rollout::scripted(Time now) {
   if (!facts.schedule || !facts.schedule->schedule.staged) return false;
   const bool has_work = !facts.paused || !facts.drains.empty() || state_.has_target() || pin_waits();
   if (player_.has_steps_in_flight() || !has_work) return true;
-  return player_.due(now) <= now + (planner_ && !following_ && !facts.paused ? 0s : kShortestPlanning);
+  // One that follows the steps would serve neither the policy nor the target.
+  const bool stays = planner_ && !following_ && (!facts.paused || state_.has_target());
+  return player_.due(now) <= now + (stays ? 0s : kShortestPlanning);
 }
 
 bool Rollout::drain_awaits_circuits() const {

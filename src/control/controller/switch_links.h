@@ -86,6 +86,7 @@ class SwitchLinks {
     Incarnation admitting;
     Incarnation served;  // The last boot that said it was serving.
     Time heard_at = kLongAgo;
+    Time flipped_at = kLongAgo;  // When `usable` last changed.
     Time moving_at = kLongAgo;
     Time probed_at = kLongAgo;
     Time whole_at = kLongAgo;

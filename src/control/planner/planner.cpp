@@ -67,6 +67,10 @@ class StagedPlanner final : public Planner {
   void set_usable(SpineId spine, bool usable) override {
     if (steered(spine)) board_.set_usable(index_of(spine), usable);
   }
+  void recall_tor(TorId tor, Time stale_at) override { targets_.recall_tor(tor, stale_at); }
+  void recall_spine(SpineId spine, Time since) override {
+    if (steered(spine)) targets_.recall_spine(index_of(spine), since);
+  }
   void set_stalled(SpineId spine, bool stalled) override {
     if (steered(spine)) board_.set_stalled(index_of(spine), stalled);
   }

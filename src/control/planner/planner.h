@@ -50,6 +50,10 @@ class Planner {
   virtual void set_gone(Time since, TorId tor) = 0;
   // The circuits of an unusable spine carry nothing, and no new one is put there.
   virtual void set_usable(SpineId spine, bool usable) = 0;
+  // For a new planner, after the calls above: when the ToR was last stale, and since when the spine has been
+  // usable or not. So a wait for a fault to end, or to last, goes on where an earlier planner left it.
+  virtual void recall_tor(TorId tor, Time stale_at) = 0;
+  virtual void recall_spine(SpineId spine, Time since) = 0;
   // The switch of a stalled spine does not answer. Its lit circuits stay and count, but nothing moves there,
   // and pairs whose circuits have yet to light there get others.
   virtual void set_stalled(SpineId spine, bool stalled) = 0;

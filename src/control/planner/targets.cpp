@@ -45,10 +45,15 @@ void Targets::set_pins(Time now, std::vector<CrossConnect> pins) {
   }
 }
 
+void Targets::recall_spine(Spine spine, Time since) {
+  assign(down_, spine, holds(board_.conditions().down, spine));
+  flipped_at_[spine] = since;
+}
+
 void Targets::advance(Effort& effort) {
   constexpr std::int64_t kWorkPerTurn = 5;
   const SpineSet down = board_.conditions().down;
-  for_each_spine(down & ~std::exchange(down_, down), [&](Spine spine) { down_since_[spine] = effort.now; });
+  for_each_spine(down ^ std::exchange(down_, down), [&](Spine spine) { flipped_at_[spine] = effort.now; });
   if (queue_.empty()) return;
   if (effort.now >= next_pass_) turns_left_ = queue_.size();
   for (; turns_left_ > 0 && !effort.spent(); --turns_left_) {
@@ -128,7 +133,7 @@ void Targets::enqueue(Time now, CrossConnect circuit) {
 // Since when its switch has been down, or an end that is gone has been silent. kNever if neither holds.
 Time Targets::away_since(CrossConnect circuit) const {
   const Conditions& conditions = board_.conditions();
-  Time since = holds(down_, circuit.spine) ? down_since_[circuit.spine] : kNever;
+  Time since = holds(down_, circuit.spine) ? flipped_at_[circuit.spine] : kNever;
   for (const TorId tor : {circuit.src, circuit.dst}) {
     if (conditions.gone(tor))
       since = std::min(since, conditions.gone_at[tor] - board_.fabric().control.lease);
@@ -150,7 +155,9 @@ bool Targets::outlasts_fault(Effort& effort, CrossConnect circuit, Pending& pend
     const std::optional<CrossConnect> old = board_.ports().holder(side, circuit.spine);
     if (!old) return;
     const bool idle = holds(conditions.down, old->spine) || conditions.gone(old->dst);
-    if (inherited) pending.doubt_at = effort.now;
+    if (inherited)
+      pending.doubt_at =
+          std::max({pending.doubt_at, flipped_at_[old->spine], stale_at_[old->src], stale_at_[old->dst]});
     if (idle || conditions.stale(old->src)) {
       in_doubt = true;
       fault_since = std::max(fault_since, away_since(*old));

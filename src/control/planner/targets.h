@@ -20,6 +20,9 @@ class Targets {
 
   void add(Time now, CrossConnect circuit);
   void set_pins(Time now, std::vector<CrossConnect> pins);
+  // As the planner's.
+  void recall_tor(TorId tor, Time stale_at) { stale_at_[tor] = stale_at; }
+  void recall_spine(Spine spine, Time since);
   // Drafts what staging admits.
   void advance(Effort& effort);
   void flushed(SpineSet spines);
@@ -61,7 +64,8 @@ class Targets {
   Time next_pass_ = Time::min();
   std::array<std::size_t, kMaxDemandAwareSpines> drafted_{};
   SpineSet down_ = 0;  // As of the last advance().
-  std::array<Time, kMaxDemandAwareSpines> down_since_{};
+  std::array<Time, kMaxDemandAwareSpines> flipped_at_{};  // When each spine last joined or left that set.
+  IdVector<TorId, Time> stale_at_ = IdVector<TorId, Time>(board_.fabric().tors, kLongAgo);  // As recalled.
 };
 
 }  // namespace heliostat::planning
