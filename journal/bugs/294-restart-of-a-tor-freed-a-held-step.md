@@ -1,4 +1,4 @@
-# 294. A restart of a ToR's agent let a held step remove the working circuit (partly open)
+# 294. A restart of a ToR's agent let a held step remove the working circuit
 
 **Found by** a model that tested the fix of [223](223-off-outside-tor-holds-schedule.md), which caused it.
 
@@ -21,12 +21,12 @@ Holding every step that removes a circuit of a ToR that is off would be simpler,
 **A long outage.** Two cases were left: a ToR's own port was faulty before it went off, but no circuit had been tried there; and an election lost the third rule's verdict.
 
 - The leader now also notes a host that one spine serves worse than another for twice `quiet_after_ms`: unreached or deaf there. Being off excuses nothing at that spine until it has served the host well for as long.
-- Heartbeats hand both verdicts to the switch, whose statuses repeat them. So they outlast a change of leader, or a restart of the switch.
+- The leader logs both verdicts whenever they change, so they outlast any restart. At first its heartbeats handed them to the switch, which lost them if both restarted at once.
+  Handing them to every switch would still lose them in a power cut.
 
 I first meant each switch to report how long ago it had lost the host, and the leader to compare. But a switch that was frozen or restarted would then make all others look faulty.
-The cost is a few bytes in each command and status. A ToR whose interfaces are shut one by one, over half a second apart, before it is switched off holds up steps that count on the first ones.
+The cost is a new kind of log entry, `FaultsEntry`, and a list at the end of a snapshot while any fault is known. A ToR whose interfaces are shut one by one, over half a second apart, before it is switched off holds up steps that count on the first ones.
 
 **What cannot be known.** A fault that arises while the ToR is off, or a lack of carrier where no circuit was tried, looks exactly like the healthy ToR of bug 223, whose step must go. The old circuit carries nothing at that time.
-A verdict is also lost if the leader and that switch both restart at once during the outage.
 
-**Tests.** `HeldStep.*`, `UnreachedEnd.*` and `LongOutage.*` in `tests/sim/circuit_ends_test.cpp`. The restart of both is `AFaultIsRememberedThough...`, which is expected to fail.
+**Tests.** `HeldStep.*`, `UnreachedEnd.*` and `LongOutage.*` in `tests/sim/circuit_ends_test.cpp`. The restart of both is `AFaultIsRememberedThough...`.

@@ -1,6 +1,6 @@
 # 323. Later steps overtook a step that waited for traffic
 
-**Found by** a model that tested schedules, drains and pins under faults. Mostly fixed.
+**Found by** a model that tested schedules, drains and pins under faults.
 
 **How it showed.** Step 1 displaced a circuit whose traffic had no other way, and rightly waited. Steps 2 and 3 were lit seconds before it.
 And a step that had waited so removed a pair's only lit circuit, though the switch of its replacement had died meanwhile.
@@ -14,9 +14,17 @@ Waiting for the whole target to be reached would be simpler, but it stays open f
 
 **Cost.** A step that takes over 80 ms to roll out moves the later ones. That includes one that waits for its period in a rollout by whole spines.
 
-**Elections.** The log forgets a schedule's steps once the last has joined the target. A leader that is elected while that step waits takes the earlier steps' circuits from the wiring that is kept for a rollback.
+**Elections and later schedules.** The log forgot a schedule's steps once the last had joined the target, or another schedule had come. So the removal went ahead after another schedule and an election,
+after `schedule resume` and an election, or if the circuit went dark after another schedule had come. All three repeated on real processes.
 
-**Still open.** That tells it nothing if planning went on, or if another schedule has come since. Nor does a leader hold the step for a circuit that goes dark after another schedule has come.
-Keeping the steps until the target is reached would change the stored state.
+The first repair guessed the earlier steps' circuits from the wiring that is kept for a rollback, and made the leader's verdict stick. It knew nothing if planning had gone on, and could guess wrongly: see [406](406-planners-dark-circuit-held-a-step.md).
 
-**Tests.** `StepBehindTraffic` in `tests/sim/waiting_steps_test.cpp`, where the open case is expected to fail. Both forms of the tester's script pass.
+Now the committed state keeps those circuits, in `Footings`, for as long as the target lacks a change of their schedule. One rule in `RemovalGuard` reads it: an overdue removal waits while a circuit that it counts on is dark,
+unless both are on one switch that is down. That replaces the guess and the rules of [366](366-new-schedule-released-a-withheld-step.md) and [371](371-stall-released-a-withheld-step.md).
+
+One list of circuits for the whole target would be simpler. But a schedule that waits for a dead switch would then hold up the removals of the next, with which the operator works around that switch.
+The rules of 342, 367 and 368 stay apart: they are about whether traffic has ended, and hold for pins too.
+
+**Cost of that.** While a step of an ended schedule waits, a snapshot has those circuits at its end. Earlier snapshots open as before. Every replica holds a second wiring while a schedule that removes circuits runs.
+
+**Tests.** `StepBehindTraffic` in `tests/sim/waiting_steps_test.cpp`, all of `tests/sim/withheld_steps_test.cpp`, and `State.KeepsWhatAWaitingStepCountsOn...`. Both forms of the tester's script pass.

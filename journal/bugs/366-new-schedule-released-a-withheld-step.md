@@ -10,6 +10,6 @@
 
 **Cost.** Later schedules end `committed` until then, as they do behind any circuit that waits for a dead switch.
 
-**What is left.** The verdict is only the leader's. And if a schedule is replaced while its step waits for traffic, a circuit that goes dark afterwards no longer holds that step. Both belong to the open case of 323.
+**Since then.** The committed state keeps what the step counts on, so the verdict is again worked out each time, and by any leader. See 323.
 
-**Test.** `WithheldStep.OutlastsAnotherScheduleUntilACancel`.
+**Test.** `WithheldLastStep.OutlastsAnotherScheduleUntilACancel`.

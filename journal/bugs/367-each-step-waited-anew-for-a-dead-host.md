@@ -6,8 +6,8 @@
 
 **Cause.** The wait ran from when one planner first looked at one change.
 
-**Fix.** It runs from the start of the fault. A new planner is told when each ToR went. A dead switch counts from when the planner first saw it down.
+**Fix.** It runs from the start of the fault. A new planner is told when each ToR went. Since [387](387-staged-steps-keep-a-removal-waiting.md) the same holds for a dead switch.
 
 **Cost.** None.
 
-**Tests.** `OrderBehindTraffic.DoesNotWaitForAReceiverThatIsLongDead` and `PinBesideSparseSteps.EndsOnceTheReceiverStaysDead`.
+**Tests.** `OrderBehindTraffic.DoesNotWaitForAReceiverThatIsLongDead` and `OrderBesideSparseSteps.EndsOnceTheReceiverStaysDead`.

@@ -8,6 +8,6 @@
 
 **Fix.** A new planner takes every change that it inherits to have been refused. That covers a new leader too.
 
-**Cost.** An inherited change that displaces a circuit waits for `quiet_after_ms` first, as after an election.
+**Cost.** An inherited change that displaces a circuit waits for `quiet_after_ms` first, as after an election. That caused [387](387-staged-steps-keep-a-removal-waiting.md), and now holds only after a fault.
 
-**Test.** `PinBesideSparseSteps.OutlastsAStallOfTheSender`.
+**Test.** `OrderBesideSparseSteps.OutlastsAStallOfTheSender`.

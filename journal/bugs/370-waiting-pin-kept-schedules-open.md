@@ -6,7 +6,7 @@
 
 **Cause.** The target was reached only when the planner had nothing left, and it counts pins too.
 
-**Fix.** While a pin waits, the target is also reached once the committed wiring has all of it.
+**Fix.** While a pin waits, the target is also reached once the committed wiring has all of it. That was too wide: see [405](405-target-reached-with-a-stage-in-flight.md).
 
 **Cost.** The leader compares the two every `stuck_after_ms` meanwhile. If planning that was kept moves one of the circuits before that, the schedule still waits for the pin.
 

@@ -6,8 +6,8 @@
 
 **Cause.** The target was withheld only while the removal's switch was in service.
 
-**Fix.** That is needed only to begin withholding. See [366](366-new-schedule-released-a-withheld-step.md) for what ends it.
+**Fix.** At first that was needed only to begin withholding. The rule of [323](323-later-steps-overtook-a-held-step.md) no longer asks it at all.
 
 **Cost.** None.
 
-**Test.** `WithheldStep.OutlastsARestartOfItsOwnSwitch`.
+**Test.** `WithheldLastStep.OutlastsARestartOfItsOwnSwitch`.

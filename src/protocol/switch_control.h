@@ -20,15 +20,6 @@ struct EpochStamp {
   friend bool operator==(const EpochStamp&, const EpochStamp&) = default;
 };
 
-// What a leader has seen fail at one spine while the ToRs ran. Nobody can see that again while one is off, so
-// the switch keeps it for the next leader. It does not act on it.
-struct KnownFaults {
-  std::vector<HostId> hosts;
-  std::vector<Circuit> circuits;
-
-  friend bool operator==(const KnownFaults&, const KnownFaults&) = default;
-};
-
 // Moves only by committed state. If it has no changes and `stamp.epoch` is `previous`, it is a heartbeat.
 struct SwitchCommand {
   Token token;
@@ -41,7 +32,6 @@ struct SwitchCommand {
   Duration earlier_lease{};  // The longest lease that an earlier boot may have granted, by the log.
   std::uint64_t round = 0;   // Statuses repeat the highest of this token, to show that they came after it.
   Origin origin;
-  std::optional<KnownFaults> faults;
 
   [[nodiscard]] bool well_formed() const { return earlier_lease >= 0s && earlier_lease <= kLongestLease; }
 };
@@ -89,7 +79,6 @@ struct SwitchStatus {
   std::vector<HostId> shut;       // Those of `unreached` that say themselves that the interface is down.
   std::vector<TorId> no_carrier;  // They can neither send nor receive, though light may change that.
   std::vector<TorId> unusable;    // Senders, as of `applied`, whose circuits one end cannot use now.
-  KnownFaults faults;             // As last given.
 
   [[nodiscard]] bool well_formed() const {
     return lease >= 0s && lease <= kLongestLease && std::ranges::is_sorted(unreached) &&

@@ -134,6 +134,44 @@ TEST_F(State, ALargerFabricMayLeadOnlyOnceItHasBeenApplied) {
   EXPECT_EQ(grown.wiring().circuits(), state_.wiring().circuits());
 }
 
+TEST_F(State, KeepsWhatAWaitingStepCountsOnAcrossSnapshotsAndSchedules) {
+  const auto reopen = [&] {
+    const std::string snapshot = encode_snapshot(state_);
+    ASSERT_TRUE(restore_snapshot(encode_snapshot(CommittedState(fabric_)), {}, state_));
+    ASSERT_TRUE(state_.footings().empty());
+    ASSERT_TRUE(restore_snapshot(snapshot, {}, state_));
+  };
+  const Change builds = change(3, 0, 1);
+  const Change displaces = change(2, 0, 2);
+  stage(1, {change(2, 0, 1)});
+  commit(1, ScheduleEntry{.request = RequestId(1),
+                          .schedule = {.steps = {{0s, {{builds}}}, {1s, {{displaces}}}}}});
+  commit(1, TargetEntry{{RequestId(1), 0}, {builds}});
+  stage(1, {builds});
+  commit(1, ProgressEntry{RequestId(1), 1s, 1});
+  reopen();
+  commit(1, TargetEntry{{RequestId(1), 1}, {displaces}});
+  commit(1, ScheduleEntry{.request = RequestId(2), .schedule = one_step(change(2, 4, 5))});
+  reopen();
+  ASSERT_EQ(state_.footings().ended().size(), 1);
+  EXPECT_THAT(state_.footings().ended()[0].changes, ElementsAre(displaces));
+  EXPECT_THAT(state_.footings().ended()[0].circuits, ElementsAre(circuit(3, 0, 1)));
+  commit(1, TargetReachedEntry{});
+  EXPECT_TRUE(state_.footings().empty());
+}
+
+TEST_F(State, KeepsKnownFaultsAcrossASnapshotAndNoTraceOnceTheyEnd) {
+  const std::string without = encode_snapshot(state_);
+  const KnownFaults faults{{TorId(4)}, {circuit(3, 0, 1)}};
+  commit(1, FaultsEntry{SpineId(3), faults});
+  CommittedState restored(fabric_);
+  ASSERT_TRUE(restore_snapshot(encode_snapshot(state_), {}, restored));
+  ASSERT_EQ(restored.faults().size(), 1);
+  EXPECT_EQ(restored.faults()[0].faults, faults);
+  commit(1, FaultsEntry{SpineId(3)});
+  EXPECT_EQ(encode_snapshot(state_), without);
+}
+
 TEST_F(State, RequestsMayNotDisplaceAPinOrMoveAnotherKindOfSpine) {
   commit(1, SettingEntry{RequestId(1), SetPins{.pin = {circuit(2, 4, 5)}}});
   EXPECT_TRUE(schedule_entry(state_, kStart, RequestId(2), {one_step(change(2, 4, 5))}));

@@ -39,11 +39,12 @@ class PlannedAhead final : public Planner {
     EXPECT_TRUE(changes.empty() || paused_) << "a step reached the planner ahead of its pause";
   }
   void follow(Time /*now*/, std::span<const Change> /*changes*/) override {}
-  [[nodiscard]] std::size_t target_left() const override { return 0; }
+  [[nodiscard]] std::size_t target_left() const override { return left; }
   [[nodiscard]] bool holds_earlier_moves() const override { return returned_ < stages_; }
   [[nodiscard]] std::string explain(Time /*now*/, TorId /*src*/, TorId /*dst*/) override { return {}; }
 
   std::set<Circuit> told_lit;
+  std::size_t left = 0;
 
  private:
   int stages_;
@@ -55,6 +56,7 @@ class RolloutTest : public testing::Test, public Proposer {
  protected:
   void propose(const Entry& entry) override {
     if (const auto* stage = std::get_if<StageEntry>(&entry)) proposed_.push_back(*stage);
+    reached_ |= std::holds_alternative<TargetReachedEntry>(entry);
   }
 
   Site site_{tiny_fabric(), kTinyLayout};
@@ -68,6 +70,7 @@ class RolloutTest : public testing::Test, public Proposer {
   };
   Rollout rollout_{site_, kStart, state_, demand_, links_, *this, planners_};
   std::vector<StageEntry> proposed_;
+  bool reached_ = false;
 };
 
 TEST_F(RolloutTest, ProposesEveryReadyStageInOneTurnEachAtItsOwnTime) {
@@ -108,6 +111,28 @@ TEST_F(RolloutTest, AScheduleThatPausesPlanningWaitsForEarlierStagesAsAPauseDoes
   rollout_.committed(now, entry);
   rollout_.advance(now + 1ms);
   EXPECT_TRUE(rollout_.winding_down());
+}
+
+TEST_F(RolloutTest, BesideAWaitingPinTheTargetIsOpenWhileThePlannerHasMoreLeftThanThePin) {
+  const Change there_already{SpineId(2), TorId(4), TorId(5)};
+  for (const Entry& entry :
+       {Entry(SettingEntry{RequestId(1), SetPaused{true}}),
+        Entry(SettingEntry{RequestId(2), SetPins{.pin = {{SpineId(3), TorId(0), TorId(1)}}}}),
+        Entry(StageEntry{.stage = {{there_already}}}), Entry(TargetEntry{.changes = {there_already}})})
+    ASSERT_TRUE(state_.apply(Token(1), entry));
+  PlannedAhead* planner = nullptr;
+  planners_ = [&](const Fabric&, const Wiring&, Time) {
+    auto made = std::make_unique<PlannedAhead>(0);
+    made->left = 2;
+    planner = made.get();
+    return made;
+  };
+  const Time now = links_.survey_deadline();
+  rollout_.advance(now);
+  EXPECT_FALSE(reached_);
+  planner->left = 1;
+  rollout_.advance(now + 1s);
+  EXPECT_TRUE(reached_);
 }
 
 TEST_F(RolloutTest, AfterALostStatusThePlannerHearsOnlyOfCircuitsThatAreLit) {

@@ -1,8 +1,6 @@
 // Every fault at either end of a circuit, against everything that counts on the circuit.
 #include "sim/circuit_ends.h"
 
-#include <gtest/gtest-spi.h>
-
 namespace heliostat::operating {
 namespace {
 
@@ -201,7 +199,6 @@ TEST_P(LongOutage, AStepKeepsTheCircuitThatWillWorkAgain) {
   EXPECT_THAT(lit(2), Contains(circuit(2, 0, 1)));
 }
 
-// Expected to fail: bug 294. Only the leader and that switch know of the fault.
 TEST_F(CircuitEnds, AFaultIsRememberedThoughTheLeaderAndTheSwitchRestartTogether) {
   ASSERT_EQ(outcome_of(connect(circuit(2, 0, 1))), Outcome::kDone);
   intakes_[{3, 1}] = Intake::nothing(InterfaceState::kUp);
@@ -218,7 +215,7 @@ TEST_F(CircuitEnds, AFaultIsRememberedThoughTheLeaderAndTheSwitchRestartTogether
   wait(5s);
   simulator_.restart(host(1));
   wait(4s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(lit(2), Contains(circuit(2, 0, 1))), "lit(2)");
+  EXPECT_THAT(lit(2), Contains(circuit(2, 0, 1)));
 }
 
 using SpoiltSpineInUse = FaultyEnd;

@@ -1,62 +1,12 @@
 // A step that waits because the traffic of a circuit that it removes has no other way.
-#include <gtest/gtest-spi.h>
-
-#include "sim/carrying.h"
+#include "sim/waiting_steps.h"
 
 namespace heliostat::operating {
 namespace {
 
-using testing::Contains;
 using testing::ElementsAre;
 using testing::HasSubstr;
-using testing::IsEmpty;
 
-// The parameter is whether the leader dies during the wait.
-class StepBehindTraffic : public Carrying, public testing::WithParamInterface<bool> {
- protected:
-  static ScheduleStep step(Duration at, int spine, int src, int dst) {
-    return {at, {{{SpineId(spine), TorId(src), dst < 0 ? kNoTor : TorId(dst)}}}};
-  }
-  void load_both_circuits(Duration span) {
-    send({{0, 1, gbps(560)}}, span);
-    wait(200ms);
-  }
-  void maybe_elect() {
-    if (GetParam()) simulator_.kill(leader().first);
-    wait(1s);
-  }
-  Time when_lit(const Circuit& awaited) {
-    for (const Time give_up = simulator_.now() + 10s; simulator_.now() < give_up; wait(1ms)) {
-      if (std::ranges::count(lit(awaited.spine.value), awaited) > 0) break;
-    }
-    return simulator_.now();
-  }
-  // Step 1 gives 0->1 a circuit on spine 5, and step 2 would remove that on spine 4. Returns once the switch
-  // of the first has died, and the traffic has ended.
-  void lose_the_replacement(const std::vector<ScheduleStep>& more) {
-    ASSERT_EQ(outcome_of(connect(circuit(4, 0, 1))), Outcome::kDone);
-    ApplySchedule apply{{.steps = {step(0s, 5, 0, 1), step(500ms, 4, 0, -1)}}};
-    std::ranges::copy(more, std::back_inserter(apply.schedule.steps));
-    begin(apply);
-    wait(100ms);
-    load_both_circuits(3s);
-    wait(500ms);
-    maybe_elect();
-    simulator_.kill(spine(5));
-    wait(3s);
-  }
-  void expect_removal_only_once_it_is_back() {
-    EXPECT_THAT(lit(4), ElementsAre(circuit(4, 0, 1)));
-    EXPECT_THAT(leader().second.schedule_waits, HasSubstr("removes circuits, and waits until spine 5"));
-    simulator_.restart(spine(5));
-    wait(2s);
-    EXPECT_THAT(lit(4), IsEmpty());
-  }
-  std::pair<NodeId, ControllerStatus> leader() {
-    std::erase_if(replicas_, [&](NodeId id) { return simulator_.node(id) == nullptr; });
-    return Carrying::leader();
-  }
-};
 INSTANTIATE_TEST_SUITE_P(UnderOneLeaderAndTwo, StepBehindTraffic, testing::Bool());
 
 TEST_P(StepBehindTraffic, TakesTheLaterStepsWithIt) {
@@ -73,52 +23,6 @@ TEST_P(StepBehindTraffic, TakesTheLaterStepsWithIt) {
     EXPECT_LT(gap, 400ms);
     last += gap;
   }
-}
-
-TEST_P(StepBehindTraffic, KeepsACircuitWhoseReplacementHasGoneDarkMeanwhile) {
-  lose_the_replacement({step(600ms, 5, 3, 4)});
-  expect_removal_only_once_it_is_back();
-  EXPECT_THAT(lit(5), Contains(circuit(5, 3, 4)));
-}
-
-TEST_P(StepBehindTraffic, KeepsItAsTheLastStepToo) {
-  lose_the_replacement({});
-  expect_removal_only_once_it_is_back();
-}
-
-using WithheldStep = StepBehindTraffic;
-INSTANTIATE_TEST_SUITE_P(UnderOneLeader, WithheldStep, testing::Values(false));
-
-TEST_P(WithheldStep, OutlastsAnotherScheduleUntilACancel) {
-  lose_the_replacement({});
-  EXPECT_EQ(outcome_of(connect(circuit(4, 8, 9))), Outcome::kCommitted);
-  EXPECT_THAT(lit(4), ElementsAre(circuit(4, 0, 1), circuit(4, 8, 9)));
-  EXPECT_EQ(outcome_of(ApplySchedule{}), Outcome::kDone);
-  EXPECT_EQ(outcome_of(connect(circuit(4, 8, 10))), Outcome::kDone);
-  EXPECT_THAT(lit(4), Contains(circuit(4, 0, 1)));
-}
-
-TEST_P(WithheldStep, OutlastsAnElection) {
-  lose_the_replacement({});
-  simulator_.kill(leader().first);
-  wait(2s);
-  expect_removal_only_once_it_is_back();
-}
-
-// Expected to fail: what is left of bug 323. A new leader knows only what the last schedule has built.
-TEST_P(WithheldStep, OutlastsAnotherScheduleAndThenAnElection) {
-  lose_the_replacement({});
-  ASSERT_EQ(outcome_of(connect(circuit(4, 8, 9))), Outcome::kCommitted);
-  simulator_.kill(leader().first);
-  wait(2s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(lit(4), Contains(circuit(4, 0, 1))), "lit(4)");
-}
-
-TEST_P(WithheldStep, OutlastsARestartOfItsOwnSwitch) {
-  lose_the_replacement({});
-  simulator_.restart(spine(4));
-  wait(4s);
-  expect_removal_only_once_it_is_back();
 }
 
 // The parameter is whether it is a pin that waits, and not a step that disconnects.
@@ -187,20 +91,20 @@ TEST_P(PinBehindTraffic, WaitsBesideAStagedScheduleWhetherItsStepsAreFarOrNear) 
 }
 
 // The planner is replaced before and after each of these steps.
-class PinBesideSparseSteps : public OrderBehindTraffic {
+class OrderBesideSparseSteps : public OrderBehindTraffic {
  protected:
-  void begin_both() {
-    order_under_load(20s);
+  void begin_both(Duration gap = 1500ms, Duration load_span = 20s) {
+    order_under_load(load_span);
     ApplySchedule apply{{.staged = true}};
     for (int index = 0; index < 10; ++index)
-      apply.schedule.steps.push_back(step(index * 1500ms, 5, 8, 9 + index % 2));
+      apply.schedule.steps.push_back(step(index * gap, 5, 8, 9 + index % 2));
     begin(apply);
     wait(300ms);
   }
 };
-INSTANTIATE_TEST_SUITE_P(Only, PinBesideSparseSteps, testing::Values(true));
+INSTANTIATE_TEST_SUITE_P(StepOrPin, OrderBesideSparseSteps, testing::Bool());
 
-TEST_P(PinBesideSparseSteps, OutlastsAStallOfTheSender) {
+TEST_P(OrderBesideSparseSteps, OutlastsAStallOfTheSender) {
   begin_both();
   simulator_.pause(host(0));
   wait(2s);
@@ -209,11 +113,31 @@ TEST_P(PinBesideSparseSteps, OutlastsAStallOfTheSender) {
   EXPECT_TRUE(waits());
 }
 
-TEST_P(PinBesideSparseSteps, EndsOnceTheReceiverStaysDead) {
+TEST_P(OrderBesideSparseSteps, EndsOnceTheReceiverStaysDead) {
   begin_both();
   simulator_.kill(host(1));
   wait(4s);
   EXPECT_FALSE(waits());
+}
+
+TEST_P(OrderBesideSparseSteps, EndsWithTheTrafficThoughTheStepsAreJustOverASecondApart) {
+  begin_both(1005ms, 2s);
+  ASSERT_TRUE(waits());
+  wait(2s);
+  EXPECT_FALSE(waits());
+}
+
+using StepBesideSparseSteps = OrderBesideSparseSteps;
+INSTANTIATE_TEST_SUITE_P(Only, StepBesideSparseSteps, testing::Values(false));
+
+TEST_P(StepBesideSparseSteps, EndsOnceTheSwitchStaysDead) {
+  begin_both();
+  const auto committed = [&] { return end(begin(ShowWiring{})).wiring.value().committed; };
+  simulator_.kill(spine(4));
+  wait(2500ms);
+  EXPECT_THAT(committed(), testing::Contains(circuit(4, 0, 5)));
+  wait(2500ms);
+  EXPECT_THAT(committed(), testing::Not(testing::Contains(circuit(4, 0, 5))));
 }
 
 TEST_P(PinBehindTraffic, HoldsUpNoScheduleOfOtherPorts) {

@@ -69,7 +69,6 @@ void SwitchAgent::obey(Time now, NodeId from, SwitchCommand command, Outbox& out
     return;
   }
   leader_ = from;
-  if (command.faults) faults_ = std::move(*command.faults);
   if (command.boot == boot_ && !gate_.wants_whole()) led_at_ = now;
   if (verdict != EpochGate::Verdict::kApply || command.whole) owes_answer_ = true;
   if (verdict != EpochGate::Verdict::kApply) return;
@@ -162,7 +161,6 @@ Time SwitchAgent::report(Time now, Outbox& out) {
   SwitchStatus news = status(now);
   news.sequence = ++reports_;
   news.round = gate_.round();
-  news.faults = faults_;
   mover_.take_news(now, news);
   ends_.report(now, mover_.target(), mover_.unreceived(), news);
   out.send(*leader_, std::move(news));

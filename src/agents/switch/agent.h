@@ -57,7 +57,6 @@ class SwitchAgent final : public Node {
   EpochGate gate_;
   EventLog events_;
   Authority authority_;
-  KnownFaults faults_;
   std::optional<NodeId> leader_;
   bool owes_answer_ = false;
   bool said_serving_ = false;

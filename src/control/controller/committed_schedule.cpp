@@ -8,8 +8,9 @@ namespace heliostat {
 
 Result<> CommittedState::take(Token /*term*/, const TargetEntry& entry) {
   renew_rollback_point();
+  HELIO_TRY(add_target(entry.changes, entry.displaces_for_good));
   finish_step(entry.step);
-  return add_target(entry.changes, entry.displaces_for_good);
+  return {};
 }
 
 Result<> CommittedState::take(Token /*term*/, const TargetReachedEntry& /*entry*/) {
@@ -52,8 +53,17 @@ void recover_start_date(CommittedFacts& facts) {
 Result<> CommittedState::take(Token /*term*/, const ProgressEntry& entry) {
   if (!facts_.schedule || facts_.schedule->request != entry.schedule) return {};
   facts_.schedule->elapsed = entry.elapsed;
-  facts_.schedule->unlit_from = std::min(entry.unlit_from, facts_.schedule->next_step);
+  add_footings(
+      std::exchange(facts_.schedule->unlit_from, std::min(entry.unlit_from, facts_.schedule->next_step)));
   return {};
+}
+
+void CommittedState::add_footings(std::uint64_t from_step) {
+  for (std::uint64_t step = from_step; step < facts_.schedule->unlit_from; ++step) {
+    for (const Change& change : facts_.schedule->schedule.steps[step].stage.changes) {
+      if (steers(change.spine)) footings_.add(fabric_, change);
+    }
+  }
 }
 
 Result<> CommittedState::take(Token /*term*/, const PartEntry& entry) {
@@ -78,6 +88,11 @@ void CommittedState::drop_partial() {
 void CommittedState::end_schedule() {
   if (facts_.schedule) to_free_.push_back(std::move(facts_.schedule->schedule.steps));
   facts_.schedule.reset();
+  if (footings_.empty()) return;
+  std::vector<Change> waiting = target();
+  std::erase_if(waiting,
+                [&](const Change& change) { return wiring_[change.spine].dst_of(change.src) == change.dst; });
+  footings_.end_schedule(wiring_, waiting);
 }
 
 void CommittedState::finish_step(const StepOf& step) {
@@ -113,7 +128,14 @@ std::optional<TorId> CommittedState::target_of(SpineId spine, TorId src) const {
   return target_connections_[spine].dst_of(src);
 }
 
+bool CommittedState::target_displaces(const Circuit& circuit) const {
+  const TorId claimant = target_connections_[circuit.spine].src_of(circuit.dst);
+  return target_of(circuit.spine, circuit.src).value_or(circuit.dst) != circuit.dst ||
+         (claimant != kNoTor && claimant != circuit.src);
+}
+
 void CommittedState::clear_target() {
+  footings_.target_cleared();
   for (const Change& change : target()) target_connections_.apply({change.spine, change.src, kNoTor});
   target_.reset();
   target_size_ = 0;

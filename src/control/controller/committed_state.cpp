@@ -135,6 +135,13 @@ Result<> CommittedState::take(Token term, const KeyringEntry& entry) {
   return {};
 }
 
+Result<> CommittedState::take(Token /*term*/, const FaultsEntry& entry) {
+  HELIO_TRY(check_spine(entry.spine));
+  std::erase_if(faults_, [&](const FaultsEntry& known) { return known.spine == entry.spine; });
+  if (entry.faults != KnownFaults()) faults_.push_back(entry);
+  return {};
+}
+
 Result<> CommittedState::take(Token /*term*/, const DrainEntry& entry) {
   change_orders(entry.request);
   if (entry.change.drained && (!entry.checked_at || partial_ports_.uses(entry.change.part))) drop_partial();
@@ -220,6 +227,18 @@ Result<> CommittedState::restore(CommittedFacts facts, std::span<const Circuit> 
     wiring_.apply({circuit.spine, circuit.src, circuit.dst});
   }
   return add_target(target);
+}
+
+Result<> CommittedState::restore_tail(CommittedTail tail) {
+  for (const Footing& footing : tail.footings) {
+    for (const Change& change : footing.changes) HELIO_TRY(check_spine(change.spine));
+    for (const Circuit& circuit : footing.circuits) HELIO_TRY(check_spine(circuit.spine));
+  }
+  footings_ = Footings(std::move(tail.footings));
+  if (facts_.schedule) add_footings(0);
+  faults_.clear();
+  for (const FaultsEntry& entry : tail.faults) HELIO_TRY(take(Token(), entry));
+  return {};
 }
 
 bool CommittedState::contains(EpochStamp stamp) const {

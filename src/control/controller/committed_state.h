@@ -5,6 +5,7 @@
 #include <span>
 
 #include "control/controller/entries.h"
+#include "control/controller/footings.h"
 #include "control/controller/notice_ledger.h"
 #include "control/controller/ports_used.h"
 #include "control/controller/request_history.h"
@@ -80,6 +81,14 @@ struct CommittedFacts {
   std::optional<KeptPorts> restated;
 };
 
+// What a snapshot holds besides, and only if there is any.
+struct CommittedTail {
+  std::vector<Footing> footings;
+  std::vector<FaultsEntry> faults;
+
+  [[nodiscard]] bool empty() const { return footings.empty() && faults.empty(); }
+};
+
 // What the committed entries add up to. The same on every replica.
 class CommittedState {
  public:
@@ -90,12 +99,16 @@ class CommittedState {
   // Both fail if what was stored belongs to another fabric.
   Result<> apply(Token term, const Entry& entry);
   Result<> restore(CommittedFacts facts, std::span<const Circuit> circuits, std::span<const Change> target);
+  Result<> restore_tail(CommittedTail tail);  // After restore().
   Result<> restore_notices(StoredNotices notices) { return notices_.restore(std::move(notices)); }
 
   // The fabric file's, with the settings that the log holds.
   [[nodiscard]] const Fabric& fabric() const { return fabric_; }
   [[nodiscard]] const CommittedFacts& facts() const { return facts_; }
   [[nodiscard]] const Wiring& wiring() const { return wiring_; }
+  [[nodiscard]] const Footings& footings() const { return footings_; }
+  // The last of each spine that has any.
+  [[nodiscard]] const std::vector<FaultsEntry>& faults() const { return faults_; }
   [[nodiscard]] const NoticeLedger& notices() const { return notices_; }
   [[nodiscard]] const SpineState& spine(SpineId id) const {
     return facts_.spines[id.value - facts_.shape.first_spine];
@@ -104,6 +117,7 @@ class CommittedState {
   [[nodiscard]] std::vector<Change> target() const;
   // The receiver that the target gives the sender, or kNoTor. Empty if it does not name that port.
   [[nodiscard]] std::optional<TorId> target_of(SpineId spine, TorId src) const;
+  [[nodiscard]] bool target_displaces(const Circuit& circuit) const;
   [[nodiscard]] std::size_t target_size() const { return target_size_; }
   [[nodiscard]] bool has_target() const { return target_size_ > 0; }
   // Whether the last schedule still waits for its first step.
@@ -149,12 +163,14 @@ class CommittedState {
   Result<> take(Token term, const UndoneEntry& entry);
   Result<> take(Token term, const ClearedEntry& entry);
   Result<> take(Token term, const KeyringEntry& entry);
+  Result<> take(Token term, const FaultsEntry& entry);
 
   void next_epoch(Token term);
   void stamp(SpineId id, Token term);
   void finish_step(const StepOf& step);
   void renew_rollback_point();
   void keep_restated(const ScheduleEntry& entry);
+  void add_footings(std::uint64_t from_step);
   void end_schedule();
   void drop_partial();
   Result<> note_partial_ports(const ScheduleStep& step);
@@ -175,6 +191,8 @@ class CommittedState {
   Wiring target_connections_;
   boost::dynamic_bitset<> target_;  // The transmit ports that the target names, by spine and then ToR.
   std::size_t target_size_ = 0;
+  Footings footings_;
+  std::vector<FaultsEntry> faults_;
   PortsUsed partial_ports_;
   std::vector<StepList> to_free_;  // A part with each entry.
 };

@@ -114,7 +114,7 @@ void CutHosts::note_worse(Time now, const SpineEnds& ends, const IdVector<HostId
 KnownFaults CutHosts::faults(SpineId spine) const {
   KnownFaults faults;
   for (const auto& [host, known] : spines_[spine].worse) {
-    if (known.spoilt) faults.hosts.push_back(host);
+    if (known.spoilt) std::ranges::copy(layout_.tors_of(host), std::back_inserter(faults.tors));
   }
   for (const auto& [circuit, known] : spines_[spine].unusable) {
     if (known.spoilt) faults.circuits.push_back(circuit);
@@ -123,7 +123,7 @@ KnownFaults CutHosts::faults(SpineId spine) const {
 }
 
 void CutHosts::recall(SpineId spine, const KnownFaults& faults) {
-  for (const HostId host : faults.hosts) spines_[spine].worse[host].spoilt = true;
+  for (const TorId tor : faults.tors) spines_[spine].worse[layout_.host_of(tor)].spoilt = true;
   for (const Circuit& circuit : faults.circuits) spines_[spine].unusable[circuit].spoilt = true;
 }
 

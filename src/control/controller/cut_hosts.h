@@ -5,6 +5,7 @@
 #include <set>
 #include <span>
 
+#include "control/controller/entries.h"
 #include "control/controller/spine_ends.h"
 #include "fabric/fabric.h"
 #include "fabric/layout.h"

@@ -2,6 +2,7 @@
 // stored, and Entry itself, may grow only at the end. A new field's default is what earlier entries mean.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <string>
 #include <variant>
@@ -209,10 +210,25 @@ struct ClearedEntry {
   bool cleared = false;
 };
 
+// What a leader has seen fail at one spine while the ToRs ran. Nobody can see that again while one is off.
+struct KnownFaults {
+  std::vector<TorId> tors;
+  std::vector<Circuit> circuits;
+
+  [[nodiscard]] bool well_formed() const { return std::ranges::all_of(tors, is_tor); }
+  friend bool operator==(const KnownFaults&, const KnownFaults&) = default;
+};
+
+// Replaces what was known of the spine.
+struct FaultsEntry {
+  SpineId spine;
+  KnownFaults faults;
+};
+
 using Entry = std::variant<StageEntry, AdmitEntry, TargetEntry, TargetReachedEntry, ScheduleEntry,
                            SettingEntry, HaltEntry, ClearHaltEntry, ProgressEntry, MembersEntry, PartEntry,
                            RecordEntry, CredentialEntry, RestoreEntry, DrainEntry, FabricEntry, EmptiedEntry,
-                           KeyringEntry, NoticeEntry, HeldEntry, ClearedEntry, UndoneEntry>;
+                           KeyringEntry, NoticeEntry, HeldEntry, ClearedEntry, UndoneEntry, FaultsEntry>;
 
 // Null for an entry that rests on no such check.
 auto* checked_at_of(std::convertible_to<const Entry&> auto& entry) {

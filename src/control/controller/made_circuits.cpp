@@ -6,13 +6,10 @@ namespace heliostat {
 
 void MadeCircuits::add(const Stage& step) {
   if (!made_) made_.emplace(state_.fabric());
-  is_recent_.resize(state_.fabric().spine_count() * state_.fabric().tors);
   for (const Change& change : step.changes) {
     const Circuit circuit{change.spine, change.src, change.dst};
-    if (change.dst != kNoTor && !(made_->has(circuit) && state_.wiring().has(circuit))) {
+    if (change.dst != kNoTor && !(made_->has(circuit) && state_.wiring().has(circuit)))
       recent_.push_back(circuit);
-      is_recent_[index_of(circuit)] = true;
-    }
     made_->apply(change);
   }
 }
@@ -23,7 +20,6 @@ void MadeCircuits::clear() {
 }
 
 void MadeCircuits::age() {
-  for (const Circuit& circuit : recent_) is_recent_[index_of(circuit)] = false;
   recent_ = {};
   cursor_ = 0;
 }
@@ -69,19 +65,6 @@ std::optional<Circuit> MadeCircuits::find_gone_dark(Time now) const {
     for (const TorId src : switches_.doubtful_senders(spine)) {
       const Circuit circuit{spine, src, (*made_)[spine].dst_of(src)};
       if (circuit.dst != kNoTor && !settled(now, circuit, false)) return circuit;
-    }
-  }
-  return std::nullopt;
-}
-
-std::optional<Circuit> MadeCircuits::find_aged_dark() const {
-  if (!made_) return std::nullopt;
-  for (const SpineId spine : made_->spines()) {
-    for (const TorId src : switches_.doubtful_senders(spine)) {
-      const Circuit circuit{spine, src, (*made_)[spine].dst_of(src)};
-      if (circuit.dst != kNoTor && !is_recent_[index_of(circuit)] && state_.wiring().has(circuit) &&
-          !switches_.lit(circuit))
-        return circuit;
     }
   }
   return std::nullopt;

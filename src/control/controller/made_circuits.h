@@ -29,13 +29,8 @@ class MadeCircuits {
   };
   // On the step last weighed. `target_open` is whether a step's changes may yet be in no stage.
   Verdict judge(Time now, bool target_open);
-  // A circuit from before age() that has lost its light, and that no step has removed since.
-  [[nodiscard]] std::optional<Circuit> find_aged_dark() const;
 
  private:
-  [[nodiscard]] std::size_t index_of(const Circuit& circuit) const {
-    return (circuit.spine.value * state_.fabric().tors) + circuit.src.value;
-  }
   [[nodiscard]] std::optional<Circuit> find_gone_dark(Time now) const;
   [[nodiscard]] bool only_empties(Time now, SpineId spine) const;
   [[nodiscard]] bool settled(Time now, const Circuit& circuit, bool target_open) const;
@@ -44,7 +39,6 @@ class MadeCircuits {
   const SwitchLinks& switches_;
   std::optional<Wiring> made_;   // By those steps alone.
   std::vector<Circuit> recent_;  // Since age(), with some that later steps have displaced.
-  std::vector<bool> is_recent_;  // By transmit port.
   std::size_t cursor_ = 0;       // The one last waited for.
   std::vector<Circuit> doomed_;  // Those that the due step removes. Sorted.
   std::vector<SpineId> removes_on_;

@@ -83,6 +83,7 @@ void Rollout::take_schedule(Time now, const ScheduleEntry& entry) {
 void Rollout::count_committed() {
   if (--uncommitted_ == 0) displaced_.clear();
   if (orphans_ > 0) --orphans_;
+  if (until_pins_commit_ > 0) --until_pins_commit_;
 }
 
 void Rollout::count_target_entry() {
@@ -274,12 +275,16 @@ Time Rollout::plan(Time now) {
   return next;
 }
 
-// The planner counts waiting pins too, which are no part of the target.
+// The planner counts waiting pins too, which are no part of the target. It must have nothing else left: the
+// wiring also matches the target just before one step moves a port and the next moves it back.
 bool Rollout::is_target_reached(Time now) {
-  if (planner_->target_left() == 0) return true;
-  if (target_entries_ > 0 || now < compare_target_from_) return false;
+  const std::size_t left = planner_->target_left();
+  if (left == 0) return true;
+  if (target_entries_ > 0 || until_pins_commit_ > 0 || now < compare_target_from_) return false;
   compare_target_from_ = now + site_.fabric.control.stuck_after;
-  return pin_waits() && std::ranges::all_of(state_.target(), [&](const Change& change) {
+  const auto waits = [&](const Circuit& pin) { return !state_.wiring().has(pin); };
+  return std::cmp_equal(left, std::ranges::count_if(state_.facts().pins, waits)) &&
+         std::ranges::all_of(state_.target(), [&](const Change& change) {
            return state_.wiring()[change.spine].dst_of(change.src) == change.dst;
          });
 }
@@ -290,6 +295,8 @@ void Rollout::propose(const Entry& entry) {
     if (!staged->step) player_.stage_proposed(staged->proposed_at, target_open_);
     for (const auto& [spine, src, dst] : staged->stage.changes) {
       if (src == TorId(0) || dst == first_port_[spine]) first_port_[spine] = src == TorId(0) ? dst : kNoTor;
+      if (std::ranges::binary_search(state_.facts().pins, Circuit{spine, src, dst}))
+        until_pins_commit_ = uncommitted_;
     }
     if (state_.facts().schedule && !state_.facts().drains.empty()) {
       for (const Change& change : staged->stage.changes) {

@@ -77,12 +77,13 @@ class Rollout {
   Time plan_from_ = kLongAgo;
   Time compare_target_from_ = kLongAgo;
   std::size_t uncommitted_ = 0;
-  std::size_t orphans_ = 0;         // The first of those, for which winding_down() waits.
-  bool draining_ = false;           // The planner has yet to return some more.
-  bool target_open_;                // The log holds a target, and no entry yet that says it was reached.
-  bool withheld_ = false;           // The planner has not been given it.
-  std::size_t reaching_ = 0;        // Such entries that have not committed.
-  std::size_t target_entries_ = 0;  // Of both kinds, that have not committed.
+  std::size_t until_pins_commit_ = 0;  // The first of those, up to the last stage that has a pin.
+  std::size_t orphans_ = 0;            // Likewise, those for which winding_down() waits.
+  bool draining_ = false;              // The planner has yet to return some more.
+  bool target_open_;                   // The log holds a target, and no entry yet that says it was reached.
+  bool withheld_ = false;              // The planner has not been given it.
+  std::size_t reaching_ = 0;           // Such entries that have not committed.
+  std::size_t target_entries_ = 0;     // Of both kinds, that have not committed.
   std::optional<std::size_t> entries_ahead_;  // Those of them that were there when the next stage was ready.
   // Where ToR 0 sends, once all that has been proposed has committed.
   IdVector<SpineId, TorId> first_port_ = IdVector<SpineId, TorId>(site_.fabric.spine_count());

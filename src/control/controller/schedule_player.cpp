@@ -18,11 +18,10 @@ SchedulePlayer::SchedulePlayer(const Fabric& fabric, const CommittedState& state
       date_(std::move(date)),
       tolerance_(fabric.flight_time()),
       logged_at_(heard_at),
-      switches_(switches),
       deliveries_(state, switches),
+      guard_(state, switches),
       made_(state, switches) {
   const std::optional<RunningSchedule>& running = state.facts().schedule;
-  inherits_target_ = !running && state.has_target();
   if (!running) return;
   start_ = heard_at - running->elapsed;
   next_step_ = running->next_step;
@@ -36,7 +35,7 @@ void SchedulePlayer::begin(Time now, const ScheduleEntry& entry) {
   logged_at_ = entry.proposed_at;
   note_commit_time(now - entry.proposed_at);
   next_step_ = unlit_from_ = recalled_ = 0;
-  interrupted_ = held_ = inherited_ = inherits_target_ = false;
+  interrupted_ = held_ = inherited_ = false;
   std::ranges::fill(stages_, std::nullopt);
   waits_for_.reset();
   deliveries_.clear();
@@ -57,25 +56,6 @@ bool SchedulePlayer::recall_steps() {
   return recalled_ == next_step_;
 }
 
-// The log forgets a schedule's steps once the last has joined the target. But unless planning went on, the
-// earlier ones built whatever else differs from the wiring that is kept for a rollback.
-void SchedulePlayer::recall_ended_schedule(Time now) {
-  const CommittedFacts& facts = state_.facts();
-  if (!facts.paused || facts.history.points.empty()) return;
-  const Schedule before = schedule_for(facts.history.points.back().ports.table(), state_.fabric());
-  Stage built;
-  for (const auto& [spine, src, earlier] : before.steps.front().stage.changes) {
-    const TorId dst = state_.wiring()[spine].dst_of(src);
-    if (dst != kNoTor && dst != earlier && !state_.target_of(spine, src))
-      built.changes.push_back({spine, src, dst});
-  }
-  if (built.changes.empty()) return;
-  made_.add(built);
-  made_.age();
-  unlit_from_ = 1;
-  deliveries_.add(now, 0s, state_.target(), StepDeliveries::Kind::kInherited);
-}
-
 void SchedulePlayer::follow_deliveries(Time now) {
   if (std::exchange(inherited_, false) && state_.facts().schedule) {
     const ScheduleStep& last = state_.facts().schedule->schedule.steps[next_step_ - 1];
@@ -87,6 +67,7 @@ void SchedulePlayer::follow_deliveries(Time now) {
 void SchedulePlayer::step_committed(Time now, std::span<const Change> changes, bool staged) {
   const Proposed step = in_flight_.front();
   in_flight_.pop_front();
+  if (!staged) guard_.joined_target(now, changes);
   take_effect(now, step, changes, staged ? StepDeliveries::Kind::kStage : StepDeliveries::Kind::kTarget);
   note_commit_time(now - step.when);
 }
@@ -99,14 +80,14 @@ void SchedulePlayer::stage_committed(Time now, std::span<const Change> changes) 
   const std::optional<Proposed> stage = stages_.front();
   stages_.pop_front();
   deliveries_.staged(changes);
+  guard_.staged(changes);
   if (stage) take_effect(now, *stage, changes, StepDeliveries::Kind::kStage);
 }
 
 // A step takes effect when it and its stages have committed and reached the switches. Either may be slow.
 void SchedulePlayer::take_effect(Time now, const Proposed& entry, std::span<const Change> changes,
                                  StepDeliveries::Kind kind) {
-  if (state_.facts().schedule || kind == StepDeliveries::Kind::kTarget)
-    deliveries_.add(now, entry.at, changes, kind);
+  if (state_.facts().schedule) deliveries_.add(now, entry.at, changes, kind);
   if (overdue(now, entry)) start_ = std::max(start_, now - usual_commit_.value_or(0s) - entry.at);
 }
 
@@ -166,23 +147,6 @@ std::optional<std::uint64_t> SchedulePlayer::take_due(Time now, bool target_open
   return next_step_++;
 }
 
-// The target outlasts its schedule, and a fault of the step's own switch. So only light, a cancel or the
-// removal of the dark circuit ends the wait.
-bool SchedulePlayer::withholds_target(Time now) {
-  const auto is_dark = [&](const Circuit& circuit) {
-    return state_.wiring().has(circuit) && !switches_.lit(circuit);
-  };
-  if (std::exchange(inherits_target_, false)) recall_ended_schedule(now);
-  if (state_.has_target() && withholds_for_ && is_dark(*withholds_for_)) return true;
-  const bool withheld = std::exchange(withholds_for_, std::nullopt).has_value();
-  if (unlit_from_ == 0 || !state_.has_target() || (!withheld && now < withhold_due_)) return false;
-  if (!recall_steps()) return true;
-  withhold_due_ = now + state_.fabric().control.stuck_after;
-  follow_deliveries(now);
-  withholds_for_ = withheld || deliveries_.removal_waits(now) ? made_.find_aged_dark() : std::nullopt;
-  return withholds_for_.has_value();
-}
-
 bool SchedulePlayer::may_remove(Time now, Duration step_at, bool target_open) {
   // A step that has yet to commit may darken a circuit that is lit now.
   if (made_.has_recent() && has_steps_in_flight()) return false;
@@ -211,9 +175,10 @@ void SchedulePlayer::log_progress(Time now, Duration elapsed) {
 }
 
 std::string SchedulePlayer::why_held() const {
-  if (const std::optional<Circuit> dark = withholds_for_ ? withholds_for_ : waits_for_) {
+  const std::optional<Circuit>& withholds_for = guard_.waits_for();
+  if (const std::optional<Circuit> dark = withholds_for ? withholds_for : waits_for_) {
     return fmt::format("{} removes circuits, and waits until spine {} has lit those of the steps before it",
-                       withholds_for_ ? "a step that has begun" : fmt::format("step {}", next_step_ + 1),
+                       withholds_for ? "a step that has begun" : fmt::format("step {}", next_step_ + 1),
                        dark->spine);
   }
   if (!unanswered_) return "";

@@ -4,6 +4,7 @@
 
 #include "control/controller/date_reader.h"
 #include "control/controller/made_circuits.h"
+#include "control/controller/removal_guard.h"
 #include "control/controller/step_deliveries.h"
 
 namespace heliostat {
@@ -33,9 +34,7 @@ class SchedulePlayer {
   [[nodiscard]] bool has_steps_in_flight() const { return !in_flight_.empty(); }
   // The step to propose now, if any. `target_open` is whether a step's changes may yet be in no stage.
   std::optional<std::uint64_t> take_due(Time now, bool target_open);
-  // Whether the planner must not be given the target now. A step that it holds back for the sake of traffic
-  // may remove a circuit only as long as it could still start.
-  bool withholds_target(Time now);
+  bool withholds_target(Time now) { return guard_.withholds_target(now); }  // See RemovalGuard.
   // When to call take_due() again, apart from after any input.
   [[nodiscard]] Time next() const { return next_; }
   // Why the step that is due does not start. Empty unless one is held.
@@ -48,7 +47,6 @@ class SchedulePlayer {
   };
 
   bool recall_steps();
-  void recall_ended_schedule(Time now);
   void follow_deliveries(Time now);
   void take_effect(Time now, const Proposed& entry, std::span<const Change> changes,
                    StepDeliveries::Kind kind);
@@ -70,15 +68,12 @@ class SchedulePlayer {
   bool interrupted_ = true;  // By a change of leader or a wait for circuits, since the last step.
   bool held_ = false;
   std::optional<Circuit> waits_for_;
-  std::optional<Circuit> withholds_for_;
-  Time withhold_due_ = kLongAgo;
   std::optional<SpineId> unanswered_;  // The switch that holds up the step that is due.
-  const SwitchLinks& switches_;
   StepDeliveries deliveries_;
+  RemovalGuard guard_;
   std::deque<Proposed> in_flight_;
   std::deque<std::optional<Proposed>> stages_;  // The planner's in flight. Empty if one carries no step.
   bool inherited_ = false;  // The last step was an earlier leader's, which may not have seen it through.
-  bool inherits_target_ = false;          // Of a schedule that has no step left.
   std::optional<Duration> usual_commit_;  // The quickest that this leader has seen.
 
   std::uint64_t unlit_from_ = 0;

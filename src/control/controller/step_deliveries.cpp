@@ -61,12 +61,4 @@ std::optional<SpineId> StepDeliveries::overdue(Time now) const {
   return awaited_.front().spine;
 }
 
-bool StepDeliveries::removal_waits(Time now) const {
-  return std::ranges::any_of(awaited_, [&](const Awaited& awaited) {
-    const auto removes = [&](TorId src) { return unstaged_.would_remove(awaited.spine, src); };
-    return now >= awaited.late_from && switches_.serving(awaited.spine) &&
-           std::ranges::any_of(awaited.unstaged | std::views::reverse, removes);
-  });
-}
-
 }  // namespace heliostat

@@ -40,8 +40,6 @@ class StepDeliveries {
   [[nodiscard]] bool empty() const { return awaited_.empty(); }
   // A spine at which a step should have arrived by now.
   [[nodiscard]] std::optional<SpineId> overdue(Time now) const;
-  // Whether the planner holds back an overdue change that removes a circuit of a switch in service.
-  [[nodiscard]] bool removal_waits(Time now) const;
 
  private:
   struct Awaited {

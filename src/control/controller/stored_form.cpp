@@ -46,6 +46,11 @@ struct StoredState {
   StoredNotices notices;
 };
 
+struct StoredStateAndTail {
+  StoredState state;
+  CommittedTail tail;
+};
+
 template <class T>
 std::string encode_versioned(const T& value) {
   std::string bytes(1, kVersion);
@@ -68,6 +73,13 @@ Result<T> decode_versioned(std::string_view bytes, const IdLimits& limits) {
   if (bytes.starts_with(version1::kVersion))
     return widened<T>(version1::upgrade(HELIO_TRY(decode_body<Version1>(bytes, limits))));
   return bad_input("the log was written in a format that this version cannot read");
+}
+
+Result<StoredStateAndTail> decode_snapshot(std::string_view bytes, const IdLimits& limits) {
+  Result<StoredState> alone = decode_versioned<StoredState, version2::State, version1::State>(bytes, limits);
+  if (alone) return StoredStateAndTail{.state = *std::move(alone)};
+  if (!bytes.starts_with(kVersion)) return std::unexpected(alone.error());
+  return decode_body<StoredStateAndTail>(bytes, limits);
 }
 
 }  // namespace
@@ -115,21 +127,25 @@ FrozenState freeze(const CommittedState& state) {
     Wiring wiring;
     std::vector<Change> target;
     StoredNotices notices;
+    CommittedTail tail;
   };
   const auto copy =
-      std::make_shared<const Copy>(state.facts(), state.wiring(), state.target(), state.notices().stored());
+      std::make_shared<const Copy>(state.facts(), state.wiring(), state.target(), state.notices().stored(),
+                                   CommittedTail{state.footings().ended(), state.faults()});
   return {snapshot_bytes_of(state), [copy] {
-            return encode_versioned(
+            std::string bytes = encode_versioned(
                 StoredState{copy->facts, copy->wiring.circuits(), copy->target, copy->notices});
+            if (!copy->tail.empty()) encode_to(bytes, copy->tail);
+            return bytes;
           }};
 }
 
 Result<> restore_snapshot(std::string_view bytes, const IdLimits& limits, CommittedState& state) {
-  StoredState snapshot =
-      HELIO_TRY(decode_versioned<StoredState, version2::State, version1::State>(bytes, limits));
+  auto [snapshot, tail] = HELIO_TRY(decode_snapshot(bytes, limits));
   if (bytes.starts_with(version2::kVersion)) recover_start_date(snapshot.facts);
   HELIO_TRY(state.restore_notices(std::move(snapshot.notices)));
-  return state.restore(std::move(snapshot.facts), snapshot.circuits, snapshot.target);
+  HELIO_TRY(state.restore(std::move(snapshot.facts), snapshot.circuits, snapshot.target));
+  return state.restore_tail(std::move(tail));
 }
 
 }  // namespace heliostat

@@ -33,7 +33,12 @@ SwitchLinks::SwitchLinks(const Site& site, Time now, Token token, const Committe
       stalls_(site.fabric),
       cut_(site.fabric, site.layout),
       mute_(site.layout),
-      survey_deadline_(now + control_.stuck_after) {}
+      survey_deadline_(now + control_.stuck_after) {
+  for (const auto& [spine, faults] : state.faults()) {
+    cut_.recall(spine, faults);
+    links_[spine].logged = faults;
+  }
+}
 
 void SwitchLinks::take(Time now, SpineId spine, const SwitchStatus& status) {
   const auto foreign = [&](const Circuit& circuit) { return circuit.spine != spine; };
@@ -44,7 +49,6 @@ void SwitchLinks::take(Time now, SpineId spine, const SwitchStatus& status) {
   if (status.boot == link.status.boot && status.sequence <= link.status.sequence) return;
   const SwitchStatus before = std::exchange(link.status, status);
   link.status.lit.clear();
-  if (before.sequence == 0) cut_.recall(spine, status.faults);
   link.heard_at = now;
   link.broken = false;
   if (status.serving) link.served = status.boot;
@@ -237,16 +241,21 @@ Time SwitchLinks::advance(Time now, Outbox& out) {
       send_whole(now, spine, out);
     if (now >= next_multiple(link.probed_at, control_.heartbeat())) {
       link.probed_at = now;
-      SwitchCommand heartbeat = command_for(spine);
-      if (KnownFaults faults = cut_.faults(spine); commandable(spine) && faults != link.status.faults)
-        heartbeat.faults = std::move(faults);
-      out.send(node_of(spine), std::move(heartbeat));
+      out.send(node_of(spine), command_for(spine));
+      log_faults(spine);
       update_usable(now, spine);
     }
     next = std::min(
         {next, next_multiple(link.probed_at, control_.heartbeat()), watch_for_stall(now, spine, out)});
   }
   return next;
+}
+
+void SwitchLinks::log_faults(SpineId spine) {
+  KnownFaults faults = cut_.faults(spine);
+  if (!commandable(spine) || faults == links_[spine].logged) return;
+  links_[spine].logged = faults;
+  proposer_.propose(FaultsEntry{spine, std::move(faults)});
 }
 
 Time SwitchLinks::watch_for_stall(Time now, SpineId spine, Outbox& out) {

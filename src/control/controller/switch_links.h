@@ -48,8 +48,6 @@ class SwitchLinks {
   [[nodiscard]] std::vector<TorId> doubtful_senders(SpineId spine) const;
   // Whether it is not in that wiring, no ToR can send on it, and the device has shown it removed.
   [[nodiscard]] bool gone(const Circuit& circuit) const;
-  // Whether the switch answers, and takes circuits.
-  [[nodiscard]] bool serving(SpineId spine) const { return links_[spine].usable; }
   // Whether one of its ports has failed, or is of a ToR that waiting will not help.
   [[nodiscard]] bool failed(const Circuit& circuit) const;
   // Whether the switch has no move left to make for `epoch`. It makes none on a failed port.
@@ -83,6 +81,7 @@ class SwitchLinks {
     Epoch sent;
     PortEpochs changed;
     std::vector<SwitchPort> useless;  // Failed, or of a ToR that cannot use them.
+    KnownFaults logged;               // Or proposed.
     Incarnation admitting;
     Incarnation served;  // The last boot that said it was serving.
     Time heard_at = kLongAgo;
@@ -98,6 +97,7 @@ class SwitchLinks {
   void tell_unreached(SpineId spine);
   void update_useless(SpineId spine);
   void update_usable(Time now, SpineId spine);
+  void log_faults(SpineId spine);
   Time watch_for_stall(Time now, SpineId spine, Outbox& out);
   void end_stall(SpineId spine);
   // Whether the newest status says how the circuit's ports stand.

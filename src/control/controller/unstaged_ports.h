@@ -27,6 +27,10 @@ class UnstagedPorts {
     }
   }
 
+  // Whether a change was added for the port, and no stage has carried it.
+  [[nodiscard]] bool was_waiting(SpineId spine, TorId src) const {
+    return !waiting_.empty() && waiting_[index(spine, src)];
+  }
   // These two are of a port that has been added.
   [[nodiscard]] bool has(SpineId spine, TorId src) const {
     return waiting_[index(spine, src)] && differs(spine, src);

@@ -63,7 +63,7 @@ class Targets {
   std::size_t turns_left_ = 0;  // In this pass over the queue.
   Time next_pass_ = Time::min();
   std::array<std::size_t, kMaxDemandAwareSpines> drafted_{};
-  SpineSet down_ = 0;  // As of the last advance().
+  SpineSet down_ = 0;                                     // As of the last advance().
   std::array<Time, kMaxDemandAwareSpines> flipped_at_{};  // When each spine last joined or left that set.
   IdVector<TorId, Time> stale_at_ = IdVector<TorId, Time>(board_.fabric().tors, kLongAgo);  // As recalled.
 };

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "control/controller/switch_links.h"
+#include "control/controller/unstaged_ports.h"
+
+namespace heliostat {
+
+// The planner may hold a step back for the sake of traffic, without limit. Such a step may remove a circuit
+// only as long as it could still start: while the circuits that it counts on are lit. The verdict rests on
+// the committed state and the switches alone, so every leader reaches the same.
+class RemovalGuard {
+ public:
+  // The arguments outlive this.
+  RemovalGuard(const CommittedState& state, const SwitchLinks& switches);
+
+  // Call both right after the state has applied the changes.
+  void joined_target(Time now, std::span<const Change> changes);
+  void staged(std::span<const Change> changes) { unstaged_.staged(changes); }
+
+  // Whether the planner must not be given the target now.
+  bool withholds_target(Time now);
+  // The dark circuit that is the reason, as of the last call.
+  [[nodiscard]] const std::optional<Circuit>& waits_for() const { return waits_for_; }
+
+ private:
+  [[nodiscard]] std::size_t index_of(const Change& change) const {
+    return (change.spine.value * state_.fabric().tors) + change.src.value;
+  }
+  [[nodiscard]] bool is_dark(const Circuit& circuit) const;
+  [[nodiscard]] std::optional<Circuit> judge(Time now) const;
+  [[nodiscard]] std::optional<Circuit> find_obstacle(Time now, std::span<const Change> changes,
+                                                     std::span<const Circuit> dark) const;
+
+  const CommittedState& state_;
+  const SwitchLinks& switches_;
+  UnstagedPorts unstaged_{state_};
+  std::vector<Time> overdue_at_;  // By transmit port, for those that are unstaged.
+  std::optional<Circuit> waits_for_;
+  Time due_ = kLongAgo;
+};
+
+}  // namespace heliostat

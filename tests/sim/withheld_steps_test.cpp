@@ -1,0 +1,150 @@
+// A step that has waited for traffic, and whose schedule's earlier circuits go dark meanwhile.
+#include "sim/waiting_steps.h"
+
+namespace heliostat::operating {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+class WithheldStep : public StepBehindTraffic {
+ protected:
+  // Step 1 gives 0->1 a circuit on spine 5, and step 2 would remove that on spine 4.
+  void hold_the_removal(const std::vector<ScheduleStep>& more = {}) {
+    ASSERT_EQ(outcome_of(connect(circuit(4, 0, 1))), Outcome::kDone);
+    ApplySchedule apply{{.steps = {step(0s, 5, 0, 1), step(500ms, 4, 0, -1)}}};
+    std::ranges::copy(more, std::back_inserter(apply.schedule.steps));
+    begin(apply);
+    wait(100ms);
+    load_both_circuits(3s);
+    wait(500ms);
+  }
+  // Returns once the traffic has ended.
+  void lose_the_replacement() {
+    maybe_elect();
+    simulator_.kill(spine(5));
+    wait(3s);
+  }
+  void elect() {
+    for (const NodeId id : replicas_) simulator_.restart(id);
+    wait(3s);
+  }
+  void expect_removal_only_once_it_is_back(const std::vector<Circuit>& others = {}) {
+    std::vector<Circuit> all = others;
+    all.insert(all.begin(), circuit(4, 0, 1));
+    EXPECT_EQ(lit(4), all);
+    EXPECT_THAT(leader().second.schedule_waits, HasSubstr("removes circuits, and waits until spine 5"));
+    simulator_.restart(spine(5));
+    wait(2s);
+    EXPECT_EQ(lit(4), others);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(UnderOneLeaderAndTwo, WithheldStep, testing::Bool());
+
+TEST_P(WithheldStep, KeepsACircuitWhoseReplacementHasGoneDark) {
+  hold_the_removal({step(600ms, 5, 3, 4)});
+  lose_the_replacement();
+  expect_removal_only_once_it_is_back();
+  EXPECT_THAT(lit(5), Contains(circuit(5, 3, 4)));
+}
+
+TEST_P(WithheldStep, KeepsItAsTheLastStepToo) {
+  hold_the_removal();
+  lose_the_replacement();
+  expect_removal_only_once_it_is_back();
+}
+
+TEST_P(WithheldStep, KeepsItThoughAnotherScheduleCameFirst) {
+  hold_the_removal({step(600ms, 5, 3, 4)});
+  begin(connect(circuit(4, 8, 9)));
+  wait(100ms);
+  lose_the_replacement();
+  expect_removal_only_once_it_is_back({circuit(4, 8, 9)});
+}
+
+using WithheldLastStep = WithheldStep;
+INSTANTIATE_TEST_SUITE_P(UnderOneLeader, WithheldLastStep, testing::Values(false));
+
+TEST_P(WithheldLastStep, OutlastsAnotherScheduleUntilACancel) {
+  hold_the_removal();
+  lose_the_replacement();
+  EXPECT_EQ(outcome_of(connect(circuit(4, 8, 9))), Outcome::kCommitted);
+  EXPECT_THAT(lit(4), ElementsAre(circuit(4, 0, 1), circuit(4, 8, 9)));
+  EXPECT_EQ(outcome_of(ApplySchedule{}), Outcome::kDone);
+  EXPECT_EQ(outcome_of(connect(circuit(4, 8, 10))), Outcome::kDone);
+  EXPECT_THAT(lit(4), Contains(circuit(4, 0, 1)));
+}
+
+TEST_P(WithheldLastStep, OutlastsAnElection) {
+  hold_the_removal();
+  lose_the_replacement();
+  simulator_.kill(leader().first);
+  wait(2s);
+  expect_removal_only_once_it_is_back();
+}
+
+TEST_P(WithheldLastStep, OutlastsAnotherScheduleAndThenAnElection) {
+  hold_the_removal();
+  lose_the_replacement();
+  ASSERT_EQ(outcome_of(connect(circuit(4, 8, 9))), Outcome::kCommitted);
+  simulator_.kill(leader().first);
+  wait(2s);
+  expect_removal_only_once_it_is_back({circuit(4, 8, 9)});
+}
+
+TEST_P(WithheldLastStep, OutlastsAResumeAndThenARestartOfEveryReplica) {
+  hold_the_removal();
+  lose_the_replacement();
+  ASSERT_EQ(outcome_of(SetPaused{false}), Outcome::kDone);
+  elect();
+  expect_removal_only_once_it_is_back();
+}
+
+TEST_P(WithheldLastStep, OutlastsARestartOfItsOwnSwitch) {
+  hold_the_removal();
+  lose_the_replacement();
+  simulator_.restart(spine(4));
+  wait(4s);
+  expect_removal_only_once_it_is_back();
+}
+
+using StepThatCountsOnNothing = WithheldStep;
+INSTANTIATE_TEST_SUITE_P(UnderOneLeaderAndTwo, StepThatCountsOnNothing, testing::Bool());
+
+TEST_P(StepThatCountsOnNothing, GoesThoughAnEarlierScheduleWaitsForADeadSwitch) {
+  for (const int id : {4, 5}) ASSERT_EQ(outcome_of(connect(circuit(id, 0, 1))), Outcome::kDone);
+  ASSERT_EQ(outcome_of(connect(circuit(5, 3, 4))), Outcome::kDone);
+  begin(ApplySchedule{{.steps = {step(0s, 5, 8, 9), step(100ms, 5, 3, -1), step(1s, 5, 8, 10)}}});
+  wait(500ms);
+  simulator_.kill(spine(5));
+  wait(2s);
+  load_both_circuits(2s);
+  begin(ApplySchedule{{.steps = {step(0s, 4, 0, -1)}}});
+  wait(500ms);
+  ASSERT_THAT(lit(4), ElementsAre(circuit(4, 0, 1)));
+  maybe_elect();
+  wait(3s);
+  EXPECT_THAT(lit(4), IsEmpty());
+}
+
+TEST_P(StepThatCountsOnNothing, GoesThoughACircuitOfThePlannersIsDark) {
+  for (const int id : {4, 5}) ASSERT_EQ(outcome_of(connect(circuit(id, 0, 1))), Outcome::kDone);
+  ASSERT_EQ(outcome_of(SetPins{.pin = {circuit(4, 8, 10)}}), Outcome::kDone);
+  send({{0, 1, gbps(560)}, {8, 9, gbps(200)}}, 3s);
+  wait(200ms);
+  begin(ApplySchedule{{.steps = {step(0s, 4, 0, -1)}}});
+  wait(200ms);
+  for (const bool paused : {false, true}) {
+    ASSERT_EQ(outcome_of(SetPaused{paused}), Outcome::kDone);
+    wait(200ms);
+  }
+  ASSERT_THAT(lit(5), Contains(circuit(5, 8, 9)));
+  ASSERT_THAT(lit(4), Contains(circuit(4, 0, 1)));
+  lose_the_replacement();
+  EXPECT_THAT(lit(4), ElementsAre(circuit(4, 8, 10)));
+}
+
+}  // namespace
+}  // namespace heliostat::operating
