@@ -9,7 +9,7 @@
 
 **Fix.** Places are counted by credential, and a command that is turned away shows its next one. A token starts four calls at a time at a replica, which reuse
 connections. A call gives up its turn after half a second, so a slow one blocks nothing. Closing idle connections was rejected, as busy ones would do the same
-harm. The script that first showed the idle viewers names wire version 7, so a copy with 8 was run. It passes.
+harm. The script that first showed the idle viewers names wire version 7, so a copy with 8 was run. It passes. The script itself could pass only if a replica kept connections of a version that it cannot speak.
 
 **Cost.** Calls beyond four wait for a turn: at worst 8 s for the last of 64, if every one is slow.
 

@@ -14,3 +14,4 @@ clock, since it must stay in step with a trace.
 **Test.** `DateSet` and `AnOutageBeforeItsDateDoesNotDelayASchedule` in `tests/sim/schedule_steps_test.cpp`.
 
 **The first case.** Its script deletes the data folders to start the replicas again, so since [bug 3](003-empty-founders-fork.md) they wait for an operator, and it stops at its set-up. A copy that adds `replica force-resume` passes.
+The script itself could pass only if empty replicas founded a second log unasked, which is bugs 3 and 226.

@@ -22,6 +22,9 @@ A spare is not passed over because a replica on its machine is named as gone: wi
 
 That fix took a folder that it did not find as proof, and any that it found as a reason to refuse. Bugs 382 and 383 changed both.
 
+**It came back in part.** The first fix of bug 382 had `status` print a command that named every doubtful controller, here `force-resume 2 3`. The tester's script runs what `status` prints, and lost the pin again.
+The printed command now leaves out a voter that the switches remember, so it is refused until that voter runs or the operator adds its number.
+
 **What is still taken on trust.** More than half of the switches, if they remember a leader; or half, with a majority of the voters. So the loss of one machine of three needs no more numbers than it did.
 They mislead only if folders among them were put back from copies made before the change. Even then the voter is found, unless its machine is silent, its folder is not beside the others, or those copies remember an earlier change.
 Asking for every spare with a log was tried, and broke the recovery in two scripts of bug 4, where a replica that the switches saw removed still has its folder.

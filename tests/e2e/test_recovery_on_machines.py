@@ -77,6 +77,7 @@ def test_a_voter_that_only_the_switches_know_of_is_not_given_up_unnamed(machines
         shutil.rmtree(machines.log_of(replica))
     refusal, status = force_without_3(machines)
     assert "add 3 to the command" in refusal and "does not answer: 3." in status["refusal"]
+    assert "`heliostat replica force-resume 2`" in status["refusal"]
     expect_the_log_of_3(machines)
 
 

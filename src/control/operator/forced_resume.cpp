@@ -197,7 +197,7 @@ std::string may_hold_the_log(ReplicaSet silent) {
 // Has the command that `advice` quotes name `gone` as well.
 std::string also_naming(std::string advice, ReplicaSet gone) {
   const std::size_t command = advice.find(kResumeCommand);
-  if (command == std::string::npos) return advice;
+  if (command == std::string::npos || gone.empty()) return advice;
   const std::size_t from = command + kResumeCommand.size();
   const std::size_t length = advice.find('`', from) - from;
   std::istringstream named(advice.substr(from, length));
@@ -291,7 +291,9 @@ std::string with_warnings(const std::string& refusal, const Site& site, std::spa
   const ControllerStatus& best = with_best_log(without_shut_out(replies, site, survey));
   const ReplicaSet doubtful = possible_voters(site, replicas, best, survey);
   if (doubtful.empty()) return refusal;
-  return fmt::format("{}. Note that {}, before you force a resume", also_naming(refusal, doubtful),
+  // A command that is pasted unread must not give up one that the switches know to be a voter.
+  const ReplicaSet voters = later_voters(remembered_origins(site, survey), best, {});
+  return fmt::format("{}. Note that {}, before you force a resume", also_naming(refusal, doubtful - voters),
                      may_hold_the_log(doubtful));
 }
 

@@ -31,7 +31,7 @@ Result<PlannedResume> plan_resume(const Site& site, std::span<const NodeId> repl
                                   ReplicaSet later_logs = {});
 
 // A replica's `refusal` may advise a forced resume. Adds what an operator must know first, and has the
-// command name the silent controllers that the replica does not know of.
+// command name the silent spares that nothing rules out, but none that is known to have been made a voter.
 std::string with_warnings(const std::string& refusal, const Site& site, std::span<const NodeId> replicas,
                           const Survey& survey);
 
