@@ -1,6 +1,7 @@
 // An entry takes effect only on the state that it was checked against.
 #include <gmock/gmock.h>
 
+#include "base/codec.h"
 #include "control/controller/stored_form.h"
 #include "support/driver.h"
 
@@ -41,6 +42,33 @@ TEST_F(CheckedEntries, OneThatAnotherOvertookChangesNothing) {
     commit(late);
   }
   EXPECT_EQ(encode_snapshot(state_), before);
+}
+
+TEST_F(CheckedEntries, AScheduleIsFollowedWithThePortsOfItsOwnPartsUntilItIsHeld) {
+  for (const int id : {1, 2}) {
+    commit(checked_now(PartEntry{RequestId(1), 0, connecting(2, 0, 1)}));
+    ASSERT_TRUE(restore_snapshot(encode_snapshot(state_), {}, state_));
+    commit(checked_now(ScheduleEntry{.request = RequestId(id), .schedule = connecting(3, 4, 5)}));
+  }
+  CommittedState restored(fabric_);
+  ASSERT_TRUE(restore_snapshot(encode_snapshot(state_), {}, restored));
+  const Change first{SpineId(2), TorId(0), TorId(1)};
+  const Change last{SpineId(3), TorId(4), TorId(5)};
+  ASSERT_EQ(restored.followed().size(), 2);
+  EXPECT_THAT(restored.followed()[0].ports, testing::ElementsAre(first, last));
+  EXPECT_THAT(restored.followed()[1].ports, testing::ElementsAre(last));
+  commit(HeldEntry{RequestId(1)});
+  commit(UndoneEntry{RequestId(2)});
+  EXPECT_TRUE(state_.followed().empty());
+}
+
+TEST_F(CheckedEntries, ASnapshotThatEndsBeforeTheFollowedRequestsOpens) {
+  commit(checked_now(SettingEntry{RequestId(1), SetPaused{true}}));
+  std::string snapshot = encode_snapshot(state_);
+  snapshot.resize(snapshot.size() - encode(CommittedTail{.followed = state_.followed()}).size());
+  ASSERT_TRUE(restore_snapshot(snapshot, {}, state_));
+  EXPECT_THAT(state_.facts().unheld, testing::ElementsAre(RequestId(1)));
+  EXPECT_TRUE(state_.followed().empty());
 }
 
 TEST_F(CheckedEntries, ThoseOfEarlierFormatsLeaveTheRevisionAsTheirSnapshotsDo) {

@@ -1,6 +1,5 @@
 // What the repeat of a request is told, long after its first client has had an answer or has gone.
-#include <gtest/gtest-spi.h>
-
+#include "control/consensus/disk_format.h"
 #include "sim/operating.h"
 
 namespace heliostat::operating {
@@ -11,7 +10,12 @@ class LateRepeats : public Operating {
  protected:
   using Body = decltype(OperatorRequest::body);
 
-  LateRepeats() : Operating(fabric_with(3, 4)) {}
+  static Fabric with_early_snapshots() {
+    Fabric fabric = fabric_with(3, 4);
+    fabric.consensus.snapshot_every_kib = 16;
+    return fabric;
+  }
+  LateRepeats() : Operating(with_early_snapshots()) {}
 
   const OperatorCall& begin_as(int id, Body body) {
     return start(OperatorCall(replicas_, {RequestId(id), std::move(body)}, kPatience));
@@ -87,7 +91,6 @@ TEST_F(LateRepeats, OneThatADrainUndidAfterItsClientLeftIsReplaced) {
   EXPECT_EQ(end(begin_as(1001, keeping_planning())).outcome, Outcome::kReplaced);
 }
 
-// Expected to fail: what is left of bug 353. A new leader does not know an earlier request's circuits.
 TEST_F(LateRepeats, OneThatWasHeldAfterItsClientAndItsLeaderLeftIsDone) {
   simulator_.kill(spine(2));
   begin_and_hang_up(1001, connect(circuit(2, 0, 1), true));
@@ -95,19 +98,79 @@ TEST_F(LateRepeats, OneThatWasHeldAfterItsClientAndItsLeaderLeftIsDone) {
   restart_replicas();
   ASSERT_THAT(lit(2), testing::ElementsAre(circuit(2, 0, 1)));
   ASSERT_EQ(outcome_of(connect(circuit(2, 0, 2), true)), Outcome::kDone);
-  const Outcome outcome = end(begin_as(1001, connect(circuit(2, 0, 1), true))).outcome;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, Outcome::kDone), "outcome");
+  EXPECT_EQ(end(begin_as(1001, connect(circuit(2, 0, 1), true))).outcome, Outcome::kDone);
 }
 
-// Expected to fail: what is left of bug 360, for the same reason.
 TEST_F(LateRepeats, OneThatADrainUndidAfterItsClientAndItsLeaderLeftIsReplaced) {
   ASSERT_EQ(outcome_of(SetPaused{true}), Outcome::kDone);
   simulator_.pause(spine(2));
   begin_and_hang_up(1001, keeping_planning());
   restart_replicas();
   drain_and_undrain();
-  const Outcome outcome = end(begin_as(1001, keeping_planning())).outcome;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, Outcome::kReplaced), "outcome");
+  EXPECT_EQ(end(begin_as(1001, keeping_planning())).outcome, Outcome::kReplaced);
+}
+
+// The parameter is whether the switch wakes before the request is undone.
+class InheritedRequest : public LateRepeats, public testing::WithParamInterface<bool> {
+ protected:
+  // The next leader knows of the request only from a snapshot.
+  void hand_over_and_undo(const Body& request, const std::vector<Body>& undoing) {
+    begin_as(1001, request);
+    wait(500ms);
+    simulator_.kill({Role::kClient, clients_});
+    force_snapshots();
+    restart_replicas();
+    if (GetParam()) simulator_.resume(spine(2));
+    wait(2s);
+    for (const Body& body : undoing) {
+      begin(body);
+      wait(500ms);
+    }
+    if (!GetParam()) simulator_.resume(spine(2));
+    wait(2s);
+    EXPECT_EQ(end(begin_as(1001, request)).outcome, GetParam() ? Outcome::kDone : Outcome::kReplaced);
+  }
+  void force_snapshots() {
+    const auto snapshots = [&] {
+      std::vector<std::string> all;
+      all.reserve(replicas_.size());
+      for (const NodeId id : replicas_) all.push_back(DiskImage(simulator_.disk(id))[kSnapshotFile]);
+      return all;
+    };
+    const std::vector<std::string> before = snapshots();
+    for (int tries = 0; std::ranges::find_first_of(before, snapshots()) != before.end(); ++tries) {
+      ASSERT_LT(tries, 1000);
+      ASSERT_EQ(outcome_of(SetPins{.unpin = {circuit(5, 6, 7)}}), Outcome::kDone);
+    }
+  }
+};
+INSTANTIATE_TEST_SUITE_P(HeldOrNot, InheritedRequest, testing::Bool());
+
+TEST_P(InheritedRequest, AScheduleInParts) {
+  ApplySchedule apply = connect(circuit(2, 0, 1), true);
+  apply.schedule.steps.resize(2000);
+  apply.schedule.steps.back().stage.changes = {{SpineId(3), TorId(0), TorId(1)}};
+  simulator_.pause(spine(2));
+  wait(4s);
+  hand_over_and_undo(apply, {connect(circuit(2, 0, 2), true)});
+}
+
+TEST_P(InheritedRequest, APin) {
+  simulator_.pause(spine(2));
+  hand_over_and_undo(SetPins{.pin = {circuit(2, 0, 1)}},
+                     {SetPins{.unpin = {circuit(2, 0, 1)}}, connect(circuit(2, 0, 2), true)});
+}
+
+TEST_P(InheritedRequest, APause) {
+  simulator_.pause(spine(2));
+  begin_and_hang_up(1000, keeping_planning());
+  hand_over_and_undo(SetPaused{true}, {SetPaused{false}});
+}
+
+TEST_P(InheritedRequest, ARollback) {
+  for (const int dst : {1, 2}) ASSERT_EQ(outcome_of(connect(circuit(2, 0, dst))), Outcome::kDone);
+  simulator_.pause(spine(2));
+  hand_over_and_undo(RollBack{}, {connect(circuit(2, 0, 3), true)});
 }
 
 }  // namespace

@@ -10,8 +10,7 @@ Result<> CommittedState::take(Token term, const RestoreEntry& entry) {
   facts_.growths.insert(facts_.growths.end(), entry.growths.begin(), entry.growths.end());
   facts_.pins = entry.pins;
   facts_.paused = false;
-  HELIO_TRY(take(term, entry.wiring));
-  keep_restated(entry.wiring);
+  HELIO_TRY(begin_schedule(entry.wiring, true));
   if (!entry.orders) return {};
   change_orders(entry.wiring.request);
   fabric_ = HELIO_TRY(with_settings(file_, entry.orders->settings));

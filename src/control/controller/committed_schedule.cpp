@@ -19,16 +19,23 @@ Result<> CommittedState::take(Token /*term*/, const TargetReachedEntry& /*entry*
 }
 
 Result<> CommittedState::take(Token /*term*/, const ScheduleEntry& entry) {
+  return begin_schedule(entry, false);
+}
+
+Result<> CommittedState::begin_schedule(const ScheduleEntry& entry, bool restores) {
   renew_rollback_point();
   const RequestId before = std::exchange(facts_.last_schedule, entry.request);
   if (stands(before)) remember(before, facts_.schedule || has_target());
   remember(entry.request);
   facts_.history.keep_wiring_before(entry.request, wiring_, !schedule_waits(), entry.pause_planning);
   facts_.restated.reset();
-  if (facts_.history.is_last_rollback(entry.request)) keep_restated(entry);
+  const bool restates = restores || facts_.history.is_last_rollback(entry.request);
+  if (restates) keep_restated(entry);
   facts_.paused |= entry.pause_planning;
   end_schedule();
-  StepList steps = steps_held(entry.request) > 0 ? std::exchange(facts_.partial.steps, {}) : StepList();
+  if (steps_held(entry.request) == 0) drop_partial();
+  if (entry.checked_at && !entry.schedule.steps.empty()) HELIO_TRY(await_schedule(entry, restates));
+  StepList steps = std::exchange(facts_.partial.steps, {});
   drop_partial();
   if (entry.schedule.steps.empty()) {
     clear_target();
@@ -36,10 +43,23 @@ Result<> CommittedState::take(Token /*term*/, const ScheduleEntry& entry) {
     steps.append(entry.schedule.steps);
     facts_.schedule = {
         entry.request, {entry.schedule.staged, std::move(steps)}, entry.proposed_at - entry.start};
-    if (entry.checked_at) await_holding(entry.request);
     if (entry.starts_by_date) facts_.schedule->start_date = entry.start;
     if (!entry.checked_at && !entry.starts_by_date) recover_start_date(facts_);
   }
+  return {};
+}
+
+// Requires that the parts that are held, if any, are its own.
+Result<> CommittedState::await_schedule(const ScheduleEntry& entry, bool restates) {
+  using enum UnheldRequest::Kind;
+  if (restates) {
+    await_holding({entry.request, kEarlierWiring});
+    return {};
+  }
+  for (const ScheduleStep& step : entry.schedule.steps) partial_ends_.add(step);
+  std::vector<Change> ports = partial_ends_.list();
+  for (const Change& port : ports) HELIO_TRY(check_spine(port.spine));
+  await_holding({entry.request, entry.pause_planning ? kScheduleThatPauses : kSchedule, std::move(ports)});
   return {};
 }
 
@@ -77,12 +97,14 @@ Result<> CommittedState::take(Token /*term*/, const PartEntry& entry) {
 Result<> CommittedState::note_partial_ports(const ScheduleStep& step) {
   for (const Change& change : step.stage.changes) HELIO_TRY(check_spine(change.spine));
   partial_ports_.add(step.stage.changes);
+  partial_ends_.add(step);
   return {};
 }
 
 void CommittedState::drop_partial() {
   to_free_.push_back(std::exchange(facts_.partial, {}).steps);
   partial_ports_.clear();
+  partial_ends_.clear();
 }
 
 void CommittedState::end_schedule() {

@@ -12,8 +12,8 @@ constexpr std::size_t kUnheldKept = 4096;
 
 template <class T>
 void push_bounded(std::vector<T>& items, T item, std::size_t most) {
-  if (items.size() == most) items.erase(items.begin());
-  items.push_back(item);
+  if (items.size() >= most) items.erase(items.begin());
+  items.push_back(std::move(item));
 }
 
 }  // namespace
@@ -26,7 +26,8 @@ CommittedState::CommittedState(const Fabric& fabric)
       wiring_(fabric),
       target_connections_(fabric),
       target_(fabric.tors * fabric.demand_aware.spines),
-      partial_ports_(fabric) {}
+      partial_ports_(fabric),
+      partial_ends_(fabric.tors) {}
 
 bool CommittedState::admits(const Entry& entry) const {
   const CheckedAt* checked_at = checked_at_of(entry);
@@ -76,17 +77,21 @@ Result<> CommittedState::take(Token term, const AdmitEntry& entry) {
 Result<> CommittedState::take(Token /*term*/, const SettingEntry& entry) {
   remember(entry.request);
   if (const auto* pins = std::get_if<SetPins>(&entry.change)) {
-    if (entry.checked_at && !pins->pin.empty()) await_holding(entry.request);
+    std::vector<Change> ports;
     for (const Circuit& pin : pins->pin) {
       HELIO_TRY(check_spine(pin.spine));
+      ports.push_back({pin.spine, pin.src, pin.dst});
       // In earlier formats, every pin and drain drops the parts.
       if (!entry.checked_at || partial_ports_.displaces(pin)) drop_partial();
     }
+    if (entry.checked_at && !ports.empty())
+      await_holding({entry.request, UnheldRequest::Kind::kPins, std::move(ports)});
   }
   std::visit(Overloaded{[&](const SetPins& change) { facts_.pins = pins_after(facts_.pins, change); },
                         [&](const SetPaused& change) {
                           facts_.paused = change.paused;
-                          if (entry.checked_at && change.paused) await_holding(entry.request);
+                          if (entry.checked_at && change.paused)
+                            await_holding({entry.request, UnheldRequest::Kind::kPause});
                         }},
              entry.change);
   return {};
@@ -165,17 +170,25 @@ Result<> CommittedState::take(Token /*term*/, const ClearedEntry& entry) {
 }
 
 Result<> CommittedState::take(Token /*term*/, const HeldEntry& entry) {
-  std::erase(facts_.unheld, entry.request);
+  stop_awaiting(entry.request);
   if (entry.request == facts_.last_schedule) facts_.restated.reset();
   return {};
 }
 
 Result<> CommittedState::take(Token /*term*/, const UndoneEntry& entry) {
-  if (std::erase(facts_.unheld, entry.request) > 0) remember(entry.request, true);
+  if (stop_awaiting(entry.request)) remember(entry.request, true);
   return {};
 }
 
-void CommittedState::await_holding(RequestId id) { push_bounded(facts_.unheld, id, kUnheldKept); }
+void CommittedState::await_holding(UnheldRequest request) {
+  push_bounded(facts_.unheld, request.id, kUnheldKept);
+  push_bounded(followed_, std::move(request), kMostWatchedUnasked);
+}
+
+bool CommittedState::stop_awaiting(RequestId id) {
+  std::erase_if(followed_, [&](const UnheldRequest& request) { return request.id == id; });
+  return std::erase(facts_.unheld, id) > 0;
+}
 
 Result<> CommittedState::take(Token /*term*/, const FabricEntry& entry) {
   change_orders(entry.request);
@@ -220,6 +233,7 @@ Result<> CommittedState::restore(CommittedFacts facts, std::span<const Circuit> 
   target_.reset();
   target_size_ = 0;
   partial_ports_.clear();
+  partial_ends_.clear();
   for (std::size_t step = 0; step < facts_.partial.steps.size(); ++step)
     HELIO_TRY(note_partial_ports(facts_.partial.steps[step]));
   for (const Circuit& circuit : circuits) {
@@ -234,6 +248,10 @@ Result<> CommittedState::restore_tail(CommittedTail tail) {
     for (const Change& change : footing.changes) HELIO_TRY(check_spine(change.spine));
     for (const Circuit& circuit : footing.circuits) HELIO_TRY(check_spine(circuit.spine));
   }
+  for (const UnheldRequest& request : tail.followed) {
+    for (const Change& port : request.ports) HELIO_TRY(check_spine(port.spine));
+  }
+  followed_ = std::move(tail.followed);
   footings_ = Footings(std::move(tail.footings));
   if (facts_.schedule) add_footings(0);
   faults_.clear();

@@ -10,7 +10,9 @@
 #include "control/controller/ports_used.h"
 #include "control/controller/request_history.h"
 #include "control/controller/step_list.h"
+#include "control/controller/unheld_request.h"
 #include "fabric/wiring.h"
+#include "protocol/final_ports.h"
 #include "protocol/switch_control.h"
 
 namespace heliostat {
@@ -85,8 +87,9 @@ struct CommittedFacts {
 struct CommittedTail {
   std::vector<Footing> footings;
   std::vector<FaultsEntry> faults;
+  std::vector<UnheldRequest> followed;
 
-  [[nodiscard]] bool empty() const { return footings.empty() && faults.empty(); }
+  [[nodiscard]] bool empty() const { return footings.empty() && faults.empty() && followed.empty(); }
 };
 
 // What the committed entries add up to. The same on every replica.
@@ -110,6 +113,8 @@ class CommittedState {
   // The last of each spine that has any.
   [[nodiscard]] const std::vector<FaultsEntry>& faults() const { return faults_; }
   [[nodiscard]] const NoticeLedger& notices() const { return notices_; }
+  // The last of CommittedFacts::unheld, oldest first.
+  [[nodiscard]] const std::vector<UnheldRequest>& followed() const { return followed_; }
   [[nodiscard]] const SpineState& spine(SpineId id) const {
     return facts_.spines[id.value - facts_.shape.first_spine];
   }
@@ -165,6 +170,8 @@ class CommittedState {
   Result<> take(Token term, const KeyringEntry& entry);
   Result<> take(Token term, const FaultsEntry& entry);
 
+  Result<> begin_schedule(const ScheduleEntry& entry, bool restores);
+  Result<> await_schedule(const ScheduleEntry& entry, bool restates);
   void next_epoch(Token term);
   void stamp(SpineId id, Token term);
   void finish_step(const StepOf& step);
@@ -175,7 +182,9 @@ class CommittedState {
   void drop_partial();
   Result<> note_partial_ports(const ScheduleStep& step);
   void change_orders(RequestId request);
-  void await_holding(RequestId id);
+  void await_holding(UnheldRequest request);
+  // Returns whether it was unheld.
+  bool stop_awaiting(RequestId id);
   void remember(RequestId id, bool unfinished = false);
   Result<> add_target(std::span<const Change> changes, bool displaces_for_good = false);
   void name_in_target(SpineId spine, TorId src);
@@ -194,6 +203,8 @@ class CommittedState {
   Footings footings_;
   std::vector<FaultsEntry> faults_;
   PortsUsed partial_ports_;
+  FinalPorts partial_ends_;
+  std::vector<UnheldRequest> followed_;
   std::vector<StepList> to_free_;  // A part with each entry.
 };
 

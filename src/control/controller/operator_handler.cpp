@@ -21,7 +21,6 @@ namespace {
 // all of which must be written again.
 constexpr Duration kBetweenParts = 4ms;
 constexpr Duration kPartsAbandonedAfter = 2s;
-constexpr std::size_t kMostWatchedUnasked = 64;
 constexpr Duration kBetweenPathSlices = 1ms;  // From start to start.
 
 // Where few spines are left, a drain is checked by a search from each ToR.
@@ -55,7 +54,8 @@ OperatorHandler::OperatorHandler(const Site& site, Raft& raft, const CommittedSt
       date_(date),
       backups_(site, raft, state),
       counts_(site),
-      watch_(state, switches, rollout, drains, proposer) {}
+      watch_(state, switches, rollout, drains, proposer),
+      open_(inherited_requests(state)) {}
 
 void OperatorHandler::take(NodeId client, OperatorRequest request, Outbox& out) {
   std::optional<OpenRequest> open = admit(open_, state_, client, std::move(request), out);
@@ -73,7 +73,7 @@ void OperatorHandler::client_left(NodeId client) { forget_client(open_, client);
 Time OperatorHandler::advance(Time now, Outbox& out) {
   Time next = kNever;
   bool log_busy = std::ranges::any_of(open_, [&](const OpenRequest& open) { return in_flight(open); });
-  // Only the request names its circuits, so it is watched until the log can tell a repeat how it ended.
+  // A request whose client has gone is watched until the log can tell a repeat how it ended.
   std::set<RequestId> unasked;
   const auto stays_watched = [&](const OpenRequest& open) {
     return open.phase >= Phase::kRollingOut && unasked.size() < kMostWatchedUnasked &&

@@ -38,7 +38,25 @@ OperatorReply undone_reply() {
           .text = "a later request undid it before the switches were seen to hold it"};
 }
 
+// Has all of the request that is looked at, but for its ports.
+decltype(OperatorRequest::body) outline_of(UnheldRequest::Kind kind) {
+  using enum UnheldRequest::Kind;
+  if (kind == kEarlierWiring) return RollBack{};
+  if (kind == kPins) return SetPins{};
+  if (kind == kPause) return SetPaused{true};
+  return ApplySchedule{.pause_planning = kind == kScheduleThatPauses};
+}
+
 }  // namespace
+
+OpenRequests inherited_requests(const CommittedState& state) {
+  OpenRequests all;
+  for (const auto& [id, kind, ports] : state.followed())
+    all.push_back({.request = {id, outline_of(kind)},
+                   .phase = OpenRequest::Phase::kRollingOut,
+                   .awaited = {.ports = ports}});
+  return all;
+}
 
 void RequestWatch::note_ports(OpenRequest& open) const {
   std::vector<Change>& ports = open.awaited.ports;
@@ -51,6 +69,7 @@ void RequestWatch::note_ports(OpenRequest& open) const {
 }
 
 std::optional<OperatorReply> RequestWatch::outcome(Time now, OpenRequest& open) {
+  if (!open.client && !switches_.checked(now)) return std::nullopt;  // An inherited one has passed no fence.
   const OperatorRequest& request = open.request;
   if (const std::string& halted = state_.facts().halted;
       !halted.empty() && std::holds_alternative<Restore>(request.body))

@@ -6,6 +6,9 @@
 
 namespace heliostat {
 
+// The unheld requests of earlier leaders, as if their clients had just left.
+OpenRequests inherited_requests(const CommittedState& state);
+
 // Tells a leader when a request that has committed has had its effect on the fabric. A request is done when
 // each circuit that it asks for is lit at one moment, and it is replaced if a later one takes any away first.
 class RequestWatch {

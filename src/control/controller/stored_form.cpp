@@ -47,9 +47,17 @@ struct StoredState {
 };
 
 struct StoredStateAndTail {
+  StoredStateAndTail() = default;
+  explicit StoredStateAndTail(StoredState alone) : state(std::move(alone)) {}
+
   StoredState state;
   CommittedTail tail;
 };
+
+void load(Decoder& in, StoredStateAndTail& stored) {
+  in(stored.state);
+  if (in.left() > 0) in(stored.tail);
+}
 
 template <class T>
 std::string encode_versioned(const T& value) {
@@ -76,10 +84,8 @@ Result<T> decode_versioned(std::string_view bytes, const IdLimits& limits) {
 }
 
 Result<StoredStateAndTail> decode_snapshot(std::string_view bytes, const IdLimits& limits) {
-  Result<StoredState> alone = decode_versioned<StoredState, version2::State, version1::State>(bytes, limits);
-  if (alone) return StoredStateAndTail{.state = *std::move(alone)};
-  if (!bytes.starts_with(kVersion)) return std::unexpected(alone.error());
-  return decode_body<StoredStateAndTail>(bytes, limits);
+  if (bytes.starts_with(kVersion)) return decode_body<StoredStateAndTail>(bytes, limits);
+  return StoredStateAndTail(HELIO_TRY(decode_versioned<StoredState, version2::State, version1::State>(bytes, limits)));
 }
 
 }  // namespace
@@ -112,7 +118,9 @@ std::size_t snapshot_bytes_of(const CommittedState& state) {
     return steps.changes() * sizeof(Change) + steps.size() * 2 * sizeof(Duration);
   };
   const CommittedFacts& facts = state.facts();
-  return (facts.shape.tors * facts.shape.spines + state.target_size()) * sizeof(Change) +
+  std::size_t followed_ports = 0;
+  for (const UnheldRequest& request : state.followed()) followed_ports += request.ports.size();
+  return (facts.shape.tors * facts.shape.spines + state.target_size() + followed_ports) * sizeof(Change) +
          (facts.history.points.size() + (facts.restated ? 1 : 0)) * facts.shape.tors * facts.shape.spines *
              sizeof(TorId) +
          state.notices().held() * sizeof(Notice) +
@@ -131,7 +139,7 @@ FrozenState freeze(const CommittedState& state) {
   };
   const auto copy =
       std::make_shared<const Copy>(state.facts(), state.wiring(), state.target(), state.notices().stored(),
-                                   CommittedTail{state.footings().ended(), state.faults()});
+                                   CommittedTail{state.footings().ended(), state.faults(), state.followed()});
   return {snapshot_bytes_of(state), [copy] {
             std::string bytes = encode_versioned(
                 StoredState{copy->facts, copy->wiring.circuits(), copy->target, copy->notices});
