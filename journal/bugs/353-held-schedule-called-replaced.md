@@ -1,4 +1,4 @@
-# 353. The repeat of a schedule that the switches had held ended `replaced` (open across an election)
+# 353. The repeat of a schedule that the switches had held ended `replaced`
 
 **Found by** a model that tested the outcomes of requests.
 
@@ -8,10 +8,14 @@
 
 **Fix.** The leader watches such a request until the log says how it ended. It watches up to 64, one for each id, and they take no place from other requests.
 
-**What is left.** A new leader does not know the circuits of a request that nobody repeats to it. If that request is held and undone before its repeat, the repeat ends `replaced`. The text now says only that the switches were not seen to hold it.
-Two designs would go further, and neither was built. Followers could work out each request's ports as they apply it, but a replica that starts from a snapshot would still lack them. Keeping the ports in snapshots is exact, but changes their format,
-and costs up to 6 bytes for every port and request.
+**Across an election.** That first fix left a new leader without the circuits of a request that nobody repeated to it. So every replica now works out the final ports of a request as it applies it, a large schedule's part by part,
+and keeps them until a `HeldEntry` or an `UndoneEntry`. Snapshots end with those of the last 64 such requests. A new leader watches them as if their clients had just left, once it has asked the switches.
 
-**Cost.** A little work each turn for each watched request.
+**Not taken.** The leader could log the ports, but that doubles what a schedule of one step writes. Without the ports, a new leader could only wait for the whole wiring to be lit, and any dead switch would then spoil the answer.
 
-**Tests.** `tests/sim/late_repeats_test.cpp`, where the case with an election is expected to fail.
+**Limits.** A request that an earlier build's snapshot holds has no ports there, and is judged at its repeat, as before. So is one beyond the 64. And a circuit that is lit only while no leader hears its switch is not seen to be held, which is what the answer says.
+
+**Cost.** A little work each turn for each watched request. Each replica reads a schedule's changes once more. Memory and snapshots grow by 6 bytes for each port of each unheld request. Snapshots without that list still open.
+
+**Tests.** `tests/sim/late_repeats_test.cpp`: a schedule in parts, a pin, a pause and a rollback, each known to the next leader only from a snapshot. `tests/controller/checked_entries_test.cpp` has the stored form.
+On real processes, the first script with a restart of every replica added fails before the second fix, and passes after it.

@@ -1,4 +1,4 @@
-# 360. A `--keep-planning` schedule that had ended `replaced` was `done` when repeated (open across an election, if it never had an answer)
+# 360. A `--keep-planning` schedule that had ended `replaced` was `done` when repeated
 
 **Found by** a model that tested the outcomes of requests.
 
@@ -9,8 +9,8 @@
 **Fix.** The leader logs an `UndoneEntry` before it answers `replaced`. If two copies of a request see different things, both get what the log took first. Backups carry the mark too.
 Asking whether planning is paused would not do: it may have run in between, or be resumed later.
 
-**What is left.** If the client has gone and the leader changes before the drain, nobody sees the request undone, as in [353](353-held-schedule-called-replaced.md).
+**Across an election.** If the client had gone and the leader changed before the drain, nobody saw the request undone. A new leader now watches it too: see [353](353-held-schedule-called-replaced.md).
 
 **Cost.** `replaced` takes one more commit. The log has a new kind of entry; earlier logs open as before. A request that has ended `replaced` stays so, even if a later one lights the same circuits.
 
-**Tests.** `tests/sim/late_repeats_test.cpp`, where the case with an election is expected to fail.
+**Tests.** `tests/sim/late_repeats_test.cpp`. On real processes, the first script with a restart of every replica added fails before the second fix, and passes after it.

@@ -85,7 +85,8 @@ Result<T> decode_versioned(std::string_view bytes, const IdLimits& limits) {
 
 Result<StoredStateAndTail> decode_snapshot(std::string_view bytes, const IdLimits& limits) {
   if (bytes.starts_with(kVersion)) return decode_body<StoredStateAndTail>(bytes, limits);
-  return StoredStateAndTail(HELIO_TRY(decode_versioned<StoredState, version2::State, version1::State>(bytes, limits)));
+  return StoredStateAndTail(
+      HELIO_TRY(decode_versioned<StoredState, version2::State, version1::State>(bytes, limits)));
 }
 
 }  // namespace
