@@ -11,6 +11,20 @@
 - Taking the file's token after a rotation revives the one that was rotated away, on each machine that still has it or gets an old share. The keyring has no key by which to know that one.
 - Ending the rotated token where the file differs would end it wherever nobody has copied it over the file, which is the usual case.
 
-A fix needs the log to record the original token's key as it is rotated, which changes a stored format.
+**An attempt.** [A patch](../paths/token-file-over-rotation.patch) has each process watch the file. A token that it has never seen there, written over the rotated one, takes that one's place.
+On real processes that passes this bug's test, and fails three cases beside it:
 
-**Test.** `test_a_new_token_in_the_folders_file_ends_a_rotated_one` in `tests/e2e/test_cluster_commands.py`, which is expected to fail.
+| Case | Result |
+|---|---|
+| The replicas restart after the edit | The rotated token works again, and the new one gets 401 |
+| A command shows the rotated token with `--token-file` | It is accepted |
+| The replicas restart, and an old share is copied over the rotated token | The token that was rotated away works again, and the rotated one gets 401 |
+
+Having a replica put the edit in the log, as a rotation, would mend the first two. It would spread the third from one machine to all. That one is worse than the bug:
+it silently undoes a rotation that ended `done`, where today the new token visibly fails.
+
+**Why the third case stays.** A token that is written by hand carries no date, and a copied file gets a new one. So only a list of every token that any copy of the file has held can tell a new token from an old share.
+0.5.0 kept none, so for a credential that it rotated the two edits cannot be told apart. For later rotations the leader could record the token in its own file. By reading, that still revives one that only other machines had,
+as when the leader's machine was down during an earlier edit. It was not built.
+
+**Tests.** `test_a_new_token_in_the_folders_file_ends_a_rotated_one` in `tests/e2e/test_cluster_commands.py` is expected to fail. `test_an_old_share_that_is_copied_...` there holds any fix to the third case.

@@ -147,6 +147,19 @@ def test_a_named_token_acts_alone_beside_the_folders_keys(rig):
     assert "revoked" in rig.heliostat("ping", 0, 9, *as_ana, status=1).stderr
 
 
+def test_an_old_share_that_is_copied_over_a_rotated_token_revives_nothing(rig):
+    shutil.copy(token_path(rig, "viewer"), token_path(rig, "first"))
+    rig.heliostat("credential", "rotate", "viewer", "--out", token_path(rig, "rotated"))
+    await_code(rig, "rotated", 200)
+    shutil.copy(token_path(rig, "rotated"), token_path(rig, "viewer"))
+    rig.kill(*REPLICAS)
+    for name in REPLICAS:
+        rig.start(name)
+    await_code(rig, "viewer", 200)
+    shutil.copy(token_path(rig, "first"), token_path(rig, "viewer"))
+    assert [rig.curl("/v1/live", holder=holder).code for holder in ["rotated", "first"]] == [200, 401]
+
+
 class OldTokenWorks(AssertionError):
     pass
 
