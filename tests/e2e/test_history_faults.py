@@ -9,7 +9,7 @@ import pytest
 sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
 from tests.history.checker.history import History  # noqa: E402
 from tests.history.checker.registers import effect  # noqa: E402
-from tests.history.checker.schedules import acknowledged_finish, committed_epochs_rise  # noqa: E402
+from tests.history.checker.schedules import acknowledged_finish, committed_epochs_rise, rollouts_inherited  # noqa: E402
 from tests.history.checker.traffic import explains_gap, only_committed_circuits  # noqa: E402
 
 NODE = "controller:0"
@@ -153,3 +153,21 @@ def test_a_host_may_stand_still_only_for_as_long_as_it_was_starved(tmp_path, gap
         for at, starved_s in [(sampled, 0), (sampled + 2, waited_s)]
     ]
     assert explains_gap(history_of(tmp_path, "", *samples), {"start": 4, "end": 9}, gap) == explained
+
+
+@pytest.mark.parametrize(
+    "said, at, rival, violations",
+    [("replaced", 0.6, "drain", 0), ("replaced", 1.5, "schedule", 0), ("replaced", 1.5, "pin", 1),
+     ("replaced", 3, "schedule", 1), ("committed", 0.6, "drain", 1)],
+)
+def test_a_schedule_that_another_request_replaced_is_no_longer_under_way(tmp_path, said, at, rival, violations):
+    events = [
+        {"type": "request", "start": 0.1, "end": at, "request": {"id": 1, "verb": "schedule"},
+         "reply": {"outcome": said}, "error": ""},
+        {"type": "status", "start": 0.2, "end": 0.2, "reply": {"schedule_steps_left": 1}},
+        {"type": "request", "start": 0.3, "end": 0.4, "request": {"id": 2, "verb": rival},
+         "reply": {"outcome": "done"}, "error": ""},
+        {"type": "fault", "start": 1, "end": 1, "action": "kill", "nodes": [NODE], "leader": True},
+        {"type": "fault", "start": 2, "end": 2, "action": "restart", "nodes": [NODE]},
+    ]
+    assert sum(map(bool, rollouts_inherited(history_of(tmp_path, "", *events)))) == violations

@@ -132,11 +132,21 @@ def removed(history, time):
     return {out.node for out in history.outages if out.node.startswith("controller")} - set(history.voters_at(time))
 
 
+def rollout_span(history, attempts):
+    """Until it is done or turned down. It ends as replaced only if another schedule or a drain can have done that."""
+    start, replaced = span(attempts, ("replaced",))
+    rivalled = replaced < math.inf and any(
+        other["request"]["verb"] in ("schedule", "drain") and other not in attempts and may_have_effect(other)
+        for other in history["request"] if other["start"] < replaced and start < other["end"]
+    )
+    return span(attempts, ("done", "invalid", "replaced") if rivalled else ("done", "invalid"))
+
+
 @check(2)
 def rollouts_inherited(history):
     """A schedule that was under way when its leader was hit is finished by another, while the first is still out."""
     underway = [status for status in history.answered("status") if status["reply"]["schedule_steps_left"]]
-    spans = [(span(attempts, ("done",)), attempts) for _, attempts in with_verb(history, "schedule")]
+    spans = [(rollout_span(history, attempts), attempts) for _, attempts in with_verb(history, "schedule")]
     for outage in (outage for outage in history.outages if outage.leader):
         for (start, end), attempts in spans:
             if not start < outage.start < end or not any(start < status["end"] < outage.start for status in underway):
