@@ -163,11 +163,25 @@ def test_a_host_may_stand_still_only_for_as_long_as_it_was_starved(tmp_path, gap
 def test_a_schedule_that_another_request_replaced_is_no_longer_under_way(tmp_path, said, at, rival, violations):
     events = [
         {"type": "request", "start": 0.1, "end": at, "request": {"id": 1, "verb": "schedule"},
-         "reply": {"outcome": said}, "error": ""},
+         "through": "cli", "reply": {"outcome": said}, "error": ""},
         {"type": "status", "start": 0.2, "end": 0.2, "reply": {"schedule_steps_left": 1}},
         {"type": "request", "start": 0.3, "end": 0.4, "request": {"id": 2, "verb": rival},
          "reply": {"outcome": "done"}, "error": ""},
         {"type": "fault", "start": 1, "end": 1, "action": "kill", "nodes": [NODE], "leader": True},
         {"type": "fault", "start": 2, "end": 2, "action": "restart", "nodes": [NODE]},
+    ]
+    assert sum(map(bool, rollouts_inherited(history_of(tmp_path, "", *events)))) == violations
+
+
+@pytest.mark.parametrize("through, violations", [(NODE, 0), ("controller:1", 1), ("cli", 1)])
+def test_a_repeat_at_the_paused_leader_says_nothing_of_its_successor(tmp_path, through, violations):
+    attempt = {"type": "request", "request": {"id": 1, "verb": "schedule"}, "through": "cli", "error": ""}
+    events = [
+        {**attempt, "start": 0.1, "end": 1.2, "reply": {"outcome": "committed"}},
+        {"type": "status", "start": 0.2, "end": 0.2, "reply": {"schedule_steps_left": 1}},
+        {"type": "fault", "start": 1, "end": 1, "action": "pause", "nodes": [NODE], "leader": True},
+        {**attempt, "start": 1.3, "end": 1.9, "through": through, "reply": None},
+        {"type": "fault", "start": 2, "end": 2, "action": "resume", "nodes": [NODE]},
+        {**attempt, "start": 2.1, "end": 2.2, "reply": {"outcome": "done"}},
     ]
     assert sum(map(bool, rollouts_inherited(history_of(tmp_path, "", *events)))) == violations

@@ -151,6 +151,9 @@ def rollouts_inherited(history):
         for (start, end), attempts in spans:
             if not start < outage.start < end or not any(start < status["end"] < outage.start for status in underway):
                 continue
+            last = [attempt for attempt in attempts if attempt["start"] < outage.mending][-1]
+            if last["through"] == outage.node and not last["reply"] and end >= outage.mending:
+                continue  # The writer last asked the paused leader itself, and so cannot know what another has done.
             if history.disturbed(start, min(end, outage.mending)) - removed(history, start) == {outage.node}:
                 yield expect(end < outage.mending, attempts[0], f"not done while {outage.node} was out")
 
