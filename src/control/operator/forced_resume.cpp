@@ -131,8 +131,9 @@ ReplicaSet later_voters(const std::vector<Origin>& origins, const ControllerStat
   if (origins.empty()) return {};
   const Origin last = std::ranges::max(
       origins, {}, [](const Origin& each) { return std::pair(each.resumed_at, each.voter_changes); });
-  const std::uint64_t known = last.log == best.origin.log ? best.origin.voter_changes : 0;
-  if (best.origin.has_replaced(last) || last.voter_changes <= known) return {};
+  if (best.origin.has_replaced(last)) return {};
+  if (last.log == best.origin.log && last.voter_changes <= best.origin.voter_changes) return {};
+  if (last.voter_changes == 0) return last.voters - best.origin.voters;  // An upgraded log counts from 0.
   return last.voters.empty() ? all : last.voters;
 }
 
