@@ -50,6 +50,13 @@ hidden byte said_peer, said_status;
 #define WRITES_ARE_OVER (!marked || !entered[0])
 #endif
 
+/* Marking may fail, so it is a step of its own. A device that always refuses it is always waited for. */
+#ifdef SET_WITHOUT_THE_MARK
+#define MAY_SET true
+#else
+#define MAY_SET marked
+#endif
+
 #ifdef UNMARK_WITH_A_SET_UNANSWERED
 #define MAY_UNMARK true
 #else
@@ -81,7 +88,7 @@ inline make_contact() {
 #else
     set_peer = config_peer; set_open = config_open;
 #endif
-    in_contact = true; marked = true; peer_shown = shown_peer == set_peer; awaited = false;
+    in_contact = true; peer_shown = shown_peer == set_peer; awaited = false;
     light = (shown_status == DARK && set_open -> ASKED : shown_status);
 #ifdef ADOPT_WHAT_IS_NOT_TUNED
     lit = set_open
@@ -105,7 +112,7 @@ inline make_contact() {
 
 inline send_set(p, o) {
   d_step {
-    in_contact && !flying[contact] && sets < SETS && (p != set_peer || o != set_open) &&
+    in_contact && MAY_SET && !flying[contact] && sets < SETS && (p != set_peer || o != set_open) &&
         (MAY_CHANGE || o && p == set_peer) && (!o || MAY_OPEN) && (p == 0 || !doubted && !resting);
     resting = resting || doubted; doubted = false;
     sets++; peer_shown = peer_shown && p == set_peer || p == 0 && resting; set_peer = p; set_open = o; awaited = o; lit = false;
@@ -165,6 +172,7 @@ active proctype port() {
   if :: peer_first = true :: skip fi;
   do
   :: make_contact()
+  :: d_step { in_contact && !marked; marked = true }
   :: d_step { in_contact && contact < CONTACTS - 1; contact++; in_contact = false; lit = false }
   :: d_step { in_contact && contact < CONTACTS - 1 && MAY_UNMARK; marked = false; contact++; in_contact = false; lit = false }
   :: send_set(0, false) :: send_set(1, false) :: send_set(1, true) :: send_set(2, false) :: send_set(2, true)

@@ -36,6 +36,7 @@ struct Mishaps {
   std::atomic<bool> strict_deletes = false;          // Deleting what is not there is "not found".
   std::atomic<std::size_t> most_entries = SIZE_MAX;  // In a Set. One with more gets `too_large`.
   GnmiError too_large;
+  std::atomic<bool> labels_fail = false;         // Their Sets get `breaks_with`.
   std::atomic<std::uint64_t> election_high = 0;  // Of the last Set.
   std::atomic<std::uint64_t> election_low = 0;
 };
@@ -118,8 +119,9 @@ class SharedTarget final : public GnmiTarget {
       if (mishaps_.strict_deletes && deletes_nothing(path))
         return std::unexpected(GnmiError{GnmiError::Code::kNotFound, "no such entry"});
     }
-    if (request.updates.empty() || request.updates[0].path.ends_with("label"))
-      return target_.set(request, patience);
+    const bool labels = !request.updates.empty() && request.updates[0].path.ends_with("label");
+    if (labels && mishaps_.labels_fail) return std::unexpected(GnmiError{mishaps_.breaks_with, "busy"});
+    if (request.updates.empty() || labels) return target_.set(request, patience);
     ++mishaps_.sets_begun;
     while (mishaps_.sets_hang && !patience.stop.stop_requested()) std::this_thread::sleep_for(1ms);
     if (patience.stop.stop_requested()) return std::unexpected(GnmiError{.message = "cancelled"});
@@ -188,6 +190,11 @@ class DriverAndDevice : public testing::TestWithParam<std::string_view>, public 
     GnmiSet set = make_ocs_codec(whole)->write(changes);
     set.election = {mishaps_.election_high, mishaps_.election_low};
     ASSERT_TRUE(device_->set(set, {}));
+  }
+  std::string label() {
+    const auto codec = make_ocs_codec(settings_);
+    const auto got = device_->get({}, codec->label_path(), {});
+    return got ? codec->read_label(*got).value() : "";
   }
   void cable_half() {
     fabric_.tors = 4;
@@ -464,12 +471,12 @@ TEST_F(DriverAndDevice, ASetThatIsLaterThanTheTimeoutLeavesAnAdoptedCircuitLit) 
 TEST_F(DriverAndDevice, AnAgentThatStopsInGoodOrderRestoresTheLabelAndSparesTheNextOneTheWait) {
   power_on("slow-sets+needs-wrapping");
   const auto codec = make_ocs_codec(settings_);
-  const std::string label = R"(rack "A" \ label)";
-  ASSERT_TRUE(device_->set(codec->write_label(label), {}));
+  const std::string text = R"(rack "A" \ label)";
+  ASSERT_TRUE(device_->set(codec->write_label(text), {}));
   auto earlier = claim_and_light(kOld);
   begin_move(*earlier);
   earlier.reset();
-  EXPECT_EQ(codec->read_label(*device_->get({}, codec->label_path(), {})), label);
+  EXPECT_EQ(label(), text);
   EXPECT_FALSE(waits(*claim(kNew)));
 }
 
@@ -488,6 +495,33 @@ TEST_F(DriverAndDevice, ADeviceThatCannotBeMarkedIsAlwaysWaitedFor) {
     settings_.model.label_path = path;
     EXPECT_TRUE(waits(*claim(kOld))) << path;
   }
+}
+
+TEST_F(DriverAndDevice, AMarkThatFailedIsTriedAgainBeforeEachMove) {
+  for (const auto code : {GnmiError::Code::kUnknown, GnmiError::Code::kFailedPrecondition}) {
+    power_on();
+    settings_.timeout = 2s;
+    mishaps_.breaks_with = code;
+    mishaps_.labels_fail = true;
+    const auto driver = claim_and_light(kOld);
+    mishaps_.labels_fail = false;
+    begin_move(*driver);
+    EXPECT_THAT(label(), testing::HasSubstr("in use"));
+  }
+}
+
+TEST_F(DriverAndDevice, AMarkThatSomeoneRemovesIsPutBackAfterTheirText) {
+  power_on();
+  auto driver = claim_and_light(kOld);
+  GnmiSet set = make_ocs_codec(settings_)->write_label("rack B");
+  set.election = {mishaps_.election_high, mishaps_.election_low};
+  ASSERT_TRUE(device_->set(set, {}));
+  await(*driver, [&](const DeviceNews& news) {
+    EXPECT_FALSE(news.lost);
+    return label().starts_with("rack B [in use");
+  });
+  driver.reset();
+  EXPECT_EQ(label(), "rack B");
 }
 
 TEST_F(DriverAndDevice, AFrozenDeviceIsSilentThenLostAndIsNotReadUntilItHasAnswered) {

@@ -52,16 +52,34 @@ Result<> DeviceClaim::take(const DeviceReader& reader, ElectionId id, Epoch boot
 
   // Only a Set that writes waits for one that holds the device's write lock. Without a label, it deletes a
   // cross-connect that nobody makes: from a ToR to itself.
-  marked_label_ = label ? std::optional(fmt::format("{}{}{}]", without_mark(label->text), kInUseMark, boot))
-                        : std::nullopt;
-  if (!label || !HELIO_TRY(try_set(reader, reader.codec.write_label(*marked_label_), id))) {
-    marked_label_.reset();
+  boot_ = boot;
+  marked_label_.reset();
+  if (label) choose_label(label->text);
+  marked_ = label && HELIO_TRY(try_set(reader, reader.codec.write_label(*marked_label_), id));
+  if (!marked_) {
     if (at_rest) HELIO_TRY(wait_for_earlier_sets());  // An earlier agent could not leave its mark either.
     if (reader.device.model.connection_id.contains("{b}"))
       HELIO_TRY(try_set(reader, reader.codec.write({.disconnect = {{TorId(0), Peer{TorId(0)}}}}), id));
   }
   all_answered_ = true;
   return {};
+}
+
+void DeviceClaim::choose_label(const std::string& found) {
+  marked_label_ = fmt::format("{}{}{}]", without_mark(found), kInUseMark, boot_);
+}
+
+// Any agent's mark makes the next one wait.
+void DeviceClaim::note_label(const DeviceLabel& label) {
+  if (!label.certain) return;
+  marked_ = label.text.contains(kInUseMark);
+  if (!marked_) choose_label(label.text);
+}
+
+Result<> DeviceClaim::note_marking(const GnmiResult<GnmiTime>& done) {
+  marked_ = done.has_value();
+  if (done || is_answer(done.error())) return {};
+  return set_failure(done.error());
 }
 
 Result<> DeviceClaim::note_outcome(bool writes, const GnmiResult<GnmiTime>& done) {

@@ -183,20 +183,37 @@ class GnmiDriver final : public SwitchDriver {
     const Time now = clock_now();
     const bool probes = std::exchange(probe_wanted_, false) || claimed_ != authority_;
     if (!probes && now < session_->set_due()) return;
+    if (const auto label = claim_.missing_mark(); !std::exchange(mark_just_tried_, false) && label) {
+      return send(
+          lock, contact_, [&] { return codec_->write_label(*label); },
+          [this](const auto& done) { take_marking(done); });
+    }
     const ConfigChanges changes = session_->next_set(now);
     if (!session_->suspects().empty()) keeper_wakes_.notify_one();
     if (changes.empty() && !probes) return;
-    session_->set_sent(now);
+    send(
+        lock, changes.empty() ? contact_ : out_of_time_, [&] { return codec_->write(changes); },
+        [this, writes = !changes.empty()](const auto& done) { take_answer(writes, done); });
+  }
+
+  void send(Lock& lock, const std::stop_source& stop, const auto& make_set, OnSetDone on_done) {
+    session_->set_sent(clock_now());
     sets_unfinished_ += 2;  // Its start and its answer, in either order.
-    const GnmiPatience patience{device_.timeout * kTimeoutsForLateSet,
-                                (changes.empty() ? contact_ : out_of_time_).get_token()};
+    const GnmiPatience patience{device_.timeout * kTimeoutsForLateSet, stop.get_token()};
     unlocked(lock, [&, &target = *target_, id = election_id(lock)] {
-      GnmiSet set = codec_->write(changes);
+      GnmiSet set = make_set();
       set.election = id;
-      target.start_set(std::move(set), patience,
-                       [this, writes = !changes.empty()](const auto& done) { take_answer(writes, done); });
+      target.start_set(std::move(set), patience, std::move(on_done));
     });
     finish_set();
+  }
+
+  // The Set that has waited follows at once, even if the device has refused the mark again.
+  void take_marking(const GnmiResult<GnmiTime>& done) {
+    Lock lock(mutex_);
+    if (const Result<> outcome = claim_.note_marking(done); !outcome) end_contact(outcome.error());
+    mark_just_tried_ = probe_wanted_ = session_ != nullptr;
+    move_on(lock);
   }
 
   void take_answer(bool writes, const GnmiResult<GnmiTime>& done) {
@@ -209,6 +226,10 @@ class GnmiDriver final : public SwitchDriver {
     } else if (const Result<> outcome = claim_.note_outcome(writes, done); !outcome) {
       end_contact(outcome.error());
     }
+    move_on(lock);
+  }
+
+  void move_on(Lock& lock) {
     if (session_) session_->set_done(clock_now());
     follow_up(lock);
     finish_set();
@@ -230,6 +251,7 @@ class GnmiDriver final : public SwitchDriver {
     for (Time round_at = clock_now() + kProbePeriod; session_ && !reader.stop.stop_requested();) {
       if (clock_now() >= round_at) {
         HELIO_TRY(audit(reader, lock));
+        check_mark(reader, lock);
         round_at = clock_now() + kProbePeriod;
       } else if (keeper_wakes_.wait_for(lock, reader.stop, round_at - clock_now(),
                                         [&] { return session_ && !session_->suspects().empty(); })) {
@@ -251,6 +273,15 @@ class GnmiDriver final : public SwitchDriver {
     if (!session_) return {};
     session_->absorb(clock_now(), HELIO_TRY(audit_.take_reading(clock_now(), session_->state(), state)));
     return audit_.confirmed() ? session_->take(clock_now(), {}) : Result<>();
+  }
+
+  // The probe and the audit judge the contact, so a failure here does not end it.
+  void check_mark(const DeviceReader& reader, Lock& lock) {
+    follow_up(lock);
+    Result<std::optional<DeviceLabel>> read;
+    unlocked(lock, [&] { read = reader.label(); });
+    if (read && *read) claim_.note_label(**read);
+    probe_wanted_ = probe_wanted_ || claim_.missing_mark();
   }
 
   Result<> judge_suspects(const DeviceReader& reader, Lock& lock) {
@@ -281,6 +312,7 @@ class GnmiDriver final : public SwitchDriver {
     // The Set may have been too large, or taken too long, to succeed at all.
     if (session_ && session_->ports_in_set() > 0) first_set_ = (session_->ports_in_set() + 1) / 2;
     session_.reset();
+    mark_just_tried_ = false;
     if (!contact_.request_stop()) return;
     trouble_ = fmt::format("has no contact with the device at {}: {}", device_.address, reason.message);
     note(trouble_);
@@ -297,7 +329,7 @@ class GnmiDriver final : public SwitchDriver {
   const ConnectToDevice connect_;
   const std::function<void()> wake_;
   std::stop_source out_of_time_;
-  DeviceClaim claim_;  // The keeper's, but for the answers to a session's Sets.
+  DeviceClaim claim_;  // The keeper's between sessions. The mutex guards it during one.
 
   std::mutex mutex_;  // Guards all that follows.
   std::condition_variable_any keeper_wakes_;
@@ -311,6 +343,7 @@ class GnmiDriver final : public SwitchDriver {
   GnmiTarget* target_ = nullptr;      // The session's.
   int sets_unfinished_ = 0;
   bool probe_wanted_ = false;
+  bool mark_just_tried_ = false;
   Time next_poll_ = kNever;
   bool lost_ = false;
   std::vector<std::string> notes_;
