@@ -23,6 +23,6 @@ so a restarted spine has the drains before it offers a path to any host that kno
 
 That costs 18 bytes in each such message, and a copy of the drains from each host to each spine for one round trip after a change.
 
-**Limit.** If no host that knows the drains has been heard by any spine since that spine's start, and no collector is in reach, nothing that the host can reach knows them. That is a first start, and it forwards.
+**Limit.** If no host that knows the drains has been heard by any spine since that spine's start, and no collector with a leader is in reach ([bug 397](397-blank-host-took-old-orders.md)), the host has no word of them that it can trust. That is a first start, and it forwards.
 
 **Tests.** `tests/sim/lasting_drains_test.cpp`, `tests/tor/order_keeper_test.cpp`, `SlowTorAgent.ReportsADrainInUseUntilItIsOnDisk`.

@@ -40,6 +40,7 @@ struct ReportsHeard {
   std::optional<HostOrders> orders;  // If the host has others.
   bool has_orders = false;           // A leader has given the collector orders, which may be the empty ones.
   std::optional<ClockReading> clock;
+  bool old_orders = false;  // No leader is known to have given them lately, so they may lack a drain.
 };
 
 // A row as a collector or a replica keeps it.

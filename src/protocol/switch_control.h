@@ -32,8 +32,11 @@ struct SwitchCommand {
   Duration earlier_lease{};  // The longest lease that an earlier boot may have granted, by the log.
   std::uint64_t round = 0;   // Statuses repeat the highest of this token, to show that they came after it.
   Origin origin;
+  Time echo = kLongAgo;  // The `sent_at` of that boot's last status, so the command is no older than this.
 
-  [[nodiscard]] bool well_formed() const { return earlier_lease >= 0s && earlier_lease <= kLongestLease; }
+  [[nodiscard]] bool well_formed() const {
+    return earlier_lease >= 0s && earlier_lease <= kLongestLease && is_plausible(echo);
+  }
 };
 
 // Circuits that a stage is expected to connect. It is a hint, and may be wrong, late, lost or repeated: it is
@@ -79,13 +82,14 @@ struct SwitchStatus {
   std::vector<HostId> shut;       // Those of `unreached` that say themselves that the interface is down.
   std::vector<TorId> no_carrier;  // They can neither send nor receive, though light may change that.
   std::vector<TorId> unusable;    // Senders, as of `applied`, whose circuits one end cannot use now.
+  Time sent_at = kLongAgo;        // By the switch's clock.
 
   [[nodiscard]] bool well_formed() const {
     return lease >= 0s && lease <= kLongestLease && std::ranges::is_sorted(unreached) &&
            std::ranges::is_sorted(stuck) && std::ranges::is_sorted(failed) && std::ranges::is_sorted(dark) &&
            std::ranges::is_sorted(uncleared) && std::ranges::is_sorted(deaf) &&
            std::ranges::is_sorted(shut) && std::ranges::is_sorted(no_carrier) &&
-           std::ranges::is_sorted(unusable);
+           std::ranges::is_sorted(unusable) && is_plausible(sent_at);
   }
 };
 

@@ -54,6 +54,22 @@ TEST_F(Collector, KeepsBackWhatWouldNotChangeAPlan) {
   EXPECT_EQ(collector_.record().reports_taken, 3);
 }
 
+TEST_F(Collector, OrdersThatWereLongOnTheirWayAreOld) {
+  const auto old_after = [&](std::optional<Time> echo) {
+    collector_.deliver(
+        kLeader,
+        DemandInterest{.leading = true, .orders = HostOrders(), .clock = ClockReading{kStart, echo}});
+    collector_.wait(10ms);
+    report(45);
+    return take_sent<ReportsHeard>(collector_.out, node_of(HostId(0))).at(0).old_orders;
+  };
+  EXPECT_TRUE(old_after(std::nullopt));
+  const Time before_the_cut = collector_.now;
+  collector_.wait(1s);
+  EXPECT_TRUE(old_after(before_the_cut));
+  EXPECT_FALSE(old_after(collector_.now));
+}
+
 TEST_F(Collector, KeepsNothingBackFromADrainThatWaits) {
   report(50);
   const DrainSet drains{{{.spine = SpineId(2)}}};

@@ -12,6 +12,19 @@ class LastingDrains : public Carrying {
     simulator_.restart(node);
     wait(3s);
   }
+  void cut_off_a_collector_that_has_orders() {
+    ASSERT_EQ(drain(1), Outcome::kDone);
+    outcome_of(SetDrained{{.spine = SpineId(1)}, false});
+    wait(1s);
+    for (const NodeId id : replicas_) cut({Role::kCollector, 0}, id);
+    wait(1s);
+  }
+  void lose_the_folder_and_reach_only_that_collector() {
+    simulator_.replace_disk(host(0), {});
+    cut(host(0), {Role::kCollector, 1});
+    simulator_.restart(host(0));
+    wait(3s);
+  }
 };
 
 TEST_F(LastingDrains, ARestartedHostTakesNoCircuitOfASwitchThatMissedItsDrain) {
@@ -39,6 +52,29 @@ TEST_F(LastingDrains, NorDoesAHostThatHasLostItsFolder) {
   const Record record = ask<Record>(host(0), RecordRequest{.details = true, .circuits = true});
   EXPECT_THAT(record.host.value().lit,
               testing::ElementsAre(testing::Field(&CircuitUp::circuit, circuit(5, 1, 3))));
+}
+
+TEST_F(LastingDrains, TheOldOrdersOfACutOffCollectorGiveItNoSuchCircuit) {
+  ASSERT_EQ(outcome_of(connect(circuit(4, 0, 2))), Outcome::kDone);
+  cut_off_a_collector_that_has_orders();
+  const auto cuts = conditions_.cut;
+  conditions_.side = {spine(4)};
+  for (int id = 0; id < 4; ++id) cut(spine(4), host(id));
+  ASSERT_EQ(drain(4), Outcome::kDone);
+  conditions_.cut = cuts;
+  lose_the_folder_and_reach_only_that_collector();
+  EXPECT_THAT(ask<Record>(host(0), RecordRequest{.details = true, .circuits = true}).host.value().lit,
+              testing::IsEmpty());
+}
+
+TEST_F(LastingDrains, NorDoTheyPutItOnDrainedRotors) {
+  cut_off_a_collector_that_has_orders();
+  for (const int id : {2, 3}) ASSERT_EQ(drain(id), Outcome::kDone);
+  lose_the_folder_and_reach_only_that_collector();
+  send_everywhere();
+  const Fate fate = during(500ms);
+  EXPECT_GT(fate.delivered, Bytes());
+  EXPECT_EQ(fate.by_rotor, Bytes());
 }
 
 TEST_F(LastingDrains, AHostThatKnowsOfNoneGetsItsCircuitsBackWithoutALeader) {

@@ -14,6 +14,21 @@ TEST_F(Handshake, ConfirmsOnlyAfterTheDarkTime) {
   EXPECT_THAT(confirmed(), ElementsAre(Pair(0, 5)));
 }
 
+TEST_F(Handshake, AHeartbeatThatWasLongOnItsWayShowsNoLeader) {
+  const auto leaderless_after = [&](Time echo) {
+    SwitchCommand heartbeat{Token(1), kSwitchBoot, {epoch_, Token(1)}, epoch_};
+    heartbeat.echo = echo;
+    switch_.deliver(kLeader, heartbeat);
+    keep_alive(0, 100ms);
+    return take_sent<Downlink>(switch_.out, node_of(HostId(0))).back().leaderless;
+  };
+  const auto last_status = [&] { return take_sent<SwitchStatus>(switch_.out, kLeader).back().sent_at; };
+  const Time before_the_cut = last_status();
+  keep_alive(0, 1s);
+  EXPECT_TRUE(leaderless_after(before_the_cut));
+  EXPECT_FALSE(leaderless_after(last_status()));
+}
+
 TEST_F(Handshake, TellsObserversItsEpoch) {
   command({{0, 5}});
   EXPECT_EQ(switch_.record().applied, epoch_);

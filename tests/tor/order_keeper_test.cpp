@@ -42,6 +42,15 @@ TEST_F(KeptOrders, EarlierOnesAreRefusedHoweverOldOursAre) {
   EXPECT_FALSE(insist_on(earlier_, 1min, true));
 }
 
+TEST_F(KeptOrders, ABlankFolderTakesOnlyThoseThatALeaderHasJustGiven) {
+  EXPECT_FALSE(insist_on(earlier_, 1min, true));
+  EXPECT_FALSE(keeper_.take(now_, {.orders = earlier_, .has_orders = true, .old_orders = true}, out_));
+  EXPECT_FALSE(keeper_.take(now_, {.has_orders = true, .old_orders = true}, out_));
+  EXPECT_TRUE(keeper_.blank());
+  EXPECT_TRUE(offer(earlier_));
+  EXPECT_TRUE(offer(later_, true));
+}
+
 TEST_F(KeptOrders, ALeaderThatGoesOnGivingEarlierOnesIsObeyed) {
   ASSERT_TRUE(offer(later_));
   EXPECT_TRUE(insist_on(earlier_, 2s));

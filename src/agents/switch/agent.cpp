@@ -69,7 +69,8 @@ void SwitchAgent::obey(Time now, NodeId from, SwitchCommand command, Outbox& out
     return;
   }
   leader_ = from;
-  if (command.boot == boot_ && !gate_.wants_whole()) led_at_ = now;
+  // A command may have been on its way since before a drain.
+  if (command.boot == boot_ && !gate_.wants_whole()) led_at_ = std::max(led_at_, std::min(command.echo, now));
   if (verdict != EpochGate::Verdict::kApply || command.whole) owes_answer_ = true;
   if (verdict != EpochGate::Verdict::kApply) return;
   if (authority_ == Authority() || generation_of(command.token) > generation_of(authority_.token))
@@ -181,7 +182,8 @@ SwitchStatus SwitchAgent::status(Time now) const {
           .device_silent = mover_.device_silent_since() != kNever,
           .lease = control_.lease,
           .origin = gate_.origin(),
-          .remembers = gate_.remembers()};
+          .remembers = gate_.remembers(),
+          .sent_at = now};
 }
 
 void SwitchAgent::measure(Time now, std::vector<Metric>& metrics) const {

@@ -25,6 +25,8 @@ OrderKeeper::OrderKeeper(const Site& site, const Boot& boot) : control_(site.fab
 }
 
 bool OrderKeeper::take(Time now, const ReportsHeard& heard, Outbox& out) {
+  // Any orders are later than none, and would end the care that a host takes while it has none.
+  if ((blank_ || !known_) && (heard.cut_off || heard.old_orders)) return false;
   if (!heard.orders || heard.orders->id == orders_.id) {
     if (heard.cut_off) return false;
     offered_at_ = kLongAgo;

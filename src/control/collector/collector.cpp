@@ -124,7 +124,7 @@ class Collector final : public Node {
       host.answered_at = now;
       const bool useless = cut_off(now, !reports.rows.empty()) || now > measured_at + control_.stale_after;
       out.send(node_of(id), ReportsHeard{leader_, useless, orders_for(host), orders_.has_value(),
-                                         ClockReading{now, reports.stamp.sent_at}});
+                                         ClockReading{now, reports.stamp.sent_at}, orders_are_old(now)});
     }
     for_each_ahead<kRowsAhead>(
         reports.rows, [&](const RowView& row) { passed_on_[row.src].prefetch(); },
@@ -186,6 +186,7 @@ class Collector final : public Node {
       }
       orders_ = interest.orders;
       ordered_at_ = now;
+      orders_given_after_ = interest.clock ? interest.clock->echo.value_or(kLongAgo) : kLongAgo;
     }
     if (interest.leading && !interest.unheard) heard_by_leader_at_ = now;
     const auto [entry, is_new] = feeds_.try_emplace(replica, rows_.size());
@@ -210,6 +211,12 @@ class Collector final : public Node {
   [[nodiscard]] bool cut_off(Time now, bool serves_host) const {
     const Time since = std::max(heard_by_leader_at_, serves_host ? booted_at_ : kLongAgo);
     return now > since + control_.quiet_after + control_.report_period;
+  }
+
+  // An echo from the future is of an earlier boot's clock.
+  [[nodiscard]] bool orders_are_old(Time now) const {
+    return orders_given_after_ > ordered_at_ ||
+           now > orders_given_after_ + control_.quiet_after + control_.report_period;
   }
 
   DemandUpdate next_update(Time now, NodeId replica, Feed& feed) {
@@ -258,6 +265,7 @@ class Collector final : public Node {
   std::optional<ReplicaId> leader_;
   std::optional<HostOrders> orders_;
   Time ordered_at_ = kLongAgo;
+  Time orders_given_after_ = kLongAgo;  // They may have been long on their way.
   Time booted_at_;
   Time heard_by_leader_at_ = kLongAgo;
   std::uint64_t taken_ = 0;

@@ -196,7 +196,8 @@ SwitchCommand SwitchLinks::command_for(SpineId spine) const {
           .stamp = state.last,
           .previous = state.last.epoch,
           .earlier_lease = state.earlier_lease,
-          .origin = origin_};
+          .origin = origin_,
+          .echo = links_[spine].status.sent_at};
 }
 
 void SwitchLinks::proposed(Time now, const Stage& stage, Outbox& out) {
