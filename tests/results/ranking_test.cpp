@@ -103,6 +103,12 @@ TEST(Ranking, AMeasureThatOneLacksDecidesNothing) {
   EXPECT_EQ(rank_changed({lacking, ""}).leaders.size(), 2);
 }
 
+TEST(Ranking, AMeasureThatOneLacksStillDecidesAmongTheOthers) {
+  const std::string lacking = R"("score": {"needs_timed": 0, "p99_ms": null, "missed_share": null})";
+  EXPECT_EQ(rank_changed({R"("score": {"missed_share": 0.5})", "", lacking}).leaders,
+            (std::vector<std::size_t>{1, 2}));
+}
+
 TEST(Ranking, TheReasonIsTheOneThatPutOutTheRunnerUp) {
   EXPECT_EQ(rank_changed({R"("flows": {"unfinished": 3})", R"("mean_queueing_us": 900)",
                           R"("mean_queueing_us": 400)", ""})

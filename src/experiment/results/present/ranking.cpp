@@ -128,15 +128,16 @@ struct Defeat {
   std::size_t loser = 0;
 };
 
-// Takes from `field` those that are clearly behind, and tells of the nearest of them.
+// Takes from `field` those that are clearly behind, and tells of the nearest of them. One that lacks the
+// measure neither wins nor loses by it.
 std::optional<Defeat> narrow(std::vector<std::size_t>& field, const Measure& measure,
                              std::span<const Entrant> entrants) {
   const auto value = [&](std::size_t i) { return measure.value(*entrants[i].summary); };
-  if (!std::ranges::all_of(field, [&](std::size_t i) { return value(i).has_value(); })) return std::nullopt;
   std::vector<std::size_t> best_first = field;
+  std::erase_if(best_first, [&](std::size_t i) { return !value(i); });
   std::ranges::stable_sort(best_first, {}, value);
   std::vector<Defeat> defeats;
-  for (const std::size_t each : field) {
+  for (const std::size_t each : best_first) {
     const auto winner = std::ranges::find_if(best_first, [&](std::size_t i) {
       if (measure.is_of_needs() && has_slower_links(*entrants[i].summary, *entrants[each].summary))
         return false;
