@@ -20,7 +20,7 @@ controller must be started or named. A look at a folder can add a refusal, and c
 and 32 of the scripts that first showed bugs 1 to 125 stopped at their set-up.
 
 **Second fix.** The shares of the first voters are witnesses too. A replica with a log records in its share either that the members are the first voters, or that they have once been others.
-Most first voters store the first change. So if every replica that answers is empty, most first voters have the first record and none has the second, no spare was ever a voter.
+Some first voter stores the first change (at first most were asked, which was [bug 413](413-given-up-shares-vouch.md)). So if every replica that answers is empty, all first voters have the first record and none has the second, no spare was ever a voter.
 
 The first record holds its own inode and time of birth, so a copy from before a change proves nothing. Nor does a new share, or one that the replica cannot write.
 Replicas report the record in their status, so `status` and `up` need no further question.
@@ -28,9 +28,9 @@ Replicas report the record in their status, so `status` and `up` need no further
 **Not taken.** Having each replica note only that it has itself held a log, and asking on the spare's machine. That takes a missing note as proof, which is this bug again once that machine has a new share.
 Believing shares while a log is left: old logs beside new shares would write the first record afresh.
 
-**What is taken on trust.** The shares mislead if most of them go back by a snapshot of the file system, or were written afresh by old logs that were then lost too. The look beside a process's folder still applies then.
+**What is taken on trust.** The shares mislead if all of them go back by a snapshot of the file system, or were written afresh by old logs that were then lost too. The look beside a process's folder still applies then.
 
-**Cost.** One byte in a replica's status, and one small file in `founding`. After the loss of every data folder, spares must still be named if the replicas were ever changed, if most shares are new or read-only,
+**Cost.** One byte in a replica's status, and one small file in `founding`. After the loss of every data folder, spares must still be named if the replicas were ever changed, if a first voter is silent or its share is new or read-only,
 or if no replica of this release has run with a log in them. So must they for a new cluster that is started by force.
 
 **Tests.** `test_nor_is_one_that_is_down_on_a_running_machine`, `test_nor_is_one_that_only_shares_could_know_of` and the next in `tests/e2e/test_recovery_on_machines.py`,

@@ -1,7 +1,7 @@
 // What a replica's share remembers of the members, for the day when every data folder is lost.
 //
-// Most of the first voters store the first change of members. So if most of their shares have recorded none,
-// no spare has a log that a forced resume could lose.
+// One of the first voters, at least, stores the first change of members. So if all of their shares have
+// recorded none, no spare has a log that a forced resume could lose.
 #pragma once
 
 #include <condition_variable>

@@ -143,19 +143,31 @@ def test_nor_is_one_that_only_shares_could_know_of(machines, shares):
     assert "add 3 4 to the command" in machines.heliostat("replica", "force-resume", status=1).stderr
 
 
-def test_spares_need_no_naming_if_most_shares_know_that_the_voters_never_changed(machines):
+def test_spares_need_no_naming_if_the_shares_know_that_the_voters_never_changed(machines):
     hosts = [machines.host_of(f"controller:{replica}") for replica in range(3)]
     started(machines)
     wait_until(lambda: all(any(machines.share(host).glob("founding/first-voters-*")) for host in hosts))
     machines.stop()
     for host in machines.hosts:
         shutil.rmtree(machines.data(host))
-    shutil.rmtree(machines.share(hosts[0]))
     machines.copy_shares()
     machines.start()
     machines.status_when(lambda status: "`heliostat replica force-resume`" in status["refusal"])
     machines.heliostat("replica", "force-resume")
     machines.serving()
+
+
+def test_most_shares_are_not_enough_as_a_forced_resume_can_have_passed_them_by(machines):
+    hosts = [machines.host_of(f"controller:{replica}") for replica in range(3)]
+    started(machines)
+    wait_until(lambda: all(any(machines.share(host).glob("founding/first-voters-*")) for host in hosts))
+    machines.stop()
+    for host in machines.hosts:
+        shutil.rmtree(machines.data(host))
+    machines.start(*set(machines.hosts) - {hosts[0]})
+    machines.status_when(lambda status: "force-resume" in status["refusal"], hosts[1])
+    refused = machines.heliostat("replica", "force-resume", 0, "--cluster", machines.share(hosts[1]), status=1)
+    assert "3 4" in refused.stderr
 
 
 @pytest.mark.parametrize("its_machine_runs", [True, False])

@@ -148,8 +148,9 @@ bool most_voters_hold(const ControllerStatus& best, const Survey& survey) {
          std::ranges::count_if(best.replicas, &ReplicaView::voter);
 }
 
-// With no log left, the shares of the first voters are witnesses too. One of any majority has seen the first
-// change. A log that is left may be an old copy, which would have misinformed a new share.
+// With no log left, the shares of the first voters are witnesses too. All are needed, as one replica
+// can be forced to go on alone. A log that is left may be an old copy, which would have misinformed a new
+// share.
 bool shares_know_of_no_change(const Site& site, const std::vector<const OperatorReply*>& replies) {
   const ReplicaSet first = ReplicaSet::first(site.fabric.consensus.replicas);
   ReplicaSet witnesses;
@@ -158,7 +159,7 @@ bool shares_know_of_no_change(const Site& site, const std::vector<const Operator
     if (status.last_entry.index > 0 || status.member_changes == MemberChanges::kSome) return false;
     if (status.member_changes == MemberChanges::kNone) witnesses.add(status.replica);
   }
-  return (witnesses & first).size() >= first.majority();
+  return (witnesses & first) == first;
 }
 
 // The silent controllers that may have been made voters since `best` was written. Only enough witnesses rule
