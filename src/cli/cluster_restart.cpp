@@ -1,5 +1,6 @@
 #include "cli/cluster_option.h"
 #include "deploy/readiness.h"
+#include "runtime/clients/token_permission.h"
 #include "runtime/http/endpoint.h"
 
 namespace heliostat {
@@ -27,6 +28,7 @@ class ClusterRestart : public Command {
                            [&](NodeId id) { return id.name() == name || name_of(id.role) == name; });
       if (nodes.size() == before) return bad_input("the cluster has no role or node called \"{}\"", name);
     }
+    HELIO_TRY(check_token_allows(cluster, Permission::kOperate));
     // The launcher holds the viewers' token, which may have changed.
     if (std::error_code ignored; exists(cluster.folder / kLauncherFileName, ignored))
       std::ignore = offer_live_page(cluster);

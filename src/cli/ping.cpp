@@ -3,6 +3,7 @@
 #include "cli/cluster_option.h"
 #include "emulation/feeders/pinger.h"
 #include "runtime/clients/revocation_probe.h"
+#include "runtime/clients/token_permission.h"
 #include "runtime/net/tls.h"
 #include "runtime/runtime.h"
 
@@ -35,6 +36,7 @@ class Ping : public Command {
     const std::unique_ptr<Runtime> runtime = HELIO_TRY(Runtime::create(cluster));
     HELIO_TRY(runtime->run(pinger, [&] { return pinger.outcome().has_value(); }));
     Result<PingReply> reply = *pinger.outcome();
+    if (!reply) HELIO_TRY(check_token_allows(cluster, Permission::kOperate));
     for (const std::int64_t tor : {src_, dst_}) {
       const NodeId host = node_of(cluster.site->layout.host_of(TorId(tor)));
       const std::string trouble = runtime->transport().trouble(host);

@@ -2,6 +2,7 @@
 #include "cli/standing_experiment.h"
 #include "experiment/results/notice_summary.h"
 #include "runtime/clients/revocation_probe.h"
+#include "runtime/clients/token_permission.h"
 
 namespace heliostat {
 namespace {
@@ -33,8 +34,10 @@ class Replay : public Command {
     const std::vector<HostId> hosts =
         hosts_among(host_.empty() ? cluster.working_nodes()
                                   : cluster.working_nodes(HELIO_TRY(cluster.machine_named(host_))));
-    return experiment_.out.empty() ? feed(cluster, hosts)
-                                   : record_on(cluster, experiment_, start_time(at_), hosts);
+    Result<> replayed = experiment_.out.empty() ? feed(cluster, hosts)
+                                                : record_on(cluster, experiment_, start_time(at_), hosts);
+    if (!replayed) HELIO_TRY(check_token_allows(cluster, Permission::kFeed));
+    return replayed;
   }
 
  private:

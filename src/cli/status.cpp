@@ -5,6 +5,7 @@
 #include "deploy/new_mark.h"
 #include "runtime/clients/member_key.h"
 #include "runtime/clients/revocation_probe.h"
+#include "runtime/clients/token_permission.h"
 #include "runtime/net/tls.h"
 
 namespace heliostat {
@@ -53,9 +54,11 @@ class Status final : public OperatorCommand {
       return failed("{}{}", why_turned_away(cluster),
                     cluster.token.empty() ? "" : ". If the replicas have lost their disks, name no token");
     }
-    if (status.at("replicas").empty())
+    if (status.at("replicas").empty()) {
+      HELIO_TRY(check_token_allows(cluster, Permission::kView));
       return failed("{}", status.at("other_version").is_null() ? "no controller replica answers"
                                                                : "the cluster runs another version");
+    }
     if (check_ && status.at("healthy") == false) return failed("the cluster is not healthy");
     return {};
   }

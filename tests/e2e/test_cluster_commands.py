@@ -141,10 +141,25 @@ def test_a_named_token_acts_alone_beside_the_folders_keys(rig):
     as_ana, as_wall = issue(rig, "ana"), issue(rig, "wall", "--kind", "viewer")
     await_metrics(rig, "wall", 200, ["tor:0", "tor:1"])
     rig.heliostat("ping", 0, 9, *as_ana)
-    rig.heliostat("ping", 0, 9, "--timeout-ms", 300, *as_wall, status=1)
+    rig.heliostat("ping", 0, 9, "--timeout-ms", 300, *as_wall, status=2)
     rig.heliostat("credential", "revoke", "ana")
     await_metrics(rig, "ana", 401, ["tor:0", "tor:1"])
     assert "revoked" in rig.heliostat("ping", 0, 9, *as_ana, status=1).stderr
+
+
+@pytest.mark.parametrize("kind", ["viewer", "scheduler"])
+def test_a_token_that_allows_too_little_is_named_and_no_process_is_blamed(rig, tmp_path, kind):
+    rig.healthy()
+    rig.heliostat("credential", "issue", "weak", "--kind", kind, "--out", token_path(rig, "weak"))
+    weak = ["--token-file", token_path(rig, "weak")]
+    await_metrics(rig, "weak", 200 if kind == "viewer" else 403, REPLICAS)
+    trace = tmp_path / "trace.csv"
+    trace.write_text("start_us,src,dst,bytes,duration_us\n0,0,5,1000000,100000\n")
+    recorded = ["replay", trace, "--out", tmp_path / "results"]
+    restart = ["cluster", "restart", "switch", "--timeout-s", 5]
+    reads = [["status"], ["schedule", "show"]] if kind == "scheduler" else []
+    for words in [["ping", 0, 9], ["replay", trace], recorded, restart, ["schedule", "pause"], *reads]:
+        assert f"a {kind}'s token has no permission" in rig.heliostat(*words, *weak, status=2).stderr
 
 
 def test_an_old_share_that_is_copied_over_a_rotated_token_revives_nothing(rig):

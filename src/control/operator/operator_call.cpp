@@ -61,6 +61,8 @@ void OperatorCall::receive(Time now, NodeId from, Message message, Outbox& out) 
     if (reply->log_in_doubt && !in_doubt()) return refuse_without_leader(reply->text);
     if (in_doubt()) reply->outcome = Outcome::kUnknown;
     result_ = {request_.id, reply->outcome, reply->leader, reply->text};
+  } else if (started_ && reply->id == survey_id() && reply->outcome == Outcome::kInvalid && !in_doubt()) {
+    result_ = {request_.id, Outcome::kInvalid, {}, reply->text};  // It may not even ask who leads.
   }
 }
 
