@@ -15,7 +15,8 @@ Always waiting needs no mark, but takes the spine away for `timeout_ms` at every
 
 **Cost.** One Get a second. A device that never takes the label gets twice the Sets, unless `label_path` is empty.
 
-**What is left.** By reading, the wait is still skipped if the agent is killed during a slow Set within a second of someone else removing the mark,
-or if the device refuses the mark, accepts the Set that follows at once, and then takes the next agent's mark.
+**What is left.** The wait is still skipped if someone else removes the mark between a second before the agent is killed and the next agent's start. An empty `label_path` avoids that.
+By reading, it is also skipped if the device refuses the mark, accepts the Set that follows at once, and then takes the next agent's mark.
 
 **Tests.** `DriverAndDevice.AMarkThatFailedIsTriedAgainBeforeEachMove` and `AMarkThatSomeoneRemovesIsPutBackAfterTheirText`.
+`AMarkThatIsRemovedAsItsAgentDiesStillMakesTheNextOneWait` is expected to fail.

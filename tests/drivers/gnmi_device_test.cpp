@@ -524,6 +524,20 @@ TEST_F(DriverAndDevice, AMarkThatSomeoneRemovesIsPutBackAfterTheirText) {
   EXPECT_EQ(label(), "rack B");
 }
 
+// Expected to fail: a device whose mark has just been removed looks like one that was left in good order.
+TEST_F(DriverAndDevice, AMarkThatIsRemovedAsItsAgentDiesStillMakesTheNextOneWait) {
+  power_on();
+  auto earlier = claim_and_light(kOld);
+  mishaps_.sets_hang = true;
+  begin_move(*earlier);
+  earlier.reset();
+  GnmiSet set = make_ocs_codec(settings_)->write_label("rack B");
+  set.election = {mishaps_.election_high, mishaps_.election_low};
+  ASSERT_TRUE(device_->set(set, {}));
+  const bool waited = waits(*claim(kNew));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(waited) << "it did not wait", "it did not wait");
+}
+
 TEST_F(DriverAndDevice, AFrozenDeviceIsSilentThenLostAndIsNotReadUntilItHasAnswered) {
   power_on();
   settings_.timeout = 500ms;
