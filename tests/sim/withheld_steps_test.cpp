@@ -110,6 +110,26 @@ TEST_P(WithheldLastStep, OutlastsARestartOfItsOwnSwitch) {
   expect_removal_only_once_it_is_back();
 }
 
+TEST_P(WithheldLastStep, IsNoPartOfABackup) {
+  hold_the_removal();
+  lose_the_replacement();
+  const OperatorReply saved = end(begin(TakeBackup{}));
+  EXPECT_THAT(saved.text, HasSubstr("steps to come"));
+  EXPECT_EQ(outcome_of(Restore{saved.backup}), Outcome::kInvalid);
+  EXPECT_EQ(outcome_of(Restore{saved.backup, true}), Outcome::kCommitted);
+  EXPECT_THAT(lit(4), ElementsAre(circuit(4, 0, 1)));
+}
+
+TEST_P(WithheldLastStep, IsNoPartOfABackupFromWhileItWaitedForTraffic) {
+  hold_the_removal();
+  begin(connect(circuit(4, 8, 9)));
+  wait(100ms);
+  const std::string backup = end(begin(TakeBackup{})).backup;
+  lose_the_replacement();
+  EXPECT_EQ(outcome_of(Restore{backup, true}), Outcome::kCommitted);
+  EXPECT_THAT(lit(4), ElementsAre(circuit(4, 0, 1), circuit(4, 8, 9)));
+}
+
 using StepThatCountsOnNothing = WithheldStep;
 INSTANTIATE_TEST_SUITE_P(UnderOneLeaderAndTwo, StepThatCountsOnNothing, testing::Bool());
 

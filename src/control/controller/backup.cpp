@@ -27,6 +27,13 @@ bool has_outgrown(const Backup& later, const Backup& earlier) {
              earlier.history.back().number + RequestArchive::kLeastKept;
 }
 
+bool removes_a_circuit(const Wiring& wiring, const Change& change) {
+  const Matching& matching = wiring[change.spine];
+  const TorId held = matching.dst_of(change.src);
+  return held != change.dst &&
+         (held != kNoTor || (change.dst != kNoTor && matching.src_of(change.dst) != kNoTor));
+}
+
 }  // namespace
 
 bool Backup::lists(const RequestRecord& record) const { return is_among(history, record); }
@@ -34,7 +41,13 @@ bool Backup::lists(const RequestRecord& record) const { return is_among(history,
 Backup back_up(const CommittedState& state, const BackupOrigin& origin) {
   const CommittedFacts& facts = state.facts();
   Wiring wanted = state.wiring();
-  for (const Change& change : state.target()) wanted.apply(change);
+  bool lacks_steps = facts.schedule.has_value();
+  for (const Change& change : state.target()) {
+    // A restore would make the removal whether or not the circuits that it counts on are lit.
+    const bool may_be_withheld = !state.footings().empty() && removes_a_circuit(state.wiring(), change);
+    if (!may_be_withheld) wanted.apply(change);
+    lacks_steps |= may_be_withheld;
+  }
   for (const Circuit& pin : facts.pins) wanted.apply({pin.spine, pin.src, pin.dst});
   Backup backup{.shape = facts.shape,
                 .ports = port_table(wanted),
@@ -45,7 +58,7 @@ Backup back_up(const CommittedState& state, const BackupOrigin& origin) {
                 .requests = facts.requests,
                 .orders = {facts.drains, facts.settings},
                 .origin = origin,
-                .running = facts.schedule ? facts.schedule->request : RequestId(),
+                .running = lacks_steps ? facts.last_schedule : RequestId(),
                 .older_requests = facts.older_requests,
                 .growths = growths_ahead(facts)};
   // Wherever this is restored, that schedule has been cut short.

@@ -26,8 +26,9 @@ OperatorReply BackupRequests::take_backup() const {
     return {.outcome = Outcome::kRefused,
             .text = "a backup would lack what the log has lost: " + halt_refusal(facts.halted)};
   }
-  return {.text = std::string(facts.schedule ? kLacksSteps : ""),
-          .backup = encode_backup(back_up(state_, origin()))};
+  const Backup backup = back_up(state_, origin());
+  return {.text = std::string(backup.running != RequestId() ? kLacksSteps : ""),
+          .backup = encode_backup(backup)};
 }
 
 Result<Entry> BackupRequests::entry_for(Time now, RequestId id, const Restore& restore, PathCounts& counts,
