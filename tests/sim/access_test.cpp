@@ -282,6 +282,23 @@ TEST_F(Access, ALostLogGetsTheDrainsAndSettingsOfItsBackup) {
   EXPECT_EQ(value_of(shown.status.value().settings, "planner.policy"), "none");
 }
 
+TEST_F(Access, ARestoreThatWasReplacedIsNotDoneDuringAHalt) {
+  must(connect(circuit(2, 0, 1)));
+  const Restore restore{call(TakeBackup{}).backup, true};
+  must(connect(circuit(2, 0, 5)));
+  simulator_.kill(spine(2));
+  ASSERT_EQ(call(restore, {}, RequestId(7)).outcome, Outcome::kCommitted);
+  must(ApplySchedule{});
+  ASSERT_EQ(call(restore, {}, RequestId(7)).outcome, Outcome::kReplaced);
+  simulator_.restart(spine(2));
+  wait(2s);
+  const Restore later{call(TakeBackup{}).backup, true};
+  restart_replicas(true);
+  for (int repeat = 0; repeat < 2; ++repeat)
+    EXPECT_THAT(call(later, {}, RequestId(8)).text, HasSubstr("clear-halt"));
+  EXPECT_EQ(call(restore, {}, RequestId(7)).outcome, Outcome::kReplaced);
+}
+
 TEST_F(Access, AfterEveryDiskIsLostARestoreWaitsForTheHaltToBeCleared) {
   issue("ana", 1);
   must(connect(circuit(2, 0, 1)));

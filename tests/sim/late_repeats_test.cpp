@@ -64,6 +64,31 @@ TEST_F(LateRepeats, APinThatWasHeldAfterItsClientLeftIsDone) {
   EXPECT_EQ(end(begin_as(1001, SetPins{.pin = {circuit(2, 0, 1)}})).outcome, Outcome::kDone);
 }
 
+TEST_F(LateRepeats, AChangeOfMembersThatEndedAfterItsClientAndItsLeaderLeftIsDone) {
+  start_controllers(4);
+  wait(2s);
+  for (const bool add : {true, false}) {
+    const ChangeMembers change{ReplicaId(3), add};
+    const int id = add ? 1001 : 1002;
+    if (!add) {
+      ASSERT_EQ(outcome_of(ChangeMembers{ReplicaId(3), true}), Outcome::kDone);
+    }
+    for (const NodeId each : replicas_) {
+      for (const NodeId other : replicas_) conditions_.slow[{each, other}] = 2ms;
+    }
+    const auto records = [&] { return end(begin(ShowAccess{})).access.value().history.size(); };
+    const std::size_t before = records();
+    begin_as(id, change);
+    wait(7ms);
+    simulator_.kill({Role::kClient, clients_});
+    wait(2s);
+    ASSERT_EQ(records(), before + 1);
+    restart_replicas();
+    ASSERT_EQ(outcome_of(ChangeMembers{ReplicaId(3), !add}), Outcome::kDone);
+    EXPECT_EQ(end(begin_as(id, change)).outcome, Outcome::kDone) << add;
+  }
+}
+
 TEST_F(LateRepeats, RequestsWhoseClientsLeftKeepNoOtherOut) {
   simulator_.kill(spine(2));
   for (int id = 1001; id < 1100; ++id) begin_and_hang_up(id, SetPins{.pin = {circuit(2, 0, 1)}});

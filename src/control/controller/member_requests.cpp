@@ -1,6 +1,9 @@
 #include "control/controller/member_requests.h"
 
 #include <algorithm>
+#include <ranges>
+
+#include "control/controller/request_text.h"
 
 namespace heliostat {
 namespace {
@@ -12,6 +15,11 @@ std::string why_growth_is_over(const Raft& raft, const Keyring& keyring) {
     if (!members.may_grow() && keyring.has_revoked(node_of(id))) return why_revoked_voter_limits_growth(id);
   }
   return "";
+}
+
+bool is_in_effect(const Raft& raft, const ChangeMembers& change) {
+  const Membership members = raft.committed_members();
+  return change.add ? members.voters.has(change.replica) : !members.all().has(change.replica);
 }
 
 }  // namespace
@@ -40,11 +48,23 @@ Result<Entry> begin_change(Raft& raft, const Keyring& keyring, RequestId id, con
   return MembersEntry{id};
 }
 
+void complete_opposites(const Raft& raft, const CommittedState& state, Proposer& proposer,
+                        const ChangeMembers& change) {
+  const ChangeMembers opposite{change.replica, !change.add};
+  if (!is_in_effect(raft, opposite)) return;
+  const std::string same = describe({.body = change});
+  const std::string other = describe({.body = opposite});
+  for (const RequestRecord& record : state.facts().history.records | std::views::reverse) {
+    if (record.what == same) return;
+    if (record.what == other && !state.stands(record.request))
+      proposer.propose(MembersEntry{record.request, true});
+  }
+}
+
 // The change is never begun again, since a later request may have undone it.
 std::optional<OperatorReply> await_members(const Raft& raft, const CommittedState& state, Proposer& proposer,
                                            OpenRequest& open, const ChangeMembers& change) {
-  const Membership members = raft.committed_members();
-  const bool holds = change.add ? members.voters.has(change.replica) : !members.all().has(change.replica);
+  const bool holds = is_in_effect(raft, change);
   const RememberedRequest* remembered = state.find_request(open.request.id);
   if (remembered == nullptr || !remembered->unfinished)
     return OperatorReply{.text = holds ? "" : "a later change of members has undone it"};

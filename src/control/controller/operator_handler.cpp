@@ -265,7 +265,10 @@ Result<Entry> OperatorHandler::checked_entry(Time now, OpenRequest& open) {
             if (halted.empty()) return bad_input("the controller is not halted");
             return ClearHaltEntry{id, switches_.highest_epoch()};
           },
-          [&](ChangeMembers& change) { return begin_change(raft_, state_.facts().keyring, id, change); },
+          [&](ChangeMembers& change) {
+            complete_opposites(raft_, state_, proposer_, change);
+            return begin_change(raft_, state_.facts().keyring, id, change);
+          },
           [](auto&) -> Result<Entry> { return bad_input("this request changes nothing"); },
       },
       request.body);

@@ -71,8 +71,9 @@ void RequestWatch::note_ports(OpenRequest& open) const {
 std::optional<OperatorReply> RequestWatch::outcome(Time now, OpenRequest& open) {
   if (!open.client && !switches_.checked(now)) return std::nullopt;  // An inherited one has passed no fence.
   const OperatorRequest& request = open.request;
+  const auto ended_replaced = [&] { return !state_.stands(request.id) && !is_unheld(request.id); };
   if (const std::string& halted = state_.facts().halted;
-      !halted.empty() && std::holds_alternative<Restore>(request.body))
+      !halted.empty() && std::holds_alternative<Restore>(request.body) && !ended_replaced())
     return OperatorReply{.text = "the switches keep their circuits for now, as " + halt_refusal(halted)};
   if (const auto* change = std::get_if<SetDrained>(&request.body)) return await_drain(*change);
   if (const auto* change = std::get_if<ChangeCredential>(&request.body))
