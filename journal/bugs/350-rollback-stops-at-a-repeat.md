@@ -10,4 +10,6 @@
 
 **Cost.** None. A step of the first schedule that commits just after the other request is still put down to that request.
 
+**Since then.** [392](392-never-begun-schedule-hid-a-repeat.md) replaced this rule, and removed that cost.
+
 **Test.** `Access.ARequestThatMovesNothingDoesNotHideARepeat`.

@@ -360,6 +360,11 @@ TEST(Backups, ALaterOneEndsTokensWhoseRevocationsItHasForgotten) {
     ASSERT_TRUE(next.restore(tuesday));
     EXPECT_THAT(issued_in(next), testing::UnorderedElementsAre("bo 2", "job 4", "cy 5")) << requests_between;
   }
+  SavedLog same_name(2);
+  same_name.change(kIssue, "ana", 6);
+  same_name.change(kRevoke, "ana");
+  for (const Backup& backup : {monday, tuesday}) ASSERT_TRUE(same_name.restore(backup));
+  EXPECT_THAT(issued_in(same_name), testing::UnorderedElementsAre("bo 2", "job 4"));
   SavedLog busy(2);
   busy.change(kIssue, "cy", 5);
   for (int request = 0; request < 600; ++request) busy.pause();
@@ -523,6 +528,19 @@ TEST(Rollbacks, PassOverAScheduleThatWasCancelledBeforeItBegan) {
   log.schedule(5, RollBack{});
   log.finish();
   EXPECT_EQ(receiver_before(log), TorId(5));
+}
+
+TEST(Rollbacks, SeeThePlanningThatAResumeLetGoOnWhateverRequestCameNext) {
+  SavedLog log(1);
+  const ApplySchedule same{.schedule = {.steps = {{}}}, .checksum = 1};
+  log.schedule(5, same);
+  log.finish();
+  log.commit(SettingEntry{log.announce(SetPaused{false}), SetPaused{false}});
+  log.change(kIssue, "ana", 1);
+  log.commit(StageEntry{.stage = {{{SpineId(2), TorId(4), TorId(1)}}}});
+  log.schedule(5, same);
+  log.finish();
+  EXPECT_EQ(receiver_before(log), TorId(1));
 }
 
 TEST(Rollbacks, GoBackToWhenAScheduleBeganOrWasReplacedUnbegun) {

@@ -255,6 +255,34 @@ def test_a_process_that_returns_with_forgotten_revocations_ends_no_token_of_a_ne
     assert "ana" in [each["name"] for each in listed]
 
 
+def test_a_name_that_a_new_log_had_issued_spares_no_revoked_token_of_a_backup(heliostat, binary, local):
+    def listed():
+        return [each["name"] for each in json.loads(heliostat("credential", "list", "--json").stdout)["credentials"]]
+
+    heliostat("credential", "issue", "ana", "--out", "ana")
+    heliostat("backup", "saved")
+    heliostat("credential", "revoke", "ana")
+    revoke_more_than_is_remembered(heliostat)
+    heliostat("credential", "revoke", "viewer")
+    stop_once_kept(heliostat, local)
+    kept = local / "data" / "switch-6" / "keyring"
+    late = kept.read_bytes()
+    lose(local, "*")
+    heliostat("up", status=1)
+    heliostat("replica", "force-resume")
+    await_leader(heliostat)
+    heliostat("credential", "issue", "ana", "--out", "new-ana")
+    heliostat("credential", "revoke", "ana")
+    heliostat("restore", "saved", "--undo-later")
+    assert "ana" in listed()
+    heliostat("down")
+    kept.write_bytes(late)
+    heliostat("up")
+    await_metrics(Rig(heliostat, binary, local), "viewer", 401, REPLICAS)
+    heliostat("schedule", "pause")  # The leader has then logged what it heard.
+    assert "ana" not in listed()
+
+
 def test_up_passes_over_the_revoked_key_of_a_removed_replica(heliostat, local):
     file = local / "cluster.toml"
     listed = file.read_text()

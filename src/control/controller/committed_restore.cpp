@@ -42,4 +42,23 @@ void CommittedState::renew_rollback_point() {
   if (schedule_waits()) facts_.history.renew_last_point(wiring_);
 }
 
+// Call this before the stage is applied.
+void CommittedState::note_moves(const StageEntry& entry) {
+  if (facts_.history.records.empty()) return;
+  const std::pair news(facts_.history.records.back().request,
+                       schedule_waits() ? facts_.last_schedule : RequestId());
+  if (news == moves_noted_) return;
+  bool moves = false;
+  bool by_schedule = true;
+  for (const auto& [spine, src, dst] : entry.stage.changes) {
+    if (!steers(spine) || wiring_[spine].dst_of(src) == dst) continue;
+    moves = true;
+    by_schedule &= entry.step || target_of(spine, src) == dst ||
+                   (dst == kNoTor && target_displaces({spine, src, wiring_[spine].dst_of(src)}));
+  }
+  if (!moves) return;
+  facts_.history.circuits_moved(by_schedule, news.second);
+  if (!by_schedule) moves_noted_ = news;
+}
+
 }  // namespace heliostat

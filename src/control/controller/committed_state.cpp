@@ -46,6 +46,7 @@ Result<> CommittedState::apply(Token term, const Entry& entry) {
 
 Result<> CommittedState::take(Token term, const StageEntry& entry) {
   if (entry.step) renew_rollback_point();
+  note_moves(entry);
   next_epoch(term);
   std::optional<SpineId> last;
   for (const Change& change : entry.stage.changes) {

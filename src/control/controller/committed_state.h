@@ -176,6 +176,7 @@ class CommittedState {
   void stamp(SpineId id, Token term);
   void finish_step(const StepOf& step);
   void renew_rollback_point();
+  void note_moves(const StageEntry& entry);
   void keep_restated(const ScheduleEntry& entry);
   void add_footings(std::uint64_t from_step);
   void end_schedule();
@@ -205,6 +206,9 @@ class CommittedState {
   PortsUsed partial_ports_;
   FinalPorts partial_ends_;
   std::vector<UnheldRequest> followed_;
+  // The last request and the waiting schedule, when the history last heard of a move that was no schedule's.
+  // Telling it again would change nothing.
+  std::pair<RequestId, RequestId> moves_noted_;
   std::vector<StepList> to_free_;  // A part with each entry.
 };
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "control/controller/request_text.h"
+#include "control/controller/request_history.h"
 #include "control/controller/stored_form.h"
 
 namespace heliostat {
@@ -21,17 +21,6 @@ void change_keyring(Keyring& keyring, Token term, const Entry& entry) {
   if (const auto* credential = std::get_if<CredentialEntry>(&entry)) keyring.apply(term, credential->change);
   if (const auto* restore = std::get_if<RestoreEntry>(&entry)) restore->apply_to(keyring, term);
   if (const auto* found = std::get_if<KeyringEntry>(&entry)) found->apply_to(keyring, term);
-}
-
-// 0 if the history does not go back so far.
-Time made_at(const NamedCredential& credential, std::span<const RequestRecord> history) {
-  using enum ChangeCredential::Action;
-  const std::string issue =
-      describe({.body = ChangeCredential{kIssue, credential.name, credential.holder.kind}});
-  const std::string rotation = describe({.body = ChangeCredential{kRotate, credential.name}});
-  const auto made_it = [&](const RequestRecord& each) { return each.what == issue || each.what == rotation; };
-  const auto record = std::find_if(history.rbegin(), history.rend(), made_it);
-  return record != history.rend() ? record->at : Time();
 }
 
 }  // namespace
@@ -77,7 +66,9 @@ bool KeyringKeeper::settle(const Raft& raft, const Keyring& keyring, std::span<c
     // No forgotten revocation is of a token that was made after them all.
     std::erase_if(entry.revocations, [&](const Revocation& each) {
       const NamedCredential* listed = keyring.find_key(each.holder.key);
-      return listed != nullptr && each.at == own.forgotten && made_at(*listed, history) > own.forgotten;
+      if (listed == nullptr || each.at != own.forgotten) return false;
+      const RequestRecord* made = record_that_made(*listed, history);
+      return made != nullptr && made->at > own.forgotten;
     });
     if (own.rival && own.rival->generation == own.generation && own.rival->resumed_at == own.resumed_at)
       entry.rival_term = own.rival->term;

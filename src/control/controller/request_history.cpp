@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <ranges>
 #include <utility>
 
@@ -19,13 +20,22 @@ bool is_rollback(const RequestRecord& record) { return record.what.starts_with("
 
 bool is_cancel(const RequestRecord& record) { return record.what.contains("(steps: 0,"); }
 
-// A schedule counts even if it changed nothing. `next` is the record after it.
-bool moved_circuits(const RequestRecord& record, const RequestRecord& next) {
-  if (is_cancel(record) || record.what == "schedule pause" || record.what.starts_with("credential ") ||
-      record.what.starts_with("replica "))
-    return false;
-  return next.epoch != record.epoch || record.what.starts_with("schedule apply") ||
-         record.what.starts_with("restore") || is_rollback(record);
+// Whether it can make the planner move circuits that no schedule names, or is a rollback.
+bool steers_planner(const RequestRecord& record) {
+  return std::ranges::none_of(std::array{"schedule apply", "schedule pause", "credential ", "replica "},
+                              [&](const char* start) { return record.what.starts_with(start); });
+}
+
+// A record keeps its checksum for as long as the same request would be a repeat of it.
+bool can_be_repeated(const RequestRecord& record) { return record.what.contains(" #") && !is_cancel(record); }
+
+void end_repeats_of(RequestRecord& record) {
+  if (can_be_repeated(record)) record.what = without_checksum(record.what);
+}
+
+// Whether a rollback goes back to just before the schedule with this number, if that is the last.
+bool undoes_last_schedule(const RequestRecord& record, std::uint64_t number) {
+  return record.what == describe({.body = RollBack{}}) || record.what == describe({.body = RollBack{number}});
 }
 
 // Null if all are passed over. A point that 0.5.0 kept says so only through its record.
@@ -38,22 +48,43 @@ const RollbackPoint* last_schedules_point(const RequestHistory& history) {
   return nullptr;
 }
 
-// Whether the last asks for the same as the one that a rollback would undo, and nothing else has moved
-// circuits since. The planner has, if it has run for long.
-bool ends_with_repeat(const RequestHistory& history, bool pauses_planning) {
+// The point of the first in a run of repeats that the last record continues, or null. A planner that has run
+// for long ends the run.
+const RollbackPoint* point_of_repeated(const RequestHistory& history, bool pauses_planning) {
   constexpr Duration kLatestRepeatBesidePlanner = 10min;
   const std::vector<RequestRecord>& records = history.records;
   const RequestRecord& last = records.back();
-  const RollbackPoint* point = last_schedules_point(history);
-  if (point == nullptr || without_checksum(last.what) == last.what) return false;
-  bool repeats = false;
-  for (auto record = records.rbegin() + 1; record != records.rend(); ++record) {
-    if (record->what != last.what && moved_circuits(*record, *(record - 1))) return false;
-    repeats |= record->what == last.what;
-    if (record->number == point->before)
-      return pauses_planning || last.at < record->at + kLatestRepeatBesidePlanner;
+  const auto repeated = std::find_if(records.rbegin() + 1, records.rend(), can_be_repeated);
+  if (repeated == records.rend() || repeated->what != last.what) return nullptr;
+  for (const RollbackPoint& point : history.points | std::views::reverse) {
+    if (point.passed_over || point.before > repeated->number) continue;
+    const auto first = std::ranges::find(records, point.before, &RequestRecord::number);
+    if (first == records.end()) return pauses_planning ? &point : nullptr;
+    const bool recent = pauses_planning || last.at < first->at + kLatestRepeatBesidePlanner;
+    return recent && last.what.starts_with(first->what) ? &point : nullptr;
   }
-  return repeats && pauses_planning;  // The first has left the history.
+  return nullptr;
+}
+
+// Whether the oldest point is the one to go back to if the last schedule turns out never to begin.
+bool is_oldest_in_reserve(const RequestHistory& history) {
+  const RollbackPoint* last = last_schedules_point(history);
+  for (const RollbackPoint& point : history.points | std::views::reverse) {
+    if (point.passed_over || &point == last) continue;
+    const auto record = std::ranges::find(history.records, point.before, &RequestRecord::number);
+    if (record != history.records.end() && can_be_repeated(*record)) return &point == history.points.data();
+  }
+  return false;
+}
+
+// However many are passed over, the point that a rollback goes back to stays. One in reserve is kept besides.
+void drop_old_points(RequestHistory& history) {
+  std::vector<RollbackPoint>& points = history.points;
+  while (points.size() > RequestHistory::kMostPoints) {
+    const int first = is_oldest_in_reserve(history) ? 1 : 0;
+    if (points.size() - first == RequestHistory::kMostPoints) return;
+    points.erase(points.begin() + first + (last_schedules_point(history) == &points[first] ? 1 : 0));
+  }
 }
 
 }  // namespace
@@ -90,6 +121,24 @@ bool is_among(const std::vector<RequestRecord>& records, const RequestRecord& re
   });
 }
 
+const RequestRecord* record_that_made(const NamedCredential& credential,
+                                      std::span<const RequestRecord> history) {
+  using enum ChangeCredential::Action;
+  const auto described = [&](ChangeCredential::Action action, Credential kind = {}) {
+    return describe({.body = ChangeCredential{action, credential.name, kind}});
+  };
+  const std::string issue = described(kIssue, credential.holder.kind);
+  const std::string any_issue = issue.substr(0, issue.rfind(' ') + 1);
+  const std::string rotation = described(kRotate);
+  const std::string revocation = described(kRevoke);
+  bool ended = false;
+  for (const RequestRecord& record : history | std::views::reverse) {
+    if (!ended && (record.what == issue || record.what == rotation)) return &record;
+    ended = record.what == revocation || (ended && !record.what.starts_with(any_issue));
+  }
+  return nullptr;
+}
+
 void RequestHistory::committed(RequestId request, Epoch epoch) {
   if (!announced || announced->request != request) return;
   announced->number = records.empty() ? 1 : records.back().number + 1;
@@ -101,14 +150,30 @@ void RequestHistory::committed(RequestId request, Epoch epoch) {
 void RequestHistory::keep_wiring_before(RequestId request, const Wiring& wiring, bool last_has_begun,
                                         bool pauses_planning) {
   if (records.empty() || records.back().request != request) return;
-  // A rollback undoes the schedule that waits, and so must its repeat.
-  if (!last_has_begun && !points.empty() && !is_rollback(records.back())) points.back().passed_over = true;
-  const bool passed_over =
-      is_rollback(records.back()) || is_cancel(records.back()) || ends_with_repeat(*this, pauses_planning);
-  points.push_back({records.back().number, KeptPorts(port_table(wiring)), passed_over});
-  // However many are passed over, the point that a rollback goes back to stays.
-  if (points.size() > kMostPoints)
-    points.erase(points.begin() + (last_schedules_point(*this) == points.data() ? 1 : 0));
+  const RequestRecord& last = records.back();
+  if (!last_has_begun && !points.empty()) {
+    RollbackPoint& waiting = points.back();
+    // A rollback undoes the schedule that waits, and so must its repeat.
+    waiting.passed_over |= !undoes_last_schedule(last, waiting.before);
+    const auto record = std::ranges::find(records, waiting.before, &RequestRecord::number);
+    if (record != records.end()) end_repeats_of(*record);
+  }
+  points.push_back({last.number, KeptPorts(port_table(wiring)), is_rollback(last) || is_cancel(last)});
+  if (const RollbackPoint* first = point_of_repeated(*this, pauses_planning)) {
+    for (RollbackPoint& point : points) point.passed_over |= point.before > first->before;
+  }
+  // It is not known to differ from the one before it, nor to be the same.
+  if (!points.back().passed_over && !can_be_repeated(last)) std::ranges::for_each(records, end_repeats_of);
+  drop_old_points(*this);
+}
+
+void RequestHistory::circuits_moved(bool by_schedule, RequestId waiting) {
+  const auto cause =
+      std::find_if(records.rbegin(), records.rend(), by_schedule ? is_rollback : steers_planner);
+  if (cause == records.rend()) return;
+  for (RequestRecord& record : std::ranges::subrange(cause + 1, records.rend())) {
+    if (record.request != waiting) end_repeats_of(record);
+  }
 }
 
 bool RequestHistory::is_last_rollback(RequestId request) const {

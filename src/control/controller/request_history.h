@@ -37,6 +37,11 @@ struct RollbackPoint {
 // By id and time: a caller may use one id in two logs, but not at the same nanosecond.
 bool is_among(const std::vector<RequestRecord>& records, const RequestRecord& record);
 
+// The issue or rotation that gave a listed credential its token, or null. It passes over the tokens of that
+// name that were revoked, as a restore may have brought back an earlier one since.
+const RequestRecord* record_that_made(const NamedCredential& credential,
+                                      std::span<const RequestRecord> history);
+
 struct RequestHistory {
   static constexpr std::size_t kMostRecords = 512;
   static constexpr std::size_t kMostPoints = 8;
@@ -50,6 +55,9 @@ struct RequestHistory {
   void committed(RequestId request, Epoch epoch);
   // Does nothing unless this is the last request recorded.
   void keep_wiring_before(RequestId request, const Wiring& wiring, bool last_has_begun, bool pauses_planning);
+  // Puts a move down to the last request that can have caused it. No schedule from before that request can be
+  // repeated any more, except one that is `waiting` for its first step.
+  void circuits_moved(bool by_schedule, RequestId waiting);
   // Whether it is the last request recorded, and a rollback.
   [[nodiscard]] bool is_last_rollback(RequestId request) const;
   void renew_last_point(const Wiring& wiring);

@@ -12,7 +12,7 @@ std::string requester_name(const Keyring& keyring, const OperatorRequest& reques
 Result<> check_requester(const Keyring& keyring, const OperatorRequest& request);
 
 // For the record of a schedule or a restore: describe(), and a checksum by which a repeat under another id is
-// known. People are not shown that.
+// known. People are not shown that, and the history drops it once the same request would be no repeat.
 std::string describe_for_record(const OperatorRequest& request);
 std::string without_checksum(const std::string& description);
 

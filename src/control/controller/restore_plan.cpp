@@ -38,7 +38,8 @@ Result<> check_nothing_later(const CommittedState& state, const Backup& present,
   // 0.5.0 did not say whether a schedule was running. While planning is paused, nothing else moves circuits.
   const bool ran_since = backup.origin ? backup.running == facts.last_schedule
                                        : facts.paused && !same_wiring(present, backup, state.fabric());
-  if (facts.last_schedule != RequestId() && (facts.schedule || ran_since)) later.insert(facts.last_schedule);
+  if (facts.last_schedule != RequestId() && (present.running != RequestId() || ran_since))
+    later.insert(facts.last_schedule);
   if (later.empty()) return {};
   std::string last;
   for (const RequestRecord& record : present.history) {
@@ -172,20 +173,16 @@ bool may_share_a_past(const Backup& present, const Backup& backup) {
          std::ranges::any_of(present.older_requests.batches | std::views::join, in_backup);
 }
 
-// Whether the backup may have revoked the token that a request of `present` made, and forgotten that.
-bool may_have_forgotten(const Backup& backup, const Backup& present, const RequestFilter& made_it) {
+// Whether the backup may have revoked a token of `present`, and forgotten that. `made` may be null.
+bool may_have_forgotten(const Backup& backup, const Backup& present, const RequestRecord* made) {
   if (backup.keyring.forgotten == Time()) return false;
-  for (const RequestRecord& record : present.history | std::views::reverse) {
-    if (made_it(record.what))
-      return record.at <= backup.keyring.forgotten || backup.find_request(record.request) != nullptr;
-  }
-  return may_share_a_past(present, backup);
+  if (made == nullptr) return may_share_a_past(present, backup);
+  return made->at <= backup.keyring.forgotten || backup.find_request(made->request) != nullptr;
 }
 
 // Its list of revocations lacks those of 0.5.0, and the oldest of many. But a token that it has seen issued,
 // and lacks, was revoked.
 void take_credentials(const Backup& present, const Backup& backup, RestorePlan& plan) {
-  using enum ChangeCredential::Action;
   RestoreEntry& entry = plan.entry;
   std::vector<std::string> doubted;
   entry.keyring = backup.keyring;
@@ -193,12 +190,9 @@ void take_credentials(const Backup& present, const Backup& backup, RestorePlan& 
       has_seen(backup, present, [](const std::string& what) { return what.starts_with("credential "); });
   for (const NamedCredential& own : present.keyring.credentials) {
     if (backup.keyring.find(own.holder) != nullptr || backup.keyring.has_revoked(own.holder)) continue;
-    const auto made_it = [&](const std::string& what) {
-      return what == describe({.body = ChangeCredential{kIssue, own.name, own.holder.kind}}) ||
-             what == describe({.body = ChangeCredential{kRotate, own.name}});
-    };
-    if (!has_seen(backup, present, made_it)) {
-      if (own.holder.key == PublicKey() || !may_have_forgotten(backup, present, made_it)) continue;
+    const RequestRecord* made = record_that_made(own, present.history);
+    if (!(made != nullptr ? backup.lists(*made) : shares_a_request(backup, present))) {
+      if (own.holder.key == PublicKey() || !may_have_forgotten(backup, present, made)) continue;
       doubted.push_back(own.name);
     }
     entry.keyring.revoked.push_back({own.holder});

@@ -1,0 +1,97 @@
+// Which schedule a rollback without a number undoes.
+#include "sim/operating.h"
+
+namespace heliostat::operating {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class BareRollback : public Operating {
+ protected:
+  void SetUp() override {
+    must(connect(kGood));
+    must(connect(kBad));
+  }
+  void must(decltype(OperatorRequest::body) body) { ASSERT_EQ(outcome_of(std::move(body)), Outcome::kDone); }
+  void apply_for_later() {
+    ApplySchedule later = connect(circuit(3, 6, 7));
+    later.schedule.steps[0].at = 1h;
+    begin(later);
+    wait(100ms);
+  }
+  void expect_after_rollbacks(Circuit only) {
+    for (int repeat = 0; repeat < 2; ++repeat) {
+      must(RollBack{});
+      EXPECT_THAT(lit(2), ElementsAre(only));
+    }
+  }
+
+  const Circuit kGood = circuit(2, 0, 1);
+  const Circuit kBad = circuit(2, 0, 5);
+};
+
+TEST_F(BareRollback, DoesNotUndoANumberedOneThatReplacedAWaitingSchedule) {
+  apply_for_later();
+  must(RollBack{2});
+  expect_after_rollbacks(kGood);
+}
+
+TEST_F(BareRollback, GoesNoFurtherThanOneThatNamedTheWaitingSchedule) {
+  apply_for_later();
+  must(RollBack{3});
+  expect_after_rollbacks(kBad);
+}
+
+TEST_F(BareRollback, SeesARepeatBeyondSchedulesThatNeverBegan) {
+  apply_for_later();
+  must(ApplySchedule{});
+  must(connect(kBad));
+  apply_for_later();
+  must(connect(kBad));
+  apply_for_later();
+  expect_after_rollbacks(kBad);
+  must(connect(kBad));
+  expect_after_rollbacks(kGood);
+}
+
+TEST_F(BareRollback, SeesARepeatBeyondTheRestartOfASwitch) {
+  must(SetDrained{{.spine = SpineId(3)}, true});
+  simulator_.restart(spine(3));
+  wait(2s);
+  must(SetDrained{{.spine = SpineId(3)}, false});
+  must(connect(kBad));
+  expect_after_rollbacks(kGood);
+}
+
+TEST_F(BareRollback, SeesARepeatThoughAStepOfTheFirstFollowedAnotherRequest) {
+  must(SetPins{.pin = {circuit(3, 2, 3)}});
+  ApplySchedule slow = connect(circuit(2, 0, 6));
+  slow.schedule.steps.push_back({.at = 1s, .stage = {{{SpineId(2), TorId(0), TorId(7)}}}});
+  const OperatorCall& first = begin(slow);
+  wait(200ms);
+  must(SetPins{.unpin = {circuit(3, 2, 3)}});
+  ASSERT_EQ(end(first).outcome, Outcome::kDone);
+  must(slow);
+  expect_after_rollbacks(kBad);
+}
+
+TEST_F(BareRollback, SeesNoRepeatAfterAPinMovedCircuits) {
+  must(SetPins{.pin = {circuit(2, 0, 3)}});
+  must(SetPins{.unpin = {circuit(2, 0, 3)}});
+  apply_for_later();
+  for (const NodeId id : replicas_) simulator_.restart(id);
+  wait(2s);
+  for (int repeat = 0; repeat < 2; ++repeat) must(connect(kBad));
+  expect_after_rollbacks(circuit(2, 0, 3));
+}
+
+TEST_F(BareRollback, SeesNoRepeatAfterARollbackMovedCircuits) {
+  must(RollBack{1});
+  must(connect(kBad));
+  must(RollBack{});
+  EXPECT_THAT(lit(2), IsEmpty());
+}
+
+}  // namespace
+}  // namespace heliostat::operating
