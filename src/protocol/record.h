@@ -104,6 +104,13 @@ struct FeedRecord {
   bool several_feeders = false;  // Other replays had the same start, and the figures are of all together.
 };
 
+// What is wrong with a ToR's own end of its link to a spine.
+struct UplinkFault {
+  SpineId spine;
+  TorId tor;
+  std::string clause;
+};
+
 struct HostRecord {
   std::optional<FeedRecord> feed;  // The one asked for, once its feeder has named its start.
   std::vector<SpineId> unusable_spines;
@@ -112,8 +119,9 @@ struct HostRecord {
   // Sum over delivered bytes of their modelled queueing delay, in MiB times microseconds.
   std::uint64_t queueing_mib_us = 0;
   RetargetHistogram retargets;
-  std::vector<TorTotals> tors;  // If details were asked for.
-  std::vector<CircuitUp> lit;   // Likewise: every circuit that is installed now.
+  std::vector<TorTotals> tors;             // If details were asked for.
+  std::vector<CircuitUp> lit;              // Likewise: every circuit that is installed now.
+  std::vector<UplinkFault> uplink_faults;  // As Record::faults, unless the port or spine is drained.
 };
 
 // Ages of demand rows, sampled by the leader once a period for every ToR.
@@ -169,6 +177,8 @@ struct Record {
   Token term;
   Epoch applied;  // By a demand-aware switch.
   Ledger ledger;
+  // The drops that operators are shown. Unlike the ledger's, they include what was written off with a peer.
+  EnumArray<DropCause, ByteCounter> shown_drops;
   RecentBytes recent;
   // What is wrong with the node's device now, a clause each. Any of them makes the cluster unhealthy.
   std::vector<std::string> faults;

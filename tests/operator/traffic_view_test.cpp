@@ -43,6 +43,16 @@ TEST_F(TrafficViewTest, RatesComeFromTheGrowthBetweenTwoSurveys) {
   EXPECT_DOUBLE_EQ(look_after(2s)["gbps"]["accepted"].get<double>(), 80);
 }
 
+TEST_F(TrafficViewTest, DropsIncludeWhatWasWrittenOffAndNotWhatAPeerHasShown) {
+  look_after(1s);
+  host_.ledger.dropped[DropCause::kLinkLost] += mib(1);
+  host_.shown_drops[DropCause::kSwitchDown] += gbps(8) * 1s;
+  const auto view = look_after(1s);
+  EXPECT_EQ(view["bytes"]["dropped"]["switch_down"], 1e9);
+  EXPECT_EQ(view["gbps"]["dropped"]["switch_down"], 8);
+  EXPECT_EQ(view["bytes"]["dropped"]["link_lost"], 0);
+}
+
 TEST_F(TrafficViewTest, ARestartedHostAddsNothingUntilItsSecondSurvey) {
   host_.ledger.accepted += mib(1);
   retarget(5, 12ms);

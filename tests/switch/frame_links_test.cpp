@@ -151,6 +151,7 @@ class HostsEnd : public testing::Test {
     Record record;
     links_.describe(record);
     EXPECT_EQ(record.ledger.dropped[cause], ByteCounter());
+    EXPECT_EQ(record.shown_drops[cause], record.recent.dropped[cause]);
     return record.recent.dropped[cause].value;
   }
 

@@ -50,17 +50,17 @@ Json TrafficView::take(Time now, const Survey& survey) {
   for (const NodeId node : switches_and_hosts(site_)) {
     const auto* record = survey.answer<Record>(node);
     if (record == nullptr) continue;
-    last_[node] = {.incarnation = record->incarnation,
-                   .as_of = record->as_of,
-                   .ledger = record->ledger,
-                   .host = record->host};
-    bytes.add(record->ledger, {}, 1);
+    Ledger ledger = record->ledger;
+    ledger.dropped = record->shown_drops;
+    last_[node] = {
+        .incarnation = record->incarnation, .as_of = record->as_of, .ledger = ledger, .host = record->host};
+    bytes.add(ledger, {}, 1);
     held += record->held;
     const auto found = before.find(node);
     if (!continues || found == before.end()) continue;
     const Record& old = found->second;
     if (old.incarnation != record->incarnation || old.as_of >= record->as_of) continue;
-    gbps.add(record->ledger, old.ledger, 8 / static_cast<double>((record->as_of - old.as_of).count()));
+    gbps.add(ledger, old.ledger, 8 / static_cast<double>((record->as_of - old.as_of).count()));
     if (record->host && old.host)
       add_growth(record->host->retargets, old.host->retargets, interval.retargets);
   }

@@ -182,6 +182,7 @@ Ledger FrameLinks::shown() const {
 
 void FrameLinks::describe(Record& record) const {
   record.ledger = ledger_;
+  record.shown_drops = shown().dropped;
   record.recent = recent_.growth(shown());
   for (const Link& link : links_)
     record.peers.insert(record.peers.end(), link.accounts.begin(), link.accounts.end());
