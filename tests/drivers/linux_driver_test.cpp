@@ -66,6 +66,12 @@ class LinuxDriverTest : public testing::Test, public ArrivalListener {
     ASSERT_TRUE(start) << start.error().message;
     driver_ = (*start)(*this);
   }
+  [[nodiscard]] std::vector<std::string> faults() const {
+    std::vector<std::string> all = driver_->faults();
+    for (const UplinkFault& fault : driver_->uplink_faults()) all.push_back(fault.clause);
+    return all;
+  }
+
   void light(const Circuit& circuit, Duration lease = 1h, Intake receiver = {}) {
     driver_->expect_receiver(circuit, receiver);
     driver_->extend_lease(circuit.spine, now_ + lease, 1s);
@@ -233,7 +239,7 @@ TEST_F(LinuxDriverTest, SavedRulesDivertNothingAndTheAgentReplacesThem) {
     EXPECT_EQ(link_to("10.2.0.1"), "first");
     driver_->circuit_down(now_, moved);
   }
-  EXPECT_THAT(driver_->faults(), testing::IsEmpty());
+  EXPECT_THAT(faults(), testing::IsEmpty());
 }
 
 TEST_F(LinuxDriverTest, RestoresItsRulesWhateverIsDoneToThem) {
@@ -266,13 +272,13 @@ TEST_F(LinuxDriverTest, GoesAroundACircuitInterfaceThatIsDownAndNamesIt) {
   shell("ip link delete second");
   pass(1ms);
   EXPECT_EQ(link_to("10.1.0.1"), "static");
-  EXPECT_THAT(driver_->faults(), testing::ElementsAre("circuit interface first of ToR 0 is down",
-                                                      "circuit interface second of ToR 0 is missing"));
+  EXPECT_THAT(faults(), testing::ElementsAre("circuit interface first of ToR 0 is down",
+                                             "circuit interface second of ToR 0 is missing"));
   shell("ip link set first up");
   add_link("second");
   pass(1ms);
   EXPECT_THAT(links_to("10.1.0.1"), testing::ElementsAre("first", "second"));
-  EXPECT_THAT(driver_->faults(), testing::IsEmpty());
+  EXPECT_THAT(faults(), testing::IsEmpty());
 }
 
 TEST_F(LinuxDriverTest, CountsADestinationAgainAfterItsCounterHasGone) {
@@ -344,12 +350,12 @@ TEST_F(LinuxDriverTest, ReportsNoStopAndTakesNothingUntilItCanRestoreItsRules) {
   driver_->circuit_down(now_, kFirst);
   pass(50ms);
   setenv("PATH", path.c_str(), 1);  // NOLINT(concurrency-mt-unsafe)
-  EXPECT_THAT(driver_->faults(), testing::ElementsAre(testing::HasSubstr("nft, of the nftables package")));
+  EXPECT_THAT(faults(), testing::ElementsAre(testing::HasSubstr("nft, of the nftables package")));
   EXPECT_TRUE(driver_->draining(kFirst.spine, TorId(0)));
   EXPECT_FALSE(driver_->intake(kSecond.spine).any());
 
   pass(1s);
-  EXPECT_THAT(driver_->faults(), testing::IsEmpty());
+  EXPECT_THAT(faults(), testing::IsEmpty());
   EXPECT_FALSE(driver_->draining(kFirst.spine, TorId(0)));
   EXPECT_TRUE(driver_->intake(kSecond.spine).any());
   EXPECT_EQ(link_to("10.1.0.1"), "static");
@@ -365,14 +371,14 @@ TEST_F(LinuxDriverTest, OutlastsFlushesAtAnyMoment) {
   });
   while (flushing) pass(1ms);
   pass(1s);
-  EXPECT_THAT(driver_->faults(), testing::IsEmpty());
+  EXPECT_THAT(faults(), testing::IsEmpty());
   EXPECT_EQ(link_to("10.1.0.1"), "first");
 }
 
 TEST_F(LinuxDriverTest, StartsWithoutAMissingInterfaceAndNamesIt) {
   tors_[TorId(0)].circuit_interfaces[1] = "third";
   restart();
-  EXPECT_THAT(driver_->faults(), testing::ElementsAre("circuit interface third of ToR 0 is missing"));
+  EXPECT_THAT(faults(), testing::ElementsAre("circuit interface third of ToR 0 is missing"));
   light(kFirst);
   EXPECT_EQ(link_to("10.1.0.1"), "first");
 }
@@ -386,7 +392,7 @@ TEST_F(LinuxDriverTest, KnowsAnInterfaceByAnyOfItsNames) {
   EXPECT_EQ(link_to("10.1.0.1"), "first");
   shell("ip link property del dev static altname enp1s0");
   pass(100ms);
-  EXPECT_THAT(driver_->faults(), testing::ElementsAre("static interface enp1s0 of ToR 0 is missing"));
+  EXPECT_THAT(faults(), testing::ElementsAre("static interface enp1s0 of ToR 0 is missing"));
 }
 
 TEST_F(LinuxDriverTest, RefusesAMachineThatHasNoneOfItsInterfaces) {

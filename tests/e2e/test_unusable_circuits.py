@@ -151,6 +151,28 @@ def test_a_step_keeps_the_working_circuit_if_the_new_one_would_bring_no_ipv4(rac
     wait_until(lambda: racks.spines_of(1, 0) == {2})
 
 
+def test_an_interface_that_is_down_or_missing_is_no_fault_while_its_port_or_spine_is_drained(racks):
+    def wait_for_faults(*clauses):
+        def shown():
+            status = json.loads(racks.heliostat("status", "--json", check=False))
+            return status["leader"] is not None and not status["missing"] and status["faults"]
+
+        wait_until(lambda: shown() == [f"tor:0: circuit interface {clause}" for clause in clauses])
+
+    down, missing = "ocs2 of ToR 0 is down", "ocs3 of ToR 0 is missing"
+    racks.heliostat("drain", "--spine", 2, "--tor", 1)
+    racks.heliostat("drain", "--spine", 2, "--tor", 0)
+    racks.heliostat("drain", "--spine", 3)
+    racks.run("ip", "link", "set", "ocs2", "down")
+    racks.run("ip", "link", "delete", "ocs3")
+    racks.heliostat("undrain", "--spine", 2, "--tor", 0)
+    wait_for_faults(down)
+    racks.heliostat("undrain", "--spine", 3)
+    wait_for_faults(down, missing)
+    racks.heliostat("drain", "--spine", 2, "--tor", 0)
+    wait_for_faults(missing)
+
+
 @pytest.fixture
 def link_broken(rig, tmp_path):
     """Restarts the host of ToR 5 with an address for switch 7 at which nothing listens."""

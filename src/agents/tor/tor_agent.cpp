@@ -121,6 +121,7 @@ Record TorAgent::record(Time now, NodeId observer, const RecordRequest& request)
   const auto drained = [&](SpineId spine) { return orders_.orders().drains.has({.spine = spine}); };
   record.ready = std::ranges::all_of(record.host->unusable_spines, drained) && reporter_.connected();
   record.faults = driver_->faults();
+  record.host->uplink_faults = driver_->uplink_faults();
   if (orders_.long_unkept(now)) record.faults.emplace_back("cannot write the drains to its data folder");
   if (!orders_.known())
     record.faults.emplace_back(

@@ -79,8 +79,9 @@ class TorDriver {
   [[nodiscard]] virtual Intake intake(SpineId /*spine*/) const { return {}; }
   // Why that is less than the other paths bring, a clause each.
   [[nodiscard]] virtual std::vector<std::string> limits() const { return {}; }
-  // What is wrong with the ToR's links now, a clause each.
+  // What is wrong with the ToR now, a clause each, apart from its links to single spines.
   [[nodiscard]] virtual std::vector<std::string> faults() const { return {}; }
+  [[nodiscard]] virtual std::vector<UplinkFault> uplink_faults() const { return {}; }
 };
 
 }  // namespace heliostat

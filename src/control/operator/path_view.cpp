@@ -70,6 +70,15 @@ CutOff find_cut_off(const Site& site, const Survey& survey, const std::set<NodeI
   return cut;
 }
 
+std::vector<std::string> undrained_faults(const Record& record, const DrainSet& parts) {
+  std::vector<std::string> faults = record.faults;
+  if (!record.host) return faults;
+  for (const auto& [spine, tor, clause] : record.host->uplink_faults) {
+    if (!parts.covering({spine, tor, tor})) faults.push_back(clause);
+  }
+  return faults;
+}
+
 }  // namespace
 
 std::vector<NodeId> switches_and_hosts(const Site& site) {
@@ -85,7 +94,8 @@ std::string described(const Layout& layout, NodeId node) {
   return fmt::format("{} (ToRs {}-{})", node.name(), layout.first_tor(host), layout.end_tor(host).value - 1);
 }
 
-Json paths_json(const Site& site, const Survey& survey, const std::set<NodeId>& drained) {
+Json paths_json(const Site& site, const Survey& survey, const std::set<NodeId>& drained,
+                const DrainSet& parts) {
   CutOff cut = find_cut_off(site, survey, drained);
   std::vector<NodeId> down = std::move(cut.alone);
   std::vector<const Record*> records;
@@ -101,7 +111,7 @@ Json paths_json(const Site& site, const Survey& survey, const std::set<NodeId>& 
     records.push_back(record);
     dark_link_packets += record->ledger.dark_link_packets;
     if (drained.contains(node)) continue;
-    for (const std::string& fault : record->faults)
+    for (const std::string& fault : undrained_faults(*record, parts))
       faults.push_back(fmt::format("{}: {}", node.name(), fault));
     for (const std::string& limit : record->limits)
       limits.push_back(fmt::format("{}: {}", node.name(), limit));

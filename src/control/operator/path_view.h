@@ -4,13 +4,14 @@
 #include <set>
 
 #include "control/operator/survey.h"
+#include "fabric/drain.h"
 
 namespace heliostat {
 
 // The fields of a status that only the switches and ToR hosts can tell: `dark_link_packets`, `drops`,
-// `faults`, `cut_off` and `unreachable_pairs`. Nothing is held against the `drained` nodes.
+// `faults`, `cut_off` and `unreachable_pairs`. Nothing is held against the `drained` nodes and parts.
 nlohmann::ordered_json paths_json(const Site& site, const Survey& survey,
-                                  const std::set<NodeId>& drained = {});
+                                  const std::set<NodeId>& drained = {}, const DrainSet& parts = {});
 
 // The switches, and then the ToR hosts.
 std::vector<NodeId> switches_and_hosts(const Site& site);

@@ -234,7 +234,9 @@ Json status_json(const Site& site, std::span<const NodeId> nodes, const Survey& 
                {"other_version", other_version_json(survey.other_version())},
                {"stale", hosts_json(site.layout, best.stale_hosts, drained)},
                {"slow", hosts_json(site.layout, best.slow_hosts, drained)}};
-  view.update(paths_json(site, survey, drained));
+  DrainSet parts;
+  for (const DrainView& drain : best.drains) parts.set(drain.part, true);
+  view.update(paths_json(site, survey, drained, parts));
   judge_health(view);
   return view;
 }

@@ -78,6 +78,14 @@ class LinuxDriver final : public TorDriver {
   }
 
   [[nodiscard]] std::vector<std::string> faults() const override { return steering_.faults(); }
+  [[nodiscard]] std::vector<UplinkFault> uplink_faults() const override {
+    std::vector<UplinkFault> found;
+    for (const SpineId spine : fabric_.spines(SpineKind::kDemandAware)) {
+      if (auto clause = steering_.fault(uplink_of(spine)))
+        found.push_back({spine, self_, *std::move(clause)});
+    }
+    return found;
+  }
   [[nodiscard]] Intake intake(SpineId spine) const override { return steering_.intake(uplink_of(spine)); }
   [[nodiscard]] std::vector<std::string> limits() const override { return steering_.links().limits(); }
 

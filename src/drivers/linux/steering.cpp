@@ -185,8 +185,7 @@ void Steering::read_counters(const std::function<void(TorId, Bytes)>& each) {
 }
 
 std::vector<std::string> Steering::faults() const {
-  std::vector<std::string> found =
-      links_.faults([&](std::uint32_t uplink) { return uplinks_[uplink].dst != kNoTor; });
+  std::vector<std::string> found = links_.missing_statics();
   if (failure_) found.push_back(fmt::format("ToR {} cannot load its rules: {}", self_, failure_->message));
   return found;
 }

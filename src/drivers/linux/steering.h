@@ -46,6 +46,9 @@ class Steering {
   }
   [[nodiscard]] const TorLinks& links() const { return links_; }
   [[nodiscard]] std::vector<std::string> faults() const;
+  [[nodiscard]] std::optional<std::string> fault(std::uint32_t uplink) const {
+    return links_.fault(uplink, uplinks_[uplink].dst != kNoTor);
+  }
   std::vector<std::string> take_notes() { return std::exchange(notes_, {}); }
 
  private:

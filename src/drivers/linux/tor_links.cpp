@@ -51,16 +51,12 @@ Intake TorLinks::sendable(std::uint32_t index, Intake receiver) const {
   return receiver;
 }
 
-std::vector<std::string> TorLinks::faults(const std::function<bool(std::uint32_t)>& has_circuit) const {
-  std::vector<std::string> found = missing_statics_;
-  for (std::uint32_t index = 0; index < uplinks_.size(); ++index) {
-    const LinkState& state = uplink(index);
-    if (state.carrier || (state.up && !has_circuit(index))) continue;
-    std::string_view fault = state.up ? "has no carrier" : "is down";
-    if (state.index == 0) fault = "is missing";
-    found.push_back(fmt::format("{} {}", uplinks_[index].title, fault));
-  }
-  return found;
+std::optional<std::string> TorLinks::fault(std::uint32_t index, bool has_circuit) const {
+  const LinkState& state = uplink(index);
+  if (state.carrier || (state.up && !has_circuit)) return std::nullopt;
+  std::string_view fault = state.up ? "has no carrier" : "is down";
+  if (state.index == 0) fault = "is missing";
+  return fmt::format("{} {}", uplinks_[index].title, fault);
 }
 
 }  // namespace heliostat

@@ -31,7 +31,8 @@ class TorLinks {
   [[nodiscard]] Intake sendable(std::uint32_t index, Intake receiver) const;
   // These are clauses for `status`. A port with no circuit may well have no carrier.
   [[nodiscard]] const std::vector<std::string>& limits() const { return limits_; }
-  [[nodiscard]] std::vector<std::string> faults(const std::function<bool(std::uint32_t)>& has_circuit) const;
+  [[nodiscard]] const std::vector<std::string>& missing_statics() const { return missing_statics_; }
+  [[nodiscard]] std::optional<std::string> fault(std::uint32_t index, bool has_circuit) const;
 
  private:
   struct Link {
