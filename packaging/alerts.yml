@@ -73,8 +73,10 @@ groups:
 
       - alert: HeliostatFrequentElections
         expr: >-
-          max by (job) (heliostat_controller_term)
-          - min_over_time((max by (job) (heliostat_controller_term) > 0)[10m:5s]) > 5
+          max by (job) (heliostat_controller_term{role!="spare"}
+            or (heliostat_controller_term and heliostat_controller_leading == 1))
+          - min_over_time((max by (job) (heliostat_controller_term{role!="spare"}
+            or (heliostat_controller_term and heliostat_controller_leading == 1)) > 0)[10m:5s]) > 5
         labels: {severity: warning}
         annotations:
           summary: The leader keeps changing. The election timeout may be too short for these machines
@@ -93,8 +95,9 @@ groups:
         annotations:
           summary: "Ports of {{ $labels.instance }} keep waiting for ToRs to release them"
 
+      # An agent does not try its device until a leader has given it an epoch.
       - alert: HeliostatDeviceLost
-        expr: heliostat_switch_device_reachable == 0
+        expr: heliostat_switch_device_reachable == 0 unless heliostat_switch_epoch == 0
         for: 30s
         labels: {severity: warning}
         annotations:

@@ -89,3 +89,32 @@ tests:
         eval_time: 2m
         exp_samples:
           - {labels: '{alertname="HeliostatFrequentElections", job="burst"}', value: 1}
+
+  - name: The term of a spare neither hides elections nor passes for some, and counts if the spare leads
+    interval: 15s
+    input_series:
+      - {series: 'heliostat_controller_term{job="hidden", instance="controller:0"}', values: 2x4 10x4}
+      - {series: 'heliostat_controller_term{job="hidden", role="spare", instance="controller:4"}', values: 40x8}
+      - {series: 'heliostat_controller_term{job="calm", instance="controller:0"}', values: 2x8}
+      - {series: 'heliostat_controller_term{job="calm", role="spare", instance="controller:4"}', values: _x4 40x4}
+      - {series: 'heliostat_controller_term{job="led", role="spare", instance="controller:4"}', values: 2x4 10x4}
+      - {series: 'heliostat_controller_leading{job="led", role="spare", instance="controller:4"}', values: 1x8}
+    promql_expr_test:
+      - expr: count by (job) (ALERTS{alertstate="firing", alertname="HeliostatFrequentElections"})
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{job="hidden"}', value: 1}
+          - {labels: '{job="led"}', value: 1}
+
+  - name: A switch that has had no leader since it started has not lost its device
+    interval: 15s
+    input_series:
+      - {series: 'heliostat_switch_device_reachable{job="h", instance="switch:48"}', values: 0x8}
+      - {series: 'heliostat_switch_epoch{job="h", instance="switch:48"}', values: 0x8}
+      - {series: 'heliostat_switch_device_reachable{job="h", instance="switch:49"}', values: 0x8}
+      - {series: 'heliostat_switch_epoch{job="h", instance="switch:49"}', values: 7x8}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertstate="firing", alertname="HeliostatDeviceLost"})
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{instance="switch:49"}', value: 1}

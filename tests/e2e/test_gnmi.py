@@ -284,3 +284,17 @@ def test_without_emulation_only_demand_aware_spines_have_processes(heliostat, bi
         assert "cannot carry a trace" in heliostat("replay", "t.csv", status=2).stderr
     finally:
         heliostat("down")
+
+
+def test_an_agent_that_lacks_only_a_leader_does_not_meet_the_rule_for_a_lost_device(rig, device):
+    def figures():
+        return [rig.metric(AGENT, name) for name in ("switch_device_reachable", "switch_epoch")]
+
+    device.start()
+    write_devices(rig.folder, device)
+    restart_agent(rig)
+    wait_until(lambda: figures()[0] == 1)
+    assert figures()[1] > 0
+    rig.kill("controller:0", "controller:1", "controller:2")
+    restart_agent(rig)
+    wait_until(lambda: figures() == [0, 0])
