@@ -36,3 +36,9 @@ def test_a_budget_that_cannot_work_is_refused_and_both_remedies_work(init, tmp_p
     init("more", fabric.format(100), "--packet-budget", budget)
     init("older", fabric.format(stale_after), "--packet-budget", 4000)
     assert "stale_after_ms" not in init("c", "tors = 1024\n", "--packet-budget", 100, status=2).stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 408")
+def test_a_budget_is_refused_if_hosts_would_seem_stale_at_the_pace_that_keeps_it(init):
+    """Each collector has 32 hosts. At two packets a write, they could write only every 32 ms, and rows last 100."""
+    init("c", "tors = 64\n", "--no-emulation", "--tor-hosts", 64, "--collectors", 2, "--packet-budget", 2000, status=2)
