@@ -73,6 +73,27 @@ TEST_P(TransportTest, GivesEachClientConnectionItsOwnId) {
   EXPECT_EQ(collector.counters().connections, 1);
 }
 
+TEST_P(TransportTest, AClientThatWritesAfterAHangUpStillHearsTheLastAnswer) {
+  Endpoint& collector = start(kCollector);
+  Endpoint& client = start(kClient);
+  client.transport->send(kCollector, RecordRequest{});
+  ASSERT_TRUE(eventually([&] { return !collector.heard.empty(); }));
+  client.paused = true;
+  const std::uint64_t writes = collector.counters().writes;
+  collector.transport->send(collector.heard[0].peer, Record{.first_event = 7});
+  ASSERT_TRUE(eventually([&] { return collector.counters().writes > writes; }));
+  kill(collector);
+
+  ASSERT_TRUE(eventually([&] {
+    client.transport->send(kCollector, RecordRequest{});
+    client.transport->flush(clock_now());
+    client.transport->serve_bulk(BulkShare::kAll);
+    return !client.lost.empty();
+  }));
+  ASSERT_EQ(client.heard.size(), 1);
+  EXPECT_EQ(std::get<Record>(client.heard[0].message).first_event, 7);
+}
+
 TEST_P(TransportTest, HintsAtADeathAndReachesTheNextBoot) {
   Endpoint& host = start(kHost);
   Endpoint& spine = start(kSwitch);

@@ -177,7 +177,13 @@ Time Mesh::settle(Peer& peer, Time now) {
   if (peer.established) {
     const Time due = write(peer, now);
     if (!peer.write_error) return due;
-    lose(peer, std::move(peer.write_error->message));
+    std::string why = peer.write_error->message;
+    // A replica hangs up right after it answers a client that has revoked itself, and that cannot ask again.
+    if (self_.role == Role::kClient) {
+      std::ignore = peer.connection->exchange();
+      std::ignore = take_frames(peer);
+    }
+    lose(peer, std::move(why));
     return now;
   }
   if (peer.client) {
@@ -312,6 +318,11 @@ Result<> Mesh::serve(Peer& peer) {
     peer.turned_away = 0;
     listener_.on_connected(peer.id);
   }
+  return take_frames(peer);
+}
+
+Result<> Mesh::take_frames(Peer& peer) {
+  Connection& connection = *peer.connection;
   while (const std::optional<Frame> frame = HELIO_TRY(connection.next_frame())) {
     if (frame->header.kind == FrameKind::kStamp) {
       take_stamp(peer, frame->payload);

@@ -114,6 +114,7 @@ class Mesh {
   Result<> admit(std::unique_ptr<Connection>& connection);
   Result<> make_room_for(const ClientProof& client);
   Result<> serve(Peer& peer);
+  Result<> take_frames(Peer& peer);
   bool redial_if_overslept(Peer& peer);
   bool try_next_identity(Peer& peer, std::string& why);
   void take_stamp(Peer& peer, std::string_view bytes);
