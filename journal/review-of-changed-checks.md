@@ -186,3 +186,27 @@ Each file has its finder, symptom, cause, fix, cost and test, and each test that
 | 352 | Only the manual changed, so it is open. No fix was built |
 | 345 | Open, and no fix was built. Its mark names no exception, so a rehearsal that fails would pass too |
 | 387, 388 | Open, with expected failures, and no fix was tried. The fix of 368 caused 387 |
+
+## Changes after `ec9e669`
+
+Another model that wrote none of the changes read them, and the last edits of `f9b0dd9`. It ran `test_history_faults.py` and the tests whose waits it
+mended, but no C++ test, Spin model or live history.
+
+| Check | Verdict | Why |
+|---|---|---|
+| `acknowledged_finish` | Looser in one case, stricter in another | The old one was wrong: a call can commit before a forced resume and return after it. A request in doubt is now judged from its next acknowledgement, where it was skipped |
+| `effect` | Looser, with reason | Only for a request that the resume may have lost, and that was repeated after it |
+| `rollouts_inherited`, a schedule that ended | As strict | The old one took a replaced schedule to be under way for ever. `acknowledged_finish` still catches one that turns `invalid`. Any overlapping schedule or drain explains `replaced`, even one of other ports |
+| `rollouts_inherited`, a repeat at the old leader | **Looser** | The writer cannot know the outcome there, so the case is not judged. An abandoned rollout hides in about one case in twelve. The old check was not seen to fail this way. The excuse also covers a leader that was killed or cut off |
+| `bytes_balance` | **Looser on a loaded machine** | The kernel's count adds up all waits between two samples, 2 s or more apart. So many short waits can excuse one stall of 500 ms or more that was the host's own. The byte sums are judged as before |
+| The recorder's replays | As strict | That refusal comes before anything is sent, and the recording fails if no lead is long enough |
+| `LogCheck::learn` | Stricter, and right | It now ends a run exactly where `recovery.cpp` does. A stray record no longer counts as stored, for or against the replica |
+| `device.pml` | Stricter | It has more states and one more planted fault. It assumes a mark before each Set, though the driver goes on if the device refuses the mark again. That, and a mark that someone removes, are not modelled |
+| `FollowersWaitOutTheLongestCheck`, removed | Rightly replaced | Its pause of 4 s stood for a count that no longer blocks. `LongDrainChecks` demands an answer during the count. No test runs the 32,768 ToRs |
+| Bare `force-resume`, in six files | Stricter | The command must succeed without the spares' names |
+| The test of most shares (bug 413) | Rightly replaced | It asserted the rule that was the bug. Its successor demands the refusal |
+| Waits for any advice to force a resume | **Unsteady; mended** | That advice also shows while a replica is still starting, and the next command is then refused for that replica. Seven cases in `test_recovery_on_machines.py` and one in `test_machines.py` now wait for the command that they expect. Found by reading, not seen to fail. Run: each passes four times or more, once on two cores |
+| A viewer's `ping` | Changed with the product; as strict | It exits 2, and a new test demands the reason |
+| The withheld steps, `staged_support.py`, `LateRepeats`, `linux_driver_test`, `backup_test` | As strict, or stricter | Every old case remains, with its load and limits |
+| Marks taken off: 294, 323, 353, 360, 387, 388 | As strict, or stricter | Each check is the old one, or demands more |
+| Marks narrowed: 345, 359 | Stricter | Only the named error is excused |

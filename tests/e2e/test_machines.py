@@ -129,7 +129,7 @@ def test_a_fabric_of_two_switches_takes_requests_without_one_after_a_forced_resu
         shutil.rmtree(machines.folder / host / "data")
     for host in hosts:
         machines.start(host)
-    wait_until(lambda: "force-resume" in machines.status()["refusal"])
+    wait_until(lambda: "`heliostat replica force-resume`" in machines.status()["refusal"])
     heliostat("replica", "force-resume")
     heliostat("cluster", "wait")
     machines.stop(dead)

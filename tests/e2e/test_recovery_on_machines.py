@@ -54,13 +54,18 @@ def test_no_resume_is_forced_beside_replicas_of_another_size(machines):
     assert "is running" in refused.stderr
 
 
+def misses_only_2(status):
+    """While replica 0 or 1 is still starting, the command names that one first."""
+    return "`heliostat replica force-resume 2" in status["refusal"]
+
+
 def force_without_3(machines):
     """Returns the refusal, on a machine that was never told of replica 3."""
     late, first = machines.host_of("controller:3"), machines.host_of("controller:0")
     machines.start(*set(machines.hosts) - {late})
-    machines.status_when(lambda status: "force-resume" in status["refusal"], first)
+    machines.status_when(misses_only_2, first)
     refusal = machines.heliostat("replica", "force-resume", 2, "--cluster", machines.share(first), status=1).stderr
-    return refusal, machines.status_when(lambda status: True, first)
+    return refusal, machines.status_when(misses_only_2, first)
 
 
 def expect_the_log_of_3(machines, *gone):
@@ -104,7 +109,7 @@ def test_nor_is_one_that_is_down_on_a_running_machine(machines, folder):
     if folder == "beside the others":
         shutil.copytree(machines.root / "log", machines.log_of(3))
     machines.start()
-    machines.status_when(lambda status: "force-resume" in status["refusal"], first)
+    machines.status_when(misses_only_2, first)
     done = machines.heliostat("replica", "force-resume", 2, "--cluster", machines.share(first), status=1)
     assert "add 3 4 to the command" in done.stderr
     machines.status_when(lambda status: "`heliostat replica force-resume 2 3 4`" in status["refusal"], first)
@@ -165,7 +170,7 @@ def test_most_shares_are_not_enough_as_a_forced_resume_can_have_passed_them_by(m
     for host in machines.hosts:
         shutil.rmtree(machines.data(host))
     machines.start(*set(machines.hosts) - {hosts[0]})
-    machines.status_when(lambda status: "force-resume" in status["refusal"], hosts[1])
+    machines.status_when(lambda status: "`heliostat replica force-resume 0 3 4`" in status["refusal"], hosts[1])
     refused = machines.heliostat("replica", "force-resume", 0, "--cluster", machines.share(hosts[1]), status=1)
     assert "3 4" in refused.stderr
 
@@ -190,7 +195,7 @@ def test_nor_is_one_that_was_added_after_the_other_folders_were_copied(machines,
     file = machines.share(machines.host_of("controller:2")) / "cluster.toml"
     shutil.copy(machines.folder / "cluster.toml", file)
     machines.start(*(host for host in machines.hosts if its_machine_runs or host != late))
-    machines.status_when(lambda status: "force-resume" in status["refusal"], first)
+    machines.status_when(misses_only_2, first)
     done = machines.heliostat("replica", "force-resume", 2, "--cluster", machines.share(first), status=1)
     assert f"add {'3' if its_machine_runs else '3 4'} to the command" in done.stderr
 
