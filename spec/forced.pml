@@ -11,6 +11,9 @@
  * The replicas that were given up keep running, with their disks and their old membership. Their restarts and old disks are
  * left to restart.pml, so an election is one step here, and so is a commit. A write's round to the switches is not.
  *
+ * With EMPTIED one replica loses its disk. It takes any token, but passes on no generation, and gives one up for an earlier one
+ * that comes with a log. Its votes in ordinary elections are left to restart.pml.
+ *
  * Each macro tested with #ifdef removes one safeguard; see spec/check.
  */
 #define N 3
@@ -57,7 +60,7 @@ byte writer = N, accepted;                    /* The leader with a write under w
 
 /* Known only to the checker. */
 byte branch[N], acknowledged[FORCES + 1], active_branches, retired, elections, forces, written;
-bool too_late;
+bool too_late, emptied;
 
 hidden byte i;
 
@@ -82,12 +85,33 @@ inline adopt(r, heard) {
 #define GIVES_WAY(r, other) (PREVAILS(other, r) && RIVALS(last[r], last[other]))
 #endif
 
-/* Any message will do, a request for a vote included. */
+#define EMPTY(r) (last[r] == 0)
+#define CARRIES(e, r) (EMPTY(e) && !EMPTY(r) && GENERATION(token[e]) > GENERATION(token[r]))
+#ifdef THE_EMPTY_ARE_HEARD
+#define IGNORES(r, from) PREVAILS(r, from)
+#else
+#define IGNORES(r, from) (PREVAILS(r, from) || CARRIES(from, r))
+#endif
+
+inline lose_disk(r) {
+  d_step {
+    !emptied;
+    emptied = true;
+    adopt(r, 0);
+    last[r] = 0; writes[r] = 0; members[r] = 7; branch[r] = 0; date[r] = 0
+  }
+}
+
+inline give_up(e, from) { d_step { CARRIES(e, from); adopt(e, token[from]); branch[e] = branch[from] } }
+
+/* Any message will do, a request for a vote included. An empty replica's branch is that of its token. */
 inline hear(r, from) {
   d_step {
-    token[from] > token[r] && !PREVAILS(r, from);
+    token[from] > token[r] && !IGNORES(r, from);
+    assert(!CARRIES(from, r) || branch[from] == 0 || branch[from] >= branch[r]);
+    branch[r] = (EMPTY(r) -> branch[from] : branch[r]);
 #ifndef WRONG_CLOCK
-    assert(branch[from] == 0 || branch[from] >= branch[r] || GENERATION(token[from]) != GENERATION(last[from]));
+    assert(EMPTY(r) || EMPTY(from) || branch[from] == 0 || branch[from] >= branch[r] || GENERATION(token[from]) != GENERATION(last[from]));
 #endif
     adopt(r, token[from])
   }
@@ -105,7 +129,7 @@ inline take_office(c, set, won) {
   last[c] = won;
   for (i : 0 .. N - 1) {
     if
-    :: HAS(set, i) -> adopt(i, last[c])
+    :: HAS(set, i) -> adopt(i, last[c]); branch[i] = (EMPTY(i) -> branch[c] : branch[i])
     :: else
     fi
   };
@@ -120,6 +144,9 @@ inline elect(c, set) {
   }
 }
 
+/* Random bits tell a replica from what it was before it lost its disk. */
+#define STARTER(c) (emptied && c == 1 -> 3 : c)
+
 inline force(c, set) {
   d_step {
     forces < FORCES && !HAS(leaders, c) && BACKED(c, set);
@@ -127,7 +154,7 @@ inline force(c, set) {
     branch[c] = forces;
     members[c] = set;
     date[c] = (2 * CLOCK > date[c] -> 2 * CLOCK : date[c] + 1);
-    take_office(c, set, FORCED(token[c], c))
+    take_office(c, set, FORCED(token[c], STARTER(c)))
   }
 }
 
@@ -225,6 +252,9 @@ end:
   :: STEPS(0, 1, 2)
   :: STEPS(1, 0, 2)
   :: STEPS(2, 0, 1)
+#ifdef EMPTIED
+  :: lose_disk(1) :: give_up(1, 0) :: give_up(1, 2)
+#endif
   :: d_step { kept = GENERATION(fence[0]); kept_date = fence_date[0] }
 #ifdef SWITCHES_FORGET
   :: d_step { fence[0] = 0; kept = 0; fence_date[0] = 0; kept_date = 0 }

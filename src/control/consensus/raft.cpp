@@ -150,6 +150,18 @@ bool Raft::reconcile(Kinship kin, ReplicaId from, RaftMessage& message) {
   const Generation theirs = generation_of(message.term);
   switch (kin) {
     case Kinship::kSame:
+      // An empty replica's generation may be that of a replaced log. So it passes it on to no replica that
+      // has a log, and gives it up for theirs once no leader or candidate is counting on it.
+      if (theirs > ours && message.standing == Standing::kEmpty && log_.last().index > 0) {
+        if (request != nullptr)
+          send(from, message.sender, VoteReply{request->trial, message.term, Verdict::kLogBehind});
+        return false;
+      }
+      if (ours > theirs && standing() == Standing::kEmpty && message.ancestry.last.index > 0 &&
+          !override_.given && !leader() && pacer_.now() >= loyal_until_) {
+        if (!storage_.idle()) return false;
+        start_over(message.term);
+      }
       return true;
     case Kinship::kUnproven:
       message.standing = Standing::kEmpty;

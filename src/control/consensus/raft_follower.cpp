@@ -51,8 +51,10 @@ bool Raft::follow(ReplicaId from, const RaftMessage& message, Duration grace) {
 
 // Goes on in `term` as if it had booted with an empty disk.
 void Raft::start_over(Token term) {
-  note(fmt::format("the leader's log has another history, and replaces this replica's, which is kept as {}",
-                   kGivenUpLogFile));
+  if (log_.last().index > 0) {
+    note(fmt::format("the leader's log has another history, and replaces this replica's, which is kept as {}",
+                     kGivenUpLogFile));
+  }
   const Membership first_members{.voters = ReplicaSet::first(founders_)};
   storage_.start_over(term_, log_, first_members, out_.disk);
   log_ = RaftLog({}, first_members);

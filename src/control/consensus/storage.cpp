@@ -118,8 +118,10 @@ void Storage::start_over(Token term, const RaftLog& log, const Membership& first
   const auto change = [&](DiskOp::Kind kind, const char* file, std::function<std::string()> make = nullptr) {
     out.push_back({++last_id_, kind, DiskOp::Lane::kLog, file, 0, {}, std::move(make)});
   };
-  change(DiskOp::Kind::kReplace, kGivenUpLogFile, [whole] { return write_frame(1, whole); });
-  change(DiskOp::Kind::kRemove, kGivenUpSnapshotFile);
+  if (log.last().index > 0) {  // An empty log must not replace an earlier copy.
+    change(DiskOp::Kind::kReplace, kGivenUpLogFile, [whole] { return write_frame(1, whole); });
+    change(DiskOp::Kind::kRemove, kGivenUpSnapshotFile);
+  }
   if (snapshot_.last.index > 0) {
     change(DiskOp::Kind::kReplace, kGivenUpSnapshotFile, [term, snapshot = snapshot_, cluster = cluster_] {
       return write_frame(term, snapshot.encoded(), cluster);
