@@ -50,8 +50,25 @@ Of all 2,500, 52 dropped before and 3 do now, and 1,113 are emptied where 973 we
 
 Calling a relay full at 99% held drains whose sender only fills its own slots, so the margin of 1% is on the rates.
 
-**Still open.** Those six, each with a drained rotor port. Four drop under 2% of all traffic. Two have 300 ToRs and a receiver with one rotor port left, and drop 11 to 13 Gb/s, as they did before. I did not trace them.
-The case that is expected to fail is new with these rounds, as a model that reviewed the tests found: before them its drain waited and dropped nothing, and now it ends and drops 2.3 of 495 Gb/s.
+**Waiting when in doubt.** Six cases were left, each with a drained rotor port, and the rounds had added one that used to wait: a sender of two pairs, which dropped 2.3 of 495 Gb/s.
+A fourth sweep drained rotor ports at the pairs' own ends. Three rules came of it. They apply only to a move that gains nothing, and can only make it wait.
+
+- The estimate let a sender's two queues keep their backlog, and so halve every slot. In fact the backlog leaves by static spines, and one queue may then have a whole slot. With few slots, both must now fit.
+- A receiver that has lost some rotor ports must have room on the rest for all that comes without a circuit. Counting on static spines there dropped up to 51 Gb/s at 200 ToRs.
+- While a rotor port is drained, the links into a receiver of several senders, or of displaced spread traffic, count as full at 95%.
+
+| Fourth sweep | Cases | Drop for good | Most dropped, Gb/s | Emptied with no loss |
+|---|---|---|---|---|
+| 16 to 64 ToRs, before | 2,952 | 3 | 0.45 | 1,035 |
+| After | 2,952 | 0 | 0 | 930 |
+| 100 to 300 ToRs, before | 445 | 11 | 51 | 82 |
+| After, with the fix of [409](409-double-direct-slot-counted-as-a-relay.md), which accounts for two | 445 | 4 | 0.39 | 73 |
+
+The rules were chosen on these same cases, and no fresh sweep was run. Of the 15 cases that dropped, the first rule alone cured one, and the second three. The 95% alone, for every receiver, cured ten.
+Replacing the old estimate by the first rule made another case drop, so both are checked. A margin of 10% on the rates cured two, as a full slot does not grow with its sender's rate.
+The 95% for every receiver cured three of the last four. But it held a lone sender that only fills its own slots, which `DrainedPorts.ASendersDrainedRotorPortsHaveNoRoom` forbids.
+
+**Still open.** Those four, which drop 0.03 to 0.39 Gb/s. They are not traced.
 
 **Cost.** While some sender overflows its rotors, judging one circuit reads every row, which is charged to the planner's turn. Only the 512 heaviest pairs are followed along their routes.
 A policy's own moves are judged as before. On fabrics with few rotors, more drains wait that would have dropped nothing: 241 of the second sweep's cases are emptied with no loss, where 339 were.

@@ -50,7 +50,13 @@ def drain_all(heliostat, tmp_path, tors, statics, rotors, pairs, spread_gbps, po
     pytest.param(16, 2, 4, [(6, 14, 146), (3, 12, 138)], 3, [(4, 3), (5, 3)], 150, id="spread traffic with no slot"),
     pytest.param(32, 2, 6, [(7, 17, 173), (9, 17, 79)], 0, [(4, 9), (6, 9)], 150, id="many slots"),
     pytest.param(16, 4, 2, [(15, 6, 148), (10, 6, 72), (5, 0, 119), (12, 6, 93)], 0, [(4, 5)], 150, id="an old rate"),
-    pytest.param(24, 2, 4, [(23, 19, 45), (12, 17, 160), (12, 19, 122)], 7, [(3, 12)], 150, id="a sender of two pairs",
+    pytest.param(24, 2, 4, [(23, 19, 45), (12, 17, 160), (12, 19, 122)], 7, [(3, 12)], 150, id="a sender of two pairs"),
+    pytest.param(24, 4, 4, [(16, 1, 100), (22, 1, 187)], 7, [(4, 1), (5, 1)], 150, id="a nearly full relay"),
+    pytest.param(200, 4, 2, [(181, 85, 140), (155, 85, 77), (82, 85, 90)], 0, [(5, 85)], 150,
+                 id="a receiver with one rotor port left"),
+    pytest.param(200, 2, 2, [(91, 92, 101)], 0, [], 150, id="a receiver with two direct slots"),
+    pytest.param(200, 3, 2, [(164, 125, 117), (64, 125, 39), (17, 125, 91), (100, 125, 75), (125, 118, 127)], 3,
+                 [(3, 125)], 150, id="a sender with one rotor port left",
                  marks=still_open("the relays' loads are an estimate")),
 ])
 def test_a_drain_drops_nothing_for_good(heliostat, tmp_path, tors, statics, rotors, pairs, spread_gbps, ports, at_ms):

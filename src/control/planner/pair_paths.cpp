@@ -44,6 +44,11 @@ void PairPaths::rotor_peers(TorId src, std::size_t turn, std::vector<TorId>& pee
   }
 }
 
+bool PairPaths::has_drained_rotor_ports() const {
+  return std::ranges::any_of(fewer_ports_ | std::views::values,
+                             [&](const Ports& ports) { return ports.rotors < usual_ports_.rotors; });
+}
+
 bool PairPaths::has_few_relays() const {
   constexpr std::size_t kFewSlots = 32;
   const auto lacks_rotors = [&](const Ports& ports) {

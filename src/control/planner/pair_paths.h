@@ -61,6 +61,7 @@ class PairPaths {
     return 100 * ports_at(tor).rotors / std::max<std::int64_t>(usual_ports_.rotors, 1);
   }
   [[nodiscard]] bool has_drained_ports() const { return !fewer_ports_.empty(); }
+  [[nodiscard]] bool has_drained_rotor_ports() const;
 
  private:
   struct Ports {

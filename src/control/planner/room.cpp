@@ -5,6 +5,7 @@ namespace {
 
 constexpr std::int64_t kRotorHops = 2;
 constexpr std::int64_t kBufferPercent = 25;
+constexpr std::int64_t kFullPercentBesideDrainedPorts = 95;  // Of a relay's link.
 
 }  // namespace
 
@@ -47,25 +48,45 @@ bool Room::overflows(TorPair pair) {
          (board_.row(pair.src).congested || !fits_sender(pair, whole) || !fits_receiver(pair, whole));
 }
 
+// The loads are an estimate, and a poorer one beside drained ports. A move that gains nothing waits if in
+// doubt.
 bool Room::fits_relays(const Claim& claim) {
   return std::ranges::all_of(claim.victims, [&](const Victim& victim) {
     const TorPair pair = victim.circuit.pair();
+    if (!claim.gainer && !fits_ports_left(pair, {claim.victims})) return false;
     const Rate usable = pairs_.fewest_rotors() * pairs_.relays(pair.src, pair.dst).usable_percent / 100;
     if (paths_.rotors == Rate() || (received_by(pair.dst, {claim.victims}) + mean_spread()) *
                                            RotorLoads::worst_skew(board_.fabric().tors) <=
                                        usable)
       return true;
-    const RotorLoads with = rotor_loads(pair, claim.victims);
-    if (!with.any_overfull()) return true;
-    if (with.overfull_for_pair() && !claim.gainer) return false;
-    const RotorLoads without = rotor_loads(pair, {});
-    if (claim.gainer && without.overfull_for_pair()) return true;
-    return !with.overfull_for_pair() && !with.is_worse_than(without);
+    if (claim.gainer) return fits_relays_if(pair, claim, {});
+    const std::int64_t full = pairs_.has_drained_rotor_ports() ? kFullPercentBesideDrainedPorts : 100;
+    return fits_relays_if(pair, claim, {full}) &&
+           (paths_.statics == Rate() || !pairs_.has_few_relays() ||
+            fits_relays_if(pair, claim, {.full_percent = full, .rest_leaves = true}));
   });
 }
 
-RotorLoads Room::rotor_loads(TorPair pair, std::span<const Victim> victims) {
-  RotorLoads rotors(pairs_, pair, offers(victims), mean_spread());
+// Senders turn to static spines when their own rotors are full, so those cannot be counted on to relieve a
+// receiver that has lost some of its rotor ports.
+bool Room::fits_ports_left(TorPair pair, const Case& terms) const {
+  const Rate left = pairs_.rotors_at(pair.dst);
+  return left == Rate() || pairs_.rotor_ports_percent(pair.dst) == 100 ||
+         received_by(pair.dst, terms) + mean_spread() <= left ||
+         uncarried(pair, board_.row(pair.src).find(pair.dst), terms) == Rate();
+}
+
+bool Room::fits_relays_if(TorPair pair, const Claim& claim, RotorLoads::Assumptions assumed) {
+  const RotorLoads with = rotor_loads(pair, claim.victims, assumed);
+  if (!with.any_overfull()) return true;
+  if (with.overfull_for_pair() && !claim.gainer) return false;
+  const RotorLoads without = rotor_loads(pair, {}, assumed);
+  if (claim.gainer && without.overfull_for_pair()) return true;
+  return !with.overfull_for_pair() && !with.is_worse_than(without);
+}
+
+RotorLoads Room::rotor_loads(TorPair pair, std::span<const Victim> victims, RotorLoads::Assumptions assumed) {
+  RotorLoads rotors(pairs_, pair, offers(victims), mean_spread(), assumed);
   work_ += rotors.slots_followed() / kItemsPerWork;
   return rotors;
 }

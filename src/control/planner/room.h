@@ -72,7 +72,10 @@ class Room {
   [[nodiscard]] bool fits_receiver(TorPair pair, const Case& terms);
   [[nodiscard]] bool overflows(TorPair pair);
   [[nodiscard]] std::vector<StaticLoads::Offer> offers(std::span<const Victim> victims);
-  [[nodiscard]] RotorLoads rotor_loads(TorPair pair, std::span<const Victim> victims);
+  [[nodiscard]] RotorLoads rotor_loads(TorPair pair, std::span<const Victim> victims,
+                                       RotorLoads::Assumptions assumed);
+  [[nodiscard]] bool fits_ports_left(TorPair pair, const Case& terms) const;
+  [[nodiscard]] bool fits_relays_if(TorPair pair, const Claim& claim, RotorLoads::Assumptions assumed);
   [[nodiscard]] bool fits_relays(const Claim& claim);
   [[nodiscard]] bool fits_static_links(const Claim& claim, std::int64_t percent);
 

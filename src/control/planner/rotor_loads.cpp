@@ -18,9 +18,10 @@ constexpr std::int64_t kTracesInSlot = 1000;
 }  // namespace
 
 RotorLoads::RotorLoads(const PairPaths& paths, TorPair pair, std::vector<StaticLoads::Offer> offers,
-                       Rate spread)
+                       Rate spread, Assumptions assumed)
     : paths_(paths),
       pair_(pair),
+      assumed_(assumed),
       spread_(spread * paths.turns() / static_cast<std::int64_t>(paths.tors() - 1)),
       light_(paths.tors()),
       used_(paths.tors(), false) {
@@ -58,6 +59,7 @@ void RotorLoads::choose(std::vector<StaticLoads::Offer> offers) {
     const auto [found, is_new] = receivers_.try_emplace(pair.dst);
     Receiver& receiver = found->second;
     queues_.push_back({.pair = pair, .rate = rate * (100 + kRateMarginPercent) / 100, .receiver = &receiver});
+    ++receiver.senders;
     if (!is_new) continue;
     receiver.onward = IdVector<TorId, std::int64_t>(paths_.tors());
     receiver.transit = receiver.arriving = IdVector<TorId, Rate>(paths_.tors());
@@ -126,6 +128,8 @@ void RotorLoads::follow(std::span<Queue> of_sender) {
     if (!by_turn && turn + 1 < 2 * turns) continue;
     share(of_sender, turn >= turns);
     turn_.clear();
+    if (!assumed_.rest_leaves) continue;
+    for (Queue& queue : of_sender) queue.backlog = std::min(queue.backlog, Rate());
   }
 }
 
@@ -186,8 +190,10 @@ Rate RotorLoads::load(const Receiver& receiver, TorId relay) const {
   return receiver.transit[relay] + receiver.even * receiver.onward[relay];
 }
 
+// A lone sender may fill its slots to the brim, as that leaves nothing to tip the relay.
 bool RotorLoads::overfull(const Receiver& receiver, TorId relay) const {
-  return load(receiver, relay) > paths_.rotor_link() * receiver.onward[relay];
+  const std::int64_t percent = receiver.senders > 1 || receiver.even > Rate() ? assumed_.full_percent : 100;
+  return load(receiver, relay) > paths_.rotor_link() * receiver.onward[relay] * percent / 100;
 }
 
 bool RotorLoads::any_overfull() const {

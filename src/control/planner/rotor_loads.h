@@ -13,9 +13,18 @@ namespace heliostat::planning {
 // cannot take. So each sender's transit moves the others' bytes, and the loads are found in rounds.
 class RotorLoads {
  public:
+  struct Assumptions {
+    std::int64_t full_percent =
+        100;  // Beyond this, the links into a receiver of several senders count as overfull.
+    // What a turn's slots do not take leaves by static spines, and so competes for no later slot. One queue
+    // may then have a whole slot that it would otherwise share.
+    bool rest_leaves = false;
+  };
+
   // `offers` are of all pairs, and `spread` is what else comes to each ToR. The heaviest are followed, first
   // those with the receiver of `pair`. The rest are taken to load their receivers' links alike.
-  RotorLoads(const PairPaths& paths, TorPair pair, std::vector<StaticLoads::Offer> offers, Rate spread);
+  RotorLoads(const PairPaths& paths, TorPair pair, std::vector<StaticLoads::Offer> offers, Rate spread,
+             Assumptions assumed);
 
   // Below this part of its rotors, a receiver's relays need not be looked at.
   static std::int64_t worst_skew(std::size_t tors);
@@ -34,7 +43,8 @@ class RotorLoads {
     IdVector<TorId, Rate> transit;         // Of the pairs that are followed, by the last round.
     IdVector<TorId, Rate> arriving;        // By this one.
     std::int64_t slots = 0;
-    Rate even;  // On each slot, of other transit.
+    std::int64_t senders = 0;  // That are followed.
+    Rate even;                 // On each slot, of other transit.
   };
   struct Queue {
     TorPair pair;
@@ -62,6 +72,7 @@ class RotorLoads {
 
   const PairPaths& paths_;
   TorPair pair_;
+  Assumptions assumed_;
   Rate spread_;                  // Of one sender for one receiver.
   IdVector<TorId, Rate> light_;  // By receiver, of the pairs that are not followed.
   std::map<TorId, Receiver> receivers_;
