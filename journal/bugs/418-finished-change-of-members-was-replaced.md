@@ -12,4 +12,4 @@ Watching the request after its client has left would not outlast an election. Th
 
 **Cost.** None.
 
-**Tests.** `LateRepeats.AChangeOfMembersThatEndedAfterItsClientAndItsLeaderLeftIsDone`.
+**Tests.** `LateRepeats.AChangeOfMembersThatEndedAfterItsClientAndItsLeaderLeftIsDone`. The test after it shows what is left, and is expected to fail.

@@ -1,4 +1,6 @@
 // What the repeat of a request is told, long after its first client has had an answer or has gone.
+#include <gtest/gtest-spi.h>
+
 #include "control/consensus/disk_format.h"
 #include "sim/operating.h"
 
@@ -87,6 +89,25 @@ TEST_F(LateRepeats, AChangeOfMembersThatEndedAfterItsClientAndItsLeaderLeftIsDon
     ASSERT_EQ(outcome_of(ChangeMembers{ReplicaId(3), !add}), Outcome::kDone);
     EXPECT_EQ(end(begin_as(id, change)).outcome, Outcome::kDone) << add;
   }
+}
+
+TEST_F(LateRepeats, AChangeOfMembersThatTheHistoryNoLongerListsIsDoneToo) {
+  start_controllers(4);
+  wait(2s);
+  for (const NodeId each : replicas_) {
+    for (const NodeId other : replicas_) conditions_.slow[{each, other}] = 2ms;
+  }
+  const ChangeMembers add{ReplicaId(3), true};
+  begin_as(9001, add);
+  wait(7ms);
+  simulator_.kill({Role::kClient, clients_});
+  wait(2s);
+  for (int request = 0; request < 520; ++request) ASSERT_EQ(outcome_of(SetPaused{true}), Outcome::kDone);
+  ASSERT_EQ(outcome_of(ChangeMembers{ReplicaId(3), false}), Outcome::kDone);
+  const Outcome outcome = end(begin_as(9001, add)).outcome;
+  ASSERT_THAT(outcome, testing::AnyOf(Outcome::kDone, Outcome::kReplaced));
+  // Bug 418: nothing has logged that it ended.
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, Outcome::kDone), "outcome");
 }
 
 TEST_F(LateRepeats, RequestsWhoseClientsLeftKeepNoOtherOut) {
