@@ -8,6 +8,8 @@ namespace heliostat::operating {
 // The parameter is whether the leader dies during the wait.
 class StepBehindTraffic : public Carrying, public testing::WithParamInterface<bool> {
  protected:
+  explicit StepBehindTraffic(const Fabric& fabric = two_of_each_kind()) : Carrying(fabric) {}
+
   static ScheduleStep step(Duration at, int spine, int src, int dst) {
     return {at, {{{SpineId(spine), TorId(src), dst < 0 ? kNoTor : TorId(dst)}}}};
   }

@@ -11,6 +11,8 @@ using testing::IsEmpty;
 
 class WithheldStep : public StepBehindTraffic {
  protected:
+  explicit WithheldStep(const Fabric& fabric = two_of_each_kind()) : StepBehindTraffic(fabric) {}
+
   // Step 1 gives 0->1 a circuit on spine 5, and step 2 would remove that on spine 4.
   void hold_the_removal(const std::vector<ScheduleStep>& more = {}) {
     ASSERT_EQ(outcome_of(connect(circuit(4, 0, 1))), Outcome::kDone);
@@ -62,6 +64,83 @@ TEST_P(WithheldStep, KeepsItThoughAnotherScheduleCameFirst) {
   wait(100ms);
   lose_the_replacement();
   expect_removal_only_once_it_is_back({circuit(4, 8, 9)});
+}
+
+Fabric with_four_demand_aware() {
+  Fabric fabric = two_of_each_kind();
+  fabric.demand_aware.spines = 4;
+  return fabric;
+}
+
+class StepsOfTwoSchedules : public WithheldStep {
+ protected:
+  StepsOfTwoSchedules() : WithheldStep(with_four_demand_aware()) {}
+
+  // The first schedule's only step waits for traffic. The second moves 8->9 from spine 6 to spine 7.
+  void lose_the_second_ones_circuit(const std::vector<ScheduleStep>& more, Rate load) {
+    for (const Circuit& old : {circuit(4, 0, 1), circuit(5, 0, 1), circuit(6, 8, 9)})
+      ASSERT_EQ(outcome_of(connect(old)), Outcome::kDone);
+    load_both_circuits(4s);
+    begin(ApplySchedule{{.steps = {step(0s, 4, 0, -1)}}});
+    wait(200ms);
+    ApplySchedule apply{{.steps = {step(0s, 7, 8, 9), step(500ms, 6, 8, -1)}}};
+    std::ranges::copy(more, std::back_inserter(apply.schedule.steps));
+    begin(apply);
+    wait(100ms);
+    send({{8, 9, load}}, 3s);
+    wait(700ms);
+    ASSERT_THAT(lit(4), ElementsAre(circuit(4, 0, 1)));
+    simulator_.kill(spine(7));
+    maybe_elect();
+    wait(4s);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(UnderOneLeaderAndTwo, StepsOfTwoSchedules, testing::Bool());
+
+TEST_P(StepsOfTwoSchedules, TheEarlierIgnoresTheCircuitsOfOneThatHasEnded) {
+  lose_the_second_ones_circuit({}, gbps(1));
+  EXPECT_THAT(lit(4), IsEmpty());
+}
+
+TEST_P(StepsOfTwoSchedules, TheEarlierGoesWhileARunningOnesIsWithheld) {
+  lose_the_second_ones_circuit({step(60s, 6, 3, 4)}, gbps(560));
+  EXPECT_THAT(lit(4), IsEmpty());
+  EXPECT_THAT(lit(6), ElementsAre(circuit(6, 8, 9)));
+}
+
+TEST_P(StepsOfTwoSchedules, EachIsWithheldForItsOwnCircuits) {
+  ASSERT_EQ(outcome_of(connect(circuit(4, 8, 9))), Outcome::kDone);
+  hold_the_removal();
+  simulator_.kill(spine(5));
+  wait(4s);
+  begin(ApplySchedule{{.steps = {step(0s, 6, 8, 9), step(500ms, 4, 8, -1)}}});
+  wait(100ms);
+  send({{8, 9, gbps(560)}}, 3s);
+  wait(700ms);
+  maybe_elect();
+  simulator_.kill(spine(6));
+  wait(3s);
+  EXPECT_THAT(lit(4), ElementsAre(circuit(4, 0, 1), circuit(4, 8, 9)));
+  simulator_.restart(spine(6));
+  wait(2s);
+  expect_removal_only_once_it_is_back();
+}
+
+TEST_P(StepsOfTwoSchedules, ARepeatedRemovalCountsOnTheLaterOnesCircuits) {
+  hold_the_removal();
+  simulator_.kill(spine(5));
+  wait(4s);
+  begin(ApplySchedule{{.steps = {step(0s, 6, 0, 1), step(500ms, 4, 0, -1)}}});
+  wait(100ms);
+  load_both_circuits(3s);
+  wait(500ms);
+  maybe_elect();
+  simulator_.kill(spine(6));
+  wait(3s);
+  EXPECT_THAT(lit(4), ElementsAre(circuit(4, 0, 1)));
+  simulator_.restart(spine(6));
+  wait(2s);
+  EXPECT_THAT(lit(4), IsEmpty());
 }
 
 using WithheldLastStep = WithheldStep;

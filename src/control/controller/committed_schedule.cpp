@@ -9,6 +9,9 @@ namespace heliostat {
 Result<> CommittedState::take(Token /*term*/, const TargetEntry& entry) {
   renew_rollback_point();
   HELIO_TRY(add_target(entry.changes, entry.displaces_for_good));
+  if (facts_.schedule && facts_.schedule->request == entry.step.schedule &&
+      entry.step.step == footings_.steps_named())
+    footings_.name(fabric_, wiring_, entry.changes);
   finish_step(entry.step);
   return {};
 }
@@ -78,7 +81,11 @@ Result<> CommittedState::take(Token /*term*/, const ProgressEntry& entry) {
   return {};
 }
 
+// After a snapshot, this also recalls which ports the steps so far have named.
 void CommittedState::add_footings(std::uint64_t from_step) {
+  const StoredSchedule& schedule = facts_.schedule->schedule;
+  while (!schedule.staged && footings_.steps_named() < facts_.schedule->next_step)
+    footings_.name(fabric_, wiring_, schedule.steps[footings_.steps_named()].stage.changes);
   for (std::uint64_t step = from_step; step < facts_.schedule->unlit_from; ++step) {
     for (const Change& change : facts_.schedule->schedule.steps[step].stage.changes) {
       if (steers(change.spine)) footings_.add(fabric_, change);
@@ -110,8 +117,7 @@ void CommittedState::drop_partial() {
 void CommittedState::end_schedule() {
   if (facts_.schedule) to_free_.push_back(std::move(facts_.schedule->schedule.steps));
   facts_.schedule.reset();
-  if (footings_.empty()) return;
-  std::vector<Change> waiting = target();
+  std::vector<Change> waiting = footings_.empty() ? std::vector<Change>() : target();
   std::erase_if(waiting,
                 [&](const Change& change) { return wiring_[change.spine].dst_of(change.src) == change.dst; });
   footings_.end_schedule(wiring_, waiting);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "fabric/wiring.h"
@@ -10,7 +11,7 @@ namespace heliostat {
 
 // What is left of a schedule that has ended or been replaced, while the target holds changes of its steps.
 struct Footing {
-  std::vector<Change> changes;    // Those that the wiring lacked.
+  std::vector<Change> changes;    // Its own, that the wiring lacked.
   std::vector<Circuit> circuits;  // That its earlier steps had lit. Sorted.
 
   [[nodiscard]] bool well_formed() const { return std::ranges::is_sorted(circuits); }
@@ -25,6 +26,12 @@ class Footings {
 
   // For each change of the running schedule's steps before `unlit_from`, in order.
   void add(const Fabric& fabric, const Change& change);
+  // For each of its steps that joins the target, in order. A port that the step names is no longer an earlier
+  // schedule's.
+  void name(const Fabric& fabric, const Wiring& wiring, std::span<const Change> step);
+  [[nodiscard]] std::uint64_t steps_named() const { return steps_named_; }
+  // Whether a change of the target is the running schedule's.
+  [[nodiscard]] bool is_own(const Wiring& wiring, const Change& change) const;
   // `waiting` is all of the target that the wiring lacks, sorted.
   void end_schedule(const Wiring& wiring, const std::vector<Change>& waiting);
   void target_cleared() { ended_.clear(); }
@@ -34,6 +41,12 @@ class Footings {
   [[nodiscard]] const std::vector<Footing>& ended() const { return ended_; }
 
  private:
+  [[nodiscard]] bool has(const std::vector<bool>& ports, SpineId spine, TorId tor) const;
+
+  std::size_t tors_ = 0;
+  std::uint64_t steps_named_ = 0;
+  std::vector<bool> senders_;  // The ports that those steps name, by spine and then ToR.
+  std::vector<bool> receivers_;
   std::optional<Wiring> running_;
   std::vector<Footing> ended_;
 };

@@ -10,6 +10,8 @@ namespace heliostat {
 // the committed state and the switches alone, so every leader reaches the same.
 class RemovalGuard {
  public:
+  using Senders = std::vector<std::pair<SpineId, TorId>>;
+
   // The arguments outlive this.
   RemovalGuard(const CommittedState& state, const SwitchLinks& switches);
 
@@ -17,9 +19,9 @@ class RemovalGuard {
   void joined_target(Time now, std::span<const Change> changes);
   void staged(std::span<const Change> changes) { unstaged_.staged(changes); }
 
-  // Whether the planner must not be given the target now.
-  bool withholds_target(Time now);
-  // The dark circuit that is the reason, as of the last call.
+  // The transmit ports whose change in the target the planner must not be given now. Sorted.
+  const Senders& withheld(Time now);
+  // A dark circuit that is a reason, as of the last call.
   [[nodiscard]] const std::optional<Circuit>& waits_for() const { return waits_for_; }
 
  private:
@@ -27,14 +29,16 @@ class RemovalGuard {
     return (change.spine.value * state_.fabric().tors) + change.src.value;
   }
   [[nodiscard]] bool is_dark(const Circuit& circuit) const;
-  [[nodiscard]] std::optional<Circuit> judge(Time now) const;
-  [[nodiscard]] std::optional<Circuit> find_obstacle(Time now, std::span<const Change> changes,
-                                                     std::span<const Circuit> dark) const;
+  void track(Time overdue_at, const Change& change);
+  void judge(Time now);
+  void withhold(Time now, std::span<const Change> changes, std::span<const Circuit> dark);
 
   const CommittedState& state_;
   const SwitchLinks& switches_;
   UnstagedPorts unstaged_{state_};
   std::vector<Time> overdue_at_;  // By transmit port, for those that are unstaged.
+  std::vector<TorId> wanted_;     // Likewise.
+  Senders withheld_;
   std::optional<Circuit> waits_for_;
   Time due_ = kLongAgo;
 };

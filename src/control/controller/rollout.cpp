@@ -172,13 +172,19 @@ void Rollout::choose_planner(Time now, bool by_script) {
   start_planner(now);
 }
 
-// A planner never gives up on a change, so it takes a new one to be rid of it. It also takes one to give the
-// target back, as the committed target would undo the steps that are still on their way into the log.
+// A planner never gives up on a change, so it takes a new one to be rid of it. It also takes one to give a
+// change back, as the committed target would undo the steps that are still on their way into the log.
 void Rollout::withhold_target(Time now) {
-  const bool withheld = player_.withholds_target(now);
-  if (std::exchange(withheld_, withheld) == withheld || !planner_ || following_) return;
+  const RemovalGuard::Senders& withheld = player_.withheld(now);
+  if (withheld == withheld_) return;
+  withheld_ = withheld;
+  if (!planner_ || following_) return;
   stop_planner();
   choose_planner(now, false);
+}
+
+bool Rollout::is_withheld(const Change& change) const {
+  return std::ranges::binary_search(withheld_, std::pair(change.spine, change.src));
 }
 
 // The committed circuit on the change's transmit port, if it should be drained.
@@ -220,8 +226,14 @@ Time Rollout::start_due_steps(Time now) {
       propose(StageEntry{now, now, stage_of(step), step_of});
     } else {
       propose(TargetEntry{step_of, step.stage.changes, true});
-      planner_->add_target(now, step.stage.changes);
       target_open_ = true;
+      // What stays withheld is known only once such a step has committed.
+      if (std::ranges::any_of(step.stage.changes,
+                              [&](const Change& change) { return is_withheld(change); })) {
+        stop_planner();
+        break;
+      }
+      planner_->add_target(now, step.stage.changes);
     }
   }
   return kNever;
@@ -267,7 +279,7 @@ Time Rollout::plan(Time now) {
     draining_ = false;
     orphans_ = uncommitted_;
   }
-  if (target_open_ && !following_ && !withheld_ && is_target_reached(now)) {
+  if (target_open_ && !following_ && withheld_.empty() && is_target_reached(now)) {
     target_open_ = false;
     ++reaching_;
     propose(TargetReachedEntry{});
@@ -318,7 +330,9 @@ void Rollout::start_planner(Time now) {
   planner_->set_pins(kLongAgo, state_.facts().pins);
   if (!state_.facts().drains.empty()) planner_->set_drained(now, state_.facts().drains);
   if (following_) return;
-  if (!withheld_) planner_->add_target(kLongAgo, state_.target());
+  std::vector<Change> target = state_.target();
+  std::erase_if(target, [&](const Change& change) { return is_withheld(change); });
+  planner_->add_target(kLongAgo, target);
   target_open_ = state_.has_target();
 }
 
@@ -345,8 +359,7 @@ std::string Rollout::explain(Time now, TorId src, TorId dst) const {
 }
 
 std::size_t Rollout::target_left() const {
-  if (withheld_) return state_.target_size();
-  return planner_ ? planner_->target_left() : 0;
+  return withheld_.size() + (planner_ ? planner_->target_left() : 0);
 }
 
 }  // namespace heliostat

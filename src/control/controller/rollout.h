@@ -50,6 +50,7 @@ class Rollout {
   [[nodiscard]] bool pin_waits() const;
   void choose_planner(Time now, bool by_script);
   void withhold_target(Time now);
+  [[nodiscard]] bool is_withheld(const Change& change) const;
   [[nodiscard]] std::optional<Circuit> drained_circuit_at(const Change& change) const;
   void keep_only_drains_and_pins(Stage& stage) const;
   [[nodiscard]] Stage stage_of(const ScheduleStep& step) const;
@@ -81,7 +82,7 @@ class Rollout {
   std::size_t orphans_ = 0;            // Likewise, those for which winding_down() waits.
   bool draining_ = false;              // The planner has yet to return some more.
   bool target_open_;                   // The log holds a target, and no entry yet that says it was reached.
-  bool withheld_ = false;              // The planner has not been given it.
+  RemovalGuard::Senders withheld_;     // The planner has not been given their changes.
   std::size_t reaching_ = 0;           // Such entries that have not committed.
   std::size_t target_entries_ = 0;     // Of both kinds, that have not committed.
   std::optional<std::size_t> entries_ahead_;  // Those of them that were there when the next stage was ready.

@@ -34,7 +34,7 @@ class SchedulePlayer {
   [[nodiscard]] bool has_steps_in_flight() const { return !in_flight_.empty(); }
   // The step to propose now, if any. `target_open` is whether a step's changes may yet be in no stage.
   std::optional<std::uint64_t> take_due(Time now, bool target_open);
-  bool withholds_target(Time now) { return guard_.withholds_target(now); }  // See RemovalGuard.
+  const RemovalGuard::Senders& withheld(Time now) { return guard_.withheld(now); }
   // When to call take_due() again, apart from after any input.
   [[nodiscard]] Time next() const { return next_; }
   // Why the step that is due does not start. Empty unless one is held.
