@@ -66,6 +66,31 @@ TEST_P(WithheldStep, KeepsItThoughAnotherScheduleCameFirst) {
   expect_removal_only_once_it_is_back({circuit(4, 8, 9)});
 }
 
+TEST_P(WithheldStep, KeepsItThoughAnotherScheduleTurnsTheSenderThatDisplacesIt) {
+  ASSERT_EQ(outcome_of(connect(circuit(4, 0, 1))), Outcome::kDone);
+  begin(ApplySchedule{{.steps = {step(0s, 5, 0, 1), step(500ms, 4, 2, 1)}}});
+  wait(100ms);
+  load_both_circuits(3s);
+  wait(500ms);
+  begin(connect(circuit(4, 2, 3)));
+  wait(100ms);
+  lose_the_replacement();
+  expect_removal_only_once_it_is_back({circuit(4, 2, 3)});
+}
+
+TEST_P(WithheldStep, KeepsItThoughItFellDueWhileItsSwitchWasDown) {
+  ASSERT_EQ(outcome_of(connect(circuit(4, 0, 1))), Outcome::kDone);
+  begin(ApplySchedule{{.steps = {step(0s, 5, 0, 1), step(0s, 4, 8, 9), step(1s, 4, 0, -1)}}});
+  wait(100ms);
+  load_both_circuits(5s);
+  simulator_.kill(spine(4));
+  wait(1s);
+  simulator_.restart(spine(4));
+  wait(2s);
+  lose_the_replacement();
+  expect_removal_only_once_it_is_back({circuit(4, 8, 9)});
+}
+
 Fabric with_four_demand_aware() {
   Fabric fabric = two_of_each_kind();
   fabric.demand_aware.spines = 4;

@@ -5,13 +5,39 @@
 #include "control/controller/request_text.h"
 
 namespace heliostat {
+namespace {
+
+// A removal on a switch that is down may start before that switch has lit the earlier steps' circuits, so
+// `unlit_from` stays behind. Returns all that such a step counts on, and nothing for any other.
+std::vector<Circuit> unsettled_footing(const CommittedState& state, const TargetEntry& entry) {
+  const RunningSchedule& running = *state.facts().schedule;
+  const auto removes = [&](const Change& change) {
+    const Matching& matching = state.wiring()[change.spine];
+    const TorId held = matching.dst_of(change.src);
+    return held != change.dst &&
+           (held != kNoTor || (change.dst != kNoTor && matching.src_of(change.dst) != kNoTor));
+  };
+  if (running.unlit_from >= entry.step.step || std::ranges::none_of(entry.changes, removes)) return {};
+  Wiring made = state.footings().running().value_or(Wiring(state.fabric()));
+  for (std::uint64_t step = running.unlit_from; step < entry.step.step; ++step) {
+    for (const Change& change : running.schedule.steps[step].stage.changes) {
+      if (state.steers(change.spine)) made.apply(change);
+    }
+  }
+  return made.circuits();
+}
+
+}  // namespace
 
 Result<> CommittedState::take(Token /*term*/, const TargetEntry& entry) {
   renew_rollback_point();
   HELIO_TRY(add_target(entry.changes, entry.displaces_for_good));
   if (facts_.schedule && facts_.schedule->request == entry.step.schedule &&
-      entry.step.step == footings_.steps_named())
-    footings_.name(fabric_, wiring_, entry.changes);
+      entry.step.step == footings_.steps_named()) {
+    footings_.name(fabric_, entry.changes);
+    footings_.take_over(wiring_, entry.changes);
+    footings_.add_apart(entry.changes, unsettled_footing(*this, entry));
+  }
   finish_step(entry.step);
   return {};
 }
@@ -85,7 +111,7 @@ Result<> CommittedState::take(Token /*term*/, const ProgressEntry& entry) {
 void CommittedState::add_footings(std::uint64_t from_step) {
   const StoredSchedule& schedule = facts_.schedule->schedule;
   while (!schedule.staged && footings_.steps_named() < facts_.schedule->next_step)
-    footings_.name(fabric_, wiring_, schedule.steps[footings_.steps_named()].stage.changes);
+    footings_.name(fabric_, schedule.steps[footings_.steps_named()].stage.changes);
   for (std::uint64_t step = from_step; step < facts_.schedule->unlit_from; ++step) {
     for (const Change& change : facts_.schedule->schedule.steps[step].stage.changes) {
       if (steers(change.spine)) footings_.add(fabric_, change);

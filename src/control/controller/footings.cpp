@@ -13,6 +13,11 @@ void unite(std::vector<T>& items, const std::vector<T>& more) {
   items = std::move(all);
 }
 
+bool names_port(const std::vector<Change>& sorted, const Change& change) {
+  const auto port_of = [](const Change& each) { return std::pair(each.spine, each.src); };
+  return std::ranges::binary_search(sorted, port_of(change), {}, port_of);
+}
+
 }  // namespace
 
 void Footings::add(const Fabric& fabric, const Change& change) {
@@ -24,7 +29,7 @@ bool Footings::has(const std::vector<bool>& ports, SpineId spine, TorId tor) con
   return tor != kNoTor && !ports.empty() && ports[(spine.value * tors_) + tor.value];
 }
 
-void Footings::name(const Fabric& fabric, const Wiring& wiring, std::span<const Change> step) {
+void Footings::name(const Fabric& fabric, std::span<const Change> step) {
   ++steps_named_;
   tors_ = fabric.tors;
   senders_.resize(fabric.spine_count() * tors_);
@@ -34,7 +39,13 @@ void Footings::name(const Fabric& fabric, const Wiring& wiring, std::span<const 
     senders_[(spine.value * tors_) + src.value] = true;
     if (dst != kNoTor) receivers_[(spine.value * tors_) + dst.value] = true;
   }
-  const auto is_named = [&](const Change& change) { return has(senders_, change.spine, change.src); };
+}
+
+void Footings::take_over(const Wiring& wiring, std::span<const Change> step) {
+  if (ended_.empty()) return;
+  std::vector<Change> named(step.begin(), step.end());
+  std::ranges::sort(named);
+  const auto is_named = [&](const Change& change) { return names_port(named, change); };
   for (Footing& footing : ended_) {
     // The circuit that an overridden change would have displaced at its receiver must still go.
     for (Change& change : footing.changes) {
@@ -44,6 +55,14 @@ void Footings::name(const Fabric& fabric, const Wiring& wiring, std::span<const 
     }
     std::erase_if(footing.changes, is_named);
   }
+  std::erase_if(ended_, [](const Footing& footing) { return footing.changes.empty(); });
+}
+
+void Footings::add_apart(std::span<const Change> changes, const std::vector<Circuit>& circuits) {
+  if (changes.empty() || circuits.empty()) return;
+  if (ended_.size() < kMostFootings) ended_.emplace_back();
+  std::ranges::copy(changes, std::back_inserter(ended_.back().changes));
+  unite(ended_.back().circuits, circuits);
 }
 
 bool Footings::is_own(const Wiring& wiring, const Change& change) const {
@@ -52,21 +71,15 @@ bool Footings::is_own(const Wiring& wiring, const Change& change) const {
 }
 
 void Footings::end_schedule(const Wiring& wiring, const std::vector<Change>& waiting) {
-  const auto own = [&](const Change& change) { return is_own(wiring, change); };
-  if (running_ && std::ranges::any_of(waiting, own)) {
-    if (ended_.size() < kMostFootings) ended_.emplace_back();
-    std::ranges::copy_if(waiting, std::back_inserter(ended_.back().changes), own);
-    unite(ended_.back().circuits, running_->circuits());
-  }
+  std::vector<Change> own = waiting;
+  std::erase_if(own, [&](const Change& change) { return !is_own(wiring, change); });
+  if (running_ && !own.empty()) add_apart(own, running_->circuits());
   running_.reset();
   steps_named_ = 0;
   senders_.clear();
   receivers_.clear();
-  const auto port_of = [](const Change& change) { return std::pair(change.spine, change.src); };
   for (Footing& footing : ended_) {
-    std::erase_if(footing.changes, [&](const Change& change) {
-      return !std::ranges::binary_search(waiting, port_of(change), {}, port_of);
-    });
+    std::erase_if(footing.changes, [&](const Change& change) { return !names_port(waiting, change); });
     std::erase_if(footing.circuits, [&](const Circuit& circuit) { return !wiring.has(circuit); });
   }
   std::erase_if(ended_,

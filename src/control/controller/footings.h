@@ -26,9 +26,12 @@ class Footings {
 
   // For each change of the running schedule's steps before `unlit_from`, in order.
   void add(const Fabric& fabric, const Change& change);
-  // For each of its steps that joins the target, in order. A port that the step names is no longer an earlier
-  // schedule's.
-  void name(const Fabric& fabric, const Wiring& wiring, std::span<const Change> step);
+  // For each of its steps that has joined the target, in order.
+  void name(const Fabric& fabric, std::span<const Change> step);
+  // As a step joins the target. The ports that it names are no longer an earlier step's.
+  void take_over(const Wiring& wiring, std::span<const Change> step);
+  // Gives a step a footing apart from the running schedule's. `circuits` are sorted.
+  void add_apart(std::span<const Change> changes, const std::vector<Circuit>& circuits);
   [[nodiscard]] std::uint64_t steps_named() const { return steps_named_; }
   // Whether a change of the target is the running schedule's.
   [[nodiscard]] bool is_own(const Wiring& wiring, const Change& change) const;
