@@ -210,3 +210,5 @@ mended, but no C++ test, Spin model or live history.
 | The withheld steps, `staged_support.py`, `LateRepeats`, `linux_driver_test`, `backup_test` | As strict, or stricter | Every old case remains, with its load and limits |
 | Marks taken off: 294, 323, 353, 360, 387, 388 | As strict, or stricter | Each check is the old one, or demands more |
 | Marks narrowed: 345, 359 | Stricter | Only the named error is excused |
+| `forced.pml` | As strict | The assertion in `hear` now exempts empty replicas, but no old case has one. The two new cases have no ordinary elections |
+| Marks taken off: 412, and 174's "a sender of two pairs" | As strict | The inputs and checks are the same. Another case of 174 has the mark now |
