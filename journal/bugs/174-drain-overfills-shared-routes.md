@@ -62,7 +62,7 @@ A fourth sweep drained rotor ports at the pairs' own ends. Three rules came of i
 | 16 to 64 ToRs, before | 2,952 | 3 | 0.45 | 1,035 |
 | After | 2,952 | 0 | 0 | 930 |
 | 100 to 300 ToRs, before | 445 | 11 | 51 | 82 |
-| After, with the fix of [409](409-double-direct-slot-counted-as-a-relay.md), which accounts for two | 445 | 4 | 0.39 | 73 |
+| After, with the fix of [409](409-double-direct-slot-counted-as-a-relay.md), which accounts for two and was later undone | 445 | 4 | 0.39 | 73 |
 
 The rules were chosen on these same cases, and no fresh sweep was run. Of the 15 cases that dropped, the first rule alone cured one, and the second three. The 95% alone, for every receiver, cured ten.
 Replacing the old estimate by the first rule made another case drop, so both are checked. A margin of 10% on the rates cured two, as a full slot does not grow with its sender's rate.

@@ -1,4 +1,4 @@
-# 409. A rehearsal dropped traffic between neighbours that have two direct slots
+# 409. A rehearsal drops a little traffic between neighbours that have two direct slots (open)
 
 **Found by** a model that swept random drains for [174](174-drain-overfills-shared-routes.md).
 
@@ -6,8 +6,6 @@
 
 **Cause.** Generated rotors give their spare slots to the ToRs just after the sender. The model of means took each such wide link for a first hop to a relay with a narrow link onward, even the one that leads to the receiver itself.
 
-**Fix.** `LinkClasses::wide_both_ways` counts the pair's own link if it is wide.
+**Tried.** `LinkClasses::wide_both_ways` counted the pair's own link if it is wide. That removed these drops, but also hid real ones ([bug 424](424-rehearsal-understates-neighbours-drops.md)), so it was undone.
 
-**Cost.** Rehearsed drops can fall a little beyond 128 ToRs, where at least 0.5% of the links are wide.
-
-**Test.** `test_a_drain_drops_nothing_for_good[a receiver with two direct slots]`.
+**Test.** `test_a_drain_drops_nothing_for_good[a receiver with two direct slots]`, which is expected to fail.

@@ -194,15 +194,9 @@ def test_flows_into_slow_servers_take_the_same_paths_in_both_engines(heliostat, 
     assert not misses(json.loads(crosscheck(heliostat, "--json").stdout)["measures"])
 
 
-class DropsDiffer(AssertionError):
-    pass
-
-
-@pytest.mark.xfail(reason="bug 424: the model understates neighbours' drops", strict=True, raises=DropsDiffer)
 def test_two_neighbours_of_a_receiver_drop_as_much_in_both_engines(heliostat, tmp_path):
     (tmp_path / "f.toml").write_text("[static]\nspines = 2\n[rotor]\nspines = 4\n[demand_aware]\nspines = 1\n")
     (tmp_path / "t.csv").write_text(HEADER + "0,88,91,1006250000,50000\n0,89,91,1131250000,50000\n")
     heliostat("rehearse", "--trace", "t.csv", "--out", "r", "--tors", 150, "--fabric", "f.toml", "--policy", "none")
     dropped = json.loads(crosscheck(heliostat, "--json").stdout)["measures"]["dropped_bytes"]
-    if not dropped["agrees"]:
-        raise DropsDiffer(dropped)
+    assert dropped["agrees"], dropped

@@ -71,8 +71,7 @@ float LinkClasses::wide_both_ways(TorId src, TorId dst) const {
   const auto common = [&](std::int64_t distance) {
     return std::max<std::int64_t>(wide_links_ - std::abs(distance - wide_links_ - 1), 0);
   };
-  const std::int64_t own = shift <= wide_links_ ? 1 : 0;  // The pair's own link is wide at both of its ends.
-  return static_cast<float>(common(shift) + common(shift + tors_) + own) / static_cast<float>(wide_links_);
+  return static_cast<float>(common(shift) + common(shift + tors_)) / static_cast<float>(wide_links_);
 }
 
 std::size_t LinkClasses::share_links(Tors& tors) {
