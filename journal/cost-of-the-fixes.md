@@ -94,3 +94,16 @@ whose search tries more loads ([376](bugs/376-capacity-missed-a-narrow-band.md))
 | Behind `greedy` | Seven mixes are new, five of them by 4 to 6% at p99. On four, the stages of 0.5.0 do no better on today's links. On seeds 80010, 80174 and 80327 they do, by 5.7%, 4.7% and 0.7 points. That was not traced |
 
 Rehearsals of flows also take longer: `collective` at 512 ToRs took 7.7 core-seconds against 3.4, in one run each on a busy machine.
+
+## The last measurement
+
+`5b901a8` against `328eca97`, in turn, three runs each. The host was busy: the hypervisor took 3 to 15% as much time as a run used. p99 in ms, with unmet needs in brackets:
+
+| | `drift` | `squeeze` | `shift` | `squeeze` beside six |
+|---|---|---|---|---|
+| 0.5.0 | 16.5, 14.3, 15.4 | 77.2 (1,005), 28.4, 27.0 | 20.6, 20.1, 20.8 | never (22,697), 38.2, 78.7 |
+| Now | 18.5, 13.7, 20.6 | 37.5, 49.3, 46.1 | 33.2, 28.5, 22.7 | never (4,791), 108.7 (3,826), 71.4 (23) |
+| Ratio of medians | 1.20 | 1.62 | 1.37 | 1.38 |
+| The same at `38bedd95`, on a quiet host | 0.98 | 1.41 | 1.11 | 1.73 |
+
+On the quiet host the medians of `38bedd95` were 12.6, 24.4, 18.6 and 37.3. One measurement cannot tell whether the later fixes cost more, or whether this code only suffers more from a busy host. The manual gives the later figures.
