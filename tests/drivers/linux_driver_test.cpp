@@ -3,10 +3,13 @@
 
 #include <fcntl.h>
 #include <gmock/gmock.h>
+#include <linux/if_tun.h>
+#include <net/if.h>
 #include <netdb.h>
 #include <netpacket/packet.h>
 #include <poll.h>
 #include <sched.h>
+#include <sys/ioctl.h>
 
 #include <atomic>
 #include <set>
@@ -31,7 +34,7 @@ class LinuxDriverTest : public testing::Test, public ArrivalListener {
     if (unshare(CLONE_NEWNET) != 0) GTEST_SKIP() << "network namespaces cannot be had here";
     shell("sysctl -qw net.ipv4.conf.all.rp_filter=0 net.ipv4.conf.default.rp_filter=0");
     for (const char* link : kLinks) add_link(link);
-    shell("ip address add 10.0.0.1/8 dev static && ip address add fd00::1/16 dev static nodad");
+    add_addresses("static");
     for (const TorId tor : tors_.ids())
       tors_[tor].prefixes = {fmt::format("10.{}.0.0/16", tor), fmt::format("fd00:{}::/32", tor)};
     restart();
@@ -46,7 +49,24 @@ class LinuxDriverTest : public testing::Test, public ArrivalListener {
         fmt::format("ip link add name {0} type veth peer name {0}-far && for end in {0} {0}-far; do "
                     "ip link set $end arp off addrgenmode none && ip link set $end up; done",
                     link));
-    const sockaddr_ll far{AF_PACKET, htons(3), static_cast<int>(interface_index(link + "-far").value())};
+    listen(link, link + "-far");
+  }
+  // Replaces the link with one that has no Ethernet header, as WireGuard, IPIP and GRE have none.
+  void make_tunnel(const std::string& link) {
+    shell(fmt::format("ip link delete {}", link));
+    tunnel_ = open_file("/dev/net/tun", O_RDWR).value();
+    ifreq request{};
+    request.ifr_flags = IFF_TUN | IFF_NO_PI;
+    link.copy(request.ifr_name, link.size());
+    ASSERT_EQ(ioctl(tunnel_.get(), TUNSETIFF, &request), 0);
+    shell(fmt::format("ip link set {0} addrgenmode none && ip link set {0} up", link));
+    listen(link, link);
+  }
+  static void add_addresses(std::string_view link) {
+    shell(fmt::format("ip address add 10.0.0.1/8 dev {0} && ip address add fd00::1/16 dev {0} nodad", link));
+  }
+  void listen(const std::string& link, const std::string& at) {
+    const sockaddr_ll far{AF_PACKET, htons(3), static_cast<int>(interface_index(at).value())};
     Descriptor& tap = taps_.at(std::ranges::find(kLinks, link) - kLinks.begin());
     tap = Descriptor(socket(AF_PACKET, SOCK_DGRAM, 0));
     ASSERT_EQ(bind(tap.get(), reinterpret_cast<const sockaddr*>(&far), sizeof(far)), 0);
@@ -96,6 +116,9 @@ class LinuxDriverTest : public testing::Test, public ArrivalListener {
   // The link by which a packet leaves.
   std::string link_to(const char* address, std::size_t bytes = kPayload) {
     send(address, bytes);
+    return next_link();
+  }
+  std::string next_link() {
     std::vector<pollfd> taps;
     taps.reserve(taps_.size());
     for (const Descriptor& tap : taps_) taps.push_back({tap.get(), POLLIN});
@@ -130,6 +153,7 @@ class LinuxDriverTest : public testing::Test, public ArrivalListener {
   bool core_stopped_ = false;
   std::vector<std::promise<void>> grace_periods_;
   Descriptor home_;
+  Descriptor tunnel_;
   std::array<Descriptor, kLinks.size()> taps_;
   std::unique_ptr<TorDriver> driver_;
   std::map<TorId, Bytes> counted_;
@@ -453,6 +477,92 @@ TEST_F(LinuxDriverTest, SaysWhatEachInterfaceCanReceiveAndWhy) {
   EXPECT_TRUE(after("ip link set first-far up").any());
   EXPECT_EQ(after("ip link set first down"), Intake::nothing(InterfaceState::kDown));
   EXPECT_EQ(driver_->intake(kSecond.spine), Intake{.mtu = 1500});
+}
+
+TEST_F(LinuxDriverTest, SteersFromATunnelAsFromEthernet) {
+  make_tunnel("static");
+  add_addresses("static");
+  pass(1ms);
+  light(kFirst, 1h, {.mtu = 1400});
+  for (const char* command : {"true", "nft list ruleset | nft -f -"}) {
+    shell(command);
+    pass(1ms);
+    EXPECT_EQ(link_to("10.1.0.1", 1400 - 28), "first");
+    EXPECT_EQ(link_to("10.1.0.1", 1401 - 28), "static");
+    EXPECT_EQ(link_to("fd00:1::1"), "first");
+    EXPECT_EQ(link_to("10.2.0.1"), "static");
+  }
+  pass(10ms);
+  EXPECT_GT(counted_[TorId(1)], Bytes());
+  EXPECT_THAT(driver_->limits(), testing::IsEmpty());
+  driver_->circuit_down(now_, kFirst);
+  EXPECT_EQ(link_to("10.1.0.1"), "static");
+  date_error_ = -2h;
+  light(kSecond);
+  EXPECT_EQ(link_to("10.1.0.1"), "static") << "without a lease";
+  EXPECT_EQ(link_to("fd00:1::1"), "static") << "without a lease";
+}
+
+// The kernel takes one from the hop limit as it adds the header.
+TEST_F(LinuxDriverTest, LeavesInATunnelThePacketsThatCannotSpareAHop) {
+  make_tunnel("static");
+  add_addresses("static");
+  pass(1ms);
+  light(kFirst);
+  for (const auto& [hops, link] : {std::pair(1, "static"), {2, "static"}, {3, "first"}, {255, "static"}}) {
+    shell(fmt::format("sysctl -qw net.ipv4.ip_default_ttl={0} net.ipv6.conf.static.hop_limit={0}", hops));
+    EXPECT_EQ(link_to("10.1.0.1"), link) << hops;
+    EXPECT_EQ(link_to("fd00:1::1"), link) << hops;
+  }
+}
+
+TEST_F(LinuxDriverTest, DoesNotUseACircuitInterfaceThatIsNotEthernetAndNamesIt) {
+  make_tunnel("first");
+  pass(1ms);
+  light(kFirst);
+  EXPECT_EQ(link_to("10.1.0.1"), "static");
+  EXPECT_FALSE(driver_->intake(kFirst.spine).any());
+  EXPECT_THAT(faults(), testing::ElementsAre("circuit interface first of ToR 0 is not Ethernet"));
+}
+
+// The tag would cross the circuit too, and the receiver would discard the frame.
+TEST_F(LinuxDriverTest, LeavesTaggedFramesOnTheirStaticInterface) {
+  shell(
+      "ip link add rack up type veth peer name rack-far && ip link set rack-far up && ip link add bridge up "
+      "type bridge && ip link set rack master bridge && ip link set static master bridge");
+  light(kFirst);
+  const auto link_of = [&](std::vector<std::uint8_t> tag) {
+    std::vector<std::uint8_t> frame{2, 0, 0, 0, 0, 1, 2, 0, 0, 0, 0, 2};
+    frame.insert(frame.end(), tag.begin(), tag.end());
+    frame.insert(frame.end(),
+                 {8, 0, 0x45, 0, 4, 0, 0, 0, 0, 0, 64, 17, 0x62, 0xea, 10, 0, 0, 2, 10, 1, 0, 1});
+    frame.resize(frame.size() + 1004);
+    const sockaddr_ll to{AF_PACKET, 0, static_cast<int>(interface_index("rack-far").value())};
+    const Descriptor sender(socket(AF_PACKET, SOCK_RAW, 0));
+    sendto(sender.get(), frame.data(), frame.size(), 0, reinterpret_cast<const sockaddr*>(&to), sizeof(to));
+    return next_link();
+  };
+  EXPECT_EQ(link_of({}), "first");
+  EXPECT_EQ(link_of({0x81, 0, 0, 7}), "static");
+}
+
+TEST_F(LinuxDriverTest, SaysWhenTheRouteToACircuitsEndMissesTheStaticInterfaces) {
+  const auto limits_after = [&](const std::string& command) {
+    shell(command);
+    pass(100ms);
+    return driver_->limits();
+  };
+  tors_[TorId(1)].prefixes = {"10.1.0.0/16"};
+  restart();
+  light(kFirst);
+  light(kSecond);
+  EXPECT_THAT(limits_after("ip link add other up type bridge && ip route add 10.1.0.0/16 dev other"),
+              testing::ElementsAre(
+                  "ToR 0 routes 10.1.0.0/16, of ToR 1, by other, which is not among its static interfaces"));
+  EXPECT_THAT(limits_after("ip link set static master other"), testing::IsEmpty());
+  EXPECT_THAT(limits_after("ip route replace unreachable 10.1.0.0/16"),
+              testing::ElementsAre("ToR 0 has no route to 10.1.0.0/16, of ToR 1"));
+  EXPECT_THAT(limits_after("ip route delete 10.1.0.0/16"), testing::IsEmpty());
 }
 
 // A sender may have read a later tors.toml.

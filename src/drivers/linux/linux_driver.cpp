@@ -87,7 +87,7 @@ class LinuxDriver final : public TorDriver {
     return found;
   }
   [[nodiscard]] Intake intake(SpineId spine) const override { return steering_.intake(uplink_of(spine)); }
-  [[nodiscard]] std::vector<std::string> limits() const override { return steering_.links().limits(); }
+  [[nodiscard]] std::vector<std::string> limits() const override { return steering_.limits(); }
 
  private:
   struct Stopping {

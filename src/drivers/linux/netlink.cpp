@@ -1,11 +1,13 @@
 #include "drivers/linux/netlink.h"
 
+#include <arpa/inet.h>
 #include <libmnl/libmnl.h>
 #include <linux/filter.h>
 #include <linux/netconf.h>
 #include <linux/pkt_sched.h>
 #include <linux/rtnetlink.h>
 #include <net/if.h>
+#include <net/if_arp.h>
 
 #include <algorithm>
 #include <array>
@@ -194,6 +196,8 @@ Result<std::map<std::string, LinkState>> read_links(Netlink& route) {
                           .carrier = (link->ifi_flags & kCarrier) != 0,
                           .mtu = number_in(find_attribute(message, sizeof(ifinfomsg), IFLA_MTU)),
                           .ipv6 = has_ipv6(message),
+                          .ethernet = link->ifi_type == ARPHRD_ETHER,
+                          .master = number_in(find_attribute(message, sizeof(ifinfomsg), IFLA_MASTER)),
                           .name = mnl_attr_get_str(name)};
     links[state.name] = state;
     const nlattr* others = find_attribute(message, sizeof(ifinfomsg), IFLA_PROP_LIST);
@@ -205,6 +209,24 @@ Result<std::map<std::string, LinkState>> read_links(Netlink& route) {
   }));
   HELIO_TRY(read_ipv4_settings(route, links));
   return links;
+}
+
+unsigned routed_interface(Netlink& route, const std::string& prefix) {
+  const bool six = prefix.contains(':');
+  const std::uint8_t family = six ? AF_INET6 : AF_INET;
+  in6_addr address{};
+  inet_pton(family, prefix.substr(0, prefix.find('/')).c_str(), &address);
+  alignas(nlmsghdr) std::array<char, 64> bytes{};
+  nlmsghdr* request = mnl_nlmsg_put_header(bytes.data());
+  request->nlmsg_type = RTM_GETROUTE;
+  request->nlmsg_flags = NLM_F_REQUEST | NLM_F_ACK;
+  static_cast<rtmsg*>(mnl_nlmsg_put_extra_header(request, sizeof(rtmsg)))->rtm_family = family;
+  mnl_attr_put(request, RTA_DST, six ? sizeof(in6_addr) : sizeof(in_addr), &address);
+  unsigned index = 0;
+  const Result<> found = route.dump(*request, [&](const nlmsghdr& message) {
+    index = number_in(find_attribute(message, sizeof(rtmsg), RTA_OIF));
+  });
+  return found ? index : 0;
 }
 
 bool is_interface_name(std::string_view name) {

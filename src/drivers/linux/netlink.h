@@ -28,7 +28,7 @@ class Netlink {
 
   // Sends messages that ask for no answer. The kernel has acted on them when this returns.
   Result<> tell(std::span<const char> messages);
-  // Sends a request for a dump, and passes on each answer.
+  // Sends a request for a dump, or one that asks to be acknowledged, and passes on each answer.
   Result<> dump(const nlmsghdr& request, const std::function<void(const nlmsghdr&)>& each);
 
  private:
@@ -57,10 +57,16 @@ struct LinkState {
   bool ipv6 = false;       // Without it, Linux discards the IPv6 packets that arrive.
   bool rp_filter = false;  // With it, Linux discards IPv4 packets from where it has no route back.
   bool forwards_ipv4 = false;
-  std::string name;  // Its first, which is the one that rules must use.
+  bool ethernet = false;
+  unsigned master = 0;  // The index of the bond or bridge that it is a port of.
+  std::string name;     // Its first, which is the one that rules must use.
 };
 // By each of its names. `route` is on NETLINK_ROUTE.
 Result<std::map<std::string, LinkState>> read_links(Netlink& route);
+
+// The index of the interface by which the ToR would send to the first address of a network, such as
+// 10.1.0.0/16. 0 if it has no route.
+unsigned routed_interface(Netlink& route, const std::string& prefix);
 
 // Whether Linux would take the name, and it needs no escaping in a rule.
 bool is_interface_name(std::string_view name);

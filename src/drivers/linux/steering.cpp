@@ -10,6 +10,7 @@ namespace {
 constexpr Duration kLongestKernelTick = 10ms;  // By which a timeout may be early or late.
 constexpr Duration kLongestKernelLease = 1024 * kLeaseSlot;
 constexpr Duration kLinksPeriod = 100ms;  // The kernel does not announce every change of a sysctl.
+constexpr Duration kTrustInCount = 10s;
 constexpr int kLoadsAtOnce = 3;
 constexpr Duration kReloadPause = 500ms;
 
@@ -70,11 +71,33 @@ void Steering::follow_links() {
   TorLinks links(tors_[self_], self_, *found);
   if (!links.same_interfaces(links_)) return reload();
   links_ = std::move(links);
+  check_routes(*found);
   limit();
   for (const Uplink& uplink : uplinks_) {
     steer(uplink.dst);
     check(table_.commit());
     if (failure_) return;
+  }
+}
+
+// The rules see only what leaves by a static interface. A lookup knows nothing of policies that go by the
+// packet, so a destination whose packets have been counted is taken to be routed well.
+void Steering::check_routes(const std::map<std::string, LinkState>& links) {
+  misrouted_.clear();
+  for (const Uplink& uplink : uplinks_) {
+    if (uplink.dst == kNoTor || counters_[uplink.dst].changed_at > clocks_.agent() - kTrustInCount) continue;
+    const std::vector<std::string>& prefixes = tors_[uplink.dst].prefixes;
+    const auto routed_well = [&](const std::string& prefix) {
+      return links_.leads_to_static(routed_interface(route_, prefix));
+    };
+    if (prefixes.empty() || std::ranges::any_of(prefixes, routed_well)) continue;
+    const std::string network = fmt::format("{}, of ToR {}", prefixes.front(), uplink.dst);
+    const unsigned index = routed_interface(route_, prefixes.front());
+    const auto by = std::ranges::find(links, index, [](const auto& link) { return link.second.index; });
+    misrouted_[uplink.dst] =
+        by == links.end() ? fmt::format("ToR {} has no route to {}", self_, network)
+                          : fmt::format("ToR {} routes {}, by {}, which is not among its static interfaces",
+                                        self_, network, by->second.name);
   }
 }
 
@@ -125,7 +148,7 @@ void Steering::limit() {
 std::vector<std::uint32_t> Steering::uplinks_to(TorId dst) const {
   std::vector<std::uint32_t> found;
   for (std::uint32_t uplink = 0; uplink < uplinks_.size(); ++uplink) {
-    if (uplinks_[uplink].dst == dst && links_.uplink(uplink).carrier) found.push_back(uplink);
+    if (uplinks_[uplink].dst == dst && links_.can_send(uplink)) found.push_back(uplink);
   }
   return found;
 }
@@ -182,6 +205,12 @@ void Steering::read_counters(const std::function<void(TorId, Bytes)>& each) {
     each(TorId(dst), sent);
   });
   check(read);
+}
+
+std::vector<std::string> Steering::limits() const {
+  std::vector<std::string> found = links_.limits();
+  std::ranges::copy(misrouted_ | std::views::values, std::back_inserter(found));
+  return found;
 }
 
 std::vector<std::string> Steering::faults() const {

@@ -46,6 +46,8 @@ class Steering {
   }
   [[nodiscard]] const TorLinks& links() const { return links_; }
   [[nodiscard]] std::vector<std::string> faults() const;
+  // Why some traffic stays off the circuits, a clause each.
+  [[nodiscard]] std::vector<std::string> limits() const;
   [[nodiscard]] std::optional<std::string> fault(std::uint32_t uplink) const {
     return links_.fault(uplink, uplinks_[uplink].dst != kNoTor);
   }
@@ -67,6 +69,7 @@ class Steering {
 
   Steering(const RealTors& tors, TorId self, TorClocks clocks, CounterRule counting);
   void follow_links();
+  void check_routes(const std::map<std::string, LinkState>& links);
   Result<> load();
   void reload();
   void check(const Result<>& outcome);
@@ -92,6 +95,7 @@ class Steering {
   std::map<TorId, std::vector<std::uint32_t>> steered_;  // As the kernel has it.
   IdVector<TorId, Counter> counters_;                    // The last is the shared one.
   std::uint64_t reads_ = 0;
+  std::map<TorId, std::string> misrouted_;  // Clauses about the ends of circuits.
   std::vector<std::string> notes_;
 };
 

@@ -1,6 +1,7 @@
 #include "drivers/linux/steering_rules.h"
 
 #include <linux/if_ether.h>
+#include <net/if_arp.h>
 
 #include <bit>
 
@@ -59,6 +60,7 @@ chain count {{
 //
 // A circuit runs one way, so no neighbour can be resolved over it. Frames go to the broadcast address, and
 // the receiver takes them as its own. The multicast of an interface with IPv6 on would enter dark links.
+// A VLAN tag would cross the circuit too, and the receiver would discard its frame.
 std::string fixed_rules(const RealTors& tors, TorId self, const std::map<std::string, LinkState>& links,
                         CounterRule counting) {
   std::string text = fmt::format(
@@ -73,7 +75,8 @@ std::string fixed_rules(const RealTors& tors, TorId self, const std::map<std::st
       uplinks += fmt::format("{} : \"{}\", ", uplink, link->second.name);
   }
   text += nft_map("uplinks", "type mark : iface_index", uplinks);
-  std::string rules;
+  std::string rules =
+      fmt::format("meta oiftype ether @ll,96,16 {{ {}, {} }} accept\n", ETH_P_8021Q, ETH_P_8021AD);
   for (const std::string family : {"ip", "ip6"}) {
     text += address_map(tors, self, family);
     rules += fmt::format("meta mark set {0} daddr map @{0}_tors goto count\n", family);
@@ -146,13 +149,16 @@ void compare_meta(NftMessage& rule, nft_meta_keys key, nft_cmp_ops test, auto va
            [&] { rule.put_data(NFTA_CMP_DATA, std::array{value}); });
 }
 
-// nft cannot write a fraction of a second, so these two are the kernel's form of the rules
+// nft cannot write a fraction of a second, so these are the kernel's form of the rules
 //
 //   meta mark set meta time | kAnyDate . meta mark . BUCKET map @circuits goto leased
 //
 // where BUCKET is `symhash mod 64` or `symhash mod 1 offset kAllFlows`, and
 //
-//   meta time | kAnyTimeInSlot . meta mark @leases @ll,0,48 set 0xffffffffffff fwd to meta mark map @uplinks
+//   meta oiftype ether LEASED @ll,0,48 set 0xffffffffffff fwd to meta mark map @uplinks
+//   meta oiftype != ether ip ttl 3-254 LEASED fwd ip to 224.0.0.1 device meta mark map @uplinks
+//
+// where LEASED is `meta time | kAnyTimeInSlot . meta mark @leases`. The last has a twin for IPv6.
 void put_choice_rule(NftMessage& rule, bool by_flow) {
   load_date_and_mark(rule, kAnyDate);
   put_step(rule, "hash",
@@ -165,10 +171,24 @@ void put_choice_rule(NftMessage& rule, bool by_flow) {
   put_verdict(rule, NFT_GOTO, "leased");
 }
 
-void put_forwarding_rule(NftMessage& rule) {
+void require_framing(NftMessage& rule, bool ethernet) {
+  compare_meta(rule, NFT_META_OIFTYPE, ethernet ? NFT_CMP_EQ : NFT_CMP_NEQ, std::uint16_t{ARPHRD_ETHER});
+}
+
+void require_lease(NftMessage& rule) {
   load_date_and_mark(rule, kAnyTimeInSlot);
   put_step(rule, "lookup", {{NFTA_LOOKUP_SREG, NFT_REG_1}},
            [&] { rule.put_name(NFTA_LOOKUP_SET, kLeasesSet); });
+}
+
+void load_uplink(NftMessage& rule) {
+  put_step(rule, "meta", {{NFTA_META_KEY, NFT_META_MARK}, {NFTA_META_DREG, NFT_REG_1}});
+  look_up(rule, "uplinks");
+}
+
+void put_forwarding_rule(NftMessage& rule) {
+  require_framing(rule, true);
+  require_lease(rule);
   constexpr std::array<std::uint8_t, 6> kBroadcast{0xff, 0xff, 0xff, 0xff, 0xff, 0xff};
   put_step(rule, "immediate", {{NFTA_IMMEDIATE_DREG, NFT_REG_1}},
            [&] { rule.put_data(NFTA_IMMEDIATE_DATA, kBroadcast); });
@@ -177,9 +197,40 @@ void put_forwarding_rule(NftMessage& rule) {
             {NFTA_PAYLOAD_BASE, NFT_PAYLOAD_LL_HEADER},
             {NFTA_PAYLOAD_OFFSET, 0},
             {NFTA_PAYLOAD_LEN, kBroadcast.size()}});
-  put_step(rule, "meta", {{NFTA_META_KEY, NFT_META_MARK}, {NFTA_META_DREG, NFT_REG_1}});
-  look_up(rule, "uplinks");
+  load_uplink(rule);
   put_step(rule, "fwd", {{NFTA_FWD_SREG_DEV, NFT_REG_1}});
+}
+
+// A tunnel's packet has no Ethernet header. The kernel adds one when it forwards to a neighbour, and the
+// group of all hosts is a neighbour that needs no resolving. That takes one from the hop limit. So a packet
+// stays in the tunnel if it would then die at the receiver, or if its limit of 255 is to prove that it was
+// not routed.
+void put_tunnel_rule(NftMessage& rule, bool six) {
+  constexpr std::array<std::uint8_t, 4> kAllHosts{224, 0, 0, 1};
+  constexpr std::array<std::uint8_t, 16> kAllNodes{0xff, 2, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1};
+  constexpr std::uint32_t kIpv4 =
+      2;  // NFPROTO_IPV4 and NFPROTO_IPV6, whose header clashes with the C library's.
+  constexpr std::uint32_t kIpv6 = 10;
+  require_framing(rule, false);
+  compare_meta(rule, NFT_META_PROTOCOL, NFT_CMP_EQ, htobe16(six ? ETH_P_IPV6 : ETH_P_IP));
+  put_step(rule, "payload",
+           {{NFTA_PAYLOAD_DREG, NFT_REG_1},
+            {NFTA_PAYLOAD_BASE, NFT_PAYLOAD_NETWORK_HEADER},
+            {NFTA_PAYLOAD_OFFSET, six ? 7 : 8},
+            {NFTA_PAYLOAD_LEN, 1}});
+  put_step(rule, "range", {{NFTA_RANGE_SREG, NFT_REG_1}, {NFTA_RANGE_OP, NFT_RANGE_EQ}}, [&] {
+    rule.put_data(NFTA_RANGE_FROM_DATA, std::array<std::uint8_t, 1>{3});
+    rule.put_data(NFTA_RANGE_TO_DATA, std::array<std::uint8_t, 1>{254});
+  });
+  require_lease(rule);
+  load_uplink(rule);
+  put_step(rule, "immediate", {{NFTA_IMMEDIATE_DREG, NFT_REG_2}}, [&] {
+    rule.put_data(NFTA_IMMEDIATE_DATA, six ? std::span<const std::uint8_t>(kAllNodes) : kAllHosts);
+  });
+  put_step(rule, "fwd",
+           {{NFTA_FWD_SREG_DEV, NFT_REG_1},
+            {NFTA_FWD_SREG_ADDR, NFT_REG_2},
+            {NFTA_FWD_NFPROTO, six ? kIpv6 : kIpv4}});
 }
 
 }  // namespace
@@ -199,9 +250,10 @@ NftTable::Element lease_element(std::int64_t slot, std::uint32_t uplink, Duratio
 void limit_uplinks(NftTable& table, std::span<const Intake> limits) {
   table.remove_rules("leased");
   for (std::uint32_t uplink = 0; uplink < limits.size(); ++uplink) {
-    const auto refuse = [&](nft_meta_keys key, nft_cmp_ops test, auto value) {
+    const auto refuse = [&](nft_meta_keys key, nft_cmp_ops test, auto value, bool in_tunnels_only = false) {
       table.add_rule("leased", [&](NftMessage& rule) {
         compare_meta(rule, NFT_META_MARK, NFT_CMP_EQ, uplink);
+        if (in_tunnels_only) require_framing(rule, false);
         compare_meta(rule, key, test, value);
         put_verdict(rule, NFT_RETURN);
       });
@@ -209,9 +261,13 @@ void limit_uplinks(NftTable& table, std::span<const Intake> limits) {
     const auto [mtu, ipv4, ipv6, interface] = limits[uplink];
     if (!ipv4) refuse(NFT_META_PROTOCOL, NFT_CMP_EQ, htobe16(ETH_P_IP));
     if (!ipv6) refuse(NFT_META_PROTOCOL, NFT_CMP_EQ, htobe16(ETH_P_IPV6));
-    if (mtu != Intake::kAnySize) refuse(NFT_META_LEN, NFT_CMP_GT, htobe32(mtu + ETH_HLEN));
+    if (mtu == Intake::kAnySize) continue;
+    refuse(NFT_META_LEN, NFT_CMP_GT, htobe32(mtu + ETH_HLEN));
+    refuse(NFT_META_LEN, NFT_CMP_GT, htobe32(mtu), true);
   }
   table.add_rule("leased", put_forwarding_rule);
+  for (const bool six : {false, true})
+    table.add_rule("leased", [&](NftMessage& rule) { put_tunnel_rule(rule, six); });
 }
 
 Result<NftTable> load_steering_rules(const RealTors& tors, TorId self,

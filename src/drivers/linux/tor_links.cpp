@@ -13,13 +13,14 @@ TorLinks::TorLinks(const RealTor& tor, TorId self, const std::map<std::string, L
   };
   for (const std::string& name : tor.static_interfaces) {
     const Link link = find("static", name);
+    over_statics_.insert(over_statics_.end(), {link.state.index, link.state.master});
     static_mtu_ = std::max(static_mtu_, link.state.mtu);
     forwards_ipv4_ = forwards_ipv4_ || link.state.forwards_ipv4;
     if (link.state.index == 0) missing_statics_.push_back(link.title + " is missing");
   }
   for (const std::string& name : tor.circuit_interfaces) {
     Link& link = uplinks_.emplace_back(find("circuit", name));
-    if (link.state.up) link.intake = judge(tor, link);
+    if (link.state.up && link.state.ethernet) link.intake = judge(tor, link);
     if (link.intake.any() && !link.state.carrier) link.intake = Intake::nothing(InterfaceState::kNoCarrier);
   }
 }
@@ -47,14 +48,18 @@ Intake TorLinks::judge(const RealTor& tor, const Link& link) {
 
 Intake TorLinks::sendable(std::uint32_t index, Intake receiver) const {
   const std::uint32_t mtu = std::min<std::uint32_t>(receiver.mtu, uplink(index).mtu);
+  // Below this size Linux forgets IPv6 on an interface, and so could not address a tunnel's packets to it.
+  constexpr std::uint32_t kLeastIpv6Mtu = 1280;
+  receiver.ipv6 = receiver.ipv6 && uplink(index).mtu >= kLeastIpv6Mtu;
   receiver.mtu = mtu < static_mtu_ ? static_cast<std::uint16_t>(mtu) : Intake::kAnySize;
   return receiver;
 }
 
 std::optional<std::string> TorLinks::fault(std::uint32_t index, bool has_circuit) const {
   const LinkState& state = uplink(index);
-  if (state.carrier || (state.up && !has_circuit)) return std::nullopt;
+  if (state.ethernet && (state.carrier || (state.up && !has_circuit))) return std::nullopt;
   std::string_view fault = state.up ? "has no carrier" : "is down";
+  if (!state.ethernet) fault = "is not Ethernet";
   if (state.index == 0) fault = "is missing";
   return fmt::format("{} {}", uplinks_[index].title, fault);
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "drivers/linux/netlink.h"
 #include "drivers/tors_file.h"
 #include "protocol/intake.h"
@@ -25,6 +27,14 @@ class TorLinks {
     return std::span(indexes_).first(indexes_.size() - uplinks_.size());
   }
 
+  // Whether what is routed to this interface passes a static one.
+  [[nodiscard]] bool leads_to_static(unsigned index) const {
+    return index != 0 && std::ranges::count(over_statics_, index) > 0;
+  }
+  [[nodiscard]] bool can_send(std::uint32_t index) const {
+    return uplink(index).carrier && uplink(index).ethernet;
+  }
+
   // What the kernel would take from the uplink, given the rules.
   [[nodiscard]] Intake intake(std::uint32_t index) const { return uplinks_[index].intake; }
   // What may be sent on the uplink to such a receiver. It limits the size only if a larger packet can occur.
@@ -46,8 +56,9 @@ class TorLinks {
   std::vector<Link> uplinks_;
   std::vector<unsigned> indexes_;
   std::vector<std::string> names_;
-  std::uint32_t static_mtu_ = 0;  // The largest.
-  bool forwards_ipv4_ = false;    // From some static interface.
+  std::vector<unsigned> over_statics_;  // The static interfaces, and the bonds and bridges that they are in.
+  std::uint32_t static_mtu_ = 0;        // The largest.
+  bool forwards_ipv4_ = false;          // From some static interface.
   std::vector<std::string> missing_statics_;
   std::vector<std::string> limits_;
 };
