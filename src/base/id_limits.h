@@ -8,6 +8,7 @@ namespace heliostat {
 
 inline constexpr std::size_t kMaxTors = 32768;
 inline constexpr std::size_t kMaxSpines = 256;
+inline constexpr std::size_t kMaxDevices = 32768;
 inline constexpr std::size_t kMaxReplicas = 16;
 
 // The ids that a decoded value may hold. kNoTor and kAllTors always pass, so a struct with a field in
@@ -20,6 +21,8 @@ struct IdLimits {
   [[nodiscard]] bool allows(TorId id) const { return id.value < tors || id >= kAllTors; }
   [[nodiscard]] bool allows(SpineId id) const { return id.value < spines; }
   [[nodiscard]] bool allows(HostId id) const { return id.value < hosts; }
+  // A cabling may skip numbers, so only Cabling::spine_of() says whether a device exists.
+  [[nodiscard]] static bool allows(DeviceId id) { return id.value < kMaxDevices; }
   [[nodiscard]] static bool allows(ReplicaId id) { return id.value < kMaxReplicas; }
   [[nodiscard]] static bool allows(const auto& /*unbounded*/) { return true; }
 };

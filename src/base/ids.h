@@ -24,8 +24,9 @@ struct Id {
 };
 
 using TorId = Id<struct TorTag, std::uint16_t>;
-using SpineId = Id<struct SpineTag, std::uint16_t>;  // Static first, then rotor, then demand-aware.
-using HostId = Id<struct HostTag, std::uint16_t>;    // A process that hosts a range of ToRs.
+using SpineId = Id<struct SpineTag, std::uint16_t>;    // Static first, then rotor, then demand-aware.
+using DeviceId = Id<struct DeviceTag, std::uint16_t>;  // An optical switch in a demand-aware spine.
+using HostId = Id<struct HostTag, std::uint16_t>;      // A process that hosts a range of ToRs.
 using ReplicaId = Id<struct ReplicaTag, std::uint16_t>;
 using Epoch = Id<struct EpochTag, std::uint64_t>;  // Counts committed stages, from 1.
 using Token = Id<struct TokenTag, std::uint64_t>;  // The fencing token: a leader's Raft term.

@@ -7,6 +7,10 @@
 namespace heliostat {
 namespace {
 
+double share_with_no_spine(const EquipmentSurvey& found) {
+  return static_cast<double>(found.pairs_with_no_spine) / static_cast<double>(found.pairs);
+}
+
 std::vector<std::string> warnings(const Fabric& fabric, const FabricSurvey& found) {
   std::vector<std::string> texts;
   if (!found.critical_spines.empty()) {
@@ -17,11 +21,21 @@ std::vector<std::string> warnings(const Fabric& fabric, const FabricSurvey& foun
     texts.push_back(fmt::format("bytes waiting for a slot fill the buffer when the rotors are {}% loaded",
                                 fabric.buffer * 100 / found.rotor_waiting));
   }
+  if (found.equipment.devices > 0 && found.equipment.pairs_with_no_spine > 0) {
+    texts.push_back(fmt::format("{:.3g}% of pairs can have a circuit on no spine",
+                                100 * share_with_no_spine(found.equipment)));
+  }
+  if (found.equipment.fibres_between_devices > 0) {
+    texts.emplace_back(
+        "a circuit that crosses two devices loses twice the light of one, so check that your transceivers "
+        "have that to spare");
+  }
   if (const std::optional<std::string> limit = limit_of_servers(fabric)) texts.push_back(*limit);
   return texts;
 }
 
 void print_json(const Fabric& fabric, const FabricSurvey& found, const std::vector<std::string>& notes) {
+  const EquipmentSurvey& equipment = found.equipment;
   const nlohmann::ordered_json json = {
       {"tors", fabric.tors},
       {"static_hops", {{"mean", found.mean_static_hops}, {"most", found.most_static_hops}}},
@@ -30,9 +44,32 @@ void print_json(const Fabric& fabric, const FabricSurvey& found, const std::vect
         {"cycle_ns", found.rotor_cycle.count()},
         {"mbps", found.rotor_rate.value},
         {"waiting_bytes", found.rotor_waiting.value}}},
+      {"demand_aware",
+       {{"duplex", fabric.demand_aware.duplex},
+        {"devices", equipment.devices},
+        {"fibres", equipment.fibres},
+        {"fibres_between_devices", equipment.fibres_between_devices},
+        {"spines_per_pair",
+         {{"pairs_checked", equipment.pairs},
+          {"fewest", equipment.fewest_spines},
+          {"mean", equipment.mean_spines},
+          {"most", equipment.most_spines},
+          {"share_with_none", share_with_no_spine(equipment)}}}}},
       {"warnings", warnings(fabric, found)},
       {"notes", notes}};
   fmt::print("{}\n", json.dump(2));
+}
+
+void print_equipment(const Fabric& fabric, const EquipmentSurvey& found) {
+  fmt::print("{:<12}  {} devices for {} circuits; {} fibres, {} of them between devices\n", "", found.devices,
+             fabric.demand_aware.duplex ? "duplex" : "one-way", found.fibres, found.fibres_between_devices);
+  const bool all = found.pairs == fabric.tors * (fabric.tors - 1);
+  const std::string spines = found.fewest_spines == found.most_spines
+                                 ? fmt::to_string(found.most_spines)
+                                 : fmt::format("{} to {} (on average {:.2f})", found.fewest_spines,
+                                               found.most_spines, found.mean_spines);
+  fmt::print("{:<12}  {} can use {} of these spines\n", "",
+             all ? "each pair" : fmt::format("each of {} sampled pairs", found.pairs), spines);
 }
 
 void print_text(const Fabric& fabric, const FabricSurvey& found, const std::vector<std::string>& notes) {
@@ -51,6 +88,7 @@ void print_text(const Fabric& fabric, const FabricSurvey& found, const std::vect
                  details[kind]);
     }
   }
+  if (found.equipment.devices > 0) print_equipment(fabric, found.equipment);
   for (const std::string& text : warnings(fabric, found)) fmt::print("Warning: {}.\n", text);
   for (const std::string& text : notes) fmt::print("Note: {}.\n", text);
 }

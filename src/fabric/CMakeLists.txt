@@ -1,2 +1,2 @@
 find_package(tomlplusplus REQUIRED GLOBAL)
-heliostat_library(fabric heliostat_base tomlplusplus::tomlplusplus xxhash)
+heliostat_library(fabric heliostat_text tomlplusplus::tomlplusplus xxhash)

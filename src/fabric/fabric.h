@@ -3,7 +3,7 @@
 // Each group of settings lists its keys once, in a static `keys(self, key)` function, from which reading,
 // writing and the reference in the docs follow. The forms are
 //
-//   key("name", self.field, "meaning")                   for a bool, a string or a named enum
+//   key("name", self.field, "meaning")                   for a bool, a string, a named enum or the cabling
 //   key("name", self.field, lowest, highest, "meaning")  for an integer, Duration, Bytes or Rate
 //
 // The name of a Duration ends in _ns, _us or _ms, of Bytes in _bytes or _mib, and of a Rate in _gbps.

@@ -3,9 +3,12 @@
 
 #include <limits>
 
+#include "fabric/cabling_file.h"
+#include "fabric/cabling_patterns.h"
 #include "fabric/retired_keys.h"
 #include "fabric/setting_list.h"
 #include "fabric/toml_file.h"
+#include "fabric/toml_limits.h"
 #include "fabric/topology.h"
 
 namespace heliostat {
@@ -13,12 +16,17 @@ namespace {
 
 constexpr std::size_t kMaxRotorSlots = std::numeric_limits<std::uint16_t>::max();
 
+// The folder in which a file that the text names is looked for. Text from a network has none.
+using FabricFolder = std::optional<std::filesystem::path>;
+
 struct KeyReader {
   TomlValue table;
 
   void operator()(std::string_view name, auto& field, std::string_view /*meaning*/) const {
     table[name].read(field);
   }
+  // read_cabling() does this, once the ToRs and spines are known.
+  void operator()(std::string_view /*name*/, CablingChoice& /*field*/, std::string_view /*meaning*/) const {}
   void operator()(std::string_view name, auto& field, auto lowest, auto highest,
                   std::string_view /*meaning*/) const {
     table[name].read(field, lowest, highest);
@@ -95,6 +103,35 @@ void read_own_matchings(const TomlValue& root, Fabric& fabric) {
   count_own_spines(rotors, fabric.rotors.matchings.size(), kMaxRotorSpines, fabric.rotors.spines);
 }
 
+// The value is the name of a file of fibres or, if it has several lines, what such a file would hold.
+Result<std::vector<Fibre>> read_own_fibres(const std::string& value, const FabricFolder& folder,
+                                           const Fabric& fabric) {
+  if (value.contains('\n')) return read_fibres(LineReader::from_text("the table", value), fabric);
+  const Error no_pattern = parse_enum<CablingPattern>(value).error();
+  if (!folder) {
+    return bad_input("{}, and no file can be read here; `heliostat fabric show` writes the fibres in place",
+                     no_pattern.message);
+  }
+  const std::filesystem::path path = *folder / value;
+  if (std::error_code ignored; value.empty() || !exists(path, ignored))
+    return bad_input("{}, and there is no file {}", no_pattern.message, path.string());
+  return read_fibres(HELIO_TRY(LineReader::open(path)), fabric);
+}
+
+void read_cabling(const TomlValue& table, const FabricFolder& folder, Fabric& fabric) {
+  CablingChoice& cabling = fabric.demand_aware.cabling;
+  std::string value(name_of(cabling.pattern));
+  table["cabling"].read(value);
+  if (const Result<CablingPattern> pattern = parse_enum<CablingPattern>(boost::to_lower_copy(value))) {
+    cabling.pattern = *pattern;
+    if (const Result<> fits = check_pattern_fits(fabric); !fits) table["ports"].reject(fits.error().message);
+  } else if (Result<std::vector<Fibre>> fibres = read_own_fibres(value, folder, fabric)) {
+    cabling.own = std::make_shared<const std::vector<Fibre>>(*std::move(fibres));
+  } else {
+    table["cabling"].reject(fibres.error().message);
+  }
+}
+
 void refuse_contradictions(const TomlValue& root, const Fabric& fabric) {
   struct Span {
     std::string_view key;
@@ -147,7 +184,7 @@ void ignore_retired_keys(const TomlValue& root, std::vector<std::string>* notes)
   }
 }
 
-Result<Fabric> read_fabric(const TomlFile& file, std::optional<std::int64_t> tors,
+Result<Fabric> read_fabric(const TomlFile& file, const FabricFolder& folder, std::optional<std::int64_t> tors,
                            std::vector<std::string>* notes) {
   if (tors && (*tors < 2 || *tors > static_cast<std::int64_t>(kMaxTors))) {
     return bad_input("the number of ToRs, {}, is not between 2 and {}", *tors, kMaxTors);
@@ -164,6 +201,7 @@ Result<Fabric> read_fabric(const TomlFile& file, std::optional<std::int64_t> tor
   Fabric::sections(fabric, [&](std::string_view name, auto& settings) { read_keys(root[name], settings); });
   if (tors) fabric.tors = static_cast<std::size_t>(*tors);
   read_own_matchings(root, fabric);
+  read_cabling(root["demand_aware"], folder, fabric);
   refuse_contradictions(root, fabric);
   HELIO_TRY(file.finish());  // Only sound matchings may reach the topology.
   refuse_unreachable_pairs(root, fabric);
@@ -171,20 +209,23 @@ Result<Fabric> read_fabric(const TomlFile& file, std::optional<std::int64_t> tor
   return fabric;
 }
 
-Result<NextFabric> read_next_fabric(const TomlFile& file, const Fabric& current) {
+Result<NextFabric> read_next_fabric(const TomlFile& file, const FabricFolder& folder, const Fabric& current) {
   const bool sized = file.root()["tors"].present();
   const auto tors = sized ? std::nullopt : std::optional<std::int64_t>(current.tors);
-  return NextFabric{HELIO_TRY(read_fabric(file, tors, nullptr)), !sized};
+  return NextFabric{HELIO_TRY(read_fabric(file, folder, tors, nullptr)), !sized};
 }
 
 }  // namespace
 
 Result<NextFabric> load_next_fabric(const std::filesystem::path& path, const Fabric& current) {
-  return read_next_fabric(HELIO_TRY(TomlFile::load(path)), current);
+  return read_next_fabric(HELIO_TRY(TomlFile::load(path)), path.parent_path(), current);
 }
 
 Result<NextFabric> parse_next_fabric(std::string_view text, std::string name, const Fabric& current) {
-  return read_next_fabric(HELIO_TRY(TomlFile::parse(text, std::move(name))), current);
+  // A replica reads this for a client, so it gives long strings no room of their own.
+  if (text.size() > kMaxTomlBytes)
+    return bad_input("{}: larger than the limit of {} MiB", name, kMaxTomlBytes >> 20);
+  return read_next_fabric(HELIO_TRY(TomlFile::parse(text, std::move(name))), {}, current);
 }
 
 Result<Fabric> with_settings(Fabric fabric, const std::vector<Setting>& settings) {
@@ -202,12 +243,12 @@ Result<Fabric> with_settings(Fabric fabric, const std::vector<Setting>& settings
 
 Result<Fabric> load_fabric(const std::filesystem::path& path, std::optional<std::int64_t> tors,
                            std::vector<std::string>* notes) {
-  return read_fabric(HELIO_TRY(path.empty() ? TomlFile::parse("", "defaults") : TomlFile::load(path)), tors,
-                     notes);
+  return read_fabric(HELIO_TRY(path.empty() ? TomlFile::parse("", "defaults") : TomlFile::load(path)),
+                     path.parent_path(), tors, notes);
 }
 
-Result<Fabric> parse_fabric(std::string_view text, std::string name) {
-  return read_fabric(HELIO_TRY(TomlFile::parse(text, std::move(name))), {}, nullptr);
+Result<Fabric> parse_fabric(std::string_view text, std::string name, const FabricFolder& folder) {
+  return read_fabric(HELIO_TRY(TomlFile::parse(text, std::move(name))), folder, {}, nullptr);
 }
 
 }  // namespace heliostat

@@ -17,8 +17,10 @@ inline constexpr std::int64_t kFabricFileVersion = 1;
 // Adds to `notes` a line for each retired key that the file holds.
 Result<Fabric> load_fabric(const std::filesystem::path& path, std::optional<std::int64_t> tors = {},
                            std::vector<std::string>* notes = nullptr);
-// The same for text in memory. `name` stands for the file in errors.
-Result<Fabric> parse_fabric(std::string_view text, std::string name);
+// The same for text in memory. `name` stands for the file in errors. Only with a `folder` to look in may the
+// text name a file of fibres, so text from a network cannot make us read one.
+Result<Fabric> parse_fabric(std::string_view text, std::string name,
+                            const std::optional<std::filesystem::path>& folder = {});
 // The same for a file that is to replace `current`, whose number of ToRs it keeps unless it gives one.
 struct NextFabric {
   Fabric fabric;

@@ -1,4 +1,5 @@
 // The writing half of fabric_file.h.
+#include "fabric/cabling_file.h"
 #include "fabric/fabric_file.h"
 #include "fabric/toml_file.h"
 
@@ -36,6 +37,13 @@ class FabricWriter {
   void operator()(std::string_view name, NamedEnum auto field, std::string_view meaning) {
     add(name, toml_string(name_of(field)),
         fmt::format("{} ({})", meaning, fmt::join(enum_names(field), ", ")));
+  }
+  // Own fibres are written in place, so that the file can be copied anywhere by itself.
+  void operator()(std::string_view name, const CablingChoice& field, std::string_view meaning) {
+    add(name,
+        field.own ? fmt::format("'''\n{}{}'''", kCablingHeader, fibre_rows(*field.own))
+                  : toml_string(name_of(field.pattern)),
+        fmt::format("{} ({}, or a file)", meaning, fmt::join(enum_names(field.pattern), ", ")));
   }
   template <class T>
   void operator()(std::string_view name, T field, std::type_identity_t<T> lowest,

@@ -15,6 +15,10 @@ std::uint32_t checksum_of_encoded(const auto& value) {
   return XXH32(bytes.data(), bytes.size(), 0);
 }
 
+std::string checksum_text(const auto& value) {
+  return fmt::format("(checksum {:08x})", checksum_of_encoded(value));
+}
+
 // Visits the keys of one section after another.
 struct SettingLister {
   void operator()(std::string_view name, const auto& field, std::string_view /*meaning*/) {
@@ -23,6 +27,9 @@ struct SettingLister {
     } else {
       add(name, fmt::to_string(field));
     }
+  }
+  void operator()(std::string_view name, const CablingChoice& field, std::string_view /*meaning*/) {
+    add(name, field.own ? checksum_text(*field.own) : std::string(name_of(field.pattern)));
   }
   template <class T>
   void operator()(std::string_view name, T field, std::type_identity_t<T> /*lowest*/,
@@ -46,8 +53,7 @@ std::vector<Setting> list_settings(const Fabric& fabric) {
     if (name == "rehearsal") return;
     lister.prefix = fmt::format("{}.", name);
     Settings::keys(section, lister);
-    if constexpr (requires { section.matchings; })
-      lister.add("matchings", fmt::format("(checksum {:08x})", checksum_of_encoded(section.matchings)));
+    if constexpr (requires { section.matchings; }) lister.add("matchings", checksum_text(section.matchings));
   });
   return std::move(lister.settings);
 }

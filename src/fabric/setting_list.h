@@ -11,7 +11,7 @@ namespace heliostat {
 
 struct Setting {
   std::string name;   // Such as planner.policy.
-  std::string value;  // In the unit of its name. For matchings, a checksum.
+  std::string value;  // In the unit of its name. For own matchings or fibres, a checksum.
 };
 
 // The settings that a live cluster uses: all but those of [rehearsal].

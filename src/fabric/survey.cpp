@@ -1,6 +1,7 @@
 #include "fabric/survey.h"
 
 #include "base/random.h"
+#include "fabric/cabling.h"
 #include "fabric/key_units.h"
 #include "fabric/static_router.h"
 
@@ -9,21 +10,49 @@ namespace {
 
 constexpr std::size_t kMostPairs = 16384;
 
-void measure_static_paths(const Topology& topology, FabricSurvey& found) {
-  StaticRouter router(topology);
+// Visits every ordered pair of a small fabric, and a sample of a large one's.
+void sample_pairs(std::size_t tors, auto&& visit) {
   Random random(1);
-  const std::size_t pairs = topology.tors() * topology.tors();
-  std::size_t routes = 0;
-  std::size_t total_hops = 0;
+  const std::size_t pairs = tors * tors;
   for (std::size_t turn = 0; turn < std::min(pairs, kMostPairs); ++turn) {
     const std::size_t pair = pairs <= kMostPairs ? turn : random.below(pairs);
-    const std::size_t hops =
-        router.route(TorId(pair / topology.tors()), TorId(pair % topology.tors())).size();
+    if (pair / tors != pair % tors) visit(TorId(pair / tors), TorId(pair % tors));
+  }
+}
+
+void measure_static_paths(const Topology& topology, FabricSurvey& found) {
+  StaticRouter router(topology);
+  std::size_t routes = 0;
+  std::size_t total_hops = 0;
+  sample_pairs(topology.tors(), [&](TorId src, TorId dst) {
+    const std::size_t hops = router.route(src, dst).size();
     routes += hops > 0 ? 1 : 0;
     total_hops += hops;
     found.most_static_hops = std::max(found.most_static_hops, hops);
-  }
+  });
   if (routes > 0) found.mean_static_hops = static_cast<double>(total_hops) / static_cast<double>(routes);
+}
+
+EquipmentSurvey survey_equipment(const Fabric& fabric) {
+  const Cabling cabling(fabric);
+  const auto spines = fabric.spines(SpineKind::kDemandAware);
+  EquipmentSurvey found{.devices = cabling.device_count(), .fewest_spines = spines.size()};
+  for (const BundleId bundle : id_range<BundleId>(0, cabling.bundle_count()))
+    found.fibres_between_devices += cabling.fibres(bundle).size();
+  found.fibres = 2 * fabric.tors * spines.size() + found.fibres_between_devices;
+
+  std::size_t total_spines = 0;
+  sample_pairs(fabric.tors, [&](TorId src, TorId dst) {
+    const auto usable = static_cast<std::size_t>(
+        std::ranges::count_if(spines, [&](SpineId spine) { return cabling.joins(spine, src, dst); }));
+    ++found.pairs;
+    found.pairs_with_no_spine += usable == 0 ? 1 : 0;
+    found.fewest_spines = std::min(found.fewest_spines, usable);
+    found.most_spines = std::max(found.most_spines, usable);
+    total_spines += usable;
+  });
+  found.mean_spines = static_cast<double>(total_spines) / static_cast<double>(found.pairs);
+  return found;
 }
 
 std::vector<SpineId> critical_spines(const Fabric& fabric, const Topology& topology) {
@@ -40,7 +69,8 @@ std::vector<SpineId> critical_spines(const Fabric& fabric, const Topology& topol
 
 FabricSurvey survey(const Fabric& fabric) {
   const Topology topology(fabric);
-  FabricSurvey found{.critical_spines = critical_spines(fabric, topology)};
+  FabricSurvey found{.equipment = survey_equipment(fabric),
+                     .critical_spines = critical_spines(fabric, topology)};
   measure_static_paths(topology, found);
   if (const RotorSpines& rotors = fabric.rotors; rotors.spines > 0) {
     found.rotor_slots = topology.rotor_slots();

@@ -9,7 +9,8 @@ namespace heliostat {
 namespace {
 
 // Going through the file's text gives every key the units, ranges and checks that it has there.
-Result<Fabric> with_setting(const Fabric& fabric, const std::string& key, const std::string& value) {
+Result<Fabric> with_setting(Fabric fabric, const std::string& key, const std::string& value) {
+  if (key == "demand_aware.cabling") fabric.demand_aware.cabling = {};  // Own fibres would take many lines.
   std::vector<std::string> lines;
   boost::split(lines, to_toml(fabric), boost::is_any_of("\n"));
   std::string section;
@@ -20,7 +21,7 @@ Result<Fabric> with_setting(const Fabric& fabric, const std::string& key, const 
     const bool plain =
         !line.ends_with('"') && boost::all(value, boost::is_alnum() || boost::is_any_of("._+-"));
     line = fmt::format("{} = {}", name, plain ? value : toml_string(value));
-    Result<Fabric> changed = parse_fabric(boost::join(lines, "\n"), "");
+    Result<Fabric> changed = parse_fabric(boost::join(lines, "\n"), "", ".");
     if (changed) return changed;
     const std::string& message = changed.error().message;
     return bad_input("{}", message.substr(message.find(": ") + 2));  // The line number would mislead.

@@ -41,7 +41,7 @@ Result<std::string> read_text(const std::filesystem::path& path) {
   std::ifstream stream(path, std::ios::binary);
   std::string text;
   std::array<char, 1 << 16> block{};
-  while (stream && text.size() <= kMaxTomlBytes) {
+  while (stream && text.size() <= kMaxTomlBytesWithStrings) {
     stream.read(block.data(), block.size());
     text.append(block.data(), static_cast<std::size_t>(stream.gcount()));
   }

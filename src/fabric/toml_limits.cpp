@@ -61,12 +61,19 @@ class DotCount {
 }  // namespace
 
 Result<> check_toml_limits(std::string_view text, std::string_view name) {
-  if (text.size() > kMaxTomlBytes)
-    return bad_input("{}: larger than the limit of {} MiB", name, kMaxTomlBytes >> 20);
+  const auto too_large = [&] {
+    return bad_input("{}: larger than the limit of {} MiB, or {} MiB with its long strings", name,
+                     kMaxTomlBytes >> 20, kMaxTomlBytesWithStrings >> 20);
+  };
+  if (text.size() > kMaxTomlBytesWithStrings) return too_large();
+  constexpr std::size_t kLongStringBytes = 4096;
+  std::size_t in_long_strings = 0;
   DotCount dots;
-  for (std::size_t at = 0; at < text.size();) {
+  for (std::size_t at = 0; at < text.size() && at - in_long_strings <= kMaxTomlBytes;) {
     if (text[at] == '"' || text[at] == '\'') {
-      at = end_of_toml_string(text, at);
+      const std::size_t end = std::min(end_of_toml_string(text, at), text.size());
+      if (end - at >= kLongStringBytes) in_long_strings += end - at;
+      at = end;
       continue;
     }
     if (text[at] == '#') {
@@ -83,6 +90,7 @@ Result<> check_toml_limits(std::string_view text, std::string_view name) {
                        kMaxTomlDotsInAllKeys);
     ++at;
   }
+  if (text.size() - in_long_strings > kMaxTomlBytes) return too_large();
   return {};
 }
 

@@ -8,6 +8,8 @@
 namespace heliostat {
 
 inline constexpr std::size_t kMaxTomlBytes = 16 << 20;
+// Strings cost the parser little for their size, and one may hold a whole cabling.
+inline constexpr std::size_t kMaxTomlBytesWithStrings = 128 << 20;
 // In one key, together with the keys of the inline tables around it.
 inline constexpr std::size_t kMaxTomlDots = 200;
 inline constexpr std::size_t kMaxTomlDotsInAllKeys = 200'000;

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/disk.h"
+#include "fabric/cabling.h"
 #include "fabric/fabric.h"
 #include "fabric/layout.h"
 #include "fabric/topology.h"
@@ -104,7 +105,7 @@ class Node {
 // What all nodes of a cluster agree on. Outlives them.
 struct Site {
   Site(Fabric fabric_settings, Layout cluster_layout)
-      : fabric(std::move(fabric_settings)), layout(cluster_layout), topology(fabric) {}
+      : fabric(std::move(fabric_settings)), layout(cluster_layout), topology(fabric), cabling(fabric) {}
   Site(const Site&) = delete;
   Site& operator=(const Site&) = delete;
 
@@ -121,6 +122,7 @@ struct Site {
   const Fabric fabric;
   const Layout layout;
   const Topology topology;
+  const Cabling cabling;
   // Packets a second, each way, that no process should pass. 0 means any. Live, the cluster file sets it.
   std::int64_t packet_budget = fabric.rehearsal.packet_budget;
   bool real_tors = layout.first_switch > 0;  // Also beside emulated spines, if the cluster has a ToRs file.

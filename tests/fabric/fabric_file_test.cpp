@@ -80,7 +80,7 @@ struct Nudge {
 };
 
 TEST(FabricFile, EveryKeySurvivesWritingAndReading) {
-  Fabric fabric{.planner = {.policy = Policy::kHelios}};
+  Fabric fabric{.demand_aware = {.ports = 576}, .planner = {.policy = Policy::kHelios}};
   Nudge nudge;
   Fabric::keys(fabric, nudge);
   Fabric::sections(fabric, [&](std::string_view, auto& settings) { settings.keys(settings, nudge); });
@@ -132,7 +132,8 @@ TEST(FabricFile, ChecksThePathAndTheSizeOverride) {
   EXPECT_EQ(refusal(load_fabric({}, -1)), "the number of ToRs, -1, is not between 2 and 32768");
   EXPECT_EQ(refusal(load_fabric("absent.toml")), "absent.toml: cannot read: No such file or directory");
   EXPECT_EQ(refusal(load_fabric(".")), ".: cannot read: Is a directory");
-  EXPECT_EQ(refusal(load_fabric("/dev/zero")), "/dev/zero: larger than the limit of 16 MiB");
+  EXPECT_EQ(refusal(load_fabric("/dev/zero")),
+            "/dev/zero: larger than the limit of 16 MiB, or 128 MiB with its long strings");
 }
 
 }  // namespace

@@ -51,6 +51,16 @@ TEST(TomlLimits, ATextIsHeldToTheSizeOfAFile) {
   EXPECT_THAT(toml_verdict(repeated("a.a.a = 1\n", kMaxTomlDotsInAllKeys)), HasSubstr("dots in all keys"));
 }
 
+TEST(TomlLimits, LongStringsHaveALimitOfTheirOwn) {
+  const auto with_string = [](std::size_t bytes, std::size_t comment) {
+    return fmt::format("a = '''{}'''\n{}", std::string(bytes, 'x'), std::string(comment, '#'));
+  };
+  EXPECT_TRUE(check_toml_limits(with_string(kMaxTomlBytes * 2, kMaxTomlBytes / 2), "f"));
+  EXPECT_FALSE(check_toml_limits(with_string(kMaxTomlBytes * 2, kMaxTomlBytes), "f"));
+  EXPECT_FALSE(check_toml_limits(with_string(kMaxTomlBytesWithStrings, 0), "f"));
+  EXPECT_FALSE(check_toml_limits(repeated("'a', ", kMaxTomlBytes / 4), "f"));
+}
+
 // Any text that gets a key of 60,000 parts past the check overflows the stack.
 TEST(TomlLimits, NoMixOfQuotesAndBracketsGetsADeepKeyThrough) {
   const std::vector<std::string> pieces{"\"", "'", "\"\"\"", "\'\'\'", "\\", "#",    "\n",   "\r\n", ",",

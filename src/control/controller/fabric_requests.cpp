@@ -51,6 +51,11 @@ std::string describe_share(HostId host, const Layout& layout) {
 Result<> add_growth(const Site& site, PathCounts& counts, const DrainSet& drains, Growth growth,
                     std::vector<Growth>& ahead) {
   if (growth.tors > kMaxTors) return bad_input("a fabric has at most {} ToRs", kMaxTors);
+  if (site.fabric.demand_aware.needs_cabling(growth.tors)) {
+    return bad_input(
+        "nothing was applied: {} ToRs would need another cabling, which the committed circuits may not fit",
+        growth.tors);
+  }
   if (const std::uint64_t pairs = HELIO_TRY(pairs_stranded(site, counts, growth, drains)); pairs > 0) {
     return bad_input(
         "nothing was applied: with {} ToRs the static and rotor wiring differs, and the drains would leave "

@@ -40,7 +40,7 @@ void read_model(const TomlValue& table, OcsModel& model) {
   });
 }
 
-void read_cabling(const TomlValue& list, Cabling& cabling) {
+void read_cabling(const TomlValue& list, Cables& cabling) {
   if (!list.present()) return;
   const std::size_t tors = cabling.size();
   cabling.assign(tors, {});
@@ -88,8 +88,8 @@ void read_access(const TomlValue& entry, const fs::path& folder, DeviceSettings&
 
 }  // namespace
 
-Cabling straight_cabling(std::size_t tors) {
-  Cabling cabling;
+Cables straight_cabling(std::size_t tors) {
+  Cables cabling;
   for (std::size_t port = 1; port <= tors; ++port)
     cabling.push_back({fmt::format("{}A", port), fmt::format("{}B", port)});
   return cabling;

@@ -22,10 +22,10 @@ struct Cable {
   std::string a;  // Takes the ToR's light.
   std::string b;
 };
-using Cabling = IdVector<TorId, Cable>;
+using Cables = IdVector<TorId, Cable>;
 
 // ToR 0 is on 1A and 1B, and so on.
-Cabling straight_cabling(std::size_t tors);
+Cables straight_cabling(std::size_t tors);
 
 // Files of PEM text. Each may be empty.
 struct TlsFiles {
@@ -40,7 +40,7 @@ struct DeviceSettings {
   std::string username;
   std::filesystem::path password_file;
   Duration timeout = 5s;
-  Cabling cabling;
+  Cables cabling;
   OcsModel model;
 };
 

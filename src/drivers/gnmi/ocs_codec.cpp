@@ -242,7 +242,7 @@ class Codec final : public OcsCodec {
   }
 
   const OcsModel& model_;
-  const Cabling& cabling_;
+  const Cables& cabling_;
   boost::unordered_flat_map<std::string, SwitchPort, NameHash, std::equal_to<>> by_name_;
   const LeafFinder peers_{model_.peer_path};
   const LeafFinder statuses_{model_.status_path};

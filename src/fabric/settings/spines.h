@@ -5,6 +5,7 @@
 
 #include "base/ids.h"
 #include "base/units.h"
+#include "fabric/fibre.h"
 
 namespace heliostat {
 
@@ -40,6 +41,9 @@ struct RotorSpines {
 
 struct DemandAwareSpines {
   std::size_t spines = 16;
+  std::size_t ports = 0;
+  CablingChoice cabling;
+  bool duplex = false;
   Duration reconfiguration = 10ms;
   bool overlapping_moves = true;
   Duration lock{};
@@ -48,6 +52,10 @@ struct DemandAwareSpines {
   Duration port_failure_period{};
   Duration port_repair = 1s;
 
+  // Whether, with this many ToRs, a spine is anything but one device that has them on its ports in order.
+  [[nodiscard]] bool needs_cabling(std::size_t tors) const {
+    return spines > 0 && (cabling.own || (ports > 0 && ports < tors));
+  }
   // The least time in which a moved circuit can carry traffic again: the floor of retarget time.
   [[nodiscard]] Duration shortest_dark() const { return reconfiguration + lock; }
   // From the start of a move until its circuit carries traffic, unless the move fails.
@@ -55,6 +63,9 @@ struct DemandAwareSpines {
 
   static void keys(auto& self, auto& key) {
     key("spines", self.spines, 0, kMaxDemandAwareSpines, "Number of demand-aware spines");
+    key("ports", self.ports, 0, kMaxDevicePorts, "Inputs, and outputs, of one device; 0 for no limit");
+    key("cabling", self.cabling, "How a spine is built of devices with fewer ports than there are ToRs");
+    key("duplex", self.duplex, "Whether each circuit comes with its reverse, on the same spine");
     key("reconfiguration_us", self.reconfiguration, 1us, 10s, "How long a moved circuit is dark");
     key("overlapping_moves", self.overlapping_moves,
         "Whether a switch may start a move while another is under way");

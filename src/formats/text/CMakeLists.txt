@@ -1,0 +1,8 @@
+find_package(PkgConfig REQUIRED)
+find_package(Threads REQUIRED)
+find_package(ZLIB REQUIRED)
+find_package(simdjson REQUIRED GLOBAL)
+pkg_check_modules(zstd REQUIRED IMPORTED_TARGET GLOBAL libzstd)
+find_package(nlohmann_json REQUIRED GLOBAL)
+heliostat_library(text heliostat_base nlohmann_json::nlohmann_json)
+target_link_libraries(heliostat_text PRIVATE csv simdjson::simdjson PkgConfig::zstd Threads::Threads xxhash ZLIB::ZLIB)
