@@ -2,6 +2,8 @@
 #include "experiment/trace/faults_file.h"
 #include "experiment/trace/import/import.h"
 #include "experiment/trace/stats.h"
+#include "fabric/cabling.h"
+#include "fabric/cabling_file.h"
 #include "fabric/fabric_file.h"
 #include "formats/notice_file.h"
 #include "formats/schedule_file.h"
@@ -111,6 +113,27 @@ bool run_fabric(std::string_view bytes) {
   return true;
 }
 
+Fabric small_devices() { return {.tors = 4, .demand_aware = {.spines = 1, .ports = 3}}; }
+
+std::string sample_cabling(CablingPattern pattern) {
+  Fabric fabric = small_devices();
+  fabric.demand_aware.cabling.pattern = pattern;
+  return std::string(kCablingHeader) + fibre_rows(fibres_of(fabric, fabric.spines().back()));
+}
+
+bool run_cabling(std::string_view bytes) {
+  Fabric fabric = small_devices();
+  const auto fibres = read_fibres(LineReader::from_text(folder().path("input").string(), bytes), fabric);
+  if (!accepted(fibres)) return false;
+  fabric.demand_aware.cabling.own = std::make_shared<const std::vector<Fibre>>(*fibres);
+  const Cabling cabling(fabric);
+  std::size_t inner = 0;
+  for (const BundleId bundle : cabling.bundles(fabric.spines().back()))
+    inner += cabling.fibres(bundle).size();
+  HELIO_CHECK(inner + 2 * fabric.tors == fibres->size());
+  return true;
+}
+
 bool run_import(ImportFormat format, std::string_view bytes, std::string_view map) {
   ImportOptions options{.input = as_file(bytes), .format = format};
   if (!map.empty()) options.map = as_file(map, "map");
@@ -166,6 +189,9 @@ std::vector<FuzzTarget> text_targets() {
         "3\n[demand_aware]\nspines = 4\nreconfiguration_us = 10000\n",
         "[static]\nspines = 1\nmatchings = [[1, 2, 3, 0]]\n", to_toml(Fabric{.tors = 4})},
        run_fabric},
+      {"cabling",
+       {sample_cabling(CablingPattern::kTwoStage), sample_cabling(CablingPattern::kSpread)},
+       run_cabling},
       importer(ImportFormat::kCoflow, {"9 2\n1 5 3 0 1 2 1 2:1.0\n2 2 1 4 2 5:0.5 6:2.0\n"}),
       importer(ImportFormat::kHtsim, {"62 66 560 182729\n6 11 9 0\n5 6 400 1999"}),
       importer(ImportFormat::kConnections,
