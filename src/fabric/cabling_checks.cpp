@@ -74,7 +74,7 @@ Result<> CablingChecks::finish(std::uint64_t last_line) const {
   for (const SpineId spine : fabric_.spines(SpineKind::kDemandAware))
     HELIO_TRY(check_tors_of(spine, last_line));
   for (const auto& [id, device] : devices_) {
-    const auto useless = [&, id = id](std::uint64_t line, std::string_view lack) {
+    const auto useless = [&](std::uint64_t line, std::string_view lack) {
       return bad_input("{}:{}: no circuit can use this fibre, as device {} {}", name_, line, id, lack);
     };
     const Lines& tors = device.with_tors;
