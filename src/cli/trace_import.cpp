@@ -54,6 +54,7 @@ class TraceImport final : public Command {
     const auto counters = enum_names(Counters{});
     const auto falls = enum_names(Falls{});
     const auto repeats = enum_names(Repeats{});
+    const auto units = enum_names(StartUnit{});
     const std::pair<double, double> any_second{0, kMaxTraceLength / 1s};
     return {
         .words = "trace import",
@@ -92,6 +93,21 @@ class TraceImport final : public Command {
               false,
               {repeats.begin(), repeats.end()}},
              {"--utc", &utc_, "nfdump ran with TZ=UTC, so no hour comes twice"},
+             {"--endless-bytes",
+              &endless_bytes_,
+              "Length of each connection of size 0, which never ends in htsim",
+              false,
+              {},
+              {{1, kMaxRowBytes.value}}},
+             {"--start-unit",
+              &start_unit_,
+              "Of connections' starts; ps by default",
+              false,
+              {units.begin(), units.end()}},
+             {"--ignore-attribute", &matrix_.ignored_attributes,
+              "An attribute of connections that changes no size or start; may be repeated"},
+             {"--skip-triggered", &matrix_.skip_triggered,
+              "Leave out connections that start when another ends"},
              {"--from", &from_, "Cut: the first second to keep", false, {}, any_second},
              {"--to", &to_, "Cut: the second at which to stop", false, {}, any_second},
              {"--speed", &speed_, "Send the same bytes this many times as fast", false, {}, {{1e-6, 1e9}}},
@@ -119,6 +135,7 @@ class TraceImport final : public Command {
                           .sampling_rate = sampling_rate_,
                           .utc = utc_,
                           .skip_malformed = skip_malformed_,
+                          .matrix = matrix_,
                           .reshaping = {.from = as_time(from_),
                                         .speed = speed_,
                                         .scale = scale_,
@@ -127,6 +144,8 @@ class TraceImport final : public Command {
     if (!falls_.empty()) options.falls = HELIO_TRY(parse_enum<Falls>(falls_));
     if (!repeats_.empty()) options.repeats = HELIO_TRY(parse_enum<Repeats>(repeats_));
     if (!replies_.empty()) options.replies = HELIO_TRY(parse_enum<Repeats>(replies_));
+    if (!start_unit_.empty()) options.matrix.start_unit = HELIO_TRY(parse_enum<StartUnit>(start_unit_));
+    if (endless_bytes_) options.matrix.endless_bytes = Bytes(*endless_bytes_);
     if (max_gap_) options.max_gap = as_time(*max_gap_);
     if (to_) options.reshaping.to = as_time(*to_);
     const ImportReport report = HELIO_TRY(import_trace(options, out_));
@@ -148,6 +167,9 @@ class TraceImport final : public Command {
   std::string repeats_;
   std::string replies_;
   bool utc_ = false;
+  std::optional<std::int64_t> endless_bytes_;
+  std::string start_unit_;
+  MatrixOptions matrix_;
   double from_ = 0;
   std::optional<double> to_;
   double speed_ = 1;

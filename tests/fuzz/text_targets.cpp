@@ -195,7 +195,7 @@ std::vector<FuzzTarget> text_targets() {
       importer(ImportFormat::kCoflow, {"9 2\n1 5 3 0 1 2 1 2:1.0\n2 2 1 4 2 5:0.5 6:2.0\n"}),
       importer(ImportFormat::kHtsim, {"62 66 560 182729\n6 11 9 0\n5 6 400 1999"}),
       importer(ImportFormat::kConnections,
-               {"Nodes 4\nConnections 2\n0->1 id 1 start 70 size 20\n1->2 trigger 1 size 30\n"}),
+               {"Nodes 4\nConnections 2\n0->1 id 1 start 7000000 size 20\n1->2 msg start 0 size 30 addon\n"}),
       importer(ImportFormat::kNfdump,
                {flow_records(kOldNfdumpHeader, old_nfdump_line) + "Summary\nflows,bytes\n1,2,3,4,5,6\n",
                 flow_records(kNewNfdumpHeader, new_nfdump_line)},

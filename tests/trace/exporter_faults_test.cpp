@@ -121,7 +121,10 @@ TEST_F(ExporterFaultsTest, WarnsOfExportersWhoseClocksDisagree) {
   EXPECT_THAT(report_.warnings, Not(Contains(HasSubstr("clock"))));
 }
 
-TEST_F(ExporterFaultsTest, ARecordWithoutAStartIsCounted) {
+TEST_F(ExporterFaultsTest, ARecordWithoutATimeIsSkippedOnlyWhenAsked) {
+  EXPECT_THAT(refusal(try_import(kNfdump, "ts,td,sa,da,ibyt\n0,0,10.0.1.1,10.0.2.1,7\n")),
+              HasSubstr("in:2: the record has no start, end or time of receipt (--skip-malformed"));
+  options_.skip_malformed = true;
   for (const char* times : {"0000-00-00 00:00:00.000,0.000", ",", "0,0", "1970-01-01 01:00:00,1714528800.0",
                             "1969-12-31 19:00:00.000,0.000"}) {
     EXPECT_THAT(

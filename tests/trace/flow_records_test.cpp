@@ -73,7 +73,8 @@ TEST_F(FlowRecordsTest, ReplyBytesFlowTheOtherWay) {
 }
 
 TEST_F(FlowRecordsTest, SamplingRatesApplyExactlyOnce) {
-  const Flows flows = {{.sampling_rate = 1024}, {.start = 1001ms, .src_port = 2, .sampling_rate = 0}};
+  const Flows flows = {{.sampling_rate = 1024},
+                       {.start = 1001ms, .exporter = kSecondExporter, .src_port = 2, .sampling_rate = 0}};
   EXPECT_THAT(import_rows(kGoflow2, goflow2(flows)),
               ElementsAre("0,1,2,1024000,500000", "1001000,1,2,1000,500000"));
   EXPECT_THAT(report_.warnings, ElementsAre(HasSubstr("sampling rate of 0")));
@@ -126,12 +127,17 @@ TEST_F(FlowRecordsTest, APathMayMoveAndMoveBack) {
 }
 
 TEST_F(FlowRecordsTest, ARecordThatBridgesAPauseIsStillADuplicate) {
-  for (const Duration burst : {1s, 10s}) {
-    expect_in_every_layout({{.start = 0s, .duration = burst},
-                            {.start = 60s - burst, .duration = burst},
-                            {.start = 1s, .duration = 60s, .bytes = 1990, .exporter = kSecondExporter}},
-                           testing::SizeIs(2));
-  }
+  const auto bursts_of = [](Duration burst) -> Flows {
+    return {{.start = 0s, .duration = burst},
+            {.start = 60s - burst, .duration = burst},
+            {.start = 1s, .duration = 60s, .bytes = 1990, .exporter = kSecondExporter}};
+  };
+  expect_in_every_layout(bursts_of(10s), ElementsAre("0,1,2,1000,10000000", "50000000,1,2,1000,10000000"));
+  const auto rows = ElementsAre("0,1,2,1000,1000000", "59000000,1,2,1000,1000000");
+  EXPECT_THAT(import_rows(kNfdump, old_nfdump(bursts_of(1s))), rows);
+  EXPECT_THAT(import_rows(kGoflow2, goflow2(bursts_of(1s))), rows);
+  // With no exporters, the long record may as well follow the first burst.
+  EXPECT_THAT(refusal(try_import(kNfdump, new_nfdump(bursts_of(1s)))), HasSubstr("names no exporter"));
 }
 
 TEST_F(FlowRecordsTest, AnExporterInTheMapSettlesWhoseSamplesCount) {
@@ -152,6 +158,7 @@ TEST_F(FlowRecordsTest, AnExporterInTheMapSettlesWhoseSamplesCount) {
 }
 
 TEST_F(FlowRecordsTest, CountsEverySkippedRecordByCause) {
+  options_.skip_malformed = true;
   const Flows flows = {{},
                        {.src = "10.9.9.9"},
                        {.dst = "2001:db8:4::1"},

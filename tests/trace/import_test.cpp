@@ -33,13 +33,58 @@ TEST_F(ImportTest, ReshapingATraceKeepsItsServers) {
               ElementsAre("1,0,1,20,5,,,", "2,0,1,60,0,2,3,4"));
 }
 
-TEST_F(ImportTest, ConnectionsStartInPicosecondsAndTriggeredOnesAreCounted) {
-  EXPECT_THAT(
-      import_rows(kConnections,
-                  "Nodes 4\nConnections 3\nTriggers 1\n0->1 id 1 start 7000000 size 20 send_done_trigger 1\n"
-                  "3->2 start 0 size 10\n1->2 id 3 trigger 1 size 30\ntrigger id 1 oneshot\n"),
-      ElementsAre("0,3,2,10,0", "7,0,1,20,0"));
+TEST_F(ImportTest, TriggeredConnectionsAreLeftOutOnlyWhenAsked) {
+  constexpr std::string_view kText =
+      "Nodes 4\nConnections 3\nTriggers 1\n0->1 id 1 start 7000000 size 20 send_done_trigger 1\n"
+      "3->2 start 0 size 10\n1->2 id 3 trigger 1 size 30\ntrigger id 1 oneshot\n";
+  EXPECT_THAT(refusal(try_import(kConnections, kText)), HasSubstr("--skip-triggered"));
+  options_.matrix.skip_triggered = true;
+  EXPECT_THAT(import_rows(kConnections, kText), ElementsAre("0,3,2,10,0", "7,0,1,20,0"));
   EXPECT_EQ(skipped(SkipCause::kTriggered), 1);
+}
+
+TEST_F(ImportTest, AnEndlessConnectionNeedsALength) {
+  constexpr std::string_view kText = "0->1 start 0.000000 size 0\n2->1 start 5000000 size 40\n";
+  options_.skip_malformed = true;
+  EXPECT_THAT(refusal(try_import(kConnections, kText)), HasSubstr("in:1: a flow of size 0 never ends"));
+  options_.matrix.endless_bytes = Bytes(900);
+  EXPECT_THAT(import_rows(kConnections, kText), ElementsAre("0,0,1,900,0", "5,2,1,40,0"));
+  EXPECT_THAT(refusal(try_import(kHtsim, "1 2 3 4\n")),
+              HasSubstr("--endless-bytes is for --format connections"));
+}
+
+TEST_F(ImportTest, ReadsTheAttributesOfHtsimsForks) {
+  EXPECT_THAT(
+      import_rows(
+          kConnections,
+          "0->1 id 1 msg start 0 size 1\n0->1 id 1 msg 2 start 0 size 2\n0->1 addon start 0 size 3 addon\n"),
+      ElementsAre("0,0,1,1,0", "0,0,1,2,0", "0,0,1,3,0"));
+}
+
+TEST_F(ImportTest, AnUnknownAttributeIsIgnoredOnlyByName) {
+  constexpr std::string_view kText = "0->1 msg class gold start 0 lossy size 5\n";
+  options_.skip_malformed = true;
+  for (const char* name : {"class", "lossy"}) {
+    EXPECT_THAT(refusal(try_import(kConnections, kText)),
+                testing::AllOf(HasSubstr(name), HasSubstr("--ignore-attribute")));
+    options_.matrix.ignored_attributes.emplace_back(name);
+  }
+  EXPECT_THAT(import_rows(kConnections, kText), ElementsAre("0,0,1,5,0"));
+}
+
+TEST_F(ImportTest, StartsThatAllLieWithinAMicrosecondNeedAUnit) {
+  constexpr std::string_view kText = "0->1 start 0 size 1\n0->1 start 15 size 2\n";
+  EXPECT_THAT(refusal(try_import(kConnections, kText)), HasSubstr("in:2: in picoseconds"));
+  options_.matrix.start_unit = StartUnit::kMicroseconds;
+  EXPECT_THAT(import_rows(kConnections, kText), ElementsAre("0,0,1,1,0", "15,0,1,2,0"));
+  options_.matrix.start_unit = StartUnit::kPicoseconds;
+  EXPECT_THAT(import_rows(kConnections, kText), ElementsAre("0,0,1,1,0", "0,0,1,2,0"));
+}
+
+TEST_F(ImportTest, SaysThatAMatrixsFailedLinksAreLeftOut) {
+  import_rows(kConnections,
+              "Failures 1\n0->1 start 0 size 1\nfailure switch_type AGG switch_id 0 link_id 1\n");
+  EXPECT_THAT(report_.warnings, ElementsAre(HasSubstr("failed links were left out (1 of them)")));
 }
 
 TEST_F(ImportTest, NamesLineAndCauseAndWritesNothing) {
@@ -53,6 +98,7 @@ TEST_F(ImportTest, NamesLineAndCauseAndWritesNothing) {
            {kHtsim, "1 1 3 4\n", "no traffic is left to import; records: 1 read, 1 same_tor"},
            {kConnections, "Connections 2\n0->1 start 0 size 1\n", "in:2: the header promises 2 connections"},
            {kConnections, "0->1 start 0\n", "in:1: expected: src->dst"},
+           {kConnections, "0->1 start 0 size 1 size 2\n", "in:1: \"size\" is given twice"},
            {kNfdump, "", "--format nfdump needs --map"},
        }) {
     EXPECT_THAT(refusal(try_import(format, text)), HasSubstr(cause));

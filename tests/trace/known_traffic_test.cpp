@@ -1,8 +1,6 @@
 // However known traffic is exported, an import gives its bytes, or stops and says what settles the matter.
 #include "trace/known_traffic.h"
 
-#include <gtest/gtest-spi.h>
-
 #include "trace/import_fixture.h"
 
 namespace heliostat {
@@ -74,9 +72,20 @@ TEST_F(KnownTrafficTest, TellsApartUnnamedExportersThatEachAddAFinalTotal) {
   for (const int seed : {8383, 15547, 17000, 18908, 35971}) expect_true_bytes(seed);
 }
 
-// Expected to fail: bug 262.
 TEST_F(KnownTrafficTest, TellsApartUnnamedViewsOfAFlowWithinOneSecond) {
-  EXPECT_NONFATAL_FAILURE(expect_true_bytes(70809), "seed 70809 has");
+  for (const int seed : {59304, 64950, 70809, 87986, 98249}) expect_true_bytes(seed);
+  for (const int seed : {7737, 15674, 24451}) expect_true_bytes(seed, true);
+}
+
+TEST_F(KnownTrafficTest, StopsWhereInferredExportersDisagree) {
+  for (const int seed : {43241, 63380, 89436, 95567}) expect_true_bytes(seed);
+  for (const int seed : {13131, 27138, 33358, 38231}) expect_true_bytes(seed, true);
+}
+
+TEST_F(KnownTrafficTest, ACounterMayRestartInTheSecondOfItsLastUpdate) { expect_true_bytes(40580); }
+
+TEST_F(KnownTrafficTest, AStartMayFallOnAWholeSecondWithoutRounding) {
+  for (const int seed : {93754, 103934}) expect_true_bytes(seed);
 }
 
 TEST_F(KnownTrafficTest, ACopyWhoseStartIsRoundedToTheNextSecondCountsOnce) {

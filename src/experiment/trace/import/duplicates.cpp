@@ -1,6 +1,7 @@
 #include "experiment/trace/import/duplicates.h"
 
 #include <boost/container/small_vector.hpp>
+#include <ranges>
 #include <span>
 
 #include "experiment/trace/import/observers.h"
@@ -10,6 +11,7 @@ namespace {
 
 constexpr Duration kSampleSilence = 60s;  // A flow can live this long between two samples of it.
 constexpr std::int64_t kMostBlend = 80;   // Readings that differ by one part in this only mix like views.
+constexpr std::size_t kMostExportersOnPath = 64;
 constexpr std::size_t kMaxEpisodeSightings = std::size_t{1} << 20;
 
 // What one observer saw of an episode.
@@ -40,6 +42,10 @@ std::string_view question_about(RecordInDoubt::Kind kind) {
     case RecordInDoubt::Kind::kRepeat:
       return "this record may repeat another of its connection. Give --repeats skip if the same traffic was "
              "recorded twice, or --repeats keep if each record or sample has its own";
+    case RecordInDoubt::Kind::kPart:
+      return "another record has this one's addresses and time, but was taken at another interface or "
+             "exporter. Give --repeats skip if both saw the same packets, or --repeats keep if the traffic "
+             "was split between them";
     case RecordInDoubt::Kind::kTangle:
       return "this record disagrees with another of its connection, and names no exporter. Give --repeats "
              "keep "
@@ -139,6 +145,74 @@ Bytes bytes_that_count(std::span<Sighting> by_observer) {
   return sum;
 }
 
+// Whether one exporter has records of different crossings for the same time, by more than rounding explains.
+// Samples are left out, as a packet is sampled once, wherever it enters.
+bool has_crossings_side_by_side(std::span<const Sighting> in_time_order) {
+  boost::container::small_vector<const Sighting*, 8> longest;  // Of each exporter's records, the last to end.
+  for (const Sighting& record : in_time_order) {
+    if (!record.names_exporter() || record.row.duration == 0s) continue;
+    const auto earlier = std::ranges::find(longest, record.observer, &Sighting::observer);
+    if (earlier == longest.end()) {
+      if (longest.size() < kMostExportersOnPath) longest.push_back(&record);
+      continue;
+    }
+    const Sighting& other = **earlier;
+    const Duration shared = std::min(other.end(), record.end()) - record.row.start;
+    if (other.crossing != record.crossing &&
+        (shared > kClockSlack || 2 * shared >= std::min(other.row.duration, record.row.duration)))
+      return true;
+    if (record.end() > other.end()) *earlier = &record;
+  }
+  return false;
+}
+
+// Gives each crossing of an exporter an observer of its own. A second call undoes the first.
+void toggle_crossings(std::span<Sighting> records) {
+  for (Sighting& each : records) {
+    if (each.names_exporter())
+      each.observer ^= (std::uint64_t{each.crossing.in} << 32U | each.crossing.out) << 1U;
+  }
+}
+
+// Views that count exactly the same bytes saw the same packets, unless they share an interface: packets
+// that enter or leave by one may have been sprayed evenly over the others.
+bool are_plainly_copies(const Accounts& accounts, bool by_crossing) {
+  const Crossing first = accounts.front().sightings.front().crossing;
+  const auto forks = [&](const Account& other) {
+    const Crossing own = other.sightings.front().crossing;
+    return (own.in == first.in) != (own.out == first.out);
+  };
+  return accounts.front().bytes == accounts.back().bytes &&
+         !(by_crossing && std::ranges::any_of(accounts, forks));
+}
+
+bool nearly_equal(Bytes a, Bytes b) { return std::max(a, b) - std::min(a, b) <= a / kMostBlend; }
+
+bool is_rounded(const Sighting& record) { return record.row.start % 1s == 0s; }
+
+// Whether a view ends in two records that may be one, seen by exporters that rounded it to different seconds.
+// If a third is as near to them, they are a stream.
+bool ends_in_near_copies(std::span<const Sighting> view) {
+  boost::container::small_vector<const Sighting*, 3> last;  // The latest first.
+  for (const Sighting& each : view | std::views::reverse) {
+    if (each.row.bytes > Bytes(0) && last.size() < 3) last.push_back(&each);
+  }
+  const auto near = [&](std::size_t i) {
+    return i + 1 < last.size() && end_together(last[i]->end() - last[i + 1]->end() - 1s, 0s);
+  };
+  return near(0) && !near(1) && alike(last[0]->row.bytes, last[1]->row.bytes);
+}
+
+// Exporters that go unnamed are only inferred. If that was done rightly, each one's view is the whole flow.
+// Gives a record that shows otherwise.
+const Sighting* misfit_among_unnamed(std::span<Sighting> by_observer, bool rounded) {
+  const Accounts views = accounts_of(by_observer);
+  const bool agree = bytes_that_count(by_observer) == views.front().bytes &&
+                     nearly_equal(views.front().bytes, views.back().bytes);
+  if (agree && !(rounded && views.size() == 1 && ends_in_near_copies(by_observer))) return nullptr;
+  return &views.back().sightings.back();
+}
+
 }  // namespace
 
 Result<> DuplicateFilter::add(const Sighting& sighting) {
@@ -149,26 +223,32 @@ Result<> DuplicateFilter::add(const Sighting& sighting) {
                          sighting.row.start - episode_end_ <= silence &&
                          episode_.size() < kMaxEpisodeSightings;
   // One where a record ends holds the last packets of that record's connection.
-  if (unnamed && instant && !(continues && sighting.row.start <= episode_end_)) return add_instant(sighting);
+  const bool lone_instant = unnamed && instant && !(continues && sighting.row.start <= episode_end_);
+  const bool brief = unnamed && !continues && is_rounded(sighting) && sighting.row.duration <= 1s;
+  if ((lone_instant || brief) && HELIO_TRY(repeats_instant(sighting))) return {};
+  if (lone_instant) {
+    if (intake_.options().repeats != Repeats::kKeep) instants_[sighting.row.bytes] = sighting.row.start;
+    return intake_.keep(sighting.row);
+  }
   if (!continues) HELIO_TRY(flush());
   episode_.push_back(sighting);
   episode_end_ = std::max(episode_end_, sighting.end());
   return {};
 }
 
-Result<> DuplicateFilter::add_instant(const Sighting& sighting) {
+Result<bool> DuplicateFilter::repeats_instant(const Sighting& sighting) {
   const TraceRow& row = sighting.row;
-  const std::optional<Repeats> repeats = intake_.options().repeats;
-  if (repeats == Repeats::kKeep) return intake_.keep(row);
-  if (std::exchange(flow_of_instants_, sighting.flow) != sighting.flow) instants_ = {};
-  const auto [last, is_first] = instants_.try_emplace(row.bytes.value, row.start);
-  if (is_first || row.start - last->second > kClockSlack) {
-    last->second = row.start;
-    return intake_.keep(row);
-  }
-  if (!repeats) return stop_at({RecordInDoubt::Kind::kRepeat, row});
+  if (intake_.options().repeats == Repeats::kKeep) return false;
+  if (std::exchange(flow_of_instants_, sighting.flow) != sighting.flow) instants_.clear();
+  // Rounded times make an instant of a whole brief flow, of which two views may differ a little.
+  const Bytes margin = is_rounded(sighting) ? row.bytes / 16 : Bytes(0);
+  const auto end = instants_.upper_bound(row.bytes + margin);
+  auto earlier = instants_.lower_bound(row.bytes - margin);
+  while (earlier != end && row.start - earlier->second > kClockSlack) earlier = instants_.erase(earlier);
+  if (earlier == end) return false;
+  if (!intake_.options().repeats) HELIO_TRY(stop_at({RecordInDoubt::Kind::kRepeat, row}));
   intake_.skip(SkipCause::kDuplicate, row.bytes);
-  return {};
+  return true;
 }
 
 Result<> DuplicateFilter::finish() {
@@ -195,20 +275,37 @@ Result<> DuplicateFilter::stop_at(const RecordInDoubt& doubt) const {
 Result<> DuplicateFilter::flush() {
   if (episode_.size() == 1) {
     HELIO_TRY(intake_.keep(episode_.front().row));
-  } else {
-    observed_ = episode_;
-    if (const auto doubt = infer_observers(observed_, intake_.options().repeats, Preference::kFirst))
-      return stop_at(*doubt);
-    if (HELIO_TRY(resolve_overlaps())) {
-      HELIO_TRY(check_other_reading());
-      HELIO_TRY(keep_best_observers());
-    } else {
-      for (const Sighting& sighting : episode_) HELIO_TRY(postponed_.add(sighting));
-    }
+  } else if (!episode_.empty() && !HELIO_TRY(settle_episode())) {
+    for (const Sighting& sighting : episode_) HELIO_TRY(postponed_.add(sighting));
   }
   episode_.clear();
   episode_end_ = 0s;
   return {};
+}
+
+Result<bool> DuplicateFilter::settle_episode() {
+  const std::optional<Repeats> repeats = intake_.options().repeats;
+  observed_ = episode_;
+  const bool by_crossing = episode_.front().has_ports() && has_crossings_side_by_side(episode_);
+  if (by_crossing) toggle_crossings(observed_);
+  if (const auto doubt = infer_observers(observed_, repeats, Preference::kFirst)) HELIO_TRY(stop_at(*doubt));
+  if (!HELIO_TRY(resolve_overlaps())) return false;
+  HELIO_TRY(check_other_reading());
+
+  const bool rounded = std::ranges::all_of(episode_, is_rounded);
+  const bool unnamed = std::ranges::none_of(episode_, &Sighting::names_exporter);
+  const Sighting* misfit = unnamed ? misfit_among_unnamed(observed_, rounded) : nullptr;
+  if (misfit != nullptr && repeats == Repeats::kKeep) {
+    observed_ = episode_;
+    sort_by_observer(observed_);
+    if (!HELIO_TRY(resolve_overlaps())) return false;
+  } else if (misfit != nullptr && (rounded || !repeats)) {
+    // With exact starts the fullest view can be trusted, once the user says that there are several.
+    HELIO_TRY(stop_at({rounded ? RecordInDoubt::Kind::kTangle : RecordInDoubt::Kind::kRepeat, misfit->row}));
+  }
+  HELIO_TRY(join_parts(by_crossing));
+  HELIO_TRY(keep_best_observers());
+  return true;
 }
 
 // Past check_counters(), an exporter's counts are increments wherever that matters.
@@ -227,10 +324,28 @@ Result<> DuplicateFilter::check_other_reading() {
   for_each_observer(other, [&](std::span<Sighting> records) {
     remove_overlaps(records, counters(), intake_.options(), ignored);
   });
-  const Bytes kept = bytes_that_count(observed_);
-  const Bytes others = bytes_that_count(other);
-  if (std::max(kept, others) - std::min(kept, others) <= kept / kMostBlend) return {};
+  if (nearly_equal(bytes_that_count(observed_), bytes_that_count(other))) return {};
   return stop_at({RecordInDoubt::Kind::kTangle, of_second->row});
+}
+
+Result<> DuplicateFilter::join_parts(bool by_crossing) {
+  const std::optional<Repeats> repeats = intake_.options().repeats;
+  if (repeats == Repeats::kSkip || (!by_crossing && episode_.front().has_ports())) return {};
+  const Accounts accounts = accounts_of(observed_);
+  if (accounts.size() == 1 || (!repeats && are_plainly_copies(accounts, by_crossing))) return {};
+  std::vector<Sighting> joined = observed_;
+  if (by_crossing) {
+    toggle_crossings(joined);
+    std::ranges::stable_sort(joined, {}, &Sighting::observer);
+  } else {
+    for (Sighting& each : joined) each.observer = observed_.front().observer;
+  }
+  if (repeats) {
+    observed_ = std::move(joined);
+  } else if (!nearly_equal(bytes_that_count(observed_), bytes_that_count(joined))) {
+    return stop_at({RecordInDoubt::Kind::kPart, accounts[1].sightings.front().row});
+  }
+  return {};
 }
 
 Result<bool> DuplicateFilter::resolve_overlaps() {
@@ -256,6 +371,7 @@ Result<> DuplicateFilter::keep_best_observers() {
   }
   return judge_sightings(observed_, [&](const Sighting& sighting, bool counts) -> Result<> {
     if (counts) return intake_.keep(sighting.row);
+    skipped_samples_ |= sighting.sampling_rate > 1 && sighting.row.bytes > Bytes(0);
     intake_.skip(SkipCause::kDuplicate, sighting.row.bytes);
     return {};
   });

@@ -19,8 +19,10 @@ void Exporters::add(std::uint64_t exporter, const ExporterClue& clue, std::uint6
 
 std::vector<std::string> Exporters::warnings(bool of_mirrors) const {
   std::vector<std::uint64_t> mirroring;
+  std::vector<std::uint64_t> empty;
   for (const auto& [exporter, seen] : seen_) {
     if (of_mirrors && seen.mirrors()) mirroring.push_back(seen.first_line);
+    if (!seen.has_traffic) empty.push_back(seen.first_line);
   }
   std::vector<std::string> found;
   if (!mirroring.empty()) {
@@ -29,6 +31,12 @@ std::vector<std::string> Exporters::warnings(bool of_mirrors) const {
                     "taken for a copy and "
                     "not for replies (exporters that do so: {}); --replies keep counts them",
                     std::ranges::min(mirroring), mirroring.size()));
+  }
+  if (!empty.empty()) {
+    found.push_back(
+        fmt::format("no record from the exporter of line {} has both bytes and addresses (such exporters: "
+                    "{}); it may send them in fields that the collector does not print",
+                    std::ranges::min(empty), empty.size()));
   }
   warn_of_lags(found);
   return found;

@@ -25,6 +25,9 @@ class Exporters {
  public:
   void add(std::uint64_t exporter, const ExporterClue& clue, std::uint64_t line);
 
+  // One of the records added has bytes and addresses.
+  void note_traffic(std::uint64_t exporter) { seen_.at(exporter).has_traffic = true; }
+
   // Whether it copies a record's bytes into the field for the reply, going by the records so far.
   [[nodiscard]] bool mirrors(std::uint64_t exporter) const { return seen_.at(exporter).mirrors(); }
   [[nodiscard]] bool may_mirror(std::uint64_t exporter) const { return !seen_.at(exporter).other_bytes; }
@@ -40,6 +43,7 @@ class Exporters {
     std::uint64_t first_line = 0;
     std::uint64_t same_bytes = 0;
     bool other_bytes = false;
+    bool has_traffic = false;
     bool only_echoes = true;
     std::optional<Duration> least_lag;
 

@@ -19,9 +19,10 @@ std::optional<SkipCause> reason_to_skip(const FlowRecord& record, const PrefixMa
   if (from.tor == kNoTor) return SkipCause::kUnmappedSource;
   if (to == kNoTor) return SkipCause::kUnmappedDestination;
   if (from.tor == to) return SkipCause::kSameTor;
-  if (record.start == 0s) return SkipCause::kNoTime;
   if (record.bytes == Bytes(0)) return SkipCause::kNoBytes;
-  if (from.exporter != 0 && from.exporter != record.exporter) return SkipCause::kOtherExporter;
+  if (!from.exporters.empty() && !std::ranges::binary_search(from.exporters, record.exporter))
+    return SkipCause::kOtherExporter;
+  if (record.start == 0s) return SkipCause::kNoTime;
   return std::nullopt;
 }
 
@@ -46,15 +47,19 @@ class FlowCollector {
   Result<> finish() {
     HELIO_TRY(doubtful_replies_.drain(
         [&](const RecordBatch::Placed& reply) { return take_reply_in_doubt(reply); }));
+    HELIO_TRY(check_sampling());
     DuplicateFilter filter(intake_);
-    HELIO_TRY(sightings_.drain([&](const Sighting& sighting) { return filter.add(sighting); }));
+    HELIO_TRY(sightings_.drain([&](Sighting sighting) {
+      sighting.exact_start = sighting.names_exporter() && observers_.at(sighting.observer).gives_fractions;
+      return filter.add(sighting);
+    }));
     HELIO_TRY(filter.finish());
     ImportReport& report = intake_.report();
     std::ranges::move(exporters_.warnings(!intake_.options().replies), std::back_inserter(report.warnings));
-    if (sampled_ && report.skipped[SkipCause::kDuplicate].records > 0) {
+    if (filter.skipped_samples()) {
       report.warnings.emplace_back(
           "several exporters sampled the same traffic, so flows too small for all of them to catch may be "
-          "overcounted; an exporter column in the map prevents that");
+          "overcounted; an exporter column in the map prevents that, where they have different addresses");
     }
     if (records_without_rate_ > 0 && !intake_.options().sampling_rate) {
       report.warnings.push_back(
@@ -66,10 +71,25 @@ class FlowCollector {
   }
 
  private:
+  // What the records that may count say about one observer.
+  struct Observer {
+    bool gives_fractions = false;                     // Of a second, in some start.
+    std::int64_t sampling_rate = 1;                   // The highest.
+    std::optional<std::uint64_t> first_without_rate;  // A line.
+  };
+
   Result<> add(const RecordBatch::Placed& record) {
     const TraceRow& row = record.sighting.row;
     HELIO_TRY(intake_.count(row));
     if (!record.is_reply) exporters_.add(record.exporter, record.clue, row.line);
+    if (row.bytes > Bytes(0) && record.skip != SkipCause::kNoAddress)
+      exporters_.note_traffic(record.exporter);
+    if (record.skip == SkipCause::kNoTime && !intake_.options().skip_malformed) {
+      return intake_.error_at(
+          row,
+          bad_input("the record has no start, end or time of receipt (--skip-malformed skips such records)")
+              .error());
+    }
     if (record.skip) {
       intake_.skip(*record.skip, row.bytes);
       return {};
@@ -117,10 +137,31 @@ class FlowCollector {
     return {};
   }
 
+  // A collector prints a rate of 0 until the exporter has sent its own, which can take minutes.
+  [[nodiscard]] Result<> check_sampling() const {
+    if (intake_.options().sampling_rate) return {};
+    const Observer* first = nullptr;
+    for (const auto& [id, each] : observers_) {
+      if (each.sampling_rate > 1 && each.first_without_rate &&
+          (first == nullptr || each.first_without_rate < first->first_without_rate))
+        first = &each;
+    }
+    if (first == nullptr) return {};
+    return intake_.error_at({.line = first->first_without_rate.value_or(0)},
+                            bad_input("this record has no sampling rate, but others of its exporter have {}. "
+                                      "Give --sampling-rate, which is 1 if it was not sampled",
+                                      first->sampling_rate)
+                                .error());
+  }
+
   Result<> take(const RecordBatch::Placed& record) {
-    sampled_ |= record.sampled;
+    const Sighting& sighting = record.sighting;
+    Observer& observer = observers_[sighting.observer];
+    observer.gives_fractions |= sighting.row.start % 1s != 0s;
+    observer.sampling_rate = std::max(observer.sampling_rate, sighting.sampling_rate);
+    if (record.lacks_rate && !observer.first_without_rate) observer.first_without_rate = sighting.row.line;
     records_without_rate_ += record.lacks_rate ? 1 : 0;
-    return record.may_be_duplicate ? sightings_.add(record.sighting) : intake_.keep(record.sighting.row);
+    return record.may_be_duplicate ? sightings_.add(sighting) : intake_.keep(sighting.row);
   }
 
   ImportIntake& intake_;
@@ -128,14 +169,14 @@ class FlowCollector {
   Exporters exporters_;
   ExternalSorter<RecordBatch::Placed, ByLine> doubtful_replies_{std::size_t{1} << 17};
   TimeZones zones_;
-  bool sampled_ = false;
+  boost::unordered_flat_map<std::uint64_t, Observer> observers_;
   std::uint64_t records_without_rate_ = 0;
 };
 
 }  // namespace
 
-std::uint64_t hash_transport(std::uint64_t protocol, std::uint64_t src_port, std::uint64_t dst_port) {
-  return odd_hash(std::array{protocol, src_port, dst_port});
+std::uint64_t hash_parts(std::initializer_list<std::uint64_t> parts) {
+  return XXH3_64bits(parts.begin(), parts.size() * sizeof(std::uint64_t)) | 1U;
 }
 
 std::uint64_t hash_text(std::string_view text) { return XXH3_64bits(text.data(), text.size()); }
@@ -144,7 +185,7 @@ Result<> RecordBatch::add(const FlowRecord& record, const LineReader& lines) {
   const PrefixMap::Place& from = map_->find(record.src);
   const TorId to = map_->find(record.dst).tor;
   const bool exporter_known = record.exporter != 0;
-  if (from.exporter != 0 && !exporter_known) {
+  if (!from.exporters.empty() && !exporter_known) {
     return lines.error(
         "the map names an exporter for this source, but the record has none; nfdump prints it as %ra");
   }
@@ -155,14 +196,14 @@ Result<> RecordBatch::add(const FlowRecord& record, const LineReader& lines) {
                                    ? odd_hash(std::array{record.exporter, IpAddress{record.vantage}})
                                    : kUnknownObserver,
                    .row = {record.start, record.duration, record.bytes, lines.line_number(), from.tor, to},
-                   .sampling_rate = record.multiplier},
+                   .sampling_rate = record.multiplier,
+                   .crossing = record.crossing},
       .exporter = odd_hash(std::array{record.exporter}),
       .clue = record.clue,
       .skip = reason_to_skip(record, from, to),
       .is_reply = record.is_reply,
       // Without an exporter, a duplicate shows only within one connection.
       .may_be_duplicate = exporter_known || record.transport != 0,
-      .sampled = record.sampling_rate > 1 && from.exporter == 0,
       .lacks_rate = record.sampling_rate == 0});
   return {};
 }

@@ -15,15 +15,17 @@ struct FlowRecord {
   IpAddress src = 0;            // Each address is 0 if the record lacks it.
   IpAddress dst = 0;
   IpAddress exporter = 0;
-  std::uint64_t transport = 0;  // From hash_transport(). 0 if the file has no ports.
-  std::uint64_t vantage = 0;    // Tells apart two places in one exporter, such as ingress and egress.
+  std::uint64_t transport = 0;  // A hash of protocol and ports. 0 if the file has no ports.
+  // Tells apart what exports from one address: hosts of a distributed switch, protocols, ingress and egress.
+  std::uint64_t vantage = 0;
+  Crossing crossing;
   std::optional<std::int64_t> sampling_rate;  // As the record gives it, if its format has one.
   ExporterClue clue;
   bool is_reply = false;  // Made from the reply bytes of the record before it.
 };
 
 // Never 0. Each part is a number, or the hash of a text.
-std::uint64_t hash_transport(std::uint64_t protocol, std::uint64_t src_port, std::uint64_t dst_port);
+std::uint64_t hash_parts(std::initializer_list<std::uint64_t> parts);
 std::uint64_t hash_text(std::string_view text);
 
 // Gathers the records of one chunk of a file, on one thread.
@@ -37,7 +39,6 @@ class RecordBatch {
     std::optional<SkipCause> skip;
     bool is_reply = false;
     bool may_be_duplicate = false;
-    bool sampled = false;  // And the map names no exporter for it.
     bool lacks_rate = false;
   };
 

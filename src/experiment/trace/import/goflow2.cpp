@@ -22,12 +22,43 @@ enum class Key : std::uint8_t {
   kProtocol,
   kSrcPort,
   kDstPort,
-  kDirection
+  kDirection,
+  kType,
+  kDomain,
+  kPoint,
+  kIn,
+  kOut,
+  kInVlan,
+  kOutVlan,
+  kInVrf,
+  kTos,
+  kIcmpType,
+  kIcmpCode
 };
 constexpr auto enum_names(Key) {
-  return std::to_array<std::string_view>({"time_flow_start_ns", "time_flow_end_ns", "time_received_ns",
-                                          "bytes", "sampling_rate", "src_addr", "dst_addr", "sampler_address",
-                                          "proto", "src_port", "dst_port", "flow_direction"});
+  return std::to_array<std::string_view>({"time_flow_start_ns",
+                                          "time_flow_end_ns",
+                                          "time_received_ns",
+                                          "bytes",
+                                          "sampling_rate",
+                                          "src_addr",
+                                          "dst_addr",
+                                          "sampler_address",
+                                          "proto",
+                                          "src_port",
+                                          "dst_port",
+                                          "flow_direction",
+                                          "type",
+                                          "observation_domain_id",
+                                          "observation_point_id",
+                                          "in_if",
+                                          "out_if",
+                                          "src_vlan",
+                                          "dst_vlan",
+                                          "ingress_vrf_id",
+                                          "ip_tos",
+                                          "icmp_type",
+                                          "icmp_code"});
 }
 
 struct Spelling {
@@ -54,7 +85,22 @@ Spellings all_spellings() {
                          {"Proto", {Key::kProtocol}},
                          {"SrcPort", {Key::kSrcPort}},
                          {"DstPort", {Key::kDstPort}},
-                         {"FlowDirection", {Key::kDirection}}};
+                         {"FlowDirection", {Key::kDirection}},
+                         {"Type", {Key::kType}},
+                         {"ObservationDomainId", {Key::kDomain}},
+                         {"ObservationDomainID", {Key::kDomain}},
+                         {"ObservationPointId", {Key::kPoint}},
+                         {"ObservationPointID", {Key::kPoint}},
+                         {"InIf", {Key::kIn}},
+                         {"OutIf", {Key::kOut}},
+                         {"SrcVlan", {Key::kInVlan}},
+                         {"DstVlan", {Key::kOutVlan}},
+                         {"IngressVrfId", {Key::kInVrf}},
+                         {"IngressVrfID", {Key::kInVrf}},
+                         {"IpTos", {Key::kTos}},
+                         {"IPTos", {Key::kTos}},
+                         {"IcmpType", {Key::kIcmpType}},
+                         {"IcmpCode", {Key::kIcmpCode}}};
   for (const Key key : all_values<Key>()) spellings.emplace(name_of(key), Spelling{key});
   return spellings;
 }
@@ -98,8 +144,11 @@ class Values {
   // For a value that may be a name or a number, and is only compared.
   [[nodiscard]] std::uint64_t identity(Key key) const {
     std::uint64_t number = 0;
-    return has(key) && values_[key]->element.get(number) == simdjson::SUCCESS ? number : hash_text(text(key));
+    return !has(key) || values_[key]->element.get(number) == simdjson::SUCCESS ? number
+                                                                               : hash_text(text(key));
   }
+
+  [[nodiscard]] std::uint64_t hash_of(auto... keys) const { return hash_parts({identity(keys)...}); }
 
  private:
   struct Value {
@@ -136,11 +185,12 @@ Result<FlowRecord> to_record(const Values& values, const LineReader& lines, std:
   record.src = HELIO_TRY(values.address(Key::kSrc));
   record.dst = HELIO_TRY(values.address(Key::kDst));
   record.exporter = HELIO_TRY(values.address(Key::kExporter));
-  record.vantage = values.identity(Key::kDirection);
-  if (values.has(Key::kSrcPort)) {
-    record.transport = hash_transport(values.identity(Key::kProtocol), values.identity(Key::kSrcPort),
-                                      values.identity(Key::kDstPort));
-  }
+  record.vantage = values.hash_of(Key::kDirection, Key::kType, Key::kDomain);
+  record.crossing = Crossing::of(values.hash_of(Key::kPoint, Key::kIn, Key::kInVlan, Key::kInVrf, Key::kTos,
+                                                Key::kIcmpType, Key::kIcmpCode),
+                                 values.hash_of(Key::kOut, Key::kOutVlan));
+  if (values.has(Key::kSrcPort))
+    record.transport = values.hash_of(Key::kProtocol, Key::kSrcPort, Key::kDstPort);
   record.sampling_rate = HELIO_TRY(values.number(Key::kSamplingRate, UINT32_MAX));
   const std::int64_t rate = record.sampling_rate == 0 ? default_rate : *record.sampling_rate;
   record.bytes = Bytes(HELIO_TRY(values.number(Key::kBytes, kMaxRowBytes.value / rate))) * rate;

@@ -30,6 +30,14 @@ Result<> check_options(const ImportOptions& options) {
     if (given && !has_addresses)
       return bad_input("--{} does not apply: {} files hold no flow records", name, format);
   }
+  const MatrixOptions& matrix = options.matrix;
+  for (const auto& [given, name] : {std::pair(matrix.endless_bytes.has_value(), "endless-bytes"),
+                                    {matrix.start_unit.has_value(), "start-unit"},
+                                    {!matrix.ignored_attributes.empty(), "ignore-attribute"},
+                                    {matrix.skip_triggered, "skip-triggered"}}) {
+    if (given && options.format != ImportFormat::kConnections)
+      return bad_input("--{} is for --format connections only", name);
+  }
   if (options.utc && options.format != ImportFormat::kNfdump) return bad_input("--utc is for nfdump only");
   if (options.skip_malformed && options.format == ImportFormat::kTrace) {
     return bad_input("--skip-malformed does not apply to trace files");

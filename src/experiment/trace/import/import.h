@@ -41,6 +41,17 @@ constexpr auto enum_names(Falls) { return std::to_array<std::string_view>({"wrap
 enum class Repeats : std::uint8_t { kSkip, kKeep };
 constexpr auto enum_names(Repeats) { return std::to_array<std::string_view>({"skip", "keep"}); }
 
+enum class StartUnit : std::uint8_t { kPicoseconds, kNanoseconds, kMicroseconds };
+constexpr auto enum_names(StartUnit) { return std::to_array<std::string_view>({"ps", "ns", "us"}); }
+
+// What a connection matrix leaves open. An import that needs one of these stops and names it.
+struct MatrixOptions {
+  std::optional<Bytes> endless_bytes;  // The length of a flow that never ends.
+  std::optional<StartUnit> start_unit;
+  std::vector<std::string> ignored_attributes;
+  bool skip_triggered = false;
+};
+
 struct ImportOptions {
   std::filesystem::path input;
   ImportFormat format = ImportFormat::kTrace;
@@ -55,6 +66,7 @@ struct ImportOptions {
   bool skip_malformed = false;
   // A record that lasts longer, or lies further from the recording, has a wrong time. A day unless given.
   std::optional<Duration> max_gap;
+  MatrixOptions matrix;
   Reshaping reshaping;
 };
 
@@ -63,7 +75,7 @@ enum class SkipCause : std::uint8_t {
   kUnmappedSource,
   kUnmappedDestination,
   kDuplicate,      // Another record of the same traffic was kept.
-  kOtherExporter,  // The map names a different exporter for the source.
+  kOtherExporter,  // The map names only other exporters for the source.
   kNoBytes,
   kNoAddress,
   kNoTime,

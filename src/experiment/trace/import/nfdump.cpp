@@ -27,15 +27,39 @@ enum Column : std::uint8_t {
   kDstPort,
   kExporter,
   kDirection,
-  kReceived
+  kReceived,
+  kExporterId,
+  kEngine,
+  kVersion,
+  kDomain,
+  kPoint,
+  kIn,
+  kOut,
+  kInVlan,
+  kOutVlan,
+  kInVrf,
+  kTos,
+  kSrcTos
 };
 
 std::vector<CsvColumn> columns() {
-  return {{{"ts", "firstSeen"}},          {{"sa", "srcAddr"}},         {{"da", "dstAddr"}},
-          {{"ibyt", "bytes", "inBytes"}}, {{"td", "duration"}, false}, {{"te", "lastSeen"}, false},
-          {{"obyt", "outBytes"}, false},  {{"pr", "proto"}, false},    {{"sp", "srcPort"}, false},
-          {{"dp", "dstPort"}, false},     {{"ra", "routerIP"}, false}, {{"dir", "direction"}, false},
-          {{"tr", "received"}, false}};
+  return {{{"ts", "firstSeen"}},         {{"sa", "srcAddr"}},
+          {{"da", "dstAddr"}},           {{"ibyt", "bytes", "inBytes"}},
+          {{"td", "duration"}, false},   {{"te", "lastSeen"}, false},
+          {{"obyt", "outBytes"}, false}, {{"pr", "proto"}, false},
+          {{"sp", "srcPort"}, false},    {{"dp", "dstPort"}, false},
+          {{"ra", "routerIP"}, false},   {{"dir", "direction"}, false},
+          {{"tr", "received"}, false},   {{"exid", "exporterID"}, false},
+          {{"eng", "engine"}, false},    {{"version"}, false},
+          {{"obsDomainID"}, false},      {{"obsPointID"}, false},
+          {{"in", "input"}, false},      {{"out", "output"}, false},
+          {{"svln", "srcVlan"}, false},  {{"dvln", "dstVlan"}, false},
+          {{"ingressVrfID"}, false},     {{"tos"}, false},
+          {{"stos", "srcTos"}, false}};
+}
+
+std::uint64_t hash_of(const CsvReader& csv, auto... columns) {
+  return hash_parts({(csv.has(columns) ? hash_text(csv.text(columns)) : 0)...});
 }
 
 struct BothWays {
@@ -104,14 +128,15 @@ Result<BothWays> parse_record(const CsvReader& csv) {
     record.clue.reply = ExporterClue::Reply::kSameBytes;
   }
   if (csv.has(kExporter)) record.exporter = HELIO_TRY(csv.parse(kExporter, parse_known_address));
-  record.vantage = hash_text(csv.text(kDirection));
+  record.vantage = hash_of(csv, kDirection, kExporterId, kEngine, kVersion, kDomain);
+  record.crossing =
+      Crossing::of(hash_of(csv, kPoint, kIn, kInVlan, kInVrf, kTos, kSrcTos), hash_of(csv, kOut, kOutVlan));
   return both;
 }
 
 Result<> add_both_ways(const CsvReader& csv, const BothWays& both, RecordBatch& batch) {
   const auto transport = [&](Column from, Column to) -> std::uint64_t {
-    if (!csv.has(from) || !csv.has(to)) return 0;
-    return hash_transport(hash_text(csv.text(kProtocol)), hash_text(csv.text(from)), hash_text(csv.text(to)));
+    return csv.has(from) && csv.has(to) ? hash_of(csv, kProtocol, from, to) : 0;
   };
   FlowRecord record = both.request;
   record.transport = transport(kSrcPort, kDstPort);

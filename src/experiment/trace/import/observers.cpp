@@ -55,7 +55,9 @@ const Sighting* align_rounded_copies(std::span<Sighting> records, std::optional<
 // Of named records. An unnamed one that overlaps its copy is taken for another exporter's.
 std::optional<RecordInDoubt> align_rounded_starts(std::span<Sighting> records,
                                                   std::optional<Repeats> repeats) {
-  const auto is_whole = [](const Sighting& each) { return each.has_ports() && each.row.start % 1s == 0s; };
+  const auto is_whole = [](const Sighting& each) {
+    return each.has_ports() && !each.exact_start && each.row.start % 1s == 0s;
+  };
   if (!std::ranges::all_of(records, is_whole)) return std::nullopt;
   std::ranges::sort(records, {}, [&](const Sighting& each) {
     return std::tuple(likeness(each), each.row.start, each.row.line);
@@ -236,10 +238,14 @@ std::optional<RecordInDoubt> infer_observers(std::span<Sighting> records, std::o
   align_starts({named, records.end()});
   const std::optional<RecordInDoubt> doubt =
       ObserverFinder({records.begin(), named}, repeats, preference).run();
+  sort_by_observer(records);
+  return doubt;
+}
+
+void sort_by_observer(std::span<Sighting> records) {
   std::ranges::sort(records, {}, [](const Sighting& each) {
     return std::tuple(each.observer, each.end(), each.row.duration, each.row.bytes, each.row.line);
   });
-  return doubt;
 }
 
 }  // namespace heliostat

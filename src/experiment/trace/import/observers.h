@@ -14,7 +14,10 @@ namespace heliostat {
 // Which exporter an unnamed record goes to, if it could follow the last record of several.
 enum class Preference : std::uint8_t { kFirst, kNearest };
 
-// Gives each record an observer, and leaves them in order of observer, end, duration and bytes. Returns the
+// In order of observer, end, duration and bytes.
+void sort_by_observer(std::span<Sighting> records);
+
+// Gives each record an observer, and leaves them in that order. Returns the
 // first doubt that `repeats` does not settle.
 std::optional<RecordInDoubt> infer_observers(std::span<Sighting> records, std::optional<Repeats> repeats,
                                              Preference preference);

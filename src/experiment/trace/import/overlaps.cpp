@@ -184,8 +184,8 @@ class OverlapRemover {
 
   // Each of these gives the bytes that a record adds, and brings `whole` up to date but for those.
   static Bytes add_beside(const Sighting& record, Counted& whole) {
+    whole.span = record.end() - whole.end;
     whole.end = record.end();
-    whole.span = record.row.duration;
     whole.side_by_side = true;
     whole.stated = record.row.bytes;
     return record.row.bytes;
@@ -275,6 +275,20 @@ class OverlapRemover {
   OverlapOutcome outcome_;
 };
 
+// Totals whose ends are rounded to one second come in order of bytes, but one that has fallen was the later.
+void put_falls_last(std::span<Sighting> records) {
+  const auto times = [](const Sighting& each) { return std::pair(each.end(), each.row.duration); };
+  Bytes before;
+  while (!records.empty()) {
+    const std::span<Sighting> same = std::ranges::equal_range(records, times(records.front()), {}, times);
+    records = records.subspan(same.size());
+    if (!alike(same.front().row.bytes, same.back().row.bytes))
+      std::ranges::rotate(same, std::ranges::lower_bound(
+                                    same, before, {}, [](const Sighting& each) { return each.row.bytes; }));
+    before = same.back().row.bytes;
+  }
+}
+
 }  // namespace
 
 OverlapOutcome remove_overlaps(std::span<Sighting> records, Counters counters, const ImportOptions& options,
@@ -282,6 +296,7 @@ OverlapOutcome remove_overlaps(std::span<Sighting> records, Counters counters, c
   // Two samples of a flow, or two connections whose ports are not given, can be alike by chance.
   const auto lasts = [](const Sighting& record) { return record.row.duration > 0s; };
   if (!records.front().has_ports() || std::ranges::none_of(records, lasts)) return {};
+  if (options.counters == Counters::kTotals && records.front().names_exporter()) put_falls_last(records);
   OverlapRemover remover(records, counters, options, found);
   for (Sighting& record : records) lasts(record) ? remover.add(record) : remover.add_instant(record);
   return remover.outcome();

@@ -16,12 +16,15 @@ constexpr std::size_t kMaxPrefixes = std::size_t{1} << 22;
 struct PrefixMap::Entry {
   IpRange range;
   Place place;
+  IpAddress exporter = 0;
   std::uint64_t line = 0;
+
+  [[nodiscard]] auto outer_first() const { return std::pair(range.first, ~range.last); }
 };
 
 Result<PrefixMap> PrefixMap::load(const std::filesystem::path& path) {
   enum Column : std::uint8_t { kPrefix, kTor, kExporter };
-  const std::vector<CsvColumn> columns = {{{"prefix"}}, {{"tor"}}, {{"exporter"}, false}};
+  const std::vector<CsvColumn> columns = {{{"prefix"}}, {{"tor"}}, {{"exporter", "exporters"}, false}};
   CsvReader csv = HELIO_TRY(CsvReader::open(path, columns));
   PrefixMap map;
   std::vector<Entry> entries;
@@ -31,26 +34,45 @@ Result<PrefixMap> PrefixMap::load(const std::filesystem::path& path) {
     Entry entry{.line = csv.lines().line_number()};
     entry.range = HELIO_TRY(csv.parse(kPrefix, parse_prefix));
     entry.place.tor = HELIO_TRY(csv.parse(kTor, parse_tor, kMaxTors));
-    if (!csv.text(kExporter).empty()) entry.place.exporter = HELIO_TRY(csv.parse(kExporter, parse_address));
+    if (!csv.text(kExporter).empty()) entry.exporter = HELIO_TRY(csv.parse(kExporter, parse_address));
     map.tors_ = std::max<std::size_t>(map.tors_, entry.place.tor.value + 1);
     entries.push_back(entry);
   }
   if (entries.empty()) return csv.lines().error("the map has no prefixes");
 
-  const auto outer_first = [](const Entry& entry) { return std::pair(entry.range.first, ~entry.range.last); };
-  std::ranges::stable_sort(entries, {}, outer_first);
-  const auto clash = std::ranges::adjacent_find(entries, [&](const Entry& a, const Entry& b) {
-    return outer_first(a) == outer_first(b) && a.place != b.place;
+  std::ranges::stable_sort(entries, {}, &Entry::outer_first);
+  const auto clash = std::ranges::adjacent_find(entries, [](const Entry& a, const Entry& b) {
+    return a.outer_first() == b.outer_first() &&
+           (a.place.tor != b.place.tor || (a.exporter == 0) != (b.exporter == 0));
   });
   if (clash != entries.end()) {
-    return bad_input("{}:{}: line {} gives the same prefix another ToR or exporter", path.string(),
-                     clash[1].line, clash[0].line);
+    return bad_input("{}:{}: line {} gives the same prefix {}", path.string(), clash[1].line, clash[0].line,
+                     clash[0].place.tor != clash[1].place.tor
+                         ? "another ToR"
+                         : "too, and only one of the two names an exporter");
   }
+  map.join_exporters(entries);
   // An IPv6 prefix such as ::/0 covers no IPv4 address.
   const Entry no_ipv4{.range = kAllIpv4};
-  entries.insert(std::ranges::lower_bound(entries, outer_first(no_ipv4), {}, outer_first), no_ipv4);
+  entries.insert(std::ranges::lower_bound(entries, no_ipv4.outer_first(), {}, &Entry::outer_first), no_ipv4);
   map.flatten(entries);
   return map;
+}
+
+// Gives each entry the exporters of all those with its prefix, which lie together.
+void PrefixMap::join_exporters(std::vector<Entry>& entries) {
+  // Places point into the list, so it must not move.
+  exporters_.reserve(entries.size() - std::ranges::count(entries, IpAddress{0}, &Entry::exporter));
+  for (std::span<Entry> rest = entries; !rest.empty();) {
+    const std::span<Entry> same =
+        std::ranges::equal_range(rest, rest.front().outer_first(), {}, &Entry::outer_first);
+    rest = rest.subspan(same.size());
+    if (same.front().exporter == 0) continue;
+    for (const Entry& entry : same) exporters_.push_back(entry.exporter);
+    const std::span<IpAddress> named = std::span(exporters_).last(same.size());
+    std::ranges::sort(named);
+    for (Entry& entry : same) entry.place.exporters = named;
+  }
 }
 
 // Prefixes nest or lie apart, and come here with the outer ones first, so a stack holds those still open.

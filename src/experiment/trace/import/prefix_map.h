@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <span>
 #include <vector>
 
 #include "base/ids.h"
@@ -13,13 +14,15 @@ class PrefixMap {
  public:
   struct Place {
     TorId tor = kNoTor;
-    IpAddress exporter = 0;  // If not 0, only this exporter's records of traffic from here count.
-
-    friend bool operator==(const Place&, const Place&) = default;
+    // If there are any, only their records of traffic from here count. They are sorted, and belong to the
+    // map.
+    std::span<const IpAddress> exporters;
   };
 
-  // A CSV with the columns prefix, tor and, optionally, exporter.
+  // A CSV with the columns prefix, tor and, optionally, exporter. A prefix has a row for each of its
+  // exporters.
   static Result<PrefixMap> load(const std::filesystem::path& path);
+  PrefixMap(PrefixMap&&) = default;  // A copy would point at the original's exporters.
 
   // The ToR is kNoTor if no prefix covers the address.
   [[nodiscard]] const Place& find(IpAddress address) const;
@@ -27,12 +30,15 @@ class PrefixMap {
 
  private:
   struct Entry;
+  PrefixMap() = default;
+  void join_exporters(std::vector<Entry>& entries);
   void flatten(const std::vector<Entry>& entries);
   void begin_stretch(IpAddress first, const Place& place);
 
   // The address space, cut into stretches that each lie in one place.
   std::vector<IpAddress> firsts_{0};
   std::vector<Place> places_{Place{}};
+  std::vector<IpAddress> exporters_;
   std::size_t tors_ = 0;
 };
 

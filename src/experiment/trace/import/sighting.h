@@ -8,6 +8,17 @@ namespace heliostat {
 inline constexpr Duration kClockSlack = 2s;  // Between exporters, some of which give only whole seconds.
 inline constexpr std::uint64_t kUnknownObserver = 0;
 
+// Where packets entered and left an exporter. It keeps a record for each such way of one connection.
+struct Crossing {
+  std::uint32_t in = 0;  // Each is a hash of the interface, and of whatever else parts packets there.
+  std::uint32_t out = 0;
+
+  static Crossing of(std::uint64_t in, std::uint64_t out) {
+    return {static_cast<std::uint32_t>(in >> 32U), static_cast<std::uint32_t>(out >> 32U)};
+  }
+  friend bool operator==(const Crossing&, const Crossing&) = default;
+};
+
 struct Sighting {
   std::uint64_t flow = 0;      // A hash of addresses, protocol and ports. Odd if the record has ports.
   std::uint64_t observer = 0;  // An odd hash of the exporter. Even if the record names none.
@@ -15,6 +26,8 @@ struct Sighting {
   // Taken out of the row, as earlier records count them. Negative for what a counter lost by wrapping.
   Bytes repeated;
   std::int64_t sampling_rate = 1;  // By which the row's bytes were multiplied.
+  Crossing crossing;
+  bool exact_start = false;  // Its exporter gives fractions of a second, so a whole start was not rounded.
 
   [[nodiscard]] Duration end() const { return row.start + row.duration; }
   [[nodiscard]] bool has_ports() const { return flow % 2 == 1; }
@@ -36,6 +49,7 @@ struct RecordInDoubt {
     kCounters,  // It may or may not count earlier records' bytes again.
     kFall,      // Its counter has wrapped or restarted.
     kRepeat,    // It may be a copy.
+    kPart,      // It may be another view of the same packets, or of others that took another way.
     kTangle     // If it is another exporter's, there is no telling which other records are.
   };
 
