@@ -27,7 +27,7 @@ must agree within 1.25%, and nothing may count beyond the fullest. If not, the i
 |---|---|---|
 | Before | 36 of 160,000 | 2.8% |
 | The check, on whole starts only, with the three small fixes below | 14 of 160,000 | 3.1% |
-| Also on exact starts, where `--repeats` settles it, and two near records that end a view are in doubt | SWEEP | 3.1% |
+| Also on exact starts, where `--repeats` settles it, and two near records that end a view are in doubt | 2 of 160,000 | 3.1% |
 
 The 14 were mostly one brief flow, rounded two ways, which had passed for one exporter's two records, so there were no views to compare. The three small fixes were not measured one by one, as each mended one seed:
 
@@ -39,6 +39,6 @@ The 14 were mostly one brief flow, rounded two ways, which had passed for one ex
 
 **A wrong test.** `ARecordThatBridgesAPauseIsStillADuplicate` counted rows only. With no exporters and bursts of a second, the new check refuses its file, in which the long record may as well follow the first burst. It now checks each row, and that refusal.
 
-**What remains.** Views that agree within 1.25% can be mixed: edge seed 15135 is 0.09% over on one connection. With exact starts and `--repeats skip`, the fullest inferred view is trusted. The manual lists both.
+**What remains.** Views that agree within 1.25% can be mixed: edge seed 15135 is 0.09% over on one connection. With exact starts and `--repeats skip`, the fullest inferred view is trusted: seed 79103 is 3.6% over on one. The manual lists both.
 
 **Test.** `tests/trace/known_traffic_test.cpp`.
