@@ -9,6 +9,10 @@
  * same way, and its peer may be the configuration's. Notifications come in order, but late, and have no timestamps.
  * The agent may give up on a move whose report is yet to come. Its port then rests: it is disconnected, and is not
  * connected again until the device has acted on that and its state has caught up. A new contact waits for that too.
+ * A Set may fail with any code. It has then landed, or landed in part, or been dropped, or may yet land. Its port waits
+ * until it can land no more, and the agent then reads the configuration to learn which.
+ * A new contact waits for the Sets of the last, unless it has a record that the last stopped with all of them answered.
+ * Only the log knows which boot was the last, and a log that has been forced may have lost that.
  * Left out: faults of the device, which cut a circuit whatever the agent does; and a Set that lands later than the
  * device's timeout allows.
  *
@@ -23,7 +27,7 @@
 
 /* The device. Peer 0 is none. */
 byte config_peer, peer, status, shown_peer, shown_status, master;
-bool config_open, open, peer_first, marked;
+bool config_open, open, peer_first;
 chan orders = [SETS] of { byte, bool };
 chan notifications = [2] of { byte, byte };
 
@@ -35,7 +39,15 @@ byte flying_peer[CONTACTS];
 byte contact, sets, set_peer, light;
 bool in_contact, set_open, peer_shown, awaited, lit, doubted, resting;
 
-hidden byte said_peer, said_status;
+byte heard_peer, heard_status;
+
+/* One Set of a run may fail. These are the port as it was before that Set, until the Set has been judged. */
+bool has_failed, unjudged, was_open, was_shown, was_doubted, was_resting;
+byte was_peer, was_light;
+
+/* Boots are numbered from 1, which came before the first contact and left a record that it stopped in order. */
+byte recorded_boot = 1, logged_boot;
+bool forced;
 
 #ifdef THE_TOKEN_ALONE_IS_THE_ID
 #define ELECTION_ID(c) 1
@@ -43,24 +55,33 @@ hidden byte said_peer, said_status;
 #define ELECTION_ID(c) (c + 1)
 #endif
 
-/* A contact that finds the device marked waits for as long as a Set may take. */
-#ifdef READ_A_MARKED_DEVICE_AT_ONCE
-#define WRITES_ARE_OVER true
+#ifdef ANY_RECORD_WILL_DO
+#define STOPPED_IN_ORDER true
+#elif defined(TRUST_A_FORCED_LOG)
+#define STOPPED_IN_ORDER (recorded_boot == logged_boot)
 #else
-#define WRITES_ARE_OVER (!marked || !entered[0])
+#define STOPPED_IN_ORDER (recorded_boot == logged_boot && !forced)
+#endif
+#define WRITES_ARE_OVER (STOPPED_IN_ORDER || !entered[0])
+
+#ifdef RECORD_WITH_A_SET_UNANSWERED
+#define MAY_RECORD true
+#else
+#define MAY_RECORD !flying[contact]
 #endif
 
-/* Marking may fail, so it is a step of its own. A device that always refuses it is always waited for. */
-#ifdef SET_WITHOUT_THE_MARK
-#define MAY_SET true
+#ifdef JUDGE_A_SET_THAT_MAY_YET_LAND
+#define MAY_JUDGE true
 #else
-#define MAY_SET marked
+#define MAY_JUDGE !flying[contact]
 #endif
 
-#ifdef UNMARK_WITH_A_SET_UNANSWERED
-#define MAY_UNMARK true
+#ifdef A_FAILED_SET_HAS_DONE_NOTHING
+#define READ_PEER was_peer
+#define READ_OPEN was_open
 #else
-#define MAY_UNMARK !flying[contact]
+#define READ_PEER config_peer
+#define READ_OPEN config_open
 #endif
 
 #ifdef REMAKE_WITHOUT_A_REST
@@ -75,12 +96,13 @@ hidden byte said_peer, said_status;
 #define REST_IS_OVER !resting
 #endif
 
-inline make_contact() {
+/* A device whose configuration is locked refuses the claim too. With nobody to shut out, the agent does without. */
+inline make_contact(claims) {
   d_step {
-    !in_contact && WRITES_ARE_OVER && REST_IS_OVER;
+    !in_contact && WRITES_ARE_OVER && REST_IS_OVER && (claims || STOPPED_IN_ORDER);
     doubted = false; resting = false;
 #ifndef READ_BEFORE_CLAIMING
-    master = ELECTION_ID(contact);
+    if :: claims -> master = ELECTION_ID(contact) :: else fi;
 #endif
     do :: nempty(notifications) -> notifications ? _, _ :: empty(notifications) -> break od;
 #ifdef ADOPT_BY_THE_STATE_ALONE
@@ -88,6 +110,7 @@ inline make_contact() {
 #else
     set_peer = config_peer; set_open = config_open;
 #endif
+    heard_peer = shown_peer; heard_status = shown_status; logged_boot = 0; recorded_boot = 1; forced = false;
     in_contact = true; peer_shown = shown_peer == set_peer; awaited = false;
     light = (shown_status == DARK && set_open -> ASKED : shown_status);
 #ifdef ADOPT_WHAT_IS_NOT_TUNED
@@ -110,16 +133,23 @@ inline make_contact() {
 #define MAY_OPEN (light == DARK)
 #endif
 
-inline send_set(p, o) {
+inline send(p, o, fails) {
   d_step {
-    in_contact && MAY_SET && !flying[contact] && sets < SETS && (p != set_peer || o != set_open) &&
+    in_contact && !unjudged && !(fails && has_failed) && !flying[contact] && sets < SETS && (p != set_peer || o != set_open) &&
         (MAY_CHANGE || o && p == set_peer) && (!o || MAY_OPEN) && (p == 0 || !doubted && !resting);
+    if
+    :: fails -> has_failed = true; unjudged = true; was_peer = set_peer; was_open = set_open; was_shown = peer_shown;
+                was_light = light; was_doubted = doubted; was_resting = resting
+    :: else
+    fi;
     resting = resting || doubted; doubted = false;
     sets++; peer_shown = peer_shown && p == set_peer || p == 0 && resting; set_peer = p; set_open = o; awaited = o; lit = false;
     if :: o -> light = ASKED :: else fi;
     flying[contact] = true; flying_peer[contact] = p; flying_open[contact] = o
   }
 }
+
+#define send_set(p, o) send(p, o, false) :: send(p, o, true)
 
 inline enter_set(c) {
   d_step {
@@ -137,44 +167,83 @@ inline land_set(c) {
   }
 }
 
+/* A failing Set does nothing, or only deletes the old cross-connect. */
+inline drop_set(deletes) {
+  d_step {
+    unjudged && entered[contact] && (!deletes || config_peer != 0 && flying_peer[contact] != config_peer);
+    flying[contact] = false; entered[contact] = false; flying_peer[contact] = 0; flying_open[contact] = false;
+    if :: deletes -> config_peer = 0; config_open = false; orders ! 0, false :: else fi
+  }
+}
+
 #define STATE_PEER (peer_first -> config_peer : peer)
 
 inline give_up() {
   d_step {
-    in_contact && !flying[contact] && set_peer != 0 && (light == ASKED || light == TUNING);
+    in_contact && !unjudged && !flying[contact] && set_peer != 0 && (light == ASKED || light == TUNING);
     peer_shown = true; light = DARK; awaited = false; doubted = DOUBT
   }
 }
 
 inline end_rest() {
   d_step {
-    resting && !flying[0] && !flying[1] && len(orders) == 0 && len(notifications) == 0 &&
+    resting && !unjudged && !flying[0] && !flying[1] && len(orders) == 0 && len(notifications) == 0 &&
         shown_peer == STATE_PEER && shown_status == status;
     resting = false
   }
 }
 
-inline take_notification() {
+inline observe() {
+  peer_shown = peer_shown || heard_peer == set_peer;
+  if
+  :: heard_status == TUNED -> light = TUNED
+  :: heard_status == TUNING -> light = (light == ASKED || light == TUNING -> TUNING : DARK)
+  :: heard_status == DARK -> light = (light == ASKED -> ASKED : DARK)
+  fi;
+  if :: in_contact && awaited && light == TUNED && heard_peer == set_peer -> lit = true :: else fi
+}
+
+inline take_notification() { d_step { nempty(notifications); notifications ? heard_peer, heard_status; observe() } }
+
+inline forget_failure() {
+  unjudged = false; was_peer = 0; was_open = false; was_shown = false; was_light = DARK; was_doubted = false; was_resting = false
+}
+
+inline judge_set() {
   d_step {
-    nempty(notifications);
-    notifications ? said_peer, said_status;
-    peer_shown = peer_shown || said_peer == set_peer;
+    unjudged && MAY_JUDGE;
     if
-    :: said_status == TUNED -> light = TUNED
-    :: said_status == TUNING -> light = (light == ASKED || light == TUNING -> TUNING : DARK)
-    :: said_status == DARK -> light = (light == ASKED -> ASKED : DARK)
+    :: READ_PEER == set_peer && READ_OPEN == set_open
+    :: else ->
+       set_peer = was_peer; set_open = was_open; peer_shown = was_shown; light = was_light; doubted = was_doubted;
+       resting = was_resting; awaited = false; lit = false; observe();
+       if
+       :: READ_PEER != was_peer ->
+          set_peer = 0; set_open = false; resting = resting || doubted; doubted = false;
+          peer_shown = resting || was_shown && heard_peer == 0
+       :: else
+       fi
     fi;
-    if :: in_contact && awaited && light == TUNED && said_peer == set_peer -> lit = true :: else fi
+    forget_failure()
+  }
+}
+
+/* A log that is forced may have lost the admission of the boot that ends. */
+inline end_contact(records, is_forced) {
+  d_step {
+    in_contact && contact < CONTACTS - 1 && (!records || MAY_RECORD);
+    if :: records -> recorded_boot = 2 :: else fi;
+    forced = is_forced; logged_boot = (is_forced -> 1 : 2);
+    contact++; in_contact = false; lit = false; forget_failure()
   }
 }
 
 active proctype port() {
   if :: peer_first = true :: skip fi;
   do
-  :: make_contact()
-  :: d_step { in_contact && !marked; marked = true }
-  :: d_step { in_contact && contact < CONTACTS - 1; contact++; in_contact = false; lit = false }
-  :: d_step { in_contact && contact < CONTACTS - 1 && MAY_UNMARK; marked = false; contact++; in_contact = false; lit = false }
+  :: make_contact(true) :: make_contact(false)
+  :: end_contact(false, false) :: end_contact(true, false) :: end_contact(false, true)
+  :: drop_set(false) :: drop_set(true) :: judge_set()
   :: send_set(0, false) :: send_set(1, false) :: send_set(1, true) :: send_set(2, false) :: send_set(2, true)
   :: enter_set(0) :: enter_set(1) :: land_set(0) :: land_set(1)
   :: d_step { nempty(orders); orders ? peer, open; status = (open -> TUNING : DARK) }

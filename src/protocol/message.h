@@ -24,7 +24,7 @@ using Message =
                  SwitchStatus, RaftMessage, IngressRequest, IngressReply, OperatorRequest, OperatorReply,
                  ReadOptics, OpticsView, RecordRequest, Record, SwitchPrepare, NoticeSync, Frames>;
 
-inline constexpr std::uint32_t kWireVersion = 8;
+inline constexpr std::uint32_t kWireVersion = 9;
 inline constexpr std::size_t kMaxMessageBytes = 128 << 20;
 
 // Appends to `out`.

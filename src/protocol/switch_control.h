@@ -33,6 +33,8 @@ struct SwitchCommand {
   std::uint64_t round = 0;   // Statuses repeat the highest of this token, to show that they came after it.
   Origin origin;
   Time echo = kLongAgo;  // The `sent_at` of that boot's last status, so the command is no older than this.
+  Incarnation
+      earlier_boot;  // The one that the log admitted just before `boot`. 0 if the leader does not know.
 
   [[nodiscard]] bool well_formed() const {
     return earlier_lease >= 0s && earlier_lease <= kLongestLease && is_plausible(echo);

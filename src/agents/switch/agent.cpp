@@ -74,7 +74,7 @@ void SwitchAgent::obey(Time now, NodeId from, SwitchCommand command, Outbox& out
   if (verdict != EpochGate::Verdict::kApply || command.whole) owes_answer_ = true;
   if (verdict != EpochGate::Verdict::kApply) return;
   if (authority_ == Authority() || generation_of(command.token) > generation_of(authority_.token))
-    authority_ = {command.stamp.epoch, command.token};
+    authority_ = {command.stamp.epoch, command.token, boot_, command.earlier_boot};
   const Duration longest_lease = std::max(control_.lease, command.earlier_lease);
   mover_.move_nothing_before(booted_at_ + ControlSettings::honoured(longest_lease));
   const Time began = mover_.retarget(now, command);

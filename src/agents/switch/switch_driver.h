@@ -26,6 +26,8 @@ struct PortSetting {
 struct Authority {
   Epoch admitted;  // The first epoch that this boot applied in that generation,
   Token token;     // and the token of its command.
+  Incarnation boot;
+  Incarnation earlier_boot;  // The one that the log admitted just before. 0 if that is not known.
 
   friend bool operator==(const Authority&, const Authority&) = default;
 };

@@ -86,6 +86,8 @@ void SwitchLinks::verify(SpineId spine, Link& link) {
   if (boot == state_.spine(spine).boot) {
     link.admitting = Incarnation();
   } else if (std::exchange(link.admitting, boot) != boot) {
+    const Incarnation latest = std::exchange(link.last_proposed, boot);
+    link.earlier_boot = latest == Incarnation() ? state_.spine(spine).boot : latest;
     proposer_.propose(AdmitEntry{state_.facts().shape, spine, boot, link.status.lease, link.served});
   }
 }
@@ -191,13 +193,15 @@ bool SwitchLinks::commandable(SpineId spine) const {
 SwitchCommand SwitchLinks::command_for(SpineId spine) const {
   if (!commandable(spine)) return {.token = token_, .origin = origin_};
   const SpineState& state = state_.spine(spine);
-  return {.token = token_,
-          .boot = state.boot,
-          .stamp = state.last,
-          .previous = state.last.epoch,
-          .earlier_lease = state.earlier_lease,
-          .origin = origin_,
-          .echo = links_[spine].status.sent_at};
+  return {
+      .token = token_,
+      .boot = state.boot,
+      .stamp = state.last,
+      .previous = state.last.epoch,
+      .earlier_lease = state.earlier_lease,
+      .origin = origin_,
+      .echo = links_[spine].status.sent_at,
+      .earlier_boot = links_[spine].last_proposed == state.boot ? links_[spine].earlier_boot : Incarnation()};
 }
 
 void SwitchLinks::proposed(Time now, const Stage& stage, Outbox& out) {

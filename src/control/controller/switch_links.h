@@ -83,7 +83,9 @@ class SwitchLinks {
     std::vector<SwitchPort> useless;  // Failed, or of a ToR that cannot use them.
     KnownFaults logged;               // Or proposed.
     Incarnation admitting;
-    Incarnation served;  // The last boot that said it was serving.
+    Incarnation last_proposed;  // The last boot that this leader has proposed to admit,
+    Incarnation earlier_boot;   // and the one that the log has before it.
+    Incarnation served;         // The last boot that said it was serving.
     Time heard_at = kLongAgo;
     Time flipped_at = kLongAgo;  // When `usable` last changed.
     Time moving_at = kLongAgo;
