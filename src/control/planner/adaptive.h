@@ -3,6 +3,7 @@
 
 #include "control/planner/advisers/auction.h"
 #include "control/planner/advisers/idle_circuits.h"
+#include "control/planner/advisers/link_watch.h"
 #include "control/planner/front.h"
 #include "control/planner/strategy.h"
 
@@ -16,7 +17,9 @@ class Adaptive final : public Strategy {
       : board_(board),
         ledger_(ledger),
         front_(board, ledger, staging),
-        auction_(board, ledger, staging),
+        links_(board, ledger, staging),
+        repacker_(board, ledger, staging),
+        auction_(board, ledger, staging, repacker_),
         idle_(board, ledger.returns()) {
     due_.fill(kNever);
   }
@@ -27,7 +30,7 @@ class Adaptive final : public Strategy {
   }
 
  private:
-  enum Task : std::uint8_t { kBook, kPriceIdle, kOffer, kServe, kBars, kTrade, kTasks };
+  enum Task : std::uint8_t { kBook, kPriceIdle, kOffer, kServe, kBars, kTrade, kWatch, kRepack, kTasks };
 
   void advise(Effort& effort);
   [[nodiscard]] bool has_work(Task task, Time now) const;
@@ -39,6 +42,8 @@ class Adaptive final : public Strategy {
   Board& board_;
   Ledger& ledger_;
   Front front_;
+  LinkWatch links_;
+  Repacker repacker_;
   Auction auction_;
   IdleCircuits idle_;
   Time put_off_at_ = kNever;  // When the advisers first gave way to a burst.

@@ -226,4 +226,14 @@ void Board::connect(CrossConnect circuit, Worth worth) {
   mark(src);
 }
 
+void Board::connect(std::span<const CrossConnect> move, Need need) {
+  for (const CrossConnect& circuit : move) {
+    // A circuit that only shifts keeps about its price until the review.
+    const Worth worth = circuit.dst == kNoTor || circuit.pair() == need.pair
+                            ? need.worth
+                            : next_worth(rows_[circuit.src].find(circuit.dst), circuits(circuit.pair()), 1);
+    connect(circuit, std::max(worth, kFreed));
+  }
+}
+
 }  // namespace heliostat::planning

@@ -48,6 +48,8 @@ class Board {
   [[nodiscard]] std::int64_t burst() const { return std::max<std::int64_t>(std::ssize(rows_) / 16, 256); }
   // From a stage until its circuits should be lit.
   [[nodiscard]] Duration flight_time() const { return flight_time_; }
+  // Every plan begins with a review, so this is the time of the one in hand.
+  [[nodiscard]] Time reviewed_at() const { return reviewed_at_; }
   [[nodiscard]] const Row& row(TorId src) const { return rows_[src]; }
   // What all rows have for a ToR, on average.
   [[nodiscard]] Rate bound_for(TorId dst) const { return bound_for_[dst]; }
@@ -124,7 +126,10 @@ class Board {
   // Takes both ports whatever they cost, and marks every sender concerned. The new circuit costs `worth`
   // until the review.
   void connect(CrossConnect circuit, Worth worth = kLocked);
-  // The same without marks, for the front, which keeps count itself of the circuits that its pairs lack.
+  // Makes a whole move, which meets `need`.
+  void connect(std::span<const CrossConnect> move, Need need);
+  // The same as the first without marks, for the front, which keeps count itself of the circuits that its
+  // pairs lack.
   void take_ports(CrossConnect circuit, Worth worth);
   // Call before that displaces a busy circuit. Its traffic will go to any that its pair has to spare, so
   // those are closed to guesses and sweeps until the review.
@@ -140,9 +145,11 @@ class Board {
       clear(side, circuit.spine, was);
     }
   }
-  // These concern spare ports only.
+  // These concern spare ports only, so they wake nobody. A pair that must leave idle circuits alone has a
+  // timer.
   void set_idle_cost(CrossConnect circuit, Worth cost) {
-    set_costs(circuit.pair(), only(circuit.spine), cost);
+    for (const Side side : {sender(circuit.src), receiver(circuit.dst)})
+      ports_.set_costs(side, only(circuit.spine), cost);
   }
   void age_emptied(Port port) {
     if (ports_.peer(port.side, port.spine) == kNoTor && ports_.cost(port.side, port.spine) == kFreed)

@@ -24,6 +24,8 @@ struct Effort {
   }
 };
 
+inline constexpr Duration kTimePerWork = 20ns;
+
 // What each step costs, as planner_bench measures it.
 inline constexpr std::int64_t kWorkPerRow = 3;
 inline constexpr std::int64_t kWorkPerBookedRow = 4;

@@ -223,7 +223,7 @@ class Trial {
   }
 
   PortTable& ports_;
-  boost::container::static_vector<Saved, 6 * Move::static_capacity> saved_;
+  boost::container::small_vector<Saved, 6 * Move::static_capacity> saved_;
 };
 
 }  // namespace heliostat::planning

@@ -25,7 +25,9 @@ void Room::set_drained(const DrainSet& drains) {
 bool Room::admits(const Claim& claim) {
   const Case with{claim.victims, false, claim.overdue ? kFullPercent : kUsualPercent, claim.brief};
   const Case without{.once_lit = true, .percent = kFullPercent};
-  const auto relieves = [&] { return claim.gainer && claim.overdue && overflows(*claim.gainer); };
+  const auto relieves = [&] {
+    return claim.gainer && claim.overdue && (claim.gainer_loses_traffic || overflows(*claim.gainer));
+  };
   if (!fits_fabric(with)) {
     if (claim.gainer && !fits_fabric(without)) return true;
     if (!relieves()) return false;
@@ -48,17 +50,51 @@ bool Room::overflows(TorPair pair) {
          (board_.row(pair.src).congested || !fits_sender(pair, whole) || !fits_receiver(pair, whole));
 }
 
+// A relay drops what it cannot pass on, and no sender sees that in its queues.
+bool Room::loses_traffic(TorPair pair) {
+  const Case whole{.once_lit = true};
+  if (uncarried(pair, board_.row(pair.src).find(pair.dst), whole) == Rate()) return false;
+  return std::ranges::binary_search(loads_.crowded, pair) || overflows(pair) ||
+         (may_fill_relays(pair, whole) && rotor_loads(pair, whole, {}).overfull_for_pair());
+}
+
+std::vector<TorPair> Room::crowded_pairs() {
+  // Senders do not spray quite evenly, so a link drops a little before the estimate says that it is full.
+  constexpr std::int64_t kCrowdedPercent = 85;
+  constexpr std::int64_t kSendersPerWork = 8;
+  constexpr std::int64_t kWorkPerLink = 16;  // With the search for its route.
+  work_ += std::ssize(loads_.senders) / kSendersPerWork;
+  if (paths_.statics == Rate() || !statics_.any(Rate())) return {};
+  std::vector<StaticLoads::Offer> detoured = offers({.once_lit = true});
+  for (StaticLoads::Offer& offer : detoured) offer.rate -= std::min(offer.rate, paths_.direct);
+  const StaticLoads::Result loads = statics_.of(std::move(detoured));
+  work_ += kWorkPerLink * std::ssize(loads.routed);
+  std::vector<TorPair> crowded;
+  for (const TorPair pair : loads.pairs) {
+    if (std::ranges::any_of(pairs_.static_routes(pair.src, pair.dst).links, [&](PairPaths::Link link) {
+          return loads.on(link) > board_.fabric().link * kCrowdedPercent / 100;
+        }))
+      crowded.push_back(pair);
+  }
+  std::ranges::sort(crowded);
+  return crowded;
+}
+
+// Whether the receiver takes so much that its relays must be followed one by one.
+bool Room::may_fill_relays(TorPair pair, const Case& terms) const {
+  const Rate usable = pairs_.fewest_rotors() * pairs_.relays(pair.src, pair.dst).usable_percent / 100;
+  return paths_.rotors != Rate() &&
+         (received_by(pair.dst, terms) + mean_spread()) * RotorLoads::worst_skew(board_.fabric().tors) >
+             usable;
+}
+
 // The loads are an estimate, and a poorer one beside drained ports. A move that gains nothing waits if in
 // doubt.
 bool Room::fits_relays(const Claim& claim) {
   return std::ranges::all_of(claim.victims, [&](const Victim& victim) {
     const TorPair pair = victim.circuit.pair();
     if (!claim.gainer && !fits_ports_left(pair, {claim.victims})) return false;
-    const Rate usable = pairs_.fewest_rotors() * pairs_.relays(pair.src, pair.dst).usable_percent / 100;
-    if (paths_.rotors == Rate() || (received_by(pair.dst, {claim.victims}) + mean_spread()) *
-                                           RotorLoads::worst_skew(board_.fabric().tors) <=
-                                       usable)
-      return true;
+    if (!may_fill_relays(pair, {claim.victims})) return true;
     if (claim.gainer) return fits_relays_if(pair, claim, {});
     const std::int64_t full = pairs_.has_drained_rotor_ports() ? kFullPercentBesideDrainedPorts : 100;
     return fits_relays_if(pair, claim, {full}) &&
@@ -77,7 +113,7 @@ bool Room::fits_ports_left(TorPair pair, const Case& terms) const {
 }
 
 bool Room::fits_relays_if(TorPair pair, const Claim& claim, RotorLoads::Assumptions assumed) {
-  const RotorLoads with = rotor_loads(pair, claim.victims, assumed);
+  const RotorLoads with = rotor_loads(pair, {claim.victims}, assumed);
   if (!with.any_overfull()) return true;
   if (with.overfull_for_pair() && !claim.gainer) return false;
   const RotorLoads without = rotor_loads(pair, {}, assumed);
@@ -85,14 +121,13 @@ bool Room::fits_relays_if(TorPair pair, const Claim& claim, RotorLoads::Assumpti
   return !with.overfull_for_pair() && !with.is_worse_than(without);
 }
 
-RotorLoads Room::rotor_loads(TorPair pair, std::span<const Victim> victims, RotorLoads::Assumptions assumed) {
-  RotorLoads rotors(pairs_, pair, offers(victims), mean_spread(), assumed);
+RotorLoads Room::rotor_loads(TorPair pair, const Case& terms, RotorLoads::Assumptions assumed) {
+  RotorLoads rotors(pairs_, pair, offers(terms), mean_spread(), assumed);
   work_ += rotors.slots_followed() / kItemsPerWork;
   return rotors;
 }
 
-std::vector<StaticLoads::Offer> Room::offers(std::span<const Victim> victims) {
-  const Case terms{victims};
+std::vector<StaticLoads::Offer> Room::offers(const Case& terms) {
   std::vector<StaticLoads::Offer> all;
   for (const TorId src : loads_.senders.ids()) {
     for (const PairEntry& entry : board_.row(src).pairs) {
@@ -111,8 +146,8 @@ bool Room::fits_static_links(const Claim& claim, std::int64_t percent) {
   const Rate link = board_.fabric().link;
   Rate more;
   for (const Victim& victim : claim.victims) more += victim.load;
-  if (!statics_.any(more)) return true;
-  const StaticLoads::Result with = statics_.of(offers(claim.victims));
+  if (!pairs_.has_drained_ports() && !statics_.any(more)) return true;
+  const StaticLoads::Result with = statics_.of(offers({claim.victims}));
   const auto ample = [&](const auto& each) { return with.everywhere + each.second <= link * percent / 100; };
   if (std::ranges::all_of(with.routed, ample)) return true;
   const StaticLoads::Result without = statics_.of(offers({}));

@@ -35,7 +35,8 @@ class Room {
     // once overdue. If this pair's own paths overflow, waiting is what drops traffic, so an overdue move
     // needs no room for its dark time.
     std::optional<TorPair> gainer;
-    bool ordered = false;  // By an operator, or for the sake of a drain.
+    bool ordered = false;               // By an operator, or for the sake of a drain.
+    bool gainer_loses_traffic = false;  // The caller has found so.
   };
 
   // The arguments outlive this.
@@ -49,6 +50,11 @@ class Room {
   // Drained static and rotor parts have no room for anything.
   void set_drained(const DrainSet& drains);
   [[nodiscard]] bool admits(const Claim& claim);
+  // Whether the pair has traffic beyond its circuits, lit or not, that meets a full link on any of its
+  // routes. This may read every row.
+  [[nodiscard]] bool loses_traffic(TorPair pair);
+  // Those of the heaviest pairs without enough circuits whose static routes meet a full link. Sorted.
+  [[nodiscard]] std::vector<TorPair> crowded_pairs();
   // Of looking at the whole fabric, since the last call.
   std::int64_t take_work() { return std::exchange(work_, 0); }
 
@@ -71,9 +77,9 @@ class Room {
   [[nodiscard]] bool fits_sender(TorPair pair, const Case& terms) const;
   [[nodiscard]] bool fits_receiver(TorPair pair, const Case& terms);
   [[nodiscard]] bool overflows(TorPair pair);
-  [[nodiscard]] std::vector<StaticLoads::Offer> offers(std::span<const Victim> victims);
-  [[nodiscard]] RotorLoads rotor_loads(TorPair pair, std::span<const Victim> victims,
-                                       RotorLoads::Assumptions assumed);
+  [[nodiscard]] bool may_fill_relays(TorPair pair, const Case& terms) const;
+  [[nodiscard]] std::vector<StaticLoads::Offer> offers(const Case& terms);
+  [[nodiscard]] RotorLoads rotor_loads(TorPair pair, const Case& terms, RotorLoads::Assumptions assumed);
   [[nodiscard]] bool fits_ports_left(TorPair pair, const Case& terms) const;
   [[nodiscard]] bool fits_relays_if(TorPair pair, const Claim& claim, RotorLoads::Assumptions assumed);
   [[nodiscard]] bool fits_relays(const Claim& claim);

@@ -23,14 +23,15 @@ HELIO_INNER_LOOP bool Staging::admit(Time now, std::span<const CrossConnect> mov
   const bool overdue =
       now - since >= settings_.stage_deadline * std::min(heaviest, half_link).value / half_link.value;
   // A policy does not spend the allowance on pairs under the threshold.
-  const bool counted = mover != Mover::kPolicy || board_.scale().worth_of(heaviest) >= board_.threshold() - 1;
+  const bool counted =
+      mover == Mover::kOperator || board_.scale().worth_of(heaviest) >= board_.threshold() - 1;
   if (counted && !within_allowance(settings_.dark_ports_per_tor) && !(overdue && within_allowance(0)))
     return false;
   const bool brief = std::ranges::all_of(victims_, [&](const Victim& victim) {
     return std::ranges::count(move, victim.circuit.pair(), &CrossConnect::pair) > 0;
   });
   Room::Claim claim{
-      {victims_.data(), victims_.size()}, overdue, brief, gainer(move, mover), mover == Mover::kOperator};
+      victims_, overdue, brief, gainer(move, mover), mover == Mover::kOperator, mover == Mover::kRelief};
   const auto replaces_drained = [&](const CrossConnect& circuit) {
     return circuit.dst != kNoTor && on_drained_port(circuit.pair()) && !is_victim(circuit.pair());
   };
@@ -71,7 +72,7 @@ bool Staging::is_victim(TorPair pair) const {
 std::optional<TorPair> Staging::gainer(std::span<const CrossConnect> move, Mover mover) const {
   const auto built = std::ranges::find_if(
       move, [&](const CrossConnect& circuit) { return circuit.dst != kNoTor && !is_victim(circuit.pair()); });
-  if (mover == Mover::kPolicy) return (built != move.end() ? *built : move.back()).pair();
+  if (mover != Mover::kOperator) return (built != move.end() ? *built : move.back()).pair();
   if (built == move.end()) return std::nullopt;
   const Claim claim = board_.scale().claim(board_.row(built->src).find(built->dst));
   Rate gain = board_.scale().rate_of(claim.worth(board_.circuits(built->pair()) + 1));

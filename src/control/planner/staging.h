@@ -1,15 +1,16 @@
 // Decides whether circuits that carry traffic may go dark yet.
 #pragma once
 
-#include <boost/container/static_vector.hpp>
 #include <span>
+#include <vector>
 
 #include "control/planner/room.h"
 
 namespace heliostat::planning {
 
-// A policy's move gains traffic, so putting it off has a cost. An operator's need not.
-enum class Mover : std::uint8_t { kPolicy, kOperator };
+// A policy's move gains traffic, so putting it off has a cost. An operator's need not. kRelief is a policy's
+// move for a pair of which loses_traffic() holds.
+enum class Mover : std::uint8_t { kPolicy, kRelief, kOperator };
 
 // Idle circuits always may. Under `load_aware`, a loaded one may while its traffic fits elsewhere and its
 // ToRs' allowances of dark ports last. Under `fixed_waves`, a fixed number may in each flight time. The other
@@ -27,13 +28,15 @@ class Staging {
     drained_at_ = now;
     room_.set_drained(drains);
   }
+  bool loses_traffic(TorPair pair) { return room_.loses_traffic(pair); }
+  std::vector<TorPair> crowded_pairs() { return room_.crowded_pairs(); }
+  // How many loaded circuits may be dark at once, in the whole fabric.
+  [[nodiscard]] std::int64_t most_dark() const { return fabric_cap_; }
   std::int64_t take_work() { return room_.take_work(); }
   // How soon a refused move is worth offering again.
   [[nodiscard]] Duration retry_after() const { return board_.flight_time() / 12; }
 
  private:
-  using Victims = boost::container::static_vector<Victim, 2 * Move::static_capacity>;
-
   // A loaded circuit that is dark until another is lit.
   struct Hold {
     CrossConnect awaited;
@@ -54,7 +57,7 @@ class Staging {
   Room room_;
   std::int64_t fabric_cap_;
 
-  Victims victims_;  // Of the move in hand.
+  std::vector<Victim> victims_;  // Of the move in hand.
   std::vector<Hold> holds_;
   Time drained_at_ = kLongAgo;
   Time refill_at_ = kLongAgo;

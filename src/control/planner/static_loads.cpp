@@ -18,9 +18,9 @@ Rate StaticLoads::rotor_room(TorId src, Rate transit) const {
 
 bool StaticLoads::any(Rate more) const {
   const Rate transit = (loads_.total_unplanned + more) / std::ssize(loads_.senders);
-  return paths_.has_drained_ports() || std::ranges::any_of(loads_.senders.ids(), [&](TorId src) {
-           return loads_.unplanned[sender(src)] + more > rotor_room(src, transit);
-         });
+  return std::ranges::any_of(loads_.senders.ids(), [&](TorId src) {
+    return loads_.unplanned[sender(src)] + more > rotor_room(src, transit);
+  });
 }
 
 // Each ToR relays as much as the mean ToR sends to relays, which in turn depends on the room that this
@@ -71,6 +71,7 @@ StaticLoads::Result StaticLoads::of(std::vector<Offer> offers) {
   loads.everywhere = paths_.on_each_static_link(spread);
   for (const auto& [pair, rate] : offers | std::views::take(kMostPairsRouted)) {
     const PairPaths::Routes& routes = paths_.static_routes(pair.src, pair.dst);
+    loads.pairs.push_back(pair);
     for (const PairPaths::Link link : routes.links) loads.routed[link] += rate / routes.count;
   }
   return loads;

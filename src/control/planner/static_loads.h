@@ -25,12 +25,13 @@ class StaticLoads {
 
     Rate everywhere;
     boost::unordered_flat_map<PairPaths::Link, Rate> routed;
+    std::vector<TorPair> pairs;  // Those that were followed along their routes.
   };
 
   // The arguments outlive this.
   StaticLoads(const Loads& loads, PairPaths& paths) : loads_(loads), paths_(paths) {}
 
-  // Quickly, by the ledger, with `more` traffic at any one sender: whether anything might leave the rotors.
+  // Quickly, by the ledger, with `more` traffic at any one sender: whether a sender overflows its rotors.
   [[nodiscard]] bool any(Rate more) const;
   // `offers` are grouped by sender.
   Result of(std::vector<Offer> offers);

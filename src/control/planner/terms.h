@@ -2,6 +2,7 @@
 #pragma once
 
 #include <bit>
+#include <boost/container/small_vector.hpp>
 #include <boost/container/static_vector.hpp>
 #include <cstdint>
 
@@ -95,9 +96,9 @@ constexpr Need need_of(TorPair pair, Worth worth) { return {pair, static_cast<st
 
 inline constexpr int kMaxShifts = 12;  // In one chain, free ones included.
 
-// Circuits that are connected together, in order. Each displaces whatever holds its ports. The longest is a
-// disconnection and two chains.
-using Move = boost::container::static_vector<CrossConnect, 1 + (2 * (kMaxShifts + 1))>;
+// Circuits that are connected together, in order. Each displaces whatever holds its ports. Only a repacking
+// is longer than a disconnection and two chains.
+using Move = boost::container::small_vector<CrossConnect, 1 + (2 * (kMaxShifts + 1))>;
 
 // One direction of one ToR: all its transmit ports, or all its receive ports.
 using Side = Id<struct SideTag, std::uint32_t>;

@@ -9,10 +9,11 @@ constexpr std::size_t kNeedsAhead = 4;  // Whose ports are being loaded.
 
 }  // namespace
 
-Auction::Auction(Board& board, Ledger& ledger, Staging& staging)
+Auction::Auction(Board& board, Ledger& ledger, Staging& staging, Repacker& repacker)
     : board_(board),
       ledger_(ledger),
       staging_(staging),
+      repacker_(repacker),
       search_(board, ledger),
       trades_(board, ledger, search_),
       roomy_(2 * board.fabric().tors) {}
@@ -28,16 +29,6 @@ inline bool Auction::repays_search(Need need) const {
          board_.draft().mostly_drafted(need.pair.src);
 }
 
-// While the other spines carry a light pair without loss, a circuit for it saves nothing yet. An idle circuit
-// saves a dark time if its heavy pair returns, and that is when the other spines will be full.
-inline bool Auction::must_spare_idle(Need need) const {
-  if (heavy(need) || is_guess(need.worth) || ledger_.bars().overloaded(need.pair, ledger_.loads()))
-    return false;
-  const PortTable& ports = board_.ports();
-  const auto idle = [&](Side side) { return ports.spare(side) & ~ports.cheaper_than(side, kIdle); };
-  return (idle(sender(need.pair.src)) | idle(receiver(need.pair.dst))) != 0;
-}
-
 // Pairs compete for a port by what they would gain, so one that needs no shift beats a slightly heavier one.
 inline void Auction::offer(Need need) {
   if (need.worth == 0) return ledger_.offer_again(need.pair);
@@ -45,7 +36,7 @@ inline void Auction::offer(Need need) {
   const Worth direct = board_.ports().cheapest_cost(need.pair);
   need.review = is_spare(direct) ? kFits : 0;
   if (is_spare(direct) && is_guess(need.worth)) return guesses_.push(need, need.worth);
-  if (direct >= ledger_.margins().budget(need.worth) && !repays_search(need)) return;
+  if (direct >= ledger_.margins().budget(need.worth) && !repays_search(need)) return repacker_.add(need);
   const Worth by_shift = board_.floor(need.pair) + ledger_.margins().shift_charge(need.worth);
   queue_.push(need, need.worth - (is_spare(direct) ? 0 : std::min(direct, by_shift)));
 }
@@ -109,7 +100,7 @@ inline bool Auction::fit(Need need, Effort& effort) {
     return true;
   }
   if (board_.conditions().stale(need.pair) || ledger_.hold_down().to_connect(need.pair.src) > 0s ||
-      must_spare_idle(need))
+      ledger_.must_spare_idle(need))
     return false;
   ++effort.work;
   const Worth worth = ledger_.lack(need.pair);
@@ -129,11 +120,13 @@ inline bool Auction::fit(Need need, Effort& effort) {
   const std::optional<Proposal> proposal = propose(effort.now, need, since);
   effort.work += kWorkPerSearchStep * search_.take_steps();
   if (proposal) {
-    if (make(*proposal, need, since, effort)) offer(need_of(need.pair, ledger_.lack(need.pair)));
-  } else if (const Time proven = since + ledger_.hold_down().to_break(need.pair.src, 1);
-             effort.now < proven) {
+    if (!make(*proposal, need, since, effort)) return repacker_.add(need);
+    return offer(need_of(need.pair, ledger_.lack(need.pair)));
+  }
+  repacker_.add(need);
+  if (const Time proven = since + ledger_.hold_down().to_break(need.pair.src, 1); effort.now < proven) {
     look_again(proven, need.pair);
-  } else if (must_spare_idle(need)) {
+  } else if (ledger_.must_spare_idle(need)) {
     look_again(effort.now + board_.flight_time(), need.pair);  // The loads may have grown by then.
   } else if (const Time again = next_search(effort.now, need, since); again != kNever) {
     look_again(again, need.pair);
@@ -152,7 +145,7 @@ Time Auction::next_search(Time now, Need need, Time since) const {
 std::optional<Proposal> Auction::propose(Time now, Need need, Time since) const {
   const auto [src, dst] = need.pair;
   const PortTable& ports = board_.ports();
-  if (must_spare_idle(need)) {
+  if (ledger_.must_spare_idle(need)) {
     const SpineSet free = ports.cheaper_than(sender(src), kIdle) & ports.cheaper_than(receiver(dst), kIdle);
     return free == 0 ? std::nullopt : std::optional(Proposal{{{first(free), src, dst}}, kEmpty});
   }
@@ -187,7 +180,7 @@ void Auction::trade_next(Effort& effort) {
   if (!is_spare(board_.floor(side))) return;
   for (const Waiter waiter : ledger_.waiters(side)) {
     const Need need{pair_of(side, waiter.peer), waiter.worth};
-    if (!repays_search(need) || is_guess(need.worth) || must_spare_idle(need)) continue;
+    if (!repays_search(need) || is_guess(need.worth) || ledger_.must_spare_idle(need)) continue;
     const std::optional<Proposal> proposal = trades_.find(effort.now, side, need);
     effort.work += kWorkPerTrade + (kWorkPerSearchStep * search_.take_steps());
     if (proposal && ledger_.lack(need.pair) >= need.worth - (need.worth / kPriceSteps) &&
@@ -226,21 +219,14 @@ bool Auction::make(const Proposal& proposal, Need need, Time since, Effort& effo
     look_again(std::min(proven, next_search(effort.now, need, since)), need.pair);
     return false;
   }
-  const bool admitted =
-      staging_.admit(effort.now, {proposal.move.data(), proposal.move.size()}, since, Mover::kPolicy);
+  const std::span move(proposal.move.data(), proposal.move.size());
+  const bool admitted = staging_.admit(effort.now, move, since, Mover::kPolicy);
   effort.work += staging_.take_work();
   if (!admitted) {
     look_again(effort.now + staging_.retry_after(), need.pair);
     return false;
   }
-  for (const CrossConnect& circuit : proposal.move) {
-    // A circuit that only shifts keeps about its price until the review.
-    const Worth worth = circuit.dst == kNoTor || circuit.pair() == need.pair
-                            ? need.worth
-                            : board_.next_worth(board_.row(circuit.src).find(circuit.dst),
-                                                board_.circuits(circuit.pair()), 1);
-    board_.connect(circuit, std::max(worth, kFreed));
-  }
+  board_.connect(move, need);
   effort.work += kWorkPerCircuit * std::ssize(proposal.move);
   effort.urgent = effort.urgent || heavy(need);
   return true;
@@ -267,10 +253,12 @@ std::string Auction::why_waiting(Time now, TorPair pair) const {
   }
   const std::optional<Proposal> proposal = propose(now, need, kLongAgo);
   search_.take_steps();  // An explanation must not change what the next stage holds.
-  if (!proposal && must_spare_idle(need))
+  if (!proposal && ledger_.must_spare_idle(need))
     return "The spare ports are kept for heavier pairs that have paused, while the other spines have room.";
   if (!proposal)
-    return "Its ends have room only on different spines, and no short chain of moves pays for itself.";
+    return "Its ends have room only on different spines, and no short chain of moves pays for itself. The "
+           "longer "
+           "it waits, the more circuits may be shifted for it.";
   const Duration wait = proven_at(now, *proposal, need, ledger_.since(pair)) - now;
   if (wait > 0s)
     return fmt::format("The need is new, and must last {:.1f} ms more to rule out a burst.", in_ms(wait));

@@ -1,6 +1,7 @@
 // Decides among the pairs that wait for ports.
 #pragma once
 
+#include "control/planner/advisers/repacker.h"
 #include "control/planner/advisers/trade_search.h"
 #include "control/planner/need_queue.h"
 #include "control/planner/staging.h"
@@ -13,7 +14,7 @@ namespace heliostat::planning {
 class Auction {
  public:
   // The arguments outlive this.
-  Auction(Board& board, Ledger& ledger, Staging& staging);
+  Auction(Board& board, Ledger& ledger, Staging& staging, Repacker& repacker);
 
   // Each of these does one step, if the test before it holds. Offers put waiting pairs in order, for serving.
   [[nodiscard]] bool has_offers(Time now) const {
@@ -32,7 +33,6 @@ class Auction {
   [[nodiscard]] bool heavy(Need need) const { return need.worth >= board_.threshold(); }
   [[nodiscard]] bool hopeful(Need need) const;
   [[nodiscard]] bool repays_search(Need need) const;
-  [[nodiscard]] bool must_spare_idle(Need need) const;
   void wake(Side side, Effort& effort);
   void offer(Need need);
   bool fit(Need need, Effort& effort);
@@ -48,6 +48,7 @@ class Auction {
   Board& board_;
   Ledger& ledger_;
   Staging& staging_;
+  Repacker& repacker_;
   mutable ChainSearch search_;  // Leaves the board as it was, so explanations may use it.
   TradeSearch trades_;
   NeedQueue queue_;

@@ -43,7 +43,7 @@ std::int64_t Bars::fill_at(Side side, const Loads& loads, std::int64_t usable_pe
   const Rate named = loads.unplanned[side];
   Rate spread = shared_.spread;
   if (sends(side)) {
-    if (loads.senders[tor_of(side)].congested) return kFull;
+    if (loads.senders[tor_of(side)].congested || loads.senders[tor_of(side)].crowded) return kFull;
     spread = shared_.relayed + loads.senders[tor_of(side)].remainder;
   } else {
     const Rate rotor_room = (paths_.rotors - spread) * usable_percent / 100;

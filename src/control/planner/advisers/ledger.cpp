@@ -34,7 +34,20 @@ void Ledger::offer_again(TorPair pair) {
   if (found != accounts_[pair.src].end()) found->offered = false;
 }
 
+void Ledger::set_crowded(std::vector<TorPair> pairs) {
+  const auto mark = [&](bool crowded) {
+    for (const TorPair pair : loads_.crowded) {
+      loads_.senders[pair.src].crowded = crowded;
+      loads_.changed.add(sender(pair.src));
+    }
+  };
+  mark(false);
+  loads_.crowded = std::move(pairs);
+  mark(true);
+}
+
 void Ledger::begin_round() {
+  bookings_ += board_.findings().changed.size();
   board_.findings().changed.drain([&](TorId src) { round_.push_back(src); });
 }
 
@@ -102,7 +115,8 @@ inline void Ledger::book(TorId src, const PairEntry& entry, SpineSet spines, Acc
 inline void Ledger::book(TorId src) {
   const Row& row = board_.row(src);
   loads_.total_remainder += Rate(row.remainder) - loads_.senders[src].remainder;
-  loads_.senders[src] = {.remainder = row.remainder, .congested = row.congested};
+  loads_.senders[src].remainder = row.remainder;
+  loads_.senders[src].congested = row.congested;
   loads_.changed.add(sender(src));
   const SpineSet working = board_.working(src);
   std::vector<Account>& accounts = accounts_[src];

@@ -33,6 +33,8 @@ class Ledger {
   [[nodiscard]] Worth lack(TorPair pair) const {
     return board_.next_worth(board_.row(pair.src).find(pair.dst), board_.circuits(pair), bars_.of(pair));
   }
+  // Whether the pair must leave idle circuits at its ends alone.
+  [[nodiscard]] bool must_spare_idle(Need need) const;
   // When the pair last came to want more circuits.
   [[nodiscard]] Time since(TorPair pair) const;
   [[nodiscard]] std::span<const Waiter> waiters(Side side) const { return waiters_[side]; }
@@ -42,6 +44,10 @@ class Ledger {
   // The auction has dropped the pair, so it must hear of it again if it still waits at its next booking.
   void offer_again(TorPair pair);
 
+  void set_crowded(std::vector<TorPair> pairs);
+
+  // Rises whenever the loads may have changed.
+  [[nodiscard]] std::uint64_t bookings() const { return bookings_; }
   // A round books the senders that had changed when it began.
   void begin_round();
   [[nodiscard]] bool in_round() const { return !round_.empty(); }
@@ -84,6 +90,17 @@ class Ledger {
   IdVector<Side, std::vector<Waiter>> waiters_;
   std::vector<TorId> round_;
   std::int64_t new_needs_ = 0;
+  std::uint64_t bookings_ = 0;
 };
+
+// While the other spines carry a light pair without loss, a circuit for it saves nothing yet. An idle circuit
+// saves a dark time if its heavy pair returns, and that is when the other spines will be full.
+inline bool Ledger::must_spare_idle(Need need) const {
+  if (need.worth >= board_.threshold() || is_guess(need.worth) || bars_.overloaded(need.pair, loads_))
+    return false;
+  const PortTable& ports = board_.ports();
+  const auto idle = [&](Side side) { return ports.spare(side) & ~ports.cheaper_than(side, kIdle); };
+  return (idle(sender(need.pair.src)) | idle(receiver(need.pair.dst))) != 0;
+}
 
 }  // namespace heliostat::planning

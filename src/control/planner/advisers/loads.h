@@ -13,12 +13,14 @@ struct Loads {
     std::int16_t heaviest_unwanted =
         0;  // The most that any circuit is worth which it lacks and does not want.
     bool congested = false;
+    bool crowded = false;  // Some of its traffic meets a full static link.
   };
 
   explicit Loads(std::size_t tors) : unplanned(2 * tors), senders(tors), changed(2 * tors) {}
 
   IdVector<Side, Rate> unplanned;  // Of named pairs, beyond all their circuits, lit or not.
   IdVector<TorId, Sender> senders;
+  std::vector<TorPair> crowded;  // That traffic, sorted.
   Rate total_unplanned;
   Rate total_detoured;  // The part of that which the pairs' own rotor slots cannot take.
   Rate total_remainder;
