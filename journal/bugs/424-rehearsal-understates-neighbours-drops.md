@@ -18,6 +18,6 @@ That may have uncovered another error: in the second case the model sends half a
 
 **Fix.** The fix of 409 is undone. Drops that a rehearsal hides are worse than the few that it invents, and there was no time to find the other error.
 
-**Cost.** 409 is open again.
+**Cost.** 409 was open again, until [the other error was found](409-double-direct-slot-counted-as-a-relay.md).
 
 **Test.** `test_two_neighbours_of_a_receiver_drop_as_much_in_both_engines` in `tests/e2e/test_crosscheck.py`. It failed with the fix of 409.

@@ -125,6 +125,33 @@ TEST(HotReceiver, AtUnevenSizesDeliversWhatPacketsDo) {
   }
 }
 
+// Above 128 ToRs the model works from sums. Generated rotors give their spare slots to the ToRs just after
+// the sender, so senders just before a receiver have theirs in common.
+TEST(HotReceiver, AmongItsNeighboursDropsWhatPacketsDo) {
+  struct Case {
+    int tors;
+    int rotors;
+    int dst;
+    std::vector<std::pair<int, int>> gbps_from;
+  };
+  for (const auto& [tors, rotors, dst, gbps_from] : std::vector<Case>{{200, 2, 92, {{91, 101}}},
+                                                                      {200, 2, 0, {{199, 170}}},
+                                                                      {250, 4, 97, {{94, 224}}},
+                                                                      {200, 2, 91, {{89, 65}, {90, 99}}},
+                                                                      {150, 4, 1, {{148, 161}, {149, 181}}},
+                                                                      {182, 2, 61, {{58, 178}}},
+                                                                      {161, 12, 3, {{157, 674}}}}) {
+    const Fabric fabric = fabric_of(tors, 2, rotors);
+    std::vector<TraceRow> rows;
+    for (const auto& [src, rate] : gbps_from) rows.push_back(stream(src, dst, gbps(rate), 50ms));
+    const Bytes dropped =
+        packet::total(packet::simulate(fabric, Trace::from_rows(rows, tors).value(), {}).value().dropped);
+    Rig rig(fabric, rows);
+    rig.drain();
+    EXPECT_LE(std::abs((rig.dropped() - dropped).value), dropped.value / 10) << tors << " ToRs, to " << dst;
+  }
+}
+
 // A source may have two links to a relay that has only one to the receiver.
 TEST(LoneFlow, AtUnevenSizesTakesAsLongAsItsPacketsDo) {
   for (const auto& [tors, rotors] : {std::pair(8, 8), {12, 16}, {24, 32}}) {

@@ -5,7 +5,7 @@
 namespace heliostat {
 namespace {
 
-constexpr float kFewLinks = 0.005F;   // So small a share of another width changes nothing that shows.
+constexpr float kFewLinks = 0.002F;   // So small a share of another width is within the solver's tolerance.
 constexpr std::size_t kOwnSteps = 6;  // Classes are so many to a ToR's rotors, by each measure.
 constexpr std::size_t kRelayedSteps = 8;
 constexpr std::size_t kOwnBins = kOwnSteps + 2;
@@ -61,17 +61,10 @@ LinkClasses::LinkClasses(const Fabric& fabric, const Topology& topology, const O
   } else {
     widths_ = {{{1 - wide, slot * fewest * others}, {wide, slot * (fewest + 1) * others}}};
   }
-  if (topology.rotors_generated())
-    wide_links_ = static_cast<std::int64_t>(fabric.rotors.spines * topology.rotor_slots()) % (tors_ - 1);
 }
 
-float LinkClasses::wide_both_ways(TorId src, TorId dst) const {
-  if (wide_links_ == 0) return 0;
-  const std::int64_t shift = dst.value - src.value + (dst < src ? tors_ : 0);
-  const auto common = [&](std::int64_t distance) {
-    return std::max<std::int64_t>(wide_links_ - std::abs(distance - wide_links_ - 1), 0);
-  };
-  return static_cast<float>(common(shift) + common(shift + tors_)) / static_cast<float>(wide_links_);
+bool LinkClasses::uneven() const {
+  return narrowest() > 0 && (widths_[1].share > 0 || static_cast<float>(tors_) * kFewLinks < 1);
 }
 
 std::size_t LinkClasses::share_links(Tors& tors) {
@@ -248,33 +241,25 @@ float LinkClasses::lost_on_statics(float relayed_to, float weight) const {
   return std::max(sent - statics_, 0.0F);
 }
 
-// A relay has more of a source's bytes if its link from there is wide. The more sources, the more that evens
-// out. Two kinds of relay stand for all, with the right mean and variance.
+// Each group is overloaded by half as much as the one before.
 LinkClasses::Overload LinkClasses::overload(const Inflow& inflow) const {
-  const float wide = widths_[1].share;
-  const bool uneven = wide > 0 && narrowest() > 0 && inflow.named > 0 && inflow.squares > 0;
-  const float sources = uneven ? std::max(inflow.named * inflow.named / inflow.squares, 1.0F) : 1;
-  const float step =
-      uneven ? inflow.named * ((wide_first_hops_ / wide) - ((1 - wide_first_hops_) / (1 - wide))) : 0;
-  const float both = uneven && wide_links_ > 0 ? std::min(inflow.on_wide / inflow.named, 1.0F) : wide;
-  Overload over;
+  const auto others = static_cast<float>(tors_ - 1);
+  Overload groups{};
+  float all_links = 0;
   for (const Term& term : terms_) {
     if (term.capacity == 0) continue;
-    const float mean =
-        std::clamp(term.wide ? both : wide * (1 - both) / (1 - wide), kRounding, 1 - kRounding);
-    const float more = std::min(std::max(0.5F, 1 - (sources * (1 - mean))), sources * mean);
-    const float deviation = std::sqrt(mean * (1 - mean) / sources / (more * (1 - more)));
-    for (const auto& [share, from_wide] :
-         {std::pair(more, mean + (deviation * (1 - more))), std::pair(1 - more, mean - (deviation * more))}) {
-      const float load =
-          term.weight * without_own(inflow.weight) * (inflow.all + (step * (from_wide - wide)));
-      if (load <= term.capacity || share < 2 * kRounding) continue;
-      over.share += term.share * share;
-      over.load += term.share * share * load;
-      over.capacity += term.share * share * term.capacity;
+    for (const Links& links : inflow.links[term.wide]) {
+      const float over = (term.weight * without_own(inflow.weight) * links.load) - term.capacity;
+      if (over <= term.capacity * kRounding) continue;
+      const int halvings = std::clamp(-std::ilogb(over / rotors_), 0, static_cast<int>(groups.size()) - 1);
+      RelayQueues::Overloaded& group = groups[static_cast<std::size_t>(halvings)];
+      group.links += term.share * links.share * others;
+      group.over += term.share * links.share * over;
+      all_links += term.share * links.share * others;
     }
   }
-  return over;
+  // Less than half a link is only the chance that two rare things meet at one relay.
+  return all_links < 0.5F ? Overload() : groups;
 }
 
 }  // namespace heliostat

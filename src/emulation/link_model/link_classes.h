@@ -4,7 +4,7 @@
 #include <span>
 #include <vector>
 
-#include "emulation/link_model/sharing.h"
+#include "emulation/link_model/relay_queues.h"
 #include "fabric/topology.h"
 
 namespace heliostat {
@@ -30,20 +30,18 @@ class LinkClasses {
 
     void reset(std::size_t places);
   };
+  // Some of the links of one width into a ToR.
+  struct Links {
+    float share = 0;
+    float load = 0;  // Of transit, at a relay of weight 1.
+  };
   // What comes to one ToR by relays.
   struct Inflow {
-    float all = 0;
-    float named = 0;    // The part that comes from few sources, and so unevenly.
-    float squares = 0;  // Of their rates.
-    float on_wide = 0;
-    float weight = 1;  // Of the ToR itself.
+    std::array<std::vector<Links>, 2> links;  // The narrow ones, and the wide.
+    float weight = 1;                         // Of the ToR itself.
   };
-  // Of the links into a ToR that have too much transit.
-  struct Overload {
-    float share = 0;
-    float load = 0;
-    float capacity = 0;
-  };
+  // The links into a ToR that have too much transit, in groups from the most overloaded down.
+  using Overload = std::array<RelayQueues::Overloaded, 10>;
 
   LinkClasses(const Fabric& fabric, const Topology& topology, const Outages& outages);
 
@@ -55,8 +53,14 @@ class LinkClasses {
   [[nodiscard]] float unevenness() const { return widths_[1].share > 0 ? 2 : 1; }
   // So much relayed to a ToR fills every link into it that has any transit to speak of.
   [[nodiscard]] float flooded() const { return 8 * rotors_; }
-  // Of the relays with a wide link to `dst`, the share that have one from `src` too.
-  [[nodiscard]] float wide_both_ways(TorId src, TorId dst) const;
+  // Whether every pair has a link, and the wide ones, or even a single one, are enough of them to matter.
+  [[nodiscard]] bool uneven() const;
+  [[nodiscard]] float capacity(bool wide) const { return widths_[wide].capacity; }
+  // What a narrow and a wide one take of a source's first hops, where 1 is the mean.
+  [[nodiscard]] std::pair<float, float> first_hop_weights() const {
+    if (widths_[1].share == 0) return {1, 1};
+    return {(1 - wide_first_hops_) / widths_[0].share, wide_first_hops_ / widths_[1].share};
+  }
 
   // Forms the classes, which the rest then use. Like the next, it returns a measure of the work.
   std::size_t share_links(Tors& tors);
@@ -116,7 +120,6 @@ class LinkClasses {
   [[nodiscard]] float weight_of(float relayed_to) const;
 
   std::int64_t tors_;
-  std::int64_t wide_links_ = 0;  // Of generated rotors: those to the next so many ToRs.
   float working_tors_;
   float statics_ = 0;
   float rotors_ = 0;

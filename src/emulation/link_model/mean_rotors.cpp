@@ -22,6 +22,7 @@ MeanRotors::MeanRotors(const Fabric& fabric, const Topology& topology)
       buffer_allows_(2 * in_bits(fabric.buffer) /
                      in_us(fabric.rotors.slot * static_cast<std::int64_t>(topology.rotor_slots()))),
       classes_(fabric, topology, {}),
+      wide_links_(topology, classes_.uneven()),
       sending_(fabric.tors, {.pair_room = classes_.rotors() / static_cast<float>(fabric.tors - 1)}),
       receiving_(fabric.tors),
       loaded_(fabric.tors),
@@ -32,6 +33,7 @@ MeanRotors::MeanRotors(const Fabric& fabric, const Topology& topology)
 void MeanRotors::set_outages(const Outages& outages) {
   outages_ = outages;
   classes_ = LinkClasses(fabric_, topology_, outages);
+  wide_links_.set_outages(outages);
   const auto works = [&](SpineId spine) { return !outages.down(spine); };
   const auto spines = static_cast<float>(std::ranges::count_if(topology_.rotor_spines(), works));
   relaying_.clear();
@@ -55,6 +57,7 @@ void MeanRotors::note_offer(TorId src, TorId dst, bool elastic, float from, floa
   }
   count(src, dst, from, -1);
   count(src, dst, to, 1);
+  if (dst != kAllTors) wide_links_.set_offer(src, dst, to);
   if (to < from) return;
   const Sending& sums = sending_[src];
   most_pairs_ = std::max(most_pairs_, sums.pairs);
@@ -76,13 +79,7 @@ void MeanRotors::count(TorId src, TorId dst, float rate, float sign) {
   sums.relayed += sign * (rate - direct);
   all_relayed_ += sign * (rate - direct);
   receiving_[dst].direct += sign * direct;
-  add_relayed(receiving_[dst], src, dst, rate - direct, sign);
-}
-
-void MeanRotors::add_relayed(Receiving& sums, TorId src, TorId dst, float rate, float sign) const {
-  sums.relayed += sign * rate;
-  sums.squares += sign * static_cast<double>(rate) * rate;
-  sums.on_wide += sign * rate * classes_.wide_both_ways(src, dst);
+  receiving_[dst].relayed += sign * (rate - direct);
 }
 
 void MeanRotors::set_pair_room(TorId src, float room, std::span<const PairRates> demands) {
@@ -116,8 +113,8 @@ std::size_t MeanRotors::solve(Demands& demands, Duration span, Detailed& detaile
     send_all(demands, detailed, left);
     outcome_ = offered_to_;
     for (const std::size_t place : corrected_) {
-      outcome_[place] = std::max(offered_to_[place] + static_cast<float>(withheld_[place].relayed), 0.0F) +
-                        flows_to_[place];
+      outcome_[place] =
+          std::max(offered_to_[place] - static_cast<float>(withheld_[place]), 0.0F) + flows_to_[place];
     }
     work_ += classes_.add_displaced(outcome_, loads_.weight);
     const float flooded = classes_.flooded();
@@ -207,10 +204,11 @@ void MeanRotors::send_all(Demands& demands, Detailed& detailed, Excesses& left) 
 
 void MeanRotors::forget_corrections() {
   for (const std::size_t place : corrected_) {
-    withheld_[place] = {};
+    withheld_[place] = 0;
     flows_to_[place] = 0;
   }
   corrected_.clear();
+  wide_links_.forget_limits();
 }
 
 // What its own links have no room for is many short queues, which take their turns before the long ones.
@@ -248,8 +246,8 @@ void MeanRotors::send_each(TorId src, std::span<PairRates> demands, std::vector<
     if (demand.elastic) {
       flows_to_[place_[demand.dst]] += relayed;
     } else {
-      add_relayed(withheld_[place_[demand.dst]], src, demand.dst, beyond(demand), -1);
-      add_relayed(withheld_[place_[demand.dst]], src, demand.dst, relayed, 1);
+      withheld_[place_[demand.dst]] += beyond(demand) - relayed;
+      wide_links_.limit(src, demand.dst, own_links(demand) + relayed);
     }
   }
   for (PairRates& demand : demands) demand.relayed.spare = std::max(spare, 0.0F);
@@ -265,16 +263,14 @@ void MeanRotors::find_losses(Duration span) {
   const auto find = [&](TorId dst, std::size_t place) {
     float all = outcome_[place] + direct_to_[place] - flows_to_[place];
     if (all < classes_.always_carried() && !queues_.holds_any(dst.value)) return;
-    const Receiving& sums = receiving_[dst];
-    const Receiving& less = withheld_[place];
-    const float relayed = narrow(sums.relayed + less.relayed);
+    const float relayed = narrow(receiving_[dst].relayed - withheld_[place]);
     if (outcome_[place] == classes_.flooded())
       all = classes_.with_displaced(relayed + direct_to_[place], loads_.weight[place]);
-    const LinkClasses::Overload over =
-        classes_.overload({all, relayed, narrow(sums.squares + less.squares),
-                           narrow(sums.on_wide + less.on_wide), loads_.weight[place]});
-    float lost = over.share > 0
-                     ? queues_.set_load(dst.value, over.load, over.capacity, span, over.share * others)
+    inflow_.weight = loads_.weight[place];
+    work_ += wide_links_.find_loads(dst, all, classes_, inflow_);
+    const LinkClasses::Overload over = classes_.overload(inflow_);
+    float lost = std::ranges::any_of(over, [](const auto& group) { return group.links > 0; })
+                     ? queues_.set_overload(dst.value, over, span)
                      : queues_.set_load(dst.value, all, std::max(all, classes_.rotors()), span, others);
     lost += classes_.lost_on_statics(all, loads_.weight[place]);
     if (lost > 0 && !outages_.down(dst)) unshared_losses_.emplace_back(dst, lost);

@@ -5,6 +5,7 @@
 
 #include "emulation/link_model/link_classes.h"
 #include "emulation/link_model/rotor_solver.h"
+#include "emulation/link_model/wide_links.h"
 
 namespace heliostat {
 
@@ -32,8 +33,6 @@ class MeanRotors final : public RotorSolver {
   struct Receiving {
     double direct = 0;
     double relayed = 0;
-    double squares = 0;  // Of the pairs' relayed rates.
-    double on_wide = 0;  // What comes by relays that have a wide link both in and out.
   };
   // The most that any ToR has, and that one has risen to since the last solution.
   struct Peaks {
@@ -50,7 +49,6 @@ class MeanRotors final : public RotorSolver {
 
   void note_offer(TorId src, TorId dst, bool elastic, float from, float to) override;
   void count(TorId src, TorId dst, float rate, float sign);
-  void add_relayed(Receiving& sums, TorId src, TorId dst, float rate, float sign) const;
   void set_pair_room(TorId src, float room, std::span<const PairRates> demands);
 
   void gather(const Demands& demands, const Detailed& detailed);
@@ -68,6 +66,7 @@ class MeanRotors final : public RotorSolver {
   std::map<TorId, float> relaying_;  // Of ToRs with drains, the share of their rotors that relays.
   float buffer_allows_;
   LinkClasses classes_;
+  WideLinks wide_links_;
 
   IdVector<TorId, Sending> sending_;
   IdVector<TorId, Receiving> receiving_;
@@ -86,11 +85,12 @@ class MeanRotors final : public RotorSolver {
   std::vector<float> wants_relayed_;
   std::vector<float> offered_to_;  // Straight or not.
   std::vector<float> direct_to_;
-  std::vector<Receiving> withheld_;       // By sources that are short of room. Negative.
+  std::vector<double> withheld_;          // From relays, by sources that are short of room.
   std::vector<std::uint32_t> corrected_;  // The places that have any of that, or flows.
   std::vector<float> flows_to_;
   std::vector<float> outcome_;
   std::vector<float> errors_;
+  LinkClasses::Inflow inflow_;
   std::size_t work_ = 0;
 };
 

@@ -29,6 +29,42 @@ class RelayQueues {
     return crowded.dropping;
   }
 
+  // Some links, and how much too much transit they have in all.
+  struct Overloaded {
+    float links = 0;
+    float over = 0;
+  };
+  // The same for one queue that stands for those of all these groups, which come from the most overloaded
+  // down. They are taken to have filled side by side, so the first drop while the last still have room.
+  float set_overload(std::size_t link, std::span<const Overloaded> groups, Duration span) {
+    float filling = 0;
+    for (const Overloaded& group : groups) filling += group.over;
+    float dropping = 0;
+    float in_full = 0;   // What waits in the groups that are full.
+    float ceiling = -1;  // What will wait when the span is over, or when the next group is full if later.
+    float over = 0;
+    float end_us = 0;  // Of the span, from when they began to fill.
+    for (const Overloaded& group : groups) {
+      if (group.links == 0) continue;
+      const float full_us = longest_ * group.links / group.over;
+      const float then = in_full + (filling * full_us);
+      if (ceiling >= 0) {
+        ceiling = std::max(ceiling, in_full + (filling * std::min(full_us, end_us)));
+      } else if (then > queued_[link] * (1 + kRounding)) {
+        end_us = ((queued_[link] - in_full) / filling) + in_us(span);
+        ceiling = then;
+        over = filling;
+      } else {
+        dropping += group.over;
+      }
+      in_full += longest_ * group.links;
+      filling -= group.over;
+    }
+    dropping_ += dropping;
+    if (ceiling < 0) in_full_queues_ += queued_[link];
+    return dropping + (ceiling < 0 ? 0 : set_load(link, over, 0, span, ceiling / longest_));
+  }
+
   [[nodiscard]] float queued(std::size_t link) const { return queued_[link]; }
   [[nodiscard]] bool holds_any(std::size_t link) const { return queued_[link] > 0; }
   // Whether links drop at other rates over `span` than they were last said to, by more than the share `slack`
