@@ -104,6 +104,9 @@ struct OperatorRequest {
       body;
   // The receiver's transport sets it, unless a replica asks for one of its HTTP clients.
   std::optional<Requester> by;
+  // For as long as its client waits, its circuits go whether or not their traffic has another way. This is no
+  // part of the request's identity, so a repeat can force one that is blocked.
+  bool force = false;
 };
 
 enum class Outcome : std::uint8_t {
@@ -139,7 +142,17 @@ struct SwitchView {
 
 struct DrainView {
   Drain part;
-  std::string waits;  // Why it is not safe to switch off yet. Empty if it is.
+  std::string waits;  // Why the drain is not done yet. Empty if it is.
+  // Of a ToR: what its own servers still send or receive, which no drain can move. Empty if nothing.
+  std::string own_traffic;
+
+  [[nodiscard]] bool safe() const { return waits.empty() && own_traffic.empty(); }
+};
+
+// A change that a schedule or a pin asks for, and that has waited for longer than a rollout explains.
+struct BlockedChange {
+  Change change;
+  std::string why;
 };
 
 // Any replica gives one. Only the leader's covers the switches.
@@ -170,6 +183,8 @@ struct ControllerStatus {
   Origin origin;                 // By the last entry of its log, committed or not.
   bool voters_changing = false;  // The last change of voters may not have committed.
   MemberChanges member_changes = MemberChanges::kUnknown;  // By its share, when it started.
+  std::uint64_t changes_blocked = 0;
+  std::vector<BlockedChange> blocked;  // The first of them.
 };
 
 // From a leader that has confirmed its majority since the request arrived.

@@ -31,7 +31,7 @@ class DemandTableTest : public testing::Test {
 
   void wait(Duration span) {
     now_ += span;
-    table_.advance(now_, true, out_);
+    table_.advance(now_, true, out_, [&](HostId) { return reached_; });
   }
 
   // What a new leader would make of the table.
@@ -57,6 +57,7 @@ class DemandTableTest : public testing::Test {
   DemandTable table_{site_};
   Time now_ = kStart;
   Outbox out_;
+  std::optional<bool> reached_ = false;  // By the switches.
   std::array<std::uint64_t, 2> sequences_{};
 };
 
@@ -115,6 +116,23 @@ TEST_F(DemandTableTest, ANewPlannerKnowsThatAHostsLeaseHasRunOut) {
   EXPECT_FALSE(counts_as_dead());
   wait(130ms);
   EXPECT_TRUE(counts_as_dead());
+}
+
+TEST_F(DemandTableTest, OnlyASwitchCanSayThatAHostIsGone) {
+  update(0, {kNewBoot, 1}, 73);
+  for (const std::optional<bool> reached : {std::optional<bool>(), std::optional(true)}) {
+    reached_ = reached;
+    wait(5s);
+    EXPECT_FALSE(counts_as_dead());
+  }
+  reached_ = false;
+  wait(300ms);
+  EXPECT_FALSE(counts_as_dead());
+  wait(500ms);
+  EXPECT_TRUE(counts_as_dead());
+  reached_ = true;
+  wait(10ms);
+  EXPECT_THAT(explanation(), testing::HasSubstr("73"));
 }
 
 TEST_F(DemandTableTest, ALeaseIsTimedAfreshForAHostThatCameBack) {

@@ -52,6 +52,14 @@ TEST_F(StatusViewTest, ASwitchSpeaksForItsOwnEpoch) {
   EXPECT_EQ(status()["switches"][1]["applied_epoch"], nullptr);
 }
 
+TEST_F(StatusViewTest, ADrainExcusesAMissingPartOnlyOnceItIsDone) {
+  replica_says(0,
+               {.leading = true, .drains = {{{.spine = SpineId(2)}}, {{.spine = SpineId(3)}, "circuits"}}});
+  const std::string missing = status()["missing"].dump();
+  EXPECT_THAT(missing, testing::HasSubstr("switch:3"));
+  EXPECT_THAT(missing, testing::Not(testing::HasSubstr("switch:2")));
+}
+
 TEST_F(StatusViewTest, ALeaderIsNotBelievedIfAMemberIsInALaterTerm) {
   replica_says(0, {.term = Token(3), .leading = true, .epoch = Epoch(10)});
   replica_says(1, {.term = Token(4), .epoch = Epoch(12)});

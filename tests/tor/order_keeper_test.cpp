@@ -57,6 +57,13 @@ TEST_F(KeptOrders, ALeaderThatGoesOnGivingEarlierOnesIsObeyed) {
   EXPECT_TRUE(keeper_.orders().drains.empty());
 }
 
+TEST_F(KeptOrders, ACollectorThatNoLeaderGivesOrdersCannotInsistOnItsLastOnes) {
+  ASSERT_TRUE(offer(later_));
+  for (const Time end = now_ + 1min; now_ < end; now_ += 10ms)
+    ASSERT_FALSE(keeper_.take(now_, {.orders = earlier_, .has_orders = true, .old_orders = true}, out_));
+  EXPECT_FALSE(insist_on(earlier_, 1s));
+}
+
 TEST_F(KeptOrders, TheyOutlastARestartWithTheirRank) {
   ASSERT_TRUE(offer(later_));
   OrderKeeper next = restarted({out_.keep[KeptPart::kDrains].value()});

@@ -34,7 +34,7 @@ bool OrderKeeper::take(Time now, const ReportsHeard& heard, Outbox& out) {
     if (!later && ((known_ && !blank_) || !heard.has_orders)) return false;
   } else if (std::pair(heard.orders->term, heard.orders->count) <= std::pair(orders_.term, orders_.count) ||
              !known_) {
-    if (heard.cut_off || !insists(now)) return false;
+    if (heard.cut_off || heard.old_orders || !insists(now)) return false;
   }
   if (heard.orders) orders_ = *heard.orders;
   known_ = true;
@@ -48,7 +48,8 @@ bool OrderKeeper::take(Time now, const ReportsHeard& heard, Outbox& out) {
 }
 
 // Earlier orders come from a collector that lags, or from a leader that has yet to learn of its successor.
-// Neither lasts. If a leader does go on giving them, the log that held ours has been lost.
+// If a leader does go on giving them, the log that held ours has been lost. Only orders that a leader has
+// lately given count, as a collector repeats its last ones for as long as it is given no others.
 bool OrderKeeper::insists(Time now) {
   if (now > std::exchange(offered_at_, now) + control_.quiet_after) offered_since_ = now;
   return now >= offered_since_ + control_.lease + control_.quiet_after;

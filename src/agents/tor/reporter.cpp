@@ -20,13 +20,14 @@ Duration patience(const ControlSettings& control) {
 }  // namespace
 
 Reporter::Reporter(const Site& site, HostId host, const Boot& boot, DemandMeter& meter,
-                   const TorDriver& queues, DrainGuard& drains)
+                   const TorDriver& queues, DrainGuard& drains, const SpineSessions& sessions)
     : site_(site),
       control_(site.fabric.control),
       host_(host),
       meter_(meter),
       queues_(queues),
       drains_(drains),
+      sessions_(sessions),
       home_(static_cast<std::uint32_t>(host.value % site.layout.collectors)),
       collector_(home_),
       clocks_(site.layout.collectors),
@@ -171,12 +172,21 @@ void Reporter::report_periodic(Time now, Outbox& out) {
   slice_due_ = next_multiple(now, interval, in_rounds_ ? Duration() : site_.layout.stagger(host_, interval));
 }
 
+std::optional<OrderProgress> Reporter::progress() {
+  std::optional<OrderProgress> progress = drains_.progress();
+  std::vector<SpineId> lost = sessions_.unusable_spines(stamp_.sent_at);
+  if (lost.empty()) return progress;
+  if (!progress) progress.emplace();
+  progress->lost_spines = std::move(lost);
+  return progress;
+}
+
 void Reporter::send(Reports reports, std::uint32_t collector, Outbox& out) {
   ++stamp_.sequence;
   reports.stamp = stamp_;
   reports.dated = clocks_[collector].at(stamp_.sent_at);
   reports.told_others = told_others_;
-  if (!reports.urgent) reports.progress = drains_.progress();
+  if (!reports.urgent) reports.progress = progress();
   if (reports.copied) {
     out.send(node_of(*leader_), reports);
     told_others_ = stamp_.sequence;

@@ -2,6 +2,7 @@
 
 #include "agents/tor/demand_meter.h"
 #include "agents/tor/drain_guard.h"
+#include "agents/tor/spine_sessions.h"
 #include "protocol/node.h"
 #include "protocol/report_routes.h"
 
@@ -13,7 +14,7 @@ class Reporter {
  public:
   // The arguments outlive this.
   Reporter(const Site& site, HostId host, const Boot& boot, DemandMeter& meter, const TorDriver& queues,
-           DrainGuard& drains);
+           DrainGuard& drains, const SpineSessions& sessions);
 
   void heard_by(Time now, std::uint32_t collector, const ReportsHeard& heard);
   void follow(const HostOrders& orders);
@@ -40,6 +41,7 @@ class Reporter {
   void move_to(Time now, std::uint32_t collector);
   void report_periodic(Time now, Outbox& out);
   void report_changes(Time now, Outbox& out);
+  std::optional<OrderProgress> progress();
   void send(Reports reports, std::uint32_t collector, Outbox& out);
 
   const Site& site_;
@@ -48,6 +50,7 @@ class Reporter {
   DemandMeter& meter_;
   const TorDriver& queues_;
   DrainGuard& drains_;
+  const SpineSessions& sessions_;
   bool in_rounds_ = false;
   std::size_t slices_ = 1;  // Each period's rows go in this many messages, spread over the period.
   std::uint32_t home_;

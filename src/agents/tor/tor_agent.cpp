@@ -15,7 +15,7 @@ TorAgent::TorAgent(const Site& site, HostId host, const Boot& boot, const MakeTo
       circuits_(site, host, *driver_, meter_, events_),
       orders_(site, boot),
       drains_(site, host, circuits_, *driver_, orders_),
-      reporter_(site, host, boot, meter_, *driver_, drains_) {
+      reporter_(site, host, boot, meter_, *driver_, drains_, sessions_) {
   read_intakes();
   if (orders_.orders().id != RequestId()) follow_orders(boot.now);
 }

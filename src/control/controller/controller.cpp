@@ -125,10 +125,12 @@ class Controller final : public Node, private StateMachine, private Proposer {
       // The log of replicas that a forced resume gave up may lack a drain.
       demand_.withhold_orders(may_be_superseded(now, raft_, leader_->quorum));
     }
-    next = std::min(next, demand_.advance(now, leader_.has_value(), out));
+    const auto reach = [&](HostId host) { return leader_ ? leader_->switches.reach(host) : std::nullopt; };
+    next = std::min(next, demand_.advance(now, leader_.has_value(), out, reach));
     if (leader_) {
       next = std::min(next, leader_->switches.advance(now, out));
       leader_->switches.find_cut_hosts(now, [&](HostId host) { return !demand_.stale(host); });
+      leader_->switches.hear_hosts(now, std::bind_front(&DemandTable::has_lost, &demand_));
       if (takes_office) publish(out);  // Switches and collectors answer while the planner starts.
       leader_->rollout.set_cut_off(
           now, !leader_->quorum.refusal(now).empty() || succession_.has_better_rival(now, raft_));
@@ -461,7 +463,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
     demand_.describe(now, view);
     if (leads()) {
       view.switches = leader_->switches.views();
-      view.drains = leader_->drains.views();
+      view.drains = leader_->drains.views_for_status();
       view.target_changes_left = leader_->rollout.target_left();
       view.schedule_waits = leader_->rollout.why_schedule_waits();
     } else {

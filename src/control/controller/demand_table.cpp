@@ -120,11 +120,11 @@ void DemandTable::disconnected(std::uint32_t collector) {
   if (collector < collectors_.size()) collectors_[collector].heard_at = kLongAgo;
 }
 
-Time DemandTable::advance(Time now, bool leading, Outbox& out) {
+Time DemandTable::advance(Time now, bool leading, Outbox& out, const SwitchesOn& switches) {
   const bool role_changed = std::exchange(leading_, leading) != leading;
   if (now < next_sweep_ && !role_changed) return next_sweep_;
   next_sweep_ = next_multiple(now, control_.report_period);
-  find_stale(now);
+  find_stale(now, switches);
   for (std::uint32_t index = 0; index < collectors_.size(); ++index) {
     Source& source = collectors_[index];
     const bool silent = !hears(now, index);
@@ -165,16 +165,24 @@ Time DemandTable::look_ahead(Time now, Policy policy) {
   return now;
 }
 
-void DemandTable::find_stale(Time now) {
+bool DemandTable::is_gone(Time now, HostId id, const SwitchesOn& switches) {
+  Host& host = hosts_[id];
+  const std::optional<bool> reached = switches ? switches(id) : std::nullopt;
+  // A switch takes this long to notice that a host has fallen silent, and to say so.
+  if (reached == true) host.alive_at = now - control_.quiet_after - control_.heartbeat();
   // A little early, so that the move is waiting at the switch when the lease ends, but is not yet called
   // stuck.
   const Duration gone_after =
       std::max(control_.lease_at_switch() - control_.stuck_after / 2, control_.lease / 2);
+  return reached == false && now >= std::max({host.rows_from, host.alive_at, first_sweep_}) + gone_after;
+}
+
+void DemandTable::find_stale(Time now, const SwitchesOn& switches) {
   first_sweep_ = std::min(first_sweep_, now);
   for (const HostId host : hosts_.ids()) {
     const Duration age = now - hosts_[host].rows_from;
     if (age > control_.stale_after) set_stale(now, host, true);
-    if (hosts_[host].stale && std::min(age, now - first_sweep_) >= gone_after) set_gone(now, host);
+    if (hosts_[host].stale) set_gone(now, host, is_gone(now, host, switches));
     if (!leading_ || hosts_[host].rows_from == kLongAgo) continue;
     const std::size_t tors = site_.layout.tors_of(host).size();
     row_ages_.sampled += tors;
@@ -185,18 +193,28 @@ void DemandTable::find_stale(Time now) {
 void DemandTable::set_stale(Time now, HostId host, bool stale) {
   if (hosts_[host].stale) hosts_[host].stale_at = now;
   if (!stale) hosts_[host].gone = false;
-  if (std::exchange(hosts_[host].stale, stale) == stale || planner_ == nullptr) return;
-  for (const TorId tor : site_.layout.tors_of(host)) {
-    planner_->set_stale(tor, stale);
-    if (!stale) news_.push_back(rows_[tor].row.view());  // The planner forgets a ToR that is gone.
-  }
+  if (std::exchange(hosts_[host].stale, stale) != stale) tell_freshness(host);
 }
 
-void DemandTable::set_gone(Time now, HostId host) {
-  if (std::exchange(hosts_[host].gone, true)) return;
+void DemandTable::set_gone(Time now, HostId host, bool gone) {
+  if (std::exchange(hosts_[host].gone, gone) == gone) return;
   hosts_[host].gone_at = now;
+  tell_freshness(host);
+  if (gone || planner_ == nullptr) return;
+  for (const TorId tor : site_.layout.tors_of(host)) {
+    if (rows_[tor].stamp.incarnation != Incarnation()) news_.push_back(rows_[tor].row.view());
+  }
+  tell_planner(now);
+}
+
+// The planner forgets the demand of a ToR that is gone, and so is given its row again when it returns.
+void DemandTable::tell_freshness(HostId id) {
   if (planner_ == nullptr) return;
-  for (const TorId tor : site_.layout.tors_of(host)) planner_->set_gone(now, tor);
+  const Host& host = hosts_[id];
+  for (const TorId tor : site_.layout.tors_of(id)) {
+    host.gone ? planner_->set_gone(host.gone_at, tor) : planner_->set_stale(tor, host.stale);
+    if (!host.stale) news_.push_back(rows_[tor].row.view());
+  }
 }
 
 void DemandTable::feed(Time now, Planner* planner) {
@@ -212,6 +230,20 @@ void DemandTable::feed(Time now, Planner* planner) {
   }
   tell_planner(now);
   planner->set_expected(now, guesses_.all());
+}
+
+IdVector<TorId, DemandTable::TorTraffic> DemandTable::traffic() const {
+  IdVector<TorId, TorTraffic> all(rows_.size());
+  for (const TorId src : rows_.ids()) {
+    if (gone(site_.layout.host_of(src))) continue;
+    const DemandRow& row = rows_[src].row;
+    all[src].sent = row.remainder;
+    for (const PairDemand& pair : row.pairs) {
+      all[src].sent += pair.rate;
+      all[pair.dst].received += pair.rate;
+    }
+  }
+  return all;
 }
 
 void DemandTable::describe(Time now, ControllerStatus& status) const {

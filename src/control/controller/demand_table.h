@@ -12,8 +12,14 @@ namespace heliostat {
 //
 // Nothing says which of two boots of a host is the later. So the table follows one boot for as long as its
 // rows are fresh, and ignores the rows of any other until then.
+//
+// A host whose reports stop is only stale, as the fault may lie with a collector or with this replica. It is
+// gone, and its circuits are free for others, only if the switches cannot reach it either.
 class DemandTable {
  public:
+  // Whether the switches that the leader hears reach a host. Empty if it hears none.
+  using SwitchesOn = std::function<std::optional<bool>(HostId)>;
+
   // Without `forecasts`, the forecaster runs within look_ahead().
   explicit DemandTable(const Site& site, std::unique_ptr<Forecasts> forecasts = nullptr);
 
@@ -22,7 +28,7 @@ class DemandTable {
   void take(Time now, HostId host, const Reports& reports);
   void disconnected(std::uint32_t collector);
   // Keeps the collectors sending, and finds the hosts that have gone stale.
-  Time advance(Time now, bool leading, Outbox& out);
+  Time advance(Time now, bool leading, Outbox& out, const SwitchesOn& switches = {});
 
   // Gives the planner the forecaster's news. Call it after the planner has had its turn.
   Time look_ahead(Time now, Policy policy);
@@ -39,6 +45,18 @@ class DemandTable {
   [[nodiscard]] bool ever_heard(HostId host) const { return hosts_[host].rows_from != kLongAgo; }
   [[nodiscard]] const OrderProgress& progress_of(HostId host) const { return hosts_[host].progress; }
   [[nodiscard]] bool stale(HostId host) const { return hosts_[host].stale; }
+  // What a ToR's servers send, and what others have for them, by the last reports of the hosts that are not
+  // gone. Traffic that is spread over all ToRs counts as its sender's alone.
+  struct TorTraffic {
+    Rate sent;
+    Rate received;
+  };
+  [[nodiscard]] IdVector<TorId, TorTraffic> traffic() const;
+  [[nodiscard]] bool gone(HostId host) const { return hosts_[host].gone; }
+  // Whether the host reports, and says that it does not hear the spine.
+  [[nodiscard]] bool has_lost(HostId host, SpineId spine) const {
+    return !stale(host) && std::ranges::count(progress_of(host).lost_spines, spine) > 0;
+  }
   // Whether the collector's updates come soon enough to keep a host fresh.
   [[nodiscard]] bool hears(Time now, std::uint32_t collector) const {
     return collector < collectors_.size() && now <= collectors_[collector].heard_at + control_.stale_after;
@@ -53,7 +71,8 @@ class DemandTable {
     ReportStamp vouched;        // The boot that is followed, and its newest report that an age has named.
     Time rows_from = kLongAgo;  // Its oldest row is no older.
     bool stale = true;
-    bool gone = false;  // Stale for so long that its lease has all but run out.
+    bool gone = false;         // Silent to all for so long that its lease has all but run out.
+    Time alive_at = kLongAgo;  // By the word of a switch, while it was stale.
     Time gone_at;
     Time stale_at = kLongAgo;  // When it last was.
     OrderProgress progress;
@@ -78,8 +97,10 @@ class DemandTable {
   void take_age(Time now, Time sent_at, const HostAge& report, Source& source);
   void tell_planner(Time now);
   void set_stale(Time now, HostId host, bool stale);
-  void set_gone(Time now, HostId host);
-  void find_stale(Time now);
+  void set_gone(Time now, HostId host, bool gone);
+  void tell_freshness(HostId host);
+  bool is_gone(Time now, HostId host, const SwitchesOn& switches);
+  void find_stale(Time now, const SwitchesOn& switches);
 
   const Site& site_;
   const ControlSettings& control_;

@@ -7,6 +7,8 @@ namespace {
 
 constexpr std::size_t kOrdersKept = 16;
 
+double gbps_in(Rate rate) { return static_cast<double>(rate.value) / static_cast<double>(gbps(1).value); }
+
 std::size_t circuits_on(const Matching& matching, std::optional<TorId> tor) {
   if (tor) return (matching.dst_of(*tor) != kNoTor ? 1 : 0) + (matching.src_of(*tor) != kNoTor ? 1 : 0);
   return std::ranges::count_if(matching.tors(), [&](TorId src) { return matching.dst_of(src) != kNoTor; });
@@ -34,6 +36,27 @@ bool DrainWatch::advance(Time now) {
     views_.push_back({part, std::move(waits)});
   }
   return vacated;
+}
+
+std::vector<DrainView> DrainWatch::views_for_status() const {
+  std::vector<DrainView> views = views_;
+  IdVector<TorId, DemandTable::TorTraffic> traffic;
+  for (DrainView& view : views) {
+    const auto [spine, tor] = view.part;
+    if (spine || !tor) continue;
+    const HostId host = site_.layout.host_of(*tor);
+    if (demand_.stale(host)) {
+      if (switches_.reach(host) == true)
+        view.own_traffic = "its own servers may still send, as it runs but does not report";
+      continue;
+    }
+    if (traffic.size() == 0) traffic = demand_.traffic();
+    if (const auto [sent, received] = traffic[*tor]; sent + received > Rate()) {
+      view.own_traffic = fmt::format("its own servers still send {:g} Gb/s and receive {:g}", gbps_in(sent),
+                                     gbps_in(received));
+    }
+  }
+  return views;
 }
 
 bool DrainWatch::may_have_circuits(const Drain& part) const {

@@ -30,6 +30,8 @@ class DrainWatch {
   [[nodiscard]] DrainSet waiting() const;
   // In the order of the state's drains.
   [[nodiscard]] const std::vector<DrainView>& views() const { return views_; }
+  // The same with the traffic of drained ToRs' own servers, which takes a pass over all demand.
+  [[nodiscard]] std::vector<DrainView> views_for_status() const;
 
  private:
   // What a host last said, and what that is worth.

@@ -105,9 +105,15 @@ Result<> check_request(const CommittedState& state, const SetPins& request) {
   }
   HELIO_TRY(check_unpins(state, request));
   PinnedPorts pinned;
-  for (const Circuit& pin : pins_after(state.facts().pins, request)) {
-    HELIO_TRY(check_change(state, pinned, {pin.spine, pin.src, pin.dst}));
-    pinned.add(pin);
+  for (const Circuit& pin : pins_after(state.facts().pins, {.unpin = request.unpin})) pinned.add(pin);
+  PinnedPorts asked;
+  for (const auto& [spine, src, dst] : request.pin) {
+    HELIO_TRY(check_change(state, pinned, {spine, src, dst}));
+    if (const Circuit* other = asked.in_way_of({spine, src, dst})) {
+      return bad_input("it pins both ToR {} to ToR {} and ToR {} to ToR {} on spine {}, which share a port",
+                       other->src, other->dst, src, dst, spine);
+    }
+    asked.add({spine, src, dst});
   }
   return {};
 }

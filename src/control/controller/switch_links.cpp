@@ -55,6 +55,7 @@ void SwitchLinks::take(Time now, SpineId spine, const SwitchStatus& status) {
   verify(spine, link);
   update_usable(now, spine);
   if (before.failed != status.failed || before.deaf != status.deaf) update_useless(spine);
+  if (before.unreached != status.unreached || before.no_carrier != status.no_carrier) update_unreached(spine);
   if (planner_ != nullptr) pass_on_news(now, spine, before, status);
   if (status.device_silent) return;
   if (link.usable) link.moving_at = now;
@@ -106,7 +107,6 @@ void SwitchLinks::pass_on_news(Time now, SpineId spine, const SwitchStatus& befo
       if (!std::ranges::binary_search(before.stuck, circuit)) planner_->set_stuck(now, circuit, true);
     }
   }
-  if (before.unreached != status.unreached || before.no_carrier != status.no_carrier) tell_unreached(spine);
   planner_->lit(status.lit);
 
   // A lost status may have told of lit circuits, and the planner must not wait for them for ever.
@@ -121,13 +121,47 @@ void SwitchLinks::pass_on_news(Time now, SpineId spine, const SwitchStatus& befo
   planner_->lit(all);
 }
 
-void SwitchLinks::tell_unreached(SpineId spine) {
+void SwitchLinks::update_unreached(SpineId spine) {
+  if (!links_[spine].usable) return;
   const SwitchStatus& status = links_[spine].status;
   std::vector<TorId> tors = status.no_carrier;
   for (const HostId host : status.unreached)
     std::ranges::copy(layout_.tors_of(host), std::back_inserter(tors));
   std::ranges::sort(tors);
-  planner_->set_unreached(spine, std::move(tors));
+  set_unreached(spine, std::move(tors));
+}
+
+void SwitchLinks::set_unreached(SpineId spine, std::vector<TorId> tors) {
+  if (tors == links_[spine].unreached) return;
+  links_[spine].unreached = tors;
+  if (planner_ != nullptr) planner_->set_unreached(spine, std::move(tors));
+}
+
+// A switch that the leader does not hear may serve the ToRs as before. One that is heard, and says that it
+// does not serve, speaks for them all.
+void SwitchLinks::hear_hosts(Time now, const std::function<bool(HostId, SpineId)>& has_lost) {
+  if (now < hosts_due_) return;
+  hosts_due_ = now + control_.report_period;
+  for (const SpineId spine : state_.wiring().spines()) {
+    const Link& link = links_[spine];
+    if (link.usable) continue;
+    const bool idle = !link.status.serving && now < link.heard_at + control_.quiet_after;
+    std::vector<TorId> tors;
+    for (const HostId host : layout_.all_hosts()) {
+      if (idle || has_lost(host, spine)) std::ranges::copy(layout_.tors_of(host), std::back_inserter(tors));
+    }
+    set_unreached(spine, std::move(tors));
+  }
+}
+
+std::optional<bool> SwitchLinks::reach(HostId host) const {
+  std::optional<bool> reached;
+  for (const SpineId spine : state_.wiring().spines()) {
+    if (!links_[spine].usable) continue;
+    reached = !std::ranges::binary_search(links_[spine].status.unreached, host);
+    if (*reached) break;
+  }
+  return reached;
 }
 
 SpineEnds SwitchLinks::ends_at(SpineId spine) const {
@@ -182,6 +216,7 @@ void SwitchLinks::update_usable(Time now, SpineId spine) {
       link.status.serving && !link.broken && commandable(spine) && now < link.heard_at + control_.quiet_after;
   if (std::exchange(link.usable, usable) == usable) return;
   link.flipped_at = now;
+  update_unreached(spine);
   if (planner_ != nullptr) planner_->set_usable(spine, usable);
 }
 
@@ -302,7 +337,7 @@ void SwitchLinks::feed(Time now, Planner* planner) {
     planner->set_usable(spine, links_[spine].usable);
     planner->recall_spine(spine, std::max(links_[spine].flipped_at, began_at()));
     planner->set_stalled(spine, stalls_.stalled(spine));
-    tell_unreached(spine);
+    planner->set_unreached(spine, links_[spine].unreached);
     for (const Circuit& circuit : links_[spine].status.stuck) planner->set_stuck(now, circuit, true);
     for (const SwitchPort port : links_[spine].useless) planner->set_failed(spine, port, true);
   }

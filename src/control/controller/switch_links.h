@@ -30,6 +30,10 @@ class SwitchLinks {
   Time advance(Time now, Outbox& out);
   // And the senders that lack carrier. Looks once a report period.
   void find_cut_hosts(Time now, const CutHosts::IsFresh& fresh);
+  // Gives, for the spines that the leader does not hear, the word of the hosts that it does. Once a period.
+  void hear_hosts(Time now, const std::function<bool(HostId, SpineId)>& has_lost);
+  // Whether some serving switch reaches the host. Empty if none serves.
+  [[nodiscard]] std::optional<bool> reach(HostId host) const;
 
   // Tells the planner all that is known, and from then on every change. Null detaches it.
   void feed(Time now, Planner* planner);
@@ -81,6 +85,7 @@ class SwitchLinks {
     Epoch sent;
     PortEpochs changed;
     std::vector<SwitchPort> useless;  // Failed, or of a ToR that cannot use them.
+    std::vector<TorId> unreached;     // As the planner is told.
     KnownFaults logged;               // Or proposed.
     Incarnation admitting;
     Incarnation last_proposed;  // The last boot that this leader has proposed to admit,
@@ -96,7 +101,8 @@ class SwitchLinks {
   void verify(SpineId spine, Link& link);
   [[nodiscard]] bool believable(Epoch epoch) const;
   void pass_on_news(Time now, SpineId spine, const SwitchStatus& before, const SwitchStatus& status);
-  void tell_unreached(SpineId spine);
+  void update_unreached(SpineId spine);
+  void set_unreached(SpineId spine, std::vector<TorId> tors);
   void update_useless(SpineId spine);
   void update_usable(Time now, SpineId spine);
   void log_faults(SpineId spine);
@@ -125,6 +131,7 @@ class SwitchLinks {
   MuteSenders mute_;
   Time survey_deadline_;
   Time ends_due_ = kLongAgo;
+  Time hosts_due_ = kLongAgo;
   bool halting_ = false;
   std::vector<std::string> notes_;
 };

@@ -13,9 +13,11 @@ nlohmann::ordered_json drain_json(const Drain& part) {
 
 nlohmann::ordered_json drains_json(const std::vector<DrainView>& drains) {
   auto all = nlohmann::ordered_json::array();
-  for (const auto& [part, waits] : drains) {
-    all.push_back(drain_json(part));
-    all.back().update({{"safe", waits.empty()}, {"waits", waits}});
+  for (const DrainView& drain : drains) {
+    all.push_back(drain_json(drain.part));
+    all.back().update({{"done", drain.waits.empty()},
+                       {"safe", drain.safe()},
+                       {"waits", drain.waits.empty() ? drain.own_traffic : drain.waits}});
   }
   return all;
 }

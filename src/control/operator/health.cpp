@@ -120,13 +120,19 @@ void judge_voters(const Json& view, Findings& verdict) {
 
 void note_drains(const Json& view, Sentences& notes) {
   Sentences safe;
+  Sentences safe_tors;
   Sentences waiting;
   for (const Json& drain : view.at("drains")) {
     const std::string name = drain.at("name");
     const std::string waits = drain.at("waits");
-    (waits.empty() ? safe : waiting).push_back(waits.empty() ? name : fmt::format("{} ({})", name, waits));
+    if (!waits.empty()) waiting.push_back(fmt::format("{} ({})", name, waits));
+    if (waits.empty()) (drain.at("spine").is_null() ? safe_tors : safe).push_back(name);
   }
   if (!safe.empty()) notes.push_back("Drained, and safe to switch off: " + first_names(safe));
+  // Reports do not say to whom light and evenly spread traffic goes.
+  if (!safe_tors.empty())
+    notes.push_back("Drained, and safe to switch off if its servers are out of use: " +
+                    first_names(safe_tors));
   if (!waiting.empty()) notes.push_back("Draining, and NOT yet safe to switch off: " + first_names(waiting));
 }
 

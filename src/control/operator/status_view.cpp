@@ -200,7 +200,10 @@ Json status_json(const Site& site, std::span<const NodeId> nodes, const Survey& 
                                   : "the leader does not answer this client";
   // Any other replica may be far behind, or have just restarted.
   const auto if_led = [&](const auto& value) { return best.leading ? Json(value) : Json(); };
-  const std::set<NodeId> drained = drained_nodes(site.layout, best.drains);
+  // A part may be off only once its drain is done, which only a leader can tell.
+  std::vector<DrainView> done = best.drains;
+  std::erase_if(done, [&](const DrainView& drain) { return best.leading && !drain.waits.empty(); });
+  const std::set<NodeId> drained = drained_nodes(site.layout, done);
   Json view = {{"healthy", false},
                {"troubles", Json::array()},
                {"trouble_kinds", Json::array()},

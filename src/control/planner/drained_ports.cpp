@@ -70,12 +70,12 @@ bool DrainedPorts::may_go(Effort& effort, Leaving& leaving) {
   return has_lasted(leaving.spare_since, spare, control.report_period);
 }
 
+// Only by the word of a node that the leader hears. Its own deafness breaks no circuit.
 bool DrainedPorts::is_broken(CrossConnect circuit) const {
   const auto [spine, src, dst] = circuit;
   const Conditions& conditions = board_.conditions();
-  const SpineSet broken = conditions.down | conditions.failed[sender(src)] | conditions.failed[receiver(dst)];
-  return holds(broken, spine) || conditions.gone(src) || conditions.gone(dst) ||
-         reaching(circuit.pair(), only(spine)) == 0;
+  const SpineSet failed = conditions.failed[sender(src)] | conditions.failed[receiver(dst)];
+  return holds(failed & ~conditions.down, spine) || reaching(circuit.pair(), only(spine)) == 0;
 }
 
 bool DrainedPorts::is_spare(Effort& effort, CrossConnect circuit) {

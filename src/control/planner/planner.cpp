@@ -36,8 +36,8 @@ class StagedPlanner final : public Planner {
         board_(fabric),
         ledger_(board_),
         staging_(board_, ledger_),
-        targets_(board_, ledger_, staging_),
         drained_(board_, ledger_, staging_),
+        targets_(board_, ledger_, staging_, drained_),
         strategy_(make_strategy(board_, ledger_, staging_)),
         whole_spines_(board_) {}
 
@@ -60,8 +60,7 @@ class StagedPlanner final : public Planner {
     items_ += kItemsPerWork * std::ssize(guesses);
   }
   void set_stale(TorId tor, bool stale) override {
-    if (board_.conditions().stale(tor) != stale)
-      board_.set_freshness(kLongAgo, tor, stale ? Freshness::kStale : Freshness::kFresh);
+    board_.set_freshness(kLongAgo, tor, stale ? Freshness::kStale : Freshness::kFresh);
   }
   void set_gone(Time now, TorId tor) override { board_.set_freshness(now, tor, Freshness::kGone); }
   void set_usable(SpineId spine, bool usable) override {
@@ -211,8 +210,8 @@ class StagedPlanner final : public Planner {
   Board board_;
   Ledger ledger_;
   Staging staging_;
-  Targets targets_;
   DrainedPorts drained_;
+  Targets targets_;
   std::unique_ptr<Strategy> strategy_;
   WholeSpines whole_spines_;
   Stage unreturned_;        // What was drafted when follow() was called.

@@ -45,7 +45,7 @@ class Planner {
   virtual void set_expected(Time now, std::span<const Expectation> guesses) = 0;
   // Nothing is built from or to a stale ToR, and the circuits that it sends on are not evicted.
   virtual void set_stale(TorId tor, bool stale) = 0;
-  // The ToR's lease has run out. Until it stops being stale, its demand is forgotten, and all its circuits
+  // The ToR's lease has run out. Until the next set_stale(), its demand is forgotten, and all its circuits
   // yield to any need.
   virtual void set_gone(Time since, TorId tor) = 0;
   // The circuits of an unusable spine carry nothing, and no new one is put there.
@@ -64,7 +64,8 @@ class Planner {
   virtual void set_stuck(Time now, const Circuit& circuit, bool stuck) = 0;
   // Nothing is put on a failed port, and a circuit there is replaced. An operator's stays, for the repair.
   virtual void set_failed(SpineId spine, SwitchPort port, bool failed) = 0;
-  // All ToRs that the switch cannot serve just now, sorted. A drain does not count on their circuits there.
+  // All ToRs that are known to be unable to use the spine just now, sorted. A drain does not count on their
+  // circuits there. On an unusable spine, the circuits of all others may still be in use.
   virtual void set_unreached(SpineId spine, std::vector<TorId> tors) = 0;
 
   // While paused, only targets and pins change the wiring.

@@ -150,6 +150,7 @@ bool Targets::outlasts_fault(Effort& effort, CrossConnect circuit, Pending& pend
   if (inherited) pending = {.dst = pending.dst, .since = effort.now, .refused = true};
   if (board_.fabric().planner.rollout != RolloutMode::kLoadAware) return false;
   bool in_doubt = false;
+  bool unheard = false;         // The leader misses word of a circuit that nobody has said is out of use.
   Time fault_since = kLongAgo;  // The latest, if it displaces two circuits.
   const auto look_at = [&](Side side) {
     const std::optional<CrossConnect> old = board_.ports().holder(side, circuit.spine);
@@ -158,6 +159,17 @@ bool Targets::outlasts_fault(Effort& effort, CrossConnect circuit, Pending& pend
     if (inherited)
       pending.doubt_at =
           std::max({pending.doubt_at, flipped_at_[old->spine], stale_at_[old->src], stale_at_[old->dst]});
+    const bool may_be_in_use = board_.lit(*old) && !conditions.gone(old->src) && !conditions.gone(old->dst) &&
+                               reach_.reaching(old->pair(), only(old->spine)) != 0;
+    const Row& row = board_.row(old->src);
+    // So that an operator can still move an idle pair's circuit while no reports come.
+    const bool is_replaced = row.heard_at != Row().heard_at && row.find(old->dst).demand().mean() == Rate() &&
+                             board_.circuits(old->pair()) > 1;
+    unheard = unheard || (may_be_in_use && conditions.stale(old->src) && !is_replaced);
+    if (may_be_in_use && idle) {
+      flipped_at_[old->spine] = effort.now;
+      pending.doubt_since = kNever;
+    }
     if (idle || conditions.stale(old->src)) {
       in_doubt = true;
       fault_since = std::max(fault_since, away_since(*old));
@@ -172,6 +184,7 @@ bool Targets::outlasts_fault(Effort& effort, CrossConnect circuit, Pending& pend
   if (circuit.dst != kNoTor) look_at(receiver(circuit.dst));
   pending.doubt_since = in_doubt ? std::min({pending.doubt_since, fault_since, effort.now}) : kNever;
   if (in_doubt) pending.doubt_at = effort.now;
+  if (unheard) return true;
   return pending.refused && (in_doubt ? effort.now < pending.doubt_since + longest_restart(control)
                                       : effort.now < pending.doubt_at + control.quiet_after);
 }

@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "control/planner/drained_ports.h"
 #include "control/planner/effort.h"
 #include "control/planner/staging.h"
 
@@ -15,8 +16,8 @@ namespace heliostat::planning {
 // that a target never displaces a pin.
 class Targets {
  public:
-  Targets(Board& board, Ledger& ledger, Staging& staging)
-      : board_(board), ledger_(ledger), staging_(staging) {}
+  Targets(Board& board, Ledger& ledger, Staging& staging, const DrainedPorts& reach)
+      : board_(board), ledger_(ledger), staging_(staging), reach_(reach) {}
 
   void add(Time now, CrossConnect circuit);
   void set_pins(Time now, std::vector<CrossConnect> pins);
@@ -55,6 +56,7 @@ class Targets {
   Board& board_;
   Ledger& ledger_;
   Staging& staging_;
+  const DrainedPorts& reach_;
   std::vector<CrossConnect> pins_;
   PortMap<TorId> pinned_peer_;  // For both ports of each pin.
   PortMap<Pending> pending_;    // By transmit port.
