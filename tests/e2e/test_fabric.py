@@ -53,7 +53,7 @@ def test_the_examples_in_the_manual_load(heliostat, tmp_path):
         heliostat("fabric", "check", "example.toml")
 
 
-@pytest.mark.parametrize("release", ["0.3.0", "0.4.0"])
+@pytest.mark.parametrize("release", ["0.3.0", "0.4.0", "0.6.0"])
 def test_every_key_of_an_earlier_release_is_in_force_or_noted(heliostat, release):
     def keys(text):
         tables = {name: table for name, table in tomllib.loads(text).items() if isinstance(table, dict)}
