@@ -95,6 +95,16 @@ class ThreadedPlanner final : public Planner {
   void add_target(Time now, std::span<const Change> changes) override {
     add_orders(changes.size(), &Planner::add_target, now, std::vector(changes.begin(), changes.end()));
   }
+  void withdraw_target(std::span<const Change> changes) override {
+    add_orders(1, &Planner::withdraw_target, std::vector(changes.begin(), changes.end()));
+  }
+  void force(std::span<const Circuit> circuits) override {
+    add_input(&Planner::force, std::vector(circuits.begin(), circuits.end()));
+  }
+  [[nodiscard]] HeldChanges held() const override {
+    const std::lock_guard lock(mutex_);
+    return held_;
+  }
   void follow(Time now, std::span<const Change> changes) override {
     add_input(&Planner::follow, now, std::vector(changes.begin(), changes.end()));
   }
@@ -277,6 +287,7 @@ class ThreadedPlanner final : public Planner {
       const Time next = next_ = plan.next;
       if (next <= now || taken_.size() > 0 || news_.rows() >= kRowsOfBurst) asked_ = true;
       if (active) stages_.push_back(std::move(plan));
+      held_ = planner_->held();
       const bool counted_targets = count_targets();
       lock.unlock();
       changed_.notify_all();
@@ -311,6 +322,7 @@ class ThreadedPlanner final : public Planner {
   std::size_t target_left_ = 0;
   std::size_t stages_for_targets_ = 0;
   bool earlier_moves_ = false;
+  HeldChanges held_ = std::make_shared<const std::vector<HeldChange>>();
   std::jthread thread_;
 };
 

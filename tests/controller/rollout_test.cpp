@@ -38,6 +38,9 @@ class PlannedAhead final : public Planner {
   void add_target(Time /*now*/, std::span<const Change> changes) override {
     EXPECT_TRUE(changes.empty() || paused_) << "a step reached the planner ahead of its pause";
   }
+  void withdraw_target(std::span<const Change> /*changes*/) override {}
+  void force(std::span<const Circuit> /*circuits*/) override {}
+  [[nodiscard]] HeldChanges held() const override { return std::make_shared<std::vector<HeldChange>>(); }
   void follow(Time /*now*/, std::span<const Change> /*changes*/) override {}
   [[nodiscard]] std::size_t target_left() const override { return left; }
   [[nodiscard]] bool holds_earlier_moves() const override { return returned_ < stages_; }

@@ -22,6 +22,9 @@ class Draft {
 
   [[nodiscard]] Spine index_of(SpineId spine) const { return static_cast<Spine>(spine.value - first_spine_); }
   [[nodiscard]] SpineId id_of(Spine spine) const { return SpineId(first_spine_ + spine); }
+  [[nodiscard]] Circuit circuit_of(CrossConnect circuit) const {
+    return {id_of(circuit.spine), circuit.src, circuit.dst};
+  }
 
   // The port table now has `circuit` on its transmit port, where it had something else.
   void set(CrossConnect circuit) {

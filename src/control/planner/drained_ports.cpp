@@ -24,7 +24,7 @@ void DrainedPorts::set(Time now, const DrainSet& drains) {
       if (!holds(drained[sender(src)] | drained[receiver(dst)], spine)) return;
       // One that is still dark carries nothing, and nothing new is built on a drained port.
       if (!board_.lit(circuit)) return board_.connect({spine, src, kNoTor});
-      leaving_.push_back(known.try_emplace(circuit, circuit).first->second);
+      leaving_.push_back(known.try_emplace(circuit, circuit, now).first->second);
     });
   }
   board_.set_drained(std::move(drained));
@@ -59,6 +59,7 @@ void DrainedPorts::remove_circuits(Effort& effort) {
 bool DrainedPorts::may_go(Effort& effort, Leaving& leaving) {
   const ControlSettings& control = board_.fabric().control;
   const Time now = effort.now;
+  if (staging_.forced(leaving.circuit)) return true;
   const auto has_lasted = [now](Time& since, bool holds, Duration span) {
     since = holds ? std::min(since, now) : kNever;
     return holds && now >= since + span;
@@ -66,7 +67,9 @@ bool DrainedPorts::may_go(Effort& effort, Leaving& leaving) {
   if (has_lasted(leaving.broken_since, is_broken(leaving.circuit), longest_restart(control))) return true;
   // A sender that wakes or restarts reports too little at first.
   if (board_.conditions().stale(leaving.circuit.src)) leaving.stale_at = now;
-  const bool spare = now >= leaving.stale_at + control.quiet_after && is_spare(effort, leaving.circuit);
+  leaving.wait = leaving.broken_since != kNever ? Wait::kFault : Wait::kUnheard;
+  const bool spare = now >= leaving.stale_at + control.quiet_after && is_spare(effort, leaving);
+  if (spare) leaving.wait = Wait::kTurn;
   return has_lasted(leaving.spare_since, spare, control.report_period);
 }
 
@@ -78,17 +81,28 @@ bool DrainedPorts::is_broken(CrossConnect circuit) const {
   return holds(failed & ~conditions.down, spine) || reaching(circuit.pair(), only(spine)) == 0;
 }
 
-bool DrainedPorts::is_spare(Effort& effort, CrossConnect circuit) {
+bool DrainedPorts::is_spare(Effort& effort, Leaving& leaving) {
+  const CrossConnect circuit = leaving.circuit;
   const auto [spine, src, dst] = circuit;
   const SpineSet others = board_.ports().spines_of(circuit.pair()) & board_.working(src);
   const SpineSet carrying = reaching(circuit.pair(), others & board_.draft().lit(src));
   if (count(carrying) >= board_.scale().claim(board_.row(src).find(dst)).in_use()) return true;
+  leaving.wait = Wait::kReplacement;
   if (carrying != others) return false;
   board_.review(effort);
   ledger_.catch_up(effort);
   const bool admitted = staging_.admit_drained(circuit);
   effort.work += staging_.take_work();
+  leaving.wait = staging_.refusal();
   return admitted;
+}
+
+void DrainedPorts::list(std::vector<HeldChange>& held) const {
+  for (const Leaving& leaving : leaving_) {
+    if (!board_.ports().has(leaving.circuit)) continue;
+    const Circuit circuit = board_.draft().circuit_of(leaving.circuit);
+    held.push_back({{circuit.spine, circuit.src, kNoTor}, circuit, leaving.since, leaving.wait, true});
+  }
 }
 
 SpineSet DrainedPorts::reaching(TorPair pair, SpineSet spines) const {

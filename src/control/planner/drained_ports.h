@@ -25,10 +25,14 @@ class DrainedPorts {
   void advance(Effort& effort) {
     if (!leaving_.empty()) remove_circuits(effort);
   }
+  [[nodiscard]] bool waits() const { return !leaving_.empty(); }
+  void list(std::vector<HeldChange>& held) const;
 
  private:
   struct Leaving {
     CrossConnect circuit;
+    Time since;
+    Wait wait = Wait::kTurn;
     Time broken_since = kNever;
     Time spare_since = kNever;  // These two by every look since.
     Time stale_at = kLongAgo;   // When its sender last was.
@@ -37,7 +41,7 @@ class DrainedPorts {
   void remove_circuits(Effort& effort);
   bool may_go(Effort& effort, Leaving& leaving);
   [[nodiscard]] bool is_broken(CrossConnect circuit) const;
-  bool is_spare(Effort& effort, CrossConnect circuit);
+  bool is_spare(Effort& effort, Leaving& leaving);
 
   Board& board_;
   Ledger& ledger_;

@@ -114,6 +114,12 @@ class StagedPlanner final : public Planner {
   void add_target(Time now, std::span<const Change> changes) override {
     for (const CrossConnect& circuit : cross_connects(changes)) targets_.add(now, circuit);
   }
+  void withdraw_target(std::span<const Change> changes) override {
+    targets_.withdraw(cross_connects(changes));
+    held_due_ = kLongAgo;
+  }
+  void force(std::span<const Circuit> circuits) override { staging_.set_forced(cross_connects(circuits)); }
+  [[nodiscard]] HeldChanges held() const override { return held_; }
   void follow(Time now, std::span<const Change> changes) override {
     board_.flush(now, board_.all_spines(), unreturned_);
     for (const CrossConnect& circuit : cross_connects(changes)) board_.connect(circuit);
@@ -146,6 +152,7 @@ class StagedPlanner final : public Planner {
     if (spines != 0 && targets_.left() == 0) board_.take_back_from_guesses(effort);
     if (spines != 0) board_.flush(now, spines, plan.stage);
     targets_.flushed(spines);
+    list_held(effort);
     plan.stage.blackout =
         !plan.stage.changes.empty() && (plan.stage.blackout || fabric_.planner.by_whole_spines());
     plan.work = static_cast<std::uint64_t>(
@@ -159,6 +166,7 @@ class StagedPlanner final : public Planner {
     std::string text =
         describe_pair(board_, ledger_.bars().of(pair), pair, drained_.reaching(pair, board_.all_spines()));
     if (targets_.awaits(pair)) text += " An operator's circuit for the pair waits for its stage.";
+    text += why_held(pair);
     if (ledger_.lack(pair) > 0) text += " " + why_waiting(now, pair);
     return text;
   }
@@ -175,6 +183,20 @@ class StagedPlanner final : public Planner {
     return all;
   }
 
+  // Whatever waits has a timer, so the list is never much older than its period.
+  void list_held(const Effort& effort) {
+    constexpr Duration kPeriod = 4ms;
+    constexpr Duration kRestPerChange = 2us;  // Listing one takes about a tenth of that.
+    const bool waits = targets_.waits() || drained_.waits();
+    if (waits ? effort.now < held_due_ : held_->empty()) return;
+    std::vector<HeldChange> held;
+    targets_.list(held);
+    drained_.list(held);
+    held_due_ = effort.now + std::max(kPeriod, kRestPerChange * std::ssize(held));
+    std::ranges::stable_sort(held, {}, &HeldChange::change);
+    held_ = std::make_shared<const std::vector<HeldChange>>(std::move(held));
+  }
+
   // While the advisers have work left, their moves wait for a batch. That makes fewer stages, and until then
   // they can be changed for nothing.
   SpineSet spines_due(const Effort& effort) {
@@ -184,6 +206,21 @@ class StagedPlanner final : public Planner {
                       effort.next == effort.now && effort.now < held_since_ + fabric_.control.batch;
     if (!held) held_since_ = kNever;
     return held ? 0 : touched;
+  }
+
+  [[nodiscard]] std::string why_held(TorPair pair) const {
+    std::string text;
+    for (const HeldChange& held : *held_) {
+      if (held.wait == Wait::kTurn) continue;
+      if (held.change.src == pair.src && held.change.dst == pair.dst) {
+        text +=
+            fmt::format(" The one for spine {} waits because {}.", held.change.spine, reason_of(held.wait));
+      } else if (held.darkens && held.darkens->src == pair.src && held.darkens->dst == pair.dst) {
+        text += fmt::format(" Its circuit on spine {} has yet to go because {}.", held.change.spine,
+                            reason_of(held.wait));
+      }
+    }
+    return text;
   }
 
   [[nodiscard]] std::string why_waiting(Time now, TorPair pair) const {
@@ -219,6 +256,8 @@ class StagedPlanner final : public Planner {
   bool paused_ = false;
   bool earlier_moves_ = false;
   Time held_since_ = kNever;
+  HeldChanges held_ = std::make_shared<const std::vector<HeldChange>>();
+  Time held_due_ = kLongAgo;
 };
 
 }  // namespace

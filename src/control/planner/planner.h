@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "control/planner/held.h"
 #include "fabric/demand.h"
 #include "fabric/drain.h"
 #include "fabric/wiring.h"
@@ -78,6 +79,13 @@ class Planner {
   // An operator's changes, to be rolled out in stages. They replace earlier targets for the same ports.
   // Here and for pins, kLongAgo says that an earlier planner may have held them back.
   virtual void add_target(Time now, std::span<const Change> changes) = 0;
+  // Forgets the targets for these transmit ports, whatever their `dst`, unless they are pins or have been
+  // drafted already.
+  virtual void withdraw_target(std::span<const Change> changes) = 0;
+  // All the circuits that a target, pin or drain may take dark at once, whatever becomes of their traffic.
+  virtual void force(std::span<const Circuit> circuits) = 0;
+  // The changes of targets, pins and drains that wait, as of a few milliseconds ago.
+  [[nodiscard]] virtual HeldChanges held() const = 0;
   // A stage that was not this planner's has committed. Its circuits are dark until lit() names them. Stages
   // that plan() has yet to return may not allow for it, so the caller must check those.
   virtual void follow(Time now, std::span<const Change> changes) = 0;

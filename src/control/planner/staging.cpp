@@ -12,9 +12,10 @@ Staging::Staging(const Board& board, const Ledger& ledger)
 
 HELIO_INNER_LOOP bool Staging::admit(Time now, std::span<const CrossConnect> move, Time since, Mover mover) {
   if (settings_.by_whole_spines()) return true;
-  find_victims(move);
+  find_victims(move, mover);
   if (victims_.empty()) return true;
-  if (settings_.rollout == RolloutMode::kFixedWaves) return join_wave(now, std::ssize(victims_));
+  if (settings_.rollout == RolloutMode::kFixedWaves)
+    return join_wave(now, std::ssize(victims_)) || refuse(Wait::kDarkPorts);
 
   refill(now);
   // The less a move takes dark, the sooner waiting costs more than going ahead.
@@ -26,7 +27,7 @@ HELIO_INNER_LOOP bool Staging::admit(Time now, std::span<const CrossConnect> mov
   const bool counted =
       mover == Mover::kOperator || board_.scale().worth_of(heaviest) >= board_.threshold() - 1;
   if (counted && !within_allowance(settings_.dark_ports_per_tor) && !(overdue && within_allowance(0)))
-    return false;
+    return refuse(Wait::kDarkPorts);
   const bool brief = std::ranges::all_of(victims_, [&](const Victim& victim) {
     return std::ranges::count(move, victim.circuit.pair(), &CrossConnect::pair) > 0;
   });
@@ -37,11 +38,11 @@ HELIO_INNER_LOOP bool Staging::admit(Time now, std::span<const CrossConnect> mov
   };
   if (claim.gainer && (on_drained_port(*claim.gainer) || std::ranges::any_of(move, replaces_drained))) {
     // Collectors keep small changes of rate back until they hear of the drain.
-    if (now < drained_at_ + board_.fabric().control.report_period) return false;
+    if (now < drained_at_ + board_.fabric().control.report_period) return refuse(Wait::kTurn);
     claim.gainer.reset();  // The old circuit still carries its traffic.
     claim.ordered = true;
   }
-  if (!room_.admits(claim)) return false;
+  if (!has_room(claim)) return false;
   if (!counted) return true;
   // A disconnection is never reported lit, and a report can be lost with a switch, so holds also expire.
   const Time expires = now + (move.back().dst == kNoTor ? 1 : 3) * board_.flight_time();
@@ -54,7 +55,22 @@ HELIO_INNER_LOOP bool Staging::admit(Time now, std::span<const CrossConnect> mov
 }
 
 bool Staging::admit_drained(CrossConnect circuit) {
-  return room_.admits({.victims = std::array{Victim{circuit, Rate()}}, .ordered = true});
+  return has_room({.victims = std::array{Victim{circuit, Rate()}}, .ordered = true});
+}
+
+void Staging::set_forced(std::vector<CrossConnect> circuits) {
+  forced_ = std::move(circuits);
+  std::ranges::sort(forced_);
+}
+
+bool Staging::refuse(Wait wait) {
+  refusal_ = wait;
+  return false;
+}
+
+bool Staging::has_room(const Room::Claim& claim) {
+  if (!room_.admits(claim)) return refuse(Wait::kNoRoom);
+  return true;
 }
 
 bool Staging::on_drained_port(TorPair pair) const {
@@ -91,11 +107,12 @@ void Staging::refill(Time now) {
   });
 }
 
-void Staging::find_victims(std::span<const CrossConnect> move) {
+void Staging::find_victims(std::span<const CrossConnect> move, Mover mover) {
   victims_.clear();
   const auto add = [&](Side side, Spine spine) {
     const std::optional<CrossConnect> old = board_.ports().holder(side, spine);
     if (!old || is_guess(board_.ports().cost(side, spine))) return;
+    if (mover == Mover::kOperator && forced(*old)) return;
     const Rate load = board_.load(*old);
     if (load > Rate() && std::ranges::count(victims_, *old, &Victim::circuit) == 0)
       victims_.push_back({*old, load});

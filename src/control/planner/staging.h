@@ -28,6 +28,13 @@ class Staging {
     drained_at_ = now;
     room_.set_drained(drains);
   }
+  // Why the last move that was refused has to wait.
+  [[nodiscard]] Wait refusal() const { return refusal_; }
+  // An operator's move counts these as carrying nothing.
+  void set_forced(std::vector<CrossConnect> circuits);
+  [[nodiscard]] bool forced(CrossConnect circuit) const {
+    return std::ranges::binary_search(forced_, circuit);
+  }
   bool loses_traffic(TorPair pair) { return room_.loses_traffic(pair); }
   std::vector<TorPair> crowded_pairs() { return room_.crowded_pairs(); }
   // How many loaded circuits may be dark at once, in the whole fabric.
@@ -44,7 +51,9 @@ class Staging {
     Time expires;
   };
 
-  void find_victims(std::span<const CrossConnect> move);
+  bool refuse(Wait wait);
+  bool has_room(const Room::Claim& claim);
+  void find_victims(std::span<const CrossConnect> move, Mover mover);
   bool join_wave(Time now, std::int64_t count);
   [[nodiscard]] bool within_allowance(std::int64_t per_side) const;
   [[nodiscard]] std::optional<TorPair> gainer(std::span<const CrossConnect> move, Mover mover) const;
@@ -58,6 +67,8 @@ class Staging {
   std::int64_t fabric_cap_;
 
   std::vector<Victim> victims_;  // Of the move in hand.
+  Wait refusal_ = Wait::kTurn;
+  std::vector<CrossConnect> forced_;  // Sorted.
   std::vector<Hold> holds_;
   Time drained_at_ = kLongAgo;
   Time refill_at_ = kLongAgo;

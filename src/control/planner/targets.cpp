@@ -25,6 +25,17 @@ void Targets::add(Time now, CrossConnect circuit) {
   enqueue(now, circuit);
 }
 
+void Targets::withdraw(std::span<const CrossConnect> ports) {
+  for (const auto [spine, src, any] : ports) {
+    const auto found = pending_.find(Port{sender(src), spine});
+    if (found == pending_.end() || is_pin({spine, src, found->second.dst})) continue;
+    if (found->second.dst != kNoTor) claimed_by_.erase(Port{receiver(found->second.dst), spine});
+    pending_.erase(found);
+  }
+  std::erase_if(queue_, [&](Port key) { return !pending_.contains(key); });
+  next_pass_ = Time::min();
+}
+
 void Targets::set_pins(Time now, std::vector<CrossConnect> pins) {
   const std::vector<CrossConnect> old_pins = std::exchange(pins_, std::move(pins));
   pinned_peer_.clear();
@@ -93,6 +104,28 @@ bool Targets::awaits(TorPair pair) const {
   });
 }
 
+void Targets::list(std::vector<HeldChange>& held) const {
+  for (const auto& [port, pending] : pending_) {
+    const Change change{board_.draft().id_of(port.spine), tor_of(port.side), pending.dst};
+    held.push_back({.change = change, .since = pending.since, .wait = pending.wait});
+    const Displaced displaced = displaced_by({port.spine, change.src, change.dst});
+    if (displaced.empty()) continue;
+    held.back().darkens = board_.draft().circuit_of(
+        std::ranges::max(displaced, {}, [&](CrossConnect old) { return board_.load(old); }));
+  }
+}
+
+Targets::Displaced Targets::displaced_by(CrossConnect circuit) const {
+  Displaced displaced;
+  const auto add = [&](Side side) {
+    const std::optional<CrossConnect> old = board_.ports().holder(side, circuit.spine);
+    if (old && *old != circuit) displaced.push_back(*old);
+  };
+  add(sender(circuit.src));
+  if (circuit.dst != kNoTor) add(receiver(circuit.dst));
+  return displaced;
+}
+
 bool Targets::is_pin(CrossConnect circuit) const {
   const auto found = pinned_peer_.find(Port{sender(circuit.src), circuit.spine});
   return found != pinned_peer_.end() && found->second == circuit.dst;
@@ -110,17 +143,16 @@ bool Targets::touches_stale(CrossConnect circuit) const {
   return board_.conditions().stale(circuit.dst) || (holder != kNoTor && board_.conditions().stale(holder));
 }
 
-// Whether the port has a loaded circuit whose pair is about to get another, on ports that carry nothing.
-bool Targets::awaits_replacement(Port port) const {
+// Whether the circuit is loaded, and its pair is about to get another, on ports that carry nothing.
+bool Targets::awaits_replacement(CrossConnect old) const {
   const PortTable& ports = board_.ports();
-  const std::optional<CrossConnect> old = ports.holder(port.side, port.spine);
-  if (!old || board_.load(*old) == Rate()) return false;
-  if ((ports.spines_of(old->pair()) & board_.working(old->src) & ~board_.draft().lit(old->src)) != 0)
+  if (board_.load(old) == Rate()) return false;
+  if ((ports.spines_of(old.pair()) & board_.working(old.src) & ~board_.draft().lit(old.src)) != 0)
     return true;
   return std::ranges::any_of(std::views::iota(Spine{0}, board_.spines()), [&](Spine spine) {
-    const auto found = pending_.find(Port{sender(old->src), spine});
-    return found != pending_.end() && found->second.dst == old->dst &&
-           is_guess(ports.cost(sender(old->src), spine)) && is_guess(ports.cost(receiver(old->dst), spine));
+    const auto found = pending_.find(Port{sender(old.src), spine});
+    return found != pending_.end() && found->second.dst == old.dst &&
+           is_guess(ports.cost(sender(old.src), spine)) && is_guess(ports.cost(receiver(old.dst), spine));
   });
 }
 
@@ -152,70 +184,79 @@ bool Targets::outlasts_fault(Effort& effort, CrossConnect circuit, Pending& pend
   bool in_doubt = false;
   bool unheard = false;         // The leader misses word of a circuit that nobody has said is out of use.
   Time fault_since = kLongAgo;  // The latest, if it displaces two circuits.
-  const auto look_at = [&](Side side) {
-    const std::optional<CrossConnect> old = board_.ports().holder(side, circuit.spine);
-    if (!old) return;
-    const bool idle = holds(conditions.down, old->spine) || conditions.gone(old->dst);
+  const auto look_at = [&](CrossConnect old) {
+    const bool idle = holds(conditions.down, old.spine) || conditions.gone(old.dst);
     if (inherited)
       pending.doubt_at =
-          std::max({pending.doubt_at, flipped_at_[old->spine], stale_at_[old->src], stale_at_[old->dst]});
-    const bool may_be_in_use = board_.lit(*old) && !conditions.gone(old->src) && !conditions.gone(old->dst) &&
-                               reach_.reaching(old->pair(), only(old->spine)) != 0;
-    const Row& row = board_.row(old->src);
+          std::max({pending.doubt_at, flipped_at_[old.spine], stale_at_[old.src], stale_at_[old.dst]});
+    const bool may_be_in_use = board_.lit(old) && !conditions.gone(old.src) && !conditions.gone(old.dst) &&
+                               reach_.reaching(old.pair(), only(old.spine)) != 0;
+    const Row& row = board_.row(old.src);
     // So that an operator can still move an idle pair's circuit while no reports come.
-    const bool is_replaced = row.heard_at != Row().heard_at && row.find(old->dst).demand().mean() == Rate() &&
-                             board_.circuits(old->pair()) > 1;
-    unheard = unheard || (may_be_in_use && conditions.stale(old->src) && !is_replaced);
+    const bool is_replaced = row.heard_at != Row().heard_at && row.find(old.dst).demand().mean() == Rate() &&
+                             board_.circuits(old.pair()) > 1;
+    unheard = unheard || (may_be_in_use && conditions.stale(old.src) && !is_replaced);
     if (may_be_in_use && idle) {
-      flipped_at_[old->spine] = effort.now;
+      flipped_at_[old.spine] = effort.now;
       pending.doubt_since = kNever;
     }
-    if (idle || conditions.stale(old->src)) {
+    if (idle || conditions.stale(old.src)) {
       in_doubt = true;
-      fault_since = std::max(fault_since, away_since(*old));
+      fault_since = std::max(fault_since, away_since(old));
     }
-    if (!idle || pending.refused || board_.row(old->src).find(old->dst).demand().mean() == Rate()) return;
+    if (!idle || pending.refused || board_.row(old.src).find(old.dst).demand().mean() == Rate()) return;
     board_.review(effort);
     ledger_.catch_up(effort);
-    pending.refused = !staging_.admit_drained(*old);
+    pending.refused = !staging_.admit_drained(old);
     effort.work += staging_.take_work();
   };
-  look_at(sender(circuit.src));
-  if (circuit.dst != kNoTor) look_at(receiver(circuit.dst));
+  for (const CrossConnect old : displaced_by(circuit)) {
+    if (!staging_.forced(old)) look_at(old);
+  }
   pending.doubt_since = in_doubt ? std::min({pending.doubt_since, fault_since, effort.now}) : kNever;
   if (in_doubt) pending.doubt_at = effort.now;
+  pending.wait = unheard ? Wait::kUnheard : Wait::kFault;
   if (unheard) return true;
   return pending.refused && (in_doubt ? effort.now < pending.doubt_since + longest_restart(control)
                                       : effort.now < pending.doubt_at + control.quiet_after);
 }
 
+// If so, the reason is left in `pending`. If not, the caller must make the change.
+bool Targets::must_wait(Effort& effort, CrossConnect circuit, Pending& pending) {
+  const auto wait = [&](Wait reason) {
+    pending.wait = reason;
+    return true;
+  };
+  const Displaced displaced = displaced_by(circuit);
+  const bool forced = !displaced.empty() &&
+                      std::ranges::all_of(displaced, [&](CrossConnect old) { return staging_.forced(old); });
+  if (outlasts_fault(effort, circuit, pending) && !forced) return true;
+  const PlannerSettings& settings = board_.fabric().planner;
+  const Duration waited = effort.now - pending.since;
+  const bool overdue = waited >= settings.stage_deadline;
+  if (circuit.dst != kNoTor && !board_.conditions().usable(circuit.spine)) return wait(Wait::kSwitchAway);
+  // The load of a stale ToR is unknown, so it is taken not to fit.
+  if (touches_stale(circuit) && !overdue) return wait(Wait::kUnheard);
+  // Staging needs the loads as the moves so far have left them, unless nothing goes dark.
+  board_.review(effort);
+  const auto loaded = [&](Side side) { return !is_guess(board_.ports().cost(side, circuit.spine)); };
+  const bool darkens =
+      loaded(sender(circuit.src)) || (circuit.dst != kNoTor && loaded(receiver(circuit.dst)));
+  if (darkens && settings.rollout == RolloutMode::kLoadAware &&
+      waited < settings.stage_deadline + 2 * board_.flight_time() &&
+      std::ranges::any_of(displaced, [&](CrossConnect old) { return awaits_replacement(old); }))
+    return wait(Wait::kReplacement);
+  if (darkens) ledger_.catch_up(effort);
+  const bool admitted = staging_.admit(effort.now, {&circuit, 1}, pending.since, Mover::kOperator);
+  effort.work += staging_.take_work();
+  if (admitted) return false;
+  pending.refused = pending.refused || overdue;
+  return wait(staging_.refusal());
+}
+
 bool Targets::try_draft(Effort& effort, CrossConnect circuit, Pending& pending) {
   if (!board_.ports().has(circuit)) {
-    if (outlasts_fault(effort, circuit, pending)) return false;
-    const Time since = pending.since;
-    // The load of a stale ToR is unknown, so it is taken not to fit.
-    const bool overdue = effort.now - since >= board_.fabric().planner.stage_deadline;
-    if ((circuit.dst != kNoTor && !board_.conditions().usable(circuit.spine)) ||
-        (touches_stale(circuit) && !overdue))
-      return false;
-    // Staging needs the loads as the moves so far have left them, unless nothing goes dark.
-    board_.review(effort);
-    const auto loaded = [&](Side side) { return !is_guess(board_.ports().cost(side, circuit.spine)); };
-    const bool darkens =
-        loaded(sender(circuit.src)) || (circuit.dst != kNoTor && loaded(receiver(circuit.dst)));
-    const PlannerSettings& settings = board_.fabric().planner;
-    if (darkens && settings.rollout == RolloutMode::kLoadAware &&
-        effort.now - since < settings.stage_deadline + 2 * board_.flight_time() &&
-        (awaits_replacement({sender(circuit.src), circuit.spine}) ||
-         (circuit.dst != kNoTor && awaits_replacement({receiver(circuit.dst), circuit.spine}))))
-      return false;
-    if (darkens) ledger_.catch_up(effort);
-    const bool admitted = staging_.admit(effort.now, {&circuit, 1}, since, Mover::kOperator);
-    effort.work += staging_.take_work();
-    if (!admitted) {
-      pending.refused = pending.refused || overdue;
-      return false;
-    }
+    if (must_wait(effort, circuit, pending)) return false;
     board_.connect(circuit);
     effort.urgent = true;
   }

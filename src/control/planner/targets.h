@@ -12,7 +12,7 @@
 
 namespace heliostat::planning {
 
-// However staging orders them, targets side in the wiring that applying them in turn would give, except
+// However staging orders them, targets end in the wiring that applying them in turn would give, except
 // that a target never displaces a pin.
 class Targets {
  public:
@@ -20,6 +20,8 @@ class Targets {
       : board_(board), ledger_(ledger), staging_(staging), reach_(reach) {}
 
   void add(Time now, CrossConnect circuit);
+  // Forgets the changes that wait at these transmit ports, but no pins.
+  void withdraw(std::span<const CrossConnect> ports);
   void set_pins(Time now, std::vector<CrossConnect> pins);
   // As the planner's.
   void recall_tor(TorId tor, Time stale_at) { stale_at_[tor] = stale_at; }
@@ -31,10 +33,14 @@ class Targets {
   // Changes that no stage has carried yet.
   [[nodiscard]] std::size_t left() const;
   [[nodiscard]] bool awaits(TorPair pair) const;
+  [[nodiscard]] bool waits() const { return !pending_.empty(); }
+  void list(std::vector<HeldChange>& held) const;
 
  private:
   template <class T>
   using PortMap = boost::unordered_flat_map<Port, T>;
+
+  using Displaced = boost::container::static_vector<CrossConnect, 2>;
 
   struct Pending {
     TorId dst;
@@ -42,15 +48,18 @@ class Targets {
     bool refused = false;       // For lack of room, and past its deadline.
     Time doubt_since = kNever;  // These two are of the load of a circuit that it displaces.
     Time doubt_at = kLongAgo;
+    Wait wait = Wait::kTurn;
   };
 
   [[nodiscard]] bool is_pin(CrossConnect circuit) const;
   [[nodiscard]] bool crosses_pin(CrossConnect circuit) const;
   [[nodiscard]] bool touches_stale(CrossConnect circuit) const;
-  [[nodiscard]] bool awaits_replacement(Port port) const;
+  [[nodiscard]] bool awaits_replacement(CrossConnect old) const;
+  [[nodiscard]] Displaced displaced_by(CrossConnect circuit) const;
   void enqueue(Time now, CrossConnect circuit);
   [[nodiscard]] Time away_since(CrossConnect circuit) const;
   bool outlasts_fault(Effort& effort, CrossConnect circuit, Pending& pending);
+  bool must_wait(Effort& effort, CrossConnect circuit, Pending& pending);
   bool try_draft(Effort& effort, CrossConnect circuit, Pending& pending);
 
   Board& board_;

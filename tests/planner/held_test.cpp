@@ -1,0 +1,87 @@
+// What the planner says of an operator's changes that wait, and the two ways to end a wait.
+#include <gmock/gmock.h>
+
+#include "planner/support/rig.h"
+
+namespace heliostat {
+namespace {
+
+// A ring whose traffic fits nowhere but on its circuits.
+class NeededRing : public testing::Test {
+ protected:
+  static Fabric thin() {
+    Fabric fabric = fabric_of(4, 1);
+    fabric.statics.spines = 1;
+    fabric.rotors.spines = 0;
+    return fabric;
+  }
+
+  NeededRing() {
+    rig_.planner().set_paused(true);
+    for (const int src : {0, 1, 2, 3}) rig_.demand(src, (src + 1) % 4, gbps(99));
+    rig_.run(1ms);
+  }
+  std::vector<HeldChange> held() { return *rig_.planner().held(); }
+
+  Rig rig_{thin(), {{0, 0, 1}, {0, 1, 2}, {0, 2, 3}, {0, 3, 0}}};
+};
+
+TEST_F(NeededRing, ATargetThatWaitsNamesTheCircuitAndTheReason) {
+  const Time asked = rig_.now();
+  rig_.target({{0, 0, kNoTor.value}});
+  rig_.run(100ms);
+  ASSERT_EQ(held().size(), 1);
+  EXPECT_EQ(held()[0].change, (Change{rig_.spine(0), TorId(0), kNoTor}));
+  EXPECT_EQ(held()[0].darkens, rig_.circuit({0, 0, 1}));
+  EXPECT_EQ(held()[0].since, asked);
+  EXPECT_EQ(held()[0].wait, Wait::kNoRoom);
+  EXPECT_THAT(rig_.explain(0, 1), testing::HasSubstr("does not fit on the other spines"));
+
+  rig_.planner().set_stale(TorId(0), true);
+  rig_.run(20ms);
+  EXPECT_EQ(held().at(0).wait, Wait::kUnheard);
+}
+
+TEST_F(NeededRing, AWithdrawnTargetIsNeverStaged) {
+  rig_.target({{0, 0, 2}});
+  rig_.run(100ms);
+  rig_.planner().withdraw_target(std::array{Change{rig_.spine(0), TorId(0), kNoTor}});
+  for (const int src : {0, 1, 2, 3}) rig_.demand(src, (src + 1) % 4, Rate());
+  rig_.run(100ms);
+  EXPECT_EQ(rig_.changes(), 0);
+  EXPECT_EQ(rig_.planner().target_left(), 0);
+  EXPECT_THAT(held(), testing::IsEmpty());
+}
+
+TEST_F(NeededRing, APinIsNotWithdrawnWithTheTargets) {
+  rig_.pin({{0, 0, 2}});
+  rig_.run(100ms);
+  rig_.planner().withdraw_target(std::array{Change{rig_.spine(0), TorId(0), TorId(2)}});
+  EXPECT_EQ(rig_.planner().target_left(), 1);
+}
+
+TEST_F(NeededRing, ATargetGoesAheadOnceAllThatItDisplacesIsForced) {
+  rig_.target({{0, 0, 2}});
+  rig_.planner().force(std::array{rig_.circuit({0, 0, 1})});
+  rig_.run(100ms);
+  EXPECT_EQ(rig_.changes(), 0);
+  rig_.planner().set_stale(TorId(1), true);
+  rig_.planner().force(std::array{rig_.circuit({0, 0, 1}), rig_.circuit({0, 1, 2})});
+  rig_.run(10ms);
+  EXPECT_TRUE(rig_.has({0, 0, 2}));
+}
+
+TEST_F(NeededRing, ADrainTakesOnlyTheCircuitsThatAreForced) {
+  rig_.planner().set_drained(rig_.now(), {{{.spine = rig_.spine(0)}}});
+  rig_.run(100ms);
+  EXPECT_THAT(held(), testing::AllOf(testing::SizeIs(4),
+                                     testing::Each(testing::Field(&HeldChange::wait, Wait::kNoRoom))));
+  rig_.planner().force(std::array{rig_.circuit({0, 2, 3})});
+  rig_.run(20ms);
+  EXPECT_FALSE(rig_.has({0, 2, 3}));
+  EXPECT_EQ(held().size(), 3);
+  EXPECT_TRUE(held().at(0).for_drain);
+}
+
+}  // namespace
+}  // namespace heliostat
