@@ -67,7 +67,7 @@ first run, so it does in the second. Promise 1 therefore needs a bound on a Set'
 | Announce each Set's ports in the Set before it | The new agent could use the other ports at once, but every move would take one more round trip |
 | Wait out the bound at every contact | Right, but a rolling upgrade would idle each spine for 5 s, and so would a restart of the gNMI server. It is the fallback for a device with no label |
 | Keep "a Set may be under way" in a file | Wrong once an agent has run on another machine |
-| Keep it on the device, as a mark in one port's label | Chosen. Like a file system's dirty bit, it is set before the first change and cleared at an orderly stop. Moves cost nothing more |
+| Keep it on the device, as a mark in one port's label | Chosen at first, and dropped for [bug 404](bugs/404-unmarked-device-skipped-the-wait.md). Like a file system's dirty bit, it is set before the first change and cleared at an orderly stop. Moves cost nothing more |
 
 Clearing the mark while idle would spare an idle agent's crash the wait, but the first move after a pause would pay a round trip. A Set that
 outlives the bound is still noticed, as a move that nobody asked for or a light that ends, and its circuits are recalled.

@@ -19,8 +19,9 @@ struct DrivenDevice {
 
   explicit DrivenDevice(const Fabric& fabric)
       : settings{.address = fmt::format("127.0.0.1:{}", port.port), .cabling = straight_cabling(fabric.tors)},
-        driver(make_gnmi_driver(settings, fabric, connect_by_grpc(settings).value(),
-                                [this] { woken.release(); })) {
+        driver(make_gnmi_driver(
+            settings, fabric, connect_by_grpc(settings).value(), [this] { woken.release(); },
+            std::make_shared<CleanStops>("", [](const std::string&) {}))) {
     driver->apply(clock_now(), kAuthority, {});
     power_on();
   }

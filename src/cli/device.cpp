@@ -24,6 +24,8 @@ class RunDevice : public Command {
           "Fabric file (TOML), for the number of ports and the [demand_aware] settings"},
          {"--tors", &tors_, "Number of ports on each side, in place of the fabric's ToRs"},
          {"--failed-port", &failed_, "A port that does not work, such as 3A; may be repeated"},
+         {"--refused-port", &refused_,
+          "A port that looks healthy, but that no Set may connect; may be repeated"},
          {"--habit", &habits_,
           "Behave as some real servers do: sonic, or one that docs/switches.md lists; may be repeated"},
          {"--seed", &seed_, "Seed of the move times and faults"},
@@ -39,13 +41,8 @@ class RunDevice : public Command {
   Result<> run() override {
     const Fabric fabric = HELIO_TRY(load_fabric(fabric_, tors_));
     DeviceOptions options{.seed = static_cast<std::uint64_t>(seed_)};
-    for (const std::string& name : failed_) {
-      const std::optional<SwitchPort> port = parse_port_name(name, fabric.tors);
-      if (!port)
-        return bad_input("--failed-port: {} is not one of 1A to {}A, or 1B to {}B", name, fabric.tors,
-                         fabric.tors);
-      options.failed.push_back(*port);
-    }
+    options.failed = HELIO_TRY(parse_ports("--failed-port", failed_, fabric.tors));
+    options.refused = HELIO_TRY(parse_ports("--refused-port", refused_, fabric.tors));
     for (const std::string& name : habits_) HELIO_TRY(options.habits.add(name));
     if (certificate_.empty() != key_.empty() || certificate_.empty() != authority_.empty())
       return bad_input("--cert, --key and --ca go together");
@@ -59,11 +56,25 @@ class RunDevice : public Command {
   }
 
  private:
-  static Result<> serve(const Fabric& fabric, const DeviceOptions& options, const GnmiEndpoint& endpoint) {
-    sigset_t stops;
-    sigemptyset(&stops);
-    for (const int signal : {SIGINT, SIGTERM}) sigaddset(&stops, signal);
-    pthread_sigmask(SIG_BLOCK, &stops, nullptr);  // Before any thread starts.
+  static Result<std::vector<SwitchPort>> parse_ports(std::string_view option,
+                                                     const std::vector<std::string>& names,
+                                                     std::size_t count) {
+    std::vector<SwitchPort> ports;
+    for (const std::string& name : names) {
+      const std::optional<SwitchPort> port = parse_port_name(name, count);
+      if (!port) return bad_input("{}: {} is not one of 1A to {}A, or 1B to {}B", option, name, count, count);
+      ports.push_back(*port);
+    }
+    return ports;
+  }
+
+  static Result<> serve(const Fabric& fabric, DeviceOptions options, const GnmiEndpoint& endpoint) {
+    std::atomic<bool> locked = false;
+    options.locked = &locked;
+    sigset_t signals;
+    sigemptyset(&signals);
+    for (const int signal : {SIGINT, SIGTERM, SIGUSR1, SIGUSR2}) sigaddset(&signals, signal);
+    pthread_sigmask(SIG_BLOCK, &signals, nullptr);  // Before any thread starts.
     set_urgency(Urgency::kControl);
 
     const GrpcModule grpc = HELIO_TRY(load_grpc());
@@ -72,8 +83,10 @@ class RunDevice : public Command {
     if (!server) return failed("cannot serve on {}; gRPC has logged why", endpoint.address);
     log_line("device",
              fmt::format("serving {} by {} ports on {}", fabric.tors, fabric.tors, endpoint.address));
-    int signal = 0;
-    sigwait(&stops, &signal);
+    for (int signal = 0; sigwait(&signals, &signal) == 0 && signal != SIGINT && signal != SIGTERM;) {
+      locked = signal == SIGUSR1;
+      log_line("device", locked ? "its configuration is locked" : "its configuration is unlocked");
+    }
     return {};
   }
 
@@ -81,6 +94,7 @@ class RunDevice : public Command {
   std::string fabric_;
   std::optional<std::int64_t> tors_;
   std::vector<std::string> failed_;
+  std::vector<std::string> refused_;
   std::vector<std::string> habits_;
   std::int64_t seed_ = 0;
   std::string forward_;

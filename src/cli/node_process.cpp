@@ -57,9 +57,26 @@ Urgency urgency_of(const Fabric& fabric, NodeId id) {
   return bulk ? Urgency::kBulk : Urgency::kControl;
 }
 
+// The authority names the cluster, wherever its folder is copied or restored to.
+Result<MemoFile> open_memo_file(const Cluster& cluster, NodeId id, const std::filesystem::path& data_folder) {
+  const std::string identity = HELIO_TRY(read_whole_file(authority_file(cluster.credentials()))) + id.name();
+  return MemoFile::open(MemoFile::usual_folder(), identity, data_folder);
+}
+
+// They are kept in a memo, which no copy of a data folder brings back, and serve only one boot. Without a
+// memo, every boot waits for the Sets of the last.
+std::shared_ptr<CleanStops> take_clean_stops(const Cluster& cluster, NodeId id,
+                                             const std::filesystem::path& data_folder) {
+  const auto memo = std::make_shared<Result<MemoFile>>(open_memo_file(cluster, id, data_folder));
+  const bool emptied = *memo && (*memo)->write("");
+  return std::make_shared<CleanStops>(emptied ? (*memo)->found() : "", [memo](const std::string& stops) {
+    if (*memo) std::ignore = (*memo)->write(stops);
+  });
+}
+
 // A spine that the devices file does not list has emulated optics.
 Result<std::unique_ptr<Node>> make_live_switch(const Cluster& cluster, SpineId spine, const Boot& boot,
-                                               Runtime& runtime) {
+                                               const std::filesystem::path& data_folder, Runtime& runtime) {
   const Site& site = *cluster.site;
   auto devices = HELIO_TRY(load_devices(cluster.folder / kDevicesFileName, site.fabric));
   if (!devices.contains(spine) && site.layout.first_switch > 0) {
@@ -71,14 +88,17 @@ Result<std::unique_ptr<Node>> make_live_switch(const Cluster& cluster, SpineId s
   ConnectToDevice connect = HELIO_TRY(connect_by_grpc(device));
   return make_driven_switch(
       site, spine, boot,
-      make_gnmi_driver(std::move(device), site.fabric, std::move(connect), [&] { runtime.post([] {}); }));
+      make_gnmi_driver(
+          std::move(device), site.fabric, std::move(connect), [&] { runtime.post([] {}); },
+          take_clean_stops(cluster, node_of(spine), data_folder)));
 }
 
 Result<std::unique_ptr<Node>> make_live_node(const Cluster& cluster, NodeId id, const Boot& boot,
+                                             const std::filesystem::path& data_folder,
                                              const CoreChoice& planner_cores, Runtime& runtime) {
   const Site& site = *cluster.site;
   if (id.role == Role::kSwitch && site.fabric.kind_of(SpineId(id.index)) == SpineKind::kDemandAware)
-    return make_live_switch(cluster, SpineId(id.index), boot, runtime);
+    return make_live_switch(cluster, SpineId(id.index), boot, data_folder, runtime);
   if (id.role == Role::kTor) return make_live_tor(cluster, HostId(id.index), boot);
   if (id.role == Role::kGateway)
     return std::make_unique<GatewayNode>(cluster, id, runtime.transport(), boot.incarnation);
@@ -91,11 +111,9 @@ Result<std::unique_ptr<Node>> make_live_node(const Cluster& cluster, NodeId id, 
                          forecast_on_own_thread(site.fabric, wake));
 }
 
-// The authority names the cluster, wherever its folder is copied or restored to.
 Result<std::string> open_memo(const Cluster& cluster, NodeId id, const std::filesystem::path& data_folder,
                               Runtime& runtime) {
-  const std::string identity = HELIO_TRY(read_whole_file(authority_file(cluster.credentials()))) + id.name();
-  MemoFile file = HELIO_TRY(MemoFile::open(MemoFile::usual_folder(), identity, data_folder));
+  MemoFile file = HELIO_TRY(open_memo_file(cluster, id, data_folder));
   std::string found = file.found();
   runtime.keep_memo_in(std::move(file));
   return found;
@@ -180,7 +198,8 @@ Result<> run_node(const Cluster& cluster, NodeId id, const std::filesystem::path
   }
   keep_to_cores(cores.bulk);  // For the threads that start from here on.
   boot.now = clock_now();
-  std::unique_ptr<Node> node = HELIO_TRY(make_live_node(cluster, id, boot, planner_cores, *runtime));
+  std::unique_ptr<Node> node =
+      HELIO_TRY(make_live_node(cluster, id, boot, data_folder, planner_cores, *runtime));
   runtime->post([&] { runtime->keep_to({cores.loop, all_cores}); });  // Once the other threads have started.
   runtime->moderate(wakeup_period(cluster, id));
   HELIO_TRY(drive(cluster, id, *runtime, *node));

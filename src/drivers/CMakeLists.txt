@@ -22,8 +22,8 @@ if(${proto} IS_NEWER_THAN ${generated}/gnmi.grpc.pb.cc)
 endif()
 
 # All that needs gRPC is in a module, which only the processes that speak gNMI load.
-add_library(heliostat_grpc MODULE grpc/client.cpp grpc/grpc_module.cpp grpc/server.cpp grpc/set_bytes.cpp
-                                  ${generated}/gnmi.pb.cc ${generated}/gnmi.grpc.pb.cc)
+add_library(heliostat_grpc MODULE grpc/client.cpp grpc/grpc_module.cpp grpc/messages.cpp grpc/server.cpp
+                                  grpc/set_bytes.cpp ${generated}/gnmi.pb.cc ${generated}/gnmi.grpc.pb.cc)
 set_target_properties(heliostat_grpc PROPERTIES PREFIX "" OUTPUT_NAME heliostat-grpc CXX_VISIBILITY_PRESET hidden
                                                 LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})
 set_source_files_properties(${generated}/gnmi.pb.cc ${generated}/gnmi.grpc.pb.cc

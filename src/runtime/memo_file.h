@@ -1,5 +1,5 @@
-// Where a controller keeps Boot::memo: a file in memory, which outlives its process but not the machine's
-// boot.
+// Where a controller keeps Boot::memo, and a switch agent its CleanStops: a file in memory, which outlives
+// its process but not the machine's boot.
 #pragma once
 
 #include <filesystem>

@@ -11,6 +11,7 @@
 #include <thread>
 
 #include "base/random.h"
+#include "drivers/gnmi/device_reading.h"
 #include "drivers/gnmi/gnmi_driver.h"
 #include "drivers/gnmi/ocs_codec.h"
 #include "emulation/device/ocs_config.h"
@@ -21,14 +22,21 @@ namespace heliostat {
 namespace {
 
 using testing::ElementsAre;
+using enum GnmiError::Code;
 
 struct Mishaps {
-  std::atomic<int> sets_begun = 0;       // That change a circuit.
-  std::atomic<bool> sets_hang = false;   // After the device has checked their id.
-  std::atomic<int> stalled_streams = 0;  // The first so many.
+  std::atomic<int> sets = 0;
+  std::atomic<int> probes = 0;
+  std::atomic<bool> flaky =
+      false;  // Some Sets fail, having done all of their work, some or none, or do it later.
+  std::atomic<bool> frozen = false;       // No probe is answered.
+  std::atomic<bool> checks_fail = false;  // Each new call but a Set gets `breaks_with`.
+  std::string refuses;                    // So does a Set that makes the cross-connect of this name.
+  std::atomic<int> sets_begun = 0;        // That change a circuit.
+  std::atomic<bool> sets_hang = false;    // After the device has checked their id.
+  std::atomic<int> stalled_streams = 0;   // The first so many.
   std::atomic<int> streams = 0;
   std::atomic<bool> no_get = false;
-  std::atomic<int> gets_not_found = 0;  // The next so many.
   std::atomic<int> connections = 0;
   std::atomic<GnmiError::Code> breaks_with = GnmiError::Code::kUnavailable;
   std::atomic<bool> connection_breaks = false;       // Under the next such Set, which the device still has.
@@ -36,9 +44,9 @@ struct Mishaps {
   std::atomic<bool> strict_deletes = false;          // Deleting what is not there is "not found".
   std::atomic<std::size_t> most_entries = SIZE_MAX;  // In a Set. One with more gets `too_large`.
   GnmiError too_large;
-  std::atomic<bool> labels_fail = false;         // Their Sets get `breaks_with`.
   std::atomic<std::uint64_t> election_high = 0;  // Of the last Set.
   std::atomic<std::uint64_t> election_low = 0;
+  std::function<void()> end_streams;  // Of the last contact, as a broken connection does.
 };
 
 class WorkThread {
@@ -71,20 +79,30 @@ class SharedTarget final : public GnmiTarget {
   void start_set(GnmiSet request, const GnmiPatience& patience, OnSetDone done) override {
     sets_.post([=, this] { done(carry(request, patience)); });
   }
+  GnmiResult<GnmiCapabilities> capabilities(const GnmiPatience& patience) override {
+    ++mishaps_.probes;
+    if (mishaps_.frozen) pause(patience.stop, patience.timeout);
+    return mishaps_.checks_fail || mishaps_.frozen ? broken() : target_.capabilities(patience);
+  }
   GnmiResult<GnmiNotification> get(const GnmiScope& scope, const std::string& path,
                                    const GnmiPatience& patience) override {
     if (mishaps_.no_get) return std::unexpected(GnmiError{GnmiError::Code::kUnimplemented, "no"});
-    if (mishaps_.gets_not_found-- > 0)
-      return std::unexpected(GnmiError{GnmiError::Code::kNotFound, "failed"});
+    if (mishaps_.checks_fail || mishaps_.frozen) return broken();
     return target_.get(scope, path, patience);
   }
   std::unique_ptr<GnmiStream> subscribe(const GnmiSubscription& request, const GnmiPatience& patience,
                                         OnNotification each) override {
     auto stream = std::make_unique<Stream>();
+    if (mishaps_.checks_fail || mishaps_.frozen) return each(broken()), std::move(stream);
+    if (patience.timeout == GnmiPatience().timeout)
+      mishaps_.end_streams = [=, this, &thread = stream->thread] {
+        thread.post([=, this] { each(broken()); });
+      };
     GnmiSubscription named = request;
     named.connection = name_;
     stream->inner = target_.subscribe(
         named, patience, [=, this, &thread = stream->thread, number = mishaps_.streams++](auto news) {
+          if (news && news->atomic) news->deletes.push_back(*news->atomic);
           if (news && mishaps_.port_pulled) hide_port(*news);
           if (number >= mishaps_.stalled_streams) thread.post([=] { each(news); });
         });
@@ -96,6 +114,10 @@ class SharedTarget final : public GnmiTarget {
     WorkThread thread;
     std::unique_ptr<GnmiStream> inner;
   };
+
+  [[nodiscard]] std::unexpected<GnmiError> broken() const {
+    return std::unexpected(GnmiError{mishaps_.breaks_with, "broken"});
+  }
 
   static void hide_port(GnmiNotification& news) {
     for (GnmiUpdate& update : news.updates) {
@@ -110,7 +132,19 @@ class SharedTarget final : public GnmiTarget {
     return !table.updates.at(0).value.contains('"' + path.substr(id, path.size() - id - 1) + '"');
   }
 
+  GnmiResult<GnmiTime> fail_somehow(GnmiSet request) {
+    const std::size_t entries = request.deletes.size() + request.updates.size();
+    const std::size_t done = random_.below(2) == 0 ? entries : random_.below(entries);
+    request.deletes.resize(std::min(done, request.deletes.size()));
+    request.updates.resize(done - request.deletes.size());
+    const bool late = random_.below(2) == 0;
+    const auto land = [&target = target_, request] { std::ignore = target.set(request, {}); };
+    late ? late_sets_.post([land] { std::this_thread::sleep_for(20ms), land(); }) : land();
+    return std::unexpected(GnmiError{late ? kUnknown : kAborted, "flaky"});
+  }
+
   GnmiResult<GnmiTime> carry(const GnmiSet& request, const GnmiPatience& patience) {
+    ++mishaps_.sets;
     mishaps_.election_high = request.election.value_or(ElectionId()).high;
     mishaps_.election_low = request.election.value_or(ElectionId()).low;
     if (request.deletes.size() + request.updates.size() > mishaps_.most_entries)
@@ -119,20 +153,23 @@ class SharedTarget final : public GnmiTarget {
       if (mishaps_.strict_deletes && deletes_nothing(path))
         return std::unexpected(GnmiError{GnmiError::Code::kNotFound, "no such entry"});
     }
-    const bool labels = !request.updates.empty() && request.updates[0].path.ends_with("label");
-    if (labels && mishaps_.labels_fail) return std::unexpected(GnmiError{mishaps_.breaks_with, "busy"});
-    if (request.updates.empty() || labels) return target_.set(request, patience);
+    const auto refused = [&](const GnmiUpdate& update) { return update.path.contains(mishaps_.refuses); };
+    if (!mishaps_.refuses.empty() && std::ranges::any_of(request.updates, refused)) return broken();
+    if (mishaps_.flaky && !request.empty() && random_.below(6) == 0) return fail_somehow(request);
+    if (request.updates.empty()) return target_.set(request, patience);
     ++mishaps_.sets_begun;
     while (mishaps_.sets_hang && !patience.stop.stop_requested()) std::this_thread::sleep_for(1ms);
     if (patience.stop.stop_requested()) return std::unexpected(GnmiError{.message = "cancelled"});
     if (!mishaps_.connection_breaks.exchange(false)) return target_.set(request, patience);
     target_.start_set(request, patience, [](const auto& /*unheard*/) {});
-    return std::unexpected(GnmiError{mishaps_.breaks_with, "broken"});
+    return broken();
   }
 
   GnmiTarget& target_;
   Mishaps& mishaps_;
   std::string name_ = std::to_string(mishaps_.connections++);
+  Random random_{1};
+  WorkThread late_sets_;
   WorkThread sets_;
 };
 
@@ -148,9 +185,21 @@ class DriverAndDevice : public testing::TestWithParam<std::string_view>, public 
     return std::exchange(forwarded_, {});
   }
 
-  // With habits that are joined by "+".
-  void power_on(std::string_view habits = "", std::vector<SwitchPort> failed = {}) {
-    DeviceOptions options{.failed = std::move(failed), .forwarder = this};
+  bool forwarded_empty() {
+    const std::scoped_lock lock(mutex_);
+    return forwarded_.empty();
+  }
+  std::shared_ptr<CleanStops> stops() {
+    return std::make_shared<CleanStops>(std::exchange(memo_, {}),
+                                        [this](const std::string& left) { memo_ = left; });
+  }
+
+  // As the last boot before kOld has left it, in good order. With habits that are joined by "+".
+  void power_on(std::string_view habits = "", std::vector<SwitchPort> failed = {},
+                std::vector<SwitchPort> refused = {}) {
+    stops()->leave(settings_.address, {.token = kOld.token, .boot = kOld.earlier_boot});
+    DeviceOptions options{
+        .failed = std::move(failed), .refused = std::move(refused), .locked = &locked_, .forwarder = this};
     for (const auto name : std::views::split(habits, '+'))
       ASSERT_TRUE(options.habits.add(std::string_view(name)));
     device_ = make_gnmi_device(fabric_, options);
@@ -158,7 +207,8 @@ class DriverAndDevice : public testing::TestWithParam<std::string_view>, public 
   std::unique_ptr<SwitchDriver> claim(Authority authority) {
     auto driver = make_gnmi_driver(
         settings_, fabric_,
-        [this](const DeviceSettings&) { return std::make_unique<SharedTarget>(*device_, mishaps_); }, [] {});
+        [this](const DeviceSettings&) { return std::make_unique<SharedTarget>(*device_, mishaps_); }, [] {},
+        stops());
     driver->apply({}, authority, {});
     return driver;
   }
@@ -191,11 +241,6 @@ class DriverAndDevice : public testing::TestWithParam<std::string_view>, public 
     set.election = {mishaps_.election_high, mishaps_.election_low};
     ASSERT_TRUE(device_->set(set, {}));
   }
-  std::string label() {
-    const auto codec = make_ocs_codec(settings_);
-    const auto got = device_->get({}, codec->label_path(), {});
-    return got ? codec->read_label(*got).value() : "";
-  }
   void cable_half() {
     fabric_.tors = 4;
     settings_.cabling = straight_cabling(fabric_.tors);
@@ -207,6 +252,25 @@ class DriverAndDevice : public testing::TestWithParam<std::string_view>, public 
       return news.lost || (news.failed && !news.failed->empty()) || has_reports(news);
     });
     EXPECT_THAT(last.ports, ElementsAre(PortReport{circuit.src, true})) << testing::PrintToString(last.notes);
+  }
+  // The batch moves a lit port too, and its first and last cross-connects are good.
+  void expect_only_the_refused_port_to_fail(SwitchDriver& driver) {
+    expect_to_light(driver, {TorId(6), TorId(7)});
+    driver.apply({}, kOld,
+                 std::array{kMoved, PortSetting{TorId(2), TorId(5)}, PortSetting{TorId(3), TorId(1)}});
+    std::set<TorId> lit;
+    std::vector<SwitchPort> failed;
+    await(driver, [&](const DeviceNews& news) {
+      EXPECT_FALSE(news.lost) << news.trouble;
+      for (const PortReport report : news.ports) {
+        EXPECT_TRUE(report.tuned && report.src != TorId(2)) << report.src.value;
+        lit.insert(report.src);
+      }
+      if (news.failed && !news.failed->empty()) failed = *news.failed;
+      return news.lost || (lit.size() == 2 && !failed.empty());
+    });
+    EXPECT_THAT(failed, ElementsAre(SwitchPort{TorId(2), false}));
+    EXPECT_THAT(forwarded(), testing::IsSupersetOf({Path{kMoved.src, kMoved.dst}, Path{TorId(3), TorId(1)}}));
   }
   // Whether its next contact waits for earlier Sets.
   static bool waits(SwitchDriver& driver) {
@@ -226,8 +290,8 @@ class DriverAndDevice : public testing::TestWithParam<std::string_view>, public 
   static bool is_lost(const DeviceNews& news) { return news.lost; }
   static bool is_silent(const DeviceNews& news) { return news.silent_since != kNever; }
 
-  static constexpr Authority kOld{Epoch(1), Token(9)};
-  static constexpr Authority kNew{Epoch(2), Token(3)};
+  static constexpr Authority kOld{Epoch(1), Token(9), Incarnation(11), Incarnation(10)};
+  static constexpr Authority kNew{Epoch(2), Token(3), Incarnation(12), kOld.boot};
   static constexpr PortSetting kCircuit{TorId(0), TorId(1)};
   static constexpr PortSetting kMoved{TorId(0), TorId(2)};
 
@@ -237,6 +301,8 @@ class DriverAndDevice : public testing::TestWithParam<std::string_view>, public 
   DeviceSettings settings_{.timeout = 60s, .cabling = straight_cabling(fabric_.tors)};
   std::unique_ptr<GnmiTarget> device_;
   Mishaps mishaps_;
+  std::atomic<bool> locked_ = false;
+  std::string memo_;
 };
 
 TEST_F(DriverAndDevice, ForwardsFromBeforeItSaysTunedUntilItMoves) {
@@ -271,15 +337,6 @@ TEST_F(DriverAndDevice, ALaterAgentDoesNotAdoptWhatASlowSetIsAboutToMove) {
   expect_that_what_it_adopts_stays(*claim(kNew));
 }
 
-TEST_F(DriverAndDevice, ALaterAgentWithNoLabelToWriteStillWaitsForTheWriteLock) {
-  power_on("slow-sets+acts-late");
-  const auto earlier = claim_and_light(kOld);
-  begin_move(*earlier);
-  settings_.timeout = 20ms;
-  settings_.model.label_path.clear();
-  expect_that_what_it_adopts_stays(*claim(kNew));
-}
-
 TEST_F(DriverAndDevice, ALaterAgentOutwaitsASetThatHasYetToTakeTheWriteLock) {
   power_on("late-sets");
   const auto earlier = claim_and_light(kOld);
@@ -294,32 +351,36 @@ TEST_F(DriverAndDevice, AnAgentOutwaitsItsOwnSetWhenTheConnectionBreaksUnderIt) 
   const auto driver = claim_and_light(kOld);
   mishaps_.connection_breaks = true;
   begin_move(*driver);
+  mishaps_.end_streams();
   expect_that_what_it_adopts_stays(*driver);
 }
 
+// Were the port sent elsewhere at once, the late Set would then move a confirmed circuit.
 TEST_F(DriverAndDevice, AnAgentOutwaitsItsOwnSetAfterAnUnclearAnswer) {
-  power_on("late-sets");
-  const auto driver = claim_and_light(kOld);
-  mishaps_.breaks_with = GnmiError::Code::kUnknown;
-  mishaps_.connection_breaks = true;
-  begin_move(*driver);
-  EXPECT_TRUE(waits(*driver));
-}
-
-TEST_F(DriverAndDevice, AGetThatFailsAsNotFoundDoesNotHideTheMark) {
-  power_on();
-  auto earlier = claim_and_light(kOld);
-  mishaps_.sets_hang = true;
-  begin_move(*earlier);
-  earlier.reset();
-  for (const int failures : {1, 2}) {
-    mishaps_.gets_not_found = failures;
-    EXPECT_TRUE(waits(*claim(kNew))) << failures;
+  settings_.timeout = 1s;
+  for (const GnmiError::Code code : {kUnknown, kUnavailable}) {
+    power_on("late-sets");
+    const auto driver = claim_and_light(kOld);
+    forwarded();
+    mishaps_.breaks_with = code;
+    mishaps_.connection_breaks = true;
+    begin_move(*driver);
+    driver->apply({}, kOld, std::array{PortSetting{kCircuit.src, TorId(3)}});
+    const int sets = mishaps_.sets;
+    await(*driver, [&](const DeviceNews& news) {
+      EXPECT_FALSE(news.lost);
+      const bool landed = !forwarded_empty();
+      EXPECT_TRUE(landed || mishaps_.sets == sets) << "it has sent a Set before the last one landed";
+      return landed;
+    });
+    EXPECT_THAT(await(*driver, has_reports).ports, ElementsAre(PortReport{kCircuit.src, true}));
+    EXPECT_EQ(forwarded().back(), (Path{kCircuit.src, TorId(3)}));
   }
 }
 
 TEST_F(DriverAndDevice, AnAgentOfALaterGenerationOutranksAnyEpoch) {
   power_on();
+  settings_.timeout = 500ms;
   claim_and_light({Epoch(1'000'000), Token(9)});
   const auto restored = claim({Epoch(1), start_generation(Token(), ReplicaId(0), 0)});
   const auto settles = [](const DeviceNews& news) { return news.contents || !news.trouble.empty(); };
@@ -414,7 +475,7 @@ TEST_F(DriverAndDevice, ADeviceThatTakesOnlySmallSetsGetsEveryCircuit) {
     const auto driver = claim(kOld);
     std::set<TorId> lit;
     await(*driver, [&](const DeviceNews& news) {
-      EXPECT_FALSE(says_why && news.lost);
+      EXPECT_FALSE(news.lost);
       for (const PortReport report : news.ports) lit.insert(report.src);
       if (!news.contents) return lit.size() == fabric_.tors;
       for (const PortSetting& held : *news.contents) {
@@ -468,19 +529,15 @@ TEST_F(DriverAndDevice, ASetThatIsLaterThanTheTimeoutLeavesAnAdoptedCircuitLit) 
                           "it went dark");
 }
 
-TEST_F(DriverAndDevice, AnAgentThatStopsInGoodOrderRestoresTheLabelAndSparesTheNextOneTheWait) {
+TEST_F(DriverAndDevice, AnAgentThatStopsInGoodOrderSparesTheNextOneTheWait) {
   power_on("slow-sets+needs-wrapping");
-  const auto codec = make_ocs_codec(settings_);
-  const std::string text = R"(rack "A" \ label)";
-  ASSERT_TRUE(device_->set(codec->write_label(text), {}));
   auto earlier = claim_and_light(kOld);
   begin_move(*earlier);
   earlier.reset();
-  EXPECT_EQ(label(), text);
   EXPECT_FALSE(waits(*claim(kNew)));
 }
 
-TEST_F(DriverAndDevice, AnAgentThatStopsWithASetUnansweredLeavesItsMark) {
+TEST_F(DriverAndDevice, AnAgentThatStopsWithASetUnansweredMakesTheNextOneWait) {
   power_on();
   auto earlier = claim_and_light(kOld);
   mishaps_.sets_hang = true;
@@ -489,53 +546,88 @@ TEST_F(DriverAndDevice, AnAgentThatStopsWithASetUnansweredLeavesItsMark) {
   EXPECT_TRUE(waits(*claim(kNew)));
 }
 
-TEST_F(DriverAndDevice, ADeviceThatCannotBeMarkedIsAlwaysWaitedFor) {
-  power_on();
-  for (const char* path : {"", "/other[name={port}]/text"}) {
-    settings_.model.label_path = path;
-    EXPECT_TRUE(waits(*claim(kOld))) << path;
-  }
-}
-
-TEST_F(DriverAndDevice, AMarkThatFailedIsTriedAgainBeforeEachMove) {
-  for (const auto code : {GnmiError::Code::kUnknown, GnmiError::Code::kFailedPrecondition}) {
+TEST_F(DriverAndDevice, AnOrderlyStopSparesOnlyTheBootThatTheLogAdmitsNextInTheSameGeneration) {
+  Authority after_another = kNew;
+  after_another.earlier_boot = Incarnation(77);
+  Authority unknown_to_the_log = kNew;
+  unknown_to_the_log.earlier_boot = Incarnation();
+  Authority forced = kNew;
+  forced.token = start_generation(kNew.token, ReplicaId(0), 0);
+  for (const Authority& next : {after_another, unknown_to_the_log, forced}) {
     power_on();
-    settings_.timeout = 2s;
-    mishaps_.breaks_with = code;
-    mishaps_.labels_fail = true;
-    const auto driver = claim_and_light(kOld);
-    mishaps_.labels_fail = false;
-    begin_move(*driver);
-    EXPECT_THAT(label(), testing::HasSubstr("in use"));
+    claim_and_light(kOld);
+    EXPECT_TRUE(waits(*claim(next)));
+  }
+  power_on();
+  claim_and_light(kOld);
+  settings_.address = "another device";
+  EXPECT_TRUE(waits(*claim(kNew)));
+}
+
+TEST_F(DriverAndDevice, AnAgentThatStopsWhileItWaitsPassesTheWaitOn) {
+  power_on();
+  memo_.clear();
+  ASSERT_TRUE(waits(*claim(kOld)));
+  EXPECT_TRUE(waits(*claim(kNew)));
+}
+
+TEST_F(DriverAndDevice, AnIdleAgentSendsNoSetAndOutlivesAnyFailureOfItsChecks) {
+  power_on();
+  const auto driver = claim_and_light(kOld);
+  const int sets = mishaps_.sets;
+  const int probes = mishaps_.probes;
+  mishaps_.checks_fail = true;
+  await(*driver, [&](const DeviceNews& news) {
+    EXPECT_FALSE(news.lost || has_reports(news)) << news.trouble;
+    const std::array codes{kUnavailable, kDeadlineExceeded, kPermissionDenied, kUnauthenticated};
+    mishaps_.breaks_with = codes.at((mishaps_.probes - probes) % codes.size());
+    return mishaps_.probes > probes + 4;
+  });
+  EXPECT_EQ(mishaps_.sets, sets);
+  expect_to_light(*driver, {TorId(2), TorId(3)});
+}
+
+TEST_F(DriverAndDevice, ALockOnTheConfigurationStopsOnlyMovesEvenOverAnOrderlyRestart) {
+  power_on();
+  settings_.timeout = 200ms;
+  claim_and_light(kOld);
+  locked_ = true;
+  const auto driver = claim(kNew);
+  EXPECT_THAT(*await(*driver, has_contents).contents, ElementsAre(kCircuit));
+  driver->apply({}, kNew, std::array{PortSetting{TorId(2), TorId(3)}});
+  const auto any_news = [](const DeviceNews& news) { return news.lost || news.failed || has_reports(news); };
+  EXPECT_THAT(await(*driver, any_news).failed, testing::Optional(ElementsAre(SwitchPort{TorId(2), false})));
+  locked_ = false;
+  const DeviceNews last =
+      await(*driver, [](const DeviceNews& news) { return news.lost || has_reports(news); });
+  EXPECT_THAT(last.ports, ElementsAre(PortReport{TorId(2), true}));
+}
+
+TEST_F(DriverAndDevice, ALockKeepsOutAnAgentWhosePredecessorMayStillRun) {
+  power_on();
+  const auto earlier = claim_and_light(kOld);
+  locked_ = true;
+  const auto settles = [](const DeviceNews& news) { return news.contents || !news.trouble.empty(); };
+  EXPECT_THAT(await(*claim(kNew), settles).trouble, testing::HasSubstr("holds the configuration"));
+}
+
+TEST_F(DriverAndDevice, ACrossConnectThatIsRefusedWithAnyCodeCostsOnlyItsOwnPort) {
+  settings_.timeout = 100ms;
+  mishaps_.refuses = "3A-6B";
+  for (int code = 1; code <= static_cast<int>(kUnauthenticated); ++code) {
+    power_on();
+    mishaps_.breaks_with = static_cast<GnmiError::Code>(code);
+    expect_only_the_refused_port_to_fail(*claim_and_light(kOld));
   }
 }
 
-TEST_F(DriverAndDevice, AMarkThatSomeoneRemovesIsPutBackAfterTheirText) {
-  power_on();
-  auto driver = claim_and_light(kOld);
-  GnmiSet set = make_ocs_codec(settings_)->write_label("rack B");
-  set.election = {mishaps_.election_high, mishaps_.election_low};
-  ASSERT_TRUE(device_->set(set, {}));
-  await(*driver, [&](const DeviceNews& news) {
-    EXPECT_FALSE(news.lost);
-    return label().starts_with("rack B [in use");
-  });
-  driver.reset();
-  EXPECT_EQ(label(), "rack B");
-}
-
-// Expected to fail: a device whose mark has just been removed looks like one that was left in good order.
-TEST_F(DriverAndDevice, AMarkThatIsRemovedAsItsAgentDiesStillMakesTheNextOneWait) {
-  power_on();
-  auto earlier = claim_and_light(kOld);
-  mishaps_.sets_hang = true;
-  begin_move(*earlier);
-  earlier.reset();
-  GnmiSet set = make_ocs_codec(settings_)->write_label("rack B");
-  set.election = {mishaps_.election_high, mishaps_.election_low};
-  ASSERT_TRUE(device_->set(set, {}));
-  const bool waited = waits(*claim(kNew));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(waited) << "it did not wait", "it did not wait");
+TEST_F(DriverAndDevice, SoDoesOneThatLeavesASetHalfDone) {
+  settings_.timeout = 100ms;
+  for (const char* habits :
+       {"partial-sets", "partial-sets+errors-unknown+acts-late", "errors-aborted+leaf-by-leaf"}) {
+    power_on(habits, {}, {{TorId(5), true}});
+    expect_only_the_refused_port_to_fail(*claim_and_light(kOld));
+  }
 }
 
 TEST_F(DriverAndDevice, AFrozenDeviceIsSilentThenLostAndIsNotReadUntilItHasAnswered) {
@@ -543,12 +635,12 @@ TEST_F(DriverAndDevice, AFrozenDeviceIsSilentThenLostAndIsNotReadUntilItHasAnswe
   settings_.timeout = 500ms;
   const auto driver = claim(kOld);
   await(*driver, has_contents);
-  mishaps_.sets_hang = true;
+  mishaps_.sets_hang = mishaps_.frozen = true;
   driver->apply({}, kOld, {&kCircuit, 1});
   await(*driver, is_silent);
   await(*driver, is_lost);
   std::this_thread::sleep_for(300ms);
-  mishaps_.sets_hang = false;
+  mishaps_.sets_hang = mishaps_.frozen = false;
   EXPECT_THAT(*await(*driver, has_contents).contents,
               ElementsAre(testing::Field(&PortSetting::dst, TorId(1))));
 }
@@ -582,9 +674,12 @@ TEST_F(DriverAndDevice, AModelWithYangStateAndNoGetWorks) {
 
 // Ports move at random, often back to where they were and before their last move is over.
 TEST_P(DriverAndDevice, LightPassesWhereverItSaysSoAndEveryMoveEnds) {
-  power_on(GetParam());
+  const bool flaky = GetParam().starts_with("flaky ");
+  power_on(GetParam().substr(GetParam().find(' ') + 1));
+  if (flaky) settings_.timeout = 1s;
   const auto driver = claim(kOld);
   await(*driver, has_contents);
+  mishaps_.flaky = flaky;
   Random random(GetParam().size());
   Matching wanted(fabric_.tors);
   IdVector<TorId, bool> blocked(fabric_.tors, false);
@@ -605,7 +700,7 @@ TEST_P(DriverAndDevice, LightPassesWhereverItSaysSoAndEveryMoveEnds) {
       return confirmed[src] || blocked[src] || wanted.dst_of(src) == kNoTor;
     });
   };
-  const Duration span = GetParam().contains("sonic") || GetParam().contains("polls") ? 2s : 600ms;
+  const Duration span = GetParam().contains("sonic") || flaky ? 2s : 600ms;
   for (const Time end = clock_now() + span; clock_now() < end; std::this_thread::sleep_for(span / 200)) {
     const TorId src(random.below(fabric_.tors));
     const TorId dst((src.value + 1 + random.below(2)) % fabric_.tors);
@@ -618,15 +713,17 @@ TEST_P(DriverAndDevice, LightPassesWhereverItSaysSoAndEveryMoveEnds) {
     driver->apply({}, kOld, batch);
     await(*driver, [&](const DeviceNews& news) { return all_confirmed(news), true; });
   }
+  mishaps_.flaky = false;
   await(*driver, all_confirmed);
 }
 
-INSTANTIATE_TEST_SUITE_P(Habits, DriverAndDevice,
-                         testing::Values("", "sonic",
-                                         "needs-target+needs-wrapping+no-set-time+stamps-backwards",
-                                         "acts-late+stamps-in-seconds", "slow-sets", "merges-updates",
-                                         "peer-first", "peer-first+acts-late",
-                                         "peer-first+acts-late+merges-updates"));
+INSTANTIATE_TEST_SUITE_P(
+    Habits, DriverAndDevice,
+    testing::Values("", "sonic", "needs-target+needs-wrapping+no-set-time+stamps-backwards",
+                    "acts-late+stamps-in-seconds", "slow-sets", "merges-updates", "peer-first",
+                    "peer-first+acts-late", "peer-first+acts-late+merges-updates",
+                    "json-only+no-empty-sets+no-arbitration", "proto", "leaf-by-leaf+peer-first", "atomic",
+                    "samples+acts-late", "flaky ", "flaky peer-first+acts-late+merges-updates"));
 
 TEST_F(DriverAndDevice, TheDeviceRefusesWhatItDoesNotDo) {
   power_on("needs-target+needs-wrapping");
@@ -655,12 +752,12 @@ TEST(OcsConfig, ASetThatFailsChangesNothing) {
   for (Cable& cable : crossed.cabling) std::swap(cable.a, cable.b);
   const GnmiUpdate backwards =
       make_ocs_codec(crossed)->write({.connect = {{TorId(3), TorId(0)}}}).updates.at(0);
-  OcsConfig config(4, true);
-  ASSERT_TRUE(config.apply({.updates = {connect(0, 1)}}));
+  OcsConfig config(4, {.needs_wrapping = true});
+  ASSERT_FALSE(config.apply({.updates = {connect(0, 1)}}).error);
   for (const GnmiUpdate& bad :
        {connect(3, 1), connect(4, 0), backwards, GnmiUpdate{connect(3, 0).path, connect(3, 2).value},
         GnmiUpdate{"/other", "1"}, GnmiUpdate{connect(3, 0).path, "{"}}) {
-    EXPECT_FALSE(config.apply({.deletes = {connect(0, 1).path}, .updates = {connect(2, 1), bad}}))
+    EXPECT_TRUE(config.apply({.deletes = {connect(0, 1).path}, .updates = {connect(2, 1), bad}}).error)
         << bad.path;
     EXPECT_EQ(config.setting(TorId(0)).dst, TorId(1));
     EXPECT_EQ(config.setting(TorId(2)).dst, kNoTor);

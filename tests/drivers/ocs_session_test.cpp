@@ -51,6 +51,15 @@ class Session : public testing::Test {
     session_->apply(std::array{PortSetting{src, tor(dst), blocked}});
     return sent();
   }
+  void read_config(Duration lag = 0s) {
+    EXPECT_TRUE(session_->take_config(now_, {config_, now_, now_ - lag}));
+  }
+  // The last Set ends with an error, and may still land for so long.
+  void fail(Duration lands_within) {
+    session_->set_sent(now_);
+    session_->set_failed(now_, now_ + lands_within);
+    session_->set_done(now_);
+  }
   DeviceNews poll() {
     DeviceNews news;
     session_->poll(now_, news);
@@ -214,8 +223,9 @@ TEST_F(Session, ARefusedSetIsTriedInHalvesUntilThePortAtFaultIsAlone) {
   start_lit_to(1);
   const auto answer = [&](bool refuses) {
     session_->set_sent(now_);
-    const std::optional<TorId> blamed = refuses ? session_->set_refused(now_) : std::nullopt;
+    const std::optional<TorId> blamed = refuses ? session_->set_failed(now_, now_) : std::nullopt;
     session_->set_done(now_);
+    if (refuses) read_config();
     return blamed;
   };
   session_->apply(std::array{PortSetting{kSrc, kNoTor}, PortSetting{TorId(2), TorId(3)},
@@ -224,11 +234,11 @@ TEST_F(Session, ARefusedSetIsTriedInHalvesUntilThePortAtFaultIsAlone) {
   EXPECT_FALSE(answer(true));
   EXPECT_EQ(sent(), "-0>1");
   answer(false);
+  config_[kSrc].peer = {};
   EXPECT_EQ(sent(), "+2>3 +3>1");
   EXPECT_FALSE(answer(true));
   EXPECT_EQ(sent(), "+2>3");
   EXPECT_EQ(answer(true), TorId(2));
-  ASSERT_TRUE(session_->judge_suspects(now_, std::array{TorId(2)}, config_));
   EXPECT_THAT(*poll().failed, ElementsAre(SwitchPort{TorId(2), false}));
   EXPECT_EQ(sent(), "+3>1");
   answer(false);
@@ -241,13 +251,64 @@ TEST_F(Session, ARefusedSetIsTriedInHalvesUntilThePortAtFaultIsAlone) {
   EXPECT_EQ(sent(), "+2>3");
 }
 
+TEST_F(Session, ASetThatMayYetLandHoldsItsPortsAndTheirReceiversAndNoOthers) {
+  start_lit_to(1);
+  session_->apply(std::array{PortSetting{kSrc, TorId(2)}, PortSetting{TorId(1), TorId(3)}});
+  EXPECT_EQ(sent(), "-0>1 block0 +0>2 +1>3");
+  fail(1s);
+  read_config();
+  EXPECT_EQ(session_->reading_due(), now_ + 1s);
+  EXPECT_EQ(set(1, false, TorId(2)), "");
+  EXPECT_EQ(set(0, false, TorId(3)), "+3>0");
+  ASSERT_TRUE(
+      session_->take(now_, {.peers = {{TorId(3), {kSrc}}}, .statuses = {{{TorId(3), false}, kTuned}}}));
+  now_ += 1s;
+  EXPECT_EQ(poll().silent_since, kNever);
+  read_config(1ms);
+  EXPECT_EQ(sent(), "") << "that reading is too old";
+  read_config();
+  EXPECT_EQ(sent(), "-0>1 block0 +0>2");
+  EXPECT_THAT((std::array{sent(), sent()}), testing::UnorderedElementsAre("+1>3", "+2>1"));
+}
+
+TEST_F(Session, AFailedSetThatHasLandedCountsAtOnce) {
+  start();
+  set(1);
+  fail(1s);
+  config_[kSrc].peer = {TorId(1)};
+  read_config();
+  EXPECT_EQ(session_->reading_due(), kNever);
+  EXPECT_EQ(sent(), "");
+  EXPECT_THAT(say(kTuned, 1), ElementsAre(kLit));
+}
+
+TEST_F(Session, ACrossConnectThatAFailedSetMadeWithoutItsBlockIsRemovedAndThePortRests) {
+  start_lit_to(1);
+  EXPECT_EQ(set(2), "-0>1 block0 +0>2");
+  fail(0s);
+  config_[kSrc].peer = {TorId(2)};
+  read_config();
+  EXPECT_THAT(say(kTuned, 2), IsEmpty());
+  EXPECT_EQ(sent(), "-0>2");
+  say(kDark, kNone);
+  EXPECT_EQ(sent(), "");
+}
+
+TEST_F(Session, TheTimeThatASetIsUnansweredMakesNoMoveOverdue) {
+  start_lit_to(1);
+  set(2);
+  session_->set_sent(now_);
+  now_ += 2 * settings_.patience;
+  EXPECT_TRUE(session_->take(now_, {}));
+}
+
 TEST_F(Session, ACrossConnectWithAnotherNameIsDeletedByThatName) {
   config_[kSrc] = {.peer = {TorId(1)}, .blocked = false, .path = "/theirs"};
   state_[kSrc] = {{TorId(1)}, kTuned, kDark};
   start();
   session_->apply(std::array{PortSetting{kSrc, TorId(2)}});
   EXPECT_TRUE(session_->next_set(now_).empty());
-  ASSERT_TRUE(session_->judge_suspects(now_, std::array{kSrc}, config_));
+  read_config();
   const ConfigChanges changes = session_->next_set(now_);
   EXPECT_THAT(changes.evict, ElementsAre("/theirs"));
   EXPECT_THAT(changes.disconnect, IsEmpty());
@@ -262,11 +323,10 @@ TEST_F(Session, ANameThatMayHaveBeenGivenToAnotherCrossConnectIsNotDeleted) {
   start();
   session_->apply(std::array{PortSetting{kSrc, kNoTor}, PortSetting{TorId(3), TorId(2)}});
   EXPECT_TRUE(session_->next_set(now_).empty());
-  const std::vector<TorId> suspects = session_->suspects();
-  EXPECT_THAT(suspects, ElementsAre(kSrc, TorId(3)));
+  EXPECT_LE(session_->reading_due(), now_);
   config_[kSrc].path = "/renamed";
   config_[TorId(2)].fed_by.clear();
-  ASSERT_TRUE(session_->judge_suspects(now_, suspects, config_));
+  read_config();
   const ConfigChanges changes = session_->next_set(now_);
   EXPECT_THAT(changes.evict, ElementsAre("/renamed"));
   EXPECT_THAT(changes.connect, ElementsAre(std::pair{TorId(3), TorId(2)}));

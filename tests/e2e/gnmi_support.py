@@ -1,6 +1,7 @@
 """An emulated gNMI device, a client of it that shares no code with the agent, and a network that can fail."""
 
 import select
+import signal
 import socket
 import subprocess
 import threading
@@ -8,8 +9,51 @@ from contextlib import suppress
 from pathlib import Path
 
 from live_support import wait_until
+from operator_support import connect, schedule
 
 API = Path(__file__).parents[2] / "api"
+SPINE = 6
+AGENT = f"switch:{SPINE}"
+PAIRS = [[0, 1], [2, 3]]
+CIRCUITS = {(SPINE, *pair) for pair in PAIRS}
+
+
+def write_devices(folder, device, more=""):
+    (folder / "devices.toml").write_text(
+        f'version = 1\n[[device]]\nspine = {SPINE}\naddress = "{device.address}"\n{more}')
+
+
+def restart_agent(rig):
+    rig.kill(AGENT)
+    rig.start(AGENT)
+
+
+def stop_agent(rig):
+    rig.signal(AGENT, signal.SIGTERM)
+    assert rig.started[rig.pids[AGENT]].wait() == -signal.SIGTERM
+
+
+def attach(rig, device, more=""):
+    """The first agent on a device waits out its timeout, so that is short."""
+    write_devices(rig.folder, device, f"timeout_ms = 2000\n{more}")
+    restart_agent(rig)
+    wait_until(lambda: rig.metric(AGENT, "switch_device_reachable") == 1)
+
+
+def attach_with_long_timeout(rig, device, timeout_ms):
+    attach(rig, device)
+    write_devices(rig.folder, device, f"timeout_ms = {timeout_ms}")
+    stop_agent(rig)
+    rig.start(AGENT)
+    wait_until(lambda: rig.metric(AGENT, "switch_device_reachable") == 1)
+
+
+def light(rig):
+    rig.healthy()
+    rig.heliostat("schedule", "pause")
+    (rig.folder.parent / "s.jsonl").write_text(schedule(connect(SPINE, *PAIRS)))
+    rig.heliostat("schedule", "apply", "s.jsonl")
+    assert rig.circuits("lit") == CIRCUITS
 
 
 def protoc(action, given):
@@ -21,8 +65,11 @@ def path(*names):
     return " ".join(f'elem {{ name: "{name}" }}' for name in names)
 
 
-LABEL = " ".join([path("sonic-ocs", "OCS_PORT"),
-                  'elem { name: "OCS_PORT_LIST" key { key: "simplex_port_id" value: "1B" } }', path("label")])
+def make_certificates(folder, *names, known_as="IP:127.0.0.1"):
+    for name in names:
+        subprocess.run(["openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-nodes",
+                        "-subj", f"/CN={name}", "-addext", f"subjectAltName={known_as}",
+                        "-keyout", f"{name}.key", "-out", f"{name}.pem"], cwd=folder, check=True)
 
 
 class Device:
@@ -63,9 +110,6 @@ class Device:
             words += protoc(f"--decode=gnmi.{names}Response", frames[5:end]).decode().split()
             frames = frames[end:]
         return int(headers.read_text().partition("grpc-status:")[2].split()[0]), " ".join(words)
-
-    def label(self):
-        return self.call("Get", f"path {{ {LABEL} }}")[1]
 
 
 class Relay:

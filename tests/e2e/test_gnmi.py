@@ -4,14 +4,10 @@ import signal
 import subprocess
 
 import pytest
-from gnmi_support import LABEL, Device, Relay, path
+from gnmi_support import (AGENT, CIRCUITS, PAIRS, SPINE, Device, Relay, attach, attach_with_long_timeout, light,
+                          make_certificates, path, restart_agent, stop_agent, write_devices)
 from live_support import kept_promises, wait_until, write_inputs
-from operator_support import Rig, connect, schedule
-
-SPINE = 6
-AGENT = f"switch:{SPINE}"
-PAIRS = [[0, 1], [2, 3]]
-CIRCUITS = {(SPINE, *pair) for pair in PAIRS}
+from operator_support import Rig
 
 
 @pytest.fixture
@@ -29,24 +25,6 @@ def relay(device):
     made.close()
 
 
-def write_devices(folder, device, more=""):
-    (folder / "devices.toml").write_text(
-        f'version = 1\n[[device]]\nspine = {SPINE}\naddress = "{device.address}"\n{more}')
-
-
-def restart_agent(rig):
-    rig.kill(AGENT)
-    rig.start(AGENT)
-
-
-def light(rig):
-    rig.healthy()
-    rig.heliostat("schedule", "pause")
-    (rig.folder.parent / "s.jsonl").write_text(schedule(connect(SPINE, *PAIRS)))
-    rig.heliostat("schedule", "apply", "s.jsonl")
-    assert rig.circuits("lit") == CIRCUITS
-
-
 def test_a_run_with_every_spine_behind_gnmi_keeps_the_promises(heliostat, tmp_path):
     write_inputs(tmp_path, 1)
     fabric = tmp_path / "f.toml"
@@ -59,9 +37,7 @@ def test_a_run_with_every_spine_behind_gnmi_keeps_the_promises(heliostat, tmp_pa
 
 def test_a_frozen_device_is_a_trouble_and_needs_go_around_it(rig, device):
     device.start()
-    write_devices(rig.folder, device, "timeout_ms = 600000")
-    restart_agent(rig)
-    wait_until(lambda: rig.metric(AGENT, "switch_device_reachable") == 1)
+    attach_with_long_timeout(rig, device, 600000)
     rig.healthy()
     device.process.send_signal(signal.SIGSTOP)
     rig.status_when(lambda status: any(f"{AGENT}: its device has not answered" in each for each in status["troubles"]))
@@ -90,12 +66,11 @@ def test_a_dead_device_holds_up_no_drain(rig, device, dead_hosts):
     rig.heliostat("drain", "--spine", SPINE)
 
 
-@pytest.mark.parametrize("habits", [[], ["--habit", "sonic"]], ids=["prompt", "sonic"])
-def test_circuits_survive_the_agent_and_come_back_after_the_device_reboots(rig, device, habits):
+@pytest.mark.parametrize("names", ["", "sonic", "old-fields leaf-by-leaf json-only", "proto atomic no-arbitration"])
+def test_circuits_survive_the_agent_and_come_back_after_the_device_reboots(rig, device, names):
+    habits = [f"--habit={name}" for name in names.split()]
     device.start(*habits)
-    write_devices(rig.folder, device)
-    restart_agent(rig)
-    wait_until(lambda: rig.metric(AGENT, "switch_device_reachable") == 1)
+    attach(rig, device)
     light(rig)
 
     restart_agent(rig)
@@ -112,16 +87,36 @@ def test_circuits_survive_the_agent_and_come_back_after_the_device_reboots(rig, 
     assert rig.metric(AGENT, "switch_repeated_moves_total") >= len(PAIRS)
 
 
-def test_an_agent_that_is_told_to_stop_leaves_its_successor_nothing_to_wait_for(rig, device):
+def test_an_agent_that_is_told_to_stop_leaves_its_successor_nothing_to_wait_for(rig, device, capfd):
     device.start()
-    write_devices(rig.folder, device, "timeout_ms = 600000")
-    restart_agent(rig)
-    wait_until(lambda: rig.metric(AGENT, "switch_device_reachable") == 1)
+    attach_with_long_timeout(rig, device, 600000)
     light(rig)
-    rig.signal(AGENT, signal.SIGTERM)
-    assert rig.started[rig.pids[AGENT]].wait() == -signal.SIGTERM
+    stop_agent(rig)
     rig.start(AGENT)
     wait_until(lambda: rig.metric(AGENT, "switch_lit_circuits") == len(PAIRS))
+
+    restart_agent(rig)
+    wait_until(lambda: "waits 600000 ms" in capfd.readouterr().err)
+
+
+@pytest.mark.parametrize("habit", ["errors-unknown", "old-fields"])
+def test_lit_circuits_outlast_a_refused_cross_connect_and_a_locked_configuration(rig, device, habit, capfd):
+    def pin_and_see_the_port_fail(src, dst):
+        rig.heliostat("schedule", "pin", SPINE, src, dst, "--timeout", 1, status=1)
+        rig.status_when(lambda status: src in [port["tor"] for port in status["switches"][0]["failed_ports"]])
+
+    device.start("--habit", habit, "--refused-port", "6B")
+    attach(rig, device)
+    light(rig)
+    pin_and_see_the_port_fail(4, 5)
+    device.process.send_signal(signal.SIGUSR1)
+    wait_until(lambda: any(sign in str(device.call("Set")) for sign in ("(9,", "code: 9")))
+    pin_and_see_the_port_fail(6, 7)
+    assert rig.circuits("lit") == CIRCUITS
+    device.process.send_signal(signal.SIGUSR2)
+    wait_until(lambda: rig.circuits("lit") == CIRCUITS | {(SPINE, 6, 7)})
+    since_contact = capfd.readouterr().err.partition("is in contact")[2]
+    assert "not licensed" in since_contact and "has no contact" not in since_contact
 
 
 def test_an_agent_keeps_knocking_however_long_the_device_is_away(rig, device, relay):
@@ -148,9 +143,7 @@ def test_keepalives_end_a_connection_whose_device_has_lost_power(rig, device, re
 
 def test_a_slow_set_draws_no_more_pings_than_a_server_bears(rig, device, relay):
     device.start()
-    write_devices(rig.folder, relay, "timeout_ms = 60000")
-    restart_agent(rig)
-    wait_until(lambda: rig.metric(AGENT, "switch_device_reachable") == 1)
+    attach_with_long_timeout(rig, relay, 60000)
     rig.healthy()
     relay.set_takes_s = 11
     connections = relay.connections
@@ -187,21 +180,6 @@ def test_the_device_answers_capabilities_and_get_and_echoes_the_target(device, t
     assert device.call("Subscribe", f"subscribe {{ mode: ONCE subscription {{ {leaf} }} }}")[0] == unimplemented
 
 
-def test_a_string_value_may_hold_quotes_and_backslashes(device, tmp_path):
-    write_inputs(tmp_path, 1)
-    device.start()
-    value = r"""val { string_val: 'rack "A" \\ west' }"""
-    assert device.call("Set", f"update {{ path {{ {LABEL} }} {value} }}")[0] == 0
-    assert r'"rack \"A\" \\ west"' in device.label().encode().decode("unicode_escape")
-
-
-def make_certificates(tmp_path, *names):
-    for name in names:
-        subprocess.run(["openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-nodes",
-                        "-subj", f"/CN={name}", "-addext", "subjectAltName=IP:127.0.0.1",
-                        "-keyout", f"{name}.key", "-out", f"{name}.pem"], cwd=tmp_path, check=True)
-
-
 def test_an_agent_with_no_device_can_be_restarted_to_read_a_corrected_file(heliostat, device, tmp_path):
     write_inputs(tmp_path, 1)
     folder = tmp_path / "heliostat-cluster"
@@ -213,10 +191,9 @@ def test_an_agent_with_no_device_can_be_restarted_to_read_a_corrected_file(helio
         wait_until(lambda: "check the cabling and the model" in (folder / "nodes.log").read_text())
         write_devices(folder, device)
         heliostat("cluster", "restart", AGENT)
-        assert "in use by heliostat" in device.label()
+        assert "is in contact with the device" in (folder / "nodes.log").read_text()
     finally:
         heliostat("down")
-    wait_until(lambda: "heliostat" not in device.label())
 
 
 def test_an_expired_certificate_is_named_and_a_renewed_one_needs_no_restart(heliostat, device, tmp_path):
@@ -255,6 +232,7 @@ def test_status_names_a_failed_port_by_the_cabling_over_tls(rig, device, tmp_pat
     ('spine = 6\naddress = "127.0.0.1:1"\ncabling = [{ tor = 0, a = "1A", b = "1B" }]', "ToR 1 is not listed"),
     ('spine = 6\naddress = "127.0.0.1:1"\ncabling = [{ tor = 0, a = "1A", b = "1A" }]', "port 1A is listed twice"),
     ('spine = 6\naddress = "127.0.0.1:1"\nmodel.status_path = "/status"', "must contain {port}"),
+    ('spine = 6\naddress = "127.0.0.1:1"\nserver_name = "ocs"', "goes with ca"),
     ('spine = 6\naddress = "127.0.0.1:1"\nusername = "admin"\npassword_file = "p"', "needed to send credentials"),
 ])
 def test_a_bad_devices_file_is_explained(heliostat, tmp_path, entry, complaint):

@@ -1,97 +1,80 @@
 #include "drivers/gnmi/device_claim.h"
 
-#include <tuple>
+#include "drivers/gnmi/device_reading.h"
+#include "drivers/gnmi/gnmi_errors.h"
+#include "runtime/system/clock.h"
 
 namespace heliostat {
-namespace {
 
-// It follows whatever the operator has written.
-constexpr std::string_view kInUseMark = " [in use by heliostat ";
-constexpr int kTriesOfASet = 3;
-
-std::string without_mark(const std::string& label) { return label.substr(0, label.find(kInUseMark)); }
-
-std::unexpected<Error> set_failure(const GnmiError& error) {
-  const bool denied = error.code == GnmiError::Code::kPermissionDenied;
-  if (!denied) return failed("{}", error.message);
-  return failed(
-      "it denies us ({}), as it does once a higher election id has claimed it. If no other cluster drives "
-      "it, "
-      "restart its gNMI server",
-      error.message);
+void DeviceClaim::inherit(Time now) {
+  alone_ = true;
+  last_set_at_ = now;
 }
 
-// Returns false if the device will not do that. These Sets move no circuit, so one may be repeated, or land
-// late.
-Result<bool> try_set(const DeviceReader& reader, GnmiSet set, ElectionId id) {
-  set.election = id;
-  for (int tries = 0; tries < kTriesOfASet; ++tries) {
-    const GnmiResult<GnmiTime> done = reader.target.set(set, {reader.device.timeout, reader.stop});
-    if (done) return true;
-    if (set.empty() || !is_answer(done.error())) return set_failure(done.error());
-    if (is_refusal(done.error())) break;
-  }
-  return false;
-}
-
-}  // namespace
-
-Result<> DeviceClaim::take(const DeviceReader& reader, ElectionId id, Epoch boot,
-                           const std::function<void()>& waiting) {
-  const auto wait_for_earlier_sets = [&]() -> Result<> {
-    waiting();
-    if (!pause(reader.stop, reader.device.timeout)) return failed("stopped");
-    return {};
+Result<> DeviceClaim::take(GnmiTarget& target, const GnmiScope& scope, ElectionId id,
+                           const std::stop_token& stop, const std::function<void(Duration)>& waiting) {
+  const auto send = [&](GnmiSet set) {
+    set.scope = scope;
+    return target.set(std::move(set), {device_.timeout, stop});
   };
-  HELIO_TRY(try_set(reader, reader.codec.write({}), id));
-  std::optional<DeviceLabel> label = HELIO_TRY(reader.label());
-  const bool at_rest = label && label->certain && all_answered_ &&
-                       (!label->text.contains(kInUseMark) || label->text == marked_label_);
-  if (!at_rest) HELIO_TRY(wait_for_earlier_sets());
-  if (label && !label->certain) label = HELIO_TRY(reader.label());  // Lest the operator's text be lost.
+  accepted_.reset();
+  const bool optional = at_rest(clock_now());
+  if (const GnmiResult<> claimed = send_claim(send, id); !claimed && !(optional && alone_))
+    return failed("{}", explain(claimed.error()));
+  const Time now = clock_now();
+  if (!std::exchange(alone_, true)) note_set(now, now + device_.timeout);
+  if (now >= lands_by_) return {};
+  waiting(lands_by_ - now);
+  if (!pause(stop, lands_by_ - now)) return failed("stopped");
 
-  // Only a Set that writes waits for one that holds the device's write lock. Without a label, it deletes a
-  // cross-connect that nobody makes: from a ToR to itself.
-  boot_ = boot;
-  marked_label_.reset();
-  if (label) choose_label(label->text);
-  marked_ = label && HELIO_TRY(try_set(reader, reader.codec.write_label(*marked_label_), id));
-  if (!marked_) {
-    if (at_rest) HELIO_TRY(wait_for_earlier_sets());  // An earlier agent could not leave its mark either.
-    if (reader.device.model.connection_id.contains("{b}"))
-      HELIO_TRY(try_set(reader, reader.codec.write({.disconnect = {{TorId(0), Peer{TorId(0)}}}}), id));
+  // Only a Set that writes waits for one that holds the device's write lock. This guards against a Set that
+  // has outlived the timeout, so any answer will do.
+  GnmiSet barrier = codec_.write_nothing();
+  if (arbitrates_) barrier.election = id;
+  const Time sent_at = clock_now();
+  if (send(std::move(barrier)) || clock_now() < sent_at + device_.timeout) return {};
+  note_set(sent_at, clock_now() + device_.timeout);
+  return failed("it has not answered a Set in {} ms", device_.timeout / 1ms);
+}
+
+// Older servers refuse a Set with nothing in it, and some refuse any that has an extension. None of these
+// Sets moves a circuit, so each may land late.
+GnmiResult<> DeviceClaim::send_claim(const std::function<GnmiResult<GnmiTime>(GnmiSet)>& send,
+                                     ElectionId id) {
+  const auto try_both_forms = [&](std::optional<ElectionId> election) {
+    GnmiResult<GnmiTime> answer;
+    for (const bool empty : {true, false}) {
+      takes_empty_sets_ = empty;
+      GnmiSet set = request();
+      set.election = election;
+      answer = send(std::move(set));
+      if (answer || !may_be_wording(answer.error())) break;
+    }
+    takes_empty_sets_ = takes_empty_sets_ || !answer;
+    return answer;
+  };
+  arbitrates_ = true;
+  GnmiResult<GnmiTime> answer = try_both_forms(id);
+  if (!answer && may_be_wording(answer.error()) && try_both_forms(std::nullopt)) {
+    // A lock may have ended just then, so the id gets another chance.
+    answer = try_both_forms(id);
+    arbitrates_ = answer || (answer.error().code != GnmiError::Code::kUnimplemented &&
+                             answer.error().code != GnmiError::Code::kInvalidArgument);
+    if (!arbitrates_) return {};
   }
-  all_answered_ = true;
+  note_answer(id, answer);
+  if (!answer) return std::unexpected(answer.error());
   return {};
 }
 
-void DeviceClaim::choose_label(const std::string& found) {
-  marked_label_ = fmt::format("{}{}{}]", without_mark(found), kInUseMark, boot_);
+void DeviceClaim::note_answer(ElectionId id, const GnmiResult<GnmiTime>& answer) {
+  if (answer) accepted_ = id;
+  if (!answer && is_outranked(answer.error())) alone_ = false;
 }
 
-// Any agent's mark makes the next one wait.
-void DeviceClaim::note_label(const DeviceLabel& label) {
-  if (!label.certain) return;
-  marked_ = label.text.contains(kInUseMark);
-  if (!marked_) choose_label(label.text);
-}
-
-Result<> DeviceClaim::note_marking(const GnmiResult<GnmiTime>& done) {
-  marked_ = done.has_value();
-  if (done || is_answer(done.error())) return {};
-  return set_failure(done.error());
-}
-
-Result<> DeviceClaim::note_outcome(bool writes, const GnmiResult<GnmiTime>& done) {
-  if (done) return {};
-  if (writes && !is_refusal(done.error())) note_unfinished();
-  return set_failure(done.error());
-}
-
-void DeviceClaim::give_up(const DeviceReader& reader, ElectionId id) {
-  if (!marked_label_ || !all_answered_) return;
-  if (const auto label = reader.label(); label && *label && (*label)->text == marked_label_)
-    std::ignore = try_set(reader, reader.codec.write_label(without_mark(*marked_label_)), id);
+void DeviceClaim::note_set(Time now, Time lands_by) {
+  last_set_at_ = std::max(last_set_at_, now);
+  lands_by_ = std::max(lands_by_, lands_by);
 }
 
 }  // namespace heliostat

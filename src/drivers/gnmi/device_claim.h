@@ -2,43 +2,55 @@
 
 #include <functional>
 
-#include "drivers/gnmi/device_reading.h"
+#include "drivers/gnmi/ocs_codec.h"
 
 namespace heliostat {
 
 // Takes a device over from every earlier contact, this boot's or another's. Its calls must not overlap.
 //
 // A server such as SONiC's checks a Set's election id on entry, and cannot take that back. So a Set of an
-// earlier contact may still land after a claim, for as long as a Set may take: the device's timeout. To spare
-// most contacts that wait, an agent marks the device before its first change, and removes the mark when it
-// stops with every Set answered. A mark that has failed or gone is tried again before each change.
-// spec/device.pml checks this.
+// earlier contact may still land after a claim, for as long as a Set may take: the device's timeout. A
+// contact waits that long, unless it knows that every earlier Set has been answered. spec/device.pml checks
+// this.
 class DeviceClaim {
  public:
-  // Once this has succeeded, no earlier Set will land. `waiting` is called before each wait.
-  Result<> take(const DeviceReader& reader, ElectionId id, Epoch boot, const std::function<void()>& waiting);
-  // Takes the outcome of a Set that was sent under the claim.
-  Result<> note_outcome(bool writes, const GnmiResult<GnmiTime>& done);
-  // The device has yet to act on a Set that it has answered. That counts as no answer.
-  void note_unfinished() { all_answered_ = false; }
-  // Takes a reading of the label that was made under the claim.
-  void note_label(const DeviceLabel& label);
-  // The label to write, if the device may lack a mark.
-  [[nodiscard]] std::optional<std::string> missing_mark() const {
-    return marked_ ? std::nullopt : marked_label_;
+  // The arguments outlive this.
+  DeviceClaim(const OcsCodec& codec, const DeviceSettings& device) : codec_(codec), device_(device) {}
+
+  // The boot before this one has stopped with every Set answered.
+  void inherit(Time now);
+  // Once this has succeeded, no earlier Set will land. `waiting` is called before any wait.
+  Result<> take(GnmiTarget& target, const GnmiScope& scope, ElectionId id, const std::stop_token& stop,
+                const std::function<void(Duration)>& waiting);
+  // Whether the device has that id. A device whose configuration is locked refuses a claim too, and take()
+  // does without one if there is nobody to shut out.
+  [[nodiscard]] bool holds(ElectionId id) const { return accepted_ == id || !arbitrates_; }
+  // False for a server that refuses any Set with an id.
+  [[nodiscard]] bool arbitrates() const { return arbitrates_; }
+  // The Set that makes a claim on this device.
+  [[nodiscard]] GnmiSet request() const {
+    return takes_empty_sets_ ? codec_.write({}) : codec_.write_nothing();
   }
-  // Takes the outcome of writing that.
-  Result<> note_marking(const GnmiResult<GnmiTime>& done);
-  // Removes the mark, unless a Set of ours may yet land.
-  void give_up(const DeviceReader& reader, ElectionId id);
+
+  void note_answer(ElectionId id, const GnmiResult<GnmiTime>& answer);
+  // A Set that changes circuits has been sent, or has ended, and the device may act on it until then.
+  void note_set(Time now, Time lands_by);
+  // No Set has been sent later than this, by any boot.
+  [[nodiscard]] Time last_set_at() const { return last_set_at_; }
+  // Every earlier boot is shut out, and no Set of anyone's can still land.
+  [[nodiscard]] bool at_rest(Time now) const { return alone_ && now >= lands_by_; }
 
  private:
-  void choose_label(const std::string& found);
+  GnmiResult<> send_claim(const std::function<GnmiResult<GnmiTime>(GnmiSet)>& send, ElectionId id);
 
-  Epoch boot_;
-  std::optional<std::string> marked_label_;  // As we last wrote it, or are to.
-  bool marked_ = false;
-  bool all_answered_ = true;
+  const OcsCodec& codec_;
+  const DeviceSettings& device_;
+  std::optional<ElectionId> accepted_;
+  Time lands_by_ = kLongAgo;
+  Time last_set_at_ = kLongAgo;
+  bool alone_ = false;
+  bool takes_empty_sets_ = true;
+  bool arbitrates_ = true;
 };
 
 }  // namespace heliostat

@@ -1,23 +1,43 @@
 #include "drivers/gnmi/device_reading.h"
 
+#include <algorithm>
 #include <array>
 #include <condition_variable>
 #include <mutex>
 
+#include "drivers/gnmi/gnmi_errors.h"
+#include "runtime/system/clock.h"
+
 namespace heliostat {
+namespace {
 
-bool is_refusal(const GnmiError& error) {
-  using enum GnmiError::Code;
-  // That code may also mean that the answer was too large. These are the words of gRPC for C++ and for Go.
-  if (error.code == kResourceExhausted) return error.message.contains("eceived message larger than max");
-  return std::ranges::count(std::array{kInvalidArgument, kNotFound, kAlreadyExists, kFailedPrecondition,
-                                       kOutOfRange, kUnimplemented},
-                            error.code) > 0;
+// From the soonest news to the latest. A server must take an interval of 0, for its shortest, but that may be
+// a flood.
+constexpr std::array<std::pair<GnmiMode, Duration>, 5> kModes{{{GnmiMode::kOnChange, 0s},
+                                                               {GnmiMode::kSample, 100ms},
+                                                               {GnmiMode::kSample, 0s},
+                                                               {GnmiMode::kSample, 1s},
+                                                               {GnmiMode::kTargetDefined, 0s}}};
+
+std::unexpected<GnmiError> unreadable(const Error& error) {
+  return std::unexpected(GnmiError{GnmiError::Code::kInternal, error.message});
 }
 
-bool is_answer(const GnmiError& error) {
-  return is_refusal(error) || error.code == GnmiError::Code::kUnknown;
+// Tries each way in turn, and keeps only the first that works. If none does, the first error is the one to
+// show, unless the device has since stopped answering.
+template <class Way>
+auto try_each(std::vector<Way>& ways, const auto& ask) {
+  auto first = ask(ways.front());
+  if (first) ways.resize(1);
+  for (std::size_t index = 1; index < ways.size() && may_be_wording(first.error()); ++index) {
+    auto answer = ask(ways[index]);
+    if (answer) ways = std::vector{ways[index]};
+    if (answer || !may_be_wording(answer.error())) return answer;
+  }
+  return first;
 }
+
+}  // namespace
 
 bool pause(const std::stop_token& stop, Duration span) {
   std::mutex mutex;
@@ -26,18 +46,13 @@ bool pause(const std::stop_token& stop, Duration span) {
   return !stop.stop_requested();
 }
 
-FirstValues::FirstValues(const DeviceReader& reader)
-    : codec_(reader.codec), state_(reader.device.cabling.size()), fed_by_(state_.size()) {}
-
-Result<> FirstValues::take(const GnmiResult<GnmiNotification>& notification) {
+GnmiResult<> FirstValues::take(const GnmiResult<GnmiNotification>& notification) {
   complete_ = !notification || notification->synced;
-  if (!notification)
-    return failed("it has not sent the state of its ports: {}", notification.error().message);
-  if (notification->synced) return codec_.check_cabling(state_);
-  const StateChanges changes = HELIO_TRY(codec_.read_state(*notification));
-  if (changes.all_gone) state_.assign(state_.size(), {});
-  update_state(state_, changes);
-  for (const auto& [dst, path] : changes.feeders) fed_by_[dst] = path;
+  if (!notification) return std::unexpected(notification.error());
+  const Result<StateChanges> changes = codec_->read_state(*notification);
+  if (!changes) return unreadable(changes.error());
+  update_state(state_, *changes);
+  for (const auto& [dst, path] : changes->feeders) fed_by_[dst] = path;
   return {};
 }
 
@@ -47,56 +62,98 @@ DeviceConfig FirstValues::implied_config() const {
   return config;
 }
 
-Result<DeviceState> DeviceReader::state() const { return HELIO_TRY(first_values()).state(); }
-
-Result<DeviceConfig> DeviceReader::config_or_implied() const {
-  const FirstValues shown = HELIO_TRY(first_values());
-  std::optional<DeviceConfig> given = HELIO_TRY(config(shown.state()));
-  return given ? *std::move(given) : shown.implied_config();
+DeviceReader::DeviceReader(GnmiTarget& target, const OcsCodec& codec, const DeviceSettings& device,
+                           std::stop_token stop, const GnmiCapabilities& offered)
+    : target_(target),
+      codec_(codec),
+      device_(device),
+      patience_{device.timeout, std::move(stop)},
+      encodings_{GnmiEncoding::kJsonIetf, GnmiEncoding::kJson, GnmiEncoding::kProto} {
+  std::ranges::stable_partition(
+      encodings_, [&](GnmiEncoding each) { return std::ranges::count(offered.encodings, each) > 0; });
+  // Every server must take JSON, and a Set needs it for a whole cross-connect.
+  const GnmiEncoding json =
+      encodings_.front() == GnmiEncoding::kJsonIetf ? encodings_.front() : GnmiEncoding::kJson;
+  config_scope_ = {device.model.target, device.model.origin, json, offered.old_fields};
+  for (const auto& [mode, interval] : kModes) {
+    for (const std::vector<std::string>& paths : codec.state_paths()) {
+      for (const GnmiEncoding encoding : encodings_) {
+        subscriptions_.push_back(
+            {.scope = {device.model.state_target, device.model.state_origin, encoding, offered.old_fields},
+             .paths = paths,
+             .mode = mode,
+             .sample_interval = interval});
+      }
+    }
+  }
 }
 
-Result<FirstValues> DeviceReader::first_values() const {
-  FirstValues values(*this);
-  std::promise<Result<>> outcome;
+GnmiScope DeviceReader::scope_of_sets() const {
+  GnmiScope scope = config_scope_;
+  if (encodings_.size() == 1 && encodings_.front() == GnmiEncoding::kJson)
+    scope.encoding = GnmiEncoding::kJson;
+  return scope;
+}
+
+// A server may take a path that it cannot expand, and then send nothing. So no values count as a failure of
+// wording.
+GnmiResult<FirstValues> DeviceReader::first_values() {
+  const bool searching = subscriptions_.size() > 1;
+  return try_each(subscriptions_, [&](const GnmiSubscription& request) -> GnmiResult<FirstValues> {
+    FirstValues values = HELIO_TRY(subscribe_once(request));
+    if (const Result<> found = codec_.check_cabling(values.state()); searching && !found)
+      return unreadable(found.error());
+    return values;
+  });
+}
+
+GnmiResult<FirstValues> DeviceReader::subscribe_once(const GnmiSubscription& request) {
+  FirstValues values(codec_, device_.cabling.size());
+  std::promise<GnmiResult<>> outcome;
   bool ended = false;
-  const auto stream =
-      target.subscribe(codec.subscription(), {device.timeout, stop}, [&](const auto& notification) {
-        if (ended) return;
-        const Result<> taken = values.take(notification);
-        ended = !taken || values.complete();
-        if (ended) outcome.set_value(taken);
-      });
+  const auto stream = target_.subscribe(request, patience_, [&](const auto& notification) {
+    if (ended) return;
+    const GnmiResult<> taken = values.take(notification);
+    ended = !taken || values.complete();
+    if (ended) outcome.set_value(taken);
+  });
   HELIO_TRY(outcome.get_future().get());
   return values;
 }
 
-// SONiC says "not found" of a label that is not set, and of any Get that fails. Its table tells which.
-Result<std::optional<DeviceLabel>> DeviceReader::label() const {
-  using enum GnmiError::Code;
-  if (device.model.label_path.empty()) return std::nullopt;
-  bool unclear = false;
-  for (const std::string& path : {codec.label_path(), codec.labels_branch()}) {
-    const GnmiResult<GnmiNotification> got =
-        target.get({device.model.target, device.model.origin}, path, {device.timeout, stop});
-    if (got) return DeviceLabel{HELIO_TRY(codec.read_label(*got))};
-    if (!is_answer(got.error())) return failed("{}", got.error().message);
-    unclear = unclear || got.error().code == kNotFound || got.error().code == kUnknown;
-    if (!unclear) return std::nullopt;
-  }
-  return DeviceLabel{.certain = false};
+GnmiResult<GnmiNotification> DeviceReader::get(GnmiScope scope, const std::string& path) {
+  return try_each(encodings_, [&](GnmiEncoding encoding) {
+    scope.encoding = encoding;
+    return target_.get(scope, path, patience_);
+  });
 }
 
-Result<std::optional<DeviceConfig>> DeviceReader::config(const DeviceState& state) const {
-  std::array<GnmiNotification, 2> branches;
-  for (std::size_t index = 0; const std::string& path : {codec.connections_branch(), codec.blocks_branch()}) {
-    GnmiResult<GnmiNotification> got;
-    if (!path.empty())
-      got = target.get({device.model.target, device.model.origin}, path, {device.timeout, stop});
-    if (!got && !is_answer(got.error())) return failed("{}", got.error().message);
-    if (!got) return std::nullopt;  // Even "not found" need not mean that the branch is empty.
-    branches.at(index++) = *std::move(got);
+GnmiResult<DeviceState> DeviceReader::state() {
+  const GnmiResult<FirstValues> subscribed = first_values();
+  if (subscribed) return subscribed->state();
+  FirstValues values(codec_, device_.cabling.size());
+  for (const std::string& path : subscription().paths) {
+    if (!values.take(get(subscription().scope, path))) return std::unexpected(subscribed.error());
   }
-  return HELIO_TRY(codec.read_config(branches[0], branches[1], state));
+  if (!codec_.check_cabling(values.state())) return std::unexpected(subscribed.error());
+  return values.state();
+}
+
+// Even "not found" need not mean that a branch is empty, as SONiC says that of any Get that fails.
+GivenConfig DeviceReader::config() {
+  DeviceConfig ports(device_.cabling.size());
+  const GnmiResult<GnmiNotification> connections = get(config_scope_, codec_.connections_branch());
+  if (!connections || !codec_.read_connections(*connections, ports)) return {};
+  if (device_.model.block_path.empty()) return {std::move(ports), true};
+  const GnmiResult<GnmiNotification> blocks = get(config_scope_, codec_.blocks_branch());
+  const bool whole = blocks && codec_.read_blocks(*blocks, ports);
+  return {std::move(ports), whole};
+}
+
+GnmiResult<ConfigReading> DeviceReader::config_or_implied(Duration lag) {
+  const Time began = clock_now();
+  if (GivenConfig given = config(); given.ports) return ConfigReading{*std::move(given.ports), began, began};
+  return ConfigReading{HELIO_TRY(first_values()).implied_config(), began, began - lag};
 }
 
 }  // namespace heliostat

@@ -5,53 +5,69 @@
 
 namespace heliostat {
 
-struct DeviceLabel {
-  std::string text;
-  bool certain = true;  // If not, the device may have no label, or may have failed to read it.
-};
-
-class FirstValues;
-
-struct DeviceReader {
-  GnmiTarget& target;
-  const OcsCodec& codec;
-  const DeviceSettings& device;
-  std::stop_token stop;
-
-  // Empty if the device does not give it.
-  [[nodiscard]] Result<std::optional<DeviceLabel>> label() const;
-  // Through a subscription of its own.
-  [[nodiscard]] Result<FirstValues> first_values() const;
-  [[nodiscard]] Result<DeviceState> state() const;
-  // The state trails the configuration, so only this shows what the last Sets have done. Empty if the device
-  // does not give it.
-  [[nodiscard]] Result<std::optional<DeviceConfig>> config(const DeviceState& state) const;
-  [[nodiscard]] Result<DeviceConfig> config_or_implied() const;
-};
+// A device's state may trail its hardware by this much, whatever its Sets take. SONiC's is polled each
+// second.
+inline constexpr Duration kTimeToReport = 2s;
 
 // Gathers what a new subscription says, until it has given every value.
 class FirstValues {
  public:
-  explicit FirstValues(const DeviceReader& reader);
+  FirstValues(const OcsCodec& codec, std::size_t ports) : codec_(&codec), state_(ports), fed_by_(ports) {}
 
-  // Also fails if the device has none of the cabled ports.
-  Result<> take(const GnmiResult<GnmiNotification>& notification);
+  GnmiResult<> take(const GnmiResult<GnmiNotification>& notification);
   [[nodiscard]] bool complete() const { return complete_; }
   [[nodiscard]] const DeviceState& state() const { return state_; }
   // For a device that does not give its configuration.
   [[nodiscard]] DeviceConfig implied_config() const;
 
  private:
-  const OcsCodec& codec_;
+  const OcsCodec* codec_;
   DeviceState state_;
   IdVector<TorId, std::string> fed_by_;
   bool complete_ = false;
 };
 
-// The device has heard the Set, and has done none of it. After any other error, it may yet take effect.
-bool is_refusal(const GnmiError& error);
-// The error is a refusal, or the device's word for any other failure. So contact is not in question.
-bool is_answer(const GnmiError& error);
+// What a device gives of its configuration.
+struct GivenConfig {
+  std::optional<DeviceConfig> ports;  // Empty if it does not give its cross-connects.
+  bool whole = false;                 // It also gives its blocks, or has none.
+};
+
+// Finds out how a server wants to be asked, and keeps to that for one contact. What a server lists in its
+// capabilities only sets the order of the tries, as some list encodings that they refuse. One thread at a
+// time.
+class DeviceReader {
+ public:
+  // The arguments outlive this.
+  DeviceReader(GnmiTarget& target, const OcsCodec& codec, const DeviceSettings& device, std::stop_token stop,
+               const GnmiCapabilities& offered);
+
+  // Through a subscription of its own. The first call tries each encoding, mode and path until one works.
+  GnmiResult<FirstValues> first_values();
+  // These two need that to have succeeded once.
+  [[nodiscard]] const GnmiSubscription& subscription() const { return subscriptions_.front(); }
+  [[nodiscard]] GnmiScope scope_of_sets() const;
+
+  // Through a Get, if the device has no room for another subscription.
+  GnmiResult<DeviceState> state();
+  // The state trails the configuration, so only this shows what the last Sets have done.
+  GivenConfig config();
+  // Where the device does not give its configuration, this takes it from the state, which is `lag` behind at
+  // most.
+  GnmiResult<ConfigReading> config_or_implied(Duration lag);
+
+ private:
+  GnmiResult<FirstValues> subscribe_once(const GnmiSubscription& request);
+  GnmiResult<GnmiNotification> get(GnmiScope scope, const std::string& path);
+
+  GnmiTarget& target_;
+  const OcsCodec& codec_;
+  const DeviceSettings& device_;
+  GnmiPatience patience_;
+  GnmiScope config_scope_;
+  std::vector<GnmiEncoding> encodings_;          // For Get. Only one is left once it has worked,
+  std::vector<GnmiSubscription> subscriptions_;  // and likewise here.
+};
 
 // Returns false if it was stopped.
 bool pause(const std::stop_token& stop, Duration span);

@@ -24,6 +24,8 @@ bool is_plain_name(std::string_view name) {
 void read_model(const TomlValue& table, OcsModel& model) {
   // State paths with keys are YANG's, and not in SONiC's state database.
   std::string path;
+  table["label_path"].read(path);  // Files written for 0.6.0 may have it. It means nothing now.
+  path.clear();
   for (const char* key : {"status_path", "peer_path"}) table[key].read(path);
   if (path.contains('[') && model.status_path == OcsModel().status_path) {
     model.status_path = OcsModel::kYangStatusPath;
@@ -73,10 +75,13 @@ void read_access(const TomlValue& entry, const fs::path& folder, DeviceSettings&
   entry["plaintext"].read(plaintext);
   entry["address"].required().read(device.address);
   entry["username"].read(device.username);
+  if (!is_printable_ascii(device.username)) entry["username"].reject("gRPC carries only printable ASCII");
+  entry["server_name"].read(device.server_name);
   entry["timeout_ms"].read(device.timeout, 10ms, 600s);
   const bool tls = !device.tls.authority.empty();
   if (const Result<> checked = check_device_address(device.address, tls || plaintext); !checked)
     entry["address"].reject(checked.error().message);
+  if (!tls && !device.server_name.empty()) entry["server_name"].reject("goes with ca");
   if (tls && plaintext) entry["plaintext"].reject("cannot go with ca");
   if (device.tls.certificate.empty() != device.tls.key.empty())
     entry["cert"].reject("cert and key go together");
@@ -93,6 +98,10 @@ Cables straight_cabling(std::size_t tors) {
   for (std::size_t port = 1; port <= tors; ++port)
     cabling.push_back({fmt::format("{}A", port), fmt::format("{}B", port)});
   return cabling;
+}
+
+bool is_printable_ascii(std::string_view text) {
+  return std::ranges::all_of(text, [](char letter) { return letter >= ' ' && letter <= '~'; });
 }
 
 Result<> check_device_address(std::string_view address, bool may_be_remote) {
@@ -144,17 +153,12 @@ Result<GnmiEndpoint> load_endpoint(const DeviceSettings& device) {
   };
   GnmiEndpoint endpoint{.address = device.address,
                         .tls = !device.tls.authority.empty() || !device.tls.key.empty(),
+                        .server_name = device.server_name,
                         .username = device.username,
                         .timeout = std::chrono::ceil<std::chrono::milliseconds>(device.timeout)};
   endpoint.authority = HELIO_TRY(read(device.tls.authority));
   endpoint.certificate = HELIO_TRY(read(device.tls.certificate));
   endpoint.key = HELIO_TRY(read(device.tls.key));
-  endpoint.password = HELIO_TRY(read(device.password_file));
-  endpoint.password.erase(endpoint.password.find_last_not_of("\r\n") + 1);
-  if (!std::ranges::all_of(endpoint.username + endpoint.password,
-                           [](char letter) { return letter >= ' ' && letter <= '~'; }))
-    return bad_input("{}: gRPC carries only a username and password of printable ASCII",
-                     device.password_file.string());
   return endpoint;
 }
 

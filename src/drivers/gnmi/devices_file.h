@@ -37,6 +37,7 @@ struct TlsFiles {
 struct DeviceSettings {
   std::string address;
   TlsFiles tls;
+  std::string server_name;  // That the device's certificate bears, if not its address.
   std::string username;
   std::filesystem::path password_file;
   Duration timeout = 5s;
@@ -47,7 +48,11 @@ struct DeviceSettings {
 // Empty if there is no such file. The files that it names are not read, since only one agent may have them.
 Result<std::map<SpineId, DeviceSettings>> load_devices(const std::filesystem::path& path,
                                                        const Fabric& fabric);
+// Without the password.
 Result<GnmiEndpoint> load_endpoint(const DeviceSettings& device);
+
+// gRPC carries no other username or password.
+bool is_printable_ascii(std::string_view text);
 
 // Refuses what is not HOST:PORT, and an address beyond this machine unless `may_be_remote`.
 Result<> check_device_address(std::string_view address, bool may_be_remote);

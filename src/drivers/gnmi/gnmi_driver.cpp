@@ -5,7 +5,10 @@
 #include <thread>
 
 #include "drivers/gnmi/device_claim.h"
+#include "drivers/gnmi/device_reading.h"
+#include "drivers/gnmi/gnmi_errors.h"
 #include "drivers/gnmi/ocs_session.h"
+#include "drivers/gnmi/sampled_peers.h"
 #include "drivers/gnmi/state_audit.h"
 #include "protocol/generation.h"
 #include "runtime/system/clock.h"
@@ -15,14 +18,12 @@ namespace {
 
 constexpr Duration kRetryPause = 100ms;
 constexpr Duration kLongestPause = 500ms;
-// An empty Set this often shows that the device still answers, and still takes us for its master.
+// The device is asked for its capabilities this often. Any answer, even an error, shows that it still runs.
 constexpr Duration kProbePeriod = 1s;
-// A Set that is given up on may yet land, so the next contact waits for its answer for so many timeouts.
+// A Set that is given up on may yet land, so the next Set waits for its answer for so many timeouts.
 constexpr int kTimeoutsForLateSet = 12;
-// An agent that is asked to stop gives the device so long to answer its last Set, and to drop its mark.
+// An agent that is asked to stop gives the device so long to answer its last Set.
 constexpr Duration kTimeToLeave = 1s;
-// A device's state may trail its hardware, whatever its Sets take. SONiC's is polled each second.
-constexpr Duration kTimeToReport = 2s;
 
 // Ranks by generation, then by the epoch of admission, then by contact. The highest bit outranks the ids of
 // releases up to 0.5.0, which had no generation.
@@ -33,15 +34,18 @@ ElectionId rank(Authority authority, std::uint32_t contact) {
 
 class GnmiDriver final : public SwitchDriver {
  public:
-  GnmiDriver(DeviceSettings device, const Fabric& fabric, ConnectToDevice connect, std::function<void()> wake)
+  GnmiDriver(DeviceSettings device, const Fabric& fabric, ConnectToDevice connect, std::function<void()> wake,
+             std::shared_ptr<CleanStops> stops)
       : device_(std::move(device)),
+        state_lag_(kTimeToReport + (2 * fabric.demand_aware.longest_dark())),
         settings_{.can_block = !device_.model.block_path.empty(),
                   .dark = fabric.demand_aware.reconfiguration + fabric.demand_aware.move_jitter,
                   .grace = fabric.control.stuck_after,
-                  .patience = device_.timeout + kTimeToReport + (2 * fabric.demand_aware.longest_dark()),
+                  .patience = device_.timeout + state_lag_,
                   .most_in_set = codec_->most_ports_in_set()},
         connect_(std::move(connect)),
         wake_(std::move(wake)),
+        stops_(std::move(stops)),
         keeper_([this](const std::stop_token& stop) { keep_contact(stop); }) {}
   GnmiDriver(const GnmiDriver&) = delete;
   GnmiDriver& operator=(const GnmiDriver&) = delete;
@@ -51,6 +55,7 @@ class GnmiDriver final : public SwitchDriver {
     });
     keeper_.request_stop();
     keeper_.join();
+    if (claim_.at_rest(clock_now())) stops_->leave(device_.address, authority_);
   }
 
   void apply(Time /*now*/, Authority authority, std::span<const PortSetting> batch) override {
@@ -63,14 +68,15 @@ class GnmiDriver final : public SwitchDriver {
   Time poll(Time now, DeviceNews& news) override {
     Lock lock(mutex_);
     send_what_is_due(lock);
-    const Time set_overdue =
-        session_ && session_->set_sent_at() != kNever ? session_->set_sent_at() + device_.timeout : kNever;
-    if (now >= set_overdue)
-      end_contact(failed("it has not answered a Set in {} ms", device_.timeout / 1ms).error());
     news.lost = std::exchange(lost_, false);
     news.trouble = trouble_;
     std::ranges::move(std::exchange(notes_, {}), std::back_inserter(news.notes));
-    return next_poll_ = session_ ? std::min(session_->poll(now, news), set_overdue) : kNever;
+    if (!session_) return next_poll_ = kNever;
+    next_poll_ = session_->poll(now, news);
+    if (probe_sent_at_ == kNever || heard_at_ >= probe_sent_at_) return next_poll_;
+    const Time late_at = probe_sent_at_ + probe_pace_.limit(settings_.grace);
+    if (now >= late_at) news.silent_since = std::min(news.silent_since, probe_sent_at_);
+    return next_poll_ = std::min(next_poll_, now < late_at ? late_at : kNever);
   }
 
  private:
@@ -78,93 +84,128 @@ class GnmiDriver final : public SwitchDriver {
 
   void keep_contact(const std::stop_token& stop) {
     Lock lock(mutex_);
-    keeper_wakes_.wait(lock, stop, [&] { return authority_ != Authority(); });
+    if (!keeper_wakes_.wait(lock, stop, [&] { return authority_ != Authority(); })) return;
+    if (stops_->left_by_predecessor(device_.address, authority_)) claim_.inherit(clock_now());
     for (Duration backoff = kRetryPause; !stop.stop_requested();) {
       const Time began = clock_now();
-      const std::uint32_t contacts = contacts_;
       contact_ = {};
       lock.unlock();
-      hold_contact(stop);
+      const bool answered = hold_contact(stop);
       lock.lock();
       if (clock_now() - began > kProbePeriod) backoff = kRetryPause;
-      // A device that answers, and then refuses what we ask, is read again less and less often.
+      // A device that answers, and then refuses what we ask, is tried less and less often.
       const Duration pause =
-          contacts_ != contacts ? std::exchange(backoff, std::min(2 * backoff, kLongestPause)) : kRetryPause;
+          answered ? std::exchange(backoff, std::min(2 * backoff, kLongestPause)) : kRetryPause;
       keeper_wakes_.wait_for(lock, stop, pause, [] { return false; });
     }
   }
 
-  void hold_contact(const std::stop_token& stop) {
+  // Returns whether the device was there at all.
+  bool hold_contact(const std::stop_token& stop) {
     const std::stop_callback end_with_driver(stop,
                                              [contact = contact_]() mutable { contact.request_stop(); });
     const Result<std::unique_ptr<GnmiTarget>> target = connect_(device_);
-    if (!holds(target)) return;
+    if (!holds(target)) return false;
     // SONiC keeps one subscription for each connection, so the state is read through another.
     const Result<std::unique_ptr<GnmiTarget>> second = connect_(device_);
-    if (!holds(second)) return;
-    const DeviceReader reader{**target, *codec_, device_, contact_.get_token()};
-    if (!holds(claim(reader))) return;
-    holds(hold_session(reader, {**second, *codec_, device_, contact_.get_token()}));
-    Lock lock(mutex_);
-    keeper_wakes_.wait(lock, [&] { return sets_unfinished_ == 0; });
-    const ElectionId id = election_id(lock);
-    lock.unlock();
-    if (stop.stop_requested()) claim_.give_up({**target, *codec_, device_, out_of_time_.get_token()}, id);
-    lock.lock();
-    ++contacts_;
+    if (!holds(second)) return false;
+    const GnmiResult<GnmiCapabilities> offered =
+        (*target)->capabilities({device_.timeout, contact_.get_token()});
+    DeviceReader reader(**second, *codec_, device_, contact_.get_token(),
+                        offered.value_or(GnmiCapabilities()));
+    if (holds(claim(**target, reader.scope_of_sets()))) {
+      holds(hold_session(**target, reader));
+      Lock lock(mutex_);
+      keeper_wakes_.wait(lock, [&] { return sets_unfinished_ == 0; });
+      ++contacts_;
+    }
+    return offered || offered.error().code != GnmiError::Code::kUnavailable;
   }
 
-  Result<> claim(const DeviceReader& reader) {
+  Result<> claim(GnmiTarget& target, const GnmiScope& scope) {
     Lock lock(mutex_);
     const ElectionId id = election_id(lock);
-    const Epoch boot = claimed_.admitted;
     lock.unlock();
-    return claim_.take(reader, id, boot, [&] {
+    return claim_.take(target, scope, id, contact_.get_token(), [&](Duration span) {
       const Lock noting(mutex_);
       trouble_.clear();
-      note(fmt::format("waits {} ms for any earlier Set to land on the device at {}", device_.timeout / 1ms,
+      note(fmt::format("waits {} ms for any earlier Set to land on the device at {}", span / 1ms,
                        device_.address));
     });
   }
 
-  Result<> hold_session(const DeviceReader& reader, const DeviceReader& auditor) {
-    const DeviceState shown = HELIO_TRY(auditor.state());
-    const std::optional<DeviceConfig> config = HELIO_TRY(reader.config(shown));
-    if (!config) pause(reader.stop, settings_.patience);  // For the state to show what earlier Sets did.
-    FirstValues first(reader);
-    const auto stream = reader.target.subscribe(codec_->subscription(), {}, [&](const auto& notification) {
+  // The state stands in for whatever the device does not give of its configuration, and for a circuit that it
+  // shows lit but does not list. It must first have had time to show what the last Sets did.
+  Result<std::optional<DeviceConfig>> first_config(DeviceReader& reader) {
+    for (const Time state_current_at = claim_.last_set_at() + settings_.patience;;) {
+      const Time began = clock_now();
+      const GnmiResult<FirstValues> shown = reader.first_values();
+      if (!shown) return failed("it has not sent the state of its ports: {}", explain(shown.error()));
+      GivenConfig given = reader.config();
+      for (const TorId src : given.ports ? shown->state().ids() : id_range<TorId>(0, 0)) {
+        const PortState& port = shown->state()[src];
+        if (port.status != PortStatus::kTuned || port.peer.none() || !(*given.ports)[src].peer.none())
+          continue;
+        (*given.ports)[src].peer = port.peer;
+        given.whole = false;
+      }
+      if (given.whole || began >= state_current_at) return std::move(given.ports);
+      if (!pause(contact_.get_token(), std::min(kProbePeriod, state_current_at - began)))
+        return failed("stopped");
+    }
+  }
+
+  Result<> hold_session(GnmiTarget& target, DeviceReader& reader) {
+    const std::optional<DeviceConfig> config = HELIO_TRY(first_config(reader));
+    const GnmiScope scope = reader.scope_of_sets();
+    FirstValues first(*codec_, device_.cabling.size());
+    std::optional<SampledPeers> sampled;
+    if (reader.subscription().mode != GnmiMode::kOnChange) sampled.emplace(device_.cabling.size());
+    const auto stream = target.subscribe(reader.subscription(), {}, [&](const auto& notification) {
       if (first.complete()) {
-        holds(listen(notification));
-      } else if (holds(first.take(notification)) && first.complete()) {
-        open_session(reader, config ? *config : first.implied_config(), first.state());
+        holds(listen(notification, sampled));
+      } else if (const GnmiResult<> taken = first.take(notification); !taken) {
+        holds(Result<>(failed("it has not sent the state of its ports: {}", explain(taken.error()))));
+      } else if (first.complete() && holds(codec_->check_cabling(first.state()))) {
+        open_session(target, scope, config ? *config : first.implied_config(), first.state());
       }
     });
     Lock lock(mutex_);
-    if (!keeper_wakes_.wait_for(lock, reader.stop, device_.timeout, [&] { return session_ != nullptr; }))
+    if (!keeper_wakes_.wait_for(lock, contact_.get_token(), device_.timeout,
+                                [&] { return session_ != nullptr; }))
       end_contact(failed("it has not sent the state of its ports").error());
     lock.unlock();
-    holds(watch(auditor));
-    return failed("stopped");
+    const std::jthread prober([&] { keep_probing(target); });
+    holds(watch(reader));
+    holds(Result<>(failed("stopped")));
+    return {};
   }
 
-  void open_session(const DeviceReader& reader, const DeviceConfig& config, const DeviceState& state) {
+  void open_session(GnmiTarget& target, const GnmiScope& scope, const DeviceConfig& config,
+                    const DeviceState& state) {
     const Lock lock(mutex_);
-    if (reader.stop.stop_requested()) return;
-    target_ = &reader.target;
+    if (contact_.stop_requested()) return;
+    target_ = &target;
+    scope_ = scope;
+    encoding_tries_ = 0;
     trouble_.clear();
     session_ = std::make_unique<OcsSession>(settings_, config, state, std::exchange(first_set_, SIZE_MAX));
     audit_ = StateAudit(state.size(), settings_.patience);
-    note(fmt::format("is in contact with the device at {}", device_.address));
+    note(fmt::format(
+        "is in contact with the device at {}{}", device_.address,
+        claim_.arbitrates() ? "" : ", which takes no election id, and so cannot shut out an earlier agent"));
     keeper_wakes_.notify_one();
   }
 
-  Result<> listen(const GnmiResult<GnmiNotification>& notification) {
-    if (!notification) return failed("{}", notification.error().message);
-    const StateChanges changes = HELIO_TRY(codec_->read_state(*notification));
+  Result<> listen(const GnmiResult<GnmiNotification>& notification, std::optional<SampledPeers>& sampled) {
+    if (!notification) return failed("{}", explain(notification.error()));
+    StateChanges changes = HELIO_TRY(codec_->read_state(*notification));
+    if (sampled) sampled->complete(changes);
     Lock lock(mutex_);
     if (!session_) return {};
+    heard_at_ = clock_now();
     audit_.hear(changes);
-    HELIO_TRY(session_->take(clock_now(), changes));
+    HELIO_TRY(session_->take(heard_at_, changes));
     follow_up(lock);
     return {};
   }
@@ -177,62 +218,68 @@ class GnmiDriver final : public SwitchDriver {
     if (!news && session_ && next_poll_ > session_->poll_by(clock_now())) unlocked(lock, wake_);
   }
 
-  // The thread that finds a Set due sends it, which spares a wake-up.
+  // The thread that finds a Set due sends it, which spares a wake-up. If the answer comes before the call has
+  // returned, that thread sends the next Set too, so answers that come at once cannot nest.
   void send_what_is_due(Lock& lock) {
-    if (!session_ || contact_.stop_requested() || session_->set_sent_at() != kNever) return;
-    const Time now = clock_now();
-    const bool probes = std::exchange(probe_wanted_, false) || claimed_ != authority_;
-    if (!probes && now < session_->set_due()) return;
-    if (const auto label = claim_.missing_mark(); !std::exchange(mark_just_tried_, false) && label) {
-      return send(
-          lock, contact_, [&] { return codec_->write_label(*label); },
-          [this](const auto& done) { take_marking(done); });
+    while (session_ && !contact_.stop_requested() && session_->set_sent_at() == kNever && !starting_set_) {
+      const Time now = clock_now();
+      const bool claims =
+          std::exchange(claim_wanted_, false) || (claim_.arbitrates() && claimed_ != authority_);
+      if (!claims && now < session_->set_due()) return;
+      const ConfigChanges changes = session_->next_set(now);
+      if (session_->reading_due() <= now) keeper_wakes_.notify_one();
+      if (changes.empty() && !claims) return;
+      send(lock, now, changes);
     }
-    const ConfigChanges changes = session_->next_set(now);
-    if (!session_->suspects().empty()) keeper_wakes_.notify_one();
-    if (changes.empty() && !probes) return;
-    send(
-        lock, changes.empty() ? contact_ : out_of_time_, [&] { return codec_->write(changes); },
-        [this, writes = !changes.empty()](const auto& done) { take_answer(writes, done); });
   }
 
-  void send(Lock& lock, const std::stop_source& stop, const auto& make_set, OnSetDone on_done) {
-    session_->set_sent(clock_now());
+  void send(Lock& lock, Time now, const ConfigChanges& changes) {
+    const bool moves = !changes.empty();
+    session_->set_sent(now);
+    if (moves) claim_.note_set(now, now);
     sets_unfinished_ += 2;  // Its start and its answer, in either order.
-    const GnmiPatience patience{device_.timeout * kTimeoutsForLateSet, stop.get_token()};
-    unlocked(lock, [&, &target = *target_, id = election_id(lock)] {
-      GnmiSet set = make_set();
-      set.election = id;
-      target.start_set(std::move(set), patience, std::move(on_done));
-    });
+    starting_set_ = true;
+    const GnmiPatience patience{device_.timeout * kTimeoutsForLateSet,
+                                (moves ? out_of_time_ : contact_).get_token()};
+    GnmiSet set = moves ? GnmiSet() : claim_.request();
+    unlocked(lock,
+             [&, &target = *target_, id = election_id(lock), scope = scope_, fenced = claim_.arbitrates()] {
+               if (moves) set = codec_->write(changes);
+               set.scope = scope;
+               if (fenced) set.election = id;
+               target.start_set(std::move(set), patience,
+                                [this, moves, id](const auto& done) { take_answer(moves, id, done); });
+             });
+    starting_set_ = false;
     finish_set();
   }
 
-  // The Set that has waited follows at once, even if the device has refused the mark again.
-  void take_marking(const GnmiResult<GnmiTime>& done) {
+  void take_answer(bool moves, ElectionId id, const GnmiResult<GnmiTime>& done) {
     Lock lock(mutex_);
-    if (const Result<> outcome = claim_.note_marking(done); !outcome) end_contact(outcome.error());
-    mark_just_tried_ = probe_wanted_ = session_ != nullptr;
-    move_on(lock);
-  }
-
-  void take_answer(bool writes, const GnmiResult<GnmiTime>& done) {
-    Lock lock(mutex_);
-    if (session_ && writes && !done && is_refusal(done.error())) {
-      if (const std::optional<TorId> src = session_->set_refused(clock_now())) {
-        note(fmt::format("the device refuses to change the port of ToR {}: {}", *src, done.error().message));
-        keeper_wakes_.notify_one();
-      }
-    } else if (const Result<> outcome = claim_.note_outcome(writes, done); !outcome) {
-      end_contact(outcome.error());
-    }
-    move_on(lock);
-  }
-
-  void move_on(Lock& lock) {
-    if (session_) session_->set_done(clock_now());
+    const Time now = clock_now();
+    claim_.note_answer(id, done);
+    if (done) heard_at_ = now;
+    if (done && moves) encoding_tries_ = kEncodingWorks;
+    if (!done && moves) take_failure(now, done.error());
+    if (!done && is_outranked(done.error())) end_contact(failed("{}", explain(done.error())).error());
+    if (session_) session_->set_done(now);
     follow_up(lock);
     finish_set();
+  }
+
+  void take_failure(Time now, const GnmiError& error) {
+    const Time lands_by = is_refusal(error) ? now : now + device_.timeout;
+    claim_.note_set(now, lands_by);
+    if (!session_) return;
+    // That code is the only sign that a server wants the other kind of JSON in its Sets.
+    const bool rewords = error.code == GnmiError::Code::kUnimplemented && encoding_tries_ != kEncodingWorks;
+    if (rewords)
+      scope_.encoding =
+          scope_.encoding == GnmiEncoding::kJson ? GnmiEncoding::kJsonIetf : GnmiEncoding::kJson;
+    const bool blames = !rewords || ++encoding_tries_ % 2 == 0;
+    if (const std::optional<TorId> src = session_->set_failed(now, lands_by, blames); src && blames)
+      note(fmt::format("the device refuses to change the port of ToR {}: {}", *src, explain(error)));
+    keeper_wakes_.notify_one();
   }
 
   void finish_set() {
@@ -245,51 +292,89 @@ class GnmiDriver final : public SwitchDriver {
     lock.lock();
   }
 
-  // Reads the device again whenever that is due, until the contact ends.
-  Result<> watch(const DeviceReader& reader) {
+  // It has a thread of its own, so that a reading that hangs cannot hide a device that has frozen.
+  void keep_probing(GnmiTarget& target) {
+    while (pause(contact_.get_token(), kProbePeriod)) {
+      Lock lock(mutex_);
+      const Time sent_at = probe_sent_at_ = clock_now();
+      GnmiResult<GnmiCapabilities> answer;
+      unlocked(lock, [&] {
+        wake_();
+        answer = target.capabilities({device_.timeout, contact_.get_token()});
+      });
+      probe_sent_at_ = kNever;
+      if (!session_) return;
+      take_probe(clock_now() - sent_at, heard_at_ >= sent_at, answer);
+      unlocked(lock, wake_);
+    }
+  }
+
+  void take_probe(Duration taken, bool heard_meanwhile, const GnmiResult<GnmiCapabilities>& answer) {
+    using enum GnmiError::Code;
+    probe_pace_.learn(taken, settings_.grace);
+    // gRPC keeps its deadlines by a clock of its own, which may be a little ahead.
+    if (!answer && taken >= device_.timeout * 9 / 10 && !heard_meanwhile)
+      return end_contact(failed("it has not answered in {} ms", device_.timeout / 1ms).error());
+    trouble_.clear();
+    if (answer || answer.error().code != kUnauthenticated) return;
+    trouble_ =
+        fmt::format("can move no circuit on the device at {}: {}", device_.address, explain(answer.error()));
+    note(trouble_);
+  }
+
+  // Reads the device again whenever that is due, until the contact ends. A reading that fails leaves the
+  // subscription as trustworthy as it was, so it is only tried again.
+  Result<> watch(DeviceReader& reader) {
     Lock lock(mutex_);
-    for (Time round_at = clock_now() + kProbePeriod; session_ && !reader.stop.stop_requested();) {
-      if (clock_now() >= round_at) {
+    Time round_at = clock_now() + kProbePeriod;
+    Time config_from = kLongAgo;
+    const auto config_due = [&] {
+      return session_ ? std::max(session_->reading_due(), config_from) : kNever;
+    };
+    while (session_ && !contact_.stop_requested()) {
+      const Time now = clock_now();
+      if (now >= round_at) {
         HELIO_TRY(audit(reader, lock));
-        check_mark(reader, lock);
         round_at = clock_now() + kProbePeriod;
-      } else if (keeper_wakes_.wait_for(lock, reader.stop, round_at - clock_now(),
-                                        [&] { return session_ && !session_->suspects().empty(); })) {
-        HELIO_TRY(judge_suspects(reader, lock));
+      } else if (const Time due = config_due(); now < due) {
+        keeper_wakes_.wait_for(lock, contact_.get_token(), std::min(round_at, due) - now,
+                               [&] { return config_due() < due; });
+      } else if (!HELIO_TRY(read_config(reader, lock))) {
+        config_from = clock_now() + kProbePeriod;
       }
       follow_up(lock);
     }
     return {};
   }
 
-  Result<> audit(const DeviceReader& reader, Lock& lock) {
-    const bool reads = HELIO_TRY(audit_.begin_round());
-    probe_wanted_ = true;
-    if (!reads) return {};
-    follow_up(lock);
-    Result<DeviceState> read;
-    unlocked(lock, [&] { read = reader.state(); });
-    const DeviceState state = HELIO_TRY(std::move(read));
-    if (!session_) return {};
-    session_->absorb(clock_now(), HELIO_TRY(audit_.take_reading(clock_now(), session_->state(), state)));
+  Result<> audit(DeviceReader& reader, Lock& lock) {
+    session_->end_refusals(clock_now());
+    claim_wanted_ = !claim_.holds(rank(authority_, contacts_));
+    if (!HELIO_TRY(audit_.begin_round())) return {};
+    GnmiResult<DeviceState> state;
+    unlocked(lock, [&] { state = reader.state(); });
+    if (!session_ || !was_read(state)) return {};
+    HELIO_TRY(codec_->check_cabling(*state));
+    session_->absorb(clock_now(), HELIO_TRY(audit_.take_reading(clock_now(), session_->state(), *state)));
     return audit_.confirmed() ? session_->take(clock_now(), {}) : Result<>();
   }
 
-  // The probe and the audit judge the contact, so a failure here does not end it.
-  void check_mark(const DeviceReader& reader, Lock& lock) {
-    follow_up(lock);
-    Result<std::optional<DeviceLabel>> read;
-    unlocked(lock, [&] { read = reader.label(); });
-    if (read && *read) claim_.note_label(**read);
-    probe_wanted_ = probe_wanted_ || claim_.missing_mark();
+  // Returns whether the device gave it.
+  Result<bool> read_config(DeviceReader& reader, Lock& lock) {
+    GnmiResult<ConfigReading> reading;
+    unlocked(lock, [&] { reading = reader.config_or_implied(state_lag_); });
+    if (!session_ || !was_read(reading)) return false;
+    HELIO_TRY(session_->take_config(clock_now(), *reading));
+    return true;
   }
 
-  Result<> judge_suspects(const DeviceReader& reader, Lock& lock) {
-    const std::vector<TorId> suspects = session_->suspects();
-    Result<DeviceConfig> read;
-    unlocked(lock, [&] { read = reader.config_or_implied(); });
-    const DeviceConfig config = HELIO_TRY(std::move(read));
-    return session_ ? session_->judge_suspects(clock_now(), suspects, config) : Result<>();
+  template <class T>
+  bool was_read(const GnmiResult<T>& reading) {
+    if (reading) heard_at_ = clock_now();
+    if (!reading && !std::exchange(said_unreadable_, true) && !contact_.stop_requested())
+      note(fmt::format("cannot read the device at {} again: {}", device_.address, explain(reading.error())));
+    said_unreadable_ = !reading;
+    return reading.has_value();
   }
 
   ElectionId election_id(const Lock& /*held*/) {
@@ -307,12 +392,13 @@ class GnmiDriver final : public SwitchDriver {
   }
   // Only the first reason counts: the others follow from it.
   void end_contact(const Error& reason) {
-    lost_ = lost_ || session_ != nullptr;
-    if (session_ && session_->resting()) claim_.note_unfinished();
-    // The Set may have been too large, or taken too long, to succeed at all.
-    if (session_ && session_->ports_in_set() > 0) first_set_ = (session_->ports_in_set() + 1) / 2;
+    if (session_) {
+      lost_ = true;
+      claim_.note_set(kLongAgo, session_->rests_until());
+      // The Set may have been too large, or taken too long, to succeed at all.
+      if (session_->ports_in_set() > 0) first_set_ = (session_->ports_in_set() + 1) / 2;
+    }
     session_.reset();
-    mark_just_tried_ = false;
     if (!contact_.request_stop()) return;
     trouble_ = fmt::format("has no contact with the device at {}: {}", device_.address, reason.message);
     note(trouble_);
@@ -323,13 +409,17 @@ class GnmiDriver final : public SwitchDriver {
     wake_();
   }
 
+  static constexpr int kEncodingWorks = -1;
+
   const DeviceSettings device_;
   const std::unique_ptr<OcsCodec> codec_ = make_ocs_codec(device_);
+  const Duration state_lag_;  // The longest from when a Set lands until the state shows all that it did.
   const SessionSettings settings_;
   const ConnectToDevice connect_;
   const std::function<void()> wake_;
+  const std::shared_ptr<CleanStops> stops_;
   std::stop_source out_of_time_;
-  DeviceClaim claim_;  // The keeper's between sessions. The mutex guards it during one.
+  DeviceClaim claim_{*codec_, device_};  // The keeper's between sessions. The mutex guards it during one.
 
   std::mutex mutex_;  // Guards all that follows.
   std::condition_variable_any keeper_wakes_;
@@ -338,14 +428,20 @@ class GnmiDriver final : public SwitchDriver {
   std::uint32_t contacts_ = 0;
   std::stop_source contact_;  // The keeper replaces it while no other thread of a contact runs.
   std::unique_ptr<OcsSession> session_;
-  StateAudit audit_{0, 0s};           // The session's.
+  StateAudit audit_{0, 0s};  // These four are the session's.
+  GnmiTarget* target_ = nullptr;
+  GnmiScope scope_;  // Of its Sets.
+  int encoding_tries_ = 0;
   std::size_t first_set_ = SIZE_MAX;  // Of the next session.
-  GnmiTarget* target_ = nullptr;      // The session's.
   int sets_unfinished_ = 0;
-  bool probe_wanted_ = false;
-  bool mark_just_tried_ = false;
+  bool starting_set_ = false;
+  bool claim_wanted_ = false;
+  Time probe_sent_at_ = kNever;
+  DevicePace probe_pace_;
+  Time heard_at_ = kLongAgo;  // Of anything but a probe's answer.
   Time next_poll_ = kNever;
   bool lost_ = false;
+  bool said_unreadable_ = false;
   std::vector<std::string> notes_;
   std::string last_note_;
   std::string trouble_;
@@ -355,8 +451,10 @@ class GnmiDriver final : public SwitchDriver {
 }  // namespace
 
 std::unique_ptr<SwitchDriver> make_gnmi_driver(DeviceSettings device, const Fabric& fabric,
-                                               ConnectToDevice connect, std::function<void()> wake) {
-  return std::make_unique<GnmiDriver>(std::move(device), fabric, std::move(connect), std::move(wake));
+                                               ConnectToDevice connect, std::function<void()> wake,
+                                               std::shared_ptr<CleanStops> stops) {
+  return std::make_unique<GnmiDriver>(std::move(device), fabric, std::move(connect), std::move(wake),
+                                      std::move(stops));
 }
 
 }  // namespace heliostat

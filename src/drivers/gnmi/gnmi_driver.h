@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "agents/switch/switch_driver.h"
+#include "drivers/gnmi/clean_stops.h"
 #include "drivers/gnmi/devices_file.h"
 
 namespace heliostat {
@@ -12,7 +13,12 @@ using ConnectToDevice = std::function<Result<std::unique_ptr<GnmiTarget>>(const 
 
 // Drives a device from threads of its own, and makes contact again whenever it is lost. `wake` is called from
 // those threads when there is something to poll. Poll it with the process's clock.
+//
+// Contact ends only when the state of the ports is in doubt: the subscription has ended, stalled or shown
+// what nobody asked for, the device answers nothing, or another agent has claimed it. An idle driver sends no
+// Set.
 std::unique_ptr<SwitchDriver> make_gnmi_driver(DeviceSettings device, const Fabric& fabric,
-                                               ConnectToDevice connect, std::function<void()> wake);
+                                               ConnectToDevice connect, std::function<void()> wake,
+                                               std::shared_ptr<CleanStops> stops);
 
 }  // namespace heliostat

@@ -5,6 +5,7 @@
 #include <filesystem>
 
 #include "drivers/gnmi/certificate_check.h"
+#include "drivers/gnmi/device_login.h"
 
 namespace heliostat {
 
@@ -22,12 +23,17 @@ Result<GrpcModule> load_grpc() {
 
 Result<ConnectToDevice> connect_by_grpc(const DeviceSettings& device) {
   HELIO_TRY(load_endpoint(device));
-  return
-      [grpc = HELIO_TRY(load_grpc())](const DeviceSettings& settings) -> Result<std::unique_ptr<GnmiTarget>> {
-        const GnmiEndpoint endpoint = HELIO_TRY(load_endpoint(settings));
-        HELIO_TRY(check_certificate_dates(settings, endpoint));
-        return grpc.connect(endpoint);
-      };
+  const auto login = std::make_shared<DeviceLogin>(device.password_file);
+  if (!device.username.empty()) HELIO_TRY(login->read_password());
+  const GrpcModule grpc = HELIO_TRY(load_grpc());
+  return [grpc, login](const DeviceSettings& settings) -> Result<std::unique_ptr<GnmiTarget>> {
+    GnmiEndpoint endpoint = HELIO_TRY(load_endpoint(settings));
+    HELIO_TRY(check_certificate_dates(settings, endpoint));
+    if (settings.username.empty()) return grpc.connect(endpoint);
+    HELIO_TRY(login->read_password());
+    endpoint.password = [login] { return login->password(); };
+    return guard_logins(grpc.connect(endpoint), login);
+  };
 }
 
 }  // namespace heliostat

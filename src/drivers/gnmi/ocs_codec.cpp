@@ -2,7 +2,7 @@
 
 #include <algorithm>
 #include <boost/unordered/unordered_flat_map.hpp>
-#include <regex>
+#include <map>
 
 #include "drivers/gnmi/leaf_finder.h"
 #include "formats/text/json_text.h"
@@ -18,6 +18,18 @@ std::string branch_of(const std::string& pattern) {
   return pattern.substr(0, pattern.rfind('/', in_key ? bracket : placeholder));
 }
 
+// A list at the top of the tree is asked for by its name, as the root would bring all the rest.
+std::string branch_to_read(const std::string& pattern) {
+  const std::string branch = branch_of(pattern);
+  return branch.empty() && pattern.contains('[') ? pattern.substr(0, pattern.find('[')) : branch;
+}
+
+// The branch that holds a leaf, if that is still one port's.
+std::string parent_of(const std::string& pattern) {
+  const std::string parent = pattern.substr(0, pattern.rfind('/'));
+  return parent.contains("{port}") && !pattern.ends_with(']') ? parent : pattern;
+}
+
 // SONiC's modules take a value only inside its own name, and a list's entry inside an array as well.
 std::string wrapped(const std::string& path, const std::string& value) {
   if (!path.starts_with("/sonic-")) return value;
@@ -30,20 +42,58 @@ std::string wrapped(const std::string& path, const std::string& value) {
                              : fmt::format(R"({{"{}:{}":{}}})", module, name, value);
 }
 
-// The JSON lasts until the thread's next call.
-Result<simdjson::dom::element> parse_value(const GnmiUpdate& update) {
-  thread_local simdjson::dom::parser parser;
-  simdjson::dom::element value;
-  if (parser.parse(update.value.empty() ? "null" : update.value).get(value) == simdjson::SUCCESS)
-    return value;
-  return failed("its value of {} is not JSON", update.path);
+// Where a cross-connect names one of its ports.
+struct Side {
+  LeafFinder finder;
+  Affixes name;
+};
+
+// Empty if the model's value has no leaf with that placeholder.
+std::optional<Side> side_of(std::string_view placeholder, const OcsModel& model) {
+  // Digits make the template JSON, whether its ports are text or numbers.
+  constexpr std::string_view kMark = "90817263";
+  std::string text = TextTemplate(model.connection_value, placeholder).fill(kMark);
+  for (const char* other : {"{a}", "{b}", "{id}"}) text = TextTemplate(text, other).fill("1");
+  const Json leaves = Json::parse(text, nullptr, false).flatten();
+  for (const auto& [pointer, value] : leaves.items()) {
+    const auto name = Affixes::around(kMark, value.is_string() ? value.get<std::string>() : value.dump());
+    if (!name) continue;
+    // The template may be wrapped in the list's name and an array already.
+    const std::size_t wrapping = pointer.find("/0/");
+    const std::string below = wrapping == std::string::npos ? pointer : pointer.substr(wrapping + 2);
+    return Side{LeafFinder(model.connection_path + below, "{id}"), *name};
+  }
+  return std::nullopt;
 }
 
-// The member of a cross-connect whose value is that placeholder. Empty if the template has none.
-std::string key_of(std::string_view placeholder, const std::string& connection_value) {
-  const std::regex member(fmt::format(R"re("([^"]*)"\s*:\s*"\{{{}\}}")re", placeholder));
-  std::smatch found;
-  return std::regex_search(connection_value, found, member) ? without_modules(found.str(1)) : "";
+// The text of the one leaf that a model's value sets, wrapped or not.
+std::string leaf_of(const std::string& value) {
+  const Json leaves = Json::parse(value, nullptr, false).flatten();
+  return leaves.front().is_string() ? leaves.front().get<std::string>() : leaves.front().dump();
+}
+
+// Text that names an identity may have a module in front, in the model or from the device.
+bool says(std::string_view found, std::string_view word) {
+  return found == word || local_name(found) == word || found == local_name(word);
+}
+
+// Some servers leave out the path in the answer to a Get, and mean the one that was asked for.
+Result<> find_in_answer(const LeafFinder& finder, const GnmiNotification& answer, const std::string& asked,
+                        const LeafFinder::Found& found) {
+  for (const GnmiUpdate& update : answer.updates) {
+    UpdateValue value(update);
+    HELIO_TRY(finder.find(update.path, value, found));
+    if (update.path.size() <= 1) HELIO_TRY(finder.find(asked, value, found));
+  }
+  return {};
+}
+
+// Keeps only the last word on each port, so that one which is replaced does not seem to have gone meanwhile.
+template <class Port, class Value>
+void keep_last(std::vector<std::pair<Port, Value>>& changes) {
+  std::ranges::reverse(changes);
+  std::ranges::stable_sort(changes, {}, &std::pair<Port, Value>::first);
+  changes.erase(std::ranges::unique(changes, {}, &std::pair<Port, Value>::first).begin(), changes.end());
 }
 
 struct NameHash : std::hash<std::string_view> {
@@ -59,37 +109,47 @@ class Codec final : public OcsCodec {
     }
   }
 
-  // A database has no wildcards, but tells of every row of a table.
-  [[nodiscard]] GnmiSubscription subscription() const override {
-    GnmiSubscription request{.scope = {model_.state_target, model_.state_origin}};
+  // A database has no wildcards, but tells of every row of a table. A server may also refuse a part of a
+  // branch that it sends atomically.
+  [[nodiscard]] std::vector<std::vector<std::string>> state_paths() const override {
+    std::vector<std::vector<std::string>> ways(3);
     for (const std::string& pattern : {model_.peer_path, model_.status_path}) {
-      std::string path = pattern.contains('[') ? for_port(pattern, "*") : branch_of(pattern);
-      if (request.paths.empty() || request.paths.back() != path) request.paths.push_back(std::move(path));
+      const std::string whole = branch_to_read(pattern);
+      ways[0].push_back(pattern.contains('[') ? for_port(pattern, "*") : whole);
+      ways[1].push_back(pattern.contains('[') ? for_port(parent_of(pattern), "*") : whole);
+      ways[2].push_back(whole);
     }
-    return request;
+    for (std::vector<std::string>& paths : ways) paths.erase(std::ranges::unique(paths).begin(), paths.end());
+    ways.erase(std::ranges::unique(ways).begin(), ways.end());
+    return ways;
   }
 
   [[nodiscard]] Result<StateChanges> read_state(const GnmiNotification& notification) const override {
     StateChanges changes;
     const LeafFinder::Found take_peer = [&](std::string_view name, std::string_view peer) {
-      const std::optional<SwitchPort> port = port_named(name);
-      if (port && !port->receives) changes.peers.emplace_back(port->tor, peer_named(peer));
-      if (const auto fed = port ? std::nullopt : port_named(peer); fed && fed->receives)
+      for_ports_named(name, [&](SwitchPort port) {
+        if (!port.receives) changes.peers.emplace_back(port.tor, peer_named(peer));
+      });
+      if (const auto fed = port_named(peer); fed && fed->receives && !port_named(name))
         changes.feeders.emplace_back(fed->tor, connection_path_.fill(name, peer));
     };
     const LeafFinder::Found take_status = [&](std::string_view name, std::string_view status) {
-      if (name.empty()) changes.all_gone = true;
-      if (const auto port = port_named(name)) changes.statuses.emplace_back(*port, status_named(status));
+      if (name.empty() || !status.empty()) changes.all_gone = name.empty();
+      for_ports_named(name,
+                      [&](SwitchPort port) { changes.statuses.emplace_back(port, status_named(status)); });
     };
-    const auto take = [&](const std::string& path, const simdjson::dom::element* value) {
-      const std::string plain = without_modules(path);
-      peers_.find(plain, value, take_peer);
-      statuses_.find(plain, value, take_status);
-    };
-    for (const std::string& path : notification.deletes) take(path, nullptr);
+    for (const std::string& path : notification.deletes) {
+      peers_.find_deleted(path, take_peer);
+      statuses_.find_deleted(path, take_status);
+    }
     for (const GnmiUpdate& update : notification.updates) {
-      const simdjson::dom::element value = HELIO_TRY(parse_value(update));
-      take(update.path, &value);
+      UpdateValue value(update);
+      HELIO_TRY(peers_.find(update.path, value, take_peer));
+      HELIO_TRY(statuses_.find(update.path, value, take_status));
+    }
+    if (!notification.deletes.empty()) {
+      keep_last(changes.peers);
+      keep_last(changes.statuses);
     }
     return changes;
   }
@@ -103,27 +163,44 @@ class Codec final : public OcsCodec {
                   for_port(model_.status_path, lacks_a ? first.a : first.b));
   }
 
-  [[nodiscard]] std::string connections_branch() const override { return branch_of(model_.connection_path); }
-  [[nodiscard]] std::string blocks_branch() const override { return branch_of(model_.block_path); }
+  [[nodiscard]] std::string connections_branch() const override {
+    return branch_to_read(model_.connection_path);
+  }
+  [[nodiscard]] std::string blocks_branch() const override { return branch_to_read(model_.block_path); }
 
-  [[nodiscard]] Result<DeviceConfig> read_config(const GnmiNotification& connections,
-                                                 const GnmiNotification& blocks,
-                                                 const DeviceState& state) const override {
-    DeviceConfig config(cabling_.size());
-    for (const GnmiUpdate& update : connections.updates)
-      read_connections(HELIO_TRY(parse_value(update)), state, config);
-    const LeafFinder finder(model_.block_path);
-    for (const GnmiUpdate& update : blocks.updates) {
-      const simdjson::dom::element value = HELIO_TRY(parse_value(update));
-      finder.find(without_modules(update.path), &value, [&](std::string_view name, std::string_view text) {
-        const std::optional<SwitchPort> port = port_named(name);
-        if (!port || port->receives) return;
-        const std::string quoted = fmt::format("\"{}\"", text);
-        if (model_.block_value.contains(quoted)) config[port->tor].blocked = true;
-        if (model_.unblock_value.contains(quoted)) config[port->tor].blocked = false;
-      });
+  Result<> read_connections(const GnmiNotification& answer, DeviceConfig& config) const override {
+    if (!side_b_) return failed("the model's connection_value is not JSON with {{b}} in a leaf");
+    using Ports = std::map<std::string, std::string, std::less<>>;  // By the cross-connect's id.
+    const auto ports_on = [&](const Side& side) -> Result<Ports> {
+      Ports ports;
+      HELIO_TRY(find_in_answer(side.finder, answer, connections_branch(),
+                               [&](std::string_view id, std::string_view text) {
+                                 if (const std::string_view name = side.name.inside(text); !name.empty())
+                                   ports[std::string(id)] = name;
+                               }));
+      return ports;
+    };
+    Ports entered;
+    if (side_a_) entered = HELIO_TRY(ports_on(*side_a_));
+    const Ports left = HELIO_TRY(ports_on(*side_b_));
+    for (const auto& [id, b] : left) {
+      // In some models only the id names the port that light enters.
+      const auto in_id =
+          entered.contains(id) ? std::nullopt : Affixes::around("{a}", connection_id_.fill("{a}", b));
+      add_connection(id, in_id ? in_id->inside(id) : entered[id], b, config);
     }
-    return config;
+    return {};
+  }
+
+  Result<> read_blocks(const GnmiNotification& answer, DeviceConfig& config) const override {
+    const std::string blocked = leaf_of(model_.block_value);
+    const std::string open = leaf_of(model_.unblock_value);
+    return find_in_answer(LeafFinder(model_.block_path, "{port}"), answer, blocks_branch(),
+                          [&](std::string_view name, std::string_view text) {
+                            const std::optional<SwitchPort> port = port_named(name);
+                            if (port && !port->receives && (says(text, blocked) || says(text, open)))
+                              config[port->tor].blocked = says(text, blocked);
+                          });
   }
 
   [[nodiscard]] GnmiSet write(const ConfigChanges& changes) const override {
@@ -156,25 +233,9 @@ class Codec final : public OcsCodec {
     return std::max<std::size_t>(kMostText / text, 1);
   }
 
-  [[nodiscard]] std::string label_path() const override {
-    return for_port(model_.label_path, cabling_[TorId(0)].b);
-  }
-  [[nodiscard]] std::string labels_branch() const override { return branch_of(model_.label_path); }
-  [[nodiscard]] Result<std::string> read_label(const GnmiNotification& answer) const override {
-    std::string label;
-    for (const GnmiUpdate& update : answer.updates) {
-      const simdjson::dom::element value = HELIO_TRY(parse_value(update));
-      LeafFinder(model_.label_path)
-          .find(without_modules(update.path), &value, [&](std::string_view name, std::string_view text) {
-            if (name == cabling_[TorId(0)].b) label = text;
-          });
-    }
-    return label;
-  }
-  [[nodiscard]] GnmiSet write_label(const std::string& text) const override {
-    const TextTemplate value(wrapped(model_.label_path, "{text}"), "{text}");
-    return {.scope = {model_.target, model_.origin},
-            .updates = {{label_path(), value.fill(Json(text).dump())}}};
+  [[nodiscard]] GnmiSet write_nothing() const override {
+    const Cable& first = cabling_[TorId(0)];
+    return write({.evict = {connection_path_.fill(first.b, first.a)}});
   }
 
  private:
@@ -182,56 +243,43 @@ class Codec final : public OcsCodec {
     const auto found = by_name_.find(name);
     return found == by_name_.end() ? std::nullopt : std::optional(found->second);
   }
+  // An empty name stands for every port.
+  void for_ports_named(std::string_view name, const auto& each) const {
+    if (const std::optional<SwitchPort> port = port_named(name)) each(*port);
+    if (!name.empty()) return;
+    for (const TorId tor : cabling_.ids()) {
+      for (const bool receives : {false, true}) each(SwitchPort{tor, receives});
+    }
+  }
+  // A model whose ports are numbers has no empty text, and says 0.
   [[nodiscard]] Peer peer_named(std::string_view name) const {
     const std::optional<SwitchPort> port = name.empty() ? std::nullopt : port_named(name);
-    return port && port->receives ? Peer{port->tor} : Peer{.uncabled = std::string(name)};
+    if (port && port->receives) return {port->tor};
+    return {.uncabled = std::string(name == "0" ? "" : name)};
   }
   [[nodiscard]] PortStatus status_named(std::string_view name) const {
     if (name.empty()) return PortStatus::kAbsent;
-    if (name == model_.tuning) return PortStatus::kTuning;
-    if (name == model_.tuned) return PortStatus::kTuned;
-    return name == model_.failed ? PortStatus::kFailed : PortStatus::kDark;
+    if (says(name, model_.tuned)) return PortStatus::kTuned;
+    if (says(name, model_.tuning)) return PortStatus::kTuning;
+    return says(name, model_.failed) ? PortStatus::kFailed : PortStatus::kDark;
   }
 
-  // In any model, a cross-connect is an object that names its two ports.
-  // NOLINTNEXTLINE(misc-no-recursion): no deeper than the JSON, which the parser bounds.
-  void read_connections(simdjson::dom::element value, const DeviceState& state, DeviceConfig& config) const {
-    if (simdjson::dom::array items; value.get(items) == simdjson::SUCCESS) {
-      for (const simdjson::dom::element item : items) read_connections(item, state, config);
-    }
-    simdjson::dom::object object;
-    if (value.get(object) != simdjson::SUCCESS) return;
-    TorId src = kNoTor;
-    TorId dst = kNoTor;
-    std::string_view side_a;
-    std::string_view side_b;
-    std::string_view id;
-    for (const auto [key, member] : object) {
-      std::string_view text;
-      if (member.get(text) != simdjson::SUCCESS) read_connections(member, state, config);
-      if (const auto port = port_named(text)) (port->receives ? dst : src) = port->tor;
-      const std::string name = without_modules(key);
-      if (name == side_a_key_) side_a = text;
-      if (name == side_b_key_) side_b = text;
-      if (name == id_key_) id = text;
-    }
-    if (src != kNoTor) {
-      const Peer spare = side_b.empty() ? state[src].peer : Peer{.uncabled = std::string(side_b)};
-      config[src].peer = dst == kNoTor ? spare : Peer{dst};
-      const std::string_view a = cabling_[src].a;
-      const std::string_view b = dst == kNoTor ? spare.uncabled : cabling_[dst].b;
-      if (!id.empty() && id != connection_id_.fill(a, b)) config[src].path = path_of(id, a, b);
-    } else if (dst != kNoTor && !(side_a.empty() && id.empty())) {
-      config[dst].fed_by = path_of(id, side_a, cabling_[dst].b);
+  void add_connection(std::string_view id, std::string_view a, std::string_view b,
+                      DeviceConfig& config) const {
+    const Peer peer = peer_named(b);
+    if (const std::optional<SwitchPort> src = port_named(a); src && !src->receives) {
+      config[src->tor].peer = peer;
+      if (id != connection_id_.fill(a, b)) config[src->tor].path = path_of(id, a, b);
+    } else if (peer.tor != kNoTor) {
+      config[peer.tor].fed_by = path_of(id, a, b);
     }
   }
 
-  // With no id, it is taken to be named as ours are.
   [[nodiscard]] std::string path_of(std::string_view id, std::string_view a, std::string_view b) const {
-    if (id.empty()) return connection_path_.fill(a, b);
     std::string escaped;
     for (const char letter : id) {
-      if (letter == ']' || letter == '\\') escaped += '\\';
+      if (letter == ']' || letter == '\\' || (letter == '/' && !model_.connection_path.ends_with(']')))
+        escaped += '\\';
       escaped += letter;
     }
     return TextTemplate(TextTemplate(model_.connection_path, "{a}", "{b}").fill(a, b), "{id}").fill(escaped);
@@ -244,15 +292,14 @@ class Codec final : public OcsCodec {
   const OcsModel& model_;
   const Cables& cabling_;
   boost::unordered_flat_map<std::string, SwitchPort, NameHash, std::equal_to<>> by_name_;
-  const LeafFinder peers_{model_.peer_path};
-  const LeafFinder statuses_{model_.status_path};
+  const LeafFinder peers_{model_.peer_path, "{port}"};
+  const LeafFinder statuses_{model_.status_path, "{port}"};
   const TextTemplate connection_path_ = connection_template(model_.connection_path);
   const TextTemplate connection_value_ =
       connection_template(wrapped(model_.connection_path, model_.connection_value));
   const TextTemplate connection_id_{model_.connection_id, "{a}", "{b}"};
-  const std::string side_a_key_ = key_of("a", model_.connection_value);
-  const std::string side_b_key_ = key_of("b", model_.connection_value);
-  const std::string id_key_ = key_of("id", model_.connection_value);
+  const std::optional<Side> side_a_ = side_of("{a}", model_);
+  const std::optional<Side> side_b_ = side_of("{b}", model_);
   const TextTemplate block_path_{model_.block_path, "{port}"};
   const std::string block_value_ = wrapped(model_.block_path, model_.block_value);
   const std::string unblock_value_ = wrapped(model_.block_path, model_.unblock_value);

@@ -12,7 +12,8 @@ class OcsCodec {
  public:
   virtual ~OcsCodec() = default;
 
-  [[nodiscard]] virtual GnmiSubscription subscription() const = 0;
+  // The ways to ask for the state, from the narrowest paths to the widest.
+  [[nodiscard]] virtual std::vector<std::vector<std::string>> state_paths() const = 0;
   [[nodiscard]] virtual Result<StateChanges> read_state(const GnmiNotification& notification) const = 0;
   // Fails if the device has none of the cabled ports on one of its sides, as when the model is wrong.
   [[nodiscard]] virtual Result<> check_cabling(const DeviceState& state) const = 0;
@@ -20,20 +21,15 @@ class OcsCodec {
   // The branches that hold the cross-connects and the blocks. The second is empty if the model has none.
   [[nodiscard]] virtual std::string connections_branch() const = 0;
   [[nodiscard]] virtual std::string blocks_branch() const = 0;
-  // `state` names any peers that are not cabled.
-  [[nodiscard]] virtual Result<DeviceConfig> read_config(const GnmiNotification& connections,
-                                                         const GnmiNotification& blocks,
-                                                         const DeviceState& state) const = 0;
+  // These two add what a Get of that branch has said.
+  virtual Result<> read_connections(const GnmiNotification& answer, DeviceConfig& config) const = 0;
+  virtual Result<> read_blocks(const GnmiNotification& answer, DeviceConfig& config) const = 0;
 
   [[nodiscard]] virtual GnmiSet write(const ConfigChanges& changes) const = 0;
   // So many moves fit in a message that any server takes.
   [[nodiscard]] virtual std::size_t most_ports_in_set() const = 0;
-
-  // The label is that of the port which ToR 0 receives from.
-  [[nodiscard]] virtual std::string label_path() const = 0;
-  [[nodiscard]] virtual std::string labels_branch() const = 0;
-  [[nodiscard]] virtual Result<std::string> read_label(const GnmiNotification& answer) const = 0;
-  [[nodiscard]] virtual GnmiSet write_label(const std::string& text) const = 0;
+  // A Set that writes, and changes nothing: it deletes a cross-connect that would run against the light.
+  [[nodiscard]] virtual GnmiSet write_nothing() const = 0;
 };
 
 // The settings outlive it.

@@ -21,8 +21,6 @@ struct OcsModel {
       "/sonic-ocs:sonic-ocs/OCS_PORT/OCS_PORT_LIST[simplex_port_id={port}]/config_status";
   std::string block_value = R"("force_blocked")";
   std::string unblock_value = R"("normal")";
-  // Free text, in which an agent marks the device as in use. Empty if there is none.
-  std::string label_path = "/sonic-ocs:sonic-ocs/OCS_PORT/OCS_PORT_LIST[simplex_port_id={port}]/label";
   // SONiC cannot subscribe to its own YANG modules, so the state is read from its database.
   std::string status_path = "/OCS_PORT_TABLE/{port}/oper_status";
   std::string peer_path = "/OCS_PORT_TABLE/{port}/target_simplex_port_id";
@@ -48,7 +46,6 @@ struct OcsModel {
     key("block_path", self.block_path, self.block_path.empty() ? "" : "{port}");
     key("block_value", self.block_value, "");
     key("unblock_value", self.unblock_value, "");
-    key("label_path", self.label_path, self.label_path.empty() ? "" : "{port}");
     key("status_path", self.status_path, "{port}");
     key("peer_path", self.peer_path, "{port}");
     key("state_target", self.state_target, "");

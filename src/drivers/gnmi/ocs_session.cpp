@@ -52,7 +52,7 @@ Result<> OcsSession::take(Time now, const StateChanges& changes) {
       return failed("it has moved the port of ToR {} unasked", src);
   }
   absorb(now, changes);
-  end_refusals();
+  end_refusals(now);
   held_.drain([&](TorId src) { to_send_.add(src); });
   return give_up_on_overdue(now);
 }
@@ -68,9 +68,13 @@ void OcsSession::absorb(Time now, const StateChanges& changes) {
   to_observe_.drain([&](TorId src) { observe(now, src); });
 }
 
-void OcsSession::end_refusals() {
-  const auto over = [&](TorId src) { return heard_at_ >= ports_[src].refused_until; };
-  if (std::erase_if(refused_, over) > 0) failures_changed_ = true;
+void OcsSession::end_refusals(Time now) {
+  std::erase_if(refused_, [&](TorId src) {
+    if (now < ports_[src].refused_until) return false;
+    ports_[src].refused_until = kLongAgo;
+    to_send_.add(src);
+    return failures_changed_ = true;
+  });
 }
 
 void OcsSession::observe(Time now, TorId src) {
@@ -97,9 +101,10 @@ void OcsSession::observe(Time now, TorId src) {
     move_pace_.learn(now - port.sent_at - settings_.dark, settings_.grace);
 }
 
-// Only news from the device gets here, so a subscription that has stalled times nothing out.
+// Only news from the device gets here, so a subscription that has stalled times nothing out. Nor does the
+// time count that the device spends on a Set, which has a limit of its own.
 Result<> OcsSession::give_up_on_overdue(Time now) {
-  while (oldest(sent_) <= now - settings_.patience) {
+  while (oldest(sent_) <= std::min(now, set_sent_at_) - settings_.patience) {
     const TorId src = sent_.front().second;
     Port& port = ports_[src];
     if (port.light == Light::kOn) return failed("it has not darkened the port of ToR {}", src);
@@ -160,7 +165,7 @@ Time OcsSession::poll(Time now, DeviceNews& news) {
   if (std::exchange(failures_changed_, false)) {
     news.failed.emplace();
     for (const TorId tor : state_.ids()) {
-      if (is_broken(state_[tor].status) || heard_at_ < ports_[tor].refused_until)
+      if (is_broken(state_[tor].status) || ports_[tor].refused_until != kLongAgo)
         news.failed->push_back({tor, false});
       if (is_broken(state_[tor].receive_status)) news.failed->push_back({tor, true});
     }
@@ -219,80 +224,29 @@ void OcsSession::set_done(Time now) {
   for (const auto& [src, before] : before_set_) {
     const TorId dst = ports_[src].config.peer.tor;
     if (dst != kNoTor) fed_by_[dst].clear();
+    ports_[src].alone = false;
   }
   if (!before_set_.empty()) most_in_set_ = std::min({2 * most_in_set_, ports_.size(), settings_.most_in_set});
   before_set_.clear();
 }
 
-std::optional<TorId> OcsSession::set_refused(Time now) {
-  const std::vector<std::pair<TorId, Port>> undone = std::exchange(before_set_, {});
-  const std::vector<TorId> waiting = take_senders(ports_.size());
-  for (const auto& [src, before] : undone) {
-    if (const TorId dst = ports_[src].config.peer.tor; dst != kNoTor) sender_to_[dst] = kNoTor;
-  }
-  for (const auto& [src, before] : undone) {
-    Port& port = ports_[src];
-    const PortSetting wanted = std::exchange(port, before).wanted;
-    port.wanted = wanted;
-    port.reportable = false;
-    if (port.config.peer.tor != kNoTor) sender_to_[port.config.peer.tor] = src;
-    queue(src);
-    observe(now, src);
-    if (port.unanswered()) note_sent(now, src);
-  }
-  for (const TorId src : waiting) to_send_.add(src);
-  most_in_set_ = std::max<std::size_t>(undone.size() / 2, 1);
-  if (undone.size() != 1) return std::nullopt;
-  const TorId src = suspects_.emplace_back(undone.front().first);
-  ports_[src].suspicion = Suspicion::kRefused;
-  return src;
-}
-
-Result<> OcsSession::judge_suspects(Time now, std::span<const TorId> suspects, const DeviceConfig& config) {
-  for (const TorId src : suspects) {
-    Port& port = ports_[src];
-    const PortConfig& found = config[src];
-    bool explained = false;
-    if (const TorId dst = port.wanted.dst; dst != kNoTor)
-      explained = std::exchange(fed_by_[dst], config[dst].fed_by) != config[dst].fed_by;
-    if (found.peer == port.config.peer) {
-      explained = std::exchange(port.config.path, found.path) != found.path || explained;
-    } else if (port.shown) {  // Until then, a configuration that is only implied by the state may be old.
-      if (!found.peer.none()) return failed("it has moved the port of ToR {} unasked", src);
-      note_disconnected(now, src);
-      explained = true;
-    }
-    const bool refused = std::exchange(port.suspicion, Suspicion::kNone) == Suspicion::kRefused;
-    std::erase(suspects_, src);
-    port.just_read = explained || !refused;
-    if (port.just_read) continue;
-    port.refused_until = now + settings_.patience;
-    refused_.push_back(src);
-    failures_changed_ = true;
-  }
-  held_.drain([&](TorId src) { to_send_.add(src); });
-  return {};
-}
-
-std::vector<TorId> OcsSession::take_senders(std::size_t most) {
-  std::vector<TorId> senders;
-  to_send_.drain([&](TorId src) { senders.push_back(src); });
-  for (std::size_t index = most; index < senders.size(); ++index) to_send_.add(senders[index]);
-  senders.resize(std::min(most, senders.size()));
-  return senders;
+void OcsSession::choose_senders(Time now) {
+  before_set_.clear();
+  std::vector<TorId> later;
+  bool full = false;
+  to_send_.drain([&](TorId src) {
+    if (full || (ports_[src].alone && !before_set_.empty())) return later.push_back(src);
+    if (!admit(now, src)) return held_.add(src);
+    before_set_.emplace_back(src, ports_[src]);
+    full = ports_[src].alone || before_set_.size() >= most_in_set_;
+  });
+  for (const TorId src : later) to_send_.add(src);
 }
 
 ConfigChanges OcsSession::next_set(Time now) {
   ConfigChanges changes;
   while (changes.empty() && !to_send_.empty()) {
-    before_set_.clear();
-    for (const TorId src : take_senders(most_in_set_)) {
-      if (admit(src)) {
-        before_set_.emplace_back(src, ports_[src]);
-      } else {
-        held_.add(src);
-      }
-    }
+    choose_senders(now);
     for (const auto& [src, before] : before_set_) clear_port(now, src, changes);
     for (const auto& [src, before] : before_set_) set_port(now, src, changes);
     std::erase_if(before_set_,
@@ -303,16 +257,17 @@ ConfigChanges OcsSession::next_set(Time now) {
   return changes;
 }
 
-bool OcsSession::admit(TorId src) {
+bool OcsSession::admit(Time now, TorId src) {
   Port& port = ports_[src];
   const bool just_read = std::exchange(port.just_read, false);
-  if (port.suspicion != Suspicion::kNone || heard_at_ < port.refused_until) return false;
+  if (port.awaits_reading || port.refused_until != kLongAgo) return false;
   const TorId dst = port.wanted.dst;
   const bool evicts = !port.config.path.empty() || (dst != kNoTor && !fed_by_[dst].empty());
   if (!evicts || just_read || port.progress != Progress::kQueued) return true;
   if (port.shown) {
-    port.suspicion = Suspicion::kOldName;
-    suspects_.push_back(src);
+    port.awaits_reading = true;
+    name_checks_.emplace_back(src, now);
+    reading_due_ = kLongAgo;
   }
   return false;
 }

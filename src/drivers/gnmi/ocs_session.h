@@ -18,6 +18,17 @@ struct SessionSettings {
   std::size_t most_in_set = SIZE_MAX;  // Ports.
 };
 
+// How long a device usually takes. After the first, one long wait teaches it little.
+struct DevicePace {
+  std::optional<Duration> usual;
+
+  [[nodiscard]] Duration limit(Duration grace) const { return grace + (4 * usual.value_or(0ns)); }
+  void learn(Duration taken, Duration grace) {
+    taken = std::max(taken, 0ns);
+    usual = usual ? *usual + ((std::min(taken, 2 * limit(grace)) - *usual) / 16) : taken;
+  }
+};
+
 // One unbroken contact with a gNMI device: turns settings into Sets, and notifications into news. It has no
 // I/O or clock, and is not thread-safe. One Set is under way at a time, and the next takes all that has
 // gathered.
@@ -27,7 +38,10 @@ struct SessionSettings {
 // shown the last change, and is opened only once its last light has been shown to end. "Tuned" can then mean
 // only one thing. A move that is overdue may yet be reported, and that would pass for the next one's result.
 // So its port is disconnected, and rests until the device has had time to act on that and to report it.
-// spec/device.pml checks these rules.
+//
+// A Set that fails may have done all of its work, or some, or none, and may even do it later. Only its own
+// ports are in doubt. They wait until it can land no more, and a reading of the configuration then decides.
+// Meanwhile the session follows them as if the Set were still under way. spec/device.pml checks these rules.
 class OcsSession {
  public:
   // Starts from what the device holds and shows. Sets may double in size from `first_set` ports.
@@ -39,8 +53,10 @@ class OcsSession {
   // The same for news of some ports that does not show the rest to be current.
   void absorb(Time now, const StateChanges& changes);
   [[nodiscard]] const DeviceState& state() const { return state_; }
-  // Whether a port rests, which a later contact could not tell from the device.
-  [[nodiscard]] bool resting() const { return heard_at_ < rests_until_; }
+  // A later contact could not tell a port that rests from the others, so it must wait until then.
+  [[nodiscard]] Time rests_until() const { return heard_at_ < rests_until_ ? rests_until_ : kLongAgo; }
+  // Gives the ports that were refused some time ago another try. take() does that too.
+  void end_refusals(Time now);
 
   // These two are a SwitchDriver's. Settings count from the poll that has given the contents.
   void apply(std::span<const PortSetting> batch);
@@ -58,25 +74,26 @@ class OcsSession {
   // Call these around every Set, an empty one too.
   void set_sent(Time now) { set_sent_at_ = last_set_at_ = now; }
   void set_done(Time now);
-  // Comes before set_done(), if the device has done none of the Set. Its ports are tried again in halves. One
-  // that is refused by itself is returned, and becomes a suspect.
-  std::optional<TorId> set_refused(Time now);
-  // These wait, unchanged, until the configuration has been read again. next_set() adds those that need
-  // someone else's cross-connect deleted, as its name may since have been given to another.
-  [[nodiscard]] const std::vector<TorId>& suspects() const { return suspects_; }
-  // Takes a configuration that was read after these had become suspects. If someone else has changed what a
-  // port's Set relied on, the port is tried again. If not, one that was refused counts as failed for a while.
-  // Fails as take() does.
-  Result<> judge_suspects(Time now, std::span<const TorId> suspects, const DeviceConfig& config);
-  // Of the Set that is under way.
-  [[nodiscard]] std::size_t ports_in_set() const { return before_set_.size(); }
+  // Comes before set_done(), if the Set has failed. Returns its port if it had only one. Unless `blames`, the
+  // fault lay in its wording, and no port counts as failed for it.
+  std::optional<TorId> set_failed(Time now, Time lands_by, bool blames = true);
+  // When the configuration should next be read: for a failed Set, or for a port that needs someone else's
+  // cross-connect deleted, whose name may since have been given to another.
+  [[nodiscard]] Time reading_due() const { return reading_due_; }
+  // What a failed Set has left undone is tried again, in smaller Sets. A port that fails by itself counts as
+  // failed for a while, unless someone else has changed what its Set relied on. Fails as take() does.
+  Result<> take_config(Time now, const ConfigReading& reading);
+  // Of the Set that is under way, or else of one that has failed.
+  [[nodiscard]] std::size_t ports_in_set() const {
+    return before_set_.empty() && !failed_sets_.empty() ? failed_sets_.back().before.size()
+                                                        : before_set_.size();
+  }
   [[nodiscard]] Time set_sent_at() const { return set_sent_at_; }
 
  private:
   enum class Progress : std::uint8_t { kIdle, kQueued, kAwaited, kTuned };
   // What the status has shown since the port was last opened.
   enum class Light : std::uint8_t { kOff, kAsked, kTuning, kOn };
-  enum class Suspicion : std::uint8_t { kNone, kRefused, kOldName };
 
   // A port that light enters.
   struct Port {
@@ -84,13 +101,14 @@ class OcsSession {
     PortConfig config;  // What the device has been told, or was found to hold.
     Time sent_at = kLongAgo;
     Time rests_until = kLongAgo;
-    Time refused_until = kLongAgo;
+    Time refused_until = kLongAgo;  // Set back to this when it is over.
     Progress progress = Progress::kIdle;
     Light light = Light::kOff;
     bool shown = true;     // The device has shown that peer.
     bool doubted = false;  // Its move was given up, and it has not been disconnected since.
-    Suspicion suspicion = Suspicion::kNone;
-    bool just_read = false;    // The names that its next Set would delete are current.
+    bool awaits_reading = false;
+    bool alone = false;      // Its next Set has no other port, so that a fault of its own holds up no others.
+    bool just_read = false;  // The names that its next Set would delete are current.
     bool reportable = false;   // No setting has come since its last result.
     TorId leaving = kAllTors;  // The peer that the Set in the making takes it from, if it does.
 
@@ -101,15 +119,12 @@ class OcsSession {
     }
   };
 
-  // How long the device usually takes. After the first, one long wait teaches it little.
-  struct Pace {
-    std::optional<Duration> usual;
-
-    [[nodiscard]] Duration limit(Duration grace) const { return grace + (4 * usual.value_or(0ns)); }
-    void learn(Duration taken, Duration grace) {
-      taken = std::max(taken, 0ns);
-      usual = usual ? *usual + ((std::min(taken, 2 * limit(grace)) - *usual) / 16) : taken;
-    }
+  using PortsBefore = std::vector<std::pair<TorId, Port>>;  // The ports of a Set, as they were.
+  struct FailedSet {
+    PortsBefore before;
+    Time failed_at;
+    Time lands_by;
+    bool blames = true;
   };
   using SentPorts = std::deque<std::pair<Time, TorId>>;
 
@@ -121,11 +136,18 @@ class OcsSession {
   // When the oldest change that the device has not answered was sent.
   Time oldest(SentPorts& sent) const;
   Time watch_pace(Time now, DeviceNews& news);
-  void end_refusals();
-  // Removes the first ports of `to_send_`.
-  std::vector<TorId> take_senders(std::size_t most);
-  // Whether the port may be in the Set in the making. It may become a suspect instead.
-  bool admit(TorId src);
+  // Returns false if the reading cannot decide that Set yet.
+  bool judge(Time now, const FailedSet& set, const ConfigReading& reading);
+  [[nodiscard]] bool has_landed(TorId src, const Port& before, const PortConfig& found) const;
+  void keep_change(Time now, TorId src, const Port& before);
+  // These two return whether someone else has changed what the port's Set relied on.
+  bool undo_change(Time now, TorId src, const Port& before, const FailedSet& set, const DeviceConfig& config);
+  bool take_names(TorId src, const DeviceConfig& config);
+  void refuse(Time now, TorId src);
+  // Moves the ports of the next Set from `to_send_` to `before_set_`.
+  void choose_senders(Time now);
+  // Whether the port may be in the Set in the making. It may have to await a reading instead.
+  bool admit(Time now, TorId src);
   // The two halves of a Set.
   void clear_port(Time now, TorId src, ConfigChanges& changes);
   void set_port(Time now, TorId src, ConfigChanges& changes);
@@ -142,15 +164,17 @@ class OcsSession {
   WorkList<TorId> held_;
   WorkList<TorId> to_observe_;
   WorkList<TorId> to_report_;
-  WorkList<TorId> clearing_;                        // Has every port for which that holds.
-  std::vector<std::pair<TorId, Port>> before_set_;  // The ports of the last Set, as they were.
+  WorkList<TorId> clearing_;  // Has every port for which that holds.
+  PortsBefore before_set_;
+  std::vector<FailedSet> failed_sets_;
   std::size_t most_in_set_;
-  std::vector<TorId> suspects_;
+  std::vector<std::pair<TorId, Time>> name_checks_;  // Ports that await a reading begun after that time.
+  Time reading_due_ = kNever;
   std::vector<TorId> refused_;
   SentPorts sent_;
   SentPorts sent_unblocked_;
-  Pace set_pace_;
-  Pace move_pace_;
+  DevicePace set_pace_;
+  DevicePace move_pace_;
   Time set_sent_at_ = kNever;
   Time last_set_at_ = kLongAgo;
   Time heard_at_ = kLongAgo;

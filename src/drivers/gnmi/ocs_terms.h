@@ -31,7 +31,7 @@ struct StateChanges {
   std::vector<std::pair<TorId, Peer>> peers;
   std::vector<std::pair<SwitchPort, PortStatus>> statuses;
   std::vector<std::pair<TorId, std::string>> feeders;  // Each is a ToR and its `fed_by`.
-  bool all_gone = false;
+  bool all_gone = false;  // The state of every port has been deleted, and none has taken its place.
 };
 
 // What a device has said of one ToR's two ports.
@@ -61,6 +61,13 @@ struct PortConfig {
   friend bool operator==(const PortConfig&, const PortConfig&) = default;
 };
 using DeviceConfig = IdVector<TorId, PortConfig>;
+
+// What the device has been found to hold.
+struct ConfigReading {
+  DeviceConfig ports;
+  Time began;  // When the reading did.
+  Time as_of;  // It shows every Set that had landed by then. That is earlier if it rests on the state.
+};
 
 // One transaction, from top to bottom.
 struct ConfigChanges {

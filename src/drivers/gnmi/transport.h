@@ -1,6 +1,7 @@
 // gNMI as plain values. This is all that the program and its gRPC module share.
 //
-// A path is text, as in "/ports/port[name=1A]/status". A value is JSON.
+// A path is text, as in "/ports/port[name=1A]/status". A backslash makes the next letter an ordinary one. A
+// value is JSON, whichever encoding it has on the wire.
 #pragma once
 
 #include <chrono>
@@ -20,16 +21,21 @@ namespace heliostat {
 struct GnmiError {
   // The values are gRPC's. Others may occur.
   enum class Code : std::uint8_t {
+    kCancelled = 1,
     kUnknown = 2,
     kInvalidArgument = 3,
+    kDeadlineExceeded = 4,
     kNotFound = 5,
     kAlreadyExists = 6,
     kPermissionDenied = 7,
     kResourceExhausted = 8,
     kFailedPrecondition = 9,
+    kAborted = 10,
     kOutOfRange = 11,
     kUnimplemented = 12,
-    kUnavailable = 14
+    kInternal = 13,
+    kUnavailable = 14,
+    kUnauthenticated = 16
   };
   Code code = Code::kUnavailable;
   std::string message;
@@ -48,14 +54,28 @@ struct ElectionId {
 struct GnmiUpdate {
   std::string path;
   std::string value;
+  bool opaque = false;  // The value is a message of the maker's own, which we cannot read.
 
   friend bool operator==(const GnmiUpdate&, const GnmiUpdate&) = default;
 };
 
-// Which of a server's trees the paths of a request are in. Either may be empty.
+// The values are gNMI's.
+enum class GnmiEncoding : std::uint8_t { kJson = 0, kProto = 2, kJsonIetf = 4 };
+enum class GnmiMode : std::uint8_t { kTargetDefined = 0, kOnChange = 1, kSample = 2 };
+
+struct GnmiCapabilities {
+  std::vector<GnmiEncoding> encodings;
+  bool old_fields =
+      false;  // It is older than gNMI 0.4.0, which replaced the fields for paths, values and errors.
+};
+
+// Which of a server's trees the paths of a request are in, and how the request is worded. Either name may be
+// empty.
 struct GnmiScope {
   std::string target;
   std::string origin;
+  GnmiEncoding encoding = GnmiEncoding::kJsonIetf;
+  bool old_fields = false;
 };
 
 // When a client gives up on a call.
@@ -70,6 +90,8 @@ struct GnmiSubscription {
   std::vector<std::string> paths;
   bool updates_only = false;
   std::string connection;  // A server names the one that the request came by.
+  GnmiMode mode = GnmiMode::kOnChange;
+  std::chrono::nanoseconds sample_interval{};
 };
 
 struct GnmiSet {
@@ -88,6 +110,9 @@ struct GnmiNotification {
   std::vector<std::string> deletes;
   std::vector<GnmiUpdate> updates;
   bool synced = false;  // Every value has now been sent once. Such a notification has nothing else.
+  // From a server, this says that the updates are all that there is below that path. A client gives the same
+  // as a delete.
+  std::optional<std::string> atomic;
 };
 
 using OnSetDone = std::function<void(GnmiResult<GnmiTime>)>;  // With the device's timestamp, which may be 0.
@@ -110,7 +135,8 @@ class GnmiTarget {
   virtual std::unique_ptr<GnmiStream> subscribe(const GnmiSubscription& request, const GnmiPatience& patience,
                                                 OnNotification each) = 0;
 
-  // These two wait.
+  // These three wait.
+  virtual GnmiResult<GnmiCapabilities> capabilities(const GnmiPatience& patience) = 0;
   virtual GnmiResult<GnmiNotification> get(const GnmiScope& scope, const std::string& path,
                                            const GnmiPatience& patience) = 0;
   GnmiResult<GnmiTime> set(GnmiSet request, const GnmiPatience& patience) {
@@ -128,8 +154,10 @@ struct GnmiEndpoint {
   std::string authority;  // Signs the other end. A server that has one demands a certificate of its clients.
   std::string certificate;
   std::string key;
-  std::string username;  // These three are for clients.
-  std::string password;
+  std::string
+      server_name;  // The rest is for clients. The device's certificate must bear this, if not the address.
+  std::string username;
+  std::function<std::string()> password;    // Asked before each call, from any thread.
   std::chrono::milliseconds timeout{5000};  // Of a keepalive, and the longest that a call should take.
 };
 
@@ -140,7 +168,7 @@ class GnmiServer {
 };
 
 struct GrpcModule {
-  static constexpr const char* kSymbol = "kHeliostatGrpc4";
+  static constexpr const char* kSymbol = "kHeliostatGrpc5";
 
   // Connects when it is first used. It shares no connection, and no memory of failures, with other clients.
   std::unique_ptr<GnmiTarget> (*connect)(const GnmiEndpoint& endpoint);

@@ -1,5 +1,6 @@
 #include <grpcpp/generic/generic_stub.h>
 
+#include <array>
 #include <functional>
 
 #include "drivers/grpc/event_thread.h"
@@ -30,7 +31,7 @@ class Call {
       context_.set_deadline(std::chrono::system_clock::now() + patience.timeout);
     if (endpoint.username.empty()) return;
     context_.AddMetadata("username", endpoint.username);
-    context_.AddMetadata("password", endpoint.password);
+    context_.AddMetadata("password", endpoint.password());
   }
 
   grpc::ClientContext* get() { return &context_; }
@@ -50,12 +51,13 @@ class ClientStream final : public GnmiStream {
     gnmi::SubscribeRequest request;
     gnmi::SubscriptionList& list = *request.mutable_subscribe();
     encode_scope(wanted.scope, list);
-    list.set_encoding(gnmi::JSON_IETF);
+    list.set_encoding(static_cast<gnmi::Encoding>(wanted.scope.encoding));
     list.set_updates_only(wanted.updates_only);
     for (const std::string& path : wanted.paths) {
       gnmi::Subscription& subscription = *list.add_subscription();
-      encode(path, *subscription.mutable_path());
-      subscription.set_mode(gnmi::ON_CHANGE);
+      encode(path, request_fields(wanted.scope), *subscription.mutable_path());
+      subscription.set_mode(static_cast<gnmi::SubscriptionMode>(wanted.mode));
+      subscription.set_sample_interval(wanted.sample_interval.count());
     }
     stream_->StartCall(tag_of([this, request](bool ok) {
       ok ? stream_->Write(request, tag_of([this](bool /*ok*/) { read(); })) : finish();
@@ -72,6 +74,10 @@ class ClientStream final : public GnmiStream {
   void read() {
     stream_->Read(&response_, tag_of([this](bool ok) {
       if (!ok) return finish();
+      if ((old_error_ = decode(response_.error()))) {
+        call_.get()->TryCancel();
+        return finish();
+      }
       GnmiNotification notification{.time = response_.update().timestamp(),
                                     .synced = response_.sync_response()};
       decode_changes(response_.update(), notification);
@@ -82,7 +88,7 @@ class ClientStream final : public GnmiStream {
 
   void finish() {
     stream_->Finish(&status_, tag_of([this, end = end_](bool /*ok*/) {
-      each_(error_of(status_));
+      each_(old_error_ ? std::unexpected(*old_error_) : error_of(status_));
       end->set_value();
     }));
   }
@@ -92,6 +98,7 @@ class ClientStream final : public GnmiStream {
   std::unique_ptr<grpc::ClientAsyncReaderWriter<gnmi::SubscribeRequest, gnmi::SubscribeResponse>> stream_;
   gnmi::SubscribeResponse response_;
   grpc::Status status_;
+  std::optional<GnmiError> old_error_;
   std::shared_ptr<std::promise<void>> end_ = std::make_shared<std::promise<void>>();
   std::future<void> ended_ = end_->get_future();
 };
@@ -121,6 +128,7 @@ class Client final : public GnmiTarget {
     arguments.SetInt(GRPC_ARG_KEEPALIVE_TIME_MS, keepalive_ms(endpoint_));
     arguments.SetInt(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, static_cast<int>(endpoint_.timeout.count()));
     arguments.SetInt(GRPC_ARG_HTTP2_MAX_PINGS_WITHOUT_DATA, 0);
+    if (!endpoint_.server_name.empty()) arguments.SetSslTargetNameOverride(endpoint_.server_name);
     const auto credentials =
         endpoint_.tls ? grpc::SslCredentials({endpoint_.authority, endpoint_.key, endpoint_.certificate})
                       : grpc::InsecureChannelCredentials();
@@ -134,20 +142,34 @@ class Client final : public GnmiTarget {
         grpc::GenericStub(channel_).PrepareUnaryCall(call->get(), kSetMethod, encode_set(set), &queue_);
     call->reader->StartCall();
     call->reader->Finish(&call->response, &call->status, tag_of([call, done = std::move(done)](bool /*ok*/) {
-      done(call->status.ok() ? decode_set_time(call->response) : error_of(call->status));
+      done(call->status.ok() ? decode_set_answer(call->response) : error_of(call->status));
     }));
+  }
+
+  GnmiResult<GnmiCapabilities> capabilities(const GnmiPatience& patience) override {
+    Call call(endpoint_, patience);
+    gnmi::CapabilityResponse response;
+    if (const grpc::Status status = stub_->Capabilities(call.get(), {}, &response); !status.ok())
+      return error_of(status);
+    GnmiCapabilities found{.old_fields = std::ranges::any_of(
+                               std::array{"0.1.", "0.2.", "0.3."},
+                               [&](const char* old) { return response.gnmi_version().starts_with(old); })};
+    for (const int encoding : response.supported_encodings())
+      found.encodings.push_back(static_cast<GnmiEncoding>(encoding));
+    return found;
   }
 
   GnmiResult<GnmiNotification> get(const GnmiScope& scope, const std::string& path,
                                    const GnmiPatience& patience) override {
     gnmi::GetRequest request;
     encode_scope(scope, request);
-    encode(path, *request.add_path());
-    request.set_encoding(gnmi::JSON_IETF);
+    encode(path, request_fields(scope), *request.add_path());
+    request.set_encoding(static_cast<gnmi::Encoding>(scope.encoding));
     Call call(endpoint_, patience);
     gnmi::GetResponse response;
     if (const grpc::Status status = stub_->Get(call.get(), request, &response); !status.ok())
       return error_of(status);
+    if (const std::optional<GnmiError> error = decode(response.error())) return std::unexpected(*error);
     GnmiNotification all;
     for (const gnmi::Notification& each : response.notification()) decode_changes(each, all);
     return all;

@@ -3,8 +3,6 @@
 #pragma once
 
 #include <gnmi.grpc.pb.h>
-#include <google/protobuf/struct.pb.h>
-#include <google/protobuf/util/json_util.h>
 #include <grpcpp/grpcpp.h>
 
 #include <algorithm>
@@ -32,84 +30,42 @@ inline bool skip(std::string_view& text, char letter) {
   return true;
 }
 
-// Up to the closing bracket. As in gNMI's path strings, a backslash escapes a bracket or another backslash.
-inline void take_key_value(std::string_view& text, std::string& value) {
-  value = take_until(text, ']', '\\');
-  while (skip(text, '\\')) {
-    const bool bracket = skip(text, ']');
-    if (!bracket) skip(text, '\\');
-    value.append(1, bracket ? ']' : '\\').append(take_until(text, ']', '\\'));
+// Takes text up to either letter, and undoes its escapes.
+inline void take_word(std::string_view& text, char end, char other_end, std::string& word) {
+  word = take_until(text, end, other_end, '\\');
+  while (skip(text, '\\') && !text.empty()) {
+    word += text.front();
+    text.remove_prefix(1);
+    word += take_until(text, end, other_end, '\\');
   }
 }
 
-inline void encode(std::string_view text, gnmi::Path& path) {
-  while (skip(text, '/')) {
-    gnmi::PathElem& element = *path.add_elem();
-    *element.mutable_name() = take_until(text, '/', '[');
-    while (skip(text, '[')) {
-      gnmi::PathElem::Key& key = *element.add_key();
-      *key.mutable_key() = take_until(text, '=');
-      skip(text, '=');
-      take_key_value(text, *key.mutable_value());
-      skip(text, ']');
-    }
+// The reverse of that.
+inline void append_word(std::string_view word, char end, char other_end, std::string& text) {
+  for (text += take_until(word, end, other_end, '\\'); !word.empty();
+       text += take_until(word, end, other_end, '\\')) {
+    text.append(1, '\\').append(1, word.front());
+    word.remove_prefix(1);
   }
 }
 
-// Into a Notification, whose prefix stands for so many letters of each path.
-void encode_changes(const auto& changes, std::size_t prefix, auto& message) {
-  for (const std::string_view path : changes.deletes) encode(path.substr(prefix), *message.add_delete_());
-  for (const GnmiUpdate& update : changes.updates) {
-    gnmi::Update& encoded = *message.add_update();
-    encode(std::string_view(update.path).substr(prefix), *encoded.mutable_path());
-    *encoded.mutable_val()->mutable_json_ietf_val() = update.value;
-  }
+// A request to an old server has each path and value in both forms, as some new ones give an old version.
+enum class Fields : std::uint8_t { kNew, kOld, kBoth };
+inline Fields request_fields(const GnmiScope& scope) {
+  return scope.old_fields ? Fields::kBoth : Fields::kNew;
 }
 
-// The elements without keys that all of its paths start with.
-inline std::string_view common_prefix(const GnmiNotification& notification) {
-  if (notification.updates.empty() || !notification.deletes.empty()) return {};
-  std::string_view first = notification.updates.front().path;
-  std::string_view prefix = take_until(first, '[');
-  for (const GnmiUpdate& update : notification.updates) {
-    while (!update.path.starts_with(prefix)) prefix.remove_suffix(1);
-  }
-  return prefix.contains('/') ? prefix.substr(0, prefix.rfind('/')) : std::string_view();
-}
+void encode(std::string_view text, Fields fields, gnmi::Path& path);
+// Into a Notification or a SetRequest, whose prefix stands for so many letters of each path.
+void encode(const GnmiUpdate& update, std::size_t prefix, GnmiEncoding encoding, Fields fields,
+            gnmi::Update& encoded);
 
-inline std::string decode(std::string_view prefix, const gnmi::Path& path) {
-  constexpr std::size_t kUsualLetters = 128;
-  std::string text;
-  text.reserve(kUsualLetters);
-  text = prefix;
-  for (const gnmi::PathElem& element : path.elem()) {
-    text.append("/").append(element.name());
-    std::vector<const gnmi::PathElem::Key*> keys(element.key().pointer_begin(), element.key().pointer_end());
-    std::ranges::sort(keys, {}, &gnmi::PathElem::Key::key);
-    for (const auto* key : keys)
-      text.append("[").append(key->key()).append("=").append(key->value()).append("]");
-  }
-  return text;
-}
-
-inline std::string as_json(const std::string& text) {
-  google::protobuf::Value value;
-  value.set_string_value(text);
-  std::string json;
-  return google::protobuf::util::MessageToJsonString(value, &json).ok() ? json : "null";
-}
-
-inline GnmiUpdate decode(std::string_view prefix, const gnmi::Update& update) {
-  const gnmi::TypedValue& value = update.val();
-  return {decode(prefix, update.path()),
-          value.has_string_val() ? as_json(value.string_val()) : value.json_ietf_val() + value.json_val()};
-}
-
-void decode_changes(const auto& message, auto& changes) {
-  const std::string prefix = decode("", message.prefix());
-  for (const gnmi::Path& path : message.delete_()) changes.deletes.push_back(decode(prefix, path));
-  for (const gnmi::Update& update : message.update()) changes.updates.push_back(decode(prefix, update));
-}
+std::string decode(std::string_view prefix, const gnmi::Path& path);
+GnmiUpdate decode(std::string_view prefix, const gnmi::Update& update);
+// Adds to `changes`.
+void decode_changes(const gnmi::Notification& message, GnmiNotification& changes);
+// Empty if its code is that of success.
+std::optional<GnmiError> decode(const gnmi::Error& error);
 
 // A message whose many small parts are allocated together.
 template <class Message>

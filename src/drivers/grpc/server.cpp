@@ -17,10 +17,21 @@ grpc::Status status_of(const GnmiError& error) {
 
 grpc::Status not_done(const char* what) { return {grpc::StatusCode::UNIMPLEMENTED, what}; }
 
-grpc::Status check_encoding(gnmi::Encoding encoding) {
-  return encoding == gnmi::JSON || encoding == gnmi::JSON_IETF
-             ? grpc::Status::OK
-             : not_done("the encoding must be JSON or JSON_IETF");
+grpc::Status check_encoding(const GnmiCapabilities& offered, GnmiEncoding encoding) {
+  return std::ranges::count(offered.encodings, encoding) > 0 ? grpc::Status::OK
+                                                             : not_done("that encoding is not supported");
+}
+
+// The elements without keys that all of its paths start with.
+std::string_view common_prefix(const GnmiNotification& notification) {
+  if (notification.atomic) return *notification.atomic;
+  if (notification.updates.empty() || !notification.deletes.empty()) return {};
+  std::string_view first = notification.updates.front().path;
+  std::string_view prefix = take_until(first, '[');
+  for (const GnmiUpdate& update : notification.updates) {
+    while (!update.path.starts_with(prefix)) prefix.remove_suffix(1);
+  }
+  return prefix.contains('/') ? prefix.substr(0, prefix.rfind('/')) : std::string_view();
 }
 
 // The origin may stand in the prefix or in the paths.
@@ -36,25 +47,36 @@ void encode_notification(const GnmiNotification& notification, const GnmiScope& 
   const std::string_view prefix = common_prefix(notification);
   encoded.set_timestamp(notification.time);
   encode_scope(scope, encoded);
-  encode(prefix, *encoded.mutable_prefix());
-  encode_changes(notification, prefix.size(), encoded);
+  encoded.set_atomic(notification.atomic.has_value());
+  const Fields fields = scope.old_fields ? Fields::kOld : Fields::kNew;
+  encode(prefix, fields, *encoded.mutable_prefix());
+  for (const std::string_view path : notification.deletes)
+    encode(path.substr(prefix.size()), fields, *encoded.add_delete_());
+  for (const GnmiUpdate& update : notification.updates)
+    encode(update, prefix.size(), scope.encoding, fields, *encoded.add_update());
 }
 
-gnmi::CapabilityResponse capabilities() {
+gnmi::CapabilityResponse encode_capabilities(const GnmiCapabilities& offered) {
   gnmi::CapabilityResponse response;
   gnmi::ModelData& model = *response.add_supported_models();
   model.set_name("sonic-ocs");
   model.set_organization("SONiC");
-  response.add_supported_encodings(gnmi::JSON);
-  response.add_supported_encodings(gnmi::JSON_IETF);
-  response.set_gnmi_version("0.7.0");
+  for (const GnmiEncoding encoding : offered.encodings)
+    response.add_supported_encodings(static_cast<gnmi::Encoding>(encoding));
+  response.set_gnmi_version(offered.old_fields ? "0.2.2" : "0.7.0");
   return response;
 }
 
+GnmiCapabilities offered_by(GnmiTarget& target) {
+  return target.capabilities({}).value_or(GnmiCapabilities());
+}
+
 grpc::Status answer_get(GnmiTarget& target, const gnmi::GetRequest& request, gnmi::GetResponse& response) {
-  if (grpc::Status status = check_encoding(request.encoding()); !status.ok()) return status;
+  const GnmiCapabilities offered = offered_by(target);
+  const auto encoding = static_cast<GnmiEncoding>(request.encoding());
+  if (grpc::Status status = check_encoding(offered, encoding); !status.ok()) return status;
   for (const gnmi::Path& path : request.path()) {
-    GnmiScope scope;
+    GnmiScope scope{.encoding = encoding, .old_fields = offered.old_fields};
     take_scope(request.prefix(), path, scope);
     const auto values = target.get(scope, decode(decode("", request.prefix()), path), {});
     if (!values) return status_of(values.error());
@@ -63,7 +85,8 @@ grpc::Status answer_get(GnmiTarget& target, const gnmi::GetRequest& request, gnm
   return grpc::Status::OK;
 }
 
-grpc::Status read_subscription(const gnmi::SubscribeRequest& request, GnmiSubscription& wanted) {
+grpc::Status read_subscription(const gnmi::SubscribeRequest& request, const GnmiCapabilities& offered,
+                               GnmiSubscription& wanted) {
   if (!request.has_subscribe())
     return {grpc::StatusCode::INVALID_ARGUMENT, "the first message must be a subscription list"};
   const gnmi::SubscriptionList& list = request.subscribe();
@@ -72,12 +95,14 @@ grpc::Status read_subscription(const gnmi::SubscribeRequest& request, GnmiSubscr
     return not_done("the mode must be STREAM or ONCE");
   wanted.updates_only = list.updates_only();
   for (const gnmi::Subscription& each : list.subscription()) {
-    if (!once && (each.mode() > gnmi::ON_CHANGE || each.heartbeat_interval() != 0))
-      return not_done("values are sent only on change, with no samples or heartbeats");
+    if (!once && each.heartbeat_interval() != 0) return not_done("there are no heartbeats");
+    wanted.mode = once ? GnmiMode::kTargetDefined : static_cast<GnmiMode>(each.mode());
     take_scope(list.prefix(), each.path(), wanted.scope);
     wanted.paths.push_back(decode(decode("", list.prefix()), each.path()));
   }
-  return check_encoding(list.encoding());
+  wanted.scope.encoding = static_cast<GnmiEncoding>(list.encoding());
+  wanted.scope.old_fields = offered.old_fields;
+  return check_encoding(offered, wanted.scope.encoding);
 }
 
 // A call lives for as long as the sequel of one of its operations holds it.
@@ -119,7 +144,7 @@ class SubscribeCall : public std::enable_shared_from_this<SubscribeCall> {
 
   void subscribe(GnmiTarget& target) {
     if (ended_) return;
-    if (const grpc::Status status = read_subscription(request_, wanted_); !status.ok()) {
+    if (const grpc::Status status = read_subscription(request_, offered_by(target), wanted_); !status.ok()) {
       const std::scoped_lock lock(mutex_);
       last_word_ = status;
       return write_next();
@@ -199,7 +224,8 @@ class Server final : public GnmiServer {
     thread_.emplace(*queue_);
     if (!server_) return;
     serve<gnmi::CapabilityRequest, gnmi::CapabilityResponse>(
-        &Service::RequestCapabilities, [](const auto& call) { call->answer(capabilities()); });
+        &Service::RequestCapabilities,
+        [this](const auto& call) { call->answer(encode_capabilities(offered_)); });
     serve<gnmi::GetRequest, gnmi::GetResponse>(&Service::RequestGet, [this](const auto& call) {
       gnmi::GetResponse response;
       const grpc::Status status = answer_get(target_, call->request, response);
@@ -243,13 +269,16 @@ class Server final : public GnmiServer {
     GnmiResult<ReceivedSet> received = decode_set(call->request);
     if (!received) return call->answer({}, status_of(received.error()));
     target_.start_set(std::move(received->set), {},
-                      [call, answer = std::move(received->answer)](const GnmiResult<GnmiTime>& time) mutable {
-                        time ? call->answer(stamp_answer(std::move(answer), *time))
-                             : call->answer({}, status_of(time.error()));
+                      [call, old = offered_.old_fields,
+                       answer = std::move(received->answer)](const GnmiResult<GnmiTime>& time) mutable {
+                        if (time) return call->answer(stamp_answer(std::move(answer), *time));
+                        old ? call->answer(failed_answer(time.error()))
+                            : call->answer({}, status_of(time.error()));
                       });
   }
 
   GnmiTarget& target_;
+  const GnmiCapabilities offered_ = offered_by(target_);
   Service service_;
   std::unique_ptr<grpc::ServerCompletionQueue> queue_;
   std::unique_ptr<grpc::Server> server_;

@@ -67,6 +67,13 @@ void put_field(std::string& out, int field, std::string_view bytes) {
 }
 std::size_t field_size(std::size_t size) { return 1 + protozero::length_of_varint(size) + size; }
 
+template <class Message>
+Message parsed(std::string_view bytes) {
+  Message message;
+  message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()));
+  return message;
+}
+
 // Neighbouring paths mostly differ in one key's value, so the elements before it are encoded once.
 class PathWriter {
  public:
@@ -88,11 +95,12 @@ class PathWriter {
   void add_elements(std::string_view text) {
     while (skip(text, '/')) {
       element_.clear();
-      put_field(element_, gnmi::PathElem::kNameFieldNumber, take_until(text, '/', '['));
+      take_word(text, '/', '[', value_);
+      put_field(element_, gnmi::PathElem::kNameFieldNumber, value_);
       while (skip(text, '[')) {
         const std::string_view key = take_until(text, '=');
         skip(text, '=');
-        take_key_value(text, value_);
+        take_word(text, ']', ']', value_);
         skip(text, ']');
         open_field(element_, gnmi::PathElem::kKeyFieldNumber,
                    field_size(key.size()) + field_size(value_.size()));
@@ -146,7 +154,9 @@ void read_update(std::string_view prefix, std::string_view bytes, GnmiSet& set, 
     each_field(part, [&](int kind, std::string_view value) {
       update.value.reserve(value.size() + kParserPadding);
       update.value.assign(value);
-      if (kind == gnmi::TypedValue::kStringValFieldNumber) update.value = as_json(update.value);
+      if (kind == gnmi::TypedValue::kJsonValFieldNumber) set.scope.encoding = GnmiEncoding::kJson;
+      if (kind == gnmi::TypedValue::kStringValFieldNumber)
+        update.value = decode("", parsed<gnmi::Update>(bytes)).value;
     });
   });
   update.path = read_path(prefix, path, set.scope);
@@ -165,8 +175,7 @@ GnmiResult<ReceivedSet> read_set(pbf_reader request) {
       put_field(response, Response::kPrefixFieldNumber, bytes);
     }
     if (field != Request::kExtensionFieldNumber) return;
-    if (gnmi::Extension extension; extension.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) &&
-                                   extension.has_master_arbitration()) {
+    if (const auto extension = parsed<gnmi::Extension>(bytes); extension.has_master_arbitration()) {
       const gnmi::Uint128& id = extension.master_arbitration().election_id();
       set.election = {id.high(), id.low()};
     }
@@ -201,6 +210,15 @@ grpc::ByteBuffer encode_set(const GnmiSet& set) {
     id.set_high(set.election->high);
     id.set_low(set.election->low);
   }
+  if (set.scope.old_fields) {
+    for (const std::string& path : set.deletes) encode(path, Fields::kBoth, *rest.add_delete_());
+    for (const GnmiUpdate& update : set.updates)
+      encode(update, 0, set.scope.encoding, Fields::kBoth, *rest.add_update());
+    return buffer_of(rest.SerializeAsString());
+  }
+  const int value_field = set.scope.encoding == GnmiEncoding::kJsonIetf
+                              ? gnmi::TypedValue::kJsonIetfValFieldNumber
+                              : gnmi::TypedValue::kJsonValFieldNumber;
   std::string bytes = rest.SerializeAsString();
   bytes.reserve((set.deletes.size() + (2 * set.updates.size()) + 1) * (kUsualPathLetters + 16));
   PathWriter paths;
@@ -212,17 +230,38 @@ grpc::ByteBuffer encode_set(const GnmiSet& set) {
     open_field(bytes, Request::kUpdateFieldNumber, field_size(path.size()) + field_size(value_size));
     put_field(bytes, gnmi::Update::kPathFieldNumber, path);
     open_field(bytes, gnmi::Update::kValFieldNumber, value_size);
-    put_field(bytes, gnmi::TypedValue::kJsonIetfValFieldNumber, update.value);
+    put_field(bytes, value_field, update.value);
   }
   return buffer_of(std::move(bytes));
 }
 
-GnmiResult<GnmiTime> decode_set_time(const grpc::ByteBuffer& response) {
-  return read_message<GnmiTime>(response, [](pbf_reader message) {
+// An old server reports a failure inside its answer: for the whole Set, or only for the entry at fault.
+GnmiResult<GnmiTime> decode_set_answer(const grpc::ByteBuffer& response) {
+  std::optional<GnmiError> failure;
+  const auto take_error = [&](std::string_view bytes) {
+    const std::optional<GnmiError> error = decode(parsed<gnmi::Error>(bytes));
+    if (error && (!failure || failure->code == GnmiError::Code::kAborted)) failure = error;
+  };
+  const GnmiResult<GnmiTime> time = read_message<GnmiTime>(response, [&](pbf_reader message) {
+    each_field(message, [&](int field, std::string_view bytes) {
+      if (field == Response::kMessageFieldNumber) take_error(bytes);
+      if (field != Response::kResponseFieldNumber) return;
+      each_field(bytes, [&](int part, std::string_view error) {
+        if (part == gnmi::UpdateResult::kMessageFieldNumber) take_error(error);
+      });
+    });
     return message.next(Response::kTimestampFieldNumber, protozero::pbf_wire_type::varint)
                ? message.get_int64()
                : 0;
   });
+  return failure ? std::unexpected(*failure) : time;
+}
+
+grpc::ByteBuffer failed_answer(const GnmiError& error) {
+  Response response;
+  response.mutable_message()->set_code(static_cast<std::uint32_t>(error.code));
+  response.mutable_message()->set_message(error.message);
+  return buffer_of(response.SerializeAsString());
 }
 
 GnmiResult<ReceivedSet> decode_set(const grpc::ByteBuffer& request) {

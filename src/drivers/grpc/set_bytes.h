@@ -11,7 +11,7 @@ namespace heliostat::grpc_module {
 inline constexpr const char* kSetMethod = "/gnmi.gNMI/Set";
 
 grpc::ByteBuffer encode_set(const GnmiSet& set);
-GnmiResult<GnmiTime> decode_set_time(const grpc::ByteBuffer& response);
+GnmiResult<GnmiTime> decode_set_answer(const grpc::ByteBuffer& response);
 
 struct ReceivedSet {
   GnmiSet set;
@@ -19,5 +19,7 @@ struct ReceivedSet {
 };
 GnmiResult<ReceivedSet> decode_set(const grpc::ByteBuffer& request);
 grpc::ByteBuffer stamp_answer(std::string answer, GnmiTime time);
+// As an old server says that a Set has failed.
+grpc::ByteBuffer failed_answer(const GnmiError& error);
 
 }  // namespace heliostat::grpc_module

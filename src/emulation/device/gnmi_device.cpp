@@ -12,6 +12,7 @@
 #include "base/work_list.h"
 #include "emulation/device/ocs_config.h"
 #include "emulation/device/state_view.h"
+#include "emulation/device/wording.h"
 #include "emulation/switch/optics.h"
 
 namespace heliostat {
@@ -22,13 +23,19 @@ constexpr Duration kSlowSet = 50ms;
 constexpr Duration kLateSet = 500ms;
 constexpr Duration kPollPeriod = 1s;
 constexpr Duration kMergePeriod = 50ms;
+constexpr Duration kSamplePeriod = 100ms;
 
 Time steady_now() { return Time(std::chrono::steady_clock::now().time_since_epoch()); }
 
+std::unexpected<GnmiError> unimplemented(std::string message) {
+  return std::unexpected(GnmiError{GnmiError::Code::kUnimplemented, std::move(message)});
+}
+
 struct Subscriber {
-  void tell(GnmiTime time, std::span<const PortRow> rows) const {
+  void tell(GnmiTime time, std::span<const PortRow> rows, const Habits& habits) const {
     GnmiNotification notification{.time = time, .updates = view.describe(rows)};
-    if (!replaced && !notification.updates.empty()) each(std::move(notification));
+    if (replaced || notification.updates.empty()) return;
+    for (GnmiNotification& part : reword_rows(std::move(notification), habits)) each(std::move(part));
   }
 
   StateView view;
@@ -54,7 +61,8 @@ class GnmiDevice final : public GnmiTarget {
       : habits_(options.habits),
         longest_hold_(fabric.demand_aware.reconfiguration / 5),
         forwarder_(options.forwarder),
-        config_(fabric.tors, habits_.needs_wrapping),
+        locked_(options.locked),
+        config_(fabric.tors, habits_, options.refused),
         optics_(fabric, options.seed),
         ports_(fabric.tors),
         to_forward_(fabric.tors),
@@ -66,10 +74,17 @@ class GnmiDevice final : public GnmiTarget {
     timer_ = std::jthread([this](const std::stop_token& stop) { keep_time(stop); });
   }
 
+  GnmiResult<GnmiCapabilities> capabilities(const GnmiPatience& /*patience*/) override {
+    GnmiCapabilities offered{{GnmiEncoding::kJson}, habits_.old_fields};
+    if (!habits_.json_only)
+      offered.encodings.push_back(habits_.proto ? GnmiEncoding::kProto : GnmiEncoding::kJsonIetf);
+    return offered;
+  }
+
   // Like SONiC, it checks the id on entry, and only a Set that writes waits for others.
   void start_set(GnmiSet request, const GnmiPatience& /*patience*/, OnSetDone done) override {
     const std::scoped_lock lock(mutex_);
-    if (const GnmiResult<> admitted = config_.admit(request); !admitted)
+    if (const GnmiResult<> admitted = admit(request); !admitted)
       return done(std::unexpected(admitted.error()));
     const bool late = habits_.late_sets && request.deletes.size() + request.updates.size() > 1;
     waiting_sets_.emplace(steady_now() + (late ? kLateSet : 0s),
@@ -83,15 +98,24 @@ class GnmiDevice final : public GnmiTarget {
                                    const GnmiPatience& /*patience*/) override {
     const GnmiResult<StateView> view = StateView::of(scope, {path}, false);
     const std::scoped_lock lock(mutex_);
-    if (view) return GnmiNotification{.time = stamp(), .updates = view->describe(all_rows())};
-    if (!check_model_scope(scope)) return std::unexpected(view.error());
-    GnmiUpdate configured = HELIO_TRY(config_.get(path));
-    return GnmiNotification{.time = stamp(), .updates = {std::move(configured)}};
+    if (!view && !check_model_scope(scope)) return std::unexpected(view.error());
+    GnmiNotification answer{.time = stamp()};
+    if (view) {
+      answer.updates = view->describe(all_rows());
+    } else {
+      answer.updates.push_back(HELIO_TRY(config_.get(path)));
+    }
+    return habits_.leaf_by_leaf || scope.encoding == GnmiEncoding::kProto ? split_into_leaves(answer)
+                                                                          : answer;
   }
 
   std::unique_ptr<GnmiStream> subscribe(const GnmiSubscription& request, const GnmiPatience& /*patience*/,
                                         OnNotification each) override {
     GnmiResult<StateView> view = StateView::of(request.scope, request.paths, habits_.needs_target);
+    if (request.mode == (habits_.samples ? GnmiMode::kOnChange : GnmiMode::kSample))
+      view = unimplemented("that mode of subscription is not supported");
+    if (habits_.proto && request.scope.encoding != GnmiEncoding::kProto)
+      view = unimplemented("it streams only PROTO");
     if (!view) {
       each(std::unexpected(view.error()));
       return std::make_unique<GnmiStream>();
@@ -105,7 +129,7 @@ class GnmiDevice final : public GnmiTarget {
     }
     const auto subscriber =
         subscribers_.insert(subscribers_.end(), {*std::move(view), std::move(each), request.connection});
-    if (!request.updates_only) subscriber->tell(stamp(), all_rows());
+    if (!request.updates_only) subscriber->tell(stamp(), all_rows(), habits_);
     subscriber->each(GnmiNotification{.synced = true});
     return std::make_unique<Subscription>([this, subscriber] {
       const std::scoped_lock ending(mutex_);
@@ -129,6 +153,19 @@ class GnmiDevice final : public GnmiTarget {
     std::string_view status;
     std::string_view receive_status;
   };
+
+  GnmiResult<> admit(const GnmiSet& set) {
+    if (locked_ != nullptr && *locked_)
+      return std::unexpected(
+          GnmiError{GnmiError::Code::kFailedPrecondition, "another session holds the configuration"});
+    if (set.scope.encoding == GnmiEncoding::kJsonIetf && !set.updates.empty() &&
+        (habits_.json_only || habits_.proto))
+      return unimplemented("the encoding must be JSON");
+    if (habits_.no_arbitration && set.election) return unimplemented("extensions are not supported");
+    if (habits_.no_empty_sets && set.empty())
+      return std::unexpected(GnmiError{GnmiError::Code::kInvalidArgument, "a Set must have an operation"});
+    return config_.admit(set);
+  }
 
   void keep_time(const std::stop_token& stop) {
     prctl(PR_SET_TIMERSLACK, 1);  // Or each move would take 50 microseconds longer.
@@ -154,7 +191,7 @@ class GnmiDevice final : public GnmiTarget {
   }
 
   GnmiResult<GnmiTime> land(Time now, const GnmiSet& request) {
-    std::vector<PortSetting> changes = HELIO_TRY(config_.apply(request));
+    auto [changes, error] = config_.apply(request);
     if (habits_.peer_first) {
       for (const PortSetting& change : changes) to_publish_.add(change.src);
       publish(now);
@@ -162,6 +199,9 @@ class GnmiDevice final : public GnmiTarget {
     orders_.emplace_back(now + (habits_.acts_late ? kLateActing : 0s), std::move(changes));
     carry_out_orders(now);
     forward();
+    if (error && habits_.errors_unknown) error->code = GnmiError::Code::kUnknown;
+    if (error && habits_.errors_aborted) error->code = GnmiError::Code::kAborted;
+    if (error) return std::unexpected(*error);
     return habits_.no_set_time ? 0 : stamp();
   }
 
@@ -193,6 +233,10 @@ class GnmiDevice final : public GnmiTarget {
     if (!waiting_sets_.empty()) due_ = std::min(due_, waiting_sets_.begin()->first);
     if (!orders_.empty()) due_ = std::min(due_, orders_.front().first);
     if (!to_publish_.empty() && publish_at_ != kLongAgo) due_ = std::min(due_, publish_at_);
+    if (!habits_.samples) return;
+    if (now >= sample_at_) tell_subscribers(all_rows());
+    sample_at_ = next_multiple(now, kSamplePeriod);
+    due_ = std::min(due_, sample_at_);
   }
 
   void touch(TorId src, bool gave_up) {
@@ -233,7 +277,11 @@ class GnmiDevice final : public GnmiTarget {
     unpublished_since_ = kNever;
     std::vector<PortRow> rows;
     to_publish_.drain([&](TorId tor) { update_rows(tor, rows); });
-    for (const Subscriber& subscriber : subscribers_) subscriber.tell(stamp(), rows);
+    if (!habits_.samples) tell_subscribers(rows);
+  }
+
+  void tell_subscribers(std::span<const PortRow> rows) const {
+    for (const Subscriber& subscriber : subscribers_) subscriber.tell(stamp(), rows, habits_);
   }
 
   void update_rows(TorId tor, std::vector<PortRow>& rows) {
@@ -248,7 +296,8 @@ class GnmiDevice final : public GnmiTarget {
                       status,
                       std::exchange(ports.peer, peer) != peer,
                       std::exchange(ports.status, status) != status};
-    if (row.new_peer || row.new_status) rows.push_back(row);
+    if (row.new_peer || row.new_status)
+      rows.push_back(habits_.atomic ? PortRow{row.port, peer, status} : row);
     status = optics_.has_failed({tor, true}) ? std::string_view(model_.failed) : "blocked";
     if (std::exchange(ports.receive_status, status) != status)
       rows.push_back({{tor, true}, kNoTor, status, false});
@@ -275,6 +324,7 @@ class GnmiDevice final : public GnmiTarget {
   const Duration longest_hold_;
   const std::chrono::system_clock::time_point started_ = std::chrono::system_clock::now();
   Forwarder* forwarder_;
+  const std::atomic<bool>* locked_;
   std::mutex mutex_;  // Guards all that follows.
   std::condition_variable_any changed_;
   OcsConfig config_;
@@ -289,6 +339,7 @@ class GnmiDevice final : public GnmiTarget {
   std::list<Subscriber> subscribers_;
   Time publish_at_ = kLongAgo;
   Time unpublished_since_ = kNever;
+  Time sample_at_ = kNever;
   Time due_ = kNever;
   std::jthread timer_;
 };

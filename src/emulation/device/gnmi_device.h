@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+
 #include "drivers/gnmi/transport.h"
 #include "emulation/device/forwarder.h"
 #include "emulation/device/habits.h"
@@ -9,8 +11,10 @@ namespace heliostat {
 
 struct DeviceOptions {
   std::uint64_t seed = 0;
-  std::vector<SwitchPort> failed;  // For good.
+  std::vector<SwitchPort> failed;   // For good.
+  std::vector<SwitchPort> refused;  // They look healthy, but no cross-connect may use them.
   Habits habits;
+  const std::atomic<bool>* locked = nullptr;  // While true, every Set is refused. It outlives the device.
   Forwarder* forwarder = nullptr;  // Outlives the device. Without one, the device only keeps state.
 };
 

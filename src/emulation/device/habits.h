@@ -16,18 +16,30 @@ struct Habits {
   bool slow_sets = false;
   bool polls = false;
   bool one_subscribe = false;
+  bool errors_unknown = false;
   bool late_sets = false;
   bool merges_updates = false;
   bool peer_first = false;
   bool stamps_in_seconds = false;
   bool stamps_backwards = false;
+  bool errors_aborted = false;
+  bool partial_sets = false;
+  bool no_empty_sets = false;
+  bool no_arbitration = false;
+  bool empty_not_found = false;
+  bool json_only = false;
+  bool proto = false;
+  bool old_fields = false;
+  bool leaf_by_leaf = false;
+  bool atomic = false;
+  bool samples = false;
 
-  // "sonic" stands for the first seven.
+  // "sonic" stands for the first eight.
   Result<> add(std::string_view name);
 };
 
-inline constexpr std::size_t kSonicHabits = 7;
-inline constexpr std::array<std::pair<std::string_view, bool Habits::*>, 12> kHabitNames{{
+inline constexpr std::size_t kSonicHabits = 8;
+inline constexpr std::array<std::pair<std::string_view, bool Habits::*>, 24> kHabitNames{{
     {"needs-target", &Habits::needs_target},
     {"needs-wrapping", &Habits::needs_wrapping},
     {"no-set-time", &Habits::no_set_time},
@@ -35,11 +47,23 @@ inline constexpr std::array<std::pair<std::string_view, bool Habits::*>, 12> kHa
     {"slow-sets", &Habits::slow_sets},
     {"polls", &Habits::polls},
     {"one-subscribe", &Habits::one_subscribe},
+    {"errors-unknown", &Habits::errors_unknown},
     {"late-sets", &Habits::late_sets},
     {"merges-updates", &Habits::merges_updates},
     {"peer-first", &Habits::peer_first},
     {"stamps-in-seconds", &Habits::stamps_in_seconds},
     {"stamps-backwards", &Habits::stamps_backwards},
+    {"errors-aborted", &Habits::errors_aborted},
+    {"partial-sets", &Habits::partial_sets},
+    {"no-empty-sets", &Habits::no_empty_sets},
+    {"no-arbitration", &Habits::no_arbitration},
+    {"empty-not-found", &Habits::empty_not_found},
+    {"json-only", &Habits::json_only},
+    {"proto", &Habits::proto},
+    {"old-fields", &Habits::old_fields},
+    {"leaf-by-leaf", &Habits::leaf_by_leaf},
+    {"atomic", &Habits::atomic},
+    {"samples", &Habits::samples},
 }};
 
 inline Result<> Habits::add(std::string_view name) {

@@ -6,7 +6,6 @@
 
 #include "base/result.h"
 #include "emulation/device/state_view.h"
-#include "formats/text/json_text.h"
 
 namespace heliostat {
 namespace {
@@ -54,8 +53,12 @@ GnmiResult<> check_model_scope(const GnmiScope& scope) {
       fmt::format("cannot do that in the target \"{}\" and the origin \"{}\"", scope.target, scope.origin)});
 }
 
-OcsConfig::OcsConfig(std::size_t ports, bool needs_wrapping)
-    : needs_wrapping_(needs_wrapping), matching_(ports), blocked_(ports, false), touched_(ports, false) {}
+OcsConfig::OcsConfig(std::size_t ports, const Habits& habits, std::vector<SwitchPort> refused)
+    : habits_(habits),
+      refused_(std::move(refused)),
+      matching_(ports),
+      blocked_(ports, false),
+      touched_(ports, false) {}
 
 GnmiResult<> OcsConfig::admit(const GnmiSet& set) {
   if (set.election < master_)
@@ -70,23 +73,21 @@ void OcsConfig::remember(TorId src) {
   touched_[src] = true;
 }
 
-GnmiResult<std::vector<PortSetting>> OcsConfig::apply(const GnmiSet& set) {
+OcsConfig::Outcome OcsConfig::apply(const GnmiSet& set) {
   for (const PortSetting& old : before_) touched_[old.src] = false;
   before_.clear();
-  new_labels_.clear();
   const auto change_all = [&]() -> GnmiResult<> {
     for (const std::string& path : set.deletes) HELIO_TRY(remove(path));
     for (const GnmiUpdate& change : set.updates) HELIO_TRY(update(change));
     return {};
   };
-  if (const GnmiResult<> done = change_all(); !done) {
+  const GnmiResult<> done = change_all();
+  if (!done && !habits_.partial_sets) {
     for (const auto& [src, dst, blocked] : before_) {
       matching_.connect(src, dst);
       blocked_[src] = blocked;
     }
-    return std::unexpected(done.error());
   }
-  for (auto& [port, text] : new_labels_) labels_[port] = std::move(text);
   std::vector<PortSetting> changed;
   for (const PortSetting& old : before_) {
     const TorId src = old.src;
@@ -96,7 +97,7 @@ GnmiResult<std::vector<PortSetting>> OcsConfig::apply(const GnmiSet& set) {
     const TorId src = old.src;
     if (matching_.dst_of(src) != kNoTor && old != setting(src)) changed.push_back(setting(src));
   }
-  return changed;
+  return {std::move(changed), done ? std::nullopt : std::optional(done.error())};
 }
 
 GnmiResult<> OcsConfig::remove(const std::string& path) {
@@ -110,16 +111,17 @@ GnmiResult<> OcsConfig::remove(const std::string& path) {
     }
     return {};
   }
-  const PortSetting named = HELIO_TRY(parse_id(*id));
-  remember(named.src);
-  if (matching_.dst_of(named.src) == named.dst) matching_.connect(named.src, kNoTor);
+  const GnmiResult<PortSetting> named = parse_id(*id);
+  if (!named || matching_.dst_of(named->src) != named->dst)
+    return {};  // gNMI lets anyone delete what is not there.
+  remember(named->src);
+  matching_.connect(named->src, kNoTor);
   return {};
 }
 
 GnmiResult<> OcsConfig::update(const GnmiUpdate& change) {
   const std::string plain = without_modules(change.path);
   if (const auto id = connection_path_.match(plain)) return connect(*id, change);
-  if (const std::optional<SwitchPort> port = port_in(label_path_, plain)) return label(*port, change);
   const std::optional<SwitchPort> port = port_in(block_path_, plain);
   if (!port || port->receives) return no_such_path(change.path);
   const simdjson::dom::element value = HELIO_TRY(unwrap(change, "config_status"));
@@ -128,14 +130,6 @@ GnmiResult<> OcsConfig::update(const GnmiUpdate& change) {
     return invalid(fmt::format("{} must be {} or {}", change.path, model_.block_value, model_.unblock_value));
   remember(port->tor);
   blocked_[port->tor] = word != "normal";
-  return {};
-}
-
-GnmiResult<> OcsConfig::label(SwitchPort port, const GnmiUpdate& change) {
-  const simdjson::dom::element value = HELIO_TRY(unwrap(change, "label"));
-  std::string_view text;
-  if (value.get(text) != simdjson::SUCCESS) return invalid(fmt::format("{} must be text", change.path));
-  new_labels_[port] = text;
   return {};
 }
 
@@ -150,7 +144,7 @@ GnmiResult<simdjson::dom::element> OcsConfig::unwrap(const GnmiUpdate& change, s
     return invalid(fmt::format("the value of {} is not JSON", change.path));
   simdjson::dom::element inner;
   if (member_of(value, name).get(inner) != simdjson::SUCCESS) {
-    if (needs_wrapping_)
+    if (habits_.needs_wrapping)
       return invalid(fmt::format("the value of {} must be inside \"{}\"", change.path, name));
     return value;
   }
@@ -161,8 +155,6 @@ GnmiResult<simdjson::dom::element> OcsConfig::unwrap(const GnmiUpdate& change, s
 
 GnmiResult<GnmiUpdate> OcsConfig::get(const std::string& path) const {
   const std::string plain = without_modules(path);
-  if (const auto port = port_in(label_path_, plain); port && labels_.contains(*port))
-    return GnmiUpdate{path, Json{{"sonic-ocs:label", labels_.at(*port)}}.dump()};
   const bool connections = is_under(kConnections, plain);
   if (connections == is_under(kPortSettings, plain)) return no_such_path(path);
   std::vector<std::string> entries;
@@ -176,9 +168,7 @@ GnmiResult<GnmiUpdate> OcsConfig::get(const std::string& path) const {
                                     port_name({dst, true})));
     }
   }
-  for (const auto& [port, text] : labels_) {
-    if (!connections) entries.push_back(Json{{"simplex_port_id", port_name(port)}, {"label", text}}.dump());
-  }
+  if (entries.empty() && habits_.empty_not_found) return no_such_path(path);
   const std::string_view table = connections ? "OCS_CROSS_CONNECT" : "OCS_PORT";
   const std::string list = fmt::format("{}_LIST\":[{}]", table, fmt::join(entries, ","));
   return GnmiUpdate{path, plain.ends_with("_LIST")
@@ -196,6 +186,10 @@ GnmiResult<> OcsConfig::connect(std::string_view id, const GnmiUpdate& change) {
   if (!says("a_side", {named.src, false}) || !says("b_side", {named.dst, true}))
     return invalid(fmt::format("{} needs an a_side and a b_side that match its name", id));
   if (matching_.dst_of(named.src) == named.dst) return {};
+  for (const SwitchPort port : {SwitchPort{named.src, false}, {named.dst, true}}) {
+    if (std::ranges::count(refused_, port) > 0)
+      return invalid(fmt::format("port {} is not licensed", port_name(port)));
+  }
   if (matching_.dst_of(named.src) != kNoTor || matching_.src_of(named.dst) != kNoTor)
     return invalid(fmt::format("{} needs a port that another cross-connect has", id));
   remember(named.src);

@@ -2,11 +2,10 @@
 
 #include <simdjson.h>
 
-#include <map>
-
 #include "agents/switch/switch_driver.h"
 #include "drivers/gnmi/ocs_model.h"
 #include "drivers/gnmi/transport.h"
+#include "emulation/device/habits.h"
 #include "fabric/matching.h"
 
 namespace heliostat {
@@ -21,21 +20,24 @@ GnmiResult<> check_model_scope(const GnmiScope& scope);
 // The configuration of an emulated device, in SONiC's OCS model. Not thread-safe.
 class OcsConfig {
  public:
-  OcsConfig(std::size_t ports, bool needs_wrapping);
+  OcsConfig(std::size_t ports, const Habits& habits, std::vector<SwitchPort> refused = {});
 
   // Refuses a Set whose id is below one that it has admitted.
   GnmiResult<> admit(const GnmiSet& set);
 
-  // All or nothing. Returns the settings that have changed, with the disconnections first.
-  GnmiResult<std::vector<PortSetting>> apply(const GnmiSet& set);
+  struct Outcome {
+    std::vector<PortSetting> changed;  // With the disconnections first.
+    std::optional<GnmiError> error;
+  };
+  // All or nothing, unless its habit is to keep what came before the entry that fails.
+  Outcome apply(const GnmiSet& set);
   [[nodiscard]] PortSetting setting(TorId src) const { return {src, matching_.dst_of(src), blocked_[src]}; }
-  // The cross-connects, the ports' settings or one port's label, as JSON.
+  // The cross-connects or the ports' settings, as JSON.
   [[nodiscard]] GnmiResult<GnmiUpdate> get(const std::string& path) const;
 
  private:
   GnmiResult<> remove(const std::string& path);
   GnmiResult<> update(const GnmiUpdate& change);
-  GnmiResult<> label(SwitchPort port, const GnmiUpdate& change);
   [[nodiscard]] std::optional<SwitchPort> port_in(const PathPattern& pattern, std::string_view path) const;
   GnmiResult<> connect(std::string_view id, const GnmiUpdate& change);
   [[nodiscard]] GnmiResult<PortSetting> parse_id(std::string_view id) const;
@@ -44,15 +46,13 @@ class OcsConfig {
   void remember(TorId src);
 
   OcsModel model_;
-  bool needs_wrapping_;
+  Habits habits_;
+  std::vector<SwitchPort> refused_;
   PathPattern connection_path_{model_.connection_path};
   PathPattern block_path_{model_.block_path};
-  PathPattern label_path_{model_.label_path};
   simdjson::dom::parser parser_;
   Matching matching_;
   IdVector<TorId, bool> blocked_;
-  std::map<SwitchPort, std::string> labels_;
-  std::map<SwitchPort, std::string> new_labels_;  // Of this transaction.
   std::optional<ElectionId> master_;
   std::vector<PortSetting> before_;  // Of the ports that this transaction has touched.
   IdVector<TorId, bool> touched_;

@@ -1,0 +1,145 @@
+#include "drivers/gnmi/device_login.h"
+
+#include <algorithm>
+#include <boost/algorithm/string/replace.hpp>
+#include <utility>
+
+#include "base/files.h"
+#include "drivers/gnmi/gnmi_errors.h"
+#include "formats/text/json_text.h"
+#include "runtime/system/clock.h"
+
+namespace heliostat {
+namespace {
+
+constexpr Duration kFirstLoginPause = 2s;
+constexpr Duration kLongestLoginPause = 5min;
+
+void hide(const std::string& password, std::string& message) {
+  if (password.empty()) return;
+  const std::string quoted = Json(password).dump();
+  boost::replace_all(message, quoted.substr(1, quoted.size() - 2), "***");
+  boost::replace_all(message, password, "***");
+}
+
+class GuardedConnection final : public GnmiTarget {
+ public:
+  using Call = DeviceLogin::Call;
+
+  GuardedConnection(std::unique_ptr<GnmiTarget> inner, std::shared_ptr<DeviceLogin> login)
+      : login_(std::move(login)), inner_(std::move(inner)) {}
+
+  void start_set(GnmiSet request, const GnmiPatience& patience, OnSetDone done) override {
+    const Call call = request.empty() ? Call::kEmptySet : Call::kSet;
+    if (const GnmiResult<> admitted = login_->admit(clock_now(), call); !admitted)
+      return done(std::unexpected(admitted.error()));
+    inner_->start_set(std::move(request), patience,
+                      [this, call, done = std::move(done)](GnmiResult<GnmiTime> answer) {
+                        done(judged(call, std::move(answer)));
+                      });
+  }
+
+  std::unique_ptr<GnmiStream> subscribe(const GnmiSubscription& request, const GnmiPatience& patience,
+                                        OnNotification each) override {
+    if (const GnmiResult<> admitted = login_->admit(clock_now(), Call::kSubscribe); !admitted) {
+      each(std::unexpected(admitted.error()));
+      return std::make_unique<GnmiStream>();
+    }
+    // A stream that goes on says nothing of whether a new login would succeed.
+    return inner_->subscribe(
+        request, patience, [this, each = std::move(each)](GnmiResult<GnmiNotification> news) {
+          each(news && !news->synced ? std::move(news) : judged(Call::kSubscribe, std::move(news)));
+        });
+  }
+
+  GnmiResult<GnmiCapabilities> capabilities(const GnmiPatience& patience) override {
+    HELIO_TRY(login_->admit(clock_now(), Call::kCapabilities));
+    return judged(Call::kCapabilities, inner_->capabilities(patience));
+  }
+
+  GnmiResult<GnmiNotification> get(const GnmiScope& scope, const std::string& path,
+                                   const GnmiPatience& patience) override {
+    HELIO_TRY(login_->admit(clock_now(), Call::kGet));
+    return judged(Call::kGet, inner_->get(scope, path, patience));
+  }
+
+ private:
+  template <class T>
+  GnmiResult<T> judged(Call call, GnmiResult<T> answer) {
+    if (!answer) return std::unexpected(login_->failed(clock_now(), call, std::move(answer.error())));
+    login_->succeeded(call);
+    return answer;
+  }
+
+  std::shared_ptr<DeviceLogin> login_;
+  std::unique_ptr<GnmiTarget> inner_;
+};
+
+}  // namespace
+
+Result<> DeviceLogin::read_password() {
+  const std::scoped_lock lock(mutex_);
+  return read_password_locked();
+}
+
+Result<> DeviceLogin::read_password_locked() {
+  std::string password = HELIO_TRY(read_whole_file(file_));
+  password.erase(password.find_last_not_of("\r\n") + 1);
+  if (!is_printable_ascii(password))
+    return bad_input("{}: gRPC carries only a password of printable ASCII", file_.string());
+  if (password == password_) return {};
+  earlier_password_ = std::exchange(password_, std::move(password));
+  refusals_ = {};
+  return {};
+}
+
+std::string DeviceLogin::password() const {
+  const std::scoped_lock lock(mutex_);
+  return password_;
+}
+
+const DeviceLogin::Refusal* DeviceLogin::holding_back(Time now, Call call) const {
+  const auto* found = std::ranges::find_if(refusals_, [&](const Refusal& refusal) {
+    return now < refusal.until && (refusal.error.code == GnmiError::Code::kUnauthenticated ||
+                                   &refusal == &refusals_.at(std::to_underlying(call)));
+  });
+  return found == refusals_.end() ? nullptr : found;
+}
+
+GnmiResult<> DeviceLogin::admit(Time now, Call call) {
+  const std::scoped_lock lock(mutex_);
+  const auto stands = [](const Refusal& refusal) { return refusal.pause > 0s; };
+  // A file that cannot be read now leaves the password as it was.
+  if (std::ranges::any_of(refusals_, stands)) std::ignore = read_password_locked();
+  if (const Refusal* refusal = holding_back(now, call)) return std::unexpected(refusal->error);
+  return {};
+}
+
+void DeviceLogin::succeeded(Call call) {
+  const std::scoped_lock lock(mutex_);
+  refusals_.at(std::to_underlying(call)) = {};
+}
+
+GnmiError DeviceLogin::failed(Time now, Call call, GnmiError error) {
+  using enum GnmiError::Code;
+  const std::scoped_lock lock(mutex_);
+  for (const std::string* password : {&password_, &earlier_password_}) hide(*password, error.message);
+  // An echo may be spelt in ways that we cannot foresee, and is likeliest here.
+  if (error.code == kUnauthenticated)
+    error.message = fmt::format("check the username and {}", file_.string());
+  // Some servers give this code for a wrong password. To a Set that writes, it may concern only one path.
+  const bool denied = error.code == kPermissionDenied && call != Call::kSet && !is_outranked(error);
+  if (error.code == kUnauthenticated || denied) {
+    Refusal& refusal = refusals_.at(std::to_underlying(call));
+    const Duration pause = std::clamp(2 * refusal.pause, kFirstLoginPause, kLongestLoginPause);
+    refusal = {error, pause, now + pause};
+  }
+  return error;
+}
+
+std::unique_ptr<GnmiTarget> guard_logins(std::unique_ptr<GnmiTarget> connection,
+                                         std::shared_ptr<DeviceLogin> login) {
+  return std::make_unique<GuardedConnection>(std::move(connection), std::move(login));
+}
+
+}  // namespace heliostat

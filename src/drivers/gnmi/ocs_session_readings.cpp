@@ -1,0 +1,153 @@
+// The part of OcsSession that reads the configuration back: after a failed Set, and before it deletes a
+// cross-connect of someone else's.
+#include <algorithm>
+#include <utility>
+
+#include "drivers/gnmi/ocs_session.h"
+
+namespace heliostat {
+namespace {
+
+// A block that either side does not know counts as the same.
+bool agrees(const PortConfig& found, const PortConfig& expected) {
+  return found.peer == expected.peer &&
+         (!found.blocked || !expected.blocked || found.blocked == expected.blocked);
+}
+
+}  // namespace
+
+std::optional<TorId> OcsSession::set_failed(Time now, Time lands_by, bool blames) {
+  const FailedSet& set = failed_sets_.emplace_back(std::exchange(before_set_, {}), now, lands_by, blames);
+  for (const auto& [src, before] : set.before) {
+    ports_[src].awaits_reading = true;
+    ports_[src].sent_at = kLongAgo;  // The device owes no report on it, and is not silent for lack of one.
+    // The port may turn out to have its old receiver still, so no other may take that.
+    if (const TorId old = before.config.peer.tor; old != kNoTor && sender_to_[old] == kNoTor)
+      sender_to_[old] = src;
+  }
+  reading_due_ = kLongAgo;
+  return set.before.size() == 1 ? std::optional(set.before.front().first) : std::nullopt;
+}
+
+Result<> OcsSession::take_config(Time now, const ConfigReading& reading) {
+  std::erase_if(failed_sets_, [&](const FailedSet& set) { return judge(now, set, reading); });
+  for (const auto& [src, since] : name_checks_) {
+    if (reading.began < since) continue;
+    Port& port = ports_[src];
+    const Peer& found = reading.ports[src].peer;
+    if (found != port.config.peer && !found.none())
+      return failed("it has moved the port of ToR {} unasked", src);
+    if (found != port.config.peer) note_disconnected(now, src);
+    take_names(src, reading.ports);
+    port.awaits_reading = false;
+    port.just_read = true;
+  }
+  std::erase_if(name_checks_, [&](const auto& check) { return reading.began >= check.second; });
+
+  reading_due_ = name_checks_.empty() ? kNever : kLongAgo;
+  for (const FailedSet& set : failed_sets_) {
+    const Time wanted = reading.as_of < set.failed_at ? set.failed_at : set.lands_by;
+    reading_due_ = std::min(reading_due_, wanted + (reading.began - reading.as_of));
+  }
+  end_refusals(now);
+  held_.drain([&](TorId src) { to_send_.add(src); });
+  return {};
+}
+
+bool OcsSession::judge(Time now, const FailedSet& set, const ConfigReading& reading) {
+  if (reading.as_of < set.failed_at) return false;
+  const auto landed = [&](const auto& entry) {
+    return has_landed(entry.first, entry.second, reading.ports[entry.first]);
+  };
+  const bool one_port = set.before.size() == 1;
+  // A Set that has landed whole cannot land again.
+  if (reading.as_of < set.lands_by && !std::ranges::all_of(set.before, landed)) {
+    if (one_port && set.blames) refuse(now, set.before.front().first);
+    return false;
+  }
+  for (const auto& [src, before] : set.before) {
+    for (const TorId dst : {before.config.peer.tor, ports_[src].config.peer.tor}) {
+      if (dst != kNoTor) sender_to_[dst] = kNoTor;
+    }
+  }
+  for (const auto& entry : set.before) {
+    const auto& [src, before] = entry;
+    Port& port = ports_[src];
+    if (landed(entry)) {
+      keep_change(now, src, before);
+    } else {
+      port.just_read = undo_change(now, src, before, set, reading.ports) || !one_port || !set.blames;
+      // Halving would take a wait for each half of a Set that may land late.
+      port.alone = port.alone || set.lands_by > set.failed_at || !port.just_read;
+      if (!before.alone) most_in_set_ = std::max<std::size_t>(set.before.size() / 2, 1);
+    }
+    port.awaits_reading = false;
+    if (port.progress == Progress::kQueued && port.alone && !port.just_read) {
+      refuse(now, src);
+    } else if (port.refused_until != kLongAgo) {
+      port.refused_until = now;
+    }
+    if (port.unanswered()) note_sent(now, src);
+  }
+  for (const auto& [src, before] : set.before) {
+    if (const TorId dst = ports_[src].config.peer.tor; dst != kNoTor) sender_to_[dst] = src;
+  }
+  return true;
+}
+
+// Light at the new peer shows it too, where the configuration does not give the block that was lifted.
+bool OcsSession::has_landed(TorId src, const Port& before, const PortConfig& found) const {
+  const Port& port = ports_[src];
+  return port.progress == Progress::kTuned || (agrees(found, port.config) && !agrees(found, before.config));
+}
+
+void OcsSession::keep_change(Time now, TorId src, const Port& before) {
+  Port& port = ports_[src];
+  if (port.config.peer.tor != kNoTor) fed_by_[port.config.peer.tor].clear();
+  if (port.rests_until != before.rests_until) port.rests_until = rests_until_ = now + settings_.patience;
+  port.alone = false;
+}
+
+bool OcsSession::undo_change(Time now, TorId src, const Port& before, const FailedSet& set,
+                             const DeviceConfig& config) {
+  Port& port = ports_[src];
+  const PortConfig& found = config[src];
+  const Port asked = std::exchange(port, before);
+  port.wanted = asked.wanted;
+  port.refused_until = asked.refused_until;
+  port.reportable = false;
+  queue(src);
+  observe(now, src);
+  // The reading may not give a block, and then cannot show that a Set which may have landed has not.
+  const bool untouched =
+      agrees(found, before.config) && (!agrees(found, asked.config) || set.lands_by == set.failed_at);
+  if (!untouched) {
+    port.config.blocked = found.blocked;
+    if (found.peer.none() && port.shown) {
+      if (!port.config.peer.none()) note_disconnected(now, src);
+    } else {
+      // Nobody can say which reports are to come, so it is treated as a move that was given up.
+      port.config.peer = found.peer;
+      port.shown = true;
+      port.doubted = !found.peer.none();
+      if (!port.doubted) port.rests_until = rests_until_ = now + settings_.patience;
+    }
+  }
+  return take_names(src, config) || found.peer != before.config.peer;
+}
+
+bool OcsSession::take_names(TorId src, const DeviceConfig& config) {
+  Port& port = ports_[src];
+  const bool renamed = std::exchange(port.config.path, config[src].path) != config[src].path;
+  const TorId dst = port.wanted.dst;
+  return (dst != kNoTor && std::exchange(fed_by_[dst], config[dst].fed_by) != config[dst].fed_by) || renamed;
+}
+
+void OcsSession::refuse(Time now, TorId src) {
+  if (ports_[src].refused_until != kLongAgo) return;
+  ports_[src].refused_until = now + settings_.patience;
+  refused_.push_back(src);
+  failures_changed_ = true;
+}
+
+}  // namespace heliostat

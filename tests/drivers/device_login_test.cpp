@@ -1,0 +1,70 @@
+#include "drivers/gnmi/device_login.h"
+
+#include <gmock/gmock.h>
+#include <unistd.h>
+
+#include <fstream>
+
+#include "drivers/gnmi/gnmi_errors.h"
+
+namespace heliostat {
+namespace {
+
+class DeviceLoginTest : public testing::Test {
+ protected:
+  using Call = DeviceLogin::Call;
+  using Code = GnmiError::Code;
+
+  void SetUp() override {
+    std::ofstream(file_) << "se\"cret\r\n";
+    ASSERT_TRUE(login_.read_password());
+  }
+  void TearDown() override { std::filesystem::remove(file_); }
+  // A caller asks ten times a second. The server asks no login for its capabilities.
+  int failed_logins(Duration span, Code code) {
+    int failures = 0;
+    for (const Time end = now_ + span; now_ < end; now_ += 100ms) {
+      if (login_.admit(now_, Call::kCapabilities)) login_.succeeded(Call::kCapabilities);
+      if (!login_.admit(now_, Call::kSubscribe)) continue;
+      login_.failed(now_, Call::kSubscribe, {code, "no"});
+      ++failures;
+    }
+    return failures;
+  }
+
+  const std::filesystem::path file_ = testing::TempDir() + "password-" + std::to_string(getpid());
+  DeviceLogin login_{file_};
+  Time now_{1h};
+};
+
+TEST_F(DeviceLoginTest, AWrongPasswordIsTriedLessAndLessOftenAndANewOneAtOnce) {
+  for (const Code code : {Code::kUnauthenticated, Code::kPermissionDenied}) {
+    EXPECT_EQ(failed_logins(1min, code), 5);
+    failed_logins(10min, code);
+    EXPECT_EQ(failed_logins(10min, code), 2);
+    const std::string next = std::to_string(now_.time_since_epoch().count());
+    std::ofstream(file_) << next;
+    EXPECT_TRUE(login_.admit(now_, Call::kSubscribe));
+    EXPECT_EQ(login_.password(), next);
+  }
+}
+
+TEST_F(DeviceLoginTest, OnlyAFailedLoginHoldsBackOtherCalls) {
+  login_.failed(now_, Call::kSet, {Code::kPermissionDenied, "not this port"});
+  login_.failed(now_, Call::kGet, {Code::kPermissionDenied, "not this path"});
+  EXPECT_TRUE(login_.admit(now_, Call::kSet));
+  login_.failed(now_, Call::kGet, {Code::kUnauthenticated, "no"});
+  EXPECT_FALSE(login_.admit(now_, Call::kSet));
+}
+
+TEST_F(DeviceLoginTest, NoErrorShowsThePasswordOrBlamesElectionIdsForIt) {
+  for (const Code code : {Code::kUnauthenticated, Code::kPermissionDenied, Code::kUnknown}) {
+    const std::string shown =
+        explain(login_.failed(now_, Call::kEmptySet, {code, R"(bad se"cret, or "se\"cret")"}));
+    EXPECT_THAT(shown,
+                testing::Not(testing::AnyOf(testing::HasSubstr("cret"), testing::HasSubstr("election"))));
+  }
+}
+
+}  // namespace
+}  // namespace heliostat

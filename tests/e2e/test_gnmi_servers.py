@@ -1,0 +1,171 @@
+"""The agent against a gNMI server that shares no code with it, and whose model is not SONiC's."""
+
+import json
+import queue
+import sys
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import grpc
+import pytest
+from gnmi_support import AGENT, CIRCUITS, SPINE, attach, light, make_certificates, restart_agent, write_devices
+from live_support import wait_until
+
+sys.path.insert(0, str(Path(__file__).parents[2]))
+from tests.history.recorder.messages import generate  # noqa: E402
+
+PORTS = range(1, 17)
+OUTPUTS = 100  # Output n is numbered 100 + n.
+DARK, TUNING, LIT = 0, 1, 2
+MODEL = f"""cabling = [{", ".join(f'{{ tor = {n - 1}, a = "{n}", b = "{OUTPUTS + n}" }}' for n in PORTS)}]
+[device.model]
+connection_id = "{{a}}"
+connection_path = "/links/link[name={{id}}]"
+connection_value = '{{"config": {{"out": {{b}}}}}}'
+block_path = ""
+status_path = "/ports/port[number={{port}}]/state/status"
+peer_path = "/ports/port[number={{port}}]/state/peer"
+tuning = "{TUNING}"
+tuned = "{LIT}"
+"""
+
+
+class Server:
+    """Its ports and statuses are numbers, and each leaf that it sends has the next type that can hold one.
+
+    An `old` one knows only the fields of gNMI 0.2.2.
+    """
+
+    def __init__(self, folder, old=False, credentials=None):
+        self.gnmi = gnmi = generate("gnmi", folder)
+        self.old, self.password, self.failed_logins = old, None, 0
+        self.links, self.streams, self.lock, self.leaves_sent = {}, [], threading.Lock(), 0
+        methods = {
+            "Capabilities": (grpc.unary_unary_rpc_method_handler, self.capabilities, gnmi.CapabilityRequest),
+            "Get": (grpc.unary_unary_rpc_method_handler, self.get, gnmi.GetRequest),
+            "Set": (grpc.unary_unary_rpc_method_handler, self.set, gnmi.SetRequest),
+            "Subscribe": (grpc.stream_stream_rpc_method_handler, self.subscribe, gnmi.SubscribeRequest),
+        }
+        handlers = {name: kind(self.after_login(call), request.FromString, lambda answer: answer.SerializeToString())
+                    for name, (kind, call, request) in methods.items()}
+        self.server = grpc.server(ThreadPoolExecutor(16), [grpc.method_handlers_generic_handler("gnmi.gNMI", handlers)])
+        port = (self.server.add_secure_port("127.0.0.1:0", credentials) if credentials
+                else self.server.add_insecure_port("127.0.0.1:0"))
+        self.address = f"127.0.0.1:{port}"
+
+    def __enter__(self):
+        self.server.start()
+        return self
+
+    def __exit__(self, *error):
+        self.server.stop(0)
+
+    def after_login(self, call):
+        def checked(request, context):
+            given = dict(context.invocation_metadata()).get("password")
+            if given != self.password:
+                self.failed_logins += 1
+                context.abort(grpc.StatusCode.UNAUTHENTICATED, f"{given} is wrong")
+            return call(request, context)
+
+        return checked
+
+    def path(self, *elements):
+        if self.old:
+            return {"element": [each if isinstance(each, str) else "{}[{}={}]".format(*each) for each in elements]}
+        return {"elem": [{"name": each} if isinstance(each, str)
+                         else {"name": f"maker:{each[0]}", "key": [{"key": each[1], "value": str(each[2])}]}
+                         for each in elements]}
+
+    def link_named(self, path):
+        return path.element[-1].strip("]").partition("=")[2] if self.old else path.elem[-1].key[0].value
+
+    def leaf(self, number, *elements):
+        text = str(number)
+        values = [{"uint_val": number}, {"int_val": number}, {"double_val": number}, {"float_val": number},
+                  {"decimal_val": {"digits": 10 * number, "precision": 1}}, {"ascii_val": text},
+                  {"bytes_val": text.encode()}, {"leaflist_val": {"element": [{"uint_val": number}]}},
+                  {"json_val": text.encode()}, {"string_val": text}]
+        self.leaves_sent += 1
+        value = {"value": {"value": text.encode()}} if self.old else {"val": values[self.leaves_sent % len(values)]}
+        return {"path": self.path(*elements), **value}
+
+    def row(self, port, status, peer=0):
+        update = [self.leaf(peer, "peer"), self.leaf(status, "status"),
+                  {"path": self.path("diagnosis"), "val": {"proto_bytes": b"\xff"}}]
+        return self.gnmi.SubscribeResponse(
+            update={"prefix": self.path("ports", ("port", "number", port), "state"), "update": update})
+
+    def capabilities(self, request, context):
+        version = "0.2.2" if self.old else "0.10.0"
+        return self.gnmi.CapabilityResponse(supported_encodings=["JSON"], gNMI_version=version)
+
+    def get(self, request, context):
+        with self.lock:
+            return self.gnmi.GetResponse(notification=[
+                {"prefix": self.path("links"), "update": [self.leaf(out, ("link", "name", name), "config", "out")]}
+                for name, out in self.links.items()])
+
+    def set(self, request, context):
+        with self.lock:
+            rows = [self.row(name, DARK) for name in map(self.link_named, request.delete) if self.links.pop(name, None)]
+            for update in request.update:
+                name = self.link_named(update.path)
+                self.links[name] = json.loads(update.value.value if self.old else update.val.json_val)["config"]["out"]
+                rows += [self.row(name, status, self.links[name]) for status in (TUNING, LIT)]
+            for stream in self.streams:
+                for row in rows:
+                    stream.put(row)
+        return self.gnmi.SetResponse()
+
+    def subscribe(self, requests, context):
+        stream = queue.Queue()
+        context.add_callback(lambda: stream.put(None))
+        with self.lock:
+            for port in [*PORTS, *(OUTPUTS + each for each in PORTS)]:
+                peer = self.links.get(str(port), 0)
+                stream.put(self.row(port, LIT if peer else DARK, peer))
+            stream.put(self.gnmi.SubscribeResponse(sync_response=True))
+            self.streams.append(stream)
+        return iter(stream.get, None)
+
+
+@pytest.mark.parametrize("old", [False, True], ids=["typed_values", "old_fields"])
+def test_a_new_agent_reads_back_circuits_whose_leaves_are_not_text(rig, tmp_path, old):
+    with Server(tmp_path, old) as server:
+        attach(rig, server, MODEL)
+        light(rig)
+        assert server.links == {"1": 102, "3": 104}
+        restart_agent(rig)
+        wait_until(lambda: rig.metric(AGENT, "switch_lit_circuits") == len(CIRCUITS))
+        assert rig.metric(AGENT, "switch_moves_total") == rig.metric(AGENT, "switch_repeated_moves_total") == 0
+        rig.heliostat("schedule", "pin", SPINE, 0, 5)
+        assert server.links == {"1": 106, "3": 104}
+
+
+def test_a_stale_password_stops_no_circuit_is_never_shown_and_is_mended_without_a_restart(rig, tmp_path, capfd):
+    def refused(status):
+        return any("refuses the agent's login" in each for each in status["troubles"])
+
+    make_certificates(tmp_path, "device", known_as="DNS:ocs-1")
+    keys = grpc.ssl_server_credentials([[(tmp_path / f"device.{kind}").read_bytes() for kind in ("key", "pem")]])
+    password = tmp_path / "password"
+    password.write_text("first-secret\n")
+    access = f'ca = "../device.pem"\nusername = "agent"\npassword_file = "{password}"\n'
+    with Server(tmp_path, credentials=keys) as server:
+        server.password = "first-secret"
+        write_devices(rig.folder, server, access + MODEL)
+        restart_agent(rig)
+        rig.status_when(lambda status: "has no contact" in str(status["troubles"]))
+        attach(rig, server, f'server_name = "ocs-1"\n{access}{MODEL}')
+        light(rig)
+
+        server.password = "second-secret"
+        status = rig.status_when(refused)
+        assert rig.circuits("lit") == CIRCUITS
+        assert "first-secret" not in str(status) + capfd.readouterr().err
+        password.write_text("second-secret\n")
+        rig.status_when(lambda status: not refused(status))
+        rig.heliostat("schedule", "pin", SPINE, 0, 5)
+        assert 0 < server.failed_logins < 10
