@@ -1,8 +1,7 @@
 """What `notices ready` says of circuits on a real device."""
 
-from gnmi_support import Device
+from gnmi_support import Device, light, restart_agent, write_devices
 from live_support import wait_until
-from test_gnmi import light, restart_agent, write_devices
 from test_notices import HEADER, ask, row
 
 
