@@ -11,6 +11,9 @@
  * Either side may restart. With SHORTER_LEASE, later boots of the switch grant a tick less. With DEVICE_OUTLIVES_AGENT
  * the optics keep their circuit meanwhile: the new agent may confirm it at once, and it stays lit under old leases.
  * The host's clock may lose one tick.
+ * With DUPLEX the two ports are instead the ends of one link. Each direction has a mirror and a grant of its own, and a
+ * circuit counts as lit only while both directions are. The ends of a link on two hosts differ in nothing that a move
+ * waits for, which is that `held` is empty.
  * An earlier boot of the host may run on, unheard, and keep its circuits until its lease ends.
  * Left out: the grant number in a release, which the order of a session makes redundant, and refusals, which do no
  * more than a host that gives up by itself.
@@ -80,8 +83,8 @@ mtype state = void;
 byte boot = 1, s_session, s_in, s_out, s_lease, s_asked, boot_wait, held, recalled;
 byte predecessor_wait;  /* While above 0, `held` is an earlier boot's, and the session gets no circuits. */
 byte newest_session[HOST_BOOTS + 1];
-byte pointed;  /* The port that the optics join to the receiver, if any. */
-bool lit;
+byte pointed;  /* The port that the optics join to the receiver, if any. With DUPLEX, those joined to each other. */
+byte lit;      /* Those of `pointed` whose light passes. */
 
 hidden byte i, asked_back, granted;
 
@@ -215,13 +218,21 @@ inline switch_receive(m) {
   }
 }
 
-#ifdef CONFIRM_WHILE_DARK
-#define CONFIRMABLE (pointed & ~held)
+#ifdef DUPLEX
+#define CARRYING (lit == PORTS -> PORTS : 0)
 #else
-#define CONFIRMABLE (lit -> pointed & ~held : 0)
+#define CARRYING lit
 #endif
 
-/* Confirms what it can, and may ask for everything back. */
+#if defined(CONFIRM_WHILE_DARK)
+#define CONFIRMABLE (pointed & ~held)
+#elif defined(CONFIRM_ONE_DIRECTION)
+#define CONFIRMABLE (lit & ~held)
+#else
+#define CONFIRMABLE (CARRYING & ~held)
+#endif
+
+/* Confirms what it can, and may ask for some ports back. */
 inline switch_send(m, recall) {
   d_step {
     state == open && s_out < MESSAGES;
@@ -239,19 +250,35 @@ inline switch_send(m, recall) {
 #define IN_THE_WAY(port) (held & ~recalled)
 #elif defined(FORGET_THE_RIVAL)
 #define IN_THE_WAY(port) (held & (port == 0 -> pointed : port))
+#elif defined(FORGET_THE_FAR_END)
+#define IN_THE_WAY(port) (held & port)
 #else
 #define IN_THE_WAY(port) (held & (port | pointed))
 #endif
 
+#ifdef DUPLEX
+/* Turns one mirror, onto the link or away from it. */
+inline switch_move(port) {
+  d_step {
+    boot_wait == 0 && port != 0 && IN_THE_WAY(port) == 0;
+    assert(installed == 0 && old_installed == 0);
+    pointed = pointed ^ port;
+    lit = lit & ~port
+  }
+}
+#else
 /* Port 0 takes the receiver's circuit elsewhere. */
 inline switch_move(port) {
   d_step {
     boot_wait == 0 && pointed != port && IN_THE_WAY(port) == 0;
     assert(installed == 0 && old_installed == 0);
     pointed = port;
-    lit = false
+    lit = 0
   }
 }
+#endif
+
+inline tune(port) { d_step { pointed & ~lit & port; lit = lit | port } }
 
 inline switch_restart() {
   d_step {
@@ -261,9 +288,9 @@ inline switch_restart() {
     switch_void();
     s_session = 0;
 #if !defined(DEVICE_OUTLIVES_AGENT) || defined(CLEAR_THE_DEVICE_AT_BOOT)
-    pointed = 0; lit = false;
+    pointed = 0; lit = 0;
 #else
-    pointed = (lit -> pointed : 0);  /* What is not tuned is removed. */
+    pointed = lit;  /* What is not tuned is removed. */
 #endif
     for (i : 0 .. HOST_BOOTS) { newest_session[i] = 0 };
 #ifndef NO_WAIT_AFTER_BOOT
@@ -306,13 +333,16 @@ active proctype link() {
   :: switch_open(1) :: switch_open(SESSIONS - 1) :: switch_open(SESSIONS)
   :: switch_receive(up[0]) :: switch_receive(up[1])
   :: switch_send(down[s_out % 2], 0) :: switch_send(down[s_out % 2], PORTS)
+#ifdef DUPLEX
+  :: switch_send(down[s_out % 2], 1)
+#endif
   :: switch_move(0) :: switch_move(1) :: switch_move(2)
-  :: d_step { pointed != 0 && !lit; lit = true }
+  :: tune(1) :: tune(2)
   :: d_step { state == open; switch_break() }
   :: switch_restart()
   :: d_step { host_clock(); switch_clock(); skip }
   :: d_step { may_lose_tick; may_lose_tick = false; switch_clock(); skip }
-  :: assert(installed == 0 || WENT_WITH_ITS_AGENT(h_boot) || installed == pointed && lit)
-  :: assert(old_installed == 0 || WENT_WITH_ITS_AGENT(old_boot) || old_installed == pointed && lit)
+  :: assert(WENT_WITH_ITS_AGENT(h_boot) || (installed & ~CARRYING) == 0)
+  :: assert(WENT_WITH_ITS_AGENT(old_boot) || (old_installed & ~CARRYING) == 0)
   od
 }

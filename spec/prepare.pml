@@ -11,12 +11,17 @@
  * covers loss, repeats, reordering and stages that never commit. Ports step in any order. Leases and sessions
  * are in handshake.pml, whose switch may recall, confirm again or move any port at any time.
  *
+ * With DUPLEX, port s is the ToR of receive port s + 1. Commits and prepares name whole links, a circuit counts as lit
+ * only while its reverse is, and one direction may lose its light by a fault. With N=4 a move displaces two links.
+ *
  * Each macro tested with #ifdef removes one safeguard; see spec/check.
  */
 #ifndef N
 #define N 2  /* Transmit ports count from 0 and receive ports from 1. Receive port 0 is none. */
 #endif
+#ifndef TOKENS
 #define TOKENS 2
+#endif
 
 mtype = { none, held, recalled };
 byte token = 1;
@@ -27,14 +32,26 @@ mtype grant[N] = none;
 byte prepared_under[N], evicted_under[N];  /* For the checks alone: the token, */
 bool overdue[N];                          /* and whether the prepare's time is up. */
 
-hidden byte i, j, round, rival, wanted;
+hidden byte i, j, round, rival, wanted, far, other;
 
 #if N == 2
 #define SOURCE(of, d) (d == 0 -> N : (of[0] == d -> 0 : (of[1] == d -> 1 : N)))
-#else
+#elif N == 3
 #define SOURCE(of, d) (d == 0 -> N : (of[0] == d -> 0 : (of[1] == d -> 1 : (of[2] == d -> 2 : N))))
+#else
+#define SOURCE(of, d) (d == 0 -> N : (of[0] == d -> 0 : (of[1] == d -> 1 : (of[2] == d -> 2 : (of[3] == d -> 3 : N)))))
 #endif
 #define TAKEN(of, d) (SOURCE(of, d) != N)
+
+#define SHINES(s) (mirror[s] != 0 && !blocked[s] && !turning[s])
+#ifdef DUPLEX
+#define PAIRED(s) (mirror[s] != 0 && mirror[mirror[s] - 1] == s + 1)
+#define FAR_END(s) (PAIRED(s) -> mirror[s] - 1 : s)  /* The other sender that depends on the mirror, or else s. */
+#define CARRIES(s) (PAIRED(s) && SHINES(s) && SHINES(mirror[s] - 1))
+#else
+#define FAR_END(s) s
+#define CARRIES(s) SHINES(s)
+#endif
 
 /* ---- Messages ---- */
 
@@ -84,6 +101,27 @@ inline prepare(s, d, t) {
   fi
 }
 
+#ifdef DUPLEX
+inline unlink(s) { if :: target[s] != 0 -> other = target[s] - 1; commit(other, 0); commit(s, 0) :: else fi }
+
+inline commit_stage(s, d) {
+  if
+  :: d == 0 -> unlink(s)
+  :: d != 0 && d != s + 1 -> commit(s, d); commit(d - 1, s + 1)  /* These displace both directions of both old links. */
+  :: else
+  fi
+}
+
+inline prepare_stage(s, d, t) { if :: d != 0 && d != s + 1 -> prepare(s, d, t); prepare(d - 1, s + 1, t) :: else fi }
+
+/* The timers of a link's directions are set together. */
+#define WITH_ITS_REVERSE(of, action, s) other = (of[s] != 0 -> of[s] - 1 : s); action(other); action(s)
+#else
+#define commit_stage commit
+#define prepare_stage prepare
+#define WITH_ITS_REVERSE(of, action, s) action(s)
+#endif
+
 inline time_out(s) {
 #ifdef NO_TIMEOUT
   overdue[s] = prepared[s] != 0
@@ -96,10 +134,19 @@ inline time_out(s) {
 
 inline recall(s) {
   if
-  :: grant[s] == held -> assert(target[s] != sends_to[s] || evicted[s]); grant[s] = recalled
+  :: grant[s] == held -> assert(target[s] != sends_to[s] || evicted[s] || !CARRIES(s)); grant[s] = recalled
   :: else
   fi
 }
+
+#ifdef FORGET_THE_FAR_END
+#define FREE(s) (grant[s] == none)
+#else
+#define FREE(s) (grant[s] == none && grant[FAR_END(s)] == none)
+#endif
+
+/* Asks for every grant that depends on the mirror. */
+inline vacate(s) { recall(s); far = FAR_END(s); recall(far) }
 
 inline darken(s) { assert(sends_to[s] == 0 && (mirror[s] == 0 || mirror[s] != target[s])) }
 inline disconnect(s) { darken(s); mirror[s] = 0; blocked[s] = false; turning[s] = false }
@@ -107,9 +154,9 @@ inline disconnect(s) { darken(s); mirror[s] = 0; blocked[s] = false; turning[s] 
 /* Turns the mirror, once the ToR that holds the receive port has let go. */
 inline turn(s, d) {
   rival = SOURCE(mirror, d);
-  if :: rival != N -> recall(rival) :: else fi;
+  if :: rival != N -> vacate(rival) :: else fi;
   if
-  :: grant[s] == none && (rival == N || grant[rival] == none) ->
+  :: FREE(s) && (rival == N || FREE(rival)) ->
     if :: rival != N -> disconnect(rival) :: else fi;
     darken(s); mirror[s] = d; turning[s] = true; blocked[s] = true
   :: else
@@ -125,17 +172,17 @@ inline confirm(s) { assert(mirror[s] == target[s]); grant[s] = held; sends_to[s]
 #endif
 
 inline step_free_port(s) {
-  recall(s);
+  vacate(s);
   wanted = (MAY_TURN(s) -> prepared[s] : 0);
   if
-  :: grant[s] == none && mirror[s] != wanted ->
+  :: FREE(s) && mirror[s] != wanted ->
 #ifdef MIRROR_STAYS_TURNED
     if :: !blocked[s] -> disconnect(s) :: else fi;
 #else
     disconnect(s);
 #endif
     if :: wanted != 0 -> turn(s, wanted) :: else fi
-  :: grant[s] == none && mirror[s] == wanted && wanted != 0 ->
+  :: FREE(s) && mirror[s] == wanted && wanted != 0 ->
 #if defined(CONFIRM_A_PREPARE)
     if :: !turning[s] -> blocked[s] = false; confirm(s) :: else fi
 #elif defined(PREPARE_IS_NOT_BLOCKED)
@@ -154,11 +201,22 @@ bool was_released[N];
 #define MAY_CONFIRM(s) true
 #endif
 
+#ifdef CONFIRM_ONE_DIRECTION
+#define MAY_BEGIN(s) SHINES(s)
+#else
+#define MAY_BEGIN(s) CARRIES(s)
+#endif
+#ifdef A_FAULT_ENDS_ONE_DIRECTION
+#define MAY_GO_ON(s) SHINES(s)
+#else
+#define MAY_GO_ON(s) CARRIES(s)
+#endif
+
 inline step_committed_port(s) {
   if
   :: mirror[s] != target[s] ->
     if :: blocked[s] -> disconnect(s) :: else fi;
-    recall(s);
+    vacate(s);
     turn(s, target[s])
   :: else ->
     blocked[s] = false;
@@ -168,13 +226,18 @@ inline step_committed_port(s) {
 #ifdef MOVE_ON_THE_RELEASE_ALONE
       if :: grant[s] == none -> disconnect(s) :: else fi
 #endif
-    :: !evicted[s] && !turning[s] && grant[s] == none && MAY_CONFIRM(s) -> confirm(s)
+    :: !evicted[s] && MAY_BEGIN(s) && grant[s] == none && MAY_CONFIRM(s) -> confirm(s)
     :: else
     fi
   fi
 }
 
-inline step(s) { if :: target[s] == 0 -> step_free_port(s) :: else -> step_committed_port(s) fi }
+inline withdraw_if_dark(s) { if :: !MAY_GO_ON(s) -> recall(s) :: else fi }
+
+inline step(s) {
+  withdraw_if_dark(s);
+  if :: target[s] == 0 -> step_free_port(s) :: else -> step_committed_port(s) fi
+}
 
 inline release(s) {
   if
@@ -187,11 +250,17 @@ inline release(s) {
   fi
 }
 
+/* What is sent between a fault and the releases is lost whatever the agent does, so they are one step here. */
+inline lose_light(s) {
+  turning[s] = mirror[s] != 0;
+  for (j : 0 .. N - 1) { withdraw_if_dark(j); release(j) }
+}
+
 /* ---- Checks ---- */
 
 inline check_every_port() {
   for (j : 0 .. N - 1) {
-    assert(sends_to[j] == 0 || sends_to[j] == mirror[j] && !blocked[j] && !turning[j]);
+    assert(sends_to[j] == 0 || sends_to[j] == mirror[j] && CARRIES(j));
     assert(prepared[j] == 0 || prepared_under[j] == token && !overdue[j]);
     assert(!evicted[j] || evicted_under[j] == token)
   }
@@ -214,12 +283,13 @@ active proctype agent() {
       select (port : 0 .. N - 1);
       select (receiver : 0 .. N);
       if
-      :: d_step { commit(port, receiver); skip }
-      :: d_step { prepare(port, receiver, 1); skip }
-      :: d_step { prepare(port, receiver, TOKENS); skip }
+      :: d_step { commit_stage(port, receiver); skip }
+      :: d_step { prepare_stage(port, receiver, 1); skip }
+      :: d_step { prepare_stage(port, receiver, TOKENS); skip }
       :: d_step { receiver == 0 && token < TOKENS; new_leader(); skip }
-      :: d_step { receiver == 0; time_out(port) }
-      :: d_step { receiver == 0; spare(port) }
+      :: d_step { receiver == 0; WITH_ITS_REVERSE(prepared, time_out, port) }
+      :: d_step { receiver == 0; WITH_ITS_REVERSE(target, spare, port) }
+      :: d_step { receiver == 0; lose_light(port); skip }
       :: d_step { receiver == 0; step(port); skip }
       :: d_step { receiver == 0; release(port); skip }
       :: d_step { receiver == 0; turning[port] = false }
