@@ -19,10 +19,10 @@
 namespace heliostat {
 
 // The position of an alternative is its number on the wire.
-using Message =
-    std::variant<Uplink, Downlink, Reports, ReportsHeard, DemandUpdate, DemandInterest, SwitchCommand,
-                 SwitchStatus, RaftMessage, IngressRequest, IngressReply, OperatorRequest, OperatorReply,
-                 ReadOptics, OpticsView, RecordRequest, Record, SwitchPrepare, NoticeSync, Frames>;
+using Message = std::variant<Uplink, Downlink, Reports, ReportsHeard, DemandUpdate, DemandInterest,
+                             SwitchCommand, SwitchStatus, RaftMessage, IngressRequest, IngressReply,
+                             OperatorRequest, OperatorReply, ReadOptics, OpticsView, RecordRequest, Record,
+                             SwitchPrepare, NoticeSync, Frames, DeviceFault>;
 
 inline constexpr std::uint32_t kWireVersion = 9;
 inline constexpr std::size_t kMaxMessageBytes = 128 << 20;

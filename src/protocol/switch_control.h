@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "fabric/cabling.h"
 #include "fabric/circuit.h"
 #include "protocol/generation.h"
 
@@ -53,6 +54,20 @@ struct SwitchPrepare {
   std::vector<Circuit> circuits;
 };
 
+// From an experiment to the switch that emulates this device: its agent loses contact with it.
+struct DeviceFault {
+  DeviceId device;
+  bool loses_power = false;  // Its circuits are lost too.
+  bool answers = false;      // Contact can be made again from now on.
+};
+
+struct FailedFibres {
+  BundleId bundle;
+  std::uint16_t count = 0;
+
+  friend auto operator<=>(FailedFibres, FailedFibres) = default;
+};
+
 // Sent to the replica with the highest token heard, on news and as a heartbeat, and to any that is fenced
 // off.
 struct SwitchStatus {
@@ -74,7 +89,7 @@ struct SwitchStatus {
   // earlier circuit.
   std::vector<TorId> dark;
   std::vector<TorId> uncleared;
-  bool device_lost = false;  // It has no contact with its device, and no ToR can send on any circuit.
+  bool device_lost = false;  // It has no contact with any device, and no ToR can send on any circuit.
   Origin origin;             // Of the last leader that it obeyed.
   bool remembers = false;    // The generation of `token` is on its disk.
   // Sorted. They have had no session for `quiet_after`, or their interface to this spine is down.
@@ -85,13 +100,20 @@ struct SwitchStatus {
   std::vector<TorId> no_carrier;  // They can neither send nor receive, though light may change that.
   std::vector<TorId> unusable;    // Senders, as of `applied`, whose circuits one end cannot use now.
   Time sent_at = kLongAgo;        // By the switch's clock.
+  // These three are sorted, and only of spines with several devices. The first are out of contact or silent,
+  // while the spine serves on the others.
+  std::vector<DeviceId> lost_devices;
+  std::vector<FailedFibres> failed_fibres;  // Only the bundles that have any.
+  std::vector<TorId> unrouted;  // Senders, as of `applied`, for whose circuits no working fibre is left.
 
   [[nodiscard]] bool well_formed() const {
     return lease >= 0s && lease <= kLongestLease && std::ranges::is_sorted(unreached) &&
            std::ranges::is_sorted(stuck) && std::ranges::is_sorted(failed) && std::ranges::is_sorted(dark) &&
            std::ranges::is_sorted(uncleared) && std::ranges::is_sorted(deaf) &&
            std::ranges::is_sorted(shut) && std::ranges::is_sorted(no_carrier) &&
-           std::ranges::is_sorted(unusable) && is_plausible(sent_at);
+           std::ranges::is_sorted(unusable) && std::ranges::is_sorted(lost_devices) &&
+           std::ranges::is_sorted(failed_fibres) && std::ranges::is_sorted(unrouted) &&
+           std::ranges::all_of(unrouted, is_tor) && is_plausible(sent_at);
   }
 };
 

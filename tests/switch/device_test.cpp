@@ -1,6 +1,5 @@
 // The agent against optics that are slow, fail, reboot, and outlive it.
-#include "emulation/switch/optics.h"
-#include "switch/handshake.h"
+#include "switch/with_device.h"
 
 namespace heliostat::handshake {
 namespace {
@@ -8,36 +7,6 @@ namespace {
 using testing::ElementsAre;
 using testing::IsEmpty;
 using testing::UnorderedElementsAre;
-
-class WithDevice : public Handshake {
- protected:
-  explicit WithDevice(Fabric fabric = tiny_fabric()) : Handshake(std::move(fabric)) { boot(); }
-
-  void boot() {
-    const Time now = switch_.now;
-    switch_ = Driver(make_switch(site_, kSpine, {now, kSwitchBoot}, optics_));
-    switch_.now = now;
-  }
-  void restart(const std::vector<Pair>& committed) {
-    boot();
-    last_frames_ = {};
-    open(0);
-    open(1);
-    command(committed, true);
-  }
-  void run(Duration span) {
-    for (; span > 0s; span -= 10ms) {
-      send(1, {});
-      keep_alive(0, 10ms);
-    }
-  }
-  [[nodiscard]] bool shines(int src, int dst) const {
-    return optics_->carried(TorId(src), TorId(dst), switch_.now);
-  }
-  SwitchStatus status() { return take_sent<SwitchStatus>(switch_.out, kLeader).back(); }
-
-  std::shared_ptr<Optics> optics_ = std::make_shared<Optics>(site_.fabric);
-};
 
 TEST_F(WithDevice, ARestartedAgentConfirmsCommittedCircuitsWithoutMovingThem) {
   light({{0, 1}, {4, 5}});

@@ -15,15 +15,14 @@ constexpr std::size_t kCommandsKept = 1 << 13;
 
 }  // namespace
 
-SwitchAgent::SwitchAgent(const Site& site, SpineId spine, const Boot& boot,
-                         std::shared_ptr<SwitchDriver> driver)
+SwitchAgent::SwitchAgent(const Site& site, SpineId spine, const Boot& boot, SwitchDrivers drivers)
     : control_(site.fabric.control),
       layout_(site.layout),
       spine_(spine),
       boot_(boot.incarnation),
       booted_at_(boot.now),
-      driver_(std::move(driver)),
-      mover_(site, spine, *driver_, sessions_),
+      drivers_(std::move(drivers)),
+      mover_(site, spine, drivers_, sessions_),
       sessions_(site, boot.incarnation, mover_),
       gate_(boot.incarnation, boot.kept[KeptPart::kGeneration]),
       events_(kCommandsKept) {}
@@ -134,11 +133,7 @@ void SwitchAgent::answer_observers(Time now, Outbox& out) {
 Record SwitchAgent::record(Time now, const RecordRequest& request) const {
   Record record{
       .incarnation = boot_, .as_of = now, .ready = serving(now), .term = gate_.token(), .applied = applied()};
-  if (!mover_.device_trouble().empty()) record.faults.push_back("it " + mover_.device_trouble());
-  if (device_quiet(now)) {
-    record.faults.push_back(fmt::format("its device has not answered for {:.1f} s",
-                                        in_ms(now - mover_.device_silent_since()) / 1000));
-  }
+  record.faults = mover_.device_troubles(now);
   if (const std::vector<Circuit> unused = mover_.unreceived(); !unused.empty()) {
     record.limits.push_back(fmt::format("ToR {} cannot receive on its circuit from ToR {}{}", unused[0].dst,
                                         unused[0].src,

@@ -7,13 +7,13 @@
 
 namespace heliostat {
 
-// The agent of a demand-aware switch: it obeys the leader and reports to it. After a boot it leaves the
-// device alone until the log has admitted it, and moves nothing until the leases of earlier boots have run
+// The agent of a demand-aware spine: it obeys the leader and reports to it. After a boot it leaves the
+// devices alone until the log has admitted it, and moves nothing until the leases of earlier boots have run
 // out.
 class SwitchAgent final : public Node {
  public:
   // The site outlives this.
-  SwitchAgent(const Site& site, SpineId spine, const Boot& boot, std::shared_ptr<SwitchDriver> driver);
+  SwitchAgent(const Site& site, SpineId spine, const Boot& boot, SwitchDrivers drivers);
 
   void receive(Time now, NodeId from, Message message, Outbox& out) override;
   void disconnected(Time now, NodeId peer) override;
@@ -50,7 +50,7 @@ class SwitchAgent final : public Node {
   SpineId spine_;
   Incarnation boot_;
   Time booted_at_;
-  std::shared_ptr<SwitchDriver> driver_;
+  SwitchDrivers drivers_;
   Mover mover_;
   HostSessions sessions_;
   EndWatch ends_{layout_, sessions_};

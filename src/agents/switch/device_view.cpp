@@ -5,18 +5,20 @@
 
 namespace heliostat {
 
-DeviceView::DeviceView(const Fabric& fabric, SwitchDriver& driver, WorkList<TorId>& changed)
-    : spines_(fabric.demand_aware),
+DeviceView::DeviceView(const Fabric& fabric, std::size_t ports, SwitchDriver& driver,
+                       WorkList<TorId>& changed, const SpineCabling::Device* cabled)
+    : fabric_(fabric),
+      spines_(fabric.demand_aware),
       driver_(driver),
       changed_(changed),
-      matching_(fabric.tors),
-      ports_(fabric.tors) {}
+      cabled_(cabled),
+      matching_(ports),
+      ports_(ports) {}
 
-void DeviceView::connect(Time now, TorId src, TorId dst, bool blocked) {
+void DeviceView::connect(TorId src, TorId dst, bool blocked) {
   if (const TorId rival = matching_.src_of(dst); rival != kNoTor) disconnect(rival);
   matching_.connect(src, dst);
   ports_[src].blocked = blocked;
-  last_start_ = now;
   send(src);
 }
 
@@ -33,22 +35,22 @@ void DeviceView::set_blocked(TorId src, bool blocked) {
 // A device may refuse a whole batch that names a failed port.
 void DeviceView::send(TorId src) {
   ports_[src].lit_at = kNever;
-  ports_[src].unsent = true;
   send_setting(can_light(src) ? PortSetting{src, matching_.dst_of(src), ports_[src].blocked}
                               : PortSetting{src, kNoTor});
 }
 
 void DeviceView::send_setting(const PortSetting& setting) {
   if (!std::exchange(ports_[setting.src].clearing, true)) clearing_.push_back(setting.src);
+  ports_[setting.src].unsent = true;
   batch_.push_back(setting);
 }
 
 void DeviceView::find_cleared() {
   cleared_.clear();
-  if (!in_contact_ || !batch_.empty()) return;
+  if (!in_contact_) return;
   std::erase_if(clearing_, [&](TorId src) {
     Port& port = ports_[src];
-    if (std::ranges::binary_search(news_.clearing, src)) return false;
+    if (port.unsent || std::ranges::binary_search(news_.clearing, src)) return false;
     port.clearing = false;
     if (port.blocked || !can_light(src)) cleared_.push_back(src);
     return true;
@@ -62,28 +64,58 @@ bool DeviceView::can_light(TorId src) const {
 }
 
 bool DeviceView::flush(Time now, Authority authority) {
-  if (std::exchange(authority_, authority) == authority && batch_.empty()) return false;
+  const bool claims = std::exchange(authority_, authority) != authority;
+  if (batch_.empty() || busy(now)) {
+    if (claims) driver_.apply(now, authority, {});
+    return claims;
+  }
+  if (!spines_.overlapping_moves && in_contact_) start_moves(now);
   driver_.apply(now, authority, batch_);
-  for (const PortSetting& setting : batch_) ports_[setting.src].unsent = false;
-  batch_.clear();
+  end_batch();
   return true;
 }
 
-Time DeviceView::poll(Time now) {
-  const Time next = driver_.poll(now, news_);
-  if (std::exchange(news_.lost, false)) {
-    in_contact_ = false;
-    for (const TorId src : ports_.ids()) darken(src);
+void DeviceView::end_batch() {
+  for (const PortSetting& setting : batch_) ports_[setting.src].unsent = false;
+  batch_.clear();
+}
+
+// A move that has been replaced or has failed is never reported lit, so only the time says that it is over.
+bool DeviceView::busy(Time now) {
+  while (!under_way_.empty() && ports_[under_way_.back()].lit_at != kNever) under_way_.pop_back();
+  return now < busy_until_ && !under_way_.empty();
+}
+
+void DeviceView::start_moves(Time now) {
+  under_way_.clear();
+  for (const PortSetting& setting : batch_) {
+    if (setting.dst != kNoTor) under_way_.push_back(setting.src);
   }
+  busy_until_ = now + spines_.reconfiguration + spines_.move_jitter;
+}
+
+// The device's contents will show what is left to do.
+void DeviceView::lose_contact() {
+  in_contact_ = false;
+  end_batch();
+  under_way_.clear();
+  for (const TorId src : ports_.ids()) darken(src);
+}
+
+void DeviceView::poll(Time now) {
+  const Time next = driver_.poll(now, news_);
+  if (std::exchange(news_.lost, false)) lose_contact();
   if (auto failed = std::exchange(news_.failed, std::nullopt)) take_failed(*std::move(failed));
   if (const auto contents = std::exchange(news_.contents, std::nullopt)) take_contents(now, *contents);
   for_each_ahead<kPortsAhead>(
       news_.ports, [&](PortReport report) { prefetch(report.src); },
-      [&](PortReport report) { take_report(now, report); });
+      [&](PortReport report) {
+        if (!ports_[report.src].unsent) take_report(now, report);
+      });
   news_.ports.clear();
   find_cleared();
   locking_.take_due(now, [](TorId /*src*/) {}, [&](Time /*at*/, TorId src) { changed_.add(src); });
-  return std::min(next, locking_.next([](Time /*at*/, TorId /*src*/) { return true; }));
+  poll_due_ = std::min(next, locking_.next([](Time /*at*/, TorId /*src*/) { return true; }));
 }
 
 // An earlier agent may have confirmed any circuit that is tuned, so those stay. Nobody can be using the
@@ -109,9 +141,8 @@ void DeviceView::take_failed(std::vector<SwitchPort> failed) {
   failed_ = std::move(failed);
   for (const SwitchPort port : flipped) {
     failures_changed_ = true;
-    news_.notes.push_back(
-        fmt::format("the port that ToR {} {} {}", port.tor, port.receives ? "receives from" : "transmits to",
-                    std::ranges::binary_search(failed_, port) ? "has failed" : "works again"));
+    news_.notes.push_back(port_name(port) +
+                          (std::ranges::binary_search(failed_, port) ? " has failed" : " works again"));
     const TorId src = port.receives ? matching_.src_of(port.tor) : port.tor;
     if (src == kNoTor) continue;
     darken(src);
@@ -119,8 +150,14 @@ void DeviceView::take_failed(std::vector<SwitchPort> failed) {
   }
 }
 
+std::string DeviceView::port_name(SwitchPort port) const {
+  if (cabled_ != nullptr)
+    return fmt::format("{} {}", port.receives ? "output" : "input", port.tor.value + cabled_->first_port);
+  return fmt::format("the port that ToR {} {}", port.tor, port.receives ? "receives from" : "transmits to");
+}
+
 void DeviceView::take_report(Time now, PortReport report) {
-  if (!in_contact_ || ports_[report.src].unsent || !can_light(report.src)) return;
+  if (!in_contact_ || !can_light(report.src)) return;
   if (report.tuned) {
     ports_[report.src].lit_at = now + spines_.lock;
     locking_.add(now + spines_.lock, report.src);
@@ -134,6 +171,26 @@ void DeviceView::take_report(Time now, PortReport report) {
 void DeviceView::darken(TorId src) {
   ports_[src].lit_at = kNever;
   changed_.add(src);
+}
+
+std::vector<std::string> DeviceView::troubles(Time now) const {
+  std::vector<std::string> all;
+  if (!news_.trouble.empty())
+    all.push_back(fmt::format("{}it {}", cabled_ != nullptr ? fmt::format("device {}: ", cabled_->id) : "",
+                              news_.trouble));
+  if (quiet(now)) {
+    all.push_back(fmt::format("{} has not answered for {:.1f} s",
+                              cabled_ != nullptr ? fmt::format("device {}", cabled_->id) : "its device",
+                              in_ms(now - silent_since()) / 1000));
+  }
+  return all;
+}
+
+std::vector<std::string> DeviceView::take_notes() {
+  if (cabled_ != nullptr) {
+    for (std::string& note : news_.notes) note = fmt::format("device {}: {}", cabled_->id, note);
+  }
+  return std::exchange(news_.notes, {});
 }
 
 }  // namespace heliostat

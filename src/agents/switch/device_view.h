@@ -1,62 +1,58 @@
 #pragma once
 
 #include "agents/switch/port_timers.h"
-#include "agents/switch/switch_driver.h"
-#include "base/work_list.h"
-#include "fabric/fabric.h"
-#include "fabric/matching.h"
+#include "agents/switch/spine_cabling.h"
+#include "agents/switch/spine_view.h"
 
 namespace heliostat {
 
-// What a switch agent has asked of its device, and which of those circuits the device vouches for. It starts
-// from the circuits that the device holds. From then on it makes the device hold what was asked: it repeats a
-// move that failed, and restores what a reboot or a failed port took.
-class DeviceView {
+// The view of one device, in which a TorId is the number of a port. With ToR n on port n, that is the view of
+// a whole spine. Otherwise a CabledView has one for each device.
+//
+// Once it has read the device, it may be asked for changes without contact, and makes them when that returns.
+// A device that takes one command at a time gets all that has gathered as soon as it has finished the last.
+class DeviceView final : public SpineView {
  public:
-  // A port is added to `changed` when its circuit becomes lit, or stops being. The arguments outlive this.
-  DeviceView(const Fabric& fabric, SwitchDriver& driver, WorkList<TorId>& changed);
+  // The arguments outlive this. `cabled` is null if the device is the whole spine.
+  DeviceView(const Fabric& fabric, std::size_t ports, SwitchDriver& driver, WorkList<TorId>& changed,
+             const SpineCabling::Device* cabled = nullptr);
 
-  // Takes in the device's news, and returns when there may be more.
-  Time poll(Time now);
-  // Sends what has been asked since the last call. Returns false if there was nothing to send.
-  bool flush(Time now, Authority authority);
-
-  // These four need contact. The first breaks whatever held either port. The last two leave the mirror alone.
-  void connect(Time now, TorId src, TorId dst, bool blocked);
-  void disconnect(TorId src);
-  void block(TorId src) { set_blocked(src, true); }
-  void unblock(TorId src) { set_blocked(src, false); }
-
-  void prefetch(TorId src) const { prefetch_port(ports_, src); }
-  [[nodiscard]] bool in_contact() const { return in_contact_; }
-  [[nodiscard]] Time silent_since() const { return in_contact_ ? news_.silent_since : kNever; }
-  [[nodiscard]] const std::string& trouble() const { return news_.trouble; }
-  // Without overlapping moves, a move may start only together with the others of its batch.
-  [[nodiscard]] bool can_move(Time now) const { return now == last_start_ || now >= idle_at(); }
-  [[nodiscard]] bool moves_overlap() const { return spines_.overlapping_moves; }
-  // When can_move() next holds.
-  [[nodiscard]] Time idle_at() const {
-    return moves_overlap() ? kLongAgo : last_start_ + spines_.reconfiguration + spines_.move_jitter;
+  void poll(Time now) override;
+  bool flush(Time now, Authority authority) override;
+  [[nodiscard]] Time due() const override {
+    return std::min(poll_due_, batch_.empty() ? kNever : busy_until_);
   }
 
-  [[nodiscard]] const Matching& matching() const { return matching_; }
-  [[nodiscard]] bool blocked(TorId src) const {
+  [[nodiscard]] Way way(TorId /*src*/, TorId /*dst*/) const override {
+    return in_contact_ ? Way::kOpen : Way::kNoContact;
+  }
+  [[nodiscard]] std::vector<TorId> fibre_holders(TorId /*src*/, TorId /*dst*/) const override { return {}; }
+  void connect(TorId src, TorId dst, bool blocked) override;
+  void disconnect(TorId src) override;
+  void set_blocked(TorId src, bool blocked) override;
+
+  [[nodiscard]] const Matching& matching() const override { return matching_; }
+  void prefetch(TorId src) const override { prefetch_port(ports_, src); }
+  [[nodiscard]] bool blocked(TorId src) const override {
     return matching_.dst_of(src) != kNoTor && ports_[src].blocked;
   }
-  // The device has said that light passes, and the transceivers have had their time to lock.
-  [[nodiscard]] bool lit(Time now, TorId src) const { return now >= ports_[src].lit_at; }
-  // The device has yet to show that the port's earlier circuit has ended.
-  [[nodiscard]] bool clearing(TorId src) const { return ports_[src].clearing; }
-  // The ports that stopped clearing in the last poll, and that no report of light will follow.
-  [[nodiscard]] const std::vector<TorId>& cleared() const { return cleared_; }
-  // Whether its circuit is on no failed port.
-  [[nodiscard]] bool can_light(TorId src) const;
-  // Sorted.
-  [[nodiscard]] const std::vector<SwitchPort>& failed() const { return failed_; }
-  // Whether that list has changed since the last call.
-  bool take_failures_changed() { return std::exchange(failures_changed_, false); }
-  [[nodiscard]] std::uint64_t repeated_moves() const { return repeated_moves_; }
-  std::vector<std::string> take_notes() { return std::exchange(news_.notes, {}); }
+  [[nodiscard]] bool lit(Time now, TorId src) const override { return now >= ports_[src].lit_at; }
+  [[nodiscard]] bool can_light(TorId src) const override;
+  [[nodiscard]] bool on_failed_fibre(TorId /*src*/) const override { return false; }
+  [[nodiscard]] bool clearing(TorId src) const override { return ports_[src].clearing; }
+  [[nodiscard]] const std::vector<TorId>& cleared() const override { return cleared_; }
+
+  [[nodiscard]] bool in_contact() const override { return in_contact_; }
+  // Whether it has ever had contact, so that matching() is known.
+  [[nodiscard]] bool has_been_read() const { return adopted_; }
+  [[nodiscard]] Time silent_since() const override { return in_contact_ ? news_.silent_since : kNever; }
+  [[nodiscard]] bool quiet(Time now) const { return silent_since() <= now - fabric_.control.quiet_after; }
+  [[nodiscard]] const std::vector<SwitchPort>& failed() const override { return failed_; }
+  void list_losses(SwitchStatus& /*status*/) const override {}
+  bool take_failures_changed() override { return std::exchange(failures_changed_, false); }
+  [[nodiscard]] std::vector<std::string> troubles(Time now) const override;
+  [[nodiscard]] std::uint64_t repeated_moves() const override { return repeated_moves_; }
+  std::vector<std::string> take_notes() override;
 
  private:
   struct Port {
@@ -66,18 +62,24 @@ class DeviceView {
     bool clearing = false;
   };
 
-  void set_blocked(TorId src, bool blocked);
   void send(TorId src);
   void send_setting(const PortSetting& setting);
+  void end_batch();
+  bool busy(Time now);
+  void start_moves(Time now);
+  void lose_contact();
   void take_contents(Time now, std::span<const PortSetting> contents);
   void take_failed(std::vector<SwitchPort> failed);
+  [[nodiscard]] std::string port_name(SwitchPort port) const;
   void take_report(Time now, PortReport report);
   void darken(TorId src);
   void find_cleared();
 
+  const Fabric& fabric_;
   const DemandAwareSpines& spines_;
   SwitchDriver& driver_;
   WorkList<TorId>& changed_;
+  const SpineCabling::Device* cabled_;
   Matching matching_;
   IdVector<TorId, Port> ports_;
   std::vector<SwitchPort> failed_;
@@ -87,7 +89,10 @@ class DeviceView {
   std::vector<PortSetting> batch_;
   DeviceNews news_;
   Authority authority_;
-  Time last_start_ = kLongAgo;
+  Time poll_due_ = kNever;
+  // Where moves cannot overlap: those of the last command that may be under way, and when they must be over.
+  std::vector<TorId> under_way_;
+  Time busy_until_ = kLongAgo;
   bool in_contact_ = false;
   bool adopted_ = false;
   bool failures_changed_ = false;

@@ -2,16 +2,18 @@
 
 namespace heliostat {
 
-Mover::Mover(const Site& site, SpineId spine, SwitchDriver& driver, HostSessions& sessions)
+Mover::Mover(const Site& site, SpineId spine, const SwitchDrivers& drivers, HostSessions& sessions)
     : site_(site),
       spine_(spine),
+      duplex_(site.fabric.demand_aware.duplex),
       sessions_(sessions),
       target_(site.fabric.tors),
       ports_(site.fabric.tors),
       to_step_(site.fabric.tors),
-      awaiting_device_(site.fabric.tors),
+      awaiting_leases_(site.fabric.tors),
+      awaiting_fibre_(site.fabric.tors),
       unfinished_(site.fabric.tors),
-      device_(site.fabric, driver, to_step_),
+      view_(make_spine_view(site, spine, drivers, to_step_)),
       prepared_(site.fabric, target_, to_step_) {}
 
 [[gnu::always_inline]] inline void Mover::prefetch(TorId src) const {
@@ -57,7 +59,7 @@ Time Mover::aim(Time now, TorId src, TorId dst) {
   if (before == dst) return now;
   Port& port = ports_[src];
   port.prepared_at = dst == kNoTor ? kNever : prepared_.commit(src, dst);
-  port.turned_ahead = device_.blocked(src) && device_.matching().dst_of(src) == dst;
+  port.turned_ahead = device_.blocked(src) && mirrors_.dst_of(src) == dst;
   if (const TorId displaced = target_.connect(src, dst); displaced != kNoTor) unsettle(now, displaced);
   unsettle(now, src);
   step_claimants(before);
@@ -68,6 +70,7 @@ void Mover::unsettle(Time now, TorId src) {
   Port& port = ports_[src];
   port.target_epoch = last_epoch_;
   port.commanded_at = now;
+  port.lacks = Way::kOpen;
   to_step_.add(src);
   unfinished_.add(src);
   if (port.progress != Progress::kMoving) port.unsettled_since = first_epoch_;
@@ -111,7 +114,7 @@ void Mover::session_voided(HostId host) {
 
 void Mover::intake_changed(HostId host) {
   for (const TorId dst : site_.layout.tors_of(host)) {
-    if (const TorId src = device_.matching().src_of(dst); src != kNoTor) to_step_.add(src);
+    if (const TorId src = mirrors_.src_of(dst); src != kNoTor) to_step_.add(src);
   }
 }
 
@@ -119,7 +122,8 @@ void Mover::free_port(TorId src) {
   ports_[src].grant = Grant::kNone;
   to_step_.add(src);
   if (stuck_.erase(src) > 0) news_ = true;
-  step_claimants(device_.matching().dst_of(src));
+  step_claimants(mirrors_.dst_of(src));
+  if (duplex_) step_claimants(src);
 }
 
 // Steps the ports that may have been waiting for this receive port.
@@ -132,51 +136,98 @@ void Mover::step_claimants(TorId dst) {
 
 void Mover::advance(Time now, Authority authority) {
   prepared_.expire(now);
-  const Time idle_at = std::max(moves_from_, device_.idle_at());
-  if (now >= idle_at) awaiting_device_.drain([&](TorId src) { to_step_.add(src); });
+  if (now >= moves_from_) awaiting_leases_.drain([&](TorId src) { to_step_.add(src); });
+  const auto step_all = [&] {
+    drain_ahead(to_step_, [&](TorId src) { prefetch(src); }, [&](TorId src) { step(now, src); });
+  };
   do {  // An emulated device may answer at once.
-    device_due_ = device_.poll(now);
+    device_.poll(now);
     for (const TorId src : device_.cleared()) {
       const TorId dst = target_.dst_of(src);
-      const bool waited = dst == kNoTor || dst == device_.matching().dst_of(src);
+      const bool waited = dst == kNoTor || dst == mirrors_.dst_of(src);
       if (waited && ports_[src].progress == Progress::kMoving) to_step_.add(src);
     }
-    drain_ahead(to_step_, [&](TorId src) { prefetch(src); }, [&](TorId src) { step(now, src); });
+    if (duplex_) step_far_ends();
+    step_all();
+    // Few wait for a fibre, and almost any step may have freed one.
+    awaiting_fibre_.drain([&](TorId src) { to_step_.add(src); });
+    step_all();
   } while (device_.flush(now, authority));
+}
+
+// Whatever has happened to one direction of a link concerns the other.
+void Mover::step_far_ends() {
+  for (std::size_t at = 0, count = to_step_.size(); at < count; ++at) {
+    if (const TorId dst = mirrors_.dst_of(to_step_.ids()[at]); dst != kNoTor) to_step_.add(dst);
+  }
 }
 
 Time Mover::tidy(Time now) {
   if (device_.take_failures_changed()) news_ = true;
-  return std::min({prepared_.next_overdue(), device_due_, find_stuck(now),
-                   awaiting_device_.empty() ? kNever : std::max(moves_from_, device_.idle_at())});
+  return std::min({prepared_.next_overdue(), device_.due(), find_stuck(now),
+                   awaiting_leases_.empty() ? kNever : moves_from_});
+}
+
+// The other sender whose grant depends on this one's mirror, or kNoTor.
+TorId Mover::far_end(TorId src) const {
+  const TorId dst = duplex_ ? mirrors_.dst_of(src) : kNoTor;
+  return dst != kNoTor && mirrors_.dst_of(dst) == src ? dst : kNoTor;
+}
+
+// Whether what the port sends would arrive.
+bool Mover::carries(Time now, TorId src) const {
+  if (!device_.lit(now, src)) return false;
+  return !duplex_ || (far_end(src) != kNoTor && device_.lit(now, far_end(src)));
+}
+
+// Whether the reverse of a committed circuit is to stay as it is, if it needs one.
+bool Mover::wanted_both_ways(TorId src, TorId dst) const {
+  return !duplex_ || (target_.dst_of(dst) == src && !ports_[dst].must_move);
+}
+
+// Whether a committed circuit cannot carry traffic until something has been repaired or committed.
+bool Mover::barred(TorId src, TorId dst) const {
+  const auto fails = [&](TorId from, TorId to) {
+    if (mirrors_.dst_of(from) != to) return ports_[from].lacks != Way::kOpen;
+    return !device_.can_light(from) && !device_.on_failed_fibre(from);
+  };
+  return fails(src, dst) || (duplex_ && (target_.dst_of(dst) != src || fails(dst, src)));
 }
 
 // Does the next thing that the port needs. Whatever it then waits for steps it again.
 void Mover::step(Time now, TorId src) {
   Port& port = ports_[src];
   const TorId dst = target_.dst_of(src);
+  const bool connected = dst == mirrors_.dst_of(src);
+  const bool carrying = carries(now, src);
   unreceived_.erase(src);
-  if (!device_.lit(now, src)) vacate(now, src);  // The device no longer vouches for it.
-  if (!device_.lit(now, src) || dst != device_.matching().dst_of(src)) unfinished_.add(src);
+  if (!carrying) recall(now, src);  // The devices no longer vouch for it.
+  const bool complete = connected && carrying && wanted_both_ways(src, dst);
+  if (!complete) unfinished_.add(src);
   if (dst != kNoTor && port.progress == Progress::kSettled && unfinished_.contains(src)) news_ = true;
-  if (port.progress == Progress::kOnFailedPort && device_.can_light(src)) count_as_moving(port);
+  if (port.progress == Progress::kBarred && !barred(src, dst)) count_as_moving(port);
   if (!device_.in_contact()) return;
-  if (dst == kNoTor || dst != device_.matching().dst_of(src) || port.must_move) {
-    if (now < moves_from_) return awaiting_device_.add(src);
+  if (dst == kNoTor || !connected || port.must_move || (!carrying && device_.on_failed_fibre(src))) {
+    if (now < moves_from_) return awaiting_leases_.add(src);
     return dst == kNoTor ? step_free_port(now, src) : move(now, src, dst);
   }
 
-  device_.unblock(src);
+  if (!carrying) device_.set_blocked(src, false);
   if (port.grant == Grant::kRecalled) return;
-  if (port.progress == Progress::kMoving && !device_.can_light(src) && !device_.clearing(src))
-    settle(src, Progress::kOnFailedPort);
-  if (!device_.lit(now, src)) return;
+  if (complete) return step_connected_port(now, src, dst);
+  if (port.progress == Progress::kMoving && barred(src, dst) && !device_.clearing(src))
+    settle(src, Progress::kBarred);
+}
+
+// The port has its committed circuit, and that carries light.
+void Mover::step_connected_port(Time now, TorId src, TorId dst) {
+  const Port& port = ports_[src];
   if (port.progress != Progress::kSettled) lit_.push_back({spine_, src, dst});
   settle(src, Progress::kSettled);
   const Intake intake = intake_of(dst);
   if (!intake.any()) unreceived_.insert(src);
   if (prepared_.evicts(src, dst) || (port.grant == Grant::kHeld && intake != port.intake)) {
-    vacate(now, src);  // The circuit stays lit, and may be confirmed again.
+    recall(now, src);  // The circuit stays lit, and may be confirmed again.
   } else if (port.grant == Grant::kNone && intake.any()) {
     confirm(now, src, dst);
   }
@@ -194,14 +245,14 @@ void Mover::prepare_port(Time now, TorId src) {
   Port& port = ports_[src];
   const TorId dst = prepared_.matching().dst_of(src);
   // Where moves cannot overlap, one that is undone would hold up the committed ones.
-  if (dst == kNoTor || target_.src_of(dst) != kNoTor || !device_.moves_overlap())
+  if (dst == kNoTor || target_.src_of(dst) != kNoTor || !site_.fabric.demand_aware.overlapping_moves)
     return device_.disconnect(src);
 
-  const TorId rival = device_.matching().src_of(dst);
+  const TorId rival = mirrors_.src_of(dst);
   if (rival == src) {
     if (!device_.blocked(src)) port.moved_at = now;
-    device_.block(src);
-  } else if (rival == kNoTor || vacate(now, rival)) {
+    device_.set_blocked(src, true);
+  } else if ((rival == kNoTor || vacate(now, rival)) && device_.way(src, dst) == Way::kOpen) {
     turn(now, src, dst, true);
   } else {
     device_.disconnect(src);
@@ -210,36 +261,69 @@ void Mover::prepare_port(Time now, TorId src) {
 
 void Mover::move(Time now, TorId src, TorId dst) {
   if (device_.blocked(src)) device_.disconnect(src);
-  const TorId rival = device_.matching().src_of(dst);
+  const TorId rival = mirrors_.src_of(dst);
   const bool sender_free = vacate(now, src);
   const bool receiver_free = rival == kNoTor || vacate(now, rival);
-  if (!receiver_free && now >= ports_[rival].recalled_at + site_.fabric.control.stuck_after)
+  if (!receiver_free && ports_[rival].grant == Grant::kRecalled &&
+      now >= ports_[rival].recalled_at + site_.fabric.control.stuck_after)
     note_stuck_behind(rival);
-  if (!sender_free || !receiver_free) return;
-  if (!device_.can_move(now)) return awaiting_device_.add(src);
+  if (!sender_free || !receiver_free || !make_way(src, dst)) return;
 
   turn(now, src, dst, false);
   ports_[src].must_move = ports_[src].turned_ahead = false;
 }
 
+// Returns whether a committed circuit, whose ports are vacant, can be connected now.
+bool Mover::make_way(TorId src, TorId dst) {
+  Way lacks = device_.way(src, dst);
+  const bool open = lacks == Way::kOpen;
+  if (lacks == Way::kNoFibre) {
+    for (const TorId holder : device_.fibre_holders(src, dst)) {
+      if (target_.dst_of(holder) == mirrors_.dst_of(holder)) continue;
+      lacks = Way::kOpen;  // That circuit is on its way out, so this one only has to wait.
+      if (!is_vacant(holder)) continue;
+      device_.disconnect(holder);
+      return make_way(src, dst);
+    }
+    awaiting_fibre_.add(src);
+  }
+  if (std::exchange(ports_[src].lacks, lacks) != lacks) {
+    news_ = true;
+    if (duplex_) to_step_.add(dst);
+  }
+  if (!open) device_.disconnect(src);
+  if (lacks != Way::kOpen) settle(src, Progress::kBarred);
+  return open;
+}
+
 void Mover::turn(Time now, TorId src, TorId dst, bool blocked) {
-  device_.connect(now, src, dst, blocked);
+  device_.connect(src, dst, blocked);
   ports_[src].moved_at = now;
   ++moves_;
 }
 
-// Returns whether the ToR has no claim on the port's circuit, and asks for a release if it has.
-bool Mover::vacate(Time now, TorId src) {
+// Asks for the port's grant back, if its ToR holds one.
+void Mover::recall(Time now, TorId src) {
   Port& port = ports_[src];
-  if (port.grant == Grant::kHeld) {
-    port.grant = Grant::kRecalled;
-    port.recalled_at = now;
-    recalls_.add(now + site_.fabric.control.stuck_after, src);
-    const HostId host = site_.layout.host_of(src);
-    if (sessions_.speaks_for_circuits(host))
-      sessions_.pending(host).release_requests.push_back({src, port.grant_id});
-  }
-  return port.grant == Grant::kNone;
+  if (port.grant != Grant::kHeld) return;
+  port.grant = Grant::kRecalled;
+  port.recalled_at = now;
+  recalls_.add(now + site_.fabric.control.stuck_after, src);
+  const HostId host = site_.layout.host_of(src);
+  if (sessions_.speaks_for_circuits(host))
+    sessions_.pending(host).release_requests.push_back({src, port.grant_id});
+}
+
+// Asks for every grant that depends on the port's mirror, and returns whether there is none.
+bool Mover::vacate(Time now, TorId src) {
+  recall(now, src);
+  if (const TorId far = far_end(src); far != kNoTor) recall(now, far);
+  return is_vacant(src);
+}
+
+bool Mover::is_vacant(TorId src) const {
+  const TorId far = far_end(src);
+  return ports_[src].grant == Grant::kNone && (far == kNoTor || ports_[far].grant == Grant::kNone);
 }
 
 void Mover::confirm(Time now, TorId src, TorId dst) {
@@ -274,7 +358,7 @@ Time Mover::find_stuck(Time now) {
 }
 
 void Mover::note_stuck_behind(TorId holder) {
-  const TorId dst = device_.matching().dst_of(holder);
+  const TorId dst = mirrors_.dst_of(holder);
   const TorId waiter = target_.src_of(dst);
   if (waiter == kNoTor || waiter == holder) return;
   stuck_[holder] = {spine_, waiter, dst};
@@ -284,12 +368,14 @@ void Mover::note_stuck_behind(TorId holder) {
 void Mover::list_unfinished(Time now, SwitchStatus& status) {
   unfinished_.drain([&](TorId src) {
     const TorId dst = target_.dst_of(src);
-    const TorId held = device_.blocked(src) ? kNoTor : device_.matching().dst_of(src);
-    if (dst != kNoTor && (held != dst || !device_.lit(now, src) || ports_[src].must_move))
+    const TorId held = device_.blocked(src) ? kNoTor : mirrors_.dst_of(src);
+    if (dst != kNoTor &&
+        (held != dst || !carries(now, src) || ports_[src].must_move || !wanted_both_ways(src, dst)))
       status.dark.push_back(src);
+    if (ports_[src].lacks == Way::kNoFibre) status.unrouted.push_back(src);
     if ((held != kNoTor && held != dst) || device_.clearing(src)) status.uncleared.push_back(src);
   });
-  for (std::vector<TorId>* list : {&status.dark, &status.uncleared}) {
+  for (std::vector<TorId>* list : {&status.dark, &status.uncleared, &status.unrouted}) {
     std::ranges::sort(*list);
     for (const TorId src : *list) unfinished_.add(src);
   }
@@ -297,6 +383,8 @@ void Mover::list_unfinished(Time now, SwitchStatus& status) {
 
 void Mover::take_news(Time now, SwitchStatus& status) {
   list_unfinished(now, status);
+  // A spine that does not serve yet has lost nothing, and the leader must leave its circuits where they are.
+  if (status.serving) device_.list_losses(status);
   status.device_lost =
       !device_.in_contact() && now >= moves_from_ &&
       std::ranges::none_of(ports_, [](const Port& port) { return port.grant != Grant::kNone; });
@@ -318,15 +406,15 @@ std::vector<Circuit> Mover::unreceived() const {
 void Mover::read_optics(Time now, OpticsView& view) const {
   if (!device_.in_contact()) return;
   for (const TorId src : target_.tors()) {
-    const TorId dst = device_.matching().dst_of(src);
-    if (device_.lit(now, src)) view.lit.push_back({spine_, src, dst});
+    const TorId dst = mirrors_.dst_of(src);
+    if (carries(now, src)) view.lit.push_back({spine_, src, dst});
     if (device_.blocked(src)) view.blocked.push_back({spine_, src, dst});
   }
 }
 
 void Mover::measure(Time now, std::vector<Metric>& metrics) const {
   prepared_.measure(metrics);
-  const auto lit = std::ranges::count_if(target_.tors(), [&](TorId src) { return device_.lit(now, src); });
+  const auto lit = std::ranges::count_if(target_.tors(), [&](TorId src) { return carries(now, src); });
   metrics.push_back(Metric::gauge("switch_lit_circuits", "Circuits that the device vouches for", lit));
   metrics.push_back(Metric::counter("switch_moves_total", "Circuits moved", moves_));
   metrics.push_back(Metric::gauge("switch_moving_ports", "Ports that do not hold their target yet", moving_));
@@ -334,8 +422,16 @@ void Mover::measure(Time now, std::vector<Metric>& metrics) const {
       Metric::gauge("switch_stuck_ports", "Ports that wait for an overdue release", stuck_.size()));
   metrics.push_back(Metric::gauge("switch_failed_ports", "Ports that the device reports as failed",
                                   device_.failed().size()));
-  metrics.push_back(Metric::gauge("switch_device_reachable",
-                                  "1 while the agent is in contact with its device", device_.in_contact()));
+  metrics.push_back(Metric::gauge("switch_device_reachable", "1 while the agent is in contact with a device",
+                                  device_.in_contact()));
+  SwitchStatus losses;
+  device_.list_losses(losses);
+  std::size_t failed_fibres = 0;
+  for (const FailedFibres fibres : losses.failed_fibres) failed_fibres += fibres.count;
+  metrics.push_back(Metric::gauge("switch_lost_devices", "Devices of a cabled spine that do not answer",
+                                  losses.lost_devices.size()));
+  metrics.push_back(
+      Metric::gauge("switch_failed_fibres", "Fibres between devices that have a failed port", failed_fibres));
   metrics.push_back(Metric::counter("switch_repeated_moves_total",
                                     "Moves made again, after a fault of the device",
                                     device_.repeated_moves()));

@@ -3,9 +3,9 @@
 #include <boost/container/flat_map.hpp>
 #include <boost/container/flat_set.hpp>
 
-#include "agents/switch/device_view.h"
 #include "agents/switch/host_sessions.h"
 #include "agents/switch/prepared.h"
+#include "agents/switch/spine_view.h"
 #include "base/work_list.h"
 #include "protocol/switch_control.h"
 
@@ -14,10 +14,17 @@ namespace heliostat {
 // Brings each port of a demand-aware spine to its newest target: has the circuits in the way released,
 // moves the optics, and confirms while they are lit and the receiver can take traffic. Ports proceed
 // independently. A prepared circuit goes as far as it can without lighting or darkening anything.
+//
+// On a duplex spine, the stages name both directions of a link, and each has its own grant. Two more rules
+// make the link whole: a grant is held only while both directions are lit, and no mirror of a link moves
+// until both of its grants have ended.
+//
+// A circuit between two devices also needs a fibre. A prepare takes only a free one. A committed circuit may
+// take that of any circuit which is not committed, once it has been released.
 class Mover : public SessionListener {
  public:
   // The arguments outlive this.
-  Mover(const Site& site, SpineId spine, SwitchDriver& driver, HostSessions& sessions);
+  Mover(const Site& site, SpineId spine, const SwitchDrivers& drivers, HostSessions& sessions);
 
   // Until then, it only confirms the committed circuits that the device already holds.
   void move_nothing_before(Time at) { moves_from_ = std::max(moves_from_, at); }
@@ -41,8 +48,7 @@ class Mover : public SessionListener {
 
   [[nodiscard]] bool can_move(Time now) const { return now >= moves_from_ && device_.in_contact(); }
   [[nodiscard]] Time device_silent_since() const { return device_.silent_since(); }
-  // Why there is no contact with the device, if that is known.
-  [[nodiscard]] const std::string& device_trouble() const { return device_.trouble(); }
+  [[nodiscard]] std::vector<std::string> device_troubles(Time now) const { return device_.troubles(now); }
   std::vector<std::string> take_notes() { return device_.take_notes(); }
   [[nodiscard]] const std::vector<SwitchPort>& failed_ports() const { return device_.failed(); }
   [[nodiscard]] const Matching& target() const { return target_; }
@@ -51,7 +57,7 @@ class Mover : public SessionListener {
   // Whether the next status would tell of a circuit newly lit, dark, gone, stuck or freed, or of a failed
   // port.
   [[nodiscard]] bool has_news() const { return !lit_.empty() || news_; }
-  // Sets the fields that concern ports. `status.applied` must be set.
+  // Sets the fields that concern ports. `status.applied` and `status.serving` must be set.
   void take_news(Time now, SwitchStatus& status);
   // Sets the fields that list circuits.
   void read_optics(Time now, OpticsView& view) const;
@@ -60,7 +66,9 @@ class Mover : public SessionListener {
  private:
   // What the port's ToR may believe.
   enum class Grant : std::uint8_t { kNone, kHeld, kRecalled };
-  enum class Progress : std::uint8_t { kMoving, kOnFailedPort, kSettled };
+  // A circuit that is barred waits for a repair, and holds up no epoch.
+  enum class Progress : std::uint8_t { kMoving, kBarred, kSettled };
+  using Way = SpineView::Way;
 
   struct alignas(kCacheLineBytes) Port {
     Epoch target_epoch;
@@ -73,6 +81,7 @@ class Mover : public SessionListener {
     Intake intake;  // As it was confirmed.
     Grant grant = Grant::kNone;
     Progress progress = Progress::kSettled;
+    Way lacks = Way::kOpen;     // What its target cannot be connected without, if waiting will not bring it.
     bool turned_ahead = false;  // The mirror was on its way when the command came.
     bool must_move = false;     // Even if it already points at its target.
   };
@@ -84,13 +93,22 @@ class Mover : public SessionListener {
   void settle(TorId src, Progress progress);
   void list_unfinished(Time now, SwitchStatus& status);
   void step(Time now, TorId src);
+  void step_far_ends();
+  void step_connected_port(Time now, TorId src, TorId dst);
   void step_free_port(Time now, TorId src);
   void prepare_port(Time now, TorId src);
   void move(Time now, TorId src, TorId dst);
+  bool make_way(TorId src, TorId dst);
   void turn(Time now, TorId src, TorId dst, bool blocked);
   void confirm(Time now, TorId src, TorId dst);
   [[nodiscard]] Intake intake_of(TorId dst) const { return sessions_.intake(site_.layout.host_of(dst)); }
+  [[nodiscard]] TorId far_end(TorId src) const;
+  [[nodiscard]] bool carries(Time now, TorId src) const;
+  [[nodiscard]] bool wanted_both_ways(TorId src, TorId dst) const;
+  [[nodiscard]] bool barred(TorId src, TorId dst) const;
+  void recall(Time now, TorId src);
   bool vacate(Time now, TorId src);
+  [[nodiscard]] bool is_vacant(TorId src) const;
   void free_port(TorId src);
   void step_claimants(TorId dst);
   Time find_stuck(Time now);
@@ -98,6 +116,7 @@ class Mover : public SessionListener {
 
   const Site& site_;
   SpineId spine_;
+  bool duplex_;
   Time moves_from_ = kLongAgo;
   HostSessions& sessions_;
   Matching target_;
@@ -105,12 +124,14 @@ class Mover : public SessionListener {
   Epoch last_epoch_;
   IdVector<TorId, Port> ports_;
   WorkList<TorId> to_step_;
-  WorkList<TorId> awaiting_device_;
+  WorkList<TorId> awaiting_leases_;  // Those of earlier boots.
+  WorkList<TorId> awaiting_fibre_;
   WorkList<TorId> unfinished_;  // Has every port that the next status must list.
-  DeviceView device_;
+  std::unique_ptr<SpineView> view_;
+  SpineView& device_ = *view_;
+  const Matching& mirrors_ = view_->matching();
   PreparedCircuits prepared_;
   PortTimers recalls_;
-  Time device_due_ = kNever;
   boost::container::flat_map<Epoch, std::uint32_t> unsettled_;  // Ports by `unsettled_since`.
   boost::container::flat_map<TorId, Circuit> stuck_;            // By the ToR that owes a release.
   boost::container::flat_set<TorId> unreceived_;                // By sender.

@@ -1,4 +1,6 @@
-// What a switch agent needs of an optical circuit switch.
+// What a switch agent needs of an optical circuit switch. Each device of a spine has its own driver, for
+// which a TorId is the number of an input or an output, from 0. On a spine of one device, that is the ToR on
+// it.
 #pragma once
 
 #include <optional>

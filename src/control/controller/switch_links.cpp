@@ -26,6 +26,8 @@ SwitchLinks::SwitchLinks(const Site& site, Time now, Token token, const Committe
                          Proposer& proposer)
     : control_(site.fabric.control),
       layout_(site.layout),
+      cabling_(site.cabling),
+      duplex_(site.fabric.demand_aware.duplex),
       token_(token),
       state_(state),
       proposer_(proposer),
@@ -54,7 +56,9 @@ void SwitchLinks::take(Time now, SpineId spine, const SwitchStatus& status) {
   if (status.serving) link.served = status.boot;
   verify(spine, link);
   update_usable(now, spine);
-  if (before.failed != status.failed || before.deaf != status.deaf) update_useless(spine);
+  if (before.failed != status.failed || before.deaf != status.deaf ||
+      before.lost_devices != status.lost_devices || before.unrouted != status.unrouted)
+    update_useless(spine);
   if (before.unreached != status.unreached || before.no_carrier != status.no_carrier) update_unreached(spine);
   if (planner_ != nullptr) pass_on_news(now, spine, before, status);
   if (status.device_silent) return;
@@ -186,10 +190,24 @@ void SwitchLinks::find_cut_hosts(Time now, const CutHosts::IsFresh& fresh) {
   for (const SpineId spine : changed) update_useless(spine);
 }
 
+// A circuit crosses only the device that takes its sender's light and the one that gives its receiver light.
+// So the ToRs' ports on a lost device stand for all that it can no longer carry.
+void SwitchLinks::add_lost_ports(SpineId spine, std::vector<SwitchPort>& ports) const {
+  const SwitchStatus& status = links_[spine].status;
+  for (const TorId src : status.unrouted) ports.push_back({src, false});
+  if (status.lost_devices.empty()) return;
+  const auto lost = [&](DevicePort at) { return std::ranges::binary_search(status.lost_devices, at.device); };
+  for (const TorId tor : id_range<TorId>(0, layout_.tors)) {
+    if (lost(cabling_.entry(spine, tor))) ports.push_back({tor, false});
+    if (lost(cabling_.exit(spine, tor))) ports.push_back({tor, true});
+  }
+}
+
 void SwitchLinks::update_useless(SpineId spine) {
   Link& link = links_[spine];
   const std::vector<SwitchPort> before = std::exchange(link.useless, link.status.failed);
   for (const TorId tor : link.status.deaf) link.useless.push_back({tor, true});
+  add_lost_ports(spine, link.useless);
   cut_.add_ports(spine, link.useless);
   mute_.add_ports(spine, link.useless);
   std::ranges::sort(link.useless);
@@ -386,8 +404,11 @@ bool SwitchLinks::gone(const Circuit& circuit) const {
 
 bool SwitchLinks::failed(const Circuit& circuit) const {
   const std::vector<SwitchPort>& ports = links_[circuit.spine].useless;
-  return std::ranges::binary_search(ports, SwitchPort{circuit.src, false}) ||
-         std::ranges::binary_search(ports, SwitchPort{circuit.dst, true}) ||
+  const auto fails = [&](TorId src, TorId dst) {
+    return std::ranges::binary_search(ports, SwitchPort{src, false}) ||
+           std::ranges::binary_search(ports, SwitchPort{dst, true});
+  };
+  return fails(circuit.src, circuit.dst) || (duplex_ && fails(circuit.dst, circuit.src)) ||
          ends_at(circuit.spine).stays_without_carrier(circuit.src);
 }
 

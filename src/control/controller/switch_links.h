@@ -52,7 +52,8 @@ class SwitchLinks {
   [[nodiscard]] std::vector<TorId> doubtful_senders(SpineId spine) const;
   // Whether it is not in that wiring, no ToR can send on it, and the device has shown it removed.
   [[nodiscard]] bool gone(const Circuit& circuit) const;
-  // Whether one of its ports has failed, or is of a ToR that waiting will not help.
+  // Whether one of its ports or devices has failed, no fibre is left for it, or it is of a ToR that waiting
+  // will not help.
   [[nodiscard]] bool failed(const Circuit& circuit) const;
   // Whether the switch has no move left to make for `epoch`. It makes none on a failed port.
   [[nodiscard]] bool finished(SpineId spine, Epoch epoch) const;
@@ -84,7 +85,7 @@ class SwitchLinks {
     bool broken = false;  // Its connection, since it was last heard.
     Epoch sent;
     PortEpochs changed;
-    std::vector<SwitchPort> useless;  // Failed, or of a ToR that cannot use them.
+    std::vector<SwitchPort> useless;  // Failed, on a lost device, or of a ToR that cannot use them.
     std::vector<TorId> unreached;     // As the planner is told.
     KnownFaults logged;               // Or proposed.
     Incarnation admitting;
@@ -104,6 +105,7 @@ class SwitchLinks {
   void update_unreached(SpineId spine);
   void set_unreached(SpineId spine, std::vector<TorId> tors);
   void update_useless(SpineId spine);
+  void add_lost_ports(SpineId spine, std::vector<SwitchPort>& ports) const;
   void update_usable(Time now, SpineId spine);
   void log_faults(SpineId spine);
   Time watch_for_stall(Time now, SpineId spine, Outbox& out);
@@ -119,6 +121,8 @@ class SwitchLinks {
 
   const ControlSettings& control_;
   const Layout& layout_;
+  const Cabling& cabling_;
+  bool duplex_;
   Token token_;
   Origin origin_;
   const CommittedState& state_;

@@ -29,7 +29,13 @@ GrantAudit::GrantAudit(const Site& site, Incarnation boot, Light& light, Ledger&
       ledger_(ledger),
       holders_(site.layout.hosts),
       latest_(site.fabric.tors),
+      last_sender_to_(site.fabric.demand_aware.duplex ? site.fabric.tors : 0, kNoTor),
       past_(site.fabric.tors) {}
+
+bool GrantAudit::carried(TorId src, TorId dst, Time since) const {
+  return light_.carried(src, dst, since) &&
+         (!site_.fabric.demand_aware.duplex || light_.carried(dst, src, since));
+}
 
 GrantAudit::Holder* GrantAudit::find_holder(HostId host, Incarnation boot) {
   const auto found = std::ranges::find(holders_[host], boot, &Holder::boot);
@@ -73,8 +79,9 @@ void GrantAudit::begin(Time now, const Holder& holder, const Confirmation& confi
   latest_[src] = {.id = confirmation.grant,
                   .holder = holder.boot,
                   .from = holder.newest.least_at(now),
-                  .until = light_.carried(src, confirmation.dst, now) ? kNever : kLongAgo,
+                  .until = carried(src, confirmation.dst, now) ? kNever : kLongAgo,
                   .dst = confirmation.dst};
+  if (site_.fabric.demand_aware.duplex) last_sender_to_[confirmation.dst] = src;
 }
 
 // A port's frames come in the order of their grants, however far the emulator is behind its agent. So a grant
@@ -111,8 +118,13 @@ void GrantAudit::end(Grant& grant, const Holder& holder, Time host_time) {
 }
 
 void GrantAudit::watch_light(Time now) {
+  light_.catch_up();
   for (const TorId src : light_.darkened()) prefetch_port(latest_, src);
-  light_.take_darkened([&](TorId src, Light::Cause cause) { lose_light(now, src, cause); });
+  light_.take_darkened([&](TorId src, Light::Cause cause) {
+    lose_light(now, src, cause);
+    const TorId far = site_.fabric.demand_aware.duplex ? last_sender_to_[src] : kNoTor;
+    if (far != kNoTor && latest_[far].dst == src) lose_light(now, far, cause);
+  });
 }
 
 void GrantAudit::lose_light(Time now, TorId src, Light::Cause cause) {
@@ -147,7 +159,7 @@ std::optional<DropCause> GrantAudit::judge(Time now, const Holder* holder, const
     grant->last_packets = static_cast<std::uint32_t>(packets_in(site_.fabric, frame.bytes));
   }
   // A device may light the circuit again before its agent has recalled it.
-  if (end >= grant->cut_at && !(open && light_.carried(frame.src, frame.dst, now - frame.span)))
+  if (end >= grant->cut_at && !(open && carried(frame.src, frame.dst, now - frame.span)))
     return DropCause::kSwitchDown;
   return std::nullopt;
 }

@@ -13,7 +13,8 @@ namespace heliostat {
 //
 // A grant lasts from its confirmation until its release, the host's next session, the end of the lease, or a
 // move of its mirror, whichever is first. All of those are put on the host's clock, as a frame's span is. So
-// the verdict does not depend on when the frame arrives.
+// the verdict does not depend on when the frame arrives. On a duplex spine, a circuit has light only while
+// its reverse has.
 class GrantAudit {
  public:
   // The arguments outlive this.
@@ -61,6 +62,7 @@ class GrantAudit {
   };
 
   Holder* find_holder(HostId host, Incarnation boot);
+  [[nodiscard]] bool carried(TorId src, TorId dst, Time since) const;
   void begin(Time now, const Holder& holder, const Confirmation& confirmation);
   void retire(TorId src);
   Grant* find_grant(TorId src, GrantId id);
@@ -75,6 +77,7 @@ class GrantAudit {
   Ledger& ledger_;
   IdVector<HostId, std::vector<Holder>> holders_;  // Newest last.
   IdVector<TorId, Grant> latest_;
+  IdVector<TorId, TorId> last_sender_to_;     // On a duplex spine: by the newest grant for each receiver.
   IdVector<TorId, std::vector<Grant>> past_;  // Newest last.
 };
 

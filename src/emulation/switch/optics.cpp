@@ -1,13 +1,22 @@
 #include "emulation/switch/optics.h"
 
+#include "agents/switch/spine_cabling.h"
+
 namespace heliostat {
 
-Optics::Optics(const Fabric& fabric, std::uint64_t seed)
-    : Light(fabric.tors),
-      spines_(fabric.demand_aware),
-      random_(seed),
-      matching_(fabric.tors),
-      ports_(fabric.tors) {}
+SpineOptics make_optics(const Site& site, SpineId spine, std::uint64_t seed) {
+  const SpineCabling cabling(site.cabling, site.fabric.tors, spine);
+  DemandAwareSpines settings = site.fabric.demand_aware;
+  settings.port_failure_period *= std::ssize(cabling.devices());  // The setting is for the whole spine.
+  SpineOptics optics;
+  for (const SpineCabling::Device& device : cabling.devices())
+    optics.push_back(
+        std::make_shared<Optics>(settings, device.inputs.size(), seed + (optics.size() * kMaxSpines)));
+  return optics;
+}
+
+Optics::Optics(DemandAwareSpines spines, std::size_t ports, std::uint64_t seed)
+    : Light(ports), spines_(std::move(spines)), random_(seed), matching_(ports), ports_(ports) {}
 
 void Optics::attach(Time now) {
   claimed_ = in_contact_ = contact_lost_ = false;

@@ -9,6 +9,7 @@
 #include "emulation/switch/light.h"
 #include "fabric/fabric.h"
 #include "fabric/matching.h"
+#include "protocol/node.h"
 
 namespace heliostat {
 
@@ -16,7 +17,10 @@ namespace heliostat {
 // seed.
 class Optics final : public SwitchDriver, public Light {
  public:
-  explicit Optics(const Fabric& fabric, std::uint64_t seed = 0);
+  Optics(DemandAwareSpines spines, std::size_t ports, std::uint64_t seed);
+  // With a port for each ToR.
+  explicit Optics(const Fabric& fabric, std::uint64_t seed = 0)
+      : Optics(fabric.demand_aware, fabric.tors, seed) {}
 
   // A new agent takes over, with a clock of its own. Moves that are under way start again.
   void attach(Time now);
@@ -34,7 +38,10 @@ class Optics final : public SwitchDriver, public Light {
   // Every circuit is forgotten, and the device is unreachable until it is said to be reachable.
   void reboot();
 
+  [[nodiscard]] std::size_t ports() const { return ports_.size(); }
   [[nodiscard]] const Matching& matching() const { return matching_; }
+  [[nodiscard]] TorId dst_of(TorId src) const override { return matching_.dst_of(src); }
+  [[nodiscard]] TorId src_of(TorId dst) const override { return matching_.src_of(dst); }
   [[nodiscard]] bool has_failed(SwitchPort port) const { return failed_.contains(port); }
   // As of the last poll.
   [[nodiscard]] bool tuned(TorId src) const { return ports_[src].tuned; }
@@ -76,5 +83,9 @@ class Optics final : public SwitchDriver, public Light {
   bool contact_lost_ = false;
   bool failures_changed_ = false;
 };
+
+// One for each device of a spine, in the order of Cabling::devices().
+using SpineOptics = std::vector<std::shared_ptr<Optics>>;
+SpineOptics make_optics(const Site& site, SpineId spine, std::uint64_t seed);
 
 }  // namespace heliostat

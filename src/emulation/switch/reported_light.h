@@ -4,7 +4,7 @@
 
 #include "agents/switch/switch_driver.h"
 #include "emulation/switch/light.h"
-#include "fabric/fabric.h"
+#include "fabric/matching.h"
 
 namespace heliostat {
 
@@ -12,32 +12,27 @@ namespace heliostat {
 // driver, and takes a circuit as dark from the moment that its port is set until the device says otherwise.
 class ReportedLight final : public SwitchDriver, public Light {
  public:
-  ReportedLight(const Fabric& fabric, std::unique_ptr<SwitchDriver> driver)
-      : Light(fabric.tors),
-        lock_(fabric.demand_aware.lock),
-        driver_(std::move(driver)),
-        ports_(fabric.tors) {}
+  ReportedLight(Duration lock, std::size_t ports, std::unique_ptr<SwitchDriver> driver)
+      : Light(ports), lock_(lock), driver_(std::move(driver)), matching_(ports), lit_at_(ports, kNever) {}
 
   void apply(Time now, Authority authority, std::span<const PortSetting> batch) override;
   Time poll(Time now, DeviceNews& news) override;
 
   [[nodiscard]] bool carried(TorId src, TorId dst, Time since) const override {
-    return ports_[src].dst == dst && ports_[src].lit_at <= since;
+    return matching_.dst_of(src) == dst && lit_at_[src] <= since;
   }
+  [[nodiscard]] TorId dst_of(TorId src) const override { return matching_.dst_of(src); }
+  [[nodiscard]] TorId src_of(TorId dst) const override { return matching_.src_of(dst); }
 
  private:
-  struct Port {
-    TorId dst = kNoTor;
-    Time lit_at = kNever;
-  };
-
   void darken(TorId src, Cause cause) {
-    if (std::exchange(ports_[src].lit_at, kNever) != kNever) went_dark(src, cause);
+    if (std::exchange(lit_at_[src], kNever) != kNever) went_dark(src, cause);
   }
 
   Duration lock_;
   std::unique_ptr<SwitchDriver> driver_;
-  IdVector<TorId, Port> ports_;
+  Matching matching_;
+  IdVector<TorId, Time> lit_at_;
 };
 
 }  // namespace heliostat

@@ -1,6 +1,8 @@
 #include "emulation/switch/switch_node.h"
 
 #include "agents/switch/agent.h"
+#include "base/check.h"
+#include "emulation/switch/cabled_light.h"
 #include "emulation/switch/crossbar.h"
 #include "emulation/switch/grant_audit.h"
 #include "emulation/switch/host_links.h"
@@ -10,20 +12,37 @@
 namespace heliostat {
 namespace {
 
+// A demand-aware spine's devices: as its agent drives them, and as the audit sees them.
+struct SpineDevices {
+  void add(const auto& device) {
+    drivers.push_back(device);
+    lights.push_back(device.get());
+  }
+  void add_emulated(Time now, const std::shared_ptr<Optics>& optics) {
+    optics->attach(now);
+    add(optics);
+  }
+
+  SwitchDrivers drivers;
+  std::vector<Light*> lights;
+};
+
 // Carries emulated frames. On a demand-aware spine it also holds the agent, and audits its grants.
 class SwitchNode final : public Node {
  public:
-  // `device` is null unless the spine is demand-aware.
-  template <class Device>
-  SwitchNode(const Site& site, SpineId spine, const Boot& boot, const std::shared_ptr<Device>& device,
+  // There are no devices unless the spine is demand-aware.
+  SwitchNode(const Site& site, SpineId spine, const Boot& boot, SpineDevices devices,
              std::unique_ptr<LinkSolver> solver = nullptr)
       : layout_(site.layout),
+        device_ids_(devices.drivers.empty() ? std::span<const DeviceId>() : site.cabling.devices(spine)),
+        lights_(std::move(devices.lights)),
         boot_(boot.incarnation),
         links_(site, boot.incarnation, ledger_),
         crossbar_(site, spine, links_, ledger_, std::move(solver)) {
-    if (!device) return;
-    agent_.emplace(site, spine, boot, device);
-    audit_.emplace(site, boot.incarnation, *device, ledger_);
+    if (lights_.empty()) return;
+    agent_.emplace(site, spine, boot, std::move(devices.drivers));
+    if (!site.cabling.plain()) cabled_light_.emplace(site.cabling, site.fabric.tors, spine, lights_);
+    audit_.emplace(site, boot.incarnation, cabled_light_ ? *cabled_light_ : *lights_.front(), ledger_);
   }
 
   void receive(Time now, NodeId from, Message message, Outbox& out) override {
@@ -31,6 +50,8 @@ class SwitchNode final : public Node {
       if (is_host(from)) take(now, HostId(from.index), *frames);
     } else if (const auto* request = std::get_if<RecordRequest>(&message)) {
       observers_.emplace_back(from, *request);
+    } else if (const auto* fault = std::get_if<DeviceFault>(&message)) {
+      inject(*fault);
     } else if (agent_) {
       if (const auto* uplink = std::get_if<Uplink>(&message); uplink != nullptr && is_host(from))
         heard_.push_back({now, HostId(from.index), *uplink});
@@ -78,6 +99,15 @@ class SwitchNode final : public Node {
     return node.role == Role::kTor && node.index < layout_.hosts;
   }
 
+  void inject(const DeviceFault& fault) {
+    const auto found = std::ranges::find(device_ids_, fault.device);
+    if (found == device_ids_.end()) return;
+    auto* optics = dynamic_cast<Optics*>(lights_[found - device_ids_.begin()]);
+    if (optics == nullptr) return;
+    fault.loses_power ? optics->reboot() : optics->set_reachable(false);
+    optics->set_reachable(fault.answers);
+  }
+
   void take(Time now, HostId host, Frames& frames) {
     links_.wake(now, crossbar_);
     if (!links_.admit(now, host, frames) || frames.traffic.empty()) return;
@@ -117,11 +147,14 @@ class SwitchNode final : public Node {
   }
 
   const Layout& layout_;
+  std::span<const DeviceId> device_ids_;
+  std::vector<Light*> lights_;  // The agent keeps them alive.
   Incarnation boot_;
   Ledger ledger_;
   HostLinks links_;
   Crossbar crossbar_;
   std::optional<SwitchAgent> agent_;
+  std::optional<CabledLight> cabled_light_;
   std::optional<GrantAudit> audit_;
   std::vector<Copy<Uplink>> heard_;
   std::vector<Copy<Downlink>> told_;
@@ -133,26 +166,47 @@ class SwitchNode final : public Node {
 std::unique_ptr<Node> make_switch(const Site& site, SpineId spine, const Boot& boot) {
   if (site.fabric.kind_of(spine) != SpineKind::kDemandAware)
     return make_switch(site, spine, boot, std::unique_ptr<LinkSolver>());
-  return make_switch(site, spine, boot, std::make_shared<Optics>(site.fabric, spine.value));
+  return make_switch(site, spine, boot, make_optics(site, spine, spine.value));
 }
 
 std::unique_ptr<Node> make_switch(const Site& site, SpineId spine, const Boot& boot,
-                                  const std::shared_ptr<Optics>& optics) {
-  optics->attach(boot.now);
-  return std::make_unique<SwitchNode>(site, spine, boot, optics);
+                                  const SpineOptics& optics) {
+  SpineDevices devices;
+  for (const std::shared_ptr<Optics>& each : optics) devices.add_emulated(boot.now, each);
+  return std::make_unique<SwitchNode>(site, spine, boot, std::move(devices));
 }
 
 std::unique_ptr<Node> make_switch(const Site& site, SpineId spine, const Boot& boot,
                                   std::unique_ptr<LinkSolver> solver) {
-  return std::make_unique<SwitchNode>(site, spine, boot, std::shared_ptr<Optics>(), std::move(solver));
+  return std::make_unique<SwitchNode>(site, spine, boot, SpineDevices(), std::move(solver));
+}
+
+std::unique_ptr<Node> make_driven_switch(const Site& site, SpineId spine, const Boot& boot,
+                                         std::vector<std::unique_ptr<SwitchDriver>> drivers) {
+  if (site.layout.first_switch > 0) {
+    HELIO_CHECK(std::ranges::none_of(drivers, std::logical_not()));
+    SwitchDrivers shared(std::move_iterator(drivers.begin()), std::move_iterator(drivers.end()));
+    return std::make_unique<SwitchAgent>(site, spine, boot, std::move(shared));
+  }
+  const SpineOptics optics = make_optics(site, spine, spine.value);
+  HELIO_CHECK(drivers.size() == optics.size());
+  SpineDevices devices;
+  for (std::size_t place = 0; place < drivers.size(); ++place) {
+    if (drivers[place]) {
+      devices.add(std::make_shared<ReportedLight>(site.fabric.demand_aware.lock, optics[place]->ports(),
+                                                  std::move(drivers[place])));
+    } else {
+      devices.add_emulated(boot.now, optics[place]);
+    }
+  }
+  return std::make_unique<SwitchNode>(site, spine, boot, std::move(devices));
 }
 
 std::unique_ptr<Node> make_driven_switch(const Site& site, SpineId spine, const Boot& boot,
                                          std::unique_ptr<SwitchDriver> driver) {
-  if (site.layout.first_switch > 0)
-    return std::make_unique<SwitchAgent>(site, spine, boot, std::move(driver));
-  return std::make_unique<SwitchNode>(site, spine, boot,
-                                      std::make_shared<ReportedLight>(site.fabric, std::move(driver)));
+  std::vector<std::unique_ptr<SwitchDriver>> drivers;
+  drivers.push_back(std::move(driver));
+  return make_driven_switch(site, spine, boot, std::move(drivers));
 }
 
 }  // namespace heliostat

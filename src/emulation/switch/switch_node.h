@@ -15,10 +15,14 @@ std::unique_ptr<Node> make_switch(const Site& site, SpineId spine, const Boot& b
 // A static or rotor spine that leaves the link model to `solver`.
 std::unique_ptr<Node> make_switch(const Site& site, SpineId spine, const Boot& boot,
                                   std::unique_ptr<LinkSolver> solver);
-// A demand-aware spine whose emulated optics may outlive it.
+// A demand-aware spine whose emulated optics may outlive it. See make_optics().
 std::unique_ptr<Node> make_switch(const Site& site, SpineId spine, const Boot& boot,
-                                  const std::shared_ptr<Optics>& optics);
-// A demand-aware spine whose device is outside this process. With real ToRs it is the bare agent.
+                                  const std::vector<std::shared_ptr<Optics>>& optics);
+// A demand-aware spine with devices outside this process, in the order of Cabling::devices(). One that has no
+// driver is emulated. With real ToRs it is the bare agent, and every device must have one.
+std::unique_ptr<Node> make_driven_switch(const Site& site, SpineId spine, const Boot& boot,
+                                         std::vector<std::unique_ptr<SwitchDriver>> drivers);
+// The same, for a spine of one device.
 std::unique_ptr<Node> make_driven_switch(const Site& site, SpineId spine, const Boot& boot,
                                          std::unique_ptr<SwitchDriver> driver);
 
