@@ -37,8 +37,7 @@ void Cluster::boot() {
       const NodeId id = nodes_.emplace_back(role, index);
       add_watched(id, [this, id](const Boot& boot) -> Result<std::unique_ptr<Node>> {
         if (id.role != Role::kSwitch || is_path_spine(id)) return make_node(site_, id, boot);
-        return make_switch(site_, SpineId(id.index), boot,
-                           SpineOptics{devices_.optics_for(SpineId(id.index))});
+        return make_switch(site_, SpineId(id.index), boot, devices_.optics_for(SpineId(id.index)));
       });
     }
   }

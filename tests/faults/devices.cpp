@@ -24,9 +24,10 @@ void Devices::watch(const Site& site, const History& history, const TrueTimes& t
   if (faulty_) next_strike_ = heal_at - random_.between(0ms, kHealing - kTrafficStarts);
 }
 
-std::shared_ptr<Optics> Devices::optics_for(SpineId spine) {
-  std::shared_ptr<Optics>& optics = optics_[spine];
-  if (!optics || !outlive_) optics = std::make_shared<Optics>(site_->fabric, random_.next());
+const SpineOptics& Devices::optics_for(SpineId spine) {
+  if (!spines_.contains(spine)) spines_.emplace(spine, Spine{{site_->cabling, site_->fabric.tors, spine}});
+  SpineOptics& optics = spines_.at(spine).optics;
+  if (optics.empty() || !outlive_) optics = make_optics(*site_, spine, random_.next());
   return optics;
 }
 
@@ -42,33 +43,79 @@ Time Devices::act(Time now) {
 
 void Devices::strike(Time now) {
   const SpineId spine(site_->fabric.spine_count() - 1 - random_.below(site_->fabric.demand_aware.spines));
-  Optics& optics = *optics_.at(spine);
+  const auto& [cabling, devices] = spines_.at(spine);
+  const SpineCabling::Place place(devices.size() > 1 ? random_.below(devices.size()) : 0);
+  Optics& optics = *devices[place.value];
   const Time until =
       std::min(heal_at_, now + random_.between(0ms, draw_from(random_, std::array{1ms, 20ms, 200ms})));
-  if (random_.chance(0.6)) {
-    const SwitchPort port{TorId(random_.below(site_->fabric.tors)), random_.chance(0.5)};
-    ++coverage_.rare[Rare::kPortFailed];
-    optics.set_failed(port, true);
-    harm(now, spine, port.receives ? optics.matching().src_of(port.tor) : port.tor);
-    repairs_.emplace(until, [&optics, port] { optics.set_failed(port, false); });
-    return;
-  }
+  if (random_.chance(0.6)) return fail_port(now, until, spine, optics);
   const bool reboots = random_.chance(0.5);
   ++coverage_.rare[reboots ? Rare::kDeviceRebooted : Rare::kDeviceUnreachable];
   reboots ? optics.reboot() : optics.set_reachable(false);
-  for (const TorId src : optics.matching().tors()) harm(now, spine, src);
+  for (const auto& [src, grant] : latest_[spine]) {
+    if (cabling.entry(src).device == place || cabling.exit(grant->confirmation.dst).device == place)
+      harm(now, spine, src);
+  }
   repairs_.emplace(until, [&optics] { optics.set_reachable(true); });
 }
 
+void Devices::fail_port(Time now, Time until, SpineId spine, Optics& optics) {
+  const SwitchPort port{TorId(random_.below(optics.ports())), random_.chance(0.5)};
+  ++coverage_.rare[Rare::kPortFailed];
+  optics.set_failed(port, true);
+  const std::pair input{&optics, port.receives ? optics.src_of(port.tor) : port.tor};
+  for (const TorId src : id_range<TorId>(0, site_->fabric.tors)) {
+    if (std::ranges::count(follow(spine, src).inputs, input) > 0) harm(now, spine, src);
+  }
+  repairs_.emplace(until, [&optics, port] { optics.set_failed(port, false); });
+}
+
+Devices::Path Devices::follow(SpineId spine, TorId src) const {
+  const auto& [cabling, devices] = spines_.at(spine);
+  Path path;
+  for (SpineCabling::End input = cabling.entry(src);;) {
+    Optics& optics = *devices[input.device.value];
+    path.inputs.emplace_back(&optics, input.port);
+    const TorId output = optics.dst_of(input.port);
+    if (output == kNoTor) return path;
+    const SpineCabling::Plug next = cabling.devices()[input.device].outputs[output];
+    path.dst = next.tor;
+    if (next.fibre == SpineCabling::kNoFibre) return path;
+    input = cabling.fibres()[next.fibre].to;
+  }
+}
+
 bool Devices::is_lit(SpineId spine, TorId src, TorId dst) const {
-  const Optics& optics = *optics_.at(spine);
-  return optics.tuned(src) && optics.matching().dst_of(src) == dst;
+  const auto shines = [&](TorId from, TorId to) {
+    const Path path = follow(spine, from);
+    return path.dst == to && std::ranges::all_of(path.inputs, [](const auto& input) {
+             return input.first->tuned(input.second);
+           });
+  };
+  return shines(src, dst) && (!duplex() || shines(dst, src));
+}
+
+// Whether the port has a lit circuit, on devices that the agent can reach.
+bool Devices::is_well(SpineId spine, TorId src) const {
+  const auto reached = [&](TorId from) {
+    return std::ranges::all_of(follow(spine, from).inputs,
+                               [](const auto& input) { return input.first->in_contact(); });
+  };
+  const TorId dst = follow(spine, src).dst;
+  return dst != kNoTor && is_lit(spine, src, dst) && reached(src) && (!duplex() || reached(dst));
 }
 
 void Devices::clock_jumped(Time /*now*/, NodeId node) { jumped_.insert(node); }
 
 void Devices::harm(Time now, SpineId spine, TorId src) {
-  if (src == kNoTor) return;
+  harm_one_way(now, spine, src);
+  if (!duplex()) return;
+  for (const auto& [far, grant] : latest_[spine]) {
+    if (grant->confirmation.dst == src) harm_one_way(now, spine, far);
+  }
+}
+
+void Devices::harm_one_way(Time now, SpineId spine, TorId src) {
   harmed_[{spine, src}] = kNever;
   for (Grant* grant : lit_[spine]) {
     if (grant->confirmation.src != src || grant->lit_until != kNever ||
@@ -81,18 +128,17 @@ void Devices::harm(Time now, SpineId spine, TorId src) {
 
 void Devices::ticked(Time now, Life life) {
   const SpineId spine(life.node.index);
-  if (life.node.role != Role::kSwitch || !optics_.contains(spine)) return;
+  if (life.node.role != Role::kSwitch || !spines_.contains(spine)) return;
   std::erase_if(lit_[spine], [&](Grant* grant) {
     if (!is_lit(spine, grant->confirmation.src, grant->confirmation.dst))
       grant->lit_until = std::min(grant->lit_until, now);
     return grant->lit_until != kNever;
   });
-  const Optics& optics = *optics_.at(spine);
   const Duration lock = site_->fabric.demand_aware.lock * 102 / 100;  // The switch's clock may be slow.
   for (auto port = harmed_.lower_bound({spine, TorId(0)});
        port != harmed_.end() && port->first.first == spine;) {
     Time& well_since = port->second;
-    const bool well = optics.in_contact() && optics.tuned(port->first.second);
+    const bool well = is_well(spine, port->first.second);
     well_since = well ? std::min(well_since, now) : kNever;
     port = well && now > well_since + lock ? harmed_.erase(port) : std::next(port);
   }
@@ -106,7 +152,8 @@ void Devices::sent(Time /*now*/, Life from, NodeId to, const Message& message) {
     if (!outlive_ || jumped_.contains(to)) return;
     for_each_circuit_use(site_->fabric, to, *frames,
                          [&](const CircuitFrame& frame) { used(from, SpineId(to.index), frame); });
-  } else if (outlive_ && std::holds_alternative<SwitchStatus>(message)) {
+  } else if (const auto* status = std::get_if<SwitchStatus>(&message); status != nullptr && outlive_) {
+    coverage_.rare[Rare::kServedWithoutADevice] += status->lost_devices.empty() ? 0 : 1;
     const SpineId spine(from.node.index);
     for (const auto& [src, grant] : latest_[spine]) {
       const TorId dst = grant->confirmation.dst;

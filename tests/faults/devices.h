@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "agents/switch/spine_cabling.h"
 #include "emulation/switch/optics.h"
 #include "faults/checks/history.h"
 #include "faults/coverage.h"
@@ -14,7 +15,8 @@ namespace heliostat::faults {
 // The optics of the demand-aware spines: their faults, and the checks that look at them.
 //
 // In some seeds they go with their agent's process. In the others they outlive it, as a real device does, and
-// in most of those they also vary their times, fail moves and ports, reboot, and lose contact.
+// in most of those they also vary their times, fail moves and ports, reboot, and lose contact. On a spine of
+// several devices, each fault strikes one, and excuses only the circuits that cross it.
 class Devices : public Witness {
  public:
   // Draws the settings of the optics into the fabric. Has random numbers of its own.
@@ -23,7 +25,7 @@ class Devices : public Witness {
   void watch(const Site& site, const History& history, const TrueTimes& times, Time heal_at);
 
   // For an agent that boots.
-  std::shared_ptr<Optics> optics_for(SpineId spine);
+  const SpineOptics& optics_for(SpineId spine);
   // Does what is due, and returns when more is. By `heal_at` everything has been undone.
   Time act(Time now);
 
@@ -46,8 +48,23 @@ class Devices : public Witness {
     bool cut = false;  // It was a fault that ended its light.
   };
 
+  struct Spine {
+    SpineCabling cabling;
+    SpineOptics optics;
+  };
+  // Where the mirrors lead a sender's light, whatever the agent may believe.
+  struct Path {
+    std::vector<std::pair<Optics*, TorId>> inputs;  // Of each cross-connect.
+    TorId dst = kNoTor;
+  };
+
   void strike(Time now);
+  void fail_port(Time now, Time until, SpineId spine, Optics& optics);
   void harm(Time now, SpineId spine, TorId src);
+  void harm_one_way(Time now, SpineId spine, TorId src);
+  [[nodiscard]] Path follow(SpineId spine, TorId src) const;
+  [[nodiscard]] bool is_well(SpineId spine, TorId src) const;
+  [[nodiscard]] bool duplex() const { return site_->fabric.demand_aware.duplex; }
   void used(Life host, SpineId spine, const CircuitFrame& frame) const;
   void told_host(Life from, const Downlink& downlink);
   [[nodiscard]] bool is_lit(SpineId spine, TorId src, TorId dst) const;
@@ -62,7 +79,7 @@ class Devices : public Witness {
   Time heal_at_;
   Time next_strike_ = kNever;
   std::multimap<Time, std::function<void()>> repairs_;
-  std::map<SpineId, std::shared_ptr<Optics>> optics_;
+  std::map<SpineId, Spine> spines_;
   std::map<GrantId, Grant> grants_;
   std::map<SpineId, std::map<TorId, Grant*>> latest_;  // For each port, by any boot.
   std::map<SpineId, std::vector<Grant*>> lit_;         // Those whose light has stayed so far.

@@ -3,6 +3,44 @@
 #include "fabric/fabric_file.h"
 
 namespace heliostat::faults {
+namespace {
+
+// By way of a file, so that only fabrics that a user could have are tested.
+Fabric checked(const Fabric& fabric) {
+  Result<Fabric> parsed = parse_fabric(to_toml(fabric), "the drawn fabric");
+  if (!parsed) throw std::logic_error(parsed.error().message);
+  return *std::move(parsed);
+}
+
+// Each ToR enters and leaves by any of a few devices, so circuits cross one device or two, and a device may
+// be the first of one circuit and the last of another. Any two devices have `bundle` fibres each way.
+std::vector<Fibre> draw_fibres(Random& random, const Fabric& fabric, std::size_t bundle) {
+  constexpr std::size_t kDevices = 3;
+  std::vector<Fibre> fibres;
+  for (const SpineId spine : fabric.spines(SpineKind::kDemandAware)) {
+    const std::size_t first = (spine.value - fabric.first_spine(SpineKind::kDemandAware)) * kDevices;
+    std::array<std::uint16_t, kDevices> inputs{};
+    std::array<std::uint16_t, kDevices> outputs{};
+    const auto next = [&](auto& ports, std::size_t device) {
+      return FibreEnd{.at = {DeviceId(first + device), ++ports[device]}};
+    };
+    for (const TorId tor : id_range<TorId>(0, fabric.tors)) {
+      const auto draw_device = [&] { return tor.value < kDevices ? tor.value : random.below(kDevices); };
+      fibres.push_back({spine, {.tor = tor}, next(inputs, draw_device())});
+      fibres.push_back({spine, next(outputs, draw_device()), {.tor = tor}});
+    }
+    for (std::size_t pair = 0; pair < kDevices * kDevices; ++pair) {
+      const std::size_t from = pair / kDevices;
+      const std::size_t to = pair % kDevices;
+      for (std::size_t count = from == to ? 0 : bundle; count > 0; --count)
+        fibres.push_back({spine, next(outputs, from), next(inputs, to)});
+    }
+  }
+  std::ranges::sort(fibres);
+  return fibres;
+}
+
+}  // namespace
 
 Fabric draw_fabric(Random& random) {
   Fabric fabric;
@@ -32,10 +70,13 @@ Fabric draw_fabric(Random& random) {
   fabric.rehearsal.packet_budget = route >= 4   ? 500 * static_cast<std::int64_t>(route - 3)
                                    : route == 0 ? 1'000'000
                                                 : 0;
-  // By way of a file, so that only fabrics that a user could have are tested.
-  Result<Fabric> checked = parse_fabric(to_toml(fabric), "the drawn fabric");
-  if (!checked) throw std::logic_error(checked.error().message);
-  return *std::move(checked);
+  return checked(fabric);
+}
+
+void draw_equipment(Random& random, Fabric& fabric) {
+  fabric.demand_aware.cabling.own =
+      std::make_shared<const std::vector<Fibre>>(draw_fibres(random, fabric, fabric.tors - 2));
+  fabric = checked(fabric);
 }
 
 Staffing draw_staffing(Random& random, bool outgrows, Fabric& fabric) {

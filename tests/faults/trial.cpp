@@ -29,8 +29,9 @@ constexpr std::uint64_t kReplayEvery = 32;
 constexpr std::uint64_t kOutgrowEvery = 4;
 constexpr std::uint64_t kForceEvery = 8;
 
-// Six seeds in eight have a second trial of one of these kinds, and another has an upheaval and a restore.
-enum class TrialKind : std::uint8_t { kPlain, kOutgrows, kLooksAhead, kForced, kCutLinks };
+// Seven seeds in eight have a second trial of one of these kinds, and the other has an upheaval and a
+// restore.
+enum class TrialKind : std::uint8_t { kPlain, kOutgrows, kLooksAhead, kForced, kCutLinks, kEquipment };
 
 class Trial {
  public:
@@ -202,6 +203,7 @@ class Trial {
 Result<std::uint64_t> run_once(std::uint64_t seed, TrialKind kind, bool verbose, Coverage& coverage) {
   Random random(seed);
   Fabric fabric = draw_fabric(random);
+  if (kind == TrialKind::kEquipment) draw_equipment(random, fabric);
   Staffing staffing = draw_staffing(random, kind == TrialKind::kOutgrows, fabric);
   staffing.forced = kind == TrialKind::kForced;
   Devices devices(seed, fabric, coverage);
@@ -244,6 +246,10 @@ std::string run_seed(std::uint64_t seed, bool verbose, Coverage& coverage) {
   if (broken.empty() && seed % kForceEvery == 5) {
     broken = run_trial(seed, TrialKind::kCutLinks, verbose, coverage);
     return broken.empty() ? broken : broken + ", in the seed's trial of single links";
+  }
+  if (broken.empty() && seed % kForceEvery == 7) {
+    broken = run_trial(seed, TrialKind::kEquipment, verbose, coverage);
+    return broken.empty() ? broken : broken + ", in the seed's trial of equipment";
   }
   if (!broken.empty() || (seed % 2 != 0 && !forced)) return broken;
   const TrialKind even = seed % kOutgrowEvery == 0 ? TrialKind::kOutgrows : TrialKind::kLooksAhead;
