@@ -192,13 +192,13 @@ def edit(path):
 
 @contextmanager
 def long_rehearsal(binary, folder):
-    """Writes in r, and is killed at the end."""
+    """Writes in r, and is killed at the end. It heeds signals even if a script started the tests with them ignored."""
     (folder / "long.csv").write_text("start_us,src,dst,bytes,duration_us\n0,0,1,1000000000000,86400000000\n")
-    with subprocess.Popen([binary, "rehearse", "--trace", "long.csv", "--tors", "8", "--out", "r", "--threads", "1"],
-                          cwd=folder) as process:
+    with subprocess.Popen(["env", "--default-signal", binary, "rehearse", "--trace", "long.csv", "--tors", "8",
+                           "--out", "r", "--threads", "1"], cwd=folder) as process:
         try:
             wait_until(lambda: list((folder / "r").glob("*.partial-*")))
-            yield
+            yield process
         finally:
             process.kill()
 
@@ -282,6 +282,23 @@ def test_a_folder_takes_one_run_at_a_time_and_another_after_a_kill(binary, helio
         assert "another run is writing here" in heliostat(*FOLDER_COMMANDS[second], "--out", "r", status=1).stderr
     heliostat(*FOLDER_COMMANDS[second], "--out", "r")
     assert not list((tmp_path / "r").glob("*.partial-*"))
+
+
+@pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGTERM, signal.SIGHUP])
+def test_a_rehearsal_that_is_stopped_leaves_no_drafts(binary, tmp_path, number):
+    with long_rehearsal(binary, tmp_path) as process:
+        process.send_signal(number)
+        assert process.wait() == -number
+    assert not list(tmp_path.rglob("*.partial-*"))
+
+
+def test_an_import_that_is_stopped_leaves_no_draft(binary, tmp_path):
+    words = [binary, "trace", "import", "/dev/stdin", "--format", "htsim", "--out", "new.csv"]
+    with subprocess.Popen(words, cwd=tmp_path, stdin=subprocess.PIPE) as process:
+        wait_until(lambda: list(tmp_path.glob("*.partial-*")))
+        process.terminate()
+        process.wait()
+    assert not list(tmp_path.glob("new.csv*"))
 
 
 def test_a_copy_of_a_capacity_search_is_replaced_like_the_original(heliostat, tmp_path):

@@ -8,6 +8,7 @@
 #include <cstring>
 
 #include "base/atomic_file.h"
+#include "formats/text/removed_on_signal.h"
 
 namespace heliostat {
 namespace {
@@ -33,8 +34,9 @@ class StreamOutput final : public OutputFile {
 
 class AtomicOutput final : public OutputFile {
  public:
-  AtomicOutput(std::filesystem::path path, std::unique_ptr<AtomicFile> file)
-      : path_(std::move(path)), file_(std::move(file)) {}
+  AtomicOutput(std::filesystem::path path, std::unique_ptr<RemovedOnSignal> guard,
+               std::unique_ptr<AtomicFile> file)
+      : path_(std::move(path)), guard_(std::move(guard)), file_(std::move(file)) {}
 
   Result<> write(std::string_view text) override {
     buffer_ += text;
@@ -56,6 +58,7 @@ class AtomicOutput final : public OutputFile {
   }
 
   std::filesystem::path path_;
+  std::unique_ptr<RemovedOnSignal> guard_;  // It is made before the draft, and outlives it.
   std::unique_ptr<AtomicFile> file_;
   std::string buffer_;
 };
@@ -82,9 +85,10 @@ Result<std::unique_ptr<OutputFile>> OutputFile::create(const std::filesystem::pa
     return std::make_unique<StreamOutput>(path, stream, std::fclose);
   }
   const std::filesystem::path target = end_of_links(path);
-  auto file = AtomicFile::create(target, fmt::format(".partial-{}", getpid()),
-                                 exists ? old.st_mode & ACCESSPERMS : DEFFILEMODE);
-  if (file) return std::make_unique<AtomicOutput>(target, *std::move(file));
+  const std::string suffix = fmt::format(".partial-{}", getpid());
+  auto guard = std::make_unique<RemovedOnSignal>(target.native() + suffix);
+  auto file = AtomicFile::create(target, suffix, exists ? old.st_mode & ACCESSPERMS : DEFFILEMODE);
+  if (file) return std::make_unique<AtomicOutput>(target, std::move(guard), *std::move(file));
   return bad_input("{}{}", target == path ? "" : path.string() + " is a link: ", file.error().message);
 }
 

@@ -9,8 +9,8 @@
 
 namespace heliostat {
 
-// A file is written as "NAME.partial-PID", which commit() renames, durably. A link is followed, even to a
-// file that does not exist yet. Standard output, pipes and devices are written directly.
+// A file is written as "NAME.partial-PID", which commit() renames, durably, and Ctrl-C removes. A link is
+// followed, even to a file that does not exist yet. Standard output, pipes and devices are written directly.
 class OutputFile {
  public:
   static Result<std::unique_ptr<OutputFile>> create(const std::filesystem::path& path);
