@@ -27,11 +27,10 @@ function scaleChart() {
   const series = sweep === null ? [""] : [...new Set(candidates.map((each) => each.series))];
   const groups = series.map((name) => candidates.filter((each) => sweep === null || each.series === name));
   const datasets = groups.map((group, i) =>
-    dataset(series[i] || "load carried", group.map((each) => each.scale), COLOURS[i % COLOURS.length],
-      { maxBarThickness: 36 }));
+    nthFill(series[i] || "load carried", group.map((each) => each.scale), i, { maxBarThickness: 36 }));
   /** @type {ChartPlugin["afterDatasetsDraw"]} */
   const afterDatasetsDraw = (drawn) => groups.forEach((group, i) => {
-    Object.assign(drawn.ctx, { textAlign: "left", textBaseline: "middle", fillStyle: "#1c2430" });
+    Object.assign(drawn.ctx, { textAlign: "left", textBaseline: "middle", fillStyle: INK });
     drawn.getDatasetMeta(i).data.forEach(({ x, y }, j) => {
       const named = `${multiple(group[j].scale)} ${series[i]}`;
       const fits = x + 5 + drawn.ctx.measureText(named).width <= drawn.width; // If not, the legend names it.
@@ -42,7 +41,7 @@ function scaleChart() {
   const labels = groups[0].map((each) => each.value ?? each.name);
   const lines = labels.map((label) => inLines(label, byId("scales").clientWidth / PIXELS_A_LETTER / 3));
   const barHeight = Math.max(20, (14 * Math.max(...lines.map(({ length }) => length))) / series.length);
-  byId("scales").style.minHeight = `${70 + barHeight * candidates.length}px`;
+  byId("scales").style.setProperty("--least-height", `${45 + barHeight * candidates.length}px`);
   /** @type {(value: number) => string[]} */
   const callback = (index) => lines[index];
   chart("scales", "bar", { labels, datasets }, multiple, {
@@ -70,7 +69,7 @@ function trialChart() {
   if (scales.length === 0) return nothing("trials", "No load was carried.");
   const datasets = lines.map((line, i) => nthLine(candidates[i].name, line, i, { pointRadius: 2.5 }));
   const ends = [Math.min(...scales), Math.max(...scales)].map((x) => ({ x, y: limit }));
-  if (limit > 0) datasets.push(dataset("limit", ends, "#9aa3b1", { borderDash: [4, 4], borderWidth: 1 }));
+  if (limit > 0) datasets.push(guideLine("limit", ends));
 
   /** @type {Format} */
   const share = (value) => `${value <= floor ? "≤ " : ""}${Number((100 * value).toPrecision(2))}%`;

@@ -3,7 +3,7 @@
 
 const COLOURS = ["#1f66c1", "#e8912d", "#2a9d78", "#8e5bc4", "#c2352b", "#7a8494", "#b3a000", "#d0609b"];
 const [BLUE, ORANGE, , , RED] = COLOURS;
-const DASHES = [[], [7, 3], [2, 2], [9, 3, 2, 3]];
+const INK = "#1c2430";
 
 // Numbers
 
@@ -77,17 +77,37 @@ Chart.defaults.interaction.mode = "index";
 Chart.defaults.interaction.intersect = false;
 Chart.defaults.elements.point.radius = 0;
 Chart.defaults.elements.line.borderWidth = 1.8;
-Chart.defaults.plugins.legend.position = "bottom";
-Object.assign(Chart.defaults.plugins.legend.labels, { boxWidth: 10, boxHeight: 10 });
+Chart.defaults.plugins.legend.display = false;
 
 /** @type {(label: string, data: Dataset["data"], colour: string, more?: object) => Dataset} */
 const dataset = (label, data, colour, more = {}) =>
   ({ label, data, borderColor: colour, backgroundColor: colour, ...more });
-// One of many lines. Where the colours run out, the dashes differ.
+// Where the colours run out, lines differ in their dashes, and bars and areas in how pale they are.
+/** @type {(index: number) => [colour: string, round: number]} */
+const nthColour = (index) => [COLOURS[index % COLOURS.length], Math.floor(index / COLOURS.length)];
+/** @type {(round: number) => number[]} */
+const dashes = (round) => [[], [7, 3], [2, 2]][round] ?? [9, 3, ...Array(2 * (round - 2)).fill(2)];
+
 /** @type {(label: string, data: Dataset["data"], index: number, more?: object) => Dataset} */
-const nthLine = (label, data, index, more = {}) => dataset(label, data, COLOURS[index % COLOURS.length],
-  { borderDash: DASHES[Math.floor(index / COLOURS.length) % DASHES.length], ...more });
-const area = { fill: "stack", borderWidth: 0 };
+function nthLine(label, data, index, more = {}) {
+  const [colour, round] = nthColour(index);
+  return dataset(label, data, colour, { borderDash: dashes(round), ...more });
+}
+
+/** @type {(label: string, data: Dataset["data"], index: number, more?: object) => Dataset} */
+function nthFill(label, data, index, more = {}) {
+  const [colour, round] = nthColour(index);
+  const opacity = Math.round(255 / (1 + 2 * round)).toString(16).padStart(2, "0");
+  return dataset(label, data, colour, { backgroundColor: colour + opacity, borderWidth: round > 0 ? 1 : 0, ...more });
+}
+
+// A line to compare the others with, such as a limit.
+/** @type {(label: string, data: Dataset["data"], index?: number) => Dataset} */
+const guideLine = (label, data, index = 0) => dataset(label, data, INK, { borderDash: [4 + 4 * index, 4], borderWidth: 1 });
+const area = { fill: "stack" };
+// A path has the same colour on every page, and red is kept for drops.
+/** @type {(label: string, data: Dataset["data"], index: number) => Dataset} */
+const pathArea = (label, data, index) => nthFill(label, data, index < COLOURS.indexOf(RED) ? index : index + 1, area);
 /** @type {(format: Format, more?: object) => object} */
 const axis = (format, more = {}) =>
   ({ type: "linear", beginAtZero: true, ticks: { callback: format, maxTicksLimit: 6, includeBounds: false }, ...more });
@@ -110,6 +130,41 @@ function labelPicture(canvas, text) {
   canvas.setAttribute("aria-label", `${canvas.closest(".card")?.querySelector("h3")?.textContent ?? "Chart"}. ${text}`);
 }
 
+// A sample of how a dataset is drawn, long enough to show its dashes twice.
+/** @type {(type: string, drawn: Dataset) => Node} */
+function legendKey(type, { borderColor, backgroundColor, borderDash = [], borderWidth = 2, fill, showLine }) {
+  /** @type {(tag: string, attributes: Record<string, string | number>) => Element} */
+  const shape = (tag, attributes) => {
+    const node = document.createElementNS("http://www.w3.org/2000/svg", tag);
+    for (const [name, value] of Object.entries(attributes)) node.setAttribute(name, `${value}`);
+    return node;
+  };
+  const isBox = type === "bar" || fill !== undefined;
+  const width = isBox || showLine === false ? 12 : Math.max(24, 2 * borderDash.reduce((a, b) => a + b, 0));
+  const key = shape("svg", { width, height: 12, stroke: borderColor, fill: backgroundColor, "aria-hidden": "true" });
+  if (isBox) key.append(shape("rect", { x: 1, y: 1, width: 10, height: 10 }));
+  else if (showLine === false) key.append(shape("circle", { cx: 6, cy: 6, r: 2.5 }));
+  else key.append(shape("path", { d: `M0 6H${width}`, "stroke-width": borderWidth, "stroke-dasharray": borderDash.join(" ") }));
+  return key;
+}
+
+// Chart.js draws its own legend inside the bitmap, where a long name or a late row is cut off. Text wraps instead.
+/** @type {(type: string, datasets: Dataset[], canvas: HTMLCanvasElement) => Node} */
+function legend(type, datasets, canvas) {
+  return element("div", "legend", ...datasets.map((each, i) => {
+    const button = element("button", "", legendKey(type, each), each.label);
+    button.setAttribute("aria-pressed", "true");
+    button.onclick = () => {
+      const drawn = Chart.getChart(canvas);
+      const shown = !drawn?.isDatasetVisible(i);
+      drawn?.setDatasetVisibility(i, shown);
+      drawn?.update();
+      button.setAttribute("aria-pressed", `${shown}`);
+    };
+    return button;
+  }));
+}
+
 // A chart is a bitmap, which has to be drawn again for the width of the paper.
 matchMedia("print").addEventListener("change", () => Object.values(Chart.instances).forEach((each) => each.resize()));
 
@@ -117,7 +172,7 @@ matchMedia("print").addEventListener("change", () => Object.values(Chart.instanc
  *   settings: ChartSettings) => void} */
 function chart(id, type, data, format, { title, plugins = [], ...options }) {
   const canvas = element("canvas", "");
-  fill(id, canvas);
+  fill(id, element("div", "plot", canvas), legend(type, data.datasets, canvas));
   labelPicture(canvas, describeChart(type, data, format));
   /** @type {(item: TooltipItem) => string} */
   const label = (item) => {
@@ -125,7 +180,6 @@ function chart(id, type, data, format, { title, plugins = [], ...options }) {
     return `${item.dataset.label}: ${(data.datasets[item.datasetIndex].format ?? format)(value)}`;
   };
   const callbacks = title ? { label, title } : { label };
-  const legend = data.datasets.length > COLOURS.length ? { labels: { boxWidth: 26, boxHeight: 0 } } : {};
-  const config = { type, data, plugins, options: { ...options, plugins: { tooltip: { callbacks }, legend } } };
+  const config = { type, data, plugins, options: { ...options, plugins: { tooltip: { callbacks } } } };
   new Chart(canvas, /** @type {import("chart.js").ChartConfiguration} */ (config));
 }

@@ -3,10 +3,11 @@
 const PERIOD_MS = 1000;
 const LATE_MS = 2000; // An answer takes a second if a node is silent.
 const HISTORY_MS = 60000;
-const MOST_NAMES = 20;
 /** @type {Record<string, string>} */
 const TONES = { leader: "busy", follower: "good", missing: "bad", "cut off": "bad", "other version": "bad" };
 const STRANGER = "Something else answers at this address now";
+const USUAL_ADVICE = "Paste your token, or the one in the cluster's `credentials/viewer.token`";
+const ADVICE_IF_REFUSED = "Paste another token. An operator makes one with `heliostat credential issue NAME --kind viewer --out FILE`";
 
 const { replica: ownReplica, trust } = PAGE_DATA;
 const tokenField = /** @type {HTMLInputElement} */ (byId("token"));
@@ -22,6 +23,7 @@ const plural = (count, noun) => `${whole(count)} ${noun}${count === 1 ? "" : "s"
 let views = []; // Those of the last minute, oldest first.
 let answeredAt = 0;
 let failing = false; // The verdict says why there are no fresh figures.
+let focusOnArrival = ""; // Where the focus was at the replica that sent the reader here.
 
 // Changes only what differs, so that focus, a click in progress and selected text outlast a redraw.
 /** @type {(parent: Node, children: Node[]) => void} */
@@ -37,8 +39,25 @@ function patch(parent, children) {
   });
 }
 
+// The id of the part of the page that has the focus. Empty if none has.
+const focusedPart = () => document.activeElement?.closest("[id]")?.id ?? "";
+
+// Focuses the link or button in the first of these parts that exists, or else that part itself.
+/** @type {(...ids: string[]) => void} */
+function focusPart(...ids) {
+  const part = ids.map(byId).find((each) => each) ?? byId("headline");
+  const control = /** @type {HTMLElement | null} */ (part.matches("span, .chart") ? part.querySelector("a, button") : null);
+  if (control === null && part.tabIndex < 0) part.tabIndex = -1;
+  (control ?? part).focus();
+}
+
+// If what has the focus goes, as a dead replica's link does, the focus stays as near as it can.
 /** @type {(id: string, ...children: Content[]) => void} */
-const show = (id, ...children) => patch(byId(id), [...element("div", "", ...children).childNodes]);
+function show(id, ...children) {
+  const [focused, part] = [document.activeElement, focusedPart()];
+  patch(byId(id), [...element("div", "", ...children).childNodes]);
+  if (focused?.isConnected === false) focusPart(part, id === "troubles" ? "headline" : id);
+}
 /** @type {(id: string, header: string[], rows: Cell[][]) => void} */
 const showTable = (id, header, rows) => show(id, tableOf(header, rows));
 /** @type {(id: string, text: string) => void} */
@@ -46,13 +65,15 @@ const showNothing = (id, text) => show(id, element("p", "nothing", text));
 
 // The token comes after '#', which a browser never sends, and is kept for this tab only.
 function takeTokenFromAddress() {
-  if (!/^#[A-Za-z0-9]{32,}$/.test(location.hash)) return;
-  sessionStorage.setItem("token", location.hash.slice(1));
+  const [, token, part = ""] = location.hash.match(/^#([A-Za-z0-9]{32,})(?:\/([\w-]+))?$/) ?? [];
+  if (!token) return;
+  sessionStorage.setItem("token", token);
+  focusOnArrival = part;
   history.replaceState(null, "", location.pathname);
 }
 
 /** @type {(url: string) => string} */
-const signedIn = (url) => `${url}/#${sessionStorage.getItem("token")}`;
+const signedIn = (url) => `${url}/#${[sessionStorage.getItem("token"), focusedPart()].filter(Boolean).join("/")}`;
 
 /** @type {(replica: Replica) => Content} */
 function replicaLink(replica) {
@@ -93,13 +114,17 @@ function drawHeader(view) {
 
 /** @type {(view: View) => void} */
 function drawTiles({ retargets, gbps, ...view }) {
-  /** @type {(value: Figure) => string} */
-  const time = (value) => (value !== null ? ms(value) : retargets.count > 0 ? "over a minute" : "-");
+  /** @type {(value: Figure, share: number) => string} */
+  const time = (value, share) => {
+    if (retargets.count === 0) return "-";
+    return value !== null || share * retargets.count > retargets.count - retargets.never_met ? ms(value) : "over a minute";
+  };
   const delivered = sum(Object.values(gbps?.delivered ?? {}));
   const tiles = [
-    ["retarget p50", time(retargets.p50_ms)],
-    ["retarget p99", time(retargets.p99_ms)],
-    ["retargets a second", retargets.window_ms > 0 ? short((1000 * retargets.count) / retargets.window_ms) : "-"],
+    ["retarget p50", time(retargets.p50_ms, 0.5)],
+    ["retarget p99", time(retargets.p99_ms, 0.99)],
+    ["needs a second", retargets.window_ms > 0 ? short((1000 * retargets.count) / retargets.window_ms) : "-"],
+    ["never met in 10 s", whole(retargets.never_met)],
     ["delivered", gbps ? rate(delivered) : "-"],
     ["of it on circuits", percent(gbps && delivered ? gbps.delivered.circuit / delivered : null)],
     ["dropped", gbps ? rate(sum(Object.values(gbps.dropped))) : "-"],
@@ -130,21 +155,28 @@ function drawPromises({ bytes, ...view }) {
 
 /** @type {(view: View) => void} */
 function drawReplicas(view) {
-  showTable("replicas", ["Replica", "State", "Policy", "Term", "Epoch"], view.replicas.map((replica) =>
-    [replicaLink(replica), badge(TONES[replica.state] ?? "wary", replica.state), replica.policy ?? "-",
-      whole(replica.term), whole(replica.epoch)]));
+  showTable("replicas", ["Replica", "State", "Policy", "Term", "Epoch"], view.replicas.map((replica) => [
+    Object.assign(element("span", "", replicaLink(replica)), { id: `replica-${replica.id}`, tabIndex: -1 }),
+    badge(TONES[replica.state] ?? "wary", replica.state), replica.policy ?? "-", whole(replica.term), whole(replica.epoch),
+  ]));
 }
 
 /** @type {(view: View) => void} */
 function drawNodes(view) {
-  /** @type {(all: string[]) => string} */
-  const names = (all) =>
-    all.slice(0, MOST_NAMES).join(", ") + (all.length > MOST_NAMES ? `, and ${all.length - MOST_NAMES} more` : "");
   const rows = /** @type {const} */ (["missing", "cut_off", "faults", "stale", "slow"])
     .filter((kind) => view[kind].length > 0)
-    .map((kind) => [badge(kind === "slow" ? "wary" : "bad", words(kind)), names(view[kind])]);
+    .map((kind) => [badge(kind === "slow" ? "wary" : "bad", words(kind)), view[kind].join(", ")]);
   if (rows.length === 0) showNothing("nodes", "None is missing, and no ToR's demand is stale.");
   else showTable("nodes", ["State", "Nodes"], rows);
+}
+
+// The notes name only the first few. Those that must not be switched off come first.
+/** @type {(view: View) => void} */
+function drawDrains({ drains }) {
+  byId("drains-card").hidden = drains.length === 0;
+  showTable("drains", ["Part", "State", "Safe to switch off"], [...drains].sort((a, b) => Number(a.safe) - Number(b.safe))
+    .map(({ name, safe, waits }) => [name, badge("wary", safe ? "drained" : "draining"),
+      element("span", "", ...withCode(safe ? "yes" : `NOT yet: ${waits}`))]));
 }
 
 /** @type {(spine: Spine, view: View) => Node} */
@@ -168,22 +200,20 @@ function drawSwitches(view) {
     `to come and ${plural(view.target_changes_left, "change")} waiting for a stage.`);
   if (view.switches.length === 0)
     return showNothing("switches", view.leader === null ? "Only a leader knows these." : "No spine is demand-aware.");
-  // A switch may answer after the leader, and applies only what is committed. In a halt, the log lacks that.
-  /** @type {(spine: Spine) => number} */
-  const committed = (spine) => Math.max(spine.committed_epoch, (view.accepting_schedules && spine.applied_epoch) || 0);
   const header = ["Spine", "State", "Committed", "Applied", "Settled", "Ports moving"];
   showTable("switches", header, view.switches.map((spine) =>
     [spine.spine, switchState(spine, view),
-      ...[committed(spine), spine.applied_epoch, spine.settled_epoch, spine.moving_ports].map(whole)]));
+      ...[spine.committed_epoch, spine.applied_epoch, spine.settled_epoch, spine.moving_ports].map(whole)]));
 }
 
-/** @typedef {[label: string, colour: string, read: (view: View) => Figure | undefined, more?: object]} Series */
-
-/** @type {(id: string, format: Format, series: Series[], y?: object) => void} */
-function drawHistory(id, format, series, y = {}) {
+/** @type {(read: (view: View) => Figure | undefined) => Dataset["data"]} */
+function overTime(read) {
   const now = views[views.length - 1].at_ms;
-  const datasets = series.map(([label, colour, read, more]) =>
-    dataset(label, views.map((view) => ({ x: (view.at_ms - now) / 1000, y: read(view) ?? null })), colour, more));
+  return views.map((view) => ({ x: (view.at_ms - now) / 1000, y: read(view) ?? null }));
+}
+
+/** @type {(id: string, format: Format, datasets: Dataset[], y?: object) => void} */
+function drawHistory(id, format, datasets, y = {}) {
   const drawn = Chart.getChart(byId(id).querySelector("canvas") ?? "");
   if (drawn) {
     datasets.forEach(({ data }, i) => Object.assign(drawn.data.datasets[i], { data }));
@@ -199,19 +229,30 @@ function drawHistory(id, format, series, y = {}) {
 /** @type {(view: View) => void} */
 function drawCharts(view) {
   drawHistory("retarget-chart", ms, [
-    ["p50", BLUE, (past) => past.retargets.p50_ms],
-    ["p99", ORANGE, (past) => past.retargets.p99_ms],
-    ["dark time", COLOURS[5], (past) => past.retargets.dark_ms, { borderDash: [4, 4], borderWidth: 1 }],
+    dataset("p50", overTime((past) => past.retargets.p50_ms), BLUE),
+    dataset("p99", overTime((past) => past.retargets.p99_ms), ORANGE),
+    guideLine("dark time", overTime((past) => past.retargets.dark_ms)),
   ], { suggestedMax: 2 * view.retargets.dark_ms });
   drawHistory("traffic-chart", rate, [
     ...Object.keys(view.bytes.delivered).map((path, i) =>
-      /** @type {Series} */ ([words(path), COLOURS[i], (past) => past.gbps?.delivered[path], area])),
-    ["dropped", RED, (past) => past.gbps && sum(Object.values(past.gbps.dropped)), area],
+      pathArea(words(path), overTime((past) => past.gbps?.delivered[path]), i)),
+    nthFill("dropped", overTime((past) => past.gbps && sum(Object.values(past.gbps.dropped))), COLOURS.indexOf(RED), area),
   ], { stacked: true });
+}
+
+// A switch may answer after the leader, and applies only what is committed. In a halt, the log lacks that.
+/** @type {(view: View) => void} */
+function catchUpWithSwitches(view) {
+  if (!view.accepting_schedules) return;
+  for (const spine of view.switches) {
+    spine.committed_epoch = Math.max(spine.committed_epoch, spine.applied_epoch ?? 0);
+    view.epoch = view.epoch === null ? null : Math.max(view.epoch, spine.committed_epoch);
+  }
 }
 
 /** @type {(view: View) => void} */
 function draw(view) {
+  catchUpWithSwitches(view);
   views = [...views.filter((past) => past.at_ms < view.at_ms && past.at_ms >= view.at_ms - HISTORY_MS), view];
   answeredAt = Date.now();
   failing = false;
@@ -219,12 +260,15 @@ function draw(view) {
   drawAge();
   if (byId("sign-in").contains(document.activeElement)) byId("headline").focus();
   byId("sign-in").hidden = true;
-  for (const part of [drawHeader, drawTiles, drawPromises, drawReplicas, drawNodes, drawSwitches, drawCharts])
+  for (const part of [drawHeader, drawTiles, drawPromises, drawReplicas, drawNodes, drawDrains, drawSwitches, drawCharts])
     part(view);
+  if (focusOnArrival) focusPart(focusOnArrival);
+  focusOnArrival = "";
 }
 
-/** @type {(headline: string) => void} */
-function askForToken(headline) {
+/** @type {(headline: string, advice?: string) => void} */
+function askForToken(headline, advice = USUAL_ADVICE) {
+  show("token-advice", ...withCode(advice));
   sessionStorage.removeItem("token");
   views = [];
   drawVerdict(headline, "failed");
@@ -280,7 +324,7 @@ async function refresh() {
   if (document.hidden || token !== sessionStorage.getItem("token")) return;
   if (answer === null) await moveToAnotherReplica();
   else if (answer.status === 200) draw(answer.body);
-  else if (answer.status === 401) askForToken("That token was revoked, or this cluster has another token");
+  else if (answer.status === 401) askForToken("That token was revoked, or this cluster has another token", ADVICE_IF_REFUSED);
   else if (answer.status === 403) askForToken("That token may send notices, but not view the cluster");
   else showFailure("This replica cannot show the cluster", [`It says: ${answer.body.error}.`]);
 }

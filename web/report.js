@@ -10,6 +10,8 @@ const MEANINGS = {
   "needs ready": "waited under 1 ms",
   "needs never met": "ended with no circuit",
   "missed share": "of the bytes that were due a circuit, had none",
+  "needs never met with start": "counting the needs of time zero",
+  "missed share with start": "counting the needs of time zero",
   "direct share": "of the bytes between named pairs, had a circuit",
   "moves per need": "circuits lit for each need",
   "circuits lit in vain": "carried next to nothing",
@@ -70,7 +72,7 @@ function percentileChart(id, runs) {
   const darkTimes = new Set(runs.map((run) => run.summary.setup.dark_ms));
   [...darkTimes].forEach((dark, i) => {
     const label = darkTimes.size > 1 ? `dark time of ${ms(dark)}` : "dark time";
-    datasets.push(dataset(label, labels.map(() => dark), "#9aa3b1", { borderDash: [4 + 4 * i, 4], borderWidth: 1 }));
+    datasets.push(guideLine(label, labels.map(() => dark), i));
   });
   /** @type {Format} */
   const name = (nines) => `p${Number((100 - 100 * 10 ** -nines).toFixed(2))}`;
@@ -80,10 +82,19 @@ function percentileChart(id, runs) {
   });
 }
 
+// Only a circuit that was planned after its need began takes steps for it.
+/** @type {(summary: Summary) => string} */
+function whyNoSteps({ score }) {
+  const { count, never_met } = score.with_start ?? { count: score.needs_timed, never_met: score.never_met };
+  if (count === 0) return "No pair needed a circuit.";
+  if (count === never_met) return "No need was met.";
+  return "Every need that was met had its circuit lit or planned ahead, so none took these steps.";
+}
+
 /** @type {(run: Run) => void} */
 function stepChart({ summary }) {
   const steps = Object.entries(summary.retarget_steps).filter(([, step]) => step.count > 0);
-  if (steps.length === 0) return nothing("steps", noNeeds(summary, "No circuit was lit for a need."));
+  if (steps.length === 0) return nothing("steps", noNeeds(summary, whyNoSteps(summary)));
   /** @type {(label: "p50" | "p99", colour: string) => Dataset} */
   const bars = (label, colour) => dataset(label, steps.map(([, step]) => step[`${label}_ms`]), colour);
   const data = { labels: steps.map(([name]) => words(name)), datasets: [bars("p50", BLUE), bars("p99", ORANGE)] };
@@ -96,7 +107,7 @@ function stepChart({ summary }) {
 
 /** @type {(run: Run) => void} */
 function waitChart({ summary, charts: { waits } }) {
-  if (waits.length === 0) return nothing("waits", noNeeds(summary, "No pair had to wait for a circuit."));
+  if (waits.length === 0) return nothing("waits", noNeeds(summary, "No need after time zero had to wait for a circuit."));
   /** @type {(key: keyof WaitBin) => Figure[]} */
   const column = (key) => waits.map((bin) => bin[key]);
   const dots = { showLine: false, pointRadius: 1.4 };
@@ -116,21 +127,21 @@ function trafficCharts({ summary, charts: { series } }) {
   const { bytes, setup } = summary;
   /** @type {(id: string, datasets: Dataset[], format: Format, y?: object) => void} */
   const overTime = (id, ...rest) => timeChart(id, summary, series.time_ms, ...rest);
-  /** @type {(names: string[], prefix: string) => Dataset[]} */
-  const layers = (names, prefix) => names
-    .map((name, i) => dataset(words(name), series[`${prefix}${name}_gbps`], COLOURS[i], area))
+  /** @type {(names: string[], prefix: string, nth: typeof nthFill) => Dataset[]} */
+  const layers = (names, prefix, nth) => names
+    .map((name, i) => nth(words(name), series[`${prefix}${name}_gbps`], i, area))
     .filter((layer) => layer.data.some((value) => Number(value) > 0));
   /** @type {(id: string, datasets: Dataset[], otherwise: string) => void} */
   const stacked = (id, datasets, otherwise) =>
     (datasets.length > 0 ? overTime(id, datasets, rate, { stacked: true }) : nothing(id, otherwise));
-  stacked("paths", layers(Object.keys(bytes.delivered_by_path), ""), "Nothing was delivered.");
-  stacked("drops", layers(Object.keys(bytes.dropped), "dropped_"), "No running process dropped anything.");
+  stacked("paths", layers(Object.keys(bytes.delivered_by_path), "", pathArea), "Nothing was delivered.");
+  stacked("drops", layers(Object.keys(bytes.dropped), "dropped_", nthFill), "No running process dropped anything.");
 
   /** @type {(values: number[], total: number) => number[]} */
   const shareOf = (values, total) => values.map((value) => value / total);
   const ports = Math.max(1, setup.tors * setup.spines.demand_aware);
   overTime("dark", [
-    dataset("dark", shareOf(series.dark_circuits, ports), "#1c2430"),
+    dataset("dark", shareOf(series.dark_circuits, ports), INK),
     dataset("lit", shareOf(series.lit_circuits, ports), "#f4c76b", { fill: "origin" }),
   ], percent);
   overTime("buffers", [
@@ -255,7 +266,7 @@ function worstTors({ summary, charts }) {
 
 /** @type {(run: Run) => void} */
 function worstPairs({ summary, charts }) {
-  if (charts.worst_pairs.length === 0) return nothing("worst-pairs", noNeeds(summary, "No need missed any bytes."));
+  if (charts.worst_pairs.length === 0) return nothing("worst-pairs", noNeeds(summary, "No need after time zero missed any bytes."));
   table("worst-pairs", ["pair", "circuit", "needed at", "waited", "breaks", "missed"], charts.worst_pairs.map((need) =>
     [`${need.src} → ${need.dst}`, need.circuit, `${whole(need.onset_ms)} ms`, ms(need.wait_ms), need.breaks,
       size(need.missed_bytes)]));
@@ -326,6 +337,20 @@ function showRun(run) {
     .forEach((tab, i) => tab.setAttribute("aria-pressed", `${report.runs[i] === run}`));
 }
 
+// Cuts a wide table into several that fit on paper, each with the first column.
+/** @type {(header: Content[], rows: Content[][], columnClass: (column: number) => string) => Node[]} */
+function inParts(header, rows, columnClass) {
+  const MOST_COLUMNS = 6;
+  const parts = Math.ceil((header.length - 1) / MOST_COLUMNS);
+  const width = Math.ceil((header.length - 1) / parts);
+  return Array.from({ length: parts }, (_, part) => {
+    /** @type {(cells: Content[]) => Content[]} */
+    const cut = ([first, ...rest]) => [first, ...rest.slice(part * width, (part + 1) * width)]
+      .map((cell) => (cell instanceof Node ? cell.cloneNode(true) : cell));
+    return tableOf(cut(header), rows.map(cut), (column) => columnClass(column && column + part * width));
+  });
+}
+
 /** @type {(runs: Run[]) => void} */
 function showComparison(runs) {
   byId("comparison").hidden = false;
@@ -335,8 +360,9 @@ function showComparison(runs) {
   /** @type {(column: number) => "best" | "fails" | ""} */
   const columnClass = (i) => (report.leaders.includes(i - 1) ? "best" : runs[i - 1]?.passes === false ? "fails" : "");
   const marks = { best: report.leaders.length > 1 ? "tied best" : "best", fails: "fails", "": "" };
-  const names = runs.map((run, i) => element("span", "", run.name, element("small", "", marks[columnClass(i + 1)])));
+  const names = runs.map((run, i) => element("span", "name", run.name, element("small", "", marks[columnClass(i + 1)])));
   table("side-by-side", ["", ...names], rows, columnClass);
+  fill("side-by-side-on-paper", ...inParts(["", ...names], rows, columnClass));
   for (const card of byId("comparison").querySelectorAll(".card")) card.classList.toggle("wide", runs.length > 3);
   percentileChart("compared-percentiles", runs);
   fill("tabs", ...runs.map((run) => Object.assign(element("button", "", run.name), { onclick: () => showRun(run) })));

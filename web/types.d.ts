@@ -16,6 +16,10 @@ interface Dataset {
   data: (Figure | { x: number; y: Figure })[];
   borderColor: string;
   backgroundColor: string;
+  borderDash?: number[];
+  borderWidth?: number;
+  fill?: string;
+  showLine?: boolean;
   /** For tooltips, if not the chart's own. */
   format?: Format;
 }
@@ -83,7 +87,7 @@ interface View {
   unreachable_pairs: number;
   replicas: Replica[];
   switches: Spine[];
-  drains: { spine: Figure; tor: Figure; safe: boolean }[];
+  drains: { name: string; spine: Figure; tor: Figure; safe: boolean; waits: string }[];
   missing: string[];
   cut_off: string[];
   faults: string[];
@@ -91,7 +95,7 @@ interface View {
   slow: string[];
   bytes: Ledger & { held: number };
   gbps: Ledger | null;
-  retargets: { window_ms: number; count: number; p50_ms: Figure; p99_ms: Figure; dark_ms: number };
+  retargets: { window_ms: number; count: number; never_met: number; p50_ms: Figure; p99_ms: Figure; dark_ms: number };
 }
 
 // The data inside report.html.
@@ -128,7 +132,12 @@ interface Summary {
     trace_bytes: number;
     trace_ms: number;
   };
-  score: { needs_timed: number; never_met: number; impossible: number };
+  score: {
+    needs_timed: Figure;
+    never_met: number;
+    impossible: number;
+    with_start?: { count: number; never_met: number } | null;
+  };
   retarget_steps: Record<string, { count: number; p50_ms: Figure; p99_ms: Figure }>;
   bytes: {
     accepted: number;

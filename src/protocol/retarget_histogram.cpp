@@ -4,7 +4,9 @@
 
 namespace heliostat {
 
-std::uint64_t RetargetHistogram::count() const { return std::reduce(counts.begin(), counts.end()); }
+std::uint64_t RetargetHistogram::count() const {
+  return std::reduce(counts.begin(), counts.end(), never_met);
+}
 
 std::optional<Duration> RetargetHistogram::quantile(double share, Duration dark) const {
   if (count() == 0) return std::nullopt;

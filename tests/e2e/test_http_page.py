@@ -82,6 +82,53 @@ def test_a_redraw_keeps_focus_and_selection_and_a_fragment_keeps_the_token(brows
     shows(browser, "#headline", "^Healthy$")
 
 
+def focused(browser):
+    return browser.execute_script("return document.activeElement.innerText")
+
+
+@pytest.mark.parametrize("link, victim", [(2, 2), (1, 0)], ids=["the focused one", "the page's own"])
+def test_focus_outlasts_a_replica(browser, rig, link, victim):
+    browser.get((rig.folder / "live.html").as_uri())
+    shows(browser, "#headline", "^Healthy$")
+    browser.execute_script("arguments[0].focus()", browser.find_element(By.LINK_TEXT, f"controller:{link}"))
+    rig.kill(f"controller:{victim}")
+    shows(browser, "#replicas", rf"controller:{victim}\s+missing")
+    assert focused(browser) == f"controller:{link}"
+
+
+def test_it_lists_every_drain(browser, rig, heliostat):
+    for tor in range(7):
+        heliostat("drain", "--spine", 7, "--tor", tor)
+    browser.get((rig.folder / "live.html").as_uri())
+    wait_until(lambda: len(re.findall(r"drained\s+yes", text(browser, "#drains"))) == 7)
+
+
+def test_it_does_not_advise_a_token_that_was_refused(browser, rig, heliostat):
+    browser.get((rig.folder / "live.html").as_uri())
+    shows(browser, "#headline", "^Healthy$")
+    heliostat("credential", "revoke", "viewer")
+    shows(browser, "#headline", "revoked")
+    assert "viewer.token" not in text(browser, "#sign-in")
+    heliostat(*text(browser, "#sign-in code").replace("NAME", "ana").split()[1:])
+    sign_in(browser, (rig.folder.parent / "FILE").read_text().strip())
+    shows(browser, "#headline", "^Healthy$")
+
+
+def test_its_retarget_times_count_the_needs_that_a_result_counts(browser, rig, heliostat, tmp_path):
+    """With planning paused, three needs find a pinned circuit and one finds none."""
+    heliostat("schedule", "pause")
+    for src in range(3):
+        heliostat("schedule", "pin", 6, src, src + 1)
+    rows = "".join(f"100000,{src},{src + 1},5000000000,400000\n" for src in range(4))
+    (tmp_path / "four.csv").write_text("start_us,src,dst,bytes,duration_us\n" + rows)
+    browser.get((rig.folder / "live.html").as_uri())
+    shows(browser, "#rollout", "3 pins")
+    heliostat("replay", "four.csv", "--out", "r")
+    score = json.loads((tmp_path / "r/summary.json").read_text())["score"]
+    assert (score["all_needs"]["p50_ms"], score["all_needs"]["p99_ms"], score["never_met"]) == (0, None, 1)
+    shows(browser, "#tiles", r"retarget p50\s+0 ms\s+retarget p99\s+never(.|\n)*never met in 10 s\s+[1-9]")
+
+
 def test_the_launcher_follows_a_new_token(browser, heliostat, local):
     (local / "credentials" / "viewer.token").write_text("n3w" * 11)
     heliostat("cluster", "restart", "controller")
@@ -170,10 +217,12 @@ def test_its_figures_do_not_contradict_each_other(browser, rig, heliostat):
         const view = structuredClone(views.at(-1));
         view.accepting_schedules = true;
         view.bytes.accepted = 5;  // As after a host's restart.
-        Object.assign(view.switches[0], { committed_epoch: 700, applied_epoch: 701 });  // It answered later.
+        // It answered after the leader.
+        Object.assign(view.switches[0], { committed_epoch: 700, applied_epoch: 701, settled_epoch: 700 });
         draw(view);
         return [promises.innerText, switches.innerText];""")
-    assert re.search(r"Bytes accepted\s+at least [\d.]+ GB", promises) and re.search(r"701\s+701", switches)
+    assert re.search(r"Bytes accepted\s+at least [\d.]+ GB", promises)
+    assert re.search(r"rolling out\s+701\s+701", switches)
 
 
 @contextmanager

@@ -3,11 +3,20 @@
 import csv
 import json
 import shutil
+from contextlib import contextmanager
 
 import pytest
 from selenium import webdriver
 from selenium.webdriver.common.by import By
 from selenium.webdriver.common.keys import Keys
+
+RIGHT_EDGE = """return Math.max(...[...document.querySelectorAll(arguments[0])]
+    .map((each) => each.getBoundingClientRect().right))"""
+LINES_OF_FIGURES = """return [...document.querySelectorAll("td + td")].map((cell) => {
+    const range = new Range();
+    range.selectNodeContents(cell);
+    return range.getClientRects().length;
+}).filter(Boolean)"""
 
 
 @pytest.fixture
@@ -24,6 +33,18 @@ def rehearse(heliostat):
 def show(browser, page):
     browser.get(page.as_uri())
     assert browser.get_log("browser") == []
+
+
+@contextmanager
+def device(browser, width, media=""):
+    metrics = {"width": width, "height": 990, "deviceScaleFactor": 1, "mobile": not media}
+    browser.execute_cdp_cmd("Emulation.setEmulatedMedia", {"media": media})
+    browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", metrics)
+    try:
+        yield
+    finally:
+        browser.execute_cdp_cmd("Emulation.clearDeviceMetricsOverride", {})
+        browser.execute_cdp_cmd("Emulation.setEmulatedMedia", {"media": ""})
 
 
 def text(browser, selector):
@@ -161,15 +182,74 @@ def test_nine_candidates_stay_apart_on_screen_and_on_paper(heliostat, rehearse, 
     assert len(set(looks)) == len(looks) == 9 + 3
     assert text(browser, "#shown") == "In detail: adaptive on dark-for-5-milliseconds"
 
-    browser.execute_cdp_cmd("Emulation.setEmulatedMedia", {"media": "print"})
-    browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride",
-                            {"width": 700, "height": 990, "deviceScaleFactor": 1, "mobile": False})
-    try:
-        assert browser.execute_script("return Math.max(...[...document.querySelectorAll('canvas, table')]"
-                                      ".map((each) => each.getBoundingClientRect().right))") <= 700
-    finally:
-        browser.execute_cdp_cmd("Emulation.clearDeviceMetricsOverride", {})
-        browser.execute_cdp_cmd("Emulation.setEmulatedMedia", {"media": ""})
+    keys = browser.execute_script("return [...document.querySelectorAll('#compared-percentiles .legend svg')]"
+                                  ".map((key) => key.outerHTML)")
+    assert len(set(keys)) == len(looks)
+
+    with device(browser, 700, "print"):
+        assert browser.execute_script(RIGHT_EDGE, "canvas, table, .legend button") <= 700
+        assert sorted(cell.text for cell in browser.find_elements(By.CSS_SELECTOR, ".on-paper .name small")) == sorted(
+            browser.execute_script("return [...document.querySelectorAll('.on-screen th small')]"
+                                   ".map((mark) => mark.textContent)"))
+        assert set(browser.execute_script(LINES_OF_FIGURES)) == {1}
+    with device(browser, 360):
+        show(browser, tmp_path / "c/report.html")
+        assert text(browser, "#compared-percentiles .legend").count("-milliseconds") == 9
+        assert browser.execute_script(RIGHT_EDGE, ".legend button") <= 360
+
+
+def test_any_number_of_lines_and_bars_have_keys_of_their_own(rehearse, browser, tmp_path):
+    rehearse("r")
+    show(browser, tmp_path / "r/report.html")
+    for kind, nth in [("line", "nthLine"), ("bar", "nthFill")]:
+        keys = browser.execute_script(
+            f"return Array.from({{ length: 64 }}, (_, i) => legendKey('{kind}', {nth}('', [], i)).outerHTML)")
+        assert len(set(keys)) == 64
+
+
+def test_a_legend_hides_a_line_from_the_keyboard(rehearse, browser, tmp_path):
+    rehearse("r")
+    show(browser, tmp_path / "r/report.html")
+    browser.find_element(By.CSS_SELECTOR, "#buffers .legend button").send_keys(Keys.ENTER)
+    assert not browser.execute_script(
+        "return Chart.getChart(document.querySelector('#buffers canvas')).isDatasetVisible(0)")
+
+
+def tiles(browser):
+    return browser.execute_script("""return Object.fromEntries([...document.querySelectorAll("#tiles div")].map(
+        (tile) => [tile.querySelector("span").firstChild.textContent, tile.querySelector("dd").textContent]))""")
+
+
+def test_each_name_is_one_figure_in_the_page_the_terminal_and_the_summary(heliostat, browser, tmp_path):
+    """One ToR needs more circuits than it has ports, both at time zero and later."""
+    rows = [f"{start},0,{dst},1250000000,100000" for start, peers in [(0, 7), (200000, 4)] for dst in range(1, peers)]
+    (tmp_path / "t.csv").write_text("start_us,src,dst,bytes,duration_us\n" + "\n".join(rows))
+    (tmp_path / "f.toml").write_text("tors = 8\ndemand_aware.spines = 2\n")
+    printed = heliostat("rehearse", "--trace", "t.csv", "--fabric", "f.toml", "--out", "r").stdout
+    score = json.loads((tmp_path / "r/summary.json").read_text())["score"]
+    show(browser, tmp_path / "r/report.html")
+    shown = tiles(browser)
+    assert 0 < score["never_met"] < score["with_start"]["never_met"]
+    with_start = printed.split("with start")[1]
+    for figures, suffix, line in [(score, "", printed), (score["with_start"], " with start", with_start)]:
+        never, missed = shown["needs never met" + suffix], shown["missed share" + suffix]
+        assert (never, missed) == (str(figures["never_met"]), f"{figures['missed_share']:.2%}")
+        assert f" {never} never met" in line and f"missed share {missed}" in line
+    assert f"{shown['needs never met']} of 3 needs never got" in text(browser, "#headline")
+    assert sum(filter(None, plotted(browser, "waits")["needs never met"])) == score["never_met"]
+
+    heliostat("compare", "--trace", "t.csv", "--fabric", "f.toml", "--policy", "adaptive", "none", "--out", "c")
+    show(browser, tmp_path / "c/report.html")
+    assert f"its missed share with start is {tiles(browser)['missed share with start']}," in text(browser, "#headline")
+
+
+def test_a_page_says_that_circuits_were_lit_ahead(heliostat, browser, tmp_path):
+    (tmp_path / "t.csv").write_text("start_us,src,dst,bytes,duration_us\n300000,0,1,1250000000,100000\n")
+    (tmp_path / "n.csv").write_text("notice_us,start_us,src,dst,bytes,duration_us\n"
+                                    "100000,300000,0,1,1250000000,100000\n")
+    heliostat("rehearse", "--trace", "t.csv", "--notices", "n.csv", "--tors", 8, "--out", "r")
+    show(browser, tmp_path / "r/report.html")
+    assert tiles(browser)["p50 retarget"] == "0 ms" and "lit or planned ahead" in text(browser, "#steps")
 
 
 def test_the_page_can_be_read_without_eyes_or_a_mouse(rehearse, browser, tmp_path):
@@ -251,14 +331,10 @@ def test_a_phone_shows_the_whole_of_a_long_name(heliostat, browser, tmp_path):
     heliostat("trace", "generate", "drift", "--tors", 8, "--seconds", 0.1, "--out", "t.csv")
     heliostat("capacity", "--trace", "t.csv", "--fabric", f"{name}.toml", "today.toml", "--policy", "none",
               "--out", "c")
-    metrics = {"width": 360, "height": 700, "deviceScaleFactor": 1, "mobile": True}
-    browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", metrics)
-    try:
+    with device(browser, 360):
         show(browser, tmp_path / "c/capacity.html")
         lines, widest, room = browser.execute_script("""
             const { scales: { y }, ctx } = Chart.getChart(document.querySelector("#scales canvas"));
             const lines = y.ticks.flatMap(({ label }) => label);
             return [lines, Math.max(...lines.map((line) => ctx.measureText(line).width)), y.width];""")
-    finally:
-        browser.execute_cdp_cmd("Emulation.clearDeviceMetricsOverride", {})
     assert name in "".join(lines) and widest <= room

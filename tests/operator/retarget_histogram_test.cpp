@@ -19,6 +19,13 @@ TEST(RetargetHistogram, ReadsCloseToTheTimeFarFromTheFloorToo) {
   }
 }
 
+TEST(RetargetHistogram, ACircuitThatWasLitTakesNoTimeAndANeedNeverMetRanksLast) {
+  RetargetHistogram histogram{.never_met = 2};
+  for (int need = 0; need < 98; ++need) histogram.add(0s, 10ms);
+  EXPECT_EQ(histogram.quantile(0.5, 10ms), 0s);
+  EXPECT_EQ(histogram.quantile(0.99, 10ms), std::nullopt);
+}
+
 TEST(RetargetHistogram, GivesNoTimeBeyondItsLastBound) { EXPECT_EQ(p99_of_one(2min, 10ms), std::nullopt); }
 
 }  // namespace

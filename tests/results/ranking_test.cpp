@@ -46,7 +46,7 @@ TEST(Ranking, ALargeLossAtOnePercentileOutweighsASmallGainAtTheOther) {
 
 TEST(Ranking, BufferToSpareOutweighsRetargetTime) {
   EXPECT_EQ(rank_changed({R"("peak_buffer_bytes": 4e7, "score": {"p99_ms": 11})", ""}).reason,
-            "b is best: its fullest buffer reaches 20.00%, against 40.00% for a.");
+            "b is best: its fullest buffer reaches 20 MB of 100 MB, against 40 MB of 100 MB for a.");
 }
 
 TEST(Ranking, SlightDifferencesAreATieThatPutsTheRoomiestFirst) {
@@ -70,6 +70,15 @@ TEST(Ranking, ARunWithEveryCircuitReadyBeatsOneThatLitNone) {
   const std::string none = R"("score": {"never_met": 500, "p99_ms": null, "missed_share": 1})";
   EXPECT_EQ(rank_changed({none, ready}).reason,
             "b is best: its missed share is 0.00%, against 100.00% for a.");
+}
+
+TEST(Ranking, AFigureThatCountsTimeZeroIsNamedSo) {
+  const auto with_start = [](double missed) {
+    return fmt::format(R"("score": {{"with_start": {{"count": 600, "never_met": 0, "missed_share": {}}}}})",
+                       missed);
+  };
+  EXPECT_EQ(rank_changed({with_start(0.2), with_start(0.04)}).reason,
+            "b is best: its missed share with start is 4.00%, against 20.00% for a.");
 }
 
 TEST(Ranking, FewerUnmetNeedsWinWhereNoP99IsFinite) {

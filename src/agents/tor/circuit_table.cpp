@@ -68,7 +68,7 @@ void CircuitTable::book_up(const PortChange& change) {
   up.needed_at = meter_.gained_circuit(up.circuit.src, up.circuit.dst);
   events_.add(up);
   if (up.needed_at == kNever) return;
-  retargets_.add(up.at - up.needed_at, site_.fabric.demand_aware.shortest_dark());
+  waits_.add(up.at - up.needed_at, site_.fabric.demand_aware.shortest_dark());
   retarget_time_ += up.at - up.needed_at;
 }
 
@@ -87,18 +87,29 @@ std::vector<CircuitUp> CircuitTable::lit() const {
   return lit;
 }
 
+RetargetHistogram CircuitTable::retargets() const {
+  RetargetHistogram all = waits_;
+  all.counts.front() += meter_.untimed_needs().lit_already;
+  all.never_met = meter_.untimed_needs().never_met;
+  return all;
+}
+
 void CircuitTable::measure(std::vector<Metric>& metrics) const {
+  const RetargetHistogram all = retargets();
+  metrics.push_back(Metric::counter("tor_needs_never_met_total",
+                                    "Needs of 50 ms or more that ended with no circuit", all.never_met));
   metrics.push_back(Metric::gauge("tor_circuits", "Circuits installed",
                                   std::ranges::count_if(ports_, &std::optional<CircuitUp>::has_value)));
   Metric times{Metric::Kind::kHistogram, "tor_retarget_seconds",
-               "Time from a ToR seeing a need until it has the circuit", in_ms(retarget_time_) / 1000};
+               "Time from a ToR seeing a need until it has the circuit, or 0 if that was lit already",
+               in_ms(retarget_time_) / 1000};
   const Duration dark = site_.fabric.demand_aware.shortest_dark();
   metrics.push_back(
       Metric::gauge("tor_retarget_floor_seconds", "The dark time and the time to lock", in_ms(dark) / 1000));
   for (std::size_t i = 0; i < RetargetHistogram::kBounds; ++i)
     times.buckets.emplace_back(std::chrono::duration<double>(RetargetHistogram::bound(i, dark)).count(),
-                               retargets_.counts[i]);
-  times.buckets.emplace_back(std::numeric_limits<double>::infinity(), retargets_.counts.back());
+                               all.counts[i]);
+  times.buckets.emplace_back(std::numeric_limits<double>::infinity(), all.counts.back());
   metrics.push_back(std::move(times));
 }
 

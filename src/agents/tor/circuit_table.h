@@ -25,7 +25,7 @@ class CircuitTable {
   void keep_books();
 
   [[nodiscard]] std::vector<CircuitUp> lit() const;
-  [[nodiscard]] const RetargetHistogram& retargets() const { return retargets_; }
+  [[nodiscard]] RetargetHistogram retargets() const;
   void measure(std::vector<Metric>& metrics) const;
 
  private:
@@ -49,7 +49,7 @@ class CircuitTable {
   std::vector<TorId> dsts_;  // As the driver has them. By spine, then ToR.
   std::vector<PortChange> unbooked_;
   std::vector<std::optional<CircuitUp>> ports_;  // As booked, in the same order.
-  RetargetHistogram retargets_;
+  RetargetHistogram waits_;                      // Of the needs that a new circuit met.
   Duration retarget_time_{};
 };
 

@@ -157,7 +157,11 @@ void DemandMeter::end_sample(Time end, TorId src, Pair& pair) {
   plan_next_visit(src, pair);
 }
 
-bool DemandMeter::update(Source& source, Pair& pair) const {
+bool DemandMeter::update(Source& source, Pair& pair) {
+  if (pair.dst != kAllTors) {
+    meters_[pair.meter].needs.count_untimed([&] { return std::ranges::count(source.circuits, pair.dst); },
+                                            untimed_);
+  }
   const Demand before = pair.demand();
   const Demand after = meters_[pair.meter].demand();
   if (after == before) return false;

@@ -39,6 +39,7 @@ class DemandMeter : public CounterListener {
   // Returns when the need that it meets began, or kNever if it meets none.
   Time gained_circuit(TorId src, TorId dst);
   void lost_circuit(TorId src, TorId dst);
+  [[nodiscard]] const UntimedNeeds& untimed_needs() const { return untimed_; }  // Since the start.
 
  private:
   static constexpr std::size_t kUsualPairs = 24;
@@ -95,7 +96,7 @@ class DemandMeter : public CounterListener {
   void visit_until(Time now);
   void end_sample(Time end, TorId src, Pair& pair);
   // Copies the pair's demand from its meter, and returns whether that is news.
-  bool update(Source& source, Pair& pair) const;
+  bool update(Source& source, Pair& pair);
   void plan_next_visit(TorId src, const Pair& pair);
   void take_turn(Time now, Turn& turn);
   void expect(const Visit& visit) const;
@@ -119,6 +120,7 @@ class DemandMeter : public CounterListener {
   std::deque<Visit> silent_;                      // When to forget each.
   std::deque<HeldRead> held_;                     // From a burst on.
   bool in_burst_ = false;
+  UntimedNeeds untimed_;
   WorkList<TorId> changed_;
 };
 

@@ -36,6 +36,7 @@ class LedgerSum {
 
 void add_growth(const RetargetHistogram& to, const RetargetHistogram& from, RetargetHistogram& sum) {
   for (std::size_t i = 0; i < sum.counts.size(); ++i) sum.counts[i] += to.counts[i] - from.counts[i];
+  sum.never_met += to.never_met - from.never_met;
 }
 
 }  // namespace
@@ -84,6 +85,7 @@ Json TrafficView::retargets_json(Time now) const {
   };
   return {{"window_ms", intervals_.empty() ? 0 : in_ms(now - intervals_.front().start)},
           {"count", recent.count()},
+          {"never_met", recent.never_met},
           {"p50_ms", quantile_ms(0.5)},
           {"p99_ms", quantile_ms(0.99)},
           {"dark_ms", in_ms(dark)}};

@@ -52,6 +52,10 @@ Json needs_with_start(const Json& score) {
   return score.value("with_start", Json()).is_object() ? score.at("with_start") : all_needs(score);
 }
 
+bool counts_start_apart(const Json& score) {
+  return needs_with_start(score).at("count") != all_needs(score).at("count");
+}
+
 std::string retarget_time(const Json& score, const std::string& key) {
   const Json needs = all_needs(score);
   return needs.at(key).is_null() && needs.at("count") > 0 ? "never" : milliseconds(needs.at(key));

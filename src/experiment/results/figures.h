@@ -18,6 +18,10 @@ std::string size(const Json& bytes);          // 1.23 TB
 Json all_needs(const Json& score);
 // A score's `with_start`, or the same as above for results that lack it.
 Json needs_with_start(const Json& score);
+// Whether those are other needs than all_needs() has. A figure of theirs is then named with kWithStart after
+// it, so that a name never stands for two figures.
+bool counts_start_apart(const Json& score);
+inline constexpr std::string_view kWithStart = " with start";
 // One of those percentiles, which is "never" if it falls among the needs that were not met.
 std::string retarget_time(const Json& score, const std::string& key);
 

@@ -56,6 +56,13 @@ void describe_retargets(const Json& summary, Lines& lines) {
                       milliseconds(score.at("p99_ms"))));
     }
   }
+  if (counts_start_apart(score)) {
+    const Json whole = needs_with_start(score);
+    add(lines, "with start",
+        fmt::format("{} needs, with those of time zero: {} never met, missed share {}",
+                    count(whole.at("count")), count(whole.at("never_met")),
+                    percent(whole.at("missed_share"))));
+  }
   Lines steps;
   for (const auto& [name, step] : summary.at("retarget_steps").items()) {
     if (step.at("count") != 0)

@@ -36,8 +36,8 @@ std::string outcome(const Candidate& only) {
     text += "No pair needed a circuit";
   } else if (std::isinf(*p99) || whole.at("p99_ms").is_null()) {
     const Json needs = std::isinf(*p99) ? all_needs(summary.at("score")) : whole;
-    text += fmt::format("{} of {} needs never got a circuit", count(needs.at("never_met")),
-                        count(needs.at("count")));
+    text += fmt::format("{} of {} needs{} never got a circuit", count(needs.at("never_met")),
+                        count(needs.at("count")), std::isinf(*p99) ? "" : ", with those of time zero,");
   } else if (*p99 == 0) {
     text += "99% of needs found their circuit lit";
   } else {
@@ -88,14 +88,18 @@ std::vector<std::string> Limits::exceeded_by(const Json& summary) const {
   // The needs of time zero come all at once, so they may wait longer than others. But they must be met.
   const Json whole = needs_with_start(score);
   if (most_p99_ms && whole.at("p99_ms").is_null() && whole.at("count") > 0) {
-    check(true, "p99 retarget time", "never", milliseconds(*most_p99_ms));
+    const bool apart = !all_needs(score).at("p99_ms").is_null();
+    check(true, fmt::format("p99 retarget time{}", apart ? kWithStart : ""), "never",
+          milliseconds(*most_p99_ms));
   } else if (most_p99_ms) {
     check(p99_retarget_ms(summary) > *most_p99_ms, "p99 retarget time", retarget_time(score, "p99_ms"),
           milliseconds(*most_p99_ms));
   }
-  if (const Json share = std::max(score.at("missed_share"), whole.at("missed_share"));
-      most_missed_share && share.is_number()) {
-    check(share > *most_missed_share, "the missed share", percent(share), percent(*most_missed_share));
+  if (const Json later = all_needs(score).at("missed_share"); most_missed_share) {
+    const bool plain = later > *most_missed_share;
+    const Json& share = plain ? later : whole.at("missed_share");
+    check(share > *most_missed_share, fmt::format("the missed share{}", plain ? "" : kWithStart),
+          percent(share), percent(*most_missed_share));
   }
   if (const Json& share = score.at("direct_share"); least_direct_share && share.is_number()) {
     check(share < *least_direct_share, "the direct share", percent(share), percent(*least_direct_share));
@@ -147,8 +151,13 @@ Json main_measures(const Json& summary) {
   add("p50 retarget", retarget_time(score, "p50_ms"));
   add("p99 retarget", retarget_time(score, "p99_ms"));
   add("needs ready", percent(all_needs(score).value("ready_share", Json())));  // Results of 0.3.0 lack it.
-  add("needs never met", count(needs_with_start(score).at("never_met")));
+  add("needs never met", count(all_needs(score).at("never_met")));
   add("missed share", percent(all_needs(score).at("missed_share")));
+  const auto with_start = [&](const char* key) {
+    return counts_start_apart(score) ? needs_with_start(score).at(key) : Json();
+  };
+  add(fmt::format("needs never met{}", kWithStart), count(with_start("never_met")));
+  add(fmt::format("missed share{}", kWithStart), percent(with_start("missed_share")));
   add("direct share", percent(score.at("direct_share")));
   add("moves per need", number(score.at("moves_per_need")));
   add("circuits lit in vain", count(score.at("circuits_in_vain")));
@@ -165,9 +174,9 @@ Json main_measures(const Json& summary) {
 
 std::string describe_comparison(std::span<const Candidate> candidates) {
   constexpr std::size_t kLeastWidth = 10;
-  std::vector<std::string> lines = {fmt::format("{:20}", "")};
+  std::vector<std::string> lines = {fmt::format("{:26}", "")};
   for (const Json& measure : main_measures(candidates.front().summary)) {
-    lines.push_back(fmt::format("{:20}", measure.at("label").get<std::string>()));
+    lines.push_back(fmt::format("{:26}", measure.at("label").get<std::string>()));
   }
   for (const Candidate& candidate : candidates) {
     auto line = lines.begin();

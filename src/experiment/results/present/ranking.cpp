@@ -63,14 +63,17 @@ Figure whole_missed_share(const Json& summary) {
 }
 
 std::string whole_missed_text(const Json& summary) {
-  const std::string whole = percent(needs_with_start(summary.at("score")).at("missed_share"));
-  const bool same = whole == percent(all_needs(summary.at("score")).at("missed_share"));
-  return same ? whole : whole + " (needs of time zero included)";
+  return percent(needs_with_start(summary.at("score")).at("missed_share"));
+}
+
+std::string buffer_text(const Json& summary) {
+  return fmt::format("{} of {}", size(summary.at("peak_buffer_bytes")),
+                     size(summary.at("setup").at("buffer_bytes")));
 }
 
 // Less is better. A figure is clearly behind if it exceeds the best by more than both margins.
 struct Measure {
-  std::string_view claim;
+  std::string_view claim;  // It has a place for kWithStart if the measure counts the needs of time zero.
   Figure (*value)(const Json& summary);
   std::string (*text)(const Json& summary);
   double least_gap;
@@ -109,15 +112,14 @@ constexpr std::array kMeasures = {
             [](const Json& s) { return milliseconds(s.at("flows").at("max_ms")); }, 0.5, 0.05},
     Measure{"its mean queueing delay is", [](const Json& s) { return figure(s.at("mean_queueing_us")); },
             [](const Json& s) { return microseconds(s.at("mean_queueing_us")); }, 20, 0.1},
-    Measure{"its fullest buffer reaches", buffer_share,
-            [](const Json& s) { return percent(*buffer_share(s)); }, 0.1, 0},
+    Measure{"its fullest buffer reaches", buffer_share, buffer_text, 0.1, 0},
     // Trading rotors for demand-aware spines improves these even where that costs headroom.
-    Measure{"its missed share is", whole_missed_share, whole_missed_text, 0.005, 0.05, 0.1},
+    Measure{"its missed share{} is", whole_missed_share, whole_missed_text, 0.005, 0.05, 0.1},
     Measure{"its missed share is",
             [](const Json& s) { return figure(all_needs(s.at("score")).at("missed_share")); },
             [](const Json& s) { return percent(all_needs(s.at("score")).at("missed_share")); }, 0.005, 0.05,
             0.1},
-    Measure{"its needs never met are", unmet_share, unmet_text, 0.001, 0.1, 0.1},
+    Measure{"its needs never met{} are", unmet_share, unmet_text, 0.001, 0.1, 0.1},
     Measure{"its p99 retarget time is", p99_retarget_ms,
             [](const Json& s) { return retarget_time(s.at("score"), "p99_ms"); }, 1, 0.05, kNoGap},
 };
@@ -153,8 +155,10 @@ std::optional<Defeat> narrow(std::vector<std::size_t>& field, const Measure& mea
 
 std::string tell(const Defeat& defeat, std::span<const Entrant> entrants) {
   const Measure& measure = *defeat.measure;
-  return fmt::format("{} {}, against {} for {}.", measure.claim,
-                     measure.text(*entrants[defeat.winner].summary),
+  const auto apart = [&](std::size_t i) { return counts_start_apart(entrants[i].summary->at("score")); };
+  const std::string claim =
+      fmt::format(fmt::runtime(measure.claim), apart(defeat.winner) || apart(defeat.loser) ? kWithStart : "");
+  return fmt::format("{} {}, against {} for {}.", claim, measure.text(*entrants[defeat.winner].summary),
                      measure.text(*entrants[defeat.loser].summary), entrants[defeat.loser].name);
 }
 

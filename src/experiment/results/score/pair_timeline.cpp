@@ -2,12 +2,13 @@
 
 #include <algorithm>
 
+#include "fabric/need.h"
 #include "fabric/settings/spines.h"
 
 namespace heliostat {
 namespace {
 
-constexpr std::int64_t kShortestNeedUs = 50'000;
+constexpr std::int64_t kShortestNeedUs = kShortestNeed / 1us;
 constexpr std::int64_t kShortestHoldUs = 5'000;
 
 std::int64_t highest_level(const std::vector<ScoredNeed>& needs) {
