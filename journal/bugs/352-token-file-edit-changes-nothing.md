@@ -1,4 +1,4 @@
-# 352. After a rotation, a new token in the folder's file leaves the old one working (open)
+# 352. After a rotation, a new token in the folder's file leaves the old one working
 
 **Found by** a model that tested credentials, backups and the HTTP API.
 
@@ -6,7 +6,7 @@
 
 **Cause.** A rotation moves a credential into the log, and revokes whatever its file holds. The manual offered the edit with no such limit.
 
-**Fix.** None. The manual now gives the limit. Two designs were judged by reading, and not built:
+**Obeying the file.** Two designs were judged by reading, and not built:
 
 - Taking the file's token after a rotation revives the one that was rotated away, on each machine that still has it or gets an old share. The keyring has no key by which to know that one.
 - Ending the rotated token where the file differs would end it wherever nobody has copied it over the file, which is the usual case.
@@ -27,4 +27,11 @@ it silently undoes a rotation that ended `done`, where today the new token visib
 0.5.0 kept none, so for a credential that it rotated the two edits cannot be told apart. For later rotations the leader could record the token in its own file. By reading, that still revives one that only other machines had,
 as when the leader's machine was down during an earlier edit. It was not built.
 
-**Tests.** `test_a_new_token_in_the_folders_file_ends_a_rotated_one` in `tests/e2e/test_cluster_commands.py` is expected to fail. `test_an_old_share_that_is_copied_...` there holds any fix to the third case.
+**Fix.** The file is not obeyed, but the mistake can no longer pass unseen. At each rotation, every process notes the public key of what its own file holds. If the file later holds something that is
+neither that, nor the rotated token, nor a revoked one, the process says so. `status` then exits 1, and names `credential rotate`, which does what the edit was meant to.
+
+The note could have gone in the log, as a revocation, with no new record. But machines' files differ, the leader sees only its own, revocations are forgotten after 1,024, and every cluster that had rotated
+under an earlier release would have turned unhealthy. With a note for each process, such a cluster takes its files as they are at the upgrade. So an edit from before then is not noticed.
+
+**Tests.** `test_status_fails_while_a_rotated_credentials_file_holds_a_new_token` in `tests/e2e/test_cluster_commands.py`. It replaces a test that expected the edit to take effect.
+`test_an_old_share_that_is_copied_...` there holds any fix to the third case.

@@ -14,12 +14,19 @@ class ClusterRestart : public Command {
             {{"NODE", &chosen_, "Roles or nodes, such as collector or tor:3; by default all"},
              cluster_.option(),
              cluster_.token_option(),
-             {"--timeout-s", &timeout_s_, "How long to wait for each", false, {}, {{1, 86400}}}},
+             {"--timeout-s",
+              &timeout_s_,
+              "How long to wait for each: by default 60 to be ready, and 10 for a switch's traffic to move",
+              false,
+              {},
+              {{1, 86400}}},
+             {"--force", &force_, "Restart a switch even if its traffic does not fit on the other spines"}},
             {"heliostat cluster restart", "heliostat cluster restart controller switch:50"}};
   }
 
   Result<> run() override {
     const Cluster cluster = HELIO_TRY(cluster_.load());
+    HELIO_TRY(check_token_allows(cluster, Permission::kOperate));
     const std::vector<NodeId> serving = HELIO_TRY(serving_nodes(cluster));
     std::vector<NodeId> nodes = chosen_.empty() ? serving : std::vector<NodeId>();
     for (const std::string& name : chosen_) {
@@ -28,11 +35,12 @@ class ClusterRestart : public Command {
                            [&](NodeId id) { return id.name() == name || name_of(id.role) == name; });
       if (nodes.size() == before) return bad_input("the cluster has no role or node called \"{}\"", name);
     }
-    HELIO_TRY(check_token_allows(cluster, Permission::kOperate));
     // The launcher holds the viewers' token, which may have changed.
     if (std::error_code ignored; exists(cluster.folder / kLauncherFileName, ignored))
       std::ignore = offer_live_page(cluster);
-    return rolling_restart(cluster, nodes, timeout_s_ * 1s, [](NodeId id, Duration took) {
+    RestartPatience waits{.ready = timeout_s_.value_or(60) * 1s};
+    if (!force_) waits.room = timeout_s_.value_or(10) * 1s;
+    return rolling_restart(cluster, nodes, waits, [](NodeId id, Duration took) {
       fmt::print("{} is back after {:.0f} ms\n", id.name(), in_ms(took));
       std::fflush(stdout);
     });
@@ -41,7 +49,8 @@ class ClusterRestart : public Command {
  private:
   ClusterOption cluster_;
   std::vector<std::string> chosen_;
-  std::int64_t timeout_s_ = 60;
+  std::optional<std::int64_t> timeout_s_;
+  bool force_ = false;
 };
 
 const RegisterCommand<ClusterRestart> kRegisteredClusterRestart;

@@ -1,6 +1,7 @@
 #include "cli/cluster_option.h"
 #include "deploy/new_mark.h"
 #include "deploy/readiness.h"
+#include "runtime/clients/token_permission.h"
 
 namespace heliostat {
 namespace {
@@ -20,8 +21,13 @@ class ClusterWait : public Command {
     const Time began = clock_now();
     const Cluster cluster = HELIO_TRY(cluster_.load());
     const std::unique_ptr<Runtime> runtime = HELIO_TRY(Runtime::create(cluster, Permission::kView));
-    const Boots ready = HELIO_TRY(await_ready(cluster, *runtime, any_boot(cluster.working_nodes()),
-                                              timeout_s_ * 1s, attend_founding(cluster)));
+    // The cluster may start during the wait, and only then can a replica say what the token is.
+    const auto attend = [&, found = attend_founding(cluster)]() -> Result<> {
+      HELIO_TRY(check_token_allows(cluster, runtime->transport(), Permission::kView));
+      return found ? found() : Result<>();
+    };
+    const Boots ready =
+        HELIO_TRY(await_ready(cluster, *runtime, any_boot(cluster.working_nodes()), timeout_s_ * 1s, attend));
     unmark_new(cluster);
     fmt::print("All {} processes were ready after {:.1f} s\n", ready.size(),
                in_ms(clock_now() - began) / 1000);

@@ -124,7 +124,7 @@ void obey_operators(NodeId id, Runtime& runtime, const std::function<void(bool)>
   runtime.on_signal(heal_signal(), [set_isolated] { set_isolated(false); });
   runtime.transport().handlers.restart = [id, &runtime] {
     log_line(id.name(), "restarting, as an operator asked");
-    runtime.retire();
+    runtime.retire_for_restart();
   };
 }
 

@@ -5,6 +5,7 @@
 #include "runtime/clients/notice_client.h"
 #include "runtime/clients/operator_client.h"
 #include "runtime/clients/revocation_probe.h"
+#include "runtime/clients/token_permission.h"
 
 namespace heliostat {
 namespace {
@@ -16,8 +17,10 @@ class NoticeCommand : public Command {
     NoticeClient client(cluster);
     const NoticeAnswer answer = HELIO_TRY(ask(client));
     if (json_) fmt::print("{}\n", answer.json.dump());
-    if (answer.outcome != Outcome::kDone)
+    if (answer.outcome != Outcome::kDone) {
       HELIO_TRY(check_not_revoked(cluster, Permission::kNotify, replicas_of(cluster)));
+      HELIO_TRY(check_token_allows(cluster, Permission::kNotify));
+    }
     if (answer.outcome == Outcome::kInvalid) return bad_input("refused: {}", answer.text);
     if (answer.outcome == Outcome::kRefused) return failed("refused: {}", answer.text);
     if (answer.outcome != Outcome::kDone || !answer.json.value("ready", true))

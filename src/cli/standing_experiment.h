@@ -4,6 +4,7 @@
 #include "cli/experiment_options.h"
 #include "experiment/runner/live_backend.h"
 #include "runtime/clients/present_setup.h"
+#include "runtime/clients/token_permission.h"
 #include "runtime/system/start_time.h"
 
 namespace heliostat {
@@ -16,6 +17,8 @@ inline Option start_option(std::optional<double>& at, bool required) {
 
 inline Result<> record_on(const Cluster& cluster, const ExperimentOptions& options, std::optional<Time> start,
                           std::vector<HostId> fed_hosts) {
+  HELIO_TRY(check_token_allows(cluster, Permission::kView));
+  if (!fed_hosts.empty()) HELIO_TRY(check_token_allows(cluster, Permission::kFeed));
   PresentSetup present = HELIO_TRY(ask_present_setup(cluster));
   Experiment experiment = HELIO_TRY(options.load(std::move(present.fabric), cluster.site->layout));
   experiment.standing_cluster = true;

@@ -5,7 +5,6 @@
 #include "deploy/new_mark.h"
 #include "runtime/clients/member_key.h"
 #include "runtime/clients/revocation_probe.h"
-#include "runtime/clients/token_permission.h"
 #include "runtime/net/tls.h"
 
 namespace heliostat {
@@ -55,9 +54,14 @@ class Status final : public OperatorCommand {
                     cluster.token.empty() ? "" : ". If the replicas have lost their disks, name no token");
     }
     if (status.at("replicas").empty()) {
-      HELIO_TRY(check_token_allows(cluster, Permission::kView));
       return failed("{}", status.at("other_version").is_null() ? "no controller replica answers"
                                                                : "the cluster runs another version");
+    }
+    // Someone believes that a token has ended, so this cannot wait until they give --check.
+    if (const auto& files = status.at("ignored_token_files"); !files.empty()) {
+      return failed(
+          "the new token in {0}.token has no effect. Run `heliostat credential rotate {0} --out FILE`",
+          files.begin().key());
     }
     if (check_ && status.at("healthy") == false) return failed("the cluster is not healthy");
     return {};

@@ -96,6 +96,8 @@ class EmulatorThreadNode final : public ThreadedHost, private AgentAccess {
     emulator_.receive(now, from, std::move(message), out);
   }
   void disconnected(Time now, NodeId peer) override { emulator_.disconnected(now, peer); }
+  void prepare_to_restart() override { emulator_.prepare_to_restart(); }
+  [[nodiscard]] bool ready_to_stop() const override { return emulator_.ready_to_stop(); }
 
   Time tick(Time now, Outbox& out) override {
     for (auto& [peer, message] : relay_.inward.take())

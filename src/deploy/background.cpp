@@ -25,6 +25,8 @@ namespace {
 constexpr Duration kPatience = 120s;
 constexpr Duration kAskEvery = 2s;
 
+constexpr std::string_view kNodesLogName = "nodes.log";
+
 // Keeps none of the caller's files open: a script may be waiting for one of them to close.
 Result<> detach_and_supervise(const Cluster& cluster, bool revive, int log) {
   if (setsid() < 0 || chdir("/") != 0 || dup2(log, STDOUT_FILENO) < 0 || dup2(log, STDERR_FILENO) < 0 ||
@@ -34,7 +36,8 @@ Result<> detach_and_supervise(const Cluster& cluster, bool revive, int log) {
   closefrom(STDERR_FILENO + 1);
   // Held throughout, so that no outgoing connection is given the port of a node that is restarting.
   const std::vector<ReservedPort> ports = HELIO_TRY(reserve_again(cluster));
-  return supervise(cluster, {.state_folder = cluster.folder, .revive = revive});
+  return supervise(cluster,
+                   {.state_folder = cluster.folder, .revive = revive, .log = cluster.folder / kNodesLogName});
 }
 
 // Follows the nodes' log from its present end, for the errors with which they exit.
@@ -139,7 +142,7 @@ Result<> start_in_background(const Cluster& cluster, bool revive) {
   if (const std::optional<pid_t> running = find_supervisor(cluster.folder))
     return failed("{}: is already up, under process {}", cluster.folder.string(), *running);
   HELIO_TRY(reserve_again(cluster));  // Here, where the user sees why it fails.
-  const std::filesystem::path log_path = cluster.folder / "nodes.log";
+  const std::filesystem::path log_path = cluster.folder / kNodesLogName;
   const Descriptor log = HELIO_TRY(open_file(log_path, O_WRONLY | O_CREAT | O_APPEND, kPublicFile));
   ExitWatch exits(log_path, revive);
   const bool first_start = is_marked_new(cluster);

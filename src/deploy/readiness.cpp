@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "control/operator/health.h"
+#include "deploy/switch_sparing.h"
 #include "drivers/tors_file.h"
 #include "runtime/clients/operator_client.h"
 #include "runtime/clients/present_setup.h"
@@ -130,8 +131,9 @@ Result<> restart_together(const Cluster& cluster, Duration patience,
   return {};
 }
 
-Result<> rolling_restart(const Cluster& cluster, std::vector<NodeId> nodes, Duration patience,
+Result<> rolling_restart(const Cluster& cluster, std::vector<NodeId> nodes, const RestartPatience& waits,
                          const std::function<void(NodeId, Duration)>& on_back) {
+  const Duration patience = waits.ready;
   const std::unique_ptr<Runtime> runtime = HELIO_TRY(Runtime::create(cluster));
   HELIO_TRY(refuse_other_version(cluster, *runtime));
   // These have no circuits to lose, and the cluster may never be ready until they have read their files
@@ -158,6 +160,8 @@ Result<> rolling_restart(const Cluster& cluster, std::vector<NodeId> nodes, Dura
     Boots restarted = id.role == Role::kController ? everyone : Boots();
     restarted[id] = ready.contains(id) ? ready.at(id)
                                        : HELIO_TRY(answers(cluster, *runtime, {id}, patience)).answered[id];
+    if (id.role == Role::kSwitch && waits.room)
+      HELIO_TRY(await_spare(cluster, *runtime, SpineId(id.index), *waits.room));
     const Time asked_at = clock_now();
     runtime->transport().ask_restart(id);
     HELIO_TRY(await_ready(cluster, *runtime, restarted, patience));

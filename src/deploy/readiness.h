@@ -17,9 +17,14 @@ Result<Boots> await_ready(const Cluster& cluster, Runtime& runtime, const Boots&
 // The nodes, with no boot excluded.
 Boots any_boot(const std::vector<NodeId>& nodes);
 
+struct RestartPatience {
+  Duration ready;                // For each wait until nodes are ready.
+  std::optional<Duration> room;  // For a switch's traffic to find other ways. Empty restarts it regardless.
+};
+
 // Restarts each node only while the whole cluster is ready, and the leader after the other controllers.
 // Stops at the first that does not come back.
-Result<> rolling_restart(const Cluster& cluster, std::vector<NodeId> nodes, Duration patience,
+Result<> rolling_restart(const Cluster& cluster, std::vector<NodeId> nodes, const RestartPatience& waits,
                          const std::function<void(NodeId, Duration took)>& on_back);
 
 // For a change of files after which new processes cannot talk to old ones. Changes nothing unless every node

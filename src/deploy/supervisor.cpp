@@ -7,6 +7,7 @@
 #include <csignal>
 #include <thread>
 
+#include "deploy/log_limit.h"
 #include "deploy/node_pool.h"
 #include "drivers/gnmi/devices_file.h"
 #include "runtime/system/clock.h"
@@ -51,7 +52,11 @@ class Supervisor {
     loop_.on_signal(SIGCHLD, [this] { bury(); });
     loop_.on_signal(SIGHUP, [this] { reload(); });
     want(cluster_.working_nodes(options_.host));
-    while (!stopping_ && !is_removed(lock_)) loop_.wait(std::min(start_due(), clock_now() + kLookAgain));
+    while (!stopping_ && !is_removed(lock_)) {
+      loop_.wait(std::min(start_due(), clock_now() + kLookAgain));
+      if (const Result<> limited = options_.log ? limit_log(*options_.log) : Result<>(); !limited)
+        say(limited.error().message);
+    }
     say(stopping_ ? "stopping" : "stopping, as its folder has been removed");
     retire_nodes();
   }

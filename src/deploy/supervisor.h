@@ -10,9 +10,10 @@
 namespace heliostat {
 
 struct SupervisorOptions {
-  std::filesystem::path state_folder;  // For the controllers' disks, nodes.json and the lock.
-  std::optional<std::string> host;     // Empty means every host's share.
-  bool revive = true;                  // Whether a node that dies is started again.
+  std::filesystem::path state_folder;        // For the controllers' disks, nodes.json and the lock.
+  std::optional<std::string> host;           // Empty means every host's share.
+  bool revive = true;                        // Whether a node that dies is started again.
+  std::optional<std::filesystem::path> log;  // The file that standard error appends to, to be kept small.
 };
 
 // Runs until SIGINT or SIGTERM, and then stops the nodes. On SIGHUP it reads the cluster file again, and

@@ -43,6 +43,12 @@ struct DrainSet {
   [[nodiscard]] bool has_any_port(SpineId spine) const;
   [[nodiscard]] std::optional<Drain> covering(const Circuit& circuit) const;
   [[nodiscard]] DrainSet without(const DrainSet& others) const;
+  // Stops at kMostDrains.
+  void add(const DrainSet& others) {
+    for (const Drain& part : others.parts) {
+      if (parts.size() < kMostDrains) set(part, true);
+    }
+  }
   void set(const Drain& part, bool drained);
 
   [[nodiscard]] bool well_formed() const {

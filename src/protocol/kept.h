@@ -10,9 +10,9 @@
 namespace heliostat {
 
 // A part's name is also that of its file in the node's data folder.
-enum class KeptPart : std::uint8_t { kKeyring, kGeneration, kDrains, kOutsideAgent };
+enum class KeptPart : std::uint8_t { kKeyring, kGeneration, kDrains, kOutsideAgent, kTokenFiles };
 constexpr auto enum_names(KeptPart) {
-  return std::to_array<std::string_view>({"keyring", "generation", "drains", "outside-agent"});
+  return std::to_array<std::string_view>({"keyring", "generation", "drains", "outside-agent", "token-files"});
 }
 
 // A part as a node finds it at boot.

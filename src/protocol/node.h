@@ -93,6 +93,8 @@ class Node {
   virtual void keyring_changed(const HeldKeyring& /*held*/) {}
   // The process is about to be stopped on purpose. It runs on until ready_to_stop(), or for a short while.
   virtual void prepare_to_stop() {}
+  // The same for a restart, which can wait longer: traffic through the process first takes other ways.
+  virtual void prepare_to_restart() { prepare_to_stop(); }
   [[nodiscard]] virtual bool ready_to_stop() const { return true; }
   // Returns when to tick next. A time not after `now` means as soon as waiting input has been handed over.
   virtual Time tick(Time now, Outbox& out) = 0;

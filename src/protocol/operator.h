@@ -96,11 +96,17 @@ struct ApplyFabric {
   bool keeps_size = false;  // Its file left `tors` out, so the settings have the cluster's.
 };
 
+// Asks whether the fabric can spare a switch for a restart, and has the leader work towards that. Done if it
+// can; else refused, with the reason. It is in no log, and lapses soon unless the client repeats it.
+struct SpareSwitch {
+  SpineId spine;
+};
+
 struct OperatorRequest {
   RequestId id;
   std::variant<ShowStatus, ShowWiring, Explain, ApplySchedule, SetPins, SetPaused, ChangeMembers, ForceResume,
                ClearHalt, NoticeRequest, SchedulePart, ShowAccess, ChangeCredential, RollBack, TakeBackup,
-               Restore, SetDrained, ApplyFabric>
+               Restore, SetDrained, ApplyFabric, SpareSwitch>
       body;
   // The receiver's transport sets it, unless a replica asks for one of its HTTP clients.
   std::optional<Requester> by;
@@ -185,6 +191,7 @@ struct ControllerStatus {
   MemberChanges member_changes = MemberChanges::kUnknown;  // By its share, when it started.
   std::uint64_t changes_blocked = 0;
   std::vector<BlockedChange> blocked;  // The first of them.
+  std::vector<Credential> ignored_token_files;  // As in Record.
 };
 
 // From a leader that has confirmed its majority since the request arrived.

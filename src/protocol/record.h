@@ -8,6 +8,7 @@
 
 #include "fabric/circuit.h"
 #include "fabric/notice.h"
+#include "protocol/access.h"
 #include "protocol/flow_id.h"
 #include "protocol/generation.h"
 #include "protocol/ledger.h"
@@ -199,6 +200,7 @@ struct Record {
   std::optional<Reach> reach;    // If it was asked for.
   Origin origin;                 // From a demand-aware switch: that of its leader.
   ReplicaSet later_logs;         // Those found beside this node's folder. There may be others on its machine.
+  std::vector<Credential> ignored_token_files;  // Its runtime sets this: see TokenFileWatch.
 };
 
 }  // namespace heliostat

@@ -268,6 +268,9 @@ struct Frames {
   // Sorted. From a host: those that it cannot use. From a spine: those that no host which it reaches can use.
   std::vector<SpineId> silent_spines;
   DrainNews drain_news;
+  // Parts whose process is about to restart, and which traffic is to avoid as if they were drained. A host
+  // names its ToRs. A spine names itself, and what its hosts have named.
+  DrainSet leaving;
 
   [[nodiscard]] bool well_formed() const {
     return sender != Incarnation() && is_plausible(sent_at) && std::ranges::is_sorted(silent_spines);

@@ -17,6 +17,7 @@ constexpr Duration kHeldUp = 10ms;
 constexpr Duration kClientPulse = 10ms;
 constexpr Duration kRestOfBurst = 2500us;
 constexpr Duration kTimeToRetire = 250ms;
+constexpr Duration kTimeToShedTraffic = 2s;
 
 }  // namespace
 
@@ -35,6 +36,7 @@ Result<std::unique_ptr<Runtime>> Runtime::create(const Cluster& cluster, NodeId 
   std::unique_ptr<Runtime> made(new Runtime(self));
   Runtime& runtime = *made;
   runtime.may_have_run_0_5_ = cluster.site->may_have_run_0_5;
+  runtime.credentials_ = cluster.credentials();
   runtime.transport_ = HELIO_TRY(Transport::create(runtime.loop_, cluster, self, needed, connections));
   runtime.keyrings_.emplace(cluster, self, *runtime.transport_);
   runtime.keyrings_->on_news = [&runtime] { runtime.tick_at_ = kAtOnce; };
@@ -85,6 +87,7 @@ KeptRecords Runtime::open_store(const std::filesystem::path& folder, ClusterId c
   logs_.emplace(folder, cluster);
   KeptRecords records = store_->read(may_have_run_0_5_);
   keyrings_->open(records[KeptPart::kKeyring]);
+  token_files_.emplace(credentials_, records[KeptPart::kTokenFiles].bytes);
   return records;
 }
 
@@ -161,7 +164,7 @@ Result<> Runtime::tick(Time now) {
   send_control();
   if (memo_error_) return std::unexpected(*memo_error_);
   if (!outbox_.messages.empty()) transport_->write_urgent(clock_now());
-  for (const Envelope& envelope : outbox_.messages) transport_->send(envelope.peer, envelope.message);
+  for (Envelope& envelope : outbox_.messages) send(envelope);
   outbox_.messages.clear();
   for (const std::string& note : outbox_.notes) log_line(self_.name(), note);
   outbox_.notes.clear();
@@ -181,9 +184,27 @@ void Runtime::spread_keyring() {
   tick_at_ = kAtOnce;
   if (keyring_keeper_ == this) {
     if (auto record = keyrings_->take_record()) outbox_.keep[KeptPart::kKeyring] = std::move(record);
+    review_token_files();
   } else {
     keyring_keeper_->post([first = keyring_keeper_, held] { first->keyrings_->take_own({held}); });
   }
+}
+
+void Runtime::review_token_files() {
+  if (!token_files_) return;
+  if (auto record = token_files_->review(*keyring().current()))
+    outbox_.keep[KeptPart::kTokenFiles] = std::move(record);
+}
+
+// Adds what only the runtime knows to the answers that `status` reads.
+void Runtime::send(Envelope& envelope) {
+  std::vector<Credential>* ignored = nullptr;
+  if (auto* record = std::get_if<Record>(&envelope.message)) ignored = &record->ignored_token_files;
+  if (auto* reply = std::get_if<OperatorReply>(&envelope.message); reply != nullptr && reply->status)
+    ignored = &reply->status->ignored_token_files;
+  if (ignored != nullptr && token_files_ && envelope.peer.role == Role::kClient)
+    *ignored = token_files_->ignored(clock_now(), *keyring().current());
+  transport_->send(envelope.peer, envelope.message);
 }
 
 // Leaves the bulk messages in the outbox.
@@ -196,10 +217,10 @@ void Runtime::send_control() {
     if (const Result<> written = memo_->write(*memo); !written) memo_error_ = written.error();
   }
   if (memo_error_) return;
-  std::erase_if(outbox_.messages, [this](const Envelope& envelope) {
+  std::erase_if(outbox_.messages, [this](Envelope& envelope) {
     if (is_bulk(envelope.message)) return false;
     stay_awake_for(envelope.message);
-    transport_->send(envelope.peer, envelope.message);
+    send(envelope);
     return true;
   });
 }
@@ -219,6 +240,13 @@ void Runtime::stop() {
 void Runtime::retire() {
   node_->prepare_to_stop();
   stop_by_ = std::min(stop_by_, clock_now() + kTimeToRetire);
+  tick_at_ = kAtOnce;
+}
+
+void Runtime::retire_for_restart() {
+  if (self_.role == Role::kController) return retire();
+  node_->prepare_to_restart();
+  stop_by_ = std::min(stop_by_, clock_now() + kTimeToShedTraffic);
   tick_at_ = kAtOnce;
 }
 

@@ -23,6 +23,7 @@
 #include "runtime/system/event_loop.h"
 #include "runtime/system/home_cores.h"
 #include "runtime/system/longest_turn.h"
+#include "runtime/token_file_watch.h"
 
 namespace heliostat {
 
@@ -66,6 +67,8 @@ class Runtime {
   void stop();
   // Stops once the node is ready to, or has had a quarter of a second. Only inside run().
   void retire();
+  // The same for a restart, before which a node that carries traffic has up to two seconds to shed it.
+  void retire_for_restart();
   [[nodiscard]] bool stopped() const { return stopped_; }
   // The handler runs as posted work does.
   void on_signal(int signal, std::function<void()> handler);
@@ -92,6 +95,8 @@ class Runtime {
   Result<> tick(Time now);
   void send_control();
   void spread_keyring();
+  void review_token_files();
+  void send(Envelope& envelope);
 
   NodeId self_;
   HomeCores cores_;
@@ -101,6 +106,8 @@ class Runtime {
   std::unique_ptr<DataFolder> disk_;
   std::optional<KeptStore> store_;
   std::optional<LogFinder> logs_;
+  std::filesystem::path credentials_;
+  std::optional<TokenFileWatch> token_files_;
   std::optional<KeyringExchange> keyrings_;
   Runtime* keyring_keeper_ = this;
   std::optional<MemoFile> memo_;

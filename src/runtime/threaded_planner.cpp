@@ -92,6 +92,13 @@ class ThreadedPlanner final : public Planner {
   void set_drained(Time now, const DrainSet& drains) override {
     add_orders(1, &Planner::set_drained, now, drains);
   }
+  void set_restarting(Time now, std::optional<SpineId> spine) override {
+    add_input(&Planner::set_restarting, now, spine);
+  }
+  [[nodiscard]] Sparing sparing() const override {
+    const std::lock_guard lock(mutex_);
+    return sparing_;
+  }
   void add_target(Time now, std::span<const Change> changes) override {
     add_orders(changes.size(), &Planner::add_target, now, std::vector(changes.begin(), changes.end()));
   }
@@ -284,6 +291,7 @@ class ThreadedPlanner final : public Planner {
 
       lock.lock();
       busy_ = false;
+      sparing_ = planner_->sparing();
       const Time next = next_ = plan.next;
       if (next <= now || taken_.size() > 0 || news_.rows() >= kRowsOfBurst) asked_ = true;
       if (active) stages_.push_back(std::move(plan));
@@ -323,6 +331,7 @@ class ThreadedPlanner final : public Planner {
   std::size_t stages_for_targets_ = 0;
   bool earlier_moves_ = false;
   HeldChanges held_ = std::make_shared<const std::vector<HeldChange>>();
+  Sparing sparing_;
   std::jthread thread_;
 };
 

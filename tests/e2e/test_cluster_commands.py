@@ -175,16 +175,24 @@ def test_an_old_share_that_is_copied_over_a_rotated_token_revives_nothing(rig):
     assert [rig.curl("/v1/live", holder=holder).code for holder in ["rotated", "first"]] == [200, 401]
 
 
-class OldTokenWorks(AssertionError):
-    pass
-
-
-@pytest.mark.xfail(reason="bug 352: a rotated token is in the log, not its file", strict=True, raises=OldTokenWorks)
-def test_a_new_token_in_the_folders_file_ends_a_rotated_one(rig):
-    rig.heliostat("credential", "rotate", "viewer", "--out", token_path(rig, "rotated"))
-    await_code(rig, "rotated", 200)
-    shutil.copy(token_path(rig, "rotated"), token_path(rig, "viewer"))
+def test_status_fails_while_a_rotated_credentials_file_holds_a_new_token(rig):
+    token_path(rig, "viewer").write_text("b" * 40)
     await_code(rig, "viewer", 200)
+    rig.heliostat("credential", "rotate", "viewer", "--out", token_path(rig, "rotated"))
+    rig.healthy()
+    shutil.copy(token_path(rig, "rotated"), token_path(rig, "viewer"))
+    rig.heliostat("status")
+
     token_path(rig, "viewer").write_text("a" * 40)
-    if [rig.curl("/v1/live", holder=holder).code for holder in ["rotated", "viewer"]] != [401, 200]:
-        raise OldTokenWorks
+    rig.status_when(lambda status: "token_file" in status["trouble_kinds"])
+    assert "credential rotate viewer" in rig.heliostat("status", status=1).stderr
+    assert "viewer" in rig.curl("/v1/status").body["ignored_token_files"]
+
+    wait_until((rig.folder / "data/controller-0/token-files").exists)
+    rig.heliostat("down")
+    rig.heliostat("up")
+    assert "controller:0" in rig.json("status", status=1)["ignored_token_files"]["viewer"]
+
+    rig.heliostat("credential", "rotate", "viewer", "--out", token_path(rig, "second"))
+    rig.healthy()
+    await_code(rig, "rotated", 401)

@@ -223,5 +223,10 @@ def test_listening_beyond_loopback_means_https(heliostat, rig):
     assert rig.curl("/v1/status", *trusting, scheme="https").body["tors"] == 16
     assert rig.curl("/metrics", *trusting, scheme="https", node="tor:1", holder="viewer").code == 200
     assert rig.curl("/v1/status", *trusting, scheme="https", holder=None).code == 401
+    # As load balancers ask.
+    for options in [("--tls-max", "1.2"), ("--tls-max", "1.2", "-X", "OPTIONS", "--http1.0", "--no-alpn")]:
+        wait_until(lambda: rig.curl("/healthz", *trusting, *options, scheme="https", holder=None).code == 200)
+    weak = ("--tls-max", "1.2", "--ciphers", "ECDHE-ECDSA-AES128-SHA")
+    assert rig.curl("/healthz", *trusting, *weak, scheme="https").code == 0
     assert rig.curl("/v1/status").code == 0
     assert rig.json("status")["tors"] == 16

@@ -230,7 +230,7 @@ TEST_F(CredentialTest, IdleViewersDoNotKeepAnOperatorFromReading) {
   EXPECT_EQ(spine_.counters().refused[Refusal::kHandshake], 1);
 }
 
-TEST_F(CredentialTest, AFeederReachesOnlyToRHosts) {
+TEST_F(CredentialTest, AFeederReachesNoSwitch) {
   needed_ = Permission::kFeed;
   tls_ = must(TlsContext::create(cluster_, kClient, needed_));
   connection_.emplace(loop_, open_socket(), *tls_, true, counters_);

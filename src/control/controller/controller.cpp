@@ -84,6 +84,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
     if (peer.role == Role::kCollector) demand_.disconnected(peer.index);
     if (leader_ && peer.role == Role::kSwitch) leader_->switches.disconnected(now, SpineId(peer.index));
     if (leader_ && peer.role == Role::kClient) leader_->operators.client_left(peer);
+    if (leader_) leader_->rollout.client_left(peer);
   }
 
   void sized_packets(NodeId peer, std::size_t bytes) override {
@@ -420,6 +421,10 @@ class Controller final : public Node, private StateMachine, private Proposer {
     } else if (!leader_) {
       reply.outcome = Outcome::kNotLeader;
       reply.text = raft_.why_unavailable();
+    } else if (const auto* spare = std::get_if<SpareSwitch>(&request.body)) {
+      reply.text = refusal(now);
+      if (reply.text.empty()) reply.text = leader_->rollout.spare_switch(now, client, spare->spine);
+      if (!reply.text.empty()) reply.outcome = Outcome::kRefused;
     } else if (const auto* pair = std::get_if<Explain>(&request.body)) {
       reply.text = leader_->rollout.explain(now, pair->src, pair->dst);
       if (!leader_->quorum.refusal(now).empty() && may_be_superseded(now, raft_, leader_->quorum))

@@ -126,6 +126,7 @@ Time Rollout::advance(Time now) {
   // A new leader's planner takes in the rows while the switches answer.
   if (!switches_.surveyed(now)) return switches_.survey_deadline();
   withhold_target(now);
+  restart_.advance(now, planner_.get());
   if (planner_ && !std::exchange(knows_switches_, true)) switches_.feed(now, planner_.get());
   if (!facts.halted.empty() || (!by_script && !planner_)) return kNever;
   const Time stage_first_until = steps_yield_until(now);
@@ -143,7 +144,8 @@ Time Rollout::advance(Time now) {
 bool Rollout::scripted(Time now) {
   const CommittedFacts& facts = state_.facts();
   if (!facts.schedule || !facts.schedule->schedule.staged) return false;
-  const bool has_work = !facts.paused || !facts.drains.empty() || state_.has_target() || pin_waits();
+  const bool has_work =
+      !facts.paused || !facts.drains.empty() || state_.has_target() || pin_waits() || restart_.is_held();
   if (player_.has_steps_in_flight() || !has_work) return true;
   // One that follows the steps would serve neither the policy nor the target.
   const bool stays = planner_ && !following_ && (!facts.paused || state_.has_target());
@@ -164,7 +166,8 @@ bool Rollout::pin_waits() const {
 // A planner starts from the committed wiring, so the stages of the one before it must have committed. One
 // that follows a staged schedule hears of its steps as they commit, and so need not wait for those.
 void Rollout::choose_planner(Time now, bool by_script) {
-  const bool wanted = state_.facts().halted.empty() && (!by_script || drain_awaits_circuits() || pin_waits());
+  const bool wanted = state_.facts().halted.empty() &&
+                      (!by_script || drain_awaits_circuits() || pin_waits() || restart_.is_held());
   if (!wanted || following_ != by_script) stop_planner();
   if (!wanted || planner_) return;
   if (by_script ? orphans_ > 0 || player_.due(now) > now + kShortestPlanning : uncommitted_ > 0) return;
@@ -326,6 +329,7 @@ void Rollout::start_planner(Time now) {
   planner_ = planners_(planned_with_, state_.wiring(), now);
   planner_->set_paused(following_ || state_.facts().paused);
   knows_switches_ = false;
+  restart_.planner_started();
   demand_.feed(now, planner_.get());
   planner_->set_pins(kLongAgo, state_.facts().pins);
   if (!state_.facts().drains.empty()) planner_->set_drained(now, state_.facts().drains);

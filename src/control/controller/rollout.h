@@ -3,6 +3,7 @@
 #include <set>
 
 #include "control/controller/demand_table.h"
+#include "control/controller/restart_hold.h"
 #include "control/controller/schedule_player.h"
 
 namespace heliostat {
@@ -26,6 +27,12 @@ class Rollout {
   // schedule into the log.
   void hold_steps_during(std::uint64_t revision) { held_during_ = revision; }
   void set_cut_off(Time now, bool cut_off) { player_.set_cut_off(now, cut_off); }  // See StepDeliveries.
+
+  // As RestartHold's.
+  std::string spare_switch(Time now, NodeId client, SpineId spine) {
+    return restart_.ask(now, client, spine, planner_.get());
+  }
+  void client_left(NodeId client) { restart_.client_left(client); }
 
   // As the planner's. explain() also needs the forecaster to be reserved.
   bool can_explain(Time now, TorId src, TorId dst);
@@ -91,6 +98,7 @@ class Rollout {
   bool paused_;  // As of the last entry.
   std::optional<std::uint64_t> held_during_;
   SchedulePlayer player_;
+  RestartHold restart_;
 };
 
 }  // namespace heliostat

@@ -118,6 +118,16 @@ void judge_voters(const Json& view, Findings& verdict) {
           counted(voters, "voter"), wanted, fragile ? ": one more failure stops the controller" : ""));
 }
 
+void judge_token_files(const Json& view, Findings& verdict) {
+  for (const auto& [name, nodes] : view.at("ignored_token_files").items()) {
+    verdict.troubles[Trouble::kTokenFile].push_back(
+        fmt::format("The new token in {0}.token has no effect, as {0} has been rotated, and the rotated "
+                    "token still works. "
+                    "Run `heliostat credential rotate {0} --out FILE`. The file is read by {1}",
+                    name, first_names(nodes, 2)));
+  }
+}
+
 void note_drains(const Json& view, Sentences& notes) {
   Sentences safe;
   Sentences safe_tors;
@@ -193,7 +203,8 @@ std::string other_version_advice(std::size_t processes, std::string_view release
 void judge_health(Json& view) {
   Findings verdict;
   add_notes(view, verdict.notes);
-  for (const auto judge : {judge_traffic, judge_nodes, judge_switches, judge_replicas, judge_voters})
+  for (const auto judge :
+       {judge_traffic, judge_nodes, judge_switches, judge_replicas, judge_voters, judge_token_files})
     judge(view, verdict);
   view["troubles"] = view["trouble_kinds"] = Json::array();
   for (const Trouble kind : all_values<Trouble>()) {

@@ -36,6 +36,20 @@ Json settings_unlike_leader(const std::vector<Setting>& settings, const Controll
   return unlike;
 }
 
+// For each credential, the processes that ignore a token in its file.
+Json ignored_token_files_json(std::span<const NodeId> nodes, const Survey& survey) {
+  Json readers = Json::object();
+  for (const NodeId node : nodes) {
+    const auto note = [&](const auto* answer) {
+      if (answer == nullptr) return;
+      for (const Credential kind : answer->ignored_token_files) readers[name_of(kind)].push_back(node.name());
+    };
+    note(status_of(survey, node));
+    note(survey.answer<Record>(node));
+  }
+  return readers;
+}
+
 Json replicas_json(const ControllerStatus& best, const Survey& survey) {
   Json all = Json::array();
   for (const ReplicaView& member : best.replicas) {
@@ -235,6 +249,7 @@ Json status_json(const Site& site, std::span<const NodeId> nodes, const Survey& 
                {"switches", switches_json(best, survey)},
                {"missing", missing_json(site.layout, best, survey, drained)},
                {"other_version", other_version_json(survey.other_version())},
+               {"ignored_token_files", ignored_token_files_json(nodes, survey)},
                {"stale", hosts_json(site.layout, best.stale_hosts, drained)},
                {"slow", hosts_json(site.layout, best.slow_hosts, drained)}};
   DrainSet parts;

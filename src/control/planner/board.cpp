@@ -137,7 +137,7 @@ void Board::set_drained(IdVector<Side, SpineSet> drained) {
 }
 
 void Board::drained_ports_emptied() {
-  conditions_.ever_barred = 0;
+  conditions_.ever_barred = conditions_.restarting;
   for (const Side side : watched_.ids())
     conditions_.ever_barred |= conditions_.failed[side] | conditions_.stuck[side];
 }

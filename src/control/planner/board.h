@@ -99,6 +99,7 @@ class Board {
   void clear_failed_ports();
   // The same for all drained ports, except that their circuits stay, and go on carrying traffic.
   void set_drained(IdVector<Side, SpineSet> drained);
+  void set_restarting(SpineSet spines) { conditions_.restarting = spines; }
   // No drained port holds a circuit any more.
   void drained_ports_emptied();
   // Both lock a circuit: a pinned one for good, and one that an operator ordered until it is lit.

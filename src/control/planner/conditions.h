@@ -30,6 +30,7 @@ struct Conditions {
   std::size_t tors_gone = 0;
   SpineSet down = 0;
   SpineSet stalled = 0;
+  SpineSet restarting = 0;  // Its circuits carry traffic, but nothing may count on them.
   IdVector<Side, SpineSet> failed;
   IdVector<Side, SpineSet> stuck;  // Of receivers only.
   IdVector<Side, SpineSet> drained;

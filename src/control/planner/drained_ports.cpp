@@ -4,7 +4,7 @@
 
 namespace heliostat::planning {
 
-void DrainedPorts::set(Time now, const DrainSet& drains) {
+void DrainedPorts::set(Time now, const DrainSet& drains, std::optional<SpineId> restarting) {
   const std::size_t tors = board_.fabric().tors;
   IdVector<Side, SpineSet> drained(2 * tors);
   for (const auto& [spine, tor] : drains.parts) {
@@ -27,9 +27,14 @@ void DrainedPorts::set(Time now, const DrainSet& drains) {
       leaving_.push_back(known.try_emplace(circuit, circuit, now).first->second);
     });
   }
+  DrainSet closed = drains;
+  if (restarting) closed.set({.spine = restarting}, true);
+  const bool steered = restarting && board_.fabric().kind_of(*restarting) == SpineKind::kDemandAware;
+  board_.set_restarting(steered ? only(board_.draft().index_of(*restarting)) : 0);
+  for (SpineSet& spines : drained) spines |= board_.conditions().restarting;
   board_.set_drained(std::move(drained));
   if (leaving_.empty()) board_.drained_ports_emptied();
-  staging_.set_drained(now, drains);
+  staging_.set_drained(now, closed);
   next_ = 0;
   next_pass_ = now + board_.flight_time();  // The policy has the first turn.
 }

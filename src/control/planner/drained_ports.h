@@ -18,7 +18,13 @@ class DrainedPorts {
   DrainedPorts(Board& board, Ledger& ledger, Staging& staging)
       : board_(board), ledger_(ledger), staging_(staging), unreached_(board.spines()) {}
 
-  void set(Time now, const DrainSet& drains);
+  // The ports of `restarting` are closed like those of `drains`, but keep their circuits.
+  void set(Time now, const DrainSet& drains, std::optional<SpineId> restarting);
+  // Whether the circuit's pair has others enough, or its traffic fits on the other spines.
+  bool is_spare(Effort& effort, CrossConnect circuit) {
+    Leaving supposed{circuit, effort.now};
+    return is_spare(effort, supposed);
+  }
   void set_unreached(Spine spine, std::vector<TorId> tors) { unreached_[spine] = std::move(tors); }
   // Those of the spines on which neither ToR is unreached.
   [[nodiscard]] SpineSet reaching(TorPair pair, SpineSet spines) const;

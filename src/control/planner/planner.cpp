@@ -7,6 +7,7 @@
 #include "control/planner/baselines/whole_spines.h"
 #include "control/planner/drained_ports.h"
 #include "control/planner/explain.h"
+#include "control/planner/restart_room.h"
 #include "control/planner/targets.h"
 
 namespace heliostat {
@@ -108,9 +109,14 @@ class StagedPlanner final : public Planner {
     earlier_moves_ = true;
   }
   void set_drained(Time now, const DrainSet& drains) override {
-    drained_.set(now, drains);
+    drained_.set(now, drains_ = drains, restart_.spine());
     earlier_moves_ = true;
   }
+  void set_restarting(Time now, std::optional<SpineId> spine) override {
+    restart_.set(now, spine);
+    drained_.set(now, drains_, spine);
+  }
+  [[nodiscard]] Sparing sparing() const override { return restart_.found(); }
   void add_target(Time now, std::span<const Change> changes) override {
     for (const CrossConnect& circuit : cross_connects(changes)) targets_.add(now, circuit);
   }
@@ -138,6 +144,7 @@ class StagedPlanner final : public Planner {
     if (plans) board_.clear_failed_ports();
     targets_.advance(effort);
     drained_.advance(effort);
+    restart_.advance(effort);
     effort.limit += fabric_.planner.work_per_stage / 2;
     Plan plan{.stage = std::exchange(unreturned_, {}), .began = now};
     if (plans) {
@@ -249,6 +256,8 @@ class StagedPlanner final : public Planner {
   Staging staging_;
   DrainedPorts drained_;
   Targets targets_;
+  DrainSet drains_;
+  RestartRoom restart_{board_, ledger_, staging_, drained_};
   std::unique_ptr<Strategy> strategy_;
   WholeSpines whole_spines_;
   Stage unreturned_;        // What was drafted when follow() was called.

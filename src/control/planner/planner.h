@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -28,6 +29,13 @@ struct Expectation {
   TorId dst;
   std::uint8_t circuits = 0;    // 0 withdraws the guess.
   std::uint8_t confidence = 0;  // Percent.
+};
+
+// What the planner last found of the traffic of a switch that is to restart.
+struct Sparing {
+  Time asked_at = kNever;   // As given to set_restarting(), once there is a finding.
+  std::size_t senders = 0;  // Those whose traffic does not fit without the switch, or is not known,
+  TorId example;            // and one of them.
 };
 
 // Has no I/O, clock or randomness, and is not thread-safe. A new leader builds one from the committed
@@ -76,6 +84,10 @@ class Planner {
   // All that is drained. Nothing is built there, and a circuit there goes once its traffic has another way,
   // even while paused.
   virtual void set_drained(Time now, const DrainSet& drains) = 0;
+  // The switch that is about to restart, if any. Its spine counts as drained, so its pairs get other
+  // circuits, but its own stay.
+  virtual void set_restarting(Time /*now*/, std::optional<SpineId> /*spine*/) {}
+  [[nodiscard]] virtual Sparing sparing() const { return {}; }
   // An operator's changes, to be rolled out in stages. They replace earlier targets for the same ports.
   // Here and for pins, kLongAgo says that an earlier planner may have held them back.
   virtual void add_target(Time now, std::span<const Change> changes) = 0;

@@ -43,6 +43,21 @@ bool Room::admits(const Claim& claim) {
          (!claim.ordered || claim.brief || (fits_relays(claim) && fits_static_links(claim, with.percent)));
 }
 
+bool Room::carries(TorId src) {
+  const Case terms{.once_lit = true, .percent = kFullPercent};
+  const Row& row = board_.row(src);
+  work_ += 1 + std::ssize(row.pairs);
+  const Rate spread = row.remainder;
+  if (spread == Rate() && sent_by(src, terms) == Rate()) return true;
+  if (!fits_fabric(terms) || spread > pairs_.rotors_at(src) + pairs_.statics_at(src)) return false;
+  return std::ranges::all_of(row.pairs, [&](const PairEntry& entry) {
+    const TorPair pair{src, entry.dst};
+    if (uncarried(pair, entry, terms) == Rate()) return true;
+    work_ += kWorkPerCircuit;
+    return fits_sender(pair, terms) && fits_receiver(pair, terms);
+  });
+}
+
 // The estimate takes the static links to be evenly loaded, so the sender's own queues are believed too.
 bool Room::overflows(TorPair pair) {
   const Case whole{.once_lit = true, .percent = 100};
@@ -165,7 +180,7 @@ bool Room::fits_static_links(const Claim& claim, std::int64_t percent) {
 
 Rate Room::uncarried(TorPair pair, const PairEntry& entry, const Case& terms) const {
   const Conditions& conditions = board_.conditions();
-  SpineSet spines = board_.ports().spines_of(pair) & ~conditions.down;
+  SpineSet spines = board_.ports().spines_of(pair) & ~(conditions.down | conditions.restarting);
   if (!terms.once_lit) spines &= board_.draft().lit(pair.src);
   if ((spines & conditions.ever_barred) != 0)
     spines &= ~conditions.failed[sender(pair.src)] & ~conditions.failed[receiver(pair.dst)];

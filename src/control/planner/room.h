@@ -55,6 +55,8 @@ class Room {
   [[nodiscard]] bool loses_traffic(TorPair pair);
   // Those of the heaviest pairs without enough circuits whose static routes meet a full link. Sorted.
   [[nodiscard]] std::vector<TorPair> crowded_pairs();
+  // Whether all that a ToR sends fits as things stand.
+  [[nodiscard]] bool carries(TorId src);
   // Of looking at the whole fabric, since the last call.
   std::int64_t take_work() { return std::exchange(work_, 0); }
 

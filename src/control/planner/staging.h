@@ -24,6 +24,7 @@ class Staging {
   bool admit(Time now, std::span<const CrossConnect> move, Time since, Mover mover);
   // Whether a circuit on a drained port may go for good. The ledger already counts it as gone.
   bool admit_drained(CrossConnect circuit);
+  bool carries(TorId src) { return room_.carries(src); }
   void set_drained(Time now, const DrainSet& drains) {
     drained_at_ = now;
     room_.set_drained(drains);

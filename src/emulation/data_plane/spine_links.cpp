@@ -19,7 +19,13 @@ bool SpineLinks::admit(Time now, SpineId spine, Frames& frames) {
   DrainRelay& relay = links_.relay();
   if (relay.hear(spine.value, frames.drain_news)) set_drains(now, relay.drains());
   if (!drain_use_.drains().empty()) drain_use_.note(now, spine, frames.traffic);
+  if (!transit_.drains().empty()) transit_.note(now, spine, frames.traffic);
   Spine& known = spines_[spine];
+  if (frames.leaving != known.leaving) {
+    known.leaving = std::move(frames.leaving);
+    recount_ = true;
+    next_sweep_ = kLongAgo;
+  }
   // What has waited for us to wake says nothing of the clocks.
   const Duration quiet = site_.fabric.control.quiet_after;
   if (now < periodic_sweep_ + quiet && now >= last_stall_.until + quiet)
@@ -42,6 +48,7 @@ bool SpineLinks::admit(Time now, SpineId spine, Frames& frames) {
 
 void SpineLinks::disconnected(SpineId spine) {
   links_.close(FrameLinks::Peer(spine.value));
+  recount_ = recount_ || !spines_[spine].leaving.empty();
   spines_[spine] = {};
   next_sweep_ = kLongAgo;
 }
@@ -58,6 +65,28 @@ void SpineLinks::set_drains(Time now, const DrainSet& drains) {
   next_sweep_ = kLongAgo;
 }
 
+void SpineLinks::leave() {
+  leaves_ = true;
+  next_sweep_ = kLongAgo;
+}
+
+void SpineLinks::announce_leaving(Time now) {
+  DrainSet own;
+  for (const TorId tor : site_.layout.tors_of(host_)) own.add({{{.tor = tor}}});
+  transit_.set(now, own);
+  links_.set_leaving(std::move(own));
+}
+
+// Like a drain, this yields to a pair that has no other path.
+void SpineLinks::avoid_leaving_parts() {
+  DrainSet avoided = outages_.drains;
+  for (const SpineId spine : spines_.ids()) {
+    if (!failures_.down(spine)) avoided.add(spines_[spine].leaving);
+  }
+  if (avoided != outages_.drains && !cuts_pairs_off(avoided))
+    outages_ = failures_.with(site_.fabric, avoided);
+}
+
 bool SpineLinks::sweep(Time now) {
   const Time ran_at = std::exchange(ran_at_, now);
   if (now < next_sweep_) return false;
@@ -72,6 +101,8 @@ bool SpineLinks::sweep(Time now) {
   next_sweep_ = periodic_sweep_ = next_multiple(now, period, site_.layout.stagger(host_, period));
   for (const SpineId spine : site_.switches()) links_.sweep(now, FrameLinks::Peer(spine.value));
   drain_use_.expire(now);
+  if (std::exchange(leaves_, false)) announce_leaving(now);
+  if (stall == 0s) transit_.expire(now);
   const bool failures_changed = find_failures(now);
   if (!std::exchange(recount_, false) && !failures_changed) return false;
   silent_spines_.clear();
@@ -84,13 +115,14 @@ bool SpineLinks::sweep(Time now) {
   }
   // Drained parts are used again while failures leave some pair no other path.
   const DrainSet& drains = drain_use_.drains();
-  drains_ignored_ = !drains.empty() && drains_cut_pairs_off();
+  drains_ignored_ = !drains.empty() && cuts_pairs_off(drains);
   outages_ = drains_ignored_ ? failures_ : failures_.with(site_.fabric, drains);
+  avoid_leaving_parts();
   return true;
 }
 
 // A spine that we do not hear, and another host does, has lost only its link to us.
-bool SpineLinks::drains_cut_pairs_off() const {
+bool SpineLinks::cuts_pairs_off(const DrainSet& drains) const {
   Outages failures = failures_;
   for (const SpineId silent : silent_spines_) {
     const auto knows_a_listener = [&](SpineId spine) {
@@ -100,7 +132,7 @@ bool SpineLinks::drains_cut_pairs_off() const {
     failures.spines[silent] = false;
     failures.links.add({silent, site_.layout.first_tor(host_), site_.layout.end_tor(host_)});
   }
-  const std::uint64_t cut_off = site_.pairs_cut_off_by(drain_use_.drains(), failures);
+  const std::uint64_t cut_off = site_.pairs_cut_off_by(drains, failures);
   return cut_off > 0 && cut_off > site_.topology.unreachable_pairs(failures);
 }
 

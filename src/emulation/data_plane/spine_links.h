@@ -22,6 +22,10 @@ class SpineLinks final : public UplinkPorts {
     return drains_ignored_ ? kEveryDrain : drain_use_.in_use();
   }
   [[nodiscard]] const std::vector<HostId>& hosts_off() const { return hosts_off_; }  // As in OrderProgress.
+  // Asks the other hosts to relay nothing more through this one, which is about to restart.
+  void leave();
+  // Whether no transit has come for a while since. True if it is not leaving.
+  [[nodiscard]] bool has_left() const { return !leaves_ && transit_.in_use() == 0; }
   // Queues heartbeats. Returns whether outages() has changed.
   bool sweep(Time now);
   // Sends what is pending, and returns when to sweep next.
@@ -42,6 +46,7 @@ class SpineLinks final : public UplinkPorts {
     Time usable_until = kLongAgo;
     std::vector<HostId> quiet_hosts;
     std::vector<SpineId> silent_spines;
+    DrainSet leaving;
     bool misses_us = false;
     ClockOffset clock;
   };
@@ -49,7 +54,9 @@ class SpineLinks final : public UplinkPorts {
   void set_drains(Time now, const DrainSet& drains);
   bool find_failures(Time now);
   bool find_broken_links();
-  [[nodiscard]] bool drains_cut_pairs_off() const;
+  [[nodiscard]] bool cuts_pairs_off(const DrainSet& drains) const;
+  void announce_leaving(Time now);
+  void avoid_leaving_parts();
 
   const Site& site_;
   HostId host_;
@@ -58,6 +65,8 @@ class SpineLinks final : public UplinkPorts {
   Outages failures_;
   Outages outages_;
   DrainUse drain_use_;
+  DrainUse transit_{site_};  // Through this host's ToRs, once it has said that it is leaving.
+  bool leaves_ = false;      // It has yet to say so.
   std::vector<HostId> hosts_off_;
   std::vector<SpineId> silent_spines_;  // As in Frames.
   bool recount_ = false;                // The drains have changed, or what the other hosts hear.

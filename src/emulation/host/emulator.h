@@ -33,6 +33,8 @@ class Emulator final : public Node, private CounterListener {
 
   void receive(Time now, NodeId from, Message message, Outbox& out) override;
   void disconnected(Time now, NodeId peer) override;
+  void prepare_to_restart() override { links_.leave(); }
+  [[nodiscard]] bool ready_to_stop() const override { return links_.has_left(); }
   Time tick(Time now, Outbox& out) override;
   void measure(Time now, std::vector<Metric>& metrics) const override;
 

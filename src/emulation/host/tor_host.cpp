@@ -26,6 +26,8 @@ class EmulatedHost final : public Node, private AgentAccess {
   }
 
   void kept(Time now, KeptPart part, std::string_view bytes) override { agent_.kept(now, part, bytes); }
+  void prepare_to_restart() override { emulator_.prepare_to_restart(); }
+  [[nodiscard]] bool ready_to_stop() const override { return emulator_.ready_to_stop(); }
 
   Time tick(Time now, Outbox& out) override {
     agent_due_ = agent_.tick(now, out);

@@ -136,6 +136,14 @@ Duration FrameLinks::excuse_stall(Time now, Time due) {
   return now - due;
 }
 
+void FrameLinks::set_leaving(DrainSet leaving) {
+  if (leaving == leaving_) return;
+  leaving_ = std::move(leaving);
+  for (const Peer peer : links_.ids()) {
+    if (is_open(peer)) to_send_.add(peer);
+  }
+}
+
 void FrameLinks::drop_pending(Link& link) {
   const DropCause cause = calls() ? DropCause::kLeaseExpired : DropCause::kTorDown;
   ledger_.dropped[cause] += std::exchange(link.pending, {}).bytes();
@@ -167,7 +175,8 @@ void FrameLinks::flush(Time now, std::span<const HostId> quiet_hosts, std::span<
                                               before.written_off,
                                               now,
                                               {silent_spines.begin(), silent_spines.end()},
-                                              relay_.news_for(peer.value)});
+                                              relay_.news_for(peer.value),
+                                              leaving_});
   });
   recent_.note(now, shown());
 }

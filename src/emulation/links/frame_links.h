@@ -49,6 +49,9 @@ class FrameLinks {
   void flush(Time now, std::span<const HostId> quiet_hosts, std::span<const SpineId> silent_spines,
              Outbox& out);
 
+  // As in Frames. Every peer hears of a change at the next flush.
+  void set_leaving(DrainSet leaving);
+
   [[nodiscard]] bool is_open(Peer peer) const { return links_[peer].peer != Incarnation(); }
   [[nodiscard]] bool is_quiet(Time now, Peer peer) const {
     return now >= links_[peer].heard_at + control_.quiet_after;
@@ -111,6 +114,7 @@ class FrameLinks {
   IdVector<Peer, Link> links_;
   WorkList<Peer> to_send_;
   DrainRelay relay_;
+  DrainSet leaving_;
 };
 
 }  // namespace heliostat

@@ -11,6 +11,11 @@ constexpr Duration kWaitForMoreHosts = 10ms;
 bool HostLinks::admit(Time now, HostId host, Frames& frames) {
   if (!links_.admit(now, FrameLinks::Peer(host.value), frames)) return false;
   links_.relay().hear(host.value, frames.drain_news);
+  heard_at_[host] = now;
+  if (!leaving_.empty() && frames.traffic.bytes() > Bytes()) carried_at_ = now;
+  const bool news = frames.leaving.empty() ? leaving_hosts_.erase(host) > 0
+                                           : leaving_hosts_.try_emplace(host, frames.leaving).second;
+  if (news) tell_who_leaves();
   silent_to_[host] = std::move(frames.silent_spines);
   const bool was_deaf = deaf_[host];
   deaf_[host] = frames.unheard;
@@ -26,6 +31,25 @@ bool HostLinks::admit(Time now, HostId host, Frames& frames) {
 void HostLinks::disconnected(HostId host) {
   links_.close(FrameLinks::Peer(host.value));
   next_sweep_ = kLongAgo;
+}
+
+void HostLinks::leave(Time now, SpineId spine) {
+  leaving_.set({.spine = spine}, true);
+  carried_at_ = now;
+  tell_who_leaves();
+}
+
+bool HostLinks::has_left() const {
+  return std::ranges::all_of(layout_.all_hosts(), [&](HostId host) {
+    return !links_.is_open(FrameLinks::Peer(host.value)) || heard_at_[host] >= carried_at_ + quiet_after_;
+  });
+}
+
+// A host that has gone stays on the list until its next boot speaks, as nothing can be relayed through it.
+void HostLinks::tell_who_leaves() {
+  DrainSet all = leaving_;
+  for (const auto& [host, tors] : leaving_hosts_) all.add(tors);
+  links_.set_leaving(std::move(all));
 }
 
 void HostLinks::sweep(Time now) {

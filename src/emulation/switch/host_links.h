@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "emulation/links/frame_links.h"
 #include "emulation/switch/crossbar.h"
 
@@ -11,6 +13,7 @@ class HostLinks final : public DownlinkPorts {
   // The arguments outlive this.
   HostLinks(const Site& site, Incarnation boot, Ledger& ledger)
       : layout_(site.layout),
+        quiet_after_(site.fabric.control.quiet_after),
         links_(site, Role::kTor, boot, ledger),
         deaf_(site.layout.hosts),
         silent_to_(site.layout.hosts) {}
@@ -23,6 +26,10 @@ class HostLinks final : public DownlinkPorts {
     if (links_.wakes(now)) links_.lose_held(crossbar.discard());
   }
   void pass_on(Time until) { links_.pass_on(until); }
+  // Asks the hosts to send nothing more through this spine, which is about to restart.
+  void leave(Time now, SpineId spine);
+  // Whether every host has since gone on talking for `quiet_after`, and none has sent a byte in that time.
+  [[nodiscard]] bool has_left() const;
   // Sends what is pending, and heartbeats. Returns when to call it next.
   Time flush(Time now, Outbox& out);
 
@@ -32,10 +39,16 @@ class HostLinks final : public DownlinkPorts {
 
  private:
   void sweep(Time now);
+  void tell_who_leaves();
   [[nodiscard]] std::vector<SpineId> silent_to_all_but(std::span<const HostId> quiet) const;
 
   const Layout& layout_;
+  Duration quiet_after_;
   FrameLinks links_;
+  std::map<HostId, DrainSet> leaving_hosts_;
+  DrainSet leaving_;  // This spine, once it is.
+  Time carried_at_ = kLongAgo;
+  IdVector<HostId, Time> heard_at_ = IdVector<HostId, Time>(layout_.hosts, kLongAgo);
   IdVector<HostId, bool> deaf_;  // They are heard, and say that they hear nothing.
   IdVector<HostId, std::vector<SpineId>> silent_to_;
   std::vector<SpineId> silent_to_all_;

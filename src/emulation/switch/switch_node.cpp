@@ -36,6 +36,7 @@ class SwitchNode final : public Node {
       : layout_(site.layout),
         device_ids_(devices.drivers.empty() ? std::span<const DeviceId>() : site.cabling.devices(spine)),
         lights_(std::move(devices.lights)),
+        spine_(spine),
         boot_(boot.incarnation),
         links_(site, boot.incarnation, ledger_),
         crossbar_(site, spine, links_, ledger_, std::move(solver)) {
@@ -52,6 +53,8 @@ class SwitchNode final : public Node {
       observers_.emplace_back(from, *request);
     } else if (const auto* fault = std::get_if<DeviceFault>(&message)) {
       inject(*fault);
+    } else if (life_ != Life::kServing) {
+      if (const auto* uplink = std::get_if<Uplink>(&message)) end_session(from, *uplink, out);
     } else if (agent_) {
       if (const auto* uplink = std::get_if<Uplink>(&message); uplink != nullptr && is_host(from))
         heard_.push_back({now, HostId(from.index), *uplink});
@@ -68,8 +71,18 @@ class SwitchNode final : public Node {
     if (agent_) agent_->kept(now, part, bytes);
   }
 
+  void prepare_to_restart() override { life_ = std::max(life_, Life::kAskedToLeave); }
+  [[nodiscard]] bool ready_to_stop() const override {
+    return life_ == Life::kServing ||
+           (life_ == Life::kLeaving && links_.has_left() && crossbar_.held() == Bytes());
+  }
+
   Time tick(Time now, Outbox& out) override {
-    const Time agent_due = agent_ ? tick_agent(now, out) : kNever;
+    if (life_ == Life::kAskedToLeave) {
+      life_ = Life::kLeaving;
+      links_.leave(now, spine_);
+    }
+    const Time agent_due = agent_ && life_ == Life::kServing ? tick_agent(now, out) : kNever;
     links_.wake(now, crossbar_);
     const Time frames_due = crossbar_.advance(now);
     links_.pass_on(crossbar_.passed_until(now));
@@ -87,6 +100,9 @@ class SwitchNode final : public Node {
   }
 
  private:
+  // Emulated frames pass through the process, so before a restart it outlives its agent, until they stop.
+  enum class Life : std::uint8_t { kServing, kAskedToLeave, kLeaving };
+
   // For the audit, which no host should wait for.
   template <class Link>
   struct Copy {
@@ -106,6 +122,11 @@ class SwitchNode final : public Node {
     if (optics == nullptr) return;
     fault.loses_power ? optics->reboot() : optics->set_reachable(false);
     optics->set_reachable(fault.answers);
+  }
+
+  // The host takes its circuits down, as it would if the process had ended.
+  void end_session(NodeId host, const Uplink& uplink, Outbox& out) const {
+    out.send(host, Downlink{.header = {boot_, uplink.header.sender, uplink.header.session}, .closed = true});
   }
 
   void take(Time now, HostId host, Frames& frames) {
@@ -149,7 +170,9 @@ class SwitchNode final : public Node {
   const Layout& layout_;
   std::span<const DeviceId> device_ids_;
   std::vector<Light*> lights_;  // The agent keeps them alive.
+  SpineId spine_;
   Incarnation boot_;
+  Life life_ = Life::kServing;
   Ledger ledger_;
   HostLinks links_;
   Crossbar crossbar_;

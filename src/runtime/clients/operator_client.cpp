@@ -6,6 +6,7 @@
 #include "control/operator/health.h"
 #include "control/operator/operator_call.h"
 #include "runtime/clients/revocation_probe.h"
+#include "runtime/clients/token_permission.h"
 #include "runtime/clients/version_probe.h"
 #include "runtime/net/permissions.h"
 #include "runtime/net/tls.h"
@@ -115,6 +116,9 @@ Result<OperatorReply> call_controller(const Cluster& cluster, decltype(OperatorR
         !other.nodes.empty())
       reply.text += ". Of the replicas, " + other_version_advice(other.nodes.size(), other.release);
   }
+  // Only a leader is sent the request, so without one nobody has said that it would never be taken.
+  if (const Result<> allowed = check_token_allows(cluster, runtime->transport(), needed); !allowed)
+    reply = {.outcome = Outcome::kInvalid, .text = allowed.error().message};
   // Hanging up closes the leader's case, whose answer a repeat of the request would take for its own.
   const bool still_open = reply.outcome == Outcome::kUnknown || reply.outcome == Outcome::kCommitted;
   if (options.idle != nullptr && !still_open) options.idle->give_back(std::move(runtime));
@@ -133,6 +137,7 @@ Result<> conduct(const Cluster& cluster, Survey& survey) {
 
 Result<> conduct(const Cluster& cluster, Survey& survey, Runtime& runtime) {
   HELIO_TRY(runtime.run(survey, [&] { return survey.finished(); }));
+  HELIO_TRY(check_token_allows(cluster, runtime.transport(), Permission::kView));
   survey.explain_silence([&](NodeId node) { return runtime.transport().trouble(node); },
                          find_other_version(cluster, runtime.transport(), survey.silent()));
   for (const NodeId node : survey.silent()) {
@@ -144,6 +149,7 @@ Result<> conduct(const Cluster& cluster, Survey& survey, Runtime& runtime) {
 
 Result<WiringReading> read_wiring(const Cluster& cluster, const CallOptions& options) {
   WiringReading reading{HELIO_TRY(call_controller(cluster, ShowWiring{}, options))};
+  if (reading.reply.outcome == Outcome::kInvalid) return bad_input("refused: {}", reading.reply.text);
   Survey survey;
   ask_for_optics(*cluster.site, survey);
   HELIO_TRY(conduct(cluster, survey));

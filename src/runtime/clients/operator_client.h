@@ -37,7 +37,7 @@ std::vector<NodeId> all_nodes_of(const Cluster& cluster);
 Result<OperatorReply> call_controller(const Cluster& cluster, decltype(OperatorRequest::body) body,
                                       const CallOptions& options);
 
-// Runs the survey to its end, and finds out why nodes were silent.
+// Runs the survey to its end, and finds out why nodes were silent. Fails if a named token may not view.
 Result<> conduct(const Cluster& cluster, Survey& survey);
 Result<> conduct(const Cluster& cluster, Survey& survey, Runtime& runtime);
 

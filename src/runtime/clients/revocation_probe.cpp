@@ -14,6 +14,7 @@ namespace {
 struct Reception {
   bool accepted = false;  // Each by at least one node.
   bool revoked = false;
+  std::optional<Credential> kind;
 };
 
 // Once one node has let the client in, the others get `grace` to say otherwise.
@@ -37,6 +38,7 @@ Result<Reception> try_entering(const Cluster& cluster, Permission needed, std::s
   }
   reception.revoked =
       std::ranges::any_of(nodes, [&](NodeId node) { return transport->trouble(node) == kRevoked; });
+  reception.kind = transport->kind_at_replicas();
   return reception;
 }
 
@@ -50,6 +52,10 @@ Result<> check_not_revoked(const Cluster& cluster, Permission needed, std::span<
 
 bool is_revoked_at_any(const Cluster& cluster, std::span<const NodeId> nodes) {
   return try_entering(cluster, Permission::kView, nodes, 200ms).value_or(Reception()).revoked;
+}
+
+std::optional<Credential> kind_shown_to(const Cluster& cluster, std::span<const NodeId> replicas) {
+  return try_entering(cluster, Permission::kView, replicas, 0s).value_or(Reception()).kind;
 }
 
 // Only the keyring could tell an original token from an issued one that was copied over its file.

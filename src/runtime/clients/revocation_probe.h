@@ -16,4 +16,7 @@ bool is_revoked_at_any(const Cluster& cluster, std::span<const NodeId> nodes);
 // What to tell a client whose credential was turned away.
 std::string why_turned_away(const Cluster& cluster);
 
+// What the first of them to let a client in takes its credential for.
+std::optional<Credential> kind_shown_to(const Cluster& cluster, std::span<const NodeId> replicas);
+
 }  // namespace heliostat

@@ -1,19 +1,20 @@
 #include "runtime/clients/token_permission.h"
 
 #include "runtime/clients/operator_client.h"
-#include "runtime/cluster/token_key.h"
+#include "runtime/clients/revocation_probe.h"
+#include "runtime/net/permissions.h"
 
 namespace heliostat {
 
 Result<> check_token_allows(const Cluster& cluster, Permission needed) {
-  if (cluster.token.empty()) return {};
-  const Result<OperatorReply> shown = call_controller(cluster, ShowAccess{}, {});
-  if (!shown) return {};
-  if (shown->outcome == Outcome::kInvalid) return bad_input("{}", shown->text);
-  if (!shown->access) return {};
-  const NamedCredential* listed = shown->access->keyring.find_key(HELIO_TRY(public_key_of(cluster.token)));
-  if (listed == nullptr || allows(listed->holder.kind, needed)) return {};
-  return bad_input("a {}'s token has no permission to {}", name_of(listed->holder.kind), name_of(needed));
+  if (cluster.token.empty() || cluster.serving) return {};
+  const std::optional<Credential> kind = kind_shown_to(cluster, replicas_of(cluster));
+  return kind ? check_kind_allows(*kind, needed) : Result<>();
+}
+
+Result<> check_token_allows(const Cluster& cluster, const Transport& transport, Permission needed) {
+  const std::optional<Credential> kind = transport.kind_at_replicas();
+  return kind && !cluster.token.empty() && !cluster.serving ? check_kind_allows(*kind, needed) : Result<>();
 }
 
 }  // namespace heliostat

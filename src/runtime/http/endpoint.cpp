@@ -40,13 +40,13 @@ Route page_route(const Cluster& cluster, NodeId self) {
 }
 
 // For monitors that hold no token and read only the code, so it says no more than that.
-Route health_route(std::shared_ptr<Observer> observer) {
+Route health_route(std::string_view method, std::shared_ptr<Observer> observer) {
   auto verdict = [observer = std::move(observer)](const HttpRequest& /*request*/) {
     const bool healthy = observer->healthy();
     return HttpResponse{healthy ? HttpStatus::kOk : HttpStatus::kUnavailable,
                         to_text({{"healthy", healthy}}, -1)};
   };
-  return {.method = "GET",
+  return {.method = method,
           .path = "/healthz",
           .access = std::nullopt,
           .answer = std::move(verdict),
@@ -67,7 +67,8 @@ Result<std::unique_ptr<HttpServer>> start_server(const Cluster& cluster, const M
     routes = api_routes(cluster, runtime.keyring(), observer);
     routes.push_back(page_route(cluster, self.id));
     routes.push_back(proof_route(cluster, self.id));
-    routes.push_back(health_route(observer));
+    // HAProxy asks with OPTIONS unless it is told otherwise.
+    for (const std::string_view method : {"GET", "OPTIONS"}) routes.push_back(health_route(method, observer));
   }
   routes.push_back(metrics_route(runtime, observer));
   return HttpServer::start(

@@ -32,8 +32,13 @@ int show_nearest_certificate(SSL* session, void* /*unused*/) {
 }  // namespace
 
 Result<boost::asio::ssl::context> load_https_identity(const std::filesystem::path& identity) {
-  boost::asio::ssl::context context(boost::asio::ssl::context::tlsv13_server);
+  boost::asio::ssl::context context(boost::asio::ssl::context::tls_server);
   SSL_CTX* native = context.native_handle();
+  // The health checks of many load balancers stop at TLS 1.2. It gets only ciphers as good as those of 1.3.
+  SSL_CTX_set_options(native, SSL_OP_NO_RENEGOTIATION);
+  if (SSL_CTX_set_min_proto_version(native, TLS1_2_VERSION) != 1 ||
+      SSL_CTX_set_cipher_list(native, "ECDHE+AESGCM:ECDHE+CHACHA20") != 1)
+    return failed("cannot set up TLS: {}", take_openssl_error());
   if (SSL_CTX_use_certificate_chain_file(native, identity.c_str()) != 1 ||
       SSL_CTX_use_PrivateKey_file(native, identity.c_str(), SSL_FILETYPE_PEM) != 1) {
     return failed("cannot load {}: {}", identity.string(), take_openssl_error());

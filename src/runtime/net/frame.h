@@ -17,7 +17,7 @@ enum class FrameKind : std::uint8_t {
   kRestart,       // From a client: exit, for the supervisor to start the process again.
   kStamp,         // Between the two ends of a paced connection: see mesh.cpp.
   kKeyring,       // Between processes: an encoded HeldKeyring, or nothing to ask for one.
-  kWelcome,       // To a client: its credential is accepted, and there is room for it.
+  kWelcome,       // To a client: its credential is accepted, and there is room for it. `far_end` is its kind.
 };
 
 // Little-endian on the wire, as in memory.

@@ -257,7 +257,8 @@ Result<> Mesh::admit(std::unique_ptr<Connection>& connection) {
   peer.client = proof;
   peer.established = true;
   peer.trouble.clear();
-  proof ? send(id, {.kind = FrameKind::kWelcome}) : listener_.on_connected(id);
+  proof ? send(id, {.kind = FrameKind::kWelcome, .far_end = std::to_underlying(proof->holder.kind)})
+        : listener_.on_connected(id);
   if (proof) --counters_.frames_out;  // It is no message.
   attach(peer, std::move(connection));
   return {};
@@ -310,8 +311,13 @@ Result<> Mesh::serve(Peer& peer) {
     if (!connection.peer()) return {};
     if (connection.peer()->id != peer.id)
       return failed("{} answered in its place", connection.peer()->id.name());
-    if (self_.role == Role::kClient && !HELIO_TRY(connection.next_frame())) return {};  // The welcome.
-    if (self_.role == Role::kClient) --counters_.frames_in;
+    if (self_.role == Role::kClient) {
+      const std::optional<Frame> welcome = HELIO_TRY(connection.next_frame());
+      if (!welcome) return {};
+      --counters_.frames_in;
+      if (peer.id.role == Role::kController && welcome->header.far_end < kEnumCount<Credential>)
+        kind_at_replicas_ = static_cast<Credential>(welcome->header.far_end);
+    }
     peer.established = true;
     peer.down_since = kNever;
     peer.trouble.clear();

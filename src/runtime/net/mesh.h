@@ -70,6 +70,7 @@ class Mesh {
   [[nodiscard]] bool permits(NodeId id, Permission permission) const;
   // Why the last connection to a peer failed. Empty once there is a new one.
   [[nodiscard]] std::string trouble(NodeId id) const;
+  [[nodiscard]] std::optional<Credential> kind_at_replicas() const { return kind_at_replicas_; }
   void refuse(Refusal cause) { ++counters_.refused[cause]; }
   // Costs a system call for each connection.
   NetCounters count();
@@ -134,6 +135,7 @@ class Mesh {
   std::vector<Peer*> settling_;
   std::uint32_t next_client_ = 0;
   bool isolated_ = false;
+  std::optional<Credential> kind_at_replicas_;
 };
 
 }  // namespace heliostat

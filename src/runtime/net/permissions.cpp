@@ -25,6 +25,11 @@ Permission permission_for(const Message& message) {
   return holds_any<RecordRequest, ReadOptics>(message) ? Permission::kView : Permission::kOperate;
 }
 
+Result<> check_kind_allows(Credential kind, Permission needed) {
+  if (allows(kind, needed)) return {};
+  return bad_input("a {}'s token has no permission to {}", name_of(kind), name_of(needed));
+}
+
 bool has_operator(const Keyring& keyring) {
   return std::ranges::any_of(keyring.credentials, [](const NamedCredential& each) {
     return each.holder.kind == Credential::kOperator;
@@ -38,10 +43,9 @@ Result<> judge(const Keyring& keyring, const ClientProof& client, const Operator
   if (!request.by) return {};
   const NamedCredential* listed = keyring.find_key(request.by->key);
   const Credential kind = listed != nullptr ? listed->holder.kind : request.by->kind;
-  if (const Permission needed = permission_for(request); !allows(kind, needed))
-    return bad_input("a {}'s token has no permission to {}", name_of(kind), name_of(needed));
+  HELIO_TRY(check_kind_allows(kind, permission_for(request)));
   // The others wait for the leader, which still answers the repeat of one that has committed.
-  const bool acts_here = holds_any<NoticeRequest, ForceResume, Explain>(request.body);
+  const bool acts_here = holds_any<NoticeRequest, ForceResume, Explain, SpareSwitch>(request.body);
   if (!acts_here || !keyring.has_revoked(*request.by)) return {};
   // Replicas that have lost their disks know whom the lost log revoked, but not who took their place.
   if (holds_any<ForceResume>(request.body) && *request.by == Requester() && !has_operator(keyring)) return {};
@@ -61,9 +65,8 @@ OperatorReply turned_away(const OperatorRequest& request, const Error& why, Time
 }
 
 bool has_business_at(Role role, Credential credential) {
-  return allows(credential, Permission::kView) ||
-         (role == Role::kTor && allows(credential, Permission::kFeed)) ||
-         (role == Role::kController && allows(credential, Permission::kNotify));
+  return role == Role::kController || allows(credential, Permission::kView) ||
+         (role == Role::kTor && allows(credential, Permission::kFeed));
 }
 
 }  // namespace heliostat

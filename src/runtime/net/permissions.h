@@ -20,7 +20,10 @@ inline constexpr std::string_view kRequesterRevoked = "this credential has been 
 Result<> judge(const Keyring& keyring, const ClientProof& client, const OperatorRequest& request);
 OperatorReply turned_away(const OperatorRequest& request, const Error& why, Time now);
 
+Result<> check_kind_allows(Credential kind, Permission needed);
+
 // Whether the credential allows anything at a process of this role. If not, its connection is refused.
+// A replica takes every credential, so that someone tells its holder what it lacks.
 bool has_business_at(Role role, Credential credential);
 
 }  // namespace heliostat

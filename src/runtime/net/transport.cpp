@@ -82,6 +82,9 @@ class MeshTransport final : public Transport, private Mesh::Listener {
     for (const NodeId peer : connected_peers()) handlers.connected(peer, true);
   }
   [[nodiscard]] std::string trouble(NodeId peer) const override { return mesh_.trouble(peer); }
+  [[nodiscard]] std::optional<Credential> kind_at_replicas() const override {
+    return mesh_.kind_at_replicas();
+  }
   ProcessUsage usage() override {
     NetCounters counters = mesh_.count();
     if (handlers.other_counters) counters += handlers.other_counters();

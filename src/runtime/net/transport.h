@@ -63,6 +63,8 @@ class Transport {
   virtual void set_isolated(bool isolated) = 0;
   // Why a peer cannot be reached, if that is known.
   [[nodiscard]] virtual std::string trouble(NodeId peer) const = 0;
+  // For a client: what kind of credential a replica has taken it for, once one has let it in.
+  [[nodiscard]] virtual std::optional<Credential> kind_at_replicas() const = 0;
   virtual ProcessUsage usage() = 0;
 
   Handlers handlers;

@@ -1,0 +1,31 @@
+#pragma once
+
+#include "control/planner/planner.h"
+#include "protocol/node.h"
+
+namespace heliostat {
+
+// The switch that a client wants to restart, for as long as that client goes on asking one leader. Nothing of
+// it is in the log, and no committed circuit is removed for it, so a client that dies leaves nothing to undo.
+class RestartHold {
+ public:
+  // Empty if the switch may restart now. Else why not.
+  std::string ask(Time now, NodeId client, SpineId spine, const Planner* planner);
+  void client_left(NodeId client) {
+    if (client == client_) spine_.reset();
+  }
+  [[nodiscard]] bool is_held() const { return spine_.has_value(); }
+
+  void planner_started() { told_.reset(); }
+  // Lets the hold lapse, and tells the planner, which may be null, of any change.
+  void advance(Time now, Planner* planner);
+
+ private:
+  std::optional<SpineId> spine_;
+  NodeId client_;
+  Time asked_at_;
+  std::optional<SpineId> told_;
+  Time told_at_;
+};
+
+}  // namespace heliostat

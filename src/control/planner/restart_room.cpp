@@ -1,0 +1,46 @@
+#include "control/planner/restart_room.h"
+
+namespace heliostat::planning {
+
+void RestartRoom::set(Time now, std::optional<SpineId> spine) {
+  spine_ = spine;
+  found_ = {};
+  counting_ = {.asked_at = now};
+  next_ = 0;
+  clear_before_ = false;
+  // The policy has the first turn, and the circuits of a switch that has just come back have time to light.
+  next_pass_ = now + 2 * board_.flight_time();
+}
+
+void RestartRoom::look(Effort& effort) {
+  if (effort.now < next_pass_) return effort.resume_at(next_pass_);
+  board_.review(effort);
+  ledger_.catch_up(effort);
+  for (; next_ < board_.fabric().tors; ++next_) {
+    if (effort.spent()) return effort.resume_at(effort.now);
+    if (can_spare(effort, TorId(next_))) continue;
+    if (counting_.senders++ == 0) counting_.example = TorId(next_);
+  }
+  // One look may have met a lull, so it takes two in a row to say that there is room.
+  const bool clear = counting_.senders == 0;
+  if (std::exchange(clear_before_, clear) || !clear) found_ = counting_;
+  counting_ = {.asked_at = counting_.asked_at};
+  next_ = 0;
+  effort.resume_at(next_pass_ = effort.now + board_.fabric().control.report_period);
+}
+
+// The traffic of a sender that does not report is unknown, and so is taken not to fit on fewer circuits.
+bool RestartRoom::can_spare(Effort& effort, TorId src) {
+  ++effort.work;
+  if (board_.fabric().kind_of(*spine_) != SpineKind::kDemandAware) {
+    const bool fits = staging_.carries(src);
+    effort.work += staging_.take_work();
+    return fits;
+  }
+  const Spine spine = board_.draft().index_of(*spine_);
+  const std::optional<CrossConnect> circuit = board_.ports().holder(sender(src), spine);
+  if (!circuit || !board_.lit(*circuit) || drained_.reaching(circuit->pair(), only(spine)) == 0) return true;
+  return !board_.conditions().stale(src) && drained_.is_spare(effort, *circuit);
+}
+
+}  // namespace heliostat::planning

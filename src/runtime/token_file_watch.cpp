@@ -1,0 +1,67 @@
+#include "runtime/token_file_watch.h"
+
+#include <boost/algorithm/string/trim.hpp>
+
+#include "base/codec.h"
+#include "base/files.h"
+#include "runtime/cluster/token_key.h"
+#include "runtime/cluster/tokens.h"
+
+namespace heliostat {
+namespace {
+
+constexpr std::size_t kRotationsNoted = 16;
+constexpr Duration kReadFilesEvery = 20ms;
+
+// Null unless the credential that is named after this kind has a token in the log.
+const NamedCredential* rotated_credential(const Keyring& keyring, Credential kind) {
+  const NamedCredential* listed = keyring.find_name(name_of(kind));
+  return kCredentialRules[kind].has_token && listed != nullptr && listed->holder.key != PublicKey() ? listed
+                                                                                                    : nullptr;
+}
+
+}  // namespace
+
+TokenFileWatch::TokenFileWatch(std::filesystem::path credentials, std::string_view record)
+    : credentials_(std::move(credentials)),
+      noted_(decode<decltype(noted_)>(record).value_or(decltype(noted_)())) {}
+
+// Even a token that is too short to be read counts, as it was meant to end the old one.
+std::optional<PublicKey> TokenFileWatch::key_in_file(Credential kind) const {
+  const std::string text = boost::trim_copy(read_whole_file(token_file(credentials_, kind)).value_or(""));
+  const Result<PublicKey> key = public_key_of(text);
+  return key && !text.empty() ? std::optional(*key) : std::nullopt;
+}
+
+std::optional<std::string> TokenFileWatch::review(const Keyring& keyring) {
+  read_at_ = kLongAgo;
+  bool changed = false;
+  for (const Credential kind : all_values<Credential>()) {
+    const NamedCredential* listed = rotated_credential(keyring, kind);
+    Noted& noted = noted_[std::to_underlying(kind)];
+    if (listed == nullptr || std::exchange(noted.rotated_to, listed->holder.key) == listed->holder.key)
+      continue;
+    changed = true;
+    const std::optional<PublicKey> key = key_in_file(kind);
+    if (!key) continue;
+    std::erase(noted.in_file, *key);
+    if (noted.in_file.size() >= kRotationsNoted) noted.in_file.erase(noted.in_file.begin());
+    noted.in_file.push_back(*key);
+  }
+  return changed ? std::optional(encode(noted_)) : std::nullopt;
+}
+
+const std::vector<Credential>& TokenFileWatch::ignored(Time now, const Keyring& keyring) {
+  if (now < read_at_ + kReadFilesEvery) return ignored_;
+  read_at_ = now;
+  ignored_.clear();
+  for (const Credential kind : all_values<Credential>()) {
+    const NamedCredential* listed = rotated_credential(keyring, kind);
+    const std::optional<PublicKey> key = listed != nullptr ? key_in_file(kind) : std::nullopt;
+    if (!key || key == listed->holder.key || keyring.has_revoked(Requester{.key = *key})) continue;
+    if (std::ranges::count(noted_[std::to_underlying(kind)].in_file, *key) == 0) ignored_.push_back(kind);
+  }
+  return ignored_;
+}
+
+}  // namespace heliostat
