@@ -21,6 +21,10 @@ A record with no time at all now stops the import, and an exporter that never gi
 So interfaces are told apart only where their records cover the same time, and the question is put only if the two readings differ by over 1.25%. A ToR that saw the whole flow settles it without a question.
 Samples never take part, as a packet is sampled once, wherever it enters.
 
+**Checked with a real collector.** We sent that transfer as IPFIX from two domains to nfcapd 1.7.1. Its CSV tells them apart only by `exid`, and imports as 30 GB with no option.
+
+**Cost.** 400,000 goflow2 records took 0.72 to 0.78 CPU seconds, against 0.62 to 0.65 before, in three runs each on a busy machine.
+
 **Limit.** If a connection is sprayed over several exporters and none sees all of it, the largest part counts. The manual says so.
 
 **Test.** `tests/trace/exporter_identity_test.cpp`.
