@@ -1,4 +1,4 @@
-# 345. The recording of a rehearsal with dense notices rehearses to times that are microseconds off (open)
+# 345. The recording of a rehearsal with dense notices rehearses to times that are microseconds off
 
 **Found by** a model that tested rehearsals and reports.
 
@@ -7,6 +7,10 @@
 **Cause.** Traced for one circuit, by printing every message of both runs. A stage waits until the notices before it have committed, which takes only a majority. One follower was still syncing then,
 so the stage's majority was the second and third followers, and not the first and second. They hear of it one `message_us` later. A recording does not show that sync.
 
-**Open.** No fix was built. On paper, waiting for every follower would let one slow replica hold all stages, and making the syncs of notices free would hide a real cost from every rehearsal.
+**Options.** Waiting for every follower in a live cluster would let one slow replica hold all stages. Making the syncs of notices free would hide a real cost from every rehearsal.
 
-**Test.** `test_dense_notices_do_not_shift_a_recorded_schedule` in `tests/e2e/test_notices.py` is expected to fail.
+**Fix.** In virtual time only, a write of notices counts as under way until every member has stored it, and for at most one `disk_sync_us` after its commit. A late follower
+is at most one sync behind unless it is faulted, and a run with faults is not promised to repeat. The next notices wait too, or they could keep a stage waiting for ever.
+A live leader waits as before, so a rehearsal with notices now errs by up to that much on the slow side.
+
+**Test.** `test_dense_notices_do_not_shift_a_recorded_schedule` in `tests/e2e/test_notices.py` failed before.

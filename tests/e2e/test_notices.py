@@ -67,12 +67,6 @@ def test_notices_in_the_log_do_not_shift_a_recorded_schedule(heliostat, tmp_path
     assert lit_at("told", "--schedule", "r/schedule.jsonl", "--notices", "other.csv") == recorded
 
 
-class ShiftedError(Exception):
-    pass
-
-
-@pytest.mark.xfail(reason="bug 345: a follower that still syncs notices answers a stage late", strict=True,
-                   raises=ShiftedError)
 def test_dense_notices_do_not_shift_a_recorded_schedule(heliostat, tmp_path):
     heliostat("trace", "generate", "squeeze", "--tors", 32, "--seconds", 1, "--out", "t.csv")
     header, *rows = (tmp_path / "t.csv").read_text().splitlines()
@@ -81,8 +75,7 @@ def test_dense_notices_do_not_shift_a_recorded_schedule(heliostat, tmp_path):
     (tmp_path / "n.csv").write_text("\n".join([f"notice_us,{header}", *told, ""]))
     heliostat("rehearse", "--trace", "t.csv", "--tors", 32, "--notices", "n.csv", "--out", "r")
     heliostat("rehearse", "--trace", "t.csv", "--tors", 32, "--schedule", "r/schedule.jsonl", "--out", "again")
-    if (tmp_path / "r/circuits.csv").read_text() != (tmp_path / "again/circuits.csv").read_text():
-        raise ShiftedError
+    assert (tmp_path / "r/circuits.csv").read_text() == (tmp_path / "again/circuits.csv").read_text()
 
 
 def test_nothing_moves_before_the_notice_is_told(heliostat, tmp_path):

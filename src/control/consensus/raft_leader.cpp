@@ -147,6 +147,10 @@ bool Raft::confirmed(Ticket ticket) const {
          leader_state_->confirmed_round(log_.members()) >= ticket.round;
 }
 
+bool Raft::held_by_all(LogIndex index) const {
+  return leader_state_ && (log_.members().all() - leader_state_->holders(index, index)).empty();
+}
+
 bool Raft::confirmed_by_all(Ticket ticket) const {
   return confirmed(ticket) && (log_.members().all() - leader_state_->answered(ticket.round)).empty();
 }

@@ -35,7 +35,7 @@ struct LeaderState {
         quorum(site.fabric, now, term),
         drains(site, state, demand, switches, rollout, proposer),
         operators(site, raft, state, switches, quorum, rollout, drains, proposer, date),
-        notices(site.fabric, raft, state, switches, quorum, keeper, proposer) {}
+        notices(site, raft, state, switches, quorum, keeper, proposer) {}
 
   Token term;
   SwitchLinks switches;
@@ -333,7 +333,9 @@ class Controller final : public Node, private StateMachine, private Proposer {
     leader_->switches.proposed(turn_.now, staged->stage, prepares_);
   }
 
-  [[nodiscard]] bool is_writing_notices() const override { return leader_ && leader_->notices.writing(); }
+  [[nodiscard]] bool is_writing_notices() const override {
+    return leader_ && leader_->notices.writing(turn_.now);
+  }
 
   Result<> apply(LogPosition position, std::string_view payload) override {
     end_lost_leadership(*turn_.out);
@@ -345,7 +347,8 @@ class Controller final : public Node, private StateMachine, private Proposer {
     HELIO_TRY(state_.apply(position.term, entry));
     if (const auto* notice = std::get_if<NoticeEntry>(&entry)) {
       notices_.committed(*notice);
-      if (leader_ && notice->part) leader_->notices.committed(state_.notices().last_effect());
+      if (leader_ && notice->part)
+        leader_->notices.committed(turn_.now, position.index, state_.notices().last_effect());
       return {};
     }
     if (tells_progress(entry)) progress_at_ = turn_.now;

@@ -39,7 +39,7 @@ OperatorReply answer_at_once(Time now, RequestId id, const NoticeRequest& reques
           .receipt = NoticeReceipt{request.asked_at, now, leads_in}};
 }
 
-NoticeHandler::NoticeHandler(const Fabric& fabric, Raft& raft, const CommittedState& state,
+NoticeHandler::NoticeHandler(const Site& site, Raft& raft, const CommittedState& state,
                              const SwitchLinks& switches, SwitchQuorum& quorum, NoticeKeeper& keeper,
                              Proposer& proposer)
     : raft_(raft),
@@ -48,8 +48,14 @@ NoticeHandler::NoticeHandler(const Fabric& fabric, Raft& raft, const CommittedSt
       quorum_(quorum),
       keeper_(keeper),
       proposer_(proposer),
-      between_fences_(kFenceTimePerSwitch * static_cast<std::int64_t>(fabric.demand_aware.spines)),
-      room_for_write_(std::max(kLeastRoomForWrite, 2 * fabric.rehearsal.disk_sync)) {}
+      between_fences_(kFenceTimePerSwitch * static_cast<std::int64_t>(site.fabric.demand_aware.spines)),
+      room_for_write_(std::max(kLeastRoomForWrite, 2 * site.fabric.rehearsal.disk_sync)),
+      wait_for_followers_(site.virtual_time ? site.fabric.rehearsal.disk_sync : 0s) {}
+
+bool NoticeHandler::writing(Time now) const {
+  return alone_ && (logged_weight_ > 0 ||
+                    (now < committed_at_ + wait_for_followers_ && !raft_.held_by_all(committed_index_)));
+}
 
 // With no room it is lost, and its sender repeats it.
 void NoticeHandler::take(NodeId client, OperatorRequest request) {
@@ -61,7 +67,7 @@ void NoticeHandler::propose(Time now, bool beside_stage, Time rollout_at, bool p
   const bool step_is_near = running && running->schedule.staged && rollout_at <= now + room_for_write_;
   if (beside_stage) staged_at_ = now;
   held_until_ = kNever;
-  if (writing() || (step_is_near && !beside_stage)) return;
+  if (writing(now) || (step_is_near && !beside_stage)) return;
   if (now < trickle_at_ && raft_.bytes_behind_snapshot() > kMostBehindSnapshot) return;
   const std::optional<Duration> ahead = keeper_.lead_clock(now, raft_);
   if (!ahead || (!beside_stage && holds_for_stage(now, planner_busy))) return;
@@ -139,7 +145,9 @@ std::optional<NoticeEffect> NoticeHandler::objection(Time now, Waiting& waiting)
                       fmt::format("a notice may start {} hours ahead at most", kMaxNoticeSpan / 1h)};
 }
 
-void NoticeHandler::committed(NoticeEffect effect) {
+void NoticeHandler::committed(Time now, LogIndex index, NoticeEffect effect) {
+  committed_at_ = now;
+  committed_index_ = index;
   const auto waiting = std::ranges::find_if(waiting_, [](const Waiting& each) { return !each.effect; });
   HELIO_CHECK(waiting != waiting_.end() && waiting->logged_weight > 0);
   logged_weight_ -= std::exchange(waiting->logged_weight, 0);

@@ -14,7 +14,7 @@ namespace heliostat {
 class NoticeHandler {
  public:
   // The arguments outlive this.
-  NoticeHandler(const Fabric& fabric, Raft& raft, const CommittedState& state, const SwitchLinks& switches,
+  NoticeHandler(const Site& site, Raft& raft, const CommittedState& state, const SwitchLinks& switches,
                 SwitchQuorum& quorum, NoticeKeeper& keeper, Proposer& proposer);
 
   // The request's body is a NoticeRequest that does more than read the clock.
@@ -22,10 +22,11 @@ class NoticeHandler {
   // Call it after the rollout's turn, with whether that proposed a stage and when it wants the next. Notices
   // share a stage's write to the log, or have one of their own at a time, clear of a staged schedule's steps.
   void propose(Time now, bool beside_stage, Time rollout_at, bool planner_busy);
-  // Whether such a write of their own has yet to commit.
-  [[nodiscard]] bool writing() const { return alone_ && logged_weight_ > 0; }
+  // Whether such a write of their own has yet to commit. In a rehearsal it lasts until every follower has
+  // synced it, or one that is late would answer the next stage at a time that no recording shows.
+  [[nodiscard]] bool writing(Time now) const;
   // Call it for each NoticeEntry of this term that has a part.
-  void committed(NoticeEffect effect);
+  void committed(Time now, LogIndex index, NoticeEffect effect);
   // Returns when to call it again.
   Time answer(Time now, Outbox& out);
   // Answers everyone who is still waiting, when the leadership has ended.
@@ -66,6 +67,9 @@ class NoticeHandler {
   Proposer& proposer_;
   Duration between_fences_;
   Duration room_for_write_;
+  Duration wait_for_followers_;  // At most, after a commit.
+  LogIndex committed_index_ = 0;
+  Time committed_at_ = kLongAgo;
   std::deque<Waiting> waiting_;
   std::size_t begun_ = 0;  // The first so many.
   std::size_t logged_weight_ = 0;
