@@ -247,3 +247,28 @@ def test_updates_that_two_unnamed_exporters_send_every_second_count_once(heliost
               "--out", "o.csv")
     rows = csv.DictReader((tmp_path / "o.csv").read_text().splitlines())
     assert sum(int(row["bytes"]) for row in rows) == 60 * 150_000_000
+
+
+def drops_by_time(folder):
+    """Each row's drops in Gb/s, by the end of its span."""
+    return {float(row["time_ms"]): sum(float(row[name]) for name in row if name.startswith("dropped"))
+            for row in table(folder / "timeseries.csv")}
+
+
+@pytest.mark.parametrize("faults", [
+    fault(300, "kill", target="tor:20"),
+    fault(300, "pause", target="tor:20") + fault(1500, "resume", target="tor:20"),
+    fault(300, "isolate", target="tor:20") + fault(340, "heal", target="tor:20"),
+    fault(300, "isolate", target="switch:20") + fault(500, "heal", target="switch:20"),
+    "".join(fault(at, "kill", target=node) for at, node in [(230, "collector:0"), (300, "switch:3"), (300, "tor:3")]),
+], ids=["killed", "paused", "briefly isolated", "switch isolated", "several"])
+def test_the_time_series_shows_no_drops_before_their_cause(heliostat, rehearse, tmp_path, faults):
+    heliostat("trace", "generate", "drift", "--tors", 64, "--seconds", 0.6, "--out", "t.csv")
+    rehearse(tors=64, faults=faults)
+    assert 300 < min(time for time, gbps in drops_by_time(tmp_path / "r").items() if gbps > 0) <= 360
+
+
+def test_a_host_s_last_bytes_are_in_the_time_series(rehearse, tmp_path):
+    rehearse([(0, src, "*", 5 * 10**9, 400_000) for src in range(16)], faults=fault(300, "kill", target="tor:5"))
+    before = [float(row["accepted_gbps"]) for row in table(tmp_path / "r/timeseries.csv")[:15]]
+    assert before == pytest.approx([1600] * 15, rel=0.1)

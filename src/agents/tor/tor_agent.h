@@ -31,6 +31,8 @@ class TorAgent final : public Node, private LeaseListener {
   Time tick(Time now, Outbox& out) override;
   void measure(Time now, std::vector<Metric>& metrics) const override;
 
+  // Adds an event of its driver to those that observers are told.
+  void log(Event event) { events_.add(std::move(event)); }
   // The answer to an observer.
   Record record(Time now, NodeId observer, const RecordRequest& request);
 

@@ -119,7 +119,11 @@ void Emulator::show_queues(Time now) {
 
 void Emulator::answer(Time now, NodeId observer, const RecordRequest& request, Outbox& out) {
   Record record;
-  agent_.call(now, [&](Time then, TorAgent& agent) { record = agent.record(then, observer, request); });
+  agent_.call(now, [&](Time then, TorAgent& agent) {
+    // Left for the next poll, these would be lost if the host died before it.
+    for (Event& event : channel_.events.take()) agent.log(std::move(event));
+    record = agent.record(then, observer, request);
+  });
   record.held = plane_.held();
   links_.describe(record);
   plane_.describe(request, *record.host);

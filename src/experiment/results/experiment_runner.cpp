@@ -219,6 +219,8 @@ class PollingRunner final : public ExperimentRunner {
         continue;
       }
       if (fault.target->role == Role::kController) observed().control.note_disturbance();
+      if (fault.target->role == Role::kTor || fault.target->role == Role::kSwitch)
+        poller_.note_fault(now, faults_.down(*fault.target));
       if (!faults_.down(*fault.target)) poller_.ask_now(*fault.target);
       watch_outages(now);
     }

@@ -17,10 +17,20 @@ constexpr int kPeriodsPerSwitchPoll = 5;  // Switches are most of the nodes, and
 constexpr Duration kNearRoundTrip = 1ms;
 constexpr int kIdlePollsBeforeRest = 25;
 constexpr int kPeriodsOfRest = 20;
+constexpr Duration kDropsExpectedFor = 500ms;
+// After a silence, what was held up or lost in it has come to light within so many polls.
+constexpr int kPeriodsAfterSilence = 5;
+
+bool carries_traffic(NodeId node) { return node.role == Role::kTor || node.role == Role::kSwitch; }
+
+ByteCounter bytes_dropped(const Record& record) {
+  ByteCounter all;
+  for (const ByteCounter dropped : record.ledger.dropped.items) all.value += dropped.value;
+  return all;
+}
 
 ByteCounter bytes_moved(const Record& record) {
-  ByteCounter moved = record.ledger.accepted;
-  for (const ByteCounter dropped : record.ledger.dropped.items) moved.value += dropped.value;
+  ByteCounter moved{record.ledger.accepted.value + bytes_dropped(record).value};
   for (const PeerBytes& peer : record.peers) moved.value += peer.sent.value + peer.received.value;
   return moved;
 }
@@ -48,12 +58,36 @@ Poller::Poller(const Site& site, std::span<const NodeId> controllers, Time now)
 
 Time Poller::tick(Time now, Outbox& out) {
   if (now < next_due_) return next_due_;
+  if (start_ && now >= next_silence_check_) note_silences(now);
   next_due_ = kNever;
   for (Target& target : targets_) {
     if (target.due <= now) ask(now, target, out);
     next_due_ = std::min(next_due_, target.due);
   }
   return next_due_;
+}
+
+// A node is silent once it has missed a whole period, beyond the time that its answers usually take.
+void Poller::note_silences(Time now) {
+  next_silence_check_ = now + period_ / 2;
+  for (Target& target : targets_) {
+    if (!carries_traffic(target.id) || target.silent_until == kNever ||
+        target.silence(now) <= period_ + target.usual_latency())
+      continue;
+    target.silent_from = now - target.silence(now);
+    target.silent_until = kNever;
+    expect_drops(now);
+  }
+}
+
+std::optional<Time> Poller::latest_silence(Time now) const {
+  const Time lately = now - period_ * kPeriodsAfterSilence;
+  std::optional<Time> latest = fault_until_ > lately ? std::optional(fault_from_) : std::nullopt;
+  for (const Target& target : targets_) {
+    if (!target.disconnected && target.silent_until > lately)
+      latest = std::max(latest.value_or(kLongAgo), target.silent_from);
+  }
+  return latest;
 }
 
 void Poller::ask(Time now, Target& target, Outbox& out) {
@@ -123,6 +157,15 @@ std::optional<Arrival> Poller::receive(Time now, NodeId from, Record& record) {
   target->next_event = end;
 
   note_reply(now, *target, record);
+  if (target->silent_until == kNever) {
+    target->silent_until = now;
+    arrival.silent_from = target->silent_from;
+    expect_drops(now);
+  }
+  if (const ByteCounter dropped = bytes_dropped(record); std::exchange(target->dropped, dropped) != dropped) {
+    arrival.any_silent_from = latest_silence(now);
+    if (from.role == Role::kSwitch) expect_drops(now);
+  }
   if (from.role == Role::kController) stages_.take(now, record);
   if (std::chrono::abs(target->clock_ahead) > target->round_trip / 2)
     arrival.clock_ahead = target->clock_ahead;
@@ -171,9 +214,10 @@ void Poller::note_clock(Target& target, Duration round_trip, Duration least_ahea
 
 void Poller::plan_next(Time now, Target& target) {
   // Traffic that came to a resting host would enter the time series late, and all at once.
+  const bool hurried = closely_ || (target.id.role == Role::kSwitch && now < drops_expected_until_);
   const bool rests =
-      may_rest_ && !closely_ && target.id.role != Role::kTor && target.idle_polls == kIdlePollsBeforeRest;
-  const bool slow = target.id.role == Role::kSwitch && !closely_ && now >= start_.value_or(kNever);
+      may_rest_ && !hurried && target.id.role != Role::kTor && target.idle_polls == kIdlePollsBeforeRest;
+  const bool slow = target.id.role == Role::kSwitch && !hurried && now >= start_.value_or(kNever);
   const int periods = rests ? kPeriodsOfRest : slow ? kPeriodsPerSwitchPoll : 1;
   plan(target, next_multiple(now, period_ * periods, target.phase + period_ * (target.id.index % periods)));
 }
@@ -209,6 +253,19 @@ void Poller::end_rest() {
     target.idle_polls = 0;
     if (!target.unanswered_since && target.incarnation != Incarnation())
       plan(target, std::min(target.due, next_multiple(target.heard_at, period_, target.phase)));
+  }
+}
+
+void Poller::note_fault(Time now, bool down) {
+  if (down || fault_from_ != kLongAgo) (down ? fault_from_ : fault_until_) = now;
+  expect_drops(now);
+}
+
+void Poller::expect_drops(Time now) {
+  if (std::exchange(drops_expected_until_, now + kDropsExpectedFor) > now) return;
+  for (Target& target : targets_) {
+    if (target.id.role == Role::kSwitch && !target.unanswered_since)
+      plan(target, std::min(target.due, next_multiple(now, period_, target.phase)));
   }
 }
 

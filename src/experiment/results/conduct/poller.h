@@ -14,6 +14,12 @@ struct Arrival {
   bool first_of_incarnation = false;
   std::uint64_t events_lost = 0;  // Forgotten by the node before they were read, or not asked of it.
   Duration clock_ahead{};         // Of the node. Zero unless the polls prove that it differs from ours.
+  // If the record ends a silence of its node, the first poll that went unanswered. Whatever silenced the node
+  // had happened by then.
+  std::optional<Time> silent_from;
+  // The same for whichever host or switch fell silent last, unless it has died, or has long been back. It is
+  // set only if the record shows new drops.
+  std::optional<Time> any_silent_from;
 };
 
 // Asks every node for its record, over and over, and turns replies that may be lost, repeated or late into
@@ -29,6 +35,8 @@ class Poller {
     Time due;
     std::optional<Time> asked_at;  // The poll whose reply is awaited.
     std::optional<Time> unanswered_since;
+    Time silent_from = kNever;          // The first unanswered poll of its last silence.
+    Time silent_until = kLongAgo;       // When that ended, or kNever.
     Duration latency{};                 // Of the last poll.
     Time complete_since = Time::min();  // All that happened before this has been read.
     Time heard_at;
@@ -43,6 +51,7 @@ class Poller {
     std::uint64_t next_event = 0;
     ByteCounter moved;  // Changes whenever the node handles traffic.
     ByteCounter moved_at_details;
+    ByteCounter dropped;
     int idle_polls = 0;
     bool circuits_known = false;  // It has listed them, and no event has been lost since.
     bool asked_for_circuits = false;
@@ -50,6 +59,9 @@ class Poller {
     Duration round_trip = Duration::max();
     Duration clock_ahead{};
 
+    [[nodiscard]] Duration usual_latency() const {
+      return round_trip == Duration::max() ? latency : round_trip;
+    }
     [[nodiscard]] Duration silence(Time now) const { return now - unanswered_since.value_or(now); }
   };
 
@@ -66,6 +78,9 @@ class Poller {
   void follow(Time start);
   // Polls out of turn, for details too, and forgets that the node was silent.
   void ask_now(NodeId node);
+  // A fault has taken a host or a switch down, or has ended. It counts as a silence, since a node that is cut
+  // off from its peers may still answer us.
+  void note_fault(Time now, bool down);
   // From now on, polls ask for any details that have changed and for the newest stages, and idle nodes get no
   // rest.
   void watch_closely();
@@ -92,6 +107,10 @@ class Poller {
   bool is_answer(Time now, Target& target, const Record& record);
   // Idle nodes other than hosts are polled rarely in a rehearsal. This restores their pace for a while.
   void end_rest();
+  // Switches are polled as often as hosts for a while, so that their drops are found when they happen.
+  void expect_drops(Time now);
+  void note_silences(Time now);
+  [[nodiscard]] std::optional<Time> latest_silence(Time now) const;
   void plan(Target& target, Time due);
   void plan_next(Time now, Target& target);
   void note_reply(Time now, Target& target, const Record& record);
@@ -101,6 +120,10 @@ class Poller {
   StageWatch stages_;
   bool may_rest_;
   bool closely_ = false;
+  Time drops_expected_until_ = kLongAgo;
+  Time next_silence_check_ = kLongAgo;
+  Time fault_from_ = kLongAgo;   // Of the last to begin.
+  Time fault_until_ = kLongAgo;  // Of the last to end.
   std::optional<Time> start_;
   ClockRange ended_clocks_;
   std::vector<Target> targets_;  // In order of id.

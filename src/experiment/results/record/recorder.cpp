@@ -71,7 +71,7 @@ void Recorder::take(Time now, NodeId node, const Arrival& arrival, Record record
     };
     const auto before = moved();
     observed_.totals.add_growth(process.last.ledger, record.ledger);
-    if (!is_baseline) spread_drops(now, node, process, record.ledger);
+    if (!is_baseline) spread_drops(now, node, arrival, process, record.ledger);
     process.heard_at = now;
     if (moved() != before) active_at_ = now;
     observed_.accounts.take(node, record, is_baseline);
@@ -83,23 +83,32 @@ void Recorder::take(Time now, NodeId node, const Arrival& arrival, Record record
   process.last = counters;
 }
 
-// A node that was silent reports all that it did meanwhile at once. One that was frozen then works through
-// what reached it meanwhile, faster than its links could have brought it.
-void Recorder::spread_drops(Time now, NodeId node, const Process& process, const Ledger& ledger) {
-  if (now <= start_) return;
+// Drops count when they are found, and so never before their cause. Only a silence makes them pile up, and
+// those are spread back, though never to before it began: a node that was silent reports all that it did
+// meanwhile, its peers find what was lost on its links, and all work through what was held up, faster than
+// their links could have brought it.
+void Recorder::spread_drops(Time now, NodeId node, const Arrival& arrival, const Process& process,
+                            const Ledger& ledger) {
+  const std::optional<Time> silent_from = arrival.silent_from ? arrival.silent_from : arrival.any_silent_from;
+  if (now <= start_ || !silent_from) return;
+  const auto spread = [&](const EnumArray<DropCause, Bytes>& drops, Time from) {
+    queue_.post([this, drops, from = std::max(from, start_) - start_, until = now - start_] {
+      observed_.series.spread_drops(drops, experiment_.cuts.traced(from), experiment_.cuts.traced(until));
+    });
+  };
   ByteTotals growth;
   growth.add_growth(process.last.ledger, ledger);
+  if (arrival.silent_from) return spread(growth.dropped, *silent_from);
+
+  EnumArray<DropCause, Bytes> on_links;
+  std::swap(on_links[DropCause::kLinkLost], growth.dropped[DropCause::kLinkLost]);
+  spread(on_links, *silent_from);
   const Fabric& fabric = experiment_.fabric;
   const std::size_t ports = node.role == Role::kTor
                                 ? experiment_.layout.tors_of(HostId(node.index)).size() * fabric.spine_count()
                                 : fabric.tors;
   const Duration least = growth.all_delivered() / (fabric.link * static_cast<std::int64_t>(ports));
-  const Time from = std::max(start_, std::min(process.heard_at, now - least));
-  if (now - from <= 2 * poll_period_ && least <= now - process.heard_at) return;
-  queue_.post([this, growth, from = from - start_, until = now - start_] {
-    observed_.series.spread_drops(growth.dropped, experiment_.cuts.traced(from),
-                                  experiment_.cuts.traced(until));
-  });
+  if (least > now - process.heard_at) spread(growth.dropped, std::max(*silent_from, now - least));
 }
 
 // A host that was away hears again of the moves that made its circuits.

@@ -75,7 +75,8 @@ class Recorder {
   // Whether the record is from before the run, so that all that it counts is to be left out.
   bool precedes_run(Time now, const Arrival& arrival, const Record& record);
   void add_sample(Time now, bool is_last);
-  void spread_drops(Time now, NodeId node, const Process& process, const Ledger& ledger);
+  void spread_drops(Time now, NodeId node, const Arrival& arrival, const Process& process,
+                    const Ledger& ledger);
   void count_dark_time(const CircuitUp& up, Time origin);
   void take_host(HostId host, Process& process, const Arrival& arrival, bool is_baseline, Record& record);
   void take_host_events(HostId host, Time origin, const std::vector<Event>& events);
