@@ -63,3 +63,26 @@ Each change to the packet engine has a test in which equal flows ended far apart
 **Tests.** In `tests/e2e/test_crosscheck.py`, `test_flows_into_slow_servers_take_the_same_paths_in_both_engines` and `test_a_flow_from_slow_servers_takes_static_spines_while_rotors_are_dark` now pass, and
 so do `test_flows_leave_a_full_static_route_to_others`, `LoneFlow.AtUnevenSizesTakesAsLongAsItsPacketsDo` and three `Incast` tests of the packet engine. Of ten seeds of the first, six missed before and one after; it runs three of those six.
 `test_flows_from_slow_servers_leave_as_much_to_circuits_in_both_engines` and `test_streams_among_flows_drop_as_much_in_both_engines` are expected to fail. `AtUnevenSizesDeliversWhatPacketsDo` bounds the gap for streams.
+
+## The verdict of `compare`
+
+Four designs had brought the model closer, and none made it right. So the ranking now allows for the error, and the disagreement itself stays open.
+
+**Measuring it.** I had expected gaps of a few percent to be in doubt. `bench/model_error.py` ranks three splits of the spines with both engines. On its first 400 seeds, packets reversed
+112 of the 1,207 gaps in drops that `compare` took as clear, 42 of 1,162 in completion, and 56 of 1,164 in queueing. The widest were 27% against 66% dropped, and 73 against 410 ms.
+All the very wide ones had a buffer of a few slots, or of under half a rotor cycle: the model then limits the rotors' rate by a mean wait, and packets by what happens to be queued.
+With room in the buffer, five seeds of 338 had a reversed gap in drops beyond 2.5 points or four times, and two in completion beyond 12%.
+
+| Option | Result |
+|---|---|
+| One margin that covers every reversal | 39 points of drops, and five times the completion. Nothing would ever be best |
+| Packets only where the gap is within the margin | Cheaper, but the model is sometimes sure and wrong: 9% against 1.7% dropped, where packets had none against 0.16% |
+| Packets whenever they take under about half a minute, and otherwise two sets of margins | Chosen |
+| A gap in doubt simply counts as no gap | The next measure then picks a winner, which may be the one that drops more. So the one that a doubtful gap favours cannot lose by a slighter measure |
+
+On 400 other seeds, the margins alone left out the best candidate 11 times, and named a single one 123 times; 0.6.0's margins had named one for 323 of the first 400. `compare` itself plays packets on all of these, so
+the margins decide only for large traces, runs with faults, and `report`. There they are assumed and not measured, as the packet engine stops at 256 ToRs.
+
+Packets run on the circuits that the rehearsal lit. A planner that had seen the packets' queues might have lit others.
+
+**Tests.** `test_packets_settle_what_the_rate_model_has_in_the_wrong_order`, and the last three of `tests/results/ranking_test.cpp`.

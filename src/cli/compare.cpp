@@ -5,8 +5,10 @@
 #include "cli/experiment_options.h"
 #include "cli/refuse_pipe.h"
 #include "cli/rehearsal_flags.h"
+#include "experiment/crosscheck/settle.h"
 #include "experiment/results/present/report_page.h"
 #include "experiment/results/result_files.h"
+#include "experiment/sim/thread_count.h"
 #include "fabric/fabric_file.h"
 #include "formats/schedule_file.h"
 
@@ -69,6 +71,7 @@ class Compare final : public Command {
     const fs::path out = shared_.out;
     prefer_huge_pages();
     for (std::size_t i = 0; i < candidates_.size(); ++i) HELIO_TRY(try_candidate(i));
+    HELIO_TRY(settle_by_packets());
     HELIO_TRY(folder_->clear());
     for (const Experiment& experiment : experiments_) HELIO_TRY(experiment.folder->adopt_draft());
 
@@ -145,12 +148,19 @@ class Compare final : public Command {
     if (isatty(STDERR_FILENO) != 0) {
       fmt::print(stderr, "Rehearsing {} of {}: {}\n", index + 1, candidates_.size(), candidate.name);
     }
-    Experiment draft = experiments_[index];
+    Experiment& draft = drafts_.emplace_back(experiments_[index]);
     draft.out = HELIO_TRY(std::exchange(draft.folder, nullptr)->make_draft());
     candidate.summary = HELIO_TRY(rehearse(draft, rehearsal_.chosen()));
     candidate.charts = HELIO_TRY(read_result_file(draft.out / kChartsFile));
     candidate.over_limits = limits_.exceeded_by(candidate.summary);
     return {};
+  }
+
+  Result<> settle_by_packets() {
+    const std::size_t threads = rehearsal_.chosen().threads;
+    return packet::settle(candidates_, drafts_, threads > 0 ? threads : usable_cores(), [] {
+      if (isatty(STDERR_FILENO) != 0) fmt::print(stderr, "Playing the candidates packet by packet\n");
+    });
   }
 
   ExperimentOptions shared_;
@@ -162,6 +172,7 @@ class Compare final : public Command {
   std::shared_ptr<ResultsFolder> folder_;
   std::vector<Candidate> candidates_;
   std::vector<Experiment> experiments_;  // One for each candidate.
+  std::vector<Experiment> drafts_;  // The same, with the folders that hold their results until all are done.
 };
 
 const RegisterCommand<Compare> kRegisteredCompare;

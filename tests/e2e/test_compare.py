@@ -1,6 +1,8 @@
 """`heliostat compare`: several candidates on one trace, and limits that gate a change."""
 
 import json
+import runpy
+from pathlib import Path
 
 import pytest
 
@@ -108,3 +110,16 @@ def test_results_never_replace_an_input(heliostat, tmp_path):
     compared(heliostat, "--fabric", "small.toml", "--policy", "adaptive")
     again = heliostat(*COMPARE, "--fabric", "small.toml", "--schedule", "c/1/schedule.jsonl", status=2)
     assert "would replace this input" in again.stderr
+
+
+def test_packets_settle_what_the_rate_model_has_in_the_wrong_order(heliostat, tmp_path):
+    options = runpy.run_path(Path(__file__).parents[2] / "bench/model_error.py")["write_case"](304, tmp_path)
+    found = json.loads(heliostat("compare", "--trace", "t.csv", "--out", "c", "--json", *options[:4]).stdout)
+    drops = {}
+    for each in found["candidates"]:
+        checked = heliostat("crosscheck", "--trace", "t.csv", "--results", f"c/{each['folder']}", "--json")
+        drops[each["name"]] = json.loads(checked.stdout)["measures"]["dropped_bytes"]
+    by_model, by_packets = (min(drops, key=lambda name: drops[name][engine]) for engine in ("rate", "packet"))
+    assert found["best"] == by_packets != by_model
+    heliostat("report", "c", "--out", "again.html")
+    assert f"{by_packets} is best" in (tmp_path / "again.html").read_text()

@@ -1,12 +1,13 @@
 #include "experiment/results/present/ranking.h"
 
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 
 namespace heliostat {
 namespace {
 
 // Ranks runs named a, b and so on, each an ordinary one with the changes given.
-Ranking rank_changed(const std::vector<std::string>& changes) {
+Ranking rank_changed(const std::vector<std::string>& changes, TrafficModel model = TrafficModel::kPackets) {
   const Json ordinary = Json::parse(R"({
     "setup": {"trace_bytes": 1e12, "buffer_bytes": 1e8, "spines": {"rotor": 32}},
     "bytes": {"dropped": {"buffer_overflow": 0}, "refused": 0},
@@ -19,7 +20,7 @@ Ranking rank_changed(const std::vector<std::string>& changes) {
     summaries[i].update(Json::parse("{" + changes[i] + "}"), true);
     entrants.push_back({std::string(1, static_cast<char>('a' + i)), &summaries[i]});
   }
-  return rank(entrants);
+  return rank(entrants, model);
 }
 
 TEST(Ranking, DropsOutweighEverythingElse) {
@@ -123,6 +124,34 @@ TEST(Ranking, TheReasonIsTheOneThatPutOutTheRunnerUp) {
                           R"("mean_queueing_us": 400)", ""})
                 .reason,
             "d is best: its mean queueing delay is 100 us, against 400 us for c.");
+}
+
+TEST(Ranking, AGapWithinTheRateModelsErrorIsATieThatPutsItsFavouriteFirst) {
+  const Ranking ranking = rank_changed(
+      {R"("flows": {"p50_ms": 109, "p99_ms": 218}, "peak_buffer_bytes": 1.9e7)", ""}, TrafficModel::kRates);
+  EXPECT_EQ(ranking.leaders, (std::vector<std::size_t>{1, 0}));
+  EXPECT_TRUE(
+      ranking.reason.ends_with("For b, its flows finish in 100 ms at p50 and 200 ms at p99, against 109 "
+                               "ms at p50 and 218 ms at p99 for a, but that is within the error of "
+                               "the rate model."));
+}
+
+std::string dropping(double share, const std::string& more = "") {
+  return fmt::format(R"("bytes": {{"dropped": {{"buffer_overflow": {}}}}}{})", std::llround(share * 1e12),
+                     more);
+}
+
+TEST(Ranking, AGapInDoubtIsNotOverruledByASlighterMeasure) {
+  const std::string slow = R"(, "flows": {"p50_ms": 500, "p99_ms": 900})";
+  EXPECT_EQ(rank_changed({dropping(0.01, slow), dropping(0.02)}, TrafficModel::kRates).leaders.size(), 2);
+  EXPECT_EQ(rank_changed({dropping(0.01), dropping(0.02, slow)}, TrafficModel::kRates).leaders.size(), 1);
+}
+
+TEST(Ranking, AGapBeyondTheErrorDecidesUnlessABufferIsSmall) {
+  const std::string small = R"(, "setup": {"small_buffer": true})";
+  EXPECT_EQ(rank_changed({dropping(0.01), dropping(0.05)}, TrafficModel::kRates).leaders.size(), 1);
+  EXPECT_EQ(rank_changed({dropping(0), dropping(0.002, small)}, TrafficModel::kRates).leaders.size(), 1);
+  EXPECT_EQ(rank_changed({dropping(0.01), dropping(0.05, small)}, TrafficModel::kRates).leaders.size(), 2);
 }
 
 }  // namespace

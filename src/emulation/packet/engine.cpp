@@ -16,27 +16,6 @@ struct CircuitChange {
   LitCircuit lit;
 };
 
-Result<> check_limits(const Fabric& fabric, const Trace& trace) {
-  const Bytes packet = fabric.data_plane.packet;
-  if (fabric.tors > kMaxEngineTors) {
-    return bad_input("the packet engine takes at most {} ToRs, and this fabric has {}", kMaxEngineTors,
-                     fabric.tors);
-  }
-  if (trace.tors_named() > fabric.tors) {
-    return bad_input("the trace names ToR {}, and the fabric has {}", trace.tors_named() - 1, fabric.tors);
-  }
-  if (trace.bytes() / packet > kMaxPackets || trace.row_count() >= kNoFlow || trace.length() > kMaxLength) {
-    return bad_input(
-        "the packet engine takes at most {} packets and {} hours, and this trace has {} in {} ms",
-        kMaxPackets, kMaxLength / 1h, trace.bytes() / packet, in_ms(trace.length()));
-  }
-  if (fabric.rotors.spines > 0 &&
-      time_to_send(packet, fabric.link) > fabric.rotors.slot - fabric.rotors.dark) {
-    return bad_input("a packet of {} bytes does not fit in the lit part of a rotor slot", packet.value);
-  }
-  return {};
-}
-
 Result<std::vector<CircuitChange>> changes_in_order(const Fabric& fabric,
                                                     const std::vector<LitCircuit>& circuits) {
   std::vector<CircuitChange> changes;
@@ -139,6 +118,27 @@ class Engine {
 };
 
 }  // namespace
+
+Result<> check_limits(const Fabric& fabric, const Trace& trace) {
+  const Bytes packet = fabric.data_plane.packet;
+  if (fabric.tors > kMaxEngineTors) {
+    return bad_input("the packet engine takes at most {} ToRs, and this fabric has {}", kMaxEngineTors,
+                     fabric.tors);
+  }
+  if (trace.tors_named() > fabric.tors) {
+    return bad_input("the trace names ToR {}, and the fabric has {}", trace.tors_named() - 1, fabric.tors);
+  }
+  if (trace.bytes() / packet > kMaxPackets || trace.row_count() >= kNoFlow || trace.length() > kMaxLength) {
+    return bad_input(
+        "the packet engine takes at most {} packets and {} hours, and this trace has {} in {} ms",
+        kMaxPackets, kMaxLength / 1h, trace.bytes() / packet, in_ms(trace.length()));
+  }
+  if (fabric.rotors.spines > 0 &&
+      time_to_send(packet, fabric.link) > fabric.rotors.slot - fabric.rotors.dark) {
+    return bad_input("a packet of {} bytes does not fit in the lit part of a rotor slot", packet.value);
+  }
+  return {};
+}
 
 Result<Outcome> simulate(const Fabric& fabric, const Trace& trace, const std::vector<LitCircuit>& circuits,
                          const Progress& progress) {

@@ -54,6 +54,9 @@ Bytes total(const EnumArray<E, Bytes>& parts) {
 // Told now and then how many of the trace's bytes have been accepted.
 using Progress = std::function<void(Bytes accepted)>;
 
+// Refuses what is beyond the limits above.
+Result<> check_limits(const Fabric& fabric, const Trace& trace);
+
 // Runs until the fabric has drained. The same arguments always give the same outcome. Refuses inputs beyond
 // the limits above, and circuits that share a port. The circuits' ToRs and spines must be the fabric's.
 Result<Outcome> simulate(const Fabric& fabric, const Trace& trace, const std::vector<LitCircuit>& circuits,

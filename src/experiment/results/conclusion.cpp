@@ -25,6 +25,13 @@ std::string policies_of(const Experiment& experiment, const Ending& ending) {
   return policies;
 }
 
+// The rate model is at its worst where a ToR cannot hold what waits for its rotor slots.
+bool has_small_buffer(const Fabric& fabric) {
+  constexpr std::size_t kLeastSlots = 16;
+  const auto slots = static_cast<std::int64_t>(std::max(kLeastSlots, (fabric.tors - 1) / 2));
+  return fabric.rotors.spines > 0 && fabric.buffer < fabric.link * fabric.rotors.slot * slots;
+}
+
 Json describe_setup(const Experiment& experiment, const Ending& ending) {
   const Fabric& fabric = experiment.fabric;
   Json spines;
@@ -36,6 +43,7 @@ Json describe_setup(const Experiment& experiment, const Ending& ending) {
           {"spines", spines},
           {"link_gbps", static_cast<double>(fabric.link.value) / 1000},
           {"buffer_bytes", fabric.buffer.value},
+          {"small_buffer", has_small_buffer(fabric)},
           {"dark_ms", in_ms(fabric.demand_aware.shortest_dark())},
           {"trace_rows", experiment.trace.row_count()},
           {"trace_bytes", experiment.trace.bytes().value},

@@ -64,6 +64,22 @@ bool ran_same_trace(const Json& setup, const Json& other) {
       });
 }
 
+// Packets judge only if all have had them.
+Ranking rank_by_best_model(std::span<const Candidate> candidates, std::span<const std::size_t> passing) {
+  const bool by_packets = std::ranges::none_of(
+      passing, [&](std::size_t index) { return candidates[index].by_packets.is_null(); });
+  std::vector<Json> summaries;
+  summaries.reserve(passing.size());
+  std::vector<Entrant> entrants;
+  for (const std::size_t index : passing) {
+    entrants.push_back({candidates[index].name, &summaries.emplace_back(candidates[index].summary)});
+    if (by_packets) summaries.back().update(candidates[index].by_packets, true);
+  }
+  Ranking ranking = rank(entrants, by_packets ? TrafficModel::kPackets : TrafficModel::kRates);
+  if (by_packets) ranking.reason += " This goes by packets, whose figures can differ from the rate model's.";
+  return ranking;
+}
+
 Result<Candidate> load_run(const std::filesystem::path& folder) {
   Json summary = HELIO_TRY(read_result_file(folder / kSummaryFile));
   Json charts = HELIO_TRY(read_result_file(folder / kChartsFile));
@@ -112,13 +128,9 @@ std::vector<std::string> Limits::exceeded_by(const Json& summary) const {
 
 Judgement judge(std::span<const Candidate> candidates) {
   Judgement verdict;
-  std::vector<Entrant> entrants;
   std::vector<std::size_t> passing;
   for (const Candidate& candidate : candidates) {
-    if (candidate.passes()) {
-      entrants.push_back({candidate.name, &candidate.summary});
-      passing.push_back(&candidate - candidates.data());
-    }
+    if (candidate.passes()) passing.push_back(&candidate - candidates.data());
     list_troubles(candidate, candidates.size() > 1 ? candidate.name + ": " : "", verdict);
     if (!ran_same_trace(candidate.summary.at("setup"), candidates.front().summary.at("setup"))) {
       verdict.warnings.push_back(
@@ -128,12 +140,12 @@ Judgement judge(std::span<const Candidate> candidates) {
   verdict.leaders = passing;
   if (candidates.size() == 1) {
     verdict.headline = outcome(candidates.front());
-  } else if (entrants.empty()) {
+  } else if (passing.empty()) {
     verdict.headline = "No candidate passes.";
-  } else if (entrants.size() == 1) {
-    verdict.headline = fmt::format("{} is the only candidate that passes.", entrants.front().name);
+  } else if (passing.size() == 1) {
+    verdict.headline = fmt::format("{} is the only candidate that passes.", candidates[passing.front()].name);
   } else {
-    const Ranking ranking = rank(entrants);
+    const Ranking ranking = rank_by_best_model(candidates, passing);
     verdict.headline = ranking.reason;
     verdict.leaders.clear();
     for (const std::size_t leader : ranking.leaders) verdict.leaders.push_back(passing[leader]);
@@ -200,6 +212,7 @@ Json comparison_json(std::span<const Candidate> candidates) {
                        {"folder", candidate.folder},
                        {"passes", candidate.passes()},
                        {"over_limits", candidate.over_limits},
+                       {"by_packets", candidate.by_packets},
                        {"summary", candidate.summary}});
   }
   Json leaders = Json::array();
@@ -223,6 +236,7 @@ Result<std::vector<Candidate>> load_candidates(const std::filesystem::path& fold
     }
     candidate.name = entry.at("name");
     candidate.over_limits = entry.at("over_limits");
+    candidate.by_packets = entry.value("by_packets", Json());
     candidates.push_back(std::move(candidate));
   }
   if (candidates.empty()) return bad_input("{}: it has no candidates", (folder / kComparisonFile).string());

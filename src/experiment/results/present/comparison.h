@@ -18,6 +18,8 @@ struct Candidate {
   Json summary;
   Json charts;
   std::vector<std::string> over_limits;
+  // If it was played packet by packet, the fields of its summary that the rate model gave, as packets do.
+  Json by_packets;
 
   [[nodiscard]] bool finished_schedule() const {
     return std::ranges::none_of(summary.at("warnings").get<std::vector<std::string>>(),

@@ -71,6 +71,25 @@ std::string buffer_text(const Json& summary) {
                      size(summary.at("setup").at("buffer_bytes")));
 }
 
+// The widest gap above the better of two figures that packets may well reverse, as bench/model_error.py
+// measures it. See docs/internals/packet-engine.md.
+struct Doubt {
+  double gap = 0;
+  double share = 0;  // Of the better figure, besides.
+  double widest = std::numeric_limits<double>::infinity();
+
+  [[nodiscard]] double above(double best) const { return std::min(gap + (best * share), widest); }
+};
+struct ModelError {
+  Doubt usual;
+  Doubt with_small_buffer;
+};
+constexpr ModelError kNoError;
+constexpr ModelError kDropsError{{0.001, 3, 0.025}, {0.001, 12, 0.25}};
+constexpr ModelError kCompletionError{{0, 0.15}, {0, 1}};
+constexpr ModelError kQueueingError{{20, 1.5}, {20, 1.5}};
+constexpr ModelError kBufferError{{0.15}, {0.15}};
+
 // Less is better. A figure is clearly behind if it exceeds the best by more than both margins.
 struct Measure {
   std::string_view claim;  // It has a place for kWithStart if the measure counts the needs of time zero.
@@ -78,6 +97,7 @@ struct Measure {
   std::string (*text)(const Json& summary);
   double least_gap;
   double least_gap_share;
+  ModelError error;  // None for the measures of needs, which the rate model has no part in.
   // Against a fabric that has fewer static or rotor spines, only a gap this large counts.
   std::optional<double> least_gap_in_trade;
 
@@ -103,25 +123,26 @@ bool has_slower_links(const Json& summary, const Json& other) {
 }
 
 constexpr std::array kMeasures = {
-    Measure{"it drops", lost_share, lost_text, 1e-5, 0.02},
+    Measure{"it drops", lost_share, lost_text, 1e-5, 0.02, kDropsError},
     Measure{"its unfinished flows number",
             [](const Json& s) { return figure(s.at("flows").at("unfinished")); },
             [](const Json& s) { return count(s.at("flows").at("unfinished")); }, 0, 0.02},
-    Measure{"its flows finish in", completion_ms, completion_text, 0, 0.02},
+    Measure{"its flows finish in", completion_ms, completion_text, 0, 0.02, kCompletionError},
     Measure{"its slowest flow takes", [](const Json& s) { return figure(s.at("flows").at("max_ms")); },
-            [](const Json& s) { return milliseconds(s.at("flows").at("max_ms")); }, 0.5, 0.05},
+            [](const Json& s) { return milliseconds(s.at("flows").at("max_ms")); }, 0.5, 0.05,
+            kCompletionError},
     Measure{"its mean queueing delay is", [](const Json& s) { return figure(s.at("mean_queueing_us")); },
-            [](const Json& s) { return microseconds(s.at("mean_queueing_us")); }, 20, 0.1},
-    Measure{"its fullest buffer reaches", buffer_share, buffer_text, 0.1, 0},
+            [](const Json& s) { return microseconds(s.at("mean_queueing_us")); }, 20, 0.1, kQueueingError},
+    Measure{"its fullest buffer reaches", buffer_share, buffer_text, 0.1, 0, kBufferError},
     // Trading rotors for demand-aware spines improves these even where that costs headroom.
-    Measure{"its missed share{} is", whole_missed_share, whole_missed_text, 0.005, 0.05, 0.1},
+    Measure{"its missed share{} is", whole_missed_share, whole_missed_text, 0.005, 0.05, kNoError, 0.1},
     Measure{"its missed share is",
             [](const Json& s) { return figure(all_needs(s.at("score")).at("missed_share")); },
             [](const Json& s) { return percent(all_needs(s.at("score")).at("missed_share")); }, 0.005, 0.05,
-            0.1},
-    Measure{"its needs never met{} are", unmet_share, unmet_text, 0.001, 0.1, 0.1},
+            kNoError, 0.1},
+    Measure{"its needs never met{} are", unmet_share, unmet_text, 0.001, 0.1, kNoError, 0.1},
     Measure{"its p99 retarget time is", p99_retarget_ms,
-            [](const Json& s) { return retarget_time(s.at("score"), "p99_ms"); }, 1, 0.05, kNoGap},
+            [](const Json& s) { return retarget_time(s.at("score"), "p99_ms"); }, 1, 0.05, kNoError, kNoGap},
 };
 
 struct Defeat {
@@ -130,60 +151,122 @@ struct Defeat {
   std::size_t loser = 0;
 };
 
-// Takes from `field` those that are clearly behind, and tells of the nearest of them. One that lacks the
-// measure neither wins nor loses by it.
-std::optional<Defeat> narrow(std::vector<std::size_t>& field, const Measure& measure,
-                             std::span<const Entrant> entrants) {
-  const auto value = [&](std::size_t i) { return measure.value(*entrants[i].summary); };
-  std::vector<std::size_t> best_first = field;
-  std::erase_if(best_first, [&](std::size_t i) { return !value(i); });
-  std::ranges::stable_sort(best_first, {}, value);
-  std::vector<Defeat> defeats;
-  for (const std::size_t each : best_first) {
-    const auto winner = std::ranges::find_if(best_first, [&](std::size_t i) {
-      if (measure.is_of_needs() && has_slower_links(*entrants[i].summary, *entrants[each].summary))
-        return false;
-      return measure.behind(value(each).value_or(0), value(i).value_or(0),
-                            has_fewer_lasting_spines(*entrants[i].summary, *entrants[each].summary));
-    });
-    if (winner != best_first.end()) defeats.push_back({&measure, *winner, each});
-  }
-  if (defeats.empty()) return std::nullopt;
-  for (const Defeat& defeat : defeats) std::erase(field, defeat.loser);
-  return std::ranges::min(defeats, {}, [&](const Defeat& defeat) { return value(defeat.loser); });
+bool is_behind(const Measure& measure, const Json& own, const Json& best) {
+  const Figure own_value = measure.value(own);
+  const Figure best_value = measure.value(best);
+  if (!own_value || !best_value || (measure.is_of_needs() && has_slower_links(best, own))) return false;
+  return measure.behind(*own_value, *best_value, has_fewer_lasting_spines(best, own));
 }
+
+// Results before 0.7.0 do not say.
+bool has_small_buffer(const Json& summary) { return summary.at("setup").value("small_buffer", false); }
+
+bool is_within_error(const Measure& measure, const Json& own, const Json& best) {
+  const bool small_buffer = has_small_buffer(own) || has_small_buffer(best);
+  const Doubt& doubt = small_buffer ? measure.error.with_small_buffer : measure.error.usual;
+  const double best_value = measure.value(best).value_or(0);
+  return measure.value(own) <= best_value + doubt.above(best_value);
+}
+
+// The entrants that are left once every measure has had its turn.
+class Contest {
+ public:
+  Contest(std::span<const Entrant> entrants, bool allows_for_error)
+      : entrants_(entrants), allows_for_error_(allows_for_error), field_(entrants.size()) {
+    std::iota(field_.begin(), field_.end(), 0);
+    for (const Measure& measure : kMeasures) narrow(measure);
+  }
+
+  [[nodiscard]] const std::vector<std::size_t>& field() const { return field_; }
+  // That of the nearest loser by the last measure that had any.
+  [[nodiscard]] const std::optional<Defeat>& last_defeat() const { return last_; }
+
+  // The gravest gap between two of those left, which only the model's error has kept from counting.
+  [[nodiscard]] std::optional<Defeat> gap_in_doubt() const {
+    for (const Measure& measure : kMeasures) {
+      for (const std::size_t winner : best_first(measure)) {
+        for (const std::size_t loser : field_) {
+          if (is_behind(measure, summary(loser), summary(winner))) return Defeat{&measure, winner, loser};
+        }
+      }
+    }
+    return std::nullopt;
+  }
+
+ private:
+  [[nodiscard]] const Json& summary(std::size_t index) const { return *entrants_[index].summary; }
+
+  // One that lacks the measure neither wins nor loses by it.
+  [[nodiscard]] std::vector<std::size_t> best_first(const Measure& measure) const {
+    const auto value = [&](std::size_t index) { return measure.value(summary(index)); };
+    std::vector<std::size_t> order = field_;
+    std::erase_if(order, [&](std::size_t index) { return !value(index); });
+    std::ranges::stable_sort(order, {}, value);
+    return order;
+  }
+
+  [[nodiscard]] bool beats(const Measure& measure, const Json& winner, const Json& loser) const {
+    if (!is_behind(measure, loser, winner)) return false;
+    if (!allows_for_error_) return true;
+    const auto favours_loser = [&](const Measure& graver) { return is_behind(graver, winner, loser); };
+    return !is_within_error(measure, loser, winner) &&
+           std::none_of(kMeasures.data(), &measure, favours_loser);
+  }
+
+  void narrow(const Measure& measure) {
+    const std::vector<std::size_t> order = best_first(measure);
+    for (const std::size_t each : order | std::views::reverse) {
+      const auto winner = std::ranges::find_if(
+          order, [&](std::size_t index) { return beats(measure, summary(index), summary(each)); });
+      if (winner == order.end()) continue;
+      last_ = Defeat{&measure, *winner, each};
+      std::erase(field_, each);
+    }
+  }
+
+  std::span<const Entrant> entrants_;
+  bool allows_for_error_;
+  std::vector<std::size_t> field_;
+  std::optional<Defeat> last_;
+};
 
 std::string tell(const Defeat& defeat, std::span<const Entrant> entrants) {
   const Measure& measure = *defeat.measure;
   const auto apart = [&](std::size_t i) { return counts_start_apart(entrants[i].summary->at("score")); };
   const std::string claim =
       fmt::format(fmt::runtime(measure.claim), apart(defeat.winner) || apart(defeat.loser) ? kWithStart : "");
-  return fmt::format("{} {}, against {} for {}.", claim, measure.text(*entrants[defeat.winner].summary),
+  return fmt::format("{} {}, against {} for {}", claim, measure.text(*entrants[defeat.winner].summary),
                      measure.text(*entrants[defeat.loser].summary), entrants[defeat.loser].name);
+}
+
+std::string tell_of_tie(const Contest& contest, std::span<const Entrant> entrants) {
+  std::vector<std::string> names;
+  for (const std::size_t index : contest.field()) names.push_back(entrants[index].name);
+  std::string text = fmt::format(
+      "{} tie on this traffic; `heliostat capacity` shows which can carry more of it.", in_a_sentence(names));
+  if (const std::optional<Defeat> gap = contest.gap_in_doubt()) {
+    text += fmt::format(" For {}, {}, but that is within the error of the rate model.",
+                        entrants[gap->winner].name, tell(*gap, entrants));
+  }
+  if (const std::optional<Defeat>& last = contest.last_defeat())
+    text +=
+        fmt::format(" The rest are behind. For {}, {}.", entrants[last->winner].name, tell(*last, entrants));
+  return text;
 }
 
 }  // namespace
 
-Ranking rank(std::span<const Entrant> entrants) {
-  std::vector<std::size_t> field(entrants.size());
-  std::iota(field.begin(), field.end(), 0);
-  std::optional<Defeat> last;
-  for (const Measure& measure : kMeasures) {
-    if (const std::optional<Defeat> defeat = narrow(field, measure, entrants)) last = defeat;
-  }
-  if (last && field.size() == 1)
-    return {field, fmt::format("{} is best: {}", entrants[last->winner].name, tell(*last, entrants))};
+Ranking rank(std::span<const Entrant> entrants, TrafficModel model) {
+  const Contest contest(entrants, model == TrafficModel::kRates);
+  std::vector<std::size_t> leaders = contest.field();
+  if (const std::optional<Defeat>& last = contest.last_defeat(); last && leaders.size() == 1)
+    return {leaders, fmt::format("{} is best: {}.", entrants[last->winner].name, tell(*last, entrants))};
 
-  std::vector<std::string> names;
-  names.reserve(field.size());
-  for (const std::size_t i : field) names.push_back(entrants[i].name);
-  std::string reason = fmt::format(
-      "{} tie on this traffic; `heliostat capacity` shows which can carry more of it.", in_a_sentence(names));
-  if (last)
-    reason +=
-        fmt::format(" The rest are behind. For {}, {}", entrants[last->winner].name, tell(*last, entrants));
-  std::ranges::stable_sort(field, {}, [&](std::size_t i) { return buffer_share(*entrants[i].summary); });
-  return {field, reason};
+  const std::vector<std::size_t> favoured = Contest(entrants, false).field();
+  std::ranges::stable_sort(leaders, {}, [&](std::size_t index) {
+    return std::pair(std::ranges::count(favoured, index) == 0, buffer_share(*entrants[index].summary));
+  });
+  return {leaders, tell_of_tie(contest, entrants)};
 }
 
 std::optional<double> p99_retarget_ms(const Json& summary) {

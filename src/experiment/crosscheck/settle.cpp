@@ -1,0 +1,55 @@
+#include "experiment/crosscheck/settle.h"
+
+#include "base/thread_pool.h"
+#include "experiment/crosscheck/measures.h"
+#include "experiment/results/distribution.h"
+
+namespace heliostat::packet {
+namespace {
+
+bool can_play(const Experiment& experiment) {
+  const Fabric& fabric = experiment.fabric;
+  return experiment.faults.empty() && fabric.demand_aware.port_failure_period == 0s &&
+         experiment.trace.bytes() / fabric.data_plane.packet <= kMostPacketsToSettle &&
+         check_limits(fabric, experiment.trace).has_value();
+}
+
+// The fields of a summary that the rate model gave, as packets give them.
+Result<Json> play(const Experiment& experiment, std::int64_t flows) {
+  const std::vector<LitCircuit> circuits = HELIO_TRY(read_circuits(experiment.out, experiment.fabric));
+  const Outcome outcome = HELIO_TRY(simulate(experiment.fabric, experiment.trace, circuits));
+  Json figures;
+  for (const DropCause cause : all_values<DropCause>())
+    figures["bytes"]["dropped"][std::string(name_of(cause))] = outcome.dropped[cause].value;
+  Distribution completions;
+  for (const FinishedFlow& flow : outcome.flows) completions.add(whole_us(flow.completion));
+  const std::int64_t unfinished = flows - completions.count();
+  if (unfinished > 0) completions.add(Distribution::kInfinite, unfinished);
+  figures["flows"] = completions.digest();
+  figures["flows"]["unfinished"] = unfinished;
+  figures["mean_queueing_us"] = rounded(in_ms(outcome.mean_delay) * 1000, 1);
+  figures["peak_buffer_bytes"] = outcome.peak_buffer.value;
+  return figures;
+}
+
+}  // namespace
+
+Result<> settle(std::span<Candidate> candidates, std::span<const Experiment> experiments, std::size_t threads,
+                const std::function<void()>& announce) {
+  std::vector<std::size_t> passing;
+  for (std::size_t index = 0; index < candidates.size(); ++index) {
+    if (!candidates[index].passes()) continue;
+    if (!can_play(experiments[index])) return {};
+    passing.push_back(index);
+  }
+  if (passing.size() < 2) return {};
+  announce();
+  std::vector<Result<Json>> played(candidates.size());
+  ThreadPool(std::min(threads, passing.size()), 0s).run(passing, [&](std::size_t index) {
+    played[index] = play(experiments[index], candidates[index].summary.at("flows").at("count"));
+  });
+  for (const std::size_t index : passing) candidates[index].by_packets = HELIO_TRY(std::move(played[index]));
+  return {};
+}
+
+}  // namespace heliostat::packet
