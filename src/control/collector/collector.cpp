@@ -10,10 +10,6 @@
 namespace heliostat {
 namespace {
 
-// Every row is passed on this often, news or not, which mends whatever a reordering between collectors broke.
-constexpr Duration kRefreshEvery = 1s;
-// A minor change waits this long after the row was last passed on, as a major one will often take it along.
-constexpr int kPeriodsPerMinorChange = 8;
 // A replica that has not asked for this many heartbeats gets nothing more.
 constexpr int kHeartbeatsOfInterest = 16;
 

@@ -5,6 +5,11 @@
 
 namespace heliostat {
 
+// Every row is passed on this often, news or not, which mends whatever a reordering between collectors broke.
+inline constexpr Duration kRefreshEvery = 1s;
+// A minor change waits this long after the row was last passed on, as a major one will often take it along.
+inline constexpr int kPeriodsPerMinorChange = 8;
+
 enum class RowChange : std::uint8_t {
   kNone,
   kMinor,  // Light pairs or spread traffic have changed. That matters only where the rotors are nearly full.

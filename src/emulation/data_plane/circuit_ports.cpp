@@ -4,7 +4,7 @@
 
 namespace heliostat {
 
-CircuitPorts::CircuitPorts(const Fabric& fabric, TorId tor, Dispatcher& dispatcher)
+CircuitPorts::CircuitPorts(const Fabric& fabric, TorId tor, FrameOutlet& dispatcher)
     : dsts_(fabric.demand_aware.spines, kNoTor),
       ports_(fabric.demand_aware.spines),
       link_(fabric.link),

@@ -33,7 +33,7 @@ class CircuitPorts {
     std::uint32_t batch = 0;
   };
 
-  CircuitPorts(const Fabric& fabric, TorId tor, Dispatcher& dispatcher);
+  CircuitPorts(const Fabric& fabric, TorId tor, FrameOutlet& dispatcher);
 
   // The port leads to `dst`, or nowhere, once the sender's clock has come to `at`.
   void add_change(Time at, SpineId spine, TorId dst, GrantId grant);
@@ -72,7 +72,7 @@ class CircuitPorts {
   std::size_t first_spine_;
   TorId tor_;
   Rounds rounds_;
-  Dispatcher& dispatcher_;
+  FrameOutlet& dispatcher_;
 };
 
 }  // namespace heliostat

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "emulation/data_plane/frame_outlet.h"
 #include "emulation/data_plane/grain.h"
 #include "emulation/data_plane/paths.h"
 #include "emulation/data_plane/uplink_ports.h"
@@ -9,19 +10,20 @@ namespace heliostat {
 
 // Turns the bytes that a host's ToRs have sent into frames on real paths, and holds the frames until their
 // spine's next message. Bytes for which no path works are dropped here.
-class Dispatcher {
+class Dispatcher final : public FrameOutlet {
  public:
   Dispatcher(const Site& site, HostId host, const Grain& grain, Paths& paths, UplinkPorts& ports,
              Ledger& ledger);
 
-  // `cargo` may be of any size, and for kAllTors. Falls back on a later kind of path if need be.
-  void send(TorId src, Path path, Cargo cargo);
-  void send(SpineId spine, const CircuitFrame& frame) { batcher_[spine].circuit_frames.push_back(frame); }
-  void send(FlowNote note);
+  // Falls back on a later kind of path if need be.
+  void send(TorId src, Path path, Cargo cargo) override;
+  void send(SpineId spine, const CircuitFrame& frame) override {
+    batcher_[spine].circuit_frames.push_back(frame);
+  }
+  void send(FlowNote note) override;
   void send(CircuitNote note);
-  // Passes on a frame that has reached a ToR other than its destination.
-  void relay(const RotorFrame& frame);
-  void relay(StaticFrame frame);
+  void relay(const RotorFrame& frame) override;
+  void relay(StaticFrame frame) override;
   // The paths that there would be if the spines that this host does not hear worked for the others.
   Paths& hoped_paths();
 

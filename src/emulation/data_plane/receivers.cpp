@@ -43,7 +43,7 @@ Duration note_delay(const Site& site) {
 
 }  // namespace
 
-Receivers::Receivers(const Site& site, HostId host, Bytes piece, Dispatcher& dispatcher, Ledger& ledger,
+Receivers::Receivers(const Site& site, HostId host, Bytes piece, FrameOutlet& dispatcher, Ledger& ledger,
                      ByteTimeline& timeline, EventLog& events)
     : site_(site),
       first_(site.layout.first_tor(host)),

@@ -19,7 +19,7 @@ namespace heliostat {
 // are delivered or relayed.
 class Receivers {
  public:
-  Receivers(const Site& site, HostId host, Bytes piece, Dispatcher& dispatcher, Ledger& ledger,
+  Receivers(const Site& site, HostId host, Bytes piece, FrameOutlet& dispatcher, Ledger& ledger,
             ByteTimeline& timeline, EventLog& events);
 
   // Takes all but the probes. The clock is that of the spine that they came by.
@@ -82,7 +82,7 @@ class Receivers {
 
   const Site& site_;
   TorId first_;
-  Dispatcher& dispatcher_;
+  FrameOutlet& dispatcher_;
   Ledger& ledger_;
   ByteTimeline& timeline_;
   EventLog& events_;

@@ -62,7 +62,7 @@ struct SenderContext {
   const Site& site;
   const Grain& grain;
   Paths& paths;
-  Dispatcher& dispatcher;
+  FrameOutlet& dispatcher;
   LinkRates& links;
   ArrivalListener& flow_arrivals;  // Told what flows with no duration bring, once they are served.
   Ledger& ledger;
@@ -102,6 +102,7 @@ class alignas(64) Sender {
   std::size_t coast(Time until);
 
   [[nodiscard]] bool idle() const { return queues_.empty(); }
+  [[nodiscard]] bool has_flows() const { return flows_ > 0; }
   [[nodiscard]] const CircuitPorts& ports() const { return ports_; }
 
   // The spine's port leads to `dst`, or to kNoTor, from `at` on.
@@ -172,8 +173,6 @@ class alignas(64) Sender {
   [[nodiscard]] Bytes queue_level(std::vector<Bytes> amounts, Bytes room) const;
   [[nodiscard]] Bytes cut_to(Bytes level, const SendQueue& queue, Bytes amount) const;
   void fit_buffer(Duration span, Bytes sent_direct, Bytes queued);
-
-  // sender_waits.cpp.
   void count_slot_waits(Duration span);
 
   SenderContext& context_;

@@ -3,6 +3,7 @@
 
 #include "emulation/data_plane/rotor_wait.h"
 #include "emulation/data_plane/sender.h"
+#include "emulation/data_plane/uplink_use.h"
 
 namespace heliostat {
 
@@ -87,25 +88,12 @@ void Sender::open_queues(Time start, Time end) {
 }
 
 UplinkBudget Sender::budget(Duration span) const {
-  const Bytes rotor = std::max(uplinks_.rotor - context_.rates->rotor_transit, Rate()) * span;
-  Rate statics = std::max(uplinks_.statics - context_.rates->static_transit, Rate());
-  TransitGuess::Parts own{TransitGuess::kWhole};
-  if (!context_.answered) {
-    own = context_.guess.own_parts(context_.paths.static_hops());
-    statics = statics * own.statics / TransitGuess::kWhole;
-  }
-  return {.rotor = rotor,
-          .statics = statics * span,
-          .each_slot = std::max(uplinks_.rotor - context_.rates->even_transit, Rate()) * span /
-                       std::max<std::int64_t>(uplinks_.reach.slots, 1),
-          .pair_relayed = uplinks_.pair_relayed * span,
-          .pair_statics = uplinks_.pair_statics * span,
-          .static_link = context_.site.fabric.link * span,
-          .reach = uplinks_.reach,
-          .other_tors = static_cast<std::int64_t>(context_.site.fabric.tors) - 1,
-          .span = span,
-          .any_shares = !context_.rates->shares.empty(),
-          .relayed_thousandths = own.relayed};
+  UplinkBudget links = uplink_budget(context_.site.fabric, uplinks_, *context_.rates, span);
+  if (context_.answered) return links;
+  const TransitGuess::Parts own = context_.guess.own_parts(context_.paths.static_hops());
+  links.statics = uplinks_.statics * own.statics / TransitGuess::kWhole * span;
+  links.relayed_thousandths = own.relayed;
+  return links;
 }
 
 // Flows ask for all that the servers could bring, so that what they get is a rate, whatever their size.
@@ -244,6 +232,13 @@ void Sender::carry_out(const Slice& slice) {
                                load(sent[Path::kStatic], context_.paths.static_hops(), uplinks_.statics)});
 }
 
+void Sender::count_slot_waits(Duration span) {
+  SlotWaits waits(context_.site, context_.paths, tor_, queueing_);
+  for (std::size_t index = 0; index < context_.open.size(); ++index)
+    waits.add(context_.allotments[index], context_.open[index]->dst, context_.open[index]->relay_wait);
+  waits.finish(uplinks_, span, context_.rates->rotor_transit, flows_ > 0);
+}
+
 // Spread traffic has a queue for each other ToR.
 Bytes Sender::queue_level(std::vector<Bytes> amounts, Bytes room) const {
   const auto others = static_cast<std::int64_t>(context_.site.fabric.tors) - 1;
@@ -261,8 +256,7 @@ Bytes Sender::cut_to(Bytes level, const SendQueue& queue, Bytes amount) const {
 void Sender::fit_buffer(Duration span, Bytes sent_direct, Bytes queued) {
   const Bytes buffer = context_.site.fabric.buffer;
   const Rate transit = context_.rates->rotor_transit;
-  const Bytes at_this_rate =
-      std::min(buffer, (sent_direct / span + transit) * (rotor_cycle(context_.site) / 2));
+  const Bytes at_this_rate = held_for_slots(context_.site, sent_direct / span + transit);
   const Bytes awaiting_slots =
       std::min(at_this_rate, status().buffered - queued_ + sent_direct + transit * span);
   if (const Bytes room = std::max(buffer - awaiting_slots - context_.rates->transit_queued, Bytes());
