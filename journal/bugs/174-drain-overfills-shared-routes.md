@@ -1,6 +1,6 @@
 # 174. A drain took the circuits of pairs whose static routes share links
 
-**Found by** a model that tested the data paths. Mostly fixed.
+**Found by** a model that tested the data paths.
 
 **How it showed.** On 24 ToRs with two static spines, three neighbouring pairs sent 110 Gb/s each. Both demand-aware spines were drained, the drains ended `done`, and 39% was dropped from then on.
 
@@ -68,10 +68,20 @@ The rules were chosen on these same cases, and no fresh sweep was run. Of the 15
 Replacing the old estimate by the first rule made another case drop, so both are checked. A margin of 10% on the rates cured two, as a full slot does not grow with its sender's rate.
 The 95% for every receiver cured three of the last four. But it held a lone sender that only fills its own slots, which `DrainedPorts.ASendersDrainedRotorPortsHaveNoRoom` forbids.
 
-**Still open.** Those four, which drop 0.03 to 0.39 Gb/s. They are not traced.
+**The simpler rule.** Those four dropped 0.03 to 0.39 Gb/s. A fifth sweep had 1,169 cases of 16 to 300 ToRs, seven in ten with drained rotor ports. Six dropped, all beyond 128 ToRs, and in each the receiver or one
+of its senders had a drained rotor port. I first guessed that the margin was too small.
+
+| Option | Of the six, still drop | Of 60 cases with drained ports that were emptied, now held |
+|---|---|---|
+| Links count as full at 85%, or 75% | 6; 6 | 3; 7 |
+| Lone senders too, at 95%, 85% or 75% | 3; 3; 3 | 8; 16; 24 |
+| **Such a receiver needs room for three times its traffic** | 0 | Not counted apart |
+
+So the estimate is wrong there, and not merely tight: a sender's bytes come in bursts that repeat every cycle ([409](409-double-direct-slot-counted-as-a-relay.md)). The last rule replaces the one for a receiver's own ports.
+Of the whole sweep, 181 cases are now emptied where 332 were. The others wait, say that the room is in doubt, and can be forced. A seventh case drops 4.4 Gb/s from the rotor ports' own drain, with every circuit kept.
 
 **Cost.** While some sender overflows its rotors, judging one circuit reads every row, which is charged to the planner's turn. Only the 512 heaviest pairs are followed along their routes.
 A policy's own moves are judged as before. On fabrics with few rotors, more drains wait that would have dropped nothing: 241 of the second sweep's cases are emptied with no loss, where 339 were.
 Relays are followed only for a busy receiver, for its 32 heaviest senders and the 32 heaviest other pairs. Beyond 256 ToRs there are fewer rounds and other pairs.
 
-**Tests.** `DrainedPorts.PairsWhoseStaticRoutesShareLinksShareTheirRoom` and those after it in `tests/planner/drain_test.cpp`. `tests/e2e/test_drain_room.py`, where the open case is expected to fail. `Collector.KeepsNothingBackFromADrainThatWaits`.
+**Tests.** `DrainedPorts.PairsWhoseStaticRoutesShareLinksShareTheirRoom` and those after it in `tests/planner/drain_test.cpp`. `tests/e2e/test_drain_room.py`. `Collector.KeepsNothingBackFromADrainThatWaits`.

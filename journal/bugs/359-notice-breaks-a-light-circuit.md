@@ -1,4 +1,4 @@
-# 359. A notice breaks a circuit that carries under 1/64 of a link: open
+# 359. A notice breaks a circuit that carries under 1/64 of a link
 
 **Found by** a model that tested notices.
 
@@ -23,4 +23,6 @@ Any fix has that cost: where every port has a trickle, a notice either takes one
 **A second design, not built.** The planner could take idle circuits before those with a trickle, and still take a trickle's when it has no other. That needs a new field in every row.
 It would not keep the promise either: the notice in the test asks for all 16 of the sender's ports.
 
-**Test.** `test_a_notice_breaks_no_circuit_with_traffic[1]`, expected to fail.
+**Fix.** The sentence was wrong, and the behaviour is right. The other spines carry a trickle for nothing, while an announced transfer that finds no circuit waits a dark time. notices.md now gives the limit.
+
+**Test.** `test_a_notice_takes_only_a_trickles_circuit_and_loses_nothing` holds both sides of the limit, and that no byte is lost.

@@ -13,10 +13,6 @@ class HoldsACircuit(AssertionError):
     pass
 
 
-def still_open(why):
-    return pytest.mark.xfail(reason=f"bug 174: {why}", strict=True, raises=DropsForGood)
-
-
 def drain_all(heliostat, tmp_path, tors, statics, rotors, pairs, spread_gbps, ports, at_ms):
     """Returns the rows of the time series once the drains have settled."""
     end_ms = at_ms + 450
@@ -56,8 +52,10 @@ def drain_all(heliostat, tmp_path, tors, statics, rotors, pairs, spread_gbps, po
                  id="a receiver with one rotor port left"),
     pytest.param(200, 2, 2, [(91, 92, 101)], 0, [], 150, id="a receiver with two direct slots"),
     pytest.param(200, 3, 2, [(164, 125, 117), (64, 125, 39), (17, 125, 91), (100, 125, 75), (125, 118, 127)], 3,
-                 [(3, 125)], 150, id="a sender with one rotor port left",
-                 marks=still_open("the relays' loads are an estimate")),
+                 [(3, 125)], 150, id="a sender with one rotor port left"),
+    pytest.param(150, 4, 3, [(55, 120, 175), (120, 42, 173)], 0, [(4, 120)], 150, id="a lone sender at each end"),
+    pytest.param(200, 3, 6, [(86, 124, 197), (89, 124, 80), (100, 124, 183)], 7, [(8, 100)], 150,
+                 id="another sender with a drained port"),
 ])
 def test_a_drain_drops_nothing_for_good(heliostat, tmp_path, tors, statics, rotors, pairs, spread_gbps, ports, at_ms):
     late = drain_all(heliostat, tmp_path, tors, statics, rotors, pairs, spread_gbps, ports, at_ms)

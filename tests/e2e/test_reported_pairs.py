@@ -33,16 +33,13 @@ def test_a_heavy_pair_is_heard_of_while_48_light_ones_have_circuits(heliostat, t
     assert 60 in lit_at(tmp_path / "r", 450_000)
 
 
-class BrokenError(Exception):
-    pass
-
-
-@pytest.mark.parametrize("gbps", [2, pytest.param(1, marks=pytest.mark.xfail(
-    reason="bug 359: a circuit that carries under 1/64 of a link counts as idle", strict=True, raises=BrokenError))])
-def test_a_notice_breaks_no_circuit_with_traffic(heliostat, tmp_path, gbps):
+@pytest.mark.parametrize("gbps, keeps_its_circuit", [(2, True), (1, False)])
+def test_a_notice_takes_only_a_trickles_circuit_and_loses_nothing(heliostat, tmp_path, gbps, keeps_its_circuit):
     (tmp_path / "t.csv").write_text(HEADER + row(1000, 1, 100, 300_000) + row(1000, 1, gbps, 2_000_000))
     (tmp_path / "n.csv").write_text(f"notice_us,{HEADER}1300000,{row(1_500_000, 2, 1600, 100_000)}")
     heliostat("rehearse", "--trace", "t.csv", "--notices", "n.csv", "--tors", 16, "--out", "r")
     assert 1 in lit_at(tmp_path / "r", 1_200_000)
-    if 1 not in lit_at(tmp_path / "r", 1_900_000):
-        raise BrokenError
+    assert (1 in lit_at(tmp_path / "r", 1_500_000)) == keeps_its_circuit
+    assert keeps_its_circuit == (1 in lit_at(tmp_path / "r", 1_900_000))
+    counted = json.loads((tmp_path / "r/summary.json").read_text())["bytes"]
+    assert counted["delivered"] == counted["accepted"]

@@ -75,7 +75,7 @@ TEST(DrainedPorts, APairKeepsTheCircuitsThatItsOwnRoutesCannotReplace) {
 }
 
 // Pairs with one circuit each, on a spine that is then drained. Returns how many stay.
-std::size_t circuits_kept(Fabric fabric, const std::vector<DemandRow>& rows, std::vector<Drain> parts = {}) {
+std::vector<Wait> waits_of(Fabric fabric, const std::vector<DemandRow>& rows, std::vector<Drain> parts) {
   fabric.planner.policy = Policy::kNone;
   std::vector<Rig::Link> links;
   for (const DemandRow& row : rows) {
@@ -86,7 +86,14 @@ std::size_t circuits_kept(Fabric fabric, const std::vector<DemandRow>& rows, std
   parts.push_back({.spine = rig.spine(0)});
   drain(rig, parts);
   rig.run(200ms);
-  return rig.wiring().circuits().size();
+  std::vector<Wait> waits;
+  for (const HeldChange& held : *rig.planner().held()) waits.push_back(held.wait);
+  EXPECT_EQ(waits.size(), rig.wiring().circuits().size());
+  return waits;
+}
+
+std::size_t circuits_kept(Fabric fabric, const std::vector<DemandRow>& rows, std::vector<Drain> parts = {}) {
+  return waits_of(std::move(fabric), rows, std::move(parts)).size();
 }
 
 DemandRow sending(int src, int dst, Rate rate) { return {.src = TorId(src), .pairs = {{TorId(dst), rate}}}; }
@@ -116,19 +123,29 @@ TEST(DrainedPorts, SpreadTrafficTakesRoomOnEveryLinkOfALongRoute) {
 TEST(DrainedPorts, ASendersDrainedRotorPortsHaveNoRoom) {
   const std::vector<Drain> ports{{SpineId(2), TorId(0)}, {SpineId(3), TorId(0)}, {SpineId(4), TorId(0)}};
   EXPECT_EQ(circuits_kept(fabric_with(17, 2, 4), {sending(0, 9, gbps(300))}), 0);
-  EXPECT_EQ(circuits_kept(fabric_with(17, 2, 4), {sending(0, 9, gbps(300))}, ports), 1);
-  EXPECT_EQ(circuits_kept(fabric_with(17, 2, 4), {sending(0, 9, gbps(100))}, ports), 0);
+  const auto waits = [&](Rate rate) { return waits_of(fabric_with(17, 2, 4), {sending(0, 9, rate)}, ports); };
+  EXPECT_THAT(waits(gbps(300)), testing::ElementsAre(Wait::kNoRoom));
+  EXPECT_THAT(waits(gbps(100)), testing::ElementsAre(Wait::kRoomInDoubt));
+  EXPECT_THAT(waits(gbps(25)), testing::IsEmpty());
 }
 
 // ToR 0 has half of its rotors, and so loads its relays twice as much.
 TEST(DrainedPorts, PairsShareTheRelaysToTheirReceiver) {
   const std::vector<Drain> ports{{SpineId(4), TorId(0)}, {SpineId(5), TorId(0)}};
-  const auto kept = [&](const std::vector<DemandRow>& rows) {
-    return circuits_kept(fabric_with(17, 4, 4), rows, ports);
+  const auto waits = [&](const std::vector<DemandRow>& rows) {
+    return waits_of(fabric_with(17, 4, 4), rows, ports);
   };
-  EXPECT_EQ(kept({sending(0, 9, gbps(170))}), 0);
-  EXPECT_EQ(kept({sending(0, 9, gbps(170)), sending(3, 9, gbps(150))}), 1);
-  EXPECT_EQ(kept({sending(0, 9, gbps(170)), sending(3, 10, gbps(150))}), 0);
+  const auto only_in_doubt = testing::ElementsAre(Wait::kRoomInDoubt);
+  EXPECT_THAT(waits({sending(0, 9, gbps(170))}), only_in_doubt);
+  EXPECT_THAT(waits({sending(0, 9, gbps(170)), sending(3, 9, gbps(150))}),
+              testing::ElementsAre(Wait::kNoRoom));
+  EXPECT_THAT(waits({sending(0, 9, gbps(170)), sending(3, 10, gbps(150))}), only_in_doubt);
+}
+
+TEST(DrainedPorts, OneDrainedRotorPortOfManyHoldsNoOrdinaryCircuit) {
+  DemandRow row = sending(0, 9, gbps(390));
+  row.remainder = gbps(1000);
+  EXPECT_EQ(circuits_kept(fabric_of(256, 1), {row}, {{SpineId(20), TorId(9)}}), 0);
 }
 
 TEST(DrainedPorts, AReplacementThatIsDrainedBeforeItIsLitCountsForNothing) {

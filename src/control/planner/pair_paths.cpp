@@ -25,8 +25,11 @@ void PairPaths::set_drained(const DrainSet& drains) {
     --(fabric_.kind_of(*spine) == SpineKind::kRotor ? ports.rotors : ports.statics);
   }
   fewest_rotors_ = usual_ports_.rotors;
+  short_of_rotor_ports_.clear();
   for (const auto& [tor, ports] : fewer_ports_) {
-    if (ports.rotors > 0) fewest_rotors_ = std::min(fewest_rotors_, ports.rotors);
+    if (ports.rotors == 0 || ports.rotors == usual_ports_.rotors) continue;
+    fewest_rotors_ = std::min(fewest_rotors_, ports.rotors);
+    short_of_rotor_ports_.push_back(tor);
   }
 }
 

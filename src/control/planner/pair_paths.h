@@ -62,6 +62,8 @@ class PairPaths {
   }
   [[nodiscard]] bool has_drained_ports() const { return !fewer_ports_.empty(); }
   [[nodiscard]] bool has_drained_rotor_ports() const;
+  // The ToRs that have lost some of their ports on the rotors that are in service, but not all.
+  [[nodiscard]] const std::vector<TorId>& short_of_rotor_ports() const { return short_of_rotor_ports_; }
 
  private:
   struct Ports {
@@ -81,6 +83,7 @@ class PairPaths {
   Ports usual_ports_;
   std::int64_t fewest_rotors_ = 0;  // Of any ToR that has one.
   std::map<TorId, Ports> fewer_ports_;
+  std::vector<TorId> short_of_rotor_ports_;
   std::map<std::pair<TorId, TorId>, Routes> known_routes_;
   std::optional<std::int64_t> mean_hops_percent_;
 };

@@ -108,7 +108,6 @@ bool Room::may_fill_relays(TorPair pair, const Case& terms) const {
 bool Room::fits_relays(const Claim& claim) {
   return std::ranges::all_of(claim.victims, [&](const Victim& victim) {
     const TorPair pair = victim.circuit.pair();
-    if (!claim.gainer && !fits_ports_left(pair, {claim.victims})) return false;
     if (!may_fill_relays(pair, {claim.victims})) return true;
     if (claim.gainer) return fits_relays_if(pair, claim, {});
     const std::int64_t full = pairs_.has_drained_rotor_ports() ? kFullPercentBesideDrainedPorts : 100;
@@ -118,13 +117,22 @@ bool Room::fits_relays(const Claim& claim) {
   });
 }
 
-// Senders turn to static spines when their own rotors are full, so those cannot be counted on to relieve a
-// receiver that has lost some of its rotor ports.
-bool Room::fits_ports_left(TorPair pair, const Case& terms) const {
-  const Rate left = pairs_.rotors_at(pair.dst);
-  return left == Rate() || pairs_.rotor_ports_percent(pair.dst) == 100 ||
-         received_by(pair.dst, terms) + mean_spread() <= left ||
-         uncarried(pair, board_.row(pair.src).find(pair.dst), terms) == Rate();
+// A sender with fewer rotor ports loads its relays harder and in bursts, and a receiver with fewer has fewer
+// relays. No estimate has followed that closely enough, so such a receiver must have room several times over.
+bool Room::is_in_doubt(const Claim& claim) const {
+  constexpr std::int64_t kTimesOver = 3;
+  if (!claim.ordered || claim.brief || claim.gainer) return false;
+  const Case terms{claim.victims};
+  return std::ranges::any_of(claim.victims, [&](const Victim& victim) {
+    const TorId dst = victim.circuit.dst;
+    const auto sends = [&](TorId src) {
+      return uncarried({src, dst}, board_.row(src).find(dst), terms) > Rate();
+    };
+    return sends(victim.circuit.src) && std::ranges::any_of(pairs_.short_of_rotor_ports(), [&](TorId tor) {
+             return (tor == dst || sends(tor)) &&
+                    received_by(dst, terms) * kTimesOver + mean_spread() > pairs_.rotors_at(tor);
+           });
+  });
 }
 
 bool Room::fits_relays_if(TorPair pair, const Claim& claim, RotorLoads::Assumptions assumed) {

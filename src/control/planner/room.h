@@ -50,6 +50,8 @@ class Room {
   // Drained static and rotor parts have no room for anything.
   void set_drained(const DrainSet& drains);
   [[nodiscard]] bool admits(const Claim& claim);
+  // Whether a move that gains nothing should wait even if it is admitted.
+  [[nodiscard]] bool is_in_doubt(const Claim& claim) const;
   // Whether the pair has traffic beyond its circuits, lit or not, that meets a full link on any of its
   // routes. This may read every row.
   [[nodiscard]] bool loses_traffic(TorPair pair);
@@ -82,7 +84,6 @@ class Room {
   [[nodiscard]] bool may_fill_relays(TorPair pair, const Case& terms) const;
   [[nodiscard]] std::vector<StaticLoads::Offer> offers(const Case& terms);
   [[nodiscard]] RotorLoads rotor_loads(TorPair pair, const Case& terms, RotorLoads::Assumptions assumed);
-  [[nodiscard]] bool fits_ports_left(TorPair pair, const Case& terms) const;
   [[nodiscard]] bool fits_relays_if(TorPair pair, const Claim& claim, RotorLoads::Assumptions assumed);
   [[nodiscard]] bool fits_relays(const Claim& claim);
   [[nodiscard]] bool fits_static_links(const Claim& claim, std::int64_t percent);

@@ -70,7 +70,7 @@ bool Staging::refuse(Wait wait) {
 
 bool Staging::has_room(const Room::Claim& claim) {
   if (!room_.admits(claim)) return refuse(Wait::kNoRoom);
-  return true;
+  return !room_.is_in_doubt(claim) || refuse(Wait::kRoomInDoubt);
 }
 
 bool Staging::on_drained_port(TorPair pair) const {
