@@ -1,5 +1,5 @@
 /*
- * Forced resumes, on any side of any partition, as src/control/consensus and controller/switch_quorum do them.
+ * Forced resumes, on any side of any partition, as src/control/consensus and controller/cluster/switch_quorum do them.
  *
  * Each forced resume starts a branch of the history. Checked: a branch keeps the writes that it acknowledged; the
  * branch that it left never overwrites them; and once it has acknowledged one, no write that starts later is

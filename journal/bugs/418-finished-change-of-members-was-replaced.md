@@ -8,8 +8,8 @@
 
 **Fix.** Before a change begins, the leader logs as done the opposite requests for that replica, if their effect holds.
 
-Watching the request after its client has left would not outlast an election. The leader finds the requests in the history, so one that is over 512 requests old still ends `replaced`.
+Watching the request after its client has left would not outlast an election. The first fix looked for those requests in the history, and so missed one that was over 512 requests old. Now the committed state keeps the record of each open change until it ends or its opposite begins.
 
 **Cost.** None.
 
-**Tests.** `LateRepeats.AChangeOfMembersThatEndedAfterItsClientAndItsLeaderLeftIsDone`. The test after it shows what is left, and is expected to fail.
+**Tests.** `LateRepeats.AChangeOfMembersThatEndedAfterItsClientAndItsLeaderLeftIsDone`. The test after it puts 520 requests in between.

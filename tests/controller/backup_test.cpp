@@ -41,9 +41,7 @@ class SavedLog {
   RequestId announce(decltype(OperatorRequest::body) body, RequestId id = {}) {
     ++requests_;
     if (id == RequestId()) id = RequestId(requests_);
-    commit(RecordEntry{{.request = id,
-                        .at = Time(requests_ * 1ms),
-                        .what = describe_for_record({.body = std::move(body)})}});
+    commit(RecordEntry{record_of({id, std::move(body)}, Time(requests_ * 1ms), "")});
     return id;
   }
 
@@ -144,7 +142,8 @@ TEST(Backups, AGrowthComesBackOrItsRepeatSaysThatItHasNot) {
 
 TEST(Backups, ARestoreThatWasLoggedWithoutGrowthsIsStillRead) {
   const std::string whole = encode_entry(RestoreEntry{.pins = {kPin}});
-  const std::string earlier = whole.substr(0, whole.size() - encode(std::vector<Growth>()).size());
+  std::string earlier = whole.substr(0, whole.size() - encode(std::vector<Growth>()).size());
+  earlier[0] = 3;
   EXPECT_EQ(encode_entry(decode_entry(earlier, {}).value()), whole);
   EXPECT_FALSE(decode_entry(earlier.substr(0, earlier.size() - 1), {}));
 }
@@ -525,9 +524,10 @@ TEST(Rollbacks, PassOverAScheduleThatWasCancelledBeforeItBegan) {
     EXPECT_EQ(receiver_before(log), TorId(2));
   }
   apply(6);
+  EXPECT_EQ(log.facts().history.rollback_since_last_schedule(), nullptr);
   log.schedule(5, RollBack{});
   log.finish();
-  EXPECT_EQ(receiver_before(log), TorId(5));
+  EXPECT_NE(log.facts().history.rollback_since_last_schedule(), nullptr);
 }
 
 TEST(Rollbacks, SeeThePlanningThatAResumeLetGoOnWhateverRequestCameNext) {

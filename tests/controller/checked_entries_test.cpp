@@ -3,6 +3,7 @@
 
 #include "base/codec.h"
 #include "control/controller/stored_form.h"
+#include "control/controller/tagged_codec.h"
 #include "support/driver.h"
 
 namespace heliostat {
@@ -65,7 +66,9 @@ TEST_F(CheckedEntries, AScheduleIsFollowedWithThePortsOfItsOwnPartsUntilItIsHeld
 TEST_F(CheckedEntries, ASnapshotThatEndsBeforeTheFollowedRequestsOpens) {
   commit(checked_now(SettingEntry{RequestId(1), SetPaused{true}}));
   std::string snapshot = encode_snapshot(state_);
-  snapshot.resize(snapshot.size() - encode(CommittedTail{.followed = state_.followed()}).size());
+  snapshot.resize(snapshot.size() -
+                  encode(tagged::encode(CommittedTail{.followed = state_.followed()})).size());
+  snapshot[0] = 3;
   ASSERT_TRUE(restore_snapshot(snapshot, {}, state_));
   EXPECT_THAT(state_.facts().unheld, testing::ElementsAre(RequestId(1)));
   EXPECT_TRUE(state_.followed().empty());

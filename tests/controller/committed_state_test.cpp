@@ -117,7 +117,7 @@ TEST_F(State, RefusesASnapshotOfAnotherFabricOrFormat) {
   CommittedState other(smaller);
   std::string snapshot = encode_snapshot(state_);
   EXPECT_THAT(restore_snapshot(snapshot, {}, other).error().message, HasSubstr("is for 8 ToRs"));
-  snapshot[0] = 4;
+  snapshot[0] = 5;
   EXPECT_THAT(restore_snapshot(snapshot, {}, state_).error().message, HasSubstr("format"));
 }
 

@@ -5,6 +5,7 @@
 #include <boost/algorithm/string/replace.hpp>
 
 #include "base/codec.h"
+#include "control/controller/earlier_payloads.h"
 #include "control/controller/stored_form.h"
 #include "support/driver.h"
 
@@ -118,18 +119,19 @@ TEST(Version2, ASnapshotOpensWholeAndIsWrittenAgainInAFormatThatItsReleaseRefuse
   ASSERT_TRUE(restore_snapshot(from_hex(kSnapshotOfVersion2), {}, state));
   expect_the_stored_state(state);
   const std::string again = encode_snapshot(state);
-  EXPECT_EQ(again[0], 3);
-  EXPECT_EQ(encode_entry(TargetReachedEntry{})[0], 3);
+  EXPECT_EQ(again[0], 4);
+  EXPECT_EQ(encode_entry(TargetReachedEntry{})[0], 4);
   ASSERT_TRUE(restore_snapshot(again, {}, state));
   expect_the_stored_state(state);
 }
 
 TEST(Version2, AScheduleThatWaitsForItsDateKeepsIt) {
   const Fabric fabric = tiny_fabric();
-  const RequestRecord record{1, RequestId(8), {}, "ana", "schedule apply --at 1830355960.250 (steps: 1)"};
+  const version2::RequestRecord record{
+      1, RequestId(8), {}, "ana", "schedule apply --at 1830355960.250 (steps: 1)"};
   const Time date(1'830'355'960'250ms);
   CommittedState state(fabric);
-  ASSERT_TRUE(state.apply(Token(1), RecordEntry{record}));
+  ASSERT_TRUE(state.apply(Token(1), RecordEntry{widened<StoredRequest>(record)}));
   ASSERT_TRUE(state.apply(Token(1), decode_entry(from_hex(kEntriesOfVersion2[15]), {}).value()));
   EXPECT_EQ(state.facts().schedule.value().start_date, date);
 

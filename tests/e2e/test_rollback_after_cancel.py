@@ -3,16 +3,10 @@
 import subprocess
 import time
 
-import pytest
 from live_support import wait_until
 from operator_support import connect, schedule
 
 
-class BadWiringReturned(Exception):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=BadWiringReturned, reason="bug 426")
 def test_it_does_not_undo_a_numbered_one(rig, tmp_path):
     for name, dst in [("good", 1), ("bad", 2), ("later", 3)]:
         (tmp_path / name).write_text(schedule(connect(6, [0, dst])))
@@ -29,6 +23,4 @@ def test_it_does_not_undo_a_numbered_one(rig, tmp_path):
     rig.heliostat("schedule", "rollback", 3)
     assert rig.circuits("committed") == {(6, 0, 1)}
     rig.heliostat("schedule", "rollback")
-    if rig.circuits("committed") == {(6, 0, 2)}:
-        raise BadWiringReturned
     assert rig.circuits("committed") == {(6, 0, 1)}

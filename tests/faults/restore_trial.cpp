@@ -244,8 +244,8 @@ class RestoreTrial {
             fmt::join(names, " "), fmt::join(told_.names, " "));
     require(check_replacement(backup, restored).has_value(), Check::kRestore,
             "its backup could not replace the old one");
-    for (const RequestRecord& record : restored.history) {
-      require(std::ranges::count(restored.history, record.request, &RequestRecord::request) == 1,
+    for (const StoredRequest& record : restored.history) {
+      require(std::ranges::count(restored.history, record.request, &StoredRequest::request) == 1,
               Check::kRestore, "request {} took effect twice", record.request);
     }
   }

@@ -1,6 +1,4 @@
 // What the repeat of a request is told, long after its first client has had an answer or has gone.
-#include <gtest/gtest-spi.h>
-
 #include "control/consensus/disk_format.h"
 #include "sim/operating.h"
 
@@ -104,10 +102,7 @@ TEST_F(LateRepeats, AChangeOfMembersThatTheHistoryNoLongerListsIsDoneToo) {
   wait(2s);
   for (int request = 0; request < 520; ++request) ASSERT_EQ(outcome_of(SetPaused{true}), Outcome::kDone);
   ASSERT_EQ(outcome_of(ChangeMembers{ReplicaId(3), false}), Outcome::kDone);
-  const Outcome outcome = end(begin_as(9001, add)).outcome;
-  ASSERT_THAT(outcome, testing::AnyOf(Outcome::kDone, Outcome::kReplaced));
-  // Bug 418: nothing has logged that it ended.
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, Outcome::kDone), "outcome");
+  EXPECT_EQ(end(begin_as(9001, add)).outcome, Outcome::kDone);
 }
 
 TEST_F(LateRepeats, RequestsWhoseClientsLeftKeepNoOtherOut) {

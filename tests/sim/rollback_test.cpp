@@ -37,6 +37,41 @@ TEST_F(BareRollback, DoesNotUndoANumberedOneThatReplacedAWaitingSchedule) {
   expect_after_rollbacks(kGood);
 }
 
+TEST_F(BareRollback, DoesNothingAfterOneThatCancelledAndANumberedOne) {
+  apply_for_later();
+  must(RollBack{});
+  must(RollBack{2});
+  expect_after_rollbacks(kGood);
+  EXPECT_THAT(end(begin(RollBack{})).text, testing::HasSubstr("nothing was changed"));
+}
+
+TEST_F(BareRollback, DoesNotUndoANumberedOneThatWentFurtherOrUndidAnother) {
+  must(RollBack{});
+  must(RollBack{3});
+  expect_after_rollbacks(kBad);
+  must(RollBack{1});
+  must(ApplySchedule{});
+  must(RollBack{});
+  EXPECT_THAT(lit(2), IsEmpty());
+}
+
+TEST_F(BareRollback, IsNotDoneBeforeTheOneThatItRepeats) {
+  simulator_.kill(spine(2));
+  for (int repeat = 0; repeat < 2; ++repeat) EXPECT_EQ(outcome_of(RollBack{}), Outcome::kCommitted);
+  simulator_.restart(spine(2));
+  wait(3s);
+  EXPECT_THAT(lit(2), ElementsAre(kGood));
+}
+
+TEST_F(BareRollback, ThatDidNothingUndoesNoLaterScheduleWhenItIsRepeated) {
+  must(RollBack{});
+  const OperatorCall idle(replicas_, {RequestId(9001), RollBack{}}, kPatience);
+  ASSERT_EQ(end(start(idle)).outcome, Outcome::kDone);
+  must(connect(kBad));
+  EXPECT_EQ(end(start(idle)).outcome, Outcome::kDone);
+  EXPECT_THAT(lit(2), ElementsAre(kBad));
+}
+
 TEST_F(BareRollback, GoesNoFurtherThanOneThatNamedTheWaitingSchedule) {
   apply_for_later();
   must(RollBack{3});

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "control/controller/fabric_requests.h"
-#include "control/controller/request_text.h"
 
 namespace heliostat {
 namespace {
@@ -36,7 +35,7 @@ bool removes_a_circuit(const Wiring& wiring, const Change& change) {
 
 }  // namespace
 
-bool Backup::lists(const RequestRecord& record) const { return is_among(history, record); }
+bool Backup::lists(const StoredRequest& record) const { return is_among(history, record); }
 
 Backup back_up(const CommittedState& state, const BackupOrigin& origin) {
   const CommittedFacts& facts = state.facts();
@@ -73,7 +72,7 @@ bool follows(const Backup& later, const Backup& earlier) {
     return later.find_request(request.id) != nullptr;
   });
   if (earlier.history.empty()) return remembered;  // The log of 0.4.0 had none.
-  const RequestRecord& last = earlier.history.back();
+  const StoredRequest& last = earlier.history.back();
   if (later.lists(last)) return true;
   // A full history drops its oldest records, and has no room for those of a restore.
   if (later.history.size() < RequestHistory::kMostRecords) return false;
@@ -93,8 +92,7 @@ Result<> check_replacement(const Backup& old, const Backup& replacement) {
       old.origin && replacement.origin && old.origin->cluster != replacement.origin->cluster;
   if (other_cluster) return bad_input("is a backup of another cluster. Name a new file");
   if (follows(replacement, old) && !has_lost_steps(replacement, old)) return {};
-  const std::string last =
-      old.history.empty() ? "" : fmt::format(", up to `{}`", without_checksum(old.history.back().what));
+  const std::string last = old.history.empty() ? "" : fmt::format(", up to `{}`", old.history.back().what);
   return bad_input("holds requests that the cluster may have lost{}. Restore it, or name a new file", last);
 }
 

@@ -24,7 +24,7 @@ struct Backup {
   std::vector<Circuit> pins;
   bool paused = false;
   Keyring keyring;
-  std::vector<RequestRecord> history;
+  std::vector<StoredRequest> history;
   std::vector<RememberedRequest> requests;
   SavedOrders orders;
   std::optional<BackupOrigin> origin;  // 0.5.0 wrote none.
@@ -36,7 +36,7 @@ struct Backup {
     return find_remembered(requests, older_requests, id);
   }
   // Whether the request with this record had committed when it was taken, as far as its history goes back.
-  [[nodiscard]] bool lists(const RequestRecord& record) const;
+  [[nodiscard]] bool lists(const StoredRequest& record) const;
 };
 
 inline constexpr std::string_view kLacksSteps =

@@ -10,7 +10,8 @@
 namespace heliostat {
 namespace {
 
-constexpr char kBackupVersion = 4;
+constexpr char kBackupVersion = 5;
+constexpr char kVersionWithRecordsInWords = 4;
 constexpr char kVersionWithoutGrowths = 3;
 // Leaves every count that a restore takes over room to rise.
 constexpr std::uint64_t kHighestCount = std::uint64_t{1} << 52;
@@ -84,12 +85,12 @@ Result<> check_saved_keyring(const Keyring& keyring) {
 }
 
 Result<> check_saved_requests(const Backup& backup) {
-  const auto sound = [](const RequestRecord& record) {
+  const auto sound = [](const StoredRequest& record) {
     return record.number > 0 && record.number <= kHighestCount && is_plausible(record.at) &&
-           is_one_line(record.by) && is_one_line(record.what);
+           is_one_line(record.by) && is_one_line(record.what) && is_one_line(record.asked.credential);
   };
   if (backup.history.size() > RequestHistory::kMostRecords || !std::ranges::all_of(backup.history, sound) ||
-      !strictly_rises(backup.history, &RequestRecord::number))
+      !strictly_rises(backup.history, &StoredRequest::number))
     return bad_input("its history is malformed");
   if (backup.requests.size() > RequestArchive::kBatch) return bad_input("it lists too many recent requests");
   std::set<RequestId> ids;
@@ -109,7 +110,8 @@ Result<> check_contents(const Backup& backup) {
 }
 
 Result<Backup> decode_any_version(std::string_view bytes) {
-  if (bytes.starts_with(kBackupVersion)) return decode<Backup>(bytes.substr(1));
+  if (bytes.starts_with(kBackupVersion) || bytes.starts_with(kVersionWithRecordsInWords))
+    return decode<Backup>(bytes.substr(1));
   if (bytes.starts_with(kVersionWithoutGrowths))
     return decode<Backup>(std::string(bytes.substr(1)) + encode(std::vector<Growth>()));
   if (bytes.starts_with(version2::kVersion))

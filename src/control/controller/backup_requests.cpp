@@ -38,8 +38,19 @@ Result<Entry> BackupRequests::entry_for(Time now, RequestId id, const Restore& r
   return std::move(plan.entry);
 }
 
-Result<Entry> BackupRequests::entry_for(Time now, RequestId id, const RollBack& back) const {
-  const RequestHistory& history = state_.facts().history;
+Result<Entry> BackupRequests::entry_for(Time now, RequestId id, const RollBack& back,
+                                        std::string& note) const {
+  const CommittedFacts& facts = state_.facts();
+  const RequestHistory& history = facts.history;
+  if (const StoredRequest* earlier = back.before ? nullptr : history.rollback_since_last_schedule()) {
+    // A repeat must not be done before the rollback that it repeats is, so it takes that one's place.
+    if (facts.restated && history.is_rollback(facts.last_schedule))
+      return schedule_entry(state_, now, id, {schedule_for(facts.restated->table(), state_.fabric())});
+    note = fmt::format("nothing was changed, as request {} was a rollback, and no schedule has run since",
+                       earlier->number);
+    // The log must still remember it, or a late repeat would undo a schedule that came after it.
+    return SettingEntry{id, SetPins{}};
+  }
   const RollbackPoint* point = HELIO_TRY(history.point_before(back.before));
   const bool not_begun = state_.schedule_waits() && point == &history.points.back();
   const PortTable ports = not_begun ? port_table(state_.wiring()) : point->ports.table();

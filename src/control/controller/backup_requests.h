@@ -20,7 +20,8 @@ class BackupRequests {
   // `note` is for the operator, once the restore is done.
   [[nodiscard]] Result<Entry> entry_for(Time now, RequestId id, const Restore& restore, PathCounts& counts,
                                         std::string& note) const;
-  [[nodiscard]] Result<Entry> entry_for(Time now, RequestId id, const RollBack& back) const;
+  [[nodiscard]] Result<Entry> entry_for(Time now, RequestId id, const RollBack& back,
+                                        std::string& note) const;
 
  private:
   [[nodiscard]] BackupOrigin origin() const;

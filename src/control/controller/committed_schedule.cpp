@@ -2,7 +2,6 @@
 #include <algorithm>
 
 #include "control/controller/committed_state.h"
-#include "control/controller/request_text.h"
 
 namespace heliostat {
 namespace {
@@ -58,7 +57,7 @@ Result<> CommittedState::begin_schedule(const ScheduleEntry& entry, bool restore
   remember(entry.request);
   facts_.history.keep_wiring_before(entry.request, wiring_, !schedule_waits(), entry.pause_planning);
   facts_.restated.reset();
-  const bool restates = restores || facts_.history.is_last_rollback(entry.request);
+  const bool restates = restores || facts_.history.is_rollback(entry.request);
   if (restates) keep_restated(entry);
   facts_.paused |= entry.pause_planning;
   end_schedule();
@@ -94,8 +93,8 @@ Result<> CommittedState::await_schedule(const ScheduleEntry& entry, bool restate
 
 void recover_start_date(CommittedFacts& facts) {
   if (!facts.schedule || facts.schedule->next_step > 0) return;
-  for (const RequestRecord& record : facts.history.records) {
-    if (record.request == facts.schedule->request) facts.schedule->start_date = described_start(record.what);
+  for (const StoredRequest& record : facts.history.records) {
+    if (record.request == facts.schedule->request) facts.schedule->start_date = record.asked.start;
   }
 }
 

@@ -116,6 +116,10 @@ Result<> CommittedState::take(Token term, const ClearHaltEntry& entry) {
 
 Result<> CommittedState::take(Token /*term*/, const MembersEntry& entry) {
   remember(entry.request, !entry.complete);
+  std::erase_if(member_changes_, [&](const StoredRequest& open) { return open.request == entry.request; });
+  const std::vector<StoredRequest>& records = facts_.history.records;
+  if (!entry.complete && !records.empty() && records.back().request == entry.request)
+    add_member_change(member_changes_, records.back());
   return {};
 }
 
@@ -130,7 +134,7 @@ Result<> CommittedState::take(Token /*term*/, const RecordEntry& entry) {
 }
 
 Result<> CommittedState::take(Token term, const CredentialEntry& entry) {
-  const std::optional<RequestRecord>& record = facts_.history.announced;
+  const std::optional<StoredRequest>& record = facts_.history.announced;
   facts_.keyring.apply(term, entry.change, record ? record->at : Time());
   remember(entry.request);
   return {};
@@ -253,6 +257,7 @@ Result<> CommittedState::restore_tail(CommittedTail tail) {
     for (const Change& port : request.ports) HELIO_TRY(check_spine(port.spine));
   }
   followed_ = std::move(tail.followed);
+  member_changes_ = std::move(tail.member_changes);
   footings_ = Footings(std::move(tail.footings));
   if (facts_.schedule) add_footings(0);
   faults_.clear();
@@ -297,6 +302,14 @@ std::string halt_refusal(const std::string& reason) {
       "the controller has halted because {}. Accept the loss, and rewire the switches to the log, with "
       "`heliostat replica clear-halt`",
       reason);
+}
+
+void add_member_change(std::vector<StoredRequest>& open, const StoredRequest& record) {
+  if (!record.asked.is_about_replicas()) return;
+  std::erase_if(open, [&](const StoredRequest& other) {
+    return other.asked.replica == record.asked.replica && other.asked.kind != record.asked.kind;
+  });
+  push_bounded(open, record, kUnheldKept);
 }
 
 std::vector<Circuit> pins_after(const std::vector<Circuit>& pins, const SetPins& change) {

@@ -83,13 +83,12 @@ struct CommittedFacts {
   std::optional<KeptPorts> restated;
 };
 
-// What a snapshot holds besides, and only if there is any.
+// What a snapshot holds besides, as in tagged_codec.h.
 struct CommittedTail {
   std::vector<Footing> footings;
   std::vector<FaultsEntry> faults;
   std::vector<UnheldRequest> followed;
-
-  [[nodiscard]] bool empty() const { return footings.empty() && faults.empty() && followed.empty(); }
+  std::vector<StoredRequest> member_changes;
 };
 
 // What the committed entries add up to. The same on every replica.
@@ -115,6 +114,9 @@ class CommittedState {
   [[nodiscard]] const NoticeLedger& notices() const { return notices_; }
   // The last of CommittedFacts::unheld, oldest first.
   [[nodiscard]] const std::vector<UnheldRequest>& followed() const { return followed_; }
+  // The changes of members that nobody has seen complete, and that no opposite one has followed. They are
+  // kept apart, as the history may drop their records first.
+  [[nodiscard]] const std::vector<StoredRequest>& member_changes() const { return member_changes_; }
   [[nodiscard]] const SpineState& spine(SpineId id) const {
     return facts_.spines[id.value - facts_.shape.first_spine];
   }
@@ -206,6 +208,7 @@ class CommittedState {
   PortsUsed partial_ports_;
   FinalPorts partial_ends_;
   std::vector<UnheldRequest> followed_;
+  std::vector<StoredRequest> member_changes_;
   // The last request and the waiting schedule, when the history last heard of a move that was no schedule's.
   // Telling it again would change nothing.
   std::pair<RequestId, RequestId> moves_noted_;
@@ -217,6 +220,9 @@ std::string halt_refusal(const std::string& reason);
 
 // For a schedule that 0.5.0 stored: it kept only how long was left to wait, and the date in the history.
 void recover_start_date(CommittedFacts& facts);
+
+// Keeps CommittedState::member_changes() as one more request begins.
+void add_member_change(std::vector<StoredRequest>& open, const StoredRequest& record);
 
 // The pins after a change, sorted.
 std::vector<Circuit> pins_after(const std::vector<Circuit>& pins, const SetPins& change);

@@ -1,14 +1,13 @@
 #include "control/controller/credential_requests.h"
 
 #include "control/controller/member_requests.h"
-#include "control/controller/request_text.h"
 
 namespace heliostat {
 
 OperatorReply show_access(const CommittedState& state) {
   const CommittedFacts& facts = state.facts();
-  AccessView view{facts.keyring, facts.history.records, facts.history.point_numbers()};
-  for (RequestRecord& record : view.history) record.what = without_checksum(record.what);
+  AccessView view{facts.keyring, {}, facts.history.point_numbers()};
+  for (const StoredRequest& record : facts.history.records) view.history.push_back(record.shown());
   return {.access = std::move(view)};
 }
 

@@ -3,6 +3,24 @@
 
 #include "base/widen.h"
 #include "control/controller/committed_state.h"
+#include "control/controller/earlier_records.h"
+
+// What 0.6.0 wrote, where it differs from today's. Its records are those of version 2.
+namespace heliostat::version3 {
+
+inline constexpr char kVersion = 3;
+
+// Followed the state, if there was any of it.
+struct CommittedTail {
+  std::vector<Footing> footings;
+  std::vector<FaultsEntry> faults;
+  std::vector<UnheldRequest> followed;
+};
+
+// Those that the history still lists, for CommittedState::member_changes().
+std::vector<StoredRequest> open_member_changes(const CommittedFacts& facts);
+
+}  // namespace heliostat::version3
 
 // What 0.5.0 wrote. Today's types of the same names begin with the same fields and alternatives.
 namespace heliostat::version2 {
@@ -27,14 +45,6 @@ struct ChangeCredential {
   std::string name;
   Credential kind = Credential::kOperator;
   PublicKey key{};
-};
-struct RequestRecord {
-  std::uint64_t number = 0;
-  RequestId request;
-  Time at;
-  std::string by;
-  std::string what;
-  Epoch epoch;
 };
 struct SetPins {
   std::vector<Circuit> pin;

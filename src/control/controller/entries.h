@@ -9,6 +9,7 @@
 
 #include "base/result.h"
 #include "control/controller/request_archive.h"
+#include "control/controller/stored_request.h"
 #include "protocol/operator.h"
 
 namespace heliostat {
@@ -110,7 +111,7 @@ struct MembersEntry {
 
 // Goes ahead of a request's own entry.
 struct RecordEntry {
-  RequestRecord record;
+  StoredRequest record;
 };
 
 struct CredentialEntry {
@@ -136,7 +137,7 @@ struct RestoreEntry {
   ScheduleEntry wiring;
   std::vector<Circuit> pins;
   Keyring keyring;
-  std::vector<RequestRecord> history;
+  std::vector<StoredRequest> history;
   std::optional<SavedOrders> orders;
   RequestArchive requests;
   bool keyring_is_later = false;  // The backup was taken after every change of credentials in this log.

@@ -51,7 +51,7 @@ void KeyringKeeper::publish(const Raft& raft, const Keyring& keyring, Outbox& ou
   if (keyring.cluster == cluster_) out.keyring->applied = as_held(raft, keyring);
 }
 
-bool KeyringKeeper::settle(const Raft& raft, const Keyring& keyring, std::span<const RequestRecord> history,
+bool KeyringKeeper::settle(const Raft& raft, const Keyring& keyring, std::span<const StoredRequest> history,
                            Proposer& proposer) {
   if (proposed_in_ == raft.term()) return false;
   KeyringEntry entry;
@@ -67,7 +67,7 @@ bool KeyringKeeper::settle(const Raft& raft, const Keyring& keyring, std::span<c
     std::erase_if(entry.revocations, [&](const Revocation& each) {
       const NamedCredential* listed = keyring.find_key(each.holder.key);
       if (listed == nullptr || each.at != own.forgotten) return false;
-      const RequestRecord* made = record_that_made(*listed, history);
+      const StoredRequest* made = record_that_made(*listed, history);
       return made != nullptr && made->at > own.forgotten;
     });
     if (own.rival && own.rival->generation == own.generation && own.rival->resumed_at == own.resumed_at)

@@ -25,7 +25,7 @@ class KeyringKeeper {
 
   // For a leader: logs what the keyring lacks. Until that has committed it returns false, and no request may
   // be judged.
-  bool settle(const Raft& raft, const Keyring& keyring, std::span<const RequestRecord> history,
+  bool settle(const Raft& raft, const Keyring& keyring, std::span<const StoredRequest> history,
               Proposer& proposer);
   void applied(const Entry& entry);
 

@@ -1,9 +1,6 @@
 #include "control/controller/member_requests.h"
 
 #include <algorithm>
-#include <ranges>
-
-#include "control/controller/request_text.h"
 
 namespace heliostat {
 namespace {
@@ -52,12 +49,8 @@ void complete_opposites(const Raft& raft, const CommittedState& state, Proposer&
                         const ChangeMembers& change) {
   const ChangeMembers opposite{change.replica, !change.add};
   if (!is_in_effect(raft, opposite)) return;
-  const std::string same = describe({.body = change});
-  const std::string other = describe({.body = opposite});
-  for (const RequestRecord& record : state.facts().history.records | std::views::reverse) {
-    if (record.what == same) return;
-    if (record.what == other && !state.stands(record.request))
-      proposer.propose(MembersEntry{record.request, true});
+  for (const StoredRequest& open : state.member_changes()) {
+    if (open.asked == asked_by({.body = opposite})) proposer.propose(MembersEntry{open.request, true});
   }
 }
 

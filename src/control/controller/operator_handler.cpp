@@ -214,13 +214,11 @@ bool OperatorHandler::count_paths(Time now) {
 Result<> OperatorHandler::record_and_submit(Time now, OpenRequest& open, std::optional<Result<Entry>> checked,
                                             Outbox& out) {
   const OperatorRequest& request = open.request;
-  const RequestRecord record{.request = request.id,
-                             .at = date_(now),
-                             .by = requester_name(state_.facts().keyring, request),
-                             .what = describe_for_record(request)};
+  const StoredRequest record =
+      record_of(request, date_(now), requester_name(state_.facts().keyring, request));
   proposer_.propose(RecordEntry{record});
   Result<> submitted = submit(open, checked ? *std::move(checked) : checked_entry(now, open));
-  out.notes.push_back(fmt::format("{} asked for: {:?}{}", record.by, without_checksum(record.what),
+  out.notes.push_back(fmt::format("{} asked for: {:?}{}", record.by, record.what,
                                   submitted ? "" : ", which was refused: " + submitted.error().message));
   return submitted;
 }
@@ -246,7 +244,7 @@ Result<Entry> OperatorHandler::checked_entry(Time now, OpenRequest& open) {
           [&](ApplySchedule& apply) -> Result<Entry> {
             return schedule_entry(state_, now, id, std::move(apply));
           },
-          [&](RollBack& back) { return backups_.entry_for(now, id, back); },
+          [&](RollBack& back) { return backups_.entry_for(now, id, back, open.note); },
           [&](Restore& restore) { return backups_.entry_for(now, id, restore, counts_, open.note); },
           [&](ChangeCredential& change) { return entry_for(raft_, state_, id, change, open.note); },
           [&](SetPins& pins) -> Result<Entry> {

@@ -4,10 +4,9 @@
 
 #include <algorithm>
 #include <array>
+#include <functional>
 #include <ranges>
 #include <utility>
-
-#include "control/controller/request_text.h"
 
 namespace heliostat {
 namespace {
@@ -16,33 +15,23 @@ void keep_last(auto& items, std::size_t most) {
   if (items.size() > most) items.erase(items.begin(), items.end() - static_cast<std::ptrdiff_t>(most));
 }
 
-bool is_rollback(const RequestRecord& record) { return record.what.starts_with("schedule rollback"); }
+bool rolls_back(const StoredRequest& record) { return record.asked.kind == RequestKind::kRollback; }
 
-bool is_cancel(const RequestRecord& record) { return record.what.contains("(steps: 0,"); }
+bool is_cancel(const StoredRequest& record) { return record.asked.kind == RequestKind::kCancel; }
 
 // Whether it can make the planner move circuits that no schedule names, or is a rollback.
-bool steers_planner(const RequestRecord& record) {
-  return std::ranges::none_of(std::array{"schedule apply", "schedule pause", "credential ", "replica "},
-                              [&](const char* start) { return record.what.starts_with(start); });
-}
-
-// A record keeps its checksum for as long as the same request would be a repeat of it.
-bool can_be_repeated(const RequestRecord& record) { return record.what.contains(" #") && !is_cancel(record); }
-
-void end_repeats_of(RequestRecord& record) {
-  if (can_be_repeated(record)) record.what = without_checksum(record.what);
-}
-
-// Whether a rollback goes back to just before the schedule with this number, if that is the last.
-bool undoes_last_schedule(const RequestRecord& record, std::uint64_t number) {
-  return record.what == describe({.body = RollBack{}}) || record.what == describe({.body = RollBack{number}});
+bool steers_planner(const StoredRequest& record) {
+  using enum RequestKind;
+  const Asked& asked = record.asked;
+  return std::ranges::count(std::array{kSchedule, kCancel, kPause, kClearHalt}, asked.kind) == 0 &&
+         !asked.is_about_credentials() && !asked.is_about_replicas();
 }
 
 // Null if all are passed over. A point that 0.5.0 kept says so only through its record.
 const RollbackPoint* last_schedules_point(const RequestHistory& history) {
   for (const RollbackPoint& point : history.points | std::views::reverse) {
-    const auto record = std::ranges::find(history.records, point.before, &RequestRecord::number);
-    const bool undoes = record != history.records.end() && (is_rollback(*record) || is_cancel(*record));
+    const auto record = std::ranges::find(history.records, point.before, &StoredRequest::number);
+    const bool undoes = record != history.records.end() && (rolls_back(*record) || is_cancel(*record));
     if (!point.passed_over && !undoes) return &point;
   }
   return nullptr;
@@ -52,16 +41,19 @@ const RollbackPoint* last_schedules_point(const RequestHistory& history) {
 // for long ends the run.
 const RollbackPoint* point_of_repeated(const RequestHistory& history, bool pauses_planning) {
   constexpr Duration kLatestRepeatBesidePlanner = 10min;
-  const std::vector<RequestRecord>& records = history.records;
-  const RequestRecord& last = records.back();
-  const auto repeated = std::find_if(records.rbegin() + 1, records.rend(), can_be_repeated);
-  if (repeated == records.rend() || repeated->what != last.what) return nullptr;
+  const std::vector<StoredRequest>& records = history.records;
+  const StoredRequest& last = records.back();
+  const auto repeated =
+      std::find_if(records.rbegin() + 1, records.rend(), std::mem_fn(&StoredRequest::repeatable));
+  if (repeated == records.rend() || repeated->asked != last.asked) return nullptr;
   for (const RollbackPoint& point : history.points | std::views::reverse) {
     if (point.passed_over || point.before > repeated->number) continue;
-    const auto first = std::ranges::find(records, point.before, &RequestRecord::number);
+    const auto first = std::ranges::find(records, point.before, &StoredRequest::number);
     if (first == records.end()) return pauses_planning ? &point : nullptr;
     const bool recent = pauses_planning || last.at < first->at + kLatestRepeatBesidePlanner;
-    return recent && last.what.starts_with(first->what) ? &point : nullptr;
+    // 0.6.0 forgot the checksum of a record that could not be repeated any more.
+    const bool same = first->asked == last.asked || first->asked.checksum == 0;
+    return recent && same ? &point : nullptr;
   }
   return nullptr;
 }
@@ -71,8 +63,8 @@ bool is_oldest_in_reserve(const RequestHistory& history) {
   const RollbackPoint* last = last_schedules_point(history);
   for (const RollbackPoint& point : history.points | std::views::reverse) {
     if (point.passed_over || &point == last) continue;
-    const auto record = std::ranges::find(history.records, point.before, &RequestRecord::number);
-    if (record != history.records.end() && can_be_repeated(*record)) return &point == history.points.data();
+    const auto record = std::ranges::find(history.records, point.before, &StoredRequest::number);
+    if (record != history.records.end() && record->repeatable) return &point == history.points.data();
   }
   return false;
 }
@@ -115,26 +107,21 @@ Schedule schedule_for(const PortTable& ports, const Fabric& fabric) {
   return schedule;
 }
 
-bool is_among(const std::vector<RequestRecord>& records, const RequestRecord& record) {
-  return std::ranges::any_of(records, [&](const RequestRecord& own) {
+bool is_among(const std::vector<StoredRequest>& records, const StoredRequest& record) {
+  return std::ranges::any_of(records, [&](const StoredRequest& own) {
     return own.request == record.request && own.at == record.at;
   });
 }
 
-const RequestRecord* record_that_made(const NamedCredential& credential,
-                                      std::span<const RequestRecord> history) {
-  using enum ChangeCredential::Action;
-  const auto described = [&](ChangeCredential::Action action, Credential kind = {}) {
-    return describe({.body = ChangeCredential{action, credential.name, kind}});
-  };
-  const std::string issue = described(kIssue, credential.holder.kind);
-  const std::string any_issue = issue.substr(0, issue.rfind(' ') + 1);
-  const std::string rotation = described(kRotate);
-  const std::string revocation = described(kRevoke);
+const StoredRequest* record_that_made(const NamedCredential& credential,
+                                      std::span<const StoredRequest> history) {
+  using enum RequestKind;
   bool ended = false;
-  for (const RequestRecord& record : history | std::views::reverse) {
-    if (!ended && (record.what == issue || record.what == rotation)) return &record;
-    ended = record.what == revocation || (ended && !record.what.starts_with(any_issue));
+  for (const StoredRequest& record : history | std::views::reverse) {
+    const Asked& asked = record.asked;
+    if (!asked.is_about_credentials() || asked.credential != credential.name) continue;
+    if (!ended && (asked.kind == kRotate || asked.issued_as == credential.holder.kind)) return &record;
+    ended = asked.kind == kRevoke || (ended && asked.kind != kIssue);
   }
   return nullptr;
 }
@@ -150,49 +137,60 @@ void RequestHistory::committed(RequestId request, Epoch epoch) {
 void RequestHistory::keep_wiring_before(RequestId request, const Wiring& wiring, bool last_has_begun,
                                         bool pauses_planning) {
   if (records.empty() || records.back().request != request) return;
-  const RequestRecord& last = records.back();
+  const StoredRequest& last = records.back();
   if (!last_has_begun && !points.empty()) {
     RollbackPoint& waiting = points.back();
-    // A rollback undoes the schedule that waits, and so must its repeat.
-    waiting.passed_over |= !undoes_last_schedule(last, waiting.before);
-    const auto record = std::ranges::find(records, waiting.before, &RequestRecord::number);
-    if (record != records.end()) end_repeats_of(*record);
+    waiting.passed_over = true;
+    const auto record = std::ranges::find(records, waiting.before, &StoredRequest::number);
+    if (record != records.end()) record->repeatable = false;
   }
-  points.push_back({last.number, KeptPorts(port_table(wiring)), is_rollback(last) || is_cancel(last)});
+  points.push_back({last.number, KeptPorts(port_table(wiring)), rolls_back(last) || is_cancel(last)});
   if (const RollbackPoint* first = point_of_repeated(*this, pauses_planning)) {
     for (RollbackPoint& point : points) point.passed_over |= point.before > first->before;
   }
   // It is not known to differ from the one before it, nor to be the same.
-  if (!points.back().passed_over && !can_be_repeated(last)) std::ranges::for_each(records, end_repeats_of);
+  if (!points.back().passed_over && !last.repeatable) {
+    for (StoredRequest& record : records) record.repeatable = false;
+  }
   drop_old_points(*this);
 }
 
 void RequestHistory::circuits_moved(bool by_schedule, RequestId waiting) {
   const auto cause =
-      std::find_if(records.rbegin(), records.rend(), by_schedule ? is_rollback : steers_planner);
+      std::find_if(records.rbegin(), records.rend(), by_schedule ? rolls_back : steers_planner);
   if (cause == records.rend()) return;
-  for (RequestRecord& record : std::ranges::subrange(cause + 1, records.rend())) {
-    if (record.request != waiting) end_repeats_of(record);
+  for (StoredRequest& record : std::ranges::subrange(cause + 1, records.rend())) {
+    if (record.request != waiting) record.repeatable = false;
   }
 }
 
-bool RequestHistory::is_last_rollback(RequestId request) const {
-  return !records.empty() && records.back().request == request && is_rollback(records.back());
+bool RequestHistory::is_rollback(RequestId request) const {
+  const auto record = std::ranges::find(records, request, &StoredRequest::request);
+  return record != records.end() && rolls_back(*record);
 }
 
 void RequestHistory::renew_last_point(const Wiring& wiring) {
   if (!points.empty()) points.back().ports = KeptPorts(port_table(wiring));
 }
 
-void RequestHistory::recover(const std::vector<RequestRecord>& earlier) {
+void RequestHistory::recover(const std::vector<StoredRequest>& earlier) {
   if (earlier.empty() || records.size() == kMostRecords || is_among(records, earlier.back())) return;
-  for (RequestRecord& own : std::exchange(records, earlier)) {
+  for (StoredRequest& own : std::exchange(records, earlier)) {
     if (is_among(earlier, own)) continue;
     own.number = records.back().number + 1;
     records.push_back(std::move(own));
   }
   keep_last(records, kMostRecords);
   points.clear();
+}
+
+const StoredRequest* RequestHistory::rollback_since_last_schedule() const {
+  const RollbackPoint* last = last_schedules_point(*this);
+  for (const StoredRequest& record : records | std::views::reverse) {
+    if (record.repeatable || (last != nullptr && record.number <= last->before)) break;
+    if (rolls_back(record)) return &record;
+  }
+  return nullptr;
 }
 
 Result<const RollbackPoint*> RequestHistory::point_before(std::optional<std::uint64_t> number) const {

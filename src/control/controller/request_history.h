@@ -4,9 +4,9 @@
 #include <memory>
 #include <optional>
 
+#include "control/controller/stored_request.h"
 #include "fabric/schedule.h"
 #include "fabric/wiring.h"
-#include "protocol/access.h"
 
 namespace heliostat {
 
@@ -35,12 +35,12 @@ struct RollbackPoint {
 };
 
 // By id and time: a caller may use one id in two logs, but not at the same nanosecond.
-bool is_among(const std::vector<RequestRecord>& records, const RequestRecord& record);
+bool is_among(const std::vector<StoredRequest>& records, const StoredRequest& record);
 
 // The issue or rotation that gave a listed credential its token, or null. It passes over the tokens of that
 // name that were revoked, as a restore may have brought back an earlier one since.
-const RequestRecord* record_that_made(const NamedCredential& credential,
-                                      std::span<const RequestRecord> history);
+const StoredRequest* record_that_made(const NamedCredential& credential,
+                                      std::span<const StoredRequest> history);
 
 struct RequestHistory {
   static constexpr std::size_t kMostRecords = 512;
@@ -48,8 +48,8 @@ struct RequestHistory {
 
   // A record goes into the log ahead of its request, and counts only once that has followed. So no change of
   // leader can leave one without the other.
-  std::optional<RequestRecord> announced;
-  std::vector<RequestRecord> records;
+  std::optional<StoredRequest> announced;
+  std::vector<StoredRequest> records;
   std::vector<RollbackPoint> points;
 
   void committed(RequestId request, Epoch epoch);
@@ -58,11 +58,12 @@ struct RequestHistory {
   // Puts a move down to the last request that can have caused it. No schedule from before that request can be
   // repeated any more, except one that is `waiting` for its first step.
   void circuits_moved(bool by_schedule, RequestId waiting);
-  // Whether it is the last request recorded, and a rollback.
-  [[nodiscard]] bool is_last_rollback(RequestId request) const;
+  [[nodiscard]] bool is_rollback(RequestId request) const;
   void renew_last_point(const Wiring& wiring);
   // Puts those of `earlier` that this lacks before its own, which get new numbers.
-  void recover(const std::vector<RequestRecord>& earlier);
+  void recover(const std::vector<StoredRequest>& earlier);
+  // The latest rollback that no schedule or restore has followed, but for cancels and those that never began.
+  [[nodiscard]] const StoredRequest* rollback_since_last_schedule() const;
   // Without a number, that of the last schedule that is not passed over.
   [[nodiscard]] Result<const RollbackPoint*> point_before(std::optional<std::uint64_t> number) const;
   [[nodiscard]] std::vector<std::uint64_t> point_numbers() const;

@@ -1,10 +1,6 @@
 #include "control/controller/request_text.h"
 
 #include <fmt/format.h>
-#include <xxhash.h>
-
-#include <charconv>
-#include <cmath>
 
 #include "base/overloaded.h"
 
@@ -70,28 +66,6 @@ std::string describe(const OperatorRequest& request) {
           [](const auto&) { return string(); },
       },
       request.body);
-}
-
-std::string describe_for_record(const OperatorRequest& request) {
-  std::uint64_t checksum = 0;
-  if (const auto* apply = std::get_if<ApplySchedule>(&request.body)) checksum = apply->checksum;
-  if (const auto* restore = std::get_if<Restore>(&request.body))
-    checksum = XXH3_64bits(restore->backup.data(), restore->backup.size());
-  return describe(request) + (checksum == 0 ? "" : fmt::format(" #{:016x}", checksum));
-}
-
-std::string without_checksum(const std::string& description) {
-  return description.substr(0, description.find(" #"));
-}
-
-std::optional<Time> described_start(std::string_view description) {
-  constexpr std::string_view kOption = " --at ";
-  const std::size_t found = description.find(kOption);
-  if (found == std::string_view::npos) return std::nullopt;
-  double seconds = 0;
-  std::from_chars(description.begin() + found + kOption.size(), description.end(), seconds);
-  if (!(seconds > 0 && seconds < 4e9)) return std::nullopt;
-  return Time(std::chrono::milliseconds(std::llround(seconds * 1000)));
 }
 
 std::string requester_name(const Keyring& keyring, const OperatorRequest& request) {

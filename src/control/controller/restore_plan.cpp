@@ -9,7 +9,6 @@
 
 #include "control/controller/backup_format.h"
 #include "control/controller/fabric_requests.h"
-#include "control/controller/request_text.h"
 
 namespace heliostat {
 namespace {
@@ -42,9 +41,9 @@ Result<> check_nothing_later(const CommittedState& state, const Backup& present,
     later.insert(facts.last_schedule);
   if (later.empty()) return {};
   std::string last;
-  for (const RequestRecord& record : present.history) {
+  for (const StoredRequest& record : present.history) {
     if (later.contains(record.request))
-      last = fmt::format(", the last being `{}` by {}", without_checksum(record.what), record.by);
+      last = fmt::format(", the last being `{}` by {}", record.what, record.by);
   }
   return bad_input(
       "the backup lacks the effect of {} of the requests that the cluster has acknowledged{}. See `heliostat "
@@ -54,19 +53,19 @@ Result<> check_nothing_later(const CommittedState& state, const Backup& present,
 
 bool shares_a_request(const Backup& backup, const Backup& present) {
   return std::ranges::any_of(present.history,
-                             [&](const RequestRecord& record) { return backup.lists(record); });
+                             [&](const StoredRequest& record) { return backup.lists(record); });
 }
 
-using RequestFilter = std::function<bool(const std::string& description)>;
+using RequestFilter = std::function<bool(const Asked&)>;
 
-RequestFilter described_as(const OperatorRequest& request) {
-  return [text = describe(request)](const std::string& what) { return what == text; };
+RequestFilter same_as(const OperatorRequest& request) {
+  return [asked = asked_by(request)](const Asked& other) { return other == asked; };
 }
 
 // Whether `one` is known to come after the last request of `other` that `matches`.
 bool has_seen(const Backup& one, const Backup& other, const RequestFilter& matches) {
-  for (const RequestRecord& record : other.history | std::views::reverse) {
-    if (matches(record.what)) return one.lists(record);
+  for (const StoredRequest& record : other.history | std::views::reverse) {
+    if (matches(record.asked)) return one.lists(record);
   }
   return shares_a_request(one, other);  // It is older than all that the history still has.
 }
@@ -74,8 +73,8 @@ bool has_seen(const Backup& one, const Backup& other, const RequestFilter& match
 // Whether `one` has had the last request of `other` that `made` something, and then one that `changed` it.
 bool has_changed_since(const Backup& one, const Backup& other, const RequestFilter& made,
                        const RequestFilter& changed) {
-  return has_seen(one, other, made) && std::ranges::any_of(one.history, [&](const RequestRecord& record) {
-           return changed(record.what) && !other.lists(record);
+  return has_seen(one, other, made) && std::ranges::any_of(one.history, [&](const StoredRequest& record) {
+           return changed(record.asked) && !other.lists(record);
          });
 }
 
@@ -86,8 +85,8 @@ DrainSet merged_drains(const Backup& present, const Backup& backup) {
   for (const auto& [side, other] : {std::pair(&present, &backup), std::pair(&backup, &present)}) {
     for (const Drain& part : side->orders.drains.parts) {
       if (other->orders.drains.has(part) ||
-          !has_changed_since(*other, *side, described_as({.body = SetDrained{part, true}}),
-                             described_as({.body = SetDrained{part, false}})))
+          !has_changed_since(*other, *side, same_as({.body = SetDrained{part, true}}),
+                             same_as({.body = SetDrained{part, false}})))
         drains.set(part, true);
     }
   }
@@ -95,7 +94,7 @@ DrainSet merged_drains(const Backup& present, const Backup& backup) {
 }
 
 std::vector<Setting> merged_settings(const Backup& present, const Backup& backup) {
-  const auto applies = [](const std::string& what) { return what.starts_with("fabric apply"); };
+  const auto applies = [](const Asked& asked) { return asked.kind == RequestKind::kSettings; };
   const bool changed = has_changed_since(present, backup, applies, applies);
   return backup.orders.settings.empty() || changed ? present.orders.settings : backup.orders.settings;
 }
@@ -174,7 +173,7 @@ bool may_share_a_past(const Backup& present, const Backup& backup) {
 }
 
 // Whether the backup may have revoked a token of `present`, and forgotten that. `made` may be null.
-bool may_have_forgotten(const Backup& backup, const Backup& present, const RequestRecord* made) {
+bool may_have_forgotten(const Backup& backup, const Backup& present, const StoredRequest* made) {
   if (backup.keyring.forgotten == Time()) return false;
   if (made == nullptr) return may_share_a_past(present, backup);
   return made->at <= backup.keyring.forgotten || backup.find_request(made->request) != nullptr;
@@ -186,11 +185,10 @@ void take_credentials(const Backup& present, const Backup& backup, RestorePlan& 
   RestoreEntry& entry = plan.entry;
   std::vector<std::string> doubted;
   entry.keyring = backup.keyring;
-  entry.keyring_is_later =
-      has_seen(backup, present, [](const std::string& what) { return what.starts_with("credential "); });
+  entry.keyring_is_later = has_seen(backup, present, &Asked::is_about_credentials);
   for (const NamedCredential& own : present.keyring.credentials) {
     if (backup.keyring.find(own.holder) != nullptr || backup.keyring.has_revoked(own.holder)) continue;
-    const RequestRecord* made = record_that_made(own, present.history);
+    const StoredRequest* made = record_that_made(own, present.history);
     if (!(made != nullptr ? backup.lists(*made) : shares_a_request(backup, present))) {
       if (own.holder.key == PublicKey() || !may_have_forgotten(backup, present, made)) continue;
       doubted.push_back(own.name);

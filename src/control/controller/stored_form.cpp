@@ -3,6 +3,7 @@
 #include "base/codec.h"
 #include "base/widen.h"
 #include "control/controller/earlier_payloads.h"
+#include "control/controller/tagged_codec.h"
 
 namespace heliostat {
 
@@ -37,7 +38,7 @@ void load(Decoder& in, KeptPorts& ports) {
 
 namespace {
 
-constexpr char kVersion = 3;
+constexpr char kVersion = 4;
 
 struct StoredState {
   CommittedFacts facts;
@@ -56,7 +57,18 @@ struct StoredStateAndTail {
 
 void load(Decoder& in, StoredStateAndTail& stored) {
   in(stored.state);
-  if (in.left() > 0) in(stored.tail);
+  tagged::load_message(in, stored.tail);
+}
+
+struct StateOfVersion3 : StoredStateAndTail {
+  using StoredStateAndTail::StoredStateAndTail;
+};
+
+void load(Decoder& in, StateOfVersion3& stored) {
+  in(stored.state);
+  version3::CommittedTail tail;
+  if (in.left() > 0) in(tail);
+  widen(tail, stored.tail);
 }
 
 template <class T>
@@ -75,7 +87,8 @@ Result<T> decode_body(std::string_view bytes, const IdLimits& limits) {
 
 template <class T, class Version2, class Version1>
 Result<T> decode_versioned(std::string_view bytes, const IdLimits& limits) {
-  if (bytes.starts_with(kVersion)) return decode_body<T>(bytes, limits);
+  if (bytes.starts_with(kVersion) || bytes.starts_with(version3::kVersion))
+    return decode_body<T>(bytes, limits);
   if (bytes.starts_with(version2::kVersion))
     return widened<T>(HELIO_TRY(decode_body<Version2>(bytes, limits)));
   if (bytes.starts_with(version1::kVersion))
@@ -85,6 +98,7 @@ Result<T> decode_versioned(std::string_view bytes, const IdLimits& limits) {
 
 Result<StoredStateAndTail> decode_snapshot(std::string_view bytes, const IdLimits& limits) {
   if (bytes.starts_with(kVersion)) return decode_body<StoredStateAndTail>(bytes, limits);
+  if (bytes.starts_with(version3::kVersion)) return decode_body<StateOfVersion3>(bytes, limits);
   return StoredStateAndTail(
       HELIO_TRY(decode_versioned<StoredState, version2::State, version1::State>(bytes, limits)));
 }
@@ -95,17 +109,16 @@ std::string encode_entry(const Entry& entry) { return encode_versioned(entry); }
 
 Result<Entry> decode_entry(std::string_view bytes, const IdLimits& limits) {
   Result<Entry> entry = decode_versioned<Entry, version2::Entry, version1::Entry>(bytes, limits);
-  if (entry || !bytes.starts_with(kVersion)) return entry;
-  // The first restores of this version end before their growths.
+  if (entry || !bytes.starts_with(version3::kVersion)) return entry;
+  // The first restores of version 3 end before their growths.
   Result<Entry> whole = decode_body<Entry>(std::string(bytes) + encode(std::vector<Growth>()), limits);
   const auto* restore = whole ? std::get_if<RestoreEntry>(&*whole) : nullptr;
   return restore != nullptr && restore->growths.empty() ? whole : entry;
 }
 
 bool is_notice_entry(std::string_view bytes) {
-  static const std::string head =
-      encode_entry(NoticeEntry{}).substr(0, sizeof kVersion + sizeof(std::uint32_t));
-  return bytes.starts_with(head);
+  static const std::string index = encode_entry(NoticeEntry{}).substr(1, sizeof(std::uint32_t));
+  return !bytes.empty() && bytes.front() >= version3::kVersion && bytes.substr(1).starts_with(index);
 }
 
 Result<> check_readable(const Entry& entry, const IdLimits& limits) {
@@ -138,13 +151,13 @@ FrozenState freeze(const CommittedState& state) {
     StoredNotices notices;
     CommittedTail tail;
   };
-  const auto copy =
-      std::make_shared<const Copy>(state.facts(), state.wiring(), state.target(), state.notices().stored(),
-                                   CommittedTail{state.footings().ended(), state.faults(), state.followed()});
+  const auto copy = std::make_shared<const Copy>(
+      state.facts(), state.wiring(), state.target(), state.notices().stored(),
+      CommittedTail{state.footings().ended(), state.faults(), state.followed(), state.member_changes()});
   return {snapshot_bytes_of(state), [copy] {
             std::string bytes = encode_versioned(
                 StoredState{copy->facts, copy->wiring.circuits(), copy->target, copy->notices});
-            if (!copy->tail.empty()) encode_to(bytes, copy->tail);
+            encode_to(bytes, tagged::encode(copy->tail));
             return bytes;
           }};
 }
@@ -152,6 +165,7 @@ FrozenState freeze(const CommittedState& state) {
 Result<> restore_snapshot(std::string_view bytes, const IdLimits& limits, CommittedState& state) {
   auto [snapshot, tail] = HELIO_TRY(decode_snapshot(bytes, limits));
   if (bytes.starts_with(version2::kVersion)) recover_start_date(snapshot.facts);
+  if (!bytes.starts_with(kVersion)) tail.member_changes = version3::open_member_changes(snapshot.facts);
   HELIO_TRY(state.restore_notices(std::move(snapshot.notices)));
   HELIO_TRY(state.restore(std::move(snapshot.facts), snapshot.circuits, snapshot.target));
   return state.restore_tail(std::move(tail));
