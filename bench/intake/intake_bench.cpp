@@ -1,7 +1,7 @@
 // What each demand row of a burst costs the leader's loop, from the bytes that its socket has given it.
 #include <benchmark/benchmark.h>
 
-#include "control/controller/demand_table.h"
+#include "control/controller/live/demand_table.h"
 
 namespace heliostat {
 namespace {

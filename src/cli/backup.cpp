@@ -1,6 +1,6 @@
 // `backup` and `restore`.
 #include "cli/operator_command.h"
-#include "control/controller/backup_format.h"
+#include "control/controller/requests/backup_format.h"
 #include "runtime/clients/backup_file.h"
 #include "runtime/clients/member_key.h"
 #include "runtime/system/files.h"

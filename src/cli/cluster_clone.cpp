@@ -1,6 +1,6 @@
 #include "cli/cluster_option.h"
 #include "control/consensus/clone.h"
-#include "control/controller/keyring_keeper.h"
+#include "control/controller/cluster/keyring_keeper.h"
 #include "deploy/clone_places.h"
 #include "deploy/new_mark.h"
 #include "deploy/node_pool.h"

@@ -1,7 +1,7 @@
 #include "cli/cluster_option.h"
 #include "control/consensus/clone.h"
 #include "control/consensus/recovery.h"
-#include "control/controller/keyring_keeper.h"
+#include "control/controller/cluster/keyring_keeper.h"
 #include "deploy/node_pool.h"
 #include "runtime/cluster/credentials.h"
 #include "runtime/data_folder.h"

@@ -2,11 +2,11 @@
 #include <gmock/gmock.h>
 
 #include "base/codec.h"
-#include "control/controller/backup_format.h"
-#include "control/controller/fabric_requests.h"
-#include "control/controller/request_text.h"
-#include "control/controller/restore_plan.h"
-#include "control/controller/stored_form.h"
+#include "control/controller/requests/backup_format.h"
+#include "control/controller/requests/fabric_requests.h"
+#include "control/controller/requests/request_text.h"
+#include "control/controller/requests/restore_plan.h"
+#include "control/controller/state/stored_form.h"
 #include "support/driver.h"
 
 namespace heliostat {

@@ -2,8 +2,8 @@
 #include <gmock/gmock.h>
 
 #include "base/codec.h"
-#include "control/controller/stored_form.h"
-#include "control/controller/tagged_codec.h"
+#include "control/controller/state/stored_form.h"
+#include "control/controller/state/tagged_codec.h"
 #include "support/driver.h"
 
 namespace heliostat {

@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
-#include "control/controller/request_checks.h"
-#include "control/controller/stored_form.h"
+#include "control/controller/requests/request_checks.h"
+#include "control/controller/state/stored_form.h"
 #include "support/driver.h"
 
 namespace heliostat {

@@ -1,4 +1,4 @@
-#include "control/controller/demand_table.h"
+#include "control/controller/live/demand_table.h"
 
 #include <gmock/gmock.h>
 

@@ -5,8 +5,8 @@
 #include <boost/algorithm/string/replace.hpp>
 
 #include "base/codec.h"
-#include "control/controller/earlier_payloads.h"
-#include "control/controller/stored_form.h"
+#include "control/controller/earlier/earlier_payloads.h"
+#include "control/controller/state/stored_form.h"
 #include "support/driver.h"
 
 namespace heliostat {

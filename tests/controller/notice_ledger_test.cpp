@@ -1,9 +1,9 @@
 // What committed entries make of a job's notices.
-#include "control/controller/notice_ledger.h"
+#include "control/controller/notices/notice_ledger.h"
 
 #include <gmock/gmock.h>
 
-#include "control/controller/stored_form.h"
+#include "control/controller/state/stored_form.h"
 #include "support/driver.h"
 
 namespace heliostat {

@@ -1,4 +1,4 @@
-#include "control/controller/path_counts.h"
+#include "control/controller/requests/path_counts.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "control/controller/rollout.h"
+#include "control/controller/live/rollout.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "control/controller/stage_order.h"
+#include "control/controller/live/stage_order.h"
 
 #include <gmock/gmock.h>
 

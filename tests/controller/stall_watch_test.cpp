@@ -1,4 +1,4 @@
-#include "control/controller/stall_watch.h"
+#include "control/controller/live/stall_watch.h"
 
 #include <gtest/gtest.h>
 

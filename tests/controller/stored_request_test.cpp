@@ -1,9 +1,9 @@
-#include "control/controller/stored_request.h"
+#include "control/controller/state/stored_request.h"
 
 #include <gtest/gtest.h>
 
-#include "control/controller/earlier_records.h"
-#include "control/controller/tagged_codec.h"
+#include "control/controller/earlier/earlier_records.h"
+#include "control/controller/state/tagged_codec.h"
 
 namespace heliostat {
 namespace {

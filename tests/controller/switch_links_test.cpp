@@ -1,4 +1,4 @@
-#include "control/controller/switch_links.h"
+#include "control/controller/live/switch_links.h"
 
 #include <gmock/gmock.h>
 

@@ -1,6 +1,6 @@
 #include "faults/restore_trial.h"
 
-#include "control/controller/backup_format.h"
+#include "control/controller/requests/backup_format.h"
 #include "control/operator/forced_resume.h"
 #include "control/operator/operator_call.h"
 #include "emulation/feeders/feeder.h"

@@ -1,5 +1,5 @@
 // What a switch's token may do to the term of a whole controller.
-#include "control/controller/token_guard.h"
+#include "control/controller/cluster/token_guard.h"
 
 #include "sim/operating.h"
 

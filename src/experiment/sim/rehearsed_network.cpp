@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "control/controller/stored_form.h"
+#include "control/controller/state/stored_form.h"
 #include "experiment/sim/digest.h"
 
 namespace heliostat {

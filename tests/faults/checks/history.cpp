@@ -1,7 +1,7 @@
 #include "faults/checks/history.h"
 
 #include "base/overloaded.h"
-#include "control/controller/stored_form.h"
+#include "control/controller/state/stored_form.h"
 #include "faults/violation.h"
 
 namespace heliostat::faults {

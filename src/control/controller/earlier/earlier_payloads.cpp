@@ -1,0 +1,55 @@
+#include "control/controller/earlier/earlier_payloads.h"
+
+#include "base/widen.h"
+
+namespace heliostat::version3 {
+
+std::vector<StoredRequest> open_member_changes(const CommittedFacts& facts) {
+  std::vector<StoredRequest> open;
+  for (const StoredRequest& record : facts.history.records) add_member_change(open, record);
+  std::erase_if(open, [&](const StoredRequest& record) {
+    const RememberedRequest* known = find_remembered(facts.requests, facts.older_requests, record.request);
+    return known == nullptr || !known->unfinished;
+  });
+  return open;
+}
+
+}  // namespace heliostat::version3
+
+namespace heliostat::version1 {
+namespace {
+
+constexpr Duration kLease = 1s;  // They logged none. This was the default.
+
+}  // namespace
+
+version2::Entry upgrade(Entry old) {
+  auto entry = widened<version2::Entry>(std::move(old));
+  if (auto* admit = std::get_if<version2::AdmitEntry>(&entry)) admit->lease = kLease;
+  return entry;
+}
+
+version2::State upgrade(State old) {
+  version2::CommittedFacts facts{old.shape,
+                                 old.epoch,
+                                 {},
+                                 std::move(old.term_starts),
+                                 std::move(old.requests),
+                                 {},
+                                 old.last_schedule,
+                                 std::move(old.pins),
+                                 old.paused,
+                                 std::move(old.halted)};
+  for (const NamedCredential& original : original_credentials())
+    facts.keyring.credentials.push_back({original.name, {original.holder.kind}});
+  for (const auto& [boot, last, previous] : old.spines)
+    facts.spines.push_back({boot, last, previous, boot == Incarnation() ? 0s : kLease});
+  if (old.schedule) {
+    auto& [request, start, schedule, proposed_at, next_step] = *old.schedule;
+    const Duration elapsed = next_step > 0 ? schedule.steps[next_step - 1].at : proposed_at - start;
+    facts.schedule = {request, {schedule.staged, {std::move(schedule.steps)}}, elapsed, next_step};
+  }
+  return {std::move(facts), std::move(old.circuits), std::move(old.target)};
+}
+
+}  // namespace heliostat::version1

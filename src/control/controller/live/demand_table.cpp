@@ -1,0 +1,264 @@
+#include "control/controller/live/demand_table.h"
+
+#include <algorithm>
+
+#include "base/prefetch.h"
+
+namespace heliostat {
+namespace {
+
+constexpr std::size_t kRowsAhead = 8;
+
+}  // namespace
+
+DemandTable::DemandTable(const Site& site, std::unique_ptr<Forecasts> forecasts)
+    : site_(site),
+      control_(site.fabric.control),
+      rows_(site.fabric.tors),
+      heard_directly_(site.fabric.tors, kLongAgo),
+      hosts_(site.layout.hosts),
+      collectors_(site.layout.collectors),
+      forecasts_(forecasts ? std::move(forecasts) : std::make_unique<Forecasts>(site.fabric)),
+      guesses_(site.fabric) {}
+
+void DemandTable::take(Time now, std::uint32_t collector, const DemandUpdate& update) {
+  if (collector >= collectors_.size()) return;
+  Source& source = collectors_[collector];
+  const bool same_boot = update.collector == source.boot;
+  if (same_boot && update.sequence <= source.sequence && !update.whole) return;
+  source.has_gap = !update.whole && (source.has_gap || !same_boot || update.sequence != source.sequence + 1);
+  source.boot = update.collector;
+  source.sequence = update.sequence;
+  source.heard_at = time_sent(now, update.dated);
+  source.sent_at = update.sent_at;
+  if (update.whole) source.owes_rows = false;
+
+  for (const HostAge& report : update.ages) choose_boot(now, report);
+  auto stamp = update.stamps.begin();
+  for_each_ahead<kRowsAhead>(
+      update.rows, [&](const RowView& row) { rows_[row.src].prefetch(); },
+      [&](const RowView& row) { take_row(*stamp++, row); });
+  tell_planner(now);
+  if (source.has_gap) return;  // The ages speak of rows that we may not have.
+  for (const HostAge& report : update.ages) take_age(now, source.heard_at, report, source);
+  tell_planner(now);
+}
+
+void DemandTable::choose_boot(Time now, const HostAge& report) {
+  Host& host = hosts_[report.host];
+  if (report.stamp.incarnation == host.vouched.incarnation || now <= host.rows_from + control_.stale_after)
+    return;
+  host.vouched = {report.stamp.incarnation};
+  host.vouched_for = kNever;
+  for (const TorId tor : site_.layout.tors_of(report.host)) {
+    rows_[tor].stamp = {};
+    heard_directly_[tor] = kLongAgo;
+  }
+  set_stale(now, report.host, true);
+}
+
+void DemandTable::take_age(Time now, Time sent_at, const HostAge& report, Source& source) {
+  Host& host = hosts_[report.host];
+  const Incarnation boot = host.vouched.incarnation;
+  if (report.stamp.incarnation != boot || report.stamp.sequence < host.vouched.sequence) return;
+  const auto of_this_boot = [&](TorId tor) { return rows_[tor].stamp.incarnation == boot; };
+  if (host.stale && !std::ranges::all_of(site_.layout.tors_of(report.host), of_this_boot)) {
+    source.owes_rows = true;
+    return;
+  }
+  host.vouched = report.stamp;
+  host.progress = report.progress.value_or(OrderProgress());
+  host.vouched_for = sent_at - report.age;
+  host.rows_from = std::max(host.rows_from, host.vouched_for);
+  if (now <= host.vouched_for + control_.stale_after) set_stale(now, report.host, false);
+}
+
+void DemandTable::take(Time now, HostId host, const Reports& reports) {
+  for_each_ahead<kRowsAhead>(
+      reports.rows, [&](const RowView& row) { rows_[row.src].prefetch(); },
+      [&](const RowView& row) {
+        if (site_.layout.host_of(row.src) == host) take_row(reports.stamp, row);
+      });
+  tell_planner(now);
+  if (reports.urgent || host.value >= hosts_.size() ||
+      reports.stamp.incarnation != hosts_[host].vouched.incarnation)
+    return;
+  // The host does not know our clock, but its collector has dated an earlier report. Clocks may differ by 1%.
+  const Host& known = hosts_[host];
+  const Duration since = std::min<Duration>(reports.stamp.sent_at - known.vouched.sent_at, 24h);
+  const Time measured_at =
+      known.vouched_for == kNever ? now : time_sent(now, known.vouched_for + since + since / 100);
+  for (const DemandRows::Head& head : reports.rows.heads) {
+    if (site_.layout.host_of(head.src) == host) heard_directly_[head.src] = measured_at;
+  }
+  Time oldest = now;
+  for (const TorId tor : site_.layout.tors_of(host)) oldest = std::min(oldest, heard_directly_[tor]);
+  hosts_[host].rows_from = std::max(hosts_[host].rows_from, oldest);
+  if (now <= oldest + control_.stale_after) set_stale(now, host, false);
+  tell_planner(now);
+}
+
+void DemandTable::take_row(ReportStamp stamp, const RowView& row) {
+  Host& host = hosts_[site_.layout.host_of(row.src)];
+  Incarnation& followed = host.vouched.incarnation;
+  if (followed == Incarnation()) followed = stamp.incarnation;
+  if (stamp.incarnation != followed) return;
+  StampedRow& known = rows_[row.src];
+  if (stamp.incarnation == known.stamp.incarnation && stamp.sequence <= known.stamp.sequence) return;
+  known.stamp = stamp;
+  known.row.assign(row);
+  forecasts_->heard(row.src);
+  if (planner_ != nullptr && !host.gone) news_.push_back(row);
+}
+
+void DemandTable::tell_planner(Time now) {
+  if (!news_.empty()) planner_->set_demand(now, news_);
+  news_.clear();
+}
+
+void DemandTable::disconnected(std::uint32_t collector) {
+  if (collector < collectors_.size()) collectors_[collector].heard_at = kLongAgo;
+}
+
+Time DemandTable::advance(Time now, bool leading, Outbox& out, const SwitchesOn& switches) {
+  const bool role_changed = std::exchange(leading_, leading) != leading;
+  if (now < next_sweep_ && !role_changed) return next_sweep_;
+  next_sweep_ = next_multiple(now, control_.report_period);
+  find_stale(now, switches);
+  for (std::uint32_t index = 0; index < collectors_.size(); ++index) {
+    Source& source = collectors_[index];
+    const bool silent = !hears(now, index);
+    const bool wants_whole = source.has_gap || source.owes_rows;
+    Duration pause = control_.heartbeat();
+    // One that has restarted passes nothing on until it is asked.
+    if (silent) pause = control_.report_period;
+    if (wants_whole) pause = control_.stale_after / 2;
+    if (now < source.asked_at + pause && !role_changed) continue;
+    source.asked_at = now;
+    out.send({Role::kCollector, index},
+             DemandInterest{leading, wants_whole, silent,
+                            leading && !orders_withheld_ ? std::optional(orders_) : std::nullopt,
+                            ClockReading{now, source.sent_at}});
+  }
+  return next_sweep_;
+}
+
+void DemandTable::set_orders(HostOrders orders) {
+  orders_ = std::move(orders);
+  for (Source& source : collectors_) source.asked_at = kLongAgo;
+}
+
+void DemandTable::withhold_orders(bool withheld) {
+  if (std::exchange(orders_withheld_, withheld) && !withheld) set_orders(orders_);
+}
+
+Time DemandTable::look_ahead(Time now, Policy policy) {
+  if (policy != forecasting_for_ && forecasts_->reserve()) {
+    forecasting_for_ = policy;
+    forecasts_->forecaster().set_policy(policy);
+    guesses_.set_policy(policy);
+  }
+  const Forecaster::Slice slice = forecasts_->advance(now, reader());
+  guesses_.take(slice.news);
+  if (planner_ == nullptr || slice.news.empty()) return slice.next;
+  planner_->set_expected(now, slice.news);
+  return now;
+}
+
+bool DemandTable::is_gone(Time now, HostId id, const SwitchesOn& switches) {
+  Host& host = hosts_[id];
+  const std::optional<bool> reached = switches ? switches(id) : std::nullopt;
+  // A switch takes this long to notice that a host has fallen silent, and to say so.
+  if (reached == true) host.alive_at = now - control_.quiet_after - control_.heartbeat();
+  // A little early, so that the move is waiting at the switch when the lease ends, but is not yet called
+  // stuck.
+  const Duration gone_after =
+      std::max(control_.lease_at_switch() - control_.stuck_after / 2, control_.lease / 2);
+  return reached == false && now >= std::max({host.rows_from, host.alive_at, first_sweep_}) + gone_after;
+}
+
+void DemandTable::find_stale(Time now, const SwitchesOn& switches) {
+  first_sweep_ = std::min(first_sweep_, now);
+  for (const HostId host : hosts_.ids()) {
+    const Duration age = now - hosts_[host].rows_from;
+    if (age > control_.stale_after) set_stale(now, host, true);
+    if (hosts_[host].stale) set_gone(now, host, is_gone(now, host, switches));
+    if (!leading_ || hosts_[host].rows_from == kLongAgo) continue;
+    const std::size_t tors = site_.layout.tors_of(host).size();
+    row_ages_.sampled += tors;
+    if (age >= 3 * control_.report_period) row_ages_.over_three_periods += tors;
+  }
+}
+
+void DemandTable::set_stale(Time now, HostId host, bool stale) {
+  if (hosts_[host].stale) hosts_[host].stale_at = now;
+  if (!stale) hosts_[host].gone = false;
+  if (std::exchange(hosts_[host].stale, stale) != stale) tell_freshness(host);
+}
+
+void DemandTable::set_gone(Time now, HostId host, bool gone) {
+  if (std::exchange(hosts_[host].gone, gone) == gone) return;
+  hosts_[host].gone_at = now;
+  tell_freshness(host);
+  if (gone || planner_ == nullptr) return;
+  for (const TorId tor : site_.layout.tors_of(host)) {
+    if (rows_[tor].stamp.incarnation != Incarnation()) news_.push_back(rows_[tor].row.view());
+  }
+  tell_planner(now);
+}
+
+// The planner forgets the demand of a ToR that is gone, and so is given its row again when it returns.
+void DemandTable::tell_freshness(HostId id) {
+  if (planner_ == nullptr) return;
+  const Host& host = hosts_[id];
+  for (const TorId tor : site_.layout.tors_of(id)) {
+    host.gone ? planner_->set_gone(host.gone_at, tor) : planner_->set_stale(tor, host.stale);
+    if (!host.stale) news_.push_back(rows_[tor].row.view());
+  }
+}
+
+void DemandTable::feed(Time now, Planner* planner) {
+  planner_ = planner;
+  if (planner == nullptr) return;
+  for (const TorId tor : rows_.ids()) {
+    const Host& host = hosts_[site_.layout.host_of(tor)];
+    if (host.stale) planner->set_stale(tor, true);
+    if (host.gone) planner->set_gone(host.gone_at, tor);
+    if (const Time stale_at = host.stale ? now : host.stale_at; now < stale_at + control_.quiet_after)
+      planner->recall_tor(tor, stale_at);
+    if (!host.gone && rows_[tor].stamp.incarnation != Incarnation()) news_.push_back(rows_[tor].row.view());
+  }
+  tell_planner(now);
+  planner->set_expected(now, guesses_.all());
+}
+
+IdVector<TorId, DemandTable::TorTraffic> DemandTable::traffic() const {
+  IdVector<TorId, TorTraffic> all(rows_.size());
+  for (const TorId src : rows_.ids()) {
+    if (gone(site_.layout.host_of(src))) continue;
+    const DemandRow& row = rows_[src].row;
+    all[src].sent = row.remainder;
+    for (const PairDemand& pair : row.pairs) {
+      all[src].sent += pair.rate;
+      all[pair.dst].received += pair.rate;
+    }
+  }
+  return all;
+}
+
+void DemandTable::describe(Time now, ControllerStatus& status) const {
+  for (const HostId host : hosts_.ids()) {
+    if (hosts_[host].rows_from == kLongAgo) {
+      status.missing_hosts.push_back(host);
+    } else if (hosts_[host].stale) {
+      status.stale_hosts.push_back(host);
+    } else if (now - hosts_[host].rows_from >= 3 * control_.report_period) {
+      status.slow_hosts.push_back(host);
+    }
+  }
+  for (std::uint32_t index = 0; index < collectors_.size(); ++index) {
+    if (!hears(now, index)) status.silent_collectors.push_back(index);
+  }
+}
+
+}  // namespace heliostat

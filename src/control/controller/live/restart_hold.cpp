@@ -1,0 +1,32 @@
+#include "control/controller/live/restart_hold.h"
+
+namespace heliostat {
+namespace {
+
+// Longer than a switch takes to shed its traffic once the client has stopped asking.
+constexpr Duration kHoldLasts = 3s;
+
+}  // namespace
+
+std::string RestartHold::ask(Time now, NodeId client, SpineId spine, const Planner* planner) {
+  if (spine_ && client != client_)
+    return fmt::format("another command is restarting {}", node_of(*spine_).name());
+  spine_ = spine;
+  client_ = client;
+  asked_at_ = now;
+  if (planner == nullptr) return "the leader is not planning, and so cannot tell whether its traffic fits";
+  const Sparing found = planner->sparing();
+  if (told_ != spine || found.asked_at != told_at_)
+    return "the leader has yet to see whether its traffic fits";
+  if (found.senders == 0) return "";
+  return fmt::format("the traffic of ToR {}{} does not fit on the other spines", found.example,
+                     found.senders > 1 ? fmt::format(" and {} more", found.senders - 1) : "");
+}
+
+void RestartHold::advance(Time now, Planner* planner) {
+  if (now >= asked_at_ + kHoldLasts) spine_.reset();
+  if (planner == nullptr || told_ == spine_) return;
+  planner->set_restarting(told_at_ = now, told_ = spine_);
+}
+
+}  // namespace heliostat

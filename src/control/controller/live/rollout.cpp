@@ -1,0 +1,369 @@
+#include "control/controller/live/rollout.h"
+
+#include "base/overloaded.h"
+#include "control/controller/live/stage_order.h"
+
+namespace heliostat {
+namespace {
+
+// Planning pauses here, so that a log that has stalled is not buried under plans for traffic that has gone.
+constexpr std::size_t kMostUncommitted = 256;
+// No planner is started for a shorter wait between staged steps.
+constexpr Duration kShortestPlanning = 1s;
+
+}  // namespace
+
+Rollout::Rollout(const Site& site, Time progress_at, const CommittedState& state, DemandTable& demand,
+                 SwitchLinks& switches, Proposer& proposer, const PlannerMaker& planners, DateReader date)
+    : site_(site),
+      state_(state),
+      demand_(demand),
+      switches_(switches),
+      proposer_(proposer),
+      planners_(planners),
+      planned_with_(state.fabric()),
+      target_open_(state.has_target()),
+      paused_(state.facts().paused),
+      player_(site.fabric, state, switches, proposer, progress_at, std::move(date)) {
+  for (const SpineId spine : state.wiring().spines())
+    first_port_[spine] = state.wiring()[spine].dst_of(TorId(0));
+}
+
+Rollout::~Rollout() { stop_planner(); }
+
+void Rollout::committed(Time now, const Entry& entry) {
+  std::visit(Overloaded{
+                 [&](const StageEntry& staged) {
+                   count_committed();
+                   if (following_) planner_->follow(now, staged.stage.changes);
+                   staged.step ? player_.step_committed(now, staged.stage.changes, true)
+                               : player_.stage_committed(now, staged.stage.changes);
+                 },
+                 [&](const TargetEntry& target) {
+                   count_target_entry();
+                   player_.step_committed(now, target.changes, false);
+                 },
+                 [&](const TargetReachedEntry&) {
+                   count_target_entry();
+                   --reaching_;
+                 },
+                 [&](const ScheduleEntry& apply) { take_schedule(now, apply); },
+                 [&](const SettingEntry& setting) {
+                   const auto* pins = std::get_if<SetPins>(&setting.change);
+                   if (pins != nullptr && !pins->unpin.empty()) forget_withdrawn_changes();
+                   if (pins == nullptr ? state_.facts().paused : !pins->pin.empty()) drain_earlier_moves();
+                   if (planner_ && pins != nullptr) planner_->set_pins(now, state_.facts().pins);
+                 },
+                 [&](const RestoreEntry& restore) {
+                   stop_planner();
+                   take_schedule(now, restore.wiring);
+                 },
+                 [&](const DrainEntry& drain) {
+                   if (drain.change.drained) drain_earlier_moves();
+                   if (planner_) planner_->set_drained(now, state_.facts().drains);
+                 },
+                 [&](const FabricEntry&) {
+                   if (planned_with_.planner != state_.fabric().planner) stop_planner();
+                 },
+                 [](const auto&) {},
+             },
+             entry);
+  paused_ = state_.facts().paused;
+}
+
+void Rollout::take_schedule(Time now, const ScheduleEntry& entry) {
+  if (entry.schedule.steps.empty() && target_open_) stop_planner();
+  if (state_.facts().paused && !paused_) {
+    drain_earlier_moves();
+    if (planner_) planner_->set_paused(true);  // Ahead of the first step.
+  }
+  player_.begin(now, entry);
+}
+
+void Rollout::count_committed() {
+  if (--uncommitted_ == 0) displaced_.clear();
+  if (orphans_ > 0) --orphans_;
+  if (until_pins_commit_ > 0) --until_pins_commit_;
+}
+
+void Rollout::count_target_entry() {
+  count_committed();
+  --target_entries_;
+  if (entries_ahead_ > 0U) --*entries_ahead_;
+}
+
+// A stage would wait behind other entries in the log, for a time that no recording shows. So it is proposed
+// when those have committed. It does not wait for later ones, or a dense schedule could hold it for ever.
+bool Rollout::next_stage_waits() {
+  if (!entries_ahead_) entries_ahead_ = target_entries_;
+  return entries_ahead_ > 0U || proposer_.is_writing_notices();
+}
+
+// A step that went ahead of a waiting stage would delay its commit in the same way. So it lets the stage go
+// first, which can take two commits, but not for so long that it would move the later steps.
+Time Rollout::steps_yield_until(Time now) {
+  if (!entries_ahead_ || following_) return kLongAgo;
+  const Time due = player_.due(now);
+  return due <= now ? due + site_.fabric.flight_time() - 1ms : kLongAgo;
+}
+
+// A pause, a pin or a drain is done only once the moves before it have committed. Those of a rollout by whole
+// spines may wait for many periods, so they are thrown away.
+void Rollout::drain_earlier_moves() {
+  if (planned_with_.planner.by_whole_spines()) stop_planner();
+  draining_ = planner_ != nullptr;
+}
+
+// A planner never gives up on a change, even one for a dead switch. The next starts from what has committed.
+void Rollout::forget_withdrawn_changes() {
+  if (target_left() > 0) stop_planner();
+}
+
+Time Rollout::advance(Time now) {
+  const CommittedFacts& facts = state_.facts();
+  const bool by_script = scripted(now);
+  choose_planner(now, by_script);
+  // A new leader's planner takes in the rows while the switches answer.
+  if (!switches_.surveyed(now)) return switches_.survey_deadline();
+  withhold_target(now);
+  restart_.advance(now, planner_.get());
+  if (planner_ && !std::exchange(knows_switches_, true)) switches_.feed(now, planner_.get());
+  if (!facts.halted.empty() || (!by_script && !planner_)) return kNever;
+  const Time stage_first_until = steps_yield_until(now);
+  const Time step_due = now < stage_first_until ? stage_first_until : start_due_steps(now);
+  if (!planner_) return step_due;
+  // Stages that are ready together share their messages and their sync.
+  Time next = plan(now);
+  while (std::exchange(more_ready_, false)) next = plan(plan_from_);
+  if (now < stage_first_until && !being_planned_) return std::min(next, now + 1us);
+  return std::min(step_due, next);
+}
+
+// Whether a staged schedule has the wiring to itself. While it waits for a step, a planner with work to do
+// runs.
+bool Rollout::scripted(Time now) {
+  const CommittedFacts& facts = state_.facts();
+  if (!facts.schedule || !facts.schedule->schedule.staged) return false;
+  const bool has_work =
+      !facts.paused || !facts.drains.empty() || state_.has_target() || pin_waits() || restart_.is_held();
+  if (player_.has_steps_in_flight() || !has_work) return true;
+  // One that follows the steps would serve neither the policy nor the target.
+  const bool stays = planner_ && !following_ && (!facts.paused || state_.has_target());
+  return player_.due(now) <= now + (stays ? 0s : kShortestPlanning);
+}
+
+bool Rollout::drain_awaits_circuits() const {
+  return std::ranges::any_of(state_.facts().drains.parts, [&](const Drain& part) {
+    return (!part.spine || state_.steers(*part.spine)) && !state_.facts().emptied.has(part);
+  });
+}
+
+bool Rollout::pin_waits() const {
+  return std::ranges::any_of(state_.facts().pins,
+                             [&](const Circuit& pin) { return !state_.wiring().has(pin); });
+}
+
+// A planner starts from the committed wiring, so the stages of the one before it must have committed. One
+// that follows a staged schedule hears of its steps as they commit, and so need not wait for those.
+void Rollout::choose_planner(Time now, bool by_script) {
+  const bool wanted = state_.facts().halted.empty() &&
+                      (!by_script || drain_awaits_circuits() || pin_waits() || restart_.is_held());
+  if (!wanted || following_ != by_script) stop_planner();
+  if (!wanted || planner_) return;
+  if (by_script ? orphans_ > 0 || player_.due(now) > now + kShortestPlanning : uncommitted_ > 0) return;
+  following_ = by_script;
+  start_planner(now);
+}
+
+// A planner never gives up on a change, so it takes a new one to be rid of it. It also takes one to give a
+// change back, as the committed target would undo the steps that are still on their way into the log.
+void Rollout::withhold_target(Time now) {
+  const RemovalGuard::Senders& withheld = player_.withheld(now);
+  if (withheld == withheld_) return;
+  withheld_ = withheld;
+  if (!planner_ || following_) return;
+  stop_planner();
+  choose_planner(now, false);
+}
+
+bool Rollout::is_withheld(const Change& change) const {
+  return std::ranges::binary_search(withheld_, std::pair(change.spine, change.src));
+}
+
+// The committed circuit on the change's transmit port, if it should be drained.
+std::optional<Circuit> Rollout::drained_circuit_at(const Change& change) const {
+  const Circuit held{change.spine, change.src, state_.wiring()[change.spine].dst_of(change.src)};
+  return held.dst != kNoTor && state_.facts().drains.covering(held) ? std::optional(held) : std::nullopt;
+}
+
+// A step may have given the port another circuit since the planner chose to disconnect it. No step touches
+// the ports of a pin.
+void Rollout::keep_only_drains_and_pins(Stage& stage) const {
+  stage.blackout = false;
+  std::erase_if(stage.changes, [&](const Change& change) {
+    if (change.dst != kNoTor)
+      return !std::ranges::binary_search(state_.facts().pins, Circuit{change.spine, change.src, change.dst});
+    const std::optional<Circuit> drained = drained_circuit_at(change);
+    return !drained || displaced_.contains(*drained);
+  });
+}
+
+// A stage names a spine only through a change, so a spine that has none gets one that moves nothing.
+Stage Rollout::stage_of(const ScheduleStep& step) const {
+  Stage stage = step.stage;
+  for (const SpineId spine : step.only_named)
+    stage.changes.insert(stage.changes.begin(), {spine, TorId(0), first_port_[spine]});
+  return in_recorded_order(site_.fabric, std::move(stage));
+}
+
+Time Rollout::start_due_steps(Time now) {
+  const std::optional<RunningSchedule>& running = state_.facts().schedule;
+  while (uncommitted_ < kMostUncommitted && held_during_ != state_.facts().revision) {
+    const bool target_open = target_open_ || reaching_ > 0 || state_.has_target();
+    const std::optional<std::uint64_t> due = player_.take_due(now, target_open);
+    if (!due || !running) return player_.next();
+    const ScheduleStep& step = running->schedule.steps[*due];
+    const StepOf step_of{running->request, *due};
+    if (running->schedule.staged) {
+      if (!following_) stop_planner();  // The date may have reached the step since scripted() read it.
+      propose(StageEntry{now, now, stage_of(step), step_of});
+    } else {
+      propose(TargetEntry{step_of, step.stage.changes, true});
+      target_open_ = true;
+      // What stays withheld is known only once such a step has committed.
+      if (std::ranges::any_of(step.stage.changes,
+                              [&](const Change& change) { return is_withheld(change); })) {
+        stop_planner();
+        break;
+      }
+      planner_->add_target(now, step.stage.changes);
+    }
+  }
+  return kNever;
+}
+
+Time Rollout::plan(Time now) {
+  if (now < plan_from_) return plan_from_;
+  if (uncommitted_ >= kMostUncommitted) return kNever;
+  Time next = kNever;
+  planner_->set_paused(following_ || state_.facts().paused);
+  if (!being_planned_) {
+    Plan plan = planner_->plan(now);
+    next = plan.next;
+    behind_ = next <= now;
+    more_ready_ = plan.more_ready;
+    if (!plan.stage.changes.empty())
+      being_planned_ = {.planned_at = plan.began,
+                        .stage = in_recorded_order(site_.fabric, std::move(plan.stage))};
+    const Duration cost = site_.fabric.rehearsal.planning_step * static_cast<std::int64_t>(plan.work);
+    if (cost >= 1us && (being_planned_ || next <= now)) {
+      plan_from_ = now + std::chrono::floor<std::chrono::microseconds>(cost);
+      return plan_from_;
+    }
+  }
+  if (being_planned_ && following_) {
+    keep_only_drains_and_pins(being_planned_->stage);
+    if (being_planned_->stage.changes.empty()) {
+      being_planned_.reset();
+      entries_ahead_.reset();
+      next = plan_from_ = now;
+    }
+  }
+  if (being_planned_) {
+    if (next_stage_waits()) return kNever;
+    entries_ahead_.reset();
+    being_planned_->proposed_at = now;
+    // At least a microsecond, so that no two stages of a recorded schedule share a time.
+    next = plan_from_ =
+        std::max(being_planned_->planned_at + (behind_ ? 0s : site_.fabric.control.batch), now + 1us);
+    propose(*std::exchange(being_planned_, std::nullopt));
+  }
+  if (draining_ && !planner_->holds_earlier_moves()) {
+    draining_ = false;
+    orphans_ = uncommitted_;
+  }
+  if (target_open_ && !following_ && withheld_.empty() && is_target_reached(now)) {
+    target_open_ = false;
+    ++reaching_;
+    propose(TargetReachedEntry{});
+  }
+  return next;
+}
+
+// The planner counts waiting pins too, which are no part of the target. It must have nothing else left: the
+// wiring also matches the target just before one step moves a port and the next moves it back.
+bool Rollout::is_target_reached(Time now) {
+  const std::size_t left = planner_->target_left();
+  if (left == 0) return true;
+  if (target_entries_ > 0 || until_pins_commit_ > 0 || now < compare_target_from_) return false;
+  compare_target_from_ = now + site_.fabric.control.stuck_after;
+  const auto waits = [&](const Circuit& pin) { return !state_.wiring().has(pin); };
+  return std::cmp_equal(left, std::ranges::count_if(state_.facts().pins, waits)) &&
+         std::ranges::all_of(state_.target(), [&](const Change& change) {
+           return state_.wiring()[change.spine].dst_of(change.src) == change.dst;
+         });
+}
+
+void Rollout::propose(const Entry& entry) {
+  ++uncommitted_;
+  if (const auto* staged = std::get_if<StageEntry>(&entry)) {
+    if (!staged->step) player_.stage_proposed(staged->proposed_at, target_open_);
+    for (const auto& [spine, src, dst] : staged->stage.changes) {
+      if (src == TorId(0) || dst == first_port_[spine]) first_port_[spine] = src == TorId(0) ? dst : kNoTor;
+      if (std::ranges::binary_search(state_.facts().pins, Circuit{spine, src, dst}))
+        until_pins_commit_ = uncommitted_;
+    }
+    if (state_.facts().schedule && !state_.facts().drains.empty()) {
+      for (const Change& change : staged->stage.changes) {
+        if (const std::optional<Circuit> drained = drained_circuit_at(change)) displaced_.insert(*drained);
+      }
+    }
+  } else {
+    ++target_entries_;
+  }
+  proposer_.propose(entry);
+}
+
+void Rollout::start_planner(Time now) {
+  planned_with_.planner = state_.fabric().planner;
+  planner_ = planners_(planned_with_, state_.wiring(), now);
+  planner_->set_paused(following_ || state_.facts().paused);
+  knows_switches_ = false;
+  restart_.planner_started();
+  demand_.feed(now, planner_.get());
+  planner_->set_pins(kLongAgo, state_.facts().pins);
+  if (!state_.facts().drains.empty()) planner_->set_drained(now, state_.facts().drains);
+  if (following_) return;
+  std::vector<Change> target = state_.target();
+  std::erase_if(target, [&](const Change& change) { return is_withheld(change); });
+  planner_->add_target(kLongAgo, target);
+  target_open_ = state_.has_target();
+}
+
+void Rollout::stop_planner() {
+  if (planner_) orphans_ = uncommitted_;
+  switches_.feed(kLongAgo, nullptr);
+  demand_.feed(kLongAgo, nullptr);
+  planner_.reset();
+  being_planned_.reset();
+  draining_ = following_ = false;
+  entries_ahead_.reset();
+}
+
+bool Rollout::can_explain(Time now, TorId src, TorId dst) {
+  return !planner_ || following_ || planner_->can_explain(now, src, dst);
+}
+
+std::string Rollout::explain(Time now, TorId src, TorId dst) const {
+  if (planner_ && !following_)
+    return planner_->explain(now, src, dst) + demand_.forecasts().forecaster().explain(src, dst);
+  if (!state_.facts().halted.empty()) return "Planning is halted: " + state_.facts().halted + ".";
+  return state_.facts().schedule ? "A staged schedule is setting the circuits."
+                                 : "The leader has not begun to plan yet.";
+}
+
+std::size_t Rollout::target_left() const {
+  return withheld_.size() + (planner_ ? planner_->target_left() : 0);
+}
+
+}  // namespace heliostat

@@ -1,0 +1,104 @@
+#pragma once
+
+#include <set>
+
+#include "control/controller/live/demand_table.h"
+#include "control/controller/live/restart_hold.h"
+#include "control/controller/requests/schedule_player.h"
+
+namespace heliostat {
+
+// Decides what one leader proposes as stages: it runs the planner, and starts a schedule's steps on time.
+// The planner runs ahead of the log, on the assumption that its stages commit. If they do not, the leader
+// has been replaced, and this object goes with it.
+class Rollout {
+ public:
+  // `progress_at` is as for SchedulePlayer. The references outlive this.
+  Rollout(const Site& site, Time progress_at, const CommittedState& state, DemandTable& demand,
+          SwitchLinks& switches, Proposer& proposer, const PlannerMaker& planners, DateReader date = {});
+  Rollout(const Rollout&) = delete;
+  Rollout& operator=(const Rollout&) = delete;
+  ~Rollout();
+
+  // Call right after the state has applied an entry of this term.
+  void committed(Time now, const Entry& entry);
+  Time advance(Time now);
+  // Starts no step until the state has left this revision. So none follows the entry that replaces its
+  // schedule into the log.
+  void hold_steps_during(std::uint64_t revision) { held_during_ = revision; }
+  void set_cut_off(Time now, bool cut_off) { player_.set_cut_off(now, cut_off); }  // See StepDeliveries.
+
+  // As RestartHold's.
+  std::string spare_switch(Time now, NodeId client, SpineId spine) {
+    return restart_.ask(now, client, spine, planner_.get());
+  }
+  void client_left(NodeId client) { restart_.client_left(client); }
+
+  // As the planner's. explain() also needs the forecaster to be reserved.
+  bool can_explain(Time now, TorId src, TorId dst);
+  [[nodiscard]] std::string explain(Time now, TorId src, TorId dst) const;
+  [[nodiscard]] std::size_t target_left() const;
+  [[nodiscard]] std::string why_schedule_waits() const { return player_.why_held(); }
+  // Whether the planner has a stage or other work in hand.
+  [[nodiscard]] bool busy() const { return planner_ && (being_planned_ || behind_); }
+  // Whether stages from before a pause or a pin, or of a planner that has been stopped, may still commit.
+  [[nodiscard]] bool winding_down() const { return draining_ || orphans_ > 0; }
+
+ private:
+  void count_committed();
+  void count_target_entry();
+  bool next_stage_waits();
+  Time steps_yield_until(Time now);
+  void drain_earlier_moves();
+  void forget_withdrawn_changes();
+  void take_schedule(Time now, const ScheduleEntry& entry);
+  bool scripted(Time now);
+  [[nodiscard]] bool drain_awaits_circuits() const;
+  [[nodiscard]] bool pin_waits() const;
+  void choose_planner(Time now, bool by_script);
+  void withhold_target(Time now);
+  [[nodiscard]] bool is_withheld(const Change& change) const;
+  [[nodiscard]] std::optional<Circuit> drained_circuit_at(const Change& change) const;
+  void keep_only_drains_and_pins(Stage& stage) const;
+  [[nodiscard]] Stage stage_of(const ScheduleStep& step) const;
+  Time start_due_steps(Time now);
+  Time plan(Time now);
+  bool is_target_reached(Time now);
+  void propose(const Entry& entry);
+  void start_planner(Time now);
+  void stop_planner();
+
+  const Site& site_;
+  const CommittedState& state_;
+  DemandTable& demand_;
+  SwitchLinks& switches_;
+  Proposer& proposer_;
+  const PlannerMaker& planners_;
+  Fabric planned_with_;  // Changes only while there is no planner.
+  std::unique_ptr<Planner> planner_;
+  bool following_ = false;  // A staged schedule sets the wiring, and the planner only serves drains and pins.
+  std::set<Circuit> displaced_;  // Circuits on drained ports, by stages that may not have committed yet.
+  std::optional<StageEntry> being_planned_;  // In virtual time, until its cost has passed.
+  bool behind_ = false;  // The last plan left work in hand, so the next does not wait for a batch.
+  bool more_ready_ = false;
+  bool knows_switches_ = false;  // The planner does.
+  Time plan_from_ = kLongAgo;
+  Time compare_target_from_ = kLongAgo;
+  std::size_t uncommitted_ = 0;
+  std::size_t until_pins_commit_ = 0;  // The first of those, up to the last stage that has a pin.
+  std::size_t orphans_ = 0;            // Likewise, those for which winding_down() waits.
+  bool draining_ = false;              // The planner has yet to return some more.
+  bool target_open_;                   // The log holds a target, and no entry yet that says it was reached.
+  RemovalGuard::Senders withheld_;     // The planner has not been given their changes.
+  std::size_t reaching_ = 0;           // Such entries that have not committed.
+  std::size_t target_entries_ = 0;     // Of both kinds, that have not committed.
+  std::optional<std::size_t> entries_ahead_;  // Those of them that were there when the next stage was ready.
+  // Where ToR 0 sends, once all that has been proposed has committed.
+  IdVector<SpineId, TorId> first_port_ = IdVector<SpineId, TorId>(site_.fabric.spine_count());
+  bool paused_;  // As of the last entry.
+  std::optional<std::uint64_t> held_during_;
+  SchedulePlayer player_;
+  RestartHold restart_;
+};
+
+}  // namespace heliostat

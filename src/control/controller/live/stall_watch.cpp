@@ -1,0 +1,43 @@
+#include "control/controller/live/stall_watch.h"
+
+#include <algorithm>
+
+namespace heliostat {
+
+// `stuck_after` is raised for a slow network, and `report_period` for a slow loop.
+StallWatch::StallWatch(const Fabric& fabric)
+    : ask_after_(fabric.control.report_period / 2),
+      patience_(std::max(3 * ask_after_, fabric.control.stuck_after / 4)),
+      room_(static_cast<std::int64_t>((fabric.demand_aware.spines + 2) / 4)),
+      called_in_(fabric.spine_count()),
+      switches_(fabric.spine_count()) {}
+
+StallWatch::Step StallWatch::advance(Time now, SpineId spine, bool busy, bool device_silent) {
+  Silence& silence = switches_[spine];
+  const bool called = std::exchange(called_in_[spine], roll_calls_) != roll_calls_;
+  if (!busy || silence.stalled) return {.ask = called};
+  if (!device_silent) {
+    if (silence.ask_at == kNever) silence.ask_at = now + ask_after_;
+    if (now < silence.ask_at) return {.ask = called, .next = silence.ask_at};
+    const bool ask = silence.overdue_at == kNever;
+    if (ask) silence.overdue_at = now + patience_;
+    if (now < silence.overdue_at) return {.ask = ask || called, .next = silence.overdue_at};
+  }
+  if (room_ <= 0 && silence.roll_call == 0) {
+    silence.roll_call = ++roll_calls_;
+    answered_ = false;
+    return {.next = now};  // The others are asked in their turn.
+  }
+  if (room_ <= 0 && !answered_) return {};
+  --room_;
+  silence.stalled = true;
+  return {.stalled = true};
+}
+
+bool StallWatch::reset(SpineId spine) {
+  const bool was_stalled = std::exchange(switches_[spine], {}).stalled;
+  if (was_stalled) ++room_;
+  return was_stalled;
+}
+
+}  // namespace heliostat

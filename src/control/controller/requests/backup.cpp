@@ -1,0 +1,99 @@
+#include "control/controller/requests/backup.h"
+
+#include <algorithm>
+
+#include "control/controller/requests/fabric_requests.h"
+
+namespace heliostat {
+namespace {
+
+// 0.5.0 forgot all but its newest ids. A log that had the backup's requests has since numbered every other
+// one that it remembers. A log that was only sent some of them again has too few numbers for that.
+bool has_forgotten_the_rest(const Backup& later, const Backup& earlier) {
+  if (earlier.origin || later.find_request(earlier.requests.back().id) == nullptr) return false;
+  const std::size_t shared = std::ranges::count_if(earlier.requests, [&](const RememberedRequest& request) {
+    return later.find_request(request.id) != nullptr;
+  });
+  const std::size_t others = later.requests.size() + later.older_requests.size() - shared;
+  return earlier.history.back().number + others <= later.history.back().number;
+}
+
+// Whether it is the same log, so much later that it may have forgotten the backup's ids. Until then they
+// decide, since a log that was put back from a copy has the same origin and uses the same numbers again.
+bool has_outgrown(const Backup& later, const Backup& earlier) {
+  return earlier.origin && earlier.origin == later.origin &&
+         later.history.back().number + earlier.requests.size() >
+             earlier.history.back().number + RequestArchive::kLeastKept;
+}
+
+bool removes_a_circuit(const Wiring& wiring, const Change& change) {
+  const Matching& matching = wiring[change.spine];
+  const TorId held = matching.dst_of(change.src);
+  return held != change.dst &&
+         (held != kNoTor || (change.dst != kNoTor && matching.src_of(change.dst) != kNoTor));
+}
+
+}  // namespace
+
+bool Backup::lists(const StoredRequest& record) const { return is_among(history, record); }
+
+Backup back_up(const CommittedState& state, const BackupOrigin& origin) {
+  const CommittedFacts& facts = state.facts();
+  Wiring wanted = state.wiring();
+  bool lacks_steps = facts.schedule.has_value();
+  for (const Change& change : state.target()) {
+    // A restore would make the removal whether or not the circuits that it counts on are lit.
+    const bool may_be_withheld = !state.footings().empty() && removes_a_circuit(state.wiring(), change);
+    if (!may_be_withheld) wanted.apply(change);
+    lacks_steps |= may_be_withheld;
+  }
+  for (const Circuit& pin : facts.pins) wanted.apply({pin.spine, pin.src, pin.dst});
+  Backup backup{.shape = facts.shape,
+                .ports = port_table(wanted),
+                .pins = facts.pins,
+                .paused = facts.paused,
+                .keyring = facts.keyring,
+                .history = facts.history.records,
+                .requests = facts.requests,
+                .orders = {facts.drains, facts.settings},
+                .origin = origin,
+                .running = lacks_steps ? facts.last_schedule : RequestId(),
+                .older_requests = facts.older_requests,
+                .growths = growths_ahead(facts)};
+  // Wherever this is restored, that schedule has been cut short.
+  for (RememberedRequest& request : backup.requests) request.unfinished |= request.id == backup.running;
+  return backup;
+}
+
+bool follows(const Backup& later, const Backup& earlier) {
+  if (earlier.requests.empty()) return true;
+  // Clients may repeat some of them in a log that never had the rest.
+  const bool remembered = std::ranges::all_of(earlier.requests, [&](const RememberedRequest& request) {
+    return later.find_request(request.id) != nullptr;
+  });
+  if (earlier.history.empty()) return remembered;  // The log of 0.4.0 had none.
+  const StoredRequest& last = earlier.history.back();
+  if (later.lists(last)) return true;
+  // A full history drops its oldest records, and has no room for those of a restore.
+  if (later.history.size() < RequestHistory::kMostRecords) return false;
+  return remembered || has_forgotten_the_rest(later, earlier) || has_outgrown(later, earlier);
+}
+
+bool has_lost_steps(const Backup& later, const Backup& earlier) {
+  if (!earlier.origin || earlier.origin == later.origin) return false;
+  return std::ranges::any_of(earlier.requests, [&](const RememberedRequest& request) {
+    const RememberedRequest* since = later.find_request(request.id);
+    return !request.unfinished && since != nullptr && since->unfinished;
+  });
+}
+
+Result<> check_replacement(const Backup& old, const Backup& replacement) {
+  const bool other_cluster =
+      old.origin && replacement.origin && old.origin->cluster != replacement.origin->cluster;
+  if (other_cluster) return bad_input("is a backup of another cluster. Name a new file");
+  if (follows(replacement, old) && !has_lost_steps(replacement, old)) return {};
+  const std::string last = old.history.empty() ? "" : fmt::format(", up to `{}`", old.history.back().what);
+  return bad_input("holds requests that the cluster may have lost{}. Restore it, or name a new file", last);
+}
+
+}  // namespace heliostat

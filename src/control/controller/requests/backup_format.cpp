@@ -1,0 +1,134 @@
+#include "control/controller/requests/backup_format.h"
+
+#include <algorithm>
+#include <set>
+
+#include "base/codec.h"
+#include "base/widen.h"
+#include "control/controller/earlier/earlier_payloads.h"
+
+namespace heliostat {
+namespace {
+
+constexpr char kBackupVersion = 5;
+constexpr char kVersionWithRecordsInWords = 4;
+constexpr char kVersionWithoutGrowths = 3;
+// Leaves every count that a restore takes over room to rise.
+constexpr std::uint64_t kHighestCount = std::uint64_t{1} << 52;
+
+// What 0.5.0 wrote.
+struct BackupVersion2 {
+  FabricShape shape;
+  PortTable ports;
+  std::vector<Circuit> pins;
+  bool paused = false;
+  decltype(version2::CommittedFacts::keyring) keyring;
+  std::vector<version2::RequestRecord> history;
+  std::vector<version2::RememberedRequest> requests;
+  version2::SavedOrders orders;
+};
+
+bool strictly_rises(const auto& items, auto key) {
+  return std::ranges::adjacent_find(items, std::greater_equal(), key) == items.end();
+}
+
+bool is_one_line(std::string_view text) {
+  constexpr std::size_t kLongest = 256;
+  return text.size() <= kLongest && std::ranges::all_of(text, [](char c) { return c >= ' ' && c <= '~'; });
+}
+
+Result<> check_saved_ports(const Backup& backup) {
+  const auto& [tors, first_spine, spines] = backup.shape;
+  if (tors > kMaxTors || first_spine > kMaxSpines || backup.ports.size() != spines)
+    return bad_input("it does not list every spine");
+  for (std::size_t spine = 0; spine < spines; ++spine) {
+    const std::vector<TorId>& receivers = backup.ports[spine];
+    if (receivers.size() != tors)
+      return bad_input("it does not list every port of spine {}", first_spine + spine);
+    std::vector<bool> taken(tors);
+    for (const TorId src : id_range<TorId>(0, tors)) {
+      const TorId dst = receivers[src.value];
+      if (dst == kNoTor) continue;
+      if (dst.value >= tors || dst == src || taken[dst.value])
+        return bad_input("spine {} cannot join ToR {} to ToR {}", first_spine + spine, src, dst);
+      taken[dst.value] = true;
+    }
+  }
+  return {};
+}
+
+// Pins that the wiring holds cannot share a port.
+Result<> check_saved_pins(const Backup& backup) {
+  if (!strictly_rises(backup.pins, std::identity())) return bad_input("its pins repeat, or are out of order");
+  for (const auto& [spine, src, dst] : backup.pins) {
+    const std::uint64_t row = spine.value - backup.shape.first_spine;
+    if (row >= backup.ports.size() || src.value >= backup.shape.tors || backup.ports[row][src.value] != dst)
+      return bad_input("its wiring lacks the pin from ToR {} to ToR {} on spine {}", src, dst, spine);
+  }
+  return {};
+}
+
+Result<> check_saved_keyring(const Keyring& keyring) {
+  if (keyring.credentials.size() > Keyring::kMostCredentials ||
+      std::cmp_greater(std::ranges::count_if(keyring.revoked, &Revocation::of_token),
+                       Keyring::kMostRevoked) ||
+      keyring.changes > kHighestCount)
+    return bad_input("it has too many credentials");
+  for (const NamedCredential& each : keyring.credentials) {
+    const NamedCredential* same_key = keyring.find_key(each.holder.key);
+    if (!is_one_line(each.name) || keyring.find_name(each.name) != &each ||
+        keyring.find(each.holder) != &each || (same_key != nullptr && same_key != &each) ||
+        keyring.has_revoked(each.holder))
+      return bad_input("the credential {:?} is malformed, revoked or listed twice", each.name.substr(0, 64));
+  }
+  return {};
+}
+
+Result<> check_saved_requests(const Backup& backup) {
+  const auto sound = [](const StoredRequest& record) {
+    return record.number > 0 && record.number <= kHighestCount && is_plausible(record.at) &&
+           is_one_line(record.by) && is_one_line(record.what) && is_one_line(record.asked.credential);
+  };
+  if (backup.history.size() > RequestHistory::kMostRecords || !std::ranges::all_of(backup.history, sound) ||
+      !strictly_rises(backup.history, &StoredRequest::number))
+    return bad_input("its history is malformed");
+  if (backup.requests.size() > RequestArchive::kBatch) return bad_input("it lists too many recent requests");
+  std::set<RequestId> ids;
+  for (const RememberedRequest& request : backup.requests) {
+    if (!ids.insert(request.id).second) return bad_input("it lists a request twice");
+  }
+  return {};
+}
+
+Result<> check_contents(const Backup& backup) {
+  HELIO_TRY(check_saved_ports(backup));
+  HELIO_TRY(check_saved_pins(backup));
+  HELIO_TRY(check_saved_keyring(backup.keyring));
+  if (!strictly_rises(backup.orders.drains.parts, std::identity()))
+    return bad_input("it lists a drain twice");
+  return check_saved_requests(backup);
+}
+
+Result<Backup> decode_any_version(std::string_view bytes) {
+  if (bytes.starts_with(kBackupVersion) || bytes.starts_with(kVersionWithRecordsInWords))
+    return decode<Backup>(bytes.substr(1));
+  if (bytes.starts_with(kVersionWithoutGrowths))
+    return decode<Backup>(std::string(bytes.substr(1)) + encode(std::vector<Growth>()));
+  if (bytes.starts_with(version2::kVersion))
+    return widened<Backup>(HELIO_TRY(decode<BackupVersion2>(bytes.substr(1))));
+  return bad_input("this version does not know its format");
+}
+
+}  // namespace
+
+std::string encode_backup(const Backup& backup) { return kBackupVersion + encode(backup); }
+
+Result<Backup> decode_backup(std::string_view bytes) {
+  Result<Backup> backup = decode_any_version(bytes);
+  if (!backup) return bad_input("the backup cannot be read: {}", backup.error().message);
+  if (const Result<> sound = check_contents(*backup); !sound)
+    return bad_input("the backup contradicts itself: {}", sound.error().message);
+  return backup;
+}
+
+}  // namespace heliostat

@@ -1,0 +1,15 @@
+// The bytes of a backup, which start with a format version.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "control/controller/requests/backup.h"
+
+namespace heliostat {
+
+std::string encode_backup(const Backup& backup);
+// Refuses one whose contents contradict each other. It is not checked against any fabric.
+Result<Backup> decode_backup(std::string_view bytes);
+
+}  // namespace heliostat

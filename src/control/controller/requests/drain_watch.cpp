@@ -1,0 +1,221 @@
+#include "control/controller/requests/drain_watch.h"
+
+#include <algorithm>
+
+namespace heliostat {
+namespace {
+
+constexpr std::size_t kOrdersKept = 16;
+
+double gbps_in(Rate rate) { return static_cast<double>(rate.value) / static_cast<double>(gbps(1).value); }
+
+std::size_t circuits_on(const Matching& matching, std::optional<TorId> tor) {
+  if (tor) return (matching.dst_of(*tor) != kNoTor ? 1 : 0) + (matching.src_of(*tor) != kNoTor ? 1 : 0);
+  return std::ranges::count_if(matching.tors(), [&](TorId src) { return matching.dst_of(src) != kNoTor; });
+}
+
+}  // namespace
+
+bool DrainWatch::advance(Time now) {
+  const CommittedFacts& facts = state_.facts();
+  if (std::exchange(orders_count_, facts.orders_count) != facts.orders_count) {
+    note_new_orders();
+  } else if (now < look_at_ || views_.empty()) {
+    return false;
+  }
+  look_at_ = now + site_.fabric.control.report_period;
+  const bool vacated = find_vacated();
+  gather_words();
+  views_.clear();
+  for (const Drain& part : facts.drains.parts) {
+    std::string waits = wait_for_circuits(now, part);
+    if (waits.empty()) waits = wait_for_hosts(part);
+    record_clearance(part, waits.empty());
+    if (waits.empty() && clearances_.contains(part) && !facts.cleared.has(part))
+      waits = "the log has yet to record that it is clear";
+    views_.push_back({part, std::move(waits)});
+  }
+  return vacated;
+}
+
+std::vector<DrainView> DrainWatch::views_for_status() const {
+  std::vector<DrainView> views = views_;
+  IdVector<TorId, DemandTable::TorTraffic> traffic;
+  for (DrainView& view : views) {
+    const auto [spine, tor] = view.part;
+    if (spine || !tor) continue;
+    const HostId host = site_.layout.host_of(*tor);
+    if (demand_.stale(host)) {
+      if (switches_.reach(host) == true)
+        view.own_traffic = "its own servers may still send, as it runs but does not report";
+      continue;
+    }
+    if (traffic.size() == 0) traffic = demand_.traffic();
+    if (const auto [sent, received] = traffic[*tor]; sent + received > Rate()) {
+      view.own_traffic = fmt::format("its own servers still send {:g} Gb/s and receive {:g}", gbps_in(sent),
+                                     gbps_in(received));
+    }
+  }
+  return views;
+}
+
+bool DrainWatch::may_have_circuits(const Drain& part) const {
+  return !state_.facts().emptied.has(part) && (!part.spine || state_.steers(*part.spine));
+}
+
+DrainSet DrainWatch::waiting() const {
+  DrainSet waiting = state_.facts().drains;
+  std::erase_if(waiting.parts,
+                [&](const Drain& part) { return !may_have_circuits(part) || awaited_.contains(part); });
+  return waiting;
+}
+
+std::size_t DrainWatch::circuits_in_log(const Drain& part) const {
+  std::size_t circuits = 0;
+  for (const SpineId spine : state_.wiring().spines()) {
+    if (part.spine.value_or(spine) == spine) circuits += circuits_on(state_.wiring()[spine], part.tor);
+  }
+  return circuits;
+}
+
+// Returns whether the last circuit of some part has left the log, with no earlier move still to come.
+bool DrainWatch::find_vacated() {
+  if (rollout_.winding_down()) return false;
+  const std::size_t before = awaited_.size();
+  for (const Drain& part : waiting().parts) {
+    if (circuits_in_log(part) > 0) continue;
+    std::map<SpineId, Epoch>& epochs = awaited_[part];
+    for (const SpineId spine : state_.wiring().spines()) {
+      if (part.spine.value_or(spine) == spine) epochs[spine] = state_.spine(spine).last.epoch;
+    }
+  }
+  return awaited_.size() > before;
+}
+
+void DrainWatch::note_new_orders() {
+  const CommittedFacts& facts = state_.facts();
+  std::erase_if(awaited_, [&](const auto& entry) { return !facts.drains.has(entry.first); });
+  proposed_.clear();
+  clearances_.clear();
+  recent_orders_.emplace_front(facts.orders_id, facts.drains);
+  if (recent_orders_.size() > kOrdersKept) recent_orders_.pop_back();
+}
+
+// A host that the leader does not hear may still be sending. It is off if the spines do not hear it either,
+// by the word of every emulated host that reports. Empty if only agents of real ToRs report: such an agent
+// sends on nothing but circuits.
+std::optional<std::vector<HostId>> DrainWatch::hosts_off() const {
+  if (site_.layout.first_switch > 0) return std::nullopt;
+  std::optional<std::vector<HostId>> off;
+  bool real = false;
+  for (const HostId host : site_.layout.all_hosts()) {
+    if (demand_.stale(host)) continue;
+    const OrderProgress& progress = demand_.progress_of(host);
+    real = real || progress.circuits_only;
+    if (progress.circuits_only) continue;
+    const std::vector<HostId>& said = progress.hosts_off;
+    if (!off) off = said;
+    std::erase_if(*off, [&](HostId other) { return !std::ranges::binary_search(said, other); });
+  }
+  return off || real ? off : std::vector<HostId>();
+}
+
+void DrainWatch::gather_words() {
+  words_.clear();
+  const std::optional<std::vector<HostId>> unheard = hosts_off();
+  for (const HostId host : site_.layout.all_hosts()) {
+    const OrderProgress& progress = demand_.progress_of(host);
+    const bool stale = demand_.stale(host);
+    const auto all_in = [&](const DrainSet& parts) {
+      return stale && std::ranges::all_of(site_.layout.tors_of(host),
+                                          [&](TorId tor) { return parts.has({.tor = tor}); });
+    };
+    const bool off =
+        all_in(state_.facts().drains) && (!unheard || std::ranges::binary_search(*unheard, host));
+    words_.try_emplace({progress.orders, progress.drains_in_use, stale, off, all_in(state_.facts().emptied),
+                        is_lost(host), progress.unwritten},
+                       host);
+  }
+}
+
+// A word on earlier orders stands if the part has been drained ever since.
+bool DrainWatch::clears(const Word& word, const Drain& part) const {
+  for (const auto& [id, drains] : recent_orders_) {
+    const std::optional<std::size_t> index = drains.index_of(part);
+    if (!index) break;
+    if (id == word.orders) return (word.in_use & drain_bit(*index)) == 0;
+  }
+  return false;
+}
+
+std::string DrainWatch::wait_for_circuits(Time now, const Drain& part) {
+  const CommittedFacts& facts = state_.facts();
+  if (!may_have_circuits(part)) return "";
+  if (!awaited_.contains(part)) {
+    const std::size_t circuits = circuits_in_log(part);
+    if (circuits > 0) return fmt::format("circuits whose traffic has no other way yet: {}", circuits);
+    return "earlier moves have yet to commit";
+  }
+  std::map<SpineId, Epoch>& epochs = awaited_[part];
+  std::erase_if(epochs, [&](const auto& entry) {
+    const auto [spine, epoch] = entry;
+    return switches_.finished(spine, epoch) || switches_.stopped(spine) ||
+           facts.emptied.has({.spine = spine});
+  });
+  for (const auto& [spine, epoch] : epochs) {
+    if (std::string waits = wait_for_switch(now, part, spine); !waits.empty()) return waits;
+  }
+  if (proposed_.insert(part).second) proposer_.propose(EmptiedEntry{part, facts.orders_count});
+  return "the log has yet to record that it is empty";
+}
+
+// A silent switch may be running, with its circuits in use. Only every host's word can stand in for its own.
+std::string DrainWatch::wait_for_switch(Time now, const Drain& part, SpineId spine) const {
+  if (!switches_.down(now, spine)) return fmt::format("switch:{} has yet to remove its circuits", spine);
+  for (const auto& [word, host] : words_) {
+    if (word.stale ? word.emptied : clears(word, part)) continue;
+    return fmt::format("switch:{} does not answer, and {} may still send on its circuits", spine,
+                       node_of(host).name());
+  }
+  return "";
+}
+
+bool DrainWatch::is_lost(HostId host) const {
+  const OrderProgress& progress = demand_.progress_of(host);
+  const bool forgotten = progress.orders != RequestId() && progress.drains_in_use == 0 &&
+                         std::ranges::count(recent_orders_ | std::views::keys, progress.orders) == 0;
+  return demand_.stale(host) && (!demand_.ever_heard(host) || forgotten);
+}
+
+// The log stands in for a word that this leader lacks, but never against one that it has.
+void DrainWatch::record_clearance(const Drain& part, bool safe) {
+  const CommittedFacts& facts = state_.facts();
+  if (part.spine && state_.steers(*part.spine)) return;
+  const auto in_doubt = [&](const Word& word) {
+    return word.stale && !clears(word, part) && may_use(word, part);
+  };
+  if (!safe && std::ranges::none_of(words_ | std::views::keys, in_doubt)) return;
+  bool& logged = clearances_.try_emplace(part, facts.cleared.has(part)).first->second;
+  if (std::exchange(logged, safe) != safe) proposer_.propose(ClearedEntry{part, facts.orders_count, safe});
+}
+
+// Of a stale host whose last word does not clear the part.
+bool DrainWatch::may_use(const Word& word, const Drain& part) const {
+  if (word.lost && state_.facts().cleared.has(part)) return false;
+  return !word.off && (!part.spine || !state_.steers(*part.spine));
+}
+
+// A host that does not report may still forward, except over a demand-aware spine that has been emptied.
+std::string DrainWatch::wait_for_hosts(const Drain& part) const {
+  for (const auto& [word, host] : words_) {
+    if (clears(word, part)) continue;
+    if (!word.stale && word.unwritten)
+      return fmt::format("{} has yet to write the drains to its data folder", node_of(host).name());
+    if (!word.stale) return fmt::format("{} has yet to see its traffic stop", node_of(host).name());
+    if (may_use(word, part))
+      return fmt::format("{} does not report, and may still send through it", node_of(host).name());
+  }
+  return "";
+}
+
+}  // namespace heliostat

@@ -1,0 +1,27 @@
+// Work that would keep a leader silent for more than a few milliseconds, so that its followers must be told.
+#pragma once
+
+#include "control/controller/requests/request_kinds.h"
+#include "control/controller/state/committed_state.h"
+
+namespace heliostat {
+
+inline constexpr Duration kLongJobPause = 500ms;
+inline constexpr std::size_t kManyChanges = 100'000;
+
+// To check and log. A rollback or a restore names every port.
+inline bool is_long_job(const CommittedState& state, const OperatorRequest& request) {
+  if (restates_wiring(request)) return state.facts().shape.tors * state.facts().shape.spines > kManyChanges;
+  if (const auto* part = std::get_if<SchedulePart>(&request.body))
+    return part->schedule.size() > kManyChanges;
+  const auto* apply = std::get_if<ApplySchedule>(&request.body);
+  return apply != nullptr && apply->schedule.size() > kManyChanges;
+}
+
+// To propose, to apply, and to act on. `state` has yet to apply it.
+inline bool is_long_job(const CommittedState& state, const Entry& entry) {
+  if (const auto* step = std::get_if<TargetEntry>(&entry)) return step->changes.size() > kManyChanges;
+  return std::holds_alternative<TargetReachedEntry>(entry) && state.target_size() > kManyChanges;
+}
+
+}  // namespace heliostat

@@ -1,0 +1,295 @@
+#include "control/controller/requests/operator_handler.h"
+
+#include <algorithm>
+#include <set>
+
+#include "base/overloaded.h"
+#include "control/controller/cluster/credential_requests.h"
+#include "control/controller/cluster/member_requests.h"
+#include "control/controller/requests/fabric_requests.h"
+#include "control/controller/requests/long_jobs.h"
+#include "control/controller/requests/request_checks.h"
+#include "control/controller/requests/request_fence.h"
+#include "control/controller/requests/request_kinds.h"
+#include "control/controller/requests/request_text.h"
+#include "control/controller/state/stored_form.h"
+
+namespace heliostat {
+namespace {
+
+// Leaves the disks free for stages most of the time, and bounds what is logged while a snapshot is written,
+// all of which must be written again.
+constexpr Duration kBetweenParts = 4ms;
+constexpr Duration kPartsAbandonedAfter = 2s;
+constexpr Duration kBetweenPathSlices = 1ms;  // From start to start.
+
+// Where few spines are left, a drain is checked by a search from each ToR.
+bool is_long_drain(const Site& site, const OperatorRequest& request) {
+  constexpr std::size_t kManyTors = 512;
+  return site.fabric.tors >= kManyTors && std::holds_alternative<SetDrained>(request.body);
+}
+
+bool may_count_paths(const OperatorRequest& request) {
+  return std::holds_alternative<SetDrained>(request.body) ||
+         std::holds_alternative<ApplyFabric>(request.body) || std::holds_alternative<Restore>(request.body);
+}
+
+OperatorReply refusal_for(const Error& error) {
+  return {.outcome = error.kind == Error::Kind::kBadInput ? Outcome::kInvalid : Outcome::kRefused,
+          .text = error.message};
+}
+
+}  // namespace
+
+OperatorHandler::OperatorHandler(const Site& site, Raft& raft, const CommittedState& state,
+                                 const SwitchLinks& switches, SwitchQuorum& quorum, Rollout& rollout,
+                                 const DrainWatch& drains, Proposer& proposer, const DateReader& date)
+    : site_(site),
+      raft_(raft),
+      state_(state),
+      switches_(switches),
+      quorum_(quorum),
+      rollout_(rollout),
+      proposer_(proposer),
+      date_(date),
+      backups_(site, raft, state),
+      counts_(site),
+      watch_(state, switches, rollout, drains, proposer),
+      open_(inherited_requests(state)) {}
+
+void OperatorHandler::take(NodeId client, OperatorRequest request, Outbox& out) {
+  std::optional<OpenRequest> open = admit(open_, state_, client, std::move(request), out);
+  if (!open) return;
+  const OperatorRequest& taken = open->request;
+  if (!open->refusal && (is_long_job(state_, taken) || weighs_growth(site_, state_.facts(), taken) ||
+                         backups_.takes_long(taken) || is_long_drain(site_, taken)))
+    raft_.expect_pause(kLongJobPause);  // Travels with the confirmation round.
+  open->ticket = raft_.request_confirmation();
+  open_.push_back(*std::move(open));
+}
+
+void OperatorHandler::client_left(NodeId client) { forget_client(open_, client); }
+
+Time OperatorHandler::advance(Time now, Outbox& out) {
+  Time next = kNever;
+  bool log_busy = std::ranges::any_of(open_, [&](const OpenRequest& open) { return in_flight(open); });
+  // A request whose client has gone is watched until the log can tell a repeat how it ended.
+  std::set<RequestId> unasked;
+  const auto stays_watched = [&](const OpenRequest& open) {
+    return open.phase >= Phase::kRollingOut && unasked.size() < kMostWatchedUnasked &&
+           watch_.is_unheld(open.request.id) && unasked.insert(open.request.id).second;
+  };
+  for (auto open = open_.begin(); open != open_.end();) {
+    std::optional<OperatorReply> reply;
+    const bool has_turn = open->phase != Phase::kConfirming || !log_busy;
+    if (has_turn) reply = progress(now, *open, out);
+    const bool answered = reply.has_value();
+    if (answered && open->client) {
+      reply->id = open->request.id;
+      out.send(*open->client, *std::move(reply));
+    }
+    const bool committing = !answered && in_flight(*open);
+    const bool counting = !answered && open->counting;
+    if (counting && has_turn) next = next_slice_ > now ? next_slice_ : now + kBetweenPathSlices;
+    log_busy |= committing || counting;
+    const bool stays = !answered && (open->client || committing || stays_watched(*open));
+    open = stays ? std::next(open) : open_.erase(open);
+  }
+  return next;
+}
+
+// Whether its entry has been proposed, and may yet take effect.
+bool OperatorHandler::in_flight(const OpenRequest& open) const {
+  if (open.phase != Phase::kCommitting) return false;
+  return open.checked_at ? open.checked_at == state_.facts().revision : !is_committed(open.request);
+}
+
+std::optional<OperatorReply> OperatorHandler::progress(Time now, OpenRequest& open, Outbox& out) {
+  if (const auto* part = std::get_if<SchedulePart>(&open.request.body)) return log_part(now, open, *part);
+  if (open.phase == Phase::kConfirming) {
+    if (open.counting && !count_paths(now)) return std::nullopt;
+    const auto passed = pass_fence(now, open, is_committed(open.request));
+    if (!passed) return std::nullopt;
+    if (!*passed) return passed->error();
+    open.counting = false;
+    if (auto reply = begin(now, open, out); reply || open.counting) return reply;
+    open.phase = Phase::kCommitting;
+  }
+  const bool commits_now = open.phase == Phase::kCommitting;
+  if (commits_now) {
+    if (in_flight(open)) return std::nullopt;
+    if (!is_committed(open.request))
+      return refusal_for({.message = "another request overtook it: try again"});
+    open.phase = Phase::kRollingOut;
+  }
+  if (const auto* change = std::get_if<ChangeMembers>(&open.request.body))
+    return await_members(raft_, state_, proposer_, open, *change);
+  std::optional<OperatorReply> reply = watch_.outcome(now, open);
+  if (!reply && commits_now && open.client)
+    out.send(*open.client, OperatorReply{open.request.id, Outcome::kCommitted});
+  if (reply && reply->outcome == Outcome::kDone && !open.note.empty())
+    reply->text = reply->text.empty() ? open.note : open.note + "; " + reply->text;
+  return reply;
+}
+
+std::optional<std::expected<void, OperatorReply>> OperatorHandler::pass_fence(Time now, OpenRequest& open,
+                                                                              bool repeat) {
+  const std::optional<Result<>> confirmed = confirm_leader(now, raft_, switches_, quorum_, open, repeat);
+  if (!confirmed) return std::nullopt;
+  if (*confirmed) return std::expected<void, OperatorReply>();
+  return std::unexpected(OperatorReply{.outcome = repeat ? Outcome::kUnknown : Outcome::kRefused,
+                                       .text = confirmed->error().message,
+                                       .fenced = true,
+                                       .log_in_doubt = quorum_.outranked_by() != Token()});
+}
+
+// A part has no effect by itself, so it waits for nobody's confirmation. Its refusal does: a later leader may
+// have committed the whole.
+std::optional<OperatorReply> OperatorHandler::log_part(Time now, OpenRequest& open,
+                                                       const SchedulePart& part) {
+  if (in_flight(open)) return std::nullopt;
+  const std::uint64_t held = state_.steps_held(part.of);
+  if (state_.find_request(part.of) != nullptr) return OperatorReply{.steps_held = kMaxScheduleChanges};
+  if (open.phase == Phase::kCommitting || held != part.steps_ahead || part.schedule.steps.empty())
+    return OperatorReply{.steps_held = held};
+  const auto refuse = [&](const Error& error) -> std::optional<OperatorReply> {
+    open.refusal = error;
+    const auto passed = pass_fence(now, open, false);
+    if (!passed) return std::nullopt;
+    return *passed ? refusal_for(error) : passed->error();
+  };
+  if (open.refusal) return refuse(Error(*open.refusal));
+  if (held == 0 && !state_.facts().partial.steps.empty() && now < part_logged_at_ + kPartsAbandonedAfter)
+    return refuse({.message = "another large schedule is arriving: try again"});
+  if (now < part_logged_at_ + kBetweenParts) return std::nullopt;
+  // The followers must first hear that the leader will be busy.
+  if (is_long_job(state_, open.request) && !raft_.confirmed(open.ticket)) return std::nullopt;
+  if (const Result<> known = check_requester(state_.facts().keyring, open.request); !known)
+    return refuse(known.error());
+  if (const Result<> sent = submit(open, part_entry(state_, part)); !sent) return refuse(sent.error());
+  part_logged_at_ = now;
+  open.phase = Phase::kCommitting;
+  return std::nullopt;
+}
+
+std::optional<OperatorReply> OperatorHandler::answer_if_read(const OperatorRequest& request) const {
+  if (std::holds_alternative<ShowWiring>(request.body)) return OperatorReply{.wiring = wiring_view()};
+  if (std::holds_alternative<ShowAccess>(request.body)) return show_access(state_);
+  if (std::holds_alternative<TakeBackup>(request.body)) return backups_.take_backup();
+  return std::nullopt;
+}
+
+std::optional<OperatorReply> OperatorHandler::begin(Time now, OpenRequest& open, Outbox& out) {
+  watch_.note_ports(open);
+  if (is_committed(open.request)) return std::nullopt;
+  if (open.refusal) return refusal_for(*open.refusal);
+  // The replica that let it in may not have heard of a revocation yet.
+  if (const Result<> known = check_requester(state_.facts().keyring, open.request); !known)
+    return refusal_for(known.error());
+  if (auto reply = answer_if_read(open.request)) return reply;
+  const auto* apply = std::get_if<ApplySchedule>(&open.request.body);
+  if (const std::uint64_t held = state_.steps_held(open.request.id);
+      apply != nullptr && apply->steps_ahead != held)
+    return OperatorReply{
+        .outcome = Outcome::kRefused, .text = "its first steps are missing", .steps_held = held};
+  std::optional<Result<Entry>> checked;
+  if (may_count_paths(open.request)) {
+    counts_.begin_check();
+    checked = checked_entry(now, open);
+    open.counting = !counts_.end_check();
+    if (open.counting) return std::nullopt;
+  }
+  const Result<> submitted = record_and_submit(now, open, std::move(checked), out);
+  if (submitted) return std::nullopt;
+  return refusal_for(submitted.error());
+}
+
+bool OperatorHandler::count_paths(Time now) {
+  if (now < next_slice_) return false;
+  next_slice_ = now + kBetweenPathSlices;
+  raft_.expect_pause(kLongJobPause);  // For the check that follows, which may work out a larger fabric.
+  return counts_.advance();
+}
+
+Result<> OperatorHandler::record_and_submit(Time now, OpenRequest& open, std::optional<Result<Entry>> checked,
+                                            Outbox& out) {
+  const OperatorRequest& request = open.request;
+  const StoredRequest record =
+      record_of(request, date_(now), requester_name(state_.facts().keyring, request));
+  proposer_.propose(RecordEntry{record});
+  Result<> submitted = submit(open, checked ? *std::move(checked) : checked_entry(now, open));
+  out.notes.push_back(fmt::format("{} asked for: {:?}{}", record.by, record.what,
+                                  submitted ? "" : ", which was refused: " + submitted.error().message));
+  return submitted;
+}
+
+Result<> OperatorHandler::submit(OpenRequest& open, Result<Entry> checked) {
+  Entry entry = HELIO_TRY(std::move(checked));
+  const std::uint64_t revision = state_.facts().revision;
+  if (CheckedAt* checked_at = checked_at_of(entry)) open.checked_at = *checked_at = revision;
+  HELIO_TRY(check_readable(entry, site_.id_limits()));
+  if (std::holds_alternative<ScheduleEntry>(entry) || std::holds_alternative<RestoreEntry>(entry))
+    rollout_.hold_steps_during(revision);
+  proposer_.propose(entry);
+  return {};
+}
+
+Result<Entry> OperatorHandler::checked_entry(Time now, OpenRequest& open) {
+  OperatorRequest& request = open.request;
+  const std::string& halted = state_.facts().halted;
+  if (!halted.empty() && steers_circuits(request)) return failed("{}", halt_refusal(halted));
+  const RequestId id = request.id;
+  return std::visit(
+      Overloaded{
+          [&](ApplySchedule& apply) -> Result<Entry> {
+            return schedule_entry(state_, now, id, std::move(apply));
+          },
+          [&](RollBack& back) { return backups_.entry_for(now, id, back, open.note); },
+          [&](Restore& restore) { return backups_.entry_for(now, id, restore, counts_, open.note); },
+          [&](ChangeCredential& change) { return entry_for(raft_, state_, id, change, open.note); },
+          [&](SetPins& pins) -> Result<Entry> {
+            HELIO_TRY(check_request(state_, pins));
+            return SettingEntry{id, pins};
+          },
+          [&](SetPaused& paused) -> Result<Entry> { return SettingEntry{id, paused}; },
+          [&](SetDrained& change) -> Result<Entry> {
+            HELIO_TRY(check_request(site_, counts_, state_, change));
+            return DrainEntry{id, change};
+          },
+          [&](ApplyFabric& apply) -> Result<Entry> {
+            return fabric_entry(site_, counts_, state_, id, apply);
+          },
+          [&](ClearHalt&) -> Result<Entry> {
+            if (halted.empty()) return bad_input("the controller is not halted");
+            return ClearHaltEntry{id, switches_.highest_epoch()};
+          },
+          [&](ChangeMembers& change) {
+            complete_opposites(raft_, state_, proposer_, change);
+            return begin_change(raft_, state_.facts().keyring, id, change);
+          },
+          [](auto&) -> Result<Entry> { return bad_input("this request changes nothing"); },
+      },
+      request.body);
+}
+
+bool OperatorHandler::is_committed(const OperatorRequest& request) const {
+  return state_.find_request(request.id) != nullptr;
+}
+
+WiringView OperatorHandler::wiring_view() const {
+  WiringView view{state_.facts().epoch, state_.wiring().circuits(), state_.facts().pins, state_.target()};
+  std::erase_if(view.target, [&](const Change& change) {
+    return state_.wiring()[change.spine].dst_of(change.src) == change.dst;
+  });
+  return view;
+}
+
+void OperatorHandler::close(Outbox& out) {
+  for (const OpenRequest& open : std::exchange(open_, {})) {
+    if (!open.client) continue;
+    const Outcome outcome = open.phase == Phase::kConfirming ? Outcome::kNotLeader : Outcome::kUnknown;
+    out.send(*open.client, OperatorReply{open.request.id, outcome, raft_.leader(), raft_.why_unavailable()});
+  }
+}
+
+}  // namespace heliostat

@@ -1,0 +1,63 @@
+#pragma once
+
+#include "control/controller/requests/backup_requests.h"
+#include "control/controller/requests/open_requests.h"
+#include "control/controller/requests/request_watch.h"
+
+namespace heliostat {
+
+// Sees the operator requests that need a leader through to their answer. Each first waits until a majority
+// has confirmed the leader, so that without one it is refused, and never reaches the log. Requests that
+// change something then go in one at a time, each checked against all before it. The log enforces that: an
+// entry that lands on another state has no effect.
+class OperatorHandler {
+ public:
+  // The arguments outlive this.
+  OperatorHandler(const Site& site, Raft& raft, const CommittedState& state, const SwitchLinks& switches,
+                  SwitchQuorum& quorum, Rollout& rollout, const DrainWatch& drains, Proposer& proposer,
+                  const DateReader& date);
+
+  void take(NodeId client, OperatorRequest request, Outbox& out);
+  void client_left(NodeId client);
+  // Returns when it has work of its own again.
+  Time advance(Time now, Outbox& out);
+  // Answers everyone who is still waiting, when the leadership has ended.
+  void close(Outbox& out);
+
+ private:
+  using Phase = OpenRequest::Phase;
+
+  [[nodiscard]] bool in_flight(const OpenRequest& open) const;
+  // Each returns the final answer, or nothing if the request goes on.
+  std::optional<OperatorReply> progress(Time now, OpenRequest& open, Outbox& out);
+  std::optional<OperatorReply> log_part(Time now, OpenRequest& open, const SchedulePart& part);
+  // Nothing until this leader has been confirmed, or a reply that says why it may not serve.
+  std::optional<std::expected<void, OperatorReply>> pass_fence(Time now, OpenRequest& open, bool repeat);
+  std::optional<OperatorReply> begin(Time now, OpenRequest& open, Outbox& out);
+  // Returns whether the count is whole.
+  bool count_paths(Time now);
+  // `checked` is the request's entry, if it has been checked already.
+  Result<> record_and_submit(Time now, OpenRequest& open, std::optional<Result<Entry>> checked, Outbox& out);
+  Result<> submit(OpenRequest& open, Result<Entry> checked);
+  Result<Entry> checked_entry(Time now, OpenRequest& open);
+  [[nodiscard]] std::optional<OperatorReply> answer_if_read(const OperatorRequest& request) const;
+  [[nodiscard]] bool is_committed(const OperatorRequest& request) const;
+  [[nodiscard]] WiringView wiring_view() const;
+
+  const Site& site_;
+  Raft& raft_;
+  const CommittedState& state_;
+  const SwitchLinks& switches_;
+  SwitchQuorum& quorum_;
+  Rollout& rollout_;
+  Proposer& proposer_;
+  const DateReader& date_;
+  BackupRequests backups_;
+  PathCounts counts_;
+  Time next_slice_ = kLongAgo;
+  RequestWatch watch_;
+  OpenRequests open_;
+  Time part_logged_at_ = kLongAgo;
+};
+
+}  // namespace heliostat

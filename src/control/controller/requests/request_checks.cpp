@@ -1,0 +1,148 @@
+#include "control/controller/requests/request_checks.h"
+
+#include <map>
+
+#include "control/controller/requests/fabric_requests.h"
+
+namespace heliostat {
+namespace {
+
+// In one step, which cannot be split. A file can disconnect a port and connect it, and no more.
+constexpr std::size_t kMostChangesOfAPort = 2;
+
+// Finds the pin that a change would displace.
+class PinnedPorts {
+ public:
+  void add(const Circuit& pin) {
+    by_src_[{pin.spine, pin.src}] = pin;
+    by_dst_[{pin.spine, pin.dst}] = pin;
+  }
+
+  // Null unless another circuit is pinned to one of the change's ports.
+  [[nodiscard]] const Circuit* in_way_of(const Change& change) const {
+    if (by_src_.empty()) return nullptr;
+    for (const auto& [pins, tor] : {std::pair{&by_src_, change.src}, std::pair{&by_dst_, change.dst}}) {
+      const auto found = pins->find({change.spine, tor});
+      if (found != pins->end() && (found->second.src != change.src || found->second.dst != change.dst))
+        return &found->second;
+    }
+    return nullptr;
+  }
+
+ private:
+  std::map<std::pair<SpineId, TorId>, Circuit> by_src_;
+  std::map<std::pair<SpineId, TorId>, Circuit> by_dst_;
+};
+
+Result<> check_change(const CommittedState& state, const PinnedPorts& pinned, const Change& change) {
+  if (!state.steers(change.spine)) return bad_input("spine {} is not demand-aware", change.spine);
+  if (const auto part = state.facts().drains.covering({change.spine, change.src, change.dst});
+      part && change.dst != kNoTor)
+    return bad_input("{} is drained; undrain it first", part->name());
+  const Circuit* pin = pinned.in_way_of(change);
+  if (pin == nullptr) return {};
+  return bad_input("it would displace the pinned circuit from ToR {} to ToR {} on spine {}; unpin that first",
+                   pin->src, pin->dst, pin->spine);
+}
+
+// Unpinning a circuit that is not pinned is a harmless repeat, unless one of its ports stays pinned.
+Result<> check_unpins(const CommittedState& state, const SetPins& request) {
+  PinnedPorts staying;
+  for (const Circuit& pin : pins_after(state.facts().pins, {.unpin = request.unpin})) staying.add(pin);
+  for (const Circuit& named : request.unpin) {
+    const Circuit* pin = staying.in_way_of({named.spine, named.src, named.dst});
+    if (pin == nullptr) continue;
+    return bad_input(
+        "on spine {0} the pinned circuit is from ToR {1} to ToR {2}, not from {3} to {4}. "
+        "`heliostat schedule unpin {0} {1} {2}` frees it",
+        pin->spine, pin->src, pin->dst, named.src, named.dst);
+  }
+  return {};
+}
+
+Result<> check_steps(const CommittedState& state, const Schedule& schedule, std::uint64_t steps_ahead) {
+  const StepList& ahead = state.facts().partial.steps;
+  if (steps_ahead > 0 && (schedule.steps.empty() || schedule.steps.front().at < ahead[steps_ahead - 1].at))
+    return bad_input("a part of it is empty or out of order");
+  if (schedule.size() + (steps_ahead > 0 ? ahead.changes() : 0) > kMaxScheduleChanges)
+    return bad_input("it has more than {} changes", kMaxScheduleChanges);
+  PinnedPorts pinned;
+  for (const Circuit& pin : state.facts().pins) pinned.add(pin);
+  for (const ScheduleStep& step : schedule.steps) {
+    if (step.stage.changes.size() >
+        kMostChangesOfAPort * state.facts().shape.tors * state.facts().shape.spines)
+      return bad_input("a step changes some port more than {} times", kMostChangesOfAPort);
+    for (const Change& change : step.stage.changes) HELIO_TRY(check_change(state, pinned, change));
+    for (const SpineId spine : step.only_named) {
+      if (!state.steers(spine)) return bad_input("spine {} is not demand-aware", spine);
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<ScheduleEntry> schedule_entry(const CommittedState& state, Time now, RequestId id,
+                                     ApplySchedule request) {
+  if (request.start && !is_plausible(*request.start)) return bad_input("its start time is out of range");
+  HELIO_TRY(check_steps(state, request.schedule, request.steps_ahead));
+  return ScheduleEntry{.request = id,
+                       .start = request.start.value_or(now),
+                       .pause_planning = request.pause_planning,
+                       .schedule = std::move(request.schedule),
+                       .proposed_at = now,
+                       .starts_by_date = request.start && !request.by_leaders_clock};
+}
+
+Result<PartEntry> part_entry(const CommittedState& state, const SchedulePart& request) {
+  HELIO_TRY(check_steps(state, request.schedule, request.steps_ahead));
+  return PartEntry{request.of, request.steps_ahead, request.schedule};
+}
+
+Result<> check_request(const CommittedState& state, const SetPins& request) {
+  if (!request.pin.empty() && (state.facts().schedule || state.has_target())) {
+    return bad_input("a schedule is running, and could displace the pin; wait for it, or apply an empty one");
+  }
+  HELIO_TRY(check_unpins(state, request));
+  PinnedPorts pinned;
+  for (const Circuit& pin : pins_after(state.facts().pins, {.unpin = request.unpin})) pinned.add(pin);
+  PinnedPorts asked;
+  for (const auto& [spine, src, dst] : request.pin) {
+    HELIO_TRY(check_change(state, pinned, {spine, src, dst}));
+    if (const Circuit* other = asked.in_way_of({spine, src, dst})) {
+      return bad_input("it pins both ToR {} to ToR {} and ToR {} to ToR {} on spine {}, which share a port",
+                       other->src, other->dst, src, dst, spine);
+    }
+    asked.add({spine, src, dst});
+  }
+  return {};
+}
+
+Result<> check_request(const Site& site, PathCounts& counts, const CommittedState& state,
+                       const SetDrained& request) {
+  const CommittedFacts& facts = state.facts();
+  const Drain& part = request.part;
+  if (request.drained == facts.drains.has(part)) return {};
+  DrainSet drains = facts.drains;
+  drains.set(part, request.drained);
+  HELIO_TRY(check_hosts_fit_growths(site, facts, drains));
+  if (!request.drained) return {};
+  if (facts.drains.parts.size() >= kMostDrains)
+    return bad_input("at most {} parts can be drained at once", kMostDrains);
+  if (part.spine && part.spine->value < site.layout.first_switch)
+    return bad_input("this cluster does not route over spine {}: drain it in the ToRs' own routing",
+                     *part.spine);
+  if ((!part.spine || state.steers(*part.spine)) && (facts.schedule || state.has_target()))
+    return bad_input("a schedule is running, and could use {}; wait for it, or apply an empty one",
+                     part.name());
+  for (const Circuit& pin : facts.pins) {
+    if (part.covers(pin))
+      return bad_input("{} holds a pinned circuit. `heliostat schedule unpin {} {} {}` frees it", part.name(),
+                       pin.spine, pin.src, pin.dst);
+  }
+  const std::uint64_t pairs = counts.cut_off_by(drains);
+  if (pairs == 0) return check_growths_allow(site, counts, facts, drains, part);
+  return bad_input("without {}, {} pairs of ToRs would have no static or rotor path", part.name(), pairs);
+}
+
+}  // namespace heliostat

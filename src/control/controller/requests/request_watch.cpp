@@ -1,0 +1,245 @@
+#include "control/controller/requests/request_watch.h"
+
+#include <algorithm>
+
+#include "control/controller/cluster/credential_requests.h"
+#include "control/controller/requests/fabric_requests.h"
+#include "control/controller/requests/request_kinds.h"
+#include "protocol/final_ports.h"
+
+namespace heliostat {
+namespace {
+
+bool is_schedule(const OperatorRequest& request) {
+  return std::holds_alternative<ApplySchedule>(request.body) || restates_wiring(request);
+}
+
+// Whether it stops the planner, after which no spine may go on moving.
+bool ends_earlier_moves(const OperatorRequest& request) {
+  if (const auto* pause = std::get_if<SetPaused>(&request.body)) return pause->paused;
+  const auto* apply = std::get_if<ApplySchedule>(&request.body);
+  return apply != nullptr && apply->pause_planning;
+}
+
+std::vector<Change> connections_in(const PortTable& ports, const Fabric& fabric) {
+  std::vector<Change> changes = std::move(schedule_for(ports, fabric).steps.front().stage.changes);
+  std::erase_if(changes, [](const Change& change) { return change.dst == kNoTor; });
+  return changes;
+}
+
+bool first_step_is_due(const CommittedFacts& facts) {
+  const std::optional<RunningSchedule>& running = facts.schedule;
+  return facts.halted.empty() && running && running->next_step == 0 && !running->start_date &&
+         running->elapsed >= running->schedule.steps[0].at;
+}
+
+OperatorReply undone_reply() {
+  return {.outcome = Outcome::kReplaced,
+          .text = "a later request undid it before the switches were seen to hold it"};
+}
+
+// Has all of the request that is looked at, but for its ports.
+decltype(OperatorRequest::body) outline_of(UnheldRequest::Kind kind) {
+  using enum UnheldRequest::Kind;
+  if (kind == kEarlierWiring) return RollBack{};
+  if (kind == kPins) return SetPins{};
+  if (kind == kPause) return SetPaused{true};
+  return ApplySchedule{.pause_planning = kind == kScheduleThatPauses};
+}
+
+}  // namespace
+
+OpenRequests inherited_requests(const CommittedState& state) {
+  OpenRequests all;
+  for (const auto& [id, kind, ports] : state.followed())
+    all.push_back({.request = {id, outline_of(kind)},
+                   .phase = OpenRequest::Phase::kRollingOut,
+                   .awaited = {.ports = ports}});
+  return all;
+}
+
+void RequestWatch::note_ports(OpenRequest& open) const {
+  std::vector<Change>& ports = open.awaited.ports;
+  if (const auto* pins = std::get_if<SetPins>(&open.request.body)) {
+    for (const auto& [spine, src, dst] : pins->pin) ports.push_back({spine, src, dst});
+  } else if (auto* apply = std::get_if<ApplySchedule>(&open.request.body)) {
+    ports = apply->steps_ahead > 0 ? std::move(apply->ends_with) : final_ports(apply->schedule);
+  }
+  std::erase_if(ports, [&](const Change& port) { return !state_.steers(port.spine); });
+}
+
+std::optional<OperatorReply> RequestWatch::outcome(Time now, OpenRequest& open) {
+  if (!open.client && !switches_.checked(now)) return std::nullopt;  // An inherited one has passed no fence.
+  const OperatorRequest& request = open.request;
+  const auto ended_replaced = [&] { return !state_.stands(request.id) && !is_unheld(request.id); };
+  if (const std::string& halted = state_.facts().halted;
+      !halted.empty() && std::holds_alternative<Restore>(request.body) && !ended_replaced())
+    return OperatorReply{.text = "the switches keep their circuits for now, as " + halt_refusal(halted)};
+  if (const auto* change = std::get_if<SetDrained>(&request.body)) return await_drain(*change);
+  if (const auto* change = std::get_if<ChangeCredential>(&request.body))
+    return credential_outcome(state_.facts().keyring, *change);
+  if (const auto* apply = std::get_if<ApplyFabric>(&request.body))
+    return rollout_.winding_down() ? std::nullopt : std::optional(fabric_outcome(state_, *apply));
+  // A restore that was done during the halt has yet to take its step, which a backup would lack.
+  if (std::holds_alternative<ClearHalt>(request.body) && first_step_is_due(state_.facts()))
+    return std::nullopt;
+  if (!steers_circuits(request) && !restates_wiring(request)) return OperatorReply{};
+
+  // The log records how it ended before anybody is told, so that a repeat gets the same answer.
+  std::optional<OperatorReply>& answer = open.awaited.answer;
+  const bool is_news = !answer;
+  if (is_news) answer = await_wiring(now, open);
+  if (!answer) return std::nullopt;
+  const bool done = answer->outcome == Outcome::kDone;
+  if (is_unheld(request.id)) {
+    if (is_news) proposer_.propose(done ? Entry(HeldEntry{request.id}) : Entry(UndoneEntry{request.id}));
+    return std::nullopt;
+  }
+  // What was seen for another copy of the request may have reached the log first.
+  if (done == state_.stands(request.id)) return answer;
+  return done ? undone_reply() : OperatorReply();
+}
+
+std::optional<OperatorReply> RequestWatch::await_drain(const SetDrained& change) const {
+  const DrainSet& drains = state_.facts().drains;
+  const std::optional<std::size_t> index = drains.index_of(change.part);
+  if (index.has_value() != change.drained)
+    return OperatorReply{.outcome = Outcome::kReplaced, .text = "a later request has undone it"};
+  if (index) return drains_.views()[*index].waits.empty() ? std::optional(OperatorReply()) : std::nullopt;
+  const auto [spine, tor] = change.part;
+  const auto overlaps = std::ranges::find_if(drains.parts, [&](const Drain& other) {
+    return spine && tor ? other == Drain{.spine = spine} || other == Drain{.tor = tor}
+                        : (spine && other.spine == spine) || (tor && other.tor == tor);
+  });
+  return OperatorReply{.text = overlaps == drains.parts.end() ? "" : overlaps->name() + " is still drained"};
+}
+
+std::optional<OperatorReply> RequestWatch::await_wiring(Time now, OpenRequest& open) const {
+  const OperatorRequest& request = open.request;
+  if (!state_.stands(request.id)) {
+    if (!is_unheld(request.id)) return undone_reply();
+    return OperatorReply{.outcome = Outcome::kReplaced,
+                         .text = "another schedule replaced it before it had finished"};
+  }
+  if (const auto* pause = std::get_if<SetPaused>(&request.body);
+      pause != nullptr && pause->paused && !state_.facts().paused)
+    return undone(request.id);
+  if (open.phase == OpenRequest::Phase::kRollingOut) {
+    // Its wiring is no longer kept, so only the log can say what became of it.
+    if (restates_wiring(request) && state_.facts().last_schedule != request.id) return undone(request.id);
+    if (!is_rolled_out(request)) return std::nullopt;
+    note_moves(open);
+    open.phase = OpenRequest::Phase::kLighting;
+  }
+  const PortCounts ports = count_ports(open);
+  if (ports.undone > 0) return undone(request.id);
+  std::optional<std::vector<std::string>> notes = ports.waiting > 0 ? std::nullopt : await_moves(now, open);
+  if (!notes) return std::nullopt;
+  if (ports.moved > 0 && !restates_wiring(request))
+    notes->push_back(fmt::format("planning has already moved {} of its circuits", ports.moved));
+  return OperatorReply{.text = fmt::to_string(fmt::join(*notes, "; "))};
+}
+
+bool RequestWatch::is_rolled_out(const OperatorRequest& request) const {
+  const CommittedFacts& facts = state_.facts();
+  if (!is_schedule(request)) return !rollout_.winding_down();
+  return facts.last_schedule != request.id ||
+         (!facts.schedule && !state_.has_target() && !rollout_.winding_down());
+}
+
+void RequestWatch::note_moves(OpenRequest& open) const {
+  AwaitedWiring& awaited = open.awaited;
+  if (restates_wiring(open.request)) {
+    const std::optional<KeptPorts>& kept = state_.facts().restated;
+    awaited.restated = kept.has_value();
+    awaited.ports = connections_in(kept ? kept->table() : port_table(state_.wiring()), state_.fabric());
+  }
+  const auto* apply = std::get_if<ApplySchedule>(&open.request.body);
+  const bool cancels = apply != nullptr && awaited.ports.empty();
+  for (const SpineId spine : state_.wiring().spines()) {
+    if (restates_wiring(open.request) || ends_earlier_moves(open.request) || cancels ||
+        (apply != nullptr && std::ranges::binary_search(awaited.ports, spine, {}, &Change::spine)))
+      awaited.moves[spine] = state_.spine(spine).last.epoch;
+  }
+}
+
+// Stops at the first port that waits, unless another request has come, which may have undone any of them.
+RequestWatch::PortCounts RequestWatch::count_ports(OpenRequest& open) const {
+  AwaitedWiring& awaited = open.awaited;
+  const bool looks_at_all =
+      std::exchange(awaited.revision, state_.facts().revision) != state_.facts().revision;
+  PortCounts counts;
+  for (std::size_t left = awaited.ports.size(); left > 0; --left) {
+    const PortState port = state_of(open, awaited.ports[awaited.cursor]);
+    counts.waiting += port == PortState::kWaiting ? 1 : 0;
+    counts.undone += port == PortState::kUndone ? 1 : 0;
+    counts.moved += port == PortState::kMovedByPlanner ? 1 : 0;
+    if (counts.waiting > 0 && !looks_at_all) break;
+    awaited.cursor = (awaited.cursor + 1) % awaited.ports.size();
+  }
+  return counts;
+}
+
+// That a disconnected port has gone dark is seen from its switch's moves.
+RequestWatch::PortState RequestWatch::state_of(const OpenRequest& open, const Change& port) const {
+  const Circuit circuit{port.spine, port.src, port.dst};
+  if (port.dst != kNoTor && switches_.lit(circuit)) return PortState::kHeld;
+  if (!is_schedule(open.request))
+    return std::ranges::binary_search(state_.facts().pins, circuit) ? PortState::kWaiting
+                                                                    : PortState::kUndone;
+  if (state_.wiring().has(circuit)) return port.dst == kNoTor ? PortState::kHeld : PortState::kWaiting;
+  if (!planner_may_move(open, port)) return PortState::kUndone;
+  return port.dst == kNoTor ? PortState::kHeld : PortState::kMovedByPlanner;
+}
+
+// A schedule that keeps planning has allowed that, but not what later requests do.
+bool RequestWatch::planner_may_move(const OpenRequest& open, const Change& port) const {
+  const OperatorRequest& request = open.request;
+  const CommittedFacts& facts = state_.facts();
+  if (facts.last_schedule != request.id || ends_earlier_moves(request) || open.awaited.restated) return false;
+  if (port.dst == kNoTor) return true;
+  const Matching& matching = state_.wiring()[port.spine];
+  const auto pinned = [&](TorId src, TorId dst) {
+    return std::ranges::binary_search(facts.pins, Circuit{port.spine, src, dst});
+  };
+  return !facts.drains.covering({port.spine, port.src, port.dst}) &&
+         !pinned(port.src, matching.dst_of(port.src)) && !pinned(matching.src_of(port.dst), port.dst);
+}
+
+std::optional<std::vector<std::string>> RequestWatch::await_moves(Time now, const OpenRequest& open) const {
+  std::vector<SpineId> emptied;
+  std::vector<SpineId> behind;
+  for (const SwitchView& view : switches_.views()) {
+    const auto moves = open.awaited.moves.find(view.spine);
+    if (moves == open.awaited.moves.end() || switches_.finished(view.spine, moves->second) ||
+        state_.facts().emptied.has({.spine = view.spine}))
+      continue;
+    const bool named = restates_wiring(open.request) ||
+                       std::ranges::binary_search(open.awaited.ports, view.spine, {}, &Change::spine);
+    if (!switches_.down(now, view.spine) && (named || view.serving)) return std::nullopt;
+    const bool has_moves = view.settled < moves->second;
+    // Stillness is all that a pause asks for, so it cannot do without such a switch.
+    if (has_moves && switches_.frozen(now, view.spine) &&
+        std::holds_alternative<SetPaused>(open.request.body))
+      return std::nullopt;
+    if (named) emptied.push_back(view.spine);
+    if (!named && has_moves) behind.push_back(view.spine);
+  }
+  std::vector<std::string> notes;
+  if (!emptied.empty())
+    notes.push_back(fmt::format("these switches are down, and hear of their disconnects when they return: {}",
+                                fmt::join(emptied, ", ")));
+  if (!behind.empty())
+    notes.push_back(
+        fmt::format("these switches are out of service, and make their earlier moves when they return: {}",
+                    fmt::join(behind, ", ")));
+  return notes;
+}
+
+OperatorReply RequestWatch::undone(RequestId id) const {
+  return is_unheld(id) ? undone_reply() : OperatorReply();
+}
+
+bool RequestWatch::is_unheld(RequestId id) const { return std::ranges::count(state_.facts().unheld, id) > 0; }
+
+}  // namespace heliostat

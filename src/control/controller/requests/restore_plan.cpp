@@ -1,0 +1,266 @@
+#include "control/controller/requests/restore_plan.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <functional>
+#include <ranges>
+#include <set>
+
+#include "control/controller/requests/backup_format.h"
+#include "control/controller/requests/fabric_requests.h"
+
+namespace heliostat {
+namespace {
+
+Result<> check_fit(const FabricShape& saved, const FabricShape& ours) {
+  if (saved.tors <= ours.tors && saved.first_spine == ours.first_spine && saved.spines == ours.spines)
+    return {};
+  return bad_input(
+      "the backup is for {} ToRs and {} demand-aware spines from number {}, but the fabric has {} and {} "
+      "from number {}",
+      saved.tors, saved.spines, saved.first_spine, ours.tors, ours.spines, ours.first_spine);
+}
+
+bool same_wiring(const Backup& one, const Backup& other, const Fabric& fabric) {
+  return schedule_for(one.ports, fabric).steps.front().stage.changes ==
+         schedule_for(other.ports, fabric).steps.front().stage.changes;
+}
+
+// `present` is a backup of this log as it is now.
+Result<> check_nothing_later(const CommittedState& state, const Backup& present, const Backup& backup) {
+  const CommittedFacts& facts = state.facts();
+  std::set<RequestId> later;
+  for (const RememberedRequest& request : present.requests) {
+    if (backup.find_request(request.id) == nullptr) later.insert(request.id);
+  }
+  // 0.5.0 did not say whether a schedule was running. While planning is paused, nothing else moves circuits.
+  const bool ran_since = backup.origin ? backup.running == facts.last_schedule
+                                       : facts.paused && !same_wiring(present, backup, state.fabric());
+  if (facts.last_schedule != RequestId() && (present.running != RequestId() || ran_since))
+    later.insert(facts.last_schedule);
+  if (later.empty()) return {};
+  std::string last;
+  for (const StoredRequest& record : present.history) {
+    if (later.contains(record.request))
+      last = fmt::format(", the last being `{}` by {}", record.what, record.by);
+  }
+  return bad_input(
+      "the backup lacks the effect of {} of the requests that the cluster has acknowledged{}. See `heliostat "
+      "history`, and give --undo-later to restore it all the same",
+      later.size(), last);
+}
+
+bool shares_a_request(const Backup& backup, const Backup& present) {
+  return std::ranges::any_of(present.history,
+                             [&](const StoredRequest& record) { return backup.lists(record); });
+}
+
+using RequestFilter = std::function<bool(const Asked&)>;
+
+RequestFilter same_as(const OperatorRequest& request) {
+  return [asked = asked_by(request)](const Asked& other) { return other == asked; };
+}
+
+// Whether `one` is known to come after the last request of `other` that `matches`.
+bool has_seen(const Backup& one, const Backup& other, const RequestFilter& matches) {
+  for (const StoredRequest& record : other.history | std::views::reverse) {
+    if (matches(record.asked)) return one.lists(record);
+  }
+  return shares_a_request(one, other);  // It is older than all that the history still has.
+}
+
+// Whether `one` has had the last request of `other` that `made` something, and then one that `changed` it.
+bool has_changed_since(const Backup& one, const Backup& other, const RequestFilter& made,
+                       const RequestFilter& changed) {
+  return has_seen(one, other, made) && std::ranges::any_of(one.history, [&](const StoredRequest& record) {
+           return changed(record.asked) && !other.lists(record);
+         });
+}
+
+// A drained part may be switched off by now. So a drain of either side stays, unless the other side has had
+// that very drain, and ended it.
+DrainSet merged_drains(const Backup& present, const Backup& backup) {
+  DrainSet drains;
+  for (const auto& [side, other] : {std::pair(&present, &backup), std::pair(&backup, &present)}) {
+    for (const Drain& part : side->orders.drains.parts) {
+      if (other->orders.drains.has(part) ||
+          !has_changed_since(*other, *side, same_as({.body = SetDrained{part, true}}),
+                             same_as({.body = SetDrained{part, false}})))
+        drains.set(part, true);
+    }
+  }
+  return drains;
+}
+
+std::vector<Setting> merged_settings(const Backup& present, const Backup& backup) {
+  const auto applies = [](const Asked& asked) { return asked.kind == RequestKind::kSettings; };
+  const bool changed = has_changed_since(present, backup, applies, applies);
+  return backup.orders.settings.empty() || changed ? present.orders.settings : backup.orders.settings;
+}
+
+Result<SavedOrders> merged_orders(const Site& site, PathCounts& counts, const CommittedFacts& facts,
+                                  const Backup& present, const Backup& backup) {
+  const auto exists = [&](const Drain& part) {
+    return site.id_limits().allows(part.spine.value_or(SpineId())) &&
+           site.id_limits().allows(part.tor.value_or(TorId())) &&
+           (!part.spine || part.spine->value >= site.layout.first_switch);
+  };
+  const SavedOrders& saved = backup.orders;
+  if (!std::ranges::all_of(saved.drains.parts, exists) ||
+      !std::ranges::all_of(saved.settings, changes_live, &Setting::name))
+    return bad_input("the backup's drains or settings do not fit this fabric");
+  HELIO_TRY(with_settings(site.fabric, saved.settings));
+  SavedOrders orders{merged_drains(present, backup), merged_settings(present, backup)};
+  if (orders.drains.parts.size() > kMostDrains)
+    return bad_input("with the backup's drains, more than {} parts would be drained", kMostDrains);
+  // Drains that a cluster has held on this fabric come back as they were, even if edited matchings have made
+  // them unsafe since. Hosts ignore a drain that leaves a pair no path.
+  const bool held = orders.drains == present.orders.drains ||
+                    (orders.drains == saved.drains && backup.shape == present.shape);
+  if (const std::uint64_t pairs = held ? 0 : counts.cut_off_by(orders.drains); pairs > 0) {
+    return bad_input("with the backup's drains{}, {} pairs of ToRs would have no static or rotor path",
+                     orders.drains == saved.drains
+                         ? fmt::format(", which were for {} ToRs", backup.shape.tors)
+                         : " and the cluster's own",
+                     pairs);
+  }
+  if (const Result<> fits = check_hosts_fit_growths(site, facts, orders.drains); !fits)
+    return bad_input("the backup's drains do not fit a growth: {}", fits.error().message);
+  const auto added = std::ranges::find_if(orders.drains.parts, [&](const Drain& part) {
+    return !facts.drains.has(part) && takes_paths(site.fabric, part);
+  });
+  if (added == orders.drains.parts.end()) return orders;
+  if (const Result<> fits = check_growths_allow(site, counts, facts, orders.drains, *added); !fits) {
+    return bad_input("the backup's drains do not fit a growth: {}", fits.error().message);
+  }
+  return orders;
+}
+
+bool same_settings(const std::vector<Setting>& one, const std::vector<Setting>& other) {
+  return one.size() == other.size() && settings_unlike(one, other).empty();
+}
+
+// A backup that was taken in the middle of a drain has circuits on the drained part too.
+Result<> keep_clear_of(const DrainSet& drains, RestoreEntry& entry) {
+  for (const Circuit& pin : entry.pins) {
+    if (const std::optional<Drain> part = drains.covering(pin))
+      return bad_input("the backup pins a circuit on {}, which is drained; undrain it first", part->name());
+  }
+  for (Change& change : entry.wiring.schedule.steps.front().stage.changes) {
+    if (change.dst != kNoTor && drains.covering({change.spine, change.src, change.dst})) change.dst = kNoTor;
+  }
+  return {};
+}
+
+// A backup of 0.5.0 names no cluster. It is taken for ours unless a later release made this cluster, or this
+// log has issued tokens of its own and shares no request with it.
+bool may_be_ours(const Site& site, const Backup& present, const Backup& backup) {
+  if (!site.may_have_run_0_5) return false;
+  const auto issued = [](const NamedCredential& each) { return each.holder.key != PublicKey(); };
+  return std::ranges::none_of(present.keyring.credentials, issued) || shares_a_request(backup, present);
+}
+
+// Whether the two logs may have had some requests in common, however long ago.
+bool may_share_a_past(const Backup& present, const Backup& backup) {
+  const auto in_backup = [&](const RememberedRequest& each) {
+    return backup.find_request(each.id) != nullptr;
+  };
+  return std::max(present.older_requests.size(), backup.older_requests.size()) >=
+             RequestArchive::kLeastKept ||
+         std::ranges::any_of(present.requests, in_backup) ||
+         std::ranges::any_of(present.older_requests.batches | std::views::join, in_backup);
+}
+
+// Whether the backup may have revoked a token of `present`, and forgotten that. `made` may be null.
+bool may_have_forgotten(const Backup& backup, const Backup& present, const StoredRequest* made) {
+  if (backup.keyring.forgotten == Time()) return false;
+  if (made == nullptr) return may_share_a_past(present, backup);
+  return made->at <= backup.keyring.forgotten || backup.find_request(made->request) != nullptr;
+}
+
+// Its list of revocations lacks those of 0.5.0, and the oldest of many. But a token that it has seen issued,
+// and lacks, was revoked.
+void take_credentials(const Backup& present, const Backup& backup, RestorePlan& plan) {
+  RestoreEntry& entry = plan.entry;
+  std::vector<std::string> doubted;
+  entry.keyring = backup.keyring;
+  entry.keyring_is_later = has_seen(backup, present, &Asked::is_about_credentials);
+  for (const NamedCredential& own : present.keyring.credentials) {
+    if (backup.keyring.find(own.holder) != nullptr || backup.keyring.has_revoked(own.holder)) continue;
+    const StoredRequest* made = record_that_made(own, present.history);
+    if (!(made != nullptr ? backup.lists(*made) : shares_a_request(backup, present))) {
+      if (own.holder.key == PublicKey() || !may_have_forgotten(backup, present, made)) continue;
+      doubted.push_back(own.name);
+    }
+    entry.keyring.revoked.push_back({own.holder});
+  }
+  if (doubted.empty()) return;
+  plan.notes.push_back(fmt::format("older tokens that the backup no longer lists are revoked, of {}",
+                                   fmt::join(doubted, ", ")));
+}
+
+void note_credentials(const Backup& present, const Backup& backup, RestorePlan& plan) {
+  Keyring after = present.keyring;
+  plan.entry.apply_to(after, Token());
+  if (!std::ranges::is_permutation(after.credentials, backup.keyring.credentials))
+    plan.notes.emplace_back(
+        "the cluster's own credentials and revocations stay: see `heliostat credential list`");
+  if (std::ranges::count(after.credentials, Credential::kOperator,
+                         [](const NamedCredential& each) { return each.holder.kind; }) == 0)
+    plan.notes.emplace_back(
+        "every operator has been revoked: issue one with `heliostat credential issue --as-replica`");
+}
+
+}  // namespace
+
+Result<RestorePlan> plan_restore(const Site& site, PathCounts& counts, const CommittedState& state,
+                                 const BackupOrigin& here, Time now, RequestId id, const Restore& request) {
+  const Backup backup = HELIO_TRY(decode_backup(request.backup));
+  const Backup present = back_up(state, here);
+  HELIO_TRY(check_fit(backup.shape, present.shape));
+  // The log has had all of it, and may have changed it since. That goes for a clone's log too.
+  const bool earlier = !backup.requests.empty() && follows(present, backup);
+  const bool foreign = request.other_cluster || (backup.origin && backup.origin->cluster != here.cluster);
+  if (foreign && !earlier && !request.other_cluster) {
+    return bad_input(
+        "the backup is of another cluster. Give --other-cluster to restore all of it but the credentials");
+  }
+  if (!request.undo_later) HELIO_TRY(check_nothing_later(state, present, backup));
+
+  RestorePlan plan{{.wiring = {id, now, backup.paused, schedule_for(backup.ports, state.fabric()), now},
+                    .pins = backup.pins,
+                    .keyring = present.keyring,
+                    .history = backup.history}};
+  if (!earlier || has_lost_steps(present, backup)) {
+    plan.entry.requests = backup.older_requests;
+    for (const RememberedRequest& each : backup.requests) plan.entry.requests.add(each);
+  }
+  if (!earlier && !foreign && (backup.origin || may_be_ours(site, present, backup)))
+    take_credentials(present, backup, plan);
+  // A log that has had its requests may lack its credentials, as after an adoption.
+  if (earlier && !foreign && backup.origin) plan.entry.keyring = backup.keyring;
+  note_credentials(present, backup, plan);
+
+  const SavedOrders orders =
+      earlier ? present.orders : HELIO_TRY(merged_orders(site, counts, state.facts(), present, backup));
+  if (orders.drains != present.orders.drains || !same_settings(orders.settings, present.orders.settings))
+    plan.entry.orders = orders;
+  HELIO_TRY(keep_clear_of(orders.drains, plan.entry));
+  if (orders.drains != backup.orders.drains)
+    plan.notes.emplace_back("later changes of drains stay, and no circuit is restored on a drained part");
+  if (!same_settings(orders.settings, backup.orders.settings))
+    plan.notes.emplace_back("the settings that were applied later stay");
+  RestoredGrowths growths = restore_growths(site, counts, state.facts(), orders.drains, backup.growths);
+  plan.entry.growths = std::move(growths.added);
+  for (const std::uint64_t tors : growths.left_out) {
+    plan.notes.push_back(
+        fmt::format("the log is NOT ready for {} ToRs, as the backup's was: `heliostat fabric apply` under a "
+                    "new request id says why",
+                    tors));
+  }
+  if (backup.running != RequestId()) plan.notes.emplace_back(kLacksSteps);
+  return plan;
+}
+
+}  // namespace heliostat

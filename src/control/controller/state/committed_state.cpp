@@ -1,0 +1,322 @@
+#include "control/controller/state/committed_state.h"
+
+#include <algorithm>
+
+#include "base/overloaded.h"
+
+namespace heliostat {
+namespace {
+
+constexpr std::size_t kTermsKept = 1024;
+constexpr std::size_t kUnheldKept = 4096;
+
+template <class T>
+void push_bounded(std::vector<T>& items, T item, std::size_t most) {
+  if (items.size() >= most) items.erase(items.begin());
+  items.push_back(std::move(item));
+}
+
+}  // namespace
+
+CommittedState::CommittedState(const Fabric& fabric)
+    : file_(fabric),
+      fabric_(fabric),
+      facts_{.shape = {fabric.tors, fabric.first_spine(SpineKind::kDemandAware), fabric.demand_aware.spines},
+             .spines = std::vector<SpineState>(fabric.demand_aware.spines)},
+      wiring_(fabric),
+      target_connections_(fabric),
+      target_(fabric.tors * fabric.demand_aware.spines),
+      partial_ports_(fabric),
+      partial_ends_(fabric.tors) {}
+
+bool CommittedState::admits(const Entry& entry) const {
+  const CheckedAt* checked_at = checked_at_of(entry);
+  return checked_at == nullptr || checked_at->value_or(facts_.revision) == facts_.revision;
+}
+
+Result<> CommittedState::apply(Token term, const Entry& entry) {
+  std::erase_if(to_free_, [](const StepList& steps) { return steps.empty(); });
+  if (!to_free_.empty()) to_free_.back().drop_last_part();
+  if (!admits(entry)) return {};
+  // Not for an earlier format's entries, as its snapshots did not count them.
+  if (const CheckedAt* checked_at = checked_at_of(entry); checked_at != nullptr && *checked_at)
+    ++facts_.revision;
+  return std::visit([&](const auto& body) { return take(term, body); }, entry);
+}
+
+Result<> CommittedState::take(Token term, const StageEntry& entry) {
+  if (entry.step) renew_rollback_point();
+  note_moves(entry);
+  next_epoch(term);
+  std::optional<SpineId> last;
+  for (const Change& change : entry.stage.changes) {
+    if (std::exchange(last, change.spine) != change.spine) {
+      HELIO_TRY(check_spine(change.spine));
+      stamp(change.spine, term);
+    }
+    wiring_.apply(change);
+  }
+  if (!entry.step) return {};
+  finish_step(*entry.step);
+  // What is left of an earlier schedule's target is rolled out after this one, and must not undo it.
+  return has_target() ? add_target(entry.stage.changes) : Result<>();
+}
+
+Result<> CommittedState::take(Token term, const AdmitEntry& entry) {
+  HELIO_TRY(check_shape(entry.shape));
+  HELIO_TRY(check_spine(entry.spine));
+  facts_.tors_admitted = entry.shape.tors;
+  next_epoch(term);
+  stamp(entry.spine, term);
+  SpineState& spine = facts_.spines[entry.spine.value - facts_.shape.first_spine];
+  spine.earlier_lease = std::max(spine.lease, entry.served == spine.boot ? 0s : spine.earlier_lease);
+  spine.lease = entry.lease;
+  spine.boot = entry.boot;
+  return {};
+}
+
+Result<> CommittedState::take(Token /*term*/, const SettingEntry& entry) {
+  remember(entry.request);
+  if (const auto* pins = std::get_if<SetPins>(&entry.change)) {
+    std::vector<Change> ports;
+    for (const Circuit& pin : pins->pin) {
+      HELIO_TRY(check_spine(pin.spine));
+      ports.push_back({pin.spine, pin.src, pin.dst});
+      // In earlier formats, every pin and drain drops the parts.
+      if (!entry.checked_at || partial_ports_.displaces(pin)) drop_partial();
+    }
+    if (entry.checked_at && !ports.empty())
+      await_holding({entry.request, UnheldRequest::Kind::kPins, std::move(ports)});
+  }
+  std::visit(Overloaded{[&](const SetPins& change) { facts_.pins = pins_after(facts_.pins, change); },
+                        [&](const SetPaused& change) {
+                          facts_.paused = change.paused;
+                          if (entry.checked_at && change.paused)
+                            await_holding({entry.request, UnheldRequest::Kind::kPause});
+                        }},
+             entry.change);
+  return {};
+}
+
+Result<> CommittedState::take(Token /*term*/, const HaltEntry& entry) {
+  facts_.halted = entry.reason;
+  return {};
+}
+
+// Every switch then sees a gap, and asks for the whole matching.
+Result<> CommittedState::take(Token term, const ClearHaltEntry& entry) {
+  remember(entry.request);
+  facts_.halted.clear();
+  facts_.epoch = std::max(facts_.epoch, entry.above);
+  facts_.term_starts.clear();
+  next_epoch(term);
+  for (const SpineId spine : wiring_.spines()) stamp(spine, term);
+  return {};
+}
+
+Result<> CommittedState::take(Token /*term*/, const MembersEntry& entry) {
+  remember(entry.request, !entry.complete);
+  std::erase_if(member_changes_, [&](const StoredRequest& open) { return open.request == entry.request; });
+  const std::vector<StoredRequest>& records = facts_.history.records;
+  if (!entry.complete && !records.empty() && records.back().request == entry.request)
+    add_member_change(member_changes_, records.back());
+  return {};
+}
+
+Result<> CommittedState::take(Token /*term*/, const NoticeEntry& entry) {
+  notices_.apply(entry);
+  return {};
+}
+
+Result<> CommittedState::take(Token /*term*/, const RecordEntry& entry) {
+  facts_.history.announced = entry.record;
+  return {};
+}
+
+Result<> CommittedState::take(Token term, const CredentialEntry& entry) {
+  const std::optional<StoredRequest>& record = facts_.history.announced;
+  facts_.keyring.apply(term, entry.change, record ? record->at : Time());
+  remember(entry.request);
+  return {};
+}
+
+Result<> CommittedState::take(Token term, const KeyringEntry& entry) {
+  entry.apply_to(facts_.keyring, term);
+  return {};
+}
+
+Result<> CommittedState::take(Token /*term*/, const FaultsEntry& entry) {
+  HELIO_TRY(check_spine(entry.spine));
+  std::erase_if(faults_, [&](const FaultsEntry& known) { return known.spine == entry.spine; });
+  if (entry.faults != KnownFaults()) faults_.push_back(entry);
+  return {};
+}
+
+Result<> CommittedState::take(Token /*term*/, const DrainEntry& entry) {
+  change_orders(entry.request);
+  if (entry.change.drained && (!entry.checked_at || partial_ports_.uses(entry.change.part))) drop_partial();
+  facts_.drains.set(entry.change.part, entry.change.drained);
+  if (entry.change.drained) return {};
+  facts_.emptied.set(entry.change.part, false);
+  facts_.cleared.set(entry.change.part, false);
+  return {};
+}
+
+Result<> CommittedState::take(Token /*term*/, const EmptiedEntry& entry) {
+  if (entry.orders_count == facts_.orders_count && facts_.drains.has(entry.part))
+    facts_.emptied.set(entry.part, true);
+  return {};
+}
+
+Result<> CommittedState::take(Token /*term*/, const ClearedEntry& entry) {
+  if (entry.orders_count == facts_.orders_count && facts_.drains.has(entry.part))
+    facts_.cleared.set(entry.part, entry.cleared);
+  return {};
+}
+
+Result<> CommittedState::take(Token /*term*/, const HeldEntry& entry) {
+  stop_awaiting(entry.request);
+  if (entry.request == facts_.last_schedule) facts_.restated.reset();
+  return {};
+}
+
+Result<> CommittedState::take(Token /*term*/, const UndoneEntry& entry) {
+  if (stop_awaiting(entry.request)) remember(entry.request, true);
+  return {};
+}
+
+void CommittedState::await_holding(UnheldRequest request) {
+  push_bounded(facts_.unheld, request.id, kUnheldKept);
+  push_bounded(followed_, std::move(request), kMostWatchedUnasked);
+}
+
+bool CommittedState::stop_awaiting(RequestId id) {
+  std::erase_if(followed_, [&](const UnheldRequest& request) { return request.id == id; });
+  return std::erase(facts_.unheld, id) > 0;
+}
+
+Result<> CommittedState::take(Token /*term*/, const FabricEntry& entry) {
+  change_orders(entry.request);
+  fabric_ = HELIO_TRY(with_settings(file_, entry.settings));
+  facts_.settings = entry.settings;
+  facts_.tors_applied = entry.tors;
+  facts_.growths = entry.growths;
+  return {};
+}
+
+void CommittedState::change_orders(RequestId request) {
+  remember(request);
+  facts_.orders_id = request;
+  ++facts_.orders_count;
+}
+
+void CommittedState::next_epoch(Token term) {
+  facts_.epoch = facts_.epoch.next();
+  if (facts_.term_starts.empty() || facts_.term_starts.back().term != term) {
+    push_bounded(facts_.term_starts, {facts_.epoch, term}, kTermsKept);
+  }
+}
+
+void CommittedState::stamp(SpineId id, Token term) {
+  SpineState& spine = facts_.spines[id.value - facts_.shape.first_spine];
+  if (spine.last.epoch == facts_.epoch) return;
+  spine.previous = spine.last.epoch;
+  spine.last = {facts_.epoch, term};
+}
+
+Result<> CommittedState::restore(CommittedFacts facts, std::span<const Circuit> circuits,
+                                 std::span<const Change> target) {
+  // A replica that was started with too many ToRs by mistake may have written it.
+  if (facts.tors_admitted != 0) facts.shape.tors = facts.tors_admitted;
+  HELIO_TRY(check_shape(facts.shape));
+  if (facts.shape.tors != fabric_.tors) facts.tors_admitted = facts.shape.tors;
+  if (facts.spines.size() != facts.shape.spines) return failed("the stored state does not cover every spine");
+  fabric_ = HELIO_TRY(with_settings(file_, facts.settings));
+  facts.shape = facts_.shape;
+  facts_ = std::move(facts);
+  wiring_ = target_connections_ = Wiring(fabric_);
+  target_.reset();
+  target_size_ = 0;
+  partial_ports_.clear();
+  partial_ends_.clear();
+  for (std::size_t step = 0; step < facts_.partial.steps.size(); ++step)
+    HELIO_TRY(note_partial_ports(facts_.partial.steps[step]));
+  for (const Circuit& circuit : circuits) {
+    HELIO_TRY(check_spine(circuit.spine));
+    wiring_.apply({circuit.spine, circuit.src, circuit.dst});
+  }
+  return add_target(target);
+}
+
+Result<> CommittedState::restore_tail(CommittedTail tail) {
+  for (const Footing& footing : tail.footings) {
+    for (const Change& change : footing.changes) HELIO_TRY(check_spine(change.spine));
+    for (const Circuit& circuit : footing.circuits) HELIO_TRY(check_spine(circuit.spine));
+  }
+  for (const UnheldRequest& request : tail.followed) {
+    for (const Change& port : request.ports) HELIO_TRY(check_spine(port.spine));
+  }
+  followed_ = std::move(tail.followed);
+  member_changes_ = std::move(tail.member_changes);
+  footings_ = Footings(std::move(tail.footings));
+  if (facts_.schedule) add_footings(0);
+  faults_.clear();
+  for (const FaultsEntry& entry : tail.faults) HELIO_TRY(take(Token(), entry));
+  return {};
+}
+
+bool CommittedState::contains(EpochStamp stamp) const {
+  if (stamp.epoch > facts_.epoch) return false;
+  const auto after = std::ranges::upper_bound(facts_.term_starts, stamp.epoch, {}, &EpochStamp::epoch);
+  return after == facts_.term_starts.begin() || std::prev(after)->term == stamp.term;
+}
+
+Result<> CommittedState::check_shape(const FabricShape& stored) const {
+  const FabricShape& ours = facts_.shape;
+  // A fabric may grow: the ToRs that it had keep their numbers.
+  if (stored.tors <= ours.tors && stored.first_spine == ours.first_spine && stored.spines == ours.spines)
+    return {};
+  return bad_input(
+      "the log is for {} ToRs and {} demand-aware spines from number {}, but the fabric has {} and {} from "
+      "number {}",
+      stored.tors, stored.spines, stored.first_spine, ours.tors, ours.spines, ours.first_spine);
+}
+
+Result<> CommittedState::check_growth() const {
+  const std::uint64_t tors = fabric_.tors;
+  if (facts_.tors_admitted == 0 || tors == facts_.tors_admitted || tors == facts_.tors_applied) return {};
+  if (tors > facts_.tors_admitted && std::ranges::count(facts_.growths, tors, &Growth::tors) > 0) return {};
+  return bad_input(
+      "the log is for {} ToRs, but the fabric has {}. To grow, start with {} and use `heliostat fabric "
+      "apply`",
+      facts_.tors_admitted, tors, facts_.tors_admitted);
+}
+
+Result<> CommittedState::check_spine(SpineId id) const {
+  if (steers(id)) return {};
+  return bad_input("the log moves spine {}, which is not demand-aware in this fabric", id);
+}
+
+std::string halt_refusal(const std::string& reason) {
+  return fmt::format(
+      "the controller has halted because {}. Accept the loss, and rewire the switches to the log, with "
+      "`heliostat replica clear-halt`",
+      reason);
+}
+
+void add_member_change(std::vector<StoredRequest>& open, const StoredRequest& record) {
+  if (!record.asked.is_about_replicas()) return;
+  std::erase_if(open, [&](const StoredRequest& other) {
+    return other.asked.replica == record.asked.replica && other.asked.kind != record.asked.kind;
+  });
+  push_bounded(open, record, kUnheldKept);
+}
+
+std::vector<Circuit> pins_after(const std::vector<Circuit>& pins, const SetPins& change) {
+  std::set<Circuit> after(pins.begin(), pins.end());
+  for (const Circuit& circuit : change.unpin) after.erase(circuit);
+  after.insert(change.pin.begin(), change.pin.end());
+  return {after.begin(), after.end()};
+}
+
+}  // namespace heliostat

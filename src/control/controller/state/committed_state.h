@@ -1,0 +1,230 @@
+#pragma once
+
+#include <boost/dynamic_bitset.hpp>
+#include <set>
+#include <span>
+
+#include "control/controller/notices/notice_ledger.h"
+#include "control/controller/state/entries.h"
+#include "control/controller/state/footings.h"
+#include "control/controller/state/ports_used.h"
+#include "control/controller/state/request_history.h"
+#include "control/controller/state/step_list.h"
+#include "control/controller/state/unheld_request.h"
+#include "fabric/wiring.h"
+#include "protocol/final_ports.h"
+#include "protocol/switch_control.h"
+
+namespace heliostat {
+
+struct SpineState {
+  Incarnation boot;  // The admitted boot of its switch, or 0.
+  EpochStamp last;   // The last epoch that concerned it,
+  Epoch previous;    // and the one before.
+  Duration lease{};  // That the admitted boot grants.
+  Duration
+      earlier_lease{};  // The longest that an earlier boot granted, and that may not have been waited out.
+};
+
+struct StoredSchedule {
+  bool staged = false;
+  StepList steps;
+};
+
+// The parts so far of a large schedule. Another schedule drops them, as does a pin or a drain that they clash
+// with.
+struct PartialSchedule {
+  RequestId request;
+  StepList steps;
+};
+
+struct RunningSchedule {
+  RequestId request;
+  StoredSchedule schedule;
+  Duration elapsed{};  // When the last entry about it was proposed. Negative before its start.
+  std::uint64_t next_step = 0;
+  std::uint64_t unlit_from = 0;
+  std::optional<Time> start_date;  // It holds in place of `elapsed`, until the first step.
+
+  [[nodiscard]] bool well_formed() const {
+    return unlit_from <= next_step && next_step < schedule.steps.size();
+  }
+};
+
+// All of the committed state but the wiring and the target, in the form that a snapshot stores.
+struct CommittedFacts {
+  FabricShape shape;
+  Epoch epoch;
+  std::vector<SpineState> spines;
+  std::vector<EpochStamp> term_starts;  // The first epoch of each recent term.
+  std::vector<RememberedRequest> requests;
+  std::optional<RunningSchedule> schedule;  // Until its last step has come due.
+  RequestId last_schedule;
+  std::vector<Circuit> pins;  // Sorted.
+  bool paused = false;
+  std::string halted;  // Why, or empty.
+  PartialSchedule partial;
+  Keyring keyring;
+  RequestHistory history;
+  DrainSet drains;
+  std::vector<Setting> settings;  // Of the last FabricEntry.
+  RequestId orders_id;            // These two are as in HostOrders.
+  std::uint64_t orders_count = 0;
+  std::uint64_t tors_admitted = 0;  // By the last AdmitEntry, or 0.
+  std::uint64_t tors_applied = 0;   // By the last FabricEntry, or 0.
+  DrainSet emptied;                 // The drains that have had their EmptiedEntry.
+  std::uint64_t revision = 0;       // Counts the entries that named one, and took effect.
+  RequestArchive older_requests;
+  std::vector<Growth> growths;    // Of the last FabricEntry, and of restores since.
+  std::vector<RequestId> unheld;  // The last schedules, pins and pauses with no HeldEntry or UndoneEntry.
+  DrainSet cleared;               // By their last ClearedEntry.
+  // What the last schedule asks for until it is held, if it brings back an earlier wiring and pauses
+  // planning.
+  std::optional<KeptPorts> restated;
+};
+
+// What a snapshot holds besides, as in tagged_codec.h.
+struct CommittedTail {
+  std::vector<Footing> footings;
+  std::vector<FaultsEntry> faults;
+  std::vector<UnheldRequest> followed;
+  std::vector<StoredRequest> member_changes;
+};
+
+// What the committed entries add up to. The same on every replica.
+class CommittedState {
+ public:
+  explicit CommittedState(const Fabric& fabric);
+
+  // False if it was checked against another revision. Applying it then changes nothing.
+  [[nodiscard]] bool admits(const Entry& entry) const;
+  // Both fail if what was stored belongs to another fabric.
+  Result<> apply(Token term, const Entry& entry);
+  Result<> restore(CommittedFacts facts, std::span<const Circuit> circuits, std::span<const Change> target);
+  Result<> restore_tail(CommittedTail tail);  // After restore().
+  Result<> restore_notices(StoredNotices notices) { return notices_.restore(std::move(notices)); }
+
+  // The fabric file's, with the settings that the log holds.
+  [[nodiscard]] const Fabric& fabric() const { return fabric_; }
+  [[nodiscard]] const CommittedFacts& facts() const { return facts_; }
+  [[nodiscard]] const Wiring& wiring() const { return wiring_; }
+  [[nodiscard]] const Footings& footings() const { return footings_; }
+  // The last of each spine that has any.
+  [[nodiscard]] const std::vector<FaultsEntry>& faults() const { return faults_; }
+  [[nodiscard]] const NoticeLedger& notices() const { return notices_; }
+  // The last of CommittedFacts::unheld, oldest first.
+  [[nodiscard]] const std::vector<UnheldRequest>& followed() const { return followed_; }
+  // The changes of members that nobody has seen complete, and that no opposite one has followed. They are
+  // kept apart, as the history may drop their records first.
+  [[nodiscard]] const std::vector<StoredRequest>& member_changes() const { return member_changes_; }
+  [[nodiscard]] const SpineState& spine(SpineId id) const {
+    return facts_.spines[id.value - facts_.shape.first_spine];
+  }
+  // Changes that operators have asked for, and that stages may not all have carried yet.
+  [[nodiscard]] std::vector<Change> target() const;
+  // The receiver that the target gives the sender, or kNoTor. Empty if it does not name that port.
+  [[nodiscard]] std::optional<TorId> target_of(SpineId spine, TorId src) const;
+  [[nodiscard]] bool target_displaces(const Circuit& circuit) const;
+  [[nodiscard]] std::size_t target_size() const { return target_size_; }
+  [[nodiscard]] bool has_target() const { return target_size_ > 0; }
+  // Whether the last schedule still waits for its first step.
+  [[nodiscard]] bool schedule_waits() const { return facts_.schedule && facts_.schedule->next_step == 0; }
+  [[nodiscard]] const RememberedRequest* find_request(RequestId id) const;
+  // Whether the request has committed, and is not known to have been cut short.
+  [[nodiscard]] bool stands(RequestId id) const {
+    const RememberedRequest* known = find_request(id);
+    return known != nullptr && !known->unfinished;
+  }
+  [[nodiscard]] std::uint64_t steps_held(RequestId id) const {
+    return facts_.partial.request == id ? facts_.partial.steps.size() : 0;
+  }
+  // Growth cannot be undone, so a leader's fabric may be larger than the log's only if an operator applied
+  // it. Requires that every committed entry has been applied.
+  [[nodiscard]] Result<> check_growth() const;
+  // Whether the log holds this epoch from this term, or is too new to tell.
+  [[nodiscard]] bool contains(EpochStamp stamp) const;
+  [[nodiscard]] bool steers(SpineId id) const {
+    return id.value - facts_.shape.first_spine < facts_.shape.spines;
+  }
+
+ private:
+  Result<> take(Token term, const StageEntry& entry);
+  Result<> take(Token term, const AdmitEntry& entry);
+  Result<> take(Token term, const TargetEntry& entry);
+  Result<> take(Token term, const TargetReachedEntry& entry);
+  Result<> take(Token term, const ScheduleEntry& entry);
+  Result<> take(Token term, const SettingEntry& entry);
+  Result<> take(Token term, const HaltEntry& entry);
+  Result<> take(Token term, const ClearHaltEntry& entry);
+  Result<> take(Token term, const ProgressEntry& entry);
+  Result<> take(Token term, const MembersEntry& entry);
+  Result<> take(Token term, const PartEntry& entry);
+  Result<> take(Token term, const NoticeEntry& entry);
+  Result<> take(Token term, const RecordEntry& entry);
+  Result<> take(Token term, const CredentialEntry& entry);
+  Result<> take(Token term, const RestoreEntry& entry);
+  Result<> take(Token term, const DrainEntry& entry);
+  Result<> take(Token term, const FabricEntry& entry);
+  Result<> take(Token term, const EmptiedEntry& entry);
+  Result<> take(Token term, const HeldEntry& entry);
+  Result<> take(Token term, const UndoneEntry& entry);
+  Result<> take(Token term, const ClearedEntry& entry);
+  Result<> take(Token term, const KeyringEntry& entry);
+  Result<> take(Token term, const FaultsEntry& entry);
+
+  Result<> begin_schedule(const ScheduleEntry& entry, bool restores);
+  Result<> await_schedule(const ScheduleEntry& entry, bool restates);
+  void next_epoch(Token term);
+  void stamp(SpineId id, Token term);
+  void finish_step(const StepOf& step);
+  void renew_rollback_point();
+  void note_moves(const StageEntry& entry);
+  void keep_restated(const ScheduleEntry& entry);
+  void add_footings(std::uint64_t from_step);
+  void end_schedule();
+  void drop_partial();
+  Result<> note_partial_ports(const ScheduleStep& step);
+  void change_orders(RequestId request);
+  void await_holding(UnheldRequest request);
+  // Returns whether it was unheld.
+  bool stop_awaiting(RequestId id);
+  void remember(RequestId id, bool unfinished = false);
+  Result<> add_target(std::span<const Change> changes, bool displaces_for_good = false);
+  void name_in_target(SpineId spine, TorId src);
+  void clear_target();
+  [[nodiscard]] Result<> check_shape(const FabricShape& stored) const;
+  [[nodiscard]] Result<> check_spine(SpineId id) const;
+
+  const Fabric& file_;
+  Fabric fabric_;
+  CommittedFacts facts_;
+  NoticeLedger notices_;
+  Wiring wiring_;
+  Wiring target_connections_;
+  boost::dynamic_bitset<> target_;  // The transmit ports that the target names, by spine and then ToR.
+  std::size_t target_size_ = 0;
+  Footings footings_;
+  std::vector<FaultsEntry> faults_;
+  PortsUsed partial_ports_;
+  FinalPorts partial_ends_;
+  std::vector<UnheldRequest> followed_;
+  std::vector<StoredRequest> member_changes_;
+  // The last request and the waiting schedule, when the history last heard of a move that was no schedule's.
+  // Telling it again would change nothing.
+  std::pair<RequestId, RequestId> moves_noted_;
+  std::vector<StepList> to_free_;  // A part with each entry.
+};
+
+// What an operator is told while the controller is halted for `reason`.
+std::string halt_refusal(const std::string& reason);
+
+// For a schedule that 0.5.0 stored: it kept only how long was left to wait, and the date in the history.
+void recover_start_date(CommittedFacts& facts);
+
+// Keeps CommittedState::member_changes() as one more request begins.
+void add_member_change(std::vector<StoredRequest>& open, const StoredRequest& record);
+
+// The pins after a change, sorted.
+std::vector<Circuit> pins_after(const std::vector<Circuit>& pins, const SetPins& change);
+
+}  // namespace heliostat

@@ -1,0 +1,26 @@
+// The bytes of log entries and snapshots. Each starts with a format version.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "control/consensus/state_machine.h"
+#include "control/controller/state/committed_state.h"
+
+namespace heliostat {
+
+std::string encode_entry(const Entry& entry);
+Result<Entry> decode_entry(std::string_view bytes, const IdLimits& limits);
+// Without decoding it.
+bool is_notice_entry(std::string_view bytes);
+// A replica stops at a committed entry that it cannot read, so a leader tries first.
+Result<> check_readable(const Entry& entry, const IdLimits& limits);
+
+// Roughly.
+std::size_t snapshot_bytes_of(const CommittedState& state);
+// Copies only the wiring and the target, and leaves the rest of the work to whoever encodes it.
+FrozenState freeze(const CommittedState& state);
+inline std::string encode_snapshot(const CommittedState& state) { return freeze(state).encode(); }
+Result<> restore_snapshot(std::string_view bytes, const IdLimits& limits, CommittedState& state);
+
+}  // namespace heliostat
