@@ -31,12 +31,19 @@ TEST_F(FaultsFileTest, SortsByTimeAndResolvesTargets) {
 }
 
 TEST_F(FaultsFileTest, RefusesATargetThatTheClusterLacks) {
-  for (const char* target :
-       {"controller:5", "collector:2", "switch:64", "tor:64", "tor", "client:0", "tor:x", ""}) {
+  for (const char* target : {"controller:5", "collector:2", "switch:64", "tor:64", "tor", "client:0", "tor:x",
+                             "device:16", "device:", ""}) {
     EXPECT_THAT(refusal(load(fault("1", "kill", target))),
                 AllOf(HasSubstr("f.toml:4: "), HasSubstr("target")))
         << target;
   }
+}
+
+TEST_F(FaultsFileTest, ADeviceIsHitThroughItsSwitch) {
+  const auto faults = must(load(fault("1", "restart-empty", "device:3")));
+  EXPECT_EQ(faults.at(0).device, DeviceId(3));
+  EXPECT_EQ(faults.at(0).target, node_of(SpineId(51)));
+  EXPECT_THAT(refusal(load(fault("1", "restart-old", "device:3"))), HasSubstr("no old disk"));
 }
 
 TEST_F(FaultsFileTest, NamesLineAndCause) {

@@ -81,7 +81,7 @@ class PollingRunner final : public ExperimentRunner {
     if (!finished() && now >= next_review_) review(now);
     if (finished()) return kNever;
     Time next = next_review_;
-    if (phase_ == Phase::kPlaying) next = std::min(next, inject_faults(now));
+    if (phase_ == Phase::kPlaying) next = std::min(next, inject_faults(now, out));
     if (phase_ == Phase::kPlaying || phase_ == Phase::kDraining) next = std::min(next, recorder_.sample(now));
     if (schedule_) next = std::min(next, schedule_->tick(now, out));
     next = std::min(next, drains_.tick(now, trace_time(now), out));
@@ -212,8 +212,8 @@ class PollingRunner final : public ExperimentRunner {
     backend_.begin_trace(start);
   }
 
-  Time inject_faults(Time now) {
-    for (const Fault& fault : faults_.inject_due(trace_time(now), observed().control.leader())) {
+  Time inject_faults(Time now, Outbox& out) {
+    for (const Fault& fault : faults_.inject_due(trace_time(now), observed().control.leader(), out)) {
       if (fault.part) {
         drains_.start(now, fault);
         continue;

@@ -19,6 +19,9 @@ class Backend {
   virtual void begin_trace(Time start) = 0;
   // Does nothing if the target is already in that state. A restart kills a target that is still running.
   virtual void inject(FaultAction action, NodeId target) = 0;
+  // The same for a device that is a process of its own. Returns false if it is not, and its switch emulates
+  // it.
+  virtual bool inject_at_device(FaultAction /*action*/, DeviceId /*device*/) { return false; }
   // One for each host, or none if the feeders run elsewhere. Asked only after the trace's length has passed.
   virtual std::vector<FeederTotals> feeder_totals() = 0;
   // Called about ten times for each second of the trace.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "fabric/cabling.h"
 #include "fabric/toml_file.h"
 #include "formats/text/fields.h"
 #include "formats/trace_file.h"
@@ -16,7 +17,8 @@ Result<Target> parse_target(std::string_view text, const Fabric& fabric, const L
   const std::size_t colon = text.find(':');
   const Result<Role> role = parse_enum<Role>(text.substr(0, colon));
   if (colon == std::string_view::npos || !role || *role == Role::kGateway || *role == Role::kClient) {
-    return bad_input("{} is not leader, controller:N, collector:N, switch:N or tor:N", in_quotes(text));
+    return bad_input("{} is not leader, controller:N, collector:N, switch:N, device:N or tor:N",
+                     in_quotes(text));
   }
   const std::string_view number = trim(text.substr(colon + 1));
   if (*role == Role::kTor) return node_of(layout.host_of(HELIO_TRY(parse_tor(number, fabric.tors))));
@@ -28,6 +30,18 @@ Result<Target> parse_target(std::string_view text, const Fabric& fabric, const L
     return bad_input("there is no {}; the cluster has {}, numbered from 0", text, counts[*role]);
   }
   return NodeId{*role, index};
+}
+
+constexpr std::string_view kDevicePrefix = "device:";
+
+Result<> aim_at_device(std::string_view number, const Cabling& cabling, Fault& fault) {
+  const DeviceId device(HELIO_TRY(parse_whole(trim(number), kMaxDevices - 1)));
+  const std::optional<SpineId> spine = cabling.spine_of(device);
+  if (!spine) return bad_input("there is no device {}; `heliostat fabric cabling` lists them", device);
+  if (fault.action == FaultAction::kRestartOld) return bad_input("a device has no old disk to restart from");
+  fault.device = device;
+  fault.target = node_of(*spine);
+  return {};
 }
 
 Drain read_part(const TomlValue& entry, const Fabric& fabric) {
@@ -44,7 +58,7 @@ Drain read_part(const TomlValue& entry, const Fabric& fabric) {
   return part;
 }
 
-Fault read_fault(const TomlValue& entry, const Fabric& fabric, const Layout& layout) {
+Fault read_fault(const TomlValue& entry, const Fabric& fabric, const Cabling& cabling, const Layout& layout) {
   Fault fault;
   entry["at_ms"].required().read(fault.at, 0ms, kMaxTraceLength);
   entry["action"].required().read(fault.action);
@@ -54,7 +68,11 @@ Fault read_fault(const TomlValue& entry, const Fabric& fabric, const Layout& lay
   }
   std::string target = "leader";
   entry["target"].required().read(target);
-  if (const Result<Target> parsed = parse_target(target, fabric, layout)) {
+  if (target.starts_with(kDevicePrefix)) {
+    const Result<> aimed =
+        aim_at_device(std::string_view(target).substr(kDevicePrefix.size()), cabling, fault);
+    if (!aimed) entry["target"].reject(aimed.error().message);
+  } else if (const Result<Target> parsed = parse_target(target, fabric, layout)) {
     fault.target = *parsed;
   } else {
     entry["target"].reject(parsed.error().message);
@@ -67,9 +85,10 @@ Fault read_fault(const TomlValue& entry, const Fabric& fabric, const Layout& lay
 Result<std::vector<Fault>> load_faults(const std::filesystem::path& path, const Fabric& fabric,
                                        const Layout& layout) {
   const TomlFile file = HELIO_TRY(TomlFile::load(path));
+  const Cabling cabling(fabric);
   std::vector<std::pair<Fault, TomlValue>> entries;
   for (const TomlValue& entry : file.root()["fault"].items()) {
-    entries.emplace_back(read_fault(entry, fabric, layout), entry);
+    entries.emplace_back(read_fault(entry, fabric, cabling, layout), entry);
   }
   std::ranges::stable_sort(entries, {}, [](const auto& entry) { return entry.first.at; });
 

@@ -14,7 +14,7 @@ bool brings_down(FaultAction action) {
 
 }  // namespace
 
-std::vector<Fault> FaultInjector::inject_due(Duration elapsed, std::optional<NodeId> leader) {
+std::vector<Fault> FaultInjector::inject_due(Duration elapsed, std::optional<NodeId> leader, Outbox& out) {
   std::vector<Fault> injected;
   for (; !left_.empty() && left_.front().at <= elapsed; left_ = left_.subspan(1)) {
     const Fault& fault = left_.front();
@@ -22,9 +22,14 @@ std::vector<Fault> FaultInjector::inject_due(Duration elapsed, std::optional<Nod
       injected.push_back(fault);
       continue;
     }
+    if (fault.device) {
+      note(elapsed, fault.action, fmt::format("device:{}", *fault.device), false);
+      inject_at_device(fault, out);
+      continue;
+    }
     const std::optional<NodeId> target = resolve(fault, leader);
     if (!target && may_wait(elapsed)) break;
-    note(elapsed, fault.action, target, !fault.target);
+    note(elapsed, fault.action, target ? Json(target->name()) : Json(), !fault.target);
     if (!target) continue;
     if (!fault.target) last_leader_hit_ = target;
     inject(fault.action, *target);
@@ -33,10 +38,10 @@ std::vector<Fault> FaultInjector::inject_due(Duration elapsed, std::optional<Nod
   return injected;
 }
 
-void FaultInjector::note(Duration elapsed, FaultAction action, std::optional<NodeId> target, bool as_leader) {
+void FaultInjector::note(Duration elapsed, FaultAction action, Json target, bool as_leader) {
   history_.push_back({{"at_ms", rounded(in_ms(elapsed), 3)},
                       {"action", name_of(action)},
-                      {"target", target ? Json(target->name()) : Json()},
+                      {"target", std::move(target)},
                       {"as_leader", as_leader}});
 }
 
@@ -53,24 +58,40 @@ bool FaultInjector::may_wait(Duration elapsed) const {
 
 void FaultInjector::inject(FaultAction action, NodeId target) {
   backend_.inject(action, target);
-  State& state = states_[target];
+  states_[target].take(action);
+}
+
+// A device that is killed has no power until it is restarted. One that is only restarted keeps its circuits.
+void FaultInjector::inject_at_device(const Fault& fault, Outbox& out) {
+  using enum FaultAction;
+  const DeviceId device = fault.device.value();
+  State& state = device_states_[device];
+  const bool was_down = state.down();
+  state.take(fault.action);
+  if (backend_.inject_at_device(fault.action, device)) return;
+  if (!was_down && (fault.action == kResume || fault.action == kHeal)) return;
+  out.send(fault.target.value(),
+           DeviceFault{device, state.killed || fault.action == kRestartEmpty, !state.down()});
+}
+
+void FaultInjector::State::take(FaultAction action) {
   switch (action) {
     case FaultAction::kKill:
     case FaultAction::kStop:
-      state.killed = true;
+      killed = true;
       break;
     case FaultAction::kPause:
     case FaultAction::kResume:
-      state.paused = action == FaultAction::kPause;
+      paused = action == FaultAction::kPause;
       break;
     case FaultAction::kIsolate:
     case FaultAction::kHeal:
-      state.isolated = action == FaultAction::kIsolate;
+      isolated = action == FaultAction::kIsolate;
       break;
     case FaultAction::kRestart:
     case FaultAction::kRestartEmpty:
     case FaultAction::kRestartOld:
-      state.killed = state.paused = false;
+      killed = paused = false;
       break;
     case FaultAction::kDrain:
     case FaultAction::kUndrain:
@@ -83,7 +104,7 @@ bool FaultInjector::kill_absent(Duration elapsed) {
   for (const auto& [node, state] : states_) {
     if (state.killed || !down(node)) continue;
     inject(FaultAction::kKill, node);
-    note(elapsed, FaultAction::kKill, node, false);
+    note(elapsed, FaultAction::kKill, node.name(), false);
     any = true;
   }
   return any;
@@ -93,7 +114,7 @@ bool FaultInjector::killed(NodeId node) const { return states_.contains(node) &&
 
 bool FaultInjector::down(NodeId node) const {
   const auto found = states_.find(node);
-  return found != states_.end() && (found->second.killed || found->second.paused || found->second.isolated);
+  return found != states_.end() && found->second.down();
 }
 
 }  // namespace heliostat

@@ -17,8 +17,8 @@ class FaultInjector {
 
   // Injects what is due `elapsed` into the trace, and returns it with the targets that were hit. A fault
   // on the leader waits for there to be one, but is skipped rather than hold up the faults after it.
-  // Drains are only returned.
-  std::vector<Fault> inject_due(Duration elapsed, std::optional<NodeId> leader);
+  // Drains are only returned, and faults of devices are not.
+  std::vector<Fault> inject_due(Duration elapsed, std::optional<NodeId> leader, Outbox& out);
   // Kills every node that is paused or isolated, and notes that in the history. Returns whether there was
   // one.
   bool kill_absent(Duration elapsed);
@@ -36,16 +36,21 @@ class FaultInjector {
     bool killed = false;
     bool paused = false;
     bool isolated = false;
+
+    void take(FaultAction action);
+    [[nodiscard]] bool down() const { return killed || paused || isolated; }
   };
 
   [[nodiscard]] std::optional<NodeId> resolve(const Fault& fault, std::optional<NodeId> leader) const;
   [[nodiscard]] bool may_wait(Duration elapsed) const;
   void inject(FaultAction action, NodeId target);
-  void note(Duration elapsed, FaultAction action, std::optional<NodeId> target, bool as_leader);
+  void inject_at_device(const Fault& fault, Outbox& out);
+  void note(Duration elapsed, FaultAction action, Json target, bool as_leader);
 
   std::span<const Fault> left_;
   Backend& backend_;
   std::map<NodeId, State> states_;
+  std::map<DeviceId, State> device_states_;
   std::optional<NodeId> last_leader_hit_;
   Json history_ = Json::array();
 };
