@@ -1,5 +1,7 @@
 """Rehearsals with optics that fail."""
 
+import csv
+
 from live_support import kept_promises
 
 
@@ -10,3 +12,24 @@ def test_every_need_is_met_while_ports_keep_failing(heliostat, tmp_path):
     summary = kept_promises(tmp_path / "r")
     assert summary["score"]["never_met"] == 0
     assert [cause for cause, lost in summary["bytes"]["dropped"].items() if lost] == ["switch_down"]
+
+
+def test_only_the_circuits_of_a_device_stop_while_it_has_no_power(heliostat, tmp_path):
+    (tmp_path / "f.toml").write_text("tors = 64\n[demand_aware]\nports = 40\n")
+    (tmp_path / "faults.toml").write_text("".join(
+        f'[[fault]]\nat_ms = {at}\naction = "{action}"\ntarget = "device:2"\n'
+        for at, action in ((300, "kill"), (600, "restart"))))
+    fibres = csv.DictReader(heliostat("fabric", "cabling", "f.toml").stdout.splitlines())
+    served = {row["to"].removeprefix("tor:") for row in fibres if row["from"] == "device:2"}
+    heliostat("trace", "generate", "drift", "--tors", 64, "--seconds", 1, "--out", "t.csv")
+    heliostat("rehearse", "--trace", "t.csv", "--fabric", "f.toml", "--faults", "faults.toml", "--out", "r")
+    assert kept_promises(tmp_path / "r")["score"]["never_met"] == 0
+
+    def lit_at(ms):
+        """On the device's spine, whether each circuit that is up crosses the device."""
+        with open(tmp_path / "r" / "circuits.csv") as file:
+            return {row["dst"] in served for row in csv.DictReader(file)
+                    if row["spine"] == "48" and int(row["up_us"]) <= 1000 * ms < int(row["down_us"])}
+
+    assert lit_at(299) == lit_at(900) == {False, True}
+    assert lit_at(302) == lit_at(599) == {False}

@@ -169,19 +169,19 @@ Time Mover::tidy(Time now) {
 }
 
 // The other sender whose grant depends on this one's mirror, or kNoTor.
-TorId Mover::far_end(TorId src) const {
+inline TorId Mover::far_end(TorId src) const {
   const TorId dst = duplex_ ? mirrors_.dst_of(src) : kNoTor;
   return dst != kNoTor && mirrors_.dst_of(dst) == src ? dst : kNoTor;
 }
 
 // Whether what the port sends would arrive.
-bool Mover::carries(Time now, TorId src) const {
+inline bool Mover::carries(Time now, TorId src) const {
   if (!device_.lit(now, src)) return false;
   return !duplex_ || (far_end(src) != kNoTor && device_.lit(now, far_end(src)));
 }
 
 // Whether the reverse of a committed circuit is to stay as it is, if it needs one.
-bool Mover::wanted_both_ways(TorId src, TorId dst) const {
+inline bool Mover::wanted_both_ways(TorId src, TorId dst) const {
   return !duplex_ || (target_.dst_of(dst) == src && !ports_[dst].must_move);
 }
 
@@ -220,7 +220,7 @@ void Mover::step(Time now, TorId src) {
 }
 
 // The port has its committed circuit, and that carries light.
-void Mover::step_connected_port(Time now, TorId src, TorId dst) {
+inline void Mover::step_connected_port(Time now, TorId src, TorId dst) {
   const Port& port = ports_[src];
   if (port.progress != Progress::kSettled) lit_.push_back({spine_, src, dst});
   settle(src, Progress::kSettled);
@@ -303,9 +303,12 @@ void Mover::turn(Time now, TorId src, TorId dst, bool blocked) {
 }
 
 // Asks for the port's grant back, if its ToR holds one.
-void Mover::recall(Time now, TorId src) {
+inline void Mover::recall(Time now, TorId src) {
+  if (ports_[src].grant == Grant::kHeld) request_release(now, src);
+}
+
+void Mover::request_release(Time now, TorId src) {
   Port& port = ports_[src];
-  if (port.grant != Grant::kHeld) return;
   port.grant = Grant::kRecalled;
   port.recalled_at = now;
   recalls_.add(now + site_.fabric.control.stuck_after, src);
@@ -315,13 +318,13 @@ void Mover::recall(Time now, TorId src) {
 }
 
 // Asks for every grant that depends on the port's mirror, and returns whether there is none.
-bool Mover::vacate(Time now, TorId src) {
+inline bool Mover::vacate(Time now, TorId src) {
   recall(now, src);
   if (const TorId far = far_end(src); far != kNoTor) recall(now, far);
   return is_vacant(src);
 }
 
-bool Mover::is_vacant(TorId src) const {
+inline bool Mover::is_vacant(TorId src) const {
   const TorId far = far_end(src);
   return ports_[src].grant == Grant::kNone && (far == kNoTor || ports_[far].grant == Grant::kNone);
 }

@@ -107,6 +107,7 @@ class Mover : public SessionListener {
   [[nodiscard]] bool wanted_both_ways(TorId src, TorId dst) const;
   [[nodiscard]] bool barred(TorId src, TorId dst) const;
   void recall(Time now, TorId src);
+  void request_release(Time now, TorId src);
   bool vacate(Time now, TorId src);
   [[nodiscard]] bool is_vacant(TorId src) const;
   void free_port(TorId src);
