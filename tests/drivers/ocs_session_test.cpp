@@ -345,13 +345,31 @@ TEST_F(Session, ASetHasNoMorePortsThanFitInAMessage) {
   }
 }
 
-TEST_F(Session, APortThatNeverGoesDarkEndsIt) {
+TEST_F(Session, APortThatNeverGoesDarkHasFailedAndIsNeverOpened) {
   start_lit_to(1);
   set(2);
-  now_ += settings_.patience;
-  const Result<> heard = hear(kTuned, 2);
-  ASSERT_FALSE(heard);
-  EXPECT_THAT(heard.error().message, HasSubstr("has not darkened"));
+  config_[kSrc] = {{TorId(2)}, true};
+  for (int round = 0; round < 3; ++round) {
+    now_ += settings_.patience;
+    ASSERT_TRUE(hear(kTuned, 2));
+    read_config();
+    const DeviceNews news = poll();
+    EXPECT_THAT(*news.failed, ElementsAre(SwitchPort{kSrc, false}));
+    EXPECT_THAT(news.clearing, ElementsAre(kSrc));
+    EXPECT_THAT(news.ports, IsEmpty());
+    EXPECT_EQ(sent(), "");
+  }
+}
+
+TEST_F(Session, AMoveThatTheDeviceHasAnsweredAndLeftOutIsMadeAgain) {
+  start_lit_to(1);
+  EXPECT_EQ(set(2), "-0>1 block0 +0>2");
+  for (const char* next : {"", "-0>1 block0 +0>2"}) {
+    now_ += settings_.patience;
+    ASSERT_TRUE(session_->take(now_, {}));
+    read_config();
+    EXPECT_EQ(sent(), next);
+  }
 }
 
 TEST_F(Session, ReadsBackCircuitsAndFailuresAndNoticesALoss) {

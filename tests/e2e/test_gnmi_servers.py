@@ -17,16 +17,17 @@ from tests.history.recorder.messages import generate  # noqa: E402
 
 PORTS = range(1, 17)
 OUTPUTS = 100  # Output n is numbered 100 + n.
-DARK, TUNING, LIT = 0, 1, 2
+DARK, LIT = 0, 2
 MODEL = f"""cabling = [{", ".join(f'{{ tor = {n - 1}, a = "{n}", b = "{OUTPUTS + n}" }}' for n in PORTS)}]
 [device.model]
 connection_id = "{{a}}"
 connection_path = "/links/link[name={{id}}]"
 connection_value = '{{"config": {{"out": {{b}}}}}}'
-block_path = ""
+block_path = "/ports/port[number={{port}}]/config/shut"
+block_value = "true"
+unblock_value = "false"
 status_path = "/ports/port[number={{port}}]/state/status"
 peer_path = "/ports/port[number={{port}}]/state/peer"
-tuning = "{TUNING}"
 tuned = "{LIT}"
 """
 
@@ -34,13 +35,14 @@ tuned = "{LIT}"
 class Server:
     """Its ports and statuses are numbers, and each leaf that it sends has the next type that can hold one.
 
-    An `old` one knows only the fields of gNMI 0.2.2.
+    It takes a leaf only with its own type. An `old` one knows only the fields of gNMI 0.2.2.
     """
 
     def __init__(self, folder, old=False, credentials=None):
         self.gnmi = gnmi = generate("gnmi", folder)
         self.old, self.password, self.failed_logins = old, None, 0
         self.links, self.streams, self.lock, self.leaves_sent = {}, [], threading.Lock(), 0
+        self.shut = {}
         methods = {
             "Capabilities": (grpc.unary_unary_rpc_method_handler, self.capabilities, gnmi.CapabilityRequest),
             "Get": (grpc.unary_unary_rpc_method_handler, self.get, gnmi.GetRequest),
@@ -78,8 +80,12 @@ class Server:
                          else {"name": f"maker:{each[0]}", "key": [{"key": each[1], "value": str(each[2])}]}
                          for each in elements]}
 
-    def link_named(self, path):
-        return path.element[-1].strip("]").partition("=")[2] if self.old else path.elem[-1].key[0].value
+    def port_in(self, path):
+        return path.element[1].strip("]").partition("=")[2] if self.old else path.elem[1].key[0].value
+
+    def state_of(self, port):
+        peer = self.links.get(port, 0)
+        return self.row(port, LIT if peer and not self.shut.get(port) else DARK, peer)
 
     def leaf(self, number, *elements):
         text = str(number)
@@ -105,15 +111,24 @@ class Server:
         with self.lock:
             return self.gnmi.GetResponse(notification=[
                 {"prefix": self.path("links"), "update": [self.leaf(out, ("link", "name", name), "config", "out")]}
-                for name, out in self.links.items()])
+                for name, out in self.links.items()] + [
+                {"update": [{"path": self.path("ports", ("port", "number", port), "config", "shut"),
+                             "val": {"bool_val": shut}} for port, shut in self.shut.items()]}])
 
     def set(self, request, context):
+        values = [json.loads(each.value.value if self.old else each.val.json_val or str(each.val.bool_val).lower())
+                  for each in request.update]
+        if not self.old and any(each.val.json_val in (b"true", b"false") for each in request.update):
+            context.abort(grpc.StatusCode.INTERNAL, "expected a bool")
         with self.lock:
-            rows = [self.row(name, DARK) for name in map(self.link_named, request.delete) if self.links.pop(name, None)]
-            for update in request.update:
-                name = self.link_named(update.path)
-                self.links[name] = json.loads(update.value.value if self.old else update.val.json_val)["config"]["out"]
-                rows += [self.row(name, status, self.links[name]) for status in (TUNING, LIT)]
+            rows = [self.row(port, DARK) for port in map(self.port_in, request.delete) if self.links.pop(port, None)]
+            ports = [self.port_in(each.path) for each in request.update]
+            for port, value in zip(ports, values):
+                if isinstance(value, bool):
+                    self.shut[port] = value
+                else:
+                    self.links[port] = value["config"]["out"]
+            rows += map(self.state_of, set(ports))
             for stream in self.streams:
                 for row in rows:
                     stream.put(row)
@@ -124,8 +139,7 @@ class Server:
         context.add_callback(lambda: stream.put(None))
         with self.lock:
             for port in [*PORTS, *(OUTPUTS + each for each in PORTS)]:
-                peer = self.links.get(str(port), 0)
-                stream.put(self.row(port, LIT if peer else DARK, peer))
+                stream.put(self.state_of(str(port)))
             stream.put(self.gnmi.SubscribeResponse(sync_response=True))
             self.streams.append(stream)
         return iter(stream.get, None)

@@ -76,7 +76,11 @@ DeviceReader::DeviceReader(GnmiTarget& target, const OcsCodec& codec, const Devi
       encodings_.front() == GnmiEncoding::kJsonIetf ? encodings_.front() : GnmiEncoding::kJson;
   config_scope_ = {device.model.target, device.model.origin, json, offered.old_fields};
   for (const auto& [mode, interval] : kModes) {
-    for (const std::vector<std::string>& paths : codec.state_paths()) {
+    // Samples of two paths need not be of one moment, and some servers sync after each, or garble a
+    // wildcard's paths.
+    std::vector<std::vector<std::string>> ways = codec.state_paths();
+    if (mode != GnmiMode::kOnChange) std::ranges::reverse(ways);
+    for (const std::vector<std::string>& paths : ways) {
       for (const GnmiEncoding encoding : encodings_) {
         subscriptions_.push_back(
             {.scope = {device.model.state_target, device.model.state_origin, encoding, offered.old_fields},

@@ -9,6 +9,7 @@
 #include "drivers/gnmi/gnmi_errors.h"
 #include "drivers/gnmi/ocs_session.h"
 #include "drivers/gnmi/sampled_peers.h"
+#include "drivers/gnmi/set_wording.h"
 #include "drivers/gnmi/state_audit.h"
 #include "protocol/generation.h"
 #include "runtime/system/clock.h"
@@ -186,8 +187,7 @@ class GnmiDriver final : public SwitchDriver {
     const Lock lock(mutex_);
     if (contact_.stop_requested()) return;
     target_ = &target;
-    scope_ = scope;
-    encoding_tries_ = 0;
+    wording_.begin(scope);
     trouble_.clear();
     session_ = std::make_unique<OcsSession>(settings_, config, state, std::exchange(first_set_, SIZE_MAX));
     audit_ = StateAudit(state.size(), settings_.patience);
@@ -212,6 +212,7 @@ class GnmiDriver final : public SwitchDriver {
 
   // For the threads that do not poll.
   void follow_up(Lock& lock) {
+    if (session_ && session_->reading_due() == kLongAgo) keeper_wakes_.notify_one();
     const bool news = session_ && session_->has_news();
     if (news) unlocked(lock, wake_);
     send_what_is_due(lock);
@@ -242,41 +243,38 @@ class GnmiDriver final : public SwitchDriver {
     const GnmiPatience patience{device_.timeout * kTimeoutsForLateSet,
                                 (moves ? out_of_time_ : contact_).get_token()};
     GnmiSet set = moves ? GnmiSet() : claim_.request();
-    unlocked(lock,
-             [&, &target = *target_, id = election_id(lock), scope = scope_, fenced = claim_.arbitrates()] {
-               if (moves) set = codec_->write(changes);
-               set.scope = scope;
-               if (fenced) set.election = id;
-               target.start_set(std::move(set), patience,
-                                [this, moves, id](const auto& done) { take_answer(moves, id, done); });
-             });
+    unlocked(lock, [&, &target = *target_, id = election_id(lock), scope = wording_.scope(),
+                    fenced = claim_.arbitrates()] {
+      if (moves) set = codec_->write(changes);
+      set.scope = scope;
+      if (fenced) set.election = id;
+      const auto contents = SetWording::Contents::of(set);
+      target.start_set(std::move(set), patience,
+                       [=, this](const auto& done) { take_answer(moves, contents, id, done); });
+    });
     starting_set_ = false;
     finish_set();
   }
 
-  void take_answer(bool moves, ElectionId id, const GnmiResult<GnmiTime>& done) {
+  void take_answer(bool moves, SetWording::Contents contents, ElectionId id,
+                   const GnmiResult<GnmiTime>& done) {
     Lock lock(mutex_);
     const Time now = clock_now();
     claim_.note_answer(id, done);
     if (done) heard_at_ = now;
-    if (done && moves) encoding_tries_ = kEncodingWorks;
-    if (!done && moves) take_failure(now, done.error());
+    if (done) wording_.succeeded(contents);
+    if (!done && moves) take_failure(now, contents, done.error());
     if (!done && is_outranked(done.error())) end_contact(failed("{}", explain(done.error())).error());
     if (session_) session_->set_done(now);
     follow_up(lock);
     finish_set();
   }
 
-  void take_failure(Time now, const GnmiError& error) {
+  void take_failure(Time now, SetWording::Contents contents, const GnmiError& error) {
     const Time lands_by = is_refusal(error) ? now : now + device_.timeout;
     claim_.note_set(now, lands_by);
     if (!session_) return;
-    // That code is the only sign that a server wants the other kind of JSON in its Sets.
-    const bool rewords = error.code == GnmiError::Code::kUnimplemented && encoding_tries_ != kEncodingWorks;
-    if (rewords)
-      scope_.encoding =
-          scope_.encoding == GnmiEncoding::kJson ? GnmiEncoding::kJsonIetf : GnmiEncoding::kJson;
-    const bool blames = !rewords || ++encoding_tries_ % 2 == 0;
+    const bool blames = !wording_.failed(contents, error);
     if (const std::optional<TorId> src = session_->set_failed(now, lands_by, blames); src && blames)
       note(fmt::format("the device refuses to change the port of ToR {}: {}", *src, explain(error)));
     keeper_wakes_.notify_one();
@@ -409,8 +407,6 @@ class GnmiDriver final : public SwitchDriver {
     wake_();
   }
 
-  static constexpr int kEncodingWorks = -1;
-
   const DeviceSettings device_;
   const std::unique_ptr<OcsCodec> codec_ = make_ocs_codec(device_);
   const Duration state_lag_;  // The longest from when a Set lands until the state shows all that it did.
@@ -428,10 +424,9 @@ class GnmiDriver final : public SwitchDriver {
   std::uint32_t contacts_ = 0;
   std::stop_source contact_;  // The keeper replaces it while no other thread of a contact runs.
   std::unique_ptr<OcsSession> session_;
-  StateAudit audit_{0, 0s};  // These four are the session's.
+  StateAudit audit_{0, 0s};  // These two are the session's.
   GnmiTarget* target_ = nullptr;
-  GnmiScope scope_;  // Of its Sets.
-  int encoding_tries_ = 0;
+  SetWording wording_;
   std::size_t first_set_ = SIZE_MAX;  // Of the next session.
   int sets_unfinished_ = 0;
   bool starting_set_ = false;

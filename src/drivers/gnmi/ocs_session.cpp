@@ -54,7 +54,8 @@ Result<> OcsSession::take(Time now, const StateChanges& changes) {
   absorb(now, changes);
   end_refusals(now);
   held_.drain([&](TorId src) { to_send_.add(src); });
-  return give_up_on_overdue(now);
+  give_up_on_overdue(now);
+  return {};
 }
 
 void OcsSession::absorb(Time now, const StateChanges& changes) {
@@ -103,16 +104,20 @@ void OcsSession::observe(Time now, TorId src) {
 
 // Only news from the device gets here, so a subscription that has stalled times nothing out. Nor does the
 // time count that the device spends on a Set, which has a limit of its own.
-Result<> OcsSession::give_up_on_overdue(Time now) {
+void OcsSession::give_up_on_overdue(Time now) {
   while (oldest(sent_) <= std::min(now, set_sent_at_) - settings_.patience) {
     const TorId src = sent_.front().second;
     Port& port = ports_[src];
-    if (port.light == Light::kOn) return failed("it has not darkened the port of ToR {}", src);
-    port.shown = true;
-    if (std::exchange(port.light, Light::kOff) != Light::kOff) port.doubted = !port.config.peer.none();
+    if (port.light == Light::kOn) {
+      port.sent_at = kLongAgo;
+      refuse(now, src);
+      check_port(now, src, true);
+    } else {
+      port.shown = true;
+      if (std::exchange(port.light, Light::kOff) != Light::kOff) port.doubted = !port.config.peer.none();
+    }
     if (port.progress == Progress::kAwaited) report(src, Progress::kIdle);
   }
-  return {};
 }
 
 Time OcsSession::oldest(SentPorts& sent) const {
@@ -264,11 +269,7 @@ bool OcsSession::admit(Time now, TorId src) {
   const TorId dst = port.wanted.dst;
   const bool evicts = !port.config.path.empty() || (dst != kNoTor && !fed_by_[dst].empty());
   if (!evicts || just_read || port.progress != Progress::kQueued) return true;
-  if (port.shown) {
-    port.awaits_reading = true;
-    name_checks_.emplace_back(src, now);
-    reading_due_ = kLongAgo;
-  }
+  if (port.shown) check_port(now, src, false);
   return false;
 }
 
@@ -335,7 +336,9 @@ void OcsSession::set_port(Time now, TorId src, ConfigChanges& changes) {
 void OcsSession::note_sent(Time now, TorId src) {
   ports_[src].sent_at = now;
   sent_.emplace_back(now, src);
-  if (!ports_[src].wanted.blocked) sent_unblocked_.emplace_back(now, src);
+  // A port that is known to be at fault says nothing of the device's pace.
+  if (!ports_[src].wanted.blocked && ports_[src].refused_until == kLongAgo)
+    sent_unblocked_.emplace_back(now, src);
 }
 
 }  // namespace heliostat

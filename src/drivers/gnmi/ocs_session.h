@@ -77,8 +77,8 @@ class OcsSession {
   // Comes before set_done(), if the Set has failed. Returns its port if it had only one. Unless `blames`, the
   // fault lay in its wording, and no port counts as failed for it.
   std::optional<TorId> set_failed(Time now, Time lands_by, bool blames = true);
-  // When the configuration should next be read: for a failed Set, or for a port that needs someone else's
-  // cross-connect deleted, whose name may since have been given to another.
+  // When the configuration should next be read: for a failed Set, for a port that stays lit, or for one that
+  // needs someone else's cross-connect deleted, whose name may since have been given to another.
   [[nodiscard]] Time reading_due() const { return reading_due_; }
   // What a failed Set has left undone is tried again, in smaller Sets. A port that fails by itself counts as
   // failed for a while, unless someone else has changed what its Set relied on. Fails as take() does.
@@ -126,10 +126,16 @@ class OcsSession {
     Time lands_by;
     bool blames = true;
   };
+  // A port that awaits a reading for a reason of its own.
+  struct PortCheck {
+    TorId src;
+    Time since;
+    bool stuck = false;  // Its light has not ended. If not, it only needs current names.
+  };
   using SentPorts = std::deque<std::pair<Time, TorId>>;
 
   void observe(Time now, TorId src);
-  Result<> give_up_on_overdue(Time now);
+  void give_up_on_overdue(Time now);
   void report(TorId src, Progress progress);
   void queue(TorId src);
   [[nodiscard]] bool clearing(const Port& port) const;
@@ -143,6 +149,8 @@ class OcsSession {
   // These two return whether someone else has changed what the port's Set relied on.
   bool undo_change(Time now, TorId src, const Port& before, const FailedSet& set, const DeviceConfig& config);
   bool take_names(TorId src, const DeviceConfig& config);
+  void check_port(Time now, TorId src, bool stuck);
+  Result<> take_check(Time now, const PortCheck& check, const DeviceConfig& config);
   void refuse(Time now, TorId src);
   // Moves the ports of the next Set from `to_send_` to `before_set_`.
   void choose_senders(Time now);
@@ -168,7 +176,7 @@ class OcsSession {
   PortsBefore before_set_;
   std::vector<FailedSet> failed_sets_;
   std::size_t most_in_set_;
-  std::vector<std::pair<TorId, Time>> name_checks_;  // Ports that await a reading begun after that time.
+  std::vector<PortCheck> checks_;
   Time reading_due_ = kNever;
   std::vector<TorId> refused_;
   SentPorts sent_;

@@ -1,5 +1,5 @@
-// The part of OcsSession that reads the configuration back: after a failed Set, and before it deletes a
-// cross-connect of someone else's.
+// The part of OcsSession that reads the configuration back: after a failed Set or one that did nothing, and
+// before it deletes a cross-connect of someone else's.
 #include <algorithm>
 #include <utility>
 
@@ -31,26 +31,51 @@ std::optional<TorId> OcsSession::set_failed(Time now, Time lands_by, bool blames
 
 Result<> OcsSession::take_config(Time now, const ConfigReading& reading) {
   std::erase_if(failed_sets_, [&](const FailedSet& set) { return judge(now, set, reading); });
-  for (const auto& [src, since] : name_checks_) {
-    if (reading.began < since) continue;
-    Port& port = ports_[src];
-    const Peer& found = reading.ports[src].peer;
-    if (found != port.config.peer && !found.none())
-      return failed("it has moved the port of ToR {} unasked", src);
-    if (found != port.config.peer) note_disconnected(now, src);
-    take_names(src, reading.ports);
-    port.awaits_reading = false;
-    port.just_read = true;
+  for (const PortCheck& check : std::exchange(checks_, {})) {
+    if (reading.began >= check.since) {
+      HELIO_TRY(take_check(now, check, reading.ports));
+    } else {
+      checks_.push_back(check);
+    }
   }
-  std::erase_if(name_checks_, [&](const auto& check) { return reading.began >= check.second; });
-
-  reading_due_ = name_checks_.empty() ? kNever : kLongAgo;
+  reading_due_ = checks_.empty() ? kNever : kLongAgo;
   for (const FailedSet& set : failed_sets_) {
     const Time wanted = reading.as_of < set.failed_at ? set.failed_at : set.lands_by;
     reading_due_ = std::min(reading_due_, wanted + (reading.began - reading.as_of));
   }
   end_refusals(now);
   held_.drain([&](TorId src) { to_send_.add(src); });
+  return {};
+}
+
+void OcsSession::check_port(Time now, TorId src, bool stuck) {
+  if (std::exchange(ports_[src].awaits_reading, true)) return;
+  checks_.push_back({src, now, stuck});
+  reading_due_ = kLongAgo;
+}
+
+// A device may answer a Set and leave a part of it out. A port that has stayed lit is then taken as a new
+// contact would take it: from what the device holds.
+Result<> OcsSession::take_check(Time now, const PortCheck& check, const DeviceConfig& config) {
+  const TorId src = check.src;
+  Port& port = ports_[src];
+  const Peer& found = config[src].peer;
+  const bool taken = found.tor != kNoTor && sender_to_[found.tor] != kNoTor && sender_to_[found.tor] != src;
+  if (found != port.config.peer && !found.none() && (!check.stuck || taken))
+    return failed("it has moved the port of ToR {} unasked", src);
+  if (found != port.config.peer) note_disconnected(now, src);
+  if (check.stuck) {
+    port.config.peer = found;
+    port.config.blocked = config[src].blocked;
+    port.shown = state_[src].peer == found;
+    port.alone = true;
+    if (found.tor != kNoTor) sender_to_[found.tor] = src;
+    if (port.unanswered()) note_sent(now, src);
+    queue(src);
+  }
+  take_names(src, config);
+  port.awaits_reading = false;
+  port.just_read = !check.stuck;
   return {};
 }
 

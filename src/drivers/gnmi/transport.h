@@ -56,6 +56,7 @@ struct GnmiUpdate {
   std::string value;
   bool opaque = false;  // The value is a message of the maker's own, which we cannot read.
 
+  [[nodiscard]] bool is_bare_leaf() const { return !value.starts_with('{') && !value.starts_with('['); }
   friend bool operator==(const GnmiUpdate&, const GnmiUpdate&) = default;
 };
 
@@ -76,6 +77,7 @@ struct GnmiScope {
   std::string origin;
   GnmiEncoding encoding = GnmiEncoding::kJsonIetf;
   bool old_fields = false;
+  bool typed_leaves = false;  // A Set gives a bare leaf as text, a number or a truth value, and not as JSON.
 };
 
 // When a client gives up on a call.

@@ -74,7 +74,8 @@ class ClientStream final : public GnmiStream {
   void read() {
     stream_->Read(&response_, tag_of([this](bool ok) {
       if (!ok) return finish();
-      if ((old_error_ = decode(response_.error()))) {
+      old_error_ = decode(response_.error());
+      if (old_error_) {
         call_.get()->TryCancel();
         return finish();
       }

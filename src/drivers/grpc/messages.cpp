@@ -68,9 +68,16 @@ std::string json_of(const gnmi::TypedValue& value) {
 
 void encode_value(const std::string& json, GnmiEncoding encoding, gnmi::TypedValue& value) {
   const bool plain_text = json.size() >= 2 && json.starts_with('"') && !json.contains('\\');
+  const bool typed = encoding == GnmiEncoding::kProto;
+  std::uint64_t number = 0;
   if (encoding == GnmiEncoding::kJsonIetf) {
     value.set_json_ietf_val(json);
-  } else if (encoding == GnmiEncoding::kProto && plain_text) {
+  } else if (typed && (json == "true" || json == "false")) {
+    value.set_bool_val(json == "true");
+  } else if (typed && std::from_chars(json.data(), json.data() + json.size(), number).ptr ==
+                          json.data() + json.size()) {
+    value.set_uint_val(number);
+  } else if (typed && plain_text) {
     value.set_string_val(json.substr(1, json.size() - 2));
   } else {
     value.set_json_val(json);

@@ -210,10 +210,13 @@ grpc::ByteBuffer encode_set(const GnmiSet& set) {
     id.set_high(set.election->high);
     id.set_low(set.election->low);
   }
-  if (set.scope.old_fields) {
-    for (const std::string& path : set.deletes) encode(path, Fields::kBoth, *rest.add_delete_());
-    for (const GnmiUpdate& update : set.updates)
-      encode(update, 0, set.scope.encoding, Fields::kBoth, *rest.add_update());
+  if (set.scope.old_fields || set.scope.typed_leaves) {
+    const Fields fields = request_fields(set.scope);
+    for (const std::string& path : set.deletes) encode(path, fields, *rest.add_delete_());
+    for (const GnmiUpdate& update : set.updates) {
+      const bool typed = set.scope.typed_leaves && update.is_bare_leaf();
+      encode(update, 0, typed ? GnmiEncoding::kProto : set.scope.encoding, fields, *rest.add_update());
+    }
     return buffer_of(rest.SerializeAsString());
   }
   const int value_field = set.scope.encoding == GnmiEncoding::kJsonIetf
