@@ -25,5 +25,10 @@ out of batches until it succeeds.
 **A wrong guess.** I first meant to tell a lost election from a want of rights, which share a code, by sending an empty Set. An account that has turned read-only fails that too. The agent goes by
 the message, and safety does not rest on it: an idle agent never learns of a rival until the state changes.
 
-**Tests.** `ACrossConnectThatIsRefusedWithAnyCodeCostsOnlyItsOwnPort` (all 16 codes), `SoDoesOneThatLeavesASetHalfDone`, the `flaky` cases of `LightPassesWhereverItSaysSoAndEveryMoveEnds`,
+**A second one.** Where a reading gives no blocks, I took a port with its old peer for untouched. But the Set may have lifted its block and no more. The session then believed in a block that was not there,
+and took a stale "tuned" for a new one. The tests with real threads never showed it. `FailingSets`, which runs in virtual time, did at seed 71,428. Such a block now counts as unknown, and 400,000 seeds pass.
+
+**Of the same kind.** A device that answered a Set and left a lit port where it was lost its contact every 7 s. Now that port counts as failed, and is read back.
+
+**Tests.** `tests/drivers/failing_sets_test.cpp`, `ACrossConnectThatIsRefusedWithAnyCodeCostsOnlyItsOwnPort` (all 16 codes), `SoDoesOneThatLeavesASetHalfDone`, the `flaky` cases of `LightPassesWhereverItSaysSoAndEveryMoveEnds`,
 and `test_lit_circuits_outlast_a_refused_cross_connect_and_a_locked_configuration`.

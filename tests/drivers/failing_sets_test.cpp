@@ -97,19 +97,19 @@ class FailingSets {
     session_.set_sent(now_);
     const bool fails = !healed_ && random_.below(4) == 0;
     const bool late = fails && random_.below(2) == 0;
-    const std::size_t entries = !fails || random_.below(3) == 0 ? SIZE_MAX : random_.below(4);
+    const std::uint64_t skips = fails ? random_.below(4) : 0;
     events_.emplace(now_ + up_to(10ms), [=, this] {
-      if (late) events_.emplace(now_ + up_to(kSetTimeout), [=, this] { land(changes, entries); });
-      if (late || !land(changes, entries) || fails)
-        session_.set_failed(now_, now_ + (late ? kSetTimeout : 0s));
+      if (late) events_.emplace(now_ + up_to(kSetTimeout), [=, this] { land(changes, skips); });
+      if (late || !land(changes, skips) || fails) session_.set_failed(now_, now_ + (late ? kSetTimeout : 0s));
       session_.set_done(now_);
     });
   }
 
-  // Does so many of its entries, or stops at one that needs a port which is taken.
-  bool land(const ConfigChanges& changes, std::size_t entries) {
+  // Leaves out so many thirds of its entries, at random, and any that needs a port which is taken.
+  bool land(const ConfigChanges& changes, std::uint64_t skips) {
+    bool whole = true;
     const DeviceConfig before = config_;
-    const auto next = [&] { return entries > 0 && entries-- > 0; };
+    const auto next = [&] { return random_.below(3) >= skips; };
     for (const auto& [src, peer] : changes.disconnect) {
       if (next() && config_[src].peer == peer) config_[src].peer = {};
     }
@@ -117,15 +117,16 @@ class FailingSets {
       if (next()) config_[src].blocked = blocked;
     }
     for (const auto& [src, dst] : changes.connect) {
-      if (!config_[src].peer.none() || std::ranges::count(config_, Peer{dst}, &PortConfig::peer) > 0)
-        entries = 0;
-      if (next()) config_[src].peer = {dst};
+      const bool free =
+          config_[src].peer.none() && std::ranges::count(config_, Peer{dst}, &PortConfig::peer) == 0;
+      if (free && next()) config_[src].peer = {dst};
+      whole = whole && free;
     }
     for (const TorId src : config_.ids()) {
       if (config_[src] != before[src])
         later(orders_at_, 30ms, [this, src, order = config_[src]] { obey(src, order); });
     }
-    return entries > 0;
+    return whole;
   }
 
   void obey(TorId src, const PortConfig& order) {

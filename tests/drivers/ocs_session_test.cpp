@@ -294,6 +294,18 @@ TEST_F(Session, ACrossConnectThatAFailedSetMadeWithoutItsBlockIsRemovedAndThePor
   EXPECT_EQ(sent(), "");
 }
 
+TEST_F(Session, ABlockThatAFailedSetMayHaveChangedIsWrittenAgainIfTheReadingLacksIt) {
+  config_[kSrc].blocked = true;
+  start();
+  EXPECT_EQ(set(1), "open0 +0>1");
+  fail(0s);
+  config_[kSrc].blocked.reset();
+  read_config();
+  now_ += settings_.patience;
+  ASSERT_TRUE(session_->take(now_, {}));
+  EXPECT_EQ(set(2, true), "block0 +0>2");
+}
+
 TEST_F(Session, TheTimeThatASetIsUnansweredMakesNoMoveOverdue) {
   start_lit_to(1);
   set(2);

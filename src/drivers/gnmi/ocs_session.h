@@ -147,7 +147,7 @@ class OcsSession {
   [[nodiscard]] bool has_landed(TorId src, const Port& before, const PortConfig& found) const;
   void keep_change(Time now, TorId src, const Port& before);
   // These two return whether someone else has changed what the port's Set relied on.
-  bool undo_change(Time now, TorId src, const Port& before, const FailedSet& set, const DeviceConfig& config);
+  bool undo_change(Time now, TorId src, const Port& before, const DeviceConfig& config);
   bool take_names(TorId src, const DeviceConfig& config);
   void check_port(Time now, TorId src, bool stuck);
   Result<> take_check(Time now, const PortCheck& check, const DeviceConfig& config);

@@ -101,7 +101,7 @@ bool OcsSession::judge(Time now, const FailedSet& set, const ConfigReading& read
     if (landed(entry)) {
       keep_change(now, src, before);
     } else {
-      port.just_read = undo_change(now, src, before, set, reading.ports) || !one_port || !set.blames;
+      port.just_read = undo_change(now, src, before, reading.ports) || !one_port || !set.blames;
       // Halving would take a wait for each half of a Set that may land late.
       port.alone = port.alone || set.lands_by > set.failed_at || !port.just_read;
       if (!before.alone) most_in_set_ = std::max<std::size_t>(set.before.size() / 2, 1);
@@ -120,10 +120,13 @@ bool OcsSession::judge(Time now, const FailedSet& set, const ConfigReading& read
   return true;
 }
 
-// Light at the new peer shows it too, where the configuration does not give the block that was lifted.
+// A reading may not give the blocks. Light at the new peer then shows that one was lifted, but nothing shows
+// that one was put on.
 bool OcsSession::has_landed(TorId src, const Port& before, const PortConfig& found) const {
   const Port& port = ports_[src];
-  return port.progress == Progress::kTuned || (agrees(found, port.config) && !agrees(found, before.config));
+  if (port.progress == Progress::kTuned) return true;
+  if (!found.blocked && port.config.blocked == true && before.config.blocked != true) return false;
+  return agrees(found, port.config) && !agrees(found, before.config);
 }
 
 void OcsSession::keep_change(Time now, TorId src, const Port& before) {
@@ -133,8 +136,7 @@ void OcsSession::keep_change(Time now, TorId src, const Port& before) {
   port.alone = false;
 }
 
-bool OcsSession::undo_change(Time now, TorId src, const Port& before, const FailedSet& set,
-                             const DeviceConfig& config) {
+bool OcsSession::undo_change(Time now, TorId src, const Port& before, const DeviceConfig& config) {
   Port& port = ports_[src];
   const PortConfig& found = config[src];
   const Port asked = std::exchange(port, before);
@@ -143,11 +145,10 @@ bool OcsSession::undo_change(Time now, TorId src, const Port& before, const Fail
   port.reportable = false;
   queue(src);
   observe(now, src);
-  // The reading may not give a block, and then cannot show that a Set which may have landed has not.
-  const bool untouched =
-      agrees(found, before.config) && (!agrees(found, asked.config) || set.lands_by == set.failed_at);
-  if (!untouched) {
-    port.config.blocked = found.blocked;
+  if (found.blocked || asked.config.blocked != before.config.blocked) port.config.blocked = found.blocked;
+  const bool may_have_opened =
+      !found.peer.none() && before.config.blocked == true && port.config.blocked != true;
+  if (found.peer != before.config.peer || may_have_opened) {
     if (found.peer.none() && port.shown) {
       if (!port.config.peer.none()) note_disconnected(now, src);
     } else {
