@@ -375,7 +375,8 @@ function showVerdict({ runs, headline, failures, warnings }) {
   const facts = runs.length > 1
     ? [`comparison of ${runs.length} ${runs.every((run) => run.summary.kind === kind) ? kind : "result"}s`]
     : [kind, `policy ${setup.policy}`, `${whole(setup.tors)} ToRs`,
-      `${statics} static, ${rotor} rotor and ${aware} demand-aware spines`];
+      `${statics} static, ${rotor} rotor and ${aware} demand-aware spines`,
+      ...setup.packet_link_gbps ? [`a packet network of ${setup.packet_link_gbps} Gb/s a ToR`] : []];
   fill("setup", `Heliostat ${facts.join(" · ")} · ${size(setup.trace_bytes)} in ${whole(setup.trace_ms / 1000)} s`);
   fill("headline", headline);
   fill("troubles", ...failures.map((text) => element("li", "failure", text)),

@@ -127,6 +127,7 @@ interface Summary {
     tors: number;
     hosts: number;
     spines: { static: number; rotor: number; demand_aware: number };
+    packet_link_gbps?: number;
     dark_ms: number;
     buffer_bytes: number;
     trace_bytes: number;

@@ -44,6 +44,8 @@ void print_json(const Fabric& fabric, const FabricSurvey& found, const std::vect
         {"cycle_ns", found.rotor_cycle.count()},
         {"mbps", found.rotor_rate.value},
         {"waiting_bytes", found.rotor_waiting.value}}},
+      {"packet",
+       {{"mbps", fabric.packet.speed.value}, {"core_share_mbps", fabric.packet.core_share().value}}},
       {"demand_aware",
        {{"duplex", fabric.demand_aware.duplex},
         {"devices", equipment.devices},
@@ -73,7 +75,8 @@ void print_equipment(const Fabric& fabric, const EquipmentSurvey& found) {
 }
 
 void print_text(const Fabric& fabric, const FabricSurvey& found, const std::vector<std::string>& notes) {
-  fmt::print("{} ToRs; every pair has a static or rotor path.\n", fabric.tors);
+  fmt::print("{} ToRs; every pair has a {} path.\n", fabric.tors,
+             fabric.packet.exists() ? "packet" : "static or rotor");
   const EnumArray<SpineKind, std::string> details = {
       {fmt::format("paths of {:.2f} hops on average, {} at most", found.mean_static_hops,
                    found.most_static_hops),
@@ -82,13 +85,17 @@ void print_text(const Fabric& fabric, const FabricSurvey& found, const std::vect
                    in_unit(found.rotor_rate.value, gbps(1).value),
                    static_cast<double>(found.rotor_waiting.value) / static_cast<double>(mib(1).value)),
        fmt::format("a move is dark for {} ms", in_ms(fabric.demand_aware.reconfiguration))}};
-  for (const SpineKind kind : all_values<SpineKind>()) {
+  for (const SpineKind kind : kSpineKinds) {
     if (const auto spines = fabric.spines(kind); !spines.empty()) {
       fmt::print("{:<12}  spines {} to {}: {}\n", name_of(kind), spines.front(), spines.back(),
                  details[kind]);
     }
   }
   if (found.equipment.devices > 0) print_equipment(fabric, found.equipment);
+  if (const PacketNetwork& packet = fabric.packet; packet.exists()) {
+    fmt::print("{:<12}  {} Gb/s a ToR each way, and {} when all send\n", "packet",
+               in_unit(packet.speed.value, gbps(1).value), in_unit(packet.core_share().value, gbps(1).value));
+  }
   for (const std::string& text : warnings(fabric, found)) fmt::print("Warning: {}.\n", text);
   for (const std::string& text : notes) fmt::print("Note: {}.\n", text);
 }

@@ -79,7 +79,7 @@ Result<std::unique_ptr<Node>> make_live_switch(const Cluster& cluster, SpineId s
                                                const std::filesystem::path& data_folder, Runtime& runtime) {
   const Site& site = *cluster.site;
   auto devices = HELIO_TRY(load_devices(cluster.folder / kDevicesFileName, site.fabric));
-  if (!devices.contains(spine) && site.layout.first_switch > 0) {
+  if (!devices.contains(spine) && !site.layout.emulated()) {
     return bad_input("{} lists no device for spine {}, and real ToRs cannot send through emulated optics",
                      (cluster.folder / kDevicesFileName).string(), spine);
   }

@@ -18,7 +18,11 @@ class Ping : public Command {
             "Send a payload from one ToR to another, through the switches",
             {{"SRC", &src_, "The ToR that sends it", true},
              {"DST", &dst_, "The ToR that receives it", true},
-             {"--via", &via_, "The kind of path", false, {paths.begin(), paths.end()}},
+             {"--via",
+              &via_,
+              "The kind of path; by default static, or packet if the fabric has such a network",
+              false,
+              {paths.begin(), paths.end()}},
              {"--payload", &payload_, "The text to carry"},
              {.name = "--timeout-ms",
               .target = &timeout_ms_,
@@ -32,6 +36,8 @@ class Ping : public Command {
 
   Result<> run() override {
     const Cluster cluster = HELIO_TRY(cluster_.load());
+    if (via_.empty())
+      via_ = name_of(cluster.site->fabric.packet.exists() ? ProbeVia::kPacket : ProbeVia::kStatic);
     Pinger pinger(*cluster.site, HELIO_TRY(request(cluster.site->fabric)));
     const std::unique_ptr<Runtime> runtime = HELIO_TRY(Runtime::create(cluster));
     HELIO_TRY(runtime->run(pinger, [&] { return pinger.outcome().has_value(); }));
@@ -69,8 +75,11 @@ class Ping : public Command {
     std::string text = fmt::format("ToR {}", src_);
     nlohmann::ordered_json route = nlohmann::ordered_json::array();
     for (const ProbeHop& hop : reply.route) {
-      text += fmt::format(" > spine {} > ToR {}", hop.spine, hop.to);
-      route.push_back({{"spine", hop.spine.value}, {"tor", hop.to.value}});
+      const bool packet = via_ == name_of(ProbeVia::kPacket);
+      text += fmt::format(" > {} > ToR {}", packet ? "packet network" : fmt::format("spine {}", hop.spine),
+                          hop.to);
+      route.push_back({{"spine", packet ? nlohmann::ordered_json() : nlohmann::ordered_json(hop.spine.value)},
+                       {"tor", hop.to.value}});
     }
     if (!json_)
       return fmt::print("{}: {} bytes arrived intact in {:.2f} ms\n", text, reply.payload.size(),
@@ -88,7 +97,7 @@ class Ping : public Command {
   ClusterOption cluster_;
   std::int64_t src_ = 0;
   std::int64_t dst_ = 0;
-  std::string via_ = "static";
+  std::string via_;
   std::string payload_ = "heliostat";
   std::int64_t timeout_ms_ = 2000;
   bool json_ = false;

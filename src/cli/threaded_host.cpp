@@ -150,7 +150,7 @@ class EmulatorThreadNode final : public ThreadedHost, private AgentAccess {
 }  // namespace
 
 bool wants_agent_thread(const Cluster& cluster, HostId host, std::size_t cores) {
-  return cores > 1 && cluster.count(Role::kGateway) == 0 && cluster.site->layout.first_switch == 0 &&
+  return cores > 1 && cluster.count(Role::kGateway) == 0 && cluster.site->layout.emulated() &&
          cluster.site->layout.tors_of(host).size() >= kLeastTorsForThread;
 }
 

@@ -48,8 +48,9 @@ std::vector<NodeId> core_nodes(const Fabric& fabric, std::size_t hosts, const Pl
       std::min(std::max<std::size_t>(hosts, 2), std::max<std::size_t>(4, tier_size(hosts, 0.7)));
   const std::size_t gateways = hosts > kMostDirectHosts ? tier_size(hosts, 1.5) : 0;
   const std::size_t first_switch = options.no_emulation ? fabric.first_spine(SpineKind::kDemandAware) : 0;
+  const std::size_t end_switch = options.no_emulation ? fabric.spine_count() : fabric.switch_count();
   std::vector<NodeId> nodes;
-  for (const auto& group : {nodes_of(Role::kSwitch, first_switch, fabric.spine_count()),
+  for (const auto& group : {nodes_of(Role::kSwitch, first_switch, end_switch),
                             nodes_of(Role::kCollector, 0, options.collectors.value_or(collectors)),
                             nodes_of(Role::kGateway, 0, options.gateways.value_or(gateways))}) {
     nodes.insert(nodes.end(), group.begin(), group.end());
@@ -163,7 +164,7 @@ Result<LocalPlacement> place_locally(const Fabric& fabric, const Layout& layout)
   deal(nodes_of(Role::kController, 0, replicas), here, placed.roster);
   deal(nodes_of(Role::kController, replicas, replicas + kSpareControllers), here, placed.roster, true);
   deal(nodes_of(Role::kCollector, 0, layout.collectors), here, placed.roster);
-  deal(nodes_of(Role::kSwitch, 0, fabric.spine_count()), here, placed.roster);
+  deal(nodes_of(Role::kSwitch, 0, fabric.switch_count()), here, placed.roster);
   deal(nodes_of(Role::kTor, 0, layout.hosts), here, placed.roster);
   raise_descriptor_limit();
   for (Member& member : placed.roster.members) {
@@ -247,8 +248,7 @@ Result<Roster> place_on_machines(const Fabric& fabric, const std::vector<std::st
   }
   HELIO_TRY(number_ports(roster, options.first_port));
 
-  const std::size_t first_switch = fabric.spine_count() - roster.count(Role::kSwitch);
-  const Site site(fabric, {fabric.tors, hosts, roster.count(Role::kCollector), first_switch});
+  const Site site(fabric, layout_of(roster, fabric));
   HELIO_TRY(check_machine_losses(roster, site));
   return roster;
 }

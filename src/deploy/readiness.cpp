@@ -149,7 +149,7 @@ Result<> rolling_restart(const Cluster& cluster, std::vector<NodeId> nodes, cons
   // An emulated host is not ready beside a real ToR, so ToRs that are becoming real do not wait for each
   // other.
   const bool becoming_real =
-      std::filesystem::exists(cluster.folder / kTorsFileName) && cluster.site->layout.first_switch == 0;
+      std::filesystem::exists(cluster.folder / kTorsFileName) && cluster.site->layout.emulated();
   Boots everyone = any_boot(cluster.working_nodes());
   if (becoming_real) std::erase_if(everyone, [](const auto& node) { return node.first.role == Role::kTor; });
   Boots ready = HELIO_TRY(await_ready(cluster, *runtime, everyone, patience));

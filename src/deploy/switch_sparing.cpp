@@ -6,6 +6,8 @@
 namespace heliostat {
 
 Result<> await_spare(const Cluster& cluster, Runtime& runtime, SpineId spine, Duration patience) {
+  // Its twin carries all of the packet network, and hosts turn to that when this one says that it is leaving.
+  if (cluster.site->fabric.kind_of(spine) == SpineKind::kPacket) return {};
   SparingProbe probe(replicas_of(cluster), spine, RequestId(fresh_incarnation().value));
   const Duration deadline = runtime.time_listened() + patience;
   HELIO_TRY(runtime.run(probe, [&] { return probe.is_spare() || runtime.time_listened() >= deadline; }));

@@ -4,9 +4,9 @@
 // writing and the reference in the docs follow. The forms are
 //
 //   key("name", self.field, "meaning")                   for a bool, a string, a named enum or the cabling
-//   key("name", self.field, lowest, highest, "meaning")  for an integer, Duration, Bytes or Rate
+//   key("name", self.field, lowest, highest, "meaning")  for an integer, Factor, Duration, Bytes or Rate
 //
-// The name of a Duration ends in _ns, _us or _ms, of Bytes in _bytes or _mib, and of a Rate in _gbps.
+// The name of a Duration ends in _ns, _us or _ms, of Bytes in _bytes or _mib, and of a Rate in gbps.
 #pragma once
 
 #include "base/enum_names.h"
@@ -15,15 +15,20 @@
 #include "fabric/settings/consensus.h"
 #include "fabric/settings/control.h"
 #include "fabric/settings/data_plane.h"
+#include "fabric/settings/packet.h"
 #include "fabric/settings/planner.h"
 #include "fabric/settings/rehearsal.h"
 #include "fabric/settings/spines.h"
 
 namespace heliostat {
 
-enum class SpineKind : std::uint8_t { kStatic, kRotor, kDemandAware };
+// The packet network is no spine, and nobody drains or steers it. But where it is emulated, its frames need
+// processes to cross. Those are numbered after the spines, and either carries all of it, so one may fail.
+enum class SpineKind : std::uint8_t { kStatic, kRotor, kDemandAware, kPacket };
+inline constexpr std::array kSpineKinds{SpineKind::kStatic, SpineKind::kRotor, SpineKind::kDemandAware};
+inline constexpr std::size_t kPacketSwitches = 2;
 constexpr auto enum_names(SpineKind) {
-  return std::to_array<std::string_view>({"static", "rotor", "demand_aware"});
+  return std::to_array<std::string_view>({"static", "rotor", "demand_aware", "packet"});
 }
 
 struct Fabric {
@@ -33,6 +38,7 @@ struct Fabric {
   Rate servers = gbps(6400);
   StaticSpines statics;
   RotorSpines rotors;
+  PacketNetwork packet;
   DemandAwareSpines demand_aware;
   ControlSettings control;
   ConsensusSettings consensus;
@@ -50,6 +56,7 @@ struct Fabric {
   static void sections(auto& self, auto&& section) {
     section("static", self.statics);
     section("rotor", self.rotors);
+    section("packet", self.packet);
     section("demand_aware", self.demand_aware);
     section("control", self.control);
     section("consensus", self.consensus);
@@ -77,18 +84,29 @@ struct Fabric {
   }
 
   // Whether a ToR's servers take all that its downlinks can bring.
-  [[nodiscard]] bool servers_keep_up() const {
-    return servers >= link * static_cast<std::int64_t>(spine_count());
+  [[nodiscard]] bool servers_keep_up() const { return servers >= all_links(); }
+  // A ToR's links each way, at their full speed.
+  [[nodiscard]] Rate all_links() const {
+    return link * static_cast<std::int64_t>(spine_count()) + packet.speed;
+  }
+  // What a ToR can send, or be sent, with no circuit.
+  [[nodiscard]] Rate fallback_rate() const {
+    return rotor_link() * static_cast<std::int64_t>(rotors.spines) +
+           link * static_cast<std::int64_t>(statics.spines) + packet.speed;
   }
 
   [[nodiscard]] std::size_t spine_count() const {
     return statics.spines + rotors.spines + demand_aware.spines;
   }
   [[nodiscard]] std::size_t spine_count(SpineKind kind) const {
-    return EnumArray<SpineKind, std::size_t>{{statics.spines, rotors.spines, demand_aware.spines}}[kind];
+    return EnumArray<SpineKind, std::size_t>{
+        {statics.spines, rotors.spines, demand_aware.spines, packet.exists() ? kPacketSwitches : 0}}[kind];
   }
+  // With those that carry an emulated packet network.
+  [[nodiscard]] std::size_t switch_count() const { return spine_count() + spine_count(SpineKind::kPacket); }
   [[nodiscard]] std::size_t first_spine(SpineKind kind) const {
-    return EnumArray<SpineKind, std::size_t>{{0, statics.spines, statics.spines + rotors.spines}}[kind];
+    return EnumArray<SpineKind, std::size_t>{
+        {0, statics.spines, statics.spines + rotors.spines, spine_count()}}[kind];
   }
   [[nodiscard]] auto spines() const { return id_range<SpineId>(0, spine_count()); }
   [[nodiscard]] auto spines(SpineKind kind) const {
@@ -96,7 +114,8 @@ struct Fabric {
   }
   [[nodiscard]] SpineKind kind_of(SpineId spine) const {
     if (spine.value < statics.spines) return SpineKind::kStatic;
-    return spine.value < statics.spines + rotors.spines ? SpineKind::kRotor : SpineKind::kDemandAware;
+    if (spine.value < statics.spines + rotors.spines) return SpineKind::kRotor;
+    return spine.value < spine_count() ? SpineKind::kDemandAware : SpineKind::kPacket;
   }
 };
 

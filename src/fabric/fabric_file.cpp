@@ -162,6 +162,8 @@ void refuse_contradictions(const TomlValue& root, const Fabric& fabric) {
                         fabric.data_plane.packet.value, (fabric.data_plane.packet / fabric.link).count(),
                         in_unit(fabric.link.value, gbps(1).value), (rotors.slot - rotors.dark).count()));
   }
+  if (!fabric.packet.exists() && fabric.packet.oversubscription != kOnce)
+    root["packet"]["oversubscription"].reject("there is no packet network to thin, as packet.gbps is 0");
   require_shorter("control", {"quiet_after_ms", control.quiet_after}, {"lease_ms", control.lease},
                   "a lease ends before its switch is missed");
   require_shorter("control", {"report_period_us", control.report_period},
@@ -172,8 +174,9 @@ void refuse_unreachable_pairs(const TomlValue& root, const Fabric& fabric) {
   const std::uint64_t pairs = Topology(fabric).unreachable_pairs({});
   if (pairs == 0) return;
   const TomlValue table = root[fabric.rotors.matchings.empty() ? "static" : "rotor"];
-  table[table["matchings"].present() ? "matchings" : "spines"].reject(
-      fmt::format("{} pairs of ToRs have no static path, and no rotor path of one or two hops", pairs));
+  table[table["matchings"].present() ? "matchings" : "spines"].reject(fmt::format(
+      "{} pairs of ToRs have no static path, and no rotor path of one or two hops, and packet.gbps is 0",
+      pairs));
 }
 
 void ignore_retired_keys(const TomlValue& root, std::vector<std::string>* notes) {

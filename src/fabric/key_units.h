@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "base/units.h"
+#include "fabric/settings/packet.h"
 
 namespace heliostat {
 
@@ -27,7 +28,9 @@ constexpr std::int64_t key_unit(std::string_view key) {
   } else if constexpr (std::is_same_v<T, Bytes>) {
     if (key.ends_with("_mib")) return raw_count(mib(1));
   } else if constexpr (std::is_same_v<T, Rate>) {
-    if (key.ends_with("_gbps")) return raw_count(gbps(1));
+    if (key.ends_with("gbps")) return raw_count(gbps(1));
+  } else if constexpr (std::is_same_v<T, Factor>) {
+    return raw_count(kOnce);
   }
   return 1;
 }

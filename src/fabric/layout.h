@@ -45,6 +45,10 @@ struct Layout {
   std::size_t collectors = 2;
   // Spines below this have no process. Static and rotor spines need one only to carry emulated traffic.
   std::size_t first_switch = 0;
+  bool lacks_packet_switches = false;  // Likewise, those of a packet network.
+
+  // Whether every path has processes to carry emulated traffic.
+  [[nodiscard]] bool emulated() const { return first_switch == 0 && !lacks_packet_switches; }
 
   // For a rehearsal, or a small live cluster. Depends on the fabric only, so that results do too.
   static Layout for_one_machine(std::size_t tors) {

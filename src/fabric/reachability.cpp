@@ -55,6 +55,14 @@ class UnreachableCount::Search {
       for (const BrokenLinks::Run& run : outages_.links.on(spine))
         bar(spine, {run.first.value, std::size_t{run.end.value} - run.first.value});
     }
+    for (const SpineId id : topology.packet_switches()) {
+      if (outages_.down(id)) continue;
+      TorSet cut_off(tors_);
+      for (const BrokenLinks::Run& run : outages_.links.on(id))
+        add(cut_off, {run.first.value, std::size_t{run.end.value} - run.first.value});
+      if (cut_off.is_subset_of(down_)) return;
+      on_packet_switches_.push_back(~cut_off);
+    }
     if (rotors_surely_suffice()) return;
     pivots_ = ~no_relay_;
     drained_ = no_relay_ - down_;
@@ -196,8 +204,11 @@ class UnreachableCount::Search {
     return reached;
   }
 
-  // How many ToRs that are not `settled` no rotor path from `src` leads to.
+  // How many ToRs that are not `settled` neither the packet network nor a rotor path from `src` leads to.
   [[nodiscard]] std::size_t beyond_rotors(TorId src, TorSet settled) const {
+    for (const TorSet& joined : on_packet_switches_) {
+      if (joined[src.value]) settled |= joined;
+    }
     const TorSet direct = one_rotor_hop(TorSet(tors_).set(src.value));
     settled |= direct;
     if (!settled.all()) settled |= one_rotor_hop(direct - no_relay_);
@@ -208,8 +219,9 @@ class UnreachableCount::Search {
   Outages outages_;
   std::size_t tors_;
   TorSet down_;
-  TorSet no_relay_;                   // Down or drained.
-  IdVector<SpineId, TorSet> barred_;  // Broken and drained ports. Of size 0 for a spine that has none.
+  TorSet no_relay_;                         // Down or drained.
+  IdVector<SpineId, TorSet> barred_;        // Broken and drained ports. Of size 0 for a spine that has none.
+  std::vector<TorSet> on_packet_switches_;  // For each that works, the ToRs that it joins.
 
   // The ToRs that are still to be done are the members of each set from its cursor on.
   TorSet pivots_;

@@ -82,9 +82,8 @@ FabricSurvey survey(const Fabric& fabric) {
 }
 
 std::optional<std::string> limit_of_servers(const Fabric& fabric) {
-  const auto rotors = static_cast<std::int64_t>(fabric.rotors.spines);
   const Rate uplinks =
-      fabric.rotor_link() * rotors + fabric.link * (static_cast<std::int64_t>(fabric.spine_count()) - rotors);
+      fabric.fallback_rate() + fabric.link * static_cast<std::int64_t>(fabric.demand_aware.spines);
   if (fabric.servers >= uplinks) return std::nullopt;
   return fmt::format("servers_gbps = {} limits each ToR, whose uplinks could carry {} Gb/s",
                      in_unit(fabric.servers.value, gbps(1).value), in_unit(uplinks.value, gbps(1).value));

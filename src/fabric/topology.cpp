@@ -8,7 +8,7 @@ namespace heliostat {
 
 Outages Outages::with(const Fabric& fabric, const DrainSet& drained) const {
   Outages all{spines, tors, drained, links};
-  all.spines.resize(fabric.spine_count());
+  all.spines.resize(fabric.switch_count());
   for (const auto& [spine, tor] : drained.parts) {
     if (spine && !tor && fabric.kind_of(*spine) != SpineKind::kDemandAware) all.spines[*spine] = true;
   }
@@ -29,6 +29,7 @@ Topology::Topology(const Fabric& fabric)
       statics_(fabric.statics.spines),
       rotors_(fabric.rotors.spines),
       slots_(slots_in_cycle(fabric)),
+      packet_switches_(fabric.spines(SpineKind::kPacket)),
       static_dsts_(tors_ * statics_, kNoTor),
       static_srcs_(tors_ * statics_, kNoTor),
       own_rotors_(fabric.rotors.matchings) {

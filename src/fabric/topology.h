@@ -12,14 +12,14 @@
 
 namespace heliostat {
 
-// Spines, ToRs and links that cannot be used. An empty vector means that none is down.
+// Spines, ToRs and links that cannot be used. None is down that a vector is too short for.
 struct Outages {
   IdVector<SpineId, bool> spines;
   IdVector<TorId, bool> tors;
   DrainSet drains;  // Paths avoid its ports, and pass through none of its ToRs. Its spines are in `spines`.
   BrokenLinks links;
 
-  [[nodiscard]] bool down(SpineId spine) const { return !spines.empty() && spines[spine]; }
+  [[nodiscard]] bool down(SpineId spine) const { return spine.value < spines.size() && spines[spine]; }
   [[nodiscard]] bool down(TorId tor) const { return !tors.empty() && tors[tor]; }
   // Whether a port at either end of a hop is broken or drained.
   [[nodiscard]] bool bars(SpineId spine, TorId src, TorId dst) const {
@@ -38,6 +38,7 @@ class Topology {
   [[nodiscard]] std::size_t tors() const { return tors_; }
   [[nodiscard]] auto static_spines() const { return id_range<SpineId>(0, statics_); }
   [[nodiscard]] auto rotor_spines() const { return id_range<SpineId>(statics_, statics_ + rotors_); }
+  [[nodiscard]] auto packet_switches() const { return packet_switches_; }
 
   // The other end of a port on a static spine, or kNoTor.
   [[nodiscard]] TorId static_dst(SpineId spine, TorId src) const { return static_dsts(src)[spine.value]; }
@@ -67,8 +68,8 @@ class Topology {
   using RotorLinks = boost::container::small_vector<RotorLink, 4>;
   [[nodiscard]] RotorLinks rotor_links(TorId src, TorId dst) const;
 
-  // Ordered pairs of working ToRs with no static path, and no rotor path of one or two hops. A drained ToR
-  // relays nothing, but must reach the others.
+  // Ordered pairs of working ToRs with no static path, no rotor path of one or two hops, and no packet
+  // network that both reach. A drained ToR relays nothing, but must reach the others.
   [[nodiscard]] std::uint64_t unreachable_pairs(const Outages& outages) const;
 
  private:
@@ -83,6 +84,7 @@ class Topology {
   std::size_t statics_;
   std::size_t rotors_;
   std::size_t slots_;
+  decltype(id_range<SpineId>(0, 0)) packet_switches_;
   std::vector<TorId> static_dsts_;  // By ToR, then spine, so that a search reads one cache line a ToR.
   std::vector<TorId> static_srcs_;
   std::vector<std::vector<PortMap>> own_rotors_;

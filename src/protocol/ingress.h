@@ -134,8 +134,10 @@ struct EdgesLost {
   std::uint64_t sequence = 0;
 };
 
-enum class ProbeVia : std::uint8_t { kStatic, kRotor, kDirect };
-constexpr auto enum_names(ProbeVia) { return std::to_array<std::string_view>({"static", "rotor", "direct"}); }
+enum class ProbeVia : std::uint8_t { kStatic, kRotor, kDirect, kPacket };
+constexpr auto enum_names(ProbeVia) {
+  return std::to_array<std::string_view>({"static", "rotor", "direct", "packet"});
+}
 
 // To the destination's host, which answers with ProbeAwaited, and with ProbeArrived when the probe comes.
 struct AwaitProbe {

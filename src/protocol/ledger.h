@@ -7,9 +7,9 @@
 
 namespace heliostat {
 
-enum class Path : std::uint8_t { kCircuit, kRotorDirect, kRotorRelayed, kStatic };
+enum class Path : std::uint8_t { kCircuit, kRotorDirect, kRotorRelayed, kStatic, kPacket };
 constexpr auto enum_names(Path) {
-  return std::to_array<std::string_view>({"circuit", "rotor_direct", "rotor_relayed", "static"});
+  return std::to_array<std::string_view>({"circuit", "rotor_direct", "rotor_relayed", "static", "packet"});
 }
 
 enum class DropCause : std::uint8_t {

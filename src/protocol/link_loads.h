@@ -36,7 +36,7 @@ struct LoadChange {
   }
 };
 
-// What one host's ToRs have for their rotor and static uplinks.
+// What one host's ToRs have beyond their circuits.
 struct LoadReport {
   std::uint64_t sequence = 0;  // Rises by 1.
   bool restates = false;       // Its changes start from silence, at `from`.
@@ -75,6 +75,7 @@ struct PairShare {
   ShortRate direct;
   PathShare relayed;
   PathShare statics;
+  PathShare packet;
 
   [[nodiscard]] bool well_formed() const { return direct.value >= 0; }
 };

@@ -2,9 +2,15 @@
 
 namespace heliostat {
 
+Rate Site::speed_of(NodeId node) const {
+  if (node.role == Role::kTor) return fabric.all_links() * std::ssize(layout.tors_of(HostId(node.index)));
+  const bool packet = fabric.kind_of(SpineId(node.index)) == SpineKind::kPacket;
+  return (packet ? fabric.packet.speed : fabric.link) * static_cast<std::int64_t>(fabric.tors);
+}
+
 std::uint64_t Site::unreachable_pairs(std::span<const NodeId> down, const BrokenLinks& broken) const {
   Outages outages{
-      IdVector<SpineId, bool>(fabric.spine_count()), IdVector<TorId, bool>(fabric.tors), {}, broken};
+      IdVector<SpineId, bool>(fabric.switch_count()), IdVector<TorId, bool>(fabric.tors), {}, broken};
   for (const NodeId node : down) {
     if (node.role == Role::kSwitch) outages.spines[SpineId(node.index)] = true;
     if (node.role != Role::kTor) continue;

@@ -111,10 +111,15 @@ struct Site {
   Site(const Site&) = delete;
   Site& operator=(const Site&) = delete;
 
-  [[nodiscard]] IdLimits id_limits() const { return {fabric.tors, fabric.spine_count(), layout.hosts}; }
-  // The spines that have a process.
-  [[nodiscard]] auto switches() const { return id_range<SpineId>(layout.first_switch, fabric.spine_count()); }
-  // How many pairs of the other ToRs have no static or rotor path while these nodes are down. With real
+  [[nodiscard]] IdLimits id_limits() const { return {fabric.tors, fabric.switch_count(), layout.hosts}; }
+  // The spines that have a process, and the switches of an emulated packet network.
+  [[nodiscard]] auto switches() const {
+    return id_range<SpineId>(layout.first_switch,
+                             layout.emulated() ? fabric.switch_count() : fabric.spine_count());
+  }
+  // What all the links of a host or a switch carry, each way.
+  [[nodiscard]] Rate speed_of(NodeId node) const;
+  // How many pairs of the other ToRs have no always-on path while these nodes are down. With real
   // ToRs none: those paths are the operator's, and need none of our processes.
   [[nodiscard]] std::uint64_t unreachable_pairs(std::span<const NodeId> down,
                                                 const BrokenLinks& broken = {}) const;
@@ -127,9 +132,9 @@ struct Site {
   const Cabling cabling;
   // Packets a second, each way, that no process should pass. 0 means any. Live, the cluster file sets it.
   std::int64_t packet_budget = fabric.rehearsal.packet_budget;
-  bool real_tors = layout.first_switch > 0;  // Also beside emulated spines, if the cluster has a ToRs file.
-  bool may_have_run_0_5 = true;              // False if a later release made the cluster's credentials.
-  bool virtual_time = false;                 // For observers. No role may behave differently because of it.
+  bool real_tors = !layout.emulated();  // Also beside emulated spines, if the cluster has a ToRs file.
+  bool may_have_run_0_5 = true;         // False if a later release made the cluster's credentials.
+  bool virtual_time = false;            // For observers. No role may behave differently because of it.
 };
 
 // What differs each time a node starts.

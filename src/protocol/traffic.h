@@ -90,7 +90,8 @@ struct Cargo {
   }
 };
 
-// One hop on a rotor spine. Unless `to` is the destination, it relays the cargo.
+// One hop on a rotor spine, or across the packet network. Unless `to` is the destination, it relays the
+// cargo.
 struct RotorFrame {
   TorId from;
   TorId to;
@@ -114,8 +115,8 @@ struct StaticFrame {
   [[nodiscard]] bool well_formed() const { return is_tor(from) && is_tor(to); }
 };
 
-// Evenly spread traffic on a rotor spine. Going up, from a host's ToRs to all others; going down, from all
-// ToRs to a host's.
+// Evenly spread traffic on a rotor spine or the packet network. Going up, from a host's ToRs to all others;
+// going down, from all ToRs to a host's.
 struct SpreadFrame {
   Round round;
   Bytes bytes;

@@ -84,7 +84,7 @@ Rig::Rig(const Fabric& fabric, std::vector<TraceRow> rows, std::size_t hosts)
       trace_start_(ReadSchedule(site_, HostId(0)).turn_after(TorId(0), Time(1000s))),
       dead_(no_outages(fabric)) {
   for (const HostId host : site_.layout.all_hosts()) hosts_.push_back(std::make_unique<Host>(*this, host));
-  for (const SpineId spine : fabric.spines()) spines_.push_back(std::make_unique<Spine>(*this, spine));
+  for (const SpineId spine : site_.switches()) spines_.push_back(std::make_unique<Spine>(*this, spine));
   feed(std::move(rows), trace_start_);
   run_until(0ns);
 }

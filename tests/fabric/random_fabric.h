@@ -39,7 +39,7 @@ inline Fabric random_fabric(Random& random) {
 }
 
 inline Outages no_outages(const Fabric& fabric) {
-  return {IdVector<SpineId, bool>(fabric.spine_count()), IdVector<TorId, bool>(fabric.tors)};
+  return {IdVector<SpineId, bool>(fabric.switch_count()), IdVector<TorId, bool>(fabric.tors)};
 }
 
 inline Outages random_outages(const Fabric& fabric, Random& random) {

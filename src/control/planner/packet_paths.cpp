@@ -20,6 +20,8 @@ std::int64_t mean_hops_percent(std::int64_t tors, std::int64_t degree) {
 PacketPaths::PacketPaths(const Fabric& fabric)
     : rotors(fabric.rotor_link() * static_cast<std::int64_t>(fabric.rotors.spines)),
       statics(fabric.link * static_cast<std::int64_t>(fabric.statics.spines)),
+      network(fabric.packet.speed),
+      core_share(fabric.packet.core_share()),
       direct(rotors / static_cast<std::int64_t>(fabric.tors - 1)),
       static_hops_percent(100 + mean_hops_percent(static_cast<std::int64_t>(fabric.tors),
                                                   static_cast<std::int64_t>(fabric.statics.spines))) {}

@@ -4,7 +4,7 @@
 
 namespace heliostat::planning {
 
-// What the rotors and static spines offer each ToR, for the traffic that has no circuit.
+// What the rotors, static spines and packet network offer each ToR, for the traffic that has no circuit.
 struct PacketPaths {
   explicit PacketPaths(const Fabric& fabric);
 
@@ -18,7 +18,9 @@ struct PacketPaths {
 
   Rate rotors;
   Rate statics;
-  Rate direct;  // Of `rotors`, the slots that lead straight to one other ToR. The rest take two hops.
+  Rate network;     // The link to the packet network.
+  Rate core_share;  // What each ToR gets of that, if all send.
+  Rate direct;      // Of `rotors`, the slots that lead straight to one other ToR. The rest take two hops.
   std::int64_t static_hops_percent;
 };
 

@@ -229,8 +229,9 @@ Rate Room::spare_beside(TorId tor, Rate spread, const Case& terms) const {
   const Rate total = loads_.total_unplanned + fabric.link * (terms.once_lit ? 0 : board_.draft().awaited());
   const Rate relayed =
       total / static_cast<std::int64_t>(fabric.tors) * (paths_.static_hops_percent - 100) / 100;
-  return std::max(Rate(), pairs_.rotors_at(tor) + pairs_.statics_at(tor) - relayed - spread) * terms.percent /
-         100;
+  const Rate optical = pairs_.rotors_at(tor) + pairs_.statics_at(tor) - spread;
+  const Rate electrical = paths_.network + std::min(optical, Rate());
+  return (std::max(optical - relayed, Rate()) + std::max(electrical, Rate())) * terms.percent / 100;
 }
 
 bool Room::absorbs(TorId tor, Rate excess, const Case& terms) const {
@@ -245,7 +246,7 @@ bool Room::fits_fabric(const Case& terms) const {
   for (const Victim& victim : terms.victims) total += victim.load;
   const Rate rotor_left = paths_.rotors * tors - loads_.total_remainder;
   const Rate spare = (rotor_left > Rate() ? rotor_left / kRotorHops : rotor_left) +
-                     paths_.statics * tors * 100 / paths_.static_hops_percent;
+                     paths_.statics * tors * 100 / paths_.static_hops_percent + paths_.core_share * tors;
   return total <= spare * terms.percent / 100;
 }
 
@@ -258,8 +259,10 @@ bool Room::fits_sender(TorPair pair, const Case& terms) const {
 bool Room::fits_receiver(TorPair pair, const Case& terms) {
   const Rate received = received_by(pair.dst, terms);
   const Rate rotor_spare = std::max(pairs_.rotors_at(pair.dst) - mean_spread(), Rate());
-  const Rate overflow =
-      PacketPaths::rotor_overflow(received, sent_by(pair.src, terms), rotor_spare * terms.percent / 100);
+  const Rate overflow = paths_.rotors == Rate()
+                            ? Rate()
+                            : PacketPaths::rotor_overflow(received, sent_by(pair.src, terms),
+                                                          rotor_spare * terms.percent / 100);
   if (!absorbs(pair.dst, std::max(received - spare_beside(pair.dst, mean_spread(), terms), overflow), terms))
     return false;
 
@@ -274,7 +277,9 @@ bool Room::fits_receiver(TorPair pair, const Case& terms) {
     return false;
   const Rate rest = own - by_rotors * terms.percent / 100;
   return rest <= Rate() ||
-         absorbs(pair.src, rest - pairs_.static_rate(pair.src, pair.dst) * terms.percent / 100, terms);
+         absorbs(pair.src,
+                 rest - (pairs_.static_rate(pair.src, pair.dst) + paths_.network) * terms.percent / 100,
+                 terms);
 }
 
 }  // namespace heliostat::planning

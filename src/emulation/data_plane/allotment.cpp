@@ -39,6 +39,7 @@ Bytes send_direct(std::span<Allotment> queues, const UplinkBudget& budget) {
 }
 
 const PathShare& share_of(const Allotment& queue, Path path) {
+  if (path == Path::kPacket) return queue.share->packet;
   return path == Path::kStatic ? queue.share->statics : queue.share->relayed;
 }
 
@@ -95,15 +96,20 @@ void allot(std::span<Allotment> queues, const UplinkBudget& budget) {
   Bytes rotors = budget.reach.slots > 0 ? send_direct(queues, budget) : Bytes();
   if (budget.relayed_thousandths < 1000) rotors = part_of(rotors, budget.relayed_thousandths, 1000);
   Bytes statics = budget.statics;
+  Bytes packet = budget.packet;
   if (budget.any_shares) {
     rotors = send_assured(queues, Path::kRotorRelayed, rotors, budget.span);
     statics = send_assured(queues, Path::kStatic, statics, budget.span);
+    if (packet > Bytes()) packet = send_assured(queues, Path::kPacket, packet, budget.span);
   }
   const auto most = [&](const Allotment& /*queue*/) { return budget.pair_relayed; };
   if (budget.other_tors > 1 && share(queues, Path::kRotorRelayed, rotors, budget.span, most)) return;
   share(queues, Path::kStatic, statics, budget.span, [&](const Allotment& queue) {
     return queue.static_links > 0 ? budget.static_link * queue.static_links : budget.pair_statics;
   });
+  if (packet > Bytes())
+    share(queues, Path::kPacket, packet, budget.span,
+          [&](const Allotment& /*queue*/) { return budget.packet; });
 }
 
 Bytes fair_level(std::span<Bytes> amounts, Bytes pool, Bytes common, std::int64_t copies) {

@@ -1,4 +1,5 @@
-// The forwarding rules: how one ToR shares its rotor and static uplinks among its queues during one step.
+// The forwarding rules: how one ToR shares its rotor, static and packet uplinks among its queues during one
+// step.
 #pragma once
 
 #include <array>
@@ -11,7 +12,8 @@
 
 namespace heliostat {
 
-inline constexpr std::array kOffCircuit{Path::kRotorDirect, Path::kRotorRelayed, Path::kStatic};
+inline constexpr std::array kOffCircuit{Path::kRotorDirect, Path::kRotorRelayed, Path::kStatic,
+                                        Path::kPacket};
 
 inline Bytes on_all_paths(const EnumArray<Path, Bytes>& parts) {
   return std::reduce(parts.items.begin(), parts.items.end());
@@ -32,6 +34,7 @@ struct RotorReach {
 struct UplinkBudget {
   Bytes rotor;
   Bytes statics;
+  Bytes packet;
   Bytes each_slot;     // What one slot of each cycle carries, less what transit is taken to need of it.
   Bytes pair_relayed;  // The most for any one pair.
   Bytes pair_statics;  // Unless its own routes are known.
@@ -61,8 +64,8 @@ struct Allotment {
   }
 };
 
-// Tries rotor direct, then rotor two-hop, then static. The last two are shared max-min fairly,
-// once each pair has had what the link model assures it.
+// Tries rotor direct, then rotor two-hop, then static, then the packet network. The last three are shared
+// max-min fairly, once each pair has had what the link model assures it.
 void allot(std::span<Allotment> queues, const UplinkBudget& budget);
 
 // The highest level at which the amounts, each cut to it, fit into `pool`. Reorders them. Besides them

@@ -134,7 +134,7 @@ struct DataPlane::Parts {
     for (const RelayLoss& loss : answer.losses) receivers.lose(now, loss);
   }
 
-  // With no static or rotor spine there is no model, and nothing for it to tell.
+  // With no working path but circuits there is no model, and nothing for it to tell.
   [[nodiscard]] Time known_until(Time now) const {
     return paths.first_spine() ? rates.known_until(now) : kNever;
   }
@@ -199,7 +199,7 @@ void DataPlane::client_left(NodeId client) { parts_->probes.client_left(client);
 
 void DataPlane::arrive(Time now, SpineId spine, Traffic traffic, Outbox& out) {
   parts_->learn_outages(now);
-  parts_->receivers.arrive(now, parts_->ports.clock(spine), traffic);
+  parts_->receivers.arrive(now, parts_->site.fabric.kind_of(spine), parts_->ports.clock(spine), traffic);
   for (LoadAnswer& answer : traffic.load_answers) {
     if (spine != parts_->paths.first_spine()) continue;
     parts_->hear(now, answer);

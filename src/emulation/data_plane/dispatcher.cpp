@@ -22,15 +22,17 @@ Dispatcher::Dispatcher(const Site& site, HostId host, const Grain& grain, Paths&
       paths_(paths),
       ports_(ports),
       ledger_(ledger),
-      batcher_(site.fabric.spine_count(), host.value,
+      batcher_(site.fabric.switch_count(), host.value,
                [&](SpineId spine) { return message_period(site, site.fabric.kind_of(spine)); }) {}
 
 void Dispatcher::send(TorId src, Path path, Cargo cargo) {
   const bool spread = cargo.dst == kAllTors;
-  if (spread && path == Path::kRotorDirect && !cargo.lost) {
-    if (!spread_spine_) spread_spine_ = paths_.spread_spine();
-    if (spread_spine_) {
-      Traffic& traffic = batcher_[*spread_spine_];
+  if (spread && (path == Path::kRotorDirect || path == Path::kPacket) && !cargo.lost) {
+    const SpineKind kind = path == Path::kPacket ? SpineKind::kPacket : SpineKind::kRotor;
+    std::optional<SpineId>& spine = spread_spines_[kind];
+    if (!spine) spine = paths_.spread_spine(kind);
+    if (spine) {
+      Traffic& traffic = batcher_[*spine];
       cargo.rounds.divide(cargo.bytes, [&](Round round, Bytes part) { traffic.add_spread(round, part); });
       return;
     }
@@ -101,7 +103,7 @@ void Dispatcher::relay(StaticFrame frame) {
 }
 
 Time Dispatcher::advance(Time now) {
-  spread_spine_.reset();
+  spread_spines_ = {};
   return batcher_.advance(now, ports_);
 }
 
@@ -120,6 +122,7 @@ void Dispatcher::send_piece(TorId src, Path path, const Cargo& cargo) {
     if (detour) batcher_[detour->first].rotor_frames.emplace_back(src, detour->relay, false, cargo);
     return detour.has_value();
   };
+  if (path == Path::kPacket && send_by_packets(src, cargo)) return;
   if (path == Path::kRotorDirect && direct()) return;
   if (path != Path::kStatic && relayed()) return;
   const StaticRoute route = paths_.sprayed_route(src, cargo.dst);
@@ -129,6 +132,7 @@ void Dispatcher::send_piece(TorId src, Path path, const Cargo& cargo) {
 
 void Dispatcher::send_static(TorId from, const StaticRoute& route, const Cargo& cargo, bool rerouted) {
   if (route.empty()) {
+    if (send_by_packets(from, cargo)) return;
     if ((rerouted || !send_through_unheard(from, cargo)) && !send_through_drained(from, cargo, !rerouted))
       drop(cargo);
     return;
@@ -142,6 +146,13 @@ void Dispatcher::send_static(TorId from, const StaticRoute& route, const Cargo& 
                                                    cargo,
                                                    {route.rbegin(), route.rend() - 1},
                                                    ahead.has_value()});
+}
+
+bool Dispatcher::send_by_packets(TorId from, const Cargo& cargo) {
+  const std::optional<SpineId> carrier = paths_.packet_switch(cargo.dst);
+  if (!carrier || paths_.outages().down(cargo.dst)) return false;
+  batcher_[*carrier].rotor_frames.emplace_back(from, cargo.dst, false, cargo);
+  return true;
 }
 
 // For a frame that was on its way before a drain.
@@ -161,7 +172,7 @@ Paths& Dispatcher::hoped_paths() {
   if (!hoped_paths_ || hoped_for_ != paths_.outages()) {
     hoped_for_ = paths_.outages();
     Outages hoped{.tors = hoped_for_.tors, .links = hoped_for_.links};
-    for (const SpineId spine : site_.fabric.spines()) {
+    for (const SpineId spine : site_.switches()) {
       if (ports_.failures().down(spine))
         hoped.links.add({spine, site_.layout.first_tor(host_), site_.layout.end_tor(host_)});
     }

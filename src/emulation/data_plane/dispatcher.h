@@ -33,6 +33,7 @@ class Dispatcher final : public FrameOutlet {
  private:
   void send_piece(TorId src, Path path, const Cargo& cargo);
   void send_static(TorId from, const StaticRoute& route, const Cargo& cargo, bool rerouted);
+  bool send_by_packets(TorId from, const Cargo& cargo);
   bool send_through_drained(TorId from, const Cargo& cargo, bool at_source);
   bool send_through_unheard(TorId src, const Cargo& cargo);
   bool send_by(Paths& paths, TorId from, const Cargo& cargo, bool at_source);
@@ -48,7 +49,8 @@ class Dispatcher final : public FrameOutlet {
   UplinkPorts& ports_;
   Ledger& ledger_;
   FrameBatcher<SpineId> batcher_;
-  std::optional<SpineId> spread_spine_;  // Takes all spread traffic until the next advance().
+  // Each takes all spread traffic of its kind until the next advance().
+  EnumArray<SpineKind, std::optional<SpineId>> spread_spines_;
 };
 
 }  // namespace heliostat

@@ -15,7 +15,7 @@
 namespace heliostat {
 
 // The flows with no duration that are bound for one ToR. A little in the past, it serves what their sources
-// have sent by the links that the ToR had: a pair's circuits, a fair part of the rotor and static downlinks,
+// have sent by the links that the ToR had: a pair's circuits, a fair part of the other downlinks,
 // and the links to the servers. Bytes that come sooner are held, which stands for the back-pressure that
 // would have kept them at their servers. A flow is finished when its source has sent it, it has been served
 // here, and its bytes have come.
@@ -26,6 +26,9 @@ class FlowSink {
     Rate rotors;
     Rate statics;
     Rate servers;
+    Rate packet;
+
+    [[nodiscard]] Rate downlinks() const { return rotors + statics + packet; }
   };
   // A ToR's flows to all ToRs are served apart from those to this one, as if it were another source.
   struct Source {

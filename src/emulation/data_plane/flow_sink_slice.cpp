@@ -42,7 +42,8 @@ Bytes scaled(Bytes bytes, Duration part, Duration whole) {
 Bytes queued_for_full_receiver(const Fabric& fabric) {
   const auto rotors = static_cast<std::int64_t>(std::min(fabric.rotors.spines, fabric.tors - 1));
   const auto statics = static_cast<std::int64_t>(fabric.statics.spines);
-  return fabric.tors > 2 ? (fabric.rotor_link() * rotors + fabric.link * statics) * fabric.rotors.slot
+  return fabric.tors > 2 ? (fabric.rotor_link() * rotors + fabric.link * statics + fabric.packet.speed) *
+                               fabric.rotors.slot
                          : Bytes();
 }
 
@@ -121,7 +122,7 @@ void FlowSink::share_downlinks(Duration span, const Room& room) {
   }
   const auto sources =
       std::ranges::count_if(shares_, [](const PairPart& share) { return share.given > Bytes(); });
-  share_fairly(claims, pool(room.rotors + room.statics));
+  share_fairly(claims, pool(room.downlinks()));
   for (PairPart& share : shares_) share.given += share.on_circuits;
   share_fairly(claims, pool(room.servers));
   off_circuits_ = Rate();
@@ -137,8 +138,7 @@ void FlowSink::share_downlinks(Duration span, const Room& room) {
     share.crowded = share.given < asked;
     share_fairly(claims, share.given);
   }
-  downlinks_full_ =
-      sources > 1 && off_circuits_ > Rate() && off_circuits_ >= (room.rotors + room.statics) * 98 / 100;
+  downlinks_full_ = sources > 1 && off_circuits_ > Rate() && off_circuits_ >= room.downlinks() * 98 / 100;
 }
 
 // Until a flow ends or a backlog is gone. The turns tell of those that end as their sources do.
@@ -204,7 +204,7 @@ void FlowSink::space_endings(Duration span, const Room& room) {
       ending.at = std::max(ending.at, free_at);
     };
     const Rate circuits = fabric_.link * std::popcount(ending.pair->circuits);
-    pass(tor_free_at, std::min(room.rotors + room.statics + circuits, room.servers));
+    pass(tor_free_at, std::min(room.downlinks() + circuits, room.servers));
     if (ending.servers.named())
       pass(server_free_at[ending.servers.dst], server_link(fabric_, ending.servers));
   }
@@ -218,6 +218,11 @@ void FlowSink::count_late(const PairPart& share, Bytes rest, std::int64_t flows_
   PairArrivals& arrivals = share.pair->arrivals;
   if (room.rotors + room.statics == Rate()) return arrivals.served(rest);
   const Rate all = std::clamp(off_circuits_, Rate(1), room.rotors + room.statics);
+  if (const Rate beyond = std::min(off_circuits_ - all, room.packet); beyond > Rate()) {
+    const Bytes on_packets(mul_div(rest.value, beyond.value, (all + beyond).value));
+    arrivals.served_late(Path::kPacket, on_packets);
+    rest -= on_packets;
+  }
   const auto part = [&](Bytes bytes, Rate rate) {
     return Bytes(mul_div(bytes.value, rate.value, all.value));
   };

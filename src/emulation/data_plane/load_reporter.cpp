@@ -211,10 +211,11 @@ void LoadReporter::start_again(LoadReport& report) {
   report.drains = outages_.drains;
   quiet_ports_ = 0;
   const std::size_t first_port = site_.fabric.first_spine(SpineKind::kDemandAware);
-  for (const SpineId spine : site_.fabric.spines()) {
+  for (const SpineId spine : site_.switches()) {
     if (!outages_.down(spine)) continue;
     report.down_spines.push_back(spine);
-    if (spine.value >= first_port) quiet_ports_ |= std::uint64_t{1} << (spine.value - first_port);
+    if (site_.fabric.kind_of(spine) == SpineKind::kDemandAware)
+      quiet_ports_ |= std::uint64_t{1} << (spine.value - first_port);
   }
   for (const HostId host : layout.all_hosts()) {
     if (outages_.down(layout.first_tor(host))) report.down_hosts.push_back(host);

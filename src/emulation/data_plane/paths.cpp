@@ -51,7 +51,8 @@ Paths::Downlinks Paths::downlinks(TorId tor) const {
     return src != kNoTor && works(spine, src, tor);
   };
   return {site_.fabric.rotor_link() * std::ranges::count_if(working_[SpineKind::kRotor], rotor_works),
-          site_.fabric.link * std::ranges::count_if(working_[SpineKind::kStatic], static_works)};
+          site_.fabric.link * std::ranges::count_if(working_[SpineKind::kStatic], static_works),
+          packet_switch(tor) ? site_.fabric.packet.speed : Rate()};
 }
 
 std::int64_t Paths::rotor_slots(TorId src, TorId dst) const {
@@ -104,26 +105,30 @@ std::optional<SpineId> Paths::any_spine(SpineKind kind) {
   return spines[draw(spines.size())];
 }
 
-std::optional<SpineId> Paths::spine_that_reaches(TorId dst, std::optional<SpineId> other_than) const {
-  for (const SpineKind kind : all_values<SpineKind>()) {
-    const std::vector<SpineId>& spines = working_[kind];
-    for (std::size_t tried = 0; tried < spines.size(); ++tried) {
-      const SpineId spine = spines[(dst.value + tried) % spines.size()];
-      if (spine != other_than && !outages_.links.has(spine, dst)) return spine;
-    }
+std::optional<SpineId> Paths::reaching(SpineKind kind, TorId dst, std::optional<SpineId> other_than) const {
+  const std::vector<SpineId>& spines = working_[kind];
+  for (std::size_t tried = 0; tried < spines.size(); ++tried) {
+    const SpineId spine = spines[(dst.value + tried) % spines.size()];
+    if (spine != other_than && !outages_.links.has(spine, dst)) return spine;
   }
   return std::nullopt;
 }
 
-bool Paths::attached(TorId tor) const {
-  const auto reaches = [&](SpineId spine) { return !outages_.links.has(spine, tor); };
-  return !outages_.down(tor) && (std::ranges::any_of(working_[SpineKind::kStatic], reaches) ||
-                                 std::ranges::any_of(working_[SpineKind::kRotor], reaches));
+std::optional<SpineId> Paths::spine_that_reaches(TorId dst, std::optional<SpineId> other_than) const {
+  for (const SpineKind kind : kAlwaysOn) {
+    if (const std::optional<SpineId> spine = reaching(kind, dst, other_than)) return spine;
+  }
+  return reaching(SpineKind::kDemandAware, dst, other_than);
 }
 
-std::optional<SpineId> Paths::spread_spine() {
-  if (whole_rotors_.empty()) return std::nullopt;
-  return whole_rotors_[draw(whole_rotors_.size())];
+bool Paths::attached(TorId tor) const {
+  return !outages_.down(tor) &&
+         std::ranges::any_of(kAlwaysOn, [&](SpineKind kind) { return reaching(kind, tor).has_value(); });
+}
+
+std::optional<SpineId> Paths::spread_spine(SpineKind kind) {
+  if (whole_[kind].empty()) return std::nullopt;
+  return whole_[kind][draw(whole_[kind].size())];
 }
 
 TorId Paths::any_tor_but(TorId tor) {
@@ -190,14 +195,16 @@ bool Paths::has_own_outage(TorId tor) const {
 void Paths::survey_uplinks() {
   const Fabric& fabric = site_.fabric;
   working_ = {};
-  for (const SpineId spine : fabric.spines()) {
+  for (const SpineId spine : site_.switches()) {
     if (!outages_.down(spine)) working_[fabric.kind_of(spine)].push_back(spine);
   }
   detour_stride_ = golden_stride(working_[SpineKind::kRotor].size() * site_.topology.rotor_slots());
-  whole_rotors_ = working_[SpineKind::kRotor];
-  std::erase_if(whole_rotors_, [&](SpineId spine) {
-    return outages_.drains.has_any_port(spine) || !outages_.links.on(spine).empty();
-  });
+  whole_ = working_;
+  for (std::vector<SpineId>& spines : whole_.items) {
+    std::erase_if(spines, [&](SpineId spine) {
+      return outages_.drains.has_any_port(spine) || !outages_.links.on(spine).empty();
+    });
+  }
   const Duration cycle = fabric.rotors.slot * static_cast<std::int64_t>(site_.topology.rotor_slots());
   // Bytes wait half a cycle for their slot, so the buffer limits the rate too.
   const Rate buffer_allows = fabric.buffer / (cycle / 2);
@@ -216,6 +223,7 @@ void Paths::survey_uplinks() {
                       });
     uplinks.pair_relayed = through_relays(uplinks.rotor, uplinks.reach);
     uplinks.pair_statics = uplinks.statics * pair_share_percent_ / 100;
+    uplinks.packet = packet_switch(tor) ? fabric.packet.speed : Rate();
     tor = tor.next();
   }
 }

@@ -9,8 +9,8 @@
 
 namespace heliostat {
 
-// The rotor and static paths that one host's ToRs can use, around whatever is down. Where there is a choice,
-// successive calls choose differently, so that a few frames stand for packets sprayed over all paths.
+// The rotor, static and packet paths that one host's ToRs can use, around whatever is down. Where there is a
+// choice, successive calls choose differently, so that a few frames stand for packets sprayed over all paths.
 class Paths {
  public:
   // What one ToR's working uplinks offer.
@@ -20,10 +20,14 @@ class Paths {
     Rate statics;
     Rate pair_relayed;  // What an average pair can get of each.
     Rate pair_statics;
+    Rate packet;
+
+    [[nodiscard]] bool any() const { return rotor + statics + packet > Rate(); }
   };
   struct Downlinks {
     Rate rotors;
     Rate statics;
+    Rate packet;
   };
   struct Detour {
     SpineId first;
@@ -51,6 +55,9 @@ class Paths {
   StaticFan static_fan(TorId src, TorId dst);
 
   std::optional<SpineId> rotor_spine(TorId src, TorId dst);
+  [[nodiscard]] std::optional<SpineId> packet_switch(TorId dst) const {
+    return reaching(SpineKind::kPacket, dst);
+  }
   std::optional<Detour> rotor_detour(TorId src, TorId dst);
   // By all calls of that.
   [[nodiscard]] std::int64_t relays_tried() const { return relays_tried_; }
@@ -61,19 +68,24 @@ class Paths {
   // With `other_than`, another one.
   [[nodiscard]] std::optional<SpineId> spine_that_reaches(TorId dst,
                                                           std::optional<SpineId> other_than = {}) const;
-  // Whether some working static or rotor spine has a link to the ToR.
+  // Whether some working static or rotor spine, or the packet network, has a link to the ToR.
   [[nodiscard]] bool attached(TorId tor) const;
-  // The static or rotor spine beside which the link model runs.
+  // The switch beside which the link model runs.
   [[nodiscard]] std::optional<SpineId> first_spine() const {
-    const auto& spines =
-        working_[working_[SpineKind::kStatic].empty() ? SpineKind::kRotor : SpineKind::kStatic];
-    return spines.empty() ? std::nullopt : std::optional(spines.front());
+    for (const SpineKind kind : kAlwaysOn) {
+      if (!working_[kind].empty()) return working_[kind].front();
+    }
+    return std::nullopt;
   }
-  // A rotor spine for evenly spread traffic, which uses all of its ports.
-  std::optional<SpineId> spread_spine();
+  // A rotor spine or packet switch for evenly spread traffic, which uses all of its ports.
+  std::optional<SpineId> spread_spine(SpineKind kind);
   TorId any_tor_but(TorId tor);
 
  private:
+  static constexpr std::array kAlwaysOn{SpineKind::kStatic, SpineKind::kRotor, SpineKind::kPacket};
+
+  [[nodiscard]] std::optional<SpineId> reaching(SpineKind kind, TorId dst,
+                                                std::optional<SpineId> other_than = {}) const;
   [[nodiscard]] RotorReach survey_rotors(TorId tor) const;
   void sample_static_routes();
   [[nodiscard]] bool on_some_rotor(TorId tor) const;
@@ -89,7 +101,7 @@ class Paths {
   Outages outages_;
   StaticRouter router_;
   EnumArray<SpineKind, std::vector<SpineId>> working_;
-  std::vector<SpineId> whole_rotors_;  // Those that work, and have no drained or broken port.
+  EnumArray<SpineKind, std::vector<SpineId>> whole_;  // Those that work, and have no drained or broken port.
   std::vector<Uplinks> uplinks_;
   std::int64_t pair_share_percent_ = 100;
   std::int64_t static_hops_ = 1000;

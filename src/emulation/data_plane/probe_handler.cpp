@@ -24,7 +24,12 @@ bool ProbeHandler::launch(Time now, SendProbe request, std::optional<GrantedPort
   const auto route_by = [&](Paths& paths) {
     return request.via == ProbeVia::kStatic ? static_route(paths, request) : rotor_route(paths, request);
   };
-  if (request.via != ProbeVia::kDirect) {
+  if (request.via == ProbeVia::kPacket) {
+    // A retry draws either switch, as the first may have failed unnoticed.
+    const auto carrier =
+        request.detour ? paths_.any_spine(SpineKind::kPacket) : paths_.packet_switch(request.dst);
+    if (carrier) route = {{*carrier, request.dst}};
+  } else if (request.via != ProbeVia::kDirect) {
     route = route_by(paths_);
     if (route.empty()) route = route_by(dispatcher_.hoped_paths());
   } else if (circuit) {

@@ -62,10 +62,11 @@ Receivers::Receivers(const Site& site, HostId host, Bytes piece, FrameOutlet& di
       rotors_(rotor_book(site.fabric, dropped_.size())),
       statics_(static_book(site.fabric, dropped_.size(), piece)),
       downlinks_(rotors_ + statics_),
+      packets_(book_of(site.fabric, dropped_.size(), site.fabric.packet.speed, site.fabric.buffer)),
       servers_(server_book(site.fabric, dropped_.size())),
       to_servers_(site.fabric, dropped_.size(), timeline) {}
 
-void Receivers::arrive(Time now, const ClockOffset& clock, Traffic& traffic) {
+void Receivers::arrive(Time now, SpineKind kind, const ClockOffset& clock, Traffic& traffic) {
   now_ = now;
   round_ = rounds_.number_at(now);
   prefetch(traffic);
@@ -73,9 +74,10 @@ void Receivers::arrive(Time now, const ClockOffset& clock, Traffic& traffic) {
     losses->forget_old(round_);
   for (const RouteNote& note : traffic.route_notes) take(note);
   for (const SpreadFrame& frame : traffic.spread_frames)
-    spread_[Rounds::number_of(frame.round, round_)] += frame.bytes;
+    spread_[{Rounds::number_of(frame.round, round_), kind}] += frame.bytes;
   for (const CircuitFrame& frame : traffic.circuit_frames) take(frame);
-  for (const RotorFrame& frame : traffic.rotor_frames) take(frame);
+  for (const RotorFrame& frame : traffic.rotor_frames)
+    kind == SpineKind::kPacket ? take_from_packets(frame.cargo) : take(frame);
   for (StaticFrame& frame : traffic.static_frames) take(std::move(frame));
   const auto skew_of = [&](Duration source_ahead, Time at) {
     return std::clamp(clock.offset_for(now, at - source_ahead), -kMostClockAhead, kMostClockAhead) -
@@ -101,6 +103,7 @@ void Receivers::paths_changed(Time now, const Paths& paths) {
     const Paths::Downlinks downlinks = paths.downlinks(TorId(first_.value + index));
     rotors_.resize(index, rounds_.number_at(now), downlinks.rotors * rounds_.length());
     statics_.resize(index, rounds_.number_at(now), downlinks.statics * rounds_.length());
+    packets_.resize(index, rounds_.number_at(now), downlinks.packet * rounds_.length());
     downlinks_.resize(index, rounds_.number_at(now),
                       (downlinks.rotors + downlinks.statics) * rounds_.length());
   }
@@ -135,7 +138,7 @@ Time Receivers::settle_flows(Time now, UplinkPorts::Stall stall) {
 
 Queueing Receivers::queueing() const {
   Queueing queueing = of_flows_;
-  queueing.add(servers_.waited(), rounds_.length());
+  queueing.add(servers_.waited() + packets_.waited(), rounds_.length());
   return queueing;
 }
 
@@ -234,6 +237,12 @@ void Receivers::take(StaticFrame frame) {
   deliver(Path::kStatic, cargo);
 }
 
+void Receivers::take_from_packets(Cargo cargo) {
+  if (!ours(cargo.dst, cargo.bytes)) return;
+  squeeze(cargo.dst, packets_, cargo);
+  deliver(Path::kPacket, cargo);
+}
+
 // The frame is charged now, and loses what finds no room when it comes.
 void Receivers::take(const RouteNote& note) {
   Cargo fitting = note.cargo;
@@ -251,7 +260,9 @@ Time Receivers::deal_spread(Time now) {
   if (spread_.empty()) return kNever;
   if (now < std::min(deal_at_, settle_at_)) return deal_at_;
   round_ = rounds_.number_at(now);
-  for (const auto& [round, bytes] : std::exchange(spread_, {})) take_spread(round, bytes);
+  for (const auto& [key, bytes] : std::exchange(spread_, {}))
+    key.second == SpineKind::kPacket ? take_spread_from_packets(key.first, bytes)
+                                     : take_spread(key.first, bytes);
   deal_at_ = now + rounds_.length();
   return kNever;
 }
@@ -274,6 +285,15 @@ void Receivers::take_spread(std::int64_t round, Bytes bytes) {
     rest -= each - part.bytes;
   }
   timeline_.deliver(round, Path::kRotorDirect, rest);
+}
+
+void Receivers::take_spread_from_packets(std::int64_t round, Bytes bytes) {
+  const auto tors = std::ssize(dropped_);
+  for (std::int64_t index = 0; index < tors; ++index) {
+    take_from_packets({.dst = TorId(first_.value + index),
+                       .rounds = {Round(round)},
+                       .bytes = (bytes + Bytes(index)) / tors});
+  }
 }
 
 // In a small fabric the link model has had the sources keep back what is too much for a ToR. Spread frames
@@ -340,9 +360,11 @@ FlowSink::Room Receivers::room_for_flows(TorId tor, Sink& sink, std::int64_t rou
   };
   counted_in(round) = {};
   const std::size_t index = index_of(tor);
-  Taken left{downlinks_.size(index, round), statics_.size(index, round), servers_.size(index, round)};
+  Taken left{downlinks_.size(index, round), statics_.size(index, round), servers_.size(index, round),
+             packets_.size(index, round)};
   for (std::int64_t past = std::max(sink.first_round, round - Sink::kRounds + 1); past <= round; ++past) {
-    const Taken taken{downlinks_.used(index, past), statics_.used(index, past), servers_.used(index, past)};
+    const Taken taken{downlinks_.used(index, past), statics_.used(index, past), servers_.used(index, past),
+                      packets_.used(index, past)};
     for (std::size_t kind = 0; kind < taken.size(); ++kind)
       left[kind] -= std::max(taken[kind] - std::exchange(counted_in(past)[kind], taken[kind]), Bytes());
   }
@@ -353,7 +375,7 @@ FlowSink::Room Receivers::room_for_flows(TorId tor, Sink& sink, std::int64_t rou
   };
   const Rate downlinks = rate(0);
   const Rate statics = std::min(rate(1), downlinks);
-  return sink.room = {downlinks - statics, statics, rate(2)};
+  return sink.room = {downlinks - statics, statics, rate(2), rate(3)};
 }
 
 }  // namespace heliostat

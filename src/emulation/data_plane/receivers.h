@@ -22,8 +22,8 @@ class Receivers {
   Receivers(const Site& site, HostId host, Bytes piece, FrameOutlet& dispatcher, Ledger& ledger,
             ByteTimeline& timeline, EventLog& events);
 
-  // Takes all but the probes. The clock is that of the spine that they came by.
-  void arrive(Time now, const ClockOffset& clock, Traffic& traffic);
+  // Takes all but the probes. The kind and the clock are those of the switch that they came by.
+  void arrive(Time now, SpineKind kind, const ClockOffset& clock, Traffic& traffic);
   // Takes these bytes out of that ToR's rotor frames of the same round.
   void lose(Time now, const RelayLoss& loss);
   // Takes the ToRs' downlinks that work from `paths`.
@@ -38,8 +38,9 @@ class Receivers {
   [[nodiscard]] std::int64_t work() const { return work_; }
 
  private:
-  // What streams took in a round, of all downlinks, the static ones and the servers.
-  using Taken = std::array<Bytes, 3>;
+  // What streams took in a round, of the rotor and static downlinks together, the static ones, the servers
+  // and the packet network.
+  using Taken = std::array<Bytes, 4>;
   struct Sink {
     static constexpr std::int64_t kRounds = 32;
 
@@ -61,7 +62,9 @@ class Receivers {
   void take(const CircuitFrame& frame);
   void take(RotorFrame frame);
   void take(StaticFrame frame);
+  void take_from_packets(Cargo cargo);
   void take_spread(std::int64_t round, Bytes bytes);
+  void take_spread_from_packets(std::int64_t round, Bytes bytes);
   // Returns when to call it again.
   Time deal_spread(Time now);
   void take(const RouteNote& note);
@@ -102,11 +105,12 @@ class Receivers {
   CapacityBook rotors_;
   CapacityBook statics_;
   CapacityBook downlinks_;  // Both kinds. Spread bytes are only here, as they take whichever has room.
+  CapacityBook packets_;
   CapacityBook servers_;
   ServerQueues to_servers_;
   // By round. Each frame is for all our ToRs, and a round's bytes come in many, so they are dealt out
   // together.
-  std::map<std::int64_t, Bytes> spread_;
+  std::map<std::pair<std::int64_t, SpineKind>, Bytes> spread_;
   Time deal_at_ = kLongAgo;
   NoteCopies notes_;
   Queueing of_flows_;

@@ -7,7 +7,7 @@
 
 namespace heliostat {
 
-// When one pair sent the bytes that it is gathering for rotor and static frames, and whether it sent them at
+// When one pair sent the bytes that it is gathering for frames off its circuits, and whether it sent them at
 // a steady rate. A receiver needs both to charge them to the right rounds.
 class SendSpan {
  public:
@@ -16,7 +16,7 @@ class SendSpan {
     Time start;
     Time end;
     ShortRate on_rotors;
-    ShortRate on_statics;
+    ShortRate on_others;
   };
 
   [[nodiscard]] bool empty() const { return start_ == kNever; }
@@ -26,14 +26,14 @@ class SendSpan {
   [[nodiscard]] bool steady() const { return repeated_ && !changed_; }
 
   [[nodiscard]] bool continued_by(const Sent& sent) const {
-    return sent.start == end_ && alike(sent.on_rotors, on_rotors_) && alike(sent.on_statics, on_statics_);
+    return sent.start == end_ && alike(sent.on_rotors, on_rotors_) && alike(sent.on_others, on_others_);
   }
 
   void add(const Sent& sent) {
     repeated_ = continued_by(sent);
     if (!repeated_) {
       on_rotors_ = sent.on_rotors;
-      on_statics_ = sent.on_statics;
+      on_others_ = sent.on_others;
     }
     changed_ = !empty() && (changed_ || !repeated_);
     end_ = empty() ? sent.end : std::max(end_, sent.end);
@@ -50,7 +50,7 @@ class SendSpan {
   Time start_ = kNever;
   Time end_ = kLongAgo;
   ShortRate on_rotors_;
-  ShortRate on_statics_;
+  ShortRate on_others_;
   bool repeated_ = false;
   bool changed_ = false;
 };

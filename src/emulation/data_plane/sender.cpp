@@ -66,7 +66,7 @@ void Sender::change_circuit(Time at, SpineId spine, TorId dst, GrantId grant) {
 void Sender::paths_changed() {
   for (SendQueue& queue : queues_) send_circuit_frames(queue, ports_.usable_to(queue.dst), clock_);
   uplinks_ = context_.paths.uplinks(tor_);
-  if (uplinks_.rotor + uplinks_.statics > Rate()) stranded_since_ = kNever;
+  if (uplinks_.any()) stranded_since_ = kNever;
   ports_.avoid(context_.paths.outages());
   for (SendQueue& queue : queues_) {
     const SendQueue fresh = new_queue(queue.dst);
@@ -182,7 +182,7 @@ void Sender::drop(DropCause cause, Bytes bytes) {
 // Bytes wait a lease for an uplink to come back. In a fabric of circuits alone they wait for a circuit.
 void Sender::drop_if_stranded(Time start) {
   const Fabric& fabric = context_.site.fabric;
-  if (uplinks_.rotor + uplinks_.statics > Rate() || fabric.statics.spines + fabric.rotors.spines == 0) return;
+  if (uplinks_.any() || fabric.fallback_rate() == Rate()) return;
   stranded_since_ = std::min(stranded_since_, start);
   if (clock_ - stranded_since_ < fabric.control.lease) return;
   for (SendQueue& queue : queues_) {
@@ -211,7 +211,7 @@ void Sender::send_frames(bool on_all_circuits) {
     }
     if (const SendSpan& sent = queue.sent; !sent.empty()) {
       const Bytes most = std::max({queue.unframed[Path::kRotorDirect], queue.unframed[Path::kRotorRelayed],
-                                   queue.unframed[Path::kStatic]});
+                                   queue.unframed[Path::kStatic], queue.unframed[Path::kPacket]});
       const bool may_wait = steady && most + queue.lost <= trickle && sent.steady() && sent.end() == clock_ &&
                             sent.start() >= oldest_kept;
       if (!may_wait) send_other_frames(queue);
@@ -245,17 +245,18 @@ void Sender::gather(SendQueue& queue, const Slice& slice, const Allotment& allot
     for (const Path path : all_values<Path>()) queue.batch->unframed[path] += parts[path];
     queue.batch->note.sent += of_flows;
   }
-  if (queue.dst == kAllTors && sent[Path::kRotorDirect] > Bytes()) {
+  if (queue.dst == kAllTors) {
     const RoundSpan rounds = Rounds(context_.site.fabric).span(slice.start, slice.end(), true);
-    context_.dispatcher.send(
-        tor_, Path::kRotorDirect,
-        {.dst = kAllTors, .rounds = rounds, .bytes = std::exchange(sent[Path::kRotorDirect], {})});
+    for (const Path path : {Path::kRotorDirect, Path::kPacket}) {
+      if (const Bytes bytes = std::exchange(sent[path], {}); bytes > Bytes())
+        context_.dispatcher.send(tor_, path, {.dst = kAllTors, .rounds = rounds, .bytes = bytes});
+    }
   }
   const Bytes on_rotors = sent[Path::kRotorDirect] + sent[Path::kRotorRelayed];
-  const Bytes on_statics = sent[Path::kStatic];
-  if (on_rotors + on_statics == Bytes()) return;
+  const Bytes on_others = sent[Path::kStatic] + sent[Path::kPacket];
+  if (on_rotors + on_others == Bytes()) return;
   const SendSpan::Sent rates{slice.start, slice.end(), on_rotors / slice.span,
-                             on_statics == Bytes() ? Rate() : on_statics / slice.span};
+                             on_others == Bytes() ? Rate() : on_others / slice.span};
   if (const SendSpan& before = queue.sent; !before.empty() && !before.continued_by(rates)) {
     const bool brief = before.end() - before.start() <= context_.site.fabric.data_plane.arrival_notice;
     if (before.steady() || brief) send_other_frames(queue);
@@ -264,7 +265,7 @@ void Sender::gather(SendQueue& queue, const Slice& slice, const Allotment& allot
   for (const Path path : kOffCircuit) queue.unframed[path] += sent[path];
   if (allotment.share == nullptr) return;
   const Bytes by_relays = allotment.share->relayed.lost_of(sent[Path::kRotorRelayed]);
-  const Bytes by_statics = allotment.share->statics.lost_of(on_statics);
+  const Bytes by_statics = allotment.share->statics.lost_of(sent[Path::kStatic]);
   queue.unframed[Path::kRotorRelayed] -= by_relays;
   queue.unframed[Path::kStatic] -= by_statics;
   queue.lost += by_relays + by_statics;

@@ -185,7 +185,7 @@ class alignas(64) Sender {
   std::vector<SendQueue> queues_;  // In order of destination, so the spread queue is last.
   std::size_t index_;
   Time clock_;
-  Time stranded_since_ = kNever;  // With no rotor or static uplink.
+  Time stranded_since_ = kNever;  // With no uplink but circuits.
   Time joined_start_;
   Time joined_end_;
   Time frames_start_ = kNever;

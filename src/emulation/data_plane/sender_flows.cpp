@@ -127,7 +127,8 @@ Bytes Sender::pull_flows(SendQueue& queue, Allotment& allotment, const Slice& sl
   if (queue.circuits != 0) return pulled;
   // The last bytes, as many as the pair's own slots hold, do not take a detour.
   const Fabric& fabric = context_.site.fabric;
-  const Bytes detoured = allotment.sent[Path::kRotorRelayed] + allotment.sent[Path::kStatic];
+  const Bytes detoured =
+      allotment.sent[Path::kRotorRelayed] + allotment.sent[Path::kStatic] + allotment.sent[Path::kPacket];
   const Bytes last =
       std::min({detoured, pulled, fabric.rotor_link() * fabric.rotors.slot * queue.rotor_slots});
   take_dearest(allotment.sent, last);

@@ -92,6 +92,7 @@ UplinkBudget Sender::budget(Duration span) const {
   if (context_.answered) return links;
   const TransitGuess::Parts own = context_.guess.own_parts(context_.paths.static_hops());
   links.statics = uplinks_.statics * own.statics / TransitGuess::kWhole * span;
+  links.packet = std::min(uplinks_.packet, context_.site.fabric.packet.core_share()) * span;
   links.relayed_thousandths = own.relayed;
   return links;
 }
@@ -193,7 +194,7 @@ Duration Sender::until_a_flow_ends(const Slice& slice) const {
 Duration Sender::until_backlog_clears(const Slice& slice) const {
   if (queued_ == Bytes()) return slice.span;
   const UplinkBudget all = budget(slice.span);
-  Bytes spare = all.rotor + all.statics;
+  Bytes spare = all.rotor + all.statics + all.packet;
   for (const Allotment& allotment : context_.allotments) {
     if (allotment.unserved > Bytes()) return slice.span;
     spare -= on_all_paths(allotment.sent) - allotment.sent[Path::kCircuit];
@@ -212,7 +213,7 @@ void Sender::carry_out(const Slice& slice) {
     queue.queued += fresh;
     Bytes of_flows;
     if (queue.flows) context_.runs[index].bytes += of_flows = pull_flows(queue, allotment, slice);
-#pragma GCC unroll 4
+#pragma GCC unroll 8
     for (std::size_t path = 0; path < sent.items.size(); ++path) {
       const Bytes bytes = allotment.sent.items[path];
       queue.queued -= bytes;

@@ -8,8 +8,8 @@ SpineLinks::SpineLinks(const Site& site, HostId host, Incarnation boot, Ledger& 
     : site_(site),
       host_(host),
       links_(site, Role::kSwitch, boot, ledger),
-      spines_(site.fabric.spine_count()),
-      failures_{IdVector<SpineId, bool>(site.fabric.spine_count(), true),
+      spines_(site.fabric.switch_count()),
+      failures_{IdVector<SpineId, bool>(site.fabric.switch_count(), true),
                 IdVector<TorId, bool>(site.fabric.tors, false)},
       outages_(failures_),
       drain_use_(site) {}

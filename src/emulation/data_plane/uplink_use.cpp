@@ -10,6 +10,7 @@ UplinkBudget uplink_budget(const Fabric& fabric, const Paths::Uplinks& uplinks, 
                            Duration span) {
   return {.rotor = std::max(uplinks.rotor - rates.rotor_transit, Rate()) * span,
           .statics = std::max(uplinks.statics - rates.static_transit, Rate()) * span,
+          .packet = uplinks.packet * span,
           .each_slot = std::max(uplinks.rotor - rates.even_transit, Rate()) * span /
                        std::max<std::int64_t>(uplinks.reach.slots, 1),
           .pair_relayed = uplinks.pair_relayed * span,
@@ -40,11 +41,13 @@ void SlotWaits::add(const Allotment& allotment, TorId dst, std::optional<Duratio
     queueing_.add(relayed, *relay_wait + (2 * hop_));
   }
   queueing_.add(streams[Path::kStatic], hop_ * paths_.static_hops() / 1000);
+  if (streams[Path::kPacket] > Bytes())
+    queueing_.add(streams[Path::kPacket], 2 * (site_.fabric.data_plane.packet / site_.fabric.packet.speed));
   if (const Bytes of_flows = on_all_paths(streams) - allotment.streams; of_flows > Bytes())
     take_dearest(streams, of_flows);
-  if (streams[Path::kRotorRelayed] + streams[Path::kStatic] > Bytes()) {
+  if (streams[Path::kRotorRelayed] + streams[Path::kStatic] + streams[Path::kPacket] > Bytes()) {
     queueing_.add(streams[Path::kCircuit] + streams[Path::kRotorDirect], rotor_cycle(site_));
-    rotors_behind_ |= streams[Path::kStatic] > Bytes() && allotment.rotor_slots > 0;
+    rotors_behind_ |= streams[Path::kStatic] + streams[Path::kPacket] > Bytes() && allotment.rotor_slots > 0;
   } else if (streams[Path::kRotorDirect] > Bytes()) {
     queueing_.add(streams[Path::kCircuit], site_.fabric.rotors.slot);
     direct_ += streams[Path::kRotorDirect];

@@ -131,7 +131,7 @@ void Emulator::answer(Time now, NodeId observer, const RecordRequest& request, O
 }
 
 bool Emulator::is_spine(NodeId node) const {
-  return node.role == Role::kSwitch && node.index < site_.fabric.spine_count();
+  return node.role == Role::kSwitch && node.index < site_.fabric.switch_count();
 }
 
 }  // namespace heliostat

@@ -25,11 +25,6 @@ constexpr std::size_t kWorkInSlice = 1'000'000;
 
 constexpr float kNearlyFull = 0.98F;
 
-Rate downlinks_of(const Fabric& fabric) {
-  return fabric.rotor_link() * static_cast<std::int64_t>(fabric.rotors.spines) +
-         fabric.link * static_cast<std::int64_t>(fabric.statics.spines);
-}
-
 }  // namespace
 
 LinkModel::LinkModel(const Site& site)
@@ -40,6 +35,7 @@ LinkModel::LinkModel(const Site& site)
       excesses_(site.fabric.tors),
       rotors_(make_rotor_solver(site.fabric, site.topology)),
       statics_(site.fabric, site.topology),
+      packets_(site.fabric),
       watched_(site.fabric.tors),
       averaged_(site.fabric.tors),
       detailed_{WorkList<TorId>(site.fabric.tors), [this](TorId src) { sources_[src].unfold(); }},
@@ -52,6 +48,7 @@ LinkModel::LinkModel(const Site& site)
 void LinkModel::set_outages(const Outages& outages) {
   rotors_->set_outages(outages);
   statics_.set_outages(outages);
+  packets_.set_outages(outages);
   changed_ = true;
   uncrowded_ = false;
 }
@@ -175,6 +172,7 @@ void LinkModel::solve(Duration span) {
   for (int attempt = 0; attempt == 0 || (attempt < kMostAttempts && redivide(attempt == 1)); ++attempt) {
     work += rotors_->solve(demands_, span, detailed_, excesses_);
     work += statics_.solve(detailed_.ids(), excesses_, span);
+    work += packets_.solve(detailed_.ids(), demands_);
   }
   flows_queued_ = any_flows_ ? find_flows_queued() : 0;
   uncrowded_ = flows_queued_ == 0;
@@ -241,7 +239,7 @@ bool LinkModel::redivide(bool first) {
 // A receiver lets its sources' flows share what streams leave of its downlinks.
 void LinkModel::limit_flows_to_receivers() {
   const Fabric& fabric = site_.fabric;
-  const Rate downlinks = downlinks_of(fabric);
+  const Rate downlinks = fabric.fallback_rate();
   std::vector<PairRates*> flows;
   for (const TorId src : detailed_.ids()) {
     for (PairRates& demand : demands_[src]) {
@@ -279,7 +277,7 @@ double LinkModel::find_flows_queued() const {
   const auto is_full = [&](TorId dst) {
     const auto found = receivers.find(dst);
     return found != receivers.end() && found->second.sources > 1 &&
-           found->second.rate + rotors_->streams_to(dst) >= in_mbps(downlinks_of(fabric)) * kNearlyFull;
+           found->second.rate + rotors_->streams_to(dst) >= in_mbps(fabric.fallback_rate()) * kNearlyFull;
   };
   double bits = 0;
   for (const TorId dst : receivers | std::views::keys)

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/work_list.h"
+#include "emulation/link_model/packet_solver.h"
 #include "emulation/link_model/rate_news.h"
 #include "emulation/link_model/rotor_solver.h"
 #include "emulation/link_model/source_queues.h"
@@ -14,7 +15,7 @@
 
 namespace heliostat {
 
-// The load on the rotor and static links of a whole fabric, a little in the past.
+// The load on the rotor, static and packet links of a whole fabric, a little in the past.
 //
 // A real ToR sees its transit at once, but frames bring it a period or more late. So hosts report each change
 // of their ToRs' rates, and this works out what every ToR relayed, could send, and lost further on. Its work
@@ -68,6 +69,7 @@ class LinkModel {
   Excesses excesses_;
   std::unique_ptr<RotorSolver> rotors_;
   StaticSolver statics_;
+  PacketSolver packets_;
   IdVector<TorId, SourceQueues> sources_;
   WorkList<TorId> watched_;  // Their queues may change in the next stretch.
   WorkList<TorId> averaged_;

@@ -78,7 +78,7 @@ void LinkService::forget_silent_hosts(Time now) {
 
 // A host that has just started, or is cut off, takes much to be down that is not.
 void LinkService::vote_on_outages() {
-  IdVector<SpineId, std::size_t> spine_votes(site_.fabric.spine_count());
+  IdVector<SpineId, std::size_t> spine_votes(site_.fabric.switch_count());
   IdVector<HostId, std::size_t> host_votes(hosts_.size());
   std::map<Drain, std::size_t> drain_votes;
   std::size_t voters = 0;

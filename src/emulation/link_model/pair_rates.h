@@ -1,4 +1,4 @@
-// What the two solvers take and give. Rates are megabits a second, as floats: they only steer whole bytes.
+// What the solvers take and give. Rates are megabits a second, as floats: they only steer whole bytes.
 #pragma once
 
 #include <algorithm>
@@ -42,9 +42,10 @@ struct PairRates {
   float direct = 0;
   RelayedRates relayed;
   RelayedRates statics;
+  RelayedRates packet;
   bool has_path = false;
 
-  [[nodiscard]] float sent() const { return direct + relayed.sent + statics.sent; }
+  [[nodiscard]] float sent() const { return direct + relayed.sent + statics.sent + packet.sent; }
 };
 
 // By source.

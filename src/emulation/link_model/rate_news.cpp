@@ -111,7 +111,8 @@ bool RateNews::alike(const std::vector<PairShare>& told, const std::vector<PairS
   };
   return std::ranges::equal(told, now, [&](const PairShare& a, const PairShare& b) {
     return a.dst == b.dst && a.elastic == b.elastic && will_do(a.direct, b.direct) &&
-           same_path(a.relayed, b.relayed) && same_path(a.statics, b.statics);
+           same_path(a.relayed, b.relayed) && same_path(a.statics, b.statics) &&
+           same_path(a.packet, b.packet);
   });
 }
 

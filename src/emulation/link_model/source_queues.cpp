@@ -42,19 +42,22 @@ struct PairSum {
   float direct = 0;
   PathSum relayed;
   PathSum statics;
+  PathSum packet;
 
   void add(const PairRates& demand, float part) {
     direct += demand.direct * part;
     if (part == 0 || !demand.has_path || demand.direct >= demand.wanted * (1 - kRounding)) return;
     overflows = true;
-    beyond_rotors |= demand.statics.sent > 0 || demand.sent() < demand.wanted * (1 - kRounding);
+    beyond_rotors |=
+        demand.statics.sent + demand.packet.sent > 0 || demand.sent() < demand.wanted * (1 - kRounding);
     elastic |= demand.elastic;
     relayed.add(demand.relayed, demand.elastic, part);
     statics.add(demand.statics, demand.elastic, part);
+    packet.add(demand.packet, demand.elastic, part);
   }
   void finish(TorId dst, bool all, std::vector<PairShare>& shares) const {
     if (overflows && (all || elastic || beyond_rotors))
-      shares.push_back({dst, elastic, rounded_up(direct), relayed.share(), statics.share()});
+      shares.push_back({dst, elastic, rounded_up(direct), relayed.share(), statics.share(), packet.share()});
   }
 };
 
@@ -86,7 +89,7 @@ SourceQueues::Effect SourceQueues::take(const LoadChange& change, Time start, Du
 
 // Flows that were heard of too late to matter are left out.
 bool SourceQueues::take_flow(const LoadChange& flow, Time start) {
-  const Rate uplinks = fabric_.link * static_cast<std::int64_t>(fabric_.spine_count());
+  const Rate uplinks = fabric_.all_links();
   const double sent = static_cast<double>(in_mbps(std::min<Rate>(flow.rate, uplinks))) *
                       in_us(std::max(start - flow.at, 0ns));
   if (sent >= in_bits(flow.flow)) return false;
@@ -245,7 +248,7 @@ bool SourceQueues::solved(bool exactly) {
     crowded_ |= queue.got < queue.offered;
     spread_parted_ |= exactly && fabric_.tors <= RotorLinks::kMostTorsWithAllPairs &&
                       demand.dst == kAllTors && !demand.elastic && queue.got < queue.offered;
-    on_rotors &= queue.got == queue.offered && demand.statics.sent == 0;
+    on_rotors &= queue.got == queue.offered && demand.statics.sent + demand.packet.sent == 0;
     demand.static_room = 1;
     demand.static_turns = 0;
   }
@@ -306,7 +309,7 @@ SourceQueues::Queue& SourceQueues::queue_for(TorId dst, bool elastic) {
   const auto place = queues_.begin() + (found - demands_.begin());
   if (found != demands_.end() && found->dst == dst && found->elastic == elastic) return *place;
   demands_.insert(found, {.dst = dst, .elastic = elastic, .spread = dst == kAllTors ? 1.0F : 0});
-  const Rate uplinks = fabric_.link * static_cast<std::int64_t>(fabric_.spine_count());
+  const Rate uplinks = fabric_.all_links();
   return *queues_.insert(place, {.speed = elastic ? 0 : in_mbps(uplinks)});
 }
 

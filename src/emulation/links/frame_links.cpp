@@ -15,7 +15,7 @@ FrameLinks::FrameLinks(const Site& site, Role peer_role, Incarnation boot, Ledge
       peer_role_(peer_role),
       boot_(boot),
       ledger_(ledger),
-      links_(calls() ? site.fabric.spine_count() : site.layout.hosts),
+      links_(calls() ? site.fabric.switch_count() : site.layout.hosts),
       to_send_(links_.size()),
       relay_(calls(), links_.size()) {}
 

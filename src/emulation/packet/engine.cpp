@@ -62,6 +62,10 @@ class Engine {
         return servers_.network().uplink_done(event.subject);
       case EventKind::kDownlinkDone:
         return servers_.network().downlink_done(TorId(event.subject));
+      case EventKind::kLeftCore:
+        return servers_.network().left_core(TorId(event.subject));
+      case EventKind::kEnteredCore:
+        return servers_.network().entered_core(TorId(event.subject));
       case EventKind::kCircuitChange:
         return change_circuit();
       case EventKind::kSlotLit:

@@ -12,6 +12,8 @@ namespace heliostat::packet {
 enum class EventKind : std::uint8_t {
   kUplinkDone,
   kDownlinkDone,
+  kLeftCore,
+  kEnteredCore,
   kCircuitChange,
   kSlotLit,
   kRowStarts,

@@ -38,7 +38,7 @@ class Grants {
     const Fabric& fabric = *fabric_;
     const auto find_room = [&](std::size_t src) {
       std::size_t& room = pairs_[TorId(src)].room;
-      if (room > 2 * fabric.spine_count()) return false;
+      if (std::cmp_greater(room, fabric.all_links() * 2 / fabric.link)) return false;
       ++room;
       return true;
     };
@@ -47,10 +47,7 @@ class Grants {
       for (unspent += fabric.link * circuits(TorId(src)); unspent >= fabric.link; unspent -= fabric.link)
         find_room(src);
     });
-    take_turns(downlinks_,
-               fabric.rotor_link() * static_cast<std::int64_t>(fabric.rotors.spines) +
-                   fabric.link * static_cast<std::int64_t>(fabric.statics.spines),
-               find_room);
+    take_turns(downlinks_, fabric.fallback_rate(), find_room);
     take_turns(servers_, fabric.servers, [&](std::size_t src) {
       std::size_t& room = pairs_[TorId(src)].room;
       if (room == 0 || !grant(TorId(src))) return false;

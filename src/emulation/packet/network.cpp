@@ -10,6 +10,7 @@ Network::Network(const Fabric& fabric, EventQueue& events, PacketListener& liste
       listener_(listener),
       topology_(fabric),
       routes_(topology_),
+      core_(fabric),
       packet_time_(time_to_send(fabric.data_plane.packet, fabric.link)),
       downlinks_queue_(!fabric.servers_keep_up()) {
   stations_.reserve(fabric.tors);
@@ -40,6 +41,7 @@ void Network::accept(TorId src, const Packet& packet, bool spread) {
   wake_direct_rotors(src, packet.dst);
   if (station.tor.wants_relays(packet.dst)) wake_one(src, SpineKind::kRotor);
   if (station.tor.wants_static(packet.dst)) wake_one(src, SpineKind::kStatic);
+  wake_core_link(src);
 }
 
 void Network::circuit_up(const LitCircuit& lit) {
@@ -140,6 +142,7 @@ void Network::wake_all(TorId id) {
     };
     idle.for_each(start, cursor);
   }
+  wake_core_link(id);
 }
 
 // Starts a packet if the uplink is free and there is one for it.
@@ -155,14 +158,47 @@ bool Network::wake(TorId id, SpineId spine) {
   if (!packet) return false;
   idle.set(spine.value, false);
   uplink.packet = *packet;
-  uplink.packet.accepted = std::min(packet->accepted, events_.now());
   events_.add(events_.now() + time_to_send(packet->bytes(), fabric_.link), EventKind::kUplinkDone,
               id.value * kMaxSpines + spine.value);
-  if (!packet->of_flow()) return true;
-  if (packet->src == id && packet->path != Path::kCircuit)
-    stations_[packet->dst].senders.note(id, packet->bytes());
-  listener_.pull_flows(id);
+  note_sent(id, uplink.packet);
   return true;
+}
+
+void Network::note_sent(TorId id, Packet& packet) {
+  packet.accepted = std::min(packet.accepted, events_.now());
+  if (!packet.of_flow()) return;
+  if (packet.src == id && packet.path != Path::kCircuit)
+    stations_[packet.dst].senders.note(id, packet.bytes());
+  listener_.pull_flows(id);
+}
+
+void Network::wake_core_link(TorId id) {
+  if (!fabric_.packet.exists() || core_[id].entering) return;
+  const Bytes limit = std::max(fabric_.packet.speed * fabric_.rotors.slot, fabric_.data_plane.packet * 2);
+  std::optional<Packet> packet = tor(id).next_for_core(core_[id].cursor, [&](TorId dst) {
+    return has_room(id, dst, {core_.waiting_for(dst), limit}) ? way_into(id, dst) : Way::kStreamsOnly;
+  });
+  if (!packet) return;
+  note_sent(id, *packet);
+  events_.add(core_.enter(events_.now(), id, *packet), EventKind::kEnteredCore, id.value);
+}
+
+// As at a relay, the queue's limit wanders, or the same source would take every place that falls free.
+void Network::entered_core(TorId src) {
+  const Packet packet = *std::exchange(core_[src].entering, std::nullopt);
+  if (!core_.queue(packet, fabric_.buffer - Bytes(random_.below(fabric_.buffer.value / 64)))) drop(packet);
+  feed_from_core(packet.dst);
+  wake_core_link(src);
+}
+
+void Network::left_core(TorId dst) {
+  arrive(dst, *std::exchange(core_[dst].leaving, std::nullopt));
+  feed_from_core(dst);
+}
+
+void Network::feed_from_core(TorId dst) {
+  if (const std::optional<Picos> span = core_.start_leaving(dst))
+    events_.add(events_.now() + *span, EventKind::kLeftCore, dst.value);
 }
 
 std::optional<Packet> Network::next_packet(TorId id, SpineId spine) {

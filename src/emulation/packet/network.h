@@ -5,6 +5,7 @@
 
 #include "emulation/packet/engine.h"
 #include "emulation/packet/event_queue.h"
+#include "emulation/packet/packet_core.h"
 #include "emulation/packet/route_table.h"
 #include "emulation/packet/standings.h"
 #include "emulation/packet/tor.h"
@@ -38,6 +39,8 @@ class Network {
   // One for each event that the network schedules.
   void uplink_done(std::size_t subject);
   void downlink_done(TorId id);
+  void entered_core(TorId src);
+  void left_core(TorId dst);
   void slot_lit();
 
  private:
@@ -66,6 +69,10 @@ class Network {
   void wake_one(TorId id, SpineKind kind);
   void wake_all(TorId id);
   bool wake(TorId id, SpineId spine);
+  void wake_core_link(TorId id);
+  void feed_from_core(TorId dst);
+  // Its source or a relay has put it on a link.
+  void note_sent(TorId id, Packet& packet);
   std::optional<Packet> next_packet(TorId id, SpineId spine);
   std::optional<Packet> next_for_rotor(TorId id, Uplink& uplink);
   std::optional<Packet> next_for_static(TorId id, SpineId spine);
@@ -84,6 +91,7 @@ class Network {
   Topology topology_;
   RouteTable routes_;
   IdVector<TorId, Station> stations_;
+  PacketCore core_;
   Picos packet_time_;
   bool downlinks_queue_;  // False if the servers outrun all uplinks together.
 

@@ -19,6 +19,7 @@ Tor::Tor(const Fabric& fabric, const Topology& topology, TorId id)
       rotor_in_slot_(std::max(packet_, fabric.rotor_link() * fabric.rotors.slot)),
       rotors_in_slot_(rotor_in_slot_ * static_cast<std::int64_t>(fabric.rotors.spines)),
       link_in_slot_(fabric.link * fabric.rotors.slot),
+      statics_in_slot_(link_in_slot_ * static_cast<std::int64_t>(fabric.statics.spines)),
       link_in_cycle_(link_in_slot_ * static_cast<std::int64_t>(topology.rotor_slots())),
       servers_in_slot_(fabric.servers * fabric.rotors.slot),
       jitter_(id.value),
@@ -128,11 +129,6 @@ std::optional<Packet> Tor::take_excess(TorId dst, Way way, Path path) {
   if (way == Way::kNone) return std::nullopt;
   if (spread_overflows(pairs_[dst])) return take_spread(dst, path);
   return take_named(dst, way, path);
-}
-
-// A queue that its slots keep up with peaks at one cycle's worth.
-bool Tor::spread_overflows(const Pair& pair) const {
-  return pair.spread.bytes() > rotor_in_slot_ * pair.rotor_slots * 2;
 }
 
 std::optional<Packet> Tor::take(PacketQueue& queue) {

@@ -47,6 +47,7 @@ class Tor {
   std::optional<Packet> next_for_relay(RoundRobin::Cursor& cursor, auto&& way);
   std::optional<Packet> next_in_transit(SpineId spine) { return take(statics_[spine]); }
   std::optional<Packet> next_for_static(RoundRobin::Cursor& cursor, auto&& way);
+  std::optional<Packet> next_for_core(RoundRobin::Cursor& cursor, auto&& way);
   std::optional<Packet> next_for_servers() { return take(arrived_); }
 
   // Whether more waits for `dst` than its circuits and its own rotor slots will soon carry.
@@ -84,7 +85,11 @@ class Tor {
   };
 
   [[nodiscard]] bool rotors_behind() const { return excess_ > rotors_in_slot_; }
-  [[nodiscard]] bool spread_overflows(const Pair& pair) const;
+  // A queue that its slots keep up with peaks at one cycle's worth.
+  [[nodiscard]] Bytes spread_room(const Pair& pair) const { return rotor_in_slot_ * pair.rotor_slots * 2; }
+  [[nodiscard]] bool spread_overflows(const Pair& pair) const {
+    return pair.spread.bytes() > spread_room(pair);
+  }
   bool add_transit(PacketQueue& queue, const Packet& packet);
   void add_droppable(PacketQueue& queue, const Packet& packet);
   PacketQueue& find_longest();
@@ -99,6 +104,7 @@ class Tor {
   Bytes rotor_in_slot_;   // What one rotor uplink carries in a slot.
   Bytes rotors_in_slot_;  // And all of them.
   Bytes link_in_slot_;
+  Bytes statics_in_slot_;
   Bytes link_in_cycle_;
   Bytes servers_in_slot_;
   Random jitter_;
@@ -132,6 +138,21 @@ std::optional<Packet> Tor::next_for_static(RoundRobin::Cursor& cursor, auto&& wa
   std::optional<Packet> packet;
   (rotors_behind() ? want_static_ | want_relays_ : want_static_).offer(cursor, [&](std::size_t dst) {
     packet = take_excess(TorId(dst), way(TorId(dst)), Path::kStatic);
+    return packet.has_value();
+  });
+  return packet;
+}
+
+// The packet network comes last. Beside static spines, it takes only what they too are behind with.
+std::optional<Packet> Tor::next_for_core(RoundRobin::Cursor& cursor, auto&& way) {
+  const bool behind = excess_ > rotors_in_slot_ + statics_in_slot_;
+  std::optional<Packet> packet;
+  (behind ? want_static_ | want_relays_ : want_static_).offer(cursor, [&](std::size_t index) {
+    const TorId dst(index);
+    if (!behind && !statics_.empty() &&
+        pairs_[dst].spread.bytes() <= spread_room(pairs_[dst]) + link_in_slot_)
+      return false;
+    packet = take_excess(dst, way(dst), Path::kPacket);
     return packet.has_value();
   });
   return packet;

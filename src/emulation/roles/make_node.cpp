@@ -11,7 +11,7 @@ Result<std::unique_ptr<Node>> make_node(const Site& site, NodeId id, const Boot&
   if (id.role == Role::kController && id.index < kMaxReplicas)
     return make_controller(site, ReplicaId(id.index), boot);
   if (id.role == Role::kCollector && id.index < site.layout.collectors) return make_collector(site, boot);
-  if (id.role == Role::kSwitch && id.index < site.fabric.spine_count())
+  if (id.role == Role::kSwitch && id.index < site.fabric.switch_count())
     return make_switch(site, SpineId(id.index), boot);
   if (id.role == Role::kTor && id.index < site.layout.hosts)
     return make_tor_host(site, HostId(id.index), boot);

@@ -26,7 +26,7 @@ void Crossbar::forward(HostId from, Traffic traffic) {
   const Layout& layout = site_.layout;
   for (const CircuitFrame& frame : traffic.circuit_frames) pass(from, frame);
   for (const RotorFrame& frame : traffic.rotor_frames) {
-    if (kind_ == SpineKind::kRotor && joins(from, frame.from, frame.to)) {
+    if (joins_many_pairs() && joins(from, frame.from, frame.to)) {
       batcher_[layout.host_of(frame.to)].rotor_frames.push_back(frame);
     } else {
       meet_dark(frame.cargo.bytes);
@@ -75,7 +75,7 @@ Bytes Crossbar::discard() {
 
 Time Crossbar::passed_until(Time now) const {
   if (spreads_.empty() && batcher_.empty()) return now;
-  return now - (message_period(site_, kind_) * (kind_ == SpineKind::kRotor ? 2 : 1));
+  return now - (message_period(site_, kind_) * (joins_many_pairs() ? 2 : 1));
 }
 
 bool Crossbar::joins(HostId sender, TorId src, TorId dst) const {
@@ -87,6 +87,7 @@ bool Crossbar::joins(HostId sender, TorId src, TorId dst) const {
       return std::ranges::count(site_.topology.rotor_links(src, dst), spine_, &Topology::RotorLink::spine) >
              0;
     case SpineKind::kDemandAware:
+    case SpineKind::kPacket:
       return true;
   }
   return false;
@@ -116,7 +117,7 @@ void Crossbar::pass(HostId from, Probe probe) {
 }
 
 void Crossbar::gather(HostId from, const SpreadFrame& frame) {
-  if (kind_ != SpineKind::kRotor) {
+  if (!joins_many_pairs()) {
     meet_dark(frame.bytes);
     return;
   }

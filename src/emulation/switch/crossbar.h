@@ -50,6 +50,9 @@ class Crossbar {
 
   // Whether the sender owns the port of `src`, and this spine can join it to `dst`.
   [[nodiscard]] bool joins(HostId sender, TorId src, TorId dst) const;
+  [[nodiscard]] bool joins_many_pairs() const {
+    return kind_ == SpineKind::kRotor || kind_ == SpineKind::kPacket;
+  }
   void meet_dark(Bytes bytes);
   void pass(HostId from, CircuitFrame frame);
   void pass(HostId from, Probe probe);

@@ -206,7 +206,7 @@ std::unique_ptr<Node> make_switch(const Site& site, SpineId spine, const Boot& b
 
 std::unique_ptr<Node> make_driven_switch(const Site& site, SpineId spine, const Boot& boot,
                                          std::vector<std::unique_ptr<SwitchDriver>> drivers) {
-  if (site.layout.first_switch > 0) {
+  if (!site.layout.emulated()) {
     HELIO_CHECK(std::ranges::none_of(drivers, std::logical_not()));
     SwitchDrivers shared(std::move_iterator(drivers.begin()), std::move_iterator(drivers.end()));
     return std::make_unique<SwitchAgent>(site, spine, boot, std::move(shared));

@@ -51,7 +51,7 @@ Result<Measures> read_summary(const std::string& name, const Trace& trace) try {
                     .mean_queueing_us = queueing.is_null() ? 0 : queueing.get<double>()};
   const Json& by_path = summary.at("bytes").at("delivered_by_path");
   for (const Path path : all_values<Path>()) {
-    measures.delivered[path] = Bytes(by_path.at(std::string(name_of(path))).get<std::int64_t>());
+    measures.delivered[path] = Bytes(by_path.value(std::string(name_of(path)), std::int64_t{0}));
   }
   return measures;
 } catch (const Json::exception& error) {

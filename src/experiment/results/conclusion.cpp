@@ -35,13 +35,13 @@ bool has_small_buffer(const Fabric& fabric) {
 Json describe_setup(const Experiment& experiment, const Ending& ending) {
   const Fabric& fabric = experiment.fabric;
   Json spines;
-  for (const SpineKind kind : all_values<SpineKind>())
-    spines[std::string(name_of(kind))] = fabric.spine_count(kind);
+  for (const SpineKind kind : kSpineKinds) spines[std::string(name_of(kind))] = fabric.spine_count(kind);
   return {{"policy", policies_of(experiment, ending)},
           {"tors", fabric.tors},
           {"hosts", experiment.layout.hosts},
           {"spines", spines},
           {"link_gbps", static_cast<double>(fabric.link.value) / 1000},
+          {"packet_link_gbps", static_cast<double>(fabric.packet.speed.value) / 1000},
           {"buffer_bytes", fabric.buffer.value},
           {"small_buffer", has_small_buffer(fabric)},
           {"dark_ms", in_ms(fabric.demand_aware.shortest_dark())},

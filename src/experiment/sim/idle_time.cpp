@@ -136,8 +136,7 @@ class CutFinder {
   // links could carry. A brief stream can outrun those too, and what it leaves queued drains likewise.
   Duration time_to_drain(const TraceRow& row) {
     const auto time_at = [&](Rate rate) { return std::min(row.bytes, rate * kMaxTraceLength) / rate; };
-    const Rate all_links =
-        std::min(fabric_.servers, fabric_.link * static_cast<std::int64_t>(fabric_.spine_count()));
+    const Rate all_links = std::min(fabric_.servers, fabric_.all_links());
     const auto queue_at = [&](Duration& until) {
       return until = std::min(std::max(until, row.start) + time_at(all_links / 4), kMaxTraceLength);
     };

@@ -39,7 +39,7 @@ class Rehearsal : public Backend {
     add_nodes(Role::kController, site_.fabric.consensus.replicas);
     add_nodes(Role::kTor, site_.layout.hosts);
     add_nodes(Role::kCollector, site_.layout.collectors);
-    add_nodes(Role::kSwitch, site_.fabric.spine_count());
+    add_nodes(Role::kSwitch, site_.fabric.switch_count());
     simulator_.add_conductor(
         kRunner, [&](const Boot& /*boot*/) { return std::move(created); },
         [&] { return runner.needs_backend_from(); });

@@ -24,7 +24,7 @@ Result<Target> parse_target(std::string_view text, const Fabric& fabric, const L
   if (*role == Role::kTor) return node_of(layout.host_of(HELIO_TRY(parse_tor(number, fabric.tors))));
 
   const EnumArray<Role, std::size_t> counts{
-      {fabric.consensus.replicas, layout.collectors, fabric.spine_count()}};
+      {fabric.consensus.replicas, layout.collectors, fabric.switch_count()}};
   const auto index = static_cast<std::uint32_t>(HELIO_TRY(parse_whole(number, UINT32_MAX)));
   if (index >= counts[*role]) {
     return bad_input("there is no {}; the cluster has {}, numbered from 0", text, counts[*role]);

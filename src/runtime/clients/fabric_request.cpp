@@ -37,7 +37,7 @@ Result<ApplyFabric> fabric_request(const Cluster& cluster, const NextFabric& fil
   const Fabric& next = file.fabric;
   ApplyFabric request{.settings = list_settings(next), .keeps_size = file.keeps_size};
   if (next.tors <= cluster.site->fabric.tors) return request;
-  if (std::error_code ignored; cluster.site->layout.first_switch > 0 ||
+  if (std::error_code ignored; !cluster.site->layout.emulated() ||
                                exists(cluster.folder / kTorsFileName, ignored) ||
                                exists(cluster.folder / kDevicesFileName, ignored))
     return bad_input("nothing was applied: only emulated ToRs can be added, on emulated switches");

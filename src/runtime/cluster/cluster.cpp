@@ -96,7 +96,9 @@ void check_counts(const Roster& roster, const Fabric& fabric, const TomlValue& l
   if (first != 0 && first != fabric.first_spine(SpineKind::kDemandAware))
     list.reject(
         fmt::format("switch:{} is missing. List every spine, or only the demand-aware ones", first - 1));
-  require(Role::kSwitch, fabric.spine_count() - first, fabric.spine_count() - first);
+  const bool emulated = first == 0 && roster.count(Role::kSwitch) != fabric.demand_aware.spines;
+  const std::size_t switches = emulated ? fabric.switch_count() : fabric.demand_aware.spines;
+  require(Role::kSwitch, switches, switches);
   require(Role::kTor, 1, fabric.tors);
   require(Role::kGateway, 0, fabric.tors);
 }
@@ -137,6 +139,11 @@ Result<> refuse_what_is_in_the_way(const fs::path& folder, const Fabric& fabric,
 }
 
 }  // namespace
+
+Layout layout_of(const Roster& roster, const Fabric& fabric) {
+  return {fabric.tors, roster.count(Role::kTor), roster.count(Role::kCollector), first_switch(roster, fabric),
+          fabric.packet.exists() && roster.count(Role::kSwitch) < fabric.switch_count()};
+}
 
 const Member* Roster::find(NodeId id) const {
   const auto found = std::ranges::lower_bound(members, id, {}, &Member::id);
@@ -222,8 +229,7 @@ Result<Cluster> load_cluster(const fs::path& path) {
   Fabric fabric = HELIO_TRY(load_fabric(cluster.folder / Cluster::kFabricFileName));
   check_counts(cluster, fabric, root["nodes"]);
   HELIO_TRY(file.finish());
-  const Layout layout{fabric.tors, cluster.count(Role::kTor), cluster.count(Role::kCollector),
-                      first_switch(cluster, fabric)};
+  const Layout layout = layout_of(cluster, fabric);
   auto site = std::make_shared<Site>(std::move(fabric), layout);
   site->packet_budget = cluster.packet_budget;
   std::error_code ignored;

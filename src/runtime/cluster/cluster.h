@@ -82,4 +82,7 @@ Result<Cluster> create_cluster(const std::filesystem::path& folder, const Fabric
 // Replaces the cluster file.
 Result<> save_roster(const std::filesystem::path& folder, const Roster& roster);
 
+// Which of the fabric's processes the roster has.
+Layout layout_of(const Roster& roster, const Fabric& fabric);
+
 }  // namespace heliostat

@@ -215,8 +215,8 @@ class GatewayRouting : public Routing {
       : site_(site),
         mesh_(mesh),
         beats_(site.fabric.control.heartbeat() * 3 / 4),
-        hears_(site.fabric.spine_count(), 0),
-        silent_beats_(site.fabric.spine_count(), kSilentBeats) {}
+        hears_(site.fabric.switch_count(), 0),
+        silent_beats_(site.fabric.switch_count(), kSilentBeats) {}
 
   bool take(NodeId from, const Frame& frame) override {
     const bool upward = from.role == Role::kTor;
@@ -239,7 +239,7 @@ class GatewayRouting : public Routing {
       tell_hosts(notice(FrameKind::kPeerGone, peer.index));
     }
     if (peer.role != Role::kTor) return;
-    for (const SpineId spine : site_.fabric.spines())
+    for (const SpineId spine : site_.switches())
       mesh_.send(node_of(spine), notice(FrameKind::kPeerGone, peer.index));
   }
 

@@ -105,7 +105,7 @@ void DrainWatch::note_new_orders() {
 // by the word of every emulated host that reports. Empty if only agents of real ToRs report: such an agent
 // sends on nothing but circuits.
 std::optional<std::vector<HostId>> DrainWatch::hosts_off() const {
-  if (site_.layout.first_switch > 0) return std::nullopt;
+  if (!site_.layout.emulated()) return std::nullopt;
   std::optional<std::vector<HostId>> off;
   bool real = false;
   for (const HostId host : site_.layout.all_hosts()) {

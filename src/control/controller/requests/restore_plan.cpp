@@ -102,9 +102,9 @@ std::vector<Setting> merged_settings(const Backup& present, const Backup& backup
 Result<SavedOrders> merged_orders(const Site& site, PathCounts& counts, const CommittedFacts& facts,
                                   const Backup& present, const Backup& backup) {
   const auto exists = [&](const Drain& part) {
-    return site.id_limits().allows(part.spine.value_or(SpineId())) &&
-           site.id_limits().allows(part.tor.value_or(TorId())) &&
-           (!part.spine || part.spine->value >= site.layout.first_switch);
+    return site.id_limits().allows(part.tor.value_or(TorId())) &&
+           (!part.spine ||
+            (part.spine->value >= site.layout.first_switch && part.spine->value < site.fabric.spine_count()));
   };
   const SavedOrders& saved = backup.orders;
   if (!std::ranges::all_of(saved.drains.parts, exists) ||

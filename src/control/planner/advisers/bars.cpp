@@ -15,7 +15,7 @@ constexpr std::int64_t kSendersPerWork = 32;
 
 Bars::Bars(const Fabric& fabric)
     : paths_(fabric),
-      rotor_hops_(paths_.rotors + paths_.statics * 200 / paths_.static_hops_percent),
+      rotor_hops_(paths_.rotors + paths_.statics * 200 / paths_.static_hops_percent + paths_.core_share * 2),
       link_(fabric.link),
       scale_(link_),
       threshold_(fabric.planner.threshold(link_)),
@@ -33,7 +33,7 @@ Worth Bars::bar_at_fill(std::int64_t fill) const {
   return std::max(scale_.worth_of(std::clamp(bar, lowest_, threshold_)), 1);
 }
 
-// The fabric's load is counted in rotor hops. A byte on a static path saves the two of a detour.
+// The fabric's load is counted in rotor hops. A byte on a static or packet path saves the two of a detour.
 std::int64_t Bars::fabric_fill(std::int64_t usable_percent) const {
   return fill_of(shared_.spread + shared_.named, rotor_hops_ * usable_percent / 100);
 }
@@ -47,10 +47,12 @@ std::int64_t Bars::fill_at(Side side, const Loads& loads, std::int64_t usable_pe
     spread = shared_.relayed + loads.senders[tor_of(side)].remainder;
   } else {
     const Rate rotor_room = (paths_.rotors - spread) * usable_percent / 100;
-    if (PacketPaths::rotor_overflow(named, shared_.named, rotor_room) >= link_) return kFull;
+    if (paths_.rotors > Rate() && PacketPaths::rotor_overflow(named, shared_.named, rotor_room) >= link_)
+      return kFull;
   }
-  return std::max(fill_of(spread + named, (paths_.rotors + paths_.statics) * usable_percent / 100),
-                  fabric_fill(usable_percent));
+  return std::max(
+      fill_of(spread + named, (paths_.rotors + paths_.statics + paths_.network) * usable_percent / 100),
+      fabric_fill(usable_percent));
 }
 
 void Bars::update(Effort& effort, Loads& loads, WorkList<TorId>& to_book) {
@@ -66,7 +68,7 @@ void Bars::update(Effort& effort, Loads& loads, WorkList<TorId>& to_book) {
   shared_ = {relayed, (loads.total_remainder / tors) + relayed, loads.total_unplanned / tors};
   const std::int64_t fabric = fabric_fill(kUsablePercent);
   const std::int64_t shared_fill =
-      fill_of(shared_.spread, (paths_.rotors + paths_.statics) * kUsablePercent / 100);
+      fill_of(shared_.spread, (paths_.rotors + paths_.statics + paths_.network) * kUsablePercent / 100);
   if (std::max(std::abs(fabric - fabric_fill_), std::abs(shared_fill - shared_fill_)) >=
           kFull / kFillSteps / 2 ||
       (fabric == kFull) != (fabric_fill_ == kFull)) {

@@ -52,7 +52,7 @@ Poller::Poller(const Site& site, std::span<const NodeId> controllers, Time now)
   };
   std::ranges::for_each(controllers, add);
   add_all(Role::kCollector, site.layout.collectors);
-  add_all(Role::kSwitch, site.fabric.spine_count());
+  add_all(Role::kSwitch, site.fabric.switch_count());
   add_all(Role::kTor, site.layout.hosts);
 }
 

@@ -179,15 +179,10 @@ class ByteAccounts::Auditor {
   // more than all its ports could take.
   [[nodiscard]] Bytes most_lost(ProcessId process, const Balance& balance) const {
     const Fabric& fabric = books_.site_.fabric;
-    const std::size_t ports =
-        process.node.role == Role::kTor
-            ? books_.site_.layout.tors_of(HostId(process.node.index)).size() * fabric.spine_count()
-            : fabric.tors;
     const Account& account = account_of(process);
     const Duration window =
         account.unobserved.value_or(0s) + fabric.control.lease + fabric.control.quiet_after;
-    return account.last.held +
-           std::min(balance.on_links, fabric.link * static_cast<std::int64_t>(ports) * window);
+    return account.last.held + std::min(balance.on_links, books_.site_.speed_of(process.node) * window);
   }
 
   const ByteAccounts& books_;

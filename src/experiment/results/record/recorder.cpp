@@ -20,7 +20,8 @@ Observations::Observations(const Site& site, const Experiment& experiment)
       completeness(experiment) {}
 
 Recorder::Recorder(const Site& site, const Experiment& experiment, Duration poll_period, bool spare_thread)
-    : experiment_(experiment),
+    : site_(site),
+      experiment_(experiment),
       observed_(site, experiment),
       poll_period_(poll_period),
       samples_(poll_period),
@@ -103,11 +104,7 @@ void Recorder::spread_drops(Time now, NodeId node, const Arrival& arrival, const
   EnumArray<DropCause, Bytes> on_links;
   std::swap(on_links[DropCause::kLinkLost], growth.dropped[DropCause::kLinkLost]);
   spread(on_links, *silent_from);
-  const Fabric& fabric = experiment_.fabric;
-  const std::size_t ports = node.role == Role::kTor
-                                ? experiment_.layout.tors_of(HostId(node.index)).size() * fabric.spine_count()
-                                : fabric.tors;
-  const Duration least = growth.all_delivered() / (fabric.link * static_cast<std::int64_t>(ports));
+  const Duration least = growth.all_delivered() / site_.speed_of(node);
   if (least > now - process.heard_at) spread(growth.dropped, std::max(*silent_from, now - least));
 }
 

@@ -82,6 +82,7 @@ class Recorder {
   void take_host_events(HostId host, Time origin, const std::vector<Event>& events);
   void take_bytes_moved(Time origin, const std::vector<Event>& events);
 
+  const Site& site_;
   const Experiment& experiment_;
   Observations observed_;
   Duration poll_period_;
