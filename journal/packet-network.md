@@ -32,6 +32,9 @@ A real core that is overfull drops packets, where this one has them wait and dro
 
 The packet engine has the same three as links that send one packet at a time. Both engines deliver within 1% below and 5% above the arithmetic on the cases of `packet_network_test.cpp`; the excess is what buffers hold when the traffic ends.
 
+A random sweep against packets then found the core carrying 8.7 Gb/s where it had 6.25. The link model gave each pair its share, and the sender trusted those to add up. But the model puts a stopped pair's backlog with its ToR's spread traffic,
+so that pair had no share, and took the whole link. A sender now also keeps its sum within the shares, or its even part of the core if that is more. A test of five such ToRs went from 67% too much to within 5%.
+
 ## The planner
 
 It counts the link as room for a pair that loses its circuit, and the core as room in the fabric. Without that, it took every fabric with no rotors to be full, so no drain of a used circuit could end.

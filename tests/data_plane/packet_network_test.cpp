@@ -67,6 +67,17 @@ TEST(PacketNetwork, AThinCoreLimitsAllTogetherButNotAFew) {
   }
 }
 
+// The link model puts a pair's backlog with its ToR's spread traffic, once the pair has stopped.
+TEST(PacketNetwork, BacklogsBesideSpreadTrafficStayWithinTheCore) {
+  std::vector<TraceRow> rows;
+  for (int src = 0; src < 5; ++src) {
+    rows.push_back(stream(src, kAllTors, kPacketSpeed / 2, 100ms));
+    for (Duration start = 0ms; start < 100ms; start += 10ms)
+      rows.push_back(stream(src, (src + 1) % 5, kPacketSpeed, 2ms, start));
+  }
+  expect_delivered(with_packet_network(5, 4), rows, kPacketSpeed * 100ms * 5 / 4);
+}
+
 TEST(PacketNetwork, SpreadTrafficSharesAReceiversLink) {
   std::vector<TraceRow> rows;
   rows.reserve(10);

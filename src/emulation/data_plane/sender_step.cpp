@@ -92,7 +92,6 @@ UplinkBudget Sender::budget(Duration span) const {
   if (context_.answered) return links;
   const TransitGuess::Parts own = context_.guess.own_parts(context_.paths.static_hops());
   links.statics = uplinks_.statics * own.statics / TransitGuess::kWhole * span;
-  links.packet = std::min(uplinks_.packet, context_.site.fabric.packet.core_share()) * span;
   links.relayed_thousandths = own.relayed;
   return links;
 }

@@ -5,12 +5,28 @@
 #include "emulation/data_plane/rotor_wait.h"
 
 namespace heliostat {
+namespace {
+
+// A ToR takes more than its even share of the core only as far as the link model has found room. Its pairs'
+// own shares would not see to that, as a backlog that the model has put with another queue has none.
+Rate packet_room(const Fabric& fabric, Rate link, const TorRates& rates) {
+  if (link == Rate()) return link;
+  Rate assured;
+  Rate spare;
+  for (const PairShare& share : rates.shares) {
+    assured += share.packet.assured;
+    spare = std::max(spare, Rate(share.packet.most) - share.packet.assured);
+  }
+  return std::min(std::max(assured + spare, fabric.packet.core_share()), link);
+}
+
+}  // namespace
 
 UplinkBudget uplink_budget(const Fabric& fabric, const Paths::Uplinks& uplinks, const TorRates& rates,
                            Duration span) {
   return {.rotor = std::max(uplinks.rotor - rates.rotor_transit, Rate()) * span,
           .statics = std::max(uplinks.statics - rates.static_transit, Rate()) * span,
-          .packet = uplinks.packet * span,
+          .packet = packet_room(fabric, uplinks.packet, rates) * span,
           .each_slot = std::max(uplinks.rotor - rates.even_transit, Rate()) * span /
                        std::max<std::int64_t>(uplinks.reach.slots, 1),
           .pair_relayed = uplinks.pair_relayed * span,
