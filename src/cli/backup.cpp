@@ -65,7 +65,7 @@ class BackupCommand final : public OperatorCommand {
 class RestoreCommand final : public OperatorCommand {
  public:
   Usage usage() override {
-    return changing(
+    return forceable(
         {.words = "restore",
          .summary = "Bring a running cluster back to what a backup holds",
          .options = {{"FILE", &path_, "From `heliostat backup`", true},

@@ -10,13 +10,14 @@ class DrainCommand final : public OperatorCommand {
  public:
   Usage usage() override {
     const std::string words = kDrain ? "drain" : "undrain";
-    return changing(
-        {.words = words,
-         .summary = kDrain ? "Move traffic off a spine, a ToR or a port, until it is safe to switch off"
-                           : "Put a drained spine, ToR or port back in use",
-         .options = {{"--spine", &spine_, "A spine of any type"},
-                     {"--tor", &tor_, "A ToR; with --spine, only its port on that spine"}},
-         .examples = {"heliostat " + words + " --spine 48", "heliostat " + words + " --spine 3 --tor 7"}});
+    Usage usage{
+        .words = words,
+        .summary = kDrain ? "Move traffic off a spine, a ToR or a port, until it is safe to switch off"
+                          : "Put a drained spine, ToR or port back in use",
+        .options = {{"--spine", &spine_, "A spine of any type"},
+                    {"--tor", &tor_, "A ToR; with --spine, only its port on that spine"}},
+        .examples = {"heliostat " + words + " --spine 48", "heliostat " + words + " --spine 3 --tor 7"}};
+    return kDrain ? forceable(std::move(usage)) : changing(std::move(usage));
   }
 
   Result<> run() override {

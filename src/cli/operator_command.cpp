@@ -25,6 +25,12 @@ Usage OperatorCommand::changing(Usage usage) {
   return reading(std::move(usage));
 }
 
+Usage OperatorCommand::forceable(Usage usage) {
+  usage.options.push_back({"--force", &call_.force,
+                           "Make changes that have been blocked for a second, even if traffic is dropped"});
+  return changing(std::move(usage));
+}
+
 Result<> OperatorCommand::change(const Cluster& cluster, Body body, std::string_view done) const {
   const OperatorReply reply = HELIO_TRY(call_controller(cluster, std::move(body), call_));
   if (reply.outcome == Outcome::kDone) unmark_new(cluster);

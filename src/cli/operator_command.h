@@ -14,6 +14,8 @@ class OperatorCommand : public Command {
   Usage reading(Usage usage);
   // Appends --timeout and --request-id too.
   Usage changing(Usage usage);
+  // And --force, for a request that can be blocked.
+  Usage forceable(Usage usage);
 
   // Prints the outcome, which `done` describes if all went well. Any other is an error.
   Result<> present(const OperatorReply& reply, std::string_view done) const;

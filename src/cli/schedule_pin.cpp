@@ -10,13 +10,14 @@ class SchedulePin final : public OperatorCommand {
  public:
   Usage usage() override {
     const std::string words = kPin ? "schedule pin" : "schedule unpin";
-    return changing({.words = words,
-                     .summary = kPin ? "Set up a circuit that neither the planner nor a schedule may move"
-                                     : "Let a pinned circuit be moved again",
-                     .options = {{"SPINE", &spine_, "A demand-aware spine", true},
-                                 {"SRC", &src_, "Sending ToR", true},
-                                 {"DST", &dst_, "Receiving ToR", true}},
-                     .examples = {"heliostat " + words + " 48 3 17"}});
+    Usage usage{.words = words,
+                .summary = kPin ? "Set up a circuit that neither the planner nor a schedule may move"
+                                : "Let a pinned circuit be moved again",
+                .options = {{"SPINE", &spine_, "A demand-aware spine", true},
+                            {"SRC", &src_, "Sending ToR", true},
+                            {"DST", &dst_, "Receiving ToR", true}},
+                .examples = {"heliostat " + words + " 48 3 17"}};
+    return kPin ? forceable(std::move(usage)) : changing(std::move(usage));
   }
 
   Result<> run() override {

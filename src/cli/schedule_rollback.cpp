@@ -6,12 +6,12 @@ namespace {
 class ScheduleRollback final : public OperatorCommand {
  public:
   Usage usage() override {
-    return changing(
+    return forceable(
         {.words = "schedule rollback",
          .summary = "Bring back the wiring from just before an earlier schedule",
          .options = {{.name = "NUMBER",
                       .target = &before_,
-                      .help = "Its number in `heliostat history`; without it, the last that was no rollback",
+                      .help = "Its number in `heliostat history`; without it, the last schedule or restore",
                       .range = {{1, CallOptions::kMostRequestId}}}},
          .examples = {"heliostat schedule rollback"}});
   }

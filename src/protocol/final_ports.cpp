@@ -9,8 +9,12 @@ void FinalPorts::add(const ScheduleStep& step) {
     auto found = spines_.find(change.spine);
     if (found == spines_.end())
       found = spines_.emplace(change.spine, Spine{Matching(tors_), std::vector<bool>(tors_)}).first;
-    found->second.matching.connect(change.src, change.dst);
-    found->second.named[change.src.value] = true;
+    Spine& spine = found->second;
+    const Change other = duplex_ ? other_half(spine.matching, change).value_or(change) : change;
+    for (const Change& half : {change, other}) {
+      spine.matching.connect(half.src, half.dst);
+      spine.named[half.src.value] = true;
+    }
   }
 }
 

@@ -2,8 +2,9 @@
 #include <gmock/gmock.h>
 
 #include "base/codec.h"
+#include "control/controller/earlier/earlier_payloads.h"
 #include "control/controller/state/stored_form.h"
-#include "control/controller/state/tagged_codec.h"
+#include "control/controller/state/stored_parts.h"
 #include "support/driver.h"
 
 namespace heliostat {
@@ -65,10 +66,7 @@ TEST_F(CheckedEntries, AScheduleIsFollowedWithThePortsOfItsOwnPartsUntilItIsHeld
 
 TEST_F(CheckedEntries, ASnapshotThatEndsBeforeTheFollowedRequestsOpens) {
   commit(checked_now(SettingEntry{RequestId(1), SetPaused{true}}));
-  std::string snapshot = encode_snapshot(state_);
-  snapshot.resize(snapshot.size() -
-                  encode(tagged::encode(CommittedTail{.followed = state_.followed()})).size());
-  snapshot[0] = 3;
+  const std::string snapshot = version3::kVersion + encode(version3::State{state_.facts()});
   ASSERT_TRUE(restore_snapshot(snapshot, {}, state_));
   EXPECT_THAT(state_.facts().unheld, testing::ElementsAre(RequestId(1)));
   EXPECT_TRUE(state_.followed().empty());

@@ -53,6 +53,12 @@ TEST_F(State, ARecordCountsOnlyWithItsRequestEvenAcrossASnapshot) {
   EXPECT_EQ(restored.facts().keyring.find_name("scheduler"), nullptr);
 }
 
+std::vector<Change> open_changes(const CommittedState& state) {
+  std::vector<Change> changes;
+  std::ranges::transform(state.intents().open(), std::back_inserter(changes), &Intent::change);
+  return changes;
+}
+
 TEST_F(State, KnowsWhichEpochsItHasLost) {
   stage(1, {});
   stage(3, {});
@@ -67,7 +73,7 @@ TEST_F(State, KnowsWhichEpochsItHasLost) {
 TEST_F(State, ALaterTargetDisplacesAnEarlierOne) {
   commit(1, TargetEntry{.changes = {change(2, 0, 5)}});
   commit(1, TargetEntry{.changes = {change(2, 1, 5)}});
-  EXPECT_THAT(state_.target(), ElementsAre(change(2, 0, kNoTor.value), change(2, 1, 5)));
+  EXPECT_THAT(open_changes(state_), ElementsAre(change(2, 0, kNoTor.value), change(2, 1, 5)));
 }
 
 TEST_F(State, RemembersThatAnUnfinishedScheduleWasReplaced) {
@@ -106,7 +112,7 @@ TEST_F(State, ASnapshotHoldsEverything) {
   CommittedState restored(fabric_);
   ASSERT_TRUE(restore_snapshot(encode_snapshot(state_), {}, restored));
   EXPECT_EQ(restored.wiring(), state_.wiring());
-  EXPECT_THAT(restored.target(), ElementsAre(change(2, 6, 7)));
+  EXPECT_THAT(open_changes(restored), ElementsAre(change(2, 6, 7)));
   EXPECT_THAT(restored.facts().pins, ElementsAre(circuit(3, 4, 5)));
   EXPECT_EQ(encode_snapshot(restored), encode_snapshot(state_));
 }
@@ -134,11 +140,11 @@ TEST_F(State, ALargerFabricMayLeadOnlyOnceItHasBeenApplied) {
   EXPECT_EQ(grown.wiring().circuits(), state_.wiring().circuits());
 }
 
-TEST_F(State, KeepsWhatAWaitingStepCountsOnAcrossSnapshotsAndSchedules) {
+TEST_F(State, KeepsWhatAWaitingStepCountsOnAcrossSnapshotsUntilAnotherSchedule) {
   const auto reopen = [&] {
     const std::string snapshot = encode_snapshot(state_);
     ASSERT_TRUE(restore_snapshot(encode_snapshot(CommittedState(fabric_)), {}, state_));
-    ASSERT_TRUE(state_.footings().empty());
+    ASSERT_EQ(state_.intents().size(), 0);
     ASSERT_TRUE(restore_snapshot(snapshot, {}, state_));
   };
   const Change builds = change(3, 0, 1);
@@ -148,16 +154,26 @@ TEST_F(State, KeepsWhatAWaitingStepCountsOnAcrossSnapshotsAndSchedules) {
                           .schedule = {.steps = {{0s, {{builds}}}, {1s, {{displaces}}}}}});
   commit(1, TargetEntry{{RequestId(1), 0}, {builds}});
   stage(1, {builds});
-  commit(1, ProgressEntry{RequestId(1), 1s, 1});
+  commit(1, TargetReachedEntry{});
   reopen();
   commit(1, TargetEntry{{RequestId(1), 1}, {displaces}});
-  commit(1, ScheduleEntry{.request = RequestId(2), .schedule = one_step(change(2, 4, 5))});
   reopen();
-  ASSERT_EQ(state_.footings().ended().size(), 1);
-  EXPECT_THAT(state_.footings().ended()[0].changes, ElementsAre(displaces));
-  EXPECT_THAT(state_.footings().ended()[0].circuits, ElementsAre(circuit(3, 0, 1)));
-  commit(1, TargetReachedEntry{});
-  EXPECT_TRUE(state_.footings().empty());
+  EXPECT_THAT(state_.intents().all(), ElementsAre(Intent{displaces, 1, Intent::State::kWaiting},
+                                                  Intent{builds, 0, Intent::State::kSettled}));
+  commit(1, ScheduleEntry{.request = RequestId(2), .schedule = one_step(change(2, 4, 5))});
+  EXPECT_EQ(state_.intents().size(), 0);
+  EXPECT_TRUE(state_.find_request(RequestId(1))->unfinished);
+}
+
+TEST_F(State, AReplacedIntentStillRemovesTheCircuitAtItsReceiver) {
+  stage(1, {change(2, 0, 1)});
+  commit(1, TargetEntry{{RequestId(1), 3}, {change(2, 2, 1)}, true});
+  commit(1, TargetEntry{{RequestId(1), 4}, {change(2, 2, 3)}, true});
+  EXPECT_THAT(state_.intents().all(),
+              ElementsAre(Intent{change(2, 0, kNoTor.value), 3}, Intent{change(2, 2, 3), 4}));
+  stage(1, {change(2, 2, 3)});
+  EXPECT_TRUE(state_.intents().waits(SpineId(2), TorId(0)));
+  EXPECT_FALSE(state_.intents().waits(SpineId(2), TorId(2)));
 }
 
 TEST_F(State, KeepsKnownFaultsAcrossASnapshotAndNoTraceOnceTheyEnd) {

@@ -89,7 +89,8 @@ void expect_the_stored_schedule(const CommittedState& state) {
   EXPECT_EQ(running.schedule.steps.size(), 2);
   EXPECT_EQ(running.next_step, 1);
   EXPECT_EQ(running.elapsed, 2s);
-  EXPECT_THAT(state.target(), ElementsAre(Change{SpineId(2), TorId(2), TorId(3)}));
+  EXPECT_THAT(state.intents().open(),
+              ElementsAre(testing::Field(&Intent::change, Change{SpineId(2), TorId(2), TorId(3)})));
   EXPECT_EQ(state.steps_held(RequestId(10)), 1);
 }
 

@@ -2,21 +2,11 @@
 
 #include "control/controller/requests/backup_format.h"
 #include "control/operator/forced_resume.h"
-#include "control/operator/operator_call.h"
 #include "emulation/feeders/feeder.h"
-#include "faults/checks/circuit_check.h"
-#include "faults/clients.h"
-#include "faults/nemesis.h"
-#include "faults/violation.h"
+#include "faults/operated_cluster.h"
 
 namespace heliostat::faults {
 namespace {
-
-using RequestBody = decltype(OperatorRequest::body);
-
-constexpr Time kFaultsEnd = Simulator::kStart + 2 * kHealing;
-constexpr Time kRestoredBy = kFaultsEnd + 10s;
-constexpr Duration kCallPatience = 100ms;
 
 // What the operator has been told is done.
 struct Told {
@@ -25,23 +15,10 @@ struct Told {
   std::set<std::string> names;  // Of the credentials that it has issued.
 };
 
-class RestoreTrial {
+class RestoreTrial : public OperatedCluster {
  public:
   RestoreTrial(Random& random, const Site& site, Devices& devices, Coverage& coverage)
-      : random_(random),
-        site_(site),
-        coverage_(coverage),
-        replicas_(first_replicas(site.fabric.consensus.replicas)),
-        cluster_(site, replicas_.size(), random, witnesses_, devices, coverage),
-        history_(site),
-        log_(replicas_.size(), history_, coverage),
-        circuits_(site, devices, times_, coverage),
-        nemesis_(cluster_, log_, random, coverage, kFaultsEnd) {
-    for (Witness* witness : std::initializer_list<Witness*>{&times_, &circuits_, &nemesis_})
-      witnesses_.join(*witness);
-    devices.watch(site, history_, times_, kFaultsEnd);
-    nemesis_.spare_disks();
-  }
+      : OperatedCluster(Check::kRestore, random, site, devices, coverage) {}
 
   void run() {
     cluster_.boot();
@@ -74,52 +51,7 @@ class RestoreTrial {
     check_restored(decode_backup(later).value());
   }
 
-  void print_story() {
-    std::vector<Note> notes = nemesis_.diary();
-    std::ranges::copy(cluster_.simulator().notes(), std::back_inserter(notes));
-    std::ranges::stable_sort(notes, {}, &Note::at);
-    for (const Note& note : notes)
-      fmt::print("{:9.3f} ms  {:<13} {}\n", in_ms(note.at - Simulator::kStart), note.node, note.text);
-  }
-
  private:
-  Time now() { return cluster_.simulator().now(); }
-
-  void run_while(const std::function<bool()>& goes_on) {
-    while (goes_on()) {
-      require(now() < kRestoredBy, Check::kRestore, "the operator still waits: {}", waits_for_);
-      cluster_.step(std::min(nemesis_.act(), now() + 1ms));
-    }
-  }
-
-  template <class Client>
-  Client run_client(const Client& draft, const std::function<bool(const Client&)>& has_ended) {
-    const NodeId id{Role::kClient, next_client_++};
-    cluster_.simulator().add(id, [draft](const Boot&) { return std::make_unique<Client>(draft); });
-    const auto& client = dynamic_cast<const Client&>(*cluster_.simulator().node(id));
-    run_while([&] { return !has_ended(client); });
-    Client ended = client;
-    cluster_.simulator().kill(id);
-    return ended;
-  }
-  OperatorReply call(const OperatorRequest& request) {
-    const auto has_result = [](const OperatorCall& client) { return client.result().has_value(); };
-    return run_client<OperatorCall>({replicas_, request, kCallPatience}, has_result).result().value();
-  }
-  Survey conduct(const Survey& draft) { return run_client<Survey>(draft, &Survey::finished); }
-
-  // Repeats it until the outcome is final.
-  OperatorReply finish(const OperatorRequest& request) {
-    for (;;) {
-      OperatorReply reply = call(request);
-      if (reply.outcome == Outcome::kDone || reply.outcome == Outcome::kInvalid ||
-          reply.outcome == Outcome::kReplaced)
-        return reply;
-      waits_for_ = fmt::format("request {} is {}: {}", request.id, name_of(reply.outcome), reply.text);
-      if (lost_ && (reply.outcome == Outcome::kCommitted || reply.text.contains("halt")))
-        call({RequestId(++requests_), ClearHalt{}});
-    }
-  }
   OperatorReply must(RequestBody body) {
     OperatorReply reply = finish(made_.emplace_back(RequestId(++requests_), std::move(body)));
     require(reply.outcome == Outcome::kDone, Check::kRestore, "request {} was {}: {}", reply.id,
@@ -212,19 +144,6 @@ class RestoreTrial {
     }
   }
 
-  std::vector<Circuit> lit_circuits() {
-    Survey questions(kCallPatience);
-    const auto spines = site_.fabric.spines(SpineKind::kDemandAware);
-    for (const SpineId spine : spines) questions.ask(node_of(spine), ReadOptics{});
-    const Survey answers = conduct(questions);
-    std::set<Circuit> lit;
-    for (const SpineId spine : spines) {
-      if (const auto* view = answers.answer<OpticsView>(node_of(spine)))
-        lit.insert(view->lit.begin(), view->lit.end());
-    }
-    return {lit.begin(), lit.end()};
-  }
-
   void check_restored(const Backup& backup) {
     Wiring wanted(site_.fabric);
     const Schedule saved = schedule_for(backup.ports, site_.fabric);
@@ -250,42 +169,14 @@ class RestoreTrial {
     }
   }
 
-  Random& random_;
-  const Site& site_;
-  Coverage& coverage_;
-  std::vector<NodeId> replicas_;
-  Witnesses witnesses_;
-  TrueTimes times_;
-  Cluster cluster_;
-  History history_;  // These two see nothing. The nemesis takes the members from them.
-  LogCheck log_;
-  CircuitCheck circuits_;
-  Nemesis nemesis_;
   Told told_;
   std::vector<OperatorRequest> made_;
-  std::string waits_for_;
-  std::uint64_t requests_ = 0;
-  std::uint32_t next_client_ = 1000;
-  bool lost_ = false;
 };
 
 }  // namespace
 
 std::string run_restore_trial(std::uint64_t seed, bool verbose, Coverage& coverage) {
-  Random random(seed);
-  Fabric fabric = draw_fabric(random);
-  Devices devices(seed, fabric, coverage);
-  Site site(fabric, draw_layout(random, fabric));
-  site.virtual_time = true;
-  RestoreTrial trial(random, site, devices, coverage);
-  std::string broken;
-  try {
-    trial.run();
-  } catch (const Violation& violation) {
-    broken = fmt::format("{}, in the seed's trial of a restore", violation.what());
-  }
-  if (verbose) trial.print_story();
-  return broken;
+  return run_operated<RestoreTrial>("a restore", seed, verbose, coverage);
 }
 
 }  // namespace heliostat::faults

@@ -13,6 +13,7 @@
 #include "faults/forcer.h"
 #include "faults/narrator.h"
 #include "faults/nemesis.h"
+#include "faults/request_trial.h"
 #include "faults/restore_trial.h"
 #include "faults/scenario.h"
 #include "faults/scheduler.h"
@@ -237,6 +238,7 @@ std::string run_trial(std::uint64_t seed, TrialKind kind, bool verbose, Coverage
 
 std::string run_seed(std::uint64_t seed, bool verbose, Coverage& coverage) {
   std::string broken = run_trial(seed, TrialKind::kPlain, verbose, coverage);
+  if (broken.empty() && seed % kForceEvery == 5) broken = run_request_trial(seed, verbose, coverage);
   if (broken.empty() && seed % kForceEvery == 3) {
     broken = run_upheaval(seed, verbose, coverage);
     return broken.empty() ? run_restore_trial(seed, verbose, coverage)

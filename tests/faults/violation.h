@@ -19,13 +19,14 @@ enum class Check : std::uint8_t {
   kReplay,
   kConvergence,
   kRestore,
+  kRequests,
   kWire
 };
 constexpr auto enum_names(Check) {
   return std::to_array<std::string_view>({"promise 1, circuits", "promise 2, epochs", "promise 2, prepares",
                                           "promise 2, log", "promise 3, reachability",
                                           "promise 4, no majority", "promise 5, bytes", "promise 5, replay",
-                                          "convergence", "restore", "wire format"});
+                                          "convergence", "restore", "requests", "wire format"});
 }
 
 // Ends the seed.

@@ -60,6 +60,16 @@ TEST_F(StatusViewTest, ADrainExcusesAMissingPartOnlyOnceItIsDone) {
   EXPECT_THAT(missing, testing::Not(testing::HasSubstr("switch:2")));
 }
 
+TEST_F(StatusViewTest, ABlockedChangeIsATrouble) {
+  replica_says(
+      0, {.leading = true, .changes_blocked = 40, .blocked = {{{SpineId(2), TorId(0), kNoTor}, "no room"}}});
+  EXPECT_THAT(status()["trouble_kinds"].dump(), testing::HasSubstr("blocked"));
+  EXPECT_THAT(
+      status()["troubles"].dump(),
+      testing::HasSubstr(
+          "40 changes of a schedule or pin blocked, such as disconnecting ToR 0 on spine 2: no room"));
+}
+
 TEST_F(StatusViewTest, ALeaderIsNotBelievedIfAMemberIsInALaterTerm) {
   replica_says(0, {.term = Token(3), .leading = true, .epoch = Epoch(10)});
   replica_says(1, {.term = Token(4), .epoch = Epoch(12)});

@@ -102,7 +102,7 @@ class OrderBesideSparseSteps : public OrderBehindTraffic {
     wait(300ms);
   }
 };
-INSTANTIATE_TEST_SUITE_P(StepOrPin, OrderBesideSparseSteps, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(OnlyAPin, OrderBesideSparseSteps, testing::Values(true));
 
 TEST_P(OrderBesideSparseSteps, OutlastsAStallOfTheSender) {
   begin_both();
@@ -130,8 +130,18 @@ TEST_P(OrderBesideSparseSteps, EndsWithTheTrafficThoughTheStepsAreJustOverASecon
 using StepBesideSparseSteps = OrderBesideSparseSteps;
 INSTANTIATE_TEST_SUITE_P(Only, StepBesideSparseSteps, testing::Values(false));
 
-TEST_P(StepBesideSparseSteps, EndsOnceTheSwitchStaysDead) {
-  begin_both();
+TEST_P(StepBesideSparseSteps, IsCancelledByThem) {
+  begin_both(1500ms, 2s);
+  wait(4s);
+  EXPECT_TRUE(waits());
+  EXPECT_EQ(leader().second.target_changes_left, 0);
+}
+
+using DisconnectBehindTraffic = OrderBehindTraffic;
+INSTANTIATE_TEST_SUITE_P(Only, DisconnectBehindTraffic, testing::Values(false));
+
+TEST_P(DisconnectBehindTraffic, EndsOnceTheSwitchStaysDead) {
+  order_under_load(20s);
   const auto committed = [&] { return end(begin(ShowWiring{})).wiring.value().committed; };
   simulator_.kill(spine(4));
   wait(2500ms);

@@ -42,6 +42,14 @@ class WithheldStep : public StepBehindTraffic {
     wait(2s);
     EXPECT_EQ(lit(4), others);
   }
+  void expect_it_to_stay_for_good(std::vector<Circuit> all) {
+    all.insert(all.begin(), circuit(4, 0, 1));
+    EXPECT_EQ(lit(4), all);
+    EXPECT_EQ(leader().second.target_changes_left, 0);
+    simulator_.restart(spine(5));
+    wait(2s);
+    EXPECT_EQ(lit(4), all);
+  }
 };
 INSTANTIATE_TEST_SUITE_P(UnderOneLeaderAndTwo, WithheldStep, testing::Bool());
 
@@ -58,22 +66,19 @@ TEST_P(WithheldStep, KeepsItAsTheLastStepToo) {
   expect_removal_only_once_it_is_back();
 }
 
-TEST_P(WithheldStep, KeepsItThoughAnotherScheduleCameFirst) {
+TEST_P(WithheldStep, IsCancelledByAnotherSchedule) {
   hold_the_removal({step(600ms, 5, 3, 4)});
-  begin(connect(circuit(4, 8, 9)));
-  wait(100ms);
+  ASSERT_EQ(outcome_of(connect(circuit(4, 8, 9))), Outcome::kDone);
   lose_the_replacement();
-  expect_removal_only_once_it_is_back({circuit(4, 8, 9)});
+  expect_it_to_stay_for_good({circuit(4, 8, 9)});
 }
 
-TEST_P(WithheldStep, KeepsItThoughAnotherScheduleTurnsTheSenderThatDisplacesIt) {
+TEST_P(WithheldStep, KeepsItThoughALaterStepTurnsTheSenderThatDisplacesIt) {
   ASSERT_EQ(outcome_of(connect(circuit(4, 0, 1))), Outcome::kDone);
-  begin(ApplySchedule{{.steps = {step(0s, 5, 0, 1), step(500ms, 4, 2, 1)}}});
+  begin(ApplySchedule{{.steps = {step(0s, 5, 0, 1), step(500ms, 4, 2, 1), step(520ms, 4, 2, 3)}}});
   wait(100ms);
   load_both_circuits(3s);
-  wait(500ms);
-  begin(connect(circuit(4, 2, 3)));
-  wait(100ms);
+  wait(600ms);
   lose_the_replacement();
   expect_removal_only_once_it_is_back({circuit(4, 2, 3)});
 }
@@ -122,18 +127,19 @@ class StepsOfTwoSchedules : public WithheldStep {
 };
 INSTANTIATE_TEST_SUITE_P(UnderOneLeaderAndTwo, StepsOfTwoSchedules, testing::Bool());
 
-TEST_P(StepsOfTwoSchedules, TheEarlierIgnoresTheCircuitsOfOneThatHasEnded) {
+TEST_P(StepsOfTwoSchedules, TheEarlierIsCancelledThoughTheLaterHasEnded) {
   lose_the_second_ones_circuit({}, gbps(1));
-  EXPECT_THAT(lit(4), IsEmpty());
+  EXPECT_THAT(lit(4), ElementsAre(circuit(4, 0, 1)));
+  EXPECT_THAT(lit(6), IsEmpty());
 }
 
-TEST_P(StepsOfTwoSchedules, TheEarlierGoesWhileARunningOnesIsWithheld) {
+TEST_P(StepsOfTwoSchedules, TheEarlierIsCancelledAndTheLaterWithheld) {
   lose_the_second_ones_circuit({step(60s, 6, 3, 4)}, gbps(560));
-  EXPECT_THAT(lit(4), IsEmpty());
+  EXPECT_THAT(lit(4), ElementsAre(circuit(4, 0, 1)));
   EXPECT_THAT(lit(6), ElementsAre(circuit(6, 8, 9)));
 }
 
-TEST_P(StepsOfTwoSchedules, EachIsWithheldForItsOwnCircuits) {
+TEST_P(StepsOfTwoSchedules, TheLaterIsWithheldOnlyForItsOwnCircuits) {
   ASSERT_EQ(outcome_of(connect(circuit(4, 8, 9))), Outcome::kDone);
   hold_the_removal();
   simulator_.kill(spine(5));
@@ -148,7 +154,7 @@ TEST_P(StepsOfTwoSchedules, EachIsWithheldForItsOwnCircuits) {
   EXPECT_THAT(lit(4), ElementsAre(circuit(4, 0, 1), circuit(4, 8, 9)));
   simulator_.restart(spine(6));
   wait(2s);
-  expect_removal_only_once_it_is_back();
+  expect_it_to_stay_for_good({});
 }
 
 TEST_P(StepsOfTwoSchedules, ARepeatedRemovalCountsOnTheLaterOnesCircuits) {
@@ -171,14 +177,24 @@ TEST_P(StepsOfTwoSchedules, ARepeatedRemovalCountsOnTheLaterOnesCircuits) {
 using WithheldLastStep = WithheldStep;
 INSTANTIATE_TEST_SUITE_P(UnderOneLeader, WithheldLastStep, testing::Values(false));
 
-TEST_P(WithheldLastStep, OutlastsAnotherScheduleUntilACancel) {
+TEST_P(WithheldLastStep, EndsWithACancel) {
   hold_the_removal();
   lose_the_replacement();
-  EXPECT_EQ(outcome_of(connect(circuit(4, 8, 9))), Outcome::kCommitted);
-  EXPECT_THAT(lit(4), ElementsAre(circuit(4, 0, 1), circuit(4, 8, 9)));
   EXPECT_EQ(outcome_of(ApplySchedule{}), Outcome::kDone);
-  EXPECT_EQ(outcome_of(connect(circuit(4, 8, 10))), Outcome::kDone);
-  EXPECT_THAT(lit(4), Contains(circuit(4, 0, 1)));
+  expect_it_to_stay_for_good({});
+}
+
+TEST_P(WithheldLastStep, IsShownAsBlockedAndGoesIfItIsForced) {
+  hold_the_removal();
+  lose_the_replacement();
+  const ControllerStatus status = leader().second;
+  ASSERT_EQ(status.changes_blocked, 1);
+  EXPECT_EQ(status.blocked.at(0).change, step(0s, 4, 0, -1).stage.changes[0]);
+  EXPECT_THAT(status.blocked[0].why, HasSubstr("from ToR 0 to ToR 1 on spine 5 is dark"));
+  const RequestId id = end(begin(ShowAccess{})).access.value().history.back().request;
+  start(OperatorCall(replicas_, {.id = id, .body = connect(circuit(5, 0, 1)), .force = true}, kPatience));
+  wait(500ms);
+  EXPECT_THAT(lit(4), IsEmpty());
 }
 
 TEST_P(WithheldLastStep, OutlastsAnElection) {
@@ -189,13 +205,13 @@ TEST_P(WithheldLastStep, OutlastsAnElection) {
   expect_removal_only_once_it_is_back();
 }
 
-TEST_P(WithheldLastStep, OutlastsAnotherScheduleAndThenAnElection) {
+TEST_P(WithheldLastStep, StaysCancelledUnderTheNextLeader) {
   hold_the_removal();
   lose_the_replacement();
-  ASSERT_EQ(outcome_of(connect(circuit(4, 8, 9))), Outcome::kCommitted);
+  ASSERT_EQ(outcome_of(connect(circuit(4, 8, 9))), Outcome::kDone);
   simulator_.kill(leader().first);
   wait(2s);
-  expect_removal_only_once_it_is_back({circuit(4, 8, 9)});
+  expect_it_to_stay_for_good({circuit(4, 8, 9)});
 }
 
 TEST_P(WithheldLastStep, OutlastsAResumeAndThenARestartOfEveryReplica) {
@@ -226,12 +242,10 @@ TEST_P(WithheldLastStep, IsNoPartOfABackup) {
 
 TEST_P(WithheldLastStep, IsNoPartOfABackupFromWhileItWaitedForTraffic) {
   hold_the_removal();
-  begin(connect(circuit(4, 8, 9)));
-  wait(100ms);
   const std::string backup = end(begin(TakeBackup{})).backup;
   lose_the_replacement();
   EXPECT_EQ(outcome_of(Restore{backup, true}), Outcome::kCommitted);
-  EXPECT_THAT(lit(4), ElementsAre(circuit(4, 0, 1), circuit(4, 8, 9)));
+  EXPECT_THAT(lit(4), ElementsAre(circuit(4, 0, 1)));
 }
 
 using StepThatCountsOnNothing = WithheldStep;

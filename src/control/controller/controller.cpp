@@ -14,6 +14,7 @@
 #include "control/controller/live/stage_times.h"
 #include "control/controller/live/waiting_room.h"
 #include "control/controller/notices/notice_handler.h"
+#include "control/controller/requests/equipment.h"
 #include "control/controller/requests/long_jobs.h"
 #include "control/controller/requests/operator_handler.h"
 #include "control/controller/requests/request_fence.h"
@@ -111,7 +112,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
     if (leads()) resume_.advance(now, raft_, leader_->quorum);
     end_lost_leadership(out);
     const bool takes_office = !leader_ && raft_.leading();
-    if (const Result<> fits = takes_office ? state_.check_growth() : Result<>(); !fits) {
+    if (const Result<> fits = takes_office ? check_fit() : Result<>(); !fits) {
       failure_ = fits.error();
       return kNever;
     }
@@ -119,7 +120,8 @@ class Controller final : public Node, private StateMachine, private Proposer {
       leader_.emplace(site_, now, progress_at_, raft_, state_, demand_, static_cast<Proposer&>(*this),
                       notices_, planners_, date_);
     if (takes_office) give_orders();
-    if (takes_office && state_.target_size() > kManyChanges) raft_.expect_pause(kLongJobPause);
+    if (takes_office) leader_->rollout.drop_misfits(now, out);
+    if (takes_office && state_.intents().size() > kManyChanges) raft_.expect_pause(kLongJobPause);
     if (leader_) {
       leader_->switches.set_origin(raft_.origin());
       leader_->quorum.set_origin(raft_.origin());
@@ -199,6 +201,12 @@ class Controller final : public Node, private StateMachine, private Proposer {
 
   // `leader_` outlasts the leadership until the next message or tick.
   [[nodiscard]] bool leads() const { return leader_ && raft_.leading() && raft_.term() == leader_->term; }
+
+  // Whether this replica's fabric file lets it lead the log.
+  [[nodiscard]] Result<> check_fit() const {
+    HELIO_TRY(state_.check_growth());
+    return check_requests_fit(site_, state_);
+  }
 
   void take(Time now, NodeId from, Message& message, Outbox& out) {
     std::visit(Overloaded{
@@ -472,8 +480,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
     if (leads()) {
       view.switches = leader_->switches.views();
       view.drains = leader_->drains.views_for_status();
-      view.target_changes_left = leader_->rollout.target_left();
-      view.schedule_waits = leader_->rollout.why_schedule_waits();
+      leader_->rollout.describe(now, view);
     } else {
       for (const Drain& part : facts.drains.parts) view.drains.push_back({part, "only a leader can tell"});
     }

@@ -77,6 +77,21 @@ void judge_switches(const Json& view, Findings& verdict) {
   verdict.name(Trouble::kFailedPorts, failed_ports, "switch port", "failed");
 }
 
+void judge_requests(const Json& view, Findings& verdict) {
+  const Json& blocked = view.at("blocked");
+  if (blocked.empty()) return;
+  const Json& first = blocked.front();
+  const std::string src = first.at("src").dump();
+  const std::string change = first.at("dst").is_null()
+                                 ? "disconnecting ToR " + src
+                                 : fmt::format("connecting ToR {} to ToR {}", src, first.at("dst").dump());
+  verdict.count(
+      Trouble::kBlocked, view.at("changes_blocked"), "change",
+      fmt::format("of a schedule or pin blocked, such as {} on spine {}: {}. Wait, cancel it, or repeat it "
+                  "with --force",
+                  change, first.at("spine").dump(), first.at("why").get<std::string>()));
+}
+
 void judge_replicas(const Json& view, Findings& verdict) {
   if (view.at("accepting_schedules") == false)
     verdict.troubles[Trouble::kRefusing].push_back("Schedules are refused: " +
@@ -203,8 +218,8 @@ std::string other_version_advice(std::size_t processes, std::string_view release
 void judge_health(Json& view) {
   Findings verdict;
   add_notes(view, verdict.notes);
-  for (const auto judge :
-       {judge_traffic, judge_nodes, judge_switches, judge_replicas, judge_voters, judge_token_files})
+  for (const auto judge : {judge_traffic, judge_nodes, judge_switches, judge_requests, judge_replicas,
+                           judge_voters, judge_token_files})
     judge(view, verdict);
   view["troubles"] = view["trouble_kinds"] = Json::array();
   for (const Trouble kind : all_values<Trouble>()) {

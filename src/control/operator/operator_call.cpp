@@ -110,6 +110,8 @@ void OperatorCall::take_status(Time now, NodeId from, const OperatorReply& reply
     if (drain != status.drains.end() && !drain->waits.empty())
       unfinished_ = fmt::format("it is not yet safe to switch off ({})", drain->waits);
   }
+  if (status.leading && !status.blocked.empty() && !std::holds_alternative<SetDrained>(request_.body))
+    unfinished_ = fmt::format("a change is blocked ({})", status.blocked.front().why);
   if (!status.leading || !should_send(now, from, reply)) return;
   // A forced resume may have lost what had committed, so this leader must say it again.
   if (generation_of(status.term) != generation_of(sent_in_term_)) committed_ = false;

@@ -91,7 +91,7 @@ Result<OperatorReply> call_controller(const Cluster& cluster, decltype(OperatorR
     timeout += std::max<Duration>(wait, 0s);
   }
   const RequestId id(options.request_id.value_or(CallOptions::random_request_id()));
-  OperatorRequest request{id, std::move(body), options.by};
+  OperatorRequest request{id, std::move(body), options.by, options.force};
   const std::optional<OperatorRequest> bare = without_filling(request);
   const RequestId as_filled = bound_to_content(request, options.key_may_differ);
   request.id = bare ? bound_to_content(*bare, false) : as_filled;

@@ -59,6 +59,7 @@ Result<CallOptions> call_options(const HttpRequest& request, IdleRuntimes& idle)
         number(request, "timeout", CallOptions::kLeastTimeoutSeconds, CallOptions::kMostTimeoutSeconds));
   }
   options.request_id = HELIO_TRY(request_id_of(request));
+  options.force = HELIO_TRY(flag(request, "force"));
   return options;
 }
 
@@ -333,23 +334,23 @@ std::vector<Route> api_routes(const Cluster& cluster, const KeptKeyring& keyring
       observing("/v1/live", &Observer::live),
       {"GET", "/v1/explain", Permission::kView, kCallCost, {"src", "dst"}, calling(explain)},
       {"GET", "/v1/schedule", Permission::kView, kCallCost, {}, bound(show_wiring)},
-      with_body(changing("/v1/schedule", apply, {"keep_planning", "at"})),
-      changing("/v1/rollback", roll_back, {"before"}),
+      with_body(changing("/v1/schedule", apply, {"keep_planning", "at", "force"})),
+      changing("/v1/rollback", roll_back, {"before", "force"}),
       {"GET", "/v1/history", Permission::kView, kCallCost, {}, bound(show_access, history_json)},
       {"GET", "/v1/credentials", Permission::kView, kCallCost, {}, bound(show_access, credentials_json)},
       keying("/v1/credentials/issue", kIssue, {"name", "kind"}),
       keying("/v1/credentials/rotate", kRotate, {"name"}),
       keying("/v1/credentials/revoke", kRevoke, {"name"}),
       {"GET", "/v1/backup", Permission::kOperate, kCallCost, {}, bound(give_backup)},
-      revoking(with_body(changing("/v1/restore", restore, {"undo_later", "other_cluster"}))),
-      changing("/v1/pin", pin<true>, {"spine", "src", "dst"}),
+      revoking(with_body(changing("/v1/restore", restore, {"undo_later", "other_cluster", "force"}))),
+      changing("/v1/pin", pin<true>, {"spine", "src", "dst", "force"}),
       changing("/v1/unpin", pin<false>, {"spine", "src", "dst"}),
       changing("/v1/pause", pause<true>),
       changing("/v1/resume", pause<false>),
       with_body(changing(
           "/v1/fabric",
           [&cluster](const Fabric&, const HttpRequest& request) { return apply_fabric(cluster, request); })),
-      changing("/v1/drain", drain<true>, {"spine", "tor"}),
+      changing("/v1/drain", drain<true>, {"spine", "tor", "force"}),
       changing("/v1/undrain", drain<false>, {"spine", "tor"}),
       with_body(
           notice_route(notices, "POST", "/v1/notices", {"job", "at", "replace", "request_id"}, send_notices)),

@@ -2,20 +2,6 @@
 
 #include "base/widen.h"
 
-namespace heliostat::version3 {
-
-std::vector<StoredRequest> open_member_changes(const CommittedFacts& facts) {
-  std::vector<StoredRequest> open;
-  for (const StoredRequest& record : facts.history.records) add_member_change(open, record);
-  std::erase_if(open, [&](const StoredRequest& record) {
-    const RememberedRequest* known = find_remembered(facts.requests, facts.older_requests, record.request);
-    return known == nullptr || !known->unfinished;
-  });
-  return open;
-}
-
-}  // namespace heliostat::version3
-
 namespace heliostat::version1 {
 namespace {
 

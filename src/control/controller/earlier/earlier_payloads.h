@@ -10,15 +10,24 @@ namespace heliostat::version3 {
 
 inline constexpr char kVersion = 3;
 
+struct State {
+  CommittedFacts facts;
+  std::vector<Circuit> circuits;
+  std::vector<Change> target;
+  StoredNotices notices;
+};
+
+// The waiting changes of a schedule that had ended, and the circuits that they counted on.
+struct Footing {
+  std::vector<Change> changes;
+  std::vector<Circuit> circuits;
+};
 // Followed the state, if there was any of it.
-struct CommittedTail {
+struct Tail {
   std::vector<Footing> footings;
   std::vector<FaultsEntry> faults;
   std::vector<UnheldRequest> followed;
 };
-
-// Those that the history still lists, for CommittedState::member_changes().
-std::vector<StoredRequest> open_member_changes(const CommittedFacts& facts);
 
 }  // namespace heliostat::version3
 

@@ -81,6 +81,7 @@ void widen(RequestRecord& old, StoredRequest& now) {
          old.epoch,
          asked_in(old.what)};
   now.repeatable = now.asked.checksum != 0;
+  now.never_began = !now.repeatable;  // Or it may have. Its rollback point, if any, then decides.
 }
 
 }  // namespace heliostat::version2

@@ -2,6 +2,7 @@
 
 #include "base/overloaded.h"
 #include "control/controller/live/stage_order.h"
+#include "control/controller/requests/equipment.h"
 
 namespace heliostat {
 namespace {
@@ -22,14 +23,25 @@ Rollout::Rollout(const Site& site, Time progress_at, const CommittedState& state
       proposer_(proposer),
       planners_(planners),
       planned_with_(state.fabric()),
-      target_open_(state.has_target()),
+      target_open_(state.intents().open_count() > 0),
       paused_(state.facts().paused),
-      player_(site.fabric, state, switches, proposer, progress_at, std::move(date)) {
+      executor_(state, switches),
+      player_(site.fabric, state, switches, executor_.gate(), proposer, progress_at, std::move(date)) {
+  if (site.fabric.demand_aware.duplex) links_ahead_ = state.wiring();
   for (const SpineId spine : state.wiring().spines())
     first_port_[spine] = state.wiring()[spine].dst_of(TorId(0));
 }
 
 Rollout::~Rollout() { stop_planner(); }
+
+void Rollout::drop_misfits(Time now, Outbox& out) {
+  Stage stage;
+  for (const auto& [circuit, why] : misfits_in(site_, state_.wiring())) {
+    if (stage.changes.empty()) out.notes.push_back(fmt::format("circuits are removed, as {}", why));
+    stage.changes.push_back({circuit.spine, circuit.src, kNoTor});
+  }
+  if (!stage.changes.empty()) propose(StageEntry{now, now, std::move(stage)});
+}
 
 void Rollout::committed(Time now, const Entry& entry) {
   std::visit(Overloaded{
@@ -41,18 +53,17 @@ void Rollout::committed(Time now, const Entry& entry) {
                  },
                  [&](const TargetEntry& target) {
                    count_target_entry();
+                   executor_.step_committed(now, target);
                    player_.step_committed(now, target.changes, false);
                  },
-                 [&](const TargetReachedEntry&) {
-                   count_target_entry();
-                   --reaching_;
-                 },
+                 [&](const TargetReachedEntry&) { count_target_entry(); },
                  [&](const ScheduleEntry& apply) { take_schedule(now, apply); },
                  [&](const SettingEntry& setting) {
                    const auto* pins = std::get_if<SetPins>(&setting.change);
-                   if (pins != nullptr && !pins->unpin.empty()) forget_withdrawn_changes();
                    if (pins == nullptr ? state_.facts().paused : !pins->pin.empty()) drain_earlier_moves();
                    if (planner_ && pins != nullptr) planner_->set_pins(now, state_.facts().pins);
+                   if (pins != nullptr && !pins->unpin.empty() && executor_.unpinned(pins->unpin))
+                     drain_earlier_moves();
                  },
                  [&](const RestoreEntry& restore) {
                    stop_planner();
@@ -72,7 +83,8 @@ void Rollout::committed(Time now, const Entry& entry) {
 }
 
 void Rollout::take_schedule(Time now, const ScheduleEntry& entry) {
-  if (entry.schedule.steps.empty() && target_open_) stop_planner();
+  const bool withdrew = executor_.schedule_began();
+  if (std::exchange(target_open_, false) || withdrew) drain_earlier_moves();
   if (state_.facts().paused && !paused_) {
     drain_earlier_moves();
     if (planner_) planner_->set_paused(true);  // Ahead of the first step.
@@ -107,16 +119,11 @@ Time Rollout::steps_yield_until(Time now) {
   return due <= now ? due + site_.fabric.flight_time() - 1ms : kLongAgo;
 }
 
-// A pause, a pin or a drain is done only once the moves before it have committed. Those of a rollout by whole
-// spines may wait for many periods, so they are thrown away.
+// A pause, a pin, a drain or a cancel is done only once the moves before it have committed. Those of a
+// rollout by whole spines may wait for many periods, so they are thrown away.
 void Rollout::drain_earlier_moves() {
   if (planned_with_.planner.by_whole_spines()) stop_planner();
   draining_ = planner_ != nullptr;
-}
-
-// A planner never gives up on a change, even one for a dead switch. The next starts from what has committed.
-void Rollout::forget_withdrawn_changes() {
-  if (target_left() > 0) stop_planner();
 }
 
 Time Rollout::advance(Time now) {
@@ -125,7 +132,11 @@ Time Rollout::advance(Time now) {
   choose_planner(now, by_script);
   // A new leader's planner takes in the rows while the switches answer.
   if (!switches_.surveyed(now)) return switches_.survey_deadline();
-  withhold_target(now);
+  // What a rollout by whole spines has drafted may wait for many periods, and goes only with its planner.
+  if (executor_.advance(now) && planned_with_.planner.by_whole_spines()) {
+    stop_planner();
+    return now;
+  }
   restart_.advance(now, planner_.get());
   if (planner_ && !std::exchange(knows_switches_, true)) switches_.feed(now, planner_.get());
   if (!facts.halted.empty() || (!by_script && !planner_)) return kNever;
@@ -144,11 +155,10 @@ Time Rollout::advance(Time now) {
 bool Rollout::scripted(Time now) {
   const CommittedFacts& facts = state_.facts();
   if (!facts.schedule || !facts.schedule->schedule.staged) return false;
-  const bool has_work =
-      !facts.paused || !facts.drains.empty() || state_.has_target() || pin_waits() || restart_.is_held();
+  const bool has_work = !facts.paused || !facts.drains.empty() || pin_waits() || restart_.is_held();
   if (player_.has_steps_in_flight() || !has_work) return true;
-  // One that follows the steps would serve neither the policy nor the target.
-  const bool stays = planner_ && !following_ && (!facts.paused || state_.has_target());
+  // One that follows the steps would not serve the policy.
+  const bool stays = planner_ && !following_ && !facts.paused;
   return player_.due(now) <= now + (stays ? 0s : kShortestPlanning);
 }
 
@@ -175,21 +185,6 @@ void Rollout::choose_planner(Time now, bool by_script) {
   start_planner(now);
 }
 
-// A planner never gives up on a change, so it takes a new one to be rid of it. It also takes one to give a
-// change back, as the committed target would undo the steps that are still on their way into the log.
-void Rollout::withhold_target(Time now) {
-  const RemovalGuard::Senders& withheld = player_.withheld(now);
-  if (withheld == withheld_) return;
-  withheld_ = withheld;
-  if (!planner_ || following_) return;
-  stop_planner();
-  choose_planner(now, false);
-}
-
-bool Rollout::is_withheld(const Change& change) const {
-  return std::ranges::binary_search(withheld_, std::pair(change.spine, change.src));
-}
-
 // The committed circuit on the change's transmit port, if it should be drained.
 std::optional<Circuit> Rollout::drained_circuit_at(const Change& change) const {
   const Circuit held{change.spine, change.src, state_.wiring()[change.spine].dst_of(change.src)};
@@ -210,17 +205,19 @@ void Rollout::keep_only_drains_and_pins(Stage& stage) const {
 
 // A stage names a spine only through a change, so a spine that has none gets one that moves nothing.
 Stage Rollout::stage_of(const ScheduleStep& step) const {
-  Stage stage = step.stage;
-  for (const SpineId spine : step.only_named)
-    stage.changes.insert(stage.changes.begin(), {spine, TorId(0), first_port_[spine]});
+  Stage stage = links_ahead_ ? with_whole_links(*links_ahead_, step.stage) : step.stage;
+  for (const SpineId spine : step.only_named) {
+    const TorId peer = first_port_[spine];
+    stage.changes.insert(stage.changes.begin(), {spine, TorId(0), peer});
+    if (links_ahead_ && peer != kNoTor) stage.changes.insert(stage.changes.begin(), {spine, peer, TorId(0)});
+  }
   return in_recorded_order(site_.fabric, std::move(stage));
 }
 
 Time Rollout::start_due_steps(Time now) {
   const std::optional<RunningSchedule>& running = state_.facts().schedule;
   while (uncommitted_ < kMostUncommitted && held_during_ != state_.facts().revision) {
-    const bool target_open = target_open_ || reaching_ > 0 || state_.has_target();
-    const std::optional<std::uint64_t> due = player_.take_due(now, target_open);
+    const std::optional<std::uint64_t> due = player_.take_due(now);
     if (!due || !running) return player_.next();
     const ScheduleStep& step = running->schedule.steps[*due];
     const StepOf step_of{running->request, *due};
@@ -230,13 +227,6 @@ Time Rollout::start_due_steps(Time now) {
     } else {
       propose(TargetEntry{step_of, step.stage.changes, true});
       target_open_ = true;
-      // What stays withheld is known only once such a step has committed.
-      if (std::ranges::any_of(step.stage.changes,
-                              [&](const Change& change) { return is_withheld(change); })) {
-        stop_planner();
-        break;
-      }
-      planner_->add_target(now, step.stage.changes);
     }
   }
   return kNever;
@@ -282,9 +272,9 @@ Time Rollout::plan(Time now) {
     draining_ = false;
     orphans_ = uncommitted_;
   }
-  if (target_open_ && !following_ && withheld_.empty() && is_target_reached(now)) {
+  if (target_open_ && executor_.has_offered_all() && !player_.has_steps_in_flight() &&
+      is_target_reached(now)) {
     target_open_ = false;
-    ++reaching_;
     propose(TargetReachedEntry{});
   }
   return next;
@@ -299,8 +289,8 @@ bool Rollout::is_target_reached(Time now) {
   compare_target_from_ = now + site_.fabric.control.stuck_after;
   const auto waits = [&](const Circuit& pin) { return !state_.wiring().has(pin); };
   return std::cmp_equal(left, std::ranges::count_if(state_.facts().pins, waits)) &&
-         std::ranges::all_of(state_.target(), [&](const Change& change) {
-           return state_.wiring()[change.spine].dst_of(change.src) == change.dst;
+         std::ranges::all_of(state_.intents().open(), [&](const Intent& intent) {
+           return state_.wiring()[intent.change.spine].dst_of(intent.change.src) == intent.change.dst;
          });
 }
 
@@ -309,6 +299,7 @@ void Rollout::propose(const Entry& entry) {
   if (const auto* staged = std::get_if<StageEntry>(&entry)) {
     if (!staged->step) player_.stage_proposed(staged->proposed_at, target_open_);
     for (const auto& [spine, src, dst] : staged->stage.changes) {
+      if (links_ahead_) links_ahead_->apply({spine, src, dst});
       if (src == TorId(0) || dst == first_port_[spine]) first_port_[spine] = src == TorId(0) ? dst : kNoTor;
       if (std::ranges::binary_search(state_.facts().pins, Circuit{spine, src, dst}))
         until_pins_commit_ = uncommitted_;
@@ -333,17 +324,15 @@ void Rollout::start_planner(Time now) {
   demand_.feed(now, planner_.get());
   planner_->set_pins(kLongAgo, state_.facts().pins);
   if (!state_.facts().drains.empty()) planner_->set_drained(now, state_.facts().drains);
-  if (following_) return;
-  std::vector<Change> target = state_.target();
-  std::erase_if(target, [&](const Change& change) { return is_withheld(change); });
-  planner_->add_target(kLongAgo, target);
-  target_open_ = state_.has_target();
+  executor_.attach(planner_.get());
+  target_open_ = state_.intents().open_count() > 0;
 }
 
 void Rollout::stop_planner() {
   if (planner_) orphans_ = uncommitted_;
   switches_.feed(kLongAgo, nullptr);
   demand_.feed(kLongAgo, nullptr);
+  executor_.attach(nullptr);
   planner_.reset();
   being_planned_.reset();
   draining_ = following_ = false;
@@ -362,8 +351,13 @@ std::string Rollout::explain(Time now, TorId src, TorId dst) const {
                                  : "The leader has not begun to plan yet.";
 }
 
-std::size_t Rollout::target_left() const {
-  return withheld_.size() + (planner_ ? planner_->target_left() : 0);
+void Rollout::describe(Time now, ControllerStatus& status) const {
+  status.schedule_waits = player_.why_held();
+  executor_.describe(now, status);
+  if (const Stage* step = player_.blocked_step(now); step != nullptr && !step->changes.empty())
+    add_blocked(status, step->changes.front(), [&] { return player_.why_held(); });
+  if (status.schedule_waits.empty() && state_.schedule_runs() && !status.blocked.empty())
+    status.schedule_waits = "a change is blocked: " + status.blocked.front().why;
 }
 
 }  // namespace heliostat

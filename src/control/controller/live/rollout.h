@@ -4,6 +4,7 @@
 
 #include "control/controller/live/demand_table.h"
 #include "control/controller/live/restart_hold.h"
+#include "control/controller/requests/executor.h"
 #include "control/controller/requests/schedule_player.h"
 
 namespace heliostat {
@@ -20,6 +21,10 @@ class Rollout {
   Rollout& operator=(const Rollout&) = delete;
   ~Rollout();
 
+  // Call first. Removes the circuits that the log has from other equipment, and that this cannot carry. That
+  // commits before any switch that has been restarted for this equipment is admitted, so none is told of
+  // them.
+  void drop_misfits(Time now, Outbox& out);
   // Call right after the state has applied an entry of this term.
   void committed(Time now, const Entry& entry);
   Time advance(Time now);
@@ -37,8 +42,10 @@ class Rollout {
   // As the planner's. explain() also needs the forecaster to be reserved.
   bool can_explain(Time now, TorId src, TorId dst);
   [[nodiscard]] std::string explain(Time now, TorId src, TorId dst) const;
-  [[nodiscard]] std::size_t target_left() const;
-  [[nodiscard]] std::string why_schedule_waits() const { return player_.why_held(); }
+  // Sets the fields about the changes that schedules and pins have left.
+  void describe(Time now, ControllerStatus& status) const;
+  [[nodiscard]] Executor& executor() { return executor_; }
+  [[nodiscard]] const Executor& executor() const { return executor_; }
   // Whether the planner has a stage or other work in hand.
   [[nodiscard]] bool busy() const { return planner_ && (being_planned_ || behind_); }
   // Whether stages from before a pause or a pin, or of a planner that has been stopped, may still commit.
@@ -50,14 +57,11 @@ class Rollout {
   bool next_stage_waits();
   Time steps_yield_until(Time now);
   void drain_earlier_moves();
-  void forget_withdrawn_changes();
   void take_schedule(Time now, const ScheduleEntry& entry);
   bool scripted(Time now);
   [[nodiscard]] bool drain_awaits_circuits() const;
   [[nodiscard]] bool pin_waits() const;
   void choose_planner(Time now, bool by_script);
-  void withhold_target(Time now);
-  [[nodiscard]] bool is_withheld(const Change& change) const;
   [[nodiscard]] std::optional<Circuit> drained_circuit_at(const Change& change) const;
   void keep_only_drains_and_pins(Stage& stage) const;
   [[nodiscard]] Stage stage_of(const ScheduleStep& step) const;
@@ -88,15 +92,15 @@ class Rollout {
   std::size_t until_pins_commit_ = 0;  // The first of those, up to the last stage that has a pin.
   std::size_t orphans_ = 0;            // Likewise, those for which winding_down() waits.
   bool draining_ = false;              // The planner has yet to return some more.
-  bool target_open_;                   // The log holds a target, and no entry yet that says it was reached.
-  RemovalGuard::Senders withheld_;     // The planner has not been given their changes.
-  std::size_t reaching_ = 0;           // Such entries that have not committed.
-  std::size_t target_entries_ = 0;     // Of both kinds, that have not committed.
+  bool target_open_;  // A step has been proposed, and no entry yet that says that its intents were reached.
+  std::size_t target_entries_ = 0;            // Of both kinds, that have not committed.
   std::optional<std::size_t> entries_ahead_;  // Those of them that were there when the next stage was ready.
   // Where ToR 0 sends, once all that has been proposed has committed.
   IdVector<SpineId, TorId> first_port_ = IdVector<SpineId, TorId>(site_.fabric.spine_count());
-  bool paused_;  // As of the last entry.
+  std::optional<Wiring> links_ahead_;  // The same for every port, on a duplex fabric.
+  bool paused_;                        // As of the last entry.
   std::optional<std::uint64_t> held_during_;
+  Executor executor_;
   SchedulePlayer player_;
   RestartHold restart_;
 };

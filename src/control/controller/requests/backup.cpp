@@ -26,13 +26,6 @@ bool has_outgrown(const Backup& later, const Backup& earlier) {
              earlier.history.back().number + RequestArchive::kLeastKept;
 }
 
-bool removes_a_circuit(const Wiring& wiring, const Change& change) {
-  const Matching& matching = wiring[change.spine];
-  const TorId held = matching.dst_of(change.src);
-  return held != change.dst &&
-         (held != kNoTor || (change.dst != kNoTor && matching.src_of(change.dst) != kNoTor));
-}
-
 }  // namespace
 
 bool Backup::lists(const StoredRequest& record) const { return is_among(history, record); }
@@ -41,9 +34,10 @@ Backup back_up(const CommittedState& state, const BackupOrigin& origin) {
   const CommittedFacts& facts = state.facts();
   Wiring wanted = state.wiring();
   bool lacks_steps = facts.schedule.has_value();
-  for (const Change& change : state.target()) {
+  for (const auto& [change, step, progress] : state.intents().open()) {
     // A restore would make the removal whether or not the circuits that it counts on are lit.
-    const bool may_be_withheld = !state.footings().empty() && removes_a_circuit(state.wiring(), change);
+    const bool may_be_withheld =
+        state.intents().has_circuits_before(step) && removes_a_circuit(state.wiring(), change);
     if (!may_be_withheld) wanted.apply(change);
     lacks_steps |= may_be_withheld;
   }

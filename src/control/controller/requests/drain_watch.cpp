@@ -42,6 +42,9 @@ std::vector<DrainView> DrainWatch::views_for_status() const {
   std::vector<DrainView> views = views_;
   IdVector<TorId, DemandTable::TorTraffic> traffic;
   for (DrainView& view : views) {
+    if (const std::string why = view.waits.empty() ? "" : rollout_.executor().why_drain_waits(view.part);
+        !why.empty())
+      view.waits += "; " + why;
     const auto [spine, tor] = view.part;
     if (spine || !tor) continue;
     const HostId host = site_.layout.host_of(*tor);

@@ -30,7 +30,7 @@ class DrainWatch {
   [[nodiscard]] DrainSet waiting() const;
   // In the order of the state's drains.
   [[nodiscard]] const std::vector<DrainView>& views() const { return views_; }
-  // The same with the traffic of drained ToRs' own servers, which takes a pass over all demand.
+  // The same with the planner's reasons, and the traffic of drained ToRs' own servers. Those take longer.
   [[nodiscard]] std::vector<DrainView> views_for_status() const;
 
  private:

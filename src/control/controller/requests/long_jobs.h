@@ -21,7 +21,7 @@ inline bool is_long_job(const CommittedState& state, const OperatorRequest& requ
 // To propose, to apply, and to act on. `state` has yet to apply it.
 inline bool is_long_job(const CommittedState& state, const Entry& entry) {
   if (const auto* step = std::get_if<TargetEntry>(&entry)) return step->changes.size() > kManyChanges;
-  return std::holds_alternative<TargetReachedEntry>(entry) && state.target_size() > kManyChanges;
+  return std::holds_alternative<TargetReachedEntry>(entry) && state.intents().open_count() > kManyChanges;
 }
 
 }  // namespace heliostat

@@ -6,6 +6,7 @@
 #include "base/overloaded.h"
 #include "control/controller/cluster/credential_requests.h"
 #include "control/controller/cluster/member_requests.h"
+#include "control/controller/requests/equipment.h"
 #include "control/controller/requests/fabric_requests.h"
 #include "control/controller/requests/long_jobs.h"
 #include "control/controller/requests/request_checks.h"
@@ -95,7 +96,21 @@ Time OperatorHandler::advance(Time now, Outbox& out) {
     const bool stays = !answered && (open->client || committing || stays_watched(*open));
     open = stays ? std::next(open) : open_.erase(open);
   }
+  rollout_.executor().force(forced());
   return next;
+}
+
+Forced OperatorHandler::forced() const {
+  Forced forced;
+  for (const OpenRequest& open : open_) {
+    if (!open.request.force || !open.client || open.phase < Phase::kRollingOut) continue;
+    forced.schedule |= open.request.id == state_.facts().last_schedule;
+    if (const auto* pins = std::get_if<SetPins>(&open.request.body))
+      std::ranges::copy(pins->pin, std::back_inserter(forced.pins));
+    if (const auto* drain = std::get_if<SetDrained>(&open.request.body); drain != nullptr && drain->drained)
+      forced.drains.set(drain->part, true);
+  }
+  return forced;
 }
 
 // Whether its entry has been proposed, and may yet take effect.
@@ -225,6 +240,7 @@ Result<> OperatorHandler::record_and_submit(Time now, OpenRequest& open, std::op
 
 Result<> OperatorHandler::submit(OpenRequest& open, Result<Entry> checked) {
   Entry entry = HELIO_TRY(std::move(checked));
+  HELIO_TRY(check_equipment(site_, state_, entry));
   const std::uint64_t revision = state_.facts().revision;
   if (CheckedAt* checked_at = checked_at_of(entry)) open.checked_at = *checked_at = revision;
   HELIO_TRY(check_readable(entry, site_.id_limits()));
@@ -247,7 +263,8 @@ Result<Entry> OperatorHandler::checked_entry(Time now, OpenRequest& open) {
           [&](RollBack& back) { return backups_.entry_for(now, id, back, open.note); },
           [&](Restore& restore) { return backups_.entry_for(now, id, restore, counts_, open.note); },
           [&](ChangeCredential& change) { return entry_for(raft_, state_, id, change, open.note); },
-          [&](SetPins& pins) -> Result<Entry> {
+          [&](SetPins& named) -> Result<Entry> {
+            const SetPins pins = with_whole_links(site_.fabric, named);
             HELIO_TRY(check_request(state_, pins));
             return SettingEntry{id, pins};
           },
@@ -277,10 +294,10 @@ bool OperatorHandler::is_committed(const OperatorRequest& request) const {
 }
 
 WiringView OperatorHandler::wiring_view() const {
-  WiringView view{state_.facts().epoch, state_.wiring().circuits(), state_.facts().pins, state_.target()};
-  std::erase_if(view.target, [&](const Change& change) {
-    return state_.wiring()[change.spine].dst_of(change.src) == change.dst;
-  });
+  WiringView view{state_.facts().epoch, state_.wiring().circuits(), state_.facts().pins};
+  for (const auto& [change, step, state] : state_.intents().open()) {
+    if (state_.wiring()[change.spine].dst_of(change.src) != change.dst) view.target.push_back(change);
+  }
   return view;
 }
 

@@ -27,6 +27,7 @@ class OperatorHandler {
  private:
   using Phase = OpenRequest::Phase;
 
+  [[nodiscard]] Forced forced() const;
   [[nodiscard]] bool in_flight(const OpenRequest& open) const;
   // Each returns the final answer, or nothing if the request goes on.
   std::optional<OperatorReply> progress(Time now, OpenRequest& open, Outbox& out);

@@ -100,7 +100,7 @@ Result<PartEntry> part_entry(const CommittedState& state, const SchedulePart& re
 }
 
 Result<> check_request(const CommittedState& state, const SetPins& request) {
-  if (!request.pin.empty() && (state.facts().schedule || state.has_target())) {
+  if (!request.pin.empty() && state.schedule_runs()) {
     return bad_input("a schedule is running, and could displace the pin; wait for it, or apply an empty one");
   }
   HELIO_TRY(check_unpins(state, request));
@@ -132,7 +132,7 @@ Result<> check_request(const Site& site, PathCounts& counts, const CommittedStat
   if (part.spine && part.spine->value < site.layout.first_switch)
     return bad_input("this cluster does not route over spine {}: drain it in the ToRs' own routing",
                      *part.spine);
-  if ((!part.spine || state.steers(*part.spine)) && (facts.schedule || state.has_target()))
+  if ((!part.spine || state.steers(*part.spine)) && state.schedule_runs())
     return bad_input("a schedule is running, and could use {}; wait for it, or apply an empty one",
                      part.name());
   for (const Circuit& pin : facts.pins) {

@@ -143,8 +143,7 @@ std::optional<OperatorReply> RequestWatch::await_wiring(Time now, OpenRequest& o
 bool RequestWatch::is_rolled_out(const OperatorRequest& request) const {
   const CommittedFacts& facts = state_.facts();
   if (!is_schedule(request)) return !rollout_.winding_down();
-  return facts.last_schedule != request.id ||
-         (!facts.schedule && !state_.has_target() && !rollout_.winding_down());
+  return facts.last_schedule != request.id || (!state_.schedule_runs() && !rollout_.winding_down());
 }
 
 void RequestWatch::note_moves(OpenRequest& open) const {
@@ -154,6 +153,11 @@ void RequestWatch::note_moves(OpenRequest& open) const {
     awaited.restated = kept.has_value();
     awaited.ports = connections_in(kept ? kept->table() : port_table(state_.wiring()), state_.fabric());
   }
+  // A client lists the ports of its schedule as if each circuit went one way.
+  const auto followed = std::ranges::find(state_.followed(), open.request.id, &UnheldRequest::id);
+  if (state_.fabric().demand_aware.duplex && !restates_wiring(open.request) &&
+      followed != state_.followed().end())
+    awaited.ports = followed->ports;
   const auto* apply = std::get_if<ApplySchedule>(&open.request.body);
   const bool cancels = apply != nullptr && awaited.ports.empty();
   for (const SpineId spine : state_.wiring().spines()) {

@@ -7,25 +7,22 @@ namespace {
 
 // A replica that restarts and then leads has lost at most twice this much of the schedule's time.
 constexpr Duration kProgressPeriod = 500ms;
-constexpr std::size_t kChangesRecalledInATurn = 1 << 16;
 
 }  // namespace
 
 SchedulePlayer::SchedulePlayer(const Fabric& fabric, const CommittedState& state, const SwitchLinks& switches,
-                               Proposer& proposer, Time heard_at, DateReader date)
+                               RemovalGate& gate, Proposer& proposer, Time heard_at, DateReader date)
     : state_(state),
       proposer_(proposer),
       date_(std::move(date)),
       tolerance_(fabric.flight_time()),
       logged_at_(heard_at),
       deliveries_(state, switches),
-      guard_(state, switches),
-      made_(state, switches) {
+      gate_(gate) {
   const std::optional<RunningSchedule>& running = state.facts().schedule;
   if (!running) return;
   start_ = heard_at - running->elapsed;
   next_step_ = running->next_step;
-  unlit_from_ = running->unlit_from;
   // Later progress would show that the leader outlived the step.
   inherited_ = next_step_ > 0 && running->elapsed == running->schedule.steps[next_step_ - 1].at;
 }
@@ -34,26 +31,12 @@ void SchedulePlayer::begin(Time now, const ScheduleEntry& entry) {
   start_ = entry.start;
   logged_at_ = entry.proposed_at;
   note_commit_time(now - entry.proposed_at);
-  next_step_ = unlit_from_ = recalled_ = 0;
+  next_step_ = 0;
+  due_since_ = kNever;
   interrupted_ = held_ = inherited_ = false;
   std::ranges::fill(stages_, std::nullopt);
   waits_for_.reset();
   deliveries_.clear();
-  made_.clear();
-}
-
-// A new leader learns what the steps so far have connected. Returns whether it has.
-bool SchedulePlayer::recall_steps() {
-  if (!state_.facts().schedule) return true;
-  const StoredSchedule& schedule = state_.facts().schedule->schedule;
-  if (schedule.staged) return true;
-  for (std::size_t work = 0; recalled_ < next_step_ && work < kChangesRecalledInATurn; ++recalled_) {
-    const Stage& step = schedule.steps[recalled_].stage;
-    made_.add(step);
-    if (recalled_ < unlit_from_) made_.age();
-    work += 1 + step.changes.size();
-  }
-  return recalled_ == next_step_;
 }
 
 void SchedulePlayer::follow_deliveries(Time now) {
@@ -67,7 +50,6 @@ void SchedulePlayer::follow_deliveries(Time now) {
 void SchedulePlayer::step_committed(Time now, std::span<const Change> changes, bool staged) {
   const Proposed step = in_flight_.front();
   in_flight_.pop_front();
-  if (!staged) guard_.joined_target(now, changes);
   take_effect(now, step, changes, staged ? StepDeliveries::Kind::kStage : StepDeliveries::Kind::kTarget);
   note_commit_time(now - step.when);
 }
@@ -79,8 +61,6 @@ void SchedulePlayer::stage_proposed(Time now, bool for_steps) {
 void SchedulePlayer::stage_committed(Time now, std::span<const Change> changes) {
   const std::optional<Proposed> stage = stages_.front();
   stages_.pop_front();
-  deliveries_.staged(changes);
-  guard_.staged(changes);
   if (stage) take_effect(now, *stage, changes, StepDeliveries::Kind::kStage);
 }
 
@@ -114,7 +94,7 @@ Time SchedulePlayer::due(Time now) {
   return start_ + running->schedule.steps[next_step_].at;
 }
 
-std::optional<std::uint64_t> SchedulePlayer::take_due(Time now, bool target_open) {
+std::optional<std::uint64_t> SchedulePlayer::take_due(Time now) {
   const std::optional<RunningSchedule>& running = state_.facts().schedule;
   next_ = kNever;
   unanswered_.reset();
@@ -122,41 +102,34 @@ std::optional<std::uint64_t> SchedulePlayer::take_due(Time now, bool target_open
   follow_deliveries(now);
   const Time due_at = due(now);
   if (due_at == kNever || is_stalled(now)) return std::nullopt;
-  if (!recall_steps()) {
-    next_ = now;
-    return std::nullopt;
-  }
   const ScheduleStep& step = running->schedule.steps[next_step_];
   if (now < due_at) {
     waits_for_.reset();
+    due_since_ = kNever;
     next_ = log_progress_until(now, due_at);
     return std::nullopt;
   }
+  due_since_ = std::min(due_since_, now);
   unanswered_ = deliveries_.overdue(now);
   // A staged schedule is a recording, whose steps overlapped as they do.
-  if (held_ || (!running->schedule.staged && made_.weigh(step.stage))) {
-    held_ = !may_remove(now, step.at, target_open);
+  if (held_ || (!running->schedule.staged && gate_.weigh(step.stage))) {
+    held_ = !may_remove(now, step.stage);
     if (held_) return std::nullopt;
   }
   if (unanswered_) return std::nullopt;
   if (std::exchange(interrupted_, false) || now > due_at + tolerance_) start_ = now - step.at;
   logged_at_ = now;
   in_flight_.push_back({now, step.at});
-  if (!running->schedule.staged) made_.add(step.stage);
-  recalled_ = next_step_ + 1;
+  if (!running->schedule.staged) gate_.step_proposed(step.stage);
+  due_since_ = kNever;
   return next_step_++;
 }
 
-bool SchedulePlayer::may_remove(Time now, Duration step_at, bool target_open) {
+bool SchedulePlayer::may_remove(Time now, const Stage& step) {
   // A step that has yet to commit may darken a circuit that is lit now.
-  if (made_.has_recent() && has_steps_in_flight()) return false;
-  const MadeCircuits::Verdict verdict = made_.judge(now, target_open);
-  waits_for_ = verdict.waits_for;
+  if (gate_.has_recent() && has_steps_in_flight()) return false;
+  waits_for_ = gate_.judge_step(now, step);
   interrupted_ |= waits_for_.has_value();
-  if (verdict.all_settled && !unanswered_) {
-    made_.age();
-    if (std::exchange(unlit_from_, next_step_) != next_step_) log_progress(now, step_at);
-  }
   return !waits_for_;
 }
 
@@ -171,19 +144,25 @@ Time SchedulePlayer::log_progress_until(Time now, Time due_at) {
 
 void SchedulePlayer::log_progress(Time now, Duration elapsed) {
   logged_at_ = now;
-  proposer_.propose(ProgressEntry{state_.facts().schedule->request, elapsed, unlit_from_});
+  proposer_.propose(ProgressEntry{state_.facts().schedule->request, elapsed});
 }
 
 std::string SchedulePlayer::why_held() const {
-  const std::optional<Circuit>& withholds_for = guard_.waits_for();
-  if (const std::optional<Circuit> dark = withholds_for ? withholds_for : waits_for_) {
-    return fmt::format("{} removes circuits, and waits until spine {} has lit those of the steps before it",
-                       withholds_for ? "a step that has begun" : fmt::format("step {}", next_step_ + 1),
-                       dark->spine);
+  if (waits_for_) {
+    return fmt::format(
+        "step {} removes circuits, and waits until spine {} has lit those of the steps before it",
+        next_step_ + 1, waits_for_->spine);
   }
   if (!unanswered_) return "";
   return fmt::format("step {} waits until spine {} has taken the steps before it", next_step_ + 1,
                      *unanswered_);
+}
+
+const Stage* SchedulePlayer::blocked_step(Time now) const {
+  const std::optional<RunningSchedule>& running = state_.facts().schedule;
+  if (!running || next_step_ >= running->schedule.steps.size() || !(waits_for_ || unanswered_))
+    return nullptr;
+  return due_since_ <= now - kBlockedAfter ? &running->schedule.steps[next_step_].stage : nullptr;
 }
 
 }  // namespace heliostat

@@ -3,8 +3,7 @@
 #include <deque>
 
 #include "control/controller/requests/date_reader.h"
-#include "control/controller/requests/made_circuits.h"
-#include "control/controller/requests/removal_guard.h"
+#include "control/controller/requests/removal_gate.h"
 #include "control/controller/requests/step_deliveries.h"
 
 namespace heliostat {
@@ -19,7 +18,7 @@ class SchedulePlayer {
  public:
   // `heard_at` is when this replica learned of the running schedule's `elapsed`. The references outlive this.
   SchedulePlayer(const Fabric& fabric, const CommittedState& state, const SwitchLinks& switches,
-                 Proposer& proposer, Time heard_at, DateReader date);
+                 RemovalGate& gate, Proposer& proposer, Time heard_at, DateReader date);
 
   // Call right after the state has applied a schedule that this leader proposed.
   void begin(Time now, const ScheduleEntry& entry);
@@ -32,13 +31,14 @@ class SchedulePlayer {
   // When the next step is due, if nothing holds it up. kNever if none is left.
   Time due(Time now);
   [[nodiscard]] bool has_steps_in_flight() const { return !in_flight_.empty(); }
-  // The step to propose now, if any. `target_open` is whether a step's changes may yet be in no stage.
-  std::optional<std::uint64_t> take_due(Time now, bool target_open);
-  const RemovalGuard::Senders& withheld(Time now) { return guard_.withheld(now); }
+  // The step to propose now, if any.
+  std::optional<std::uint64_t> take_due(Time now);
   // When to call take_due() again, apart from after any input.
   [[nodiscard]] Time next() const { return next_; }
   // Why the step that is due does not start. Empty unless one is held.
   [[nodiscard]] std::string why_held() const;
+  // That step, once it has been held for so long that it counts as blocked. Else null.
+  [[nodiscard]] const Stage* blocked_step(Time now) const;
 
  private:
   struct Proposed {
@@ -46,14 +46,13 @@ class SchedulePlayer {
     Duration at;  // In the schedule.
   };
 
-  bool recall_steps();
   void follow_deliveries(Time now);
   void take_effect(Time now, const Proposed& entry, std::span<const Change> changes,
                    StepDeliveries::Kind kind);
   [[nodiscard]] bool is_stalled(Time now) const;
   void note_commit_time(Duration took);
   [[nodiscard]] bool overdue(Time now, const Proposed& step) const;
-  bool may_remove(Time now, Duration step_at, bool target_open);
+  bool may_remove(Time now, const Stage& step);
   Time log_progress_until(Time now, Time due_at);
   void log_progress(Time now, Duration elapsed);
 
@@ -70,15 +69,12 @@ class SchedulePlayer {
   std::optional<Circuit> waits_for_;
   std::optional<SpineId> unanswered_;  // The switch that holds up the step that is due.
   StepDeliveries deliveries_;
-  RemovalGuard guard_;
+  RemovalGate& gate_;
   std::deque<Proposed> in_flight_;
   std::deque<std::optional<Proposed>> stages_;  // The planner's in flight. Empty if one carries no step.
   bool inherited_ = false;  // The last step was an earlier leader's, which may not have seen it through.
   std::optional<Duration> usual_commit_;  // The quickest that this leader has seen.
-
-  std::uint64_t unlit_from_ = 0;
-  std::uint64_t recalled_ = 0;
-  MadeCircuits made_;  // By the steps before `recalled_`. Those from `unlit_from_` on are recent.
+  Time due_since_ = kNever;               // When this leader first found the next step due.
 };
 
 }  // namespace heliostat

@@ -29,7 +29,8 @@ void StepDeliveries::add(Time now, Duration at, std::span<const Change> changes,
       const Time since = inherited ? switches_.began_at() : now;
       awaited = awaited_.insert(awaited, {spine, state_.spine(spine).last.epoch, at, since, late_from});
     }
-    if (kind != Kind::kStage && unstaged_.add(change)) awaited->unstaged.push_back(change.src);
+    if (kind != Kind::kStage && state_.intents().waits(spine, change.src))
+      awaited->unstaged.push_back(change.src);
   }
 }
 
@@ -37,7 +38,7 @@ std::optional<Duration> StepDeliveries::settle(Time now) {
   std::optional<Duration> late;
   for (Awaited& awaited : awaited_) {
     std::vector<TorId>& senders = awaited.unstaged;
-    while (!senders.empty() && !unstaged_.has(awaited.spine, senders.back())) senders.pop_back();
+    while (!senders.empty() && !state_.intents().waits(awaited.spine, senders.back())) senders.pop_back();
     const bool acts = senders.empty() && switches_.acts_on(awaited.spine, awaited.since, awaited.epoch);
     const bool acted = std::exchange(awaited.acts, acts);
     if (acts && !acted && now >= awaited.late_from) late = std::min(awaited.at, late.value_or(awaited.at));

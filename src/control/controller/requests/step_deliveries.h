@@ -4,7 +4,6 @@
 #include <vector>
 
 #include "control/controller/live/switch_links.h"
-#include "control/controller/requests/unstaged_ports.h"
 
 namespace heliostat {
 
@@ -31,8 +30,6 @@ class StepDeliveries {
   };
   // Call once the changes have committed. `at` is their time in the schedule.
   void add(Time now, Duration at, std::span<const Change> changes, Kind kind);
-  // Call for each of the planner's stages, once it has committed.
-  void staged(std::span<const Change> changes) { unstaged_.staged(changes); }
   void clear() { awaited_.clear(); }
   // Forgets those that need no more waiting. Returns the earliest `at` of any that has just arrived late.
   std::optional<Duration> settle(Time now);
@@ -56,7 +53,6 @@ class StepDeliveries {
 
   const CommittedState& state_;
   const SwitchLinks& switches_;
-  UnstagedPorts unstaged_{state_};
   Time cut_off_at_ = kLongAgo;
   std::vector<Awaited> awaited_;  // Oldest first. No step starts while one is overdue, which bounds it.
 };

@@ -53,8 +53,8 @@ void CommittedState::note_moves(const StageEntry& entry) {
   for (const auto& [spine, src, dst] : entry.stage.changes) {
     if (!steers(spine) || wiring_[spine].dst_of(src) == dst) continue;
     moves = true;
-    by_schedule &= entry.step || target_of(spine, src) == dst ||
-                   (dst == kNoTor && target_displaces({spine, src, wiring_[spine].dst_of(src)}));
+    by_schedule &= entry.step || (intents_.is_open(spine, src) && intents_.asks_for({spine, src, dst})) ||
+                   (dst == kNoTor && intents_.displaces({spine, src, wiring_[spine].dst_of(src)}));
   }
   if (!moves) return;
   facts_.history.circuits_moved(by_schedule, news.second);

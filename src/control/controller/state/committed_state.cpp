@@ -24,10 +24,9 @@ CommittedState::CommittedState(const Fabric& fabric)
       facts_{.shape = {fabric.tors, fabric.first_spine(SpineKind::kDemandAware), fabric.demand_aware.spines},
              .spines = std::vector<SpineState>(fabric.demand_aware.spines)},
       wiring_(fabric),
-      target_connections_(fabric),
-      target_(fabric.tors * fabric.demand_aware.spines),
+      intents_(fabric, wiring_),
       partial_ports_(fabric),
-      partial_ends_(fabric.tors) {}
+      partial_ends_(fabric.tors, fabric.demand_aware.duplex) {}
 
 bool CommittedState::admits(const Entry& entry) const {
   const CheckedAt* checked_at = checked_at_of(entry);
@@ -56,10 +55,9 @@ Result<> CommittedState::take(Token term, const StageEntry& entry) {
     }
     wiring_.apply(change);
   }
-  if (!entry.step) return {};
-  finish_step(*entry.step);
-  // What is left of an earlier schedule's target is rolled out after this one, and must not undo it.
-  return has_target() ? add_target(entry.stage.changes) : Result<>();
+  intents_.staged(entry.stage.changes);
+  if (entry.step) finish_step(*entry.step);
+  return {};
 }
 
 Result<> CommittedState::take(Token term, const AdmitEntry& entry) {
@@ -225,7 +223,7 @@ void CommittedState::stamp(SpineId id, Token term) {
 }
 
 Result<> CommittedState::restore(CommittedFacts facts, std::span<const Circuit> circuits,
-                                 std::span<const Change> target) {
+                                 CommittedTail tail) {
   // A replica that was started with too many ToRs by mistake may have written it.
   if (facts.tors_admitted != 0) facts.shape.tors = facts.tors_admitted;
   HELIO_TRY(check_shape(facts.shape));
@@ -234,9 +232,7 @@ Result<> CommittedState::restore(CommittedFacts facts, std::span<const Circuit> 
   fabric_ = HELIO_TRY(with_settings(file_, facts.settings));
   facts.shape = facts_.shape;
   facts_ = std::move(facts);
-  wiring_ = target_connections_ = Wiring(fabric_);
-  target_.reset();
-  target_size_ = 0;
+  wiring_ = Wiring(fabric_);
   partial_ports_.clear();
   partial_ends_.clear();
   for (std::size_t step = 0; step < facts_.partial.steps.size(); ++step)
@@ -245,21 +241,20 @@ Result<> CommittedState::restore(CommittedFacts facts, std::span<const Circuit> 
     HELIO_TRY(check_spine(circuit.spine));
     wiring_.apply({circuit.spine, circuit.src, circuit.dst});
   }
-  return add_target(target);
+  return restore_tail(std::move(tail));
 }
 
 Result<> CommittedState::restore_tail(CommittedTail tail) {
-  for (const Footing& footing : tail.footings) {
-    for (const Change& change : footing.changes) HELIO_TRY(check_spine(change.spine));
-    for (const Circuit& circuit : footing.circuits) HELIO_TRY(check_spine(circuit.spine));
+  intents_.clear();
+  for (const Intent& intent : tail.intents) {
+    HELIO_TRY(check_spine(intent.change.spine));
+    intents_.put(intent);
   }
   for (const UnheldRequest& request : tail.followed) {
     for (const Change& port : request.ports) HELIO_TRY(check_spine(port.spine));
   }
   followed_ = std::move(tail.followed);
   member_changes_ = std::move(tail.member_changes);
-  footings_ = Footings(std::move(tail.footings));
-  if (facts_.schedule) add_footings(0);
   faults_.clear();
   for (const FaultsEntry& entry : tail.faults) HELIO_TRY(take(Token(), entry));
   return {};

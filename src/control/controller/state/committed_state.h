@@ -1,12 +1,11 @@
 #pragma once
 
-#include <boost/dynamic_bitset.hpp>
 #include <set>
 #include <span>
 
 #include "control/controller/notices/notice_ledger.h"
 #include "control/controller/state/entries.h"
-#include "control/controller/state/footings.h"
+#include "control/controller/state/intents.h"
 #include "control/controller/state/ports_used.h"
 #include "control/controller/state/request_history.h"
 #include "control/controller/state/step_list.h"
@@ -43,15 +42,13 @@ struct RunningSchedule {
   StoredSchedule schedule;
   Duration elapsed{};  // When the last entry about it was proposed. Negative before its start.
   std::uint64_t next_step = 0;
-  std::uint64_t unlit_from = 0;
+  std::uint64_t unused = 0;
   std::optional<Time> start_date;  // It holds in place of `elapsed`, until the first step.
 
-  [[nodiscard]] bool well_formed() const {
-    return unlit_from <= next_step && next_step < schedule.steps.size();
-  }
+  [[nodiscard]] bool well_formed() const { return next_step < schedule.steps.size(); }
 };
 
-// All of the committed state but the wiring and the target, in the form that a snapshot stores.
+// All of the committed state but the wiring and the tail, in the form that a snapshot stores.
 struct CommittedFacts {
   FabricShape shape;
   Epoch epoch;
@@ -85,7 +82,7 @@ struct CommittedFacts {
 
 // What a snapshot holds besides, as in tagged_codec.h.
 struct CommittedTail {
-  std::vector<Footing> footings;
+  std::vector<Intent> intents;
   std::vector<FaultsEntry> faults;
   std::vector<UnheldRequest> followed;
   std::vector<StoredRequest> member_changes;
@@ -95,20 +92,22 @@ struct CommittedTail {
 class CommittedState {
  public:
   explicit CommittedState(const Fabric& fabric);
+  CommittedState(const CommittedState&) = delete;
+  CommittedState& operator=(const CommittedState&) = delete;
 
   // False if it was checked against another revision. Applying it then changes nothing.
   [[nodiscard]] bool admits(const Entry& entry) const;
   // Both fail if what was stored belongs to another fabric.
   Result<> apply(Token term, const Entry& entry);
-  Result<> restore(CommittedFacts facts, std::span<const Circuit> circuits, std::span<const Change> target);
-  Result<> restore_tail(CommittedTail tail);  // After restore().
+  Result<> restore(CommittedFacts facts, std::span<const Circuit> circuits, CommittedTail tail);
   Result<> restore_notices(StoredNotices notices) { return notices_.restore(std::move(notices)); }
 
   // The fabric file's, with the settings that the log holds.
   [[nodiscard]] const Fabric& fabric() const { return fabric_; }
   [[nodiscard]] const CommittedFacts& facts() const { return facts_; }
   [[nodiscard]] const Wiring& wiring() const { return wiring_; }
-  [[nodiscard]] const Footings& footings() const { return footings_; }
+  // Those of CommittedFacts::last_schedule.
+  [[nodiscard]] const Intents& intents() const { return intents_; }
   // The last of each spine that has any.
   [[nodiscard]] const std::vector<FaultsEntry>& faults() const { return faults_; }
   [[nodiscard]] const NoticeLedger& notices() const { return notices_; }
@@ -120,13 +119,8 @@ class CommittedState {
   [[nodiscard]] const SpineState& spine(SpineId id) const {
     return facts_.spines[id.value - facts_.shape.first_spine];
   }
-  // Changes that operators have asked for, and that stages may not all have carried yet.
-  [[nodiscard]] std::vector<Change> target() const;
-  // The receiver that the target gives the sender, or kNoTor. Empty if it does not name that port.
-  [[nodiscard]] std::optional<TorId> target_of(SpineId spine, TorId src) const;
-  [[nodiscard]] bool target_displaces(const Circuit& circuit) const;
-  [[nodiscard]] std::size_t target_size() const { return target_size_; }
-  [[nodiscard]] bool has_target() const { return target_size_ > 0; }
+  // Whether it has steps to come, or intents that are open.
+  [[nodiscard]] bool schedule_runs() const { return facts_.schedule || intents_.open_count() > 0; }
   // Whether the last schedule still waits for its first step.
   [[nodiscard]] bool schedule_waits() const { return facts_.schedule && facts_.schedule->next_step == 0; }
   [[nodiscard]] const RememberedRequest* find_request(RequestId id) const;
@@ -180,7 +174,6 @@ class CommittedState {
   void renew_rollback_point();
   void note_moves(const StageEntry& entry);
   void keep_restated(const ScheduleEntry& entry);
-  void add_footings(std::uint64_t from_step);
   void end_schedule();
   void drop_partial();
   Result<> note_partial_ports(const ScheduleStep& step);
@@ -189,9 +182,7 @@ class CommittedState {
   // Returns whether it was unheld.
   bool stop_awaiting(RequestId id);
   void remember(RequestId id, bool unfinished = false);
-  Result<> add_target(std::span<const Change> changes, bool displaces_for_good = false);
-  void name_in_target(SpineId spine, TorId src);
-  void clear_target();
+  Result<> restore_tail(CommittedTail tail);
   [[nodiscard]] Result<> check_shape(const FabricShape& stored) const;
   [[nodiscard]] Result<> check_spine(SpineId id) const;
 
@@ -200,10 +191,7 @@ class CommittedState {
   CommittedFacts facts_;
   NoticeLedger notices_;
   Wiring wiring_;
-  Wiring target_connections_;
-  boost::dynamic_bitset<> target_;  // The transmit ports that the target names, by spine and then ToR.
-  std::size_t target_size_ = 0;
-  Footings footings_;
+  Intents intents_;
   std::vector<FaultsEntry> faults_;
   PortsUsed partial_ports_;
   FinalPorts partial_ends_;

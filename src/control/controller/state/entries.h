@@ -49,7 +49,7 @@ struct AdmitEntry {
   Incarnation served;  // An earlier boot that is known to have waited out the leases of those before it.
 };
 
-// A step of an unstaged schedule has come due, and joins the target.
+// A step of an unstaged schedule has come due, and joins the intents.
 struct TargetEntry {
   StepOf step;
   std::vector<Change> changes;
@@ -57,10 +57,10 @@ struct TargetEntry {
   bool displaces_for_good = false;
 };
 
-// Stages have carried all of the target.
+// Stages have carried all open intents, which are now settled.
 struct TargetReachedEntry {};
 
-// Replaces the steps that have not come due. With no steps of its own, it also drops the target. It goes on
+// Replaces the last schedule, and cancels the intents of it that no stage has carried. It goes on
 // from the parts of the same request, if there are any.
 struct ScheduleEntry {
   RequestId request;
@@ -100,7 +100,7 @@ struct ClearHaltEntry {
 struct ProgressEntry {
   RequestId schedule;
   Duration elapsed{};
-  std::uint64_t unlit_from = 0;  // The switches have lit what the steps before this one connect.
+  std::uint64_t unused = 0;
 };
 
 // Follows the change of members that a request began, and comes again once that is complete.

@@ -142,7 +142,10 @@ void RequestHistory::keep_wiring_before(RequestId request, const Wiring& wiring,
     RollbackPoint& waiting = points.back();
     waiting.passed_over = true;
     const auto record = std::ranges::find(records, waiting.before, &StoredRequest::number);
-    if (record != records.end()) record->repeatable = false;
+    if (record != records.end()) {
+      record->repeatable = false;
+      record->never_began = true;
+    }
   }
   points.push_back({last.number, KeptPorts(port_table(wiring)), rolls_back(last) || is_cancel(last)});
   if (const RollbackPoint* first = point_of_repeated(*this, pauses_planning)) {
@@ -187,7 +190,9 @@ void RequestHistory::recover(const std::vector<StoredRequest>& earlier) {
 const StoredRequest* RequestHistory::rollback_since_last_schedule() const {
   const RollbackPoint* last = last_schedules_point(*this);
   for (const StoredRequest& record : records | std::views::reverse) {
-    if (record.repeatable || (last != nullptr && record.number <= last->before)) break;
+    const bool wires =
+        record.asked.kind == RequestKind::kSchedule || record.asked.kind == RequestKind::kRestore;
+    if ((wires && !record.never_began) || (last != nullptr && record.number <= last->before)) break;
     if (rolls_back(record)) return &record;
   }
   return nullptr;

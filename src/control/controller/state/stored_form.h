@@ -9,6 +9,16 @@
 
 namespace heliostat {
 
+// What a snapshot holds.
+struct StoredState {
+  CommittedFacts facts;
+  std::vector<Circuit> circuits;
+  StoredNotices notices;
+  CommittedTail tail;
+};
+void serialize(Encoder& out, StoredState& state);
+void serialize(Decoder& in, StoredState& state);
+
 std::string encode_entry(const Entry& entry);
 Result<Entry> decode_entry(std::string_view bytes, const IdLimits& limits);
 // Without decoding it.
@@ -18,7 +28,7 @@ Result<> check_readable(const Entry& entry, const IdLimits& limits);
 
 // Roughly.
 std::size_t snapshot_bytes_of(const CommittedState& state);
-// Copies only the wiring and the target, and leaves the rest of the work to whoever encodes it.
+// Copies only the wiring and the intents, and leaves the rest of the work to whoever encodes it.
 FrozenState freeze(const CommittedState& state);
 inline std::string encode_snapshot(const CommittedState& state) { return freeze(state).encode(); }
 Result<> restore_snapshot(std::string_view bytes, const IdLimits& limits, CommittedState& state);

@@ -67,7 +67,7 @@ StoredRequest record_of(const OperatorRequest& request, Time date, std::string b
   StoredRequest record{.request = request.id,
                        .at = date,
                        .by = std::move(by),
-                       .what = describe(request),
+                       .what = describe(request) + (request.force ? " --force" : ""),
                        .asked = asked_by(request)};
   record.repeatable = record.asked.checksum != 0;
   return record;

@@ -65,6 +65,7 @@ struct StoredRequest {
   Asked asked;
   // Whether the same schedule or restore would now be a repeat of this one, which a rollback passes over.
   bool repeatable = false;
+  bool never_began = false;  // A schedule that another replaced while it waited for its first step.
 
   [[nodiscard]] RequestRecord shown() const { return {number, request, at, by, what, epoch}; }
 };

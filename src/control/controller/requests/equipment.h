@@ -1,0 +1,28 @@
+// Holds operators' requests to what the equipment can carry: its cabling, and whether circuits are duplex.
+#pragma once
+
+#include "control/controller/state/committed_state.h"
+#include "protocol/node.h"
+
+namespace heliostat {
+
+// On a duplex fabric, the pins and unpins with both directions of each.
+SetPins with_whole_links(const Fabric& fabric, SetPins request);
+// For a duplex fabric: the stage with both directions of each link that it makes in `wiring`, or removes.
+Stage with_whole_links(const Wiring& wiring, const Stage& stage);
+
+// Refuses a schedule, a restore or pins that ask for a circuit that the equipment cannot carry, and names it.
+// Only their own circuits and the pins count against a bundle's fibres, as the planner's make way.
+Result<> check_equipment(const Site& site, const CommittedState& state, const Entry& entry);
+
+// The log may have been written for other equipment. The first gives the circuits that must go for the rest
+// to fit, in order. The second fails if an operator asked for one that does not, as only an operator may end
+// that.
+struct Misfit {
+  Circuit circuit;
+  std::string why;
+};
+std::vector<Misfit> misfits_in(const Site& site, const Wiring& wiring);
+Result<> check_requests_fit(const Site& site, const CommittedState& state);
+
+}  // namespace heliostat

@@ -1,0 +1,180 @@
+#include "control/controller/requests/executor.h"
+
+#include <algorithm>
+
+namespace heliostat {
+namespace {
+
+constexpr std::size_t kMostBlockedListed = 32;
+
+// The other waits end by themselves, as a large rollout goes on.
+bool is_blocked(Time now, const HeldChange& held) {
+  return held.wait != Wait::kTurn && held.wait != Wait::kDarkPorts && held.wait != Wait::kReplacement &&
+         now >= held.since + kBlockedAfter;
+}
+
+RemovalGate::Ports ports_only_in(const RemovalGate::Ports& one, const RemovalGate::Ports& other) {
+  RemovalGate::Ports ports;
+  std::ranges::set_difference(one, other, std::back_inserter(ports));
+  return ports;
+}
+
+}  // namespace
+
+void Executor::attach(Planner* planner) {
+  planner_ = planner;
+  offered_ = false;
+  let_go_.clear();
+}
+
+// Every port is named, since the planner adds disconnects of its own when one change replaces another.
+bool Executor::schedule_began() {
+  gate_.schedule_began();
+  withheld_.clear();
+  forced_.schedule = false;
+  if (planner_ == nullptr || planner_->target_left() == 0) return false;
+  std::vector<Change> ports;
+  for (const SpineId spine : state_.wiring().spines()) {
+    for (const TorId src : state_.wiring()[spine].tors()) ports.push_back({spine, src, kNoTor});
+  }
+  planner_->withdraw_target(ports);
+  return true;
+}
+
+// The step may replace withheld intents, and leave disconnects in their place of which the planner cannot
+// know. So all others that wait are taken back, and advance() offers what the gate then passes.
+void Executor::step_committed(Time now, const TargetEntry& step) {
+  gate_.step_committed(now, step.step.step);
+  if (!offered_) return;
+  if (withheld_.empty()) return planner_->add_target(now, step.changes);
+  const Intents& intents = state_.intents();
+  for (const Intent& intent : intents.open()) {
+    const auto [spine, src, dst] = intent.change;
+    if (intents.waits(spine, src) || intent.step == step.step.step) withheld_.emplace_back(spine, src);
+  }
+  std::ranges::sort(withheld_);
+  withheld_.erase(std::ranges::unique(withheld_).begin(), withheld_.end());
+  planner_->withdraw_target(open_at(withheld_));
+}
+
+bool Executor::unpinned(std::span<const Circuit> pins) {
+  if (planner_ == nullptr || planner_->target_left() == 0) return false;
+  std::vector<Change> ports;
+  for (const auto& [spine, src, dst] : pins) {
+    if (state_.steers(spine) && !state_.intents().is_open(spine, src)) ports.push_back({spine, src, dst});
+  }
+  planner_->withdraw_target(ports);
+  return true;
+}
+
+bool Executor::advance(Time now) {
+  const RemovalGate::Ports& withheld = gate_.withheld(now);
+  bool withdrew = false;
+  if (planner_ != nullptr && !std::exchange(offered_, true)) {
+    std::vector<Change> changes;
+    for (const Intent& intent : state_.intents().open()) {
+      if (!std::ranges::binary_search(withheld, std::pair(intent.change.spine, intent.change.src)))
+        changes.push_back(intent.change);
+    }
+    planner_->add_target(kLongAgo, changes);
+  } else if (planner_ != nullptr && withheld != withheld_) {
+    const std::vector<Change> stopped = open_at(ports_only_in(withheld, withheld_));
+    withdrew = !stopped.empty();
+    planner_->withdraw_target(stopped);
+    planner_->add_target(kLongAgo, open_at(ports_only_in(withheld_, withheld)));
+  }
+  if (withheld != withheld_) withheld_ = withheld;
+  if (planner_ != nullptr && (forced_ != Forced() || !let_go_.empty())) renew_forced(now);
+  return withdrew;
+}
+
+std::vector<Change> Executor::open_at(const RemovalGate::Ports& ports) const {
+  std::vector<Change> changes;
+  for (const auto& [spine, src] : ports) {
+    if (state_.intents().is_open(spine, src))
+      changes.push_back({spine, src, state_.intents().circuits()[spine].dst_of(src)});
+  }
+  return changes;
+}
+
+void Executor::force(Forced forced) {
+  if (forced == forced_) return;
+  forced_ = std::move(forced);
+  gate_.set_forced(forced_.schedule);
+  force_at_ = kLongAgo;
+}
+
+bool Executor::is_forced(const HeldChange& held) const {
+  const auto [spine, src, dst] = held.change;
+  if (held.for_drain) return held.darkens && forced_.drains.covering(*held.darkens);
+  const auto is_among = [](const std::vector<Circuit>& pins, const Circuit& circuit) {
+    return std::ranges::count(pins, circuit) > 0;
+  };
+  if (!is_among(state_.facts().pins, {spine, src, dst})) return forced_.schedule;
+  return is_among(forced_.pins, {spine, src, dst}) ||
+         (state_.fabric().demand_aware.duplex && is_among(forced_.pins, {spine, dst, src}));
+}
+
+// Only what is blocked is forced, so a request that can go through without loss still does.
+void Executor::renew_forced(Time now) {
+  if (now < force_at_) return;
+  force_at_ = now + state_.fabric().control.stuck_after;
+  std::vector<Circuit> let_go;
+  const HeldChanges all = planner_->held();
+  for (const HeldChange& held : *all) {
+    if (!is_forced(held)) continue;
+    for_each_displaced(state_.wiring(), held.change, [&](const Circuit& circuit) {
+      if (is_blocked(now, held) || std::ranges::binary_search(let_go_, circuit)) let_go.push_back(circuit);
+    });
+  }
+  std::ranges::sort(let_go);
+  if (std::exchange(let_go_, let_go) != let_go) planner_->force(let_go);
+}
+
+std::size_t Executor::left() const {
+  return withheld_.size() + (planner_ != nullptr ? planner_->target_left() : 0);
+}
+
+void Executor::describe(Time now, ControllerStatus& status) const {
+  status.target_changes_left = left();
+  if (const RemovalGate::Obstacle& obstacle = gate_.withheld_for(); obstacle.circuit && !withheld_.empty()) {
+    const Circuit dark = *obstacle.circuit;
+    status.schedule_waits = fmt::format(
+        "a step that has begun removes circuits, and waits until spine {} has lit those of the steps before "
+        "it",
+        dark.spine);
+    for (const Change& change : obstacle.blocks(now) ? open_at(withheld_) : std::vector<Change>()) {
+      add_blocked(status, change, [&] {
+        return fmt::format("an earlier step's circuit from ToR {} to ToR {} on spine {} is dark", dark.src,
+                           dark.dst, dark.spine);
+      });
+    }
+  }
+  if (planner_ == nullptr) return;
+  const HeldChanges all = planner_->held();
+  for (const HeldChange& held : *all) {
+    if (held.for_drain || !is_blocked(now, held)) continue;
+    add_blocked(status, held.change, [&] {
+      if (!held.darkens) return std::string(reason_of(held.wait));
+      return fmt::format("it would remove the circuit from ToR {} to ToR {}, but {}", held.darkens->src,
+                         held.darkens->dst, reason_of(held.wait));
+    });
+  }
+}
+
+std::string Executor::why_drain_waits(const Drain& part) const {
+  if (planner_ == nullptr) return "";
+  const HeldChanges all = planner_->held();
+  for (const HeldChange& held : *all) {
+    if (!held.for_drain || held.wait == Wait::kTurn || !held.darkens || !part.covers(*held.darkens)) continue;
+    return fmt::format("that from ToR {} to ToR {} on spine {} stays because {}", held.darkens->src,
+                       held.darkens->dst, held.darkens->spine, reason_of(held.wait));
+  }
+  return "";
+}
+
+void add_blocked(ControllerStatus& status, const Change& change, const std::function<std::string()>& why) {
+  if (status.changes_blocked++ < kMostBlockedListed) status.blocked.push_back({change, why()});
+}
+
+}  // namespace heliostat

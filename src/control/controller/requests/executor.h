@@ -1,0 +1,67 @@
+#pragma once
+
+#include "control/controller/requests/removal_gate.h"
+
+namespace heliostat {
+
+// What the clients who gave --force are waiting for.
+struct Forced {
+  bool schedule = false;  // The last one.
+  std::vector<Circuit> pins;
+  DrainSet drains;
+
+  friend bool operator==(const Forced&, const Forced&) = default;
+};
+
+// Carries out the committed intents for one leader.
+//
+// An intent passes two gates on its way into a stage. RemovalGate says whether the circuits that it counts on
+// are lit, and the planner whether the traffic that it displaces has another way. The planner is offered only
+// intents that have committed and that the first gate passes, and is made to forget any that stop doing so.
+// It thus holds nothing that the table lacks, and a new one can take over at any moment.
+class Executor {
+ public:
+  // The arguments outlive this.
+  Executor(const CommittedState& state, const SwitchLinks& switches)
+      : state_(state), gate_(state, switches) {}
+
+  // Null detaches the planner. It must have been given the pins.
+  void attach(Planner* planner);
+  // Call these three right after the state has applied the entry. The first and the last return whether the
+  // planner may have drafted something that is no longer wanted.
+  bool schedule_began();
+  void step_committed(Time now, const TargetEntry& step);
+  bool unpinned(std::span<const Circuit> pins);
+  void force(Forced forced);
+  // Returns the same.
+  bool advance(Time now);
+
+  [[nodiscard]] RemovalGate& gate() { return gate_; }
+  // Whether the planner has had every open intent.
+  [[nodiscard]] bool has_offered_all() const { return offered_ && withheld_.empty(); }
+  // The changes of schedules and pins that no stage has carried.
+  [[nodiscard]] std::size_t left() const;
+  // Adds those of them that are blocked.
+  void describe(Time now, ControllerStatus& status) const;
+  // Why the first of a drained part's circuits has not gone. Empty if the planner does not say.
+  [[nodiscard]] std::string why_drain_waits(const Drain& part) const;
+
+ private:
+  [[nodiscard]] std::vector<Change> open_at(const RemovalGate::Ports& ports) const;
+  [[nodiscard]] bool is_forced(const HeldChange& held) const;
+  void renew_forced(Time now);
+
+  const CommittedState& state_;
+  RemovalGate gate_;
+  Planner* planner_ = nullptr;
+  bool offered_ = false;  // The planner has been given the table, but for `withheld_`.
+  RemovalGate::Ports withheld_;
+  Forced forced_;
+  std::vector<Circuit> let_go_;  // As the planner was last told. Sorted.
+  Time force_at_ = kLongAgo;
+};
+
+// Counts it, and lists it if it is among the first few.
+void add_blocked(ControllerStatus& status, const Change& change, const std::function<std::string()>& why);
+
+}  // namespace heliostat

@@ -1,0 +1,132 @@
+#include "faults/request_model.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace heliostat::faults {
+namespace {
+
+bool is_in_way_of(const Change& change, const Circuit& circuit) {
+  return circuit.spine == change.spine && (circuit.src == change.src) != (circuit.dst == change.dst);
+}
+
+void carry_out(const Change& change, RequestModel::Circuits& wiring) {
+  std::erase_if(wiring, [&](const Circuit& circuit) { return is_in_way_of(change, circuit); });
+  if (change.dst != kNoTor) wiring.insert({change.spine, change.src, change.dst});
+}
+
+}  // namespace
+
+bool RequestModel::allows(const Change& change) const {
+  if (change.dst != kNoTor && drains_.covering({change.spine, change.src, change.dst})) return false;
+  return std::ranges::none_of(pins_, [&](const Circuit& pin) { return is_in_way_of(change, pin); });
+}
+
+bool RequestModel::allows(const Schedule& schedule) const {
+  return std::ranges::all_of(schedule.steps, [&](const ScheduleStep& step) {
+    return std::ranges::all_of(step.stage.changes, [&](const Change& change) { return allows(change); });
+  });
+}
+
+void RequestModel::begin_schedule() {
+  before_[++requests_] = wiring_;
+  waiting_ = false;
+}
+
+void RequestModel::begin_to_wire(const std::string& name) {
+  begin_schedule();
+  if (std::exchange(repeatable_, name) != name) undo_ = wiring_;
+  rolled_back_ = false;
+}
+
+void RequestModel::move_to(Circuits wiring) {
+  if (wiring != wiring_) repeatable_.clear();
+  wiring_ = std::move(wiring);
+}
+
+bool RequestModel::apply(const std::string& name, const Schedule& schedule) {
+  if (!allows(schedule)) return false;
+  begin_to_wire(name);
+  for (const ScheduleStep& step : schedule.steps) {
+    for (const Change& change : step.stage.changes) carry_out(change, wiring_);
+  }
+  return true;
+}
+
+bool RequestModel::apply_for_later(const Schedule& schedule) {
+  if (!allows(schedule)) return false;
+  begin_schedule();
+  waiting_ = true;
+  return true;
+}
+
+bool RequestModel::cancel() {
+  begin_schedule();
+  return true;
+}
+
+bool RequestModel::roll_back() {
+  if (waiting_) return go_back_to(Circuits(wiring_));
+  if (!rolled_back_) return undo_ && go_back_to(*undo_);
+  ++requests_;
+  return true;
+}
+
+bool RequestModel::roll_back_before(std::uint64_t number) { return go_back_to(before_.at(number)); }
+
+bool RequestModel::go_back_to(const Circuits& earlier) {
+  const auto drained = [&](const Circuit& circuit) { return drains_.covering(circuit).has_value(); };
+  if (!std::ranges::includes(earlier, pins_) || std::ranges::any_of(earlier, drained)) return false;
+  begin_schedule();
+  move_to(earlier);
+  rolled_back_ = true;
+  return true;
+}
+
+bool RequestModel::restore(const std::string& name, const Saved& backup) {
+  const auto drained = [&](const Circuit& circuit) { return drains_.covering(circuit).has_value(); };
+  if (std::ranges::any_of(backup.pins, drained)) return false;
+  begin_to_wire(name);
+  pins_ = backup.pins;
+  wiring_ = backup.wiring;
+  std::erase_if(wiring_, drained);
+  return true;
+}
+
+bool RequestModel::pin(const Circuit& circuit) {
+  const Change change{circuit.spine, circuit.src, circuit.dst};
+  if (waiting_ || !allows(change)) return false;
+  ++requests_;
+  pins_.insert(circuit);
+  Circuits wiring = wiring_;
+  carry_out(change, wiring);
+  move_to(wiring);
+  return true;
+}
+
+bool RequestModel::unpin(const Circuit& circuit) {
+  const Change change{circuit.spine, circuit.src, circuit.dst};
+  if (std::ranges::any_of(pins_, [&](const Circuit& pin) { return is_in_way_of(change, pin); })) return false;
+  ++requests_;
+  pins_.erase(circuit);
+  return true;
+}
+
+bool RequestModel::set_drained(const Drain& part, bool drained) {
+  const auto covers = [&](const Circuit& circuit) { return part.covers(circuit); };
+  if (drained && !drains_.has(part) && (waiting_ || std::ranges::any_of(pins_, covers))) return false;
+  ++requests_;
+  drains_.set(part, drained);
+  Circuits wiring = wiring_;
+  if (drained) std::erase_if(wiring, covers);
+  move_to(wiring);
+  return true;
+}
+
+std::vector<std::uint64_t> RequestModel::numbers() const {
+  std::vector<std::uint64_t> all;
+  for (const auto& [number, wiring] : before_) all.push_back(number);
+  return all;
+}
+
+}  // namespace heliostat::faults

@@ -1,0 +1,166 @@
+#include "faults/request_trial.h"
+
+#include "control/controller/requests/request_text.h"
+#include "faults/operated_cluster.h"
+#include "faults/request_model.h"
+
+namespace heliostat::faults {
+namespace {
+
+constexpr int kRequestsOfATrial = 30;
+
+std::string listed(const auto& circuits) {
+  std::string text;
+  for (const auto& [spine, src, dst] : circuits) text += fmt::format(" {}:{}->{}", spine, src, dst);
+  return text;
+}
+
+class RequestTrial : public OperatedCluster {
+ public:
+  RequestTrial(Random& random, const Site& site, Devices& devices, Coverage& coverage)
+      : OperatedCluster(Check::kRequests, random, site, devices, coverage) {}
+
+  void run() {
+    cluster_.boot();
+    expect(true, SetPaused{true});
+    for (int request = 0; request < kRequestsOfATrial; ++request) {
+      make_request();
+      compare();
+    }
+    run_while([&] { return now() < kFaultsEnd; });
+    compare();
+    waits_for_ = "the switches have not lit the wiring";
+    while (!std::ranges::equal(lit_circuits(), model_.wiring())) continue;
+  }
+
+ private:
+  struct Wires {
+    std::string name;
+    Schedule schedule;
+    std::string backup;  // If it is a restore.
+    RequestModel::Saved saved;
+  };
+
+  // Few ports are used, so that requests often meet.
+  Circuit draw_circuit() {
+    const std::size_t spines = std::min<std::size_t>(site_.fabric.demand_aware.spines, 2);
+    const std::uint64_t src = random_.below(4);
+    return {SpineId(site_.fabric.spine_count() - 1 - random_.below(spines)), TorId(src),
+            TorId((src + 1 + random_.below(3)) % 4)};
+  }
+  Schedule draw_schedule(Duration start) {
+    Schedule schedule{.staged = random_.chance(0.25)};
+    for (std::int64_t left = random_.between(1, 3); left > 0; --left, start += 1ms * random_.between(0, 3)) {
+      const auto [spine, src, dst] = draw_circuit();
+      schedule.steps.push_back({start, {{{spine, src, random_.chance(0.25) ? kNoTor : dst}}}});
+    }
+    return schedule;
+  }
+
+  void make_request() {
+    const std::uint64_t kind = random_.below(20);
+    if (kind < 4) return wire(draw_new_schedule());
+    if (kind < 6 && last_) return wire(Wires(*last_));
+    if (kind < 10) return roll_back(kind == 9);
+    if (kind < 12) return change_pin();
+    if (kind < 14) return change_drain();
+    if (kind == 14) return apply_for_later();
+    if (kind == 15) return expect(model_.cancel(), ApplySchedule{});
+    if (kind == 16 || backups_.empty()) return take_backup();
+    if (kind < 19) return wire(draw_from(random_, backups_));
+    story_ += " a late repeat;";
+    call(draw_from(random_, made_));
+  }
+
+  Wires draw_new_schedule() {
+    Wires wires{.schedule = draw_schedule(0s)};
+    wires.name = wires.schedule.staged ? "staged" : "";
+    for (const ScheduleStep& step : wires.schedule.steps)
+      wires.name += fmt::format(" at {}{}", in_ms(step.at), listed(step.stage.changes));
+    return wires;
+  }
+
+  void wire(const Wires& wires) {
+    story_ += " [" + wires.name + "]";
+    last_ = wires;
+    if (wires.backup.empty())
+      return expect(model_.apply(wires.name, wires.schedule), ApplySchedule{wires.schedule});
+    expect(model_.restore(wires.name, wires.saved), Restore{wires.backup, true});
+  }
+
+  void apply_for_later() {
+    const OperatorRequest request{RequestId(++requests_), ApplySchedule{draw_schedule(1h)}};
+    const bool valid = model_.apply_for_later(std::get<ApplySchedule>(request.body).schedule);
+    story_ += " a schedule for later;";
+    OperatorReply reply = call(request);
+    while (reply.outcome == Outcome::kRefused || reply.outcome == Outcome::kUnknown) reply = call(request);
+    judge(reply, valid ? Outcome::kCommitted : Outcome::kInvalid);
+  }
+
+  // The controller keeps at least the last few.
+  void roll_back(bool numbered) {
+    const std::vector<std::uint64_t> numbers = model_.numbers();
+    if (!numbered || numbers.empty()) return expect(model_.roll_back(), RollBack{});
+    const std::uint64_t number =
+        numbers.rbegin()[random_.between(0, std::min<std::int64_t>(std::ssize(numbers), 6) - 1)];
+    expect(model_.roll_back_before(number), RollBack{number});
+  }
+
+  void change_pin() {
+    const Circuit circuit =
+        model_.pins().empty() || random_.chance(0.3) ? draw_circuit() : *model_.pins().begin();
+    if (model_.pins().contains(circuit) || random_.chance(0.1))
+      return expect(model_.unpin(circuit), SetPins{.unpin = {circuit}});
+    expect(model_.pin(circuit), SetPins{.pin = {circuit}});
+  }
+
+  void change_drain() {
+    const Circuit circuit = draw_circuit();
+    const bool drains = model_.drains().empty() || random_.chance(0.2);
+    const Drain part = drains ? Drain{circuit.spine, circuit.src} : model_.drains().parts.front();
+    expect(model_.set_drained(part, drains), SetDrained{part, drains});
+  }
+
+  // Two backups with no request between them are one, and so a restore of either repeats the other's.
+  void take_backup() {
+    const std::string bytes = finish({RequestId(++requests_), TakeBackup{}}).backup;
+    if (std::ranges::count(backups_, bytes, &Wires::backup) > 0) return;
+    backups_.push_back(
+        {fmt::format("backup {}", backups_.size()), {}, bytes, {model_.wiring(), model_.pins()}});
+    story_ += " take " + backups_.back().name + ";";
+  }
+
+  void expect(bool valid, RequestBody body) {
+    const OperatorRequest request{RequestId(++requests_), std::move(body)};
+    story_ += fmt::format(" {}{};", describe(request), valid ? "" : " (invalid)");
+    judge(finish(request), valid ? Outcome::kDone : Outcome::kInvalid);
+    if (valid) made_.push_back(request);
+  }
+
+  void judge(const OperatorReply& reply, Outcome expected) const {
+    require(reply.outcome == expected, Check::kRequests, "the last request was {} ({}), not {}:{}",
+            name_of(reply.outcome), reply.text, name_of(expected), story_);
+  }
+
+  void compare() {
+    const WiringView view = finish({RequestId(++requests_), ShowWiring{}}).wiring.value();
+    require(std::ranges::equal(view.committed, model_.wiring()) && view.target.empty(), Check::kRequests,
+            "the wiring is{}, not{}, after:{}", listed(view.committed), listed(model_.wiring()), story_);
+    require(std::ranges::equal(view.pins, model_.pins()), Check::kRequests, "the pins are{}, not{}, after:{}",
+            listed(view.pins), listed(model_.pins()), story_);
+  }
+
+  RequestModel model_;
+  std::optional<Wires> last_;
+  std::vector<Wires> backups_;
+  std::vector<OperatorRequest> made_;  // Those that took effect.
+  std::string story_;
+};
+
+}  // namespace
+
+std::string run_request_trial(std::uint64_t seed, bool verbose, Coverage& coverage) {
+  return run_operated<RequestTrial>("requests", seed, verbose, coverage);
+}
+
+}  // namespace heliostat::faults

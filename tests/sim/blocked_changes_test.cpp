@@ -1,0 +1,84 @@
+// A change that cannot go is shown with its reason, until that clears, or it is cancelled or forced.
+#include "sim/carrying.h"
+
+namespace heliostat::operating {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::Not;
+
+using Body = decltype(OperatorRequest::body);
+
+// The traffic from ToR 0 to ToR 5 needs both of its circuits, for 8 s.
+class BlockedChanges : public Carrying {
+ protected:
+  BlockedChanges() {
+    for (const int id : {4, 5}) EXPECT_EQ(outcome_of(connect(circuit(id, 0, 5))), Outcome::kDone);
+    send({{0, 5, gbps(270)}}, 8s);
+    wait(300ms);
+  }
+
+  OperatorReply ask_as(int id, Body body, bool force = false) {
+    return end(
+        start(OperatorCall(replicas_, {.id = RequestId(id), .body = std::move(body), .force = force}, 2s)));
+  }
+  void expect_blocked(const Change& change, std::string_view why) {
+    const ControllerStatus status = leader().second;
+    ASSERT_EQ(status.changes_blocked, 1);
+    EXPECT_EQ(status.blocked.at(0).change, change);
+    EXPECT_THAT(status.blocked[0].why, HasSubstr(why));
+  }
+
+  const Change kTakes{SpineId(4), TorId(0), TorId(2)};
+  const SetPins kPin{.pin = {circuit(4, 0, 2)}};
+};
+
+TEST_F(BlockedChanges, AScheduleSaysWhichCircuitIsNeededUntilItsTrafficEnds) {
+  const OperatorReply reply = ask_as(901, connect(circuit(4, 0, 2)));
+  EXPECT_EQ(reply.outcome, Outcome::kCommitted);
+  EXPECT_THAT(reply.text, HasSubstr("does not fit"));
+  expect_blocked(kTakes, "from ToR 0 to ToR 5, but the circuit's traffic does not fit");
+  simulator_.restart(leader().first);
+  wait(2s);
+  expect_blocked(kTakes, "does not fit");
+  wait(5s);
+  EXPECT_THAT(leader().second.blocked, IsEmpty());
+  EXPECT_THAT(lit(4), Contains(circuit(4, 0, 2)));
+}
+
+TEST_F(BlockedChanges, APinIsBlockedUntilItIsUnpinnedAndThenNeverBuilt) {
+  EXPECT_EQ(ask_as(901, kPin).outcome, Outcome::kCommitted);
+  expect_blocked(kTakes, "does not fit");
+  EXPECT_EQ(outcome_of(SetPins{.unpin = kPin.pin}), Outcome::kDone);
+  wait(7s);
+  EXPECT_THAT(leader().second.blocked, IsEmpty());
+  EXPECT_THAT(lit(4), Contains(circuit(4, 0, 5)));
+}
+
+TEST_F(BlockedChanges, AChangeForADeadSwitchIsBlockedAndHoldsUpNoLaterSchedule) {
+  simulator_.kill(spine(5));
+  EXPECT_EQ(ask_as(901, connect(circuit(5, 8, 9))).outcome, Outcome::kCommitted);
+  expect_blocked({SpineId(5), TorId(8), TorId(9)}, "does not answer");
+  EXPECT_EQ(outcome_of(connect(circuit(4, 8, 9))), Outcome::kDone);
+  EXPECT_EQ(ask_as(901, connect(circuit(5, 8, 9))).outcome, Outcome::kReplaced);
+}
+
+TEST_F(BlockedChanges, ARepeatForcesASchedule) {
+  ASSERT_EQ(ask_as(901, connect(circuit(4, 0, 2))).outcome, Outcome::kCommitted);
+  EXPECT_EQ(ask_as(901, connect(circuit(4, 0, 2)), true).outcome, Outcome::kDone);
+}
+
+TEST_F(BlockedChanges, ForcingOneRequestForcesNoOther) {
+  ASSERT_EQ(ask_as(901, SetDrained{{.spine = SpineId(5)}, true}).outcome, Outcome::kCommitted);
+  EXPECT_THAT(leader().second.drains.at(0).waits, HasSubstr("from ToR 0 to ToR 5 on spine 5 stays because"));
+  EXPECT_EQ(ask_as(902, kPin, true).outcome, Outcome::kDone);
+  wait(1s);
+  EXPECT_THAT(lit(5), Contains(circuit(5, 0, 5)));
+  EXPECT_EQ(ask_as(901, SetDrained{{.spine = SpineId(5)}, true}, true).outcome, Outcome::kDone);
+  EXPECT_THAT(lit(5), Not(Contains(circuit(5, 0, 5))));
+}
+
+}  // namespace
+}  // namespace heliostat::operating
