@@ -23,6 +23,24 @@ TEST_F(DrainedTor, IsNotSafeWhileItsOwnServersSendOrReceive) {
   EXPECT_FALSE(view().safe());
 }
 
+TEST_F(DrainedTor, IsNotSafeWhileNobodyCanSayThatAnUnheardHostIsOff) {
+  ASSERT_EQ(outcome_of(SetDrained{{.tor = TorId(9)}, true}), Outcome::kDone);
+  const auto silence = [&](NodeId node) {
+    for (std::uint32_t id = 0; id < site_.layout.collectors; ++id) cut(node, {Role::kCollector, id});
+    for (const NodeId id : replicas_) cut(node, id);
+  };
+  const auto is_safe = [&] {
+    wait(2s);
+    return leader().second.drains.at(0).safe();
+  };
+  silence(host(0));  // It may send to ToR 9.
+  EXPECT_FALSE(is_safe());
+  conditions_.cut.clear();
+  EXPECT_TRUE(is_safe());
+  for (const NodeId node : {host(2), spine(4), spine(5)}) silence(node);
+  EXPECT_FALSE(is_safe());
+}
+
 using RefusedPin = Operating;
 
 TEST_F(RefusedPin, NamesTheCircuitThatIsPinned) {

@@ -38,9 +38,21 @@ bool DrainWatch::advance(Time now) {
   return vacated;
 }
 
+// Those that do not report, though nobody that the leader hears says that they are off. Sorted.
+std::vector<HostId> DrainWatch::unheard_hosts() const {
+  const std::vector<HostId> off = hosts_off().value_or(std::vector<HostId>());
+  std::vector<HostId> unheard;
+  for (const HostId host : site_.layout.all_hosts()) {
+    if (demand_.stale(host) && switches_.reach(host) != false && !std::ranges::binary_search(off, host))
+      unheard.push_back(host);
+  }
+  return unheard;
+}
+
 std::vector<DrainView> DrainWatch::views_for_status() const {
   std::vector<DrainView> views = views_;
   IdVector<TorId, DemandTable::TorTraffic> traffic;
+  const std::vector<HostId> unheard = views.empty() ? std::vector<HostId>() : unheard_hosts();
   for (DrainView& view : views) {
     if (const std::string why = view.waits.empty() ? "" : rollout_.executor().why_drain_waits(view.part);
         !why.empty())
@@ -48,9 +60,11 @@ std::vector<DrainView> DrainWatch::views_for_status() const {
     const auto [spine, tor] = view.part;
     if (spine || !tor) continue;
     const HostId host = site_.layout.host_of(*tor);
-    if (demand_.stale(host)) {
-      if (switches_.reach(host) == true)
-        view.own_traffic = "its own servers may still send, as it runs but does not report";
+    if (demand_.stale(host) && !std::ranges::binary_search(unheard, host)) continue;  // It is off.
+    if (!unheard.empty()) {
+      view.own_traffic =
+          fmt::format("its own servers may still have traffic, as {} may run but does not report",
+                      node_of(demand_.stale(host) ? host : unheard.front()).name());
       continue;
     }
     if (traffic.size() == 0) traffic = demand_.traffic();

@@ -52,6 +52,7 @@ class DrainWatch {
   [[nodiscard]] std::size_t circuits_in_log(const Drain& part) const;
   bool find_vacated();
   void gather_words();
+  [[nodiscard]] std::vector<HostId> unheard_hosts() const;
   [[nodiscard]] std::optional<std::vector<HostId>> hosts_off() const;
   [[nodiscard]] bool clears(const Word& word, const Drain& part) const;
   std::string wait_for_circuits(Time now, const Drain& part);
