@@ -143,6 +143,7 @@ TEST(HotReceiver, AmongItsNeighboursDropsWhatPacketsDo) {
                                                                       {161, 12, 3, {{157, 674}}}}) {
     const Fabric fabric = fabric_of(tors, 2, rotors);
     std::vector<TraceRow> rows;
+    rows.reserve(gbps_from.size());
     for (const auto& [src, rate] : gbps_from) rows.push_back(stream(src, dst, gbps(rate), 50ms));
     const Bytes dropped =
         packet::total(packet::simulate(fabric, Trace::from_rows(rows, tors).value(), {}).value().dropped);

@@ -61,7 +61,7 @@ TEST(PacketNetwork, IsLimitedByTheReceiversLink) {
 
 TEST(PacketNetwork, AThinCoreLimitsAllTogetherButNotAFew) {
   for (const int tors : {12, 132}) {
-    const Fabric fabric = with_packet_network(tors, 3 * (tors / 12));
+    const Fabric fabric = with_packet_network(tors, tors / 4);
     expect_delivered(fabric, ring_of_streams(tors, 4, kPacketSpeed * 9 / 10), kPacketSpeed * 90ms * 4);
     expect_delivered(fabric, ring_of_streams(tors, 12, kPacketSpeed / 2), kPacketSpeed * 100ms * 4);
   }
