@@ -5,7 +5,6 @@
 #include "drivers/gnmi/load_grpc.h"
 #include "emulation/device/gnmi_device.h"
 #include "emulation/device/kernel_forwarder.h"
-#include "emulation/device/ocs_config.h"
 #include "fabric/fabric_file.h"
 #include "runtime/system/log.h"
 #include "runtime/system/process.h"
@@ -16,33 +15,35 @@ namespace {
 class RunDevice : public Command {
  public:
   Usage usage() override {
-    return {
-        "device",
-        "Run an emulated optical switch that speaks gNMI",
-        {{"--listen", &listen_, "HOST:PORT to serve on", true},
-         {"--fabric", &fabric_,
-          "Fabric file (TOML), for the number of ports and the [demand_aware] settings"},
-         {"--tors", &tors_, "Number of ports on each side, in place of the fabric's ToRs"},
-         {"--failed-port", &failed_, "A port that does not work, such as 3A; may be repeated"},
-         {"--refused-port", &refused_,
-          "A port that looks healthy, but that no Set may connect; may be repeated"},
-         {"--habit", &habits_,
-          "Behave as some real servers do: sonic, or one that docs/switches.md lists; may be repeated"},
-         {"--seed", &seed_, "Seed of the move times and faults"},
-         {"--forward", &forward_, "Carry real frames between the network interfaces NAME1, NAME2 and so on"},
-         {"--cert", &certificate_, "The device's certificate (PEM), for TLS"},
-         {"--key", &key_, "Its private key (PEM)"},
-         {"--ca", &authority_, "The authority (PEM) that must have signed each client's certificate"},
-         {"--plaintext", &plaintext_, "Serve beyond this machine without TLS, to anyone"}},
-        {"heliostat device --listen 127.0.0.1:9339 --tors 64",
-         "heliostat device --listen 127.0.0.1:9339 --fabric fabric.toml --failed-port 3A"}};
+    return {"device",
+            "Run an emulated optical switch that speaks gNMI",
+            {{"--listen", &listen_, "HOST:PORT to serve on", true},
+             {"--fabric", &fabric_,
+              "Fabric file (TOML), for the number of ports and the [demand_aware] settings"},
+             {"--tors", &tors_, "Number of ports on each side, in place of the fabric's ToRs"},
+             {"--failed-port", &failed_, "A port that does not work, such as 3A; may be repeated"},
+             {"--refused-port", &refused_,
+              "A port that looks healthy, but that no Set may connect; may be repeated"},
+             {"--habit", &habits_,
+              "Behave as some real servers do: sonic, or one that docs/switches.md lists; may be repeated"},
+             {"--seed", &seed_, "Seed of the move times and faults"},
+             {"--forward", &forward_,
+              "Carry real frames between the network interfaces NAME1, NAME2 and so on. {port} in NAME "
+              "stands for 1A, 1B and so on"},
+             {"--cert", &certificate_, "The device's certificate (PEM), for TLS"},
+             {"--key", &key_, "Its private key (PEM)"},
+             {"--ca", &authority_, "The authority (PEM) that must have signed each client's certificate"},
+             {"--plaintext", &plaintext_, "Serve beyond this machine without TLS, to anyone"}},
+            {"heliostat device --listen 127.0.0.1:9339 --tors 64",
+             "heliostat device --listen 127.0.0.1:9339 --fabric fabric.toml --failed-port 3A"}};
   }
 
   Result<> run() override {
     const Fabric fabric = HELIO_TRY(load_fabric(fabric_, tors_));
-    DeviceOptions options{.seed = static_cast<std::uint64_t>(seed_)};
-    options.failed = HELIO_TRY(parse_ports("--failed-port", failed_, fabric.tors));
-    options.refused = HELIO_TRY(parse_ports("--refused-port", refused_, fabric.tors));
+    const PortNames ports = tors_ ? PortNames{fabric.tors} : PortNames::for_fabric(fabric);
+    DeviceOptions options{.ports = ports, .seed = static_cast<std::uint64_t>(seed_)};
+    options.failed = HELIO_TRY(parse_ports("--failed-port", failed_, ports));
+    options.refused = HELIO_TRY(parse_ports("--refused-port", refused_, ports));
     for (const std::string& name : habits_) HELIO_TRY(options.habits.add(name));
     if (certificate_.empty() != key_.empty() || certificate_.empty() != authority_.empty())
       return bad_input("--cert, --key and --ca go together");
@@ -50,7 +51,7 @@ class RunDevice : public Command {
     const GnmiEndpoint endpoint =
         HELIO_TRY(load_endpoint({.address = listen_, .tls = {authority_, certificate_, key_}}));
     std::unique_ptr<Forwarder> forwarder;
-    if (!forward_.empty()) forwarder = HELIO_TRY(make_kernel_forwarder(forward_, fabric.tors));
+    if (!forward_.empty()) forwarder = HELIO_TRY(make_kernel_forwarder(forward_, ports));
     options.forwarder = forwarder.get();
     return serve(fabric, options, endpoint);
   }
@@ -58,11 +59,13 @@ class RunDevice : public Command {
  private:
   static Result<std::vector<SwitchPort>> parse_ports(std::string_view option,
                                                      const std::vector<std::string>& names,
-                                                     std::size_t count) {
+                                                     const PortNames& known) {
     std::vector<SwitchPort> ports;
     for (const std::string& name : names) {
-      const std::optional<SwitchPort> port = parse_port_name(name, count);
-      if (!port) return bad_input("{}: {} is not one of 1A to {}A, or 1B to {}B", option, name, count, count);
+      const std::optional<SwitchPort> port = known.parse(name);
+      if (!port)
+        return bad_input("{}: {} is not one of {}A to {}A, or {}B to {}B", option, name, known.first,
+                         known.last(), known.first, known.last());
       ports.push_back(*port);
     }
     return ports;
@@ -73,17 +76,24 @@ class RunDevice : public Command {
     options.locked = &locked;
     sigset_t signals;
     sigemptyset(&signals);
-    for (const int signal : {SIGINT, SIGTERM, SIGUSR1, SIGUSR2}) sigaddset(&signals, signal);
+    for (const int signal : {SIGINT, SIGTERM, SIGUSR1, SIGUSR2, SIGRTMIN}) sigaddset(&signals, signal);
     pthread_sigmask(SIG_BLOCK, &signals, nullptr);  // Before any thread starts.
     set_urgency(Urgency::kControl);
 
     const GrpcModule grpc = HELIO_TRY(load_grpc());
     const std::unique_ptr<GnmiTarget> device = make_gnmi_device(fabric, options);
-    const std::unique_ptr<GnmiServer> server = grpc.serve(endpoint, *device);
+    std::unique_ptr<GnmiServer> server = grpc.serve(endpoint, *device);
     if (!server) return failed("cannot serve on {}; gRPC has logged why", endpoint.address);
-    log_line("device",
-             fmt::format("serving {} by {} ports on {}", fabric.tors, fabric.tors, endpoint.address));
+    log_line("device", fmt::format("serving {} by {} ports on {}", options.ports.count, options.ports.count,
+                                   endpoint.address));
     for (int signal = 0; sigwait(&signals, &signal) == 0 && signal != SIGINT && signal != SIGTERM;) {
+      if (signal == SIGRTMIN) {
+        server.reset();
+        server = grpc.serve(endpoint, *device);
+        if (!server) return failed("cannot serve on {} again; gRPC has logged why", endpoint.address);
+        log_line("device", "its gNMI server has restarted");
+        continue;
+      }
       locked = signal == SIGUSR1;
       log_line("device", locked ? "its configuration is locked" : "its configuration is unlocked");
     }

@@ -74,23 +74,29 @@ std::shared_ptr<CleanStops> take_clean_stops(const Cluster& cluster, NodeId id,
   });
 }
 
-// A spine that the devices file does not list has emulated optics.
+// A device that the devices file does not list has emulated optics.
 Result<std::unique_ptr<Node>> make_live_switch(const Cluster& cluster, SpineId spine, const Boot& boot,
                                                const std::filesystem::path& data_folder, Runtime& runtime) {
   const Site& site = *cluster.site;
-  auto devices = HELIO_TRY(load_devices(cluster.folder / kDevicesFileName, site.fabric));
-  if (!devices.contains(spine) && !site.layout.emulated()) {
-    return bad_input("{} lists no device for spine {}, and real ToRs cannot send through emulated optics",
-                     (cluster.folder / kDevicesFileName).string(), spine);
+  const std::filesystem::path file = cluster.folder / kDevicesFileName;
+  auto listed = HELIO_TRY(load_devices(file, site.fabric, site.cabling));
+  std::shared_ptr<CleanStops> stops;
+  std::vector<std::unique_ptr<SwitchDriver>> drivers;
+  for (const DeviceId id : site.cabling.devices(spine)) {
+    std::unique_ptr<SwitchDriver>& driver = drivers.emplace_back();
+    const auto device = listed.find(id);
+    if (device == listed.end() && !site.layout.emulated()) {
+      return bad_input("{} lists no device {}for spine {}, and real ToRs cannot send through emulated optics",
+                       file.string(), site.cabling.plain() ? "" : fmt::format("{} ", id), spine);
+    }
+    if (device == listed.end()) continue;
+    ConnectToDevice connect = HELIO_TRY(connect_by_grpc(device->second));
+    if (!stops) stops = take_clean_stops(cluster, node_of(spine), data_folder);
+    driver = make_gnmi_driver(
+        std::move(device->second), site.fabric, std::move(connect), [&] { runtime.post([] {}); }, stops);
   }
-  if (!devices.contains(spine)) return make_node(site, node_of(spine), boot);
-  DeviceSettings& device = devices.at(spine);
-  ConnectToDevice connect = HELIO_TRY(connect_by_grpc(device));
-  return make_driven_switch(
-      site, spine, boot,
-      make_gnmi_driver(
-          std::move(device), site.fabric, std::move(connect), [&] { runtime.post([] {}); },
-          take_clean_stops(cluster, node_of(spine), data_folder)));
+  if (!stops) return make_node(site, node_of(spine), boot);
+  return make_driven_switch(site, spine, boot, std::move(drivers));
 }
 
 Result<std::unique_ptr<Node>> make_live_node(const Cluster& cluster, NodeId id, const Boot& boot,

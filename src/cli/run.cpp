@@ -14,7 +14,7 @@ class Run : public Command {
         {"--tcp", &tcp_, "Send everything by TCP and TLS, as between machines, and not over Unix sockets"});
     options.push_back(
         {"--gnmi", &gnmi_,
-         "Drive each demand-aware spine over gNMI, as an emulated device in a process of its own"});
+         "Drive each emulated device of the demand-aware spines over gNMI, in a process of its own"});
     return {"run",
             "Start a whole cluster on this machine, replay a trace in real time, and stop it",
             options,

@@ -1,21 +1,41 @@
 #pragma once
 
+#include <map>
+
 #include "runtime/cluster/cluster.h"
 #include "runtime/system/process.h"
 #include "runtime/system/sockets.h"
 
 namespace heliostat {
 
-// A `heliostat device` process for each demand-aware spine of a cluster on this machine. They go when this
-// does.
+// A `heliostat device` process for each device of the demand-aware spines of a cluster on this machine. They
+// go when this does.
 class LocalDevices {
  public:
-  // Also writes the cluster's devices file, so call it before the switches start.
+  // Also writes the cluster's devices file, so call it before the switches start. The cluster and the log
+  // outlive this.
   static Result<LocalDevices> start(const Cluster& cluster, int log);
 
+  // The device forgets its circuits.
+  void power_off(DeviceId device) { devices_.at(device).process = ChildProcess(); }
+  // If the device has power already, only its gNMI server restarts.
+  Result<> power_on(DeviceId device);
+  void set_frozen(DeviceId device, bool frozen) const;
+
  private:
-  std::vector<ReservedPort> ports_;
-  std::vector<ChildProcess> processes_;
+  struct Device {
+    SpineId spine;
+    ReservedPort port;
+    ChildProcess process;
+
+    [[nodiscard]] std::string address() const { return Address{std::string(kLoopback), port.port}.text(); }
+  };
+
+  LocalDevices(const Cluster& cluster, int log) : cluster_(&cluster), log_(log) {}
+
+  const Cluster* cluster_;
+  int log_;
+  std::map<DeviceId, Device> devices_;
 };
 
 }  // namespace heliostat

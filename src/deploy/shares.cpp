@@ -100,7 +100,7 @@ Result<> write_share(const Cluster& cluster, const fs::path& folder, const FileN
 fs::path shares_folder(const Cluster& cluster) { return cluster.folder / "machines"; }
 
 Result<std::size_t> write_shares(const Cluster& cluster) {
-  HELIO_TRY(load_devices(cluster.folder / kDevicesFileName, cluster.site->fabric));
+  HELIO_TRY(load_devices(cluster.folder / kDevicesFileName, cluster.site->fabric, cluster.site->cabling));
   HELIO_TRY(load_tors(cluster.folder / kTorsFileName, *cluster.site));
   std::map<std::string, FileNames> shares;
   for (const Member& member : cluster.members) {

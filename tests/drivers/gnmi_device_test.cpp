@@ -198,8 +198,11 @@ class DriverAndDevice : public testing::TestWithParam<std::string_view>, public 
   void power_on(std::string_view habits = "", std::vector<SwitchPort> failed = {},
                 std::vector<SwitchPort> refused = {}) {
     stops()->leave(settings_.address, {.token = kOld.token, .boot = kOld.earlier_boot});
-    DeviceOptions options{
-        .failed = std::move(failed), .refused = std::move(refused), .locked = &locked_, .forwarder = this};
+    DeviceOptions options{.ports = {fabric_.tors},
+                          .failed = std::move(failed),
+                          .refused = std::move(refused),
+                          .locked = &locked_,
+                          .forwarder = this};
     for (const auto name : std::views::split(habits, '+'))
       ASSERT_TRUE(options.habits.add(std::string_view(name)));
     device_ = make_gnmi_device(fabric_, options);
@@ -672,9 +675,48 @@ TEST_F(DriverAndDevice, AModelWithYangStateAndNoGetWorks) {
   EXPECT_THAT(*await(*claim(kNew), has_contents).contents, ElementsAre(kCircuit));
 }
 
+TEST_F(DriverAndDevice, ADeviceInACabledSpineKeepsToItsCabledPortsAndMayJoinTwoOfOneNumber) {
+  power_on();
+  settings_.numbering.by_tor = false;
+  settings_.cabling[TorId(0)].a.clear();
+  settings_.cabling[TorId(1)].b.clear();
+  constexpr PortSetting kStraight{TorId(2), TorId(2)};
+  auto driver = claim(kOld);
+  EXPECT_THAT(*await(*driver, has_contents).failed, testing::IsEmpty());
+  expect_to_light(*driver, kStraight);
+  meddle({.connect = {{TorId(0), TorId(1)}}});
+  driver.reset();
+  EXPECT_THAT(*await(*claim(kNew), has_contents).contents, ElementsAre(kStraight));
+}
+
+TEST_F(DriverAndDevice, ADeviceThatTakesOneCommandAtATimeAnswersEachOnceItsMirrorsHaveTurned) {
+  fabric_.demand_aware.overlapping_moves = false;
+  power_on();
+  const auto codec = make_ocs_codec(settings_);
+  device_->start_set(codec->write({.connect = {{kCircuit.src, kCircuit.dst}}}), {},
+                     [](const auto& /*answer*/) {});
+  const Time began = clock_now();
+  ASSERT_TRUE(device_->set(codec->write({.connect = {{TorId(2), TorId(3)}}}), {}));
+  EXPECT_GE(clock_now() - began, fabric_.demand_aware.reconfiguration);
+  EXPECT_THAT(forwarded(), testing::Contains(Path{kCircuit.src, kCircuit.dst}));
+}
+
+TEST_F(DriverAndDevice, FramesPassOnlyOnceTheTransceiversHaveLocked) {
+  fabric_.demand_aware.lock = 60s;
+  power_on();
+  claim_and_light(kOld);
+  EXPECT_THAT(forwarded(), testing::IsEmpty());
+  fabric_.demand_aware.lock = 100ms;
+  power_on();
+  const auto driver = claim_and_light(kOld);
+  await(*driver, [&](const DeviceNews& /*news*/) { return !forwarded_empty(); });
+  EXPECT_THAT(forwarded(), ElementsAre(Path{kCircuit.src, kCircuit.dst}));
+}
+
 // Ports move at random, often back to where they were and before their last move is over.
 TEST_P(DriverAndDevice, LightPassesWhereverItSaysSoAndEveryMoveEnds) {
   const bool flaky = GetParam().starts_with("flaky ");
+  fabric_.demand_aware.overlapping_moves = !GetParam().starts_with("serial ");
   power_on(GetParam().substr(GetParam().find(' ') + 1));
   if (flaky) settings_.timeout = 1s;
   const auto driver = claim(kOld);
@@ -723,7 +765,8 @@ INSTANTIATE_TEST_SUITE_P(
                     "acts-late+stamps-in-seconds", "slow-sets", "merges-updates", "peer-first",
                     "peer-first+acts-late", "peer-first+acts-late+merges-updates",
                     "json-only+no-empty-sets+no-arbitration", "proto", "leaf-by-leaf+peer-first", "atomic",
-                    "samples+acts-late", "flaky ", "flaky peer-first+acts-late+merges-updates"));
+                    "samples+acts-late", "serial ", "serial slow-sets+acts-late", "flaky ",
+                    "flaky peer-first+acts-late+merges-updates"));
 
 TEST_F(DriverAndDevice, TheDeviceRefusesWhatItDoesNotDo) {
   power_on("needs-target+needs-wrapping");
@@ -752,7 +795,7 @@ TEST(OcsConfig, ASetThatFailsChangesNothing) {
   for (Cable& cable : crossed.cabling) std::swap(cable.a, cable.b);
   const GnmiUpdate backwards =
       make_ocs_codec(crossed)->write({.connect = {{TorId(3), TorId(0)}}}).updates.at(0);
-  OcsConfig config(4, {.needs_wrapping = true});
+  OcsConfig config({4}, {.needs_wrapping = true});
   ASSERT_FALSE(config.apply({.updates = {connect(0, 1)}}).error);
   for (const GnmiUpdate& bad :
        {connect(3, 1), connect(4, 0), backwards, GnmiUpdate{connect(3, 0).path, connect(3, 2).value},

@@ -429,6 +429,16 @@ TEST_F(Session, ADeviceIsSilentWhileASetOrAMoveIsOverdue) {
   EXPECT_EQ(poll().silent_since, kNever);
 }
 
+TEST_F(Session, OneLateMoveDoesNotKeepADeviceSilentWhoseStateIsCurrent) {
+  start();
+  set(1);
+  now_ += 1s;
+  EXPECT_NE(poll().silent_since, kNever);
+  ASSERT_TRUE(session_->take(now_, {}));
+  now_ += 1s;
+  EXPECT_EQ(poll().silent_since, kNever);
+}
+
 TEST_F(Session, ADeviceThatAlwaysTakesASecondIsNotSilent) {
   start();
   for (int move = 0; move < 20; ++move) {

@@ -337,7 +337,9 @@ class StepsOnADevice : public UnheardSteps {
  protected:
   StepsOnADevice() {
     impostors_[spine(3)] = [this](const Boot& boot) {
-      return make_driven_switch(site_, SpineId(3), boot, std::make_unique<FreezingDevice>(optics_, frozen_));
+      std::vector<std::unique_ptr<SwitchDriver>> drivers;
+      drivers.push_back(std::make_unique<FreezingDevice>(optics_, frozen_));
+      return make_driven_switch(site_, SpineId(3), boot, std::move(drivers));
     };
     simulator_.restart(spine(3));
     wait(2s);

@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <charconv>
 #include <set>
+#include <tuple>
 
+#include "agents/switch/spine_cabling.h"
 #include "base/files.h"
 #include "fabric/toml_file.h"
 
@@ -22,10 +24,9 @@ bool is_plain_name(std::string_view name) {
 }
 
 void read_model(const TomlValue& table, OcsModel& model) {
+  std::ignore = table.ignore("label_path");  // Files that were written for 0.6.0 may have it.
   // State paths with keys are YANG's, and not in SONiC's state database.
   std::string path;
-  table["label_path"].read(path);  // Files written for 0.6.0 may have it. It means nothing now.
-  path.clear();
   for (const char* key : {"status_path", "peer_path"}) table[key].read(path);
   if (path.contains('[') && model.status_path == OcsModel().status_path) {
     model.status_path = OcsModel::kYangStatusPath;
@@ -42,24 +43,73 @@ void read_model(const TomlValue& table, OcsModel& model) {
   });
 }
 
-void read_cabling(const TomlValue& list, Cables& cabling) {
+// Port 1 is 1A and 1B, and so on.
+void name_ports(const SpineCabling::Device& wired, DeviceSettings& device) {
+  device.numbering.first = wired.first_port;
+  for (const TorId port : wired.inputs.ids()) {
+    const auto name = [&](const SpineCabling::Plug& plug, char side) {
+      return plug.cabled() ? fmt::format("{}{}", port.value + wired.first_port, side) : "";
+    };
+    device.cabling.push_back({name(wired.inputs[port], 'A'), name(wired.outputs[port], 'B')});
+  }
+}
+
+// Gives every cabled port another name. It may list ports that are not cabled, so that one list can serve
+// devices that are used differently.
+void rename_ports(const TomlValue& list, DeviceSettings& device) {
   if (!list.present()) return;
-  const std::size_t tors = cabling.size();
-  cabling.assign(tors, {});
+  const auto [by_tor, first_port] = device.numbering;
+  const char* what = by_tor ? "ToR" : "port";
+  const std::size_t first = by_tor ? 0 : first_port;
+  std::map<std::size_t, Cable> listed;
   std::set<std::string> used;
   for (const TomlValue& entry : list.items()) {
-    std::size_t tor = 0;
-    entry["tor"].required().read(tor, 0, tors - 1);
-    Cable& cable = cabling[TorId(tor)];
-    if (!cable.a.empty()) entry["tor"].reject(fmt::format("ToR {} is listed twice", tor));
-    for (const auto& [key, name] : {std::pair{"a", &cable.a}, {"b", &cable.b}}) {
-      entry[key].required().read(*name);
-      if (!is_plain_name(*name)) entry[key].reject("a port's name is made of letters, digits and _-./:");
-      if (!used.insert(*name).second) entry[key].reject(fmt::format("port {} is listed twice", *name));
+    if (!by_tor && entry["tor"].present())
+      entry["tor"].reject(
+          "the fabric's cabling says where each ToR is, so name each port by its number, as `port`");
+    const TomlValue key = entry[by_tor ? "tor" : "port"];
+    std::size_t number = 0;
+    key.required().read(number, 0, by_tor ? device.cabling.size() - 1 : kMaxDevicePorts);
+    if (listed.contains(number)) key.reject(fmt::format("{} {} is listed twice", what, number));
+    Cable& cable = listed[number];
+    for (const auto& [side, name] : {std::pair{"a", &cable.a}, {"b", &cable.b}}) {
+      entry[side].required().read(*name);
+      if (!is_plain_name(*name)) entry[side].reject("a port's name is made of letters, digits and _-./:");
+      if (!used.insert(*name).second) entry[side].reject(fmt::format("port {} is listed twice", *name));
     }
   }
-  const auto missing = std::ranges::find(cabling, "", &Cable::a);
-  if (missing != cabling.end()) list.reject(fmt::format("ToR {} is not listed", missing - cabling.begin()));
+  for (std::size_t number = first; Cable & cable : device.cabling) {
+    const auto found = listed.find(number++);
+    if (cable.a.empty() && cable.b.empty()) continue;
+    if (found == listed.end()) return list.reject(fmt::format("{} {} is not listed", what, number - 1));
+    if (!cable.a.empty()) cable.a = found->second.a;
+    if (!cable.b.empty()) cable.b = found->second.b;
+  }
+}
+
+// By `device`, or by `spine` if that has only one. Empty after an error.
+std::optional<DeviceId> read_identity(const TomlValue& entry, const Fabric& fabric, const Cabling& cabling) {
+  const std::size_t first_spine = fabric.first_spine(SpineKind::kDemandAware);
+  std::size_t spine = SIZE_MAX;
+  std::size_t device = SIZE_MAX;
+  entry["spine"].read(spine, first_spine, first_spine + fabric.demand_aware.spines - 1);
+  entry["device"].read(device, 0, kMaxDevices - 1);
+  if (device != SIZE_MAX) {
+    const std::optional<SpineId> owner = cabling.spine_of(DeviceId(device));
+    if (owner && (spine == SIZE_MAX || spine == owner->value)) return DeviceId(device);
+    entry["device"].reject(
+        owner ? fmt::format("device {} is in spine {}", device, *owner)
+              : fmt::format("there is no device {}; `heliostat fabric cabling` lists them", device));
+  } else if (spine - first_spine >= fabric.demand_aware.spines) {
+    entry["spine"].reject("give `device`, or `spine` for a demand-aware spine of one device");
+  } else if (const auto devices = cabling.devices(SpineId(spine)); devices.size() > 1) {
+    entry["spine"].reject(
+        fmt::format("spine {} has {} devices, from {} to {}; give each an entry with `device`", spine,
+                    devices.size(), devices.front(), devices.back()));
+  } else {
+    return devices.front();
+  }
+  return std::nullopt;
 }
 
 void read_access(const TomlValue& entry, const fs::path& folder, DeviceSettings& device) {
@@ -118,30 +168,38 @@ Result<> check_device_address(std::string_view address, bool may_be_remote) {
   return bad_input("{} is beyond this machine, so give a ca for TLS, or ask for plaintext", address);
 }
 
-Result<std::map<SpineId, DeviceSettings>> load_devices(const fs::path& path, const Fabric& fabric) {
-  std::map<SpineId, DeviceSettings> devices;
+Result<std::map<DeviceId, DeviceSettings>> load_devices(const fs::path& path, const Fabric& fabric,
+                                                        const Cabling& cabling) {
+  std::map<DeviceId, DeviceSettings> devices;
   std::error_code ignored;
   if (fs::symlink_status(path, ignored).type() == fs::file_type::not_found) return devices;
   const TomlFile file = HELIO_TRY(TomlFile::load(path));
   const TomlValue root = file.root();
   std::int64_t version = 0;
   root["version"].required().read(version, kDevicesFileVersion, kDevicesFileVersion);
-  DeviceSettings shared{.cabling = straight_cabling(fabric.tors)};
-  read_model(root["model"], shared.model);
-  read_cabling(root["cabling"], shared.cabling);
+  OcsModel shared_model;
+  read_model(root["model"], shared_model);
 
+  std::map<SpineId, SpineCabling> spines;
   std::set<std::string> addresses;
   for (const TomlValue& entry : root["device"].required().items()) {
-    std::size_t spine = 0;
-    entry["spine"].required().read(spine, fabric.first_spine(SpineKind::kDemandAware),
-                                   fabric.spine_count() - 1);
-    DeviceSettings device = shared;
+    const std::optional<DeviceId> id = read_identity(entry, fabric, cabling);
+    DeviceSettings device{.model = shared_model, .numbering = {.by_tor = cabling.plain()}};
     read_access(entry, path.parent_path(), device);
     read_model(entry["model"], device.model);
-    read_cabling(entry["cabling"], device.cabling);
-    if (!addresses.insert(device.address).second) entry["address"].reject("two spines cannot be one device");
-    if (!devices.emplace(spine, std::move(device)).second)
-      entry["spine"].reject(fmt::format("spine {} is listed twice", spine));
+    if (id) {
+      const SpineId spine = cabling.spine_of(*id).value_or(SpineId());
+      const SpineCabling& wired = spines.try_emplace(spine, cabling, fabric.tors, spine).first->second;
+      name_ports(wired.devices()[wired.place_of(*id)], device);
+    }
+    rename_ports(root["cabling"], device);
+    rename_ports(entry["cabling"], device);
+    if (!addresses.insert(device.address).second)
+      entry["address"].reject("two devices cannot have one address");
+    if (id && !devices.emplace(*id, std::move(device)).second) {
+      const char* key = entry["device"].present() ? "device" : "spine";
+      entry[key].reject(fmt::format("this {} is listed twice", key));
+    }
   }
   HELIO_TRY(file.finish());
   return devices;

@@ -1,4 +1,4 @@
-// Reads the file that says which device each demand-aware spine is. docs/switches.md describes it.
+// Reads the file that says where each device of the demand-aware spines is. docs/switches.md describes it.
 #pragma once
 
 #include <filesystem>
@@ -6,8 +6,9 @@
 
 #include "base/result.h"
 #include "drivers/gnmi/ocs_model.h"
+#include "drivers/gnmi/ocs_terms.h"
 #include "drivers/gnmi/transport.h"
-#include "fabric/fabric.h"
+#include "fabric/cabling.h"
 #include "runtime/cluster/equipment_files.h"
 
 namespace heliostat {
@@ -17,9 +18,9 @@ inline bool has_devices(const std::filesystem::path& cluster_folder) {
   return std::filesystem::exists(cluster_folder / kDevicesFileName, ignored);
 }
 
-// The names of the two ports of a device that one ToR is cabled to.
+// The names of an input and an output of a device. One that is not cabled has none.
 struct Cable {
-  std::string a;  // Takes the ToR's light.
+  std::string a;  // The input.
   std::string b;
 };
 using Cables = IdVector<TorId, Cable>;
@@ -43,11 +44,16 @@ struct DeviceSettings {
   Duration timeout = 5s;
   Cables cabling;
   OcsModel model;
+  PortNumbering numbering;
+
+  [[nodiscard]] const std::string& name_of(SwitchPort port) const {
+    return port.receives ? cabling[port.tor].b : cabling[port.tor].a;
+  }
 };
 
 // Empty if there is no such file. The files that it names are not read, since only one agent may have them.
-Result<std::map<SpineId, DeviceSettings>> load_devices(const std::filesystem::path& path,
-                                                       const Fabric& fabric);
+Result<std::map<DeviceId, DeviceSettings>> load_devices(const std::filesystem::path& path,
+                                                        const Fabric& fabric, const Cabling& cabling);
 // Without the password.
 Result<GnmiEndpoint> load_endpoint(const DeviceSettings& device);
 

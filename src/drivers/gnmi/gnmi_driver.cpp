@@ -33,6 +33,10 @@ ElectionId rank(Authority authority, std::uint32_t contact) {
   return {generation << 32U | authority.admitted.value >> 32U, authority.admitted.value << 32U | contact};
 }
 
+Duration longest_move(const Fabric& fabric) {
+  return fabric.demand_aware.reconfiguration + fabric.demand_aware.move_jitter;
+}
+
 class GnmiDriver final : public SwitchDriver {
  public:
   GnmiDriver(DeviceSettings device, const Fabric& fabric, ConnectToDevice connect, std::function<void()> wake,
@@ -40,10 +44,12 @@ class GnmiDriver final : public SwitchDriver {
       : device_(std::move(device)),
         state_lag_(kTimeToReport + (2 * fabric.demand_aware.longest_dark())),
         settings_{.can_block = !device_.model.block_path.empty(),
-                  .dark = fabric.demand_aware.reconfiguration + fabric.demand_aware.move_jitter,
+                  .dark = longest_move(fabric),
                   .grace = fabric.control.stuck_after,
                   .patience = device_.timeout + state_lag_,
-                  .most_in_set = codec_->most_ports_in_set()},
+                  .most_in_set = codec_->most_ports_in_set(),
+                  .queueing = fabric.demand_aware.overlapping_moves ? 0s : longest_move(fabric),
+                  .numbering = device_.numbering},
         connect_(std::move(connect)),
         wake_(std::move(wake)),
         stops_(std::move(stops)),
@@ -74,6 +80,9 @@ class GnmiDriver final : public SwitchDriver {
     std::ranges::move(std::exchange(notes_, {}), std::back_inserter(news.notes));
     if (!session_) return next_poll_ = kNever;
     next_poll_ = session_->poll(now, news);
+    // The device's state of a port that is not ours is never read, so it looks absent.
+    if (news.failed)
+      std::erase_if(*news.failed, [&](SwitchPort port) { return device_.name_of(port).empty(); });
     if (probe_sent_at_ == kNever || heard_at_ >= probe_sent_at_) return next_poll_;
     const Time late_at = probe_sent_at_ + probe_pace_.limit(settings_.grace);
     if (now >= late_at) news.silent_since = std::min(news.silent_since, probe_sent_at_);
@@ -190,7 +199,7 @@ class GnmiDriver final : public SwitchDriver {
     wording_.begin(scope);
     trouble_.clear();
     session_ = std::make_unique<OcsSession>(settings_, config, state, std::exchange(first_set_, SIZE_MAX));
-    audit_ = StateAudit(state.size(), settings_.patience);
+    audit_ = StateAudit(state.size(), settings_.patience, device_.numbering);
     note(fmt::format(
         "is in contact with the device at {}{}", device_.address,
         claim_.arbitrates() ? "" : ", which takes no election id, and so cannot shut out an earlier agent"));
@@ -276,7 +285,8 @@ class GnmiDriver final : public SwitchDriver {
     if (!session_) return;
     const bool blames = !wording_.failed(contents, error);
     if (const std::optional<TorId> src = session_->set_failed(now, lands_by, blames); src && blames)
-      note(fmt::format("the device refuses to change the port of ToR {}: {}", *src, explain(error)));
+      note(fmt::format("the device at {} refuses to change {}: {}", device_.address,
+                       device_.numbering.describe({*src}), explain(error)));
     keeper_wakes_.notify_one();
   }
 

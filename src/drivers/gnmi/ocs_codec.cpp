@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
+#include <ranges>
 
 #include "drivers/gnmi/leaf_finder.h"
 #include "formats/text/json_text.h"
@@ -107,6 +108,7 @@ class Codec final : public OcsCodec {
       by_name_[cabling_[tor].a] = {tor, false};
       by_name_[cabling_[tor].b] = {tor, true};
     }
+    by_name_.erase("");
   }
 
   // A database has no wildcards, but tells of every row of a table. A server may also refuse a part of a
@@ -158,8 +160,8 @@ class Codec final : public OcsCodec {
     const auto absent = [](PortStatus status) { return status == PortStatus::kAbsent; };
     const bool lacks_a = std::ranges::all_of(state, absent, &PortState::status);
     if (!lacks_a && !std::ranges::all_of(state, absent, &PortState::receive_status)) return {};
-    const Cable& first = cabling_[TorId(0)];
-    return failed("it has nothing at {}, for ToR 0, nor for the others; check the cabling and the model",
+    const Cable first = first_names();
+    return failed("it has nothing at {}, nor for any other such port; check the cabling and the model",
                   for_port(model_.status_path, lacks_a ? first.a : first.b));
   }
 
@@ -234,7 +236,7 @@ class Codec final : public OcsCodec {
   }
 
   [[nodiscard]] GnmiSet write_nothing() const override {
-    const Cable& first = cabling_[TorId(0)];
+    const Cable first = first_names();
     return write({.evict = {connection_path_.fill(first.b, first.a)}});
   }
 
@@ -242,6 +244,14 @@ class Codec final : public OcsCodec {
   [[nodiscard]] std::optional<SwitchPort> port_named(std::string_view name) const {
     const auto found = by_name_.find(name);
     return found == by_name_.end() ? std::nullopt : std::optional(found->second);
+  }
+  [[nodiscard]] Cable first_names() const {
+    Cable first;
+    for (const Cable& cable : cabling_ | std::views::reverse) {
+      if (!cable.a.empty()) first.a = cable.a;
+      if (!cable.b.empty()) first.b = cable.b;
+    }
+    return first;
   }
   // An empty name stands for every port.
   void for_ports_named(std::string_view name, const auto& each) const {

@@ -31,7 +31,8 @@ OcsSession::OcsSession(const SessionSettings& settings, const DeviceConfig& conf
     port.shown = state_[src].peer == port.config.peer;
     const TorId dst = port.config.peer.tor;
     const bool says_tuned = state_[src].status == PortStatus::kTuned;
-    const bool tuned = port.shown && says_tuned && port.open() && dst != kNoTor && dst != src;
+    const bool loops_back = dst == src && settings_.numbering.by_tor;
+    const bool tuned = port.shown && says_tuned && port.open() && dst != kNoTor && !loops_back;
     if (port.open()) port.light = Light::kAsked;
     if (state_[src].status == PortStatus::kTuning) port.light = Light::kTuning;
     if (says_tuned) port.light = Light::kOn;
@@ -49,11 +50,16 @@ Result<> OcsSession::take(Time now, const StateChanges& changes) {
     const Port& port = ports_[src];
     if (port.shown && now >= port.rests_until && !peer.none() && peer != port.config.peer &&
         peer != state_[src].peer)
-      return failed("it has moved the port of ToR {} unasked", src);
+      return failed("it has moved {} unasked", settings_.numbering.describe({src}));
   }
   absorb(now, changes);
   end_refusals(now);
   held_.drain([&](TorId src) { to_send_.add(src); });
+  // The state is current, so a move that is late is its own port's fault, and no sign that the device is
+  // silent.
+  const Time late_before = now - settings_.dark - settings_.queueing - move_pace_.limit(settings_.grace);
+  while (changes.peers.empty() && changes.statuses.empty() && oldest(sent_unblocked_) <= late_before)
+    sent_unblocked_.pop_front();
   give_up_on_overdue(now);
   return {};
 }
@@ -192,7 +198,8 @@ Time OcsSession::poll(Time now, DeviceNews& news) {
 // The device is silent if it is slow to answer a Set, or says nothing at all while a move is overdue.
 Time OcsSession::watch_pace(Time now, DeviceNews& news) {
   const Time move_sent = oldest(sent_unblocked_);
-  const Time move_due = move_sent == kNever ? kNever : std::max(move_sent + settings_.dark, heard_at_);
+  const Time move_due =
+      move_sent == kNever ? kNever : std::max(move_sent + settings_.dark + settings_.queueing, heard_at_);
   Time next = set_sent_at_ == kNever ? set_due() : kNever;
   news.silent_since = kNever;
   for (const auto& [since, pace] : {std::pair{set_sent_at_, set_pace_}, {move_due, move_pace_}}) {

@@ -16,6 +16,8 @@ struct SessionSettings {
   Duration grace;     // How much slower than usual the device may be before it counts as silent.
   Duration patience;  // The longest that the device takes to act on a Set and to report it.
   std::size_t most_in_set = SIZE_MAX;  // Ports.
+  Duration queueing{};                 // The longest that a move should wait for an earlier one to end.
+  PortNumbering numbering;
 };
 
 // How long a device usually takes. After the first, one long wait teaches it little.

@@ -62,7 +62,7 @@ Result<> OcsSession::take_check(Time now, const PortCheck& check, const DeviceCo
   const Peer& found = config[src].peer;
   const bool taken = found.tor != kNoTor && sender_to_[found.tor] != kNoTor && sender_to_[found.tor] != src;
   if (found != port.config.peer && !found.none() && (!check.stuck || taken))
-    return failed("it has moved the port of ToR {} unasked", src);
+    return failed("it has moved {} unasked", settings_.numbering.describe({src}));
   if (found != port.config.peer) note_disconnected(now, src);
   if (check.stuck) {
     port.config.peer = found;

@@ -1,5 +1,8 @@
-// What a device is told and what it says, by ToR and whatever its model.
+// What a device is told and what it says, whatever its model. As for any SwitchDriver, a TorId stands for an
+// input and an output of the device. They are that ToR's only if the device is a whole spine.
 #pragma once
+
+#include <fmt/format.h>
 
 #include <optional>
 #include <string>
@@ -8,6 +11,17 @@
 #include "fabric/circuit.h"
 
 namespace heliostat {
+
+// How an operator knows a device's ports.
+struct PortNumbering {
+  bool by_tor = true;
+  std::size_t first = 1;  // Otherwise, the cabling's number for TorId(0).
+
+  [[nodiscard]] std::string describe(SwitchPort port) const {
+    if (by_tor) return fmt::format("the port of ToR {}", port.tor);
+    return fmt::format("{} {}", port.receives ? "output" : "input", port.tor.value + first);
+  }
+};
 
 // The port that light leaves by. With neither field, there is none.
 struct Peer {

@@ -34,7 +34,7 @@ Result<StateChanges> StateAudit::take_reading(Time now, const DeviceState& known
         differed_ = true;
         seen.differs_since = std::min(seen.differs_since, now);
         if (now - seen.differs_since >= patience_)
-          return failed("its subscription has missed a change to a port of ToR {}", tor);
+          return failed("its subscription has missed a change to {}", numbering_.describe(port));
       }
     }
   }

@@ -16,7 +16,8 @@ namespace heliostat {
 class StateAudit {
  public:
   // `patience` is the longest that a subscription may trail.
-  StateAudit(std::size_t tors, Duration patience) : patience_(patience), ports_(tors) {}
+  StateAudit(std::size_t tors, Duration patience, PortNumbering numbering = {})
+      : patience_(patience), numbering_(numbering), ports_(tors) {}
 
   void hear(const StateChanges& changes);
   // Call it at even intervals. Returns whether to read the state now, or fails if the subscription has
@@ -36,6 +37,7 @@ class StateAudit {
   Watch& watch(SwitchPort port) { return ports_[port.tor].at(port.receives ? 1 : 0); }
 
   Duration patience_;
+  PortNumbering numbering_;
   IdVector<TorId, std::array<Watch, 2>> ports_;
   std::uint64_t round_ = 0;
   int quiet_rounds_ = 0;

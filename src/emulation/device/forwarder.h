@@ -9,7 +9,7 @@ namespace heliostat {
 // What makes an emulated device carry real packets. Every port starts dark. One thread at a time.
 class Forwarder {
  public:
-  // What enters port `a` + 1, on side A, leaves by port `b` + 1, on side B. If `b` is kNoTor, it is
+  // What enters by input `a` leaves by output `b`. If `b` is kNoTor, it is
   // discarded.
   struct Path {
     TorId a;
@@ -21,7 +21,7 @@ class Forwarder {
   virtual ~Forwarder() = default;
 
   // Returns once the changes are in force. The device calls it before it answers a Set, and before it says
-  // "tuned".
+  // "tuned", unless transceivers take time to lock.
   virtual void forward(std::span<const Path> changes) = 0;
 };
 

@@ -24,6 +24,8 @@ constexpr Duration kLateSet = 500ms;
 constexpr Duration kPollPeriod = 1s;
 constexpr Duration kMergePeriod = 50ms;
 constexpr Duration kSamplePeriod = 100ms;
+// Transceivers lock a little sooner than the fabric allows, so that a timer which fires late loses no frames.
+constexpr Duration kLockMargin = 50ms;
 
 Time steady_now() { return Time(std::chrono::steady_clock::now().time_since_epoch()); }
 
@@ -58,15 +60,18 @@ class Subscription final : public GnmiStream {
 class GnmiDevice final : public GnmiTarget {
  public:
   GnmiDevice(const Fabric& fabric, const DeviceOptions& options)
-      : habits_(options.habits),
+      : names_(options.ports),
+        habits_(options.habits),
+        one_command_(!fabric.demand_aware.overlapping_moves),
+        lock_(std::max(fabric.demand_aware.lock - kLockMargin, Duration())),
         longest_hold_(fabric.demand_aware.reconfiguration / 5),
         forwarder_(options.forwarder),
         locked_(options.locked),
-        config_(fabric.tors, habits_, options.refused),
-        optics_(fabric, options.seed),
-        ports_(fabric.tors),
-        to_forward_(fabric.tors),
-        to_publish_(fabric.tors) {
+        config_(names_, habits_, options.refused),
+        optics_(fabric.demand_aware, names_.count, options.seed),
+        ports_(names_.count),
+        to_forward_(names_.count),
+        to_publish_(names_.count) {
     for (const SwitchPort port : options.failed) optics_.set_failed(port, true);
     optics_.apply(steady_now(), {}, {});
     for (const TorId tor : ports_.ids()) to_publish_.add(tor);
@@ -96,7 +101,7 @@ class GnmiDevice final : public GnmiTarget {
 
   GnmiResult<GnmiNotification> get(const GnmiScope& scope, const std::string& path,
                                    const GnmiPatience& /*patience*/) override {
-    const GnmiResult<StateView> view = StateView::of(scope, {path}, false);
+    const GnmiResult<StateView> view = StateView::of(scope, {path}, false, names_);
     const std::scoped_lock lock(mutex_);
     if (!view && !check_model_scope(scope)) return std::unexpected(view.error());
     GnmiNotification answer{.time = stamp()};
@@ -111,7 +116,7 @@ class GnmiDevice final : public GnmiTarget {
 
   std::unique_ptr<GnmiStream> subscribe(const GnmiSubscription& request, const GnmiPatience& /*patience*/,
                                         OnNotification each) override {
-    GnmiResult<StateView> view = StateView::of(request.scope, request.paths, habits_.needs_target);
+    GnmiResult<StateView> view = StateView::of(request.scope, request.paths, habits_.needs_target, names_);
     if (request.mode == (habits_.samples ? GnmiMode::kOnChange : GnmiMode::kSample))
       view = unimplemented("that mode of subscription is not supported");
     if (habits_.proto && request.scope.encoding != GnmiEncoding::kProto)
@@ -142,14 +147,17 @@ class GnmiDevice final : public GnmiTarget {
     GnmiSet request;
     OnSetDone done;
     bool has_write_lock = false;
+    std::optional<GnmiResult<GnmiTime>> answer;  // It has landed, and waits for its mirrors.
   };
 
   // Of one ToR. The state of a circuit shows on side A; side B is "blocked" unless it has failed.
   struct Ports {
     PortSetting ordered{kNoTor, kNoTor};  // What the hardware has been told.
     bool gave_up = false;
-    TorId forwarded = kNoTor;
-    TorId peer = kNoTor;  // These three are as published.
+    TorId lit = kNoTor;  // Light passes to this port,
+    Time locks_at = kNever;
+    TorId forwarded = kNoTor;  // and frames do from then on.
+    TorId peer = kNoTor;       // These three are as published.
     std::string_view status;
     std::string_view receive_status;
   };
@@ -181,11 +189,19 @@ class GnmiDevice final : public GnmiTarget {
   void land_sets(Time now) {
     while (!waiting_sets_.empty() && waiting_sets_.begin()->first <= now) {
       WaitingSet set = std::move(waiting_sets_.extract(waiting_sets_.begin()).mapped());
-      if (habits_.slow_sets && !set.request.empty() && !std::exchange(set.has_write_lock, true)) {
+      if (set.answer) {
+        set.done(*set.answer);
+      } else if (one_command_ && !set.request.empty() && now < optics_.busy_until()) {
+        waiting_sets_.emplace(optics_.busy_until(), std::move(set));
+      } else if (habits_.slow_sets && !set.request.empty() && !std::exchange(set.has_write_lock, true)) {
         write_lock_free_at_ = std::max(write_lock_free_at_, now) + kSlowSet;
         waiting_sets_.emplace(write_lock_free_at_, std::move(set));
       } else {
-        set.done(land(now, set.request));
+        set.answer = land(now, set.request);
+        // A device that takes one command at a time answers it once its mirrors have turned.
+        const bool waits = one_command_ && !set.request.empty() && now < optics_.busy_until();
+        if (!waits) set.done(*set.answer);
+        if (waits) waiting_sets_.emplace(optics_.busy_until(), std::move(set));
       }
     }
   }
@@ -198,7 +214,7 @@ class GnmiDevice final : public GnmiTarget {
     }
     orders_.emplace_back(now + (habits_.acts_late ? kLateActing : 0s), std::move(changes));
     carry_out_orders(now);
-    forward();
+    forward(now);
     if (error && habits_.errors_unknown) error->code = GnmiError::Code::kUnknown;
     if (error && habits_.errors_aborted) error->code = GnmiError::Code::kAborted;
     if (error) return std::unexpected(*error);
@@ -219,7 +235,7 @@ class GnmiDevice final : public GnmiTarget {
     const Time now = steady_now();
     land_sets(now);
     carry_out_orders(now);
-    forward();  // A mirror that had turned already is tuned at once.
+    forward(now);  // A mirror that had turned already is tuned at once.
     DeviceNews news;
     due_ = optics_.poll(now, news);
     for (const PortReport report : news.ports) touch(report.src, !report.tuned);
@@ -231,6 +247,7 @@ class GnmiDevice final : public GnmiTarget {
         due_ - longest_hold_ > std::min(unpublished_since_, now))
       publish(now);
     if (!waiting_sets_.empty()) due_ = std::min(due_, waiting_sets_.begin()->first);
+    if (!locking_.empty()) due_ = std::min(due_, locking_.front().first);
     if (!orders_.empty()) due_ = std::min(due_, orders_.front().first);
     if (!to_publish_.empty() && publish_at_ != kLongAgo) due_ = std::min(due_, publish_at_);
     if (!habits_.samples) return;
@@ -256,17 +273,25 @@ class GnmiDevice final : public GnmiTarget {
     }
   }
 
-  void forward() {
+  void forward(Time now) {
+    for (; !locking_.empty() && locking_.front().first <= now; locking_.pop_front())
+      to_forward_.add(locking_.front().second);
     std::vector<Forwarder::Path> paths;
     to_forward_.drain([&](TorId src) {
       const TorId lit = optics_.tuned(src) ? optics_.matching().dst_of(src) : kNoTor;
-      if (std::exchange(ports_[src].forwarded, lit) != lit) paths.push_back({src, lit});
+      Ports& ports = ports_[src];
+      if (std::exchange(ports.lit, lit) != lit) {
+        ports.locks_at = now + lock_;
+        if (lit != kNoTor && lock_ > 0s) locking_.emplace_back(ports.locks_at, src);
+      }
+      const TorId carried = now >= ports.locks_at ? lit : kNoTor;
+      if (std::exchange(ports.forwarded, carried) != carried) paths.push_back({src, carried});
     });
     if (forwarder_ != nullptr && !paths.empty()) forwarder_->forward(paths);
   }
 
   void publish(Time now) {
-    forward();
+    forward(now);
     if (habits_.polls || habits_.merges_updates) {
       const Duration period = habits_.polls ? kPollPeriod : kMergePeriod;
       const bool waits = publish_at_ != kLongAgo && (publish_at_ == kNever || now < publish_at_);
@@ -320,7 +345,10 @@ class GnmiDevice final : public GnmiTarget {
   }
 
   const OcsModel model_;
+  const PortNames names_;
   const Habits habits_;
+  const bool one_command_;
+  const Duration lock_;
   const Duration longest_hold_;
   const std::chrono::system_clock::time_point started_ = std::chrono::system_clock::now();
   Forwarder* forwarder_;
@@ -334,6 +362,7 @@ class GnmiDevice final : public GnmiTarget {
   Optics optics_;
   IdVector<TorId, Ports> ports_;
   std::vector<SwitchPort> failed_;
+  std::deque<std::pair<Time, TorId>> locking_;
   WorkList<TorId> to_forward_;
   WorkList<TorId> to_publish_;
   std::list<Subscriber> subscribers_;

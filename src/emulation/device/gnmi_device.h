@@ -5,11 +5,13 @@
 #include "drivers/gnmi/transport.h"
 #include "emulation/device/forwarder.h"
 #include "emulation/device/habits.h"
+#include "emulation/device/port_names.h"
 #include "fabric/fabric.h"
 
 namespace heliostat {
 
 struct DeviceOptions {
+  PortNames ports;
   std::uint64_t seed = 0;
   std::vector<SwitchPort> failed;   // For good.
   std::vector<SwitchPort> refused;  // They look healthy, but no cross-connect may use them.
@@ -18,8 +20,8 @@ struct DeviceOptions {
   Forwarder* forwarder = nullptr;  // Outlives the device. Without one, the device only keeps state.
 };
 
-// Emulated optics behind SONiC's OCS model, in real time, with ports 1A and 1B for ToR 0 and so on. Like a
-// device that keeps nothing over a reboot, it starts with no circuits and no master.
+// Emulated optics behind SONiC's OCS model, in real time, with the timing of the fabric's demand-aware
+// spines. Like a device that keeps nothing over a reboot, it starts with no circuits and no master.
 std::unique_ptr<GnmiTarget> make_gnmi_device(const Fabric& fabric, const DeviceOptions& options);
 
 }  // namespace heliostat

@@ -1,22 +1,29 @@
 #include "emulation/device/kernel_forwarder.h"
 
+#include <algorithm>
 #include <cstdio>
 
+#include "drivers/gnmi/ocs_model.h"
 #include "drivers/linux/nft_table.h"
 
 namespace heliostat {
 namespace {
 
+using Interfaces = IdVector<TorId, unsigned>;  // 0 for a port that has none.
+
 class KernelForwarder final : public Forwarder {
  public:
-  KernelForwarder(NftTable table, IdVector<TorId, unsigned> interfaces)
-      : table_(std::move(table)), interfaces_(std::move(interfaces)), lit_(interfaces_.size(), false) {}
+  KernelForwarder(NftTable table, Interfaces inputs, Interfaces outputs)
+      : table_(std::move(table)),
+        inputs_(std::move(inputs)),
+        outputs_(std::move(outputs)),
+        lit_(inputs_.size(), false) {}
 
   void forward(std::span<const Path> changes) override {
     for (const Path& path : changes) {
-      if (lit_[path.a]) table_.remove("paths", {{interfaces_[path.a]}});
-      lit_[path.a] = path.b != kNoTor;
-      if (lit_[path.a]) table_.add("paths", {{interfaces_[path.a]}, interfaces_[path.b]});
+      if (lit_[path.a]) table_.remove("paths", {{inputs_[path.a]}});
+      lit_[path.a] = path.b != kNoTor && inputs_[path.a] != 0 && outputs_[path.b] != 0;
+      if (lit_[path.a]) table_.add("paths", {{inputs_[path.a]}, outputs_[path.b]});
       if (const Result<> done = table_.commit(); !done) {
         fmt::print(stderr, "heliostat: {}\n", done.error().message);
         std::_Exit(EXIT_FAILURE);  // The device would otherwise report circuits that it does not have.
@@ -26,25 +33,36 @@ class KernelForwarder final : public Forwarder {
 
  private:
   NftTable table_;
-  IdVector<TorId, unsigned> interfaces_;
+  Interfaces inputs_;
+  Interfaces outputs_;
   IdVector<TorId, bool> lit_;
 };
 
 }  // namespace
 
-Result<std::unique_ptr<Forwarder>> make_kernel_forwarder(const std::string& prefix, std::size_t ports) {
-  IdVector<TorId, unsigned> interfaces;
+Result<std::unique_ptr<Forwarder>> make_kernel_forwarder(const std::string& pattern, const PortNames& ports) {
+  const bool by_side = pattern.contains("{port}");
+  Interfaces inputs;
+  Interfaces outputs;
   std::string rules = "counter dark {}\nmap paths { type iface_index : iface_index; }\n";
-  for (std::size_t port = 1; port <= ports; ++port) {
-    const std::string name = prefix + std::to_string(port);
-    interfaces.push_back(HELIO_TRY(interface_index(name)));
-    rules += fmt::format(
-        "chain port_{} {{ type filter hook ingress device \"{}\" priority 0;\n"
-        "fwd to meta iif map @paths\ncounter name dark drop\n}}\n",
-        port, name);
+  for (const TorId port : id_range<TorId>(0, ports.count)) {
+    for (const bool output : {false, true}) {
+      const std::string name = by_side ? for_port(pattern, ports.name({port, output}))
+                                       : pattern + std::to_string(ports.number(port));
+      const Result<unsigned> index = interface_index(name);
+      if (!index && !by_side) return std::unexpected(index.error());
+      (output ? outputs : inputs).push_back(index.value_or(0));
+      if (output || !index) continue;
+      rules += fmt::format(
+          "chain port_{} {{ type filter hook ingress device \"{}\" priority 0;\n"
+          "fwd to meta iif map @paths\ncounter name dark drop\n}}\n",
+          ports.number(port), name);
+    }
   }
-  NftTable table = HELIO_TRY(NftTable::create("heliostat_" + prefix, rules));
-  return std::make_unique<KernelForwarder>(std::move(table), std::move(interfaces));
+  if (std::ranges::max(inputs) == 0 || std::ranges::max(outputs) == 0)
+    return bad_input("--forward: no input, or no output, has a network interface like {}", pattern);
+  NftTable table = HELIO_TRY(NftTable::create("heliostat_" + for_port(pattern, ""), rules));
+  return std::make_unique<KernelForwarder>(std::move(table), std::move(inputs), std::move(outputs));
 }
 
 }  // namespace heliostat

@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <charconv>
-
 #include "base/result.h"
 #include "emulation/device/state_view.h"
 
@@ -34,17 +32,6 @@ std::unexpected<GnmiError> no_such_path(std::string_view path) {
 
 }  // namespace
 
-std::string port_name(SwitchPort port) {
-  return std::to_string(port.tor.value + 1) + (port.receives ? 'B' : 'A');
-}
-
-std::optional<SwitchPort> parse_port_name(std::string_view name, std::size_t ports) {
-  std::size_t number = 0;
-  std::from_chars(name.begin(), name.end(), number);
-  const SwitchPort port{TorId(number - 1), name.ends_with('B')};
-  return number >= 1 && number <= ports && port_name(port) == name ? std::optional(port) : std::nullopt;
-}
-
 GnmiResult<> check_model_scope(const GnmiScope& scope) {
   if (!scope.target.ends_with("_DB") && (scope.origin.empty() || scope.origin == OcsModel().origin))
     return {};
@@ -53,12 +40,13 @@ GnmiResult<> check_model_scope(const GnmiScope& scope) {
       fmt::format("cannot do that in the target \"{}\" and the origin \"{}\"", scope.target, scope.origin)});
 }
 
-OcsConfig::OcsConfig(std::size_t ports, const Habits& habits, std::vector<SwitchPort> refused)
-    : habits_(habits),
+OcsConfig::OcsConfig(PortNames ports, const Habits& habits, std::vector<SwitchPort> refused)
+    : names_(ports),
+      habits_(habits),
       refused_(std::move(refused)),
-      matching_(ports),
-      blocked_(ports, false),
-      touched_(ports, false) {}
+      matching_(ports.count),
+      blocked_(ports.count, false),
+      touched_(ports.count, false) {}
 
 GnmiResult<> OcsConfig::admit(const GnmiSet& set) {
   if (set.election < master_)
@@ -135,7 +123,7 @@ GnmiResult<> OcsConfig::update(const GnmiUpdate& change) {
 
 std::optional<SwitchPort> OcsConfig::port_in(const PathPattern& pattern, std::string_view path) const {
   const std::optional<std::string_view> name = pattern.match(path);
-  return name ? parse_port_name(*name, blocked_.size()) : std::nullopt;
+  return name ? names_.parse(*name) : std::nullopt;
 }
 
 GnmiResult<simdjson::dom::element> OcsConfig::unwrap(const GnmiUpdate& change, std::string_view name) {
@@ -159,13 +147,13 @@ GnmiResult<GnmiUpdate> OcsConfig::get(const std::string& path) const {
   if (connections == is_under(kPortSettings, plain)) return no_such_path(path);
   std::vector<std::string> entries;
   for (const TorId src : matching_.tors()) {
-    const std::string a = port_name({src, false});
+    const std::string a = names_.name({src, false});
     if (!connections) {
       entries.push_back(fmt::format(R"({{"simplex_port_id":"{}","config_status":{}}})", a,
                                     blocked_[src] ? model_.block_value : model_.unblock_value));
     } else if (const TorId dst = matching_.dst_of(src); dst != kNoTor) {
       entries.push_back(fmt::format(R"({{"cross_connect_id":"{0}-{1}","a_side":"{0}","b_side":"{1}"}})", a,
-                                    port_name({dst, true})));
+                                    names_.name({dst, true})));
     }
   }
   if (entries.empty() && habits_.empty_not_found) return no_such_path(path);
@@ -181,14 +169,14 @@ GnmiResult<> OcsConfig::connect(std::string_view id, const GnmiUpdate& change) {
   const simdjson::dom::element leaves = HELIO_TRY(unwrap(change, "OCS_CROSS_CONNECT_LIST"));
   const auto says = [&](std::string_view leaf, SwitchPort port) {
     std::string_view text;
-    return member_of(leaves, leaf).get(text) == simdjson::SUCCESS && text == port_name(port);
+    return member_of(leaves, leaf).get(text) == simdjson::SUCCESS && text == names_.name(port);
   };
   if (!says("a_side", {named.src, false}) || !says("b_side", {named.dst, true}))
     return invalid(fmt::format("{} needs an a_side and a b_side that match its name", id));
   if (matching_.dst_of(named.src) == named.dst) return {};
   for (const SwitchPort port : {SwitchPort{named.src, false}, {named.dst, true}}) {
     if (std::ranges::count(refused_, port) > 0)
-      return invalid(fmt::format("port {} is not licensed", port_name(port)));
+      return invalid(fmt::format("port {} is not licensed", names_.name(port)));
   }
   if (matching_.dst_of(named.src) != kNoTor || matching_.src_of(named.dst) != kNoTor)
     return invalid(fmt::format("{} needs a port that another cross-connect has", id));
@@ -199,10 +187,11 @@ GnmiResult<> OcsConfig::connect(std::string_view id, const GnmiUpdate& change) {
 
 GnmiResult<PortSetting> OcsConfig::parse_id(std::string_view id) const {
   const std::size_t dash = id.find('-');
-  const std::optional<SwitchPort> a = parse_port_name(id.substr(0, dash), blocked_.size());
-  const std::optional<SwitchPort> b = parse_port_name(id.substr(dash + 1), blocked_.size());
+  const std::optional<SwitchPort> a = names_.parse(id.substr(0, dash));
+  const std::optional<SwitchPort> b = names_.parse(id.substr(dash + 1));
   if (a && b && !a->receives && b->receives) return PortSetting{a->tor, b->tor};
-  return invalid(fmt::format("{} is not like 1A-2B, with ports from 1 to {}", id, blocked_.size()));
+  return invalid(
+      fmt::format("{} is not like 1A-2B, with ports from {} to {}", id, names_.first, names_.last()));
 }
 
 }  // namespace heliostat

@@ -6,13 +6,10 @@
 #include "drivers/gnmi/ocs_model.h"
 #include "drivers/gnmi/transport.h"
 #include "emulation/device/habits.h"
+#include "emulation/device/port_names.h"
 #include "fabric/matching.h"
 
 namespace heliostat {
-
-// "1A" is the port that ToR 0 transmits to, and "1B" the one that it receives from.
-std::string port_name(SwitchPort port);
-std::optional<SwitchPort> parse_port_name(std::string_view name, std::size_t ports);
 
 // Refuses SONiC's databases, and origins other than the default.
 GnmiResult<> check_model_scope(const GnmiScope& scope);
@@ -20,7 +17,7 @@ GnmiResult<> check_model_scope(const GnmiScope& scope);
 // The configuration of an emulated device, in SONiC's OCS model. Not thread-safe.
 class OcsConfig {
  public:
-  OcsConfig(std::size_t ports, const Habits& habits, std::vector<SwitchPort> refused = {});
+  OcsConfig(PortNames ports, const Habits& habits, std::vector<SwitchPort> refused = {});
 
   // Refuses a Set whose id is below one that it has admitted.
   GnmiResult<> admit(const GnmiSet& set);
@@ -46,6 +43,7 @@ class OcsConfig {
   void remember(TorId src);
 
   OcsModel model_;
+  PortNames names_;
   Habits habits_;
   std::vector<SwitchPort> refused_;
   PathPattern connection_path_{model_.connection_path};

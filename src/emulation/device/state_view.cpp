@@ -12,18 +12,20 @@ namespace {
 
 constexpr std::string_view kStateTable = "/OCS_PORT_TABLE";
 
-std::string peer_name(const PortRow& row) { return row.peer == kNoTor ? "" : port_name({row.peer, true}); }
-
-void append_row(const PortRow& row, std::string& text) {
-  text.append(R"({"oper_status":")").append(row.status);
-  text.append(R"(","target_simplex_port_id":")").append(peer_name(row)).append("\"}");
+std::string peer_name(const PortNames& names, const PortRow& row) {
+  return row.peer == kNoTor ? "" : names.name({row.peer, true});
 }
 
-std::string table_of(std::span<const PortRow> rows) {
+void append_row(const PortNames& names, const PortRow& row, std::string& text) {
+  text.append(R"({"oper_status":")").append(row.status);
+  text.append(R"(","target_simplex_port_id":")").append(peer_name(names, row)).append("\"}");
+}
+
+std::string table_of(const PortNames& names, std::span<const PortRow> rows) {
   std::string text;
   for (const PortRow& row : rows) {
-    text.append(text.empty() ? "{\"" : ",\"").append(port_name(row.port)).append("\":");
-    append_row(row, text);
+    text.append(text.empty() ? "{\"" : ",\"").append(names.name(row.port)).append("\":");
+    append_row(names, row, text);
   }
   return text + '}';
 }
@@ -44,9 +46,10 @@ bool is_under(std::string_view path, std::string_view wanted) {
 }
 
 GnmiResult<StateView> StateView::of(const GnmiScope& scope, const std::vector<std::string>& paths,
-                                    bool needs_target) {
+                                    bool needs_target, PortNames names) {
   using enum GnmiError::Code;
   StateView view;
+  view.names_ = names;
   view.database_ = scope.origin.empty() && scope.target == OcsModel().state_target;
   if (!view.database_) HELIO_TRY(check_model_scope(scope));
   if (!view.database_ && needs_target)
@@ -65,21 +68,23 @@ GnmiResult<StateView> StateView::of(const GnmiScope& scope, const std::vector<st
 std::vector<GnmiUpdate> StateView::describe(std::span<const PortRow> rows) const {
   std::vector<GnmiUpdate> updates;
   if (rows.empty()) return updates;
-  if (std::ranges::count(paths_, kStateTable) > 0) return {{std::string(kStateTable), table_of(rows)}};
+  if (std::ranges::count(paths_, kStateTable) > 0)
+    return {{std::string(kStateTable), table_of(names_, rows)}};
   const OcsModel model;
   for (const PortRow& row : rows) {
     const auto add_leaf = [&](std::string_view pattern, std::string_view text) {
-      const std::string path = for_port(pattern, port_name(row.port));
+      const std::string path = for_port(pattern, names_.name(row.port));
       const auto wants = [plain = without_modules(path), this](const std::string& wanted) {
         return database_ ? plain == wanted : is_under(plain, wanted);
       };
       if (std::ranges::any_of(paths_, wants)) updates.push_back({path, fmt::format("\"{}\"", text)});
     };
-    if (row.new_peer) add_leaf(database_ ? model.peer_path.c_str() : OcsModel::kYangPeerPath, peer_name(row));
+    if (row.new_peer)
+      add_leaf(database_ ? model.peer_path.c_str() : OcsModel::kYangPeerPath, peer_name(names_, row));
     if (row.new_status)
       add_leaf(database_ ? model.status_path.c_str() : OcsModel::kYangStatusPath, row.status);
-    const std::string whole = fmt::format("{}/{}", kStateTable, port_name(row.port));
-    if (std::ranges::count(paths_, whole) > 0) append_row(row, updates.emplace_back(whole).value);
+    const std::string whole = fmt::format("{}/{}", kStateTable, names_.name(row.port));
+    if (std::ranges::count(paths_, whole) > 0) append_row(names_, row, updates.emplace_back(whole).value);
   }
   return updates;
 }

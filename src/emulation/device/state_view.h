@@ -4,7 +4,7 @@
 #include <span>
 
 #include "drivers/gnmi/transport.h"
-#include "fabric/circuit.h"
+#include "emulation/device/port_names.h"
 
 namespace heliostat {
 
@@ -21,12 +21,13 @@ class StateView {
  public:
   // Refuses a scope or a path that the device does not have.
   static GnmiResult<StateView> of(const GnmiScope& scope, const std::vector<std::string>& paths,
-                                  bool needs_target);
+                                  bool needs_target, PortNames names);
 
   // A database gives whole rows, and the model only the leaves that are new.
   [[nodiscard]] std::vector<GnmiUpdate> describe(std::span<const PortRow> rows) const;
 
  private:
+  PortNames names_;
   bool database_ = false;
   std::vector<std::string> paths_;  // Without modules.
 };

@@ -48,6 +48,8 @@ class Optics final : public SwitchDriver, public Light {
   [[nodiscard]] bool carried(TorId src, TorId dst, Time since) const override {
     return matching_.dst_of(src) == dst && !ports_[src].spoiled && ports_[src].due() <= since - spines_.lock;
   }
+  // When the last mirror that has been moved stops turning.
+  [[nodiscard]] Time busy_until() const { return busy_until_; }
   [[nodiscard]] bool in_contact() const { return in_contact_; }
 
  private:

@@ -225,11 +225,4 @@ std::unique_ptr<Node> make_driven_switch(const Site& site, SpineId spine, const 
   return std::make_unique<SwitchNode>(site, spine, boot, std::move(devices));
 }
 
-std::unique_ptr<Node> make_driven_switch(const Site& site, SpineId spine, const Boot& boot,
-                                         std::unique_ptr<SwitchDriver> driver) {
-  std::vector<std::unique_ptr<SwitchDriver>> drivers;
-  drivers.push_back(std::move(driver));
-  return make_driven_switch(site, spine, boot, std::move(drivers));
-}
-
 }  // namespace heliostat

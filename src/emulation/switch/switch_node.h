@@ -22,8 +22,5 @@ std::unique_ptr<Node> make_switch(const Site& site, SpineId spine, const Boot& b
 // driver is emulated. With real ToRs it is the bare agent, and every device must have one.
 std::unique_ptr<Node> make_driven_switch(const Site& site, SpineId spine, const Boot& boot,
                                          std::vector<std::unique_ptr<SwitchDriver>> drivers);
-// The same, for a spine of one device.
-std::unique_ptr<Node> make_driven_switch(const Site& site, SpineId spine, const Boot& boot,
-                                         std::unique_ptr<SwitchDriver> driver);
 
 }  // namespace heliostat

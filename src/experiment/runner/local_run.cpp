@@ -136,6 +136,17 @@ class LocalBackend : public LiveBackend {
     }
   }
 
+  bool inject_at_device(FaultAction action, DeviceId device) override {
+    using enum FaultAction;
+    if (!devices_) return false;
+    if (action == kKill || action == kStop || action == kRestartEmpty) devices_->power_off(device);
+    if (action == kRestart || action == kRestartEmpty || action == kRestartOld)
+      require(devices_->power_on(device));
+    if (action == kPause || action == kIsolate) devices_->set_frozen(device, true);
+    if (action == kResume || action == kHeal) devices_->set_frozen(device, false);
+    return true;
+  }
+
   Result<> restart(NodeId id, FaultAction action) {
     pool_->stop(id);
     if (action == FaultAction::kRestartEmpty) fs::remove_all(pool_->data_folder(id));

@@ -1,0 +1,75 @@
+#include "drivers/gnmi/devices_file.h"
+
+#include <gmock/gmock.h>
+#include <unistd.h>
+
+#include <fstream>
+
+#include "fabric/fabric_file.h"
+
+namespace heliostat {
+namespace {
+
+using testing::HasSubstr;
+
+// Spines 4 and 5 are each one device, or four with a limit of four ports.
+Result<std::map<DeviceId, DeviceSettings>> load_devices_from(const std::string& text, std::size_t ports) {
+  const std::string settings = fmt::format(
+      "tors = 8\nstatic.spines = 2\nrotor.spines = 2\ndemand_aware = {{ spines = 2, ports = {} }}", ports);
+  const Fabric fabric = parse_fabric(settings, "fabric", {}).value();
+  const std::string path = fmt::format("{}devices-{}.toml", testing::TempDir(), getpid());
+  std::ofstream(path) << "version = 1\n" << text;
+  auto devices = load_devices(path, fabric, Cabling(fabric));
+  std::filesystem::remove(path);
+  return devices;
+}
+
+std::string names_for_ports(int last) {
+  std::string list;
+  for (int port = 1; port <= last; ++port)
+    list += fmt::format("{{ port = {0}, a = 'in{0}', b = 'out{0}' }},", port);
+  return fmt::format("cabling = [{}]\n", list);
+}
+
+TEST(DevicesFile, ASpineOfOneDeviceMayBeNamedEitherWay) {
+  const auto devices = load_devices_from(
+                           "model.label_path = ''\ndevice = [{ spine = 5, address = 'localhost:1' }, { "
+                           "device = 0, address = 'localhost:2' }]",
+                           0)
+                           .value();
+  EXPECT_EQ(devices.at(DeviceId(1)).address, "localhost:1");
+  EXPECT_EQ(devices.at(DeviceId(0)).cabling.size(), 8);
+  EXPECT_EQ(devices.at(DeviceId(0)).numbering.describe({TorId(7)}), "the port of ToR 7");
+}
+
+TEST(DevicesFile, EachDeviceOfASpineHasItsOwnPortsAndMayRenameThem) {
+  const std::string entry = "device = [{ device = 6, spine = 5, address = 'localhost:1' }]";
+  const DeviceSettings usual = load_devices_from(entry, 4).value().at(DeviceId(6));
+  EXPECT_EQ(usual.cabling.size(), 4);
+  EXPECT_EQ(usual.name_of({TorId(3), true}), "4B");
+  EXPECT_EQ(usual.numbering.describe({TorId(3), true}), "output 4");
+  EXPECT_EQ(
+      load_devices_from(names_for_ports(6) + entry, 4).value().at(DeviceId(6)).name_of({TorId(3), true}),
+      "out4");
+}
+
+TEST(DevicesFile, WhatDoesNotFitTheCablingIsRefused) {
+  const auto refusal = [](const std::string& keys, const std::string& more = "") {
+    const auto devices =
+        load_devices_from(fmt::format("[[device]]\naddress = 'localhost:1'\n{}\n{}", keys, more), 4);
+    return devices ? "accepted" : devices.error().message;
+  };
+  EXPECT_THAT(refusal("spine = 5"), HasSubstr("spine 5 has 4 devices, from 4 to 7"));
+  EXPECT_THAT(refusal("device = 8"), HasSubstr("there is no device 8"));
+  EXPECT_THAT(refusal("device = 1\nspine = 5"), HasSubstr("device 1 is in spine 4"));
+  EXPECT_THAT(refusal(""), HasSubstr("give `device`"));
+  EXPECT_THAT(refusal("device = 1", "[[device]]\ndevice = 1\naddress = 'localhost:2'"),
+              HasSubstr("listed twice"));
+  EXPECT_THAT(refusal("device = 1", "[[device]]\ndevice = 2\naddress = 'localhost:1'"),
+              HasSubstr("one address"));
+  EXPECT_THAT(refusal("device = 1", names_for_ports(3)), HasSubstr("port 4 is not listed"));
+  EXPECT_THAT(refusal("device = 1", "cabling = [{ tor = 0, a = '1A', b = '1B' }]"), HasSubstr("as `port`"));
+}
+
+}  // namespace
+}  // namespace heliostat

@@ -1,0 +1,97 @@
+"""Spines of several devices, each of which is a gNMI target of its own."""
+
+import csv
+import io
+import signal
+from collections import defaultdict
+
+import pytest
+from gnmi_support import AGENT, SPINE, Device, restart_agent, stop_agent
+from live_support import kept_promises, wait_until, write_inputs
+from operator_support import Rig
+
+
+def write_cabled_inputs(folder, seconds, keys=""):
+    """Each spine has two first devices and two second ones."""
+    write_inputs(folder, seconds)
+    fabric = folder / "f.toml"
+    fabric.write_text(fabric.read_text().replace("[demand_aware]", f"[demand_aware]\nports = 8\n{keys}"))
+
+
+@pytest.fixture
+def cabled(heliostat, binary, tmp_path):
+    """A cluster, and a process for each device of one spine."""
+    write_cabled_inputs(tmp_path, 1)
+    heliostat("up", "--fabric", "f.toml", "--no-restart")
+    rig = Rig(heliostat, binary, tmp_path / "heliostat-cluster")
+    devices = [Device(binary, tmp_path) for _ in range(4)]
+    for device in devices:
+        device.start()
+    yield rig, devices
+    for device in devices:
+        device.kill()
+        device.holder.close()
+    rig.close()
+    heliostat("down")
+
+
+def test_a_device_fails_and_comes_back_alone(cabled):
+    rig, devices = cabled
+    entries, exits = defaultdict(list), defaultdict(list)
+    for fibre in csv.DictReader(io.StringIO(rig.heliostat("fabric", "cabling", "f.toml").stdout)):
+        (kind, start), (other_kind, end) = (fibre[side].split(":") for side in ("from", "to"))
+        if fibre["spine"] == str(SPINE) and kind == "tor":
+            entries[int(end)].append(int(start))
+        elif fibre["spine"] == str(SPINE) and other_kind == "tor":
+            exits[int(start)].append(int(end))
+    hit, spared = ((SPINE, senders[0], next(tor for tor in receivers if tor != senders[0]))
+                   for senders, receivers in zip(entries.values(), exits.values()))
+
+    (rig.folder / "devices.toml").write_text("version = 1\n" + "".join(
+        f'[[device]]\ndevice = {number}\naddress = "{device.address}"\ntimeout_ms = 2000\n'
+        for number, device in enumerate(devices)))
+    restart_agent(rig)
+    rig.healthy()
+    for circuit in (hit, spared):
+        rig.heliostat("schedule", "pin", *circuit)
+
+    def only_one_circuit_stops(device):
+        status = rig.status_when(lambda status: any("has no contact" in each for each in status["troubles"]))
+        assert [each for each in status["troubles"] if "has no contact" in each and device.address not in each] == []
+        wait_until(lambda: rig.circuits("lit") == {spared})
+        rig.heliostat("ping", *spared[1:], "--via", "direct")
+
+    def both_are_back():
+        rig.healthy()
+        wait_until(lambda: rig.circuits("lit") == {hit, spared})
+        rig.heliostat("ping", *hit[1:], "--via", "direct")
+
+    loses_power, freezes = devices[next(iter(entries))], devices[next(iter(exits))]
+    loses_power.kill()
+    only_one_circuit_stops(loses_power)
+    loses_power.start()
+    both_are_back()
+    freezes.process.send_signal(signal.SIGSTOP)
+    only_one_circuit_stops(freezes)
+    freezes.process.send_signal(signal.SIGCONT)
+    both_are_back()
+
+    stop_agent(rig)
+    rig.start(AGENT)
+    both_are_back()
+    assert rig.metric(AGENT, "switch_moves_total") == rig.metric(AGENT, "switch_repeated_moves_total") == 0
+
+
+@pytest.mark.parametrize("keys", ["", "overlapping_moves = false\nmove_jitter_us = 5000"], ids=["fast", "one_command"])
+def test_a_run_has_a_process_for_each_device_and_faults_reach_them(heliostat, tmp_path, keys):
+    write_cabled_inputs(tmp_path, 2, keys)
+    faults = [(300, "kill", 1), (400, "restart", 2), (500, "pause", 5), (900, "restart", 1), (900, "resume", 5),
+              (1000, "restart-empty", 6)]
+    (tmp_path / "faults.toml").write_text("".join(
+        f'[[fault]]\nat_ms = {at_ms}\naction = "{action}"\ntarget = "device:{device}"\n'
+        for at_ms, action, device in faults))
+    heliostat("run", "--gnmi", "--trace", "t.csv", "--fabric", "f.toml", "--faults", "faults.toml", "--out", "r")
+    kept_promises(tmp_path / "r")
+    log = (tmp_path / "r" / "nodes.log").read_text()
+    assert log.count("device: serving 8 by 8 ports") == 8 + 2
+    assert log.count("its gNMI server has restarted") == 1
