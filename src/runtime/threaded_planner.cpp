@@ -82,6 +82,9 @@ class ThreadedPlanner final : public Planner {
   void set_failed(SpineId spine, SwitchPort port, bool failed) override {
     add_input(&Planner::set_failed, spine, port, failed);
   }
+  void set_failed_fibres(BundleId bundle, std::size_t fibres) override {
+    add_input(&Planner::set_failed_fibres, bundle, fibres);
+  }
 
   void set_paused(bool paused) override {
     if (std::exchange(paused_, paused) != paused) add_orders(1, &Planner::set_paused, paused);

@@ -20,14 +20,20 @@ std::vector<Expectation> StandingGuesses::all() const {
 }
 
 std::vector<std::uint32_t> StandingGuesses::count_lit(const Stage& stage, const Forecaster::RowReader& rows) {
+  const auto due = [&](TorId src, TorId dst) {
+    const std::span<const PairDemand> pairs = rows(src).pairs;
+    const auto pair = std::ranges::find(pairs, dst, &PairDemand::dst);
+    return pair == pairs.end() ? 0 : forecasting::circuits_for(fabric_, pair->demand().mean());
+  };
+  const auto expected = [&](TorId src, TorId dst) {
+    const auto guess = std::ranges::find(by_sender_[src], dst, &Expectation::dst);
+    return guess == by_sender_[src].end() ? 0 : guess->circuits;
+  };
+  // Both halves of a duplex link are lit for whichever asks for more.
   const auto is_guess = [&](const Change& change) {
-    const std::span<const Expectation> published = by_sender_[change.src];
-    const auto expected = std::ranges::find(published, change.dst, &Expectation::dst);
-    if (expected == published.end()) return false;
-    const std::span<const PairDemand> pairs = rows(change.src).pairs;
-    const auto pair = std::ranges::find(pairs, change.dst, &PairDemand::dst);
-    return pair == pairs.end() ||
-           forecasting::circuits_for(fabric_, pair->demand().mean()) < expected->circuits;
+    const auto [spine, src, dst] = change;
+    if (!fabric_.demand_aware.duplex) return expected(src, dst) > 0 && due(src, dst) < expected(src, dst);
+    return std::max(due(src, dst), due(dst, src)) < std::max(expected(src, dst), expected(dst, src));
   };
   const bool acts_on_guesses = count_ > 0 && policy_ == Policy::kAdaptive;
   std::vector<std::uint32_t> guesses;

@@ -10,7 +10,7 @@ Board::Board(const Fabric& fabric)
       scale_(fabric.link),
       threshold_(scale_.worth_of(fabric.planner.threshold(fabric.link))),
       flight_time_(fabric.flight_time()),
-      ports_(fabric.tors, spines_),
+      ports_(fabric),
       draft_(fabric),
       conditions_(fabric.tors),
       rows_(fabric.tors, Row{.free_buffer = fabric.buffer}),
@@ -35,7 +35,7 @@ void Board::inherit(Time now, const Wiring& wiring) {
 }
 
 Rate Board::load(CrossConnect circuit) const {
-  const Worth cost = ports_.cost(sender(circuit.src), circuit.spine);
+  const Worth cost = ports_.own_cost(sender(circuit.src), circuit.spine);
   if (cost <= kLeastTraffic || !lit(circuit)) return {};
   if (cost != kLocked) return scale_.rate_of(cost);
   if (holds(conditions_.down, circuit.spine) || conditions_.gone(circuit.dst)) return {};
@@ -96,21 +96,49 @@ void Board::set_spine(SpineSet& marked, Spine spine, bool member) {
   mark_all();
 }
 
+void Board::bar_port(IdVector<Side, SpineSet>& barred, Port port, bool member) {
+  conditions_.ever_barred |= only(port.spine);
+  for (const Side side : {port.side, opposite(port.side)}) {
+    if (side != port.side && !ports_.duplex()) continue;
+    assign(barred[side], port.spine, member);
+    reprice(side, port.spine);
+  }
+}
+
 void Board::set_stuck(TorId dst, Spine spine, bool stuck) {
-  assign(conditions_.stuck[receiver(dst)], spine, stuck);
-  conditions_.ever_barred |= only(spine);
-  reprice(receiver(dst), spine);
+  bar_port(conditions_.stuck, {receiver(dst), spine}, stuck);
 }
 
 void Board::set_failed(Port port, bool failed) {
-  assign(conditions_.failed[port.side], port.spine, failed);
-  conditions_.ever_barred |= only(port.spine);
   if (failed) {
+    reported_failed_.insert(port);
     failed_ports_.insert(port);
   } else {
+    reported_failed_.erase(port);
     failed_ports_.erase(port);
   }
-  reprice(port.side, port.spine);
+  bar_port(conditions_.failed, port,
+           failed || (ports_.duplex() && reported_failed_.contains({opposite(port.side), port.spine})));
+}
+
+void Board::set_failed_fibres(BundleId bundle, std::size_t fibres) {
+  Bundles* bundles = ports_.bundles();
+  if (bundles != nullptr && bundle.value < bundles->size() && bundles->set_failed(bundle, fibres)) wake_all();
+}
+
+void Board::clear_overfull_bundles(Effort& effort) {
+  Bundles* bundles = ports_.bundles();
+  if (bundles == nullptr) return;
+  std::erase_if(bundles->overfull(), [&](BundleId bundle) {
+    while (bundles->free(bundle) < 0) {
+      review(effort);
+      const auto [circuit, cost] = ports_.lightest_in(bundle, bundles->spine_of(bundle));
+      if (cost >= kLocked) return false;
+      connect({circuit.spine, circuit.src, kNoTor});
+      effort.resume_at(effort.now);
+    }
+    return true;
+  });
 }
 
 void Board::clear_failed_ports() {
@@ -123,7 +151,9 @@ void Board::clear_failed_ports() {
       if (!conditions_.usable(spine) || holds(state.pinned | state.ordered | drained, spine)) return false;
       connect({spine, circuit->src, kNoTor});
     }
-    reprice(side, spine);  // The ports of an idle circuit are freed without a look at them.
+    // The ports of an idle circuit are freed without a look at them.
+    reprice(side, spine);
+    if (ports_.duplex()) reprice(opposite(side), spine);
     return true;
   });
 }
@@ -143,16 +173,20 @@ void Board::drained_ports_emptied() {
 }
 
 void Board::set_pinned(CrossConnect circuit, bool pinned) {
-  assign(senders_[circuit.src].pinned, circuit.spine, pinned);
-  mark(circuit.src);
+  for (const CrossConnect half : ports_.halves(circuit)) {
+    assign(senders_[half.src].pinned, half.spine, pinned);
+    mark(half.src);
+  }
 }
 
 void Board::set_ordered(CrossConnect circuit) {
-  senders_[circuit.src].ordered |= only(circuit.spine) & ~draft_.lit(circuit.src);
-  for (const Side side : {sender(circuit.src), receiver(circuit.dst)}) {
-    if (holds(conditions_.failed[side], circuit.spine)) failed_ports_.insert({side, circuit.spine});
+  for (const auto [spine, src, dst] : ports_.halves(circuit)) {
+    senders_[src].ordered |= only(spine) & ~draft_.lit(src);
+    for (const Side side : {sender(src), receiver(dst)}) {
+      if (holds(conditions_.failed[side], spine)) failed_ports_.insert({side, spine});
+    }
+    mark(src);
   }
-  mark(circuit.src);
 }
 
 void Board::drop_findings() {
@@ -180,9 +214,9 @@ void Board::reprice(Side side, Spine spine) {
   wake(side);
 }
 
-void Board::hold_surplus(CrossConnect going) {
+void Board::hold_surplus_of_half(CrossConnect going) {
   const Side from = sender(going.src);
-  const SpineSet unused = ports_.cheaper_than(from, kLeastTraffic);
+  const SpineSet unused = ports_.own_cheaper_than(from, kLeastTraffic);
   const SpineSet surplus = ports_.spines_of(going.pair()) & unused;
   if (surplus == 0 || holds(unused, going.spine)) return;
   set_costs(going.pair(), surplus, kLeastTraffic);
@@ -197,41 +231,77 @@ void Board::take_back_from_guesses(Effort& effort) {
     if (is_spare(dearer) || !is_guess(dearer)) continue;
     const int lit = count(ports_.spines_of(old.pair()) & working(old.src) & draft_.lit(old.src));
     if (lit >= scale_.claim(rows_[old.src].find(old.dst)).in_use()) continue;
+    if (!is_guess(ports_.fibres_for(old).cost)) continue;
+    free_fibres(old);
     connect(old, kFullLink);
     effort.resume_at(effort.now);
   }
 }
 
+void Board::evict(const PortTable::Fibres& fibres) {
+  for (const CrossConnect circuit : fibres.evicted) connect({circuit.spine, circuit.src, kNoTor});
+}
+
+Move Board::with_fibres(const Move& move) {
+  if (ports_.bundles() == nullptr) return move;
+  Move whole;
+  Trial trial(ports_);
+  for (const CrossConnect circuit : move) {
+    for (const CrossConnect evicted : ports_.fibres_for(circuit).evicted)
+      whole.push_back({evicted.spine, evicted.src, kNoTor});
+    whole.push_back(circuit);
+    trial.connect(circuit);
+  }
+  return whole;
+}
+
+void Board::take_link(CrossConnect link) {
+  for (const CrossConnect half : ports_.halves(link))
+    take_half(half, std::max(next_worth(half.pair(), 1), kFreed));
+}
+
 void Board::connect(CrossConnect circuit, Worth worth) {
+  if (!ports_.duplex()) return connect_half(circuit, worth);
+  if (circuit.dst != kNoTor) {
+    for (const CrossConnect half : ports_.halves(circuit))
+      connect_half(half, worth == kLocked ? kLocked : std::max(next_worth(half.pair(), 1), kFreed));
+    return;
+  }
+  const TorId peer = ports_.peer(receiver(circuit.src), circuit.spine);
+  connect_half(circuit, worth);
+  if (peer != kNoTor) connect_half({circuit.spine, peer, kNoTor}, worth);
+}
+
+void Board::connect_half(CrossConnect circuit, Worth worth) {
   const auto [spine, src, dst] = circuit;
   if (ports_.has(circuit)) return;
   const auto displace = [&](Side side) {
     const std::optional<CrossConnect> old = ports_.holder(side, spine);
-    if (!old || is_spare(ports_.cost(side, spine))) return;
+    if (!old || is_spare(ports_.own_cost(side, spine))) return;
     senders_[old->src].pinned &= ~only(spine);
     senders_[old->src].ordered &= ~only(spine);
     // Until the review, the pair's other circuits must not look as cheap as the one that it has lost.
-    const SpineSet others = ports_.spines_of(old->pair()) & ports_.cheaper_than(sender(old->src), kLocked) &
-                            ~ports_.cheaper_than(sender(old->src), kLeastTraffic) & ~only(spine);
+    const SpineSet others = ports_.spines_of(old->pair()) &
+                            ports_.own_cheaper_than(sender(old->src), kLocked) &
+                            ~ports_.own_cheaper_than(sender(old->src), kLeastTraffic) & ~only(spine);
     if (others != 0) set_costs(old->pair(), others, kFullLink);
-    hold_surplus(*old);
+    hold_surplus_of_half(*old);
     mark(old->src);
   };
   displace(sender(src));
   if (dst == kNoTor) {
-    return disconnect({spine, src, ports_.peer(sender(src), spine)});
+    return disconnect_half({spine, src, ports_.peer(sender(src), spine)});
   }
   displace(receiver(dst));
-  take_ports(circuit, worth);
+  take_half(circuit, worth);
   mark(src);
 }
 
 void Board::connect(std::span<const CrossConnect> move, Need need) {
   for (const CrossConnect& circuit : move) {
     // A circuit that only shifts keeps about its price until the review.
-    const Worth worth = circuit.dst == kNoTor || circuit.pair() == need.pair
-                            ? need.worth
-                            : next_worth(rows_[circuit.src].find(circuit.dst), circuits(circuit.pair()), 1);
+    const Worth worth =
+        circuit.dst == kNoTor || circuit.pair() == need.pair ? need.worth : next_worth(circuit.pair(), 1);
     connect(circuit, std::max(worth, kFreed));
   }
 }

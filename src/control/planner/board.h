@@ -64,7 +64,8 @@ class Board {
     return conditions_.stale(tor_of(side)) ? kLocked : ports_.lowest_cost(side);
   }
   [[nodiscard]] Worth floor(TorPair pair) const {
-    return floor(sender(pair.src)) + floor(receiver(pair.dst));
+    return ports_.joining(pair, all_spines_) == 0 ? kLocked
+                                                  : floor(sender(pair.src)) + floor(receiver(pair.dst));
   }
   [[nodiscard]] bool lit(CrossConnect circuit) const { return holds(draft_.lit(circuit.src), circuit.spine); }
   [[nodiscard]] bool pinned(CrossConnect circuit) const {
@@ -78,6 +79,14 @@ class Board {
     if (const Worth worth = scale_.claim(pair).worth(circuits + 1); worth >= bar)
       return std::max(worth, kLeastTraffic);
     return circuits < pair.guessed ? pair.guess_worth : 0;
+  }
+  // The same by the pair's newest row.
+  [[nodiscard]] Worth next_worth(TorPair pair, Worth bar) const {
+    return next_worth(rows_[pair.src].find(pair.dst), circuits(pair), bar);
+  }
+  // What a circuit that is worth `own` to its pair is worth with its reverse, if it comes with one.
+  [[nodiscard]] Worth with_reverse(TorPair pair, Worth own) const {
+    return ports_.duplex() && own > 0 ? worth_of_link(own, next_worth(pair.reversed(), 1)) : own;
   }
   // The traffic that would have to go another way if a circuit went dark.
   [[nodiscard]] Rate load(CrossConnect circuit) const;
@@ -94,10 +103,13 @@ class Board {
   void set_stuck(TorId dst, Spine spine, bool stuck);
   // A circuit on a failed port counts for nothing, and no other is put there.
   void set_failed(Port port, bool failed);
+  void set_failed_fibres(BundleId bundle, std::size_t fibres);
   // Disconnects those circuits, which frees their other ports. An operator's stay, and wait for the repair.
   // So do those on drained ports, which could not be built again.
   void clear_failed_ports();
-  // The same for all drained ports, except that their circuits stay, and go on carrying traffic.
+  // Evicts the lightest circuits of each bundle that holds more than it has fibres.
+  void clear_overfull_bundles(Effort& effort);
+  // Drained ports are closed like failed ones, except that their circuits stay, and go on carrying traffic.
   void set_drained(IdVector<Side, SpineSet> drained);
   void set_restarting(SpineSet spines) { conditions_.restarting = spines; }
   // No drained port holds a circuit any more.
@@ -108,6 +120,7 @@ class Board {
   // Has the advisers look at the pairs that wait there, if the side is watched.
   void wake(Side side) {
     if (watched_[side] != 0) findings_.to_wake.add(side);
+    if (ports_.duplex() && watched_[opposite(side)] != 0) findings_.to_wake.add(opposite(side));
   }
   // Each pair once, at its sender.
   void wake_all();
@@ -124,27 +137,39 @@ class Board {
   // For when no adviser will read them.
   void drop_findings();
 
+  // On a duplex fabric, all of these act on both halves of a link, and price each by its own row.
+  //
   // Takes both ports whatever they cost, and marks every sender concerned. The new circuit costs `worth`
-  // until the review.
+  // until the review. The caller sees to its fibres.
   void connect(CrossConnect circuit, Worth worth = kLocked);
-  // Makes a whole move, which meets `need`.
+  // Disconnects what must go to leave the circuit its fibres.
+  void free_fibres(CrossConnect circuit) {
+    if (ports_.bundles() != nullptr) evict(ports_.fibres_for(circuit));
+  }
+  // The move with those disconnections written out, for staging to judge.
+  [[nodiscard]] Move with_fibres(const Move& move);
+  // Makes such a move, which meets `need`.
   void connect(std::span<const CrossConnect> move, Need need);
-  // The same as the first without marks, for the front, which keeps count itself of the circuits that its
+  // Takes ports and fibres without marks, for the front, which keeps count itself of the circuits that its
   // pairs lack.
-  void take_ports(CrossConnect circuit, Worth worth);
+  void take_ports(CrossConnect circuit, Worth worth) {
+    free_fibres(circuit);
+    if (ports_.duplex()) return take_link(circuit);
+    take_half(circuit, worth);
+  }
   // Call before that displaces a busy circuit. Its traffic will go to any that its pair has to spare, so
   // those are closed to guesses and sweeps until the review.
-  void hold_surplus(CrossConnect going);
+  void hold_surplus(CrossConnect going) {
+    hold_surplus_of_half(going);
+    if (ports_.duplex()) hold_surplus_of_half(going.reversed());
+  }
   // Where the draft gives a guess the port of a lit circuit, and later moves have left that circuit's pair in
   // need of it, puts the circuit back.
   void take_back_from_guesses(Effort& effort);
   // For an idle circuit, whose sender need not be marked.
   void disconnect(CrossConnect circuit) {
-    for (const Side side : {receiver(circuit.dst), sender(circuit.src)}) {
-      const Worth was = ports_.cost(side, circuit.spine);
-      if (was > kFreed) wake(side);
-      clear(side, circuit.spine, was);
-    }
+    disconnect_half(circuit);
+    if (ports_.duplex() && ports_.has(circuit.reversed())) disconnect_half(circuit.reversed());
   }
   // These concern spare ports only, so they wake nobody. A pair that must leave idle circuits alone has a
   // timer.
@@ -153,7 +178,7 @@ class Board {
       ports_.set_costs(side, only(circuit.spine), cost);
   }
   void age_emptied(Port port) {
-    if (ports_.peer(port.side, port.spine) == kNoTor && ports_.cost(port.side, port.spine) == kFreed)
+    if (ports_.peer(port.side, port.spine) == kNoTor && ports_.own_cost(port.side, port.spine) == kFreed)
       ports_.set(port.side, port.spine, kNoTor, kEmpty);
   }
   void flush(Time now, SpineSet spines, Stage& stage) { draft_.flush(now, spines, ports_, stage.changes); }
@@ -178,6 +203,19 @@ class Board {
   SpineSet price_gone(TorId src, SpineSet open);
   void set_costs(TorPair pair, SpineSet spines, Worth cost);
   void clear(Side side, Spine spine, Worth was);
+  void disconnect_half(CrossConnect circuit) {
+    for (const Side side : {receiver(circuit.dst), sender(circuit.src)}) {
+      const Worth was = ports_.own_cost(side, circuit.spine);
+      if (was > kFreed) wake(side);
+      clear(side, circuit.spine, was);
+    }
+  }
+  void take_half(CrossConnect circuit, Worth worth);
+  void take_link(CrossConnect link);
+  void connect_half(CrossConnect circuit, Worth worth);
+  void hold_surplus_of_half(CrossConnect going);
+  void evict(const PortTable::Fibres& fibres);
+  void bar_port(IdVector<Side, SpineSet>& barred, Port port, bool member);
   void set_spine(SpineSet& marked, Spine spine, bool member);
   void reprice(Side side, Spine spine);
   void assign_row(Time now, const RowView& row);
@@ -200,7 +238,8 @@ class Board {
   IdVector<TorId, std::uint16_t> reviews_;
   IdVector<Side, std::uint8_t> watched_;
   WorkList<TorId> unreviewed_;
-  std::set<Port> failed_ports_;  // Those that may hold a circuit.
+  std::set<Port> reported_failed_;  // On a duplex fabric, either port of a ToR fails both.
+  std::set<Port> failed_ports_;     // Those that may hold a circuit.
   Findings findings_;
   std::vector<Lack> lacking_;  // Scratch.
 };
@@ -219,13 +258,15 @@ class Board {
 [[gnu::always_inline]] inline void Board::set_costs(TorPair pair, SpineSet spines, Worth cost) {
   const Side from = sender(pair.src);
   const Worth slack = cost > kLeastTraffic && cost != kLocked ? cost / kPriceSteps : 0;
-  const SpineSet dearer = spines & ~ports_.cheaper_than(from, cost + slack + 1);
+  const SpineSet dearer = spines & ~ports_.own_cheaper_than(from, cost + slack + 1);
   const SpineSet cheaper =
-      spines & ports_.cheaper_than(from, std::max(cost - slack, std::min(cost, kLeastTraffic + 1)));
+      spines & ports_.own_cheaper_than(from, std::max(cost - slack, std::min(cost, kLeastTraffic + 1)));
   if ((dearer | cheaper) == 0) return;
   for (const Side side : {from, receiver(pair.dst)}) {
     ports_.set_costs(side, spines, cost);
-    if (dearer != 0 && watched_[side] != 0 && ports_.lowest_cost(side) == cost) wake(side);
+    if (dearer != 0 && (watched_[side] != 0 || ports_.duplex()) &&
+        ports_.lowest_cost(side) == ports_.cost(side, first(dearer)))
+      wake(side);
   }
 }
 
@@ -242,11 +283,11 @@ inline void Board::clear(Side side, Spine spine, Worth was) {
   if (sends(side)) draft_.set({spine, tor_of(side), kNoTor});
 }
 
-inline void Board::take_ports(CrossConnect circuit, Worth worth) {
+inline void Board::take_half(CrossConnect circuit, Worth worth) {
   const auto [spine, src, dst] = circuit;
   const auto displace = [&](Side side) {
     if (const TorId peer = ports_.peer(side, circuit.spine); peer != kNoTor)
-      clear(facing(side, peer), circuit.spine, ports_.cost(side, circuit.spine));
+      clear(facing(side, peer), circuit.spine, ports_.own_cost(side, circuit.spine));
   };
   displace(sender(src));
   displace(receiver(dst));

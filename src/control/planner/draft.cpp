@@ -55,7 +55,7 @@ HELIO_INNER_LOOP void Draft::flush(Time now, SpineSet spines, const PortTable& p
       staged = {dst, now};
     });
     const SpineSet for_traffic =
-        changed & ~ports.cheaper_than(sender(src), kLeastTraffic) & ~ports.empty(sender(src));
+        changed & ~ports.own_cheaper_than(sender(src), kLeastTraffic) & ~ports.empty(sender(src));
     awaited_ += count(for_traffic) - count(state.awaited & changed);
     state = {state.drafted & ~changed, state.confirmed & ~changed, (state.awaited & ~changed) | for_traffic};
   });

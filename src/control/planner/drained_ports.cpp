@@ -24,6 +24,7 @@ void DrainedPorts::set(Time now, const DrainSet& drains, std::optional<SpineId> 
       if (!holds(drained[sender(src)] | drained[receiver(dst)], spine)) return;
       // One that is still dark carries nothing, and nothing new is built on a drained port.
       if (!board_.lit(circuit)) return board_.connect({spine, src, kNoTor});
+      if (board_.ports().duplex() && dst < src) return;  // The other half stands for the link.
       leaving_.push_back(known.try_emplace(circuit, circuit, now).first->second);
     });
   }
@@ -71,7 +72,9 @@ bool DrainedPorts::may_go(Effort& effort, Leaving& leaving) {
   };
   if (has_lasted(leaving.broken_since, is_broken(leaving.circuit), longest_restart(control))) return true;
   // A sender that wakes or restarts reports too little at first.
-  if (board_.conditions().stale(leaving.circuit.src)) leaving.stale_at = now;
+  for (const CrossConnect half : board_.ports().halves(leaving.circuit)) {
+    if (board_.conditions().stale(half.src)) leaving.stale_at = now;
+  }
   leaving.wait = leaving.broken_since != kNever ? Wait::kFault : Wait::kUnheard;
   const bool spare = now >= leaving.stale_at + control.quiet_after && is_spare(effort, leaving);
   if (spare) leaving.wait = Wait::kTurn;
@@ -88,15 +91,19 @@ bool DrainedPorts::is_broken(CrossConnect circuit) const {
 
 bool DrainedPorts::is_spare(Effort& effort, Leaving& leaving) {
   const CrossConnect circuit = leaving.circuit;
-  const auto [spine, src, dst] = circuit;
-  const SpineSet others = board_.ports().spines_of(circuit.pair()) & board_.working(src);
-  const SpineSet carrying = reaching(circuit.pair(), others & board_.draft().lit(src));
-  if (count(carrying) >= board_.scale().claim(board_.row(src).find(dst)).in_use()) return true;
-  leaving.wait = Wait::kReplacement;
-  if (carrying != others) return false;
+  Halves needed;
+  for (const CrossConnect half : board_.ports().halves(circuit)) {
+    const SpineSet others = board_.ports().spines_of(half.pair()) & board_.working(half.src);
+    const SpineSet carrying = reaching(half.pair(), others & board_.draft().lit(half.src));
+    if (count(carrying) >= board_.scale().claim(board_.row(half.src).find(half.dst)).in_use()) continue;
+    leaving.wait = Wait::kReplacement;
+    if (carrying != others) return false;
+    needed.push_back(half);
+  }
+  if (needed.empty()) return true;
   board_.review(effort);
   ledger_.catch_up(effort);
-  const bool admitted = staging_.admit_drained(circuit);
+  const bool admitted = staging_.admit_drained(needed.front());
   effort.work += staging_.take_work();
   leaving.wait = staging_.refusal();
   return admitted;
@@ -105,8 +112,10 @@ bool DrainedPorts::is_spare(Effort& effort, Leaving& leaving) {
 void DrainedPorts::list(std::vector<HeldChange>& held) const {
   for (const Leaving& leaving : leaving_) {
     if (!board_.ports().has(leaving.circuit)) continue;
-    const Circuit circuit = board_.draft().circuit_of(leaving.circuit);
-    held.push_back({{circuit.spine, circuit.src, kNoTor}, circuit, leaving.since, leaving.wait, true});
+    for (const CrossConnect half : board_.ports().halves(leaving.circuit)) {
+      const Circuit circuit = board_.draft().circuit_of(half);
+      held.push_back({{circuit.spine, circuit.src, kNoTor}, circuit, leaving.since, leaving.wait, true});
+    }
   }
 }
 

@@ -26,6 +26,8 @@ std::string_view condition_of(const Board& board, CrossConnect circuit, SpineSet
     return "carries nothing, as its switch cannot reach one of the ToRs, or one has no carrier";
   if (is_spare(board.ports().cost(sender(circuit.src), circuit.spine)))
     return "is lit, and free for any pair that needs it";
+  if (is_spare(board.ports().own_cost(sender(circuit.src), circuit.spine)))
+    return "is lit for the sake of its reverse";
   if (is_guess(board.ports().cost(sender(circuit.src), circuit.spine)))
     return "is lit on a guess, and yields to any pair with traffic";
   return "is lit";
@@ -76,6 +78,9 @@ std::string describe_pair(const Board& board, Worth bar, TorPair pair, SpineSet 
   std::string text = describe_demand(board, bar, pair);
   const SpineSet spines = board.ports().spines_of(pair);
   if (spines == 0) text += " The pair has no circuit.";
+  if (const SpineSet joining = board.ports().joining(pair, board.all_spines());
+      joining != 0 && joining != board.all_spines())
+    text += fmt::format(" The cabling joins it on {} of the {} spines.", count(joining), board.spines());
   for_each_spine(spines, [&](Spine spine) {
     const CrossConnect circuit{spine, pair.src, pair.dst};
     text += fmt::format(" Its {}circuit on spine {} {}.", board.pinned(circuit) ? "pinned " : "",

@@ -7,6 +7,10 @@ inline void Front::prefetch_ports(TorPair pair) const {
   board_.ports().prefetch(receiver(pair.dst));
   board_.draft().prefetch(pair.src);
   board_.draft().prefetch_receiver(pair.dst);
+  if (!board_.ports().duplex()) return;
+  board_.row(pair.src).prefetch();
+  board_.row(pair.dst).prefetch();
+  board_.draft().prefetch(pair.dst);
 }
 
 inline void Front::prefetch_blockers(TorPair pair) const {
@@ -19,6 +23,15 @@ inline void Front::prefetch_blockers(TorPair pair) const {
       board_.draft().prefetch(pair_of(shifting, peer).src, spine);
     });
   }
+}
+
+// Both senders of a duplex link find the need for it, and one link meets both.
+inline bool Front::still_lacks(Need& need) const {
+  if (!board_.stands(need) || board_.conditions().stale(need.pair)) return false;
+  if (!board_.ports().duplex()) return true;
+  need.worth = static_cast<std::int16_t>(
+      board_.with_reverse(need.pair, board_.next_worth(need.pair, board_.threshold())));
+  return !is_guess(need.worth);
 }
 
 // The cheapest spine is one whose ports are empty, if there is one. Among equals the lowest is taken, which
@@ -36,17 +49,20 @@ inline void Front::find_swap(Time now, Side staying, Side shifting, Swap& best) 
   const Worth bar = std::max(ledger_.bars().at(shifting), kLeastTraffic + 1);
   const SpineSet movable = ports.cheaper_than(shifting, kLocked) & ~ports.cheaper_than(shifting, bar);
   const SpineSet others = ports.spare(shifting);
-  for_each_spine(ports.spare(staying) & movable, [&](Spine spine) {
+  const TorPair needy = pair_of(staying, tor_of(shifting));
+  for_each_spine(ports.joining(needy, ports.spare(staying) & movable), [&](Spine spine) {
     const TorPair pair = pair_of(shifting, ports.peer(shifting, spine));
     if ((ports.spare(facing(shifting, ports.peer(shifting, spine))) & others) == 0 ||
         board_.conditions().stale(pair))
       return;
     const auto [other, cost] = ports.cheapest(pair);
+    if (!is_spare(cost)) return;
     const CrossConnect blocker{spine, pair.src, pair.dst};
     const Worth total =
         cost + ports.cost(staying, spine) +
         ledger_.margins().shift_charge(ports.cost(shifting, spine), board_.draft().age(now, blocker));
-    if (total < best.cost) best = {blocker, other, total};
+    if (total < best.cost && is_spare(ports.fibres_for({spine, needy.src, needy.dst}).cost))
+      best = {blocker, other, total};
   });
 }
 
@@ -80,10 +96,9 @@ inline std::int64_t Front::unblock(Effort& effort, std::size_t from) {
   for (std::size_t at = from; at < blocked_.size(); ++at) {
     if (at + kLater < blocked_.size()) prefetch_ports(blocked_[at + kLater].first.pair);
     if (at + kSoon < blocked_.size()) prefetch_blockers(blocked_[at + kSoon].first.pair);
-    const auto [need, since] = blocked_[at];
+    auto [need, since] = blocked_[at];
     ++effort.work;
-    if (std::max(since, burst_at_) < too_old || !board_.stands(need) ||
-        board_.conditions().stale(need.pair) || ports.spare(sender(need.pair.src)) == 0)
+    if (std::max(since, burst_at_) < too_old || !still_lacks(need) || ports.spare(sender(need.pair.src)) == 0)
       continue;
     if (ports.spare(receiver(need.pair.dst)) != 0) {
       effort.work += kWorkPerSwap;
@@ -128,8 +143,8 @@ HELIO_INNER_LOOP std::int64_t Front::advance(Effort& effort) {
     for (std::size_t left = fits_before_swaps; left > 0 && !queue_.empty();
          --left, effort.work += kWorkPerFit) {
       if (const Need* later = queue_.peek(kAhead)) prefetch_ports(later->pair);
-      const Need need = queue_.pop();
-      if (!board_.stands(need) || board_.conditions().stale(need.pair)) continue;
+      Need need = queue_.pop();
+      if (!still_lacks(need)) continue;
       if (fit(need)) {
         ++met;
       } else if (board_.ports().spare(sender(need.pair.src)) != 0) {

@@ -92,6 +92,9 @@ class StagedPlanner final : public Planner {
     const Side side = port.receives ? receiver(port.tor) : sender(port.tor);
     if (steered(spine)) board_.set_failed({side, index_of(spine)}, failed);
   }
+  void set_failed_fibres(BundleId bundle, std::size_t fibres) override {
+    board_.set_failed_fibres(bundle, fibres);
+  }
   void set_unreached(SpineId spine, std::vector<TorId> tors) override {
     if (steered(spine)) drained_.set_unreached(index_of(spine), std::move(tors));
   }
@@ -142,13 +145,14 @@ class StagedPlanner final : public Planner {
     effort.urgent = std::exchange(earlier_moves_, false);
     const bool plans = !paused_ && fabric_.planner.policy != Policy::kNone;
     if (plans) board_.clear_failed_ports();
-    targets_.advance(effort);
+    targets_.advance(effort, plans);
     drained_.advance(effort);
     restart_.advance(effort);
     effort.limit += fabric_.planner.work_per_stage / 2;
     Plan plan{.stage = std::exchange(unreturned_, {}), .began = now};
     if (plans) {
       plan.stage.blackout = strategy_->draft(effort);
+      board_.clear_overfull_bundles(effort);
     } else {
       board_.review(effort);
       board_.drop_findings();
@@ -232,6 +236,8 @@ class StagedPlanner final : public Planner {
 
   [[nodiscard]] std::string why_waiting(Time now, TorPair pair) const {
     if (board_.spines() == 0) return "The fabric has no demand-aware spines.";
+    if (board_.ports().joining(pair, board_.all_spines()) == 0)
+      return "No spine's cabling joins the two ToRs.";
     if (paused_) return "Automatic planning is paused.";
     const Conditions& conditions = board_.conditions();
     for (const TorId tor : {pair.src, pair.dst}) {

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "control/planner/held.h"
+#include "fabric/cabling.h"
 #include "fabric/demand.h"
 #include "fabric/drain.h"
 #include "fabric/wiring.h"
@@ -43,6 +44,9 @@ struct Sparing {
 //
 // Inputs take effect in the order of the calls. They may repeat, and may name circuits that the planner has
 // since moved.
+//
+// On a duplex fabric a target or pin may name either half of a link or both, and each stage names both. After
+// each stage every circuit has a fibre, unless failed fibres or a staged schedule have left too few.
 class Planner {
  public:
   virtual ~Planner() = default;
@@ -73,6 +77,9 @@ class Planner {
   virtual void set_stuck(Time now, const Circuit& circuit, bool stuck) = 0;
   // Nothing is put on a failed port, and a circuit there is replaced. An operator's stays, for the repair.
   virtual void set_failed(SpineId spine, SwitchPort port, bool failed) = 0;
+  // So many of the bundle's fibres carry no light. If it then holds too many circuits, the policy removes the
+  // lightest.
+  virtual void set_failed_fibres(BundleId /*bundle*/, std::size_t /*fibres*/) {}
   // All ToRs that are known to be unable to use the spine just now, sorted. A drain does not count on their
   // circuits there. On an unusable spine, the circuits of all others may still be in use.
   virtual void set_unreached(SpineId spine, std::vector<TorId> tors) = 0;

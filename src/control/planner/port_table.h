@@ -3,15 +3,23 @@
 
 #include <algorithm>
 #include <array>
+#include <functional>
+#include <memory>
 #include <optional>
 #include <vector>
 
+#include "control/planner/bundles.h"
 #include "control/planner/sixteen.h"
 #include "control/planner/terms.h"
 
 namespace heliostat::planning {
 
 // Sixteen ports of one side share a cache line, so the queries below are a few vector instructions each.
+//
+// The table holds one-way circuits, and each port has the *own* cost of the one on it. On a duplex fabric the
+// two halves of a link are two such circuits, and taking either port of a ToR ends both. So every query that
+// does not say "own" gives what the whole link costs. Under a cabling a circuit also needs a fibre, and may
+// have to evict another for it.
 class PortTable {
  public:
   struct Offer {
@@ -19,24 +27,39 @@ class PortTable {
     Worth cost = 0;
   };
 
+  // The circuits that must go to leave fibres for another, besides those at its ports. Of a link, one half.
+  struct Fibres {
+    Worth cost = 0;  // kLocked if there is no way.
+    boost::container::static_vector<CrossConnect, 2> evicted;
+  };
+  using Displaced = boost::container::static_vector<CrossConnect, 8>;
+  // What evicting a circuit for its fibre costs. If null, what its ports do.
+  using Price = const std::function<Worth(CrossConnect)>*;
+
   template <std::size_t kMostBlocks>
   class NewCosts;
 
   // Every port starts free.
-  PortTable(std::size_t tors, std::size_t spines) : sides_(2 * tors), spines_(spines) {
-    for (std::size_t from = 0; from == 0 || from < spines; from += kBlockSpines) {
-      Block fresh{};
-      fresh.peer.fill(kNoTor);
-      for (std::size_t at = 0; at < kBlockSpines; ++at) fresh.cost[at] = from + at < spines ? 0 : kLocked;
-      blocks_.insert(blocks_.end(), sides_, fresh);
-    }
+  explicit PortTable(const Fabric& fabric);
+
+  [[nodiscard]] bool duplex() const { return duplex_; }
+  // Null without a cabling.
+  [[nodiscard]] Bundles* bundles() { return bundles_.get(); }
+  [[nodiscard]] const Bundles* bundles() const { return bundles_.get(); }
+  // `circuit` is no disconnection.
+  [[nodiscard]] Halves halves(CrossConnect circuit) const {
+    return duplex_ ? Halves{circuit, circuit.reversed()} : Halves{circuit};
   }
 
   [[nodiscard]] TorId peer(Side side, Spine spine) const {
     return block(side, spine).peer[spine % kBlockSpines];
   }
-  [[nodiscard]] Worth cost(Side side, Spine spine) const {
+  [[nodiscard]] Worth own_cost(Side side, Spine spine) const {
     return block(side, spine).cost[spine % kBlockSpines];
+  }
+  [[nodiscard]] Worth cost(Side side, Spine spine) const {
+    const Worth own = own_cost(side, spine);
+    return duplex_ ? worth_of_link(own, own_cost(opposite(side), spine)) : own;
   }
   [[nodiscard]] std::optional<CrossConnect> holder(Side side, Spine spine) const {
     const TorId other = peer(side, spine);
@@ -49,6 +72,8 @@ class PortTable {
   }
 
   void set(Side side, Spine spine, TorId peer, Worth cost) {
+    if (bundles_ && sends(side)) [[unlikely]]
+      move_fibre(tor_of(side), spine, peer);
     Block& ports = blocks_[index(side, spine)];
     ports.peer[spine % kBlockSpines] = peer;
     ports.cost[spine % kBlockSpines] = static_cast<std::int16_t>(cost);
@@ -56,10 +81,15 @@ class PortTable {
 
   void set_costs(Side side, SpineSet spines, Worth cost) {
     for (Spine spine = 0; spine < spines_; spine += kBlockSpines)
-      costs(side, spine).with(spines >> spine, cost).store(blocks_[index(side, spine)].cost.data());
+      own_costs(side, spine)
+          .with(sixteen_of(spines, spine), cost)
+          .store(blocks_[index(side, spine)].cost.data());
   }
 
-  void prefetch(Side side) const { prefetch_line(block(side, 0)); }
+  void prefetch(Side side) const {
+    prefetch_line(block(side, 0));
+    if (duplex_) prefetch_line(block(opposite(side), 0));
+  }
 
   // The spines on which a pair has circuits.
   [[nodiscard]] SpineSet spines_of(TorPair pair) const {
@@ -71,27 +101,44 @@ class PortTable {
     return select(
         [=, this](Spine spine) { return costs(side, spine).less_than(std::clamp(limit, 0, kLocked)); });
   }
+  [[nodiscard]] SpineSet own_cheaper_than(Side side, Worth limit) const {
+    return select(
+        [=, this](Spine spine) { return own_costs(side, spine).less_than(std::clamp(limit, 0, kLocked)); });
+  }
   [[nodiscard]] Worth lowest_cost(Side side) const {
     return least([=, this](Spine spine) { return costs(side, spine); });
   }
-  // The ports of an side that hold no circuit.
+  // The ports of a side that hold no circuit.
   [[nodiscard]] SpineSet empty(Side side) const {
     return select([=, this](Spine spine) {
       return Sixteen::load(block(side, spine).peer.data()).equal_to(kNoTor.value);
     });
   }
-  [[nodiscard]] SpineSet costing(Side side, Worth cost) const {
-    return select([=, this](Spine spine) { return costs(side, spine).equal_to(cost); });
-  }
   [[nodiscard]] SpineSet spare(Side side) const { return cheaper_than(side, kMostSpare + 1); }
   [[nodiscard]] Worth cheapest_cost(TorPair pair) const {
+    if (bundles_) return cheapest_with_fibres(pair).cost;
     return least([=, this](Spine spine) { return costs(pair, spine); });
   }
-  // The spine on which a pair's two ports cost least together; the lowest such.
+  // The spine on which a pair's two ports and its fibres cost least together; the lowest such.
   [[nodiscard]] Offer cheapest(TorPair pair) const {
+    if (bundles_) return cheapest_with_fibres(pair);
     const Worth cost = cheapest_cost(pair);
     return {first(select([=, this](Spine spine) { return costs(pair, spine).equal_to(cost); })), cost};
   }
+
+  // Those of `spines` that the cabling lets join the pair.
+  [[nodiscard]] SpineSet joining(TorPair pair, SpineSet spines) const {
+    return bundles_ ? spines & bundles_->joining(pair) : spines;
+  }
+  [[nodiscard]] Fibres fibres_for(CrossConnect circuit, Price price = nullptr) const {
+    return bundles_ ? find_fibres(circuit, price) : Fibres();
+  }
+  // Each half of what holds the ports that `circuit` would take.
+  [[nodiscard]] Displaced at_ports_of(CrossConnect circuit) const;
+  // The cheapest circuit of a bundle on this spine, and its cost. kLocked if there is none to evict.
+  [[nodiscard]] std::pair<CrossConnect, Worth> lightest_in(BundleId bundle, Spine spine,
+                                                           const Displaced& but = {},
+                                                           Price price = nullptr) const;
 
  private:
   static constexpr std::size_t kBlockSpines = Sixteen::kSize;
@@ -105,12 +152,24 @@ class PortTable {
     return side.value + (spine / kBlockSpines * sides_);
   }
   [[nodiscard]] const Block& block(Side side, Spine spine) const { return blocks_[index(side, spine)]; }
-  [[nodiscard]] Sixteen costs(Side side, Spine spine) const {
+  [[nodiscard]] Sixteen own_costs(Side side, Spine spine) const {
     return Sixteen::load(block(side, spine).cost.data());
+  }
+  [[nodiscard]] Sixteen costs(Side side, Spine spine) const {
+    const Sixteen own = own_costs(side, spine);
+    if (!duplex_) [[likely]]
+      return own;
+    return own.joined_with(own_costs(opposite(side), spine), kLeastTraffic, kLocked - 1);
   }
   [[nodiscard]] Sixteen costs(TorPair pair, Spine spine) const {
     return costs(sender(pair.src), spine) + costs(receiver(pair.dst), spine);
   }
+
+  void move_fibre(TorId src, Spine spine, TorId dst);
+  [[nodiscard]] bool has_free_fibres(CrossConnect circuit) const;
+  [[nodiscard]] Fibres find_fibres(CrossConnect circuit, Price price) const;
+  [[nodiscard]] Offer cheapest_of(TorPair pair, SpineSet spines) const;
+  [[nodiscard]] Offer cheapest_with_fibres(TorPair pair) const;
 
   // Both take a function of the first spine of a block. Few fabrics have a second, so that code is kept
   // apart.
@@ -134,6 +193,8 @@ class PortTable {
 
   std::size_t sides_;
   std::size_t spines_;
+  bool duplex_;
+  std::unique_ptr<Bundles> bundles_;
   std::vector<Block> blocks_;  // The first sixteen spines of every side, then the next.
 };
 
@@ -145,7 +206,7 @@ class PortTable::NewCosts {
   NewCosts(const PortTable& ports, Side side) : ports_(ports), side_(side) {
     for_each_block([&](std::size_t at, Spine spine) {
       peers_[at] = Sixteen::load(ports.block(side, spine).peer.data());
-      costs_[at] = ports.costs(side, spine);
+      costs_[at] = ports.own_costs(side, spine);
     });
   }
 
@@ -167,7 +228,8 @@ class PortTable::NewCosts {
   [[nodiscard]] SpineSet changed() const {
     SpineSet spines = 0;
     for_each_block([&](std::size_t at, Spine spine) {
-      spines |= costs_[at].template far_from<kPriceSteps>(ports_.costs(side_, spine), kLeastTraffic) << spine;
+      spines |= costs_[at].template far_from<kPriceSteps>(ports_.own_costs(side_, spine), kLeastTraffic)
+                << spine;
     });
     return spines;
   }
@@ -194,13 +256,13 @@ class Trial {
     for (const Saved& old : saved_ | std::views::reverse) ports_.set(old.side, old.spine, old.peer, old.cost);
   }
 
-  // The circuit's ports are locked for the rest of the trial.
+  // The circuit's ports are locked for the rest of the trial. It evicts for its fibres if it must.
   void connect(CrossConnect circuit) {
-    vacate(sender(circuit.src), circuit.spine);
-    if (circuit.dst == kNoTor) return;
-    vacate(receiver(circuit.dst), circuit.spine);
-    set(sender(circuit.src), circuit.spine, circuit.dst, kLocked);
-    set(receiver(circuit.dst), circuit.spine, circuit.src, kLocked);
+    if (ports_.bundles() != nullptr) make_room(circuit);
+    connect_half(circuit);
+    if (!ports_.duplex()) return;
+    if (circuit.dst == kNoTor) return vacate(receiver(circuit.src), circuit.spine);
+    connect_half(circuit.reversed());
   }
 
  private:
@@ -211,6 +273,14 @@ class Trial {
     Worth cost;
   };
 
+  void make_room(CrossConnect circuit);
+  void connect_half(CrossConnect circuit) {
+    vacate(sender(circuit.src), circuit.spine);
+    if (circuit.dst == kNoTor) return;
+    vacate(receiver(circuit.dst), circuit.spine);
+    set(sender(circuit.src), circuit.spine, circuit.dst, kLocked);
+    set(receiver(circuit.dst), circuit.spine, circuit.src, kLocked);
+  }
   void vacate(Side side, Spine spine) {
     const TorId peer = ports_.peer(side, spine);
     if (peer == kNoTor) return;
@@ -218,7 +288,7 @@ class Trial {
     set(facing(side, peer), spine, kNoTor, 0);
   }
   void set(Side side, Spine spine, TorId peer, Worth cost) {
-    saved_.push_back({side, spine, ports_.peer(side, spine), ports_.cost(side, spine)});
+    saved_.push_back({side, spine, ports_.peer(side, spine), ports_.own_cost(side, spine)});
     ports_.set(side, spine, peer, cost);
   }
 

@@ -63,11 +63,11 @@ template <std::size_t kMostBlocks>
   const bool unknown = conditions_.freshness[src] == Freshness::kStale;
   SpineSet open = unknown ? 0 : good & ~conditions_.stalled & ~state.pinned & ~state.ordered;
   state.awaits_light = (state.ordered | conditions_.stalled) != 0;
-  for_each_spine(ports_.cheaper_than(from, kLocked) & ~ports_.empty(from) & ~open,
+  for_each_spine(ports_.own_cheaper_than(from, kLocked) & ~ports_.empty(from) & ~open,
                  [&](Spine spine) { set_costs({src, ports_.peer(from, spine)}, only(spine), kLocked); });
   if (conditions_.tors_gone > 0) open &= ~price_gone(src, open);
 
-  SpineSet idle = open & ~ports_.spare(from);
+  SpineSet idle = open & ~ports_.own_cheaper_than(from, kMostSpare + 1);
   // Which pairs have circuits, or lack some, is hard to predict, so neither is a branch here.
   const std::span<const PairEntry> entries(rows_[src].pairs.data(), rows_[src].pairs.size());
   if (lacking_.size() <= entries.size()) lacking_.resize(entries.size() + 1);
@@ -106,7 +106,7 @@ template <std::size_t kMostBlocks>
   for (SpineSet left = idle; left != 0; left &= left - 1) {
     const Spine spine = first(left);
     const TorId dst = ports_.peer(from, spine);
-    findings_.idled.push_back({{spine, src, dst}, ports_.cost(from, spine)});
+    findings_.idled.push_back({{spine, src, dst}, ports_.own_cost(from, spine)});
     ports_.set(from, spine, dst, kFreed);
     ports_.set(receiver(dst), spine, src, kFreed);
     wake(receiver(dst));

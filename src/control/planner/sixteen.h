@@ -62,6 +62,15 @@ class Sixteen {
     return bits(far(low_, other.low_), far(high_, other.high_));
   }
 
+  // The larger of each two, or their sum if both are at least `from`. No sum is raised above `most`.
+  [[nodiscard]] Sixteen joined_with(Sixteen other, int from, int most) const {
+    const auto join = [&](Half ours, Half theirs) {
+      const Half sum = smaller(ours + theirs, all(most)) & (smaller(ours, theirs) >= all(from));
+      return larger(larger(ours, theirs), sum);
+    };
+    return {join(low_, other.low_), join(high_, other.high_)};
+  }
+
   [[nodiscard]] int least() const {
     Half low = smaller(low_, high_);
     low = smaller(low, __builtin_shufflevector(low, low, 4, 5, 6, 7, 0, 1, 2, 3));
@@ -78,6 +87,7 @@ class Sixteen {
 
   static Half all(int value) { return Half{} + static_cast<std::int16_t>(value); }
   static Half smaller(Half a, Half b) { return a < b ? a : b; }
+  static Half larger(Half a, Half b) { return a > b ? a : b; }
   static std::uint64_t bits(Half low, Half high) {
 #ifdef __SSE2__
     return static_cast<unsigned>(

@@ -29,7 +29,8 @@ HELIO_INNER_LOOP bool Staging::admit(Time now, std::span<const CrossConnect> mov
   if (counted && !within_allowance(settings_.dark_ports_per_tor) && !(overdue && within_allowance(0)))
     return refuse(Wait::kDarkPorts);
   const bool brief = std::ranges::all_of(victims_, [&](const Victim& victim) {
-    return std::ranges::count(move, victim.circuit.pair(), &CrossConnect::pair) > 0;
+    return std::ranges::any_of(move,
+                               [&](CrossConnect circuit) { return serves(circuit, victim.circuit.pair()); });
   });
   Room::Claim claim{
       victims_, overdue, brief, gainer(move, mover), mover == Mover::kOperator, mover == Mover::kRelief};
@@ -55,11 +56,18 @@ HELIO_INNER_LOOP bool Staging::admit(Time now, std::span<const CrossConnect> mov
 }
 
 bool Staging::admit_drained(CrossConnect circuit) {
-  return has_room({.victims = std::array{Victim{circuit, Rate()}}, .ordered = true});
+  victims_.clear();
+  for (const CrossConnect half : board_.ports().halves(circuit)) {
+    if (half == circuit || board_.row(half.src).find(half.dst).demand().mean() > Rate())
+      victims_.push_back({half});
+  }
+  return has_room({.victims = victims_, .ordered = true});
 }
 
-void Staging::set_forced(std::vector<CrossConnect> circuits) {
-  forced_ = std::move(circuits);
+void Staging::set_forced(std::span<const CrossConnect> circuits) {
+  forced_.clear();
+  for (const CrossConnect circuit : circuits)
+    std::ranges::copy(board_.ports().halves(circuit), std::back_inserter(forced_));
   std::ranges::sort(forced_);
 }
 
@@ -80,20 +88,31 @@ bool Staging::on_drained_port(TorPair pair) const {
           (conditions.drained[sender(pair.src)] | conditions.drained[receiver(pair.dst)])) != 0;
 }
 
+bool Staging::serves(CrossConnect circuit, TorPair pair) const {
+  return circuit.pair() == pair || (board_.ports().duplex() && circuit.pair() == pair.reversed());
+}
+
 bool Staging::is_victim(TorPair pair) const {
-  return std::ranges::any_of(victims_, [&](const Victim& victim) { return victim.circuit.pair() == pair; });
+  return std::ranges::any_of(victims_, [&](const Victim& victim) { return serves(victim.circuit, pair); });
 }
 
 // A policy makes only moves that gain.
 std::optional<TorPair> Staging::gainer(std::span<const CrossConnect> move, Mover mover) const {
   const auto built = std::ranges::find_if(
       move, [&](const CrossConnect& circuit) { return circuit.dst != kNoTor && !is_victim(circuit.pair()); });
-  if (mover != Mover::kOperator) return (built != move.end() ? *built : move.back()).pair();
-  if (built == move.end()) return std::nullopt;
-  const Claim claim = board_.scale().claim(board_.row(built->src).find(built->dst));
-  Rate gain = board_.scale().rate_of(claim.worth(board_.circuits(built->pair()) + 1));
+  if (built == move.end() && mover == Mover::kOperator) return std::nullopt;
+  const CrossConnect circuit = built != move.end() ? *built : move.back();
+  if (mover != Mover::kOperator && !board_.ports().duplex()) return circuit.pair();
+  const auto carried = [&](CrossConnect half) {
+    const Claim claim = board_.scale().claim(board_.row(half.src).find(half.dst));
+    return board_.scale().rate_of(claim.worth(board_.circuits(half.pair()) + 1));
+  };
+  const Halves halves = board_.ports().halves(circuit);
+  Rate gain;
+  for (const CrossConnect half : halves) gain += carried(half);
   for (const Victim& victim : victims_) gain -= victim.load;
-  return gain > Rate() ? std::optional(built->pair()) : std::nullopt;
+  if (mover == Mover::kOperator && gain <= Rate()) return std::nullopt;
+  return std::ranges::max(halves, {}, carried).pair();
 }
 
 void Staging::refill(Time now) {
@@ -109,17 +128,21 @@ void Staging::refill(Time now) {
 
 void Staging::find_victims(std::span<const CrossConnect> move, Mover mover) {
   victims_.clear();
+  const PortTable& ports = board_.ports();
   const auto add = [&](Side side, Spine spine) {
-    const std::optional<CrossConnect> old = board_.ports().holder(side, spine);
-    if (!old || is_guess(board_.ports().cost(side, spine))) return;
+    const std::optional<CrossConnect> old = ports.holder(side, spine);
+    if (!old || is_guess(ports.own_cost(side, spine))) return;
     if (mover == Mover::kOperator && forced(*old)) return;
     const Rate load = board_.load(*old);
     if (load > Rate() && std::ranges::count(victims_, *old, &Victim::circuit) == 0)
       victims_.push_back({*old, load});
   };
-  for (const CrossConnect& circuit : move) {
-    add(sender(circuit.src), circuit.spine);
-    if (circuit.dst != kNoTor) add(receiver(circuit.dst), circuit.spine);
+  for (const auto [spine, src, dst] : move) {
+    add(sender(src), spine);
+    if (dst != kNoTor) add(receiver(dst), spine);
+    if (!ports.duplex()) continue;
+    add(receiver(src), spine);
+    if (dst != kNoTor) add(sender(dst), spine);
   }
 }
 

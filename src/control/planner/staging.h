@@ -32,7 +32,7 @@ class Staging {
   // Why the last move that was refused has to wait.
   [[nodiscard]] Wait refusal() const { return refusal_; }
   // An operator's move counts these as carrying nothing.
-  void set_forced(std::vector<CrossConnect> circuits);
+  void set_forced(std::span<const CrossConnect> circuits);
   [[nodiscard]] bool forced(CrossConnect circuit) const {
     return std::ranges::binary_search(forced_, circuit);
   }
@@ -59,6 +59,7 @@ class Staging {
   [[nodiscard]] bool within_allowance(std::int64_t per_side) const;
   [[nodiscard]] std::optional<TorPair> gainer(std::span<const CrossConnect> move, Mover mover) const;
   [[nodiscard]] bool on_drained_port(TorPair pair) const;
+  [[nodiscard]] bool serves(CrossConnect circuit, TorPair pair) const;
   [[nodiscard]] bool is_victim(TorPair pair) const;
   void refill(Time now);
 

@@ -6,6 +6,20 @@ namespace heliostat::planning {
 
 void Targets::add(Time now, CrossConnect circuit) {
   if (crosses_pin(circuit)) return;
+  add_half(now, circuit);
+  if (!board_.ports().duplex()) return;
+  if (circuit.dst != kNoTor) return add_half(now, circuit.reversed());
+  if (const TorId peer = claimant(circuit.src, circuit.spine); peer != kNoTor)
+    add_half(now, {circuit.spine, peer, kNoTor});
+}
+
+// The sender of the pending change that wants a receive port, or kNoTor.
+TorId Targets::claimant(TorId dst, Spine spine) const {
+  const auto claim = claimed_by_.find(Port{receiver(dst), spine});
+  return claim != claimed_by_.end() ? claim->second : kNoTor;
+}
+
+void Targets::add_half(Time now, CrossConnect circuit) {
   // A change that is replaced before its turn must still clear the other port that it would have taken.
   if (const auto earlier = pending_.find(Port{sender(circuit.src), circuit.spine});
       earlier != pending_.end() && earlier->second.dst != kNoTor) {
@@ -26,11 +40,15 @@ void Targets::add(Time now, CrossConnect circuit) {
 }
 
 void Targets::withdraw(std::span<const CrossConnect> ports) {
-  for (const auto [spine, src, any] : ports) {
+  const auto forget = [&](TorId src, Spine spine) {
     const auto found = pending_.find(Port{sender(src), spine});
-    if (found == pending_.end() || is_pin({spine, src, found->second.dst})) continue;
+    if (found == pending_.end() || is_pin({spine, src, found->second.dst})) return;
     if (found->second.dst != kNoTor) claimed_by_.erase(Port{receiver(found->second.dst), spine});
     pending_.erase(found);
+  };
+  for (const auto [spine, src, any] : ports) {
+    forget(src, spine);
+    if (board_.ports().duplex()) forget(claimant(src, spine), spine);
   }
   std::erase_if(queue_, [&](Port key) { return !pending_.contains(key); });
   next_pass_ = Time::min();
@@ -41,8 +59,10 @@ void Targets::set_pins(Time now, std::vector<CrossConnect> pins) {
   pinned_peer_.clear();
   for (const CrossConnect& pin : pins_) {
     if (crosses_pin(pin)) continue;
-    pinned_peer_[Port{sender(pin.src), pin.spine}] = pin.dst;
-    pinned_peer_[Port{receiver(pin.dst), pin.spine}] = pin.src;
+    for (const auto [spine, src, dst] : board_.ports().halves(pin)) {
+      pinned_peer_[Port{sender(src), spine}] = dst;
+      pinned_peer_[Port{receiver(dst), spine}] = src;
+    }
   }
   for (const CrossConnect& old : old_pins) {
     if (!is_pin(old) && board_.ports().has(old)) board_.set_pinned(old, false);
@@ -61,8 +81,9 @@ void Targets::recall_spine(Spine spine, Time since) {
   flipped_at_[spine] = since;
 }
 
-void Targets::advance(Effort& effort) {
+void Targets::advance(Effort& effort, bool policy_plans) {
   constexpr std::int64_t kWorkPerTurn = 5;
+  policy_plans_ = policy_plans;
   const SpineSet down = board_.conditions().down;
   for_each_spine(down ^ std::exchange(down_, down), [&](Spine spine) { flipped_at_[spine] = effort.now; });
   if (queue_.empty()) return;
@@ -108,21 +129,40 @@ void Targets::list(std::vector<HeldChange>& held) const {
   for (const auto& [port, pending] : pending_) {
     const Change change{board_.draft().id_of(port.spine), tor_of(port.side), pending.dst};
     held.push_back({.change = change, .since = pending.since, .wait = pending.wait});
-    const Displaced displaced = displaced_by({port.spine, change.src, change.dst});
+    const CrossConnect circuit{port.spine, change.src, change.dst};
+    PortTable::Displaced displaced = displaced_by(circuit);
+    if (pending.wait == Wait::kNoFibre) {
+      const PortTable::Fibres lightest = board_.ports().fibres_for(circuit);
+      displaced.assign(lightest.evicted.begin(), lightest.evicted.end());
+    }
     if (displaced.empty()) continue;
     held.back().darkens = board_.draft().circuit_of(
         std::ranges::max(displaced, {}, [&](CrossConnect old) { return board_.load(old); }));
   }
 }
 
-Targets::Displaced Targets::displaced_by(CrossConnect circuit) const {
-  Displaced displaced;
-  const auto add = [&](Side side) {
-    const std::optional<CrossConnect> old = board_.ports().holder(side, circuit.spine);
-    if (old && *old != circuit) displaced.push_back(*old);
+// A fibre is taken from a circuit that a pending change will displace anyway, as two changes may each wait
+// for the other's. Any other circuit gives up its fibre only if it is the policy's, or has been forced.
+PortTable::Fibres Targets::fibres_for(CrossConnect circuit) const {
+  const PortTable& ports = board_.ports();
+  if (ports.bundles() == nullptr) return {};
+  const std::function price = [&](CrossConnect old) {
+    for (const auto [spine, src, dst] : ports.halves(old)) {
+      const auto found = pending_.find(Port{sender(src), spine});
+      if (found != pending_.end()) return found->second.dst == dst ? kLocked : kEmpty;
+      if (claimant(dst, spine) != kNoTor) return kEmpty;
+    }
+    if (staging_.forced(old) && !is_pin(old)) return kFreed;
+    return policy_plans_ ? ports.cost(sender(old.src), old.spine) : kLocked;
   };
-  add(sender(circuit.src));
-  if (circuit.dst != kNoTor) add(receiver(circuit.dst));
+  return ports.fibres_for(circuit, &price);
+}
+
+PortTable::Displaced Targets::displaced_by(CrossConnect circuit) const {
+  const PortTable& ports = board_.ports();
+  PortTable::Displaced displaced = ports.at_ports_of(circuit);
+  for (const CrossConnect evicted : fibres_for(circuit).evicted)
+    std::ranges::copy(ports.halves(evicted), std::back_inserter(displaced));
   return displaced;
 }
 
@@ -137,10 +177,10 @@ bool Targets::crosses_pin(CrossConnect circuit) const {
 }
 
 bool Targets::touches_stale(CrossConnect circuit) const {
-  if (board_.conditions().stale(circuit.src)) return true;
-  if (circuit.dst == kNoTor) return false;
-  const TorId holder = board_.ports().peer(receiver(circuit.dst), circuit.spine);
-  return board_.conditions().stale(circuit.dst) || (holder != kNoTor && board_.conditions().stale(holder));
+  const Conditions& conditions = board_.conditions();
+  return conditions.stale(circuit.src) || (circuit.dst != kNoTor && conditions.stale(circuit.dst)) ||
+         std::ranges::any_of(displaced_by(circuit),
+                             [&](CrossConnect old) { return conditions.stale(old.src); });
 }
 
 // Whether the circuit is loaded, and its pair is about to get another, on ports that carry nothing.
@@ -221,16 +261,17 @@ bool Targets::outlasts_fault(Effort& effort, CrossConnect circuit, Pending& pend
                                       : effort.now < pending.doubt_at + control.quiet_after);
 }
 
-// If so, the reason is left in `pending`. If not, the caller must make the change.
-bool Targets::must_wait(Effort& effort, CrossConnect circuit, Pending& pending) {
+// Empty if the change must wait, and then the reason is left in `pending`. Otherwise the caller must make the
+// move.
+Move Targets::admit(Effort& effort, CrossConnect circuit, Pending& pending) {
   const auto wait = [&](Wait reason) {
     pending.wait = reason;
-    return true;
+    return Move();
   };
-  const Displaced displaced = displaced_by(circuit);
-  const bool forced = !displaced.empty() &&
-                      std::ranges::all_of(displaced, [&](CrossConnect old) { return staging_.forced(old); });
-  if (outlasts_fault(effort, circuit, pending) && !forced) return true;
+  const auto is_forced = [&](CrossConnect old) { return staging_.forced(old); };
+  PortTable::Displaced displaced = displaced_by(circuit);
+  const bool forced = !displaced.empty() && std::ranges::all_of(displaced, is_forced);
+  if (outlasts_fault(effort, circuit, pending) && !forced) return {};
   const PlannerSettings& settings = board_.fabric().planner;
   const Duration waited = effort.now - pending.since;
   const bool overdue = waited >= settings.stage_deadline;
@@ -239,25 +280,33 @@ bool Targets::must_wait(Effort& effort, CrossConnect circuit, Pending& pending) 
   if (touches_stale(circuit) && !overdue) return wait(Wait::kUnheard);
   // Staging needs the loads as the moves so far have left them, unless nothing goes dark.
   board_.review(effort);
-  const auto loaded = [&](Side side) { return !is_guess(board_.ports().cost(side, circuit.spine)); };
-  const bool darkens =
-      loaded(sender(circuit.src)) || (circuit.dst != kNoTor && loaded(receiver(circuit.dst)));
+  const PortTable::Fibres fibres = fibres_for(circuit);
+  if (fibres.cost >= kLocked) return wait(Wait::kNoFibre);
+  displaced = displaced_by(circuit);
+  const bool darkens = std::ranges::any_of(displaced, [&](CrossConnect old) {
+    return !is_guess(board_.ports().own_cost(sender(old.src), old.spine));
+  });
   if (darkens && settings.rollout == RolloutMode::kLoadAware &&
       waited < settings.stage_deadline + 2 * board_.flight_time() &&
       std::ranges::any_of(displaced, [&](CrossConnect old) { return awaits_replacement(old); }))
     return wait(Wait::kReplacement);
   if (darkens) ledger_.catch_up(effort);
-  const bool admitted = staging_.admit(effort.now, {&circuit, 1}, pending.since, Mover::kOperator);
+  Move move;
+  for (const CrossConnect evicted : fibres.evicted) move.push_back({evicted.spine, evicted.src, kNoTor});
+  move.push_back(circuit);
+  const bool admitted =
+      staging_.admit(effort.now, {move.data(), move.size()}, pending.since, Mover::kOperator);
   effort.work += staging_.take_work();
-  if (admitted) return false;
+  if (admitted) return move;
   pending.refused = pending.refused || overdue;
   return wait(staging_.refusal());
 }
 
 bool Targets::try_draft(Effort& effort, CrossConnect circuit, Pending& pending) {
   if (!board_.ports().has(circuit)) {
-    if (must_wait(effort, circuit, pending)) return false;
-    board_.connect(circuit);
+    const Move move = admit(effort, circuit, pending);
+    if (move.empty()) return false;
+    for (const CrossConnect each : move) board_.connect(each);
     effort.urgent = true;
   }
   if (circuit.dst != kNoTor) board_.set_ordered(circuit);

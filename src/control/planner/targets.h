@@ -13,7 +13,8 @@
 namespace heliostat::planning {
 
 // However staging orders them, targets end in the wiring that applying them in turn would give, except
-// that a target never displaces a pin.
+// that a target never displaces a pin. Each half of a duplex link is a pending change, and whichever has its
+// turn first drafts the link.
 class Targets {
  public:
   Targets(Board& board, Ledger& ledger, Staging& staging, const DrainedPorts& reach)
@@ -27,7 +28,7 @@ class Targets {
   void recall_tor(TorId tor, Time stale_at) { stale_at_[tor] = stale_at; }
   void recall_spine(Spine spine, Time since);
   // Drafts what staging admits.
-  void advance(Effort& effort);
+  void advance(Effort& effort, bool policy_plans);
   void flushed(SpineSet spines);
 
   // Changes that no stage has carried yet.
@@ -39,8 +40,6 @@ class Targets {
  private:
   template <class T>
   using PortMap = boost::unordered_flat_map<Port, T>;
-
-  using Displaced = boost::container::static_vector<CrossConnect, 2>;
 
   struct Pending {
     TorId dst;
@@ -55,17 +54,21 @@ class Targets {
   [[nodiscard]] bool crosses_pin(CrossConnect circuit) const;
   [[nodiscard]] bool touches_stale(CrossConnect circuit) const;
   [[nodiscard]] bool awaits_replacement(CrossConnect old) const;
-  [[nodiscard]] Displaced displaced_by(CrossConnect circuit) const;
+  [[nodiscard]] TorId claimant(TorId dst, Spine spine) const;
+  [[nodiscard]] PortTable::Fibres fibres_for(CrossConnect circuit) const;
+  [[nodiscard]] PortTable::Displaced displaced_by(CrossConnect circuit) const;
+  void add_half(Time now, CrossConnect circuit);
   void enqueue(Time now, CrossConnect circuit);
   [[nodiscard]] Time away_since(CrossConnect circuit) const;
   bool outlasts_fault(Effort& effort, CrossConnect circuit, Pending& pending);
-  bool must_wait(Effort& effort, CrossConnect circuit, Pending& pending);
+  Move admit(Effort& effort, CrossConnect circuit, Pending& pending);
   bool try_draft(Effort& effort, CrossConnect circuit, Pending& pending);
 
   Board& board_;
   Ledger& ledger_;
   Staging& staging_;
   const DrainedPorts& reach_;
+  bool policy_plans_ = false;
   std::vector<CrossConnect> pins_;
   PortMap<TorId> pinned_peer_;  // For both ports of each pin.
   PortMap<Pending> pending_;    // By transmit port.

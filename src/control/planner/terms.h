@@ -1,6 +1,7 @@
 // The planner's own terms for circuits, ports and their worth.
 #pragma once
 
+#include <algorithm>
 #include <bit>
 #include <boost/container/small_vector.hpp>
 #include <boost/container/static_vector.hpp>
@@ -46,6 +47,12 @@ inline constexpr Worth kLocked = 16383;  // The cost of a port that no move may 
 constexpr Worth worth_of_guess(int confidence) { return (kLeastTraffic / 2) - 1 - ((100 - confidence) / 4); }
 constexpr bool is_spare(Worth cost) { return cost <= kMostSpare; }
 constexpr bool is_guess(Worth worth) { return worth < kLeastTraffic; }
+// A duplex link is worth the traffic of both of its halves. Guesses and idle circuits do not add up.
+constexpr Worth worth_of_link(Worth there, Worth back) {
+  const Worth dearer = std::max(there, back);
+  return std::min(there, back) < kLeastTraffic ? dearer
+                                               : std::max(dearer, std::min(there + back, kLocked - 1));
+}
 
 // A demand-aware spine, counted from 0, and a set of them.
 using Spine = std::uint32_t;
@@ -63,6 +70,8 @@ constexpr int count(SpineSet set) {
   set = (set & 0x3333333333333333) + ((set >> 2) & 0x3333333333333333);
   return static_cast<int>((((set + (set >> 4)) & 0x0f0f0f0f0f0f0f0f) * 0x0101010101010101) >> 56);
 }
+// One bit for each of the sixteen spines from this one on.
+constexpr std::uint64_t sixteen_of(SpineSet set, Spine from) { return set >> from; }
 // Visits the spines in rising order.
 constexpr void for_each_spine(SpineSet set, auto&& visit) {
   for (; set != 0; set &= set - 1) visit(first(set));
@@ -72,6 +81,7 @@ struct TorPair {
   TorId src;
   TorId dst;
 
+  [[nodiscard]] TorPair reversed() const { return {dst, src}; }
   friend auto operator<=>(TorPair, TorPair) = default;
   friend std::size_t hash_value(TorPair pair) { return (std::size_t{pair.src.value} << 16) | pair.dst.value; }
 };
@@ -83,8 +93,12 @@ struct CrossConnect {
   TorId dst;
 
   [[nodiscard]] TorPair pair() const { return {src, dst}; }
+  [[nodiscard]] CrossConnect reversed() const { return {spine, dst, src}; }
   friend auto operator<=>(CrossConnect, CrossConnect) = default;
 };
+
+// The one-way circuits that come and go together: one, or both halves of a duplex link.
+using Halves = boost::container::static_vector<CrossConnect, 2>;
 
 // A pair that wants another circuit, and what that would carry.
 struct Need {
@@ -114,6 +128,7 @@ struct Port {
 constexpr Side sender(TorId tor) { return Side(2 * tor.value); }
 constexpr Side receiver(TorId tor) { return Side((2 * tor.value) + 1); }
 constexpr bool sends(Side side) { return side.value % 2 == 0; }
+constexpr Side opposite(Side side) { return Side(side.value ^ 1U); }  // Of the same ToR.
 constexpr TorId tor_of(Side side) { return TorId(side.value / 2); }
 // The side of `peer` that a circuit from or to `side` would use.
 constexpr Side facing(Side side, TorId peer) { return Side((2 * peer.value) + (~side.value & 1)); }

@@ -15,7 +15,10 @@ Fabric fabric_of(std::size_t tors, std::size_t spines) {
 
 Rig::Rig(Fabric fabric, const std::vector<Link>& lit) : fabric_(std::move(fabric)), wiring_(fabric_) {
   for (const TorId src : id_range<TorId>(0, fabric_.tors)) rows_.push_back({src, Rate(), fabric_.buffer});
-  for (const Link& link : lit) wiring_.apply({spine(link.spine), TorId(link.src), TorId(link.dst)});
+  for (const Link& link : lit) {
+    wiring_.apply({spine(link.spine), TorId(link.src), TorId(link.dst)});
+    if (fabric_.demand_aware.duplex) wiring_.apply({spine(link.spine), TorId(link.dst), TorId(link.src)});
+  }
   planner_ = make_planner(fabric_, wiring_, now_);
 }
 
@@ -94,6 +97,15 @@ void Rig::step() {
                            Circuit{change.spine, change.src, change.dst});
   }
   stages_.push_back({now_, std::move(plan.stage)});
+  if (fabric_.demand_aware.duplex || !cabling_.plain()) check_equipment();
+}
+
+void Rig::check_equipment() const {
+  IdVector<BundleId, std::size_t> used(cabling_.bundle_count());
+  for (const Circuit& each : wiring_.circuits()) {
+    HELIO_CHECK(!fabric_.demand_aware.duplex || wiring_.has({each.spine, each.dst, each.src}));
+    HELIO_CHECK(++used[cabling_.bundle(each)] <= cabling_.capacity(cabling_.bundle(each)));
+  }
 }
 
 }  // namespace heliostat

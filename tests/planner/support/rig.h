@@ -12,7 +12,8 @@ namespace heliostat {
 Fabric fabric_of(std::size_t tors, std::size_t spines);
 
 // Calls plan() only after news or when it was asked to, as a leader does, and lights each staged circuit one
-// dark time later. Spines are numbered from the first demand-aware one.
+// dark time later. Spines are numbered from the first demand-aware one. After each stage it checks that every
+// circuit has a fibre, and on a duplex fabric its reverse.
 class Rig {
  public:
   struct Link {
@@ -44,6 +45,7 @@ class Rig {
   void run(Duration span);
 
   [[nodiscard]] const Fabric& fabric() const { return fabric_; }
+  [[nodiscard]] const Cabling& cabling() const { return cabling_; }
   [[nodiscard]] Time now() const { return now_; }
   [[nodiscard]] const std::vector<DemandRow>& rows() const { return rows_; }
   [[nodiscard]] const Wiring& wiring() const { return wiring_; }
@@ -63,8 +65,10 @@ class Rig {
 
  private:
   void step();
+  void check_equipment() const;
 
   Fabric fabric_;
+  Cabling cabling_{fabric_};
   Time now_ = kStart;
   Time next_plan_ = kStart;
   std::vector<DemandRow> rows_;

@@ -146,7 +146,8 @@ std::optional<Proposal> Auction::propose(Time now, Need need, Time since) const 
   const auto [src, dst] = need.pair;
   const PortTable& ports = board_.ports();
   if (ledger_.must_spare_idle(need)) {
-    const SpineSet free = ports.cheaper_than(sender(src), kIdle) & ports.cheaper_than(receiver(dst), kIdle);
+    SpineSet free = ports.cheaper_than(sender(src), kIdle) & ports.cheaper_than(receiver(dst), kIdle);
+    while (free != 0 && ports.fibres_for({first(free), src, dst}).cost >= kIdle) free &= ~only(first(free));
     return free == 0 ? std::nullopt : std::optional(Proposal{{{first(free), src, dst}}, kEmpty});
   }
   const Worth budget = ledger_.margins().budget(need.worth);
@@ -219,7 +220,8 @@ bool Auction::make(const Proposal& proposal, Need need, Time since, Effort& effo
     look_again(std::min(proven, next_search(effort.now, need, since)), need.pair);
     return false;
   }
-  const std::span move(proposal.move.data(), proposal.move.size());
+  const Move whole = board_.with_fibres(proposal.move);
+  const std::span move(whole.data(), whole.size());
   const bool admitted = staging_.admit(effort.now, move, since, Mover::kPolicy);
   effort.work += staging_.take_work();
   if (!admitted) {
@@ -248,13 +250,18 @@ std::string Auction::why_waiting(Time now, TorPair pair) const {
         "Every {} port of ToR {} is pinned, out of use, or too busy to give up: a move must carry {}% more "
         "than "
         "it evicts at both ends.",
-        at_sender ? "transmit" : "receive", at_sender ? pair.src : pair.dst,
-        ledger_.margins().gain_percent());
+        board_.ports().duplex() ? "demand-aware"
+        : at_sender             ? "transmit"
+                                : "receive",
+        at_sender ? pair.src : pair.dst, ledger_.margins().gain_percent());
   }
   const std::optional<Proposal> proposal = propose(now, need, kLongAgo);
   search_.take_steps();  // An explanation must not change what the next stage holds.
   if (!proposal && ledger_.must_spare_idle(need))
     return "The spare ports are kept for heavier pairs that have paused, while the other spines have room.";
+  if (!proposal && board_.ports().bundles() != nullptr)
+    return "On each spine whose cabling joins them, a port or every fibre is too busy to give up, and no "
+           "short chain of moves pays for itself.";
   if (!proposal)
     return "Its ends have room only on different spines, and no short chain of moves pays for itself. The "
            "longer "

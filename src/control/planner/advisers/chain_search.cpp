@@ -30,7 +30,9 @@ std::optional<Proposal> ChainSearch::search(Time now, TorPair pair, Worth budget
     cut_short_ = false;
     extend(pair, 0, {shifts, paid_shifts});
     // A longer chain can do much better than one shift only if it is free.
-    if (!best_.move.empty() && best_.cost <= ledger_.margins().shift_charge(kFullLink) + kMostSpare)
+    if (!best_.move.empty() &&
+        best_.cost <=
+            ledger_.margins().shift_charge(ports_.duplex() ? 2 * kFullLink : kFullLink) + kMostSpare)
       paid_shifts = 0;
   }
   if (best_.move.empty()) return std::nullopt;
@@ -80,27 +82,30 @@ HELIO_INNER_LOOP [[gnu::noinline]] void ChainSearch::try_shifts(Side staying, Si
   // The shifted circuit will need some other port of its side, so it costs at least this.
   const Worth least = spent + ports_.lowest_cost(shifting);
   const TorPair pair = pair_of(staying, tor_of(shifting));
-  for_each_spine(movable & ports_.cheaper_than(staying, best_.cost - least), [&](Spine spine) {
-    const Worth evicted = ports_.cost(staying, spine);
-    if (least + evicted >= best_.cost || steps_ >= step_limit_) return;
-    const CrossConnect blocker = *ports_.holder(shifting, spine);
-    const Worth worth = ports_.cost(shifting, spine);
-    const Worth charge = ledger_.margins().shift_charge(worth, board_.draft().age(now_, blocker));
-    if (least + evicted + charge >= best_.cost) return;
-    if (blocker.pair() == pair || board_.conditions().stale(blocker.dst)) return;
+  for_each_spine(
+      ports_.joining(pair, movable & ports_.cheaper_than(staying, best_.cost - least)), [&](Spine spine) {
+        Worth evicted = ports_.cost(staying, spine);
+        if (least + evicted >= best_.cost || steps_ >= step_limit_) return;
+        const CrossConnect blocker = *ports_.holder(shifting, spine);
+        const Worth worth = ports_.cost(shifting, spine);
+        const Worth charge = ledger_.margins().shift_charge(worth, board_.draft().age(now_, blocker));
+        if (least + evicted + charge >= best_.cost) return;
+        if (blocker.pair() == pair || board_.conditions().stale(blocker.dst)) return;
+        evicted += ports_.fibres_for({spine, pair.src, pair.dst}).cost;
+        if (least + evicted + charge >= best_.cost) return;
 
-    ++steps_;
-    path_.push_back({spine, pair.src, pair.dst});
-    const Reach left{reach.shifts - 1, reach.paid_shifts - (charge > 0 ? 1 : 0)};
-    if (left.shifts == 0) {  // The last step cannot gain from any port that this one changes.
-      extend(blocker.pair(), spent + evicted + charge, {0, left.paid_shifts});
-    } else {
-      Trial trial(ports_);
-      trial.connect(path_.back());
-      extend(blocker.pair(), spent + evicted + charge, left);
-    }
-    path_.pop_back();
-  });
+        ++steps_;
+        path_.push_back({spine, pair.src, pair.dst});
+        const Reach left{reach.shifts - 1, reach.paid_shifts - (charge > 0 ? 1 : 0)};
+        if (left.shifts == 0) {  // The last step cannot gain from any port that this one changes.
+          extend(blocker.pair(), spent + evicted + charge, {0, left.paid_shifts});
+        } else {
+          Trial trial(ports_);
+          trial.connect(path_.back());
+          extend(blocker.pair(), spent + evicted + charge, left);
+        }
+        path_.pop_back();
+      });
 }
 
 }  // namespace heliostat::planning

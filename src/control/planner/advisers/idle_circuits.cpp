@@ -87,8 +87,10 @@ void IdleCircuits::expire(Queue<CrossConnect>& queue, Effort& effort) {
   for (; !queue.empty() && queue.front().first <= forgotten && !effort.spent();
        queue.pop_front(), ++effort.work) {
     const CrossConnect circuit = queue.front().second;
-    if (idle(circuit) && returns_.awaited_since(circuit.pair()) <= forgotten)
-      board_.set_idle_cost(circuit, kFreed);
+    // The reverse of this half may have traffic by now.
+    const bool is_idle =
+        board_.ports().has(circuit) && is_spare(board_.ports().own_cost(sender(circuit.src), circuit.spine));
+    if (is_idle && returns_.awaited_since(circuit.pair()) <= forgotten) board_.set_idle_cost(circuit, kFreed);
   }
   if (!queue.empty()) effort.resume_at(queue.front().first + returns_.memory());
 }

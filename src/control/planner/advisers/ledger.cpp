@@ -103,7 +103,7 @@ inline void Ledger::book(TorId src, const PairEntry& entry, SpineSet spines, Acc
     loads_.changed.add(receiver(pair.dst));
   }
   account.unwanted = static_cast<std::int16_t>(claim.worth(std::max(wanted, circuits) + 1));
-  const Worth waiting = board_.next_worth(entry, circuits, bar);
+  const Worth waiting = board_.with_reverse(pair, board_.next_worth(entry, circuits, bar));
   if (std::abs(waiting - account.waiting) * kPriceSteps > account.waiting) {
     account.offered = account.offered && waiting < account.waiting;
     set_waiting(pair, std::exchange(account.waiting, static_cast<std::int16_t>(waiting)), waiting);

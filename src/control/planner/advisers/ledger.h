@@ -29,9 +29,11 @@ class Ledger {
   [[nodiscard]] const Margins& margins() const { return margins_; }
   [[nodiscard]] const Returns& returns() const { return returns_; }
 
-  // By the newest row, booked or not: the worth of a pair's next circuit, or 0 if it wants none.
+  // By the newest row, booked or not: the worth of a pair's next circuit, or 0 if it wants none. Either half
+  // may want a duplex link.
   [[nodiscard]] Worth lack(TorPair pair) const {
-    return board_.next_worth(board_.row(pair.src).find(pair.dst), board_.circuits(pair), bars_.of(pair));
+    const Worth own = own_lack(pair);
+    return own == 0 && board_.ports().duplex() ? own_lack(pair.reversed()) : own;
   }
   // Whether the pair must leave idle circuits at its ends alone.
   [[nodiscard]] bool must_spare_idle(Need need) const;
@@ -73,6 +75,9 @@ class Ledger {
     bool offered = false;  // The auction has heard of what it waits for.
   };
 
+  [[nodiscard]] Worth own_lack(TorPair pair) const {
+    return board_.with_reverse(pair, board_.next_worth(pair, bars_.of(pair)));
+  }
   void book(TorId src);
   void book(TorId src, const PairEntry& entry, SpineSet spines, Account& account);
   void set_waiting(TorPair pair, Worth before, Worth after);

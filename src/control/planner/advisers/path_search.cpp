@@ -49,7 +49,8 @@ SpineSet PathSearch::movable_at(Side side, SpineSet spines) const {
   spines &= ports_.cheaper_than(side, kLocked) & ~ports_.empty(side);
   for_each_spine(spines, [&](Spine spine) {
     const TorPair pair = pair_of(side, ports_.peer(side, spine));
-    if (pair == pair_ || board_.conditions().stale(pair)) spines &= ~only(spine);
+    if (pair == pair_ || (ports_.duplex() && pair.reversed() == pair_) || board_.conditions().stale(pair))
+      spines &= ~only(spine);
   });
   return spines;
 }
@@ -57,12 +58,21 @@ SpineSet PathSearch::movable_at(Side side, SpineSet spines) const {
 // Those with room at the `preferred` end, if there are any.
 SpineSet PathSearch::with_room_at_one_end(TorPair pair, Side preferred) const {
   const Side other = sends(preferred) ? receiver(pair.dst) : sender(pair.src);
-  const SpineSet spines = movable_at(other, room_at(preferred));
-  return spines != 0 ? spines : movable_at(preferred, room_at(other));
+  const SpineSet spines = with_fibres(pair, movable_at(other, room_at(preferred)));
+  return spines != 0 ? spines : with_fibres(pair, movable_at(preferred, room_at(other)));
 }
 
 SpineSet PathSearch::for_detour(TorPair pair) const {
-  return movable_at(sender(pair.src), movable_at(receiver(pair.dst), board_.all_spines()));
+  return with_fibres(pair, movable_at(sender(pair.src), movable_at(receiver(pair.dst), board_.all_spines())));
+}
+
+SpineSet PathSearch::with_fibres(TorPair pair, SpineSet spines) const {
+  if (ports_.bundles() == nullptr) return spines;
+  spines = ports_.joining(pair, spines);
+  for_each_spine(spines, [&](Spine spine) {
+    assign(spines, spine, is_spare(ports_.fibres_for({spine, pair.src, pair.dst}).cost));
+  });
+  return spines;
 }
 
 Spine PathSearch::any_of(SpineSet spines) {
@@ -75,6 +85,7 @@ Spine PathSearch::any_of(SpineSet spines) {
 // spine.
 void PathSearch::take(Trial& trial, CrossConnect circuit, SpineSet left) {
   ++steps_;
+  if (const Worth fibres = ports_.fibres_for(circuit).cost; !is_spare(fibres)) used_.evicted += fibres;
   for (const Side side : {sender(circuit.src), receiver(circuit.dst)}) {
     const Worth cost = ports_.cost(side, circuit.spine);
     if (is_spare(cost) || used_.evicted + cost < limits_.evicted) {

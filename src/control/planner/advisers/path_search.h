@@ -45,6 +45,7 @@ class PathSearch {
   [[nodiscard]] SpineSet movable_at(Side side, SpineSet spines) const;
   [[nodiscard]] SpineSet with_room_at_one_end(TorPair pair, Side preferred) const;
   [[nodiscard]] SpineSet for_detour(TorPair pair) const;
+  [[nodiscard]] SpineSet with_fibres(TorPair pair, SpineSet spines) const;
   Spine any_of(SpineSet spines);
   void take(Trial& trial, CrossConnect circuit, SpineSet left);
   void walk(Spine first_spine, std::int64_t detour_after);

@@ -85,6 +85,7 @@ std::optional<TorPair> Repacker::cut_to_one_stage(Move& move) {
 
 void Repacker::make(Move move, Need need, Time since, Mover mover, Effort& effort) {
   const std::optional<TorPair> left = cut_to_one_stage(move);
+  move = board_.with_fibres(move);
   const std::span circuits(move.data(), move.size());
   effort.work += kWorkPerCircuit * std::ssize(move);
   if (!staging_.admit(effort.now, circuits, since, mover)) return;

@@ -14,19 +14,19 @@ HELIO_INNER_LOOP std::optional<Proposal> TradeSearch::find(Time now, Side roomy,
   const Side full = sends(roomy) ? receiver(need.pair.dst) : sender(need.pair.src);
   if (is_spare(board_.floor(full)) || board_.conditions().stale(tor_of(full))) return std::nullopt;
   const Waiter bid{tor_of(roomy), need.worth};
-  if (bid.worth > bids_[full].worth || !stands(full)) bids_[full] = bid;
+  if (bid.worth > bids_[bidder(full)].worth || !stands(full)) bids_[bidder(full)] = bid;
 
   const Trade trade = best_trade(full, bid);
   if (trade.budget == 0) return std::nullopt;
   if (ledger_.lack(trade.second) < trade.second_worth - (trade.second_worth / kPriceSteps)) {
-    bids_[sends(full) ? receiver(trade.dropped.dst) : sender(trade.dropped.src)] = kNoBid;
+    bids_[bidder(sends(full) ? receiver(trade.dropped.dst) : sender(trade.dropped.src))] = kNoBid;
     return std::nullopt;
   }
   return place_both(now, need.pair, trade);
 }
 
 bool TradeSearch::stands(Side side) const {
-  const Waiter bid = bids_[side];
+  const Waiter bid = bids_[bidder(side)];
   return bid.worth > 0 && is_spare(board_.floor(facing(side, bid.peer)));
 }
 
@@ -48,7 +48,7 @@ TradeSearch::Trade TradeSearch::best_trade(Side full, Waiter bid) const {
   for_each_spine(bid_for, [&](Spine spine) {
     const TorId peer = ports.peer(full, spine);
     const Side freed = facing(full, peer);
-    const Waiter other = bids_[freed];
+    const Waiter other = bids_[bidder(freed)];
     const Worth both = bid.worth + other.worth;
     const Worth worth = ports.cost(full, spine);
     if (ledger_.margins().budget(both) - worth <= best.gain) return;

@@ -24,6 +24,8 @@ class TradeSearch {
     Worth gain = 0;    // What should be left of it.
   };
 
+  // A duplex link frees both sides of a ToR, so they share one bid.
+  [[nodiscard]] Side bidder(Side side) const { return board_.ports().duplex() ? sender(tor_of(side)) : side; }
   [[nodiscard]] bool stands(Side side) const;
   [[nodiscard]] Worth likely_cost(Side roomy, Spine spine) const;
   [[nodiscard]] Trade best_trade(Side full, Waiter bid) const;

@@ -14,8 +14,9 @@ void Greedy::first_fit(Effort& effort) {
   const PortTable& ports = board_.ports();
   const auto offer = [&](TorId src, const PairEntry& entry) {
     const TorPair pair{src, entry.dst};
-    if (const Worth worth = board_.next_worth(entry, board_.circuits(pair), board_.threshold()); worth > 0)
-      needs_.push(need_of(pair, worth), worth);
+    const Worth worth =
+        board_.with_reverse(pair, board_.next_worth(entry, board_.circuits(pair), board_.threshold()));
+    if (worth > 0) needs_.push(need_of(pair, worth), worth);
   };
   for (const TorId src : id_range<TorId>(0, board_.fabric().tors)) {
     for (const PairEntry& entry : board_.row(src).pairs) offer(src, entry);
@@ -25,9 +26,15 @@ void Greedy::first_fit(Effort& effort) {
     const auto [pair, worth, review] = needs_.pop();
     ++effort.work;
     // Its own circuits may be priced under the threshold too, and connecting one again would gain it nothing.
-    const SpineSet open = ports.cheaper_than(sender(pair.src), board_.threshold()) &
-                          ports.cheaper_than(receiver(pair.dst), board_.threshold()) & ~ports.spines_of(pair);
+    SpineSet open = ports.joining(pair, ports.cheaper_than(sender(pair.src), board_.threshold()) &
+                                            ports.cheaper_than(receiver(pair.dst), board_.threshold()) &
+                                            ~ports.spines_of(pair));
+    while (open != 0 && ports.fibres_for({first(open), pair.src, pair.dst}).cost >= board_.threshold())
+      open &= ~only(first(open));
     if (open == 0 || board_.conditions().stale(pair)) continue;
+    // The reverse pair may have got the link meanwhile.
+    if (ports.duplex() && board_.next_worth(pair, board_.threshold()) == 0) continue;
+    board_.free_fibres({first(open), pair.src, pair.dst});
     board_.connect({first(open), pair.src, pair.dst}, worth);
     effort.work += kWorkPerCircuit;
     offer(pair.src, board_.row(pair.src).find(pair.dst));

@@ -1,5 +1,7 @@
 #include "control/planner/baselines/helios.h"
 
+#include <map>
+
 namespace heliostat::planning {
 
 bool Helios::draft(Effort& effort) {
@@ -31,7 +33,7 @@ bool Helios::solve(Effort& effort) {
     gather_candidates(next, static_cast<Spine>(solved_.size()));
     effort.work += kWorkPerRow + (std::ssize(left_[next]) / kItemsPerWork) + solving_->add(next);
     if (senders_added_ < left_.size()) continue;
-    const Matching& matching = solved_.emplace_back(solving_->matching());
+    const Matching& matching = solved_.emplace_back(fit_to_equipment(static_cast<Spine>(solved_.size())));
     for (const TorId src : left_.ids()) {
       if (matching.dst_of(src) != kNoTor) serve({src, matching.dst_of(src)});
     }
@@ -42,6 +44,38 @@ bool Helios::solve(Effort& effort) {
     begin_spine();
   }
   return false;
+}
+
+// The assignment knows neither duplex links nor bundles. Under those, its matches are kept heaviest first
+// while they fit, and the other candidates fill the ports that are left.
+Matching Helios::fit_to_equipment(Spine spine) const {
+  const PortTable& ports = board_.ports();
+  const Bundles* bundles = ports.bundles();
+  if (!ports.duplex() && bundles == nullptr) return solving_->matching();
+  std::vector<std::tuple<bool, Worth, CrossConnect>> matches;
+  std::map<BundleId, int>
+      taken;  // Beyond what the table has, which is all to be replaced but what is locked.
+  for (const TorId src : left_.ids()) {
+    for (const auto [dst, worth] : candidates_[src])
+      matches.emplace_back(solving_->matching().dst_of(src) == dst, worth, CrossConnect{spine, src, dst});
+    const std::optional<CrossConnect> old = ports.holder(sender(src), spine);
+    if (bundles != nullptr && old && ports.cost(sender(src), spine) != kLocked) --taken[bundles->of(*old)];
+  }
+  std::ranges::sort(matches, std::greater());
+  Matching matching(left_.size());
+  for (const auto& [assigned, worth, circuit] : matches) {
+    if (matching.dst_of(circuit.src) != kNoTor || matching.src_of(circuit.dst) != kNoTor) continue;
+    const Halves halves = ports.halves(circuit);
+    if (bundles != nullptr) {
+      bool fits = true;
+      for (const CrossConnect half : halves)
+        fits = ++taken[bundles->of(half)] <= bundles->free(bundles->of(half)) && fits;
+      for (const CrossConnect half : halves) taken[bundles->of(half)] -= fits ? 0 : 1;
+      if (!fits) continue;
+    }
+    for (const CrossConnect half : halves) matching.connect(half.src, half.dst);
+  }
+  return matching;
 }
 
 // A port may have been locked since its spine was solved.
@@ -75,14 +109,19 @@ void Helios::gather_candidates(TorId src, Spine spine) {
   candidates_[src].clear();
   if (locked(sender(src), spine)) return;
   for (const Left& left : left_[src]) {
-    if (!locked(receiver(left.pair.dst), spine))
-      candidates_[src].push_back({left.pair.dst, static_cast<std::int16_t>(worth(left))});
+    const TorId dst = left.pair.dst;
+    if (locked(receiver(dst), spine) || board_.ports().joining({src, dst}, only(spine)) == 0) continue;
+    Worth both = worth(left);
+    if (board_.ports().duplex())
+      both = worth_of_link(both, board_.next_worth(board_.row(dst).find(src), left.circuits, 1));
+    candidates_[src].push_back({dst, static_cast<std::int16_t>(both)});
   }
 }
 
 void Helios::serve(TorPair pair) {
   const auto left =
       std::ranges::find(left_[pair.src], pair.dst, [](const Left& each) { return each.pair.dst; });
+  if (left == left_[pair.src].end()) return;  // Only its reverse wanted the link.
   ++left->circuits;
   if (worth(*left) == 0) left_[pair.src].erase(left);
 }

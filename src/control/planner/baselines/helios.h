@@ -34,6 +34,7 @@ class Helios final : public RoundStrategy {
   void begin_spine();
   // Returns whether every spine now has its matching.
   bool solve(Effort& effort);
+  [[nodiscard]] Matching fit_to_equipment(Spine spine) const;
   void connect_all(Effort& effort);
   [[nodiscard]] bool locked(Side side, Spine spine) const;
   void gather_demand(TorId src);

@@ -1,0 +1,113 @@
+// What the cabling adds to the port table. A fabric without one never comes here.
+#include "control/planner/port_table.h"
+
+namespace heliostat::planning {
+
+PortTable::PortTable(const Fabric& fabric)
+    : sides_(2 * fabric.tors),
+      spines_(fabric.demand_aware.spines),
+      duplex_(fabric.demand_aware.duplex),
+      bundles_(fabric.demand_aware.needs_cabling(fabric.tors) ? std::make_unique<Bundles>(fabric) : nullptr) {
+  for (std::size_t from = 0; from == 0 || from < spines_; from += kBlockSpines) {
+    Block fresh{};
+    fresh.peer.fill(kNoTor);
+    for (std::size_t at = 0; at < kBlockSpines; ++at) fresh.cost[at] = from + at < spines_ ? 0 : kLocked;
+    blocks_.insert(blocks_.end(), sides_, fresh);
+  }
+}
+
+void PortTable::move_fibre(TorId src, Spine spine, TorId dst) {
+  const TorId before = peer(sender(src), spine);
+  if (before == dst) return;
+  if (before != kNoTor) bundles_->remove({spine, src, before});
+  if (dst != kNoTor) bundles_->add({spine, src, dst});
+}
+
+PortTable::Displaced PortTable::at_ports_of(CrossConnect circuit) const {
+  Displaced displaced;
+  const auto add = [&](Side side) {
+    const std::optional<CrossConnect> old = holder(side, circuit.spine);
+    if (!old || *old == circuit) return;
+    for (const CrossConnect half : halves(*old)) displaced.push_back(half);
+  };
+  add(sender(circuit.src));
+  if (circuit.dst != kNoTor) add(receiver(circuit.dst));
+  return displaced;
+}
+
+bool PortTable::has_free_fibres(CrossConnect circuit) const {
+  const BundleId there = bundles_->of(circuit);
+  if (!duplex_) return bundles_->free(there) > 0;
+  const BundleId back = bundles_->of(circuit.reversed());
+  return bundles_->free(there) > (there == back ? 1 : 0) && bundles_->free(back) > 0;
+}
+
+PortTable::Fibres PortTable::find_fibres(CrossConnect circuit, Price price) const {
+  Fibres fibres;
+  if (circuit.dst == kNoTor || has(circuit) || has_free_fibres(circuit)) return fibres;
+  const Halves wanted = halves(circuit);
+  Displaced going = at_ports_of(circuit);
+  for (const CrossConnect half : wanted) {
+    const BundleId bundle = bundles_->of(half);
+    const auto is_in_bundle = [&](CrossConnect each) { return bundles_->of(each) == bundle; };
+    while (bundles_->free(bundle) + std::ranges::count_if(going, is_in_bundle) <
+           std::ranges::count_if(wanted, is_in_bundle)) {
+      const auto [lightest, cost] = lightest_in(bundle, circuit.spine, going, price);
+      if (cost >= kLocked || fibres.evicted.size() == fibres.evicted.capacity()) return {.cost = kLocked};
+      fibres.evicted.push_back(lightest);
+      fibres.cost = std::min(fibres.cost + cost, kLocked);
+      for (const CrossConnect each : halves(lightest)) going.push_back(each);
+    }
+  }
+  return fibres;
+}
+
+std::pair<CrossConnect, Worth> PortTable::lightest_in(BundleId bundle, Spine spine, const Displaced& but,
+                                                      Price price) const {
+  std::pair<CrossConnect, Worth> lightest{{}, kLocked};
+  for (const TorId src : bundles_->senders(bundle)) {
+    const CrossConnect circuit{spine, src, peer(sender(src), spine)};
+    const Worth worth = price ? (*price)(circuit) : cost(sender(src), spine);
+    if (worth < lightest.second && std::ranges::count(but, circuit) == 0) lightest = {circuit, worth};
+    if (lightest.second <= kFreed) break;
+  }
+  return lightest;
+}
+
+// Finding a circuit to evict reads all those of a bundle, so spines with a free fibre are looked at first.
+PortTable::Offer PortTable::cheapest_with_fibres(TorPair pair) const {
+  Offer best{0, 2 * kLocked};
+  SpineSet full = 0;
+  for (SpineSet left = bundles_->joining(pair); left != 0;) {
+    const Offer offer = cheapest_of(pair, left);
+    if (offer.cost >= kLocked) break;
+    if (has_free_fibres({offer.spine, pair.src, pair.dst})) {
+      best = offer;
+      break;
+    }
+    full |= only(offer.spine);
+    left &= ~only(offer.spine);
+  }
+  while (full != 0 && !is_spare(best.cost)) {
+    const Offer offer = cheapest_of(pair, full);
+    if (offer.cost >= best.cost) break;
+    const Worth cost = offer.cost + find_fibres({offer.spine, pair.src, pair.dst}, nullptr).cost;
+    if (cost < best.cost) best = {offer.spine, cost};
+    full &= ~only(offer.spine);
+  }
+  return best;
+}
+
+PortTable::Offer PortTable::cheapest_of(TorPair pair, SpineSet spines) const {
+  const Worth cost = least(
+      [=, this](Spine spine) { return costs(pair, spine).with(~sixteen_of(spines, spine), 2 * kLocked); });
+  return {first(spines & select([=, this](Spine spine) { return costs(pair, spine).equal_to(cost); })), cost};
+}
+
+void Trial::make_room(CrossConnect circuit) {
+  for (const CrossConnect evicted : ports_.fibres_for(circuit).evicted) {
+    for (const CrossConnect half : ports_.halves(evicted)) vacate(sender(half.src), half.spine);
+  }
+}
+
+}  // namespace heliostat::planning
