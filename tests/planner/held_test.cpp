@@ -83,5 +83,23 @@ TEST_F(NeededRing, ADrainTakesOnlyTheCircuitsThatAreForced) {
   EXPECT_TRUE(held().at(0).for_drain);
 }
 
+TEST(UnheardSender, HoldsADrainOrATargetThatWouldPutTrafficBesideItsOwn) {
+  for (const bool drains : {false, true}) {
+    Rig rig(fabric_of(8, 1), {{0, 0, 1}, {0, 2, 3}});
+    rig.planner().set_paused(true);
+    rig.demand(0, 1, gbps(70));
+    rig.planner().set_stale(TorId(7), true);
+    drains ? rig.planner().set_drained(rig.now(), {{{.spine = rig.spine(0)}}})
+           : rig.target({{0, 0, kNoTor.value}, {0, 2, kNoTor.value}});
+    rig.run(5s);
+    EXPECT_FALSE(rig.has({0, 2, 3})) << "an idle circuit needs no room";
+    ASSERT_TRUE(rig.has({0, 0, 1}));
+    EXPECT_EQ(rig.planner().held()->at(0).wait, Wait::kUnheard);
+    rig.planner().set_gone(rig.now(), TorId(7));
+    rig.run(rig.fabric().control.quiet_after + 50ms);
+    EXPECT_FALSE(rig.has({0, 0, 1}));
+  }
+}
+
 }  // namespace
 }  // namespace heliostat

@@ -74,6 +74,8 @@ void Board::confirm(CrossConnect lit) {
 void Board::set_freshness(Time now, TorId tor, Freshness freshness) {
   if (conditions_.freshness[tor] == freshness) return;
   if (conditions_.gone(tor)) --conditions_.tors_gone;
+  if (conditions_.freshness[tor] == Freshness::kStale) --conditions_.tors_unheard;
+  if (freshness == Freshness::kStale) ++conditions_.tors_unheard;
   conditions_.freshness[tor] = freshness;
   if (conditions_.gone(tor)) {
     ++conditions_.tors_gone;

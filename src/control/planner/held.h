@@ -16,7 +16,7 @@ enum class Wait : std::uint8_t {
   kRoomInDoubt,  // It may fit, but the estimate of the relays' loads is too coarse to be sure.
   kDarkPorts,    // As many loaded ports are dark as the settings allow.
   kReplacement,  // The pair of `darkens` is about to get another circuit.
-  kUnheard,      // A ToR that is concerned does not report, so its traffic is unknown.
+  kUnheard,      // Some ToR does not report, so its traffic is unknown.
   kFault,        // `darkens` is out of use, but may soon carry traffic again.
   kSwitchAway,   // The switch does not answer.
   kNoFibre,      // The cabling has no fibre left for it.

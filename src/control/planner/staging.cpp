@@ -76,7 +76,15 @@ bool Staging::refuse(Wait wait) {
   return false;
 }
 
+// A ToR that has just been heard again reports too little at first.
+bool Staging::misses_demand() {
+  if (board_.conditions().tors_unheard > 0) unheard_at_ = board_.reviewed_at();
+  return board_.reviewed_at() < unheard_at_ + board_.fabric().control.quiet_after;
+}
+
+// What an operator moves for good shares its links with every ToR's traffic, so all of that must be known.
 bool Staging::has_room(const Room::Claim& claim) {
+  if (claim.ordered && !claim.brief && misses_demand()) return refuse(Wait::kUnheard);
   if (!room_.admits(claim)) return refuse(Wait::kNoRoom);
   return !room_.is_in_doubt(claim) || refuse(Wait::kRoomInDoubt);
 }

@@ -24,7 +24,7 @@ class Staging {
   bool admit(Time now, std::span<const CrossConnect> move, Time since, Mover mover);
   // Whether a circuit on a drained port may go for good. The ledger already counts it as gone.
   bool admit_drained(CrossConnect circuit);
-  bool carries(TorId src) { return room_.carries(src); }
+  bool carries(TorId src) { return !misses_demand() && room_.carries(src); }
   void set_drained(Time now, const DrainSet& drains) {
     drained_at_ = now;
     room_.set_drained(drains);
@@ -53,6 +53,7 @@ class Staging {
   };
 
   bool refuse(Wait wait);
+  bool misses_demand();
   bool has_room(const Room::Claim& claim);
   void find_victims(std::span<const CrossConnect> move, Mover mover);
   bool join_wave(Time now, std::int64_t count);
@@ -73,6 +74,7 @@ class Staging {
   std::vector<CrossConnect> forced_;  // Sorted.
   std::vector<Hold> holds_;
   Time drained_at_ = kLongAgo;
+  Time unheard_at_ = kLongAgo;
   Time refill_at_ = kLongAgo;
   IdVector<Side, std::int16_t> dark_ports_;
   std::int64_t in_wave_ = 0;
