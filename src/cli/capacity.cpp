@@ -112,6 +112,7 @@ class CapacityCommand final : public Command {
   void add(CapacityReport::Entry entry, const Fabric& fabric) {
     if (const std::optional<std::string> limit = limit_of_servers(fabric))
       report_.warnings.push_back(entry.name + ": " + *limit);
+    entry.cost = cost_of(fabric);
     report_.entries.push_back(std::move(entry));
     chosen_.push_back(fabric);
   }

@@ -31,7 +31,16 @@ std::vector<std::string> warnings(const Fabric& fabric, const FabricSurvey& foun
         "have that to spare");
   }
   if (const std::optional<std::string> limit = limit_of_servers(fabric)) texts.push_back(*limit);
+  std::ranges::copy(found.cost.warnings, std::back_inserter(texts));
   return texts;
+}
+
+nlohmann::ordered_json cost_json(const FabricCost& cost) {
+  nlohmann::ordered_json json = {{"price", nullptr}, {"watts", nullptr}};
+  if (cost.price) json["price"] = *cost.price;
+  if (cost.watts) json["watts"] = *cost.watts;
+  for (const PortKind kind : all_values<PortKind>()) json["ports"][name_of(kind)] = cost.ports[kind];
+  return json;
 }
 
 void print_json(const Fabric& fabric, const FabricSurvey& found, const std::vector<std::string>& notes) {
@@ -57,6 +66,7 @@ void print_json(const Fabric& fabric, const FabricSurvey& found, const std::vect
           {"mean", equipment.mean_spines},
           {"most", equipment.most_spines},
           {"share_with_none", share_with_no_spine(equipment)}}}}},
+      {"cost", cost_json(found.cost)},
       {"warnings", warnings(fabric, found)},
       {"notes", notes}};
   fmt::print("{}\n", json.dump(2));
@@ -96,6 +106,8 @@ void print_text(const Fabric& fabric, const FabricSurvey& found, const std::vect
     fmt::print("{:<12}  {} Gb/s a ToR each way, and {} when all send\n", "packet",
                in_unit(packet.speed.value, gbps(1).value), in_unit(packet.core_share().value, gbps(1).value));
   }
+  if (found.cost.price) fmt::print("{:<12}  {:.0f}\n", "price", *found.cost.price);
+  if (found.cost.watts) fmt::print("{:<12}  {:.1f} kW\n", "power", *found.cost.watts / 1000);
   for (const std::string& text : warnings(fabric, found)) fmt::print("Warning: {}.\n", text);
   for (const std::string& text : notes) fmt::print("Note: {}.\n", text);
 }

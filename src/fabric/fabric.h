@@ -14,6 +14,7 @@
 #include "base/units.h"
 #include "fabric/settings/consensus.h"
 #include "fabric/settings/control.h"
+#include "fabric/settings/cost.h"
 #include "fabric/settings/data_plane.h"
 #include "fabric/settings/packet.h"
 #include "fabric/settings/planner.h"
@@ -45,6 +46,7 @@ struct Fabric {
   PlannerSettings planner;
   DataPlaneSettings data_plane;
   RehearsalSettings rehearsal;
+  CostSettings cost;
 
   static void keys(auto& self, auto& key) {
     key("tors", self.tors, 2, kMaxTors, "Number of ToRs");
@@ -63,6 +65,7 @@ struct Fabric {
     section("planner", self.planner);
     section("data_plane", self.data_plane);
     section("rehearsal", self.rehearsal);
+    section("cost", self.cost);
   }
 
   // What one rotor uplink carries, net of dark time. A slot holds whole packets, if it can hold one at all.

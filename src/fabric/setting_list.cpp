@@ -50,7 +50,7 @@ std::vector<Setting> list_settings(const Fabric& fabric) {
   SettingLister lister;
   Fabric::keys(fabric, lister);
   Fabric::sections(fabric, [&]<class Settings>(std::string_view name, const Settings& section) {
-    if (name == "rehearsal") return;
+    if (name == "rehearsal" || name == "cost") return;
     lister.prefix = fmt::format("{}.", name);
     Settings::keys(section, lister);
     if constexpr (requires { section.matchings; }) lister.add("matchings", checksum_text(section.matchings));

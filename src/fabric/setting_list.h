@@ -14,7 +14,7 @@ struct Setting {
   std::string value;  // In the unit of its name. For own matchings or fibres, a checksum.
 };
 
-// The settings that a live cluster uses: all but those of [rehearsal].
+// The settings that a live cluster uses: all but those of [rehearsal] and [cost].
 std::vector<Setting> list_settings(const Fabric& fabric);
 // Below 2^32, so that a metric holds it exactly.
 std::uint32_t checksum_of(const std::vector<Setting>& settings);

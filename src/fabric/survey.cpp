@@ -70,6 +70,7 @@ std::vector<SpineId> critical_spines(const Fabric& fabric, const Topology& topol
 FabricSurvey survey(const Fabric& fabric) {
   const Topology topology(fabric);
   FabricSurvey found{.equipment = survey_equipment(fabric),
+                     .cost = cost_of(fabric),
                      .critical_spines = critical_spines(fabric, topology)};
   measure_static_paths(topology, found);
   if (const RotorSpines& rotors = fabric.rotors; rotors.spines > 0) {

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "fabric/cost.h"
 #include "fabric/fabric.h"
 
 namespace heliostat {
@@ -34,6 +35,7 @@ struct FabricSurvey {
   Bytes rotor_waiting;  // What waits for its slot at each ToR when evenly spread traffic fills them.
 
   EquipmentSurvey equipment;
+  FabricCost cost;
 
   // Those whose loss alone leaves some pair with no static or rotor path.
   std::vector<SpineId> critical_spines;

@@ -183,3 +183,26 @@ def test_the_table_of_benefits_has_a_row_for_each_case(binary, tmp_path):
     assert flows[0].endswith("within 100 ms")
     assert float(flows[2]) > float(flows[3])
     assert streams[:2] + streams[5:] == ["`t.csv`", "16", "none", "none", "no flows", "no flows"]
+
+
+PRICES = "[cost]\n" + "".join(f"{kind}_port_price = {price}\n{kind}_port_watts = 1\n" for kind, price in
+                              {"tor": 1, "static": 1, "rotor": 1, "demand_aware": 100}.items())
+
+
+def test_the_fabric_that_carries_most_need_not_be_the_best_for_the_money(heliostat, tmp_path):
+    (tmp_path / "small.toml").write_text(SMALL + PRICES)
+    answer = found(heliostat, "--sweep", "demand_aware.spines=0,4")
+    without, circuits = answer["candidates"]
+    assert [without["price"], circuits["price"]] == [16 * 12, 16 * (16 + 400)]
+    assert [without["watts"], circuits["watts"]] == [16 * 12, 16 * 20]
+    assert circuits["scale_per_price"] == pytest.approx(circuits["scale"] / circuits["price"])
+    assert without["scale_per_watt"] == pytest.approx(without["scale"] / without["watts"])
+    assert answer["verdict"].startswith("demand_aware.spines=4 carries")
+    assert "The most for the money: demand_aware.spines=0, " in answer["verdict"]
+
+
+def test_a_fabric_with_no_prices_is_not_taken_to_be_free(heliostat, tmp_path):
+    (tmp_path / "priced.toml").write_text(SMALL + PRICES)
+    shown = heliostat(*CAPACITY, "priced.toml").stdout
+    assert "gives no price, so nothing is ranked for the money" in shown and "The most" not in shown
+    assert "6,656" in shown

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 
 #include "experiment/results/figures.h"
 #include "experiment/results/present/ranking.h"
@@ -46,28 +47,99 @@ std::string criterion(const CapacityReport& report) {
       text, percent(report.flow_share));
 }
 
-std::string capacity_verdict(const std::vector<Entry>& entries) {
-  const auto scale = [](const Entry& entry) { return entry.trials.scale(); };
-  const double most = std::ranges::max(entries | std::views::transform(scale));
-  if (most == 0) return "No load is small enough to meet the limits.";
+// What a candidate's load is measured against: its price or its power.
+struct Expense {
+  std::optional<double> FabricCost::* amount;
+  std::string_view name;
+  std::string_view phrase;
+
+  // Empty if the candidate's fabric does not state it.
+  [[nodiscard]] std::optional<double> scale_for_each(const Entry& entry) const {
+    const std::optional<double> spent = entry.cost.*amount;
+    return spent ? std::optional(entry.trials.scale() / *spent) : std::nullopt;
+  }
+  [[nodiscard]] std::size_t stated_by(const std::vector<Entry>& entries) const {
+    return static_cast<std::size_t>(
+        std::ranges::count_if(entries, [&](const Entry& entry) { return (entry.cost.*amount).has_value(); }));
+  }
+};
+constexpr std::array kExpenses{Expense{&FabricCost::price, "price", "for the money"},
+                               Expense{&FabricCost::watts, "watts", "for the watt"}};
+
+// Who has the highest of some figure that is in proportion to the scale.
+struct Lead {
+  double most = 0;
   std::vector<std::string> leaders;
+  std::string margin;  // As in ", 12% more than greedy", or empty.
+};
+
+Lead lead_in(const std::vector<Entry>& entries, const auto& figure) {
+  Lead lead{.most = std::ranges::max(entries | std::views::transform(figure))};
   const Entry* next = nullptr;
   for (const Entry& entry : entries) {
-    if (scale(entry) * kLeastLead >= most) {
-      leaders.push_back(entry.name);
-    } else if (next == nullptr || scale(entry) > scale(*next)) {
+    if (figure(entry) * kLeastLead >= lead.most) {
+      lead.leaders.push_back(entry.name);
+    } else if (next == nullptr || figure(entry) > figure(*next)) {
       next = &entry;
     }
   }
-  const std::string lead =
-      fmt::format("{}{} {} {} times this traffic", most < 1 ? "Every candidate falls short: " : "",
-                  in_a_sentence(leaders), leaders.size() == 1 ? "carries" : "tie, at about", most);
-  if (next == nullptr || scale(*next) == 0) return lead + ".";
-  return fmt::format("{}, {:.0f}% more than {}.", lead, 100 * (most / scale(*next) - 1), next->name);
+  if (next != nullptr && figure(*next) > 0)
+    lead.margin = fmt::format(", {:.0f}% more than {}", 100 * (lead.most / figure(*next) - 1), next->name);
+  return lead;
+}
+
+// Empty unless there are several candidates, which all state the expense and of which one carries something.
+std::optional<Lead> lead_for(const std::vector<Entry>& entries, const Expense& expense) {
+  if (entries.size() < 2 || expense.stated_by(entries) < entries.size()) return std::nullopt;
+  Lead lead = lead_in(entries, [&](const Entry& entry) { return expense.scale_for_each(entry).value_or(0); });
+  return lead.most > 0 ? std::optional(std::move(lead)) : std::nullopt;
+}
+
+std::string capacity_verdict(const std::vector<Entry>& entries) {
+  const auto [most, leaders, margin] =
+      lead_in(entries, [](const Entry& entry) { return entry.trials.scale(); });
+  if (most == 0) return "No load is small enough to meet the limits.";
+  std::string text =
+      fmt::format("{}{} {} {} times this traffic{}.", most < 1 ? "Every candidate falls short: " : "",
+                  in_a_sentence(leaders), leaders.size() == 1 ? "carries" : "tie, at about", most, margin);
+  for (const Expense& expense : kExpenses) {
+    if (const std::optional<Lead> lead = lead_for(entries, expense)) {
+      text += fmt::format(" The most {}: {}{}.", expense.phrase, in_a_sentence(lead->leaders), lead->margin);
+    }
+  }
+  return text;
+}
+
+void add_cost_warnings(const std::vector<Entry>& entries, std::vector<std::string>& all) {
+  for (const Entry& entry : entries) {
+    for (const std::string& text : entry.cost.warnings) all.push_back(entry.name + ": " + text);
+    for (const Expense& expense : kExpenses) {
+      if (expense.stated_by(entries) > 0 && !expense.scale_for_each(entry)) {
+        all.push_back(fmt::format("{}: its [cost] gives no {}, so nothing is ranked {}", entry.name,
+                                  expense.name, expense.phrase));
+      }
+    }
+  }
+}
+
+// Each candidate's expense, and what it carries for that as a share of what the best one does.
+void add_cost_columns(const std::vector<Entry>& entries, const Expense& expense, Table& rows) {
+  if (expense.stated_by(entries) == 0) return;
+  const std::optional<Lead> lead = lead_for(entries, expense);
+  rows.front().emplace_back(expense.name);
+  if (lead) rows.front().emplace_back(expense.phrase);
+  for (std::size_t i = 0; i < entries.size(); ++i) {
+    const std::optional<double> spent = entries[i].cost.*expense.amount;
+    rows[i + 1].push_back(count(spent ? Json(std::llround(*spent)) : Json()));
+    if (lead)
+      rows[i + 1].push_back(
+          fmt::format("{:.0f}%", 100 * expense.scale_for_each(entries[i]).value_or(0) / lead->most));
+  }
 }
 
 std::vector<std::string> all_warnings(const CapacityReport& report) {
   std::vector<std::string> all = report.warnings;
+  add_cost_warnings(report.entries, all);
   for (const Entry& entry : report.entries) {
     if (const double heavier = entry.trials.heaviest_carried(); heavier > entry.trials.scale()) {
       all.push_back(fmt::format("{}: {} times is carried too, but {} times is not", entry.name, heavier,
@@ -99,6 +171,7 @@ Table capacity_table(const CapacityReport& report) {
       if (column != rows.front().end()) row[column - rows.front().begin()] = measure.at("text");
     }
   }
+  for (const Expense& expense : kExpenses) add_cost_columns(report.entries, expense, rows);
   return rows;
 }
 
@@ -112,9 +185,15 @@ Json entry_json(const Entry& entry) {
                       {"dropped_share", trial.dropped_share},
                       {"slowest_flow_ms", slowest ? Json(*slowest) : Json()}});
   }
+  const auto or_null = [](std::optional<double> figure) { return figure ? Json(*figure) : Json(); };
+  const auto& [money, power] = kExpenses;
   return {{"name", entry.name},
           {"scale", entry.trials.scale()},
           {"limited_by", limited_by(entry.trials)},
+          {"price", or_null(entry.cost.price)},
+          {"watts", or_null(entry.cost.watts)},
+          {"scale_per_price", or_null(money.scale_for_each(entry))},
+          {"scale_per_watt", or_null(power.scale_for_each(entry))},
           {"series", entry.series},
           {"value", entry.value.empty() ? Json() : Json(entry.value)},
           {"trials", trials},

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "experiment/results/capacity.h"
+#include "fabric/cost.h"
 
 namespace heliostat {
 
@@ -14,6 +15,7 @@ struct CapacityReport {
     std::string series;  // The policy and fabric, which the entries of one sweep share.
     std::string value;   // Of the swept setting.
     Trials trials;
+    FabricCost cost;
   };
 
   std::string subject;  // Names the trace and the fabrics.
