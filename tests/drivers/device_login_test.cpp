@@ -57,6 +57,14 @@ TEST_F(DeviceLoginTest, OnlyAFailedLoginHoldsBackOtherCalls) {
   EXPECT_FALSE(login_.admit(now_, Call::kSet));
 }
 
+TEST(GnmiErrors, OnlyADenialThatSpeaksOfArbitrationMeansThatAnotherAgentHasTheDevice) {
+  for (const char* text :
+       {"a higher election_id has been seen", "Election ID is smaller than the current Master"})
+    EXPECT_TRUE(is_outranked({GnmiError::Code::kPermissionDenied, text})) << text;
+  for (const char* text : {"locked by user netmaster", "locked by master", "bad port selection id"})
+    EXPECT_FALSE(is_outranked({GnmiError::Code::kPermissionDenied, text})) << text;
+}
+
 TEST_F(DeviceLoginTest, NoErrorShowsThePasswordOrBlamesElectionIdsForIt) {
   for (const Code code : {Code::kUnauthenticated, Code::kPermissionDenied, Code::kUnknown}) {
     const std::string shown =

@@ -36,6 +36,8 @@ struct Mishaps {
   std::atomic<bool> sets_hang = false;    // After the device has checked their id.
   std::atomic<int> stalled_streams = 0;   // The first so many.
   std::atomic<int> streams = 0;
+  std::atomic<int> lasting_streams_refused = 0;  // The next so many after each reading.
+  std::atomic<int> refusals_left = 0;
   std::atomic<bool> no_get = false;
   std::atomic<int> connections = 0;
   std::atomic<GnmiError::Code> breaks_with = GnmiError::Code::kUnavailable;
@@ -94,7 +96,13 @@ class SharedTarget final : public GnmiTarget {
                                         OnNotification each) override {
     auto stream = std::make_unique<Stream>();
     if (mishaps_.checks_fail || mishaps_.frozen) return each(broken()), std::move(stream);
-    if (patience.timeout == GnmiPatience().timeout)
+    const bool lasting = patience.timeout == GnmiPatience().timeout;
+    if (!lasting) mishaps_.refusals_left = mishaps_.lasting_streams_refused.load();
+    if (lasting && mishaps_.refusals_left-- > 0) {
+      each(std::unexpected(GnmiError{kResourceExhausted, "too many subscriptions"}));
+      return stream;
+    }
+    if (lasting)
       mishaps_.end_streams = [=, this, &thread = stream->thread] {
         thread.post([=, this] { each(broken()); });
       };
@@ -399,6 +407,13 @@ TEST_F(DriverAndDevice, ReadingTheStateAgainDoesNotEndTheSubscription) {
     EXPECT_FALSE(news.lost) << news.trouble;
     return mishaps_.streams >= streams + 2;
   });
+}
+
+TEST_F(DriverAndDevice, AServerThatIsSlowToEndItsOneSubscriptionIsAskedAgain) {
+  power_on();
+  mishaps_.lasting_streams_refused = 2;
+  const auto settles = [](const DeviceNews& news) { return news.contents || !news.trouble.empty(); };
+  EXPECT_EQ(await(*claim(kOld), settles).trouble, "");
 }
 
 TEST_F(DriverAndDevice, AReceiverIsTakenFromAPortThatIsNoLongerCabled) {

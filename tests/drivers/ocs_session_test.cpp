@@ -181,6 +181,17 @@ TEST_F(Session, AMoveWithNoResultFailsOnceTheStateIsKnownToBeCurrent) {
   EXPECT_THAT(poll().ports, ElementsAre(kLost));
 }
 
+TEST_F(Session, AMoveOnADeviceThatSamplesHasThreeSamplesMore) {
+  start();
+  session_->set_sample_period(60s);
+  session_->set_sample_period(10s);
+  set(1);
+  now_ += 34s;
+  EXPECT_THAT(say(kDark, kNone), IsEmpty());
+  now_ += 1s;
+  EXPECT_THAT(say(kDark, kNone), ElementsAre(kLost));
+}
+
 TEST_F(Session, ALateWordOnAMoveThatWasGivenUpDoesNotCountForTheNext) {
   for (const int next : {1, 2}) {
     start();

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "drivers/gnmi/sample_watch.h"
+
 namespace heliostat {
 namespace {
 
@@ -34,6 +36,24 @@ TEST_F(BusyAudit, APortThatIsBackUnannouncedEndsTheContactOnceNoWordCanBeOnItsWa
   EXPECT_TRUE(next_reading());
   EXPECT_TRUE(next_reading());
   EXPECT_FALSE(next_reading());
+}
+
+TEST(StateAudit, ASubscriptionThatSamplesHasStalledOnlyOnceASampleIsOverdue) {
+  SampleWatch samples(1);
+  EXPECT_EQ(samples.period(), SampleWatch::kLongestPeriod);
+  StateChanges sample{.statuses = {{{TorId(0), false}, PortStatus::kDark}}};
+  for (const Time at : {Time(1s), Time(11s)}) samples.take(at, sample);
+  EXPECT_EQ(samples.period(), 10s);
+  EXPECT_EQ(sample.peers.size(), 1) << "two samples have lacked its peer";
+
+  StateAudit audit(1, 7s);
+  audit.set_sample_period(samples.period());
+  audit.hear(sample);
+  int rounds = 0;
+  for (; audit.begin_round() && rounds < 100; ++rounds)
+    ASSERT_TRUE(audit.take_reading(Time(rounds * 1s), DeviceState(1),
+                                   DeviceState(1, {.status = PortStatus::kTuned})));
+  EXPECT_EQ(rounds, 12);
 }
 
 }  // namespace

@@ -132,15 +132,15 @@ GnmiResult<GnmiNotification> DeviceReader::get(GnmiScope scope, const std::strin
   });
 }
 
-GnmiResult<DeviceState> DeviceReader::state() {
-  const GnmiResult<FirstValues> subscribed = first_values();
-  if (subscribed) return subscribed->state();
+GnmiResult<FirstValues> DeviceReader::state() {
+  GnmiResult<FirstValues> subscribed = first_values();
+  if (subscribed) return subscribed;
   FirstValues values(codec_, device_.cabling.size());
   for (const std::string& path : subscription().paths) {
     if (!values.take(get(subscription().scope, path))) return std::unexpected(subscribed.error());
   }
   if (!codec_.check_cabling(values.state())) return std::unexpected(subscribed.error());
-  return values.state();
+  return values;
 }
 
 // Even "not found" need not mean that a branch is empty, as SONiC says that of any Get that fails.
@@ -157,7 +157,7 @@ GivenConfig DeviceReader::config() {
 GnmiResult<ConfigReading> DeviceReader::config_or_implied(Duration lag) {
   const Time began = clock_now();
   if (GivenConfig given = config(); given.ports) return ConfigReading{*std::move(given.ports), began, began};
-  return ConfigReading{HELIO_TRY(first_values()).implied_config(), began, began - lag};
+  return ConfigReading{HELIO_TRY(state()).implied_config(), began, began - lag};
 }
 
 }  // namespace heliostat

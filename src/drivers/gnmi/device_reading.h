@@ -49,7 +49,7 @@ class DeviceReader {
   [[nodiscard]] GnmiScope scope_of_sets() const;
 
   // Through a Get, if the device has no room for another subscription.
-  GnmiResult<DeviceState> state();
+  GnmiResult<FirstValues> state();
   // The state trails the configuration, so only this shows what the last Sets have done.
   GivenConfig config();
   // Where the device does not give its configuration, this takes it from the state, which is `lag` behind at

@@ -8,7 +8,7 @@
 #include "drivers/gnmi/device_reading.h"
 #include "drivers/gnmi/gnmi_errors.h"
 #include "drivers/gnmi/ocs_session.h"
-#include "drivers/gnmi/sampled_peers.h"
+#include "drivers/gnmi/sample_watch.h"
 #include "drivers/gnmi/set_wording.h"
 #include "drivers/gnmi/state_audit.h"
 #include "protocol/generation.h"
@@ -92,6 +92,14 @@ class GnmiDriver final : public SwitchDriver {
  private:
   using Lock = std::unique_lock<std::mutex>;
 
+  // The subscription that a session lives by.
+  struct Feed {
+    FirstValues first;
+    std::optional<SampleWatch> samples;
+    std::optional<GnmiError> refusal;  // Before the first values were complete. The mutex guards it.
+    std::unique_ptr<GnmiStream> stream;
+  };
+
   void keep_contact(const std::stop_token& stop) {
     Lock lock(mutex_);
     if (!keeper_wakes_.wait(lock, stop, [&] { return authority_ != Authority(); })) return;
@@ -165,26 +173,49 @@ class GnmiDriver final : public SwitchDriver {
     }
   }
 
+  std::unique_ptr<Feed> start_feed(GnmiTarget& target, const DeviceReader& reader,
+                                   const std::optional<DeviceConfig>& config) {
+    auto made = std::make_unique<Feed>(FirstValues(*codec_, device_.cabling.size()));
+    if (reader.subscription().mode != GnmiMode::kOnChange) made->samples.emplace(device_.cabling.size());
+    made->stream = target.subscribe(
+        reader.subscription(), {},
+        [&, &feed = *made, scope = reader.scope_of_sets()](const auto& notification) {
+          if (feed.refusal) return;
+          if (feed.first.complete()) {
+            holds(listen(notification, feed.samples));
+          } else if (const GnmiResult<> taken = feed.first.take(notification); !taken) {
+            const Lock lock(mutex_);
+            feed.refusal = taken.error();
+            keeper_wakes_.notify_one();
+          } else if (feed.first.complete() && holds(codec_->check_cabling(feed.first.state()))) {
+            open_session(target, scope, config ? *config : feed.first.implied_config(), feed);
+          }
+        });
+    return made;
+  }
+
+  // A server that has room for one subscription may not have ended the one that read the state, so this tries
+  // again.
+  Result<std::unique_ptr<Feed>> open_feed(GnmiTarget& target, const DeviceReader& reader,
+                                          const std::optional<DeviceConfig>& config) {
+    for (Duration wait = kRetryPause;; wait *= 2) {
+      std::unique_ptr<Feed> feed = start_feed(target, reader, config);
+      Lock lock(mutex_);
+      keeper_wakes_.wait_for(lock, contact_.get_token(), device_.timeout,
+                             [&] { return session_ || feed->refusal; });
+      if (session_) return feed;
+      if (!feed->refusal) end_contact(failed("it has not sent the state of its ports").error());
+      const GnmiError refusal = feed->refusal.value_or(GnmiError());
+      lock.unlock();
+      if (wait > kTimeToReport || refusal.code == GnmiError::Code::kUnavailable ||
+          !pause(contact_.get_token(), wait))
+        return failed("it has not sent the state of its ports: {}", explain(refusal));
+    }
+  }
+
   Result<> hold_session(GnmiTarget& target, DeviceReader& reader) {
     const std::optional<DeviceConfig> config = HELIO_TRY(first_config(reader));
-    const GnmiScope scope = reader.scope_of_sets();
-    FirstValues first(*codec_, device_.cabling.size());
-    std::optional<SampledPeers> sampled;
-    if (reader.subscription().mode != GnmiMode::kOnChange) sampled.emplace(device_.cabling.size());
-    const auto stream = target.subscribe(reader.subscription(), {}, [&](const auto& notification) {
-      if (first.complete()) {
-        holds(listen(notification, sampled));
-      } else if (const GnmiResult<> taken = first.take(notification); !taken) {
-        holds(Result<>(failed("it has not sent the state of its ports: {}", explain(taken.error()))));
-      } else if (first.complete() && holds(codec_->check_cabling(first.state()))) {
-        open_session(target, scope, config ? *config : first.implied_config(), first.state());
-      }
-    });
-    Lock lock(mutex_);
-    if (!keeper_wakes_.wait_for(lock, contact_.get_token(), device_.timeout,
-                                [&] { return session_ != nullptr; }))
-      end_contact(failed("it has not sent the state of its ports").error());
-    lock.unlock();
+    const std::unique_ptr<Feed> feed = HELIO_TRY(open_feed(target, reader, config));
     const std::jthread prober([&] { keep_probing(target); });
     holds(watch(reader));
     holds(Result<>(failed("stopped")));
@@ -192,7 +223,8 @@ class GnmiDriver final : public SwitchDriver {
   }
 
   void open_session(GnmiTarget& target, const GnmiScope& scope, const DeviceConfig& config,
-                    const DeviceState& state) {
+                    const Feed& feed) {
+    const DeviceState& state = feed.first.state();
     const Lock lock(mutex_);
     if (contact_.stop_requested()) return;
     target_ = &target;
@@ -200,23 +232,30 @@ class GnmiDriver final : public SwitchDriver {
     trouble_.clear();
     session_ = std::make_unique<OcsSession>(settings_, config, state, std::exchange(first_set_, SIZE_MAX));
     audit_ = StateAudit(state.size(), settings_.patience, device_.numbering);
+    if (feed.samples) set_sample_period(feed.samples->period());
     note(fmt::format(
         "is in contact with the device at {}{}", device_.address,
         claim_.arbitrates() ? "" : ", which takes no election id, and so cannot shut out an earlier agent"));
     keeper_wakes_.notify_one();
   }
 
-  Result<> listen(const GnmiResult<GnmiNotification>& notification, std::optional<SampledPeers>& sampled) {
+  Result<> listen(const GnmiResult<GnmiNotification>& notification, std::optional<SampleWatch>& samples) {
     if (!notification) return failed("{}", explain(notification.error()));
     StateChanges changes = HELIO_TRY(codec_->read_state(*notification));
-    if (sampled) sampled->complete(changes);
+    if (samples) samples->take(clock_now(), changes);
     Lock lock(mutex_);
     if (!session_) return {};
     heard_at_ = clock_now();
+    if (samples) set_sample_period(samples->period());
     audit_.hear(changes);
     HELIO_TRY(session_->take(heard_at_, changes));
     follow_up(lock);
     return {};
+  }
+
+  void set_sample_period(Duration period) {
+    session_->set_sample_period(period);
+    audit_.set_sample_period(period);
   }
 
   // For the threads that do not poll.
@@ -360,7 +399,10 @@ class GnmiDriver final : public SwitchDriver {
     claim_wanted_ = !claim_.holds(rank(authority_, contacts_));
     if (!HELIO_TRY(audit_.begin_round())) return {};
     GnmiResult<DeviceState> state;
-    unlocked(lock, [&] { state = reader.state(); });
+    unlocked(lock, [&] {
+      const GnmiResult<FirstValues> values = reader.state();
+      state = values ? GnmiResult<DeviceState>(values->state()) : std::unexpected(values.error());
+    });
     if (!session_ || !was_read(state)) return {};
     HELIO_TRY(codec_->check_cabling(*state));
     session_->absorb(clock_now(), HELIO_TRY(audit_.take_reading(clock_now(), session_->state(), *state)));

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 #include <array>
-#include <boost/algorithm/string/predicate.hpp>
+#include <regex>
 
 namespace heliostat {
 
@@ -19,16 +19,18 @@ bool is_refusal(const GnmiError& error) {
 }
 
 bool is_outranked(const GnmiError& error) {
+  static const std::regex kWords(
+      R"(\b(election[ _-]?id|master[ _-]?arbitration|(not|not the|current) master)\b)", std::regex::icase);
+  constexpr std::size_t kMostLetters = 1000;
   return error.code == GnmiError::Code::kPermissionDenied &&
-         std::ranges::any_of(std::array{"election", "master", "arbitrat"},
-                             [&](const char* word) { return boost::icontains(error.message, word); });
+         std::regex_search(error.message.substr(0, kMostLetters), kWords);
 }
 
 bool may_be_wording(const GnmiError& error) {
   using enum GnmiError::Code;
-  return std::ranges::count(
-             std::array{kCancelled, kDeadlineExceeded, kPermissionDenied, kUnavailable, kUnauthenticated},
-             error.code) == 0;
+  return std::ranges::count(std::array{kCancelled, kDeadlineExceeded, kPermissionDenied, kResourceExhausted,
+                                       kUnavailable, kUnauthenticated},
+                            error.code) == 0;
 }
 
 std::string explain(const GnmiError& error) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <utility>
 
 #include "agents/switch/switch_driver.h"
 #include "base/result.h"
@@ -52,7 +53,13 @@ class OcsSession {
 
   // Fails if the device must be read afresh. With no changes, it means that the state is known to be current.
   Result<> take(Time now, const StateChanges& changes);
-  // The same for news of some ports that does not show the rest to be current.
+  // For a device that samples its state. It takes up to three samples to show that a peer has gone.
+  void set_sample_period(Duration period) {
+    const Duration more = (3 * period) - std::exchange(sampling_lag_, 3 * period);
+    settings_.patience += more;
+    settings_.queueing += more;
+  }
+  // The same as take(), for news of some ports that does not show the rest to be current.
   void absorb(Time now, const StateChanges& changes);
   [[nodiscard]] const DeviceState& state() const { return state_; }
   // A later contact could not tell a port that rests from the others, so it must wait until then.
@@ -165,6 +172,7 @@ class OcsSession {
   void note_sent(Time now, TorId src);
 
   SessionSettings settings_;
+  Duration sampling_lag_{};  // What has been added to `settings_` for that.
   DeviceState state_;
   IdVector<TorId, Port> ports_;
   IdVector<TorId, TorId> sender_to_;     // By the configuration.

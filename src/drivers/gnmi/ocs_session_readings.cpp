@@ -171,7 +171,7 @@ bool OcsSession::take_names(TorId src, const DeviceConfig& config) {
 
 void OcsSession::refuse(Time now, TorId src) {
   if (ports_[src].refused_until != kLongAgo) return;
-  ports_[src].refused_until = now + settings_.patience;
+  ports_[src].refused_until = now + settings_.patience - sampling_lag_;
   refused_.push_back(src);
   failures_changed_ = true;
 }

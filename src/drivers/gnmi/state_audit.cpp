@@ -12,7 +12,8 @@ void StateAudit::hear(const StateChanges& changes) {
 
 Result<bool> StateAudit::begin_round() {
   quiet_rounds_ = std::exchange(heard_, false) ? 0 : quiet_rounds_ + 1;
-  if (std::exchange(differed_, false) && quiet_rounds_ > 1) return failed("its subscription has stalled");
+  if (std::exchange(differed_, false) && quiet_rounds_ > 1 + (sample_period_ + 999ms) / 1s)
+    return failed("its subscription has stalled");
   return ++round_ % 2 == 1;
 }
 
@@ -33,7 +34,7 @@ Result<StateChanges> StateAudit::take_reading(Time now, const DeviceState& known
       } else {
         differed_ = true;
         seen.differs_since = std::min(seen.differs_since, now);
-        if (now - seen.differs_since >= patience_)
+        if (now - seen.differs_since >= patience_ + sample_period_)
           return failed("its subscription has missed a change to {}", numbering_.describe(port));
       }
     }

@@ -19,8 +19,10 @@ class StateAudit {
   StateAudit(std::size_t tors, Duration patience, PortNumbering numbering = {})
       : patience_(patience), numbering_(numbering), ports_(tors) {}
 
+  // For a subscription that speaks only so often.
+  void set_sample_period(Duration period) { sample_period_ = period; }
   void hear(const StateChanges& changes);
-  // Call it at even intervals. Returns whether to read the state now, or fails if the subscription has
+  // Call it about once a second. Returns whether to read the state now, or fails if the subscription has
   // stalled.
   Result<bool> begin_round();
   // Returns the ports that have gone. Fails if the subscription has missed any other change.
@@ -37,6 +39,7 @@ class StateAudit {
   Watch& watch(SwitchPort port) { return ports_[port.tor].at(port.receives ? 1 : 0); }
 
   Duration patience_;
+  Duration sample_period_{};
   PortNumbering numbering_;
   IdVector<TorId, std::array<Watch, 2>> ports_;
   std::uint64_t round_ = 0;
