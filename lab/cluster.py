@@ -1,7 +1,9 @@
 """The lab's Heliostat processes."""
 
+import csv
 import itertools
 import json
+import math
 import re
 import subprocess
 import time
@@ -21,22 +23,28 @@ FABRIC = f"""version = 1
 link_gbps = {network.CIRCUIT_MBPS // 1000}
 static = {{ spines = {STATIC_SPINES} }}
 rotor = {{ spines = 0 }}
-demand_aware = {{ spines = {CIRCUIT_SPINES}, reconfiguration_us = {DARK_MS * 1000} }}
 control = {{ lease_ms = {LEASE_S * 1000} }}
 consensus = {{ replicas = 3 }}
 planner = {{ threshold_percent = 2 }}
 data_plane = {{ arrival_notice_us = 1000 }}
+[demand_aware]
+spines = {CIRCUIT_SPINES}
+reconfiguration_us = {DARK_MS * 1000}
 """
 FIRST_DEVICE_PORT = 9339
 
 
 class Cluster:
-    def __init__(self, program: Path, out: Path, racks: int) -> None:
+    def __init__(self, program: Path, out: Path, racks: int, cabled: bool) -> None:
         self.program = str(program)
         self.out = out
         self.folder = out / "cluster"
         self.racks = racks
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
+        equipment = f"ports = {2 * math.ceil(racks / 4)}\nduplex = true\n" if cabled else ""
+        (self.out / "fabric.toml").write_text(f"tors = {self.racks}\n{FABRIC}{equipment}")
+        listed = network.run(self.program, "fabric", "cabling", str(self.out / "fabric.toml"))
+        self.devices = network.lay_fibres(csv.DictReader(listed.splitlines()), FIRST_CIRCUIT_SPINE)
         self.write_files()
         self.nodes = {node["name"]: node for node in tomllib.loads(self.read("cluster.toml"))["nodes"]}
 
@@ -44,7 +52,6 @@ class Cluster:
         return (self.folder / name).read_text()
 
     def write_files(self) -> None:
-        (self.out / "fabric.toml").write_text(f"tors = {self.racks}\n{FABRIC}")
         (self.out / "hosts.txt").write_text("\n".join(CONTROL_HOSTS))
         network.run(self.program, "cluster", "init", str(self.out / "hosts.txt"), "--cluster", str(self.folder),
                     "--fabric", str(self.out / "fabric.toml"), "--tor-hosts", str(self.racks),
@@ -56,8 +63,8 @@ class Cluster:
         ports = itertools.count(7400)
         (self.folder / "cluster.toml").write_text(re.sub(r"port = \d+", lambda _: f"port = {next(ports)}", placed))
         (self.folder / "devices.toml").write_text("version = 1\n" + "".join(
-            f'[[device]]\nspine = {FIRST_CIRCUIT_SPINE + spine}\naddress = "127.0.0.1:{FIRST_DEVICE_PORT + spine}"\n'
-            for spine in range(CIRCUIT_SPINES)))
+            f'[[device]]\ndevice = {device}\naddress = "127.0.0.1:{FIRST_DEVICE_PORT + device}"\n'
+            for device in self.devices))
         circuits = json.dumps([f"ocs{spine}" for spine in range(CIRCUIT_SPINES)])
         (self.folder / "tors.toml").write_text(
             'version = 1\ndrain_us = 500\nstatic_interfaces = ["static0"]\n'
@@ -72,9 +79,9 @@ class Cluster:
                                                     stdout=log, stderr=log, start_new_session=True)
 
     def start_devices(self) -> None:
-        for spine in range(CIRCUIT_SPINES):
-            self.spawn(f"device:{spine}", "device", "--listen", f"127.0.0.1:{FIRST_DEVICE_PORT + spine}",
-                       "--fabric", str(self.folder / "fabric.toml"), "--forward", network.port_prefix(spine))
+        for device in self.devices:
+            self.spawn(f"device:{device}", "device", "--listen", f"127.0.0.1:{FIRST_DEVICE_PORT + device}",
+                       "--fabric", str(self.folder / "fabric.toml"), "--forward", network.device_port(device, "{port}"))
 
     def start(self, name: str) -> None:
         role, index = name.split(":")

@@ -6,6 +6,7 @@ import os
 import socket
 import subprocess
 import sys
+from collections.abc import Iterable
 from typing import Any
 
 CIRCUIT_SPINES = 4
@@ -56,6 +57,33 @@ def agent_address(rack: int) -> str:
 
 def port_prefix(spine: int) -> str:
     return f"ocs{spine}p"
+
+
+def device_port(device: int, port: str) -> str:
+    return f"d{device}p{port}"
+
+
+def lay_fibres(fibres: Iterable[dict[str, str]], first_spine: int) -> list[int]:
+    """Gives each device's port an interface, by the rows of `heliostat fabric cabling`. Returns the devices.
+
+    A rack's cable to a spine holds both of its fibres, so its far end gets two more names.
+    """
+    devices, lines = set(), []
+    for fibre in fibres:
+        racks, ports = [], []
+        for end, side in [("from", "B"), ("to", "A")]:
+            kind, _, number = fibre[end].partition(":")
+            if kind == "tor":
+                racks.append(f"{port_prefix(int(fibre['spine']) - first_spine)}{int(number) + 1}")
+            else:
+                devices.add(int(number))
+                ports.append(device_port(int(number), fibre[f"{end}_port"] + side))
+        if racks:
+            lines.append(f"link property add dev {racks[0]} altname {ports[0]}")
+        else:
+            lines += [f"link add name {ports[0]} up type veth peer name {ports[1]}", f"link set {ports[1]} up"]
+    run("ip", "-batch", "-", given="\n".join(lines))
+    return sorted(devices)
 
 
 def build(racks: int) -> None:

@@ -28,6 +28,7 @@ def parse_arguments() -> argparse.Namespace:
     for name, (usual, least, most, text) in limits.items():
         parser.add_argument("--" + name.replace("_", "-"), type=int, default=usual,
                             help=f"{text}, from {least} to {most} ({usual})")
+    parser.add_argument("--cabled", action="store_true", help="make circuits duplex, and have each cross two devices")
     parser.add_argument("--no-faults", action="store_true", help="only measure, and kill nothing")
     options = parser.parse_args()
     for name, (_, least, most, _) in limits.items():
@@ -54,7 +55,7 @@ class Lab:
         self.racks: int = options.racks
         network.build(self.racks)
         empty_folder(options.out)
-        self.cluster = Cluster(options.program.resolve(), options.out.resolve(), self.racks)
+        self.cluster = Cluster(options.program.resolve(), options.out.resolve(), self.racks, options.cabled)
         self.cluster.start_devices()
         self.test_frames = self.prove_that_dark_links_count()
         self.stopwatch = Stopwatch(self.racks)
@@ -65,7 +66,7 @@ class Lab:
 
     def prove_that_dark_links_count(self) -> int:
         deadline = time.monotonic() + 60
-        while len(network.counters()) < CIRCUIT_SPINES and time.monotonic() < deadline:
+        while len(network.counters()) < len(self.cluster.devices) and time.monotonic() < deadline:
             self.cluster.check_alive()
             time.sleep(0.05)
         for spine in range(CIRCUIT_SPINES):

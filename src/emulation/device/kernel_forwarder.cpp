@@ -1,6 +1,9 @@
 #include "emulation/device/kernel_forwarder.h"
 
+#include <net/if.h>
+
 #include <algorithm>
+#include <array>
 #include <cstdio>
 
 #include "drivers/gnmi/ocs_model.h"
@@ -53,10 +56,13 @@ Result<std::unique_ptr<Forwarder>> make_kernel_forwarder(const std::string& patt
       if (!index && !by_side) return std::unexpected(index.error());
       (output ? outputs : inputs).push_back(index.value_or(0));
       if (output || !index) continue;
+      // A hook wants the interface's own name, and this may be another.
+      std::array<char, IF_NAMESIZE> own_name{};
+      if_indextoname(*index, own_name.data());
       rules += fmt::format(
           "chain port_{} {{ type filter hook ingress device \"{}\" priority 0;\n"
           "fwd to meta iif map @paths\ncounter name dark drop\n}}\n",
-          ports.number(port), name);
+          ports.number(port), own_name.data());
     }
   }
   if (std::ranges::max(inputs) == 0 || std::ranges::max(outputs) == 0)
