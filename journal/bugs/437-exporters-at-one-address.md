@@ -11,7 +11,7 @@
 | Field | Two records that differ in it are | Now |
 |---|---|---|
 | Observation domain, engine, nfdump's exporter id, protocol (sFlow beside IPFIX) | Two observers | Part of the exporter's identity |
-| Interfaces, observation point, VLAN, VRF, ToS, ICMP type | Copies if packets cross the device twice; parts if they are sprayed or marked | The import asks, unless the totals are equal and the two share no interface |
+| Interfaces, observation point, VLAN, VRF, ToS | Copies if packets cross the device twice; parts if they are sprayed or marked | The import asks, unless the totals are equal and the two share no interface |
 | Exporter, in a file with no ports | Copies along a path; parts across equal paths | The import asks, unless the totals are equal |
 | A sampling rate of 0 beside one of 512 | The collector had not yet heard the rate | The import asks. It only warned, and counted one byte in 512 |
 

@@ -93,6 +93,27 @@ TEST_F(ExporterIdentityTest, TrafficThatMayBeSplitBetweenInterfacesIsReadOnlyAsT
   }
 }
 
+TEST_F(ExporterIdentityTest, TrafficMayBeSplitBetweenTheLineCardsOfOneSwitch) {
+  const auto card = [](int number, int in) {
+    return fmt::format(R"("observation_domain_id":{},"in_if":{},"out_if":9)", number, in);
+  };
+  EXPECT_EQ(kept(kGoflow2, json({{card(1, 1)}, {card(2, 1), 23, 99}})), kTransfer);
+  expect_question(kGoflow2, json({{card(1, 1), 60, 50}, {card(2, 2), 60, 50}}), kTransfer / 2, kTransfer);
+  expect_question(
+      kNfdump,
+      csv("sp,dp,ra,exid,in,out", {{"5,6,192.0.2.1,1,1,9", 60, 75}, {"5,6,192.0.2.1,2,2,9", 23, 25}}),
+      kTransfer / 4 * 3, kTransfer);
+}
+
+TEST_F(ExporterIdentityTest, TwoSwitchesMayNumberTheirInterfacesAlike) {
+  EXPECT_EQ(kept(kNfdump, csv("sp,dp,ra,in,out", {{"5,6,192.0.2.1,1,9"}, {"5,6,192.0.2.2,2,9", 23}})),
+            kTransfer);
+}
+
+TEST_F(ExporterIdentityTest, TwoHostsThatPingEachOtherSendRequestsAndReplies) {
+  EXPECT_EQ(kept(kGoflow2, json({{R"("icmp_type":8)"}, {R"("icmp_type":0)", 23}})), kTransfer * 2);
+}
+
 TEST_F(ExporterIdentityTest, AnExporterThatSawTheWholeSettlesAnothersParts) {
   const std::string text =
       csv("sp,dp,ra,in", {{"5,6,192.0.2.1,1", 60, 50}, {"5,6,192.0.2.1,2", 9, 50}, {"5,6,192.0.2.2,1", 23}});

@@ -61,6 +61,11 @@ TEST_F(ImportTest, ReadsTheAttributesOfHtsimsForks) {
       ElementsAre("0,0,1,1,0", "0,0,1,2,0", "0,0,1,3,0"));
 }
 
+TEST_F(ImportTest, AnIdOrPriorityMayBeAnyWordAndAStartOfZeroNeedsNoUnit) {
+  EXPECT_THAT(import_rows(kConnections, "0->1 id a1 start 0.0e+01 size 1 prio -1\n"),
+              ElementsAre("0,0,1,1,0"));
+}
+
 TEST_F(ImportTest, AnUnknownAttributeIsIgnoredOnlyByName) {
   constexpr std::string_view kText = "0->1 msg class gold start 0 lossy size 5\n";
   options_.skip_malformed = true;

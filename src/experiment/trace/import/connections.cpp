@@ -1,5 +1,6 @@
 // htsim's connection matrices: "Nodes N", "Connections C", then "src->dst [id n] start time size bytes".
 #include <boost/algorithm/string/predicate.hpp>
+#include <cfloat>
 
 #include "experiment/trace/import/readers.h"
 #include "experiment/trace/import/word_file.h"
@@ -9,10 +10,11 @@ namespace {
 
 constexpr std::string_view kArrow = "->";
 
-// These order flows or chain them, and change no flow's size or start. The last two belong to htsim's forks,
-// in which `addon` has no value and `msg` may have none.
+// These order flows or chain them, and change no flow's size or start.
 constexpr auto kIdleAttributes =
-    std::to_array<std::string_view>({"id", "prio", "send_done_trigger", "recv_done_trigger", "addon", "msg"});
+    std::to_array<std::string_view>({"id", "prio", "send_done_trigger", "recv_done_trigger"});
+// Nor do these, of htsim's forks, in which `addon` has no value and `msg` may have none.
+constexpr auto kBareAttributes = std::to_array<std::string_view>({"addon", "msg"});
 
 bool is_keyword(std::string_view word, std::string_view keyword) {
   return word == keyword || (word.size() == keyword.size() && boost::iequals(word, keyword));
@@ -74,7 +76,8 @@ class MatrixReader {
   }
 
   [[nodiscard]] bool is_idle(std::string_view name) const {
-    return is_one_of(name, kIdleAttributes) || is_one_of(name, options_.ignored_attributes);
+    return is_one_of(name, kIdleAttributes) || is_one_of(name, kBareAttributes) ||
+           is_one_of(name, options_.ignored_attributes);
   }
 
   [[nodiscard]] Result<Attributes> parse_attributes() const {
@@ -92,7 +95,7 @@ class MatrixReader {
         *slot = value;
       } else if (!is_idle(name)) {
         if (found.unknown.empty()) found.unknown = name;
-      } else if (is_one_of(name, kIdleAttributes) && has_value && !parse_whole(value, INT64_MAX)) {
+      } else if (is_one_of(name, kBareAttributes) && has_value && !parse_whole(value, INT64_MAX)) {
         --next;  // It is the next attribute's name.
       }
     }
@@ -136,7 +139,7 @@ class MatrixReader {
       flow->bytes = *options_.endless_bytes;
     }
     latest_start_ = std::max(latest_start_, flow->start);
-    if (!first_late_line_ && attributes->start.find_first_of("123456789") != std::string_view::npos)
+    if (!first_late_line_ && parse_decimal(attributes->start, DBL_MAX).value_or(0) > 0)
       first_late_line_ = file_.lines().line_number();
     return file_.add(*flow);
   }

@@ -1,6 +1,7 @@
 #include "experiment/trace/import/duplicates.h"
 
 #include <boost/container/small_vector.hpp>
+#include <functional>
 #include <ranges>
 #include <span>
 
@@ -174,16 +175,29 @@ void toggle_crossings(std::span<Sighting> records) {
   }
 }
 
-// Views that count exactly the same bytes saw the same packets, unless they share an interface: packets
-// that enter or leave by one may have been sprayed evenly over the others.
+// Packets that enter or leave by one interface may have been sprayed evenly over the others.
+bool are_forked(const Account& one, const Account& other) {
+  const Crossing a = one.sightings.front().crossing;
+  const Crossing b = other.sightings.front().crossing;
+  return (a.in == b.in) != (a.out == b.out);
+}
+
+// Views that count exactly the same bytes saw the same packets, unless they fork.
 bool are_plainly_copies(const Accounts& accounts, bool by_crossing) {
-  const Crossing first = accounts.front().sightings.front().crossing;
-  const auto forks = [&](const Account& other) {
-    const Crossing own = other.sightings.front().crossing;
-    return (own.in == first.in) != (own.out == first.out);
-  };
   return accounts.front().bytes == accounts.back().bytes &&
-         !(by_crossing && std::ranges::any_of(accounts, forks));
+         !(by_crossing &&
+           std::ranges::any_of(accounts, std::bind_front(are_forked, std::cref(accounts.front()))));
+}
+
+// The line cards of one switch export under domains of their own, but number its interfaces alike.
+bool line_cards_fork(std::span<const Account> accounts) {
+  accounts = accounts.first(std::min(accounts.size(), kMostExportersOnPath));
+  return std::ranges::any_of(accounts, [&](const Account& one) {
+    const Sighting& own = one.sightings.front();
+    return own.names_exporter() && std::ranges::any_of(accounts, [&](const Account& other) {
+             return other.sightings.front().chassis == own.chassis && are_forked(one, other);
+           });
+  });
 }
 
 bool nearly_equal(Bytes a, Bytes b) { return std::max(a, b) - std::min(a, b) <= a / kMostBlend; }
@@ -330,16 +344,19 @@ Result<> DuplicateFilter::check_other_reading() {
 
 Result<> DuplicateFilter::join_parts(bool by_crossing) {
   const std::optional<Repeats> repeats = intake_.options().repeats;
-  if (repeats == Repeats::kSkip || (!by_crossing && episode_.front().has_ports())) return {};
+  if (repeats == Repeats::kSkip) return {};
   const Accounts accounts = accounts_of(observed_);
-  if (accounts.size() == 1 || (!repeats && are_plainly_copies(accounts, by_crossing))) return {};
+  const bool has_ports = episode_.front().has_ports();
+  const bool by_card = has_ports && line_cards_fork({accounts.data(), accounts.size()});
+  if (accounts.size() == 1 || (has_ports && !by_crossing && !by_card)) return {};
+  if (!repeats && are_plainly_copies(accounts, has_ports)) return {};
   std::vector<Sighting> joined = observed_;
-  if (by_crossing) {
-    toggle_crossings(joined);
-    std::ranges::stable_sort(joined, {}, &Sighting::observer);
-  } else {
-    for (Sighting& each : joined) each.observer = observed_.front().observer;
+  if (by_crossing) toggle_crossings(joined);
+  for (Sighting& each : joined) {
+    if (!has_ports) each.observer = observed_.front().observer;
+    if (by_card && each.names_exporter()) each.observer = std::uint64_t{each.chassis} << 1U | 1U;
   }
+  std::ranges::stable_sort(joined, {}, &Sighting::observer);
   if (repeats) {
     observed_ = std::move(joined);
   } else if (!nearly_equal(bytes_that_count(observed_), bytes_that_count(joined))) {

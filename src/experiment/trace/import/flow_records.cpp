@@ -185,6 +185,7 @@ Result<> RecordBatch::add(const FlowRecord& record, const LineReader& lines) {
   const PrefixMap::Place& from = map_->find(record.src);
   const TorId to = map_->find(record.dst).tor;
   const bool exporter_known = record.exporter != 0;
+  const std::uint64_t chassis = odd_hash(std::array{record.exporter, IpAddress{record.vantage}});
   if (!from.exporters.empty() && !exporter_known) {
     return lines.error(
         "the map names an exporter for this source, but the record has none; nfdump prints it as %ra");
@@ -192,12 +193,11 @@ Result<> RecordBatch::add(const FlowRecord& record, const LineReader& lines) {
   const std::uint64_t flow = odd_hash(std::array{record.src, record.dst, IpAddress{record.transport}});
   records_.emplace_back(Placed{
       .sighting = {.flow = record.transport != 0 ? flow : flow - 1,
-                   .observer = exporter_known
-                                   ? odd_hash(std::array{record.exporter, IpAddress{record.vantage}})
-                                   : kUnknownObserver,
+                   .observer = exporter_known ? hash_parts({chassis, record.domain}) : kUnknownObserver,
                    .row = {record.start, record.duration, record.bytes, lines.line_number(), from.tor, to},
                    .sampling_rate = record.multiplier,
-                   .crossing = record.crossing},
+                   .crossing = record.crossing,
+                   .chassis = static_cast<std::uint32_t>(chassis >> 32U)},
       .exporter = odd_hash(std::array{record.exporter}),
       .clue = record.clue,
       .skip = reason_to_skip(record, from, to),

@@ -16,8 +16,8 @@ struct FlowRecord {
   IpAddress dst = 0;
   IpAddress exporter = 0;
   std::uint64_t transport = 0;  // A hash of protocol and ports. 0 if the file has no ports.
-  // Tells apart what exports from one address: hosts of a distributed switch, protocols, ingress and egress.
-  std::uint64_t vantage = 0;
+  std::uint64_t vantage = 0;    // Tells apart one exporter's protocols, and its ingress and egress.
+  std::uint64_t domain = 0;     // Tells apart the line cards or hosts that export from one address.
   Crossing crossing;
   std::optional<std::int64_t> sampling_rate;  // As the record gives it, if its format has one.
   ExporterClue clue;

@@ -185,12 +185,13 @@ Result<FlowRecord> to_record(const Values& values, const LineReader& lines, std:
   record.src = HELIO_TRY(values.address(Key::kSrc));
   record.dst = HELIO_TRY(values.address(Key::kDst));
   record.exporter = HELIO_TRY(values.address(Key::kExporter));
-  record.vantage = values.hash_of(Key::kDirection, Key::kType, Key::kDomain);
-  record.crossing = Crossing::of(values.hash_of(Key::kPoint, Key::kIn, Key::kInVlan, Key::kInVrf, Key::kTos,
-                                                Key::kIcmpType, Key::kIcmpCode),
+  record.vantage = values.hash_of(Key::kDirection, Key::kType);
+  record.domain = values.identity(Key::kDomain);
+  record.crossing = Crossing::of(values.hash_of(Key::kPoint, Key::kIn, Key::kInVlan, Key::kInVrf, Key::kTos),
                                  values.hash_of(Key::kOut, Key::kOutVlan));
   if (values.has(Key::kSrcPort))
-    record.transport = values.hash_of(Key::kProtocol, Key::kSrcPort, Key::kDstPort);
+    record.transport =
+        values.hash_of(Key::kProtocol, Key::kSrcPort, Key::kDstPort, Key::kIcmpType, Key::kIcmpCode);
   record.sampling_rate = HELIO_TRY(values.number(Key::kSamplingRate, UINT32_MAX));
   const std::int64_t rate = record.sampling_rate == 0 ? default_rate : *record.sampling_rate;
   record.bytes = Bytes(HELIO_TRY(values.number(Key::kBytes, kMaxRowBytes.value / rate))) * rate;

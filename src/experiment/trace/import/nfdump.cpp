@@ -128,7 +128,8 @@ Result<BothWays> parse_record(const CsvReader& csv) {
     record.clue.reply = ExporterClue::Reply::kSameBytes;
   }
   if (csv.has(kExporter)) record.exporter = HELIO_TRY(csv.parse(kExporter, parse_known_address));
-  record.vantage = hash_of(csv, kDirection, kExporterId, kEngine, kVersion, kDomain);
+  record.vantage = hash_of(csv, kDirection, kVersion);
+  record.domain = hash_of(csv, kExporterId, kEngine, kDomain);
   record.crossing =
       Crossing::of(hash_of(csv, kPoint, kIn, kInVlan, kInVrf, kTos, kSrcTos), hash_of(csv, kOut, kOutVlan));
   return both;

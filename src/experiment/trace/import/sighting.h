@@ -27,7 +27,8 @@ struct Sighting {
   Bytes repeated;
   std::int64_t sampling_rate = 1;  // By which the row's bytes were multiplied.
   Crossing crossing;
-  bool exact_start = false;  // Its exporter gives fractions of a second, so a whole start was not rounded.
+  std::uint32_t chassis = 0;  // A hash of the exporter without its domain, which its line cards share.
+  bool exact_start = false;   // Its exporter gives fractions of a second, so a whole start was not rounded.
 
   [[nodiscard]] Duration end() const { return row.start + row.duration; }
   [[nodiscard]] bool has_ports() const { return flow % 2 == 1; }
