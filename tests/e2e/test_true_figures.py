@@ -272,3 +272,10 @@ def test_a_host_s_last_bytes_are_in_the_time_series(rehearse, tmp_path):
     rehearse([(0, src, "*", 5 * 10**9, 400_000) for src in range(16)], faults=fault(300, "kill", target="tor:5"))
     before = [float(row["accepted_gbps"]) for row in table(tmp_path / "r/timeseries.csv")[:15]]
     assert before == pytest.approx([1600] * 15, rel=0.1)
+
+
+def test_a_slow_link_model_does_not_blur_pairs_that_take_turns(heliostat, rehearse, tmp_path):
+    heliostat("trace", "generate", "flap", "--tors", 320, "--seconds", 0.2, "--load", 1.4, "--out", "t.csv")
+    summary = rehearse(tors=320)
+    named = sum(int(row["bytes"]) for row in table(tmp_path / "t.csv") if row["dst"] != "*")
+    assert summary["bytes"]["delivered_by_path"]["circuit"] <= 1.02 * summary["score"]["direct_share"] * named

@@ -18,6 +18,7 @@ class LinkRates {
 
   // Returns false if an answer before this one was lost.
   bool hear(Time now, LoadAnswer& answer) {
+    answered_before_ = answered_until_;
     answered_until_ = std::max(answered_until_, std::min(answer.until, now));
     for (TorRates& rates : answer.rates) {
       const auto index = static_cast<std::size_t>(rates.tor.value - first_.value);
@@ -32,6 +33,8 @@ class LinkRates {
 
   // Steps that end by then may be settled. A model that is slow or gone is waited for only so long.
   [[nodiscard]] Time known_until(Time now) const { return std::max(answered_until_, now - patience_); }
+  // The same without the last answer, which may cover a long stretch at once.
+  [[nodiscard]] Time known_before(Time now) const { return std::max(answered_before_, now - patience_); }
   // When `time` will be known, if no answer comes.
   [[nodiscard]] Time when_known(Time time) const {
     return time <= answered_until_ ? kLongAgo : time + patience_;
@@ -71,6 +74,7 @@ class LinkRates {
   std::vector<Tor> tors_;
   TorRates none_;
   Time answered_until_ = kLongAgo;
+  Time answered_before_ = kLongAgo;
   std::uint64_t last_answer_ = 0;
 };
 
