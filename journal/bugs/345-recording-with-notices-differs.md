@@ -9,8 +9,10 @@ so the stage's majority was the second and third followers, and not the first an
 
 **Options.** Waiting for every follower in a live cluster would let one slow replica hold all stages. Making the syncs of notices free would hide a real cost from every rehearsal.
 
-**Fix.** In virtual time only, a write of notices counts as under way until every member has stored it, and for at most one `disk_sync_us` after its commit. A late follower
+**Fix.** A write of notices counts as under way until every follower that the leader hears has stored it, and for at most one `disk_sync_us` after its commit. A late follower
 is at most one sync behind unless it is faulted, and a run with faults is not promised to repeat. The next notices wait too, or they could keep a stage waiting for ever.
-A live leader waits as before, so a rehearsal with notices now errs by up to that much on the slow side.
+It costs a stage that wait only if it follows a lone write of notices at once, and a dead follower costs nothing.
+
+My first fix waited only in virtual time. But a rehearsal is worth something only while no role can tell that it is in one.
 
 **Test.** `test_dense_notices_do_not_shift_a_recorded_schedule` in `tests/e2e/test_notices.py` failed before.

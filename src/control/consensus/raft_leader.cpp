@@ -148,7 +148,8 @@ bool Raft::confirmed(Ticket ticket) const {
 }
 
 bool Raft::held_by_all(LogIndex index) const {
-  return leader_state_ && (log_.members().all() - leader_state_->holders(index, index)).empty();
+  return leader_state_ &&
+         (leader_state_->sound(pacer_.recently()) - leader_state_->holders(index, index)).empty();
 }
 
 bool Raft::confirmed_by_all(Ticket ticket) const {

@@ -36,7 +36,7 @@ struct LeaderState {
         quorum(site.fabric, now, term),
         drains(site, state, demand, switches, rollout, proposer),
         operators(site, raft, state, switches, quorum, rollout, drains, proposer, date),
-        notices(site, raft, state, switches, quorum, keeper, proposer) {}
+        notices(site.fabric, raft, state, switches, quorum, keeper, proposer) {}
 
   Token term;
   SwitchLinks switches;

@@ -39,7 +39,7 @@ OperatorReply answer_at_once(Time now, RequestId id, const NoticeRequest& reques
           .receipt = NoticeReceipt{request.asked_at, now, leads_in}};
 }
 
-NoticeHandler::NoticeHandler(const Site& site, Raft& raft, const CommittedState& state,
+NoticeHandler::NoticeHandler(const Fabric& fabric, Raft& raft, const CommittedState& state,
                              const SwitchLinks& switches, SwitchQuorum& quorum, NoticeKeeper& keeper,
                              Proposer& proposer)
     : raft_(raft),
@@ -48,9 +48,9 @@ NoticeHandler::NoticeHandler(const Site& site, Raft& raft, const CommittedState&
       quorum_(quorum),
       keeper_(keeper),
       proposer_(proposer),
-      between_fences_(kFenceTimePerSwitch * static_cast<std::int64_t>(site.fabric.demand_aware.spines)),
-      room_for_write_(std::max(kLeastRoomForWrite, 2 * site.fabric.rehearsal.disk_sync)),
-      wait_for_followers_(site.virtual_time ? site.fabric.rehearsal.disk_sync : 0s) {}
+      between_fences_(kFenceTimePerSwitch * static_cast<std::int64_t>(fabric.demand_aware.spines)),
+      room_for_write_(std::max(kLeastRoomForWrite, 2 * fabric.rehearsal.disk_sync)),
+      wait_for_followers_(fabric.rehearsal.disk_sync) {}
 
 bool NoticeHandler::writing(Time now) const {
   return alone_ && (logged_weight_ > 0 ||
