@@ -44,7 +44,8 @@ class CapacityCommand final : public Command {
          {{1, 86'400'000}}},
         {"--out", &out_, "Folder for capacity.json, and capacity.html with its chart"},
         {"--json", &json_, "Print the answer as JSON"}};
-    rehearsal_.append_to(options, "every core");
+    rehearsal_.append_to(options, "every core",
+                         "`fast` searches, and `full` confirms the answer for a trace of up to 10 s");
     return {"capacity",
             "Find the largest multiple of a trace that each policy or fabric carries",
             options,
@@ -66,10 +67,10 @@ class CapacityCommand final : public Command {
       limits.most_completion_ms = kDefaultCompletionMs;
 
     prefer_huge_pages();
-    const auto show = [](const CapacityCandidate& candidate, const Trial& trial) {
-      fmt::print(stderr, "{}: {}\n", candidate.name, describe_trial(trial));
+    const auto show = [](const CapacityCandidate& candidate, const Trials& trials) {
+      fmt::print(stderr, "{}: {}\n", candidate.name, describe_last_trial(trials));
     };
-    const CapacitySearch search{limits, load, rehearsal_.chosen(), show};
+    const CapacitySearch search{limits, load, rehearsal_.chosen(), rehearsal_.named_engine(), show};
     std::vector<Trials> found = HELIO_TRY(search.run(candidates));
     for (std::size_t i = 0; i < found.size(); ++i) report_.entries[i].trials = std::move(found[i]);
     fmt::print(stderr, "The search took {:.1f} s, and {:.1f} core-seconds.\n",

@@ -113,6 +113,7 @@ class Compare final : public Command {
     }
     for (const std::string& fabric : fabrics_) HELIO_TRY(add_candidates_on(fabric));
 
+    for (const Experiment& experiment : experiments_) HELIO_TRY(rehearsal_.check(experiment));
     inputs.insert(inputs.end(), fabrics_.begin(), fabrics_.end());
     folder_ = HELIO_TRY(ResultsFolder::claim(shared_.out, ResultsFolder::Use::kComparison, inputs));
     for (Experiment& experiment : experiments_)

@@ -3,6 +3,11 @@
 #include "protocol/pace.h"
 
 namespace heliostat {
+namespace {
+
+constexpr std::size_t kRowsPerSlice = 64;
+
+}  // namespace
 
 bool reports_to_leader(const Site& site) {
   constexpr std::size_t kMostHosts = 64;
@@ -16,5 +21,18 @@ Duration urgent_report_gap(const Site& site) {
   const Duration batch = site.fabric.control.batch;
   return std::chrono::floor<std::chrono::microseconds>(std::clamp(paced, batch / 2, batch));
 }
+
+// Counted from when the last was due, or else one late report would delay all that follow it.
+Time next_urgent_report(const Site& site, Time due, Time now) {
+  const Duration gap = urgent_report_gap(site);
+  return std::clamp(due, now - gap / 2, now) + gap;
+}
+
+ReportSlices::ReportSlices(const Site& site, HostId host, bool in_rounds)
+    : count_(in_rounds ? 1
+                       : std::clamp<std::size_t>(site.layout.tors_of(host).size() / kRowsPerSlice, 1, 10)),
+      interval_(std::chrono::floor<std::chrono::microseconds>(site.fabric.control.report_period /
+                                                              static_cast<std::int64_t>(count_))),
+      phase_(in_rounds ? Duration() : site.layout.stagger(host, interval_)) {}
 
 }  // namespace heliostat

@@ -4,12 +4,11 @@
 
 #include "base/overloaded.h"
 #include "protocol/generation.h"
+#include "protocol/report_routes.h"
 
 namespace heliostat {
 namespace {
 
-// News of lit circuits only returns staging capacity, so it can share a message with a few batches more.
-constexpr int kBatchesPerStatus = 5;
 // About 4 s of commands at the fastest pace. An observer asks within a few of its polls.
 constexpr std::size_t kCommandsKept = 1 << 13;
 

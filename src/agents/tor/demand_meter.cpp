@@ -238,7 +238,7 @@ void DemandMeter::name_heaviest(TorId src, Source& source) const {
   }
 }
 
-DemandRow DemandMeter::row(Time now, TorId src, const TorDriver& queues) {
+DemandRow DemandMeter::row(Time now, TorId src, const TorQueues& queues) {
   Source& source = sources_[index(src)];
   if (now - source.light_since >= light_span_) {
     source.count_light(now);

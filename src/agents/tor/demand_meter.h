@@ -33,9 +33,10 @@ class DemandMeter : public CounterListener {
   // The ToRs at which some pair has come to want a different number of circuits, or the lighter pairs have
   // changed by a link between them.
   WorkList<TorId>& changed() { return changed_; }
+  [[nodiscard]] bool has_changed() const { return !changed_.empty(); }
   // A hint that the ToR's row is about to be wanted.
   void expect(TorId src) const { prefetch(std::span(&sources_[index(src)], 1)); }
-  DemandRow row(Time now, TorId src, const TorDriver& queues);
+  DemandRow row(Time now, TorId src, const TorQueues& queues);
   // Returns when the need that it meets began, or kNever if it meets none.
   Time gained_circuit(TorId src, TorId dst);
   void lost_circuit(TorId src, TorId dst);

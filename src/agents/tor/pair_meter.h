@@ -8,12 +8,14 @@
 
 namespace heliostat {
 
+inline constexpr Duration kLongestRateMemory = 20ms;
+
 struct MeterRules {
   explicit MeterRules(const Fabric& fabric)
       : link(fabric.link),
         full_scale(std::min(link, fabric.planner.threshold(link) * 8)),
         period(fabric.data_plane.counter_period()),
-        memory(std::clamp<Duration>(fabric.demand_aware.reconfiguration, 1ms, 20ms)),
+        memory(std::clamp<Duration>(fabric.demand_aware.reconfiguration, 1ms, kLongestRateMemory)),
         flight(fabric.flight_time()) {}
 
   Rate link;

@@ -3,7 +3,6 @@
 namespace heliostat {
 namespace {
 
-constexpr std::size_t kRowsPerSlice = 64;
 constexpr Duration kProbeEvery = 1s;
 constexpr Duration kMostExtraPatience = 1s;
 
@@ -28,6 +27,7 @@ Reporter::Reporter(const Site& site, HostId host, const Boot& boot, DemandMeter&
       queues_(queues),
       drains_(drains),
       sessions_(sessions),
+      slices_(site, host, site.fabric.planner.plans_in_rounds()),
       home_(static_cast<std::uint32_t>(host.value % site.layout.collectors)),
       collector_(home_),
       clocks_(site.layout.collectors),
@@ -40,9 +40,8 @@ Reporter::Reporter(const Site& site, HostId host, const Boot& boot, DemandMeter&
 
 void Reporter::set_in_rounds(bool in_rounds) {
   in_rounds_ = in_rounds;
-  slices_ =
-      in_rounds ? 1 : std::clamp<std::size_t>(site_.layout.tors_of(host_).size() / kRowsPerSlice, 1, 10);
-  next_slice_ %= slices_;
+  slices_ = ReportSlices(site_, host_, in_rounds);
+  next_slice_ %= slices_.count();
 }
 
 void Reporter::follow(const HostOrders& orders) {
@@ -143,22 +142,20 @@ void Reporter::report_changes(Time now, Outbox& out) {
   reports.rows.reserve(meter_.changed().size());
   meter_.changed().drain([&](TorId tor) { reports.rows.add(meter_.row(now, tor, queues_).view()); });
   send(std::move(reports), collector_, out);
-  // Counted from when this one was due, or else one late report would delay all that follow it.
-  const Duration gap = urgent_report_gap(site_);
-  changes_due_ = std::clamp(changes_due_, now - gap / 2, now) + gap;
+  changes_due_ = next_urgent_report(site_, changes_due_, now);
 }
 
 // Sends every slice that is due, so that a late tick delays rows but skips none.
 void Reporter::report_periodic(Time now, Outbox& out) {
-  const Duration interval = std::chrono::floor<std::chrono::microseconds>(control_.report_period /
-                                                                          static_cast<std::int64_t>(slices_));
+  const Duration interval = slices_.interval();
+  const std::size_t slices = slices_.count();
   const auto tors = site_.layout.tors_of(host_);
-  const std::size_t due = std::min<std::size_t>(1 + (now - slice_due_) / interval, slices_);
+  const std::size_t due = std::min<std::size_t>(1 + (now - slice_due_) / interval, slices);
   Reports reports;
-  reports.rows.reserve(due * (tors.size() / slices_ + 1));
-  for (std::size_t sent = 0; sent < due; ++sent, next_slice_ = (next_slice_ + 1) % slices_) {
-    for (std::size_t i = next_slice_; i < tors.size(); i += slices_) {
-      if (i + slices_ < tors.size()) meter_.expect(tors[static_cast<std::ptrdiff_t>(i + slices_)]);
+  reports.rows.reserve(due * (tors.size() / slices + 1));
+  for (std::size_t sent = 0; sent < due; ++sent, next_slice_ = (next_slice_ + 1) % slices) {
+    for (std::size_t i = next_slice_; i < tors.size(); i += slices) {
+      if (i + slices < tors.size()) meter_.expect(tors[static_cast<std::ptrdiff_t>(i + slices)]);
       reports.rows.add(meter_.row(now, tors[static_cast<std::ptrdiff_t>(i)], queues_).view());
     }
   }
@@ -169,7 +166,7 @@ void Reporter::report_periodic(Time now, Outbox& out) {
   // Counted in reports sent, so that a host that was itself held up does not blame its collector.
   unanswered_ += interval;
   if (connected_ && unanswered_ >= longest_silence(control_)) give_up_at_ = now;
-  slice_due_ = next_multiple(now, interval, in_rounds_ ? Duration() : site_.layout.stagger(host_, interval));
+  slice_due_ = slices_.next_after(now);
 }
 
 std::optional<OrderProgress> Reporter::progress() {

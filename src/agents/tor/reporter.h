@@ -52,7 +52,7 @@ class Reporter {
   DrainGuard& drains_;
   const SpineSessions& sessions_;
   bool in_rounds_ = false;
-  std::size_t slices_ = 1;  // Each period's rows go in this many messages, spread over the period.
+  ReportSlices slices_;
   std::uint32_t home_;
   std::uint32_t collector_;
   bool connected_ = false;

@@ -41,11 +41,19 @@ inline Duration longest_counter_gap(const Fabric& fabric) {
   return 2 * fabric.data_plane.frame_period + fabric.control.stale_after;
 }
 
-// A driver starts with no circuits. No call waits for a queue to drain. One thread at a time.
-class TorDriver {
+// How full the ToRs are.
+class TorQueues {
  public:
-  virtual ~TorDriver() = default;
+  virtual ~TorQueues() = default;
 
+  // Whether any of its traffic waits for a link.
+  [[nodiscard]] virtual bool backlogged(TorId tor) const = 0;
+  [[nodiscard]] virtual Bytes free_buffer(TorId tor) const = 0;
+};
+
+// A driver starts with no circuits. No call waits for a queue to drain. One thread at a time.
+class TorDriver : public TorQueues {
+ public:
   // The spine's circuits may be used until `end`. A driver whose traffic would go on without the agent must
   // see that it stops by then, whatever becomes of the agent. Comes before the spine's first circuit.
   // `length` is that of the leases which the switch grants, and may differ from this host's setting.
@@ -70,10 +78,6 @@ class TorDriver {
   [[nodiscard]] virtual std::optional<std::uint64_t> drains_in_use() const { return 0; }
   // Likewise. Empty if the driver sends on nothing but circuits.
   [[nodiscard]] virtual std::optional<std::vector<HostId>> hosts_off() const { return std::nullopt; }
-
-  // Whether any of its traffic waits for a link.
-  [[nodiscard]] virtual bool backlogged(TorId tor) const = 0;
-  [[nodiscard]] virtual Bytes free_buffer(TorId tor) const = 0;
 
   // What the ToRs can take from the spine's circuits now.
   [[nodiscard]] virtual Intake intake(SpineId /*spine*/) const { return {}; }

@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "experiment/results/engine.h"
 #include "experiment/results/summary.h"
 
 namespace heliostat {
@@ -22,6 +23,7 @@ struct Trial {
   Verdict verdict = Verdict::kCarried;
   double dropped_share = 0;  // If it was stopped, of the bytes accepted until then.
   Json summary;              // Null if it was stopped once the verdict was certain.
+  Engine engine = Engine::kFull;
 
   [[nodiscard]] bool carried() const { return verdict == Verdict::kCarried; }
   // Empty if there were no flows, or some had not finished.

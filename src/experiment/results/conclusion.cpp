@@ -37,6 +37,7 @@ Json describe_setup(const Experiment& experiment, const Ending& ending) {
   Json spines;
   for (const SpineKind kind : kSpineKinds) spines[std::string(name_of(kind))] = fabric.spine_count(kind);
   return {{"policy", policies_of(experiment, ending)},
+          {"engine", ending.engine ? Json(name_of(*ending.engine)) : Json()},
           {"tors", fabric.tors},
           {"hosts", experiment.layout.hosts},
           {"spines", spines},
@@ -144,6 +145,14 @@ void withhold_score(Json& summary, Json& charts) {
   charts["waits"] = charts["worst_pairs"] = Json::array();
 }
 
+// The fast engine has no frames, sessions or elections, so a count of 0 would claim too much.
+void withhold_unchecked(Json& summary) {
+  for (const char* name : {"dark_link_packets", "unreachable_pairs", "reports_per_second"})
+    summary[name] = nullptr;
+  for (const char* name : {"fresh_row_share", "term_changes", "needless_elections"})
+    summary["control"][name] = nullptr;
+}
+
 std::vector<std::string> warnings(const Experiment& experiment, const Observations& observed,
                                   const ByteAudit& audit, const Completeness::Findings& findings,
                                   const Ending& ending) {
@@ -172,7 +181,7 @@ std::vector<std::string> warnings(const Experiment& experiment, const Observatio
   } else if (experiment.standing_cluster && observed.control.paused_in_run()) {
     all.emplace_back("automatic planning was paused for part of the run");
   }
-  if (!ending.rehearsed && lacks_reports(experiment, observed.control)) {
+  if (!ending.engine && lacks_reports(experiment, observed.control)) {
     all.emplace_back(
         "over a fifth of the ToRs' reports did not arrive: the machine was too busy, or a node was down");
   }
@@ -200,7 +209,7 @@ Result<Json> write_results(const Experiment& experiment, Observations& observed,
   const Completeness::Findings findings = judge_record(experiment, observed, audit, ending);
 
   Json summary = {{"version", kResultsVersion},
-                  {"kind", ending.rehearsed ? "rehearsal" : "run"},
+                  {"kind", ending.engine ? "rehearsal" : "run"},
                   {"complete", findings.gaps.empty()},
                   {"broken_promises", list_broken_promises(audit, scored, ending, findings.shared)},
                   {"warnings", warnings(experiment, observed, audit, findings, ending)},
@@ -223,6 +232,7 @@ Result<Json> write_results(const Experiment& experiment, Observations& observed,
                   {"clock_error_us", whole_us(ending.clock_error)},
                   {"length_ms", rounded(in_ms(experiment.cuts.traced(ending.end - ending.start)), 3)}};
   if (!findings.gaps.empty()) withhold_score(summary, scored.charts);
+  if (ending.engine == Engine::kFast) withhold_unchecked(summary);
   if (extras.is_object()) summary.update(extras);
   if (experiment.out.empty()) return summary;
 

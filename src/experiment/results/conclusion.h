@@ -1,5 +1,6 @@
 #pragma once
 
+#include "experiment/results/engine.h"
 #include "experiment/results/experiment.h"
 #include "experiment/results/record/recorder.h"
 #include "fabric/setting_list.h"
@@ -8,7 +9,7 @@ namespace heliostat {
 
 // What the runner knows at the end, beyond what the nodes recorded.
 struct Ending {
-  bool rehearsed = false;
+  std::optional<Engine> engine;  // None for a live run.
   Time start;
   Time end;
   std::set<NodeId> gone;

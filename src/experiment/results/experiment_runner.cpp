@@ -112,7 +112,7 @@ class PollingRunner final : public ExperimentRunner {
     if (error_) return std::unexpected(*error_);
     if (!finished()) return failed("the run was cut short, and has no results");
     recorder_.end_circuits();
-    ending_.rehearsed = site_.virtual_time;
+    if (site_.virtual_time) ending_.engine = Engine::kFull;
     ending_.faults = faults_.history();
     ending_.settings_changed = settings_.changes();
     ending_.drains = drains_.history(ending_.warnings);

@@ -152,8 +152,10 @@ std::string describe_summary(const Json& summary) {
   describe_guesses(summary, lines);
   describe_traffic(summary, lines);
   add(lines, "control",
-      fmt::format("{} reports a second; stages {}, term changes {}", count(summary.at("reports_per_second")),
-                  count(summary.at("stages")), count(summary.at("control").at("term_changes"))));
+      is_fast(summary) ? "stages " + count(summary.at("stages"))
+                       : fmt::format("{} reports a second; stages {}, term changes {}",
+                                     count(summary.at("reports_per_second")), count(summary.at("stages")),
+                                     count(summary.at("control").at("term_changes"))));
   describe_cost(summary, lines);
   for (const Json& fault : summary.at("faults")) {
     const Json& target = fault.at("target");
@@ -169,6 +171,11 @@ std::string describe_summary(const Json& summary) {
                     done.is_null() ? "not done" : "done at " + milliseconds(done)));
   }
   for (const Json& warning : summary.at("warnings")) add(lines, "warning", warning.get<std::string>());
+  if (is_fast(summary) && summary.at("broken_promises").empty()) {
+    add(lines, "promises",
+        "not tested by the fast engine; every byte is accounted for, and every circuit was possible");
+    return fmt::to_string(fmt::join(lines, ""));
+  }
   add(lines, "promises",
       fmt::format("{}: {} dark-link packets, {} impossible circuits, {} unreachable pairs",
                   !summary.at("broken_promises").empty() ? "BROKEN"

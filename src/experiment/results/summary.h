@@ -18,6 +18,9 @@ inline constexpr std::string_view kScheduleUnfinished = "the switches never came
 // Whether the record holds all of its run and nothing else. If not, the summary's score is null.
 inline bool is_complete(const Json& summary) { return summary.value("complete", true); }
 
+// Whether the fast engine made it, which tests no promise but that every byte and circuit is accounted for.
+inline bool is_fast(const Json& summary) { return summary.at("setup").value("engine", Json()) == "fast"; }
+
 // Of all causes.
 std::int64_t dropped_bytes(const Json& summary);
 std::int64_t refused_bytes(const Json& summary);  // 0 if the feeders ran elsewhere.

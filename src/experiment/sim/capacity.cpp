@@ -3,6 +3,7 @@
 #include <atomic>
 
 #include "base/thread_pool.h"
+#include "experiment/fast/engine.h"
 #include "experiment/sim/thread_count.h"
 #include "formats/scaling.h"
 
@@ -24,15 +25,16 @@ Result<Experiment> at_scale(Experiment experiment, double scale) {
 }
 
 Result<Trial> try_scale(const CapacitySearch& search, const CapacityCandidate& candidate, double scale,
-                        std::size_t threads) {
+                        Engine engine, std::size_t threads) {
   const Experiment experiment = HELIO_TRY(at_scale(candidate.experiment, scale));
   const CapacityLimits& limits = search.limits;
   const Bytes offered = experiment.trace.bytes();
   const double overdue_ms =
       in_ms(experiment.trace.length()) + limits.most_completion_ms.value_or(0) + kCountingSlackMs;
-  Trial trial{.scale = scale};
+  Trial trial{.scale = scale, .engine = engine};
 
   RehearsalOptions options = search.rehearsal;
+  options.engine = engine;
   options.threads = thread_count(experiment.layout, 0, std::max<std::size_t>(threads, 1));
   options.name = fmt::format("{} at {} times", candidate.name, scale);
   options.stop_when = [&](Duration elapsed, const ByteTotals& totals) {
@@ -69,7 +71,10 @@ class CandidateSearch {
   // `threads` gives those for the next trial, or 0 to give up.
   CandidateSearch(const CapacitySearch& search, const CapacityCandidate& candidate,
                   std::function<std::size_t()> threads)
-      : search_(search), candidate_(candidate), threads_(std::move(threads)) {}
+      : search_(search),
+        candidate_(candidate),
+        threads_(std::move(threads)),
+        engine_(search.engine.value_or(fast::check(candidate.experiment) ? Engine::kFast : Engine::kFull)) {}
 
   Result<Trials> run() {
     HELIO_TRY(find_edge());
@@ -80,6 +85,8 @@ class CandidateSearch {
       HELIO_TRY(find_edge());
     }
     if (search_.load.flow_share > 0 && search_.limits.most_completion_ms) HELIO_TRY(leave_ragged_edge());
+    if (!search_.engine && candidate_.experiment.trace.length() <= kLongestConfirmed)
+      HELIO_TRY(confirm_edge());
     return std::move(trials_);
   }
 
@@ -97,17 +104,20 @@ class CandidateSearch {
   Result<> try_lighter_loads() {
     CapacityCandidate unplanned = candidate_;
     unplanned.experiment.fabric.planner.policy = Policy::kNone;
+    std::vector<double> scales;
     for (int step = 0; const double scale : lighter_scales(trials_.scale(), search_.load.scales)) {
       if (threads_() == 0) break;
       ++step;
       // Near the answer, moving circuits can drop what having none would not.
       if (step >= 10 && step % 5 == 0) {
-        trials_.without_circuits.push_back(HELIO_TRY(try_scale(search_, unplanned, scale, threads_())));
+        trials_.without_circuits.push_back(
+            HELIO_TRY(try_scale(search_, unplanned, scale, engine_, threads_())));
         if (trials_.without_circuits.back().carried()) break;
       }
-      if (std::ranges::count(trials_.all, scale, &Trial::scale) == 0) HELIO_TRY(try_load(scale));
+      if (std::ranges::count(trials_.all, scale, &Trial::scale) + std::ranges::count(scales, scale) == 0)
+        scales.push_back(scale);
     }
-    return {};
+    return try_loads(scales);
   }
 
   // The slowest flow's time does not rise steadily with the load, as it depends on which flows get circuits.
@@ -120,15 +130,47 @@ class CandidateSearch {
     return {};
   }
 
-  Result<> try_load(double scale) {
-    trials_.all.push_back(HELIO_TRY(try_scale(search_, candidate_, scale, threads_())));
-    search_.on_trial(candidate_, trials_.all.back());
+  // The full engine's verdict replaces the fast one's on either side of the answer, until it has given both.
+  Result<> confirm_edge() {
+    for (engine_ = Engine::kFull; threads_() > 0;) {
+      const auto is_unconfirmed = [&](const Trial& trial) {
+        return trial.engine != Engine::kFull &&
+               (&trial == trials_.largest_carried() || &trial == trials_.smallest_not_carried());
+      };
+      const auto edge = std::ranges::find_if(trials_.all, is_unconfirmed);
+      if (edge == trials_.all.end()) break;
+      const double scale = edge->scale;
+      trials_.all.erase(edge);
+      HELIO_TRY(try_load(scale));
+      HELIO_TRY(find_edge());
+    }
+    return {};
+  }
+
+  Result<> try_load(double scale) { return try_loads({scale}); }
+
+  // The full engine takes too much memory for many rehearsals to run side by side.
+  Result<> try_loads(const std::vector<double>& scales) {
+    const std::size_t cores = std::max<std::size_t>(threads_(), 1);
+    const std::size_t at_once = engine_ == Engine::kFast ? cores : 1;
+    for (std::span left = scales; !left.empty() && threads_() > 0;) {
+      std::vector<Result<Trial>> batch(std::min(at_once, left.size()));
+      ThreadPool(batch.size(), 0ns).run(batch.size(), [&](std::size_t index) {
+        batch[index] = try_scale(search_, candidate_, left[index], engine_, cores / batch.size());
+      });
+      left = left.subspan(batch.size());
+      for (Result<Trial>& trial : batch) {
+        trials_.all.push_back(HELIO_TRY(std::move(trial)));
+        search_.on_trial(candidate_, trials_);
+      }
+    }
     return {};
   }
 
   const CapacitySearch& search_;
   const CapacityCandidate& candidate_;
   std::function<std::size_t()> threads_;
+  Engine engine_;
   Trials trials_;
 };
 

@@ -24,12 +24,17 @@ struct CapacityCandidate {
   Experiment experiment;  // At a scale of 1.
 };
 
+inline constexpr Duration kLongestConfirmed = 10s;
+
 struct CapacitySearch {
   CapacityLimits limits;
   TraceLoad load;
   RehearsalOptions rehearsal;  // Its threads are for all candidates together; 0 is every core.
-  std::function<void(const CapacityCandidate&, const Trial&)>
-      on_trial;  // Called from several threads at once.
+  // Unless one is named, the fast engine searches wherever it can, and the full one then checks both sides of
+  // the answer for a trace of up to kLongestConfirmed.
+  std::optional<Engine> engine;
+  // Called from several threads at once, with the newest trial last.
+  std::function<void(const CapacityCandidate&, const Trials&)> on_trial;
 
   // Candidates are searched side by side, and the results do not depend on the threads. Writes no files.
   // Fails if any trial breaks a promise.

@@ -3,6 +3,7 @@
 #include <fmt/os.h>
 
 #include "emulation/roles/make_node.h"
+#include "experiment/fast/engine.h"
 #include "experiment/results/experiment_runner.h"
 #include "experiment/results/notice_summary.h"
 #include "experiment/results/result_files.h"
@@ -18,6 +19,47 @@ constexpr Duration kProgressEvery = 5s;
 constexpr std::ptrdiff_t kCutsPerCheck = 64;
 constexpr NodeId kRunner{Role::kClient, 0};
 constexpr NodeId feeder_of(HostId host) { return {Role::kClient, 1U + host.value}; }
+
+// A line on standard error every few seconds.
+class Progress {
+ public:
+  explicit Progress(const std::string& name) : prefix_(name.empty() ? name : name + ": ") {}
+
+  void show(Duration done, Duration total) {
+    const auto wall_time = std::chrono::steady_clock::now();
+    if (wall_time < shown_at_ + kProgressEvery || done >= total) return;
+    shown_at_ = wall_time;
+    fmt::print(stderr, "{}{:.1f} of {:.1f} s rehearsed\n", prefix_, in_ms(done) / 1000, in_ms(total) / 1000);
+  }
+
+ private:
+  std::string prefix_;
+  std::chrono::steady_clock::time_point shown_at_ = std::chrono::steady_clock::now();
+};
+
+Result<Json> rehearse_fast(const Experiment& experiment, const RehearsalOptions& options) {
+  Progress progress(options.name);
+  const std::size_t threads = thread_count(experiment.layout, options.threads, usable_cores());
+  return fast::rehearse(experiment, options.seed, threads, [&](Duration done, const ByteTotals& totals) {
+    progress.show(done, experiment.trace.length());
+    return options.stop_when && options.stop_when(done, totals);
+  });
+}
+
+// The costs are rough ones, which only have to tell seconds from minutes.
+void suggest_fast_engine(const Experiment& experiment, const IdleCuts& cuts) {
+  constexpr double kSecondsForSecond = 0.2;
+  constexpr double kSecondsForRow = 12e-6;
+  constexpr double kLongSeconds = 120;
+  const double seconds = in_ms(cuts.played(experiment.trace.length())) / 1000 *
+                             (kSecondsForSecond + static_cast<double>(experiment.trace.tors_named()) / 4096) +
+                         kSecondsForRow * static_cast<double>(experiment.trace.row_count());
+  if (seconds < kLongSeconds || !fast::check(experiment)) return;
+  fmt::print(stderr,
+             "note: this will take roughly {:.0f} minutes. `--engine fast` gives the same figures far "
+             "sooner, but tests no promises\n",
+             seconds / 60);
+}
 
 class Rehearsal : public Backend {
  public:
@@ -125,13 +167,7 @@ class Rehearsal : public Backend {
     return totals;
   }
 
-  void show_progress(Duration done, Duration total) override {
-    const auto wall_time = std::chrono::steady_clock::now();
-    if (wall_time < progress_shown_at_ + kProgressEvery || done >= total) return;
-    progress_shown_at_ = wall_time;
-    fmt::print(stderr, "{}{}{:.1f} of {:.1f} s rehearsed\n", options_.name, options_.name.empty() ? "" : ": ",
-               in_ms(done) / 1000, in_ms(total) / 1000);
-  }
+  void show_progress(Duration done, Duration total) override { progress_.show(done, total); }
 
  private:
   [[nodiscard]] NodeId scheduler() const { return feeder_of(HostId(site_.layout.hosts)); }
@@ -165,7 +201,7 @@ class Rehearsal : public Backend {
   Time start_ = Simulator::kStart;
   bool begun_ = false;
   std::map<NodeId, DiskImage> old_disks_;
-  std::chrono::steady_clock::time_point progress_shown_at_ = std::chrono::steady_clock::now();
+  Progress progress_{options_.name};
   std::size_t threads_;
   Simulator simulator_;
 };
@@ -180,10 +216,14 @@ Layout rehearsed_layout(const Fabric& fabric) {
 }
 
 Result<Json> rehearse(const Experiment& experiment, const RehearsalOptions& options) {
+  if (options.engine == Engine::kFast) return rehearse_fast(experiment, options);
   Site site(experiment.fabric, experiment.layout);
   site.virtual_time = true;
+  bool is_first = true;
   for (CutAttempts attempts(experiment, site);;) {
-    Rehearsal rehearsal(experiment, site, options, options.skip_idle_time ? attempts.next() : IdleCuts());
+    IdleCuts cuts = options.skip_idle_time ? attempts.next() : IdleCuts();
+    if (std::exchange(is_first, false) && options.name.empty()) suggest_fast_engine(experiment, cuts);
+    Rehearsal rehearsal(experiment, site, options, std::move(cuts));
     if (std::optional<Json> summary = HELIO_TRY(rehearsal.run())) return *std::move(summary);
   }
 }

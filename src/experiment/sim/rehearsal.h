@@ -3,6 +3,7 @@
 
 #include <functional>
 
+#include "experiment/results/engine.h"
 #include "experiment/results/experiment.h"
 #include "experiment/results/record/byte_totals.h"
 #include "experiment/results/summary.h"
@@ -13,6 +14,7 @@ struct RehearsalOptions {
   std::uint64_t seed = 1;
   // At most this many, and no more than there are cores. 0 chooses by the size of the fabric.
   std::size_t threads = 0;
+  Engine engine = Engine::kFull;
   std::string name;  // For progress, if rehearsals run side by side.
   bool skip_idle_time = true;
   // Asked after each step. If it says yes the rehearsal ends there, and its summary is null.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "control/controller/live/stage_order.h"
 #include "protocol/generation.h"
 
 namespace heliostat {
@@ -10,15 +11,6 @@ namespace {
 // More epochs than a century at the fastest pace. Clearing a halt goes on from the switch's epoch, so one
 // that was believed without limit could use them all up.
 constexpr std::uint64_t kMostLostEpochs = std::uint64_t{1} << 44;
-
-void for_each_spine(const Stage& stage, const auto& visit) {
-  for (std::span<const Change> rest = stage.changes; !rest.empty();) {
-    const SpineId spine = rest.front().spine;
-    const auto end = std::ranges::upper_bound(rest, spine, {}, &Change::spine);
-    visit(spine, std::span(rest.begin(), end));
-    rest = {end, rest.end()};
-  }
-}
 
 }  // namespace
 

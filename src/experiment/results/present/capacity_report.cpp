@@ -180,6 +180,7 @@ Json entry_json(const Entry& entry) {
   for (const Trial& trial : entry.trials.all) {
     const std::optional<double> slowest = trial.slowest_flow_ms();
     trials.push_back({{"scale", trial.scale},
+                      {"engine", name_of(trial.engine)},
                       {"carried", trial.carried()},
                       {"stopped", trial.summary.is_null()},
                       {"dropped_share", trial.dropped_share},
@@ -240,11 +241,15 @@ std::string CapacityReport::page() const {
   return page_with_data(kCapacityTemplate, data);
 }
 
-std::string describe_trial(const Trial& trial) {
-  return fmt::format("{} times {}", trial.scale,
-                     trial.carried()                           ? "is carried"
-                     : trial.verdict == Trial::Verdict::kDrops ? "drops too much"
-                                                               : "finishes too late");
+std::string describe_last_trial(const Trials& trials) {
+  const Trial& trial = trials.all.back();
+  const char* verdict = trial.carried()                           ? "is carried"
+                        : trial.verdict == Trial::Verdict::kDrops ? "drops too much"
+                                                                  : "finishes too late";
+  const Trial* too_much = trials.smallest_not_carried();
+  return fmt::format("{} times {} in the {} engine; the answer is at least {}{}", trial.scale, verdict,
+                     name_of(trial.engine), trials.scale(),
+                     too_much != nullptr ? fmt::format(", and below {}", too_much->scale) : "");
 }
 
 }  // namespace heliostat

@@ -31,6 +31,6 @@ struct CapacityReport {
 };
 
 // As in "2.5 times drops too much".
-std::string describe_trial(const Trial& trial);
+std::string describe_last_trial(const Trials& trials);
 
 }  // namespace heliostat

@@ -29,7 +29,7 @@ std::string outcome(const Candidate& only) {
   if (!only.over_limits.empty()) return "A limit was exceeded.";
   if (!broken_promises(summary).empty()) return "A promise was broken.";
   if (!only.finished_schedule()) return "The schedule was not finished.";
-  std::string text = "Every promise was kept. ";
+  std::string text = is_fast(summary) ? "The fast engine tests no promises. " : "Every promise was kept. ";
   const std::optional<double> p99 = p99_retarget_ms(summary);
   const Json whole = needs_with_start(summary.at("score"));
   if (!p99) {
@@ -132,6 +132,10 @@ Judgement judge(std::span<const Candidate> candidates) {
   for (const Candidate& candidate : candidates) {
     if (candidate.passes()) passing.push_back(&candidate - candidates.data());
     list_troubles(candidate, candidates.size() > 1 ? candidate.name + ": " : "", verdict);
+    if (is_fast(candidate.summary) != is_fast(candidates.front().summary)) {
+      verdict.warnings.push_back(fmt::format("only one of {} and {} is from the fast engine",
+                                             candidates.front().name, candidate.name));
+    }
     if (!ran_same_trace(candidate.summary.at("setup"), candidates.front().summary.at("setup"))) {
       verdict.warnings.push_back(
           fmt::format("{} and {} ran different traces", candidates.front().name, candidate.name));

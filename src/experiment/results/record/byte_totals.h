@@ -22,6 +22,14 @@ struct ByteTotals {
     dark_link_packets += after.dark_link_packets - before.dark_link_packets;
   }
 
+  [[nodiscard]] Ledger as_ledger() const {
+    Ledger ledger{.dark_link_packets = dark_link_packets};
+    ledger.accepted += accepted;
+    for (const Path path : all_values<Path>()) ledger.delivered[path] += delivered[path];
+    for (const DropCause cause : all_values<DropCause>()) ledger.dropped[cause] += dropped[cause];
+    return ledger;
+  }
+
   [[nodiscard]] Bytes all_delivered() const {
     return std::accumulate(delivered.items.begin(), delivered.items.end(), Bytes());
   }

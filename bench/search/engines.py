@@ -1,0 +1,143 @@
+#!/usr/bin/env python3
+"""Looks for traffic on which `rehearse --engine fast` disagrees with the full engine.
+
+An even seed draws a small fabric and a mix of traffic, as search.py does, and may turn rows into flows. An odd seed
+takes a generated shape on 32 to 320 ToRs, at half to twice its load. Either may change the policy, the switches or
+the servers. It prints each seed that misses a margin, and the widest gap of each measure. It exits 1 if any missed.
+
+    bench/search/engines.py --seeds 200
+    bench/search/engines.py --first 12 --seeds 1 --keep found    # the inputs and both results, in found/12
+"""
+
+import argparse
+import json
+import random
+import subprocess
+import sys
+import tempfile
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import mix
+
+Summary = dict[str, Any]
+SHAPES = ["drift", "shift", "squeeze", "overload", "noisy", "ramps", "bursts", "uniform", "flows", "incast", "training",
+          "alltoall", "collective", "warm", "flap", "fanin", "fanout"]
+VARIANTS: list[dict[str, object]] = [
+    {"planner.policy": '"greedy"'}, {"planner.policy": '"helios"'}, {"planner.policy": '"none"'},
+    {"demand_aware.overlapping_moves": "false"}, {"demand_aware.lock_us": 2000}, {"control.prepare_moves": "false"},
+    {"rehearsal.hop_us": 500}, {"consensus.replicas": 1}, {"servers_gbps": 1200},
+    {"packet.gbps": 800, "packet.oversubscription": 2}, {"packet.gbps": 2400, "static.spines": 0, "rotor.spines": 0},
+    {"demand_aware.ports": 24, "demand_aware.move_jitter_us": 3000}, {"demand_aware.duplex": "true"}]
+
+
+class Measure(NamedTuple):
+    name: str
+    value: Callable[[Summary], Any]
+    share: float  # Of the full engine's figure. The two agree if they are within either margin.
+    gap: float
+
+
+MEASURES = [
+    Measure("p99 retarget, ms", lambda run: run["score"]["with_start"]["p99_ms"], 0.05, 0),
+    Measure("direct share", lambda run: run["score"]["direct_share"], 0, 0.005),
+    Measure("dropped share", lambda run: sum(run["bytes"]["dropped"].values()) / run["bytes"]["accepted"], 0.1, 1e-4),
+    # Times are given to 0.01 ms.
+    Measure("flows' p50, ms", lambda run: run["flows"]["p50_ms"], 0.05, 0.011),
+    Measure("flows' p99, ms", lambda run: run["flows"]["p99_ms"], 0.05, 0.011),
+]
+
+
+class Gap(NamedTuple):
+    margins: float  # Above 1 is a miss.
+    seed: int
+    measure: str
+    full: Any
+    fast: Any
+
+
+def write_case(binary: Path, seed: int, folder: Path) -> tuple[str, list[str]]:
+    """Returns what the case is, and the options that it needs."""
+    rng = random.Random(seed)
+    options = ["--trace", "trace.csv", "--fabric", "fabric.toml"]
+    settings: dict[str, object]
+    if seed % 2 == 0:
+        drawn = mix.draw(seed, list(mix.KINDS))
+        flow_share = rng.choice([0, 0, 0.2, 1])
+        drawn.rows = [row._replace(duration_us=0) if rng.random() < flow_share else row for row in drawn.rows]
+        (folder / "trace.csv").write_text(drawn.to_csv())
+        settings, text = drawn.fabric.settings(), f"{drawn.describe()}; {flow_share:.0%} flows"
+    else:
+        shape = SHAPES[seed // 2 % len(SHAPES)]
+        tors, load = rng.choice([32, 64, 160, 320]), rng.choice([0.5, 1, 1, 1.4, 2])
+        notices = ["--notices", "notices.csv"] if shape == "training" and rng.random() < 0.5 else []
+        seconds = {"flows": 0.1, "training": 2}.get(shape, 0.5)
+        words = f"trace generate {shape} --tors {tors} --load {load} --seed {seed} --seconds {seconds} --out trace.csv"
+        subprocess.run([binary, *words.split(), *notices], cwd=folder, check=True, capture_output=True)
+        settings, text, options = {"tors": tors}, f"{shape} on {tors} ToRs at {load}", options + notices
+    variant = rng.choice(VARIANTS) if rng.random() < 0.4 else {}
+    (folder / "fabric.toml").write_text("".join(f"{key} = {value}\n" for key, value in (settings | variant).items()))
+    return f"{text} {variant or ''}", options
+
+
+def delay_trace(path: Path) -> None:
+    header, *rows = (line.split(",", 1) for line in path.read_text().splitlines())
+    path.write_text("".join(f"{start},{rest}\n" for start, rest in [header, *((int(a) + 1130, b) for a, b in rows)]))
+
+
+def margins_between(measure: Measure, full: Any, fast: Any) -> float:
+    if full is None or fast is None:
+        return 0 if full == fast else float("inf")
+    return 0 if full == fast else float(abs(fast - full) / max(measure.share * full, measure.gap, 1e-9))
+
+
+def try_seed(options: argparse.Namespace, seed: int) -> list[Gap]:
+    with tempfile.TemporaryDirectory() as scratch:
+        folder = options.keep / str(seed) if options.keep else Path(scratch)
+        folder.mkdir(parents=True, exist_ok=True)
+        text, inputs = write_case(options.binary, seed, folder)
+        runs = []
+        for out in ("full", "fast"):
+            engine = "full" if options.itself else out
+            if options.itself and out == "fast":
+                delay_trace(folder / "trace.csv")
+            done = subprocess.run([options.binary, "rehearse", *inputs, "--engine", engine, "--threads", "1", "--json",
+                                   "--out", out], cwd=folder, capture_output=True, text=True)
+            if done.returncode != 0:
+                print(f"seed {seed}: {text}\n  {engine} failed: {done.stderr.strip()}", flush=True)
+                return [Gap(float("inf"), seed, "failures", None, None)]
+            runs.append(json.loads(done.stdout))
+    figures = [(measure, *map(measure.value, runs)) for measure in MEASURES]
+    gaps = [Gap(margins_between(measure, *both), seed, measure.name, *both) for measure, *both in figures]
+    if missed := [f"  {gap.measure}: full {gap.full}, fast {gap.fast}" for gap in gaps if gap.margins > 1]:
+        print("\n".join([f"seed {seed}: {text}", *missed]), flush=True)
+    return gaps
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("--binary", type=lambda name: Path(name).resolve(), default="build/heliostat")
+    parser.add_argument("--first", type=int, default=0, help="the first seed")
+    parser.add_argument("--seeds", type=int, default=100)
+    parser.add_argument("--jobs", type=int, default=4)
+    parser.add_argument("--keep", type=Path, help="a folder for each seed's inputs and results")
+    parser.add_argument("--itself", action="store_true", help="in place of the fast engine, the full one with the "
+                        "trace 1.13 ms later, which shows how much of a gap is chance")
+    options = parser.parse_args()
+    with ThreadPoolExecutor(options.jobs) as pool:
+        seeds = range(options.first, options.first + options.seeds)
+        gaps = [gap for found in pool.map(lambda seed: try_seed(options, seed), seeds) for gap in found]
+    for name in dict.fromkeys(gap.measure for gap in gaps):
+        own = sorted(gap for gap in gaps if gap.measure == name and (gap.margins > 0 or gap.full is not None))
+        if own:
+            print(f"{name}: {sum(gap.margins > 1 for gap in own)} of {len(own)} missed. The widest gap is seed "
+                  f"{own[-1].seed}'s: full {own[-1].full}, fast {own[-1].fast}")
+    missed = {gap.seed for gap in gaps if gap.margins > 1}
+    print(f"{options.seeds - len(missed)} of {options.seeds} seeds agreed in every measure.")
+    sys.exit(bool(missed))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,199 @@
+#include "experiment/fast/agent.h"
+
+#include "control/collector/row_change.h"
+
+namespace heliostat::fast {
+namespace {
+
+constexpr std::size_t kRowsAhead = 4;
+
+}  // namespace
+
+Agent::Agent(const Site& site, HostId host, const TorQueues& queues, FlowReads& flows)
+    : site_(site),
+      host_(host),
+      first_(site.layout.first_tor(host)),
+      queues_(queues),
+      flows_(flows),
+      reads_(site, host),
+      slices_(site, host, site.fabric.planner.plans_in_rounds()),
+      counters_(site, host),
+      meter_(site, host),
+      tors_(site.layout.tors_of(host).size()) {
+  for (const TorId tor : site.layout.tors_of(host))
+    state(tor).passed_on = {.src = tor, .free_buffer = site.fabric.buffer};
+}
+
+void Agent::expect(std::span<const TrafficChange> changes) {
+  for (const TrafficChange& change : changes) {
+    if (const Rate rate = to_rate(change.rate); rate != Rate())
+      edges_.push_back({change.src, change.dst, change.at - kTraceStart, rate});
+  }
+}
+
+// A real host settles its queues once the link model has answered, and asks it only about reads that are
+// over.
+void Agent::hear_of_queues(Time now, std::span<const TorId> unsteady) {
+  for (const TorId tor : unsteady) note_change(now, tor);
+  if (!flows_.reads.empty())
+    flows_due_ = std::min(flows_due_, now + reads_.period() + 3 * site_.fabric.rehearsal.hop);
+}
+
+Event Agent::follow(const CircuitChange& change) {
+  const Circuit& circuit = change.circuit;
+  if (!change.up) {
+    meter_.lost_circuit(circuit.src, circuit.dst);
+    return CircuitDown{circuit, change.at};
+  }
+  // The meter is a little ahead, and may know of a need that came after its circuit.
+  const Time needed_at = meter_.gained_circuit(circuit.src, circuit.dst);
+  return CircuitUp{circuit, change.epoch, change.at, needed_at <= change.at ? needed_at : kNever,
+                   change.times};
+}
+
+Time Agent::next_read() const {
+  return std::min(second_read_, edges_.empty() ? kNever : reads_.read_after(kTraceStart + edges_.front().at));
+}
+
+Time Agent::next_periodic() const {
+  return visits_.next_due() == Duration::max() ? kNever : kTraceStart + visits_.next_due();
+}
+
+bool Agent::has_urgent_news() const {
+  const Fabric& fabric = site_.fabric;
+  return fabric.control.urgent_reports && !fabric.planner.plans_in_rounds() && meter_.has_changed();
+}
+
+Time Agent::next_due() const {
+  return std::max(free_at_, std::min({next_read(), flows_due_, meter_due_, next_periodic(),
+                                      has_urgent_news() ? changes_due_ : kNever}));
+}
+
+void Agent::run_until(Time end, std::vector<ReportOnItsWay>& sent) {
+  for (Time now = next_due(); now < end; now = next_due()) tick(now, sent);
+}
+
+void Agent::tick(Time now, std::vector<ReportOnItsWay>& sent) {
+  free_at_ = now;
+  if (flows_due_ <= now) read_flows(now);
+  for (Time end = next_read(); end <= now; end = next_read()) read_counters(end);
+  meter_due_ = meter_.advance(now);
+  if (has_urgent_news() && (now >= changes_due_ || meter_.in_burst())) report_changes(now, sent);
+  if (next_periodic() <= now) report_periodic(now, sent);
+}
+
+void Agent::read_counters(Time end) {
+  batch_.read_at = end - kTraceStart;
+  batch_.edges.clear();
+  for (; !edges_.empty() && kTraceStart + edges_.front().at < end; edges_.pop_front()) {
+    batch_.edges.push_back(edges_.front());
+    note_change(free_at_, edges_.front().src);
+  }
+  second_read_ = batch_.edges.empty() ? kNever : end + reads_.period();
+  counters_.take(end, batch_, meter_);
+}
+
+void Agent::read_flows(Time now) {
+  std::span<const RateChange> changes = flows_.changes;
+  for (const auto& [end, count] : flows_.reads) {
+    note_change(now, changes.front().src);
+    meter_.read(end, changes.first(count));
+    changes = changes.subspan(count);
+  }
+  flows_.reads.clear();
+  flows_.changes.clear();
+  flows_due_ = kNever;
+}
+
+void Agent::note_change(Time now, TorId tor) {
+  Tor& known = state(tor);
+  // It has been reporting each period since its last change.
+  if (now < std::exchange(known.changed_at, now) + kLongestRateMemory) return;
+  report_after(now, tor);
+}
+
+void Agent::report_after(Time time, TorId tor) {
+  const Time at = slices_.turn_after(tor.value - first_.value, time);
+  if (at >= state(tor).report_at) return;
+  state(tor).report_at = at;
+  visits_.push({at - kTraceStart, tor});
+}
+
+// A pair's estimate settles within its memory. The sum of the light pairs is a mean over spans that begin at
+// reports, so the second after a change is the first to be whole.
+void Agent::plan_next_report(Time now, const DemandRow& row) {
+  const Tor& tor = state(row.src);
+  const Duration since_change = now - tor.changed_at;
+  const Duration light_span = longest_counter_gap(site_.fabric);
+  const auto is_on_and_off = [](const PairDemand& pair) { return pair.share != kAlways; };
+  if (since_change < 2 * kLongestRateMemory || row.congested || std::ranges::any_of(row.pairs, is_on_and_off))
+    return report_after(now, row.src);
+  Time next =
+      since_change < 2 * (light_span + site_.fabric.control.report_period) ? now + light_span : kNever;
+  if (row.pairs != tor.passed_on.pairs || row.remainder != tor.passed_on.remainder ||
+      row.free_buffer != tor.passed_on.free_buffer)
+    next = std::min({next, tor.refresh_at, now < tor.minor_change_at ? tor.minor_change_at : kNever});
+  if (next != kNever) report_after(std::max(now, next - 1ns), row.src);
+}
+
+bool Agent::passes_collector(Time now, const DemandRow& row) {
+  Tor& tor = state(row.src);
+  const auto next_refresh = [&] {
+    return next_multiple(now, kRefreshEvery, kRefreshEvery * row.src.value / std::int64_t(site_.fabric.tors));
+  };
+  // The refreshes that a silent ToR has skipped would have brought nothing new.
+  if (now >= tor.refresh_at + site_.fabric.control.report_period) tor.refresh_at = next_refresh();
+  const RowChange change = compare_rows(site_.fabric, tor.passed_on.view(), row.view());
+  const RowChange least = now < tor.minor_change_at ? RowChange::kMajor : RowChange::kMinor;
+  if (change < least && now < tor.refresh_at) return false;
+  tor.minor_change_at = now + kPeriodsPerMinorChange * site_.fabric.control.report_period;
+  tor.refresh_at = next_refresh();
+  tor.passed_on.assign(row.view());
+  return true;
+}
+
+void Agent::expect_row(TorId tor) {
+  meter_.expect(tor);
+  prefetch(std::span(&state(tor), 1));
+}
+
+void Agent::report_changes(Time now, std::vector<ReportOnItsWay>& sent) {
+  const bool to_leader = reports_to_leader(site_);
+  const std::size_t made = meter_.changed().size();
+  for (const TorId tor : meter_.changed().ids() | std::views::take(kRowsAhead)) expect_row(tor);
+  meter_.changed().drain([&](TorId tor) {
+    const DemandRow row = meter_.row(now, tor, queues_);
+    if (passes_collector(now, row) || to_leader) rows_.add(row.view());
+  });
+  send(now, to_leader ? 0 : made, sent);
+  changes_due_ = next_urgent_report(site_, changes_due_, now);
+}
+
+void Agent::report_periodic(Time now, std::vector<ReportOnItsWay>& sent) {
+  while (next_periodic() <= now) {
+    for_each_ahead<kRowsAhead>(
+        visits_.take_due(), [&](const Visit& visit) { expect_row(visit.tor); },
+        [&](const Visit& visit) {
+          Time& report_at = state(visit.tor).report_at;
+          if (report_at != kTraceStart + visit.at) return;
+          report_at = kNever;
+          const DemandRow row = meter_.row(now, visit.tor, queues_);
+          if (passes_collector(now, row)) rows_.add(row.view());
+          plan_next_report(now, row);
+        });
+  }
+  send(now, tors_.size() / slices_.count(), sent);
+}
+
+void Agent::send(Time now, std::size_t collected, std::vector<ReportOnItsWay>& sent) {
+  if (rows_.empty()) return;
+  const RehearsalSettings& costs = site_.fabric.rehearsal;
+  free_at_ += costs.message;
+  Time arrives = free_at_ + costs.hop;
+  if (collected > 0) arrives += 2 * costs.message + costs.demand_row * std::int64_t(collected) + costs.hop;
+  sent.push_back({arrives, host_, {.stamp = {kBoot, ++sequence_, now}, .urgent = true, .rows = rows_}});
+  rows_.heads.clear();
+  rows_.pairs.clear();
+}
+
+}  // namespace heliostat::fast

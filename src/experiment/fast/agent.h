@@ -1,0 +1,96 @@
+#pragma once
+
+#include <deque>
+
+#include "agents/tor/demand_meter.h"
+#include "emulation/feeders/agenda.h"
+#include "emulation/host/feed_counters.h"
+#include "experiment/fast/changes.h"
+#include "protocol/report_routes.h"
+
+namespace heliostat::fast {
+
+// What flows have brought, which only the queues can tell, on its way to the meter.
+struct FlowReads final : CounterListener {
+  void read(Time end, std::span<const RateChange> news) override {
+    reads.emplace_back(end, news.size());
+    changes.insert(changes.end(), news.begin(), news.end());
+  }
+
+  std::vector<std::pair<Time, std::size_t>> reads;  // The end of each, and how many of the changes it has.
+  std::vector<RateChange> changes;
+};
+
+// One host's ToR agent, and its collector's choice of rows, around the real counters and meter. It makes the
+// reports that would reach the leader. A ToR whose row cannot have changed makes none, so silence is free.
+class Agent {
+ public:
+  // The references outlive this.
+  Agent(const Site& site, HostId host, const TorQueues& queues, FlowReads& flows);
+
+  // Each change comes before run_until() passes its time.
+  void expect(std::span<const TrafficChange> changes);
+  // The queues have been settled until `now`. Those of these ToRs are not steady.
+  void hear_of_queues(Time now, std::span<const TorId> unsteady);
+  // A hint that a circuit of the ToR is about to change.
+  void expect(TorId tor) const { meter_.expect(tor); }
+  // Returns the event that the real agent would log.
+  Event follow(const CircuitChange& change);
+
+  [[nodiscard]] Time next_due() const;
+  void run_until(Time end, std::vector<ReportOnItsWay>& sent);
+
+ private:
+  struct Tor {
+    Time changed_at = kLongAgo;
+    Time report_at = kNever;  // Its next periodic report that could be news.
+    Time minor_change_at = kLongAgo;
+    Time refresh_at = kLongAgo;
+    DemandRow passed_on;
+  };
+  struct Visit {
+    Duration at;  // Since kTraceStart.
+    TorId tor;
+  };
+
+  Tor& state(TorId tor) { return tors_[tor.value - first_.value]; }
+  [[nodiscard]] Time next_read() const;
+  [[nodiscard]] Time next_periodic() const;
+  [[nodiscard]] bool has_urgent_news() const;
+  void tick(Time now, std::vector<ReportOnItsWay>& sent);
+  void read_counters(Time end);
+  void read_flows(Time now);
+  void note_change(Time now, TorId tor);
+  void report_after(Time time, TorId tor);
+  void plan_next_report(Time now, const DemandRow& row);
+  bool passes_collector(Time now, const DemandRow& row);
+  void expect_row(TorId tor);
+  void report_changes(Time now, std::vector<ReportOnItsWay>& sent);
+  void report_periodic(Time now, std::vector<ReportOnItsWay>& sent);
+  // Sends `rows_`. `collected` is how many rows a collector handles on the way, or 0 if they go straight to
+  // the leader.
+  void send(Time now, std::size_t collected, std::vector<ReportOnItsWay>& sent);
+
+  const Site& site_;
+  HostId host_;
+  TorId first_;
+  const TorQueues& queues_;
+  FlowReads& flows_;
+  ReadSchedule reads_;
+  ReportSlices slices_;
+  FeedCounters counters_;
+  DemandMeter meter_;
+  std::vector<Tor> tors_;
+  std::deque<ArrivalEdge> edges_;  // That no read has shown.
+  ArrivalBatch batch_;
+  Time second_read_ = kNever;  // After one with edges, which it may have shown only in part.
+  Time flows_due_ = kNever;
+  Agenda<Visit> visits_;
+  Time meter_due_ = kNever;
+  Time changes_due_ = kLongAgo;
+  Time free_at_ = kLongAgo;
+  std::uint64_t sequence_ = 1;
+  DemandRows rows_;  // Scratch.
+};
+
+}  // namespace heliostat::fast

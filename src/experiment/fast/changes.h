@@ -1,0 +1,51 @@
+// What the parts of the fast engine tell each other.
+#pragma once
+
+#include "base/server_ends.h"
+#include "experiment/fast/volume.h"
+#include "protocol/record.h"
+#include "protocol/reports.h"
+
+namespace heliostat::fast {
+
+// When every trace begins. A full rehearsal's usually does too, so rotors and timers have the same phases.
+inline constexpr Time kTraceStart{1'767'225'600s + 1100ms};
+// Of every process.
+inline constexpr Incarnation kBoot{1};
+
+// A row with a duration begins or ends, or a flow begins.
+struct TrafficChange {
+  Time at;
+  TorId src;
+  TorId dst;  // May be kAllTors.
+  ServerEnds servers;
+  BitRate rate;  // By which the pair's changes. A flow has none.
+  Bytes flow;
+  std::uint64_t line = 0;
+
+  [[nodiscard]] bool is_flow() const { return flow > Bytes(); }
+};
+
+// A ToR installs a circuit, or releases it.
+struct CircuitChange {
+  Time at;
+  Circuit circuit;
+  bool up = false;
+  Epoch epoch;
+  MoveTimes times;
+};
+
+struct ReportOnItsWay {
+  Time arrives;  // At the leader.
+  HostId host;
+  Reports reports;
+};
+
+// A change in what the steady ToRs send to one ToR, or evenly to all of a host's.
+struct InflowChange {
+  Time at;
+  TorId dst;  // May be kAllTors.
+  EnumArray<Path, BitRate> by;
+};
+
+}  // namespace heliostat::fast

@@ -1,0 +1,132 @@
+#include "experiment/fast/engine.h"
+
+#include "experiment/fast/cluster.h"
+#include "experiment/results/conclusion.h"
+#include "experiment/results/notice_summary.h"
+
+namespace heliostat::fast {
+namespace {
+
+constexpr Duration kSamplePeriod = 20ms;
+// However far apart the samples are, the watcher hears this often of a fabric that has traffic.
+constexpr std::int64_t kMostWindowsBetweenRecords = 256;
+constexpr Duration kStalledAfter = 10s;
+constexpr NodeId kLeader = node_of(ReplicaId(0));
+
+// Shows the cluster to the same recorder as a full rehearsal has, as if its nodes had been polled.
+class Run {
+ public:
+  Run(const Site& site, const Experiment& experiment, std::uint64_t seed, std::size_t threads)
+      : site_(site),
+        experiment_(experiment),
+        seed_(seed),
+        threads_(threads),
+        cluster_(site, experiment, seed, threads),
+        recorder_(site, experiment, kSamplePeriod, threads > 1) {}
+
+  Result<Json> play(const Watcher& watcher) {
+    recorder_.begin(kTraceStart);
+    record(false);
+    Time sample_at = recorder_.sample(kTraceStart);
+    for (std::int64_t windows = 1; !cluster_.drained() && !stalled(); ++windows) {
+      HELIO_TRY(cluster_.advance(sample_at));
+      if (cluster_.now() < sample_at && windows % kMostWindowsBetweenRecords != 0 &&
+          !cluster_.has_many_events())
+        continue;
+      record(false);
+      sample_at = recorder_.sample(cluster_.now());
+      if (watcher(cluster_.now() - kTraceStart, recorder_.observed().totals)) return Json();
+    }
+    // The moves under way get the time that a full rehearsal takes to find that it is over.
+    for (const Time end = cluster_.now() + 4 * site_.fabric.data_plane.frame_period; cluster_.now() < end;) {
+      HELIO_TRY(cluster_.advance(std::min(sample_at, end)));
+      record(false);
+      sample_at = recorder_.sample(cluster_.now());
+    }
+    return conclude();
+  }
+
+ private:
+  // Flows wait for ever in a fabric of circuits alone, if the policy gives them none.
+  [[nodiscard]] bool stalled() const {
+    const Time last_move = std::max(moved_at_, kTraceStart + experiment_.trace.length());
+    return cluster_.now() >
+           last_move + kStalledAfter + 2 * site_.fabric.control.lease + site_.fabric.flight_time();
+  }
+
+  // No bytes cross between processes here, so one host keeps the books for all.
+  void record(bool is_last) {
+    const Time now = cluster_.now();
+    recorder_.take(now, kLeader, {}, cluster_.leader().record(now));
+    std::vector<Record> records = cluster_.records(is_last);
+    ByteTotals totals;
+    Bytes held;
+    for (Record& record : records) {
+      totals.add_growth({}, std::exchange(record.ledger, {}));
+      held += std::exchange(record.held, {});
+    }
+    const Bytes moved = totals.all_delivered() + totals.all_dropped();
+    if (std::exchange(moved_, moved) != moved) moved_at_ = now;
+    records.front().ledger = totals.as_ledger();
+    // What is held is counted only at the end, when no fraction of a byte is on its way.
+    records.front().held = is_last ? held : totals.accepted - moved;
+    for (const HostId host : site_.layout.all_hosts())
+      recorder_.take(now, node_of(host), {}, std::move(records[host.value]));
+  }
+
+  Result<Json> conclude() {
+    Ending ending{
+        .engine = Engine::kFast, .start = kTraceStart, .end = cluster_.now(), .faults = Json::array()};
+    if (!cluster_.drained()) ending.warnings.emplace_back("the run was ended before the fabric had drained");
+    record(true);
+    recorder_.sample_last(ending.end);
+    recorder_.end_circuits();
+    ending.feeders.resize(site_.layout.hosts);
+    ending.feeders.front().accepted.push_back({kBoot, experiment_.trace.bytes()});
+    Json extras = {{"seed", seed_}, {"digest", nullptr}, {"idle_ms_skipped", 0}};
+    add_notices(cluster_.leader().notices(), extras);
+    if (experiment_.folder) HELIO_TRY(experiment_.folder->make_room_for_log());
+    if (!experiment_.out.empty()) HELIO_TRY(write_whole_file(experiment_.result(kLogFile), ""));
+    return write_results(experiment_, recorder_.observed(), ending, extras, threads_);
+  }
+
+  const Site& site_;
+  const Experiment& experiment_;
+  std::uint64_t seed_;
+  std::size_t threads_;
+  Cluster cluster_;
+  Recorder recorder_;
+  Bytes moved_;
+  Time moved_at_ = kTraceStart;
+};
+
+}  // namespace
+
+Result<> check(const Experiment& experiment) {
+  const DemandAwareSpines& optics = experiment.fabric.demand_aware;
+  const RehearsalSettings& costs = experiment.fabric.rehearsal;
+  const std::initializer_list<std::pair<bool, std::string_view>> beyond = {
+      {!experiment.faults.empty(), "faults or drains"},
+      {experiment.schedule.has_value(), "a schedule"},
+      {optics.failed_moves_percent > 0, "demand_aware.failed_moves_percent"},
+      {optics.port_failure_period > 0s, "demand_aware.port_failure_period_ms"},
+      {costs.hop_jitter > 0s, "rehearsal.hop_jitter_us"},
+      {costs.disk_jitter > 0s, "rehearsal.disk_jitter_us"},
+      {costs.network > Rate(), "rehearsal.network_gbps"},
+      {costs.packet_budget > 0, "rehearsal.packet_budget"},
+      {costs.lost_reports_percent > 0, "rehearsal.lost_reports_percent"}};
+  for (const auto& [present, name] : beyond) {
+    if (present) return bad_input("the fast engine cannot model {}; use --engine full", name);
+  }
+  return {};
+}
+
+Result<Json> rehearse(const Experiment& experiment, std::uint64_t seed, std::size_t threads,
+                      const Watcher& watcher) {
+  HELIO_TRY(check(experiment));
+  Site site(experiment.fabric, experiment.layout);
+  site.virtual_time = true;
+  return Run(site, experiment, seed, threads).play(watcher);
+}
+
+}  // namespace heliostat::fast

@@ -1,0 +1,186 @@
+#include "experiment/fast/leader.h"
+
+#include "control/controller/live/stage_order.h"
+
+namespace heliostat::fast {
+namespace {
+
+constexpr Token kTerm{1};
+// While no stage comes, older reports are forgotten. They only date the hops of needs.
+constexpr std::size_t kMostReportsHeard = 1 << 12;
+// About when a full rehearsal's first leader takes office. It sets the phase of a policy that plans in
+// rounds.
+constexpr Time kElectedAt = kTraceStart - 1055ms;
+
+}  // namespace
+
+// The table trusts a host once it has had a row of each of its ToRs, and is never asked to doubt it again.
+Leader::Leader(const Site& site, const NoticeFile& notices, Switches& switches)
+    : site_(site),
+      costs_(site.fabric.rehearsal),
+      switches_(switches),
+      planner_(make_planner(site.fabric, Wiring(site.fabric), kElectedAt)),
+      demand_(site),
+      jobs_(notices.jobs()),
+      notices_(notices),
+      next_notice_(notices_.next()) {
+  for (const HostId host : site.layout.all_hosts()) {
+    Reports idle{.stamp = {kBoot, 1, kElectedAt}};
+    for (const TorId tor : site.layout.tors_of(host))
+      idle.rows.add({.src = tor, .free_buffer = site.fabric.buffer});
+    demand_.take(kElectedAt, host, idle);
+  }
+  demand_.feed(kElectedAt, planner_.get());
+  plan_due_ = active_at_ = kElectedAt;
+}
+
+void Leader::expect(std::vector<ReportOnItsWay>& reports) {
+  if (reports.empty()) return;
+  std::ranges::move(reports, std::back_inserter(inbox_));
+  reports.clear();
+  std::ranges::sort(inbox_, std::greater{}, [](const ReportOnItsWay& report) {
+    return std::tuple(report.arrives, report.host, report.reports.stamp.sequence);
+  });
+}
+
+// Notices that fall due together share a message, and go through the log before the forecaster hears them.
+Time Leader::notices_due() const {
+  if (!next_notice_) return kNever;
+  return std::max(kTraceStart + next_notice_->told + 3 * costs_.hop + costs_.disk_sync,
+                  told_at_ + NoticePlayer::kLeastGap);
+}
+
+Time Leader::input_due() const {
+  const std::deque<Switches::Status>& statuses = switches_.statuses();
+  return std::max(free_at_,
+                  std::min({forecast_due_, notices_due(), inbox_.empty() ? kNever : inbox_.back().arrives,
+                            statuses.empty() ? kNever : statuses.front().arrives,
+                            proposals_.empty() ? kNever : proposals_.front().event.applied_at}));
+}
+
+bool Leader::rests() const {
+  constexpr std::int64_t kIdleRounds = 4;
+  const Fabric& fabric = site_.fabric;
+  const Duration longest_wait = fabric.flight_time() + fabric.planner.blackout_period;
+  return fabric.planner.plans_in_rounds() && round_ > 0s &&
+         free_at_ > active_at_ + kIdleRounds * (round_ + longest_wait);
+}
+
+void Leader::run_until(Time end) {
+  // The last of the rounds that are passed over keeps the later ones in step.
+  if (const Time until = std::min(end, input_due()); rests() && plan_due_ < until)
+    plan_due_ += (until - plan_due_) / round_ * round_;
+  for (Time now = own_due(); std::min(now, switches_.next_due()) < end; now = own_due())
+    switches_.next_due() <= now ? switches_.step() : tick(now);
+}
+
+void Leader::tick(Time now) {
+  free_at_ = now;
+  take_messages(now);
+  for (; !proposals_.empty() && proposals_.front().event.applied_at <= now; proposals_.pop_front())
+    command(now, std::move(proposals_.front()));
+  const Time due = std::max(now, plan(now));
+  if (due != kNever && now == plan_due_ && due > now) round_ = due - now;
+  plan_due_ = due;
+  if (free_at_ > now || !proposals_.empty()) active_at_ = now;
+  if (notices_due() <= now) announce(now);
+  forecast_due_ = demand_.look_ahead(now, site_.fabric.planner.policy);
+}
+
+void Leader::take_messages(Time now) {
+  for (; !inbox_.empty() && inbox_.back().arrives <= now; inbox_.pop_back()) {
+    const auto& [arrives, host, reports] = inbox_.back();
+    free_at_ += costs_.message + costs_.demand_row / 2 * std::ssize(reports.rows);
+    demand_.take(now, host, reports);
+    if (heard_.size() == kMostReportsHeard) heard_.clear();
+    heard_.push_back({host, reports.stamp.sent_at, now});
+  }
+  for (auto& statuses = switches_.statuses(); !statuses.empty() && statuses.front().arrives <= now;
+       statuses.pop_front()) {
+    free_at_ += costs_.message;
+    planner_->lit(statuses.front().lit);
+  }
+}
+
+void Leader::announce(Time now) {
+  told_at_ = kLongAgo;
+  std::map<std::uint32_t, std::vector<Notice>> by_job;
+  for (; notices_due() <= now; next_notice_ = notices_.next(), ++told_.told)
+    by_job[next_notice_->job].push_back(next_notice_->counted_from(kTraceStart));
+  told_at_ = now;
+  for (const auto& [job, notices] : by_job)
+    demand_.forecasts().forecaster().announce(now, jobs_[job], notices);
+}
+
+Time Leader::plan(Time now) {
+  if (now < plan_from_) return plan_from_;
+  if (!being_planned_) {
+    Plan plan = planner_->plan(now);
+    behind_ = plan.next <= now || plan.more_ready;
+    if (!plan.stage.changes.empty())
+      being_planned_ = {.planned_at = plan.began,
+                        .stage = in_recorded_order(site_.fabric, std::move(plan.stage))};
+    if (!being_planned_ && !behind_) return plan.next;
+    const auto cost = std::chrono::floor<std::chrono::microseconds>(costs_.planning_step *
+                                                                    static_cast<std::int64_t>(plan.work));
+    if (cost > 0s || !being_planned_) return plan_from_ = now + cost;
+  }
+  plan_from_ = std::max(being_planned_->planned_at + (behind_ ? 0s : site_.fabric.control.batch), now + 1us);
+  propose(now, *std::exchange(being_planned_, std::nullopt));
+  return plan_from_;
+}
+
+void Leader::propose(Time now, StageCommitted event) {
+  event.epoch = epoch_ = epoch_.next();
+  event.term = kTerm;
+  event.proposed_at = now;
+  event.applied_at = append();
+  event.sync = costs_.disk_sync;
+  event.reports = std::exchange(heard_, {});
+  Proposal& proposal = proposals_.emplace_back(std::move(event));
+  const Stage& stage = proposal.event.stage;
+  const ControlSettings& control = site_.fabric.control;
+  const bool prepares = control.prepare_moves && !stage.blackout;
+  for_each_spine(stage, [&](SpineId /*spine*/, std::span<const Change> changes) {
+    const bool connects =
+        std::ranges::any_of(changes, [](const Change& change) { return change.dst != kNoTor; });
+    const Time arrives = proposal.prepared_at.emplace_back(prepares && connects ? send() : kNever);
+    if (arrives != kNever) switches_.prepare(arrives, changes);
+  });
+}
+
+// Entries that come during a sync share the next.
+Time Leader::append() {
+  const std::size_t followers = site_.fabric.consensus.replicas - 1;
+  Time written_at = free_at_;
+  for (std::size_t follower = 1; follower <= followers; ++follower) {
+    const Time arrives = send();
+    if (follower == (followers + 1) / 2) written_at = arrives + costs_.message;
+  }
+  if (written_at > sync_began_at_) sync_began_at_ = std::max(written_at, sync_began_at_ + costs_.disk_sync);
+  return sync_began_at_ + costs_.disk_sync + (followers > 0 ? costs_.hop : 0s);
+}
+
+void Leader::command(Time now, Proposal proposal) {
+  StageCommitted& event = proposal.event;
+  auto prepared_at = proposal.prepared_at.begin();
+  for_each_spine(event.stage, [&](SpineId /*spine*/, std::span<const Change> changes) {
+    switches_.command(send(), *prepared_at++, event.epoch, changes, event.stage.blackout);
+  });
+  event.applied_at = now;
+  event.guesses = demand_.count_lit(event.stage);
+  events_.emplace_back(std::move(event));
+}
+
+Time Leader::send() { return (free_at_ += costs_.message) + costs_.hop; }
+
+Record Leader::record(Time now) {
+  return {.incarnation = kBoot,
+          .as_of = now,
+          .leading = true,
+          .term = kTerm,
+          .guesses = demand_.guess_totals(),
+          .events = std::exchange(events_, {})};
+}
+
+}  // namespace heliostat::fast

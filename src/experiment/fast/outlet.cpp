@@ -1,0 +1,70 @@
+#include "experiment/fast/outlet.h"
+
+#include "base/check.h"
+#include "emulation/data_plane/allotment.h"
+
+namespace heliostat::fast {
+
+Outlet::Outlet(const Site& site, HostId host, const Grain& grain, Paths& paths)
+    : site_(site), host_(host), grain_(grain), paths_(paths), deliveries_(site.layout.hosts) {}
+
+LastHops& Outlet::frames_for(TorId dst) {
+  has_news_ = true;
+  return deliveries_[site_.layout.host_of(dst)].frames;
+}
+
+void Outlet::send(TorId src, Path path, Cargo cargo) {
+  if (cargo.dst != kAllTors) return frames_for(cargo.dst).add(src, path, cargo);
+  if (LastHops::spreads(path) && !cargo.lost) return spread_.add(src, path, cargo);
+  for (Bytes left = cargo.bytes; left > Bytes(); left -= cargo.bytes) {
+    cargo.bytes = std::min(left, grain_.piece());
+    cargo.dst = paths_.any_tor_but(src);
+    frames_for(cargo.dst).add(src, path, cargo);
+  }
+}
+
+void Outlet::send(SpineId /*spine*/, const CircuitFrame& frame) {
+  frames_for(frame.dst).by_spines.circuit_frames.push_back(frame);
+}
+
+void Outlet::send(FlowNote note) { frames_for(note.dst).by_spines.flow_notes.push_back(std::move(note)); }
+
+// The shares are of the whole rate, since those of its changes would not add up to nothing in the end.
+void Outlet::send(const InflowChange& change) {
+  has_news_ = true;
+  if (change.dst != kAllTors) return deliveries_[site_.layout.host_of(change.dst)].inflow.push_back(change);
+  const EnumArray<Path, BitRate> before = spread_rates_;
+  for (const Path path : all_values<Path>()) spread_rates_[path] += change.by[path];
+  for (const HostId host : deliveries_.ids()) {
+    InflowChange& part = deliveries_[host].inflow.emplace_back(change.at, kAllTors);
+    for (const Path path : all_values<Path>()) {
+      if (change.by[path] != BitRate())
+        part.by[path] =
+            BitRate(share_of(host, spread_rates_[path].value) - share_of(host, before[path].value));
+    }
+  }
+}
+
+void Outlet::flush() {
+  for (const auto kind : {&LastHops::by_spines, &LastHops::by_packets}) {
+    for (const auto& [round, bytes] : std::exchange((spread_.*kind).spread_frames, {})) {
+      has_news_ = true;
+      for (const HostId host : deliveries_.ids())
+        (deliveries_[host].frames.*kind).add_spread(round, Bytes(share_of(host, bytes.value)));
+    }
+  }
+}
+
+std::int64_t Outlet::share_of(HostId host, std::int64_t amount) const {
+  const auto for_hosts_before = [&](HostId end) {
+    const std::int64_t others = site_.layout.first_tor(end).value - (end > host_ ? 1 : 0);
+    return mul_div(amount, others, static_cast<std::int64_t>(site_.fabric.tors) - 1);
+  };
+  return for_hosts_before(host.next()) - for_hosts_before(host);
+}
+
+// Every frame goes to its destination, so no ToR is given one to pass on.
+void Outlet::relay(const RotorFrame& frame) { HELIO_CHECK(frame.to == frame.cargo.dst); }
+void Outlet::relay(StaticFrame frame) { HELIO_CHECK(frame.to == frame.cargo.dst); }
+
+}  // namespace heliostat::fast

@@ -1,0 +1,55 @@
+#pragma once
+
+#include "emulation/data_plane/frame_outlet.h"
+#include "emulation/data_plane/grain.h"
+#include "emulation/data_plane/paths.h"
+#include "experiment/fast/changes.h"
+#include "experiment/fast/last_hops.h"
+
+namespace heliostat::fast {
+
+// What one host has sent to another, and that one has yet to take.
+struct Delivery {
+  LastHops frames;
+  std::vector<InflowChange> inflow;  // In order of time.
+};
+
+// Takes what one host's ToRs send straight to its receivers' hosts, as the frames of its last hop. The link
+// model has already told what the hops between would lose.
+class Outlet final : public FrameOutlet {
+ public:
+  // The references outlive this.
+  Outlet(const Site& site, HostId host, const Grain& grain, Paths& paths);
+
+  void send(TorId src, Path path, Cargo cargo) override;
+  void send(SpineId spine, const CircuitFrame& frame) override;
+  void send(FlowNote note) override;
+  void send(const CircuitNote& note) { frames_for(note.dst).by_spines.circuit_notes.push_back(note); }
+  // The rate of a steady pair changes on some of its paths.
+  void send(const InflowChange& change);
+  // Call it when the ToRs have done for now.
+  void flush();
+
+  // Whether anything has been sent since the last call.
+  bool take_news() { return std::exchange(has_news_, false); }
+  Delivery& delivery_to(HostId host) { return deliveries_[host]; }
+
+ private:
+  void relay(const RotorFrame& frame) override;
+  void relay(StaticFrame frame) override;
+
+  LastHops& frames_for(TorId dst);
+  // Of an amount that one of our ToRs spreads over all others, the part for that host's.
+  [[nodiscard]] std::int64_t share_of(HostId host, std::int64_t amount) const;
+
+  const Site& site_;
+  HostId host_;
+  const Grain& grain_;
+  Paths& paths_;
+  IdVector<HostId, Delivery> deliveries_;
+  LastHops spread_;                        // Since the last flush.
+  EnumArray<Path, BitRate> spread_rates_;  // Of the steady ToRs.
+  bool has_news_ = false;
+};
+
+}  // namespace heliostat::fast

@@ -1,0 +1,153 @@
+#include "experiment/fast/switches.h"
+
+#include "protocol/report_routes.h"
+
+namespace heliostat::fast {
+
+Switches::Switches(const Site& site, std::uint64_t seed)
+    : site_(site),
+      costs_(site.fabric.rehearsal),
+      first_spine_(site.fabric.first_spine(SpineKind::kDemandAware)),
+      random_(seed),
+      spines_(site.fabric.demand_aware.spines,
+              {Matching(site.fabric.tors), IdVector<TorId, Port>(site.fabric.tors)}),
+      changes_(site.layout.hosts),
+      places_(site.layout.hosts) {}
+
+void Switches::prepare(Time at, std::span<const Change> changes) {
+  begin_messages();
+  for (const auto& [spine, src, dst] : changes) {
+    const Matching& committed = state(spine).committed;
+    if (dst == kNoTor || committed.dst_of(src) == dst) continue;
+    recall(at, spine, src);
+    recall(at, spine, committed.src_of(dst));
+  }
+}
+
+void Switches::command(Time at, Time prepared_at, Epoch epoch, std::span<const Change> changes,
+                       bool blackout) {
+  const SpineId spine = changes.front().spine;
+  Matching& committed = state(spine).committed;
+  begin_messages();
+  moving_.clear();
+  for (const Change& change : changes) {
+    if (committed.dst_of(change.src) == change.dst) continue;
+    vacate(at, spine, change.src);
+    if (change.dst != kNoTor) {
+      vacate(at, spine, committed.src_of(change.dst));
+      moving_.push_back({spine, change.src, change.dst});
+    }
+    committed.connect(change.src, change.dst);
+  }
+  if (blackout) {
+    moving_.clear();
+    for (const TorId src : committed.tors()) {
+      if (committed.dst_of(src) == kNoTor) continue;
+      vacate(at, spine, src);
+      moving_.push_back({spine, src, committed.dst_of(src)});
+    }
+  }
+  begin_messages();
+  for (const Circuit& circuit : moving_) {
+    if (committed.dst_of(circuit.src) == circuit.dst) move(at, prepared_at, epoch, circuit);
+  }
+}
+
+Duration Switches::way_to(TorId tor) {
+  auto& [turn, place] = places_[site_.layout.host_of(tor)];
+  if (std::exchange(turn, turn_) != turn_) place = ++messages_;
+  return costs_.message * place + costs_.hop;
+}
+
+// A circuit that has yet to be confirmed never will be, and needs no release.
+void Switches::recall(Time at, SpineId spine, TorId src) {
+  if (src == kNoTor) return;
+  Port& port = state(spine).ports[src];
+  if (port.grant == Grant::kAwaited && port.confirm_at < at) confirm(spine, src);
+  if (std::exchange(port.grant, Grant::kNone) != Grant::kHeld) return;
+  const Time down_at = std::max(at + costs_.message + way_to(src), port.confirm_at + port.way);
+  port.released_at = down_at + 2 * costs_.message + costs_.hop;
+  changes_[site_.layout.host_of(src)].push_back({down_at, {spine, src, state(spine).committed.dst_of(src)}});
+}
+
+void Switches::vacate(Time at, SpineId spine, TorId src) {
+  Spine& all = state(spine);
+  if (src == kNoTor || all.committed.dst_of(src) == kNoTor) return;
+  recall(at, spine, src);
+  Port& port = all.ports[src];
+  Time& receiver_free_at = all.ports[all.committed.dst_of(src)].receiver_free_at;
+  port.sender_free_at = std::max(at, port.released_at);
+  receiver_free_at = std::max(receiver_free_at, port.sender_free_at);
+}
+
+void Switches::move(Time at, Time prepared_at, Epoch epoch, const Circuit& circuit) {
+  const DemandAwareSpines& optics = site_.fabric.demand_aware;
+  IdVector<TorId, Port>& ports = state(circuit.spine).ports;
+  Port& port = ports[circuit.src];
+  Port& far_end = ports[circuit.dst];
+  Time turns_at = std::max({optics.overlapping_moves ? std::min(prepared_at, at) : at, port.sender_free_at,
+                            far_end.receiver_free_at});
+  // A duplex link moves whole.
+  if (optics.duplex) turns_at = std::max({turns_at, far_end.sender_free_at, port.receiver_free_at});
+  const Time turned_at = turn_mirrors(turns_at, circuit);
+  const bool prepared = turns_at < at;
+  const Time asked_at = prepared ? prepared_at : at;
+  port.grant = Grant::kAwaited;
+  port.epoch = epoch;
+  port.confirm_at = std::max(turned_at, at) + optics.lock;
+  if (optics.duplex && far_end.grant == Grant::kAwaited && far_end.epoch == epoch) {
+    port.confirm_at = far_end.confirm_at = std::max(port.confirm_at, far_end.confirm_at);
+    far_end.times.dark = far_end.confirm_at - turns_at;
+    timers_.push({far_end.confirm_at, circuit.spine, circuit.dst});
+  }
+  port.way = way_to(circuit.src);
+  port.times = {turns_at - asked_at, port.confirm_at - turns_at, asked_at, prepared};
+  timers_.push({port.confirm_at, circuit.spine, circuit.src});
+}
+
+// Moves that wait for a busy device all begin when it is done.
+Time Switches::turn_mirrors(Time ready_at, const Circuit& circuit) {
+  const DemandAwareSpines& optics = site_.fabric.demand_aware;
+  if (optics.overlapping_moves && optics.move_jitter == 0s) return ready_at + optics.reconfiguration;
+  const auto turn_on = [&](DeviceId id) {
+    const Duration span = optics.reconfiguration + random_.between(0s, optics.move_jitter);
+    if (optics.overlapping_moves) return ready_at + span;
+    Device& device = devices_[id];
+    if (ready_at > device.began_at) device.began_at = std::max(ready_at, device.idle_at);
+    device.idle_at = std::max(device.idle_at, device.began_at + span);
+    return device.began_at + span;
+  };
+  const DeviceId first = site_.cabling.entry(circuit.spine, circuit.src).device;
+  const DeviceId last = site_.cabling.exit(circuit.spine, circuit.dst).device;
+  const Time first_turned_at = turn_on(first);
+  return last == first ? first_turned_at : std::max(first_turned_at, turn_on(last));
+}
+
+void Switches::confirm(SpineId spine, TorId src) {
+  Spine& all = state(spine);
+  Port& port = all.ports[src];
+  const Circuit circuit{spine, src, all.committed.dst_of(src)};
+  port.grant = Grant::kHeld;
+  changes_[site_.layout.host_of(src)].push_back(
+      {port.confirm_at + port.way, circuit, true, port.epoch, port.times});
+  if (all.lit.empty())
+    timers_.push({std::max(port.confirm_at, all.reported_at + site_.fabric.control.batch * kBatchesPerStatus),
+                  spine, kNoTor});
+  all.lit.push_back(circuit);
+}
+
+Time Switches::next_due() const { return timers_.empty() ? kNever : timers_.top().at; }
+
+void Switches::step() {
+  const auto [at, spine, src] = timers_.top();
+  timers_.pop();
+  Spine& all = state(spine);
+  if (src == kNoTor) {
+    all.reported_at = at;
+    statuses_.push_back({at + costs_.message + costs_.hop, std::exchange(all.lit, {})});
+  } else if (all.ports[src].grant == Grant::kAwaited && all.ports[src].confirm_at == at) {
+    confirm(spine, src);
+  }
+}
+
+}  // namespace heliostat::fast

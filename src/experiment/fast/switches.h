@@ -1,0 +1,107 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <deque>
+#include <queue>
+
+#include "base/random.h"
+#include "experiment/fast/changes.h"
+#include "fabric/matching.h"
+#include "protocol/node.h"
+
+namespace heliostat::fast {
+
+// The demand-aware switches, with delays in place of their sessions and devices. They keep the order of the
+// real handshake: a prepare recalls the circuits that it would evict; a mirror turns once both of its ports
+// have been released and the committed wiring has no other use for them; and a circuit is confirmed once it
+// has turned and its stage has committed.
+//
+// Calls come in order of the time at which the leader makes them.
+class Switches {
+ public:
+  // The circuits that a switch tells the leader it has lit.
+  struct Status {
+    Time arrives;
+    std::vector<Circuit> lit;
+  };
+
+  // The site outlives this.
+  Switches(const Site& site, std::uint64_t seed);
+
+  // Both take one spine's part of a stage, at the time when it reaches the switch.
+  void prepare(Time at, std::span<const Change> changes);
+  // `prepared_at` is kNever if it was not prepared.
+  void command(Time at, Time prepared_at, Epoch epoch, std::span<const Change> changes, bool blackout);
+
+  [[nodiscard]] Time next_due() const;
+  // Does the one thing that is due then. Every message that arrives by then must have been sent.
+  void step();
+
+  std::deque<Status>& statuses() { return statuses_; }
+  // In no order. The caller removes those that it has taken.
+  std::vector<CircuitChange>& changes_at(HostId host) { return changes_[host]; }
+
+ private:
+  enum class Grant : std::uint8_t { kNone, kAwaited, kHeld };
+
+  struct Port {
+    Grant grant = Grant::kNone;
+    Epoch epoch;
+    Time confirm_at;
+    Duration way{};  // Of the confirmation.
+    MoveTimes times;
+    Time sender_free_at = kLongAgo;    // Of this ToR's transmit port,
+    Time receiver_free_at = kLongAgo;  // and of its receive port.
+    Time released_at = kLongAgo;
+  };
+  struct Spine {
+    Matching committed;
+    IdVector<TorId, Port> ports;
+    std::vector<Circuit> lit;  // Since the last status.
+    Time reported_at = kLongAgo;
+  };
+  // For a device that makes one batch of moves at a time.
+  struct Device {
+    Time began_at = kLongAgo;
+    Time idle_at = kLongAgo;
+  };
+  // A confirmation, or with kNoTor a status.
+  struct Timer {
+    Time at;
+    SpineId spine;
+    TorId src;
+
+    friend auto operator<=>(const Timer&, const Timer&) = default;
+  };
+
+  Spine& state(SpineId spine) { return spines_[spine.value - first_spine_]; }
+  void begin_messages() {
+    ++turn_;
+    messages_ = 0;
+  }
+  // How long a message of this turn takes to the ToR's host, behind those to other hosts.
+  Duration way_to(TorId tor);
+  void recall(Time at, SpineId spine, TorId src);
+  void vacate(Time at, SpineId spine, TorId src);
+  void move(Time at, Time prepared_at, Epoch epoch, const Circuit& circuit);
+  // Returns when all of them have turned.
+  Time turn_mirrors(Time ready_at, const Circuit& circuit);
+  void confirm(SpineId spine, TorId src);
+
+  const Site& site_;
+  const RehearsalSettings& costs_;
+  std::size_t first_spine_;
+  Random random_;
+  std::vector<Spine> spines_;
+  boost::unordered_flat_map<DeviceId, Device> devices_;
+  std::priority_queue<Timer, std::vector<Timer>, std::greater<>> timers_;
+  std::deque<Status> statuses_;
+  IdVector<HostId, std::vector<CircuitChange>> changes_;
+  std::vector<Circuit> moving_;  // Scratch.
+  // For each host, the last turn in which it was sent a message, and its place in that.
+  IdVector<HostId, std::pair<std::uint64_t, std::int64_t>> places_;
+  std::uint64_t turn_ = 0;
+  std::int64_t messages_ = 0;
+};
+
+}  // namespace heliostat::fast

@@ -1,0 +1,177 @@
+"""`--engine fast` gives the full engine's figures, in the same files, at a cost that follows the traffic's changes."""
+
+import csv
+import json
+import os
+import random
+import re
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+SEARCH = Path(__file__).resolve().parents[2] / "bench/search"
+sys.path.append(str(SEARCH))
+from engines import MEASURES, margins_between  # noqa: E402
+
+HEADER = "start_us,src,dst,bytes,duration_us\n"
+DAY_US = 86_400_000_000
+
+
+@pytest.fixture
+def rehearse(heliostat, tmp_path):
+    """Takes the trace's rows, unless t.csv is there already. Returns the summary."""
+
+    def run(engine, rows=None, tors=16, fabric="", options=(), out=None):
+        if rows is not None:
+            (tmp_path / "t.csv").write_text(HEADER + "".join(",".join(map(str, row)) + "\n" for row in rows))
+        (tmp_path / "f.toml").write_text(fabric)
+        return json.loads(heliostat("rehearse", "--trace", "t.csv", "--fabric", "f.toml", "--tors", tors,
+                                    "--engine", engine, "--out", out or engine, "--json", *options).stdout)
+
+    return run
+
+
+def misses(full, fast):
+    figures = [(measure, measure.value(full), measure.value(fast)) for measure in MEASURES]
+    return [(measure.name, *values) for measure, *values in figures if margins_between(measure, *values) > 1]
+
+
+def assert_every_byte_is_accounted_for(summary):
+    counts = summary["bytes"]
+    assert counts["accepted"] == summary["setup"]["trace_bytes"]
+    assert counts["accepted"] == counts["delivered"] + sum(counts["dropped"].values())
+    assert summary["broken_promises"] == [] and summary["warnings"] == []
+
+
+@pytest.mark.parametrize("shape, load, fabric", [
+    ("drift", 1, ""),
+    ("squeeze", 1, ""),
+    ("overload", 2, ""),
+    ("uniform", 2, ""),
+    ("fanin", 2, ""),
+    ("incast", 1, ""),
+    ("flap", 1.4, ""),
+    ("alltoall", 1, "servers_gbps = 1200"),
+    ("shift", 1, 'planner.policy = "helios"'),
+    ("drift", 1, "demand_aware.overlapping_moves = false"),
+    ("drift", 1, "demand_aware.reconfiguration_us = 200\nrehearsal.hop_us = 300"),
+    ("drift", 1, "static.spines = 0\nrotor.spines = 0\npacket.gbps = 1000"),
+])
+def test_the_engines_agree_on_a_shape(heliostat, rehearse, shape, load, fabric):
+    heliostat("trace", "generate", shape, "--tors", 160, "--seconds", 0.3, "--load", load, "--out", "t.csv")
+    full, fast = (rehearse(engine, tors=160, fabric=fabric) for engine in ("full", "fast"))
+    assert_every_byte_is_accounted_for(fast)
+    assert not misses(full, fast)
+    for path, by_full in full["bytes"]["delivered_by_path"].items():
+        assert abs(fast["bytes"]["delivered_by_path"][path] - by_full) < 0.01 * full["bytes"]["delivered"]
+
+
+def test_the_engines_agree_on_most_random_mixes(binary):
+    """On one mix in five, the full engine misses its own figures if the trace begins a millisecond later."""
+    command = [sys.executable, SEARCH / "engines.py", "--binary", binary, *"--jobs 2 --first 1000 --seeds 20".split()]
+    printed = subprocess.run(command, capture_output=True, text=True).stdout
+    assert "failed" not in printed and int(re.search(r"(\d+) of 20 seeds agreed", printed)[1]) >= 14, printed
+
+
+def test_notices_light_circuits_ahead_in_both_engines(heliostat, rehearse):
+    heliostat("trace", "generate", "training", "--tors", 64, "--seconds", 1, "--notices", "n.csv", "--out", "t.csv")
+    full, fast = (rehearse(engine, tors=64, options=["--notices", "n.csv"]) for engine in ("full", "fast"))
+    assert fast["notices"] == full["notices"] and not misses(full, fast)
+    assert fast["score"]["missed_share"] < rehearse("fast", tors=64)["score"]["missed_share"] / 2
+
+
+def test_it_writes_the_same_files_and_claims_nothing_that_it_did_not_check(heliostat, rehearse, tmp_path):
+    rows = [(1000, 0, 1, 10**9, 100_000), (0, 2, 3, 10**9, "")]
+    full, fast = rehearse("full", rows), rehearse("fast")
+    assert sorted(os.listdir(tmp_path / "fast")) == sorted(os.listdir(tmp_path / "full"))
+    assert list(fast) == list(full) and (full["setup"]["engine"], fast["setup"]["engine"]) == ("full", "fast")
+    assert [fast["dark_link_packets"], fast["unreachable_pairs"], fast["control"]["term_changes"]] == [None] * 3
+    assert "was kept" not in (tmp_path / "fast/report.html").read_text()
+    scored = json.loads(heliostat("score", "t.csv", "fast/circuits.csv", "--tors", 16).stdout)
+    assert scored["direct_share"] == fast["score"]["direct_share"] > 0.8
+    replayed = rehearse("full", options=["--schedule", "fast/schedule.jsonl"], out="again")
+    assert replayed["score"]["direct_share"] == pytest.approx(fast["score"]["direct_share"], abs=0.001)
+
+
+def test_results_are_the_same_on_any_number_of_threads(heliostat, rehearse, tmp_path):
+    heliostat("trace", "generate", "overload", "--tors", 256, "--seconds", 0.2, "--load", 1.5, "--out", "t.csv")
+    with open(tmp_path / "t.csv", "a") as file:
+        file.writelines(f"{n * 170},{n % 256},{(n * 7 + 1) % 256},{10**5 * n},\n" for n in range(1, 999))
+    for threads in (1, 4):
+        rehearse("fast", tors=256, options=["--threads", threads], out=f"r{threads}")
+    for name in ("summary.json", "circuits.csv", "flows.csv", "timeseries.csv", "schedule.jsonl", "charts.json"):
+        assert (tmp_path / "r1" / name).read_bytes() == (tmp_path / "r4" / name).read_bytes(), name
+
+
+@pytest.mark.parametrize("fabric", ["", "servers_gbps = 150", "rotor.spines = 0", "data_plane.frame_period_us = 700"])
+def test_no_fraction_of_a_byte_goes_astray(rehearse, fabric):
+    draw = random.Random(1)
+    rows = [(draw.randrange(10**6), draw.randrange(15), draw.choice([15, 15, "*"]), round(10 ** draw.uniform(0, 10.5)),
+             draw.choice(["", 1, 7919, 333_333, 100_000_007])) for _ in range(300)]
+    rows = [row for row in rows if row[4] != 1 or row[3] < 10**8]
+    summary = rehearse("fast", rows, fabric=fabric)
+    assert_every_byte_is_accounted_for(summary)
+    assert sum(summary["bytes"]["dropped"].values()) > 0 and summary["flows"]["unfinished"] == 0
+
+
+@pytest.mark.parametrize("policy", ["adaptive", "greedy", "helios"])
+def test_a_year_of_silence_and_hours_of_steady_traffic_cost_next_to_nothing(rehearse, tmp_path, policy):
+    """The full engine would take hours over these, and so would any engine whose work followed the time."""
+    hours_us = DAY_US // 4
+    rows = [(0, 0, 1, 10_000 * hours_us, hours_us), (0, 2, "*", 5, hours_us), (360 * DAY_US, 3, 4, 10**9, "")]
+    summary = rehearse("fast", rows, options=["--policy", policy])
+    assert_every_byte_is_accounted_for(summary)
+    assert summary["score"]["direct_share"] > 0.9999 and summary["flows"]["max_ms"] < 3
+    with open(tmp_path / "fast/timeseries.csv") as file:
+        assert 500 <= len(list(csv.DictReader(file))) <= 1001
+
+
+def test_memory_does_not_grow_with_the_length_of_the_trace(binary, tmp_path):
+    def peak_kib(rows):
+        lines = (f"{n * 500},{n % 16},{(n + 1 + n // 16 % 15) % 16},600000000,60000\n" for n in range(rows))
+        (tmp_path / "t.csv").write_text(HEADER + "".join(lines))
+        command = [binary, *"rehearse --trace t.csv --tors 16 --engine fast --threads 1 --out r".split()]
+        process = subprocess.Popen(command, cwd=tmp_path, stdout=subprocess.DEVNULL)
+        _, status, usage = os.wait4(process.pid, 0)
+        assert status == 0
+        return usage.ru_maxrss
+
+    assert peak_kib(900_000) < 1.2 * peak_kib(300_000)
+
+
+@pytest.mark.parametrize("option, text, named", [
+    ("--faults", '[[fault]]\nat_ms = 1\naction = "kill"\ntarget = "leader"\n', "faults"),
+    ("--schedule", '{"version": 1}\n{"at_us": 0, "spine": 48, "connect": [[0, 1]]}\n', "a schedule"),
+    ("--fabric", "demand_aware.failed_moves_percent = 5\n", "demand_aware.failed_moves_percent"),
+    ("--fabric", "rehearsal.hop_jitter_us = 5\n", "rehearsal.hop_jitter_us"),
+])
+@pytest.mark.parametrize("command", ["rehearse", "compare"])
+def test_it_names_what_it_cannot_model(heliostat, tmp_path, command, option, text, named):
+    (tmp_path / "t.csv").write_text(HEADER + "0,0,1,1000,1000\n")
+    (tmp_path / "input").write_text(text)
+    refused = heliostat(command, "--trace", "t.csv", "--tors", 16, "--engine", "fast", option, "input", "--out", "r",
+                        status=2)
+    assert f"the fast engine cannot model {named}" in refused.stderr and not (tmp_path / "r/summary.json").exists()
+
+
+def test_capacity_searches_with_the_fast_engine_and_confirms_with_the_full_one(heliostat):
+    heliostat("trace", "generate", "drift", "--tors", 32, "--seconds", 0.2, "--out", "t.csv")
+    both, fast, full = (
+        json.loads(heliostat("capacity", "--trace", "t.csv", "--tors", 32, "--policy", "adaptive", "--json",
+                             *options).stdout)["candidates"][0]
+        for options in ([], ["--engine", "fast"], ["--engine", "full"]))
+    assert both["scale"] == pytest.approx(full["scale"], rel=0.02) == fast["scale"]
+    too_much = min((trial for trial in both["trials"] if not trial["carried"]), key=lambda trial: trial["scale"])
+    assert both["summary"]["setup"]["engine"] == too_much["engine"] == "full"
+    assert sum(trial["engine"] == "full" for trial in both["trials"]) <= 6 < len(both["trials"])
+
+
+def test_the_full_engine_says_at_once_when_it_will_take_long(binary, tmp_path):
+    (tmp_path / "t.csv").write_text(f"{HEADER}0,0,1,{10**12},{DAY_US}\n")
+    with subprocess.Popen([binary, *"rehearse --trace t.csv --tors 16 --out r".split()], cwd=tmp_path, text=True,
+                          stderr=subprocess.PIPE) as process:
+        first_line = process.stderr.readline()
+        process.terminate()
+    assert "--engine fast" in first_line
