@@ -36,6 +36,9 @@ class OperatedCluster {
     nemesis_.spare_disks();
   }
 
+  // A trial may hide this, to change the fabric that its seed drew.
+  static void adjust(Random& /*random*/, Fabric& /*fabric*/) {}
+
   void print_story() {
     std::vector<Note> notes = nemesis_.diary();
     std::ranges::copy(cluster_.simulator().notes(), std::back_inserter(notes));
@@ -118,6 +121,7 @@ template <class Trial>
 std::string run_operated(std::string_view name, std::uint64_t seed, bool verbose, Coverage& coverage) {
   Random random(seed);
   Fabric fabric = draw_fabric(random);
+  Trial::adjust(random, fabric);
   Devices devices(seed, fabric, coverage);
   Site site(fabric, draw_layout(random, fabric));
   site.virtual_time = true;

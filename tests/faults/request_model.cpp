@@ -4,18 +4,19 @@
 #include <utility>
 
 namespace heliostat::faults {
-namespace {
 
-bool is_in_way_of(const Change& change, const Circuit& circuit) {
-  return circuit.spine == change.spine && (circuit.src == change.src) != (circuit.dst == change.dst);
+bool RequestModel::is_in_way_of(const Change& change, const Circuit& circuit) const {
+  const auto clashes = [&](TorId src, TorId dst) { return (src == change.src) != (dst == change.dst); };
+  return circuit.spine == change.spine &&
+         (clashes(circuit.src, circuit.dst) || (duplex_ && clashes(circuit.dst, circuit.src)));
 }
 
-void carry_out(const Change& change, RequestModel::Circuits& wiring) {
+void RequestModel::carry_out(const Change& change, Circuits& wiring) const {
   std::erase_if(wiring, [&](const Circuit& circuit) { return is_in_way_of(change, circuit); });
-  if (change.dst != kNoTor) wiring.insert({change.spine, change.src, change.dst});
+  if (change.dst == kNoTor) return;
+  wiring.insert({change.spine, change.src, change.dst});
+  if (duplex_) wiring.insert({change.spine, change.dst, change.src});
 }
-
-}  // namespace
 
 bool RequestModel::allows(const Change& change) const {
   if (change.dst != kNoTor && drains_.covering({change.spine, change.src, change.dst})) return false;
@@ -97,7 +98,7 @@ bool RequestModel::pin(const Circuit& circuit) {
   const Change change{circuit.spine, circuit.src, circuit.dst};
   if (waiting_ || !allows(change)) return false;
   ++requests_;
-  pins_.insert(circuit);
+  carry_out(change, pins_);
   Circuits wiring = wiring_;
   carry_out(change, wiring);
   move_to(wiring);
@@ -108,7 +109,7 @@ bool RequestModel::unpin(const Circuit& circuit) {
   const Change change{circuit.spine, circuit.src, circuit.dst};
   if (std::ranges::any_of(pins_, [&](const Circuit& pin) { return is_in_way_of(change, pin); })) return false;
   ++requests_;
-  pins_.erase(circuit);
+  carry_out({circuit.spine, circuit.src, kNoTor}, pins_);
   return true;
 }
 
@@ -125,6 +126,7 @@ bool RequestModel::set_drained(const Drain& part, bool drained) {
 
 std::vector<std::uint64_t> RequestModel::numbers() const {
   std::vector<std::uint64_t> all;
+  all.reserve(before_.size());
   for (const auto& [number, wiring] : before_) all.push_back(number);
   return all;
 }

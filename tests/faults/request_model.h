@@ -18,6 +18,8 @@ class RequestModel {
     Circuits pins;
   };
 
+  explicit RequestModel(bool duplex) : duplex_(duplex) {}
+
   // Each returns false, and changes nothing, if the request is invalid. `name` is the same for a schedule or
   // a backup and its repeats.
   bool apply(const std::string& name, const Schedule& schedule);
@@ -37,6 +39,8 @@ class RequestModel {
   [[nodiscard]] std::vector<std::uint64_t> numbers() const;
 
  private:
+  [[nodiscard]] bool is_in_way_of(const Change& change, const Circuit& circuit) const;
+  void carry_out(const Change& change, Circuits& wiring) const;
   [[nodiscard]] bool allows(const Change& change) const;
   [[nodiscard]] bool allows(const Schedule& schedule) const;
   void begin_schedule();
@@ -44,6 +48,7 @@ class RequestModel {
   bool go_back_to(const Circuits& earlier);
   void move_to(Circuits wiring);
 
+  bool duplex_;
   Circuits wiring_;
   Circuits pins_;
   DrainSet drains_;

@@ -20,6 +20,8 @@ class RequestTrial : public OperatedCluster {
   RequestTrial(Random& random, const Site& site, Devices& devices, Coverage& coverage)
       : OperatedCluster(Check::kRequests, random, site, devices, coverage) {}
 
+  static void adjust(Random& random, Fabric& fabric) { fabric.demand_aware.duplex = random.chance(0.4); }
+
   void run() {
     cluster_.boot();
     expect(true, SetPaused{true});
@@ -150,7 +152,7 @@ class RequestTrial : public OperatedCluster {
             listed(view.pins), listed(model_.pins()), story_);
   }
 
-  RequestModel model_;
+  RequestModel model_{site_.fabric.demand_aware.duplex};
   std::optional<Wires> last_;
   std::vector<Wires> backups_;
   std::vector<OperatorRequest> made_;  // Those that took effect.

@@ -44,6 +44,16 @@ class DeafLeader : public Carrying, public testing::WithParamInterface<Wish> {
     EXPECT_THAT(lit(4), Contains(circuit(4, 0, 5)));
     EXPECT_EQ(during(500ms).dropped.value, 0);
   }
+  void expect_it_to_stay_behind_its_switch(int end) {
+    load();
+    ask_for_the_circuit();
+    cut_from_replicas(spine(4));
+    cut_from_replicas(host(end));
+    cut(host(end), spine(5));
+    for (std::uint32_t id = 0; id < site_.layout.collectors; ++id) cut(host(end), {Role::kCollector, id});
+    wait(6s);
+    EXPECT_THAT(committed(), Contains(circuit(4, 0, 5)));
+  }
 };
 INSTANTIATE_TEST_SUITE_P(Each, DeafLeader, testing::Values(Wish::kDrain, Wish::kDisconnect, Wish::kPin));
 
@@ -76,6 +86,13 @@ TEST_P(DeafLeader, KeepsACircuitWhenItHearsNeitherItsSwitchNorReports) {
   cut_from_replicas(spine(4));
   lose_all_reports();
   expect_it_to_stay();
+}
+
+TEST_P(DeafLeader, KeepsACircuitWhoseSenderOnlyItsUnheardSwitchReaches) {
+  expect_it_to_stay_behind_its_switch(0);
+}
+TEST_P(DeafLeader, KeepsACircuitWhoseReceiverOnlyItsUnheardSwitchReaches) {
+  expect_it_to_stay_behind_its_switch(1);
 }
 
 TEST_P(DeafLeader, KeepsACircuitThroughARestartOfAToRThatItHasLongNotHeard) {

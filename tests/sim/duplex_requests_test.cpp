@@ -25,7 +25,7 @@ class DuplexRequests : public Operating, public testing::WithParamInterface<bool
     return apply;
   }
 };
-INSTANTIATE_TEST_SUITE_P(Staged, DuplexRequests, testing::Values(true));
+INSTANTIATE_TEST_SUITE_P(StagedOrNot, DuplexRequests, testing::Bool());
 
 TEST_P(DuplexRequests, AScheduleMakesMovesAndRemovesWholeLinks) {
   ASSERT_EQ(outcome_of(steps({{0, 1}, {3, 2}, {4, 5}})), Outcome::kDone);

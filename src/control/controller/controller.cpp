@@ -133,7 +133,8 @@ class Controller final : public Node, private StateMachine, private Proposer {
     if (leader_) {
       next = std::min(next, leader_->switches.advance(now, out));
       leader_->switches.find_cut_hosts(now, [&](HostId host) { return !demand_.stale(host); });
-      leader_->switches.hear_hosts(now, std::bind_front(&DemandTable::has_lost, &demand_));
+      leader_->switches.hear_hosts(now,
+                                   [&](HostId host, SpineId spine) { return demand_.has_lost(host, spine); });
       if (takes_office) publish(out);  // Switches and collectors answer while the planner starts.
       leader_->rollout.set_cut_off(
           now, !leader_->quorum.refusal(now).empty() || succession_.has_better_rival(now, raft_));

@@ -6,6 +6,18 @@
 namespace heliostat {
 namespace {
 
+// What 0.5.0 wrote.
+struct BackupVersion2 {
+  FabricShape shape;
+  PortTable ports;
+  std::vector<Circuit> pins;
+  bool paused = false;
+  decltype(version2::CommittedFacts::keyring) keyring;
+  std::vector<version2::RequestRecord> history;
+  std::vector<version2::RememberedRequest> requests;
+  version2::SavedOrders orders;
+};
+
 struct StateAndTail {
   StateAndTail() = default;
   explicit StateAndTail(version3::State alone) : state(std::move(alone)) {}
@@ -91,6 +103,17 @@ Result<StoredState> decode_earlier_snapshot(std::string_view bytes, const IdLimi
                      open_member_changes(state.facts)};
   return StoredState{std::move(state.facts), std::move(state.circuits), std::move(state.notices),
                      std::move(tail)};
+}
+
+Result<Backup> decode_earlier_backup(std::string_view bytes) {
+  constexpr char kWithRecordsInWords = 4;
+  constexpr char kWithoutGrowths = 3;
+  if (bytes.starts_with(kWithRecordsInWords)) return decode<Backup>(bytes.substr(1));
+  if (bytes.starts_with(kWithoutGrowths))
+    return decode<Backup>(std::string(bytes.substr(1)) + encode(std::vector<Growth>()));
+  if (bytes.starts_with(version2::kVersion))
+    return widened<Backup>(HELIO_TRY(decode<BackupVersion2>(bytes.substr(1))));
+  return bad_input("this version does not know its format");
 }
 
 }  // namespace heliostat

@@ -4,29 +4,14 @@
 #include <set>
 
 #include "base/codec.h"
-#include "base/widen.h"
-#include "control/controller/earlier/earlier_payloads.h"
+#include "control/controller/earlier/earlier_forms.h"
 
 namespace heliostat {
 namespace {
 
 constexpr char kBackupVersion = 5;
-constexpr char kVersionWithRecordsInWords = 4;
-constexpr char kVersionWithoutGrowths = 3;
 // Leaves every count that a restore takes over room to rise.
 constexpr std::uint64_t kHighestCount = std::uint64_t{1} << 52;
-
-// What 0.5.0 wrote.
-struct BackupVersion2 {
-  FabricShape shape;
-  PortTable ports;
-  std::vector<Circuit> pins;
-  bool paused = false;
-  decltype(version2::CommittedFacts::keyring) keyring;
-  std::vector<version2::RequestRecord> history;
-  std::vector<version2::RememberedRequest> requests;
-  version2::SavedOrders orders;
-};
 
 bool strictly_rises(const auto& items, auto key) {
   return std::ranges::adjacent_find(items, std::greater_equal(), key) == items.end();
@@ -109,22 +94,13 @@ Result<> check_contents(const Backup& backup) {
   return check_saved_requests(backup);
 }
 
-Result<Backup> decode_any_version(std::string_view bytes) {
-  if (bytes.starts_with(kBackupVersion) || bytes.starts_with(kVersionWithRecordsInWords))
-    return decode<Backup>(bytes.substr(1));
-  if (bytes.starts_with(kVersionWithoutGrowths))
-    return decode<Backup>(std::string(bytes.substr(1)) + encode(std::vector<Growth>()));
-  if (bytes.starts_with(version2::kVersion))
-    return widened<Backup>(HELIO_TRY(decode<BackupVersion2>(bytes.substr(1))));
-  return bad_input("this version does not know its format");
-}
-
 }  // namespace
 
 std::string encode_backup(const Backup& backup) { return kBackupVersion + encode(backup); }
 
 Result<Backup> decode_backup(std::string_view bytes) {
-  Result<Backup> backup = decode_any_version(bytes);
+  Result<Backup> backup =
+      bytes.starts_with(kBackupVersion) ? decode<Backup>(bytes.substr(1)) : decode_earlier_backup(bytes);
   if (!backup) return bad_input("the backup cannot be read: {}", backup.error().message);
   if (const Result<> sound = check_contents(*backup); !sound)
     return bad_input("the backup contradicts itself: {}", sound.error().message);

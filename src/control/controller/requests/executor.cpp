@@ -123,11 +123,16 @@ void Executor::renew_forced(Time now) {
   const HeldChanges all = planner_->held();
   for (const HeldChange& held : *all) {
     if (!is_forced(held)) continue;
-    for_each_displaced(state_.wiring(), held.change, [&](const Circuit& circuit) {
-      if (is_blocked(now, held) || std::ranges::binary_search(let_go_, circuit)) let_go.push_back(circuit);
-    });
+    const auto add = [&](const Circuit& circuit) {
+      if (!is_blocked(now, held) && !std::ranges::binary_search(let_go_, circuit)) return;
+      let_go.push_back(circuit);
+      if (state_.fabric().demand_aware.duplex) let_go.push_back({circuit.spine, circuit.dst, circuit.src});
+    };
+    for_each_displaced(state_.wiring(), held.change, add);
+    if (held.darkens) add(*held.darkens);  // It may hold the fibre that the change needs, and neither port.
   }
   std::ranges::sort(let_go);
+  let_go.erase(std::ranges::unique(let_go).begin(), let_go.end());
   if (std::exchange(let_go_, let_go) != let_go) planner_->force(let_go);
 }
 

@@ -125,7 +125,7 @@ const RemovalGate::Ports& RemovalGate::withheld(Time now) {
 
 std::optional<Circuit> RemovalGate::find_withheld(Time now) {
   withheld_.clear();
-  if (intents_.open_count() == 0) return std::nullopt;
+  if (intents_.open_count() == 0 || !intents_.has_dependent_steps()) return std::nullopt;
   std::optional<std::vector<Intent>> dark;  // The one of the earliest step on each spine.
   std::optional<Circuit> obstacle;
   for (const auto& [change, step, state] : intents_.open()) {

@@ -42,7 +42,8 @@ void Intents::put(const Intent& intent) {
   const std::size_t port = index_of(intent.change.spine, intent.change.src);
   const bool open = intent.state != Intent::State::kSettled;
   peers_.apply(intent.change);
-  named_.set(port);
+  size_ += named_.test_set(port) ? 0 : 1;
+  last_step_ = std::max(last_step_, intent.step);
   open_count_ -= open_.test_set(port, open) ? 1 : 0;
   open_count_ += open ? 1 : 0;
   waiting_.set(port, intent.state == Intent::State::kWaiting);
@@ -69,6 +70,7 @@ void Intents::settle_all() {
 void Intents::clear() {
   for (const Intent& intent : all()) peers_.apply({intent.change.spine, intent.change.src, kNoTor});
   named_.reset();
+  size_ = last_step_ = 0;
   first_to_connect_ = kNoStep;
   settle_all();
 }

@@ -56,11 +56,13 @@ class Intents {
   [[nodiscard]] bool displaces(const Circuit& circuit) const;
   // Whether a step before this one has asked for a circuit.
   [[nodiscard]] bool has_circuits_before(std::uint32_t step) const { return first_to_connect_ < step; }
+  // Whether any step may count on the circuits of another.
+  [[nodiscard]] bool has_dependent_steps() const { return has_circuits_before(last_step_); }
   // The circuits that it asks for.
   [[nodiscard]] const Wiring& circuits() const { return peers_; }
 
   [[nodiscard]] std::size_t open_count() const { return open_count_; }
-  [[nodiscard]] std::size_t size() const { return named_.count(); }
+  [[nodiscard]] std::size_t size() const { return size_; }
   // Both in order of port.
   [[nodiscard]] std::vector<Intent> open() const { return list(open_); }
   [[nodiscard]] std::vector<Intent> all() const { return list(named_); }
@@ -84,7 +86,9 @@ class Intents {
   boost::dynamic_bitset<> open_;
   boost::dynamic_bitset<> waiting_;
   std::vector<std::uint32_t> steps_;
+  std::size_t size_ = 0;
   std::size_t open_count_ = 0;
+  std::uint32_t last_step_ = 0;
   std::uint32_t first_to_connect_ = kNoStep;
 };
 
