@@ -6,7 +6,9 @@
 
 **Cause.** The host was gone by the word of the switches that the leader heard, and that counted for all of its circuits. This was meant: a lost machine that held both a switch and a host looks the same. That was a wrong guess about which matters more.
 
-**Fix.** For a circuit on a switch that the leader does not hear, only the word of one of its two ends counts, as it already did for drains.
+**Fix.** Only a circuit's own switch, or one of its two ends, can say that it is out of use, as was already so for drains.
+
+The first try applied that only while the switch was unheard. The circuit then went in the few milliseconds after the switch was heard again, while the host still counted as gone. The first test had stopped before the links were mended.
 
 **Cost.** If a circuit's switch and both of its ends are dead, a schedule that removes it is blocked until one returns, or it is forced.
 

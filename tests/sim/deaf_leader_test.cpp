@@ -51,8 +51,7 @@ class DeafLeader : public Carrying, public testing::WithParamInterface<Wish> {
     cut_from_replicas(host(end));
     cut(host(end), spine(5));
     for (std::uint32_t id = 0; id < site_.layout.collectors; ++id) cut(host(end), {Role::kCollector, id});
-    wait(6s);
-    EXPECT_THAT(committed(), Contains(circuit(4, 0, 5)));
+    expect_it_to_stay();
   }
 };
 INSTANTIATE_TEST_SUITE_P(Each, DeafLeader, testing::Values(Wish::kDrain, Wish::kDisconnect, Wish::kPin));
@@ -101,6 +100,17 @@ TEST_P(DeafLeader, KeepsACircuitThroughARestartOfAToRThatItHasLongNotHeard) {
   lose_all_reports();
   wait(4s);
   simulator_.restart(host(1));
+  expect_it_to_stay();
+}
+
+TEST_P(DeafLeader, KeepsACircuitThroughAStallOfASenderThatItHasLongNotHeard) {
+  load();
+  ask_for_the_circuit();
+  lose_all_reports();
+  wait(4s);
+  simulator_.pause(host(0));
+  wait(1500ms);
+  simulator_.resume(host(0));
   expect_it_to_stay();
 }
 

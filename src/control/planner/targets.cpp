@@ -229,18 +229,21 @@ bool Targets::outlasts_fault(Effort& effort, CrossConnect circuit, Pending& pend
     if (inherited)
       pending.doubt_at =
           std::max({pending.doubt_at, flipped_at_[old.spine], stale_at_[old.src], stale_at_[old.dst]});
-    // The other switches' word that an end is gone says nothing of a switch that the leader does not hear.
+    // Other switches may say that an end is gone, but only its own or its other end can speak for a circuit.
+    const bool may_be_in_use = board_.lit(old) && reach_.reaching(old.pair(), only(old.spine)) != 0;
     const bool end_gone = conditions.gone(old.src) || conditions.gone(old.dst);
-    const bool may_be_in_use = board_.lit(old) && (!end_gone || holds(conditions.down, old.spine)) &&
-                               reach_.reaching(old.pair(), only(old.spine)) != 0;
     const Row& row = board_.row(old.src);
-    // So that an operator can still move an idle pair's circuit while no reports come.
-    const bool is_replaced = row.heard_at != Row().heard_at && row.find(old.dst).demand().mean() == Rate() &&
-                             board_.circuits(old.pair()) > 1;
-    unheard = unheard || (may_be_in_use && (end_gone || (conditions.stale(old.src) && !is_replaced)));
-    if (may_be_in_use && idle) {
-      flipped_at_[old.spine] = effort.now;
-      pending.doubt_since = kNever;
+    const bool was_idle =
+        !end_gone && row.heard_at != Row().heard_at && row.find(old.dst).demand().mean() == Rate();
+    if (may_be_in_use) {
+      pending.doubt_since =
+          kNever;  // A fault is timed from that word, however long the leader has been deaf.
+      if (holds(conditions.down, old.spine)) flipped_at_[old.spine] = effort.now;
+    }
+    if (may_be_in_use && (end_gone || conditions.stale(old.src))) {
+      pending.refused = pending.refused || !was_idle;
+      // So that an operator can still move an idle pair's circuit while no reports come.
+      unheard = unheard || !was_idle || board_.circuits(old.pair()) <= 1;
     }
     if (idle || conditions.stale(old.src)) {
       in_doubt = true;
