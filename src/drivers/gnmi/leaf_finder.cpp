@@ -43,7 +43,8 @@ std::optional<Element> member_named(Element value, std::string_view name) {
   simdjson::dom::object object;
   if (value.get(object) != SUCCESS) return std::nullopt;
   for (const auto [key, member] : object) {
-    if (key == name || local_name(key) == name) return member;
+    if (key.ends_with(name) && (key.size() == name.size() || key[key.size() - name.size() - 1] == ':'))
+      return member;
   }
   return std::nullopt;
 }
@@ -178,6 +179,8 @@ Result<> LeafFinder::find(std::string_view path, UpdateValue& value, const Found
 // NOLINTBEGIN(misc-no-recursion): no deeper than the pattern.
 void LeafFinder::descend(Element value, std::size_t depth, std::string_view entry, const Found& found) const {
   if (depth == steps_.size()) {
+    if (std::string_view text; !entry.empty() && value.get(text) == SUCCESS)
+      return found(entry, text);  // Spares a copy.
     if (const std::optional<std::string> text = leaf_text(value); text && !entry.empty()) found(entry, *text);
     return;
   }

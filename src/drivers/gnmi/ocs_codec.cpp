@@ -75,7 +75,9 @@ std::string leaf_of(const std::string& value) {
 
 // Text that names an identity may have a module in front, in the model or from the device.
 bool says(std::string_view found, std::string_view word) {
-  return found == word || local_name(found) == word || found == local_name(word);
+  if (found.size() == word.size()) return found == word;
+  return found.size() > word.size() ? found.ends_with(word) && local_name(found) == word
+                                    : word.ends_with(found) && local_name(word) == found;
 }
 
 // Some servers leave out the path in the answer to a Get, and mean the one that was asked for.
@@ -129,10 +131,10 @@ class Codec final : public OcsCodec {
   [[nodiscard]] Result<StateChanges> read_state(const GnmiNotification& notification) const override {
     StateChanges changes;
     const LeafFinder::Found take_peer = [&](std::string_view name, std::string_view peer) {
-      for_ports_named(name, [&](SwitchPort port) {
+      const bool cabled = for_ports_named(name, [&](SwitchPort port) {
         if (!port.receives) changes.peers.emplace_back(port.tor, peer_named(peer));
       });
-      if (const auto fed = port_named(peer); fed && fed->receives && !port_named(name))
+      if (const auto fed = cabled ? std::nullopt : port_named(peer); fed && fed->receives)
         changes.feeders.emplace_back(fed->tor, connection_path_.fill(name, peer));
     };
     const LeafFinder::Found take_status = [&](std::string_view name, std::string_view status) {
@@ -253,13 +255,17 @@ class Codec final : public OcsCodec {
     }
     return first;
   }
-  // An empty name stands for every port.
-  void for_ports_named(std::string_view name, const auto& each) const {
-    if (const std::optional<SwitchPort> port = port_named(name)) each(*port);
-    if (!name.empty()) return;
+  // An empty name stands for every port. Returns false if the name is of none that is cabled.
+  bool for_ports_named(std::string_view name, const auto& each) const {
+    if (!name.empty()) {
+      const std::optional<SwitchPort> port = port_named(name);
+      if (port) each(*port);
+      return port.has_value();
+    }
     for (const TorId tor : cabling_.ids()) {
       for (const bool receives : {false, true}) each(SwitchPort{tor, receives});
     }
+    return true;
   }
   // A model whose ports are numbers has no empty text, and says 0.
   [[nodiscard]] Peer peer_named(std::string_view name) const {

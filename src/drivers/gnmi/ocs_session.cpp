@@ -199,10 +199,14 @@ Time OcsSession::poll(Time now, DeviceNews& news) {
 Time OcsSession::watch_pace(Time now, DeviceNews& news) {
   const Time move_sent = oldest(sent_unblocked_);
   const Time move_due =
-      move_sent == kNever ? kNever : std::max(move_sent + settings_.dark + settings_.queueing, heard_at_);
+      move_sent == kNever
+          ? kNever
+          : std::max(move_sent + settings_.dark + settings_.queueing + sampling_lag_, heard_at_);
   Time next = set_sent_at_ == kNever ? set_due() : kNever;
   news.silent_since = kNever;
-  for (const auto& [since, pace] : {std::pair{set_sent_at_, set_pace_}, {move_due, move_pace_}}) {
+  // A device that takes one command at a time may answer only when its mirrors have turned.
+  const Time answer_due = set_sent_at_ == kNever ? kNever : set_sent_at_ + settings_.queueing;
+  for (const auto& [since, pace] : {std::pair{answer_due, set_pace_}, {move_due, move_pace_}}) {
     if (since == kNever) continue;
     const Time late_at = since + pace.limit(settings_.grace);
     if (now >= late_at) news.silent_since = std::min(news.silent_since, since);

@@ -57,7 +57,6 @@ class OcsSession {
   void set_sample_period(Duration period) {
     const Duration more = (3 * period) - std::exchange(sampling_lag_, 3 * period);
     settings_.patience += more;
-    settings_.queueing += more;
   }
   // The same as take(), for news of some ports that does not show the rest to be current.
   void absorb(Time now, const StateChanges& changes);
@@ -172,7 +171,7 @@ class OcsSession {
   void note_sent(Time now, TorId src);
 
   SessionSettings settings_;
-  Duration sampling_lag_{};  // What has been added to `settings_` for that.
+  Duration sampling_lag_{};  // What has been added to the patience for that.
   DeviceState state_;
   IdVector<TorId, Port> ports_;
   IdVector<TorId, TorId> sender_to_;     // By the configuration.

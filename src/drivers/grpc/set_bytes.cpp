@@ -93,19 +93,24 @@ class PathWriter {
 
  private:
   void add_elements(std::string_view text) {
+    // Escapes are rare, and without them nothing need be copied.
+    const auto word = [&, escaped = text.contains('\\')](std::string_view& rest, char end, char other_end) {
+      if (!escaped) return end == other_end ? take_until(rest, end) : take_until(rest, end, other_end);
+      take_word(rest, end, other_end, word_);
+      return std::string_view(word_);
+    };
     while (skip(text, '/')) {
       element_.clear();
-      take_word(text, '/', '[', value_);
-      put_field(element_, gnmi::PathElem::kNameFieldNumber, value_);
+      put_field(element_, gnmi::PathElem::kNameFieldNumber, word(text, '/', '['));
       while (skip(text, '[')) {
         const std::string_view key = take_until(text, '=');
         skip(text, '=');
-        take_word(text, ']', ']', value_);
+        const std::string_view value = word(text, ']', ']');
         skip(text, ']');
         open_field(element_, gnmi::PathElem::kKeyFieldNumber,
-                   field_size(key.size()) + field_size(value_.size()));
+                   field_size(key.size()) + field_size(value.size()));
         put_field(element_, gnmi::PathElem::Key::kKeyFieldNumber, key);
-        put_field(element_, gnmi::PathElem::Key::kValueFieldNumber, value_);
+        put_field(element_, gnmi::PathElem::Key::kValueFieldNumber, value);
       }
       put_field(bytes_, gnmi::Path::kElemFieldNumber, element_);
     }
@@ -115,7 +120,7 @@ class PathWriter {
   std::size_t branch_bytes_ = 0;
   std::string bytes_;
   std::string element_;
-  std::string value_;
+  std::string word_;
 };
 
 // Keys stay in the order in which they came.
@@ -246,16 +251,25 @@ GnmiResult<GnmiTime> decode_set_answer(const grpc::ByteBuffer& response) {
     if (error && (!failure || failure->code == GnmiError::Code::kAborted)) failure = error;
   };
   const GnmiResult<GnmiTime> time = read_message<GnmiTime>(response, [&](pbf_reader message) {
-    each_field(message, [&](int field, std::string_view bytes) {
-      if (field == Response::kMessageFieldNumber) take_error(bytes);
-      if (field != Response::kResponseFieldNumber) return;
-      each_field(bytes, [&](int part, std::string_view error) {
-        if (part == gnmi::UpdateResult::kMessageFieldNumber) take_error(error);
-      });
-    });
-    return message.next(Response::kTimestampFieldNumber, protozero::pbf_wire_type::varint)
-               ? message.get_int64()
-               : 0;
+    using protozero::pbf_wire_type;
+    GnmiTime stamp = 0;
+    while (message.next()) {
+      if (message.tag_and_type() ==
+          tag_and_type(Response::kResponseFieldNumber, pbf_wire_type::length_delimited)) {
+        pbf_reader result = message.get_message();
+        if (result.next(gnmi::UpdateResult::kMessageFieldNumber, pbf_wire_type::length_delimited))
+          take_error(result.get_string());
+      } else if (message.tag_and_type() ==
+                 tag_and_type(Response::kMessageFieldNumber, pbf_wire_type::length_delimited)) {
+        take_error(message.get_string());
+      } else if (message.tag_and_type() ==
+                 tag_and_type(Response::kTimestampFieldNumber, pbf_wire_type::varint)) {
+        stamp = message.get_int64();
+      } else {
+        message.skip();
+      }
+    }
+    return stamp;
   });
   return failure ? std::unexpected(*failure) : time;
 }
