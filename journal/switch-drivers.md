@@ -171,3 +171,27 @@ for good every 50 ms on each spine, 218 of 522 needs were never met while the pl
 
 Bytes sent between a failure and its recall cannot be prevented, so they count as `switch_down` and not as dark-link packets.
 To keep that from hiding a bug, the fault simulation demands the recall in the first message after the failure.
+
+## Several devices in a spine
+
+Each device has its own driver, threads, claim and election id, and knows nothing of the others. A driver for the whole spine would have saved threads, but one frozen device would then share a keeper with the rest.
+The only new ideas in the driver are that a port may be uncabled, and that input n may be joined to output n. One memo holds a line for each device, so a device that was away when its agent stopped costs only its own wait.
+
+These are from `run --gnmi` at 64 ToRs, with 16 duplex spines of four devices, on `drift` both ways. Each is one run on a machine with a load of over 100, so only the differences mean much.
+
+| | p50, ms | p99, ms |
+|---|---|---|
+| Emulated in the agent | 18 | 49 |
+| 64 device processes | 24 | 59 |
+| Moves of 40 to 65 ms, one command at a time, emulated in the agent | 106 | 150 |
+| The same, over gNMI | 117 | 201 |
+
+A device that takes one command at a time answers when its last mirror has turned, so no port of the batch can be opened before that: half of the jitter, which is the 11 ms at p50. I guess that the rest of the tail
+is the agent starting a batch by its own clock, while the last is still unanswered, and I have not confirmed it. Such a device at first counted as stalled 16 times in 4 s, as its quick answers had taught the driver to expect them. Allowing
+one move's time for an answer left 3.
+
+With 16 of the 64 devices killed for 1.5 s, no packet met a dark link. Those that died with no Set under way were in contact 0.1 s after their return. The others waited out `timeout_ms`, counted from their death.
+A device that has lost power cannot land a Set, but the agent cannot tell that from a cable that was pulled.
+
+The one reader of [bug 433](bugs/433-a-get-of-single-leaves-read-as-empty.md) took an agent from 577 to 701 million instructions in `gnmi_bench`'s `move_ports/256`, by callgrind. Looking up each port once, copying no text that has
+no escapes, and reading a Set's answer in one pass brought it to 574.

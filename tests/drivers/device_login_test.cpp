@@ -49,6 +49,16 @@ TEST_F(DeviceLoginTest, AWrongPasswordIsTriedLessAndLessOftenAndANewOneAtOnce) {
   }
 }
 
+TEST_F(DeviceLoginTest, FailedLoginsOfEveryKindOfCallLengthenOnePause) {
+  for (const Call call : {Call::kGet, Call::kCapabilities, Call::kSet})
+    login_.failed(now_, call, {Code::kUnauthenticated, "no"});
+  EXPECT_FALSE(login_.admit(now_ + 7s, Call::kSubscribe));
+  EXPECT_TRUE(login_.admit(now_ + 8s, Call::kSubscribe));
+  login_.succeeded(Call::kSubscribe);
+  login_.failed(now_, Call::kGet, {Code::kUnauthenticated, "no"});
+  EXPECT_TRUE(login_.admit(now_ + 2s, Call::kGet));
+}
+
 TEST_F(DeviceLoginTest, OnlyAFailedLoginHoldsBackOtherCalls) {
   login_.failed(now_, Call::kSet, {Code::kPermissionDenied, "not this port"});
   login_.failed(now_, Call::kGet, {Code::kPermissionDenied, "not this path"});

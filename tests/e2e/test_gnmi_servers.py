@@ -52,6 +52,9 @@ class Server:
         handlers = {name: kind(self.after_login(call), request.FromString, lambda answer: answer.SerializeToString())
                     for name, (kind, call, request) in methods.items()}
         self.server = grpc.server(ThreadPoolExecutor(16), [grpc.method_handlers_generic_handler("gnmi.gNMI", handlers)])
+        self.knocks = []
+        health = {"Check": grpc.unary_unary_rpc_method_handler(self.knock)}
+        self.server.add_generic_rpc_handlers([grpc.method_handlers_generic_handler("grpc.health.v1.Health", health)])
         port = (self.server.add_secure_port("127.0.0.1:0", credentials) if credentials
                 else self.server.add_insecure_port("127.0.0.1:0"))
         self.address = f"127.0.0.1:{port}"
@@ -102,6 +105,10 @@ class Server:
                   {"path": self.path("diagnosis"), "val": {"proto_bytes": b"\xff"}}]
         return self.gnmi.SubscribeResponse(
             update={"prefix": self.path("ports", ("port", "number", port), "state"), "update": update})
+
+    def knock(self, request, context):
+        self.knocks.append(dict(context.invocation_metadata()))
+        return b""
 
     def capabilities(self, request, context):
         version = "0.2.2" if self.old else "0.10.0"
@@ -177,6 +184,7 @@ def test_a_stale_password_stops_no_circuit_is_never_shown_and_is_mended_without_
 
         server.password = "second-secret"
         status = rig.status_when(refused)
+        assert "username" not in wait_until(lambda: server.knocks)[0]
         assert rig.circuits("lit") == CIRCUITS
         assert "first-secret" not in str(status) + capfd.readouterr().err
         password.write_text("second-secret\n")

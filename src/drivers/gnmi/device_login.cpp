@@ -52,6 +52,8 @@ class GuardedConnection final : public GnmiTarget {
         });
   }
 
+  void knock(const GnmiPatience& patience) override { inner_->knock(patience); }
+
   GnmiResult<GnmiCapabilities> capabilities(const GnmiPatience& patience) override {
     HELIO_TRY(login_->admit(clock_now(), Call::kCapabilities));
     return judged(Call::kCapabilities, inner_->capabilities(patience));
@@ -118,6 +120,10 @@ GnmiResult<> DeviceLogin::admit(Time now, Call call) {
 void DeviceLogin::succeeded(Call call) {
   const std::scoped_lock lock(mutex_);
   refusals_.at(std::to_underlying(call)) = {};
+  if (call == Call::kCapabilities) return;  // A server may ask no login for that.
+  for (Refusal& refusal : refusals_) {
+    if (refusal.error.code == GnmiError::Code::kUnauthenticated) refusal = {};
+  }
 }
 
 GnmiError DeviceLogin::failed(Time now, Call call, GnmiError error) {
@@ -131,7 +137,11 @@ GnmiError DeviceLogin::failed(Time now, Call call, GnmiError error) {
   const bool denied = error.code == kPermissionDenied && call != Call::kSet && !is_outranked(error);
   if (error.code == kUnauthenticated || denied) {
     Refusal& refusal = refusals_.at(std::to_underlying(call));
-    const Duration pause = std::clamp(2 * refusal.pause, kFirstLoginPause, kLongestLoginPause);
+    Duration last = refusal.pause;
+    for (const Refusal& other : refusals_) {
+      if (other.error.code == kUnauthenticated) last = std::max(last, other.pause);
+    }
+    const Duration pause = std::clamp(2 * last, kFirstLoginPause, kLongestLoginPause);
     refusal = {error, pause, now + pause};
   }
   return error;

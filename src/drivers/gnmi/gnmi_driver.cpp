@@ -341,13 +341,17 @@ class GnmiDriver final : public SwitchDriver {
 
   // It has a thread of its own, so that a reading that hangs cannot hide a device that has frozen.
   void keep_probing(GnmiTarget& target) {
-    while (pause(contact_.get_token(), kProbePeriod)) {
+    for (int refusals = 0; pause(contact_.get_token(), kProbePeriod);) {
       Lock lock(mutex_);
       const Time sent_at = probe_sent_at_ = clock_now();
       GnmiResult<GnmiCapabilities> answer;
       unlocked(lock, [&] {
         wake_();
-        answer = target.capabilities({device_.timeout, contact_.get_token()});
+        const GnmiPatience patience{device_.timeout, contact_.get_token()};
+        answer = target.capabilities(patience);
+        // Logins are then held back. With no calls, gRPC would ping the server until that hung up.
+        refusals = !answer && is_denial(answer.error()) ? refusals + 1 : 0;
+        if (refusals > 0 && refusals % 2 == 0) target.knock(patience);
       });
       probe_sent_at_ = kNever;
       if (!session_) return;

@@ -137,7 +137,8 @@ class GnmiTarget {
   virtual std::unique_ptr<GnmiStream> subscribe(const GnmiSubscription& request, const GnmiPatience& patience,
                                                 OnNotification each) = 0;
 
-  // These three wait.
+  // These four wait. The first only draws some answer from a server, with no login.
+  virtual void knock(const GnmiPatience& /*patience*/) {}
   virtual GnmiResult<GnmiCapabilities> capabilities(const GnmiPatience& patience) = 0;
   virtual GnmiResult<GnmiNotification> get(const GnmiScope& scope, const std::string& path,
                                            const GnmiPatience& patience) = 0;
@@ -170,7 +171,7 @@ class GnmiServer {
 };
 
 struct GrpcModule {
-  static constexpr const char* kSymbol = "kHeliostatGrpc5";
+  static constexpr const char* kSymbol = "kHeliostatGrpc6";
 
   // Connects when it is first used. It shares no connection, and no memory of failures, with other clients.
   std::unique_ptr<GnmiTarget> (*connect)(const GnmiEndpoint& endpoint);

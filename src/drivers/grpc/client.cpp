@@ -104,7 +104,7 @@ class ClientStream final : public GnmiStream {
   std::future<void> ended_ = end_->get_future();
 };
 
-struct SetCall : Call {
+struct BytesCall : Call {
   using Call::Call;
 
   std::unique_ptr<grpc::GenericClientAsyncResponseReader> reader;
@@ -138,13 +138,26 @@ class Client final : public GnmiTarget {
   }
 
   void start_set(GnmiSet set, const GnmiPatience& patience, OnSetDone done) override {
-    const auto call = std::make_shared<SetCall>(endpoint_, patience);
+    const auto call = std::make_shared<BytesCall>(endpoint_, patience);
     call->reader =
         grpc::GenericStub(channel_).PrepareUnaryCall(call->get(), kSetMethod, encode_set(set), &queue_);
     call->reader->StartCall();
     call->reader->Finish(&call->response, &call->status, tag_of([call, done = std::move(done)](bool /*ok*/) {
       done(call->status.ok() ? decode_set_answer(call->response) : error_of(call->status));
     }));
+  }
+
+  // A server that lacks gRPC's health service says so, which will do.
+  void knock(const GnmiPatience& patience) override {
+    const auto call = std::make_shared<BytesCall>(GnmiEndpoint(), patience);
+    const auto answered = std::make_shared<std::promise<void>>();
+    const grpc::Slice nothing;
+    call->reader = grpc::GenericStub(channel_).PrepareUnaryCall(call->get(), "/grpc.health.v1.Health/Check",
+                                                                grpc::ByteBuffer(&nothing, 1), &queue_);
+    call->reader->StartCall();
+    call->reader->Finish(&call->response, &call->status,
+                         tag_of([call, answered](bool /*ok*/) { answered->set_value(); }));
+    answered->get_future().wait();
   }
 
   GnmiResult<GnmiCapabilities> capabilities(const GnmiPatience& patience) override {

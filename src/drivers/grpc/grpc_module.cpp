@@ -25,6 +25,6 @@ std::unique_ptr<GnmiServer> serve(const GnmiEndpoint& endpoint, GnmiTarget& targ
 
 }  // namespace
 
-extern "C" [[gnu::visibility("default")]] const GrpcModule kHeliostatGrpc5{connect, serve};
+extern "C" [[gnu::visibility("default")]] const GrpcModule kHeliostatGrpc6{connect, serve};
 
 }  // namespace heliostat
