@@ -7,6 +7,7 @@
 
 #include <boost/range/algorithm_ext/erase.hpp>
 #include <deque>
+#include <functional>
 
 #include "base/random.h"
 #include "control/planner/planner.h"
@@ -21,6 +22,8 @@ struct Shape {
   int most_ports = 0;
   double together = 0;  // The share of pairs that move in bursts.
   Policy policy = Policy::kAdaptive;
+  std::size_t ports =
+      0;  // If not 0, spines are duplex and of two stages, and each hot pair sends as much back.
 };
 
 constexpr Duration kTick = 500us;
@@ -36,7 +39,7 @@ class Traffic {
     for (std::size_t ports = 0; ports < tors * static_cast<std::size_t>(shape.mean_ports);) {
       const int width = random_.chance(0.7) ? 1 : random_.chance(0.6) ? 2 : 3;
       (random_.chance(shape.together) ? together_ : apart_).push_back(start(width));
-      ports += static_cast<std::size_t>(width);
+      ports += static_cast<std::size_t>(needs_of(width));
     }
   }
 
@@ -46,14 +49,14 @@ class Traffic {
     for (std::size_t ends = 0; ends < apart_.size() / kTicksOfLife; ++ends) {
       Pair& pair = apart_[random_.below(apart_.size())];
       end(pair);
-      needs += (pair = start(pair.width)).width;
+      needs += needs_of((pair = start(pair.width)).width);
     }
     return needs;
   }
   std::int64_t shift() {
     std::int64_t needs = 0;
     for (const Pair& pair : together_) end(pair);
-    for (Pair& pair : together_) needs += (pair = start(pair.width)).width;
+    for (Pair& pair : together_) needs += needs_of((pair = start(pair.width)).width);
     return needs;
   }
 
@@ -77,7 +80,11 @@ class Traffic {
   TorId any_tor() {
     return TorId(random_.below(1 + random_.below(rows_.size())) * 2'654'435'761 % rows_.size());
   }
-  int& used(TorId tor, bool receives) { return used_[(2 * std::size_t{tor.value}) + (receives ? 1 : 0)]; }
+  [[nodiscard]] bool two_way() const { return shape_.ports != 0; }
+  [[nodiscard]] int needs_of(int width) const { return two_way() ? 2 * width : width; }
+  int& used(TorId tor, bool receives) {
+    return used_[(2 * std::size_t{tor.value}) + (receives && !two_way() ? 1 : 0)];
+  }
   TorId with_room(bool receives, int width) {
     while (true) {
       if (const TorId tor = any_tor(); used(tor, receives) + width <= shape_.most_ports) return tor;
@@ -95,16 +102,21 @@ class Traffic {
   Pair start(int width) {
     while (true) {
       const Pair pair{with_room(false, width), with_room(true, width), width};
-      if (!add(pair.src, pair.dst, gbps(100) * width - Rate(random_.between(2'000, 35'000)))) continue;
+      const Rate rate = gbps(100) * width - Rate(random_.between(2'000, 35'000));
+      if (!add(pair.src, pair.dst, rate)) continue;
+      if (two_way()) add(pair.dst, pair.src, rate);
       used(pair.src, false) += width;
       used(pair.dst, true) += width;
       return pair;
     }
   }
+  void remove(TorId src, TorId dst) {
+    boost::remove_erase_if(rows_[src.value].pairs, [&](PairDemand each) { return each.dst == dst; });
+    changed_[src.value] = true;
+  }
   void end(Pair pair) {
-    boost::remove_erase_if(rows_[pair.src.value].pairs,
-                           [&](PairDemand each) { return each.dst == pair.dst; });
-    changed_[pair.src.value] = true;
+    remove(pair.src, pair.dst);
+    if (two_way()) remove(pair.dst, pair.src);
     used(pair.src, false) -= pair.width;
     used(pair.dst, true) -= pair.width;
   }
@@ -117,6 +129,12 @@ class Traffic {
   std::vector<Pair> apart_;
   std::vector<Pair> together_;
 };
+
+// tests/e2e/test_planner_cost.py counts the instructions within this.
+[[gnu::noinline]] void counted_by_callgrind(const std::function<void()>& action) {
+  action();
+  benchmark::ClobberMemory();
+}
 
 // A planner whose switches light every circuit a dark time after its stage.
 class TimedPlanner {
@@ -151,14 +169,15 @@ class TimedPlanner {
     return until_staged;
   }
 
+  bool counting = false;
   Duration busy{};
   std::uint64_t work = 0;
   std::int64_t moves = 0;
 
  private:
-  void timed(auto&& action) {
+  void timed(const std::function<void()>& action) {
     const Clock::time_point start = Clock::now();
-    action();
+    counting ? counted_by_callgrind(action) : action();
     busy += Clock::now() - start;
   }
 
@@ -172,12 +191,15 @@ void needs(benchmark::State& state, Shape shape) {
   Fabric fabric;
   fabric.tors = static_cast<std::size_t>(state.range());
   fabric.planner.policy = shape.policy;
+  fabric.demand_aware.ports = shape.ports;
+  fabric.demand_aware.duplex = shape.ports != 0;
   Traffic traffic(fabric.tors, shape);
   TimedPlanner planner(fabric);
   for (int tick = 0; tick < kTicksOfLife; ++tick) {
     traffic.drift();
     planner.tick(traffic.take_changed());
   }
+  planner.counting = true;
   planner.busy = {};
   planner.work = 0;
   planner.moves = 0;
@@ -201,6 +223,8 @@ void needs(benchmark::State& state, Shape shape) {
   const auto per = [](auto total, auto count) {
     return static_cast<double>(total) / static_cast<double>(count);
   };
+  state.counters["needs"] = static_cast<double>(needs);
+  state.counters["units"] = static_cast<double>(planner.work);
   state.counters["ns_a_need"] = per(planner.busy.count(), needs);
   state.counters["ns_a_unit"] = per(planner.busy.count(), planner.work);
   state.counters["burst_ms"] = in_ms(bursts[bursts.size() / 2]);
@@ -210,6 +234,16 @@ void needs(benchmark::State& state, Shape shape) {
 BENCHMARK_CAPTURE(needs, drift, Shape{6, 12, 0})->Arg(4096)->Arg(16384)->Iterations(7);
 BENCHMARK_CAPTURE(needs, squeeze, Shape{11, 14, 0.2})->Arg(4096)->Arg(16384)->Iterations(7);
 BENCHMARK_CAPTURE(needs, shift, Shape{6, 12, 1})->Arg(4096)->Arg(16384)->Iterations(7);
+BENCHMARK_CAPTURE(needs, duplex_squeeze, Shape{11, 14, 0.2, Policy::kAdaptive, 576})
+    ->Arg(4096)
+    ->Iterations(7);
+BENCHMARK_CAPTURE(needs, duplex_shift, Shape{6, 12, 1, Policy::kAdaptive, 576})->Arg(4096)->Iterations(7);
+BENCHMARK_CAPTURE(needs, counted_drift, Shape{6, 12, 0})->Arg(1024)->Iterations(2);
+BENCHMARK_CAPTURE(needs, counted_squeeze, Shape{11, 14, 0.2})->Arg(1024)->Iterations(2);
+BENCHMARK_CAPTURE(needs, counted_shift, Shape{6, 12, 1})->Arg(1024)->Iterations(2);
+BENCHMARK_CAPTURE(needs, counted_duplex, Shape{11, 14, 0.2, Policy::kAdaptive, 160})
+    ->Arg(1024)
+    ->Iterations(2);
 BENCHMARK_CAPTURE(needs, helios_drift, Shape{6, 12, 0, Policy::kHelios})->Arg(256)->Arg(4096)->Iterations(7);
 BENCHMARK_CAPTURE(needs, helios_squeeze, Shape{11, 14, 0.2, Policy::kHelios})
     ->Arg(256)

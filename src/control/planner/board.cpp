@@ -240,7 +240,7 @@ void Board::take_back_from_guesses(Effort& effort) {
   }
 }
 
-void Board::evict(const PortTable::Fibres& fibres) {
+[[gnu::noinline]] void Board::evict(const PortTable::Fibres& fibres) {
   for (const CrossConnect circuit : fibres.evicted) connect({circuit.spine, circuit.src, kNoTor});
 }
 
@@ -257,8 +257,10 @@ Move Board::with_fibres(const Move& move) {
   return whole;
 }
 
-void Board::take_link(CrossConnect link) {
-  for (const CrossConnect half : ports_.halves(link))
+HELIO_INNER_LOOP void Board::take_on_equipment(CrossConnect circuit, Worth worth) {
+  free_fibres(circuit);
+  if (!ports_.duplex()) return take_half(circuit, worth);
+  for (const CrossConnect half : ports_.halves(circuit))
     take_half(half, std::max(next_worth(half.pair(), 1), kFreed));
 }
 

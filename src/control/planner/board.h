@@ -144,7 +144,7 @@ class Board {
   void connect(CrossConnect circuit, Worth worth = kLocked);
   // Disconnects what must go to leave the circuit its fibres.
   void free_fibres(CrossConnect circuit) {
-    if (ports_.bundles() != nullptr) evict(ports_.fibres_for(circuit));
+    if (ports_.lacks_fibres(circuit)) evict(ports_.fibres_for(circuit));
   }
   // The move with those disconnections written out, for staging to judge.
   [[nodiscard]] Move with_fibres(const Move& move);
@@ -153,9 +153,7 @@ class Board {
   // Takes ports and fibres without marks, for the front, which keeps count itself of the circuits that its
   // pairs lack.
   void take_ports(CrossConnect circuit, Worth worth) {
-    free_fibres(circuit);
-    if (ports_.duplex()) return take_link(circuit);
-    take_half(circuit, worth);
+    ports_.plain() ? take_half(circuit, worth) : take_on_equipment(circuit, worth);
   }
   // Call before that displaces a busy circuit. Its traffic will go to any that its pair has to spare, so
   // those are closed to guesses and sweeps until the review.
@@ -211,7 +209,7 @@ class Board {
     }
   }
   void take_half(CrossConnect circuit, Worth worth);
-  void take_link(CrossConnect link);
+  void take_on_equipment(CrossConnect circuit, Worth worth);
   void connect_half(CrossConnect circuit, Worth worth);
   void hold_surplus_of_half(CrossConnect going);
   void evict(const PortTable::Fibres& fibres);

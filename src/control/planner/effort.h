@@ -30,6 +30,7 @@ inline constexpr Duration kTimePerWork = 20ns;
 inline constexpr std::int64_t kWorkPerRow = 3;
 inline constexpr std::int64_t kWorkPerBookedRow = 4;
 inline constexpr std::int64_t kWorkPerFit = 1;
+inline constexpr std::int64_t kWorkPerFitOnEquipment = 8;  // With duplex links or a cabling.
 inline constexpr std::int64_t kWorkPerSwap = 8;
 inline constexpr std::int64_t kWorkPerNeed = 3;
 inline constexpr std::int64_t kWorkPerSearchStep = 2;

@@ -8,6 +8,8 @@ inline void Front::prefetch_ports(TorPair pair) const {
   board_.draft().prefetch(pair.src);
   board_.draft().prefetch_receiver(pair.dst);
   if (!board_.ports().duplex()) return;
+  board_.ports().prefetch(receiver(pair.src));
+  board_.ports().prefetch(sender(pair.dst));
   board_.row(pair.src).prefetch();
   board_.row(pair.dst).prefetch();
   board_.draft().prefetch(pair.dst);
@@ -66,7 +68,7 @@ inline void Front::find_swap(Time now, Side staying, Side shifting, Swap& best) 
   });
 }
 
-inline bool Front::swap(Time now, Need need) {
+inline bool Front::fit_by_swap(Time now, Need need) {
   const auto [src, dst] = need.pair;
   const Worth budget =
       std::min(ledger_.margins().budget(need.worth), board_.ports().cheapest_cost(need.pair));
@@ -102,7 +104,7 @@ inline std::int64_t Front::unblock(Effort& effort, std::size_t from) {
       continue;
     if (ports.spare(receiver(need.pair.dst)) != 0) {
       effort.work += kWorkPerSwap;
-      if (fit(need) || swap(effort.now, need)) {
+      if (fit(need) || fit_by_swap(effort.now, need)) {
         ++met;
         continue;
       }
@@ -110,6 +112,7 @@ inline std::int64_t Front::unblock(Effort& effort, std::size_t from) {
     blocked_[kept++] = blocked_[at];
   }
   blocked_.resize(kept);
+  effort.work += staging_.take_work();
   return met;
 }
 
@@ -119,6 +122,7 @@ HELIO_INNER_LOOP std::int64_t Front::advance(Effort& effort) {
   const std::size_t fits_before_swaps = std::clamp<std::size_t>(board_.fabric().tors / 16, 16, 256);
   constexpr std::size_t kMostBlockedPerTor = 2;
   constexpr std::size_t kMostRetriesACircuit = 8;  // That has fallen idle in a burst.
+  const std::int64_t work_per_fit = board_.ports().plain() ? kWorkPerFit : kWorkPerFitOnEquipment;
   const std::size_t idled_before = board_.findings().idled.size();
   board_.review(effort);
   freed_ += board_.findings().idled.size() - idled_before;
@@ -141,7 +145,7 @@ HELIO_INNER_LOOP std::int64_t Front::advance(Effort& effort) {
   while (!queue_.empty() && !effort.spent()) {
     const std::size_t tried = blocked_.size();
     for (std::size_t left = fits_before_swaps; left > 0 && !queue_.empty();
-         --left, effort.work += kWorkPerFit) {
+         --left, effort.work += work_per_fit) {
       if (const Need* later = queue_.peek(kAhead)) prefetch_ports(later->pair);
       Need need = queue_.pop();
       if (!still_lacks(need)) continue;

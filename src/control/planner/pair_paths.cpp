@@ -7,6 +7,9 @@ namespace heliostat::planning {
 PairPaths::PairPaths(const Fabric& fabric)
     : fabric_(fabric), topology_(fabric), router_(topology_), rotor_link_(fabric.rotor_link()) {
   set_drained({});
+  // A planner is built ahead of need, so no burst has to pay for these.
+  for (const TorId dst : id_range<TorId>(0, by_distance_.size())) (void)relays(TorId(0), dst);
+  work_ = 0;
 }
 
 void PairPaths::set_drained(const DrainSet& drains) {
@@ -31,9 +34,24 @@ void PairPaths::set_drained(const DrainSet& drains) {
     fewest_rotors_ = std::min(fewest_rotors_, ports.rotors);
     short_of_rotor_ports_.push_back(tor);
   }
+  all_tors_alike_ = fewer_ports_.empty() && std::ranges::all_of(drains.parts, [](const Drain& part) {
+                      return part.spine.has_value();
+                    });
+  if (!topology_.rotors_generated()) return;
+  std::vector<std::int32_t> slots(fabric_.tors);
+  for (const TorId dst : id_range<TorId>(0, fabric_.tors))
+    slots[dst.value] = static_cast<std::int32_t>(count_slots(TorId(0), dst, true));
+  if (std::exchange(slots_by_distance_, slots) != slots) by_distance_.assign(fabric_.tors, std::nullopt);
 }
 
 std::int64_t PairPaths::slots(TorId src, TorId dst, bool drained_ports) const {
+  const bool whole =
+      drained_ports || fewer_ports_.empty() || !(fewer_ports_.contains(src) || fewer_ports_.contains(dst));
+  return whole && topology_.rotors_generated() ? slots_by_distance_[distance(src, dst)]
+                                               : count_slots(src, dst, drained_ports);
+}
+
+std::int64_t PairPaths::count_slots(TorId src, TorId dst, bool drained_ports) const {
   return std::ranges::count_if(topology_.rotor_links(src, dst), [&](Topology::RotorLink link) {
     return !outages_.down(link.spine) && (drained_ports || !outages_.bars(link.spine, src, dst));
   });
@@ -62,14 +80,25 @@ bool PairPaths::has_few_relays() const {
           std::ranges::any_of(fewer_ports_ | std::views::values, lacks_rotors));
 }
 
+// Adding one number to every ToR maps generated rotors onto themselves, and the sampled relays with them. So
+// unless a drain sets some ToR apart, all pairs at one distance have the same answer.
+PairPaths::Relays PairPaths::relays(TorId src, TorId dst) {
+  if (!all_tors_alike_ || !topology_.rotors_generated()) return sample_relays(src, dst);
+  std::optional<Relays>& known = by_distance_[distance(src, dst)];
+  if (!known) known = sample_relays(src, dst);
+  return *known;
+}
+
 // A large fabric is sampled. Generated rotors give their spare slots to the ToRs just after the sender.
-PairPaths::Relays PairPaths::relays(TorId src, TorId dst) const {
+PairPaths::Relays PairPaths::sample_relays(TorId src, TorId dst) {
+  constexpr std::int64_t kWorkPerRelay = 1;
   constexpr std::size_t kSamples = 64;
   const std::size_t step = (fabric_.tors + kSamples - 1) / kSamples;
   Relays found;
   std::int64_t all = 0;
   std::int64_t usable = 0;
   for (std::size_t offset = 1; offset < fabric_.tors; offset += offset < 2 ? 1 : step) {
+    work_ += kWorkPerRelay;
     const TorId relay((src.value + offset) % fabric_.tors);
     const std::int64_t first = slots(src, relay);
     const std::int64_t onward = relay == dst ? first : onward_slots(relay, dst);
@@ -84,11 +113,13 @@ PairPaths::Relays PairPaths::relays(TorId src, TorId dst) const {
 
 const PairPaths::Routes& PairPaths::static_routes(TorId src, TorId dst) {
   constexpr std::size_t kMostKnown = 4096;
+  constexpr std::int64_t kWorkPerRoute = 25;
   if (const auto known = known_routes_.find({src, dst}); known != known_routes_.end()) return known->second;
   if (known_routes_.size() == kMostKnown) known_routes_.clear();
   Routes& routes = known_routes_[{src, dst}];
   for (const SpineId first : topology_.static_spines()) {
     const StaticRoute route = router_.route_via(src, first, dst);
+    work_ += kWorkPerRoute;
     routes.count += route.empty() ? 0 : 1;
     for (TorId at = src; const SpineId spine : route) {
       routes.links.push_back(static_cast<Link>((at.value * fabric_.statics.spines) + spine.value));

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <map>
+#include <optional>
+#include <utility>
 
 #include "fabric/static_router.h"
 
@@ -31,7 +33,11 @@ class PairPaths {
   PairPaths& operator=(const PairPaths&) = delete;
 
   void set_drained(const DrainSet& drains);
-  [[nodiscard]] Relays relays(TorId src, TorId dst) const;
+  [[nodiscard]] Relays relays(TorId src, TorId dst);
+  // The same, without what is known of other pairs.
+  [[nodiscard]] Relays sample_relays(TorId src, TorId dst);
+  // Of sampling relays and searching for routes, since the last call.
+  std::int64_t take_work() { return std::exchange(work_, 0); }
   // The rotor slots of a cycle that join two ToRs, and the rate during each.
   [[nodiscard]] std::int64_t slots(TorId src, TorId dst, bool drained_ports = false) const;
   [[nodiscard]] Rate rotor_link() const { return rotor_link_; }
@@ -75,6 +81,11 @@ class PairPaths {
     const auto found = fewer_ports_.find(tor);
     return found != fewer_ports_.end() ? found->second : usual_ports_;
   }
+  [[nodiscard]] std::size_t distance(TorId src, TorId dst) const {
+    return (dst < src ? fabric_.tors : 0) + dst.value - src.value;
+  }
+  [[nodiscard]] std::int64_t count_slots(TorId src, TorId dst, bool drained_ports) const;
+
   const Fabric& fabric_;
   Topology topology_;
   StaticRouter router_;
@@ -86,6 +97,12 @@ class PairPaths {
   std::vector<TorId> short_of_rotor_ports_;
   std::map<std::pair<TorId, TorId>, Routes> known_routes_;
   std::optional<std::int64_t> mean_hops_percent_;
+  bool all_tors_alike_ = true;
+  // Both are empty unless the rotors are generated. The slots leave out drained spines, but not drained
+  // ports.
+  std::vector<std::int32_t> slots_by_distance_;
+  std::vector<std::optional<Relays>> by_distance_;
+  std::int64_t work_ = 0;
 };
 
 }  // namespace heliostat::planning

@@ -1,4 +1,4 @@
-// What the cabling adds to the port table. A fabric without one never comes here.
+// What duplex links and cablings add to the port table.
 #include "control/planner/port_table.h"
 
 namespace heliostat::planning {
@@ -35,14 +35,7 @@ PortTable::Displaced PortTable::at_ports_of(CrossConnect circuit) const {
   return displaced;
 }
 
-bool PortTable::has_free_fibres(CrossConnect circuit) const {
-  const BundleId there = bundles_->of(circuit);
-  if (!duplex_) return bundles_->free(there) > 0;
-  const BundleId back = bundles_->of(circuit.reversed());
-  return bundles_->free(there) > (there == back ? 1 : 0) && bundles_->free(back) > 0;
-}
-
-PortTable::Fibres PortTable::find_fibres(CrossConnect circuit, Price price) const {
+[[gnu::noinline]] PortTable::Fibres PortTable::find_fibres(CrossConnect circuit, Price price) const {
   Fibres fibres;
   if (circuit.dst == kNoTor || has(circuit) || has_free_fibres(circuit)) return fibres;
   const Halves wanted = halves(circuit);
@@ -75,11 +68,23 @@ std::pair<CrossConnect, Worth> PortTable::lightest_in(BundleId bundle, Spine spi
 }
 
 // Finding a circuit to evict reads all those of a bundle, so spines with a free fibre are looked at first.
-PortTable::Offer PortTable::cheapest_with_fibres(TorPair pair) const {
+HELIO_INNER_LOOP PortTable::Offer PortTable::cheapest_on_equipment(TorPair pair) const {
+  std::array<Sixteen, kMaxDemandAwareSpines / kBlockSpines> both;
+  for (Spine spine = 0; spine == 0 || spine < spines_; spine += kBlockSpines)
+    both[spine / kBlockSpines] = costs(sender(pair.src), spine) + costs(receiver(pair.dst), spine);
+  const auto cheapest_of = [&](SpineSet spines) -> Offer {
+    const Worth cost = least([&](Spine spine) {
+      return both[spine / kBlockSpines].with(~sixteen_of(spines, spine), 2 * kLocked);
+    });
+    return {first(spines & select([&](Spine spine) { return both[spine / kBlockSpines].equal_to(cost); })),
+            cost};
+  };
+  if (!bundles_) return cheapest_of(~SpineSet{0});
+
   Offer best{0, 2 * kLocked};
   SpineSet full = 0;
   for (SpineSet left = bundles_->joining(pair); left != 0;) {
-    const Offer offer = cheapest_of(pair, left);
+    const Offer offer = cheapest_of(left);
     if (offer.cost >= kLocked) break;
     if (has_free_fibres({offer.spine, pair.src, pair.dst})) {
       best = offer;
@@ -89,19 +94,13 @@ PortTable::Offer PortTable::cheapest_with_fibres(TorPair pair) const {
     left &= ~only(offer.spine);
   }
   while (full != 0 && !is_spare(best.cost)) {
-    const Offer offer = cheapest_of(pair, full);
+    const Offer offer = cheapest_of(full);
     if (offer.cost >= best.cost) break;
     const Worth cost = offer.cost + find_fibres({offer.spine, pair.src, pair.dst}, nullptr).cost;
     if (cost < best.cost) best = {offer.spine, cost};
     full &= ~only(offer.spine);
   }
   return best;
-}
-
-PortTable::Offer PortTable::cheapest_of(TorPair pair, SpineSet spines) const {
-  const Worth cost = least(
-      [=, this](Spine spine) { return costs(pair, spine).with(~sixteen_of(spines, spine), 2 * kLocked); });
-  return {first(spines & select([=, this](Spine spine) { return costs(pair, spine).equal_to(cost); })), cost};
 }
 
 void Trial::make_room(CrossConnect circuit) {

@@ -42,6 +42,8 @@ class PortTable {
   // Every port starts free.
   explicit PortTable(const Fabric& fabric);
 
+  // Neither duplex nor cabled.
+  [[nodiscard]] bool plain() const { return plain_; }
   [[nodiscard]] bool duplex() const { return duplex_; }
   // Null without a cabling.
   [[nodiscard]] Bundles* bundles() { return bundles_.get(); }
@@ -86,15 +88,13 @@ class PortTable {
           .store(blocks_[index(side, spine)].cost.data());
   }
 
-  void prefetch(Side side) const {
-    prefetch_line(block(side, 0));
-    if (duplex_) prefetch_line(block(opposite(side), 0));
-  }
+  void prefetch(Side side) const { prefetch_line(block(side, 0)); }
 
   // The spines on which a pair has circuits.
-  [[nodiscard]] SpineSet spines_of(TorPair pair) const {
+  [[nodiscard]] SpineSet spines_of(TorPair pair) const { return spines_to(sender(pair.src), pair.dst); }
+  [[nodiscard]] SpineSet spines_to(Side side, TorId peer) const {
     return select([=, this](Spine spine) {
-      return Sixteen::load(block(sender(pair.src), spine).peer.data()).equal_to(pair.dst.value);
+      return Sixteen::load(block(side, spine).peer.data()).equal_to(peer.value);
     });
   }
   [[nodiscard]] SpineSet cheaper_than(Side side, Worth limit) const {
@@ -109,26 +109,26 @@ class PortTable {
     return least([=, this](Spine spine) { return costs(side, spine); });
   }
   // The ports of a side that hold no circuit.
-  [[nodiscard]] SpineSet empty(Side side) const {
-    return select([=, this](Spine spine) {
-      return Sixteen::load(block(side, spine).peer.data()).equal_to(kNoTor.value);
-    });
-  }
+  [[nodiscard]] SpineSet empty(Side side) const { return spines_to(side, kNoTor); }
   [[nodiscard]] SpineSet spare(Side side) const { return cheaper_than(side, kMostSpare + 1); }
   [[nodiscard]] Worth cheapest_cost(TorPair pair) const {
-    if (bundles_) return cheapest_with_fibres(pair).cost;
-    return least([=, this](Spine spine) { return costs(pair, spine); });
+    if (!plain_) return cheapest_on_equipment(pair).cost;
+    return least([=, this](Spine spine) { return own_costs(pair, spine); });
   }
   // The spine on which a pair's two ports and its fibres cost least together; the lowest such.
   [[nodiscard]] Offer cheapest(TorPair pair) const {
-    if (bundles_) return cheapest_with_fibres(pair);
+    if (!plain_) return cheapest_on_equipment(pair);
     const Worth cost = cheapest_cost(pair);
-    return {first(select([=, this](Spine spine) { return costs(pair, spine).equal_to(cost); })), cost};
+    return {first(select([=, this](Spine spine) { return own_costs(pair, spine).equal_to(cost); })), cost};
   }
 
   // Those of `spines` that the cabling lets join the pair.
   [[nodiscard]] SpineSet joining(TorPair pair, SpineSet spines) const {
     return bundles_ ? spines & bundles_->joining(pair) : spines;
+  }
+  // Whether a bundle that it needs is full, though the circuits at its ports may be what fills it.
+  [[nodiscard]] bool lacks_fibres(CrossConnect circuit) const {
+    return bundles_ && !has_free_fibres(circuit);
   }
   [[nodiscard]] Fibres fibres_for(CrossConnect circuit, Price price = nullptr) const {
     return bundles_ ? find_fibres(circuit, price) : Fibres();
@@ -161,15 +161,19 @@ class PortTable {
       return own;
     return own.joined_with(own_costs(opposite(side), spine), kLeastTraffic, kLocked - 1);
   }
-  [[nodiscard]] Sixteen costs(TorPair pair, Spine spine) const {
-    return costs(sender(pair.src), spine) + costs(receiver(pair.dst), spine);
+  [[nodiscard]] Sixteen own_costs(TorPair pair, Spine spine) const {
+    return own_costs(sender(pair.src), spine) + own_costs(receiver(pair.dst), spine);
   }
 
   void move_fibre(TorId src, Spine spine, TorId dst);
-  [[nodiscard]] bool has_free_fibres(CrossConnect circuit) const;
+  [[nodiscard]] bool has_free_fibres(CrossConnect circuit) const {
+    const BundleId there = bundles_->of(circuit);
+    if (!duplex_) return bundles_->free(there) > 0;
+    const BundleId back = bundles_->of(circuit.reversed());
+    return bundles_->free(there) > (there == back ? 1 : 0) && bundles_->free(back) > 0;
+  }
   [[nodiscard]] Fibres find_fibres(CrossConnect circuit, Price price) const;
-  [[nodiscard]] Offer cheapest_of(TorPair pair, SpineSet spines) const;
-  [[nodiscard]] Offer cheapest_with_fibres(TorPair pair) const;
+  [[nodiscard]] Offer cheapest_on_equipment(TorPair pair) const;
 
   // Both take a function of the first spine of a block. Few fabrics have a second, so that code is kept
   // apart.
@@ -195,6 +199,7 @@ class PortTable {
   std::size_t spines_;
   bool duplex_;
   std::unique_ptr<Bundles> bundles_;
+  bool plain_ = !duplex_ && !bundles_;
   std::vector<Block> blocks_;  // The first sixteen spines of every side, then the next.
 };
 

@@ -77,13 +77,12 @@ std::vector<TorPair> Room::crowded_pairs() {
   // Senders do not spray quite evenly, so a link drops a little before the estimate says that it is full.
   constexpr std::int64_t kCrowdedPercent = 85;
   constexpr std::int64_t kSendersPerWork = 8;
-  constexpr std::int64_t kWorkPerLink = 16;  // With the search for its route.
   work_ += std::ssize(loads_.senders) / kSendersPerWork;
   if (paths_.statics == Rate() || !statics_.any(Rate())) return {};
   std::vector<StaticLoads::Offer> detoured = offers({.once_lit = true});
   for (StaticLoads::Offer& offer : detoured) offer.rate -= std::min(offer.rate, paths_.direct);
   const StaticLoads::Result loads = statics_.of(std::move(detoured));
-  work_ += kWorkPerLink * std::ssize(loads.routed);
+  work_ += kWorkPerCircuit * std::ssize(loads.routed);
   std::vector<TorPair> crowded;
   for (const TorPair pair : loads.pairs) {
     if (std::ranges::any_of(pairs_.static_routes(pair.src, pair.dst).links, [&](PairPaths::Link link) {
@@ -96,7 +95,7 @@ std::vector<TorPair> Room::crowded_pairs() {
 }
 
 // Whether the receiver takes so much that its relays must be followed one by one.
-bool Room::may_fill_relays(TorPair pair, const Case& terms) const {
+bool Room::may_fill_relays(TorPair pair, const Case& terms) {
   const Rate usable = pairs_.fewest_rotors() * pairs_.relays(pair.src, pair.dst).usable_percent / 100;
   return paths_.rotors != Rate() &&
          (received_by(pair.dst, terms) + mean_spread()) * RotorLoads::worst_skew(board_.fabric().tors) >
@@ -186,32 +185,46 @@ bool Room::fits_static_links(const Claim& claim, std::int64_t percent) {
   return fits || (claim.gainer && overfull);
 }
 
-Rate Room::uncarried(TorPair pair, const PairEntry& entry, const Case& terms) const {
+// How many of a pair's circuits, which are on `spines`, carry its traffic.
+inline int Room::carrying(TorPair pair, SpineSet spines, const Case& terms) const {
   const Conditions& conditions = board_.conditions();
-  SpineSet spines = board_.ports().spines_of(pair) & ~(conditions.down | conditions.restarting);
+  spines &= ~(conditions.down | conditions.restarting);
   if (!terms.once_lit) spines &= board_.draft().lit(pair.src);
   if ((spines & conditions.ever_barred) != 0)
     spines &= ~conditions.failed[sender(pair.src)] & ~conditions.failed[receiver(pair.dst)];
   for (const Victim& victim : terms.victims) {
     if (victim.circuit.pair() == pair) spines &= ~only(victim.circuit.spine);
   }
-  return entry.demand().beyond(board_.fabric().link, count(spines));
+  return count(spines);
 }
 
-Rate Room::sent_by(TorId src, const Case& terms) const {
+inline Rate Room::uncarried(TorPair pair, const PairEntry& entry, const Case& terms) const {
+  return entry.demand().beyond(board_.fabric().link, carrying(pair, board_.ports().spines_of(pair), terms));
+}
+
+HELIO_INNER_LOOP Rate Room::sent_by(TorId src, const Case& terms) const {
+  work_ += 1 + (std::ssize(board_.row(src).pairs) / kItemsPerWork);
   Rate load;
   for (const PairEntry& entry : board_.row(src).pairs) load += uncarried({src, entry.dst}, entry, terms);
   return load;
 }
 
-Rate Room::received_by(TorId dst, const Case& terms) const {
+// This reads a row for each sender with a circuit there, so all are asked for before the first is needed.
+HELIO_INNER_LOOP Rate Room::received_by(TorId dst, const Case& terms) const {
   const PortTable& ports = board_.ports();
+  const SpineSet taken = board_.all_spines() & ~ports.empty(receiver(dst));
+  for_each_spine(taken, [&](Spine spine) {
+    const TorId src = ports.peer(receiver(dst), spine);
+    board_.row(src).prefetch();
+    board_.draft().prefetch(src);
+  });
   Rate load = board_.bound_for(dst);
-  for (SpineSet left = board_.all_spines() & ~ports.empty(receiver(dst)); left != 0;) {
+  for (SpineSet left = taken; left != 0; work_ += kWorkPerCircuit) {
     const TorPair pair{ports.peer(receiver(dst), first(left)), dst};
-    const PairEntry entry = board_.row(pair.src).find(dst);
-    load -= entry.demand().mean() - uncarried(pair, entry, terms);
-    left &= (left - 1) & ~ports.spines_of(pair);
+    const SpineSet spines = ports.spines_to(receiver(dst), pair.src);
+    const Demand demand = board_.row(pair.src).find(dst).demand();
+    load -= demand.mean() - demand.beyond(board_.fabric().link, carrying(pair, spines, terms));
+    left &= ~spines;
   }
   return load;
 }

@@ -59,8 +59,8 @@ class Room {
   [[nodiscard]] std::vector<TorPair> crowded_pairs();
   // Whether all that a ToR sends fits as things stand.
   [[nodiscard]] bool carries(TorId src);
-  // Of looking at the whole fabric, since the last call.
-  std::int64_t take_work() { return std::exchange(work_, 0); }
+  // Since the last call.
+  std::int64_t take_work() { return std::exchange(work_, 0) + pairs_.take_work(); }
 
  private:
   // One way to count the load and the room.
@@ -72,6 +72,7 @@ class Room {
   };
 
   [[nodiscard]] Rate uncarried(TorPair pair, const PairEntry& entry, const Case& terms) const;
+  [[nodiscard]] int carrying(TorPair pair, SpineSet spines, const Case& terms) const;
   [[nodiscard]] Rate sent_by(TorId src, const Case& terms) const;
   [[nodiscard]] Rate received_by(TorId dst, const Case& terms) const;
   [[nodiscard]] Rate mean_spread() const;
@@ -81,7 +82,7 @@ class Room {
   [[nodiscard]] bool fits_sender(TorPair pair, const Case& terms) const;
   [[nodiscard]] bool fits_receiver(TorPair pair, const Case& terms);
   [[nodiscard]] bool overflows(TorPair pair);
-  [[nodiscard]] bool may_fill_relays(TorPair pair, const Case& terms) const;
+  [[nodiscard]] bool may_fill_relays(TorPair pair, const Case& terms);
   [[nodiscard]] std::vector<StaticLoads::Offer> offers(const Case& terms);
   [[nodiscard]] RotorLoads rotor_loads(TorPair pair, const Case& terms, RotorLoads::Assumptions assumed);
   [[nodiscard]] bool fits_relays_if(TorPair pair, const Claim& claim, RotorLoads::Assumptions assumed);
@@ -93,7 +94,7 @@ class Room {
   PacketPaths paths_;
   PairPaths pairs_;
   StaticLoads statics_;
-  std::int64_t work_ = 0;
+  mutable std::int64_t work_ = 0;
 };
 
 }  // namespace heliostat::planning
