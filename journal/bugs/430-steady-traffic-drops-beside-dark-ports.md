@@ -13,7 +13,7 @@ on 8 to 256 ToRs with one or two static spines, and the last circuit of a pair c
 4. For the same reason staging saw no overflow. It refused to take circuits dark for 10 ms, to protect traffic, while the same traffic dropped for good.
 
 **Fix.** [The repacker](../repacking.md) for the first two. For the others, `LinkWatch` adds up the static links every four flight times. A pair that crosses one that is over 85% full
-counts as overflowing, and its sender as congested.
+counts as overflowing, and its sender gets the lowest bar.
 
 | Each added to the last | Cases | Still dropping after 1.5 s |
 |---|---|---|

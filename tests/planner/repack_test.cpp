@@ -181,6 +181,22 @@ TEST(FullStaticLinks, EarnCircuitsForThePairsThatCrossThem) {
   EXPECT_GT(circuits_lit(8), 0);
 }
 
+// ToR 0 has one rotor port, and the static links beside it stay empty, as every sender has room on its own
+// rotor.
+TEST(FullRelays, EarnCircuitsForThePairsThatCrossThem) {
+  Fabric fabric = fabric_of(16, 4);
+  fabric.statics.spines = 8;
+  fabric.rotors.spines = 1;
+  const auto circuits_lit = [&](int senders) {
+    Rig rig(fabric);
+    for (int src = 1; src <= senders; ++src) rig.demand(3 * src, 0, gbps(30));
+    rig.run(200ms);
+    return rig.connections();
+  };
+  EXPECT_EQ(circuits_lit(1), 0);
+  EXPECT_GT(circuits_lit(4), 0);
+}
+
 TEST(Repacking, ANeedThatDropsNothingWaitsUntilALongPathWouldHavePaid) {
   const OnePath path(6);
   Rig rig(fabric_of(path.tors, 2), path.lit);

@@ -6,6 +6,8 @@ namespace {
 constexpr std::int64_t kRotorHops = 2;
 constexpr std::int64_t kBufferPercent = 25;
 constexpr std::int64_t kFullPercentBesideDrainedPorts = 95;  // Of a relay's link.
+// Senders do not spray quite evenly, so a link drops a little before the estimate says that it is full.
+constexpr std::int64_t kCrowdedPercent = 85;
 
 }  // namespace
 
@@ -69,29 +71,65 @@ bool Room::overflows(TorPair pair) {
 bool Room::loses_traffic(TorPair pair) {
   const Case whole{.once_lit = true};
   if (uncarried(pair, board_.row(pair.src).find(pair.dst), whole) == Rate()) return false;
-  return std::ranges::binary_search(loads_.crowded, pair) || overflows(pair) ||
-         (may_fill_relays(pair, whole) && rotor_loads(pair, whole, {}).overfull_for_pair());
+  return std::ranges::binary_search(loads_.crowded, pair) || overflows(pair);
+}
+
+// Those that take so much without circuits that their relays may fill, the busiest last.
+std::vector<TorId> Room::busy_receivers() const {
+  const Rate room = (pairs_.fewest_rotors() - mean_spread()) / RotorLoads::worst_skew(board_.fabric().tors);
+  std::vector<TorId> busy;
+  // Where spread traffic fills the rotors, the bars have fallen already.
+  if (room <= Rate()) return busy;
+  std::ranges::copy_if(loads_.senders.ids(), std::back_inserter(busy),
+                       [&](TorId dst) { return loads_.unplanned[receiver(dst)] > room; });
+  std::ranges::stable_sort(busy, {}, [&](TorId dst) { return loads_.unplanned[receiver(dst)]; });
+  return busy;
+}
+
+bool Room::may_be_crowded() const {
+  constexpr std::int64_t kTorsPerWork = 4;
+  work_ += std::ssize(loads_.senders) / kTorsPerWork;
+  return (paths_.statics != Rate() && statics_.any(Rate())) || !busy_receivers().empty();
 }
 
 std::vector<TorPair> Room::crowded_pairs() {
-  // Senders do not spray quite evenly, so a link drops a little before the estimate says that it is full.
-  constexpr std::int64_t kCrowdedPercent = 85;
-  constexpr std::int64_t kSendersPerWork = 8;
-  work_ += std::ssize(loads_.senders) / kSendersPerWork;
-  if (paths_.statics == Rate() || !statics_.any(Rate())) return {};
+  std::vector<TorPair> crowded;
+  find_crowded_on_static_links(crowded);
+  find_crowded_at_relays(crowded);
+  std::ranges::sort(crowded);
+  return crowded;
+}
+
+void Room::find_crowded_on_static_links(std::vector<TorPair>& crowded) {
+  if (paths_.statics == Rate() || !statics_.any(Rate())) return;
   std::vector<StaticLoads::Offer> detoured = offers({.once_lit = true});
   for (StaticLoads::Offer& offer : detoured) offer.rate -= std::min(offer.rate, paths_.direct);
   const StaticLoads::Result loads = statics_.of(std::move(detoured));
   work_ += kWorkPerCircuit * std::ssize(loads.routed);
-  std::vector<TorPair> crowded;
   for (const TorPair pair : loads.pairs) {
     if (std::ranges::any_of(pairs_.static_routes(pair.src, pair.dst).links, [&](PairPaths::Link link) {
           return loads.on(link) > board_.fabric().link * kCrowdedPercent / 100;
         }))
       crowded.push_back(pair);
   }
-  std::ranges::sort(crowded);
-  return crowded;
+}
+
+// One estimate follows some dozens of pairs, so a few are made, from the busiest receiver down. Once those
+// have their circuits, others are the busiest.
+void Room::find_crowded_at_relays(std::vector<TorPair>& crowded) {
+  constexpr std::size_t kTorsInAllEstimates = 2048;
+  const std::size_t tors = board_.fabric().tors;
+  std::vector<TorId> busy = busy_receivers();
+  if (busy.empty()) return;
+  const std::vector<StaticLoads::Offer> all = offers({.once_lit = true});
+  for (std::size_t left = 1 + (kTorsInAllEstimates / std::max<std::size_t>(tors, 128));
+       left > 0 && !busy.empty(); --left) {
+    const TorId busiest = busy.back();
+    busy.pop_back();
+    const RotorLoads loads(pairs_, {kNoTor, busiest}, all, mean_spread(), {kCrowdedPercent});
+    work_ += loads.slots_followed() + std::ssize(all);
+    loads.list_overfull(crowded);
+  }
 }
 
 // Whether the receiver takes so much that its relays must be followed one by one.

@@ -53,9 +53,11 @@ class Room {
   // Whether a move that gains nothing should wait even if it is admitted.
   [[nodiscard]] bool is_in_doubt(const Claim& claim) const;
   // Whether the pair has traffic beyond its circuits, lit or not, that meets a full link on any of its
-  // routes. This may read every row.
+  // routes.
   [[nodiscard]] bool loses_traffic(TorPair pair);
-  // Those of the heaviest pairs without enough circuits whose static routes meet a full link. Sorted.
+  // Quickly, by the ledger: whether the next call could find anything.
+  [[nodiscard]] bool may_be_crowded() const;
+  // Those of the heaviest pairs without enough circuits whose routes meet a full link. Sorted, with repeats.
   [[nodiscard]] std::vector<TorPair> crowded_pairs();
   // Whether all that a ToR sends fits as things stand.
   [[nodiscard]] bool carries(TorId src);
@@ -81,6 +83,9 @@ class Room {
   [[nodiscard]] bool fits_fabric(const Case& terms) const;
   [[nodiscard]] bool fits_sender(TorPair pair, const Case& terms) const;
   [[nodiscard]] bool fits_receiver(TorPair pair, const Case& terms);
+  [[nodiscard]] std::vector<TorId> busy_receivers() const;
+  void find_crowded_on_static_links(std::vector<TorPair>& crowded);
+  void find_crowded_at_relays(std::vector<TorPair>& crowded);
   [[nodiscard]] bool overflows(TorPair pair);
   [[nodiscard]] bool may_fill_relays(TorPair pair, const Case& terms);
   [[nodiscard]] std::vector<StaticLoads::Offer> offers(const Case& terms);

@@ -207,6 +207,15 @@ bool RotorLoads::overfull_for_pair() const {
       light_.ids(), [&](TorId relay) { return used_[relay] && overfull(receivers_.at(pair_.dst), relay); });
 }
 
+void RotorLoads::list_overfull(std::vector<TorPair>& pairs) const {
+  for (const auto& [dst, receiver] : receivers_) {
+    if (std::ranges::none_of(light_.ids(), [&](TorId relay) { return overfull(receiver, relay); })) continue;
+    for (const Queue& queue : queues_) {
+      if (queue.pair.dst == dst) pairs.push_back(queue.pair);
+    }
+  }
+}
+
 bool RotorLoads::is_worse_than(const RotorLoads& before) const {
   const Rate trace = paths_.rotor_link() / kTracesInSlot;
   for (const auto& [dst, receiver] : receivers_) {

@@ -32,6 +32,8 @@ class RotorLoads {
   [[nodiscard]] bool any_overfull() const;
   // Whether a relay that the pair uses is.
   [[nodiscard]] bool overfull_for_pair() const;
+  // Adds the pairs that are followed, and whose receiver has such a link.
+  void list_overfull(std::vector<TorPair>& pairs) const;
   // Whether an overfull link has over a trace more than it had.
   [[nodiscard]] bool is_worse_than(const RotorLoads& before) const;
   [[nodiscard]] std::int64_t slots_followed() const { return slots_followed_; }

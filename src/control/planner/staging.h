@@ -37,6 +37,7 @@ class Staging {
     return std::ranges::binary_search(forced_, circuit);
   }
   bool loses_traffic(TorPair pair) { return room_.loses_traffic(pair); }
+  [[nodiscard]] bool may_be_crowded() const { return room_.may_be_crowded(); }
   std::vector<TorPair> crowded_pairs() { return room_.crowded_pairs(); }
   // How many loaded circuits may be dark at once, in the whole fabric.
   [[nodiscard]] std::int64_t most_dark() const { return fabric_cap_; }

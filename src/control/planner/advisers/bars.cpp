@@ -43,7 +43,7 @@ std::int64_t Bars::fill_at(Side side, const Loads& loads, std::int64_t usable_pe
   const Rate named = loads.unplanned[side];
   Rate spread = shared_.spread;
   if (sends(side)) {
-    if (loads.senders[tor_of(side)].congested || loads.senders[tor_of(side)].crowded) return kFull;
+    if (loads.senders[tor_of(side)].congested) return kFull;
     spread = shared_.relayed + loads.senders[tor_of(side)].remainder;
   } else {
     const Rate rotor_room = (paths_.rotors - spread) * usable_percent / 100;
@@ -80,7 +80,8 @@ void Bars::update(Effort& effort, Loads& loads, WorkList<TorId>& to_book) {
   effort.work += std::ssize(loads.changed) / kItemsPerWork;
   Worth at_receivers = kLocked;
   loads.changed.drain([&](Side side) {
-    const std::int64_t fill = fill_at(side, loads, kUsablePercent);
+    const bool crowded = sends(side) && loads.senders[tor_of(side)].crowded;
+    const std::int64_t fill = crowded ? kFull : fill_at(side, loads, kUsablePercent);
     const std::int64_t change = std::abs(fill - fills_[side]);
     if (change == 0 || (change < kFull / kFillSteps && std::max<std::int64_t>(fill, fills_[side]) != kFull))
       return;

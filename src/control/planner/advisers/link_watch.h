@@ -1,4 +1,4 @@
-// Finds the pairs whose traffic meets a full static link.
+// Finds the pairs whose traffic meets a full static link, or a full rotor link from a relay.
 #pragma once
 
 #include "control/planner/staging.h"
@@ -6,7 +6,7 @@
 namespace heliostat::planning {
 
 // The bars go by the mean load, and by the senders' own queues. But where a few routes share a link, a relay
-// drops traffic that neither shows. The senders of that traffic are treated as if their queues stood.
+// drops traffic that neither shows. The senders of that traffic get the lowest bar.
 class LinkWatch {
  public:
   // The arguments outlive this.
@@ -18,10 +18,12 @@ class LinkWatch {
     constexpr int kFlightsBetweenLooks = 4;
     // A look at a fabric that uses its static links reads every row, so it gets a small share of the time.
     constexpr Duration kRestPerWork = 64 * kTimePerWork;
-    ledger_.set_crowded(staging_.crowded_pairs());
+    // What a burst leaves for a moment is not worth holding up its needs for, so it takes two looks in a row.
+    const bool suspected_before = std::exchange(suspected_, staging_.may_be_crowded());
+    ledger_.set_crowded(suspected_ && suspected_before ? staging_.crowded_pairs() : std::vector<TorPair>());
     const std::int64_t work = staging_.take_work();
     effort.work += work;
-    bookings_seen_ = ledger_.bookings();
+    if (!suspected_ || suspected_before) bookings_seen_ = ledger_.bookings();
     rested_at_ = effort.now + std::max(kFlightsBetweenLooks * board_.flight_time(), kRestPerWork * work);
   }
 
@@ -30,6 +32,7 @@ class LinkWatch {
   Ledger& ledger_;
   Staging& staging_;
   std::uint64_t bookings_seen_ = 0;
+  bool suspected_ = false;
   Time rested_at_ = kLongAgo;
 };
 

@@ -13,7 +13,7 @@ struct Loads {
     std::int16_t heaviest_unwanted =
         0;  // The most that any circuit is worth which it lacks and does not want.
     bool congested = false;
-    bool crowded = false;  // Some of its traffic meets a full static link.
+    bool crowded = false;  // Some of its traffic meets a full link.
   };
 
   explicit Loads(std::size_t tors) : unplanned(2 * tors), senders(tors), changed(2 * tors) {}
