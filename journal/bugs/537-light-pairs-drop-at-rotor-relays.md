@@ -10,6 +10,9 @@
 
 **What failed.** Such a sender at first counted as congested in every way, and so took the idle circuits that a paused ring keeps, on an estimate with a margin. Now only its bar falls.
 
+That uncovered an older fault. A pair whose bar rose was dropped by the advisers, but stayed booked as waiting, so a fall of the bar never brought it back. Two cases of 430's sweep
+dropped for good again, and I lost ten minutes suspecting the idle circuits. Dropping a pair now books its sender afresh (`Repacking.ComesBackToANeedWhoseBarRoseForAWhile`).
+
 **Cost.** An estimate takes milliseconds at 4,096 ToRs. It is made only after two looks in a row have found a busy receiver, and for at most 1/64 of the planner's time.
 
 **Test.** `FullRelays.EarnCircuitsForThePairsThatCrossThem`.

@@ -96,6 +96,8 @@ TEST(UnheardSender, HoldsADrainOrATargetThatWouldPutTrafficBesideItsOwn) {
     ASSERT_TRUE(rig.has({0, 0, 1}));
     EXPECT_EQ(rig.planner().held()->at(0).wait, Wait::kUnheard);
     rig.planner().set_gone(rig.now(), TorId(7));
+    rig.run(2 * rig.fabric().control.lease + 1s);
+    EXPECT_TRUE(rig.has({0, 0, 1})) << "it may only have stalled";
     rig.run(rig.fabric().control.quiet_after + 50ms);
     EXPECT_FALSE(rig.has({0, 0, 1}));
   }

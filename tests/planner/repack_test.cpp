@@ -146,6 +146,28 @@ TEST(Repacking, ServesALightNeedWhileOtherDemandKeepsChanging) {
   EXPECT_EQ(missing(rig, path.links), 0);
 }
 
+// The need is light, so it is wanted only while another ToR's traffic fills the fabric. Its own row never
+// changes.
+TEST(Repacking, ComesBackToANeedWhoseBarRoseForAWhile) {
+  const OnePath path(4);
+  Rig rig(fabric_of(path.tors, 2), path.lit);
+  const auto report = [&](Rate spread) {
+    DemandRow row = rig.rows().back();
+    row.remainder = spread;
+    rig.report(row);
+  };
+  for (const auto& [pair, circuits] : path.links) rig.demand(pair.first, pair.second, gbps(20));
+  const Rate flood = gbps(4000) * static_cast<std::int64_t>(path.tors);
+  report(flood);
+  rig.run(10ms);
+  report(Rate());
+  rig.run(100ms);
+  ASSERT_EQ(missing(rig, path.links), 1);
+  report(flood);
+  rig.run(500ms);
+  EXPECT_EQ(missing(rig, path.links), 0);
+}
+
 TEST(Repacking, ALongPathMovesInStagesWithinTheShareThatMayBeDark) {
   const OnePath path(150);
   Fabric fabric = thin_fabric(path.tors, 2);

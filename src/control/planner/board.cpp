@@ -80,6 +80,7 @@ void Board::set_freshness(Time now, TorId tor, Freshness freshness) {
   if (conditions_.gone(tor)) {
     ++conditions_.tors_gone;
     conditions_.gone_at[tor] = now;
+    conditions_.last_gone_at = conditions_.tors_gone == 1 ? now : std::max(conditions_.last_gone_at, now);
     assign_row(now, {tor, Rate(), fabric_.buffer});
   }
   mark(tor);

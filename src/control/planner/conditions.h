@@ -28,6 +28,7 @@ struct Conditions {
   IdVector<TorId, Freshness> freshness;
   IdVector<TorId, Time> gone_at;  // Of those that are gone.
   std::size_t tors_gone = 0;
+  Time last_gone_at = kLongAgo;  // No earlier than any of those.
   std::size_t tors_unheard = 0;  // Stale but not gone, so they may be sending anything to anyone.
   SpineSet down = 0;
   SpineSet stalled = 0;

@@ -76,10 +76,16 @@ bool Staging::refuse(Wait wait) {
   return false;
 }
 
-// A ToR that has just been heard again reports too little at first.
+// A ToR that has only just gone may be back with its traffic, and one that has just been heard again reports
+// too little at first.
 bool Staging::misses_demand() {
-  if (board_.conditions().tors_unheard > 0) unheard_at_ = board_.reviewed_at();
-  return board_.reviewed_at() < unheard_at_ + board_.fabric().control.quiet_after;
+  const Conditions& conditions = board_.conditions();
+  const ControlSettings& control = board_.fabric().control;
+  const Time now = board_.reviewed_at();
+  if (conditions.tors_unheard > 0 ||
+      (conditions.tors_gone > 0 && now < conditions.last_gone_at + longest_restart(control)))
+    unheard_at_ = now;
+  return now < unheard_at_ + control.quiet_after;
 }
 
 // What an operator moves for good shares its links with every ToR's traffic, so all of that must be known.

@@ -31,7 +31,9 @@ Time Ledger::since(TorPair pair) const {
 void Ledger::offer_again(TorPair pair) {
   const auto found =
       std::ranges::find(accounts_[pair.src], pair.dst, [](const Account& each) { return each.entry.dst; });
-  if (found != accounts_[pair.src].end()) found->offered = false;
+  if (found == accounts_[pair.src].end() || !std::exchange(found->offered, false)) return;
+  // Its bar may have risen. Until that is booked, a fall of the bar would not bring it back.
+  board_.findings().changed.add(pair.src);
 }
 
 void Ledger::set_crowded(std::vector<TorPair> pairs) {

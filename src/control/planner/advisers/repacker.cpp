@@ -18,7 +18,7 @@ constexpr std::int64_t kMostShiftsInAStage = 128;
 
 // Where demand keeps changing, a port that is in use comes free sooner than evicting its circuit pays.
 bool Repacker::has_room(Need need) const {
-  if (is_guess(need.worth) || ledger_.must_spare_idle(need)) return false;
+  if (is_guess(need.worth)) return false;
   const Worth floor = board_.floor(need.pair);
   return is_guess(floor) || (ledger_.margins().smallest() && floor < ledger_.margins().budget(need.worth));
 }
@@ -45,13 +45,14 @@ void Repacker::serve_next(Effort& effort) {
   effort.work += kWorkPerNeed;
   if (!has_room(need)) {
     waiting_.erase(pair);
+    if (need.worth == 0) ledger_.offer_again(pair);
     return;
   }
   const Time since = std::max(waiting_.at(pair), ledger_.since(pair));
   const Duration flight = board_.flight_time();
-  const bool rested = rested_at_ < effort.now + flight;
+  const bool may_search = rested_at_ < effort.now + flight && !ledger_.must_spare_idle(need);
   const Duration pause = std::clamp((effort.now - since) / 4, flight, kMostFlightsBetweenLooks * flight);
-  timers_.set(effort.now + (rested && repack(need, since, effort) ? flight / 4 : pause), pair);
+  timers_.set(effort.now + (may_search && repack(need, since, effort) ? flight / 4 : pause), pair);
 }
 
 // Returns whether there is a move. One that staging refuses may fit once another is lit.
