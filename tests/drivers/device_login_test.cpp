@@ -59,6 +59,15 @@ TEST_F(DeviceLoginTest, FailedLoginsOfEveryKindOfCallLengthenOnePause) {
   EXPECT_TRUE(login_.admit(now_ + 2s, Call::kGet));
 }
 
+TEST_F(DeviceLoginTest, AnyCodeCountsAsAFailedLoginIfUnlikeCallsGetItInTheSameWords) {
+  login_.failed(now_, Call::kCapabilities, {Code::kUnknown, "invalid login"});
+  login_.failed(now_, Call::kSet, {Code::kUnknown, "port in use"});
+  EXPECT_TRUE(login_.admit(now_, Call::kSet));
+  login_.failed(now_, Call::kEmptySet, {Code::kUnknown, "invalid login"});
+  for (const Call call : {Call::kCapabilities, Call::kSubscribe, Call::kSet})
+    EXPECT_FALSE(login_.admit(now_, call));
+}
+
 TEST_F(DeviceLoginTest, OnlyAFailedLoginHoldsBackOtherCalls) {
   login_.failed(now_, Call::kSet, {Code::kPermissionDenied, "not this port"});
   login_.failed(now_, Call::kGet, {Code::kPermissionDenied, "not this path"});

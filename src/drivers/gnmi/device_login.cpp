@@ -102,8 +102,7 @@ std::string DeviceLogin::password() const {
 
 const DeviceLogin::Refusal* DeviceLogin::holding_back(Time now, Call call) const {
   const auto* found = std::ranges::find_if(refusals_, [&](const Refusal& refusal) {
-    return now < refusal.until && (refusal.error.code == GnmiError::Code::kUnauthenticated ||
-                                   &refusal == &refusals_.at(std::to_underlying(call)));
+    return now < refusal.until && (refusal.of_login || &refusal == &refusals_.at(std::to_underlying(call)));
   });
   return found == refusals_.end() ? nullptr : found;
 }
@@ -120,9 +119,9 @@ GnmiResult<> DeviceLogin::admit(Time now, Call call) {
 void DeviceLogin::succeeded(Call call) {
   const std::scoped_lock lock(mutex_);
   refusals_.at(std::to_underlying(call)) = {};
-  if (call == Call::kCapabilities) return;  // A server may ask no login for that.
+  if (call == Call::kCapabilities) return capabilities_error_.reset();  // A server may ask no login for that.
   for (Refusal& refusal : refusals_) {
-    if (refusal.error.code == GnmiError::Code::kUnauthenticated) refusal = {};
+    if (refusal.of_login) refusal = {};
   }
 }
 
@@ -135,14 +134,23 @@ GnmiError DeviceLogin::failed(Time now, Call call, GnmiError error) {
     error.message = fmt::format("check the username and {}", file_.string());
   // Some servers give this code for a wrong password. To a Set that writes, it may concern only one path.
   const bool denied = error.code == kPermissionDenied && call != Call::kSet && !is_outranked(error);
-  if (error.code == kUnauthenticated || denied) {
+  // Others give any code. Calls that have nothing else in common then fail in the very same words.
+  const bool alike = call != Call::kCapabilities && capabilities_error_ &&
+                     capabilities_error_->code == error.code &&
+                     capabilities_error_->message == error.message && may_be_wording(error) &&
+                     error.code != kUnimplemented && !error.message.empty();
+  if (call == Call::kCapabilities) capabilities_error_ = error;
+  const bool of_login =
+      error.code == kUnauthenticated || (alike && (call == Call::kEmptySet || call == Call::kSet));
+  if (of_login || denied || alike) {
     Refusal& refusal = refusals_.at(std::to_underlying(call));
     Duration last = refusal.pause;
     for (const Refusal& other : refusals_) {
-      if (other.error.code == kUnauthenticated) last = std::max(last, other.pause);
+      if (other.of_login) last = std::max(last, other.pause);
     }
     const Duration pause = std::clamp(2 * last, kFirstLoginPause, kLongestLoginPause);
-    refusal = {error, pause, now + pause};
+    refusal = {error, pause, now + pause, of_login};
+    if (alike) refusals_.at(std::to_underlying(Call::kCapabilities)) = refusal;
   }
   return error;
 }

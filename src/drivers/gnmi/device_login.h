@@ -30,6 +30,7 @@ class DeviceLogin {
     GnmiError error;
     Duration pause{};
     Time until = kLongAgo;
+    bool of_login = false;  // It holds back every kind.
   };
 
   [[nodiscard]] const Refusal* holding_back(Time now, Call call) const;
@@ -38,7 +39,8 @@ class DeviceLogin {
   const std::filesystem::path file_;
   mutable std::mutex mutex_;  // Guards all that follows.
   std::string password_;
-  std::string earlier_password_;  // A call that is under way may still have it.
+  std::string earlier_password_;                 // A call that is under way may still have it.
+  std::optional<GnmiError> capabilities_error_;  // Of the last such call.
   std::array<Refusal, static_cast<std::size_t>(Call::kSet) + 1> refusals_;
 };
 

@@ -144,7 +144,7 @@ GnmiResult<FirstValues> DeviceReader::state() {
 }
 
 // Even "not found" need not mean that a branch is empty, as SONiC says that of any Get that fails.
-GivenConfig DeviceReader::config() {
+DeviceReader::GivenConfig DeviceReader::config() {
   DeviceConfig ports(device_.cabling.size());
   const GnmiResult<GnmiNotification> connections = get(config_scope_, codec_.connections_branch());
   if (!connections || !codec_.read_connections(*connections, ports)) return {};
@@ -152,6 +152,26 @@ GivenConfig DeviceReader::config() {
   const GnmiResult<GnmiNotification> blocks = get(config_scope_, codec_.blocks_branch());
   const bool whole = blocks && codec_.read_blocks(*blocks, ports);
   return {std::move(ports), whole};
+}
+
+Result<std::optional<DeviceConfig>> DeviceReader::first_config(Time state_current_at) {
+  constexpr Duration kBetweenReadings = 1s;
+  for (;;) {
+    const Time began = clock_now();
+    const GnmiResult<FirstValues> shown = first_values();
+    if (!shown) return failed("it has not sent the state of its ports: {}", explain(shown.error()));
+    GivenConfig given = config();
+    for (const TorId src : shown->state().ids()) {
+      const PortState& port = shown->state()[src];
+      const bool lit = port.status == PortStatus::kTuned && !port.peer.none();
+      if (!lit || !given.ports || !(*given.ports)[src].peer.none()) continue;
+      (*given.ports)[src].peer = port.peer;
+      given.whole = false;
+    }
+    if (given.whole || began >= state_current_at) return std::move(given.ports);
+    if (!pause(patience_.stop, std::min(kBetweenReadings, state_current_at - began)))
+      return failed("stopped");
+  }
 }
 
 GnmiResult<ConfigReading> DeviceReader::config_or_implied(Duration lag) {

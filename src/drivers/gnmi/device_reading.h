@@ -27,12 +27,6 @@ class FirstValues {
   bool complete_ = false;
 };
 
-// What a device gives of its configuration.
-struct GivenConfig {
-  std::optional<DeviceConfig> ports;  // Empty if it does not give its cross-connects.
-  bool whole = false;                 // It also gives its blocks, or has none.
-};
-
 // Finds out how a server wants to be asked, and keeps to that for one contact. What a server lists in its
 // capabilities only sets the order of the tries, as some list encodings that they refuse. One thread at a
 // time.
@@ -50,13 +44,21 @@ class DeviceReader {
 
   // Through a Get, if the device has no room for another subscription.
   GnmiResult<FirstValues> state();
-  // The state trails the configuration, so only this shows what the last Sets have done.
-  GivenConfig config();
+  // For a new contact. The state trails the configuration, so only this shows what the last Sets have done.
+  // But the state stands in for whatever the device does not give, and for a circuit that it shows lit and
+  // does not list. Then this waits until `state_current_at`. Empty if all of it must be taken from the state.
+  Result<std::optional<DeviceConfig>> first_config(Time state_current_at);
   // Where the device does not give its configuration, this takes it from the state, which is `lag` behind at
   // most.
   GnmiResult<ConfigReading> config_or_implied(Duration lag);
 
  private:
+  struct GivenConfig {
+    std::optional<DeviceConfig> ports;  // Empty if the device does not give its cross-connects.
+    bool whole = false;                 // It also gives its blocks, or has none.
+  };
+
+  GivenConfig config();
   GnmiResult<FirstValues> subscribe_once(const GnmiSubscription& request);
   GnmiResult<GnmiNotification> get(GnmiScope scope, const std::string& path);
 

@@ -152,27 +152,6 @@ class GnmiDriver final : public SwitchDriver {
     });
   }
 
-  // The state stands in for whatever the device does not give of its configuration, and for a circuit that it
-  // shows lit but does not list. It must first have had time to show what the last Sets did.
-  Result<std::optional<DeviceConfig>> first_config(DeviceReader& reader) {
-    for (const Time state_current_at = claim_.last_set_at() + settings_.patience;;) {
-      const Time began = clock_now();
-      const GnmiResult<FirstValues> shown = reader.first_values();
-      if (!shown) return failed("it has not sent the state of its ports: {}", explain(shown.error()));
-      GivenConfig given = reader.config();
-      for (const TorId src : given.ports ? shown->state().ids() : id_range<TorId>(0, 0)) {
-        const PortState& port = shown->state()[src];
-        if (port.status != PortStatus::kTuned || port.peer.none() || !(*given.ports)[src].peer.none())
-          continue;
-        (*given.ports)[src].peer = port.peer;
-        given.whole = false;
-      }
-      if (given.whole || began >= state_current_at) return std::move(given.ports);
-      if (!pause(contact_.get_token(), std::min(kProbePeriod, state_current_at - began)))
-        return failed("stopped");
-    }
-  }
-
   std::unique_ptr<Feed> start_feed(GnmiTarget& target, const DeviceReader& reader,
                                    const std::optional<DeviceConfig>& config) {
     auto made = std::make_unique<Feed>(FirstValues(*codec_, device_.cabling.size()));
@@ -214,7 +193,8 @@ class GnmiDriver final : public SwitchDriver {
   }
 
   Result<> hold_session(GnmiTarget& target, DeviceReader& reader) {
-    const std::optional<DeviceConfig> config = HELIO_TRY(first_config(reader));
+    const std::optional<DeviceConfig> config =
+        HELIO_TRY(reader.first_config(claim_.last_set_at() + settings_.patience));
     const std::unique_ptr<Feed> feed = HELIO_TRY(open_feed(target, reader, config));
     const std::jthread prober([&] { keep_probing(target); });
     holds(watch(reader));
@@ -349,8 +329,8 @@ class GnmiDriver final : public SwitchDriver {
         wake_();
         const GnmiPatience patience{device_.timeout, contact_.get_token()};
         answer = target.capabilities(patience);
-        // Logins are then held back. With no calls, gRPC would ping the server until that hung up.
-        refusals = !answer && is_denial(answer.error()) ? refusals + 1 : 0;
+        // Logins may then be held back. With no calls, gRPC would ping the server until that hung up.
+        refusals = !answer ? refusals + 1 : 0;
         if (refusals > 0 && refusals % 2 == 0) target.knock(patience);
       });
       probe_sent_at_ = kNever;

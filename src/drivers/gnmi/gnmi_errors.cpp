@@ -18,10 +18,6 @@ bool is_refusal(const GnmiError& error) {
              error.code) > 0;
 }
 
-bool is_denial(const GnmiError& error) {
-  return error.code == GnmiError::Code::kUnauthenticated || error.code == GnmiError::Code::kPermissionDenied;
-}
-
 bool is_outranked(const GnmiError& error) {
   static const std::regex kWords(
       R"(\b(election[ _-]?id|master[ _-]?arbitration|(not|not the|current) master)\b)", std::regex::icase);

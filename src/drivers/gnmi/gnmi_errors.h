@@ -8,8 +8,6 @@ namespace heliostat {
 // The device has heard the Set and is done with it. After any other error, such as UNKNOWN, which a proxy
 // gives as well as SONiC, the Set may yet take effect. Neither says how much of it has.
 bool is_refusal(const GnmiError& error);
-// For want of a login or of rights, or for a lower election id.
-bool is_denial(const GnmiError& error);
 // The device has been claimed with a higher election id. The code alone may also mean a want of rights.
 bool is_outranked(const GnmiError& error);
 // The same request in other words might succeed. Servers differ too much in their codes to say more.
