@@ -17,10 +17,13 @@ class ScheduleRollback final : public OperatorCommand {
   }
 
   Result<> run() override {
-    return change(
-        HELIO_TRY(cluster_.load()), RollBack{before_},
-        "The switches hold the earlier wiring. Automatic planning is paused until `heliostat schedule "
-        "resume`.");
+    // Without a number, an earlier rollback may have done it, and planning may have gone on since.
+    return change(HELIO_TRY(cluster_.load()), RollBack{before_},
+                  before_
+                      ? "The switches hold the earlier wiring. Automatic planning is paused until `heliostat "
+                        "schedule resume`."
+                      : "The last schedule has been rolled back. A rollback pauses automatic planning until "
+                        "`heliostat schedule resume`.");
   }
 
  private:
