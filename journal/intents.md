@@ -35,7 +35,7 @@ A removal that waits for traffic no longer outlives its schedule. Tests of that 
 
 ## The reference model
 
-`tests/faults/request_model.cpp` says what the manual does, in about 130 lines. The fault simulation compares 30 random requests with it in every eighth seed.
+`tests/faults/request_model.cpp` says what the manual does, in about 150 lines. The fault simulation compares 30 random requests with it in every eighth seed.
 
 Writing it found a fault before it had run. The first fix of [426](bugs/426-rollback-returns-to-a-cancelled-schedule.md) told a schedule that never began from a repeat by whether it could still be repeated, which a later pin also ends. The model had no way to say that, and the record now has a field for it.
 

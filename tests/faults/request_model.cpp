@@ -31,7 +31,7 @@ bool RequestModel::allows(const Schedule& schedule) const {
 
 void RequestModel::begin_schedule() {
   before_[++requests_] = wiring_;
-  waiting_ = false;
+  waiting_ = running_ = false;
 }
 
 void RequestModel::begin_to_wire(const std::string& name) {
@@ -57,7 +57,14 @@ bool RequestModel::apply(const std::string& name, const Schedule& schedule) {
 bool RequestModel::apply_for_later(const Schedule& schedule) {
   if (!allows(schedule)) return false;
   begin_schedule();
-  waiting_ = true;
+  waiting_ = running_ = true;
+  return true;
+}
+
+bool RequestModel::apply_all_but_last(const std::string& name, const Schedule& schedule) {
+  if (!allows(schedule)) return false;
+  apply(name, {.steps = {schedule.steps.begin(), schedule.steps.end() - 1}});
+  running_ = true;
   return true;
 }
 
@@ -96,7 +103,7 @@ bool RequestModel::restore(const std::string& name, const Saved& backup) {
 
 bool RequestModel::pin(const Circuit& circuit) {
   const Change change{circuit.spine, circuit.src, circuit.dst};
-  if (waiting_ || !allows(change)) return false;
+  if (running_ || !allows(change)) return false;
   ++requests_;
   carry_out(change, pins_);
   Circuits wiring = wiring_;
@@ -115,7 +122,7 @@ bool RequestModel::unpin(const Circuit& circuit) {
 
 bool RequestModel::set_drained(const Drain& part, bool drained) {
   const auto covers = [&](const Circuit& circuit) { return part.covers(circuit); };
-  if (drained && !drains_.has(part) && (waiting_ || std::ranges::any_of(pins_, covers))) return false;
+  if (drained && !drains_.has(part) && (running_ || std::ranges::any_of(pins_, covers))) return false;
   ++requests_;
   drains_.set(part, drained);
   Circuits wiring = wiring_;

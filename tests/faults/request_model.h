@@ -24,6 +24,8 @@ class RequestModel {
   // a backup and its repeats.
   bool apply(const std::string& name, const Schedule& schedule);
   bool apply_for_later(const Schedule& schedule);
+  // Its last step is far off.
+  bool apply_all_but_last(const std::string& name, const Schedule& schedule);
   bool cancel();
   bool roll_back();
   bool roll_back_before(std::uint64_t number);
@@ -55,6 +57,7 @@ class RequestModel {
   std::uint64_t requests_ = 1;  // The pause was the first.
   std::map<std::uint64_t, Circuits> before_;
   bool waiting_ = false;          // The last schedule has yet to begin.
+  bool running_ = false;          // It has steps to come.
   std::optional<Circuits> undo_;  // Where a rollback without a number goes.
   bool rolled_back_ = false;      // Since the last schedule or restore began.
   std::string repeatable_;        // The name of that one, until another request moves a circuit.

@@ -60,13 +60,14 @@ class RequestTrial : public OperatedCluster {
   }
 
   void make_request() {
-    const std::uint64_t kind = random_.below(20);
+    const std::uint64_t kind = random_.below(22);
     if (kind < 4) return wire(draw_new_schedule());
     if (kind < 6 && last_) return wire(Wires(*last_));
     if (kind < 10) return roll_back(kind == 9);
     if (kind < 12) return change_pin();
     if (kind < 14) return change_drain();
     if (kind == 14) return apply_for_later();
+    if (kind >= 20) return apply_in_part();
     if (kind == 15) return expect(model_.cancel(), ApplySchedule{});
     if (kind == 16 || backups_.empty()) return take_backup();
     if (kind < 19) return wire(draw_from(random_, backups_));
@@ -91,13 +92,33 @@ class RequestTrial : public OperatedCluster {
   }
 
   void apply_for_later() {
-    const OperatorRequest request{RequestId(++requests_), ApplySchedule{draw_schedule(1h)}};
-    const bool valid = model_.apply_for_later(std::get<ApplySchedule>(request.body).schedule);
+    const Schedule schedule = draw_schedule(1h);
     story_ += " a schedule for later;";
+    begin(model_.apply_for_later(schedule), schedule);
+  }
+
+  // The first step must change the wiring, or the operator could not see that it has begun.
+  void apply_in_part() {
+    const Circuit first = draw_circuit();
+    if (model_.wiring().contains(first)) return;
+    Schedule schedule = draw_schedule(1h + 1ms * requests_);
+    schedule.steps = {{0s, {{{first.spine, first.src, first.dst}}}}, schedule.steps.front()};
+    const std::string name = fmt::format("only{} of request {}", listed(std::array{first}), requests_);
+    story_ += " [" + name + "];";
+    begin(model_.apply_all_but_last(name, schedule), schedule);
+    waits_for_ = "its first step has not been carried out:" + story_;
+    while (!std::ranges::equal(read_wiring().committed, model_.wiring())) continue;
+  }
+
+  // Returns once it has committed.
+  void begin(bool valid, const Schedule& schedule) {
+    const OperatorRequest request{RequestId(++requests_), ApplySchedule{schedule}};
     OperatorReply reply = call(request);
     while (reply.outcome == Outcome::kRefused || reply.outcome == Outcome::kUnknown) reply = call(request);
     judge(reply, valid ? Outcome::kCommitted : Outcome::kInvalid);
   }
+
+  WiringView read_wiring() { return finish({RequestId(++requests_), ShowWiring{}}).wiring.value(); }
 
   // The controller keeps at least the last few.
   void roll_back(bool numbered) {
@@ -145,7 +166,7 @@ class RequestTrial : public OperatedCluster {
   }
 
   void compare() {
-    const WiringView view = finish({RequestId(++requests_), ShowWiring{}}).wiring.value();
+    const WiringView view = read_wiring();
     require(std::ranges::equal(view.committed, model_.wiring()) && view.target.empty(), Check::kRequests,
             "the wiring is{}, not{}, after:{}", listed(view.committed), listed(model_.wiring()), story_);
     require(std::ranges::equal(view.pins, model_.pins()), Check::kRequests, "the pins are{}, not{}, after:{}",
