@@ -190,7 +190,7 @@ A device that takes one command at a time answers when its last mirror has turne
 is the agent starting a batch by its own clock, while the last is still unanswered, and I have not confirmed it. Such a device at first counted as stalled 16 times in 4 s, as its quick answers had taught the driver to expect them. Allowing
 one move's time for an answer left 3.
 
-With 16 of the 64 devices killed for 1.5 s, no packet met a dark link. Those that died with no Set under way were in contact 0.1 s after their return. The others waited out `timeout_ms`, counted from their death.
+With 16 of the 64 devices killed for 1.5 s, no packet met a dark link. Those that died with no Set under way were in contact 0.1 s after their return. The others waited out `timeout_ms`, counted from their death. Needs that began 4 s after the return were all met, with the p99 of before.
 A device that has lost power cannot land a Set, but the agent cannot tell that from a cable that was pulled.
 
 The one reader of [bug 433](bugs/433-a-get-of-single-leaves-read-as-empty.md) took an agent from 577 to 701 million instructions in `gnmi_bench`'s `move_ports/256`, by callgrind. Looking up each port once, copying no text that has
