@@ -2,7 +2,6 @@
 #pragma once
 
 #include <set>
-#include <span>
 #include <vector>
 
 #include "control/planner/terms.h"
@@ -10,42 +9,89 @@
 
 namespace heliostat::planning {
 
-// Follows the port table. The switch agent picks the fibres, so only their number matters here.
+// Follows the port table. The switch agent picks the fibres, so only their number matters here. Each bundle
+// has a bit for every ToR that sends into its first device, so a circuit comes and goes in a few
+// instructions.
 class Bundles {
  public:
   explicit Bundles(const Fabric& fabric);
 
   [[nodiscard]] BundleId of(CrossConnect circuit) const {
-    return cabling_.bundle(SpineId(first_spine_ + circuit.spine), circuit.src, circuit.dst);
+    return BundleId(static_cast<std::uint32_t>(ends(circuit.src, circuit.spine).row +
+                                               ends(circuit.dst, circuit.spine).column));
   }
   [[nodiscard]] Spine spine_of(BundleId bundle) const {
     return static_cast<Spine>(cabling_.ends(bundle).spine.value - first_spine_);
   }
-  [[nodiscard]] std::size_t size() const { return free_.size(); }
+  [[nodiscard]] std::size_t size() const { return bundles_.size(); }
   // Below zero if it holds more circuits than it has fibres that work.
-  [[nodiscard]] int free(BundleId bundle) const { return free_[bundle]; }
-  // In rising order. Empty for a device with itself, which never fills.
-  [[nodiscard]] std::span<const TorId> senders(BundleId bundle) const { return senders_[bundle]; }
+  [[nodiscard]] int free(BundleId bundle) const { return bundles_[bundle].free; }
+  // Visits the sender of each circuit in the bundle, in rising order, for as long as `visit` returns true.
+  void for_each_sender(BundleId bundle, auto&& visit) const {
+    const Bundle& known = bundles_[bundle];
+    const std::vector<TorId>& senders = groups_[known.group];
+    for (std::size_t from = 0; from < senders.size(); from += kBits) {
+      for (std::uint64_t left = used_[known.first_word + (from / kBits)]; left != 0; left &= left - 1) {
+        if (!visit(senders[from + static_cast<std::size_t>(std::countr_zero(left))])) return;
+      }
+    }
+  }
   // The spines that could join the pair if they had no other circuit.
   [[nodiscard]] SpineSet joining(TorPair pair) const { return joins_all_ ? all_spines_ : find_joining(pair); }
   // Those that have been overfull, and may still be.
   [[nodiscard]] std::set<BundleId>& overfull() { return overfull_; }
+  void prefetch(TorId tor) const {
+    prefetch_line(ends(tor, 0));
+    prefetch_line(ends(tor, static_cast<Spine>(spines_ - 1)));
+  }
 
-  void add(CrossConnect circuit);
-  void remove(CrossConnect circuit);
+  void add(CrossConnect circuit) {
+    if (--flip(circuit).free < 0) [[unlikely]]
+      note_overfull(of(circuit));
+  }
+  void remove(CrossConnect circuit) { ++flip(circuit).free; }
   // Returns whether it has more fibres than before.
   bool set_failed(BundleId bundle, std::size_t fibres);
 
  private:
+  static constexpr std::size_t kBits = 64;
+
+  // Of one ToR on one spine. A sender's row and a receiver's column add up to their bundle.
+  struct Ends {
+    std::int32_t row = 0;
+    std::int16_t column = 0;
+    std::uint16_t rank = 0;  // In its group.
+  };
+  struct Bundle {
+    std::int32_t free = 0;
+    std::int32_t failed = 0;
+    std::uint32_t group = 0;
+    std::uint32_t first_word = 0;
+  };
+
+  [[nodiscard]] const Ends& ends(TorId tor, Spine spine) const {
+    return ends_[(tor.value * spines_) + spine];
+  }
+  Bundle& flip(CrossConnect circuit) {
+    Bundle& bundle = bundles_[of(circuit)];
+    const std::size_t rank = ends(circuit.src, circuit.spine).rank;
+    used_[bundle.first_word + (rank / kBits)] ^= std::uint64_t{1} << (rank % kBits);
+    return bundle;
+  }
+  void add_spine(Spine spine, std::size_t tors);
+  void note_overfull(BundleId bundle);
   [[nodiscard]] SpineSet find_joining(TorPair pair) const;
 
   Cabling cabling_;
   std::size_t first_spine_;
+  std::size_t spines_;
+  bool duplex_;
   SpineSet all_spines_ = 0;
   bool joins_all_ = true;
-  IdVector<BundleId, int> free_;
-  IdVector<BundleId, int> failed_;
-  IdVector<BundleId, std::vector<TorId>> senders_;
+  std::vector<Ends> ends_;  // By ToR, then spine.
+  IdVector<BundleId, Bundle> bundles_;
+  std::vector<std::vector<TorId>> groups_;  // The ToRs that send into each device.
+  std::vector<std::uint64_t> used_;
   std::set<BundleId> overfull_;
 };
 

@@ -7,6 +7,11 @@ inline void Front::prefetch_ports(TorPair pair) const {
   board_.ports().prefetch(receiver(pair.dst));
   board_.draft().prefetch(pair.src);
   board_.draft().prefetch_receiver(pair.dst);
+  if (board_.ports().plain()) return;
+  if (const Bundles* bundles = board_.ports().bundles()) {
+    bundles->prefetch(pair.src);
+    bundles->prefetch(pair.dst);
+  }
   if (!board_.ports().duplex()) return;
   board_.ports().prefetch(receiver(pair.src));
   board_.ports().prefetch(sender(pair.dst));

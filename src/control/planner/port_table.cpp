@@ -16,7 +16,7 @@ PortTable::PortTable(const Fabric& fabric)
   }
 }
 
-void PortTable::move_fibre(TorId src, Spine spine, TorId dst) {
+HELIO_INNER_LOOP void PortTable::move_fibre(TorId src, Spine spine, TorId dst) {
   const TorId before = peer(sender(src), spine);
   if (before == dst) return;
   if (before != kNoTor) bundles_->remove({spine, src, before});
@@ -58,12 +58,12 @@ PortTable::Displaced PortTable::at_ports_of(CrossConnect circuit) const {
 std::pair<CrossConnect, Worth> PortTable::lightest_in(BundleId bundle, Spine spine, const Displaced& but,
                                                       Price price) const {
   std::pair<CrossConnect, Worth> lightest{{}, kLocked};
-  for (const TorId src : bundles_->senders(bundle)) {
+  bundles_->for_each_sender(bundle, [&](TorId src) {
     const CrossConnect circuit{spine, src, peer(sender(src), spine)};
     const Worth worth = price ? (*price)(circuit) : cost(sender(src), spine);
     if (worth < lightest.second && std::ranges::count(but, circuit) == 0) lightest = {circuit, worth};
-    if (lightest.second <= kFreed) break;
-  }
+    return lightest.second > (price != nullptr ? kEmpty : kIdle);
+  });
   return lightest;
 }
 

@@ -135,7 +135,8 @@ class PortTable {
   }
   // Each half of what holds the ports that `circuit` would take.
   [[nodiscard]] Displaced at_ports_of(CrossConnect circuit) const;
-  // The cheapest circuit of a bundle on this spine, and its cost. kLocked if there is none to evict.
+  // The cheapest circuit of a bundle on this spine, or any that is merely idle, and its cost. kLocked if
+  // there is none to evict.
   [[nodiscard]] std::pair<CrossConnect, Worth> lightest_in(BundleId bundle, Spine spine,
                                                            const Displaced& but = {},
                                                            Price price = nullptr) const;
