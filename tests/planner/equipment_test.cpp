@@ -64,6 +64,17 @@ TEST(Duplex, ALinkIsWorthBothOfItsDirections) {
   EXPECT_TRUE(rig.has({0, 2, 0}));
 }
 
+TEST(Duplex, TheLightHalfOfANewLinkCountsToo) {
+  Rig rig(duplex_of(4, 1));
+  rig.demand(1, 0, gbps(45));
+  rig.run(5ms);
+  rig.demand(0, 1, gbps(55));
+  rig.run(50ms);
+  rig.demand(0, 2, gbps(100));
+  rig.run(500ms);
+  EXPECT_TRUE(rig.has({0, 1, 0}));
+}
+
 TEST(Duplex, AnIdleHalfIsNeverSweptOrGivenToAGuess) {
   Rig rig(duplex_of(32, 1));
   both_ways(rig, 0, 1, gbps(90));

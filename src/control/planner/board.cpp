@@ -265,6 +265,12 @@ HELIO_INNER_LOOP void Board::take_on_equipment(CrossConnect circuit, Worth worth
     take_half(half, std::max(next_worth(half.pair(), 1), kFreed));
 }
 
+HELIO_INNER_LOOP void Board::take_spare_on_equipment(CrossConnect circuit, Worth worth) {
+  free_fibres(circuit);
+  take_half(circuit, worth);
+  if (ports_.duplex()) take_half(circuit.reversed(), kFreed);
+}
+
 void Board::connect(CrossConnect circuit, Worth worth) {
   if (!ports_.duplex()) return connect_half(circuit, worth);
   if (circuit.dst != kNoTor) {

@@ -155,8 +155,18 @@ class Board {
   void take_ports(CrossConnect circuit, Worth worth) {
     ports_.plain() ? take_half(circuit, worth) : take_on_equipment(circuit, worth);
   }
-  // Call before that displaces a busy circuit. Its traffic will go to any that its pair has to spare, so
-  // those are closed to guesses and sweeps until the review.
+  // The same without reading a row, so the reverse of a link costs nothing until price_new_halves() or the
+  // ledger finds that it has traffic.
+  void take_spare_ports(CrossConnect circuit, Worth worth) {
+    ports_.plain() ? take_half(circuit, worth) : take_spare_on_equipment(circuit, worth);
+  }
+  void price_new_halves(TorPair pair, Worth worth) {
+    const SpineSet spines = ports_.spines_of(pair) & ports_.own_cheaper_than(sender(pair.src), kLeastTraffic);
+    if (spines == 0) return;
+    for (const Side side : {sender(pair.src), receiver(pair.dst)}) ports_.set_costs(side, spines, worth);
+  }
+  // Call before take_ports() displaces a busy circuit. Its traffic will go to any that its pair has to spare,
+  // so those are closed to guesses and sweeps until the review.
   void hold_surplus(CrossConnect going) {
     hold_surplus_of_half(going);
     if (ports_.duplex()) hold_surplus_of_half(going.reversed());
@@ -210,6 +220,7 @@ class Board {
   }
   void take_half(CrossConnect circuit, Worth worth);
   void take_on_equipment(CrossConnect circuit, Worth worth);
+  void take_spare_on_equipment(CrossConnect circuit, Worth worth);
   void connect_half(CrossConnect circuit, Worth worth);
   void hold_surplus_of_half(CrossConnect going);
   void evict(const PortTable::Fibres& fibres);
@@ -233,7 +244,7 @@ class Board {
   IdVector<TorId, Row> rows_;
   IdVector<TorId, Rate> bound_for_;
   IdVector<TorId, Sender> senders_;
-  IdVector<TorId, std::uint16_t> reviews_;
+  IdVector<TorId, std::uint8_t> reviews_;
   IdVector<Side, std::uint8_t> watched_;
   WorkList<TorId> unreviewed_;
   std::set<Port> reported_failed_;  // On a duplex fabric, either port of a ToR fails both.

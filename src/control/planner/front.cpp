@@ -15,8 +15,6 @@ inline void Front::prefetch_ports(TorPair pair) const {
   if (!board_.ports().duplex()) return;
   board_.ports().prefetch(receiver(pair.src));
   board_.ports().prefetch(sender(pair.dst));
-  board_.row(pair.src).prefetch();
-  board_.row(pair.dst).prefetch();
   board_.draft().prefetch(pair.dst);
 }
 
@@ -32,13 +30,13 @@ inline void Front::prefetch_blockers(TorPair pair) const {
   }
 }
 
-// Both senders of a duplex link find the need for it, and one link meets both.
-inline bool Front::still_lacks(Need& need) const {
+// Both senders of a duplex link find the need for it, and one link meets both. The second only prices its
+// half.
+inline bool Front::still_lacks(Need need) {
   if (!board_.stands(need) || board_.conditions().stale(need.pair)) return false;
   if (!board_.ports().duplex()) return true;
-  need.worth = static_cast<std::int16_t>(
-      board_.with_reverse(need.pair, board_.next_worth(need.pair, board_.threshold())));
-  return !is_guess(need.worth);
+  board_.price_new_halves(need.pair, need.worth);
+  return board_.circuits(need.pair) < need.wanted;
 }
 
 // The cheapest spine is one whose ports are empty, if there is one. Among equals the lowest is taken, which
@@ -46,7 +44,7 @@ inline bool Front::still_lacks(Need& need) const {
 inline bool Front::fit(Need need) {
   const auto [spine, cost] = board_.ports().cheapest(need.pair);
   if (!is_spare(cost)) return false;
-  board_.take_ports({spine, need.pair.src, need.pair.dst}, need.worth);
+  board_.take_spare_ports({spine, need.pair.src, need.pair.dst}, need.worth);
   return true;
 }
 
@@ -75,8 +73,8 @@ inline void Front::find_swap(Time now, Side staying, Side shifting, Swap& best) 
 
 inline bool Front::fit_by_swap(Time now, Need need) {
   const auto [src, dst] = need.pair;
-  const Worth budget =
-      std::min(ledger_.margins().budget(need.worth), board_.ports().cheapest_cost(need.pair));
+  const Worth budget = std::min(ledger_.margins().budget(board_.with_reverse(need.pair, need.worth)),
+                                board_.ports().cheapest_cost(need.pair));
   Swap best{.cost = budget};
   find_swap(now, sender(src), receiver(dst), best);
   if (!is_spare(best.cost)) find_swap(now, receiver(dst), sender(src), best);
@@ -103,7 +101,7 @@ inline std::int64_t Front::unblock(Effort& effort, std::size_t from) {
   for (std::size_t at = from; at < blocked_.size(); ++at) {
     if (at + kLater < blocked_.size()) prefetch_ports(blocked_[at + kLater].first.pair);
     if (at + kSoon < blocked_.size()) prefetch_blockers(blocked_[at + kSoon].first.pair);
-    auto [need, since] = blocked_[at];
+    const auto [need, since] = blocked_[at];
     ++effort.work;
     if (std::max(since, burst_at_) < too_old || !still_lacks(need) || ports.spare(sender(need.pair.src)) == 0)
       continue;
@@ -152,7 +150,7 @@ HELIO_INNER_LOOP std::int64_t Front::advance(Effort& effort) {
     for (std::size_t left = fits_before_swaps; left > 0 && !queue_.empty();
          --left, effort.work += work_per_fit) {
       if (const Need* later = queue_.peek(kAhead)) prefetch_ports(later->pair);
-      Need need = queue_.pop();
+      const Need need = queue_.pop();
       if (!still_lacks(need)) continue;
       if (fit(need)) {
         ++met;

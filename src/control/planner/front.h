@@ -28,7 +28,7 @@ class Front {
   };
 
   [[nodiscard]] Duration blocked_for() const { return board_.flight_time() / 4; }
-  bool still_lacks(Need& need) const;
+  bool still_lacks(Need need);
   bool fit(Need need);
   bool fit_by_swap(Time now, Need need);
   void find_swap(Time now, Side staying, Side shifting, Swap& best) const;

@@ -98,9 +98,11 @@ template <std::size_t kMostBlocks>
   }
   for (const auto [entry, circuits] : std::span(lacking_.data(), lacks)) {
     const Claim claim = scale.claim(*entry);
-    for (int k = circuits + 1; std::cmp_less_equal(k, spines_) && claim.worth(k) >= threshold; ++k) {
+    int wanted = circuits;
+    while (std::cmp_less(wanted, spines_) && claim.worth(wanted + 1) >= threshold) ++wanted;
+    for (int k = circuits + 1; k <= wanted; ++k) {
       const auto worth = static_cast<std::int16_t>(std::max(claim.worth(k), kLeastTraffic));
-      findings_.needs.push_back({{src, entry->dst}, worth, reviews_[src]});
+      findings_.needs.push_back({{src, entry->dst}, worth, reviews_[src], static_cast<std::uint8_t>(wanted)});
     }
   }
   for (SpineSet left = idle; left != 0; left &= left - 1) {

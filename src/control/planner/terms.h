@@ -104,7 +104,9 @@ using Halves = boost::container::static_vector<CrossConnect, 2>;
 struct Need {
   TorPair pair;
   std::int16_t worth = 0;
-  std::uint16_t review = 0;  // For the front: the review of its sender that found it.
+  // For the front: the review of its sender that found it, and how many circuits the pair wanted in all.
+  std::uint8_t review = 0;
+  std::uint8_t wanted = 0;
 };
 constexpr Need need_of(TorPair pair, Worth worth) { return {pair, static_cast<std::int16_t>(worth)}; }
 

@@ -4,7 +4,7 @@ namespace heliostat::planning {
 namespace {
 
 constexpr Worth kSmallPair = kFullLink / 4;
-constexpr std::uint16_t kFits = 1;      // In place of a review: the need had spare ports when it was offered.
+constexpr std::uint8_t kFits = 1;       // In place of a review: the need had spare ports when it was offered.
 constexpr std::size_t kNeedsAhead = 4;  // Whose ports are being loaded.
 
 }  // namespace

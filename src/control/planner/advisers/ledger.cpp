@@ -93,6 +93,13 @@ inline void Ledger::book(TorId src, const PairEntry& entry, SpineSet spines, Acc
     returns_.ended(heard_at, pair, account.returns);
   }
 
+  // The front has made a link for the reverse pair, and this half has too little traffic to have asked for
+  // one.
+  if (board_.ports().duplex() && circuits > account.circuits &&
+      count(spines & ~board_.ports().own_cheaper_than(sender(src), kLeastTraffic)) <
+          std::min(claim.in_use(), circuits))
+    board_.mark(src);
+
   const Rate unplanned = entry.demand().beyond(board_.fabric().link, circuits);
   const Rate before = account.entry.demand().beyond(board_.fabric().link, account.circuits);
   account.entry = entry;

@@ -23,7 +23,7 @@ void Greedy::first_fit(Effort& effort) {
   }
   effort.work += static_cast<std::int64_t>(board_.fabric().tors / 8);
   while (!needs_.empty()) {
-    const auto [pair, worth, review] = needs_.pop();
+    const auto [pair, worth, review, wanted] = needs_.pop();
     ++effort.work;
     // Its own circuits may be priced under the threshold too, and connecting one again would gain it nothing.
     SpineSet open = ports.joining(pair, ports.cheaper_than(sender(pair.src), board_.threshold()) &
