@@ -21,7 +21,7 @@ def drain_all(heliostat, tmp_path, tors, statics, rotors, pairs, spread_gbps, po
     rows = pairs + [(src, "*", spread_gbps) for src in range(tors) if spread_gbps]
     (tmp_path / "t.csv").write_text("start_us,src,dst,bytes,duration_us\n" + "".join(
         f"0,{src},{dst},{gbps * 125_000 * end_ms},{end_ms * 1000}\n" for src, dst, gbps in rows))
-    faults = [f'at_ms = 60\nspine = {spine}\ntor = {tor}\n' for spine, tor in ports]
+    faults = [f"at_ms = 60\ntor = {tor}\n" + ("" if spine is None else f"spine = {spine}\n") for spine, tor in ports]
     faults += [f"at_ms = {at_ms}\nspine = {statics + rotors + index}\n" for index in range(4)]
     (tmp_path / "faults.toml").write_text("".join(f'[[fault]]\naction = "drain"\n{fault}' for fault in faults))
     heliostat("rehearse", "--trace", "t.csv", "--fabric", "f.toml", "--faults", "faults.toml", "--out", "r")
@@ -53,6 +53,9 @@ def drain_all(heliostat, tmp_path, tors, statics, rotors, pairs, spread_gbps, po
     pytest.param(200, 2, 2, [(91, 92, 101)], 0, [], 150, id="a receiver with two direct slots"),
     pytest.param(200, 3, 2, [(164, 125, 117), (64, 125, 39), (17, 125, 91), (100, 125, 75), (125, 118, 127)], 3,
                  [(3, 125)], 150, id="a sender with one rotor port left"),
+    pytest.param(16, 2, 0, [(4, 7, 28), (4, 15, 48), (7, 0, 55)], 10, [(0, 6)], 150, id="a drained static port"),
+    pytest.param(12, 2, 4, [(1, 4, 118), (10, 2, 146), (2, 8, 27), (10, 8, 85), (2, 4, 26)], 0,
+                 [(None, 11), (None, 9), (None, 3)], 150, id="drained relays"),
     pytest.param(150, 4, 3, [(55, 120, 175), (120, 42, 173)], 0, [(4, 120)], 150, id="a lone sender at each end"),
     pytest.param(200, 3, 6, [(86, 124, 197), (89, 124, 80), (100, 124, 183)], 7, [(8, 100)], 150,
                  id="another sender with a drained port"),

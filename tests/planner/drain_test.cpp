@@ -142,6 +142,13 @@ TEST(DrainedPorts, PairsShareTheRelaysToTheirReceiver) {
   EXPECT_THAT(waits({sending(0, 9, gbps(170)), sending(3, 10, gbps(150))}), only_in_doubt);
 }
 
+TEST(DrainedPorts, DrainedRelaysPutTheRoomInDoubt) {
+  const std::vector<DemandRow> rows{sending(1, 4, gbps(140))};
+  EXPECT_THAT(waits_of(fabric_with(13, 2, 4), rows, {}), testing::IsEmpty());
+  EXPECT_THAT(waits_of(fabric_with(13, 2, 4), rows, {{.tor = TorId(3)}, {.tor = TorId(9)}}),
+              testing::ElementsAre(Wait::kRoomInDoubt));
+}
+
 TEST(DrainedPorts, OneDrainedRotorPortOfManyHoldsNoOrdinaryCircuit) {
   DemandRow row = sending(0, 9, gbps(390));
   row.remainder = gbps(1000);

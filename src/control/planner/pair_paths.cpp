@@ -34,9 +34,10 @@ void PairPaths::set_drained(const DrainSet& drains) {
     fewest_rotors_ = std::min(fewest_rotors_, ports.rotors);
     short_of_rotor_ports_.push_back(tor);
   }
-  all_tors_alike_ = fewer_ports_.empty() && std::ranges::all_of(drains.parts, [](const Drain& part) {
-                      return part.spine.has_value();
-                    });
+  drained_tors_.clear();
+  for (const Drain& part : drains.parts) {
+    if (part.tor && !part.spine) drained_tors_.push_back(*part.tor);
+  }
   if (!topology_.rotors_generated()) return;
   std::vector<std::int32_t> slots(fabric_.tors);
   for (const TorId dst : id_range<TorId>(0, fabric_.tors))
@@ -83,7 +84,7 @@ bool PairPaths::has_few_relays() const {
 // Adding one number to every ToR maps generated rotors onto themselves, and the sampled relays with them. So
 // unless a drain sets some ToR apart, all pairs at one distance have the same answer.
 PairPaths::Relays PairPaths::relays(TorId src, TorId dst) {
-  if (!all_tors_alike_ || !topology_.rotors_generated()) return sample_relays(src, dst);
+  if (!all_tors_alike() || !topology_.rotors_generated()) return sample_relays(src, dst);
   std::optional<Relays>& known = by_distance_[distance(src, dst)];
   if (!known) known = sample_relays(src, dst);
   return *known;

@@ -70,6 +70,9 @@ class PairPaths {
   [[nodiscard]] bool has_drained_rotor_ports() const;
   // The ToRs that have lost some of their ports on the rotors that are in service, but not all.
   [[nodiscard]] const std::vector<TorId>& short_of_rotor_ports() const { return short_of_rotor_ports_; }
+  [[nodiscard]] const std::vector<TorId>& drained_tors() const { return drained_tors_; }
+  // No ToR, and no static or rotor port, has a drain of its own.
+  [[nodiscard]] bool all_tors_alike() const { return fewer_ports_.empty() && drained_tors_.empty(); }
 
  private:
   struct Ports {
@@ -97,7 +100,7 @@ class PairPaths {
   std::vector<TorId> short_of_rotor_ports_;
   std::map<std::pair<TorId, TorId>, Routes> known_routes_;
   std::optional<std::int64_t> mean_hops_percent_;
-  bool all_tors_alike_ = true;
+  std::vector<TorId> drained_tors_;
   // Both are empty unless the rotors are generated. The slots leave out drained spines, but not drained
   // ports.
   std::vector<std::int32_t> slots_by_distance_;

@@ -8,6 +8,7 @@ constexpr std::int64_t kBufferPercent = 25;
 constexpr std::int64_t kFullPercentBesideDrainedPorts = 95;  // Of a relay's link.
 // Senders do not spray quite evenly, so a link drops a little before the estimate says that it is full.
 constexpr std::int64_t kCrowdedPercent = 85;
+constexpr std::int64_t kTimesOverInDoubt = 3;
 
 }  // namespace
 
@@ -154,22 +155,42 @@ bool Room::fits_relays(const Claim& claim) {
   });
 }
 
-// A sender with fewer rotor ports loads its relays harder and in bursts, and a receiver with fewer has fewer
-// relays. No estimate has followed that closely enough, so such a receiver must have room several times over.
-bool Room::is_in_doubt(const Claim& claim) const {
-  constexpr std::int64_t kTimesOver = 3;
-  if (!claim.ordered || claim.brief || claim.gainer) return false;
+// The estimates take all ToRs to be alike. Where drains have set some apart, no estimate has followed the
+// loads closely enough, so there must be room several times over.
+bool Room::is_in_doubt(const Claim& claim) {
+  if (!claim.ordered || claim.brief || claim.gainer || pairs_.all_tors_alike()) return false;
   const Case terms{claim.victims};
   return std::ranges::any_of(claim.victims, [&](const Victim& victim) {
-    const TorId dst = victim.circuit.dst;
-    const auto sends = [&](TorId src) {
-      return uncarried({src, dst}, board_.row(src).find(dst), terms) > Rate();
-    };
-    return sends(victim.circuit.src) && std::ranges::any_of(pairs_.short_of_rotor_ports(), [&](TorId tor) {
-             return (tor == dst || sends(tor)) &&
-                    received_by(dst, terms) * kTimesOver + mean_spread() > pairs_.rotors_at(tor);
-           });
+    const TorPair pair = victim.circuit.pair();
+    return uncarried(pair, board_.row(pair.src).find(pair.dst), terms) > Rate() &&
+           (doubts_relays(pair, terms) || doubts_static_links(pair, terms));
   });
+}
+
+// A sender with fewer rotor ports loads its relays harder and in bursts. A receiver with fewer has fewer
+// relays, and so has every receiver while some ToR is drained.
+bool Room::doubts_relays(TorPair pair, const Case& terms) {
+  const Rate needed = received_by(pair.dst, terms) * kTimesOverInDoubt + mean_spread();
+  const auto is_concerned = [&](TorId tor) {
+    return tor == pair.dst || uncarried({tor, pair.dst}, board_.row(tor).find(pair.dst), terms) > Rate();
+  };
+  if (std::ranges::any_of(pairs_.short_of_rotor_ports(),
+                          [&](TorId tor) { return is_concerned(tor) && needed > pairs_.rotors_at(tor); }))
+    return true;
+  const auto was_relay = [&](TorId tor) { return tor != pair.src && tor != pair.dst; };
+  const Rate usable = pairs_.rotors_at(pair.dst) * pairs_.relays(pair.src, pair.dst).usable_percent / 100;
+  return usable > Rate() && needed > usable && std::ranges::any_of(pairs_.drained_tors(), was_relay);
+}
+
+// Spread traffic crowds onto the links that lead round a drained port or ToR.
+bool Room::doubts_static_links(TorPair pair, const Case& terms) {
+  if (paths_.statics == Rate() || !statics_.any(board_.fabric().link)) return false;
+  const StaticLoads::Result loads = statics_.of(offers(terms));
+  return std::ranges::count(loads.pairs, pair) > 0 &&
+         std::ranges::any_of(pairs_.static_routes(pair.src, pair.dst).links, [&](PairPaths::Link link) {
+           return loads.on(link) + loads.everywhere * (kTimesOverInDoubt - 1) >
+                  board_.fabric().link * kFullPercent / 100;
+         });
 }
 
 bool Room::fits_relays_if(TorPair pair, const Claim& claim, RotorLoads::Assumptions assumed) {

@@ -51,7 +51,7 @@ class Room {
   void set_drained(const DrainSet& drains);
   [[nodiscard]] bool admits(const Claim& claim);
   // Whether a move that gains nothing should wait even if it is admitted.
-  [[nodiscard]] bool is_in_doubt(const Claim& claim) const;
+  [[nodiscard]] bool is_in_doubt(const Claim& claim);
   // Whether the pair has traffic beyond its circuits, lit or not, that meets a full link on any of its
   // routes.
   [[nodiscard]] bool loses_traffic(TorPair pair);
@@ -86,6 +86,8 @@ class Room {
   [[nodiscard]] std::vector<TorId> busy_receivers() const;
   void find_crowded_on_static_links(std::vector<TorPair>& crowded);
   void find_crowded_at_relays(std::vector<TorPair>& crowded);
+  [[nodiscard]] bool doubts_relays(TorPair pair, const Case& terms);
+  [[nodiscard]] bool doubts_static_links(TorPair pair, const Case& terms);
   [[nodiscard]] bool overflows(TorPair pair);
   [[nodiscard]] bool may_fill_relays(TorPair pair, const Case& terms);
   [[nodiscard]] std::vector<StaticLoads::Offer> offers(const Case& terms);
