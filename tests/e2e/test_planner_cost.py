@@ -9,7 +9,7 @@ import pytest
 
 # Each limit is about a tenth above the count. When the planner gets faster, lower it.
 # The second keeps the planner's own units honest: work that it does not count is work that no rehearsal shows.
-LIMITS = {"drift": (6200, 185), "squeeze": (9900, 180), "shift": (2200, 320), "duplex": (14500, 225)}
+LIMITS = {"drift": (6200, 185), "squeeze": (9900, 180), "shift": (2200, 320), "duplex": (13500, 225)}
 
 
 @pytest.mark.skipif("avx2" not in Path("/proc/cpuinfo").read_text(), reason="the limits are those of the AVX2 build")
