@@ -7,8 +7,8 @@ namespace {
 constexpr Duration kLongestWindowWithTraffic = 160ms;
 constexpr std::size_t kLeastWeightToShare = 64;
 constexpr std::size_t kManyEvents = 4096;  // Of one host.
-// The leader's part of a busy window takes about so long, and waking a thread takes longer than the hosts'.
-constexpr Duration kThreadsWaitFor = 500us;
+// Enough for the hosts to finish together. Through the leader's part of a window, their threads sleep.
+constexpr Duration kThreadsWaitFor = 50us;
 
 // Bytes that are too few to make a whole one anywhere count for the path that such trickles take.
 Path path_of_trickles(const Fabric& fabric) {

@@ -23,7 +23,8 @@ Leader::Leader(const Site& site, const NoticeFile& notices, Switches& switches)
       demand_(site),
       jobs_(notices.jobs()),
       notices_(notices),
-      next_notice_(notices_.next()) {
+      next_notice_(notices_.next()),
+      disk_(costs_.disk_sync, site.fabric.consensus.replicas == 1) {
   for (const HostId host : site.layout.all_hosts()) {
     Reports idle{.stamp = {kBoot, 1, kElectedAt}};
     for (const TorId tor : site.layout.tors_of(host))
@@ -54,8 +55,7 @@ Time Leader::input_due() const {
   const std::deque<Switches::Status>& statuses = switches_.statuses();
   return std::max(free_at_,
                   std::min({forecast_due_, notices_due(), inbox_.empty() ? kNever : inbox_.back().arrives,
-                            statuses.empty() ? kNever : statuses.front().arrives,
-                            proposals_.empty() ? kNever : proposals_.front().event.applied_at}));
+                            statuses.empty() ? kNever : statuses.front().arrives, disk_.next_due()}));
 }
 
 bool Leader::rests() const {
@@ -77,7 +77,8 @@ void Leader::run_until(Time end) {
 void Leader::tick(Time now) {
   free_at_ = now;
   take_messages(now);
-  for (; !proposals_.empty() && proposals_.front().event.applied_at <= now; proposals_.pop_front())
+  for (const Epoch committed = disk_.advance(now);
+       !proposals_.empty() && proposals_.front().event.epoch <= committed; proposals_.pop_front())
     command(now, std::move(proposals_.front()));
   const Time due = std::max(now, plan(now));
   if (due != kNever && now == plan_due_ && due > now) round_ = due - now;
@@ -134,7 +135,7 @@ void Leader::propose(Time now, StageCommitted event) {
   event.epoch = epoch_ = epoch_.next();
   event.term = kTerm;
   event.proposed_at = now;
-  event.applied_at = append();
+  append(event.epoch);
   event.sync = costs_.disk_sync;
   event.reports = std::exchange(heard_, {});
   Proposal& proposal = proposals_.emplace_back(std::move(event));
@@ -149,16 +150,15 @@ void Leader::propose(Time now, StageCommitted event) {
   });
 }
 
-// Entries that come during a sync share the next.
-Time Leader::append() {
+// The follower that completes a majority decides. Its times count here as when its answer would be back.
+void Leader::append(Epoch epoch) {
   const std::size_t followers = site_.fabric.consensus.replicas - 1;
   Time written_at = free_at_;
   for (std::size_t follower = 1; follower <= followers; ++follower) {
     const Time arrives = send();
-    if (follower == (followers + 1) / 2) written_at = arrives + costs_.message;
+    if (follower == (followers + 1) / 2) written_at = arrives + costs_.message + costs_.hop;
   }
-  if (written_at > sync_began_at_) sync_began_at_ = std::max(written_at, sync_began_at_ + costs_.disk_sync);
-  return sync_began_at_ + costs_.disk_sync + (followers > 0 ? costs_.hop : 0s);
+  disk_.write(written_at, epoch);
 }
 
 void Leader::command(Time now, Proposal proposal) {

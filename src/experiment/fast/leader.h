@@ -2,6 +2,7 @@
 
 #include "control/controller/live/demand_table.h"
 #include "emulation/feeders/notice_player.h"
+#include "experiment/fast/log_disk.h"
 #include "experiment/fast/switches.h"
 
 namespace heliostat::fast {
@@ -44,8 +45,7 @@ class Leader {
   void command(Time now, Proposal proposal);
   Time plan(Time now);
   void propose(Time now, StageCommitted event);
-  // Returns when the entry has committed.
-  Time append();
+  void append(Epoch epoch);
   // Returns when the message arrives.
   Time send();
 
@@ -67,7 +67,7 @@ class Leader {
   Time plan_from_ = kLongAgo;
   std::deque<Proposal> proposals_;
   Epoch epoch_;
-  Time sync_began_at_ = kLongAgo;  // At the follower that completes a majority.
+  LogDisk disk_;
   Time free_at_ = kLongAgo;
   Time plan_due_;
   Time forecast_due_ = kNever;

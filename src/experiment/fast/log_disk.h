@@ -1,0 +1,65 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <utility>
+
+#include "base/ids.h"
+#include "base/units.h"
+
+namespace heliostat::fast {
+
+// The disk whose sync commits a stage. What is written during one sync shares the next. A lone replica then
+// writes a seal for what it has stored, one at a time, and commits only when that has been synced too.
+class LogDisk {
+ public:
+  LogDisk(Duration sync, bool seals) : sync_(sync), seals_(seals) {}
+
+  // Times and epochs never fall.
+  void write(Time at, Epoch epoch) { writes_.emplace_back(at, epoch); }
+  // When the next sync ends.
+  [[nodiscard]] Time next_due() const {
+    return syncing_ ? syncing_->until : writes_.empty() ? kNever : writes_.front().first + sync_;
+  }
+
+  // Returns the last epoch that has committed by then.
+  Epoch advance(Time now) {
+    while (next_due() <= now) {
+      if (!syncing_) begin_sync(writes_.front().first);
+      finish_sync(*std::exchange(syncing_, std::nullopt));
+    }
+    return committed_;
+  }
+
+ private:
+  struct Sync {
+    Time until;
+    Epoch stores;
+    Epoch seals;
+  };
+
+  void begin_sync(Time at) {
+    for (; !writes_.empty() && writes_.front().first <= at; writes_.pop_front())
+      written_ = writes_.front().second;
+    syncing_ = {at + sync_, written_, sealing_};
+  }
+
+  void finish_sync(const Sync& done) {
+    committed_ = seals_ ? done.seals : done.stores;
+    if (sealing_ > committed_ || (!writes_.empty() && writes_.front().first <= done.until))
+      begin_sync(done.until);
+    if (sealing_ > committed_ || done.stores == committed_) return;
+    sealing_ = done.stores;
+    if (!syncing_) begin_sync(done.until);
+  }
+
+  Duration sync_;
+  bool seals_;
+  std::deque<std::pair<Time, Epoch>> writes_;  // That no sync has taken.
+  std::optional<Sync> syncing_;
+  Epoch written_;
+  Epoch sealing_;
+  Epoch committed_;
+};
+
+}  // namespace heliostat::fast

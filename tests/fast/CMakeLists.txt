@@ -1,0 +1,1 @@
+heliostat_test(fast heliostat_fast)

@@ -1,0 +1,92 @@
+// The parts of the fast engine that stand in for real code. tests/e2e/test_fast_engine.py compares the whole.
+#include <gmock/gmock.h>
+
+#include "experiment/fast/log_disk.h"
+#include "experiment/fast/switches.h"
+
+namespace heliostat::fast {
+namespace {
+
+using testing::ElementsAre;
+
+TEST(FastVolume, KeepsEveryFractionOfAByte) {
+  RunningVolume volume;
+  volume.change(kTraceStart + 4s, BitRate(-3));
+  volume.change(kTraceStart, BitRate(3));
+  EXPECT_EQ(volume.take(kTraceStart + 5s), Bytes(1));
+  volume.change(kTraceStart + 6s, BitRate(1));
+  EXPECT_EQ(volume.take(kTraceStart + 10s - 1ns), Bytes(0));
+  EXPECT_EQ(volume.take(kTraceStart + 10s), Bytes(1));
+}
+
+TEST(FastLogDisk, WritesThatComeDuringASyncShareTheNext) {
+  LogDisk disk(500us, false);
+  for (const int epoch : {1, 2, 3}) disk.write(kTraceStart + 100us * epoch, Epoch(epoch));
+  EXPECT_EQ(disk.advance(kTraceStart + 599us), Epoch());
+  EXPECT_EQ(disk.advance(kTraceStart + 1099us), Epoch(1));
+  EXPECT_EQ(disk.advance(kTraceStart + 1100us), Epoch(3));
+  EXPECT_EQ(disk.next_due(), kNever);
+}
+
+TEST(FastLogDisk, ALoneReplicaWaitsForItsSealBehindLaterWrites) {
+  LogDisk disk(500us, true);
+  disk.write(kTraceStart, Epoch(1));
+  disk.write(kTraceStart + 100us, Epoch(2));
+  EXPECT_EQ(disk.advance(kTraceStart + 1499us), Epoch());
+  EXPECT_EQ(disk.advance(kTraceStart + 1500us), Epoch(1));
+  EXPECT_EQ(disk.advance(kTraceStart + 2000us), Epoch(2));
+  EXPECT_EQ(disk.next_due(), kNever);
+}
+
+// Messages cost nothing but their hop of 100 µs, and a move takes 10 ms.
+class FastSwitches : public testing::Test {
+ protected:
+  static Fabric fabric() {
+    Fabric settings{.tors = 8};
+    settings.rehearsal.message = 0us;
+    return settings;
+  }
+
+  // The command comes 700 µs after the prepare.
+  void connect(Duration at, int src, int dst) {
+    const std::array changes{Change{SpineId(48), TorId(src), TorId(dst)}};
+    run_until(at);
+    switches_.prepare(kTraceStart + at, changes);
+    run_until(at + 700us);
+    switches_.command(kTraceStart + at + 700us, kTraceStart + at, epoch_ = epoch_.next(), changes, false);
+  }
+
+  void run_until(Duration end) {
+    while (switches_.next_due() < kTraceStart + end) switches_.step();
+  }
+
+  std::vector<std::string> changes() {
+    run_until(1s);
+    std::vector<std::string> all;
+    for (const CircuitChange& change : switches_.changes_at(HostId(0))) {
+      all.push_back(fmt::format("{}->{} {} at {}", change.circuit.src, change.circuit.dst,
+                                change.up ? "up" : "down", whole_us(change.at - kTraceStart)));
+    }
+    return all;
+  }
+
+ private:
+  Site site_{fabric(), Layout{8, 1}};
+  Switches switches_{site_, 1};
+  Epoch epoch_;
+};
+
+TEST_F(FastSwitches, FreePortsTurnAtThePrepareAndTakenOnesAtTheCommand) {
+  connect(0ms, 0, 1);
+  connect(20ms, 2, 1);
+  EXPECT_THAT(changes(), ElementsAre("0->1 up at 10100", "0->1 down at 20100", "2->1 up at 30800"));
+}
+
+TEST_F(FastSwitches, ACircuitThatIsEvictedWhileDarkNeverComesUp) {
+  connect(0ms, 0, 1);
+  connect(5ms, 0, 2);
+  EXPECT_THAT(changes(), ElementsAre("0->2 up at 15800"));
+}
+
+}  // namespace
+}  // namespace heliostat::fast
