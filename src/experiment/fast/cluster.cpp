@@ -13,8 +13,7 @@ constexpr Duration kThreadsWaitFor = 50us;
 // Bytes that are too few to make a whole one anywhere count for the path that such trickles take.
 Path path_of_trickles(const Fabric& fabric) {
   if (fabric.rotors.spines > 0) return Path::kRotorDirect;
-  if (fabric.statics.spines > 0) return Path::kStatic;
-  return fabric.packet.exists() ? Path::kPacket : Path::kCircuit;
+  return fabric.statics.spines > 0 ? Path::kStatic : Path::kPacket;
 }
 
 }  // namespace
@@ -27,6 +26,7 @@ Cluster::Cluster(const Site& site, const Experiment& experiment, std::uint64_t s
       hosts_(site.layout.hosts),
       switches_(site, seed),
       leader_(site, experiment.notices, switches_),
+      links_(site),
       played_(hosts_.size()),
       loads_(hosts_.size()),
       answers_(hosts_.size()),
@@ -34,7 +34,6 @@ Cluster::Cluster(const Site& site, const Experiment& experiment, std::uint64_t s
   threads_.run(hosts_.size(), [&](std::size_t index) {
     hosts_[HostId(index)] = std::make_unique<Host>(site, HostId(index), experiment.trace);
   });
-  if (site.fabric.fallback_rate() > Rate()) links_.emplace(site);
 }
 
 Time Cluster::end_of_window(Time latest) {
@@ -81,15 +80,14 @@ void Cluster::on_hosts(std::size_t weight, const std::function<void(HostId, Host
 }
 
 Time Cluster::solve_links(Time end) {
-  Time known = end;
-  if (links_) {
-    for (const HostId id : hosts_.ids()) links_->add(id, std::move(loads_[id]));
-    while (!links_->run_until(end)) continue;
-    known = std::min(links_->known_until(), end);
-    for (const HostId id : hosts_.ids()) answers_[id] = links_->take_news(id);
-    answers_.front().queued_for_a_ms = links_->take_relay_waiting();
+  for (const HostId id : hosts_.ids()) links_.add(id, std::move(loads_[id]));
+  while (!links_.run_until(end)) continue;
+  const Time known = std::min(links_.known_until(), end);
+  for (const HostId id : hosts_.ids()) {
+    answers_[id] = links_.take_news(id);
+    answers_[id].until = known;
   }
-  for (LoadAnswer& answer : answers_) answer.until = known;
+  answers_.front().queued_for_a_ms = links_.take_relay_waiting();
   return known;
 }
 

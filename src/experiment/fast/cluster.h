@@ -48,7 +48,7 @@ class Cluster {
   IdVector<HostId, std::unique_ptr<Host>> hosts_;
   Switches switches_;
   Leader leader_;
-  std::optional<LinkModel> links_;  // Unless there are only circuits.
+  LinkModel links_;
   IdVector<HostId, Result<>> played_;
   IdVector<HostId, std::vector<LoadChange>> loads_;
   IdVector<HostId, LoadAnswer> answers_;

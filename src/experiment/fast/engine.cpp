@@ -47,7 +47,7 @@ class Run {
   }
 
  private:
-  // Flows wait for ever in a fabric of circuits alone, if the policy gives them none.
+  // As a full rehearsal does, it gives up on bytes that have long stopped moving.
   [[nodiscard]] bool stalled() const {
     const Time last_move = std::max(moved_at_, kTraceStart + experiment_.trace.length());
     return cluster_.now() >

@@ -49,7 +49,7 @@ std::vector<LoadChange> Host::follow(Time end, std::vector<CircuitChange>& circu
 
 void Host::send(Time end, LoadAnswer answer) {
   receivers_.hear(end, answer);
-  if (senders_.paths().first_spine()) senders_.hear(end, answer);
+  senders_.hear(end, answer);
   senders_.run_until(answer.until);
   agent_.hear_of_queues(end, senders_.unsteady());
   senders_.unsteady().clear();

@@ -31,7 +31,7 @@ class SendingTors final : public TorQueues {
   void hear(Time now, LoadAnswer& answer);
 
   [[nodiscard]] Time next_due() const;
-  // The link model must have answered for that time, if there is one.
+  // The link model must have answered for that time.
   void run_until(Time end);
 
   [[nodiscard]] bool backlogged(TorId tor) const override {

@@ -49,7 +49,11 @@ Result<Trial> try_scale(const CapacitySearch& search, const CapacityCandidate& c
     }
     return !trial.carried() || flows_overdue;
   };
-  trial.summary = HELIO_TRY(rehearse(experiment, options));
+  Result<Json> summary = rehearse(experiment, options);
+  // Only playing a trace shows that its rates are beyond the fast engine.
+  if (!summary && engine == Engine::kFast && !search.engine)
+    return try_scale(search, candidate, scale, Engine::kFull, threads);
+  trial.summary = HELIO_TRY(std::move(summary));
   if (trial.summary.is_null()) return trial;
 
   if (const Result<> kept = check_promises(trial.summary); !kept)
