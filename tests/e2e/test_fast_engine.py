@@ -180,7 +180,9 @@ def test_the_full_engine_says_at_once_when_it_will_take_long(binary, tmp_path):
 
 
 def test_capacity_takes_the_full_engine_for_rates_that_the_fast_one_refuses(heliostat, tmp_path):
-    (tmp_path / "t.csv").write_text(HEADER + "0,0,1,1000000,1\n")
+    (tmp_path / "t.csv").write_text(HEADER + "0,0,1,200000000,1\n")
     options = ["--trace", "t.csv", "--tors", 8, "--policy", "none", "--json"]
-    assert 100 < json.loads(heliostat("capacity", *options).stdout)["candidates"][0]["scale"] < 140
+    found, full = (json.loads(heliostat("capacity", *options, *more).stdout)["candidates"][0]
+                   for more in ([], ["--engine", "full"]))
+    assert found["trials"][0]["engine"] == "full" and found["scale"] == pytest.approx(full["scale"], rel=0.02)
     assert "at most 1000000 Gb/s at one ToR" in heliostat("capacity", *options, "--engine", "fast", status=2).stderr
