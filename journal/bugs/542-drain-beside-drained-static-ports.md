@@ -9,4 +9,6 @@
 **Fix.** The same rule for every drain that sets one ToR apart. Spread traffic counts three times on the pair's static routes, and a receiver that has lost a relay needs room three times over.
 The four cases now drop nothing, and nor do 201 fresh ones. I did not count how many more drains wait.
 
-**Tests.** `DrainedPorts.DrainedRelaysPutTheRoomInDoubt`, and two cases of `test_a_drain_drops_nothing_for_good`.
+**One more.** Of 1,200 fresh cases of 174's sweep, one dropped 0.04 Gb/s. Its drained rotor port was a relay's, and belonged to neither end of any pair. So the rule now holds whichever ToR has lost a rotor port.
+
+**Tests.** `DrainedPorts.DrainedRelaysPutTheRoomInDoubt`, and three cases of `test_a_drain_drops_nothing_for_good`.

@@ -56,6 +56,8 @@ def drain_all(heliostat, tmp_path, tors, statics, rotors, pairs, spread_gbps, po
     pytest.param(16, 2, 0, [(4, 7, 28), (4, 15, 48), (7, 0, 55)], 10, [(0, 6)], 150, id="a drained static port"),
     pytest.param(12, 2, 4, [(1, 4, 118), (10, 2, 146), (2, 8, 27), (10, 8, 85), (2, 4, 26)], 0,
                  [(None, 11), (None, 9), (None, 3)], 150, id="drained relays"),
+    pytest.param(150, 4, 2, [(115, 117, 112), (73, 68, 65), (143, 68, 70), (68, 117, 116), (130, 132, 126)], 3,
+                 [(4, 28)], 150, id="a relay with a drained port"),
     pytest.param(150, 4, 3, [(55, 120, 175), (120, 42, 173)], 0, [(4, 120)], 150, id="a lone sender at each end"),
     pytest.param(200, 3, 6, [(86, 124, 197), (89, 124, 80), (100, 124, 183)], 7, [(8, 100)], 150,
                  id="another sender with a drained port"),

@@ -135,11 +135,11 @@ TEST(DrainedPorts, PairsShareTheRelaysToTheirReceiver) {
   const auto waits = [&](const std::vector<DemandRow>& rows) {
     return waits_of(fabric_with(17, 4, 4), rows, ports);
   };
-  const auto only_in_doubt = testing::ElementsAre(Wait::kRoomInDoubt);
-  EXPECT_THAT(waits({sending(0, 9, gbps(170))}), only_in_doubt);
+  EXPECT_THAT(waits({sending(0, 9, gbps(170))}), testing::ElementsAre(Wait::kRoomInDoubt));
   EXPECT_THAT(waits({sending(0, 9, gbps(170)), sending(3, 9, gbps(150))}),
               testing::ElementsAre(Wait::kNoRoom));
-  EXPECT_THAT(waits({sending(0, 9, gbps(170)), sending(3, 10, gbps(150))}), only_in_doubt);
+  EXPECT_THAT(waits({sending(0, 9, gbps(170)), sending(3, 10, gbps(150))}),
+              testing::ElementsAre(Wait::kRoomInDoubt, Wait::kRoomInDoubt));
 }
 
 TEST(DrainedPorts, DrainedRelaysPutTheRoomInDoubt) {

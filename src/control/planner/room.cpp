@@ -168,7 +168,7 @@ bool Room::is_in_doubt(const Claim& claim) {
 }
 
 // A sender with fewer rotor ports loads its relays harder and in bursts. A receiver with fewer has fewer
-// relays, and so has every receiver while some ToR is drained.
+// relays, and so has every receiver while another ToR is drained, or has lost such a port.
 bool Room::doubts_relays(TorPair pair, const Case& terms) {
   const Rate needed = received_by(pair.dst, terms) * kTimesOverInDoubt + mean_spread();
   const auto is_concerned = [&](TorId tor) {
@@ -179,7 +179,8 @@ bool Room::doubts_relays(TorPair pair, const Case& terms) {
     return true;
   const auto was_relay = [&](TorId tor) { return tor != pair.src && tor != pair.dst; };
   const Rate usable = pairs_.rotors_at(pair.dst) * pairs_.relays(pair.src, pair.dst).usable_percent / 100;
-  return usable > Rate() && needed > usable && std::ranges::any_of(pairs_.drained_tors(), was_relay);
+  return usable > Rate() && needed > usable &&
+         (std::ranges::any_of(pairs_.drained_tors(), was_relay) || !pairs_.short_of_rotor_ports().empty());
 }
 
 // Spread traffic crowds onto the links that lead round a drained port or ToR.
