@@ -39,6 +39,8 @@ A removal that waits for traffic no longer outlives its schedule. Tests of that 
 
 Writing it found a fault before it had run. The first fix of [426](bugs/426-rollback-returns-to-a-cancelled-schedule.md) told a schedule that never began from a repeat by whether it could still be repeated, which a later pin also ends. The model had no way to say that, and the record now has a field for it.
 
+The trial's first failures were its own. Its steps "for later" were an hour away, and the nemesis sometimes moves the leader's clock on by an hour, which rightly made them due.
+
 It takes one request at a time, with planning paused. Requests that race are left to the other trials.
 
 ## What is left

@@ -8,7 +8,7 @@
 
 **Fix.** Only a circuit's own switch, or one of its two ends, can say that it is out of use, as was already so for drains.
 
-The first try applied that only while the switch was unheard. The circuit then went in the few milliseconds after the switch was heard again, while the host still counted as gone. The first test had stopped before the links were mended.
+The first try applied that only while the switch was unheard. The circuit then went in the few milliseconds after the switch was heard again, while the host still counted as gone. The first test had stopped before the links were mended. The second try still timed a stall of that switch from when the host had gone, so a short one was enough.
 
 **Cost.** If a circuit's switch and both of its ends are dead, a schedule that removes it is blocked until one returns, or it is forced.
 

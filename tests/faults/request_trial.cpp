@@ -8,6 +8,8 @@ namespace heliostat::faults {
 namespace {
 
 constexpr int kRequestsOfATrial = 30;
+// Beyond all that the jumps of a clock add up to, each of which may be an hour.
+constexpr Duration kFarOff = 24h * 300;
 
 std::string listed(const auto& circuits) {
   std::string text;
@@ -92,7 +94,7 @@ class RequestTrial : public OperatedCluster {
   }
 
   void apply_for_later() {
-    const Schedule schedule = draw_schedule(1h);
+    const Schedule schedule = draw_schedule(kFarOff);
     story_ += " a schedule for later;";
     begin(model_.apply_for_later(schedule), schedule);
   }
@@ -101,7 +103,7 @@ class RequestTrial : public OperatedCluster {
   void apply_in_part() {
     const Circuit first = draw_circuit();
     if (model_.wiring().contains(first)) return;
-    Schedule schedule = draw_schedule(1h + 1ms * requests_);
+    Schedule schedule = draw_schedule(kFarOff + 1ms * requests_);
     schedule.steps = {{0s, {{{first.spine, first.src, first.dst}}}}, schedule.steps.front()};
     const std::string name = fmt::format("only{} of request {}", listed(std::array{first}), requests_);
     story_ += " [" + name + "];";

@@ -51,6 +51,10 @@ class DeafLeader : public Carrying, public testing::WithParamInterface<Wish> {
     cut_from_replicas(host(end));
     cut(host(end), spine(5));
     for (std::uint32_t id = 0; id < site_.layout.collectors; ++id) cut(host(end), {Role::kCollector, id});
+    wait(4s);
+    simulator_.pause(spine(4));
+    wait(1200ms);
+    simulator_.resume(spine(4));
     expect_it_to_stay();
   }
 };

@@ -37,6 +37,10 @@ TEST_F(DrainedTor, IsNotSafeWhileNobodyCanSayThatAnUnheardHostIsOff) {
   EXPECT_FALSE(is_safe());
   conditions_.cut.clear();
   EXPECT_TRUE(is_safe());
+  silence(host(2));
+  for (const int id : {4, 5}) cut(host(2), spine(id));  // It still has the other spines.
+  EXPECT_FALSE(is_safe());
+  conditions_.cut.clear();
   for (const NodeId node : {host(2), spine(4), spine(5)}) silence(node);
   EXPECT_FALSE(is_safe());
 }

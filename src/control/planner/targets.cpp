@@ -202,10 +202,12 @@ void Targets::enqueue(Time now, CrossConnect circuit) {
   next_pass_ = Time::min();
 }
 
-// Since when its switch has been down, or an end that is gone has been silent. kNever if neither holds.
+// Since when its switch has been down, or else an end that is gone has been silent. kNever if neither holds.
 Time Targets::away_since(CrossConnect circuit) const {
   const Conditions& conditions = board_.conditions();
-  Time since = holds(down_, circuit.spine) ? flipped_at_[circuit.spine] : kNever;
+  // An end that the other switches have long missed may have used this one until just now.
+  if (holds(down_, circuit.spine)) return flipped_at_[circuit.spine];
+  Time since = kNever;
   for (const TorId tor : {circuit.src, circuit.dst}) {
     if (conditions.gone(tor))
       since = std::min(since, conditions.gone_at[tor] - board_.fabric().control.lease);
@@ -247,7 +249,7 @@ bool Targets::outlasts_fault(Effort& effort, CrossConnect circuit, Pending& pend
     }
     if (idle || conditions.stale(old.src)) {
       in_doubt = true;
-      fault_since = std::max(fault_since, away_since(old));
+      fault_since = std::max(fault_since, may_be_in_use ? kNever : away_since(old));
     }
     if (!idle || pending.refused || board_.row(old.src).find(old.dst).demand().mean() == Rate()) return;
     board_.review(effort);

@@ -40,10 +40,12 @@ bool DrainWatch::advance(Time now) {
 
 // Those that do not report, though nobody that the leader hears says that they are off. Sorted.
 std::vector<HostId> DrainWatch::unheard_hosts() const {
-  const std::vector<HostId> off = hosts_off().value_or(std::vector<HostId>());
+  // An emulated host may send over the other spines, so only their word counts for it.
+  const std::optional<std::vector<HostId>> off = hosts_off();
   std::vector<HostId> unheard;
   for (const HostId host : site_.layout.all_hosts()) {
-    if (demand_.stale(host) && switches_.reach(host) != false && !std::ranges::binary_search(off, host))
+    if (!demand_.stale(host)) continue;
+    if (!(off ? std::ranges::binary_search(*off, host) : switches_.reach(host) == false))
       unheard.push_back(host);
   }
   return unheard;
