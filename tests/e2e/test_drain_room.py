@@ -13,16 +13,18 @@ class HoldsACircuit(AssertionError):
     pass
 
 
-def drain_all(heliostat, tmp_path, tors, statics, rotors, pairs, spread_gbps, ports, at_ms):
+def drain_all(heliostat, tmp_path, tors, statics, rotors, pairs, spread_gbps, ports, at_ms, steered=4):
     """Returns the rows of the time series once the drains have settled."""
     end_ms = at_ms + 450
     (tmp_path / "f.toml").write_text(
-        f"tors = {tors}\n[static]\nspines = {statics}\n[rotor]\nspines = {rotors}\n[demand_aware]\nspines = 4\n")
+        f"tors = {tors}\n[static]\nspines = {statics}\n[rotor]\nspines = {rotors}\n"
+        f"[demand_aware]\nspines = {steered}\n")
     rows = pairs + [(src, "*", spread_gbps) for src in range(tors) if spread_gbps]
     (tmp_path / "t.csv").write_text("start_us,src,dst,bytes,duration_us\n" + "".join(
         f"0,{src},{dst},{gbps * 125_000 * end_ms},{end_ms * 1000}\n" for src, dst, gbps in rows))
-    faults = [f"at_ms = 60\ntor = {tor}\n" + ("" if spine is None else f"spine = {spine}\n") for spine, tor in ports]
-    faults += [f"at_ms = {at_ms}\nspine = {statics + rotors + index}\n" for index in range(4)]
+    faults = ["at_ms = 60\n" + "".join(f"{key} = {n}\n" for key, n in zip(("spine", "tor"), part) if n is not None)
+              for part in ports]
+    faults += [f"at_ms = {at_ms}\nspine = {statics + rotors + index}\n" for index in range(steered)]
     (tmp_path / "faults.toml").write_text("".join(f'[[fault]]\naction = "drain"\n{fault}' for fault in faults))
     heliostat("rehearse", "--trace", "t.csv", "--fabric", "f.toml", "--faults", "faults.toml", "--out", "r")
     with open(tmp_path / "r" / "timeseries.csv") as file:
@@ -64,6 +66,14 @@ def drain_all(heliostat, tmp_path, tors, statics, rotors, pairs, spread_gbps, po
 ])
 def test_a_drain_drops_nothing_for_good(heliostat, tmp_path, tors, statics, rotors, pairs, spread_gbps, ports, at_ms):
     late = drain_all(heliostat, tmp_path, tors, statics, rotors, pairs, spread_gbps, ports, at_ms)
+    if any(float(row["dropped_buffer_overflow_gbps"]) for row in late):
+        raise DropsForGood(late[-1])
+
+
+@pytest.mark.xfail(reason="bug 544: drained rotors put no room in doubt", strict=True, raises=DropsForGood)
+def test_a_drain_drops_nothing_beside_drained_rotors(heliostat, tmp_path):
+    pairs = [(2, 9, 54), (6, 3, 95), (9, 4, 103), (4, 6, 164), (2, 3, 162), (3, 2, 22)]
+    late = drain_all(heliostat, tmp_path, 12, 2, 4, pairs, 0, [(4, None), (2, None)], 400, steered=1)
     if any(float(row["dropped_buffer_overflow_gbps"]) for row in late):
         raise DropsForGood(late[-1])
 
