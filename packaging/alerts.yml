@@ -110,6 +110,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has {{ $value }} failed ports. `heliostat status` names them"
 
+      - alert: HeliostatFlappingPorts
+        expr: heliostat_switch_flapping_ports > 0
+        for: 10s
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has set {{ $value }} ports aside that keep failing. `heliostat status` names them"
+
       - alert: HeliostatSlowRetargets
         expr: job:heliostat_tor_retarget_seconds:p99 > max by (job) (heliostat_tor_retarget_floor_seconds) + 0.03
         for: 2m

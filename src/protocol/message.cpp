@@ -49,7 +49,7 @@ bool may_send(Role role, const Message& message) {
     case Role::kTor:
       return is_one_of<Uplink, Frames, Reports, IngressReply>(message);
     case Role::kClient:
-      return is_one_of<IngressRequest, OperatorRequest, ReadOptics, DeviceFault>(message);
+      return is_one_of<IngressRequest, OperatorRequest, ReadOptics, DeviceFault, PortFault>(message);
     case Role::kGateway:
       return false;
   }

@@ -22,7 +22,7 @@ namespace heliostat {
 using Message = std::variant<Uplink, Downlink, Reports, ReportsHeard, DemandUpdate, DemandInterest,
                              SwitchCommand, SwitchStatus, RaftMessage, IngressRequest, IngressReply,
                              OperatorRequest, OperatorReply, ReadOptics, OpticsView, RecordRequest, Record,
-                             SwitchPrepare, NoticeSync, Frames, DeviceFault>;
+                             SwitchPrepare, NoticeSync, Frames, DeviceFault, PortFault>;
 
 inline constexpr std::uint32_t kWireVersion = 9;
 inline constexpr std::size_t kMaxMessageBytes = 128 << 20;

@@ -61,6 +61,14 @@ struct DeviceFault {
   bool answers = false;      // Contact can be made again from now on.
 };
 
+// Likewise: the port that a ToR transmits to fails, or works again.
+struct PortFault {
+  TorId tor;
+  bool failed = false;
+
+  [[nodiscard]] bool well_formed() const { return is_tor(tor); }
+};
+
 struct FailedFibres {
   BundleId bundle;
   std::uint16_t count = 0;

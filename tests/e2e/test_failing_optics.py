@@ -33,3 +33,16 @@ def test_only_the_circuits_of_a_device_stop_while_it_has_no_power(heliostat, tmp
 
     assert lit_at(299) == lit_at(900) == {False, True}
     assert lit_at(302) == lit_at(599) == {False}
+
+
+def test_a_flapping_port_costs_only_its_first_failures(heliostat, tmp_path):
+    """The pair has one demand-aware spine, so it goes back to the port whenever it may."""
+    (tmp_path / "f.toml").write_text("tors = 16\n[demand_aware]\nspines = 1\n")
+    (tmp_path / "t.csv").write_text("start_us,src,dst,bytes,duration_us\n0,0,1,50000000000,4000000\n")
+    (tmp_path / "faults.toml").write_text("".join(
+        f'[[fault]]\nat_ms = {at}\naction = "{action}"\ntarget = "port:48:0"\ntimes = 10\nevery_ms = 200\n'
+        for at, action in ((200, "kill"), (250, "restart"))))
+    heliostat("rehearse", "--trace", "t.csv", "--fabric", "f.toml", "--faults", "faults.toml", "--out", "r")
+    kept_promises(tmp_path / "r")
+    with open(tmp_path / "r" / "circuits.csv") as file:
+        assert [int(row["up_us"]) // 100_000 for row in csv.DictReader(file)] == [0, 2, 4, 30]

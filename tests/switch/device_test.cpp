@@ -1,4 +1,5 @@
 // The agent against optics that are slow, fail, reboot, and outlive it.
+#include "agents/switch/flap_watch.h"
 #include "switch/with_device.h"
 
 namespace heliostat::handshake {
@@ -114,6 +115,49 @@ TEST_F(WithDevice, AFailedPortIsRecalledNamedAndLitAgainOnceRepaired) {
   run(20ms);
   EXPECT_THAT(confirmed(), ElementsAre(Pair(0, 1)));
   EXPECT_THAT(status().failed, IsEmpty());
+}
+
+class WithFlappingPort : public WithDevice {
+ protected:
+  // Fails the port of a circuit for a moment. Returns how long after its repair the circuit is confirmed
+  // again.
+  Duration flap(Duration patience) {
+    optics_->set_failed({TorId(0), false}, true);
+    run(10ms);
+    release(0);
+    optics_->set_failed({TorId(0), false}, false);
+    const Time repaired = switch_.now;
+    while (confirmed().empty() && switch_.now < repaired + patience) run(10ms);
+    return std::chrono::floor<std::chrono::seconds>(switch_.now - repaired);
+  }
+};
+
+TEST_F(WithFlappingPort, ItIsSetAsideFromItsThirdFailureForATimeThatGrows) {
+  light({{0, 1}});
+  for (const Duration wait : {0s, 0s, 1s, 2s, 4s}) EXPECT_EQ(flap(10s), wait);
+}
+
+TEST_F(WithFlappingPort, ItIsNamedAndUnusedForAsLongAsItFlaps) {
+  light({{0, 1}});
+  for (int count = 0; count < 20; ++count) flap(300ms);
+  EXPECT_THAT(recalled(), IsEmpty());
+  EXPECT_FALSE(shines(0, 1));
+  EXPECT_THAT(status().failed, ElementsAre(SwitchPort{TorId(0), false}));
+  EXPECT_THAT(
+      switch_.record().limits,
+      ElementsAre("the port that ToR 0 transmits to is flapping, and is set aside after 20 failures"));
+  EXPECT_EQ(flap(10s), 1s);
+  EXPECT_THAT(switch_.record().limits, IsEmpty());
+}
+
+TEST(FlapWatch, FailuresThatAreFarApartAreNoFlapping) {
+  FlapWatch watch(1s);
+  const std::array port{SwitchPort{TorId(3), true}};
+  for (Time now = kStart; now < kStart + 2h; now += 20min) {
+    watch.take(now, port);
+    watch.take(now + 1s, {});
+    EXPECT_THAT(watch.unusable(), IsEmpty());
+  }
 }
 
 TEST_F(WithDevice, ACircuitOnAFailedPortIsListedAsDarkAndHoldsUpNoEpoch) {

@@ -32,7 +32,7 @@ TEST_F(FaultsFileTest, SortsByTimeAndResolvesTargets) {
 
 TEST_F(FaultsFileTest, RefusesATargetThatTheClusterLacks) {
   for (const char* target : {"controller:5", "collector:2", "switch:64", "tor:64", "tor", "client:0", "tor:x",
-                             "device:16", "device:", ""}) {
+                             "device:16", "device:", "port:48", "port:0:1", "port:64:1", "port:48:64", ""}) {
     EXPECT_THAT(refusal(load(fault("1", "kill", target))),
                 AllOf(HasSubstr("f.toml:4: "), HasSubstr("target")))
         << target;
@@ -44,6 +44,18 @@ TEST_F(FaultsFileTest, ADeviceIsHitThroughItsSwitch) {
   EXPECT_EQ(faults.at(0).device, DeviceId(3));
   EXPECT_EQ(faults.at(0).target, node_of(SpineId(51)));
   EXPECT_THAT(refusal(load(fault("1", "restart-old", "device:3"))), HasSubstr("no old disk"));
+}
+
+TEST_F(FaultsFileTest, RepeatsInterleave) {
+  const std::string repeats = "times = 2\nevery_ms = 10\n";
+  const auto faults =
+      must(load(fault("0", "kill", "port:48:7") + repeats + fault("5", "restart", "port:48:7") + repeats));
+  ASSERT_EQ(faults.size(), 4);
+  EXPECT_EQ(std::tuple(faults[2].at, faults[2].action, faults[2].port),
+            std::tuple(10ms, FaultAction::kKill, TorId(7)));
+  for (const char* keys :
+       {"times = 2\n", "every_ms = 2\n", "times = 0\nevery_ms = 1\n", "times = 999999\nevery_ms = 3600000\n"})
+    EXPECT_THAT(refusal(load(fault("0", "kill", "leader") + keys)), HasSubstr("f.toml:")) << keys;
 }
 
 TEST_F(FaultsFileTest, NamesLineAndCause) {

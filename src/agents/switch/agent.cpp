@@ -133,6 +133,7 @@ Record SwitchAgent::record(Time now, const RecordRequest& request) const {
   Record record{
       .incarnation = boot_, .as_of = now, .ready = serving(now), .term = gate_.token(), .applied = applied()};
   record.faults = mover_.device_troubles(now);
+  record.limits = mover_.flapping_ports();
   if (const std::vector<Circuit> unused = mover_.unreceived(); !unused.empty()) {
     record.limits.push_back(fmt::format("ToR {} cannot receive on its circuit from ToR {}{}", unused[0].dst,
                                         unused[0].src,

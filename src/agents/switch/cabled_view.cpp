@@ -249,6 +249,13 @@ std::vector<std::string> CabledView::troubles(Time now) const {
   return all;
 }
 
+std::vector<std::string> CabledView::flapping_ports() const {
+  std::vector<std::string> all;
+  for (const auto& device : devices_)
+    std::ranges::move(device->view.flapping_ports(), std::back_inserter(all));
+  return all;
+}
+
 std::uint64_t CabledView::repeated_moves() const {
   std::uint64_t moves = 0;
   for (const auto& device : devices_) moves += device->view.repeated_moves();

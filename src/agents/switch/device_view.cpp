@@ -105,7 +105,10 @@ void DeviceView::lose_contact() {
 void DeviceView::poll(Time now) {
   const Time next = driver_.poll(now, news_);
   if (std::exchange(news_.lost, false)) lose_contact();
-  if (auto failed = std::exchange(news_.failed, std::nullopt)) take_failed(*std::move(failed));
+  if (const auto failed = std::exchange(news_.failed, std::nullopt); failed || now >= flaps_.next_review()) {
+    failed ? flaps_.take(now, *failed) : flaps_.review(now);
+    take_failed(flaps_.unusable());
+  }
   if (const auto contents = std::exchange(news_.contents, std::nullopt)) take_contents(now, *contents);
   for_each_ahead<kPortsAhead>(
       news_.ports, [&](PortReport report) { prefetch(report.src); },
@@ -115,7 +118,8 @@ void DeviceView::poll(Time now) {
   news_.ports.clear();
   find_cleared();
   locking_.take_due(now, [](TorId /*src*/) {}, [&](Time /*at*/, TorId src) { changed_.add(src); });
-  poll_due_ = std::min(next, locking_.next([](Time /*at*/, TorId /*src*/) { return true; }));
+  poll_due_ =
+      std::min({next, flaps_.next_review(), locking_.next([](Time /*at*/, TorId /*src*/) { return true; })});
 }
 
 // An earlier agent may have confirmed any circuit that is tuned, so those stay. Nobody can be using the
@@ -182,6 +186,15 @@ std::vector<std::string> DeviceView::troubles(Time now) const {
     all.push_back(fmt::format("{} has not answered for {:.1f} s",
                               cabled_ != nullptr ? fmt::format("device {}", cabled_->id) : "its device",
                               in_ms(now - silent_since()) / 1000));
+  }
+  return all;
+}
+
+std::vector<std::string> DeviceView::flapping_ports() const {
+  std::vector<std::string> all;
+  for (const auto& [port, failures] : flaps_.flapping()) {
+    all.push_back(fmt::format("{}{} is flapping, and is set aside after {} failures", port_name(port),
+                              cabled_ != nullptr ? fmt::format(" of device {}", cabled_->id) : "", failures));
   }
   return all;
 }

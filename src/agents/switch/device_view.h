@@ -1,5 +1,6 @@
 #pragma once
 
+#include "agents/switch/flap_watch.h"
 #include "agents/switch/port_timers.h"
 #include "agents/switch/spine_cabling.h"
 #include "agents/switch/spine_view.h"
@@ -51,6 +52,7 @@ class DeviceView final : public SpineView {
   void list_losses(SwitchStatus& /*status*/) const override {}
   bool take_failures_changed() override { return std::exchange(failures_changed_, false); }
   [[nodiscard]] std::vector<std::string> troubles(Time now) const override;
+  [[nodiscard]] std::vector<std::string> flapping_ports() const override;
   [[nodiscard]] std::uint64_t repeated_moves() const override { return repeated_moves_; }
   std::vector<std::string> take_notes() override;
 
@@ -82,7 +84,8 @@ class DeviceView final : public SpineView {
   const SpineCabling::Device* cabled_;
   Matching matching_;
   IdVector<TorId, Port> ports_;
-  std::vector<SwitchPort> failed_;
+  FlapWatch flaps_{fabric_.control.lease};
+  std::vector<SwitchPort> failed_;  // Or set aside.
   PortTimers locking_;
   std::vector<TorId> clearing_;
   std::vector<TorId> cleared_;

@@ -427,6 +427,9 @@ void Mover::measure(Time now, std::vector<Metric>& metrics) const {
                                   device_.failed().size()));
   metrics.push_back(Metric::gauge("switch_device_reachable", "1 while the agent is in contact with a device",
                                   device_.in_contact()));
+  metrics.push_back(Metric::gauge("switch_flapping_ports",
+                                  "Ports that are set aside because they keep failing",
+                                  flapping_ports().size()));
   SwitchStatus losses;
   device_.list_losses(losses);
   std::size_t failed_fibres = 0;

@@ -33,10 +33,9 @@ class SwitchNode final : public Node {
   // There are no devices unless the spine is demand-aware.
   SwitchNode(const Site& site, SpineId spine, const Boot& boot, SpineDevices devices,
              std::unique_ptr<LinkSolver> solver = nullptr)
-      : layout_(site.layout),
-        device_ids_(devices.drivers.empty() ? std::span<const DeviceId>() : site.cabling.devices(spine)),
-        lights_(std::move(devices.lights)),
+      : site_(site),
         spine_(spine),
+        lights_(std::move(devices.lights)),
         boot_(boot.incarnation),
         links_(site, boot.incarnation, ledger_),
         crossbar_(site, spine, links_, ledger_, std::move(solver)) {
@@ -53,6 +52,8 @@ class SwitchNode final : public Node {
       observers_.emplace_back(from, *request);
     } else if (const auto* fault = std::get_if<DeviceFault>(&message)) {
       inject(*fault);
+    } else if (const auto* port_fault = std::get_if<PortFault>(&message)) {
+      inject(*port_fault);
     } else if (life_ != Life::kServing) {
       if (const auto* uplink = std::get_if<Uplink>(&message)) end_session(from, *uplink, out);
     } else if (agent_) {
@@ -112,13 +113,25 @@ class SwitchNode final : public Node {
   };
 
   [[nodiscard]] bool is_host(NodeId node) const {
-    return node.role == Role::kTor && node.index < layout_.hosts;
+    return node.role == Role::kTor && node.index < site_.layout.hosts;
+  }
+
+  // Null unless it is one of this spine's, and is emulated here.
+  [[nodiscard]] Optics* emulated(DeviceId device) const {
+    if (site_.cabling.spine_of(device) != spine_) return nullptr;
+    const std::span<const DeviceId> all = site_.cabling.devices(spine_);
+    return dynamic_cast<Optics*>(lights_[std::ranges::find(all, device) - all.begin()]);
+  }
+
+  void inject(const PortFault& fault) {
+    if (!agent_) return;
+    const SpineCabling::End entry = SpineCabling(site_.cabling, site_.fabric.tors, spine_).entry(fault.tor);
+    if (Optics* optics = emulated(site_.cabling.entry(spine_, fault.tor).device))
+      optics->set_failed({entry.port, false}, fault.failed);
   }
 
   void inject(const DeviceFault& fault) {
-    const auto found = std::ranges::find(device_ids_, fault.device);
-    if (found == device_ids_.end()) return;
-    auto* optics = dynamic_cast<Optics*>(lights_[found - device_ids_.begin()]);
+    Optics* optics = emulated(fault.device);
     if (optics == nullptr) return;
     fault.loses_power ? optics->reboot() : optics->set_reachable(false);
     optics->set_reachable(fault.answers);
@@ -167,10 +180,9 @@ class SwitchNode final : public Node {
     return record;
   }
 
-  const Layout& layout_;
-  std::span<const DeviceId> device_ids_;
-  std::vector<Light*> lights_;  // The agent keeps them alive.
+  const Site& site_;
   SpineId spine_;
+  std::vector<Light*> lights_;  // The agent keeps them alive.
   Incarnation boot_;
   Life life_ = Life::kServing;
   Ledger ledger_;

@@ -173,6 +173,9 @@ class LocalBackend : public LiveBackend {
 
 Result<LocalRun> run_locally(const Experiment& experiment, const LocalRunOptions& options,
                              const std::function<void(const Cluster&)>& on_created) {
+  if (options.gnmi &&
+      std::ranges::any_of(experiment.faults, [](const Fault& fault) { return fault.port.has_value(); }))
+    return bad_input("a fault of a port needs optics that the switch emulates, so it cannot go with --gnmi");
   const auto folder = HELIO_TRY(ScratchFolder::create(experiment.out));
   LocalPlacement placed = HELIO_TRY(place_locally(experiment.fabric, experiment.layout));
   placed.roster.local_sockets = options.local_sockets;

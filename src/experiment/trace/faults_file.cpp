@@ -17,8 +17,9 @@ Result<Target> parse_target(std::string_view text, const Fabric& fabric, const L
   const std::size_t colon = text.find(':');
   const Result<Role> role = parse_enum<Role>(text.substr(0, colon));
   if (colon == std::string_view::npos || !role || *role == Role::kGateway || *role == Role::kClient) {
-    return bad_input("{} is not leader, controller:N, collector:N, switch:N, device:N or tor:N",
-                     in_quotes(text));
+    return bad_input(
+        "{} is not leader, controller:N, collector:N, switch:N, device:N, port:SPINE:TOR or tor:N",
+        in_quotes(text));
   }
   const std::string_view number = trim(text.substr(colon + 1));
   if (*role == Role::kTor) return node_of(layout.host_of(HELIO_TRY(parse_tor(number, fabric.tors))));
@@ -33,6 +34,21 @@ Result<Target> parse_target(std::string_view text, const Fabric& fabric, const L
 }
 
 constexpr std::string_view kDevicePrefix = "device:";
+constexpr std::string_view kPortPrefix = "port:";
+constexpr std::size_t kMostFaults = 1'000'000;
+
+Result<> aim_at_port(std::string_view numbers, const Fabric& fabric, Fault& fault) {
+  const std::size_t colon = numbers.find(':');
+  if (colon == std::string_view::npos) return bad_input("a port is written as port:SPINE:TOR");
+  const SpineId spine(HELIO_TRY(parse_whole(trim(numbers.substr(0, colon)), fabric.spine_count() - 1)));
+  if (fabric.kind_of(spine) != SpineKind::kDemandAware)
+    return bad_input("spine {} is not demand-aware", spine);
+  if (fault.action != FaultAction::kKill && fault.action != FaultAction::kRestart)
+    return bad_input("a port takes only kill, which fails it, and restart, which repairs it");
+  fault.port = HELIO_TRY(parse_tor(trim(numbers.substr(colon + 1)), fabric.tors));
+  fault.target = node_of(spine);
+  return {};
+}
 
 Result<> aim_at_device(std::string_view number, const Cabling& cabling, Fault& fault) {
   const DeviceId device(HELIO_TRY(parse_whole(trim(number), kMaxDevices - 1)));
@@ -72,12 +88,34 @@ Fault read_fault(const TomlValue& entry, const Fabric& fabric, const Cabling& ca
     const Result<> aimed =
         aim_at_device(std::string_view(target).substr(kDevicePrefix.size()), cabling, fault);
     if (!aimed) entry["target"].reject(aimed.error().message);
+  } else if (target.starts_with(kPortPrefix)) {
+    const Result<> aimed = aim_at_port(std::string_view(target).substr(kPortPrefix.size()), fabric, fault);
+    if (!aimed) entry["target"].reject(aimed.error().message);
   } else if (const Result<Target> parsed = parse_target(target, fabric, layout)) {
     fault.target = *parsed;
   } else {
     entry["target"].reject(parsed.error().message);
   }
   return fault;
+}
+
+// How many times an entry's fault happens, and how far apart. 0 times if the entry has been rejected.
+std::pair<std::size_t, Duration> read_repeats(const TomlValue& entry, Duration first,
+                                              std::size_t faults_before) {
+  std::size_t times = 1;
+  Duration every{};
+  if (entry["times"].present() || entry["every_ms"].present()) {
+    entry["times"].required().read(times, 1, kMostFaults);
+    entry["every_ms"].required().read(every, 1ms, kMaxTraceLength);
+  }
+  if (faults_before + times > kMostFaults) {
+    entry["action"].reject(fmt::format("a file may have at most {} faults, with their repeats", kMostFaults));
+  } else if (every > 0s && std::cmp_greater(times - 1, (kMaxTraceLength - first) / every)) {
+    entry["times"].reject("its last repeat would come after the end of the longest trace");
+  } else {
+    return {times, every};
+  }
+  return {};
 }
 
 }  // namespace
@@ -88,7 +126,9 @@ Result<std::vector<Fault>> load_faults(const std::filesystem::path& path, const 
   const Cabling cabling(fabric);
   std::vector<std::pair<Fault, TomlValue>> entries;
   for (const TomlValue& entry : file.root()["fault"].items()) {
-    entries.emplace_back(read_fault(entry, fabric, cabling, layout), entry);
+    Fault fault = read_fault(entry, fabric, cabling, layout);
+    const auto [times, every] = read_repeats(entry, fault.at, entries.size());
+    for (std::size_t count = 0; count < times; ++count, fault.at += every) entries.emplace_back(fault, entry);
   }
   std::ranges::stable_sort(entries, {}, [](const auto& entry) { return entry.first.at; });
 

@@ -33,9 +33,11 @@ constexpr auto enum_names(FaultAction) {
 struct Fault {
   Duration at{};  // From the start of the trace.
   FaultAction action = FaultAction::kKill;
-  std::optional<NodeId> target;    // Empty means the leader. For a device, it is the switch that drives it.
+  std::optional<NodeId>
+      target;  // Empty means the leader. For a device or a port, it is the switch that drives it.
   std::optional<Drain> part;       // Of a drain or an undrain, which the leader is asked for.
   std::optional<DeviceId> device;  // If set, this is what is hit, and not the target.
+  std::optional<TorId> port;       // Likewise: the port that this ToR transmits to.
 };
 
 // In time order, then file order.

@@ -22,6 +22,12 @@ std::vector<Fault> FaultInjector::inject_due(Duration elapsed, std::optional<Nod
       injected.push_back(fault);
       continue;
     }
+    if (const std::optional<TorId> tor = fault.port) {
+      const NodeId spine = fault.target.value();
+      note(elapsed, fault.action, fmt::format("port:{}:{}", spine.index, *tor), false);
+      out.send(spine, PortFault{*tor, fault.action == FaultAction::kKill});
+      continue;
+    }
     if (fault.device) {
       note(elapsed, fault.action, fmt::format("device:{}", *fault.device), false);
       inject_at_device(fault, out);

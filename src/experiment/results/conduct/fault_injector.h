@@ -17,7 +17,7 @@ class FaultInjector {
 
   // Injects what is due `elapsed` into the trace, and returns it with the targets that were hit. A fault
   // on the leader waits for there to be one, but is skipped rather than hold up the faults after it.
-  // Drains are only returned, and faults of devices are not.
+  // Drains are only returned, and faults of devices and ports are not.
   std::vector<Fault> inject_due(Duration elapsed, std::optional<NodeId> leader, Outbox& out);
   // Kills every node that is paused or isolated, and notes that in the history. Returns whether there was
   // one.
