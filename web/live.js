@@ -186,7 +186,10 @@ function switchState(spine, { drains }) {
     return badge("wary", safe ? "drained" : "draining");
   }
   if (!spine.serving) return badge("bad", "not serving");
-  const failed = spine.failed_ports.filter((port) => !port.drained).length;
+  const lost = spine.lost_devices.filter((device) => !drains.some((drain) => drain.device === device));
+  if (lost.length > 0) return badge("bad", lost.length > 1 ? `${whole(lost.length)} devices lost` : `device ${lost[0]} lost`);
+  const failed = spine.failed_ports.filter((port) => !port.drained).length
+    + spine.failed_fibres.reduce((sum, bundle) => sum + (bundle.drained ? 0 : bundle.count), 0);
   if (failed > 0) return badge("bad", `${whole(failed)} failed`);
   if (spine.stuck_ports > 0) return badge("wary", `${whole(spine.stuck_ports)} stuck`);
   const moving = spine.moving_ports > 0 || spine.settled_epoch < spine.committed_epoch;

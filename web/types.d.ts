@@ -57,6 +57,8 @@ interface Spine {
   moving_ports: number;
   stuck_ports: number;
   failed_ports: { tor: number; side: string; drained: boolean }[];
+  lost_devices: number[];
+  failed_fibres: { from: number; to: number; count: number; drained: boolean }[];
 }
 
 // What a page checks the replicas' answers to its challenges with.
@@ -87,7 +89,7 @@ interface View {
   unreachable_pairs: number;
   replicas: Replica[];
   switches: Spine[];
-  drains: { name: string; spine: Figure; tor: Figure; safe: boolean; waits: string }[];
+  drains: { name: string; spine: Figure; tor: Figure; device: Figure; safe: boolean; waits: string }[];
   missing: string[];
   cut_off: string[];
   faults: string[];

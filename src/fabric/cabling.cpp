@@ -93,6 +93,13 @@ std::optional<SpineId> Cabling::spine_of(DeviceId device) const {
   return device.value < spines_of_devices_.size() ? spines_of_devices_[device] : std::nullopt;
 }
 
+Result<std::pair<SpineId, DeviceId>> Cabling::find_device(std::int64_t number) const {
+  const bool in_range = number >= 0 && std::cmp_less(number, kMaxDevices);
+  const std::optional<SpineId> spine = in_range ? spine_of(DeviceId(number)) : std::nullopt;
+  if (!spine) return bad_input("there is no device {}; `heliostat fabric cabling` lists them", number);
+  return std::pair(*spine, DeviceId(number));
+}
+
 DevicePort Cabling::entry(SpineId spine, TorId src) const {
   return plain() ? DevicePort{devices(spine).front(), plain_port(src)} : ends_[place(spine, src)].entry;
 }
@@ -106,6 +113,11 @@ Cabling::Ends Cabling::ends(BundleId bundle) const {
   const std::size_t within = bundle.value - own->first_bundle;
   return {SpineId(first_spine_ + static_cast<std::size_t>(own - parts_.begin())),
           own->entries[within / own->exits.size()], own->exits[within % own->exits.size()]};
+}
+
+bool Cabling::needs(SpineId spine, SwitchPort port, DeviceId device) const {
+  return ((duplex_ || !port.receives) && entry(spine, port.tor).device == device) ||
+         ((duplex_ || port.receives) && exit(spine, port.tor).device == device);
 }
 
 bool Cabling::joins(SpineId spine, TorId src, TorId dst) const {

@@ -15,6 +15,7 @@
 #include <span>
 #include <vector>
 
+#include "base/result.h"
 #include "fabric/circuit.h"
 #include "fabric/fabric.h"
 
@@ -53,6 +54,8 @@ class Cabling {
   [[nodiscard]] std::size_t device_count() const { return device_count_; }
   // Empty if the fabric has no such device.
   [[nodiscard]] std::optional<SpineId> spine_of(DeviceId device) const;
+  // The same for a number that an operator has given.
+  [[nodiscard]] Result<std::pair<SpineId, DeviceId>> find_device(std::int64_t number) const;
 
   // The input that takes a ToR's light, and the output that gives it light.
   [[nodiscard]] DevicePort entry(SpineId spine, TorId src) const;
@@ -78,6 +81,9 @@ class Cabling {
     return std::span(inner_).subspan(first_inner_[bundle],
                                      first_inner_[bundle.next()] - first_inner_[bundle]);
   }
+
+  // Whether a circuit on this port needs the device. On a duplex spine, that includes what its reverse needs.
+  [[nodiscard]] bool needs(SpineId spine, SwitchPort port, DeviceId device) const;
 
   // Whether the spine could carry this circuit, with its reverse if circuits are duplex, if it had no other.
   [[nodiscard]] bool joins(SpineId spine, TorId src, TorId dst) const;

@@ -6,25 +6,45 @@
 #include <string>
 #include <vector>
 
+#include "base/result.h"
 #include "fabric/circuit.h"
 
 namespace heliostat {
 
+class Cabling;
+
 inline constexpr std::size_t kMostDrains = 4096;
 
-// A spine, a ToR, or with both the ToR's port on that spine, each way.
+// A spine, a ToR, or with both the ToR's port on that spine, each way. Or one device of a spine that has several.
 struct Drain {
   std::optional<SpineId> spine;
   std::optional<TorId> tor;
+  std::optional<DeviceId> device;  // With its spine, and no ToR.
+
+  // Fails if there is no such device. One that is all of its spine is drained as that spine.
+  static Result<Drain> of_device(const Cabling& cabling, std::int64_t number);
 
   // Such as "spine 3", or "the port of ToR 7 on spine 3".
   [[nodiscard]] std::string name() const;
-  [[nodiscard]] bool covers(const Circuit& circuit) const {
-    return (!spine || spine == circuit.spine) && (!tor || tor == circuit.src || tor == circuit.dst);
-  }
-  [[nodiscard]] bool well_formed() const { return tor ? is_tor(*tor) : spine.has_value(); }
+  [[nodiscard]] bool covers(const Cabling& cabling, const Circuit& circuit) const;
+  [[nodiscard]] bool well_formed() const { return tor ? is_tor(*tor) && !device : spine.has_value(); }
   friend auto operator<=>(const Drain&, const Drain&) = default;
 };
+
+// For base/codec.h. A device follows a spine and a ToR that are both empty, which no other part has. So what was
+// stored before there were devices reads the same, wherever it is.
+template <class Archive>
+void serialize(Archive& archive, Drain& part) {
+  if constexpr (Archive::is_loading::value) {
+    archive(part.spine, part.tor);
+    if (!part.spine && !part.tor) archive(part.spine, part.device.emplace());
+    check_decoded(part, archive.limits());
+  } else if (part.device && !part.tor) {
+    archive(std::optional<SpineId>(), part.tor, part.spine, *part.device);
+  } else {
+    archive(part.spine, part.tor);
+  }
+}
 
 struct DrainSet {
   std::vector<Drain> parts;  // Sorted.
@@ -41,7 +61,7 @@ struct DrainSet {
     return has({spine, src}) || has({spine, dst});
   }
   [[nodiscard]] bool has_any_port(SpineId spine) const;
-  [[nodiscard]] std::optional<Drain> covering(const Circuit& circuit) const;
+  [[nodiscard]] std::optional<Drain> covering(const Cabling& cabling, const Circuit& circuit) const;
   [[nodiscard]] DrainSet without(const DrainSet& others) const;
   // Stops at kMostDrains.
   void add(const DrainSet& others) {

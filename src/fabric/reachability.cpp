@@ -47,7 +47,7 @@ class UnreachableCount::Search {
         barred_(topology.static_spines().size() + topology.rotor_spines().size()) {
     for (std::size_t tor = 0; tor < tors_; ++tor) down_[tor] = outages_.down(TorId(tor));
     no_relay_ = down_;
-    for (const auto& [spine, tor] : outages_.drains.parts) {
+    for (const auto& [spine, tor, device] : outages_.drains.parts) {
       if (tor && !spine) no_relay_.set(tor->value);
       if (tor && spine && spine->value < barred_.size()) bar(*spine, {tor->value, 1});
     }

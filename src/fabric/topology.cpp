@@ -9,7 +9,7 @@ namespace heliostat {
 Outages Outages::with(const Fabric& fabric, const DrainSet& drained) const {
   Outages all{spines, tors, drained, links};
   all.spines.resize(fabric.switch_count());
-  for (const auto& [spine, tor] : drained.parts) {
+  for (const auto& [spine, tor, device] : drained.parts) {
     if (spine && !tor && fabric.kind_of(*spine) != SpineKind::kDemandAware) all.spines[*spine] = true;
   }
   return all;

@@ -13,6 +13,7 @@
 #include "protocol/access.h"
 #include "protocol/generation.h"
 #include "protocol/membership.h"
+#include "protocol/switch_control.h"
 #include "protocol/notices.h"
 
 namespace heliostat {
@@ -144,6 +145,8 @@ struct SwitchView {
   std::uint32_t moving = 0;
   std::uint32_t stuck = 0;
   std::vector<SwitchPort> failed;
+  std::vector<DeviceId> lost_devices;
+  std::vector<FailedFibres> failed_fibres;
 };
 
 struct DrainView {

@@ -112,6 +112,12 @@ struct UplinkFault {
   std::string clause;
 };
 
+// What is wrong with one device of a spine that has several.
+struct DeviceTrouble {
+  DeviceId device;
+  std::string clause;
+};
+
 struct HostRecord {
   std::optional<FeedRecord> feed;  // The one asked for, once its feeder has named its start.
   std::vector<SpineId> unusable_spines;
@@ -183,6 +189,7 @@ struct Record {
   RecentBytes recent;
   // What is wrong with the node's device now, a clause each. Any of them makes the cluster unhealthy.
   std::vector<std::string> faults;
+  std::vector<DeviceTrouble> device_troubles;  // The same, unless that device is drained.
   std::vector<std::string>
       limits;  // Likewise, why some traffic keeps off its circuits. These are only notes.
   Bytes held;  // Accepted or received, and not yet sent on, delivered or dropped. Counted, not derived.

@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include "base/codec.h"
+#include "fabric/cabling.h"
 #include "fabric/setting_list.h"
 #include "fabric/static_router.h"
 
@@ -12,6 +14,33 @@ Fabric static_only(std::size_t spines) {
   fabric.statics.spines = spines;
   fabric.rotors.spines = 0;
   return fabric;
+}
+
+TEST(Drains, OneOfADeviceCoversTheCircuitsThatNeedIt) {
+  for (const bool duplex : {false, true}) {
+    Fabric fabric = static_only(1);
+    fabric.demand_aware = {.spines = 2, .ports = 12, .duplex = duplex};
+    const Cabling cabling(fabric);
+    const SpineId spine(1);
+    const DeviceId first = cabling.entry(spine, TorId(0)).device;
+    const DrainSet drains{{Drain::of_device(cabling, first.value).value()}};
+    std::size_t covered = 0;
+    for (const TorId src : id_range<TorId>(0, 24)) {
+      for (const TorId dst : id_range<TorId>(0, 24)) {
+        covered += drains.covering(cabling, {spine, src, dst}) ? 1 : 0;
+        EXPECT_FALSE(drains.covering(cabling, {SpineId(2), src, dst}));
+      }
+    }
+    EXPECT_EQ(covered, duplex ? (24 * 24) - (12 * 12) : 12 * 24);
+    EXPECT_FALSE(drains.has({.spine = spine}));
+    EXPECT_EQ(decode<DrainSet>(encode(drains)), drains);
+  }
+}
+
+TEST(Drains, ADeviceThatIsAllOfItsSpineIsThatSpine) {
+  const Cabling cabling(static_only(1));
+  EXPECT_EQ(Drain::of_device(cabling, 3), Drain{.spine = SpineId(4)});
+  EXPECT_FALSE(Drain::of_device(cabling, 16) || Drain::of_device(cabling, 65536 + 3) || Drain::of_device(cabling, -1));
 }
 
 TEST(Drains, StaticRoutesAvoidThemButStillServeADrainedToR) {

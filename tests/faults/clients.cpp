@@ -71,7 +71,7 @@ bool Operator::spare_pins() {
   for (ScheduleStep& step : last_schedule_.schedule.steps) {
     dropped += std::erase_if(step.stage.changes, [&](const Change& change) {
       const auto covers = [&](const Drain& part) {
-        return part.covers({change.spine, change.src, change.dst});
+        return part.covers(site_.cabling, {change.spine, change.src, change.dst});
       };
       return std::ranges::any_of(history_.drains() | std::views::keys, covers) ||
              std::ranges::any_of(history_.pins(), [&](const Circuit& pin) {
@@ -123,6 +123,8 @@ Circuit draw_circuit(Random& random, const Fabric& fabric) {
 SetDrained Operator::draw_drain() {
   if (!history_.drains().empty() && random_.chance(0.4)) return {history_.drains().begin()->first, false};
   const Circuit circuit = draw_circuit(random_, site_.fabric);
+  if (!site_.cabling.plain() && random_.chance(0.6))
+    return {{.spine = circuit.spine, .device = draw_from(random_, site_.cabling.devices(circuit.spine))}, true};
   return {{circuit.spine, random_.chance(0.6) ? std::optional(circuit.src) : std::nullopt}, true};
 }
 

@@ -18,7 +18,7 @@ class RequestModel {
     Circuits pins;
   };
 
-  explicit RequestModel(bool duplex) : duplex_(duplex) {}
+  RequestModel(const Cabling& cabling, bool duplex) : cabling_(cabling), duplex_(duplex) {}
 
   // Each returns false, and changes nothing, if the request is invalid. `name` is the same for a schedule or
   // a backup and its repeats.
@@ -50,6 +50,7 @@ class RequestModel {
   bool go_back_to(const Circuits& earlier);
   void move_to(Circuits wiring);
 
+  const Cabling& cabling_;
   bool duplex_;
   Circuits wiring_;
   Circuits pins_;

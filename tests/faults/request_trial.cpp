@@ -175,7 +175,7 @@ class RequestTrial : public OperatedCluster {
             listed(view.pins), listed(model_.pins()), story_);
   }
 
-  RequestModel model_{site_.fabric.demand_aware.duplex};
+  RequestModel model_{site_.cabling, site_.fabric.demand_aware.duplex};
   std::optional<Wires> last_;
   std::vector<Wires> backups_;
   std::vector<OperatorRequest> made_;  // Those that took effect.

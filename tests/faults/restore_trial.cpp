@@ -60,7 +60,7 @@ class RestoreTrial : public OperatedCluster {
   }
   // The later drains stay, so it must be refused if, and only if, it pins a circuit on one of their parts.
   void restore_over_later(const std::string& backup) {
-    const auto drained = [&](const Circuit& pin) { return told_.drains.covering(pin).has_value(); };
+    const auto drained = [&](const Circuit& pin) { return told_.drains.covering(site_.cabling, pin).has_value(); };
     if (std::ranges::none_of(decode_backup(backup).value().pins, drained)) {
       must(Restore{backup, true});
       return;
@@ -94,11 +94,11 @@ class RestoreTrial : public OperatedCluster {
   void change_ports(const Circuit& circuit) {
     const Drain port{circuit.spine, circuit.src};
     const auto pin = std::ranges::find_if(told_.pins, [&](const Circuit& each) {
-      return port.covers(each) || (each.spine == circuit.spine && each.dst == circuit.dst);
+      return port.covers(site_.cabling, each) || (each.spine == circuit.spine && each.dst == circuit.dst);
     });
     if (pin != told_.pins.end()) {
       must(SetPins{.unpin = {told_.pins.extract(pin).value()}});
-    } else if (const std::optional<Drain> part = told_.drains.covering(circuit)) {
+    } else if (const std::optional<Drain> part = told_.drains.covering(site_.cabling, circuit)) {
       must(SetDrained{*part, false});
       told_.drains.set(*part, false);
     } else if (random_.chance(0.35)) {

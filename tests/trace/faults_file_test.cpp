@@ -58,6 +58,13 @@ TEST_F(FaultsFileTest, RepeatsInterleave) {
     EXPECT_THAT(refusal(load(fault("0", "kill", "leader") + keys)), HasSubstr("f.toml:")) << keys;
 }
 
+TEST_F(FaultsFileTest, ADrainNamesADeviceByItself) {
+  const std::string drain = "[[fault]]\nat_ms = 1\naction = \"drain\"\n";
+  EXPECT_EQ(must(load(drain + "device = 3\n")).at(0).part, Drain{.spine = SpineId(51)});
+  EXPECT_THAT(refusal(load(drain + "device = 16\n")), HasSubstr("no device 16"));
+  EXPECT_THAT(refusal(load(drain + "device = 3\nspine = 51\n")), HasSubstr("or else device"));
+}
+
 TEST_F(FaultsFileTest, NamesLineAndCause) {
   EXPECT_THAT(refusal(load(fault("-1", "kill", "leader"))),
               AllOf(HasSubstr("f.toml:2: "), HasSubstr("at_ms")));

@@ -132,7 +132,7 @@ void SwitchAgent::answer_observers(Time now, Outbox& out) {
 Record SwitchAgent::record(Time now, const RecordRequest& request) const {
   Record record{
       .incarnation = boot_, .as_of = now, .ready = serving(now), .term = gate_.token(), .applied = applied()};
-  record.faults = mover_.device_troubles(now);
+  mover_.list_troubles(now, record);
   record.limits = mover_.flapping_ports();
   if (const std::vector<Circuit> unused = mover_.unreceived(); !unused.empty()) {
     record.limits.push_back(fmt::format("ToR {} cannot receive on its circuit from ToR {}{}", unused[0].dst,

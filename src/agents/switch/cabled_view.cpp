@@ -243,10 +243,8 @@ void CabledView::list_losses(SwitchStatus& status) const {
   status.failed_fibres = failed_fibres_;
 }
 
-std::vector<std::string> CabledView::troubles(Time now) const {
-  std::vector<std::string> all;
-  for (const auto& device : devices_) std::ranges::move(device->view.troubles(now), std::back_inserter(all));
-  return all;
+void CabledView::list_troubles(Time now, Record& record) const {
+  for (const auto& device : devices_) device->view.list_troubles(now, record);
 }
 
 std::vector<std::string> CabledView::flapping_ports() const {

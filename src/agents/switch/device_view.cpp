@@ -177,17 +177,22 @@ void DeviceView::darken(TorId src) {
   changed_.add(src);
 }
 
-std::vector<std::string> DeviceView::troubles(Time now) const {
-  std::vector<std::string> all;
-  if (!news_.trouble.empty())
-    all.push_back(fmt::format("{}it {}", cabled_ != nullptr ? fmt::format("device {}: ", cabled_->id) : "",
-                              news_.trouble));
-  if (quiet(now)) {
-    all.push_back(fmt::format("{} has not answered for {:.1f} s",
-                              cabled_ != nullptr ? fmt::format("device {}", cabled_->id) : "its device",
-                              in_ms(now - silent_since()) / 1000));
+void DeviceView::list_troubles(Time now, Record& record) const {
+  const auto silence = [&] { return fmt::format("has not answered for {:.1f} s", in_ms(now - silent_since()) / 1000); };
+  if (cabled_ == nullptr) {
+    if (!news_.trouble.empty()) record.faults.push_back("it " + news_.trouble);
+    if (quiet(now)) record.faults.push_back("its device " + silence());
+    return;
   }
-  return all;
+  const auto add = [&, id = cabled_->id](const std::string& clause) {
+    record.device_troubles.push_back({id, fmt::format("device {}{}", id, clause)});
+  };
+  if (!news_.trouble.empty()) {
+    add(": the agent " + news_.trouble);
+  } else if (adopted_ && !in_contact_) {
+    add(" does not answer");
+  }
+  if (quiet(now)) add(" " + silence());
 }
 
 std::vector<std::string> DeviceView::flapping_ports() const {

@@ -51,7 +51,7 @@ class DeviceView final : public SpineView {
   [[nodiscard]] const std::vector<SwitchPort>& failed() const override { return failed_; }
   void list_losses(SwitchStatus& /*status*/) const override {}
   bool take_failures_changed() override { return std::exchange(failures_changed_, false); }
-  [[nodiscard]] std::vector<std::string> troubles(Time now) const override;
+  void list_troubles(Time now, Record& record) const override;
   [[nodiscard]] std::vector<std::string> flapping_ports() const override;
   [[nodiscard]] std::uint64_t repeated_moves() const override { return repeated_moves_; }
   std::vector<std::string> take_notes() override;

@@ -48,7 +48,7 @@ class Mover : public SessionListener {
 
   [[nodiscard]] bool can_move(Time now) const { return now >= moves_from_ && device_.in_contact(); }
   [[nodiscard]] Time device_silent_since() const { return device_.silent_since(); }
-  [[nodiscard]] std::vector<std::string> device_troubles(Time now) const { return device_.troubles(now); }
+  void list_troubles(Time now, Record& record) const { device_.list_troubles(now, record); }
   [[nodiscard]] std::vector<std::string> flapping_ports() const { return device_.flapping_ports(); }
   std::vector<std::string> take_notes() { return device_.take_notes(); }
   [[nodiscard]] const std::vector<SwitchPort>& failed_ports() const { return device_.failed(); }

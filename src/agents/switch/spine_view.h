@@ -67,8 +67,8 @@ class SpineView {
   virtual void list_losses(SwitchStatus& status) const = 0;
   // Whether any of those three lists has changed since the last call.
   virtual bool take_failures_changed() = 0;
-  // A sentence for each device that does not answer, with the cause if it is known.
-  [[nodiscard]] virtual std::vector<std::string> troubles(Time now) const = 0;
+  // Adds a clause for each device that does not answer, with the cause if it is known.
+  virtual void list_troubles(Time now, Record& record) const = 0;
   // A clause for each port that is set aside because it keeps failing. Such a port counts as failed.
   [[nodiscard]] virtual std::vector<std::string> flapping_ports() const = 0;
   [[nodiscard]] virtual std::uint64_t repeated_moves() const = 0;

@@ -31,9 +31,9 @@ void DrainGuard::find_users(const DrainSet& added) {
     for (const TorId src : site_.layout.tors_of(host_)) {
       const Circuit circuit{spine, src, circuits_.dst_of(spine, src)};
       const bool stopping = driver_.draining(spine, src);
-      if (!stopping && (circuit.dst == kNoTor || !added.covering(circuit))) continue;
+      if (!stopping && (circuit.dst == kNoTor || !added.covering(site_.cabling, circuit))) continue;
       for (const Drain& part : added.parts) {
-        if (circuit.dst != kNoTor && part.covers(circuit)) {
+        if (circuit.dst != kNoTor && part.covers(site_.cabling, circuit)) {
           users_.emplace_back(part, circuit);
         } else if (stopping && part.spine.value_or(spine) == spine) {
           users_.emplace_back(part, Circuit{spine, src, kNoTor});
@@ -45,7 +45,7 @@ void DrainGuard::find_users(const DrainSet& added) {
 
 void DrainGuard::install(Time now, SpineId spine, const Confirmation& confirmation) {
   if (keeper_.known() && !leaderless_.contains(spine) &&
-      !closed_.covering({spine, confirmation.src, confirmation.dst})) {
+      !closed_.covering(site_.cabling, {spine, confirmation.src, confirmation.dst})) {
     withheld_.erase({spine, confirmation.src});
     return circuits_.install(now, spine, confirmation);
   }

@@ -6,8 +6,10 @@ namespace heliostat {
 
 nlohmann::ordered_json drain_json(const Drain& part) {
   using Json = nlohmann::ordered_json;
-  return {{"spine", part.spine ? Json(part.spine->value) : Json()},
+  // A program that knows nothing of devices must not take the whole spine for drained.
+  return {{"spine", part.spine && !part.device ? Json(part.spine->value) : Json()},
           {"tor", part.tor ? Json(part.tor->value) : Json()},
+          {"device", part.device ? Json(part.device->value) : Json()},
           {"name", part.name()}};
 }
 
@@ -26,8 +28,8 @@ std::set<NodeId> drained_nodes(const Layout& layout, const std::vector<DrainView
   std::set<NodeId> nodes;
   std::map<HostId, std::size_t> tors_drained;
   for (const DrainView& drain : drains) {
-    const auto [spine, tor] = drain.part;
-    if (spine && !tor) nodes.insert(node_of(*spine));
+    const auto [spine, tor, device] = drain.part;
+    if (spine && !tor && !device) nodes.insert(node_of(*spine));
     if (spine || !tor) continue;
     const HostId host = layout.host_of(*tor);
     if (++tors_drained[host] == layout.tors_of(host).size()) nodes.insert(node_of(host));

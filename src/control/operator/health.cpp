@@ -72,6 +72,11 @@ void judge_switches(const Json& view, Findings& verdict) {
                                          port.at("side") == "receive" ? "to" : "from",
                                          port.at("tor").dump()));
     }
+    for (const Json& bundle : spine.at("failed_fibres")) {
+      if (bundle.at("drained") == true) continue;
+      failed_ports.insert(failed_ports.end(), bundle.at("count").get<std::size_t>(),
+                          fmt::format("one from device {} to device {}", bundle.at("from").dump(), bundle.at("to").dump()));
+    }
   }
   verdict.name(Trouble::kNotServing, idle, "demand-aware spine", "not serving");
   verdict.name(Trouble::kFailedPorts, failed_ports, "switch port", "failed");

@@ -70,11 +70,14 @@ CutOff find_cut_off(const Site& site, const Survey& survey, const std::set<NodeI
   return cut;
 }
 
-std::vector<std::string> undrained_faults(const Record& record, const DrainSet& parts) {
+std::vector<std::string> undrained_faults(const Cabling& cabling, const Record& record, const DrainSet& parts) {
   std::vector<std::string> faults = record.faults;
+  for (const auto& [device, clause] : record.device_troubles) {
+    if (!parts.has({.spine = cabling.spine_of(device), .device = device})) faults.push_back(clause);
+  }
   if (!record.host) return faults;
   for (const auto& [spine, tor, clause] : record.host->uplink_faults) {
-    if (!parts.covering({spine, tor, tor})) faults.push_back(clause);
+    if (!parts.covering(cabling, {spine, tor, tor})) faults.push_back(clause);
   }
   return faults;
 }
@@ -111,7 +114,7 @@ Json paths_json(const Site& site, const Survey& survey, const std::set<NodeId>& 
     records.push_back(record);
     dark_link_packets += record->ledger.dark_link_packets;
     if (drained.contains(node)) continue;
-    for (const std::string& fault : undrained_faults(*record, parts))
+    for (const std::string& fault : undrained_faults(site.cabling, *record, parts))
       faults.push_back(fmt::format("{}: {}", node.name(), fault));
     for (const std::string& limit : record->limits)
       limits.push_back(fmt::format("{}: {}", node.name(), limit));

@@ -30,9 +30,12 @@ Result<SetPins> pin_request(const Fabric& fabric, bool pin, std::int64_t spine, 
   return request;
 }
 
-Result<SetDrained> drain_request(const Fabric& fabric, bool drained, std::optional<std::int64_t> spine,
-                                 std::optional<std::int64_t> tor) {
-  if (!spine && !tor) return bad_input("name a spine, a ToR, or both for one port");
+Result<SetDrained> drain_request(const Site& site, bool drained, std::optional<std::int64_t> spine,
+                                 std::optional<std::int64_t> tor, std::optional<std::int64_t> device) {
+  if (device && (spine || tor)) return bad_input("name a device by itself, with no spine or ToR");
+  if (device) return SetDrained{HELIO_TRY(Drain::of_device(site.cabling, *device)), drained};
+  if (!spine && !tor) return bad_input("name a spine, a device, a ToR, or a spine and a ToR for one port");
+  const Fabric& fabric = site.fabric;
   if (spine && (*spine < 0 || std::cmp_greater_equal(*spine, fabric.spine_count())))
     return bad_input("there is no spine {}: they run from 0 to {}", *spine, fabric.spine_count() - 1);
   SetDrained request{.drained = drained};

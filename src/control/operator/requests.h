@@ -2,7 +2,7 @@
 #pragma once
 
 #include "fabric/fabric.h"
-#include "protocol/operator.h"
+#include "protocol/node.h"
 
 namespace heliostat {
 
@@ -10,7 +10,7 @@ Result<Explain> explain_request(const Fabric& fabric, std::int64_t src, std::int
 // To pin the circuit, or else to unpin it.
 Result<SetPins> pin_request(const Fabric& fabric, bool pin, std::int64_t spine, std::int64_t src,
                             std::int64_t dst);
-Result<SetDrained> drain_request(const Fabric& fabric, bool drained, std::optional<std::int64_t> spine,
-                                 std::optional<std::int64_t> tor);
+Result<SetDrained> drain_request(const Site& site, bool drained, std::optional<std::int64_t> spine,
+                                 std::optional<std::int64_t> tor, std::optional<std::int64_t> device);
 
 }  // namespace heliostat

@@ -85,7 +85,19 @@ Json crowded_machine_json(const std::vector<std::string>& machines, const Contro
   return machine.empty() ? Json() : Json(machine);
 }
 
-Json switches_json(const ControllerStatus& best, const Survey& survey) {
+Json failed_fibres_json(const Cabling& cabling, const SwitchView& view, const DrainSet& drains) {
+  Json all = Json::array();
+  for (const auto [bundle, count] : view.failed_fibres) {
+    if (bundle.value >= cabling.bundle_count()) continue;
+    const auto [spine, first, last] = cabling.ends(bundle);
+    const bool drained = drains.has({.spine = spine}) || drains.has({.spine = spine, .device = first}) ||
+                         drains.has({.spine = spine, .device = last});
+    all.push_back({{"from", first.value}, {"to", last.value}, {"count", count}, {"drained", drained}});
+  }
+  return all;
+}
+
+Json switches_json(const Cabling& cabling, const ControllerStatus& best, const Survey& survey) {
   DrainSet drains;
   for (const DrainView& drain : best.drains) drains.parts.push_back(drain.part);
   Json all = Json::array();
@@ -96,7 +108,9 @@ Json switches_json(const ControllerStatus& best, const Survey& survey) {
     for (const SwitchPort port : view.failed)
       failed.push_back({{"tor", port.tor.value},
                         {"side", port.receives ? "receive" : "transmit"},
-                        {"drained", drains.covering({view.spine, port.tor, port.tor}).has_value()}});
+                        {"drained", drains.covering(cabling, {view.spine, port.tor, port.tor}).has_value()}});
+    Json lost = Json::array();
+    for (const DeviceId device : view.lost_devices) lost.push_back(device.value);
     all.push_back({{"spine", view.spine.value},
                    {"serving", view.serving},
                    {"drained", drains.has({.spine = view.spine})},
@@ -105,7 +119,9 @@ Json switches_json(const ControllerStatus& best, const Survey& survey) {
                    {"settled_epoch", view.settled.value},
                    {"moving_ports", view.moving},
                    {"stuck_ports", view.stuck},
-                   {"failed_ports", std::move(failed)}});
+                   {"failed_ports", std::move(failed)},
+{"lost_devices", std::move(lost)},
+{"failed_fibres", failed_fibres_json(cabling, view, drains)}});
   }
   return all;
 }
@@ -259,7 +275,7 @@ Json status_json(const Site& site, std::span<const NodeId> nodes, const Survey& 
                {"learner_waits", best.learner_waits},
                {"spare_voters", ""},  // Programs written for 0.3.0 read it.
                {"resume_risk", best.resume_risk},
-               {"switches", switches_json(best, survey)},
+               {"switches", switches_json(site.cabling, best, survey)},
                {"missing", missing_json(site.layout, best, survey, drained)},
                {"other_version", other_version_json(survey.other_version())},
                {"ignored_token_files", ignored_token_files_json(nodes, survey)},

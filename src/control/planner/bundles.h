@@ -16,6 +16,7 @@ class Bundles {
  public:
   explicit Bundles(const Fabric& fabric);
 
+  [[nodiscard]] const Cabling& cabling() const { return cabling_; }
   [[nodiscard]] BundleId of(CrossConnect circuit) const {
     return BundleId(static_cast<std::uint32_t>(ends(circuit.src, circuit.spine).row +
                                                ends(circuit.dst, circuit.spine).column));

@@ -6,13 +6,17 @@ namespace heliostat::planning {
 
 void DrainedPorts::set(Time now, const DrainSet& drains, std::optional<SpineId> restarting) {
   const std::size_t tors = board_.fabric().tors;
+  const auto needs = [&](SpineId spine, SwitchPort port, DeviceId device) {
+    return board_.ports().bundles()->cabling().needs(spine, port, device);
+  };
   IdVector<Side, SpineSet> drained(2 * tors);
-  for (const auto& [spine, tor] : drains.parts) {
+  for (const auto& [spine, tor, device] : drains.parts) {
     if (spine && board_.fabric().kind_of(*spine) != SpineKind::kDemandAware) continue;
+    if (device && board_.ports().bundles() == nullptr) continue;  // The log is from another cabling.
     const SpineSet spines = spine ? only(board_.draft().index_of(*spine)) : board_.all_spines();
     for (const TorId each : id_range<TorId>(tor ? tor->value : 0, tor ? tor->value + 1U : tors)) {
-      drained[sender(each)] |= spines;
-      drained[receiver(each)] |= spines;
+      if (!device || needs(spine.value(), {each, false}, *device)) drained[sender(each)] |= spines;
+      if (!device || needs(spine.value(), {each, true}, *device)) drained[receiver(each)] |= spines;
     }
   }
   std::map<CrossConnect, Leaving> known;

@@ -22,7 +22,7 @@ void PairPaths::set_drained(const DrainSet& drains) {
   for (const SpineId spine : topology_.rotor_spines()) usual_ports_.rotors += in_service(spine) ? 1 : 0;
   for (const SpineId spine : topology_.static_spines()) usual_ports_.statics += in_service(spine) ? 1 : 0;
   fewer_ports_.clear();
-  for (const auto& [spine, tor] : drains.parts) {
+  for (const auto& [spine, tor, device] : drains.parts) {
     if (!spine || !tor || !in_service(*spine) || fabric_.kind_of(*spine) == SpineKind::kDemandAware) continue;
     Ports& ports = fewer_ports_.try_emplace(*tor, usual_ports_).first->second;
     --(fabric_.kind_of(*spine) == SpineKind::kRotor ? ports.rotors : ports.statics);

@@ -51,16 +51,15 @@ Result<> aim_at_port(std::string_view numbers, const Fabric& fabric, Fault& faul
 }
 
 Result<> aim_at_device(std::string_view number, const Cabling& cabling, Fault& fault) {
-  const DeviceId device(HELIO_TRY(parse_whole(trim(number), kMaxDevices - 1)));
-  const std::optional<SpineId> spine = cabling.spine_of(device);
-  if (!spine) return bad_input("there is no device {}; `heliostat fabric cabling` lists them", device);
+  const auto [spine, device] =
+      HELIO_TRY(cabling.find_device(static_cast<std::int64_t>(HELIO_TRY(parse_whole(trim(number), UINT32_MAX)))));
   if (fault.action == FaultAction::kRestartOld) return bad_input("a device has no old disk to restart from");
   fault.device = device;
-  fault.target = node_of(*spine);
+  fault.target = node_of(spine);
   return {};
 }
 
-Drain read_part(const TomlValue& entry, const Fabric& fabric) {
+Drain read_part(const TomlValue& entry, const Fabric& fabric, const Cabling& cabling) {
   const auto id = [&]<class Id>(std::string_view key, std::size_t count, std::optional<Id>& field) {
     if (!entry[key].present()) return;
     std::size_t number = 0;
@@ -70,8 +69,13 @@ Drain read_part(const TomlValue& entry, const Fabric& fabric) {
   Drain part;
   id("spine", fabric.spine_count(), part.spine);
   id("tor", fabric.tors, part.tor);
-  if (!part.well_formed()) entry["action"].reject("needs spine, tor, or both for one port");
-  return part;
+  id("device", kMaxDevices, part.device);
+  if (part.device.has_value() == (part.spine || part.tor))
+    entry["action"].reject("needs spine, tor, both for one port, or else device");
+  if (!part.device) return part;
+  const Result<Drain> found = Drain::of_device(cabling, part.device->value);
+  if (!found) entry["device"].reject(found.error().message);
+  return found.value_or(part);
 }
 
 Fault read_fault(const TomlValue& entry, const Fabric& fabric, const Cabling& cabling, const Layout& layout) {
@@ -79,7 +83,7 @@ Fault read_fault(const TomlValue& entry, const Fabric& fabric, const Cabling& ca
   entry["at_ms"].required().read(fault.at, 0ms, kMaxTraceLength);
   entry["action"].required().read(fault.action);
   if (fault.action == FaultAction::kDrain || fault.action == FaultAction::kUndrain) {
-    fault.part = read_part(entry, fabric);
+    fault.part = read_part(entry, fabric, cabling);
     return fault;
   }
   std::string target = "leader";

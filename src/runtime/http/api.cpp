@@ -224,12 +224,14 @@ Result<Body> pause(const Fabric& /*fabric*/, const HttpRequest& /*request*/) {
 }
 
 template <bool kDrain>
-Result<Body> drain(const Fabric& fabric, const HttpRequest& request) {
+Result<Body> drain(const Site& site, const Fabric& /*fabric*/, const HttpRequest& request) {
   std::optional<std::int64_t> spine;
   std::optional<std::int64_t> tor;
+  std::optional<std::int64_t> device;
   if (request.query.contains("spine")) spine = HELIO_TRY(number<int>(request, "spine"));
   if (request.query.contains("tor")) tor = HELIO_TRY(number<int>(request, "tor"));
-  return drain_request(fabric, kDrain, spine, tor);
+  if (request.query.contains("device")) device = HELIO_TRY(number<int>(request, "device"));
+  return drain_request(site, kDrain, spine, tor, device);
 }
 
 Result<Body> apply_fabric(const Cluster& cluster, const HttpRequest& request) {
@@ -350,8 +352,8 @@ std::vector<Route> api_routes(const Cluster& cluster, const KeptKeyring& keyring
       with_body(changing(
           "/v1/fabric",
           [&cluster](const Fabric&, const HttpRequest& request) { return apply_fabric(cluster, request); })),
-      changing("/v1/drain", drain<true>, {"spine", "tor", "force"}),
-      changing("/v1/undrain", drain<false>, {"spine", "tor"}),
+      changing("/v1/drain", std::bind_front(drain<true>, std::cref(*cluster.site)), {"spine", "tor", "device", "force"}),
+      changing("/v1/undrain", std::bind_front(drain<false>, std::cref(*cluster.site)), {"spine", "tor", "device"}),
       with_body(
           notice_route(notices, "POST", "/v1/notices", {"job", "at", "replace", "request_id"}, send_notices)),
       notice_route(notices, "POST", "/v1/notices/withdraw", {"job", "request_id"}, withdraw_notices),

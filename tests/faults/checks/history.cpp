@@ -42,7 +42,7 @@ void History::sent(Time /*now*/, Life /*from*/, NodeId /*to*/, const Message& me
 
 bool History::leaves_circuits(RequestId id) const {
   return std::ranges::any_of(drains_, [&](const auto& drain) {
-    const auto covered = [&](const Circuit& circuit) { return drain.first.covers(circuit); };
+    const auto covered = [&](const Circuit& circuit) { return drain.first.covers(site_.cabling, circuit); };
     return drain.second == id && std::ranges::any_of(steps_.back().wiring.circuits(), covered);
   });
 }
@@ -64,7 +64,7 @@ void History::commit(Token term, std::string_view payload) {
             step.stage = staged.stage;
             for (const Change& change : staged.stage.changes) {
               step.wiring.apply(change);
-              require(change.dst == kNoTor || !called_safe_.covering({change.spine, change.src, change.dst}),
+              require(change.dst == kNoTor || !called_safe_.covering(site_.cabling, {change.spine, change.src, change.dst}),
                       Check::kLog, "a drained port of spine {} was given a circuit", change.spine);
             }
           },
@@ -121,7 +121,7 @@ void History::require_clear_of_orders(RequestId id, const Schedule& schedule) co
         return pin.spine == change.spine && (pin.src == change.src) != (pin.dst == change.dst);
       };
       const auto used = [&](const Drain& part) {
-        return change.dst != kNoTor && part.covers({change.spine, change.src, change.dst});
+        return change.dst != kNoTor && part.covers(site_.cabling, {change.spine, change.src, change.dst});
       };
       require(
           std::ranges::none_of(pins_, displaced) && std::ranges::none_of(drains_ | std::views::keys, used),

@@ -41,7 +41,7 @@ void MuteSenders::find_waiting(Time now, std::span<const SpineEnds> spines) {
 bool MuteSenders::can_send_somewhere(TorId tor, std::span<const SpineEnds> spines,
                                      const DrainSet& drains) const {
   return std::ranges::any_of(spines, [&](const SpineEnds& ends) {
-    return !ends.stays_without_carrier(tor) && !drains.covering({ends.spine, tor, tor}) &&
+    return !ends.stays_without_carrier(tor) && !drains.covering(cabling_, {ends.spine, tor, tor}) &&
            !std::ranges::binary_search(ends.status->unreached, layout_.host_of(tor)) &&
            !std::ranges::binary_search(ends.status->failed, SwitchPort{tor, false});
   });

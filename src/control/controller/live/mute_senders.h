@@ -21,7 +21,7 @@ class MuteSenders {
   static constexpr Duration kConfinement = 10s;
 
   // `layout` outlives this.
-  explicit MuteSenders(const Layout& layout) : layout_(layout) {}
+  MuteSenders(const Layout& layout, const Cabling& cabling) : layout_(layout), cabling_(cabling) {}
 
   // `spines` are those that serve. Adds the spines at which add_ports() has changed.
   void update(Time now, std::span<const SpineEnds> spines, const DrainSet& drains,
@@ -35,6 +35,7 @@ class MuteSenders {
   void hold_sources_of(Time now, TorId tor, std::span<const SpineEnds> spines, std::set<TorId>& visited);
 
   const Layout& layout_;
+  const Cabling& cabling_;
   std::map<TorId, Time> waiting_since_;
   std::map<TorId, Time> confined_until_;
   std::set<std::pair<SpineId, TorId>> mute_;

@@ -26,7 +26,7 @@ SwitchLinks::SwitchLinks(const Site& site, Time now, Token token, const Committe
       links_(site.fabric.spine_count()),
       stalls_(site.fabric),
       cut_(site.fabric, site.layout),
-      mute_(site.layout),
+      mute_(site.layout, site.cabling),
       survey_deadline_(now + control_.stuck_after) {
   for (const auto& [spine, faults] : state.faults()) {
     cut_.recall(spine, faults);
@@ -103,6 +103,7 @@ void SwitchLinks::pass_on_news(Time now, SpineId spine, const SwitchStatus& befo
       if (!std::ranges::binary_search(before.stuck, circuit)) planner_->set_stuck(now, circuit, true);
     }
   }
+  if (before.failed_fibres != status.failed_fibres) tell_failed_fibres(spine, before.failed_fibres);
   planner_->lit(status.lit);
 
   // A lost status may have told of lit circuits, and the planner must not wait for them for ever.
@@ -158,6 +159,16 @@ std::optional<bool> SwitchLinks::reach(HostId host) const {
     if (*reached) break;
   }
   return reached;
+}
+
+void SwitchLinks::tell_failed_fibres(SpineId spine, std::span<const FailedFibres> before) {
+  std::map<BundleId, std::size_t> counts;
+  for (const FailedFibres fibres : before) counts[fibres.bundle] = 0;
+  for (const FailedFibres fibres : links_[spine].status.failed_fibres) counts[fibres.bundle] = fibres.count;
+  for (const auto [bundle, count] : counts) {
+    if (bundle.value < cabling_.bundle_count() && cabling_.ends(bundle).spine == spine)
+      planner_->set_failed_fibres(bundle, std::min(count, cabling_.capacity(bundle)));
+  }
 }
 
 SpineEnds SwitchLinks::ends_at(SpineId spine) const {
@@ -349,6 +360,7 @@ void SwitchLinks::feed(Time now, Planner* planner) {
     planner->set_stalled(spine, stalls_.stalled(spine));
     planner->set_unreached(spine, links_[spine].unreached);
     for (const Circuit& circuit : links_[spine].status.stuck) planner->set_stuck(now, circuit, true);
+    tell_failed_fibres(spine, {});
     for (const SwitchPort port : links_[spine].useless) planner->set_failed(spine, port, true);
   }
 }
@@ -443,7 +455,7 @@ std::vector<SwitchView> SwitchLinks::views() const {
   for (const SpineId spine : state_.wiring().spines()) {
     const SwitchStatus& status = links_[spine].status;
     all.push_back({spine, links_[spine].usable, state_.spine(spine).last.epoch, status.settled, status.moving,
-                   static_cast<std::uint32_t>(status.stuck.size()), status.failed});
+                   static_cast<std::uint32_t>(status.stuck.size()), status.failed, status.lost_devices, status.failed_fibres});
   }
   return all;
 }

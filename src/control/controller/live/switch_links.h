@@ -104,6 +104,7 @@ class SwitchLinks {
   void pass_on_news(Time now, SpineId spine, const SwitchStatus& before, const SwitchStatus& status);
   void update_unreached(SpineId spine);
   void set_unreached(SpineId spine, std::vector<TorId> tors);
+  void tell_failed_fibres(SpineId spine, std::span<const FailedFibres> before);
   void update_useless(SpineId spine);
   void add_lost_ports(SpineId spine, std::vector<SwitchPort>& ports) const;
   void update_usable(Time now, SpineId spine);

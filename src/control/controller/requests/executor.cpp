@@ -106,7 +106,7 @@ void Executor::force(Forced forced) {
 
 bool Executor::is_forced(const HeldChange& held) const {
   const auto [spine, src, dst] = held.change;
-  if (held.for_drain) return held.darkens && forced_.drains.covering(*held.darkens);
+  if (held.for_drain) return held.darkens && forced_.drains.covering(state_.cabling(), *held.darkens);
   const auto is_among = [](const std::vector<Circuit>& pins, const Circuit& circuit) {
     return std::ranges::count(pins, circuit) > 0;
   };
@@ -171,7 +171,7 @@ std::string Executor::why_drain_waits(const Drain& part) const {
   if (planner_ == nullptr) return "";
   const HeldChanges all = planner_->held();
   for (const HeldChange& held : *all) {
-    if (!held.for_drain || held.wait == Wait::kTurn || !held.darkens || !part.covers(*held.darkens)) continue;
+    if (!held.for_drain || held.wait == Wait::kTurn || !held.darkens || !part.covers(state_.cabling(), *held.darkens)) continue;
     return fmt::format("that from ToR {} to ToR {} on spine {} stays because {}", held.darkens->src,
                        held.darkens->dst, held.darkens->spine, reason_of(held.wait));
   }

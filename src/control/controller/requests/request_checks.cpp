@@ -36,7 +36,7 @@ class PinnedPorts {
 
 Result<> check_change(const CommittedState& state, const PinnedPorts& pinned, const Change& change) {
   if (!state.steers(change.spine)) return bad_input("spine {} is not demand-aware", change.spine);
-  if (const auto part = state.facts().drains.covering({change.spine, change.src, change.dst});
+  if (const auto part = state.facts().drains.covering(state.cabling(), {change.spine, change.src, change.dst});
       part && change.dst != kNoTor)
     return bad_input("{} is drained; undrain it first", part->name());
   const Circuit* pin = pinned.in_way_of(change);
@@ -127,6 +127,8 @@ Result<> check_request(const Site& site, PathCounts& counts, const CommittedStat
   drains.set(part, request.drained);
   HELIO_TRY(check_hosts_fit_growths(site, facts, drains));
   if (!request.drained) return {};
+  if (part.device && site.cabling.spine_of(*part.device) != part.spine)
+    return bad_input("the leader's fabric has no such device as {}", *part.device);
   if (facts.drains.parts.size() >= kMostDrains)
     return bad_input("at most {} parts can be drained at once", kMostDrains);
   if (part.spine && part.spine->value < site.layout.first_switch)
@@ -136,7 +138,7 @@ Result<> check_request(const Site& site, PathCounts& counts, const CommittedStat
     return bad_input("a schedule is running, and could use {}; wait for it, or apply an empty one",
                      part.name());
   for (const Circuit& pin : facts.pins) {
-    if (part.covers(pin))
+    if (part.covers(site.cabling, pin))
       return bad_input("{} holds a pinned circuit. `heliostat schedule unpin {} {} {}` frees it", part.name(),
                        pin.spine, pin.src, pin.dst);
   }

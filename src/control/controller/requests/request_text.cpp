@@ -55,8 +55,10 @@ std::string describe(const OperatorRequest& request) {
                                restore.other_cluster ? " --other-cluster" : "");
           },
           [](const SetDrained& change) {
-            const auto& [spine, tor] = change.part;
-            return fmt::format("{}{}{}", change.drained ? "drain" : "undrain",
+            const auto& [spine, tor, device] = change.part;
+            const char* verb = change.drained ? "drain" : "undrain";
+            if (device) return fmt::format("{} --device {}", verb, *device);
+            return fmt::format("{}{}{}", verb,
                                spine ? fmt::format(" --spine {}", *spine) : "",
                                tor ? fmt::format(" --tor {}", *tor) : "");
           },

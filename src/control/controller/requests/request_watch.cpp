@@ -106,8 +106,9 @@ std::optional<OperatorReply> RequestWatch::await_drain(const SetDrained& change)
   if (index.has_value() != change.drained)
     return OperatorReply{.outcome = Outcome::kReplaced, .text = "a later request has undone it"};
   if (index) return drains_.views()[*index].waits.empty() ? std::optional(OperatorReply()) : std::nullopt;
-  const auto [spine, tor] = change.part;
+  const auto [spine, tor, device] = change.part;
   const auto overlaps = std::ranges::find_if(drains.parts, [&](const Drain& other) {
+    if (device) return other == Drain{.spine = spine};
     return spine && tor ? other == Drain{.spine = spine} || other == Drain{.tor = tor}
                         : (spine && other.spine == spine) || (tor && other.tor == tor);
   });
@@ -206,7 +207,7 @@ bool RequestWatch::planner_may_move(const OpenRequest& open, const Change& port)
   const auto pinned = [&](TorId src, TorId dst) {
     return std::ranges::binary_search(facts.pins, Circuit{port.spine, src, dst});
   };
-  return !facts.drains.covering({port.spine, port.src, port.dst}) &&
+  return !facts.drains.covering(state_.cabling(), {port.spine, port.src, port.dst}) &&
          !pinned(port.src, matching.dst_of(port.src)) && !pinned(matching.src_of(port.dst), port.dst);
 }
 

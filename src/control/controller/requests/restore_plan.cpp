@@ -103,6 +103,7 @@ Result<SavedOrders> merged_orders(const Site& site, PathCounts& counts, const Co
                                   const Backup& present, const Backup& backup) {
   const auto exists = [&](const Drain& part) {
     return site.id_limits().allows(part.tor.value_or(TorId())) &&
+           (!part.device || site.cabling.spine_of(*part.device) == part.spine) &&
            (!part.spine ||
             (part.spine->value >= site.layout.first_switch && part.spine->value < site.fabric.spine_count()));
   };
@@ -142,13 +143,13 @@ bool same_settings(const std::vector<Setting>& one, const std::vector<Setting>& 
 }
 
 // A backup that was taken in the middle of a drain has circuits on the drained part too.
-Result<> keep_clear_of(const DrainSet& drains, RestoreEntry& entry) {
+Result<> keep_clear_of(const Cabling& cabling, const DrainSet& drains, RestoreEntry& entry) {
   for (const Circuit& pin : entry.pins) {
-    if (const std::optional<Drain> part = drains.covering(pin))
+    if (const std::optional<Drain> part = drains.covering(cabling, pin))
       return bad_input("the backup pins a circuit on {}, which is drained; undrain it first", part->name());
   }
   for (Change& change : entry.wiring.schedule.steps.front().stage.changes) {
-    if (change.dst != kNoTor && drains.covering({change.spine, change.src, change.dst})) change.dst = kNoTor;
+    if (change.dst != kNoTor && drains.covering(cabling, {change.spine, change.src, change.dst})) change.dst = kNoTor;
   }
   return {};
 }
@@ -246,7 +247,7 @@ Result<RestorePlan> plan_restore(const Site& site, PathCounts& counts, const Com
       earlier ? present.orders : HELIO_TRY(merged_orders(site, counts, state.facts(), present, backup));
   if (orders.drains != present.orders.drains || !same_settings(orders.settings, present.orders.settings))
     plan.entry.orders = orders;
-  HELIO_TRY(keep_clear_of(orders.drains, plan.entry));
+  HELIO_TRY(keep_clear_of(site.cabling, orders.drains, plan.entry));
   if (orders.drains != backup.orders.drains)
     plan.notes.emplace_back("later changes of drains stay, and no circuit is restored on a drained part");
   if (!same_settings(orders.settings, backup.orders.settings))

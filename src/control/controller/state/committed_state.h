@@ -10,6 +10,7 @@
 #include "control/controller/state/request_history.h"
 #include "control/controller/state/step_list.h"
 #include "control/controller/state/unheld_request.h"
+#include "fabric/cabling.h"
 #include "fabric/wiring.h"
 #include "protocol/final_ports.h"
 #include "protocol/switch_control.h"
@@ -106,6 +107,7 @@ class CommittedState {
   [[nodiscard]] const Fabric& fabric() const { return fabric_; }
   [[nodiscard]] const CommittedFacts& facts() const { return facts_; }
   [[nodiscard]] const Wiring& wiring() const { return wiring_; }
+  [[nodiscard]] const Cabling& cabling() const { return cabling_; }
   // Those of CommittedFacts::last_schedule.
   [[nodiscard]] const Intents& intents() const { return intents_; }
   // The last of each spine that has any.
@@ -187,6 +189,7 @@ class CommittedState {
   [[nodiscard]] Result<> check_spine(SpineId id) const;
 
   const Fabric& file_;
+  const Cabling cabling_{file_};
   Fabric fabric_;
   CommittedFacts facts_;
   NoticeLedger notices_;

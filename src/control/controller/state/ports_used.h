@@ -23,7 +23,7 @@ class PortsUsed {
 
   // Whether some change would displace the circuit.
   [[nodiscard]] bool displaces(const Circuit& circuit) const;
-  // Whether some change puts a circuit on the part.
+  // Whether some change puts a circuit on the part, or for a device, on its spine.
   [[nodiscard]] bool uses(const Drain& part) const;
 
  private:

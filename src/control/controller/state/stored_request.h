@@ -44,6 +44,7 @@ struct Asked {
   std::optional<std::uint64_t> replica;
   std::string credential;
   std::optional<Credential> issued_as;
+  std::optional<std::uint64_t> device;
 
   [[nodiscard]] bool is_about_replicas() const { return replica.has_value(); }
   [[nodiscard]] bool is_about_credentials() const {
