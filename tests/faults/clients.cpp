@@ -79,7 +79,30 @@ bool Operator::spare_pins() {
              });
     });
   }
-  return dropped > 0;
+  return dropped + spare_fibres() > 0;
+}
+
+// Keeps the changes that fit whatever the order of the steps: no ToR has two links, and every circuit has a fibre
+// of its own, beside those of the pins.
+std::size_t Operator::spare_fibres() {
+  const bool duplex = site_.fabric.demand_aware.duplex;
+  std::map<BundleId, std::size_t> taken;
+  std::set<std::pair<SpineId, TorId>> named;
+  for (const Circuit& pin : history_.pins()) ++taken[site_.cabling.bundle(pin)];
+  const auto takes_fibre = [&](const Circuit& circuit) {
+    const BundleId bundle = site_.cabling.bundle(circuit);
+    return ++taken[bundle] <= site_.cabling.capacity(bundle);
+  };
+  std::size_t dropped = 0;
+  for (ScheduleStep& step : last_schedule_.schedule.steps) {
+    dropped += std::erase_if(step.stage.changes, [&](const Change& change) {
+      const auto [spine, src, dst] = change;
+      if (duplex && (!named.insert({spine, src}).second || (dst != kNoTor && !named.insert({spine, dst}).second)))
+        return true;
+      return dst != kNoTor && (!takes_fibre({spine, src, dst}) || (duplex && !takes_fibre({spine, dst, src})));
+    });
+  }
+  return dropped;
 }
 
 decltype(OperatorRequest::body) Operator::draw_request() {

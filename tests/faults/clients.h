@@ -39,6 +39,7 @@ class Operator : public Node {
   // Drops the changes of the last schedule that touch a committed pin or drain. Returns whether there were
   // any.
   bool spare_pins();
+  std::size_t spare_fibres();
   decltype(OperatorRequest::body) draw_request();
   SetDrained draw_drain();
   decltype(OperatorRequest::body) draw_membership_change();

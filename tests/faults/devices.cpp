@@ -154,6 +154,7 @@ void Devices::sent(Time /*now*/, Life from, NodeId to, const Message& message) {
                          [&](const CircuitFrame& frame) { used(from, SpineId(to.index), frame); });
   } else if (const auto* status = std::get_if<SwitchStatus>(&message); status != nullptr && outlive_) {
     coverage_.rare[Rare::kServedWithoutADevice] += status->lost_devices.empty() ? 0 : 1;
+    coverage_.rare[Rare::kNoFibreLeft] += status->unrouted.empty() ? 0 : 1;
     const SpineId spine(from.node.index);
     for (const auto& [src, grant] : latest_[spine]) {
       const TorId dst = grant->confirmation.dst;

@@ -1,5 +1,6 @@
 #include "faults/scenario.h"
 
+#include "fabric/cabling_patterns.h"
 #include "fabric/fabric_file.h"
 
 namespace heliostat::faults {
@@ -74,8 +75,15 @@ Fabric draw_fabric(Random& random) {
 }
 
 void draw_equipment(Random& random, Fabric& fabric) {
-  fabric.demand_aware.cabling.own =
-      std::make_shared<const std::vector<Fibre>>(draw_fibres(random, fabric, fabric.tors - 2));
+  DemandAwareSpines& spines = fabric.demand_aware;
+  spines.duplex = random.chance(0.6);
+  if (random.chance(0.5)) {
+    spines.cabling.own = std::make_shared<const std::vector<Fibre>>(draw_fibres(random, fabric, random.between(1, 3)));
+  } else if (!spines.duplex || random.chance(0.6)) {
+    spines.cabling.pattern = draw_from(random, all_values<CablingPattern>());
+    spines.ports = random.between((fabric.tors + 1) / 2, fabric.tors - 1);
+    if (!check_pattern_fits(fabric)) spines.cabling.pattern = CablingPattern::kSpread;
+  }
   fabric = checked(fabric);
 }
 

@@ -6,6 +6,7 @@
 #include "faults/checks/circuit_check.h"
 #include "faults/checks/convergence_check.h"
 #include "faults/checks/epoch_check.h"
+#include "faults/checks/equipment_check.h"
 #include "faults/checks/majority_check.h"
 #include "faults/checks/prepare_check.h"
 #include "faults/checks/reachability_check.h"
@@ -47,13 +48,14 @@ class Trial {
         log_(site.fabric.consensus.replicas, history_, coverage),
         circuits_(site, devices, times_, coverage),
         epochs_(history_, coverage),
+        equipment_(site, history_, coverage),
         prepares_(site, history_, devices, coverage),
         majority_(cluster_, log_, history_, coverage),
         bytes_(site.layout, coverage),
         convergence_(log_, history_, coverage),
         nemesis_(cluster_, log_, random, coverage, kHealAt) {
     for (Witness* witness :
-         std::initializer_list<Witness*>{&times_, &history_, &log_, &circuits_, &epochs_, &prepares_,
+         std::initializer_list<Witness*>{&times_, &history_, &log_, &circuits_, &epochs_, &equipment_, &prepares_,
                                          &majority_, &devices_, &bytes_, &convergence_, &nemesis_})
       witnesses_.join(*witness);
     devices.watch(site, history_, times_, kHealAt);
@@ -189,6 +191,7 @@ class Trial {
   LogCheck log_;
   CircuitCheck circuits_;
   EpochCheck epochs_;
+  EquipmentCheck equipment_;
   PrepareCheck prepares_;
   MajorityCheck majority_;
   ByteCheck bytes_;

@@ -12,6 +12,7 @@ enum class Check : std::uint8_t {
   kCircuits,
   kEpochs,
   kPrepares,
+  kEquipment,
   kLog,
   kReachability,
   kNoMajority,
@@ -23,7 +24,7 @@ enum class Check : std::uint8_t {
   kWire
 };
 constexpr auto enum_names(Check) {
-  return std::to_array<std::string_view>({"promise 1, circuits", "promise 2, epochs", "promise 2, prepares",
+  return std::to_array<std::string_view>({"promise 1, circuits", "promise 2, epochs", "promise 2, prepares", "equipment",
                                           "promise 2, log", "promise 3, reachability",
                                           "promise 4, no majority", "promise 5, bytes", "promise 5, replay",
                                           "convergence", "restore", "requests", "wire format"});

@@ -10,7 +10,12 @@ namespace {
 std::vector<Circuit> final_circuits(const Fabric& fabric, const Schedule& schedule) {
   Wiring wiring(fabric);
   for (const ScheduleStep& step : schedule.steps) {
-    for (const Change& change : step.stage.changes) wiring.apply(change);
+    for (const Change& change : step.stage.changes) {
+      const TorId peer = change.dst != kNoTor ? change.dst : wiring[change.spine].dst_of(change.src);
+      wiring.apply(change);
+      if (fabric.demand_aware.duplex && peer != kNoTor)
+        wiring.apply({change.spine, peer, change.dst != kNoTor ? change.src : kNoTor});
+    }
   }
   return wiring.circuits();
 }
