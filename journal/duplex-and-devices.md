@@ -62,3 +62,15 @@ Rehearsed at 4,096 ToRs, on 1 s of `drift`.
 | Two stages of 576 ports, one-way, with a planner that knew nothing of bundles | 11.01 ms | 11.38 ms | 0 | 1.06 |
 | The same, while 64 of its 256 devices had no power | 11.23 ms | 107 ms | 17 of 21,509 | |
 | The same, from 50 ms after their return | 10.96 ms | 11.32 ms | 0 | |
+| Two stages, duplex, two-way traffic, while 64 devices had no power | 17.4 ms | 161 ms | 102 of 12,286 | |
+| The same, from 50 ms after their return | 10.93 ms | 11.27 ms | 0 | |
+
+No run had a dark-link packet, or a circuit without a fibre. The duplex outage dropped 2.5 TB of 750 as `switch_down`. That is too high, as the audit drops the whole of an emulated frame
+that spans the moment of the failure.
+
+## Draining a device
+
+| Option | Verdict |
+|---|---|
+| The command drains each ToR's port on the device | Rejected on paper. That is 512 requests, the limit of 4,096 drains would allow eight devices, and undraining a first device would undrain the second that has the same ToRs |
+| A device is a part of its own, and `covers` asks the cabling | Built. It is stored as a part with neither spine nor ToR, which was invalid, so no stored format changed. Its JSON has a null `spine`, or an older program would take the whole spine for safe |

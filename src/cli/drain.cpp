@@ -12,11 +12,13 @@ class DrainCommand final : public OperatorCommand {
     const std::string words = kDrain ? "drain" : "undrain";
     Usage usage{
         .words = words,
-        .summary = kDrain ? "Move traffic off a spine, a device, a ToR or a port, until it is safe to switch off"
-                          : "Put a drained spine, device, ToR or port back in use",
+        .summary = kDrain
+                       ? "Move traffic off a spine, a device, a ToR or a port, until it is safe to switch off"
+                       : "Put a drained spine, device, ToR or port back in use",
         .options = {{"--spine", &spine_, "A spine of any type"},
-                    {"--device", &device_, "One device of a demand-aware spine, as `fabric cabling` numbers them"},
-{"--tor", &tor_, "A ToR; with --spine, only its port on that spine"}},
+                    {"--device", &device_,
+                     "One device of a demand-aware spine, as `fabric cabling` numbers them"},
+                    {"--tor", &tor_, "A ToR; with --spine, only its port on that spine"}},
         .examples = {"heliostat " + words + " --spine 48", "heliostat " + words + " --spine 3 --tor 7"}};
     return kDrain ? forceable(std::move(usage)) : changing(std::move(usage));
   }
@@ -26,9 +28,10 @@ class DrainCommand final : public OperatorCommand {
     const SetDrained request = HELIO_TRY(drain_request(*cluster.site, kDrain, spine_, tor_, device_));
     const std::string name = request.part.name();
     if (!kDrain) return change(cluster, request, fmt::format("Undrained {}.", name));
-    return change(cluster, request,
-                  fmt::format("Drained {}. It is safe to switch off{}.", name,
-                              request.part.spine ? "" : ", once its own servers have stopped sending and receiving"));
+    return change(
+        cluster, request,
+        fmt::format("Drained {}. It is safe to switch off{}.", name,
+                    request.part.spine ? "" : ", once its own servers have stopped sending and receiving"));
   }
 
  private:

@@ -15,7 +15,8 @@ class Cabling;
 
 inline constexpr std::size_t kMostDrains = 4096;
 
-// A spine, a ToR, or with both the ToR's port on that spine, each way. Or one device of a spine that has several.
+// A spine, a ToR, or with both the ToR's port on that spine, each way. Or one device of a spine that has
+// several.
 struct Drain {
   std::optional<SpineId> spine;
   std::optional<TorId> tor;
@@ -31,8 +32,8 @@ struct Drain {
   friend auto operator<=>(const Drain&, const Drain&) = default;
 };
 
-// For base/codec.h. A device follows a spine and a ToR that are both empty, which no other part has. So what was
-// stored before there were devices reads the same, wherever it is.
+// For base/codec.h. A device follows a spine and a ToR that are both empty, which no other part has. So what
+// was stored before there were devices reads the same, wherever it is.
 template <class Archive>
 void serialize(Archive& archive, Drain& part) {
   if constexpr (Archive::is_loading::value) {

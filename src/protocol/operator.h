@@ -13,8 +13,8 @@
 #include "protocol/access.h"
 #include "protocol/generation.h"
 #include "protocol/membership.h"
-#include "protocol/switch_control.h"
 #include "protocol/notices.h"
+#include "protocol/switch_control.h"
 
 namespace heliostat {
 

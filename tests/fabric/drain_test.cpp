@@ -40,7 +40,8 @@ TEST(Drains, OneOfADeviceCoversTheCircuitsThatNeedIt) {
 TEST(Drains, ADeviceThatIsAllOfItsSpineIsThatSpine) {
   const Cabling cabling(static_only(1));
   EXPECT_EQ(Drain::of_device(cabling, 3), Drain{.spine = SpineId(4)});
-  EXPECT_FALSE(Drain::of_device(cabling, 16) || Drain::of_device(cabling, 65536 + 3) || Drain::of_device(cabling, -1));
+  EXPECT_FALSE(Drain::of_device(cabling, 16) || Drain::of_device(cabling, 65536 + 3) ||
+               Drain::of_device(cabling, -1));
 }
 
 TEST(Drains, StaticRoutesAvoidThemButStillServeADrainedToR) {

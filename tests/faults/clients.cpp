@@ -82,8 +82,8 @@ bool Operator::spare_pins() {
   return dropped + spare_fibres() > 0;
 }
 
-// Keeps the changes that fit whatever the order of the steps: no ToR has two links, and every circuit has a fibre
-// of its own, beside those of the pins.
+// Keeps the changes that fit whatever the order of the steps: no ToR has two links, and every circuit has a
+// fibre of its own, beside those of the pins.
 std::size_t Operator::spare_fibres() {
   const bool duplex = site_.fabric.demand_aware.duplex;
   std::map<BundleId, std::size_t> taken;
@@ -97,9 +97,11 @@ std::size_t Operator::spare_fibres() {
   for (ScheduleStep& step : last_schedule_.schedule.steps) {
     dropped += std::erase_if(step.stage.changes, [&](const Change& change) {
       const auto [spine, src, dst] = change;
-      if (duplex && (!named.insert({spine, src}).second || (dst != kNoTor && !named.insert({spine, dst}).second)))
+      if (duplex &&
+          (!named.insert({spine, src}).second || (dst != kNoTor && !named.insert({spine, dst}).second)))
         return true;
-      return dst != kNoTor && (!takes_fibre({spine, src, dst}) || (duplex && !takes_fibre({spine, dst, src})));
+      return dst != kNoTor &&
+             (!takes_fibre({spine, src, dst}) || (duplex && !takes_fibre({spine, dst, src})));
     });
   }
   return dropped;
@@ -147,7 +149,8 @@ SetDrained Operator::draw_drain() {
   if (!history_.drains().empty() && random_.chance(0.4)) return {history_.drains().begin()->first, false};
   const Circuit circuit = draw_circuit(random_, site_.fabric);
   if (!site_.cabling.plain() && random_.chance(0.6))
-    return {{.spine = circuit.spine, .device = draw_from(random_, site_.cabling.devices(circuit.spine))}, true};
+    return {{.spine = circuit.spine, .device = draw_from(random_, site_.cabling.devices(circuit.spine))},
+            true};
   return {{circuit.spine, random_.chance(0.6) ? std::optional(circuit.src) : std::nullopt}, true};
 }
 

@@ -19,7 +19,8 @@ void RequestModel::carry_out(const Change& change, Circuits& wiring) const {
 }
 
 bool RequestModel::allows(const Change& change) const {
-  if (change.dst != kNoTor && drains_.covering(cabling_, {change.spine, change.src, change.dst})) return false;
+  if (change.dst != kNoTor && drains_.covering(cabling_, {change.spine, change.src, change.dst}))
+    return false;
   return std::ranges::none_of(pins_, [&](const Circuit& pin) { return is_in_way_of(change, pin); });
 }
 
@@ -83,7 +84,9 @@ bool RequestModel::roll_back() {
 bool RequestModel::roll_back_before(std::uint64_t number) { return go_back_to(before_.at(number)); }
 
 bool RequestModel::go_back_to(const Circuits& earlier) {
-  const auto drained = [&](const Circuit& circuit) { return drains_.covering(cabling_, circuit).has_value(); };
+  const auto drained = [&](const Circuit& circuit) {
+    return drains_.covering(cabling_, circuit).has_value();
+  };
   if (!std::ranges::includes(earlier, pins_) || std::ranges::any_of(earlier, drained)) return false;
   begin_schedule();
   move_to(earlier);
@@ -92,7 +95,9 @@ bool RequestModel::go_back_to(const Circuits& earlier) {
 }
 
 bool RequestModel::restore(const std::string& name, const Saved& backup) {
-  const auto drained = [&](const Circuit& circuit) { return drains_.covering(cabling_, circuit).has_value(); };
+  const auto drained = [&](const Circuit& circuit) {
+    return drains_.covering(cabling_, circuit).has_value();
+  };
   if (std::ranges::any_of(backup.pins, drained)) return false;
   begin_to_wire(name);
   pins_ = backup.pins;

@@ -60,7 +60,9 @@ class RestoreTrial : public OperatedCluster {
   }
   // The later drains stay, so it must be refused if, and only if, it pins a circuit on one of their parts.
   void restore_over_later(const std::string& backup) {
-    const auto drained = [&](const Circuit& pin) { return told_.drains.covering(site_.cabling, pin).has_value(); };
+    const auto drained = [&](const Circuit& pin) {
+      return told_.drains.covering(site_.cabling, pin).has_value();
+    };
     if (std::ranges::none_of(decode_backup(backup).value().pins, drained)) {
       must(Restore{backup, true});
       return;

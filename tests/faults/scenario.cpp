@@ -78,7 +78,8 @@ void draw_equipment(Random& random, Fabric& fabric) {
   DemandAwareSpines& spines = fabric.demand_aware;
   spines.duplex = random.chance(0.6);
   if (random.chance(0.5)) {
-    spines.cabling.own = std::make_shared<const std::vector<Fibre>>(draw_fibres(random, fabric, random.between(1, 3)));
+    spines.cabling.own =
+        std::make_shared<const std::vector<Fibre>>(draw_fibres(random, fabric, random.between(1, 3)));
   } else if (!spines.duplex || random.chance(0.6)) {
     spines.cabling.pattern = draw_from(random, all_values<CablingPattern>());
     spines.ports = random.between((fabric.tors + 1) / 2, fabric.tors - 1);

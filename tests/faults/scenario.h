@@ -24,7 +24,8 @@ struct Staffing {
 
 // Leases and timeouts are short, so that many of them pass within a seed.
 Fabric draw_fabric(Random& random);
-// Makes its circuits duplex, its spines several devices each, or both. Bundles are often too small for the demand.
+// Makes its circuits duplex, its spines several devices each, or both. Bundles are often too small for the
+// demand.
 void draw_equipment(Random& random, Fabric& fabric);
 // If the cluster outgrows its first members, this draws their number again.
 Staffing draw_staffing(Random& random, bool outgrows, Fabric& fabric);

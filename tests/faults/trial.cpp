@@ -54,9 +54,9 @@ class Trial {
         bytes_(site.layout, coverage),
         convergence_(log_, history_, coverage),
         nemesis_(cluster_, log_, random, coverage, kHealAt) {
-    for (Witness* witness :
-         std::initializer_list<Witness*>{&times_, &history_, &log_, &circuits_, &epochs_, &equipment_, &prepares_,
-                                         &majority_, &devices_, &bytes_, &convergence_, &nemesis_})
+    for (Witness* witness : std::initializer_list<Witness*>{&times_, &history_, &log_, &circuits_, &epochs_,
+                                                            &equipment_, &prepares_, &majority_, &devices_,
+                                                            &bytes_, &convergence_, &nemesis_})
       witnesses_.join(*witness);
     devices.watch(site, history_, times_, kHealAt);
     if (staffing.outgrows) nemesis_.hunt_earlier_memberships();

@@ -24,8 +24,8 @@ enum class Check : std::uint8_t {
   kWire
 };
 constexpr auto enum_names(Check) {
-  return std::to_array<std::string_view>({"promise 1, circuits", "promise 2, epochs", "promise 2, prepares", "equipment",
-                                          "promise 2, log", "promise 3, reachability",
+  return std::to_array<std::string_view>({"promise 1, circuits", "promise 2, epochs", "promise 2, prepares",
+                                          "equipment", "promise 2, log", "promise 3, reachability",
                                           "promise 4, no majority", "promise 5, bytes", "promise 5, replay",
                                           "convergence", "restore", "requests", "wire format"});
 }

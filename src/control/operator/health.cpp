@@ -74,8 +74,9 @@ void judge_switches(const Json& view, Findings& verdict) {
     }
     for (const Json& bundle : spine.at("failed_fibres")) {
       if (bundle.at("drained") == true) continue;
-      failed_ports.insert(failed_ports.end(), bundle.at("count").get<std::size_t>(),
-                          fmt::format("one from device {} to device {}", bundle.at("from").dump(), bundle.at("to").dump()));
+      failed_ports.insert(
+          failed_ports.end(), bundle.at("count").get<std::size_t>(),
+          fmt::format("one from device {} to device {}", bundle.at("from").dump(), bundle.at("to").dump()));
     }
   }
   verdict.name(Trouble::kNotServing, idle, "demand-aware spine", "not serving");

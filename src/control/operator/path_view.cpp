@@ -70,7 +70,8 @@ CutOff find_cut_off(const Site& site, const Survey& survey, const std::set<NodeI
   return cut;
 }
 
-std::vector<std::string> undrained_faults(const Cabling& cabling, const Record& record, const DrainSet& parts) {
+std::vector<std::string> undrained_faults(const Cabling& cabling, const Record& record,
+                                          const DrainSet& parts) {
   std::vector<std::string> faults = record.faults;
   for (const auto& [device, clause] : record.device_troubles) {
     if (!parts.has({.spine = cabling.spine_of(device), .device = device})) faults.push_back(clause);

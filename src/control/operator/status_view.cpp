@@ -120,8 +120,8 @@ Json switches_json(const Cabling& cabling, const ControllerStatus& best, const S
                    {"moving_ports", view.moving},
                    {"stuck_ports", view.stuck},
                    {"failed_ports", std::move(failed)},
-{"lost_devices", std::move(lost)},
-{"failed_fibres", failed_fibres_json(cabling, view, drains)}});
+                   {"lost_devices", std::move(lost)},
+                   {"failed_fibres", failed_fibres_json(cabling, view, drains)}});
   }
   return all;
 }

@@ -51,8 +51,8 @@ Result<> aim_at_port(std::string_view numbers, const Fabric& fabric, Fault& faul
 }
 
 Result<> aim_at_device(std::string_view number, const Cabling& cabling, Fault& fault) {
-  const auto [spine, device] =
-      HELIO_TRY(cabling.find_device(static_cast<std::int64_t>(HELIO_TRY(parse_whole(trim(number), UINT32_MAX)))));
+  const auto whole = static_cast<std::int64_t>(HELIO_TRY(parse_whole(trim(number), UINT32_MAX)));
+  const auto [spine, device] = HELIO_TRY(cabling.find_device(whole));
   if (fault.action == FaultAction::kRestartOld) return bad_input("a device has no old disk to restart from");
   fault.device = device;
   fault.target = node_of(spine);

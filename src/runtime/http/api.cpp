@@ -352,8 +352,10 @@ std::vector<Route> api_routes(const Cluster& cluster, const KeptKeyring& keyring
       with_body(changing(
           "/v1/fabric",
           [&cluster](const Fabric&, const HttpRequest& request) { return apply_fabric(cluster, request); })),
-      changing("/v1/drain", std::bind_front(drain<true>, std::cref(*cluster.site)), {"spine", "tor", "device", "force"}),
-      changing("/v1/undrain", std::bind_front(drain<false>, std::cref(*cluster.site)), {"spine", "tor", "device"}),
+      changing("/v1/drain", std::bind_front(drain<true>, std::cref(*cluster.site)),
+               {"spine", "tor", "device", "force"}),
+      changing("/v1/undrain", std::bind_front(drain<false>, std::cref(*cluster.site)),
+               {"spine", "tor", "device"}),
       with_body(
           notice_route(notices, "POST", "/v1/notices", {"job", "at", "replace", "request_id"}, send_notices)),
       notice_route(notices, "POST", "/v1/notices/withdraw", {"job", "request_id"}, withdraw_notices),

@@ -61,52 +61,53 @@ void History::forbid_refilling(RequestId id) {
 void History::commit(Token term, std::string_view payload) {
   const Result<Entry> entry = decode_entry(payload, site_.id_limits());
   require(entry.has_value(), Check::kLog, "an entry that cannot be read has committed");
-  std::visit(
-      Overloaded{
-          [&](const StageEntry& staged) {
-            if (staged.step) require_current(staged.step->schedule);
-            Step& step = next_epoch(term);
-            step.stage = staged.stage;
-            for (const Change& change : staged.stage.changes) {
-              step.wiring.apply(change);
-              require(change.dst == kNoTor || !called_safe_.covering(site_.cabling, {change.spine, change.src, change.dst}),
-                      Check::kLog, "a drained port of spine {} was given a circuit", change.spine);
-            }
-          },
-          [&](const DrainEntry& drain) {
-            add_request(drain.request, term, {});
-            const auto& [part, drained] = drain.change;
-            last_schedule_stands_ &= !drained;
-            drains_[part] = drain.request;
-            if (drained) return;
-            drains_.erase(part);
-            called_safe_.set(part, false);
-          },
-          [&](const AdmitEntry& admit) { next_epoch(term).admitted[admit.spine] = admit.boot; },
-          [&](const TargetEntry& target) { require_current(target.step.schedule); },
-          [&](const ScheduleEntry& apply) {
-            const Schedule whole = whole_schedule(apply.request, apply.schedule);
-            require_clear_of_orders(apply.request, whole);
-            add_request(apply.request, term, final_circuits(site_.fabric, whole));
-            last_schedule_ = apply.request;
-            paused_ |= apply.pause_planning;
-            last_schedule_stands_ = paused_;
-          },
-          [&](const SettingEntry& setting) {
-            add_request(setting.request, term, {});
-            if (const auto* set = std::get_if<SetPaused>(&setting.change)) paused_ = set->paused;
-            const auto* change = std::get_if<SetPins>(&setting.change);
-            last_schedule_stands_ &= paused_ && (change == nullptr || change->pin.empty());
-            if (change == nullptr) return;
-            for (const Circuit& circuit : change->unpin) pins_.erase(circuit);
-            pins_.insert(change->pin.begin(), change->pin.end());
-          },
-          [](const HaltEntry& halt) {
-            require(false, Check::kLog, "the controller halted: {}", halt.reason);
-          },
-          [](const auto& /*progress of a target*/) {},
-      },
-      *entry);
+  std::visit(Overloaded{
+                 [&](const StageEntry& staged) {
+                   if (staged.step) require_current(staged.step->schedule);
+                   Step& step = next_epoch(term);
+                   step.stage = staged.stage;
+                   for (const Change& change : staged.stage.changes) {
+                     step.wiring.apply(change);
+                     require(
+                         change.dst == kNoTor ||
+                             !called_safe_.covering(site_.cabling, {change.spine, change.src, change.dst}),
+                         Check::kLog, "a drained port of spine {} was given a circuit", change.spine);
+                   }
+                 },
+                 [&](const DrainEntry& drain) {
+                   add_request(drain.request, term, {});
+                   const auto& [part, drained] = drain.change;
+                   last_schedule_stands_ &= !drained;
+                   drains_[part] = drain.request;
+                   if (drained) return;
+                   drains_.erase(part);
+                   called_safe_.set(part, false);
+                 },
+                 [&](const AdmitEntry& admit) { next_epoch(term).admitted[admit.spine] = admit.boot; },
+                 [&](const TargetEntry& target) { require_current(target.step.schedule); },
+                 [&](const ScheduleEntry& apply) {
+                   const Schedule whole = whole_schedule(apply.request, apply.schedule);
+                   require_clear_of_orders(apply.request, whole);
+                   add_request(apply.request, term, final_circuits(site_.fabric, whole));
+                   last_schedule_ = apply.request;
+                   paused_ |= apply.pause_planning;
+                   last_schedule_stands_ = paused_;
+                 },
+                 [&](const SettingEntry& setting) {
+                   add_request(setting.request, term, {});
+                   if (const auto* set = std::get_if<SetPaused>(&setting.change)) paused_ = set->paused;
+                   const auto* change = std::get_if<SetPins>(&setting.change);
+                   last_schedule_stands_ &= paused_ && (change == nullptr || change->pin.empty());
+                   if (change == nullptr) return;
+                   for (const Circuit& circuit : change->unpin) pins_.erase(circuit);
+                   pins_.insert(change->pin.begin(), change->pin.end());
+                 },
+                 [](const HaltEntry& halt) {
+                   require(false, Check::kLog, "the controller halted: {}", halt.reason);
+                 },
+                 [](const auto& /*progress of a target*/) {},
+             },
+             *entry);
 }
 
 Schedule History::whole_schedule(RequestId id, const Schedule& last_steps) const {

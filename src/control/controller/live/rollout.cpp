@@ -188,7 +188,8 @@ void Rollout::choose_planner(Time now, bool by_script) {
 // The committed circuit on the change's transmit port, if it should be drained.
 std::optional<Circuit> Rollout::drained_circuit_at(const Change& change) const {
   const Circuit held{change.spine, change.src, state_.wiring()[change.spine].dst_of(change.src)};
-  return held.dst != kNoTor && state_.facts().drains.covering(site_.cabling, held) ? std::optional(held) : std::nullopt;
+  return held.dst != kNoTor && state_.facts().drains.covering(site_.cabling, held) ? std::optional(held)
+                                                                                   : std::nullopt;
 }
 
 // A step may have given the port another circuit since the planner chose to disconnect it. No step touches

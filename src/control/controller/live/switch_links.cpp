@@ -165,7 +165,7 @@ void SwitchLinks::tell_failed_fibres(SpineId spine, std::span<const FailedFibres
   std::map<BundleId, std::size_t> counts;
   for (const FailedFibres fibres : before) counts[fibres.bundle] = 0;
   for (const FailedFibres fibres : links_[spine].status.failed_fibres) counts[fibres.bundle] = fibres.count;
-  for (const auto [bundle, count] : counts) {
+  for (const auto& [bundle, count] : counts) {
     if (bundle.value < cabling_.bundle_count() && cabling_.ends(bundle).spine == spine)
       planner_->set_failed_fibres(bundle, std::min(count, cabling_.capacity(bundle)));
   }
@@ -455,7 +455,8 @@ std::vector<SwitchView> SwitchLinks::views() const {
   for (const SpineId spine : state_.wiring().spines()) {
     const SwitchStatus& status = links_[spine].status;
     all.push_back({spine, links_[spine].usable, state_.spine(spine).last.epoch, status.settled, status.moving,
-                   static_cast<std::uint32_t>(status.stuck.size()), status.failed, status.lost_devices, status.failed_fibres});
+                   static_cast<std::uint32_t>(status.stuck.size()), status.failed, status.lost_devices,
+                   status.failed_fibres});
   }
   return all;
 }

@@ -10,8 +10,11 @@ constexpr std::size_t kOrdersKept = 16;
 double gbps_in(Rate rate) { return static_cast<double>(rate.value) / static_cast<double>(gbps(1).value); }
 
 std::size_t circuits_on(const Cabling& cabling, SpineId spine, const Matching& matching, const Drain& part) {
-  if (const std::optional<TorId> tor = part.tor) return (matching.dst_of(*tor) != kNoTor ? 1 : 0) + (matching.src_of(*tor) != kNoTor ? 1 : 0);
-  return std::ranges::count_if(matching.tors(), [&](TorId src) { return matching.dst_of(src) != kNoTor && part.covers(cabling, {spine, src, matching.dst_of(src)}); });
+  if (const std::optional<TorId> tor = part.tor)
+    return (matching.dst_of(*tor) != kNoTor ? 1 : 0) + (matching.src_of(*tor) != kNoTor ? 1 : 0);
+  return std::ranges::count_if(matching.tors(), [&](TorId src) {
+    return matching.dst_of(src) != kNoTor && part.covers(cabling, {spine, src, matching.dst_of(src)});
+  });
 }
 
 }  // namespace
@@ -92,7 +95,8 @@ DrainSet DrainWatch::waiting() const {
 std::size_t DrainWatch::circuits_in_log(const Drain& part) const {
   std::size_t circuits = 0;
   for (const SpineId spine : state_.wiring().spines()) {
-    if (part.spine.value_or(spine) == spine) circuits += circuits_on(site_.cabling, spine, state_.wiring()[spine], part);
+    if (part.spine.value_or(spine) == spine)
+      circuits += circuits_on(site_.cabling, spine, state_.wiring()[spine], part);
   }
   return circuits;
 }

@@ -171,7 +171,9 @@ std::string Executor::why_drain_waits(const Drain& part) const {
   if (planner_ == nullptr) return "";
   const HeldChanges all = planner_->held();
   for (const HeldChange& held : *all) {
-    if (!held.for_drain || held.wait == Wait::kTurn || !held.darkens || !part.covers(state_.cabling(), *held.darkens)) continue;
+    if (!held.for_drain || held.wait == Wait::kTurn || !held.darkens ||
+        !part.covers(state_.cabling(), *held.darkens))
+      continue;
     return fmt::format("that from ToR {} to ToR {} on spine {} stays because {}", held.darkens->src,
                        held.darkens->dst, held.darkens->spine, reason_of(held.wait));
   }

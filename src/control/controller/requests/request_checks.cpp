@@ -36,7 +36,8 @@ class PinnedPorts {
 
 Result<> check_change(const CommittedState& state, const PinnedPorts& pinned, const Change& change) {
   if (!state.steers(change.spine)) return bad_input("spine {} is not demand-aware", change.spine);
-  if (const auto part = state.facts().drains.covering(state.cabling(), {change.spine, change.src, change.dst});
+  if (const auto part =
+          state.facts().drains.covering(state.cabling(), {change.spine, change.src, change.dst});
       part && change.dst != kNoTor)
     return bad_input("{} is drained; undrain it first", part->name());
   const Circuit* pin = pinned.in_way_of(change);

@@ -58,8 +58,7 @@ std::string describe(const OperatorRequest& request) {
             const auto& [spine, tor, device] = change.part;
             const char* verb = change.drained ? "drain" : "undrain";
             if (device) return fmt::format("{} --device {}", verb, *device);
-            return fmt::format("{}{}{}", verb,
-                               spine ? fmt::format(" --spine {}", *spine) : "",
+            return fmt::format("{}{}{}", verb, spine ? fmt::format(" --spine {}", *spine) : "",
                                tor ? fmt::format(" --tor {}", *tor) : "");
           },
           [](const ApplyFabric& apply) {

@@ -149,7 +149,8 @@ Result<> keep_clear_of(const Cabling& cabling, const DrainSet& drains, RestoreEn
       return bad_input("the backup pins a circuit on {}, which is drained; undrain it first", part->name());
   }
   for (Change& change : entry.wiring.schedule.steps.front().stage.changes) {
-    if (change.dst != kNoTor && drains.covering(cabling, {change.spine, change.src, change.dst})) change.dst = kNoTor;
+    if (change.dst != kNoTor && drains.covering(cabling, {change.spine, change.src, change.dst}))
+      change.dst = kNoTor;
   }
   return {};
 }

@@ -50,7 +50,8 @@ Asked asked_by(const OperatorRequest& request) {
                         [&](const SetDrained& change) {
                           return Asked{.kind = change.drained ? kDrain : kUndrain,
                                        .spine = number(change.part.spine),
-                                       .tor = number(change.part.tor), .device = number(change.part.device)};
+                                       .tor = number(change.part.tor),
+                                       .device = number(change.part.device)};
                         },
                         [](const ApplyFabric&) { return Asked{kSettings}; },
                         [](const ChangeMembers& change) {
