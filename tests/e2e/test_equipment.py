@@ -5,7 +5,7 @@ import json
 
 import pytest
 from live_support import SMALL_FABRIC, kept_promises
-from operator_support import Rig
+from operator_support import Rig, connect, schedule
 
 
 def fabric(duplex):
@@ -56,5 +56,20 @@ def test_a_drained_device_takes_no_pin_and_the_rest_of_its_spine_does(heliostat,
         assert rig.post("/v1/drain?device=1&spine=6").code == 400
         assert rig.post("/v1/undrain?device=0").code == 200
         heliostat("schedule", "pin", 6, outside[2], inside[0])
+    finally:
+        heliostat("down")
+
+
+@pytest.mark.xfail(strict=True, reason="bug 480")
+def test_a_staged_step_is_not_committed_without_a_fibre(heliostat, binary, tmp_path):
+    (tmp_path / "f.toml").write_text(fabric(False).replace("ports = 10", "ports = 4"))  # One fibre in each bundle.
+    senders, receivers = entering(heliostat, 0), entering(heliostat, 1)
+    heliostat("up", "--fabric", "f.toml", "--no-restart")
+    try:
+        rig = Rig(heliostat, binary, tmp_path / "heliostat-cluster")
+        assert rig.post("/v1/schedule", schedule(connect(6, [senders[0], receivers[0]]))).code == 200
+        staged = schedule(connect(6, [senders[1], receivers[1]])).replace("1}", '1, "staged": true}', 1)
+        rig.post("/v1/schedule?timeout=1", staged)
+        assert len(rig.circuits("committed")) == 1
     finally:
         heliostat("down")

@@ -52,6 +52,8 @@ Time Operator::tick(Time now, Outbox& out) {
 void Operator::start(decltype(OperatorRequest::body) body, Time give_up_at) {
   last_id_ = last_id_.next();
   request_ = {last_id_, std::move(body)};
+  // While planning is paused, a circuit takes another's fibre only by force, and the last schedule must end.
+  request_->force = give_up_at == kNever && !site_.cabling.plain();
   last_outcome_.reset();
   give_up_at_ = give_up_at;
 }
@@ -125,6 +127,8 @@ decltype(OperatorRequest::body) Operator::draw_request() {
 
 ApplySchedule draw_schedule(Random& random, const Fabric& fabric) {
   ApplySchedule apply{.schedule = {.staged = random.chance(0.3)}, .pause_planning = random.chance(0.25)};
+  // A staged step can overfill a bundle: journal/bugs/480-staged-step-overfills-a-bundle.md.
+  if (fabric.demand_aware.needs_cabling(fabric.tors)) apply.schedule.staged = false;
   Duration at{};
   for (std::int64_t steps = random.chance(0.1) ? 0 : random.between(1, 3); steps > 0;
        --steps, at += 1us * random.between(1, 15'000)) {
