@@ -51,9 +51,12 @@ Time Operator::tick(Time now, Outbox& out) {
 
 void Operator::start(decltype(OperatorRequest::body) body, Time give_up_at) {
   last_id_ = last_id_.next();
+  // While planning is paused, a change that needs another circuit's fibre rightly stays blocked for good.
+  if (!site_.cabling.plain()) {
+    if (auto* apply = std::get_if<ApplySchedule>(&body)) apply->pause_planning = false;
+    if (auto* pause = std::get_if<SetPaused>(&body)) pause->paused = false;
+  }
   request_ = {last_id_, std::move(body)};
-  // While planning is paused, a circuit takes another's fibre only by force, and the last schedule must end.
-  request_->force = give_up_at == kNever && !site_.cabling.plain();
   last_outcome_.reset();
   give_up_at_ = give_up_at;
 }
