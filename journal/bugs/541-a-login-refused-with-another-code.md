@@ -10,4 +10,4 @@
 
 **What is left.** A server that answers Capabilities without a login, and refuses other calls with UNKNOWN, looks just like one whose configuration is locked, and is tried twice a second.
 
-**Test.** `DeviceLoginTest.AnyCodeCountsAsAFailedLoginIfUnlikeCallsGetItInTheSameWords`.
+**Test.** `DeviceLoginTest.AnyCodeCountsAsAFailedLoginIfUnlikeCallsGetItInTheSameWords`. What is left has a test beside it that is expected to fail.

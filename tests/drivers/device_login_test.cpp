@@ -1,6 +1,7 @@
 #include "drivers/gnmi/device_login.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <unistd.h>
 
 #include <fstream>
@@ -66,6 +67,12 @@ TEST_F(DeviceLoginTest, AnyCodeCountsAsAFailedLoginIfUnlikeCallsGetItInTheSameWo
   login_.failed(now_, Call::kEmptySet, {Code::kUnknown, "invalid login"});
   for (const Call call : {Call::kCapabilities, Call::kSubscribe, Call::kSet})
     EXPECT_FALSE(login_.admit(now_, call));
+}
+
+// Expected to fail: what is left of bug 541. Such a refusal looks just like a locked configuration.
+TEST_F(DeviceLoginTest, APasswordThatIsRefusedAsUnknownBehindOpenCapabilitiesIsTriedSeldom) {
+  const int tries = failed_logins(1min, Code::kUnknown);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(tries, 10), "tries");
 }
 
 TEST_F(DeviceLoginTest, OnlyAFailedLoginHoldsBackOtherCalls) {
