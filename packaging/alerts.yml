@@ -124,6 +124,13 @@ groups:
         annotations:
           summary: Over 1% of retargets take 30 ms more than the dark time and the time to lock
 
+      - alert: HeliostatSlowLinks
+        expr: max by (job) (heliostat_cluster_troubles{kind="slow_links", role!="spare"}) > 0
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: Retargeting is slow, as the leader's links are, and no other replica is better placed
+
       - alert: HeliostatDrops
         expr: >
           sum by (job, cause) (rate(heliostat_dropped_bytes_total[1m]))

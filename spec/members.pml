@@ -9,6 +9,8 @@
  * that stores its last entry has the whole log. Any replica may stop storing for any time, as a dead one does.
  * A learner appears only as it catches up, in the step that makes it a voter.
  *
+ * With SWAPS, one change may also put a spare in a voter's place, as the leader does for one that stays silent.
+ *
  * With REVOCATIONS, a removed replica's key may be revoked. It then stores nothing more. The revocation is one more
  * thing on the others' disks, so a replica that goes back accepts that key again.
  *
@@ -154,6 +156,20 @@ inline change(replica, picked) {
   }
 }
 
+/* It waits for no unaware replica, as the number of voters stays the same. The spare may have voted before. */
+inline swap(silent, spare, picked) {
+  d_step {
+    spare < N && HAS(last.voters, silent) && !HAS(last.voters | revoked, spare) && SIZE(last.voters) >= 3 &&
+      MAY_PICK(picked) && !pending && last.former == 0 && changes < CHANGES && BIT(spare) <= ever_voted + 1;
+    changes++;
+    take_log(spare);
+    append(picked);
+    last.former = last.voters;
+    last.voters = last.voters ^ BIT(silent) ^ BIT(spare);
+    ever_voted = ever_voted | BIT(spare)
+  }
+}
+
 /* With nothing to settle, this is any other entry, such as a schedule. */
 inline settle(picked) {
   d_step {
@@ -183,7 +199,13 @@ inline abandon(picked) { d_step { MAY_PICK(picked) && pending; append(picked); c
 #endif
 inline revoke(replica) { d_step { MAY_REVOKE(replica); revoked = BIT(replica) } }
 
-#define STEPS(replica) store(replica) :: revoke(replica) :: change(replica, false) :: change(replica, true)
+#define SWAP(silent, spare) swap(silent, spare, false) :: swap(silent, spare, true)
+#define SWAPS_OF(r) SWAP(r, 0) :: SWAP(r, 1) :: SWAP(r, 2) :: SWAP(r, 3) :: SWAP(r, 4) :: SWAP(r, 5) :: SWAP(r, 6)
+#ifdef SWAPS
+#define STEPS(r) store(r) :: revoke(r) :: change(r, false) :: change(r, true) :: SWAPS_OF(r)
+#else
+#define STEPS(r) store(r) :: revoke(r) :: change(r, false) :: change(r, true)
+#endif
 
 active proctype cluster() {
   d_step { last.voters = BIT(FOUNDERS) - 1; last.fewest = FOUNDERS; copy(committed, last); ever_voted = last.voters };

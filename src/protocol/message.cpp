@@ -40,12 +40,12 @@ bool may_send(Role role, const Message& message) {
   if (is_one_of<RecordRequest, Record>(message)) return true;
   switch (role) {
     case Role::kController:
-      return is_one_of<DemandInterest, SwitchCommand, SwitchPrepare, RaftMessage, OperatorReply, NoticeSync>(
-          message);
+      return is_one_of<DemandInterest, SwitchCommand, SwitchPrepare, RaftMessage, OperatorReply, NoticeSync,
+                       Echo>(message);
     case Role::kCollector:
-      return is_one_of<ReportsHeard, DemandUpdate>(message);
+      return is_one_of<ReportsHeard, DemandUpdate, Echo>(message);
     case Role::kSwitch:
-      return is_one_of<Downlink, Frames, SwitchStatus, OpticsView>(message);
+      return is_one_of<Downlink, Frames, SwitchStatus, OpticsView, Echo>(message);
     case Role::kTor:
       return is_one_of<Uplink, Frames, Reports, IngressReply>(message);
     case Role::kClient:

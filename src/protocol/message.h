@@ -7,6 +7,7 @@
 
 #include "base/id_limits.h"
 #include "base/result.h"
+#include "protocol/echo.h"
 #include "protocol/ingress.h"
 #include "protocol/link.h"
 #include "protocol/operator.h"
@@ -22,7 +23,7 @@ namespace heliostat {
 using Message = std::variant<Uplink, Downlink, Reports, ReportsHeard, DemandUpdate, DemandInterest,
                              SwitchCommand, SwitchStatus, RaftMessage, IngressRequest, IngressReply,
                              OperatorRequest, OperatorReply, ReadOptics, OpticsView, RecordRequest, Record,
-                             SwitchPrepare, NoticeSync, Frames, DeviceFault, PortFault>;
+                             SwitchPrepare, NoticeSync, Frames, DeviceFault, PortFault, Echo>;
 
 inline constexpr std::uint32_t kWireVersion = 9;
 inline constexpr std::size_t kMaxMessageBytes = 128 << 20;

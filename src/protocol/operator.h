@@ -193,7 +193,9 @@ struct ControllerStatus {
   bool voters_changing = false;  // The last change of voters may not have committed.
   MemberChanges member_changes = MemberChanges::kUnknown;  // By its share, when it started.
   std::uint64_t changes_blocked = 0;
-  std::vector<BlockedChange> blocked;           // The first of them.
+  std::vector<BlockedChange> blocked;  // The first of them.
+  // What a leader's links add to each retarget, if that has long been too much.
+  std::optional<Duration> slow_links;
   std::vector<Credential> ignored_token_files;  // As in Record.
 };
 

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <utility>
 
 #include "base/units.h"
 
@@ -38,6 +39,32 @@ class PeerClock {
 
   std::optional<Time> least_;
   Time taken_at_;
+};
+
+// How late messages come even at best: the least of all senders, over the last quarter to half of a second.
+// That much age is the price of distance, and says nothing about whether a sender is still there. A backlog
+// does not raise it, since it is read in a moment.
+class Distance {
+ public:
+  // Lateness beyond `most` is a fault, however steady.
+  explicit Distance(Duration most) : most_(most) {}
+
+  void note(Time now, Duration lateness) {
+    if (now >= began_at_ + kSpan) {
+      earlier_ = std::exchange(least_, most_);
+      began_at_ = now;
+    }
+    least_ = std::min(least_, lateness);
+  }
+  [[nodiscard]] Duration get() const { return std::min(earlier_, least_); }
+
+ private:
+  static constexpr Duration kSpan = 250ms;
+
+  Duration most_;
+  Duration earlier_{};
+  Duration least_{};
+  Time began_at_ = kLongAgo;
 };
 
 // When a message that has just come was sent, if its sender has dated it.

@@ -161,16 +161,9 @@ struct RecordRequest {
   bool skip_history = false;         // If the incarnation is another, events start at the newest.
   std::uint64_t feed = 0;            // The replay that the observer records.
   bool short_reply = false;          // The observer is near, and will soon ask for the rest.
-  bool reach = false;                // From a leader: the replica is to find out which nodes it can reach.
   // If it names any, the runtime answers in place of the node, with nothing but Record::later_logs.
   ReplicaSet logs_of;
   LogPosition logs_after;
-};
-
-// How many demand-aware switches and collectors have lately answered a replica.
-struct Reach {
-  std::uint32_t switches = 0;
-  std::uint32_t collectors = 0;
 };
 
 // One consistent snapshot.
@@ -204,7 +197,6 @@ struct Record {
   bool more_events = false;      // The record is full; ask again.
   std::optional<Time> asked_at;  // Echoed by a node with events: names the request, and relates the clocks.
   ReplicaSet members;            // From a leader: the voters and learners.
-  std::optional<Reach> reach;    // If it was asked for.
   Origin origin;                 // From a demand-aware switch: that of its leader.
   ReplicaSet later_logs;         // Those found beside this node's folder. There may be others on its machine.
   std::vector<Credential> ignored_token_files;  // Its runtime sets this: see TokenFileWatch.

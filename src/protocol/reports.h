@@ -71,8 +71,11 @@ struct DemandUpdate {
   std::vector<HostAge> ages;        // Of every host that reports to the collector; sent once a period.
   Time sent_at;                     // By the collector's clock.
   std::optional<Time> dated;        // The same by the replica's.
+  Duration distance{};              // From the collector's hosts to it.
 
-  [[nodiscard]] bool well_formed() const { return stamps.size() == rows.size() && is_plausible(sent_at); }
+  [[nodiscard]] bool well_formed() const {
+    return stamps.size() == rows.size() && is_plausible(sent_at) && distance >= 0s && distance <= 24h;
+  }
 };
 
 // Replica to collector, repeated as a heartbeat. A collector sends only to replicas that ask.

@@ -180,6 +180,38 @@ void Nemesis::cut_single_links() {
   }
 }
 
+void Nemesis::spoil_leaders_links() {
+  at(now() + random_.between(30ms, 100ms), [this] {
+    const NodeId leader = log_.latest_leader().value_or(draw_replica({}));
+    Trouble trouble{.from = {leader}, .to = all_where([&](NodeId id) { return id != leader; }), .until = heal_at_};
+    const NodeSet one_role = all_of(random_.chance(0.5) ? Role::kSwitch : Role::kCollector);
+    const std::size_t way = random_.below(5);
+    diary_.push_back({now(), leader, fmt::format("FAULT has links that are {}",
+                                                 std::array{"slow", "lossy", "cut", "flapping", "far, like every replica's"}.at(way))});
+    if (way == 0) trouble.distance = random_.between(2ms, 25ms);
+    if (way == 1) trouble.loss = 0.2;
+    if (way == 2) trouble = {.from = {leader}, .to = one_role, .until = heal_at_, .loss = 1};
+    if (way == 3) return flap({leader}, one_role, random_.between(10ms, 180ms), random_.chance(0.5));
+    if (way == 4) {
+      trouble.from = all_of(Role::kController);
+      trouble.to = all_where([](NodeId id) { return id.role != Role::kController; });
+      trouble.distance = cluster_.site().fabric.control.stale_after * random_.between(50, 120) / 100;
+    }
+    cluster_.afflict(trouble);
+    std::swap(trouble.from, trouble.to);
+    cluster_.afflict(trouble);
+  });
+}
+
+void Nemesis::flap(const NodeSet& one, const NodeSet& other, Duration half_period, bool hold) {
+  if (now() >= heal_at_) return;
+  const Time until = std::min(heal_at_, now() + half_period);
+  cut(one, other, until, hold);
+  cut(other, one, until, hold);
+  at(std::min(heal_at_, until + half_period),
+     [=, this, from = one, to = other] { flap(from, to, half_period, hold); });
+}
+
 void Nemesis::hunt() {
   if (now() >= heal_at_) return;
   at(now() + random_.between(1ms, 6ms), [this] { hunt(); });

@@ -53,6 +53,10 @@ class Nemesis : public Witness {
   // Soon cuts a few links between a switch and a host, one way or both, until the healing.
   void cut_single_links();
 
+  // Soon makes the leader's links slow, lossy, cut or flapping, or moves every replica away from the fabric,
+  // until the healing.
+  void spoil_leaders_links();
+
   void spare_disks() { spares_disks_ = true; }
 
   // Does what is due, and returns when more is. By `heal_at` everything has been undone.
@@ -70,6 +74,7 @@ class Nemesis : public Witness {
 
   void draw_fault();
   void hunt();
+  void flap(const NodeSet& one, const NodeSet& other, Duration half_period, bool hold);
   void send_back(const Era& era);
   // Counts these as without their data, unless that would make more than a minority.
   bool may_lose_data(const NodeSet& victims);

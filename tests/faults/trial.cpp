@@ -33,7 +33,7 @@ constexpr std::uint64_t kForceEvery = 8;
 
 // Seven seeds in eight have a second trial of one of these kinds, and the other has an upheaval and a
 // restore.
-enum class TrialKind : std::uint8_t { kPlain, kOutgrows, kLooksAhead, kForced, kCutLinks, kEquipment };
+enum class TrialKind : std::uint8_t { kPlain, kOutgrows, kLooksAhead, kForced, kCutLinks, kEquipment, kBadLinks };
 
 class Trial {
  public:
@@ -72,6 +72,7 @@ class Trial {
     cluster_.boot();
     add_clients(kind);
     if (kind == TrialKind::kCutLinks) nemesis_.cut_single_links();
+    if (kind == TrialKind::kBadLinks) nemesis_.spoil_leaders_links();
     run_until(kHealAt + Inspector::kPeriod / 2);
     await([&] { return unsettled(); });
     operator_->apply_last_schedule();
@@ -167,7 +168,7 @@ class Trial {
     for (const Note& note : simulator().notes()) {
       for (const auto& [words, rare] : {std::pair{"vouches for the disk", Rare::kTrustedByMemo},
                                         {"gone back in time", Rare::kOldDiskNoticed},
-                                        {"takes over", Rare::kHandOver}})
+                                        {"takes over", Rare::kHandOver}, {"over links that add", Rare::kLeftForBadLinks}})
         coverage_.rare[rare] += note.text.contains(words) ? 1 : 0;
     }
   }
@@ -250,7 +251,9 @@ std::string run_seed(std::uint64_t seed, bool verbose, Coverage& coverage) {
   const bool forced = seed % kForceEvery == 1;
   if (broken.empty() && seed % kForceEvery == 5) {
     broken = run_trial(seed, TrialKind::kCutLinks, verbose, coverage);
-    return broken.empty() ? broken : broken + ", in the seed's trial of single links";
+    if (!broken.empty()) return broken + ", in the seed's trial of single links";
+    broken = run_trial(seed, TrialKind::kBadLinks, verbose, coverage);
+    return broken.empty() ? broken : broken + ", in the seed's trial of the leader's links";
   }
   if (broken.empty() && seed % kForceEvery == 7) {
     broken = run_trial(seed, TrialKind::kEquipment, verbose, coverage);

@@ -27,6 +27,7 @@ Conditions::Delays Weather::carry(Time now, NodeId from, NodeId to, const Messag
       delays.push_back(random_.between(0ns, trouble.delay));
       return delays;
     }
+    leaves += trouble.distance;
     if (trouble.hold) {
       ++coverage_.rare[Rare::kHeld];
       leaves = std::max(leaves, trouble.until);

@@ -22,6 +22,7 @@ struct Trouble {
   double overtake = 0;  // The chance that a message is so late that others pass it.
   Duration delay{};     // The most that a message is late by.
   bool hold = false;    // Messages wait until the trouble ends, as they do behind a stalled connection.
+  Duration distance{};  // Every message is this late.
 };
 
 struct DiskTrouble {

@@ -5,6 +5,7 @@
 
 #include <set>
 
+#include "base/random.h"
 #include "control/operator/forced_resume.h"
 #include "control/operator/operator_call.h"
 #include "control/operator/survey.h"
@@ -38,6 +39,8 @@ class Partition : public Conditions {
 
   Delays carry(Time /*now*/, NodeId from, NodeId to, const Message* /*message*/) override {
     if (cut.contains({from, to})) return {};
+    const bool with_client = from.role == Role::kClient || to.role == Role::kClient;
+    if ((lossy.contains(from) || lossy.contains(to)) && !with_client && losses_.chance(0.2)) return {};
     if (const auto link = slow.find({from, to}); link != slow.end()) return {link->second};
     const auto beyond = [&](NodeId id) {
       return !side.contains(id) &&
@@ -56,6 +59,10 @@ class Partition : public Conditions {
   bool from_switches = false;
   std::set<std::pair<NodeId, NodeId>> cut;  // Single links besides, each from a sender to a receiver.
   std::map<std::pair<NodeId, NodeId>, Duration> slow;
+  std::set<NodeId> lossy;  // Their links lose a fifth of the messages, each way.
+
+ private:
+  Random losses_{1};
 };
 
 class Operating : public testing::Test {

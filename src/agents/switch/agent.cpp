@@ -31,6 +31,7 @@ void SwitchAgent::receive(Time now, NodeId from, Message message, Outbox& out) {
                  [&](Uplink& uplink) { take(now, HostId(from.index), uplink, out); },
                  [&](SwitchCommand& command) { obey(now, from, std::move(command), out); },
                  [&](SwitchPrepare& hint) { prepare(now, hint); },
+                 [&](Echo& echo) { out.send(from, echo.answer()); },
                  [&](ReadOptics&) { optics_readers_.push_back(from); },
                  [&](RecordRequest& request) { observers_.emplace_back(from, request); },
                  [](auto&) {},

@@ -35,6 +35,7 @@ class Collector final : public Node {
     std::visit(Overloaded{
                    [&](Reports& reports) { take(now, HostId(from.index), reports, out); },
                    [&](DemandInterest& interest) { subscribe(now, from, interest); },
+                   [&](Echo& echo) { out.send(from, echo.answer()); },
                    [&](RecordRequest&) {
                      out.send(from, Record{.incarnation = boot_,
                                            .as_of = now,
@@ -115,6 +116,7 @@ class Collector final : public Node {
     host.stamp = reports.stamp;
     if (!reports.urgent || !same_boot) host.progress = reports.progress;
     const Time measured_at = time_sent(now, reports.dated);
+    if (reports.dated) distance_.note(now, now - measured_at);
     if (!reports.rows.empty()) host.heard_at = std::max(host.heard_at, measured_at);
     if (now >= host.answered_at + control_.report_period * 3 / 4) {
       host.answered_at = now;
@@ -198,9 +200,9 @@ class Collector final : public Node {
     }
   }
 
-  [[nodiscard]] bool is_fresh(Time now, const Row& row) const {
-    return now <= row.heard_at + control_.stale_after;
-  }
+  [[nodiscard]] Duration stale_after() const { return control_.stale_after + distance_.get(); }
+
+  [[nodiscard]] bool is_fresh(Time now, const Row& row) const { return now <= row.heard_at + stale_after(); }
 
   // A new collector keeps the hosts that it serves while it waits for a leader, but draws no others.
   // A replica's heartbeats fall on its report periods, and so may be one late.
@@ -219,6 +221,7 @@ class Collector final : public Node {
     DemandUpdate update{
         .collector = boot_, .sequence = ++feed.sequence, .whole = std::exchange(feed.whole, false)};
     update.sent_at = now;
+    update.distance = distance_.get();
     update.dated = feed.clock.at(now);
     update.rows.reserve(feed.changed.size());
     update.stamps.reserve(feed.changed.size());
@@ -240,10 +243,10 @@ class Collector final : public Node {
   [[nodiscard]] std::vector<HostAge> ages(Time now) const {
     std::vector<HostAge> all;
     for (const HostId host : hosts_.ids()) {
-      if (now > hosts_[host].heard_at + control_.stale_after) continue;
+      if (now > hosts_[host].heard_at + stale_after()) continue;
       Time oldest = now;
       for (const TorId tor : site_.layout.tors_of(host)) oldest = std::min(oldest, rows_[tor].heard_at);
-      if (now <= oldest + control_.stale_after)
+      if (now <= oldest + stale_after())
         all.push_back({host, hosts_[host].stamp, now - oldest, hosts_[host].progress});
     }
     return all;
@@ -253,6 +256,7 @@ class Collector final : public Node {
   const ControlSettings& control_;
   Duration pause_;  // Between two updates to the leader.
   Incarnation boot_;
+  Distance distance_{control_.quiet_after};
   IdVector<TorId, Row> rows_;
   IdVector<TorId, StampedRow> passed_on_;
   IdVector<HostId, Host> hosts_;

@@ -108,7 +108,6 @@ class Controller final : public Node, private StateMachine, private Proposer {
     Time next = raft_.tick(now, *this);
     if (leader_ && (!applied_.empty() || !leads())) publish(out);  // The commands, or the hand-over.
     tokens_.advance(raft_);
-    if (leads() && succession_.due(now)) succession_.look(now, misses_some_node(now), raft_, out);
     if (leads()) resume_.advance(now, raft_, leader_->quorum);
     end_lost_leadership(out);
     const bool takes_office = !leader_ && raft_.leading();
@@ -124,6 +123,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
     if (takes_office && state_.intents().size() > kManyChanges) raft_.expect_pause(kLongJobPause);
     if (leader_) {
       leader_->switches.set_origin(raft_.origin());
+      leader_->switches.set_round_trip(succession_.distance_to_switches());
       leader_->quorum.set_origin(raft_.origin());
       // The log of replicas that a forced resume gave up may lack a drain.
       demand_.withhold_orders(may_be_superseded(now, raft_, leader_->quorum));
@@ -136,8 +136,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
       leader_->switches.hear_hosts(now,
                                    [&](HostId host, SpineId spine) { return demand_.has_lost(host, spine); });
       if (takes_office) publish(out);  // Switches and collectors answer while the planner starts.
-      leader_->rollout.set_cut_off(
-          now, !leader_->quorum.refusal(now).empty() || succession_.has_better_rival(now, raft_));
+      leader_->rollout.set_cut_off(now, !leader_->quorum.refusal(now).empty());
       const Time rollout_at = leader_->rollout.advance(now);
       next = std::min(next, rollout_at);
       leader_->notices.propose(now, turn_.staged, rollout_at, leader_->rollout.busy());
@@ -156,6 +155,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
     next = std::min(next, demand_.look_ahead(now, state_.fabric().planner.policy));
     keyring_.publish(raft_, state_.facts().keyring, out);
     raft_.compact(*this);
+    if (leads()) next = std::min(next, succession_.advance(now, raft_, out));
     take_raft_output(out);
     return next;
   }
@@ -184,6 +184,9 @@ class Controller final : public Node, private StateMachine, private Proposer {
                                     view.stale_hosts.size() + view.missing_hosts.size()));
     metrics.push_back(
         Metric::gauge("controller_drains", "Spines, ToRs and ports that are drained", view.drains.size()));
+    metrics.push_back(Metric::gauge("controller_link_delay_seconds",
+                                    "What a leader's links add to a retarget",
+                                    leads() ? in_ms(succession_.delay()) / 1000 : 0.0));
     times_.measure(metrics);
     measure_guesses(demand_.guess_totals(), metrics);
   }
@@ -220,29 +223,17 @@ class Controller final : public Node, private StateMachine, private Proposer {
                    [&](SwitchStatus& status) { hear_switch(now, SpineId(from.index), status, out); },
                    [&](Record& answer) {
                      if (from.role == Role::kSwitch) founding_.take(now, SpineId(from.index), answer);
-                     if (from.role != Role::kCollector || demand_.hears(now, from.index))
-                       succession_.take(now, from, answer);
                    },
                    [&](NoticeSync& sync) {
                      if (from.index < kMaxReplicas)
                        notices_.receive(now, ReplicaId(from.index), sync, raft_, out);
                    },
                    [&](OperatorRequest& request) { serve(now, from, std::move(request), out); },
-                   [&](RecordRequest& request) {
-                     Record answer = record(now, request);
-                     if (request.reach && from.role == Role::kController)
-                       answer.reach = succession_.report_reach(now, out);
-                     out.send(from, std::move(answer));
-                   },
+                   [&](RecordRequest& request) { out.send(from, record(now, request)); },
+                   [&](Echo& echo) { succession_.take(now, from, echo, raft_, out); },
                    [](auto&) {},
                },
                message);
-  }
-
-  [[nodiscard]] bool misses_some_node(Time now) const {
-    ControllerStatus view;
-    demand_.describe(now, view);
-    return !view.silent_collectors.empty() || leader_->quorum.any_silent(now);
   }
 
   void hear_switch(Time now, SpineId spine, const SwitchStatus& status, Outbox& out) {
@@ -479,6 +470,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
     view.voters_wanted = site_.fabric.consensus.replicas;
     demand_.describe(now, view);
     if (leads()) {
+      view.slow_links = succession_.lasting_delay(now);
       view.switches = leader_->switches.views();
       view.drains = leader_->drains.views_for_status();
       leader_->rollout.describe(now, view);
@@ -522,7 +514,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
   WaitingRoom waiting_;
   TokenGuard tokens_;
   ResumeFinisher resume_;
-  Succession succession_{site_};
+  Succession succession_{site_, id_};
   EventLog events_;
   StageTimes times_{site_.layout.hosts};
   Turn turn_;

@@ -102,6 +102,13 @@ void judge_replicas(const Json& view, Findings& verdict) {
   if (view.at("accepting_schedules") == false)
     verdict.troubles[Trouble::kRefusing].push_back("Schedules are refused: " +
                                                    view.at("refusal").get<std::string>());
+  if (const Json& delay = view.at("slow_links_ms"); !delay.is_null()) {
+    verdict.troubles[Trouble::kSlowLinks].push_back(
+        fmt::format("Retargeting is slow: the leader's links add {} ms to it, and no other replica is better "
+                    "placed. Mend the "
+                    "network, or add a replica nearer to the switches and collectors",
+                    delay.dump()));
+  }
   Sentences out_of_step;
   for (const Json& replica : view.at("replicas")) {
     const std::string name = "controller:" + replica.at("id").dump();

@@ -1,71 +1,155 @@
 #include "control/controller/cluster/succession.h"
 
+#include "protocol/pace.h"
+
 namespace heliostat {
 namespace {
 
-constexpr Duration kLookEvery = 250ms;
-constexpr Duration kReachLasts = 750ms;
-constexpr Duration kBetterFor = 1s;  // Longer than kReachLasts, so that a node which dies moves nothing.
+constexpr Duration kUsualRound = 60ms;
+constexpr Duration kQuickRound = 20ms;  // For a while after some link has turned late.
+constexpr Duration kQuickRoundsLast = 500ms;
+constexpr Duration kMemory = 1s;
+constexpr Duration kSlowFor = 2s;
+constexpr Duration kLeastMargin = 3ms;
+// A voter starts a round after its leader. It gives a node up sooner, so that it never counts one that died
+// for both while the leader no longer does.
+constexpr int kVotersPatience = LinkGauge::kRounds - 2;
+constexpr std::size_t kQuestionsKept = 64;
+
+// Taking requests comes first, and hearing demand second.
+auto rank_of(Reach reach, std::size_t switches) {
+  return std::tuple(2 * std::size_t{reach.switches} > switches, reach.switches > 0 && reach.collectors > 0,
+                    reach.switches, reach.collectors);
+}
+
+bool is_cut_off(Reach one, Reach compared_to) {
+  return 2 * one.switches < compared_to.switches || (one.collectors == 0 && compared_to.collectors > 0);
+}
 
 }  // namespace
 
-Succession::Succession(const Site& site) : switches_(site.fabric.demand_aware.spines) {
-  for (const SpineId spine : site.fabric.spines(SpineKind::kDemandAware))
-    answered_at_[node_of(spine)] = kLongAgo;
-  for (std::uint32_t index = 0; index < site.layout.collectors; ++index)
-    answered_at_[{Role::kCollector, index}] = kLongAgo;
-}
+// A packet budget holds back a leader's busy connections, and not a follower's idle ones.
+Succession::Succession(const Site& site, ReplicaId self)
+    : switches_(site.fabric.demand_aware.spines),
+      margin_(kLeastMargin + 2 * write_gap({site.packet_budget, site.layout.hosts, site.layout.collectors},
+                                           site.fabric, Role::kController)),
+      too_slow_(std::max<Duration>({20ms, site.fabric.control.stuck_after / 2, 2 * margin_})),
+      gauge_(site, self) {}
 
-Reach Succession::reach(Time now) const {
-  Reach reach;
-  for (const auto& [node, at] : answered_at_) {
-    if (at >= now - kReachLasts) ++(node.role == Role::kSwitch ? reach.switches : reach.collectors);
+void Succession::take(Time now, NodeId from, const Echo& echo, Raft& raft, Outbox& out) {
+  const bool from_replica = from.role == Role::kController && from.index < kMaxReplicas;
+  if (echo.is_answer) {
+    gauge_.take(now, from, echo);
+    if (from_replica && raft.leading() && raft.term() == term_) weigh(now, ReplicaId(from.index), echo, raft);
+    return;
   }
-  return reach;
-}
-
-Reach Succession::report_reach(Time now, Outbox& out) {
-  for (const auto& [node, at] : answered_at_) out.send(node, RecordRequest{.events = false});
-  return reach(now);
-}
-
-// Taking requests comes first, and hearing demand second.
-bool Succession::is_better(Reach one, Reach other) const {
-  const auto rank = [&](Reach of) {
-    return std::tuple(2 * std::size_t{of.switches} > switches_, of.switches > 0 && of.collectors > 0,
-                      of.switches, of.collectors);
-  };
-  return rank(one) > rank(other);
-}
-
-void Succession::take(Time now, NodeId from, const Record& record) {
-  if (const auto node = answered_at_.find(from); node != answered_at_.end()) node->second = now;
-  if (from.role != Role::kController || !record.reach) return;
-  Rival& rival = rivals_[ReplicaId(from.index)];
-  if (std::exchange(rival.heard_at, now) < now - kReachLasts) rival.better_since = kNever;
-  rival.better_since = is_better(*record.reach, reach(now)) ? std::min(rival.better_since, now) : kNever;
-}
-
-bool Succession::has_better_rival(Time now, const Raft& raft) const {
-  return std::ranges::any_of(rivals_, [&](const auto& each) {
-    const auto& [id, rival] = each;
-    return rival.heard_at >= now - kReachLasts && rival.better_since != kNever && raft.can_step_aside_for(id);
-  });
-}
-
-void Succession::look(Time now, bool misses_some, Raft& raft, Outbox& out) {
-  look_at_ = now + kLookEvery;
-  if (!misses_some) return rivals_.clear();
-  const Reach own = report_reach(now, out);
-  for (const ReplicaId id : raft.latest_members().voters.ids()) {
-    if (!raft.leading() || raft.leader() == id) continue;
-    out.send(node_of(id), RecordRequest{.events = false, .reach = true});
-    const Rival& rival = rivals_[id];
-    if (rival.heard_at < now - kReachLasts || rival.better_since > now - kBetterFor) continue;
-    raft.step_aside_for(
-        id, fmt::format("this replica reaches only {} demand-aware switches and {} collectors", own.switches,
-                        own.collectors));
+  Echo answer = echo.answer();
+  if (echo.reach && from_replica && raft.leader() == ReplicaId(from.index)) {
+    leader_asked_at_ = now;
+    leaders_delay_ = echo.reach->delay;
+    try_links_for_leader(now, raft, out);
+    answer.reach = worst();
   }
+  out.send(from, answer);
+}
+
+// The leader's questions set the pace, but may come in a bunch after a loss.
+void Succession::try_links_for_leader(Time now, const Raft& raft, Outbox& out) {
+  if (now < gauge_.asked_at() + kQuickRound * 3 / 4) return;
+  if (now > gauge_.asked_at() + kQuickRoundsLast) gauge_.forget();
+  if (gauge_.rounds() >= kVotersPatience) note(now, gauge_.reach(now, kVotersPatience));
+  gauge_.ask(now, raft.latest_members().voters, std::nullopt, out);
+}
+
+void Succession::note(Time now, Reach reach) {
+  recent_.emplace_back(now, reach);
+  while (recent_.front().first < now - kMemory) recent_.pop_front();
+}
+
+std::optional<Reach> Succession::worst() const {
+  if (gauge_.rounds() <= kVotersPatience || recent_.empty()) return std::nullopt;
+  Reach worst = recent_.front().second;
+  for (const Reach& reach : recent_ | std::views::values) {
+    worst = {std::min(worst.switches, reach.switches), std::min(worst.collectors, reach.collectors),
+             std::max(worst.delay, reach.delay)};
+  }
+  return worst;
+}
+
+void Succession::take_office(Time now, Token term) {
+  term_ = term;
+  gauge_.forget();
+  own_ = {};
+  judged_ = true;
+  compare_until_ = hurry_until_ = kLongAgo;
+  asked_.clear();
+  better_since_.clear();
+  inherited_ = now < leader_asked_at_ + kMemory ? leaders_delay_ : 0s;
+  did_no_better_at_ = now;
+  slow_since_ = kNever;
+}
+
+Time Succession::advance(Time now, const Raft& raft, Outbox& out) {
+  if (raft.term() != term_) take_office(now, raft.term());
+  if (now < gauge_.asked_at() + kQuickRound) return gauge_.asked_at() + kQuickRound;
+  if (!std::exchange(judged_, true)) judge_round(now);
+  const Time due = now < hurry_until_ ? now : gauge_.asked_at() + kUsualRound;
+  if (now < due) return due;
+  const bool compares = now < compare_until_;
+  if (compares) asked_.emplace_back(now, own_);
+  if (asked_.size() > kQuestionsKept) asked_.pop_front();
+  if (!compares) better_since_.clear();
+  gauge_.ask(now, raft.latest_members().voters, compares ? std::optional(own_) : std::nullopt, out);
+  judged_ = false;
+  return now + kQuickRound;
+}
+
+void Succession::judge_round(Time now) {
+  const Duration overslept = std::min(now - gauge_.asked_at() - kQuickRound, kQuickRound);
+  own_lag_ += (overslept - own_lag_) / LinkGauge::kRounds;
+  const LinkGauge::Lateness late = gauge_.lateness(margin_);
+  if (late.any) compare_until_ = now + kQuickRoundsLast;
+  if (late.news) hurry_until_ = now + kQuickRoundsLast;
+  own_ = gauge_.reach(now, LinkGauge::kRounds);
+  note(now, own_);
+  distance_ = gauge_.distance_to_switches();
+  slow_since_ = own_.delay > too_slow_ ? std::min(slow_since_, now) : kNever;
+  if (2 * own_.delay > inherited_) did_no_better_at_ = now;
+  if (now >= did_no_better_at_ + kMemory) inherited_ = 0s;
+}
+
+// If the last hand-over has brought nothing, the delay comes with the lead, and another would not help either.
+std::optional<Duration> Succession::proof_needed(Reach own, Reach rival) const {
+  const auto slower = [&](Duration one, Duration other) { return one > 2 * (other + own_lag_) + margin_; };
+  const bool reaches_more = rank_of(rival, switches_) > rank_of(own, switches_);
+  if (reaches_more && is_cut_off(own, rival)) return 0s;
+  const auto serves = [&](Reach reach) { return std::get<0>(rank_of(reach, switches_)); };
+  // By then no round is left that the voter did not see too.
+  if (slower(own.delay, std::max(rival.delay, inherited_)) && !is_cut_off(rival, own) && serves(rival) >= serves(own))
+    return (LinkGauge::kRounds - 1) * kQuickRound;
+  // A node with a lossy link of its own is silent now to one replica, and now to another.
+  if (reaches_more && (serves(rival) > serves(own) || !slower(rival.delay, own.delay))) return kMemory;
+  return std::nullopt;
+}
+
+// The voter's figures are later than those with which the leader asked, so they miss no fault that both share.
+void Succession::weigh(Time now, ReplicaId rival, const Echo& answer, Raft& raft) {
+  const auto question = std::ranges::find(asked_, answer.asked_at, [](const auto& each) { return each.first; });
+  if (!answer.reach || question == asked_.end()) return;
+  const Reach then = question->second;
+  const Reach own{std::max(then.switches, own_.switches), std::max(then.collectors, own_.collectors),
+                  std::min(then.delay, own_.delay)};
+  const std::optional<Duration> proof = proof_needed(own, *answer.reach);
+  if (!proof) return void(better_since_.erase(rival));
+  if (now < better_since_.try_emplace(rival, now).first->second + *proof) return;
+  raft.step_aside_for(rival,
+                      fmt::format("this replica reaches {} demand-aware switches and {} collectors, over "
+                                  "links that add {:.1f} ms",
+                                  own_.switches, own_.collectors, in_ms(own_.delay)));
+}
+
+std::optional<Duration> Succession::lasting_delay(Time now) const {
+  return slow_since_ <= now - kSlowFor ? std::optional(own_.delay) : std::nullopt;
 }
 
 }  // namespace heliostat

@@ -1,42 +1,66 @@
-// Moves the lead away from a replica that is cut off from switches or collectors which another can reach.
+// Moves the lead to a replica whose links are clearly better.
 #pragma once
 
 #include <map>
 
 #include "control/consensus/raft.h"
-#include "protocol/node.h"
+#include "control/controller/cluster/link_gauge.h"
 
 namespace heliostat {
 
-// A leader cannot tell a dead node from a broken link. So while any is silent, it has each voter try them
-// all, as it does itself. It hands over to one that keeps reaching more. Nodes that are really down move
-// nothing.
+// A leader cannot tell a slow or dead node from a bad link of its own. So it times its links, and while any
+// is late it has every voter do the same. The rule: it hands over to a voter whose worst of the last second
+// is clearly better than what the leader has now.
+//
+// A node that is itself slow or down is so for every replica, and moves nothing. A replica that has given up
+// the lead takes its bad figures with it, so two never alternate. Only liveness rests on any of this, as a
+// leader may step down at any time.
 class Succession {
  public:
-  explicit Succession(const Site& site);
+  Succession(const Site& site, ReplicaId self);
 
-  // The answer to a leader. Tries the nodes again for the next.
-  Reach report_reach(Time now, Outbox& out);
-  void take(Time now, NodeId from, const Record& record);
-  // Whether a voter that could take over reaches more, so that a hand-over is likely.
-  [[nodiscard]] bool has_better_rival(Time now, const Raft& raft) const;
-  [[nodiscard]] bool due(Time now) const { return now >= look_at_; }
-  // For a leader, when due(). `misses_some` is whether any switch or collector has gone silent.
-  void look(Time now, bool misses_some, Raft& raft, Outbox& out);
+  // For every replica. A leader may hand over.
+  void take(Time now, NodeId from, const Echo& echo, Raft& raft, Outbox& out);
+  // Only for a leader. Returns when to call it next.
+  Time advance(Time now, const Raft& raft, Outbox& out);
+
+  // What the links add to a retarget, as last measured.
+  [[nodiscard]] Duration delay() const { return own_.delay; }
+  // The same, if it has been too much for a while, which means that no voter is better placed.
+  [[nodiscard]] std::optional<Duration> lasting_delay(Time now) const;
+  [[nodiscard]] Duration distance_to_switches() const { return distance_; }
 
  private:
-  struct Rival {
-    Time better_since = kNever;
-    Time heard_at = kLongAgo;
-  };
-
-  [[nodiscard]] Reach reach(Time now) const;
-  [[nodiscard]] bool is_better(Reach one, Reach other) const;
+  void take_office(Time now, Token term);
+  void judge_round(Time now);
+  void try_links_for_leader(Time now, const Raft& raft, Outbox& out);
+  void note(Time now, Reach reach);
+  [[nodiscard]] std::optional<Reach> worst() const;
+  // For how long the rival must stay so much better. Empty if it is not better.
+  [[nodiscard]] std::optional<Duration> proof_needed(Reach own, Reach rival) const;
+  void weigh(Time now, ReplicaId rival, const Echo& answer, Raft& raft);
 
   std::size_t switches_;
-  std::map<NodeId, Time> answered_at_;
-  std::map<ReplicaId, Rival> rivals_;
-  Time look_at_;
+  Duration margin_;    // A smaller gain is noise.
+  Duration too_slow_;  // For lasting_delay().
+  LinkGauge gauge_;
+  std::deque<std::pair<Time, Reach>> recent_;  // Its own, of the last second.
+  Time leader_asked_at_ = kLongAgo;
+  Duration leaders_delay_{};  // In that question.
+
+  // The rest is for a leader.
+  Token term_;
+  Reach own_;
+  bool judged_ = false;  // The last round.
+  Time compare_until_ = kLongAgo;
+  Time hurry_until_ = kLongAgo;
+  std::deque<std::pair<Time, Reach>> asked_;  // Its own, when it asked each of the last questions.
+  std::map<ReplicaId, Time> better_since_;
+  Duration inherited_{};  // The delay for which the last leader left, until this one has done better.
+  Time did_no_better_at_;
+  Time slow_since_ = kNever;
+  Duration distance_{};
+  Duration own_lag_{};  // How late its turns have lately been, which delays answers as a link would.
 };
 
 }  // namespace heliostat

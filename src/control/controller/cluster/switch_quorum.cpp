@@ -67,11 +67,6 @@ bool SwitchQuorum::accepted(Time now) const {
   return std::cmp_greater_equal(std::ranges::count_if(answers_ | std::views::values, has_accepted), needed_);
 }
 
-bool SwitchQuorum::any_silent(Time now) const {
-  return std::ranges::any_of(answers_ | std::views::values,
-                             [&](const Answer& answer) { return now >= answer.at + patience_; });
-}
-
 bool SwitchQuorum::accepts(const Answer& answer) const {
   return answer.token == token_ && answer.remembers && !outranks(answer);
 }

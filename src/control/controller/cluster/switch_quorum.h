@@ -38,7 +38,6 @@ class SwitchQuorum {
   [[nodiscard]] bool superseded(Time now) const { return outranked_by() != Token() && !refusal(now).empty(); }
   // Whether it would succeed, by answers that the switches have really given.
   [[nodiscard]] bool accepted(Time now) const;
-  [[nodiscard]] bool any_silent(Time now) const;
   // A token that outranks all that credible switches refuse this leader for, or 0.
   [[nodiscard]] Token outranked_by() const;
   // Whether the switches that refuse this leader all belong to other logs, which its own has replaced.

@@ -31,6 +31,7 @@ void DemandTable::take(Time now, std::uint32_t collector, const DemandUpdate& up
   source.sequence = update.sequence;
   source.heard_at = time_sent(now, update.dated);
   source.sent_at = update.sent_at;
+  if (update.dated) distance_.note(now, now - source.heard_at + update.distance);
   if (update.whole) source.owes_rows = false;
 
   for (const HostAge& report : update.ages) choose_boot(now, report);
@@ -46,8 +47,7 @@ void DemandTable::take(Time now, std::uint32_t collector, const DemandUpdate& up
 
 void DemandTable::choose_boot(Time now, const HostAge& report) {
   Host& host = hosts_[report.host];
-  if (report.stamp.incarnation == host.vouched.incarnation || now <= host.rows_from + control_.stale_after)
-    return;
+  if (report.stamp.incarnation == host.vouched.incarnation || now <= host.rows_from + stale_after()) return;
   host.vouched = {report.stamp.incarnation};
   host.vouched_for = kNever;
   for (const TorId tor : site_.layout.tors_of(report.host)) {
@@ -70,7 +70,7 @@ void DemandTable::take_age(Time now, Time sent_at, const HostAge& report, Source
   host.progress = report.progress.value_or(OrderProgress());
   host.vouched_for = sent_at - report.age;
   host.rows_from = std::max(host.rows_from, host.vouched_for);
-  if (now <= host.vouched_for + control_.stale_after) set_stale(now, report.host, false);
+  if (now <= host.vouched_for + stale_after()) set_stale(now, report.host, false);
 }
 
 void DemandTable::take(Time now, HostId host, const Reports& reports) {
@@ -94,7 +94,7 @@ void DemandTable::take(Time now, HostId host, const Reports& reports) {
   Time oldest = now;
   for (const TorId tor : site_.layout.tors_of(host)) oldest = std::min(oldest, heard_directly_[tor]);
   hosts_[host].rows_from = std::max(hosts_[host].rows_from, oldest);
-  if (now <= oldest + control_.stale_after) set_stale(now, host, false);
+  if (now <= oldest + stale_after()) set_stale(now, host, false);
   tell_planner(now);
 }
 
@@ -132,7 +132,7 @@ Time DemandTable::advance(Time now, bool leading, Outbox& out, const SwitchesOn&
     Duration pause = control_.heartbeat();
     // One that has restarted passes nothing on until it is asked.
     if (silent) pause = control_.report_period;
-    if (wants_whole) pause = control_.stale_after / 2;
+    if (wants_whole) pause = (control_.stale_after / 2) + distance_.get();
     if (now < source.asked_at + pause && !role_changed) continue;
     source.asked_at = now;
     out.send({Role::kCollector, index},
@@ -181,7 +181,7 @@ void DemandTable::find_stale(Time now, const SwitchesOn& switches) {
   first_sweep_ = std::min(first_sweep_, now);
   for (const HostId host : hosts_.ids()) {
     const Duration age = now - hosts_[host].rows_from;
-    if (age > control_.stale_after) set_stale(now, host, true);
+    if (age > stale_after()) set_stale(now, host, true);
     if (hosts_[host].stale) set_gone(now, host, is_gone(now, host, switches));
     if (!leading_ || hosts_[host].rows_from == kLongAgo) continue;
     const std::size_t tors = site_.layout.tors_of(host).size();

@@ -59,7 +59,7 @@ class DemandTable {
   }
   // Whether the collector's updates come soon enough to keep a host fresh.
   [[nodiscard]] bool hears(Time now, std::uint32_t collector) const {
-    return collector < collectors_.size() && now <= collectors_[collector].heard_at + control_.stale_after;
+    return collector < collectors_.size() && now <= collectors_[collector].heard_at + stale_after();
   }
 
   [[nodiscard]] RowAges row_ages() const { return row_ages_; }
@@ -92,6 +92,8 @@ class DemandTable {
   [[nodiscard]] Forecaster::RowReader reader() const {
     return [this](TorId tor) { return rows_[tor].row.view(); };
   }
+  // Where every collector is far away, rows that are no later than that are as fresh as any can be.
+  [[nodiscard]] Duration stale_after() const { return control_.stale_after + distance_.get(); }
   void take_row(ReportStamp stamp, const RowView& row);
   void choose_boot(Time now, const HostAge& report);
   void take_age(Time now, Time sent_at, const HostAge& report, Source& source);
@@ -108,6 +110,7 @@ class DemandTable {
   IdVector<TorId, Time> heard_directly_;  // Of the boot that is followed.
   IdVector<HostId, Host> hosts_;
   std::vector<Source> collectors_;
+  Distance distance_{control_.quiet_after};
   std::unique_ptr<Forecasts> forecasts_;
   StandingGuesses guesses_;
   Policy forecasting_for_ = site_.fabric.planner.policy;

@@ -20,7 +20,7 @@ StallWatch::Step StallWatch::advance(Time now, SpineId spine, bool busy, bool de
     if (silence.ask_at == kNever) silence.ask_at = now + ask_after_;
     if (now < silence.ask_at) return {.ask = called, .next = silence.ask_at};
     const bool ask = silence.overdue_at == kNever;
-    if (ask) silence.overdue_at = now + patience_;
+    if (ask) silence.overdue_at = now + std::max(patience_, 2 * round_trip_);
     if (now < silence.overdue_at) return {.ask = ask || called, .next = silence.overdue_at};
   }
   if (room_ <= 0 && silence.roll_call == 0) {

@@ -24,6 +24,8 @@ class StallWatch {
   // `busy` is whether the switch has been sent moves that it has not reported done. A switch that says that
   // its device is silent has stalled at once.
   Step advance(Time now, SpineId spine, bool busy, bool device_silent = false);
+  // What an answer takes when nothing is wrong, which is no part of a stall.
+  void set_round_trip(Duration usual) { round_trip_ = usual; }
   void heard() { answered_ = true; }
   // Call when the switch is heard, or out of use anyway. Returns whether it had counted as stalled.
   bool reset(SpineId spine);
@@ -39,6 +41,7 @@ class StallWatch {
 
   Duration ask_after_;
   Duration patience_;
+  Duration round_trip_{};
   std::int64_t room_;  // How many more switches may count as stalled without a roll call.
   std::uint64_t roll_calls_ = 0;
   bool answered_ = false;  // The last roll call.

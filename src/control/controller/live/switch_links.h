@@ -21,6 +21,7 @@ class SwitchLinks {
 
   // The status must carry no token above ours.
   void set_origin(Origin origin) { origin_ = origin; }
+  void set_round_trip(Duration usual) { stalls_.set_round_trip(usual); }
   void take(Time now, SpineId spine, const SwitchStatus& status);
   void disconnected(Time now, SpineId spine);
   // Call both for every stage of this term, which must be in order of spine.

@@ -1,0 +1,132 @@
+#include "control/controller/cluster/link_gauge.h"
+
+#include <algorithm>
+#include <numeric>
+
+namespace heliostat {
+
+LinkGauge::LinkGauge(const Site& site, ReplicaId self) : self_(node_of(self)) {
+  for (const ReplicaId id : id_range<ReplicaId>(0, kMaxReplicas)) links_.push_back({node_of(id)});
+  for (const SpineId spine : site.fabric.spines(SpineKind::kDemandAware)) links_.push_back({node_of(spine)});
+  for (std::uint32_t index = 0; index < site.layout.collectors; ++index)
+    links_.push_back({{Role::kCollector, index}});
+  std::ranges::sort(links_, {}, &Link::node);
+}
+
+void LinkGauge::ask(Time now, ReplicaSet voters, std::optional<Reach> reach, Outbox& out) {
+  voters_ = voters;
+  if (rounds() == kRounds) rounds_.pop_front();
+  rounds_.push_back({now, std::vector(links_.size(), kOpen)});
+  for (Link& link : links_) {
+    const bool replica = link.node.role == Role::kController;
+    link.asked = !replica || (link.node != self_ && voters.has(ReplicaId(link.node.index)));
+    if (!link.asked) continue;
+    link.silent_rounds = std::min(link.silent_rounds + 1, kRounds);
+    out.send(link.node, Echo{.asked_at = now, .reach = replica ? reach : std::nullopt});
+  }
+}
+
+void LinkGauge::take(Time now, NodeId from, const Echo& answer) {
+  const auto link = std::ranges::lower_bound(links_, from, {}, &Link::node);
+  // Such a time is by the clock of an earlier boot.
+  if (link == links_.end() || link->node != from || answer.asked_at > now || answer.asked_at < now - 1min)
+    return;
+  link->silent_rounds = 0;
+  link->last_took = now - answer.asked_at;
+  const auto round = std::ranges::find(rounds_, answer.asked_at, &Round::at);
+  if (round == rounds_.end()) return;
+  Duration& took = round->took[link - links_.begin()];
+  took = std::min(took, now - answer.asked_at);
+}
+
+void LinkGauge::forget() {
+  rounds_.clear();
+  for (Link& link : links_) link = {link.node};
+}
+
+std::optional<Duration> LinkGauge::quickest(std::size_t link) const {
+  Duration least = kOpen;
+  for (const Round& round : rounds_) least = std::min(least, round.took[link]);
+  return least != kOpen ? least : links_[link].last_took;
+}
+
+Reach LinkGauge::reach(Time now, int patience) const {
+  Reach reach;
+  // Of each link that is in reach. One that has yet to answer has taken at least as long as the last round.
+  std::vector<std::optional<Duration>> bases(links_.size());
+  for (std::size_t index = 0; index < links_.size(); ++index) {
+    const Link& link = links_[index];
+    if (!link.asked || link.silent_rounds >= patience) continue;
+    bases[index] = quickest(index).value_or(std::min<Duration>(now - asked_at(), 1min));
+    if (link.node.role == Role::kSwitch) ++reach.switches;
+    if (link.node.role == Role::kCollector) ++reach.collectors;
+  }
+  if (rounds() < 2) return reach;
+  std::vector<Duration> delays;
+  delays.reserve(rounds_.size());
+  for (const Round& round : rounds_) delays.push_back(to_fabric(now, round, bases));
+  // One bad round may be a hiccup of this replica's, in the middle of the answers.
+  const Duration sum = std::reduce(delays.begin(), delays.end()) - std::ranges::max(delays);
+  reach.delay = to_majority() + sum / (rounds() - 1);
+  return reach;
+}
+
+// A retarget comes in from a collector and goes out to a switch, which is half of a round trip to each.
+Duration LinkGauge::to_fabric(Time now, const Round& round,
+                              std::span<const std::optional<Duration>> bases) const {
+  const auto excess = [&](std::size_t link, Duration base) {
+    return std::clamp<Duration>(std::min(round.took[link], now - round.at) - base, 0s, 1min);
+  };
+  Duration common = kOpen;
+  for (std::size_t link = 0; link < bases.size(); ++link) {
+    if (const std::optional<Duration> base = bases[link]) common = std::min(common, excess(link, *base));
+  }
+  Duration delay{};
+  for (const Role role : {Role::kSwitch, Role::kCollector}) {
+    Duration sum{};
+    std::int64_t count = 0;
+    for (std::size_t link = 0; link < bases.size(); ++link) {
+      const std::optional<Duration> base = bases[link];
+      if (!base || links_[link].node.role != role) continue;
+      sum += *base + excess(link, *base) - common;
+      ++count;
+    }
+    if (count > 0) delay += sum / (2 * count);
+  }
+  return delay;
+}
+
+// Only by the quickest answers, or followers that stall would look better placed than their leader.
+Duration LinkGauge::to_majority() const {
+  std::vector<Duration> trips{0s};
+  for (std::size_t index = 0; index < links_.size(); ++index) {
+    const Link& link = links_[index];
+    if (link.node.role != Role::kController || !link.asked || link.silent_rounds == kRounds) continue;
+    if (const std::optional<Duration> trip = quickest(index)) trips.push_back(*trip);
+  }
+  std::ranges::sort(trips);
+  return trips[std::min(voters_.majority(), trips.size()) - 1];
+}
+
+LinkGauge::Lateness LinkGauge::lateness(Duration limit) const {
+  Lateness late;
+  for (std::size_t link = 0; link < links_.size() && !rounds_.empty(); ++link) {
+    if (!links_[link].asked || rounds_.back().took[link] <= limit) continue;
+    late.any = true;
+    late.news = late.news || rounds() == 1 || rounds_[rounds_.size() - 2].took[link] <= limit;
+  }
+  return late;
+}
+
+Duration LinkGauge::distance_to_switches() const {
+  std::vector<Duration> trips;
+  for (std::size_t link = 0; link < links_.size(); ++link) {
+    const std::optional<Duration> trip =
+        links_[link].node.role == Role::kSwitch ? quickest(link) : std::nullopt;
+    if (trip) trips.push_back(*trip);
+  }
+  std::ranges::sort(trips);
+  return trips.empty() ? 0s : trips[(trips.size() - 1) / 2];
+}
+
+}  // namespace heliostat

@@ -1,0 +1,31 @@
+// How replicas time their links, to find out which of them is best placed to lead.
+#pragma once
+
+#include <optional>
+
+#include "base/units.h"
+
+namespace heliostat {
+
+// What a replica has lately found of its links.
+struct Reach {
+  std::uint32_t switches = 0;    // The demand-aware switches that answer it,
+  std::uint32_t collectors = 0;  // and the collectors.
+  Duration delay{};  // What those links, and the ones to a majority of the voters, would add to a retarget.
+
+  [[nodiscard]] bool well_formed() const { return delay >= 0s && delay <= 24h; }
+};
+
+// A replica's question to a switch, a collector or another replica, which sends it straight back.
+struct Echo {
+  Time asked_at;  // By the clock of the replica that asks.
+  bool is_answer = false;
+  // In a leader's question to a voter: the leader's own, if it wants the voter's. In the answer: the voter's
+  // worst of the last second, once it has tried its links for long enough.
+  std::optional<Reach> reach;
+
+  [[nodiscard]] Echo answer() const { return {asked_at, true}; }
+  [[nodiscard]] bool well_formed() const { return is_plausible(asked_at); }
+};
+
+}  // namespace heliostat
