@@ -60,7 +60,7 @@ Urgency urgency_of(const Fabric& fabric, NodeId id) {
 // The authority names the cluster, wherever its folder is copied or restored to.
 Result<MemoFile> open_memo_file(const Cluster& cluster, NodeId id, const std::filesystem::path& data_folder) {
   const std::string identity = HELIO_TRY(read_whole_file(authority_file(cluster.credentials()))) + id.name();
-  return MemoFile::open(MemoFile::usual_folder(), identity, data_folder);
+  return MemoFile::open(MemoFile::usual_folder(), identity, data_folder, cluster.find(id)->spare);
 }
 
 // They are kept in a memo, which no copy of a data folder brings back, and serve only one boot. Without a
@@ -178,6 +178,7 @@ Result<> run_node(const Cluster& cluster, NodeId id, const std::filesystem::path
   std::optional<VoterRecord> voters;
   boot.cluster = HELIO_TRY(cluster_id(cluster.credentials()));
   if (id.role == Role::kController) {
+    boot.replica_machines = cluster.replica_machines();
     boot.founded = !is_marked_new(cluster);
     boot.mark_stays = !can_unmark_new(cluster);
     boot.unmark_new = [&, marked = !boot.founded, own = boot.cluster] {
@@ -192,8 +193,7 @@ Result<> run_node(const Cluster& cluster, NodeId id, const std::filesystem::path
     const Result<std::string> memo = open_memo(cluster, id, data_folder, *runtime);
     if (!memo)
       log_line(id.name(), "keeps no memo, so a restart counts as a power cut: " + memo.error().message);
-    // A forced resume marks the replicas that it gives up, which must not elect a leader of their own.
-    if (!cluster.find(id)->spare) boot.memo = memo.value_or("");
+    boot.memo = memo.value_or("");
   }
   boot.kept = runtime->open_store(data_folder, boot.cluster);
   if (id.role == Role::kController || id.role == Role::kSwitch) {

@@ -1,4 +1,4 @@
-// `spare` in the cluster file tells supervisors which controllers not to start.
+// `spare` in the cluster file tells supervisors which controllers to start only if the replicas need them.
 #pragma once
 
 #include "runtime/cluster/cluster.h"

@@ -9,6 +9,7 @@
 
 #include "deploy/log_limit.h"
 #include "deploy/node_pool.h"
+#include "deploy/spare_watch.h"
 #include "drivers/gnmi/devices_file.h"
 #include "runtime/system/clock.h"
 #include "runtime/system/event_loop.h"
@@ -51,7 +52,7 @@ class Supervisor {
     for (const int signal : {SIGINT, SIGTERM}) loop_.on_signal(signal, [this] { stopping_ = true; });
     loop_.on_signal(SIGCHLD, [this] { bury(); });
     loop_.on_signal(SIGHUP, [this] { reload(); });
-    want(cluster_.working_nodes(options_.host));
+    follow_cluster_file();
     while (!stopping_ && !is_removed(lock_)) {
       loop_.wait(std::min(start_due(), clock_now() + kLookAgain));
       if (const Result<> limited = options_.log ? limit_log(*options_.log) : Result<>(); !limited)
@@ -73,6 +74,44 @@ class Supervisor {
     Time started_at;
     Duration pause{};
   };
+
+  void follow_cluster_file() {
+    watches_.clear();
+    std::vector<NodeId> nodes = cluster_.working_nodes(options_.host);
+    for (const Member& member : cluster_.members) {
+      if (!member.spare || (options_.host && member.address.host != *options_.host)) continue;
+      called_.contains(member.id) ? nodes.push_back(member.id) : watch_spare(member.id);
+    }
+    std::ranges::sort(nodes);
+    // One that an operator has made an ordinary replica stops again when they mark it spare.
+    std::erase_if(called_,
+                  [&](NodeId id) { return cluster_.find(id) == nullptr || !cluster_.find(id)->spare; });
+    want(nodes);
+  }
+
+  [[nodiscard]] fs::path call_mark(NodeId spare) const {
+    return options_.state_folder / fmt::format("called-spare-{}", spare.index);
+  }
+
+  void call_spare(NodeId id) {
+    if (cluster_.find(id) == nullptr || slots_.contains(id)) return;
+    say(fmt::format("starting the spare {}, which the replicas need", id.name()));
+    if (const Result<> marked = save_whole_file(call_mark(id), "", kPublicFile); !marked)
+      say(marked.error().message);
+    called_.insert(id);
+    slots_[id] = {};
+  }
+
+  void watch_spare(NodeId id) {
+    std::error_code ignored;
+    Result<std::unique_ptr<SpareWatch>> watch =
+        SpareWatch::start(cluster_, id, exists(call_mark(id), ignored),
+                          [this, id] { loop_.post([this, id] { call_spare(id); }); });
+    if (!watch)
+      return say(fmt::format("the spare {} cannot be started when it is needed: {}", id.name(),
+                             watch.error().message));
+    watches_.push_back(*std::move(watch));
+  }
 
   void want(const std::vector<NodeId>& nodes) {
     std::erase_if(slots_, [&](const auto& slot) {
@@ -110,7 +149,7 @@ class Supervisor {
       if (member != nullptr && member->address != cluster_.find(id)->address) pool_.stop(id);
     }
     cluster_ = *std::move(reloaded);
-    want(cluster_.working_nodes(options_.host));
+    follow_cluster_file();
   }
 
   void bury() {
@@ -164,6 +203,8 @@ class Supervisor {
   std::map<NodeId, Slot> slots_;
   bool changed_ = false;  // Since nodes.json was written.
   bool stopping_ = false;
+  std::set<NodeId> called_;                           // The spares that it runs.
+  std::vector<std::unique_ptr<SpareWatch>> watches_;  // Of the others. Last, as they post to the loop.
 };
 
 }  // namespace

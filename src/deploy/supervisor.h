@@ -18,6 +18,7 @@ struct SupervisorOptions {
 
 // Runs until SIGINT or SIGTERM, and then stops the nodes. On SIGHUP it reads the cluster file again, and
 // starts, stops or restarts the nodes whose `spare`, `host` or `port` has changed, or that are new.
+// It starts a spare when the replicas need it.
 Result<> supervise(const Cluster& cluster, const SupervisorOptions& options);
 
 // The process that supervises from this folder, if one does.

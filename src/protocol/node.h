@@ -143,7 +143,9 @@ struct Boot {
   Incarnation incarnation;              // Also seeds the node's randomness.
   DiskImage disk;                       // Controllers only.
   std::size_t controllers_started = 0;  // By the cluster file, if there is one.
-  bool founded = false;                 // The cluster's folder is no longer marked as new.
+  std::vector<std::string>
+      replica_machines;  // Of every controller in that file. Without them, there is no spare.
+  bool founded = false;  // The cluster's folder is no longer marked as new.
   ClusterId cluster;
   // Controllers only: what the last boot left in its machine's memory. Empty if the machine has restarted.
   std::string memo;

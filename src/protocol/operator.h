@@ -192,6 +192,8 @@ struct ControllerStatus {
   Origin origin;                 // By the last entry of its log, committed or not.
   bool voters_changing = false;  // The last change of voters may not have committed.
   MemberChanges member_changes = MemberChanges::kUnknown;  // By its share, when it started.
+  std::optional<ReplicaId> spare_called;  // By a leader, to replace a silent voter. Its supervisor starts it.
+  ReplicaSet replaced;                    // Voters that this leader has replaced, and that are still silent.
   std::uint64_t changes_blocked = 0;
   std::vector<BlockedChange> blocked;  // The first of them.
   // What a leader's links add to each retarget, if that has long been too much.

@@ -70,15 +70,18 @@ void delete_orphans(const fs::path& folder, const fs::path& own) {
 fs::path MemoFile::usual_folder() { return fmt::format("/dev/shm/heliostat-{}", geteuid()); }
 
 Result<MemoFile> MemoFile::open(const fs::path& folder, std::string_view identity,
-                                const fs::path& data_folder) {
+                                const fs::path& data_folder, bool spare) {
   HELIO_TRY(make_folder_in_memory(folder));
   MemoFile made;
   made.path_ = folder / fmt::format("{:016x}", XXH3_64bits(identity.data(), identity.size()));
   made.data_folder_ = fs::absolute(data_folder);
-  made.machine_boot_ = read_whole_file("/proc/sys/kernel/random/boot_id").value_or("");
+  const std::string boot = read_whole_file("/proc/sys/kernel/random/boot_id").value_or("");
+  const std::string as_spare = boot + "spare";
+  made.machine_boot_ = spare ? as_spare : boot;
   delete_orphans(folder, made.path_);
   const std::optional<MemoRecord> record = read_memo_record(made.path_);
-  if (record && record->machine_boot == made.machine_boot_) made.found_ = record->memo;
+  if (record && (record->machine_boot == made.machine_boot_ || record->machine_boot == as_spare))
+    made.found_ = record->memo;
 
   // The first write takes the page, so later ones need no room.
   const auto start = [&]() -> Result<> {

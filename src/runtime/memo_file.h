@@ -16,9 +16,10 @@ class MemoFile {
 
   // `identity` is the same for every process that acts as this replica, whichever copy of its data it has.
   // Fails unless `folder` is in memory and only this user may write there. Deletes other memos whose
-  // `data_folder` no longer exists.
+  // `data_folder` no longer exists. A `spare` finds only what it wrote as one: a forced resume gives that
+  // mark to the replicas that it gives up, which must not elect a leader of their own.
   static Result<MemoFile> open(const std::filesystem::path& folder, std::string_view identity,
-                               const std::filesystem::path& data_folder);
+                               const std::filesystem::path& data_folder, bool spare = false);
 
   // As the last process left it. Empty if there was none since the machine started.
   [[nodiscard]] const std::string& found() const { return found_; }

@@ -183,11 +183,14 @@ void Nemesis::cut_single_links() {
 void Nemesis::spoil_leaders_links() {
   at(now() + random_.between(30ms, 100ms), [this] {
     const NodeId leader = log_.latest_leader().value_or(draw_replica({}));
-    Trouble trouble{.from = {leader}, .to = all_where([&](NodeId id) { return id != leader; }), .until = heal_at_};
+    Trouble trouble{
+        .from = {leader}, .to = all_where([&](NodeId id) { return id != leader; }), .until = heal_at_};
     const NodeSet one_role = all_of(random_.chance(0.5) ? Role::kSwitch : Role::kCollector);
     const std::size_t way = random_.below(5);
-    diary_.push_back({now(), leader, fmt::format("FAULT has links that are {}",
-                                                 std::array{"slow", "lossy", "cut", "flapping", "far, like every replica's"}.at(way))});
+    diary_.push_back(
+        {now(), leader,
+         fmt::format("FAULT has links that are {}",
+                     std::array{"slow", "lossy", "cut", "flapping", "far, like every replica's"}.at(way))});
     if (way == 0) trouble.distance = random_.between(2ms, 25ms);
     if (way == 1) trouble.loss = 0.2;
     if (way == 2) trouble = {.from = {leader}, .to = one_role, .until = heal_at_, .loss = 1};
@@ -201,6 +204,23 @@ void Nemesis::spoil_leaders_links() {
     std::swap(trouble.from, trouble.to);
     cluster_.afflict(trouble);
   });
+}
+
+void Nemesis::silence_voters() {
+  if (random_.chance(0.5)) hunt_earlier_memberships();
+  at(now() + random_.between(30ms, 80ms), [this] { silence_a_voter(); });
+}
+
+void Nemesis::silence_a_voter() {
+  if (now() >= heal_at_) return;
+  std::vector<NodeId> voters;
+  for (const ReplicaId id : log_.members().voters.ids()) voters.push_back(node_of(id));
+  const NodeId victim = draw_from(random_, voters);
+  const Duration span = cluster_.site().fabric.consensus.replace_after + random_.between(20ms, 150ms);
+  const Time until = std::min(heal_at_, now() + span);
+  diary_.push_back({now(), victim, fmt::format("FAULT falls silent, for {:.3f} ms", in_ms(until - now()))});
+  random_.chance(0.5) ? kill(victim, until) : lose_disk(victim, until);
+  at(std::min(heal_at_, now() + random_.between(span / 2, 2 * span)), [this] { silence_a_voter(); });
 }
 
 void Nemesis::flap(const NodeSet& one, const NodeSet& other, Duration half_period, bool hold) {

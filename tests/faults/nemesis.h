@@ -57,6 +57,9 @@ class Nemesis : public Witness {
   // until the healing.
   void spoil_leaders_links();
 
+  // Keeps taking a voter away for long enough that a spare replaces it, and hunts earlier memberships.
+  void silence_voters();
+
   void spare_disks() { spares_disks_ = true; }
 
   // Does what is due, and returns when more is. By `heal_at` everything has been undone.
@@ -74,6 +77,7 @@ class Nemesis : public Witness {
 
   void draw_fault();
   void hunt();
+  void silence_a_voter();
   void flap(const NodeSet& one, const NodeSet& other, Duration half_period, bool hold);
   void send_back(const Era& era);
   // Counts these as without their data, unless that would make more than a minority.

@@ -33,7 +33,16 @@ constexpr std::uint64_t kForceEvery = 8;
 
 // Seven seeds in eight have a second trial of one of these kinds, and the other has an upheaval and a
 // restore.
-enum class TrialKind : std::uint8_t { kPlain, kOutgrows, kLooksAhead, kForced, kCutLinks, kEquipment, kBadLinks };
+enum class TrialKind : std::uint8_t {
+  kPlain,
+  kOutgrows,
+  kLooksAhead,
+  kForced,
+  kCutLinks,
+  kEquipment,
+  kBadLinks,
+  kSpares
+};
 
 class Trial {
  public:
@@ -72,6 +81,7 @@ class Trial {
     cluster_.boot();
     add_clients(kind);
     if (kind == TrialKind::kCutLinks) nemesis_.cut_single_links();
+    if (kind == TrialKind::kSpares) nemesis_.silence_voters();
     if (kind == TrialKind::kBadLinks) nemesis_.spoil_leaders_links();
     run_until(kHealAt + Inspector::kPeriod / 2);
     await([&] { return unsettled(); });
@@ -168,7 +178,9 @@ class Trial {
     for (const Note& note : simulator().notes()) {
       for (const auto& [words, rare] : {std::pair{"vouches for the disk", Rare::kTrustedByMemo},
                                         {"gone back in time", Rare::kOldDiskNoticed},
-                                        {"takes over", Rare::kHandOver}, {"over links that add", Rare::kLeftForBadLinks}})
+                                        {"takes over", Rare::kHandOver},
+                                        {"over links that add", Rare::kLeftForBadLinks},
+                                        {"takes the place of", Rare::kVoterReplaced}})
         coverage_.rare[rare] += note.text.contains(words) ? 1 : 0;
     }
   }
@@ -209,6 +221,7 @@ Result<std::uint64_t> run_once(std::uint64_t seed, TrialKind kind, bool verbose,
   Random random(seed);
   Fabric fabric = draw_fabric(random);
   if (kind == TrialKind::kEquipment) draw_equipment(random, fabric);
+  if (kind == TrialKind::kSpares) fabric.consensus.replace_after = 1ms * random.between(10, 100);
   Staffing staffing = draw_staffing(random, kind == TrialKind::kOutgrows, fabric);
   staffing.forced = kind == TrialKind::kForced;
   Devices devices(seed, fabric, coverage);
@@ -257,7 +270,9 @@ std::string run_seed(std::uint64_t seed, bool verbose, Coverage& coverage) {
   }
   if (broken.empty() && seed % kForceEvery == 7) {
     broken = run_trial(seed, TrialKind::kEquipment, verbose, coverage);
-    return broken.empty() ? broken : broken + ", in the seed's trial of equipment";
+    if (!broken.empty()) return broken + ", in the seed's trial of equipment";
+    broken = run_trial(seed, TrialKind::kSpares, verbose, coverage);
+    return broken.empty() ? broken : broken + ", in the seed's trial of spares";
   }
   if (!broken.empty() || (seed % 2 != 0 && !forced)) return broken;
   const TrialKind even = seed % kOutgrowEvery == 0 ? TrialKind::kOutgrows : TrialKind::kLooksAhead;

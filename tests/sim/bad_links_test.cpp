@@ -111,12 +111,13 @@ TEST_F(BadLinks, ALinkThatFlapsMovesTheLeadOnce) {
   }
 }
 
-TEST_F(BadLinks, ASwitchThatFallsSilentToEachReplicaInTurnMovesNothing) {
-  for (int turn = 0; turn < 10; ++turn) {
+TEST_F(BadLinks, ALossySwitchThatFallsSilentToEachReplicaInTurnMovesNothing) {
+  conditions_.lossy = {spine(4)};
+  wait(1s);
+  for (int turn = 0; turn < 20; ++turn) {
     cut(replica(turn % 5), spine(4));
-    wait(300ms);
+    wait(180ms);
     conditions_.cut.clear();
-    wait(1200ms);
   }
   EXPECT_EQ(term(), first_term_);
 }

@@ -124,6 +124,16 @@ class Raft {
   // when committed_members() shows it. A leader that removes itself then steps down.
   Result<> add_member(ReplicaId id);
   Result<> remove_member(ReplicaId id);
+  // Requires leading(), and lasts for this term or until the next call. The spare is sent the log, and once
+  // it has caught up, one change makes it a voter in the other's place, if that one is still silent. Nothing
+  // is logged before that change, so there is never half of a swap for another leader to finish.
+  struct Swap {
+    ReplicaId silent;
+    ReplicaId spare;
+  };
+  void set_swap(std::optional<Swap> swap) { swap_ = swap; }
+  // Whether that replica, member or not, has lately been heard from.
+  [[nodiscard]] bool hears(ReplicaId id) const { return peer(id).heard_at >= pacer_.recently(); }
   // Says whether the cluster is known to be new, so that its empty voters may found a log.
   void allow_founding(bool allowed) { may_found_ = allowed; }
   // Keeps any other replica from founding one with this replica's vote.
@@ -267,6 +277,7 @@ class Raft {
 
   // raft_members.cpp
   void promote_learner();
+  void swap_voter();
   void settle_members();
   Result<> change_members(Membership members);
   [[nodiscard]] std::string objection_to_unanimity() const;
@@ -297,6 +308,7 @@ class Raft {
 
   Incarnations electorate_{};  // As last heard before election_ began.
   std::optional<ReplicaId> last_leader_;
+  std::optional<Swap> swap_;
   bool made_way_ = false;
   bool retiring_ = false;
   bool handed_over_ = false;

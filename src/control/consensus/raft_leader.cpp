@@ -21,6 +21,7 @@ void Raft::take_office(const Ballot& ballot) {
   trial_.reset();
   election_.reset();
   override_ = {};
+  swap_.reset();
   last_leader_ = self_;
   pacer_.gauge().forget_leader();
   broadcast_at_ = pacer_.now() + pacer_.heartbeat();
@@ -82,6 +83,7 @@ void Raft::lead() {
   if (leading()) {
     pacer_.leader_is_working();
     promote_learner();
+    swap_voter();
   }
   if (pacer_.now() >= broadcast_at_) {
     leader_state_->start_round();
@@ -96,7 +98,8 @@ void Raft::replicate(std::optional<ReplicaId> unpaced) {
   // A member hears of its removal, until that has committed. One that a forced resume gave up is left alone.
   const bool same_generation = generation_of(log_.position(commit_).term) == generation_of(term_);
   const Membership committed = same_generation ? log_.members_at(commit_) : log_.members();
-  const ReplicaSet audience = log_.members().all() | committed.all() | committed.unaware;
+  ReplicaSet audience = log_.members().all() | committed.all() | committed.unaware;
+  if (swap_) audience.add(swap_->spare);
   const ReplicaSet followers = audience - ReplicaSet::of(self_);
   for (const ReplicaId id : followers.ids()) {
     const auto due = [&] { return id == unpaced || copy_pace_.allows(pacer_.now(), id); };

@@ -69,6 +69,21 @@ void Raft::promote_learner() {
   }
 }
 
+// The number of voters stays the same, so the rules on growth have nothing to say (spec/members.pml, SWAPS).
+void Raft::swap_voter() {
+  if (!swap_) return;
+  const auto [silent, spare] = *swap_;
+  const Membership& members = log_.members();
+  if (!members.voters.has(silent) || hears(silent) || members.all().has(spare) || !members.learners.empty() ||
+      members.voters.size() < Membership::kFewestLasting || !hears(spare) ||
+      !leader_state_->caught_up(spare, log_))
+    return;
+  if (!change_members(members.with_voters((members.voters - ReplicaSet::of(silent)) | ReplicaSet::of(spare))))
+    return;
+  note(fmt::format("spare {} takes the place of replica {}, which has long been silent", spare, silent));
+  swap_.reset();
+}
+
 Result<> Raft::change_members(Membership members) {
   HELIO_CHECK(leading());
   const Membership before = log_.members();

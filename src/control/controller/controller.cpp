@@ -9,6 +9,7 @@
 #include "control/controller/cluster/succession.h"
 #include "control/controller/cluster/switch_quorum.h"
 #include "control/controller/cluster/token_guard.h"
+#include "control/controller/cluster/voter_upkeep.h"
 #include "control/controller/live/guess_metrics.h"
 #include "control/controller/live/rollout.h"
 #include "control/controller/live/stage_times.h"
@@ -63,6 +64,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
         date_(boot.date),
         raft_(std::move(raft)),
         founding_(site.fabric, boot),
+        machines_(boot.replica_machines),
         planners_(std::move(planners)),
         state_(site.fabric),
         demand_(site, std::move(forecasts)),
@@ -118,6 +120,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
     if (takes_office)
       leader_.emplace(site_, now, progress_at_, raft_, state_, demand_, static_cast<Proposer&>(*this),
                       notices_, planners_, date_);
+    if (takes_office) upkeep_.emplace(site_.fabric.consensus, machines_, now);
     if (takes_office) give_orders();
     if (takes_office) leader_->rollout.drop_misfits(now, out);
     if (takes_office && state_.intents().size() > kManyChanges) raft_.expect_pause(kLongJobPause);
@@ -156,6 +159,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
     keyring_.publish(raft_, state_.facts().keyring, out);
     raft_.compact(*this);
     if (leads()) next = std::min(next, succession_.advance(now, raft_, out));
+    if (leads() && upkeep_) upkeep_->advance(now, leader_->quorum, state_.facts().keyring, raft_);
     take_raft_output(out);
     return next;
   }
@@ -470,6 +474,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
     view.voters_wanted = site_.fabric.consensus.replicas;
     demand_.describe(now, view);
     if (leads()) {
+      if (upkeep_) upkeep_->describe(view);
       view.slow_links = succession_.lasting_delay(now);
       view.switches = leader_->switches.views();
       view.drains = leader_->drains.views_for_status();
@@ -505,6 +510,8 @@ class Controller final : public Node, private StateMachine, private Proposer {
   DateReader date_;
   Raft raft_;
   Founding founding_;
+  std::vector<std::string> machines_;
+  std::optional<VoterUpkeep> upkeep_;  // Of the last term in which it led.
   PlannerMaker planners_;
   std::vector<Setting> settings_ = list_settings(site_.fabric);
   CommittedState state_;

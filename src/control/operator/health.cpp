@@ -195,6 +195,11 @@ void add_notes(const Json& view, Sentences& notes) {
   }
   if (const std::string why = view.at("schedule_waits"); !why.empty())
     notes.push_back("The schedule is held: " + why);
+  if (const Json& replaced = view.at("replaced_voters"); !replaced.empty()) {
+    notes.push_back(fmt::format(
+        "A spare has taken the place of {}, which does not answer. Once it is back, it is a spare",
+        first_names(replaced)));
+  }
   if (const std::string why = view.at("learner_waits"); !why.empty())
     notes.push_back("A learner waits: " + why);
   if (const std::string why = view.at("resume_risk"); !why.empty())

@@ -50,6 +50,12 @@ Json ignored_token_files_json(std::span<const NodeId> nodes, const Survey& surve
   return readers;
 }
 
+Json replaced_json(const ControllerStatus& best) {
+  Json names = Json::array();
+  for (const ReplicaId id : best.replaced.ids()) names.push_back(node_of(id).name());
+  return names;
+}
+
 Json replicas_json(const ControllerStatus& best, const Survey& survey) {
   Json all = Json::array();
   for (const ReplicaView& member : best.replicas) {
@@ -272,6 +278,7 @@ Json status_json(const Site& site, std::span<const NodeId> nodes, const Survey& 
                {"replicas", replicas_json(best, survey)},
                {"other_leaders", other_leaders_json(replicas, best, survey)},
                {"schedule_waits", best.schedule_waits},
+               {"replaced_voters", replaced_json(best)},
                {"learner_waits", best.learner_waits},
                {"spare_voters", ""},  // Programs written for 0.3.0 read it.
                {"resume_risk", best.resume_risk},

@@ -11,6 +11,7 @@ struct ConsensusSettings {
   Duration election_timeout = 30ms;
   std::size_t snapshot_every_kib = 4096;
   std::int64_t quick_timeout_percent = 40;
+  Duration replace_after = 20s;
 
   static void keys(auto& self, auto& key) {
     key("replicas", self.replicas, 1, kMaxReplicas, "Number of controller replicas at first start");
@@ -18,6 +19,8 @@ struct ConsensusSettings {
         "Silence from the leader that starts an election");
     key("quick_timeout_percent", self.quick_timeout_percent, 40, 100,
         "Share of that which is enough while a busy leader has been punctual");
+    key("replace_after_ms", self.replace_after, 0ms, 24h,
+        "Silence after which a spare takes a voter's place; 0 means never");
     key("snapshot_every_kib", self.snapshot_every_kib, 1, 65536, "Growth of the log between snapshots");
   }
 };

@@ -15,7 +15,7 @@ struct Member {
   NodeId id;
   Address address;
   std::uint16_t http_port = 0;  // On the same host. 0 means none.
-  bool spare = false;           // A place for a controller that supervisors do not start.
+  bool spare = false;  // A place for a controller that supervisors start only if the replicas need it.
 };
 
 inline constexpr std::int64_t kMaxPacketBudget = 100'000'000;

@@ -15,6 +15,8 @@ EXTRAS = {
     "outside": ("silent_agents",),
     "clocks": ("date_steps", "leases_run_out"),
     "gateways": ("gateway",),
+    "links": ("slow_leader", "lossy_leader", "cut_leader", "flapping_leader", "distant_replicas"),
+    "spares": ("spare_takes_over",),
     "maintenance": ("drain_under_fault", "rollback", "restore"),
 }
 DATE_ERRORS_S = (0.05, 2, 90, 3000)
@@ -35,6 +37,58 @@ class ExtraNemesis(Nemesis):
         self._break_one("gateway")
         self._mend()
         self._hold(WATCHERS)
+
+    def slow_leader(self):
+        self._spoil_leader(self._processes.links.peers(), delay_s=0.025)
+
+    def lossy_leader(self):
+        self._spoil_leader(self._processes.links.peers(), loss=0.2)
+
+    def cut_leader(self):
+        links = self._processes.links
+        self._spoil_leader(self._rng.choice([links.switches, links.collectors]), cut=True)
+
+    def flapping_leader(self):
+        links, leader = self._processes.links, self._leader()
+        for _ in range(6):
+            links.spoil([leader], links.switches, cut=True)
+            time.sleep(self._rng.uniform(0.05, 0.4))
+            links.mend()
+            time.sleep(self._rng.uniform(0.05, 0.4))
+
+    def distant_replicas(self):
+        """A round trip to the fabric takes longer than `stale_after_ms`."""
+        links = self._processes.links
+        delay_s = self._cluster.fabric["control"]["stale_after_ms"] * 0.0006
+        links.spoil(links.replicas, [*links.switches, *links.collectors], delay_s=delay_s)
+        self._clients.await_status(lambda status: "slow_links" in status["trouble_kinds"] and not status["stale"])
+        self._clients.await_turns(WRITERS)
+        links.mend()
+
+    def _spoil_leader(self, peers, **harm):
+        leader = self._leader()
+        self._processes.links.spoil([leader], peers, **harm)
+        self._hold(WRITERS)
+        self._processes.links.mend()
+
+    def spare_takes_over(self):
+        """A voter dies, and a spare replaces it. Two others then lose power, and may return with old disks."""
+        silent, spare, start = self._rng.choice(self._voters), self._rng.choice(self._spares()), time.time()
+        self._processes.restart(spare, "empty")
+        self._clients.avoided.add(silent)
+        self._processes.inject("kill", silent)
+        self._voters = [spare, *(name for name in self._voters if name != silent)]
+        wanted = sorted(map(number, self._voters))
+        self._clients.await_status(
+            lambda status: status["accepting_schedules"] and [each["id"] for each in status["replicas"]] == wanted)
+        self._log.add("voters", start, voters=self._voters)
+        self._clients.avoided.discard(spare)
+        for name in self._rng.sample(self._voters[1:], 2):
+            self._break(name, "kill")
+            self._processes.forget_memo(name)
+        self._mend()
+        self._await_new_leader()
+        self._back_up()
 
     def forced_resume(self):
         """Gives up three replicas, which may have committed a little more than the other two hold."""

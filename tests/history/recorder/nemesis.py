@@ -270,7 +270,7 @@ class Nemesis:
         start = time.time()
         self._clients.insist("replica", verb, number(name))
         self._log.add("voters", start, voters=voters)
-        # As an operator must: a controller whose own machine's file calls it a spare ignores its memo.
+        # As an operator must, so that each machine's file says which controllers are spares.
         self._cluster.split()
         self._voters = voters
         self._clients.await_service()

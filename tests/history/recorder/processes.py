@@ -27,11 +27,11 @@ SIGNALS = {
 }
 
 
-def create_folder(binary, out, tors, emulated, gateways):
+def create_folder(binary, out, tors, emulated, gateways, quick_spares=False):
     """Makes a cluster on loopback addresses taken from our process id, so that recordings can run side by side."""
     high, low = divmod(os.getpid(), 256)
     (out / "hosts.txt").write_text("".join(f"127.{1 + high % 254}.{low}.{n}\n" for n in range(1, 9)))
-    (out / "fabric.toml").write_text(FABRIC.format(tors=tors))
+    (out / "fabric.toml").write_text(FABRIC.format(tors=tors) + "consensus.replace_after_ms = 3000\n" * quick_spares)
     words = "cluster init hosts.txt --cluster cluster --fabric fabric.toml --collectors 2".split()
     words += ["--tor-hosts", "4"] if emulated else ["--tor-hosts", str(tors), "--no-emulation"]
     words += ["--gateways", "2"] if gateways else []
@@ -64,8 +64,9 @@ def usage_of(pid, disk):
 class Processes:
     """One thread changes the processes; `measure` may be called from another."""
 
-    def __init__(self, cluster, log, out, devices, agents, clocks):
+    def __init__(self, cluster, log, out, devices, agents, clocks, links=None):
         self.clocks = clocks
+        self.links = links
         self._devices = devices
         self._agents = agents
         self._cluster = cluster
@@ -85,6 +86,8 @@ class Processes:
             return self._devices.command(name)
         data = ["--data", self._disk(name)] if role == "controller" else []
         share = self._cluster.share(name)
+        if role == "controller" and self.links:
+            share = self.links.share(name)
         if role == "tor" and int(number) % 2:
             share = share_without_budget(share, self._out / "shares" / name)
         clock = self.clocks.prefix(name) if self.clocks else []

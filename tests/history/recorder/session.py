@@ -14,6 +14,7 @@ from .clocks import Clocks
 from .cluster import Cluster
 from .devices import SLOWEST_MOVE_S, Devices
 from .extras import EXTRAS, ExtraNemesis
+from .links import Links
 from .log import VERSION, Log
 from .nemesis import EPISODES
 from .processes import Processes, create_folder
@@ -75,7 +76,8 @@ def run_rounds(cluster, log, clients, options, play, linger_s=0):
 
 def record_local(options):
     out, extras = options.out, options.extras
-    folder = create_folder(options.binary, out, options.tors, "outside" not in extras, "gateways" in extras)
+    kinds = "outside" not in extras, "gateways" in extras, "spares" in extras
+    folder = create_folder(options.binary, out, options.tors, *kinds)
     cluster = Cluster(options.binary, folder)
     rng, equipment_rng = (random.Random(f"{options.seed} {purpose}") for purpose in ("faults", "equipment"))
     devices = Devices(cluster, out, equipment_rng) if "gnmi" in extras else None
@@ -92,7 +94,9 @@ def record_local(options):
             stack.callback(agents.close)
             clients.repeat("agents", agents.step, 0, to_the_end=True)
         cluster.split()
-        processes = stack.enter_context(contextlib.closing(Processes(cluster, log, out, devices, agents, clocks)))
+        links = stack.enter_context(contextlib.closing(Links(cluster, log, out))) if "links" in extras else None
+        processes = Processes(cluster, log, out, devices, agents, clocks, links)
+        stack.callback(processes.close)
         for name in devices.habits if devices else []:
             processes.start(name)
             clients.repeat(name, devices.watcher(name, log), LOOK_REST_S, to_the_end=True)

@@ -108,7 +108,7 @@ void Succession::judge_round(Time now) {
   const Duration overslept = std::min(now - gauge_.asked_at() - kQuickRound, kQuickRound);
   own_lag_ += (overslept - own_lag_) / LinkGauge::kRounds;
   const LinkGauge::Lateness late = gauge_.lateness(margin_);
-  if (late.any) compare_until_ = now + kQuickRoundsLast;
+  if (late.any) compare_until_ = now + kMemory;
   if (late.news) hurry_until_ = now + kQuickRoundsLast;
   own_ = gauge_.reach(now, LinkGauge::kRounds);
   note(now, own_);
@@ -118,23 +118,27 @@ void Succession::judge_round(Time now) {
   if (now >= did_no_better_at_ + kMemory) inherited_ = 0s;
 }
 
-// If the last hand-over has brought nothing, the delay comes with the lead, and another would not help either.
+// If the last hand-over has brought nothing, the delay comes with the lead, and another would not help
+// either.
 std::optional<Duration> Succession::proof_needed(Reach own, Reach rival) const {
   const auto slower = [&](Duration one, Duration other) { return one > 2 * (other + own_lag_) + margin_; };
   const bool reaches_more = rank_of(rival, switches_) > rank_of(own, switches_);
   if (reaches_more && is_cut_off(own, rival)) return 0s;
   const auto serves = [&](Reach reach) { return std::get<0>(rank_of(reach, switches_)); };
   // By then no round is left that the voter did not see too.
-  if (slower(own.delay, std::max(rival.delay, inherited_)) && !is_cut_off(rival, own) && serves(rival) >= serves(own))
+  if (slower(own.delay, std::max(rival.delay, inherited_)) && !is_cut_off(rival, own) &&
+      serves(rival) >= serves(own))
     return (LinkGauge::kRounds - 1) * kQuickRound;
   // A node with a lossy link of its own is silent now to one replica, and now to another.
   if (reaches_more && (serves(rival) > serves(own) || !slower(rival.delay, own.delay))) return kMemory;
   return std::nullopt;
 }
 
-// The voter's figures are later than those with which the leader asked, so they miss no fault that both share.
+// The voter's figures are later than those with which the leader asked, so they miss no fault that both
+// share.
 void Succession::weigh(Time now, ReplicaId rival, const Echo& answer, Raft& raft) {
-  const auto question = std::ranges::find(asked_, answer.asked_at, [](const auto& each) { return each.first; });
+  const auto question =
+      std::ranges::find(asked_, answer.asked_at, [](const auto& each) { return each.first; });
   if (!answer.reach || question == asked_.end()) return;
   const Reach then = question->second;
   const Reach own{std::max(then.switches, own_.switches), std::max(then.collectors, own_.collectors),

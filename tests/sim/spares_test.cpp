@@ -1,0 +1,160 @@
+// A voter that stays silent is replaced by a spare, so that the reboot of another stops nothing.
+#include "sim/operating.h"
+
+namespace heliostat::operating {
+namespace {
+
+using testing::ElementsAre;
+
+Fabric with_quick_spares(std::size_t voters) {
+  Fabric fabric = fabric_with(voters);
+  fabric.consensus.replace_after = 2s;
+  return fabric;
+}
+
+class Spares : public Operating {
+ protected:
+  explicit Spares(std::size_t voters = 3) : Operating(with_quick_spares(voters)) {
+    std::vector<std::string> machines;
+    machines.reserve(voters + 2);
+    for (std::size_t id = 0; id < voters + 2; ++id) machines.push_back(std::to_string(id));
+    place(machines);
+  }
+  // Restarts every replica with this cluster file.
+  void place(const std::vector<std::string>& machines) {
+    for (std::size_t id = 0; id < machines.size(); ++id) {
+      impostors_[node_of(ReplicaId(id))] = [this, id, machines](Boot boot) {
+        boot.replica_machines = machines;
+        return make_node(site_, node_of(ReplicaId(id)), boot);
+      };
+    }
+    for (const NodeId id : replicas_) simulator_.kill(id);
+    for (const NodeId id : replicas_) simulator_.restart(id);
+    start_controllers(machines.size());
+    wait(1s);
+  }
+  ControllerStatus leaders_status() {
+    for (const NodeId id : replicas_) {
+      if (simulator_.node(id) == nullptr) continue;
+      ControllerStatus status = ask<OperatorReply>(id, OperatorRequest{.body = ShowStatus{}}).status.value();
+      if (status.leading) return status;
+    }
+    throw std::runtime_error("no replica leads");
+  }
+  std::vector<int> voters() {
+    std::vector<int> ids;
+    for (const ReplicaId id : leaders_status().origin.voters.ids()) ids.push_back(id.value);
+    return ids;
+  }
+  void take_down(const std::vector<int>& ids) {
+    for (const int id : ids) simulator_.kill(replica(id));
+    wait(3s);
+  }
+  void reboot(const std::map<int, DiskImage>& disks) {
+    for (const auto& [id, disk] : disks) {
+      simulator_.kill(replica(id));
+      simulator_.cut_power(replica(id));
+      simulator_.replace_disk(replica(id), disk);
+    }
+    wait(500ms);
+    for (const int id : disks | std::views::keys) simulator_.restart(replica(id));
+    wait(1s);
+  }
+  DiskImage disk(int id) { return simulator_.disk(replica(id)); }
+  void expect_service_and(const std::vector<Circuit>& kept) {
+    EXPECT_EQ(end(begin(ShowWiring{})).wiring.value().committed, kept);
+    EXPECT_EQ(outcome_of(SetPaused{true}), Outcome::kDone);
+  }
+};
+
+TEST_F(Spares, OneOfThreeRebootsWithAnOldDiskWhileAnotherIsDown) {
+  const DiskImage old = disk(1);
+  take_down({0});
+  EXPECT_THAT(voters(), ElementsAre(1, 2, 3));
+  EXPECT_EQ(leaders_status().replaced, ReplicaSet::of(ReplicaId(0)));
+  ASSERT_EQ(outcome_of(connect(circuit(2, 0, 1))), Outcome::kDone);
+  reboot({{1, old}});
+  expect_service_and({circuit(2, 0, 1)});
+}
+
+TEST_F(Spares, TheReplacedVoterAndAnOldDiskElectNobody) {
+  const DiskImage old = disk(1);
+  take_down({0});
+  ASSERT_EQ(outcome_of(connect(circuit(2, 0, 1))), Outcome::kDone);
+  for (const int id : {2, 3}) simulator_.kill(replica(id));
+  simulator_.restart(replica(0));
+  reboot({{1, old}});
+  EXPECT_EQ(outcome_of(SetPaused{true}), Outcome::kRefused);
+  for (const int id : {2, 3}) simulator_.restart(replica(id));
+  wait(1s);
+  expect_service_and({circuit(2, 0, 1)});
+}
+
+TEST_F(Spares, TheVoterThatReturnsIsTheNextSpare) {
+  simulator_.kill(replica(4));
+  for (int round = 0; round < 8; ++round) {
+    const int victim = voters().front() == round % 4 ? voters().back() : voters().front();
+    take_down({victim});
+    ASSERT_THAT(voters(), testing::AllOf(testing::SizeIs(3), testing::Not(testing::Contains(victim))));
+    simulator_.restart(replica(victim));
+    wait(1s);
+    EXPECT_TRUE(leaders_status().replaced.empty());
+  }
+  reboot({{0, disk(0)}, {1, disk(1)}, {2, disk(2)}, {3, disk(3)}});
+  expect_service_and({});
+}
+
+TEST_F(Spares, AShortOutageChangesNothing) {
+  simulator_.kill(replica(0));
+  wait(1500ms);
+  simulator_.restart(replica(0));
+  wait(3s);
+  EXPECT_THAT(voters(), ElementsAre(0, 1, 2));
+}
+
+TEST_F(Spares, OneThatIsOffIsPassedOver) {
+  take_down({0, 3});
+  EXPECT_THAT(voters(), ElementsAre(1, 2, 4));
+}
+
+TEST_F(Spares, WithNoneTheSilentVoterStillCounts) {
+  take_down({0, 3, 4});
+  simulator_.restart(replica(0));
+  wait(500ms);
+  simulator_.kill(replica(1));
+  expect_service_and({});
+}
+
+TEST_F(Spares, NoMachineComesToHaveHalfOfTheVoters) {
+  place({"a", "b", "c", "b", "c"});
+  take_down({0});
+  EXPECT_THAT(voters(), ElementsAre(0, 1, 2));
+  simulator_.restart(replica(0));
+  wait(500ms);
+  take_down({2});
+  EXPECT_THAT(voters(), ElementsAre(0, 1, 4));
+}
+
+TEST_F(Spares, ALeaderThatTheSwitchesDoNotAcceptTakesNone) {
+  conditions_.side = {replicas_.begin(), replicas_.end()};
+  conditions_.from_switches = true;
+  take_down({0});
+  EXPECT_THAT(voters(), ElementsAre(0, 1, 2));
+}
+
+class SparesOfFive : public Spares {
+ protected:
+  SparesOfFive() : Spares(5) {}
+};
+
+TEST_F(SparesOfFive, TwoRebootWithOldDisksWhileTwoAreDown) {
+  const std::map<int, DiskImage> old{{2, disk(2)}, {3, disk(3)}};
+  take_down({0, 1});
+  EXPECT_THAT(voters(), ElementsAre(2, 3, 4, 5, 6));
+  ASSERT_EQ(outcome_of(connect(circuit(2, 0, 1))), Outcome::kDone);
+  reboot(old);
+  expect_service_and({circuit(2, 0, 1)});
+}
+
+}  // namespace
+}  // namespace heliostat::operating
