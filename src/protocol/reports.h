@@ -85,6 +85,7 @@ struct DemandInterest {
   bool unheard = false;              // The collector's updates are not arriving.
   std::optional<HostOrders> orders;  // From a leader.
   std::optional<ClockReading> clock;
+  bool exact = false;  // The leader is judging a restart, so even small changes of rate matter.
 };
 
 }  // namespace heliostat

@@ -10,6 +10,8 @@ using Drops = std::map<std::string_view, std::uint64_t>;  // By cause.
 
 class Restarting : public Carrying {
  protected:
+  explicit Restarting(const Fabric& fabric = two_of_each_kind()) : Carrying(fabric) {}
+
   const SparingProbe& ask_to_spare(int id) {
     const SparingProbe& probe = start(SparingProbe(replicas_, SpineId(id), RequestId(1)));
     for (int waited = 0; waited < 1000 && !probe.is_spare(); waited += 10) wait(10ms);
@@ -139,6 +141,32 @@ TEST_F(Restarting, ItIsJudgedWhileAStagedScheduleRuns) {
   restart_switch(4);
   EXPECT_EQ(dropped(), before_restart);
   EXPECT_THAT(lit(4), testing::ElementsAre(circuit(4, 0, 5)));
+}
+
+Fabric three_of_each_kind() {
+  Fabric fabric = two_of_each_kind();
+  fabric.statics.spines = fabric.rotors.spines = fabric.demand_aware.spines = 3;
+  return fabric;
+}
+
+class RestartingNearTheLimit : public Restarting {
+ protected:
+  RestartingNearTheLimit() : Restarting(three_of_each_kind()) {}
+};
+
+// The receiver has room enough in sum, and some of its relays have not.
+TEST_F(RestartingNearTheLimit, NoSwitchIsSpareIfARelayWouldOverflow) {
+  send({{1, 9, gbps(139)}, {2, 9, gbps(139)}, {3, 9, gbps(139)}});
+  wait(1s);
+  const Drops before_restart = dropped();
+  for (const int id : {0, 3, 4, 5, 6}) {
+    const bool spare = ask_to_spare(id).is_spare();
+    const NodeId client{Role::kClient, clients_};
+    if (spare) restart(spine(id));
+    simulator_.kill(client);
+    wait(100ms);
+    ASSERT_EQ(dropped(), before_restart) << "spine " << id;
+  }
 }
 
 }  // namespace

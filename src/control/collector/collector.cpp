@@ -162,7 +162,7 @@ class Collector final : public Node {
     const RowChange change = compare_rows(site_.fabric, before, report);
     if (now < rows_[report.src].minor_change_at) return change == RowChange::kMajor;
     return change != RowChange::kNone ||
-           (orders_ && !orders_->waiting.empty() && rates_differ(site_.fabric, before, report));
+           ((exact_ || (orders_ && !orders_->waiting.empty())) && rates_differ(site_.fabric, before, report));
   }
 
   void subscribe(Time now, NodeId replica, const DemandInterest& interest) {
@@ -176,6 +176,9 @@ class Collector final : public Node {
     // Until they are told, hosts send their urgent reports to the old leader.
     if (interest.leading && !led) {
       for (Host& host : hosts_) host.answered_at = kLongAgo;
+    }
+    if (interest.leading && std::exchange(exact_, interest.exact) != interest.exact) {
+      for (Row& row : rows_) row.minor_change_at = kLongAgo;
     }
     if (interest.orders) {
       // A new drain is judged by the next reports.
@@ -264,6 +267,7 @@ class Collector final : public Node {
   std::map<NodeId, UpdatePace> paces_;
   std::optional<ReplicaId> leader_;
   std::optional<HostOrders> orders_;
+  bool exact_ = false;  // As in DemandInterest.
   Time ordered_at_ = kLongAgo;
   Time orders_given_after_ = kLongAgo;  // They may have been long on their way.
   Time booted_at_;

@@ -9,17 +9,20 @@ void RestartRoom::set(Time now, std::optional<SpineId> spine) {
   next_ = 0;
   clear_before_ = false;
   // The policy has the first turn, and the circuits of a switch that has just come back have time to light.
-  next_pass_ = now + 2 * board_.flight_time();
+  // The collectors also take a few periods to pass on the changes that they had held back.
+  next_pass_ = now + 2 * board_.flight_time() + 3 * board_.fabric().control.report_period;
 }
 
 void RestartRoom::look(Effort& effort) {
   if (effort.now < next_pass_) return effort.resume_at(next_pass_);
   board_.review(effort);
   ledger_.catch_up(effort);
-  for (; next_ < board_.fabric().tors; ++next_) {
-    if (effort.spent()) return effort.resume_at(effort.now);
-    if (can_spare(effort, TorId(next_))) continue;
-    if (counting_.senders++ == 0) counting_.example = TorId(next_);
+  if (next_ == 0) crowded_ = staging_.crowded_pairs();
+  for (const std::size_t first = next_; next_ < board_.fabric().tors; ++next_) {
+    if (next_ > first && effort.spent()) return effort.resume_at(effort.now);
+    const bool spare = can_spare(effort, TorId(next_));
+    effort.work += 1 + staging_.take_work();
+    if (!spare && counting_.senders++ == 0) counting_.example = TorId(next_);
   }
   // One look may have met a lull, so it takes two in a row to say that there is room.
   const bool clear = counting_.senders == 0;
@@ -31,16 +34,12 @@ void RestartRoom::look(Effort& effort) {
 
 // The traffic of a sender that does not report is unknown, and so is taken not to fit on fewer circuits.
 bool RestartRoom::can_spare(Effort& effort, TorId src) {
-  ++effort.work;
-  if (board_.fabric().kind_of(*spine_) != SpineKind::kDemandAware) {
-    const bool fits = staging_.carries(src);
-    effort.work += staging_.take_work();
-    return fits;
-  }
+  if (board_.fabric().kind_of(*spine_) != SpineKind::kDemandAware) return staging_.carries(src, crowded_);
   const Spine spine = board_.draft().index_of(*spine_);
   const std::optional<CrossConnect> circuit = board_.ports().holder(sender(src), spine);
   if (!circuit || !board_.lit(*circuit) || drained_.reaching(circuit->pair(), only(spine)) == 0) return true;
-  return !board_.conditions().stale(src) && drained_.is_spare(effort, *circuit);
+  return !board_.conditions().stale(src) && drained_.is_spare(effort, *circuit) &&
+         staging_.carries(circuit->pair(), crowded_);
 }
 
 }  // namespace heliostat::planning

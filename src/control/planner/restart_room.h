@@ -7,7 +7,8 @@
 namespace heliostat::planning {
 
 // It looks at every sender in turn, over and over, and moves nothing. A circuit is judged as a drain would
-// judge it. A static or rotor spine has no circuits, so there all of the sender's traffic must fit.
+// judge it, and its pair's traffic must also fit beside that of the switch's other circuits. A static or
+// rotor spine has no circuits, so there all of the sender's traffic must fit.
 class RestartRoom {
  public:
   // The arguments outlive this.
@@ -31,7 +32,8 @@ class RestartRoom {
   DrainedPorts& drained_;
   std::optional<SpineId> spine_;
   Sparing found_;
-  Sparing counting_;  // In this pass over the senders.
+  Sparing counting_;              // In this pass over the senders.
+  std::vector<TorPair> crowded_;  // Likewise.
   std::size_t next_ = 0;
   Time next_pass_;
   bool clear_before_ = false;  // The last pass found nothing either.

@@ -46,19 +46,32 @@ bool Room::admits(const Claim& claim) {
          (!claim.ordered || claim.brief || (fits_relays(claim) && fits_static_links(claim, with.percent)));
 }
 
-bool Room::carries(TorId src) {
+bool Room::carries(TorId src, std::span<const TorPair> crowded) {
   const Case terms{.once_lit = true, .percent = kFullPercent};
   const Row& row = board_.row(src);
   work_ += 1 + std::ssize(row.pairs);
   const Rate spread = row.remainder;
   if (spread == Rate() && sent_by(src, terms) == Rate()) return true;
   if (!fits_fabric(terms) || spread > pairs_.rotors_at(src) + pairs_.statics_at(src)) return false;
-  return std::ranges::all_of(row.pairs, [&](const PairEntry& entry) {
-    const TorPair pair{src, entry.dst};
-    if (uncarried(pair, entry, terms) == Rate()) return true;
-    work_ += kWorkPerCircuit;
-    return fits_sender(pair, terms) && fits_receiver(pair, terms);
-  });
+  return std::ranges::all_of(
+      row.pairs, [&](const PairEntry& entry) { return carries(TorPair{src, entry.dst}, crowded); });
+}
+
+// The checks of an operator's move, but of the loads as they are, and not of what a move would add.
+bool Room::carries(TorPair pair, std::span<const TorPair> crowded) {
+  const Case terms{.once_lit = true, .percent = kFullPercent};
+  if (uncarried(pair, board_.row(pair.src).find(pair.dst), terms) == Rate()) return true;
+  work_ += kWorkPerCircuit;
+  if (std::ranges::binary_search(crowded, pair) || !fits_sender(pair, terms) || !fits_receiver(pair, terms) ||
+      is_in_doubt(pair, terms))
+    return false;
+  const auto overfull = [&](RotorLoads::Assumptions assumed) {
+    return rotor_loads(pair, terms, assumed).overfull_for_pair();
+  };
+  return !may_fill_relays(pair, terms) ||
+         (!overfull({kFullPercentBesideDrainedPorts}) &&
+          (paths_.statics == Rate() || !pairs_.has_few_relays() ||
+           !overfull({.full_percent = kFullPercentBesideDrainedPorts, .rest_leaves = true})));
 }
 
 // The estimate takes the static links to be evenly loaded, so the sender's own queues are believed too.
@@ -157,13 +170,15 @@ bool Room::fits_relays(const Claim& claim) {
 
 // The estimates take all ToRs to be alike. Where drains have set some apart, no estimate has followed the
 // loads closely enough, so there must be room several times over.
+bool Room::is_in_doubt(TorPair pair, const Case& terms) {
+  return !pairs_.all_tors_alike() && uncarried(pair, board_.row(pair.src).find(pair.dst), terms) > Rate() &&
+         (doubts_relays(pair, terms) || doubts_static_links(pair, terms));
+}
+
 bool Room::is_in_doubt(const Claim& claim) {
-  if (!claim.ordered || claim.brief || claim.gainer || pairs_.all_tors_alike()) return false;
-  const Case terms{claim.victims};
+  if (!claim.ordered || claim.brief || claim.gainer) return false;
   return std::ranges::any_of(claim.victims, [&](const Victim& victim) {
-    const TorPair pair = victim.circuit.pair();
-    return uncarried(pair, board_.row(pair.src).find(pair.dst), terms) > Rate() &&
-           (doubts_relays(pair, terms) || doubts_static_links(pair, terms));
+    return is_in_doubt(victim.circuit.pair(), {claim.victims});
   });
 }
 

@@ -59,8 +59,10 @@ class Room {
   [[nodiscard]] bool may_be_crowded() const;
   // Those of the heaviest pairs without enough circuits whose routes meet a full link. Sorted, with repeats.
   [[nodiscard]] std::vector<TorPair> crowded_pairs();
-  // Whether all that a ToR sends fits as things stand.
-  [[nodiscard]] bool carries(TorId src);
+  // Whether all that a ToR sends fits as things stand, or all of one pair's traffic. `crowded` is from
+  // crowded_pairs().
+  [[nodiscard]] bool carries(TorId src, std::span<const TorPair> crowded);
+  [[nodiscard]] bool carries(TorPair pair, std::span<const TorPair> crowded);
   // Since the last call.
   std::int64_t take_work() { return std::exchange(work_, 0) + pairs_.take_work(); }
 
@@ -80,6 +82,7 @@ class Room {
   [[nodiscard]] Rate mean_spread() const;
   [[nodiscard]] Rate spare_beside(TorId tor, Rate spread, const Case& terms) const;
   [[nodiscard]] bool absorbs(TorId tor, Rate excess, const Case& terms) const;
+  [[nodiscard]] bool is_in_doubt(TorPair pair, const Case& terms);
   [[nodiscard]] bool fits_fabric(const Case& terms) const;
   [[nodiscard]] bool fits_sender(TorPair pair, const Case& terms) const;
   [[nodiscard]] bool fits_receiver(TorPair pair, const Case& terms);

@@ -24,7 +24,10 @@ class Staging {
   bool admit(Time now, std::span<const CrossConnect> move, Time since, Mover mover);
   // Whether a circuit on a drained port may go for good. The ledger already counts it as gone.
   bool admit_drained(CrossConnect circuit);
-  bool carries(TorId src) { return !misses_demand() && room_.carries(src); }
+  bool carries(TorId src, std::span<const TorPair> crowded) {
+    return !misses_demand() && room_.carries(src, crowded);
+  }
+  bool carries(TorPair pair, std::span<const TorPair> crowded) { return room_.carries(pair, crowded); }
   void set_drained(Time now, const DrainSet& drains) {
     drained_at_ = now;
     room_.set_drained(drains);

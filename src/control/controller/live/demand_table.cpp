@@ -138,13 +138,18 @@ Time DemandTable::advance(Time now, bool leading, Outbox& out, const SwitchesOn&
     out.send({Role::kCollector, index},
              DemandInterest{leading, wants_whole, silent,
                             leading && !orders_withheld_ ? std::optional(orders_) : std::nullopt,
-                            ClockReading{now, source.sent_at}});
+                            ClockReading{now, source.sent_at}, exact_});
   }
   return next_sweep_;
 }
 
 void DemandTable::set_orders(HostOrders orders) {
   orders_ = std::move(orders);
+  for (Source& source : collectors_) source.asked_at = kLongAgo;
+}
+
+void DemandTable::want_exact_rates(bool exact) {
+  if (std::exchange(exact_, exact) == exact) return;
   for (Source& source : collectors_) source.asked_at = kLongAgo;
 }
 

@@ -42,6 +42,7 @@ class DemandTable {
   // What a leader's collectors pass on to the hosts.
   void set_orders(HostOrders orders);
   void withhold_orders(bool withheld);
+  void want_exact_rates(bool exact);  // As in DemandInterest.
   [[nodiscard]] bool ever_heard(HostId host) const { return hosts_[host].rows_from != kLongAgo; }
   [[nodiscard]] const OrderProgress& progress_of(HostId host) const { return hosts_[host].progress; }
   [[nodiscard]] bool stale(HostId host) const { return hosts_[host].stale; }
@@ -119,6 +120,7 @@ class DemandTable {
   bool leading_ = false;
   HostOrders orders_;
   bool orders_withheld_ = false;
+  bool exact_ = false;
   Time next_sweep_ = kLongAgo;
   Time first_sweep_ = kNever;  // The silence of a host that was never heard counts from here.
   RowAges row_ages_;

@@ -138,6 +138,7 @@ Time Rollout::advance(Time now) {
     return now;
   }
   restart_.advance(now, planner_.get());
+  demand_.want_exact_rates(restart_.is_held());
   if (planner_ && !std::exchange(knows_switches_, true)) switches_.feed(now, planner_.get());
   if (!facts.halted.empty() || (!by_script && !planner_)) return kNever;
   const Time stage_first_until = steps_yield_until(now);
