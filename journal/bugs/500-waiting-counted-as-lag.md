@@ -10,4 +10,6 @@ It took hosts of 64 ToRs or more, and an overload, so small tests never met it.
 
 **Fix.** Lag counts to the end of the answer before the last. A host that keeps up has settled all of that. Switching the rule off in virtual time gave the same figures, but would have left live runs wrong.
 
+**What the fix broke.** Late feeders also make the model answer for a long stretch at once, so a host whose feeders were starved no longer coarsened. `Grain.AHostThatIsBehind...` caught it. The time by which a batch came late now counts as lag too.
+
 **Test.** `test_a_slow_link_model_does_not_blur_pairs_that_take_turns` in `tests/e2e/test_true_figures.py`.

@@ -302,15 +302,16 @@ bool DataPlane::send_probe(Time now, SendProbe request) {
 // A ToR's state has left the cache since its last step, and fetching it takes longer than the step.
 std::int64_t DataPlane::settle(Time now, std::int64_t budget) {
   const Time known = std::min(parts_->known_until(now), kNever - 1ns);
-  // A host is not behind for the time that it has waited for the link model.
-  const Time reached_by =
-      known == kNever - 1ns ? now - load_report_period(parts_->site) : parts_->rates.known_before(now);
+  // A host is not behind for the time that it has waited for the link model. It is for the time by which
+  // a batch came late, as feeders that are held up are short of the same processors.
+  const Duration report_period = load_report_period(parts_->site);
+  const Time reached_by = known == kNever - 1ns ? now - report_period : parts_->rates.known_before(now);
   TorId fetched = kNoTor;
   while (budget > 0 && parts_->ingress.next_end() <= known) {
     const IngressHandler::Step step = parts_->ingress.next();
     if (step.src != fetched) parts_->sender(step.src).prefetch();
     if (!step.upcoming.empty()) parts_->sender(fetched = step.upcoming.front().src).prefetch();
-    parts_->grain.keep_pace(reached_by, step.due);
+    parts_->grain.keep_pace(std::max(reached_by, step.came - report_period), step.due);
     budget -= static_cast<std::int64_t>(parts_->take(now, step));
     sweep_at_ = std::min(sweep_at_, now + parts_->site.fabric.data_plane.longest_step());
   }

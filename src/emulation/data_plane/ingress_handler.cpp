@@ -53,7 +53,7 @@ ArrivalAck IngressHandler::accept(Time now, ArrivalBatch batch,
       const Time due = batch.trace_start + end + feed->least_delay;
       waiting_items_ += items_in(batch);
       const Bytes kept = enter_steps(batch);
-      taken(waiting_.emplace_back(std::move(batch), kept, due).batch);
+      taken(waiting_.emplace_back(std::move(batch), kept, due, now).batch);
     } else {
       batch.trace_start -= feed->ahead;
       taken(batch);
@@ -126,7 +126,11 @@ IngressHandler::Step IngressHandler::next() {
                                   std::span(batch.flows).subspan(settled_.flows, step.flows)};
   settled_.runs += step.runs;
   settled_.flows += step.flows;
-  return {step.src, feed_key(batch), waiting_.front().due, arrivals,
+  return {step.src,
+          feed_key(batch),
+          waiting_.front().due,
+          waiting_.front().came,
+          arrivals,
           std::span(batch.steps).subspan(settled_.steps)};
 }
 

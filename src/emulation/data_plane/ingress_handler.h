@@ -24,6 +24,7 @@ class IngressHandler {
     TorId src;
     std::uint64_t feed = 0;
     Time due;  // When its batch would have come, had nothing held it up.
+    Time came;
     Sender::Arrivals arrivals;
     std::span<const ArrivalStep> upcoming;  // The steps that follow it in its batch.
   };
@@ -67,6 +68,7 @@ class IngressHandler {
     ArrivalBatch batch;
     Bytes bytes;
     Time due;
+    Time came;
   };
   // How much of a batch has been handed out.
   struct Cursor {
