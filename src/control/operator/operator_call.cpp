@@ -210,7 +210,8 @@ RequestId OperatorCall::survey_id() const { return RequestId(started_->time_sinc
 Time OperatorCall::deadline() const {
   if (unanswered_ > 0 || committed_) return timed_from_ + timeout_;
   // A part has no effect, so it is waited for only as long as there is a leader.
-  const Time hoping_from = part_unanswered_ ? std::max(timed_from_, leader_known_at_) : timed_from_;
+  const Time hoping_from =
+      part_unanswered_ ? std::max(timed_from_, leader_known_at_) : timed_from_ - leaderless_for_;
   const bool awaits_switches = evidence_.remembered() && !evidence_.proven();
   return std::min({timed_from_ + timeout_, hoping_from + kRefuseAfter,
                    hopeless_since_ && !awaits_switches ? *hopeless_since_ + kRefuseHopelessAfter : kNever});
@@ -250,6 +251,7 @@ void OperatorCall::give_up(Time now) {
 }
 
 void OperatorCall::refuse_without_leader(const std::string& why) {
+  found_no_leader_ = true;
   if (known_committed()) {
     result_ = {request_.id, Outcome::kCommitted, {}, "no leader can say more: " + why};
   } else if (may_repeat_ || evidence_.remembered()) {

@@ -39,6 +39,9 @@ class OperatorCall : public Node {
 
   // For a request of one part, which an earlier release may have committed under another id.
   void set_former_id(RequestId id) { former_id_ = id; }
+  // Time before the call's start in which another call looked for a leader in vain. It counts toward
+  // kRefuseAfter, but the call still listens for kLeastListening.
+  void set_leaderless_for(Duration span) { leaderless_for_ = span; }
 
   void receive(Time now, NodeId from, Message message, Outbox& out) override;
   void disconnected(Time now, NodeId peer) override;
@@ -47,6 +50,7 @@ class OperatorCall : public Node {
 
   // Set once the call has ended. Never kNotLeader; kCommitted if time ran out before the switches held it.
   [[nodiscard]] const std::optional<OperatorReply>& result() const { return result_; }
+  [[nodiscard]] bool found_no_leader() const { return found_no_leader_; }
 
  private:
   static constexpr Duration kFirstResend = 500ms;
@@ -71,6 +75,8 @@ class OperatorCall : public Node {
   std::vector<NodeId> replicas_;
   OperatorRequest request_;
   RequestId former_id_;
+  Duration leaderless_for_{};
+  bool found_no_leader_ = false;
   std::vector<OperatorRequest> parts_;
   std::size_t next_part_ = 0;
   std::size_t furthest_part_ = 0;

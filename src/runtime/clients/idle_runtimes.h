@@ -15,7 +15,8 @@ class IdleRuntimes {
   explicit IdleRuntimes(const Cluster& cluster) : cluster_(cluster) {}
 
   // Comes before take(). See CallTurns.
-  Result<std::shared_ptr<void>> admit(const Requester& by) { return turns_.take(by); }
+  Result<CallTurns::Turn> admit(const Requester& by) { return turns_.take(by); }
+  void note_no_leader() { turns_.note_no_leader(); }
 
   // Makes one if none is idle.
   Result<std::unique_ptr<Runtime>> take() {

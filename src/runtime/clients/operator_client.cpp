@@ -98,11 +98,13 @@ Result<OperatorReply> call_controller(const Cluster& cluster, decltype(OperatorR
   const Permission needed = permission_for(request);
   const bool may_repeat = options.request_id && !options.id_is_new;
   OperatorCall call(replicas_of(cluster), std::move(request), timeout, may_repeat);
+  call.set_leaderless_for(options.leaderless);
   if (bare) call.set_former_id(as_filled);
 
   std::unique_ptr<Runtime> runtime =
       HELIO_TRY(options.idle != nullptr ? options.idle->take() : Runtime::create(cluster, needed));
   OperatorReply reply = HELIO_TRY(await_reply(*runtime, call, options.abandoned));
+  if (call.found_no_leader() && options.idle != nullptr) options.idle->note_no_leader();
   if (reply.outcome == Outcome::kRefused || (reply.outcome == Outcome::kUnknown && may_repeat)) {
     const auto turned_away = [&](NodeId replica) {
       return runtime->transport().trouble(replica) == kRevoked;

@@ -25,7 +25,8 @@ struct CallOptions {
   std::optional<Requester> by;             // For a replica that asks for an HTTP client.
   IdleRuntimes* idle = nullptr;            // For a caller that makes many calls.
   bool key_may_differ = false;             // A change of credentials is a repeat whatever its key.
-  bool force = false;                      // As in OperatorRequest.
+  Duration leaderless{};  // How long other calls found no leader while this one waited for its turn.
+  bool force = false;     // As in OperatorRequest.
 };
 
 // Every controller in the cluster file, spares included.

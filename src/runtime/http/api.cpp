@@ -113,7 +113,8 @@ Result<OperatorReply> call_for(const Cluster& cluster, IdleRuntimes& idle, const
                                Body body) {
   CallOptions options = HELIO_TRY(call_options(request, idle));
   options.key_may_differ = true;
-  const auto admitted = HELIO_TRY(idle.admit(request.by.value_or(Requester())));
+  const auto turn = HELIO_TRY(idle.admit(request.by.value_or(Requester())));
+  options.leaderless = turn.leaderless;
   return call_controller(cluster, std::move(body), options);
 }
 
@@ -248,9 +249,10 @@ Result<Body> explain(const Fabric& fabric, const HttpRequest& request) {
 
 Result<HttpResponse> show_wiring(const Cluster& cluster, const std::shared_ptr<IdleRuntimes>& idle,
                                  const HttpRequest& request) {
-  const auto admitted = HELIO_TRY(idle->admit(request.by.value_or(Requester())));
-  const WiringReading reading =
-      HELIO_TRY(read_wiring(cluster, {.abandoned = request.abandoned, .by = request.by, .idle = idle.get()}));
+  const auto turn = HELIO_TRY(idle->admit(request.by.value_or(Requester())));
+  const WiringReading reading = HELIO_TRY(read_wiring(
+      cluster,
+      {.abandoned = request.abandoned, .by = request.by, .idle = idle.get(), .leaderless = turn.leaderless}));
   return HttpResponse{status_of(reading.reply.outcome), to_text(reading.wiring, -1)};
 }
 
@@ -293,8 +295,9 @@ std::vector<Route> api_routes(const Cluster& cluster, const KeptKeyring& keyring
   const auto notices = std::make_shared<NoticeClient>(cluster);
   const auto calling = [&](auto read) {
     return [&cluster, idle, read](const HttpRequest& request) -> Result<HttpResponse> {
-      const CallOptions options = HELIO_TRY(call_options(request, *idle));
-      const auto admitted = HELIO_TRY(idle->admit(request.by.value_or(Requester())));
+      CallOptions options = HELIO_TRY(call_options(request, *idle));
+      const auto turn = HELIO_TRY(idle->admit(request.by.value_or(Requester())));
+      options.leaderless = turn.leaderless;
       Body body = HELIO_TRY(read(cluster.site->fabric, request));
       return outcome_response(HELIO_TRY(call_controller(cluster, std::move(body), options)));
     };
