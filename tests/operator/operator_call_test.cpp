@@ -159,6 +159,12 @@ TEST_F(Call, IsRefusedSoonIfEveryReplicaIsDown) {
   EXPECT_EQ(length_given([&] { driver_.disconnect(kFirst), driver_.disconnect(kSecond); }), 250ms);
 }
 
+TEST_F(Call, CountsAWaitInWhichOthersFoundNoLeaderButStillListens) {
+  call_->set_leaderless_for(700ms);
+  EXPECT_EQ(length_given([&] { says_it_hears(kFirst, 3), says_it_hears(kSecond, 2); }), 150ms);
+  EXPECT_TRUE(call_->found_no_leader());
+}
+
 TEST_F(Call, WaitsLongerForAnElectionThatCanBeWon) {
   EXPECT_EQ(length_given([&] { says_it_hears(kFirst, 3), says_it_hears(kSecond, 2); }), 700ms);
 }
