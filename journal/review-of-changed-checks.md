@@ -212,3 +212,36 @@ mended, but no C++ test, Spin model or live history.
 | Marks narrowed: 345, 359 | Stricter | Only the named error is excused |
 | `forced.pml` | As strict | The assertion in `hear` now exempts empty replicas, but no old case has one. The two new cases have no ordinary elections |
 | Marks taken off: 412, and 174's "a sender of two pairs" | As strict | The inputs and checks are the same. Another case of 174 has the mark now |
+
+## Changes after `0e67523e`
+
+A model that wrote none of it read the lines that were removed or changed from `0e67523e` to `72483b66`. It built nothing, and ran no mutants, Spin models, histories or test files.
+"Run" means with programs that others had built.
+
+| Check | Verdict | Why |
+|---|---|---|
+| The request trial's far steps, from 1 hour to 300 days | The test was wrong; as strict | Run in a debugger on the old trial: in seeds 1,357 and 3,109 the leader's clock jumps by exactly an hour just before the failure, so the step was rightly due. Both pass now. The trial's log prints such a jump as about 1 ms |
+| The equipment trial, under a cabling | **Looser than it needs to be** | After seeds failed, its operator stopped pausing the planner and sending staged schedules. A full bundle rightly blocks a change during a pause, and bug 480 breaks a staged one. But both went for every cabling, however ample, and only six of the twelve trials that did not converge were traced. "Done before it is lit" is judged only while planning is paused, so it is never judged there. Run on one-way circuits: `--force` does end a schedule's or a pin's wait for a fibre. No test shows that |
+| Bug 480's mark | **Too wide** | It names no exception, so a cluster that fails to start passes too |
+| `Devices`, `restore_trial`, the order of a seed's trials | As strict, or stricter | A device's fault excuses only the circuits that cross it. Every old trial still runs |
+| The mutant "a replaced schedule undoes a staged one" | Rightly replaced | Its line is gone, and its successor removes the line that now does that job. Each mutant's pattern occurs once |
+| The mutant "a restarted agent removes the halves that it cannot trace" | Dropped, with reason | It was new, and 1,200 seeds did not catch it. `fibres.pml` and `cabled_test` hold the rule, and the fault simulation does not |
+| `withheld_steps_test`, `waiting_steps_test`, `committed_state_test`, `test_step_beside_staged_schedule.py` | Changed with the product; as strict | By design, a new schedule cancels what the old one has not staged. They now demand that the circuit stays, under a new leader too. Pins keep the cases beside a staged schedule |
+| `backup_test`, a second bare rollback | Changed with the product | Bug 426. It asserts only that the rollback is remembered, but `test_rollback_after_cancel.py` and the request trial check the wiring |
+| `ASendersDrainedRotorPortsHaveNoRoom`, `PairsShareTheRelaysToTheirReceiver` | Looser, with reason | Three drains that ended now wait, which is the fix of bug 174. The reasons are exact, so no room is still told from doubt, and a light pair must still go |
+| No rotor overflow is estimated without rotors | Hides nothing | With no rotors it was already zero whenever the sender had traffic off circuits. Run: twelve random drains on static-only fabrics drop the same bytes as in 0.6.0 |
+| The tests of bugs 352 and 359 | Changed with the decision; as strict | Each asked for a behaviour that was not chosen. They now demand the trouble in `status`, and that a trickle loses no byte |
+| `device.pml`, and the tests of labels | Rightly replaced | The mark is gone (bug 404). Three planted faults replace its three, two more are new, and the assertions are the same. Another test still holds the wait for the write lock |
+| `AFrozenDevice...`, `APortThatNeverGoesDark...`, `AnAgentOutwaitsItsOwnSet...` | Changed with the product; as strict | Only lost state ends a contact (bugs 431 and 432). The port is never opened, and no Set passes one that may yet land |
+| An idle agent does not notice another cluster's claim | **Promise 1 needs an assumption** | It used to stop within a second, before the newcomer's wait was over. Now ToRs go on sending until the device reports the change. Promise 1 does not say that nobody else drives the device. Promise 2 is untouched, as the next Set is refused |
+| `call_turns_test` | Changed with the product; as strict | Waiting calls go ahead once one finds no leader, and slow calls must now release nobody |
+| `ranking_test` | As strict | The old cases rank packets, with the same winners. Rates have new cases, with the ties that bug 116 asked for |
+| `ARecordThatBridgesAPauseIsStillADuplicate` | Stricter, but for one case | Rows are compared, where they were counted. One of six cases has two readings, and is now refused (bug 262). `known_traffic_test` keeps its limit on such refusals |
+| Records without a time, triggered flows, a sampling rate of 0 | Stricter | What was left out or guessed now needs an option |
+| Promise 3 | As strict | It adds the packet network |
+| Promise 4, reboots | **Weaker in words than the product** | One voter down and another rebooted always stopped a cluster of three, and the page now says so. But "most voters are down or rebooted" also covers mere crashes, where a majority's return is enough |
+| `handshake.pml`, `prepare.pml`, `members.pml`, `tests/history` | As strict, or stricter | No case or check left them. `prepare.pml` lets a switch recall a circuit that has lost its light, which is new to it |
+| Marks taken off: 262, 345, 409, 418, 423, 426, and 174's last case | As strict, or stricter | Each old input is still tested. Bugs 541 and 544 have new marks |
+
+Since then, bug 480's mark names its exception, and both promises are reworded as the review says. Pauses and staged schedules are back wherever no fibre
+joins two devices. A later seed showed a second way not to converge, [bug 481](bugs/481-no-policy-kept-a-fibre.md); whether the six untraced trials were that is not known.

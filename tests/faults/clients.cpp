@@ -3,6 +3,12 @@
 namespace heliostat::faults {
 namespace {
 
+// Only those can run out.
+bool has_fibres_between_devices(const Cabling& cabling) {
+  return std::ranges::any_of(id_range<BundleId>(0, cabling.bundle_count()),
+                             [&](BundleId bundle) { return !cabling.fibres(bundle).empty(); });
+}
+
 constexpr Duration kRepeatAfter = 15ms;
 constexpr std::size_t kFewestVoters = 3;
 
@@ -52,7 +58,7 @@ Time Operator::tick(Time now, Outbox& out) {
 void Operator::start(decltype(OperatorRequest::body) body, Time give_up_at) {
   last_id_ = last_id_.next();
   // While planning is paused, a change that needs another circuit's fibre rightly stays blocked for good.
-  if (!site_.cabling.plain()) {
+  if (has_fibres_between_devices(site_.cabling)) {
     if (auto* apply = std::get_if<ApplySchedule>(&body)) apply->pause_planning = false;
     if (auto* pause = std::get_if<SetPaused>(&body)) pause->paused = false;
   }
@@ -131,7 +137,7 @@ decltype(OperatorRequest::body) Operator::draw_request() {
 ApplySchedule draw_schedule(Random& random, const Fabric& fabric) {
   ApplySchedule apply{.schedule = {.staged = random.chance(0.3)}, .pause_planning = random.chance(0.25)};
   // A staged step can overfill a bundle: journal/bugs/480-staged-step-overfills-a-bundle.md.
-  if (fabric.demand_aware.needs_cabling(fabric.tors)) apply.schedule.staged = false;
+  if (has_fibres_between_devices(Cabling(fabric))) apply.schedule.staged = false;
   Duration at{};
   for (std::int64_t steps = random.chance(0.1) ? 0 : random.between(1, 3); steps > 0;
        --steps, at += 1us * random.between(1, 15'000)) {

@@ -82,7 +82,8 @@ void draw_equipment(Random& random, Fabric& fabric) {
         std::make_shared<const std::vector<Fibre>>(draw_fibres(random, fabric, random.between(1, 3)));
   } else if (!spines.duplex || random.chance(0.6)) {
     spines.cabling.pattern = draw_from(random, all_values<CablingPattern>());
-    spines.ports = random.between((fabric.tors + 1) / 2, fabric.tors - 1);
+    const auto tors = static_cast<std::int64_t>(fabric.tors);
+    spines.ports = static_cast<std::size_t>(random.between((tors + 1) / 2, tors - 1));
     if (!check_pattern_fits(fabric)) spines.cabling.pattern = CablingPattern::kSpread;
   }
   fabric = checked(fabric);

@@ -283,6 +283,15 @@ TEST_F(OneFibre, WhilePausedATargetTakesItOnlyFromACircuitThatMustGoAnyway) {
   EXPECT_TRUE(rig_.has(other_));
 }
 
+TEST_F(OneFibre, WithNoPolicyATargetTakesItAsUnderAnyOther) {
+  Fabric fabric = rig_.fabric();
+  fabric.planner.policy = Policy::kNone;
+  Rig rig(fabric, {{0, 0, 1}});
+  rig.target({other_});
+  rig.run(100ms);
+  EXPECT_TRUE(rig.has(other_));
+}
+
 TEST(Pods, APairThatNoSpineJoinsGetsNothingAndIsToldWhy) {
   Rig rig(cabled(fabric_of(8, 2), CablingPattern::kPods, 4));
   rig.demand(0, 3, gbps(190));

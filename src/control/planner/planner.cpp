@@ -145,7 +145,7 @@ class StagedPlanner final : public Planner {
     effort.urgent = std::exchange(earlier_moves_, false);
     const bool plans = !paused_ && fabric_.planner.policy != Policy::kNone;
     if (plans) board_.clear_failed_ports();
-    targets_.advance(effort, plans);
+    targets_.advance(effort, paused_);
     drained_.advance(effort);
     restart_.advance(effort);
     effort.limit += fabric_.planner.work_per_stage / 2;

@@ -81,9 +81,9 @@ void Targets::recall_spine(Spine spine, Time since) {
   flipped_at_[spine] = since;
 }
 
-void Targets::advance(Effort& effort, bool policy_plans) {
+void Targets::advance(Effort& effort, bool paused) {
   constexpr std::int64_t kWorkPerTurn = 5;
-  policy_plans_ = policy_plans;
+  paused_ = paused;
   const SpineSet down = board_.conditions().down;
   for_each_spine(down ^ std::exchange(down_, down), [&](Spine spine) { flipped_at_[spine] = effort.now; });
   if (queue_.empty()) return;
@@ -142,7 +142,7 @@ void Targets::list(std::vector<HeldChange>& held) const {
 }
 
 // A fibre is taken from a circuit that a pending change will displace anyway, as two changes may each wait
-// for the other's. Any other circuit gives up its fibre only if it is the policy's, or has been forced.
+// for the other's. Any other circuit keeps its fibre while planning is paused, unless it has been forced.
 PortTable::Fibres Targets::fibres_for(CrossConnect circuit) const {
   const PortTable& ports = board_.ports();
   if (ports.bundles() == nullptr) return {};
@@ -153,7 +153,7 @@ PortTable::Fibres Targets::fibres_for(CrossConnect circuit) const {
       if (claimant(dst, spine) != kNoTor) return kEmpty;
     }
     if (staging_.forced(old) && !is_pin(old)) return kFreed;
-    return policy_plans_ ? ports.cost(sender(old.src), old.spine) : kLocked;
+    return paused_ ? kLocked : ports.cost(sender(old.src), old.spine);
   };
   return ports.fibres_for(circuit, &price);
 }

@@ -28,7 +28,7 @@ class Targets {
   void recall_tor(TorId tor, Time stale_at) { stale_at_[tor] = stale_at; }
   void recall_spine(Spine spine, Time since);
   // Drafts what staging admits.
-  void advance(Effort& effort, bool policy_plans);
+  void advance(Effort& effort, bool paused);
   void flushed(SpineSet spines);
 
   // Changes that no stage has carried yet.
@@ -68,7 +68,7 @@ class Targets {
   Ledger& ledger_;
   Staging& staging_;
   const DrainedPorts& reach_;
-  bool policy_plans_ = false;
+  bool paused_ = true;
   std::vector<CrossConnect> pins_;
   PortMap<TorId> pinned_peer_;  // For both ports of each pin.
   PortMap<Pending> pending_;    // By transmit port.
