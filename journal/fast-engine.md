@@ -1,6 +1,6 @@
 # The fast engine
 
-Issue 50, part 1. The design is in [docs/internals/fast-engine.md](../docs/internals/fast-engine.md). All timings are from a shared VM at
+The design is in [docs/internals/fast-engine.md](../docs/internals/fast-engine.md). All timings are from a shared VM at
 a load of 100 to 160, on one thread unless stated, so core-seconds are rough and wall times are worse.
 
 ## Options
