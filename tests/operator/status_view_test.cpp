@@ -13,7 +13,8 @@ class StatusViewTest : public testing::Test {
   // Replicas 0 and 1 are the members.
   void replica_says(std::uint32_t index, ControllerStatus status) {
     status.replica = ReplicaId(index);
-    status.replicas = {{ReplicaId(0), true, true, true}, {ReplicaId(1), true, true, true}};
+    if (status.replicas.empty())
+      status.replicas = {{ReplicaId(0), true, true, true}, {ReplicaId(1), true, true, true}};
     survey_.receive(kStart, node_of(ReplicaId(index)), OperatorReply{.status = std::move(status)}, out_);
   }
   void switch_says(SpineId spine, Epoch applied) {
@@ -77,6 +78,24 @@ TEST_F(StatusViewTest, ALeaderIsNotBelievedIfAMemberIsInALaterTerm) {
   EXPECT_EQ(status()["accepting_schedules"], false);
   EXPECT_EQ(status()["term"], 4);
   EXPECT_EQ(status()["epoch"], nullptr);
+}
+
+// Bug 610.
+TEST_F(StatusViewTest, AReplicaThatHasJustRebootedIsCatchingUpThoughTheLeaderLastHeardItTrusted) {
+  replica_says(0, {.leading = true});
+  replica_says(1, {.replicas = {{.id = ReplicaId(1), .voter = true, .trusted = false, .heard = true}}});
+  EXPECT_EQ(status()["replicas"][1]["state"], "catching up");
+  EXPECT_THAT(status()["trouble_kinds"].dump(), testing::HasSubstr("out_of_step"));
+}
+
+TEST_F(StatusViewTest, ASwitchThatHasJustRestartedDoesNotServeThoughTheLeaderLastHeardThatItDid) {
+  replica_says(
+      0, {.leading = true,
+          .switches = {{.spine = SpineId(2), .serving = true}, {.spine = SpineId(3), .serving = true}}});
+  says(node_of(SpineId(2)), {.ready = false});
+  says(node_of(SpineId(3)), {.ready = true});
+  EXPECT_EQ(status()["switches"][0]["serving"], false);
+  EXPECT_EQ(status()["switches"][1]["serving"], true);
 }
 
 // What is said of the paths if the hosts with a record answer, and so do all switches.

@@ -56,11 +56,18 @@ Json replaced_json(const ControllerStatus& best) {
   return names;
 }
 
+// What the leader last heard of a replica may have come from its boot before this one.
+bool trusts_itself(const ControllerStatus* own) {
+  return own != nullptr && std::ranges::any_of(own->replicas, [&](const ReplicaView& member) {
+           return member.id == own->replica && member.trusted;
+         });
+}
+
 Json replicas_json(const ControllerStatus& best, const Survey& survey) {
   Json all = Json::array();
   for (const ReplicaView& member : best.replicas) {
     const ControllerStatus* own = status_of(survey, node_of(member.id));
-    const char* state = member.trusted ? "follower" : "catching up";
+    const char* state = member.trusted && trusts_itself(own) ? "follower" : "catching up";
     if (!member.voter) state = "learner";
     if (best.leading && !member.heard && member.id != best.replica) state = "cut off";
     if (!best.leading) state = "waiting";
@@ -118,7 +125,7 @@ Json switches_json(const Cabling& cabling, const ControllerStatus& best, const S
     Json lost = Json::array();
     for (const DeviceId device : view.lost_devices) lost.push_back(device.value);
     all.push_back({{"spine", view.spine.value},
-                   {"serving", view.serving},
+                   {"serving", view.serving && (own == nullptr || own->ready)},
                    {"drained", drains.has({.spine = view.spine})},
                    {"committed_epoch", view.committed.value},
                    {"applied_epoch", own != nullptr ? Json(own->applied.value) : Json()},
