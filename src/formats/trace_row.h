@@ -15,6 +15,7 @@ namespace heliostat {
 inline constexpr Duration kMaxTraceLength = 24h * 366;
 inline constexpr Bytes kMaxRowBytes{10'000'000'000'000'000};   // So that its rate fits, even over 1 µs.
 inline constexpr Bytes kMaxTraceBytes{std::int64_t{1} << 62};  // So that no sum of a trace's bytes overflows.
+inline constexpr std::uint32_t kNoJob = UINT32_MAX;
 
 struct TraceRow {
   Duration start{};
@@ -22,8 +23,9 @@ struct TraceRow {
   Bytes bytes;
   std::uint64_t line = 0;  // Where the row stands in its file. Names a flow in results.
   TorId src;
-  TorId dst;           // May be kAllTors. Never `src` in a row that a Trace yields.
-  ServerEnds servers;  // Only a flow may name them.
+  TorId dst;                   // May be kAllTors. Never `src` in a row that a Trace yields.
+  ServerEnds servers;          // Only a flow may name them.
+  std::uint32_t job = kNoJob;  // An index into its trace's jobs.
 
   friend bool operator==(const TraceRow&, const TraceRow&) = default;
 };

@@ -25,6 +25,7 @@ class FlowGroup {
   [[nodiscard]] bool empty() const { return passed_ == marks_.size() && share_.empty(); }
   [[nodiscard]] std::int64_t flows() const { return std::max<std::int64_t>(share_.count(), 1); }
   [[nodiscard]] Bytes until_next_end() const { return share_.empty() ? Bytes() : share_.until_next(); }
+  [[nodiscard]] const FlowShare& unserved() const { return share_; }
 
   // What the source sends from now to `end`.
   [[nodiscard]] Bytes sent_until(Time end) const {

@@ -8,6 +8,14 @@
 
 namespace heliostat {
 
+// What an unfinished flow still needs.
+struct FlowLeft {
+  std::uint64_t line = 0;
+  Bytes own;
+  Bytes shared;  // So much must be served, of it and the flows that it shares with, before any of them ends.
+  ServerEnds servers;
+};
+
 // Flows that share whatever service there is equally. Work is logarithmic in their number.
 class FlowShare {
  public:
@@ -42,6 +50,11 @@ class FlowShare {
     odd_ -= each * count();
   }
 
+  void list(ServerEnds servers, std::vector<FlowLeft>& left) const {
+    for (const Flow& flow : flows_.c)
+      left.push_back({flow.id.line, std::max(flow.done_at - level_ - odd_, Bytes()), until_next(), servers});
+  }
+
   void remove_if(auto&& unwanted) {
     decltype(flows_) kept;
     waiting_ = odd_ = Bytes();
@@ -61,7 +74,11 @@ class FlowShare {
     friend auto operator<=>(const Flow&, const Flow&) = default;
   };
 
-  std::priority_queue<Flow, std::vector<Flow>, std::greater<>> flows_;
+  struct Flows : std::priority_queue<Flow, std::vector<Flow>, std::greater<>> {
+    using priority_queue::c;
+  };
+
+  Flows flows_;
   Bytes level_;  // What a flow that had been here from the start would have been served.
   Bytes odd_;    // Served, but too few to divide among the flows.
   Bytes waiting_;

@@ -124,6 +124,13 @@ Bytes FlowSink::held() const {
   return total - ByteCounter();
 }
 
+void FlowSink::list_unserved(std::vector<FlowLeft>& left) const {
+  for (const Pair& pair : pairs_ | std::views::values) {
+    for (const auto& [servers, group] : pair.groups)
+      group.unserved().list(pair.to_all ? ServerEnds() : servers, left);
+  }
+}
+
 void FlowSink::begin_slice() {
   for (; !turns_.empty() && turns_.top().first <= clock_; turns_.pop()) {
     const auto found = pairs_.find(turns_.top().second);

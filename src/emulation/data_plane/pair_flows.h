@@ -58,6 +58,10 @@ class PairFlows {
     for (const Source& source : sources_) visit(source.servers, source.flows.waiting());
   }
 
+  void list(std::vector<FlowLeft>& left) const {
+    for (const Source& source : sources_) source.flows.list(source.servers, left);
+  }
+
   // Before it is destroyed with flows in it. Returns how many.
   std::int64_t abandon() {
     for (const Source& source : sources_) {

@@ -136,6 +136,17 @@ Time Receivers::settle_flows(Time now, UplinkPorts::Stall stall) {
   return settle_at_;
 }
 
+// The streams of the present round have not been booked yet, so the last round's stand for them.
+void Receivers::serve_flows_now(Time now, TorId tor, std::vector<FlowLeft>& left) {
+  const auto found = sinks_.find(tor);
+  if (found == sinks_.end()) return;
+  Sink& sink = found->second;
+  sink.flows.settle(now, now, {}, [&](Time at) {
+    return room_for_flows(tor, sink, std::min(rounds_.number_at(at), rounds_.number_at(now) - 1));
+  });
+  sink.flows.list_unserved(left);
+}
+
 Queueing Receivers::queueing() const {
   Queueing queueing = of_flows_;
   queueing.add(servers_.waited() + packets_.waited(), rounds_.length());

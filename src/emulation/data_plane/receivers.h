@@ -29,6 +29,8 @@ class Receivers {
   // Takes the ToRs' downlinks that work from `paths`.
   void paths_changed(Time now, const Paths& paths);
   Time advance(Time now, UplinkPorts::Stall stall);
+  // Serves one ToR's flows right up to `now`, and lists those that are left. All their notes must have come.
+  void serve_flows_now(Time now, TorId tor, std::vector<FlowLeft>& left);
 
   [[nodiscard]] ByteCounter dropped(TorId tor) const { return dropped_[index_of(tor)]; }
   // For the links to the servers, and for downlinks that flows fill. The link model counts the rest.

@@ -114,6 +114,10 @@ class alignas(64) Sender {
   [[nodiscard]] const Queueing& queueing() const { return queueing_; }
   void count_held(ByteCounter& held) const;
   void list_flows(std::vector<WaitingFlow>& flows) const;
+  void list_unsent(std::vector<FlowLeft>& left) const;
+  // Sends what it has gathered of its flows to `dst`, before that is due. Returns whether it has more of
+  // them.
+  bool send_flows_now(TorId dst);
 
  private:
   // A stretch of a step in which every rate is constant.

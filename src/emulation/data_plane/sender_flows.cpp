@@ -45,6 +45,21 @@ void Sender::list_flows(std::vector<WaitingFlow>& flows) const {
   }
 }
 
+void Sender::list_unsent(std::vector<FlowLeft>& left) const {
+  for (const SendQueue& queue : queues_) {
+    if (queue.flows) queue.flows->list(left);
+  }
+}
+
+bool Sender::send_flows_now(TorId dst) {
+  SendQueue* queue = find_queue(dst);
+  if (queue != nullptr && queue->batch) {
+    if (queue->unframed[Path::kCircuit] > Bytes()) send_circuit_frames(*queue, ports_.usable_to(dst), clock_);
+    send_batch(*queue);
+  }
+  return queue != nullptr && queue->flows;
+}
+
 // No queue may move during a step.
 void Sender::expect_flows() {
   flows_ += context_.new_flows.size();

@@ -79,6 +79,10 @@ bool LinkModel::run_until(Time horizon) {
   for (work_in_slice_ = 0; clock_ < horizon;) {
     if (work_in_slice_ > kWorkInSlice) return false;
     const Duration shortest = shortest_stretch();
+    if (longest_stretch_ && paid_until_ > clock_) {
+      run_stretch(shortest, std::max(horizon, clock_ + shortest));
+      continue;
+    }
     if (shortest > std::max(horizon - clock_, load_report_period(site_))) break;
     run_stretch(std::min(shortest, horizon - clock_), horizon);
   }
@@ -93,8 +97,9 @@ Bytes LinkModel::take_relay_waiting() {
 }
 
 Duration LinkModel::shortest_stretch() const {
-  return std::clamp(std::max(paid_until_, clock_) - clock_,
-                    site_.fabric.data_plane.counter_period() / kStretchesInRead, kLongestStretch);
+  return std::clamp(
+      std::min(std::max(paid_until_, clock_) - clock_, longest_stretch_.value_or(kLongestStretch)),
+      site_.fabric.data_plane.counter_period() / kStretchesInRead, kLongestStretch);
 }
 
 // Solves the shortest stretch, unless the last solution will do, and carries on for as long as nothing

@@ -31,6 +31,9 @@ class LinkModel {
   // The host's ToRs have no rates, backlogs or circuits from `at` on, and it has forgotten the news so far.
   void silence(HostId host, Time at);
 
+  // For a caller that cannot wait for an answer. Stretches then grow only to `longest`, and one that has
+  // grown runs on past the horizon.
+  void keep_up(Duration longest) { longest_stretch_ = longest; }
   // Returns false if it has paused, after about a millisecond of work.
   bool run_until(Time horizon);
   // When so much changes that stretches grow long, flows do not wait for them, since a ToR's agent sees its
@@ -64,6 +67,7 @@ class LinkModel {
 
   const Site& site_;
   Duration stale_after_;
+  std::optional<Duration> longest_stretch_;
   IdVector<HostId, Changes> changes_;
   Demands demands_;
   Excesses excesses_;

@@ -29,6 +29,9 @@ class Cluster {
   [[nodiscard]] bool has_many_events() const;
 
   Leader& leader() { return leader_; }
+  // For jobs, which offer rows and look at their flows between windows.
+  Host& host(HostId id) { return *hosts_[id]; }
+  LinkModel& links() { return links_; }
   // One for each host. The ledgers of the last ones have the bytes that were counted only in fractions.
   std::vector<Record> records(bool are_last);
 

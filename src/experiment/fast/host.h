@@ -24,6 +24,7 @@ class Host {
 
   [[nodiscard]] Time next_play() const { return std::min(rows_.next_due(), agent_.next_due()); }
   [[nodiscard]] const RowPlayer& rows() const { return rows_; }
+  RowPlayer& rows() { return rows_; }
   std::vector<ReportOnItsWay>& reports() { return reports_; }
   SendingTors& senders() { return senders_; }
   ReceivingTors& receivers() { return receivers_; }

@@ -46,9 +46,13 @@ void Leader::expect(std::vector<ReportOnItsWay>& reports) {
 
 // Notices that fall due together share a message, and go through the log before the forecaster hears them.
 Time Leader::notices_due() const {
-  if (!next_notice_) return kNever;
-  return std::max(kTraceStart + next_notice_->told + 3 * costs_.hop + costs_.disk_sync,
-                  told_at_ + NoticePlayer::kLeastGap);
+  const Time told = std::min(next_notice_ ? kTraceStart + next_notice_->told : kNever,
+                             calls_.empty() ? kNever : calls_.front().sent_at);
+  return told == kNever ? kNever : std::max(told + notice_delay(), told_at_ + NoticePlayer::kLeastGap);
+}
+
+void Leader::tell(Time now, std::string job, std::vector<Notice> notices) {
+  calls_.push_back({now, std::move(job), std::move(notices)});
 }
 
 Time Leader::input_due() const {
@@ -104,13 +108,18 @@ void Leader::take_messages(Time now) {
 }
 
 void Leader::announce(Time now) {
-  told_at_ = kLongAgo;
+  const Time told = now - notice_delay();
   std::map<std::uint32_t, std::vector<Notice>> by_job;
-  for (; notices_due() <= now; next_notice_ = notices_.next(), ++told_.told)
+  for (; next_notice_ && kTraceStart + next_notice_->told <= told;
+       next_notice_ = notices_.next(), ++told_.told)
     by_job[next_notice_->job].push_back(next_notice_->counted_from(kTraceStart));
   told_at_ = now;
   for (const auto& [job, notices] : by_job)
     demand_.forecasts().forecaster().announce(now, jobs_[job], notices);
+  for (; !calls_.empty() && calls_.front().sent_at <= told; calls_.pop_front()) {
+    told_.told += calls_.front().notices.size();
+    demand_.forecasts().forecaster().announce(now, calls_.front().job, calls_.front().notices);
+  }
 }
 
 Time Leader::plan(Time now) {

@@ -16,6 +16,8 @@ class Leader {
 
   // Each arrives no earlier than the last `end` that it ran until.
   void expect(std::vector<ReportOnItsWay>& reports);
+  // A job sends these at `now`, which is no earlier than the last `end`.
+  void tell(Time now, std::string job, std::vector<Notice> notices);
   // Both are for the switches too.
   [[nodiscard]] Time next_due() const {
     return std::min(rests() ? input_due() : own_due(), switches_.next_due());
@@ -33,11 +35,18 @@ class Leader {
     std::vector<Time> prepared_at;  // For each spine that it names.
   };
 
+  struct JobCall {
+    Time sent_at;
+    std::string job;
+    std::vector<Notice> notices;
+  };
+
   [[nodiscard]] Time own_due() const { return std::min(input_due(), std::max(free_at_, plan_due_)); }
   // All but the planner's own timer.
   [[nodiscard]] Time input_due() const;
   // Whether a policy that plans in rounds has long had nothing to do, so that its rounds can be passed over.
   [[nodiscard]] bool rests() const;
+  [[nodiscard]] Duration notice_delay() const { return 3 * costs_.hop + costs_.disk_sync; }
   [[nodiscard]] Time notices_due() const;
   void tick(Time now);
   void take_messages(Time now);
@@ -57,6 +66,7 @@ class Leader {
   std::vector<std::string> jobs_;
   NoticeFile::Cursor notices_;
   std::optional<NoticeRow> next_notice_;
+  std::deque<JobCall> calls_;
   Time told_at_ = kLongAgo;
   NoticeTally told_;
 

@@ -74,6 +74,22 @@ void ReceivingTors::run_until(Time now, Time until, Time stepped_until) {
   receivers_due_ = receivers_.advance(now, {});
 }
 
+void ReceivingTors::take_now(Time now, LastHops& frames) {
+  if (frames.empty()) return;
+  receivers_due_ = now_ = now;
+  tell_losses(kNever);
+  frames.hand_to(now, receivers_);
+}
+
+void ReceivingTors::serve_flows_now(Time now, TorId tor, std::vector<FlowLeft>& left,
+                                    std::vector<FlowFinished>& finished) {
+  receivers_.serve_flows_now(now_ = now, tor, left);
+  for (Event& event : events_.drain()) {
+    if (const auto* flow = std::get_if<FlowFinished>(&event)) finished.push_back(*flow);
+    seen_events_.push_back(std::move(event));
+  }
+}
+
 // It takes every rise to come before any fall, and so errs on the safe side.
 bool ReceivingTors::may_lack_room() {
   Load spread = Load::of(spread_);
@@ -195,6 +211,7 @@ void ReceivingTors::take_events(std::vector<Event>& events) {
   deliver_sums(take_sums());
   std::ranges::copy(std::exchange(moved_, {}), std::back_inserter(events));
   std::ranges::copy(timeline_.take(), std::back_inserter(events));
+  std::ranges::move(std::exchange(seen_events_, {}), std::back_inserter(events));
   std::ranges::move(events_.drain(), std::back_inserter(events));
 }
 

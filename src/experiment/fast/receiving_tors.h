@@ -21,6 +21,9 @@ class ReceivingTors {
   // `until` ends a round, and all hosts have sent until then. Some ToR of theirs was stepped until
   // `stepped_until`.
   void run_until(Time now, Time until, Time stepped_until);
+  // These two are for flows whose end cannot wait for that of the round.
+  void take_now(Time now, LastHops& frames);
+  void serve_flows_now(Time now, TorId tor, std::vector<FlowLeft>& left, std::vector<FlowFinished>& finished);
 
   // Whether it holds nothing, and has nothing to do until more comes.
   [[nodiscard]] bool idle() const { return receivers_due_ == kNever; }
@@ -90,6 +93,7 @@ class ReceivingTors {
   Time receivers_due_ = kNever;
   Time counted_until_ = clock_;
   std::vector<BytesMoved> moved_;
+  std::vector<Event> seen_events_;  // Out of the log, and not yet taken.
 };
 
 }  // namespace heliostat::fast

@@ -9,7 +9,9 @@ RowPlayer::RowPlayer(const Trace& trace, TorId first, TorId end)
       offered_(end.value - first.value) {}
 
 Time RowPlayer::next_due() const {
-  const Duration due = std::min(next_row_ ? next_row_->start : Duration::max(), ends_.next_due());
+  const Duration due =
+      std::min({next_row_ ? next_row_->start : Duration::max(),
+                more_rows_.empty() ? Duration::max() : more_rows_.front().start, ends_.next_due()});
   return due == Duration::max() ? kNever : kTraceStart + due;
 }
 
@@ -21,17 +23,19 @@ Result<> RowPlayer::play(Time until, std::vector<TrafficChange>& changes) {
         changes.push_back({.at = at, .src = row.src, .dst = row.dst, .rate = BitRate() - row.rate});
       }
     }
-    for (; next_row_ && next_row_->start == at - kTraceStart; next_row_ = rows_->next()) {
-      const TraceRow& row = *next_row_;
-      if (row.duration > 0s) {
-        HELIO_TRY(begin_stream(row, changes));
-      } else {
-        flows_.push_back({at, row.src, row.dst, row.servers, BitRate(), row.bytes, row.line});
-      }
-    }
+    for (; next_row_ && next_row_->start == at - kTraceStart; next_row_ = rows_->next())
+      HELIO_TRY(begin(*next_row_, changes));
+    for (; !more_rows_.empty() && more_rows_.front().start == at - kTraceStart; more_rows_.pop_front())
+      HELIO_TRY(begin(more_rows_.front(), changes));
     changes.insert(changes.end(), flows_.begin(), flows_.end());
     flows_.clear();
   }
+  return {};
+}
+
+Result<> RowPlayer::begin(const TraceRow& row, std::vector<TrafficChange>& changes) {
+  if (row.duration > 0s) return begin_stream(row, changes);
+  flows_.push_back({kTraceStart + row.start, row.src, row.dst, row.servers, BitRate(), row.bytes, row.line});
   return {};
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "emulation/feeders/agenda.h"
 #include "experiment/fast/changes.h"
 #include "formats/trace.h"
@@ -11,6 +13,9 @@ namespace heliostat::fast {
 class RowPlayer {
  public:
   RowPlayer(const Trace& trace, TorId first, TorId end);
+
+  // Adds a row that the trace does not hold. Such rows come in order of time, and before play() passes them.
+  void offer(const TraceRow& row) { more_rows_.push_back(row); }
 
   // kNever once all rows have ended.
   [[nodiscard]] Time next_due() const;
@@ -29,11 +34,13 @@ class RowPlayer {
     BitRate rate;
   };
 
+  Result<> begin(const TraceRow& row, std::vector<TrafficChange>& changes);
   Result<> begin_stream(const TraceRow& row, std::vector<TrafficChange>& changes);
 
   TorId first_;
   std::unique_ptr<TraceCursor> rows_;
   std::optional<TraceRow> next_row_;
+  std::deque<TraceRow> more_rows_;
   Agenda<RowEnd> ends_;
   std::vector<BitRate> offered_;  // To each ToR now.
   std::vector<TrafficChange> flows_;

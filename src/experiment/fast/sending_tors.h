@@ -33,6 +33,8 @@ class SendingTors final : public TorQueues {
   [[nodiscard]] Time next_due() const;
   // The link model must have answered for that time.
   void run_until(Time end);
+  // Ends the ToR's step at the last `end`, if it is in one.
+  Sender& catch_up(TorId tor);
 
   [[nodiscard]] bool backlogged(TorId tor) const override {
     return context_.statuses[index_of(tor)].backlogged;
@@ -74,6 +76,7 @@ class SendingTors final : public TorQueues {
     Time start;
     Time end;
     bool follows_up = false;  // The next read is a step of its own too.
+    bool had_flows = false;   // In a part of the step that was taken early.
     std::vector<TrafficChange> changes;
     std::vector<ArrivalFlow> flows;
     std::vector<TorId> ports;  // As the sender has been told.

@@ -78,11 +78,21 @@ void SendingTors::take_step(Time end, TorId tor) {
   step.flows.clear();
 }
 
+Sender& SendingTors::catch_up(TorId tor) {
+  Sender& sender = senders_[index_of(tor)];
+  if (Step* step = state(tor).step.get();
+      state(tor).stepped && (sender.has_flows() || !step->flows.empty())) {
+    step->had_flows = true;
+    take_step(clock_, tor);
+  }
+  return sender;
+}
+
 // A ToR stays for a step after its last flow, from which the meter learns that the flows have ended.
 void SendingTors::finish_step(Time at, TorId tor) {
   Sender& sender = senders_[index_of(tor)];
   Step& step = *state(tor).step;
-  const bool had_flows = sender.has_flows() || !step.flows.empty();
+  const bool had_flows = std::exchange(step.had_flows, false) || sender.has_flows() || !step.flows.empty();
   take_step(at, tor);
   unsteady_.push_back(tor);
   step.end = kNever;
