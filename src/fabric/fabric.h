@@ -97,6 +97,11 @@ struct Fabric {
     return rotor_link() * static_cast<std::int64_t>(rotors.spines) +
            link * static_cast<std::int64_t>(statics.spines) + packet.speed;
   }
+  // A relay needs some other path to fall back on when it loses a circuit.
+  [[nodiscard]] bool relays_over_circuits() const {
+    return data_plane.relay_over_circuits && demand_aware.spines > 0 &&
+           (statics.spines + rotors.spines > 0 || packet.exists());
+  }
 
   [[nodiscard]] std::size_t spine_count() const {
     return statics.spines + rotors.spines + demand_aware.spines;

@@ -7,9 +7,11 @@
 
 namespace heliostat {
 
-enum class Path : std::uint8_t { kCircuit, kRotorDirect, kRotorRelayed, kStatic, kPacket };
+// Bytes that have crossed a circuit of another pair are kCircuitRelayed, whatever else they have crossed.
+enum class Path : std::uint8_t { kCircuit, kRotorDirect, kRotorRelayed, kStatic, kPacket, kCircuitRelayed };
 constexpr auto enum_names(Path) {
-  return std::to_array<std::string_view>({"circuit", "rotor_direct", "rotor_relayed", "static", "packet"});
+  return std::to_array<std::string_view>(
+      {"circuit", "rotor_direct", "rotor_relayed", "static", "packet", "circuit_relayed"});
 }
 
 enum class DropCause : std::uint8_t {

@@ -21,6 +21,8 @@ inline constexpr Rate kMostLoad = gbps(1'000'000);            // Above what any 
 
 // A pair's rate or circuits change, or one of its flows with no duration begins.
 struct LoadChange {
+  static constexpr std::int64_t kPartsOfLink = 32;
+
   TorId src;
   TorId dst;  // May be kAllTors.
   Time at;
@@ -29,6 +31,9 @@ struct LoadChange {
   bool same_rate = false;  // Only the circuits have changed.
   Bytes flow;
   std::optional<std::uint16_t> server;  // That the flow is from, unless it is from the whole rack.
+  // What the pair's streams leave of its circuits, in whole parts of a link. A finer unit would make news of
+  // every small change of rate.
+  std::uint16_t spare = 0;
 
   [[nodiscard]] bool well_formed() const {
     return is_tor(src) && dst != kNoTor && dst != src && is_plausible(at) && rate.value >= 0 &&
@@ -76,8 +81,21 @@ struct PairShare {
   PathShare relayed;
   PathShare statics;
   PathShare packet;
+  ShortRate over_circuits;  // Those of other pairs.
 
-  [[nodiscard]] bool well_formed() const { return direct.value >= 0; }
+  [[nodiscard]] bool well_formed() const { return direct.value >= 0 && over_circuits.value >= 0; }
+};
+
+// A way over other pairs' circuits: one from the source to `first`, rotors from there to `last`, and one from
+// there to the receiver. A part whose two ends are the same ToR is left out.
+struct CircuitRoute {
+  TorId dst;  // Of the queue, which is the receiver unless it is kAllTors.
+  TorId first;
+  TorId last;
+  TorId receiver;
+
+  [[nodiscard]] bool well_formed() const { return is_tor(first) && is_tor(last) && is_tor(receiver); }
+  friend bool operator==(const CircuitRoute&, const CircuitRoute&) = default;
 };
 
 // What a ToR relays, and what its pairs may send, from one time on.
@@ -90,6 +108,9 @@ struct TorRates {
   Bytes transit_queued;  // At links that have too much of it.
   // In order of destination. A pair that is not here takes its turn at what the ToR has left.
   std::vector<PairShare> shares;
+  // In order of destination. A pair's routes each stand for an equal part of its rate `over_circuits`.
+  std::vector<CircuitRoute> routes;
+  ShortRate relayed_flows;  // The rate at which flows come to this ToR by other pairs' circuits.
 
   [[nodiscard]] const PairShare* share_of(TorId dst) const {
     const auto share = std::ranges::lower_bound(shares, dst, {}, &PairShare::dst);
@@ -97,7 +118,7 @@ struct TorRates {
   }
   [[nodiscard]] bool well_formed() const {
     return is_tor(tor) && is_plausible(from) && transit_queued >= Bytes() &&
-           std::min({rotor_transit, even_transit, static_transit}).value >= 0;
+           std::min({rotor_transit, even_transit, static_transit, relayed_flows}).value >= 0;
   }
 };
 

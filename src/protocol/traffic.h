@@ -56,6 +56,17 @@ struct RoundSpan {
   }
 };
 
+// Whose the bytes on a circuit are, if not its own pair's. The fields are those of their Cargo.
+struct CircuitTransit {
+  TorId src;
+  TorId dst;
+  TorId receiver = kNoTor;
+  bool to_all = false;
+
+  [[nodiscard]] bool exists() const { return receiver != kNoTor; }
+  [[nodiscard]] bool well_formed() const { return is_tor(src) && is_tor(dst) && receiver != kAllTors; }
+};
+
 // A run of packets on one demand-aware circuit.
 struct CircuitFrame {
   TorId src;
@@ -67,6 +78,7 @@ struct CircuitFrame {
   RoundSpan rounds;
   Bytes of_flows;           // With no duration, which wait where other bytes would be dropped.
   std::uint32_t batch = 0;  // That those are in, by its FlowNote.
+  CircuitTransit transit;
 
   [[nodiscard]] bool well_formed() const {
     return is_tor(src) && is_tor(dst) && in_range(bytes, kMaxFrameBytes) && is_plausible(start) &&
@@ -83,10 +95,15 @@ struct Cargo {
   TorId src;
   std::uint32_t batch = 0;
   Bytes bytes;
+  // Where bytes whose route has another pair's circuit are bound. If that is not `dst`, then `dst` is the
+  // relay whose circuit is their last hop.
+  TorId receiver = kNoTor;
 
   [[nodiscard]] bool of_flows() const { return batch != 0; }  // With no duration.
+  [[nodiscard]] bool over_circuits() const { return receiver != kNoTor; }
+  [[nodiscard]] TorId bound_for() const { return over_circuits() ? receiver : dst; }
   [[nodiscard]] bool well_formed() const {
-    return is_tor(dst) && is_tor(src) && in_range(bytes, kMaxFrameBytes);
+    return is_tor(dst) && is_tor(src) && receiver != kAllTors && in_range(bytes, kMaxFrameBytes);
   }
 };
 

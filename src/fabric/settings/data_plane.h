@@ -12,6 +12,7 @@ struct DataPlaneSettings {
   Duration arrival_period = 5ms;
   Duration arrival_notice = 500us;
   Bytes packet = Bytes(1500);
+  bool relay_over_circuits = true;
 
   // The longest stretch of time over which a ToR's queues are settled at once.
   [[nodiscard]] Duration longest_step() const { return std::min(arrival_period, frame_period); }
@@ -27,6 +28,8 @@ struct DataPlaneSettings {
         "Time within which a ToR learns that a pair's rate has changed. It reads its counters twice in this "
         "time");
     key("packet_bytes", self.packet, Bytes(64), Bytes(65536), "Size of a packet");
+    key("relay_over_circuits", self.relay_over_circuits,
+        "Whether traffic that finds no other room may take what other pairs leave of their circuits");
   }
 };
 
