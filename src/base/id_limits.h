@@ -7,7 +7,7 @@
 namespace heliostat {
 
 inline constexpr std::size_t kMaxTors = 32768;
-inline constexpr std::size_t kMaxSpines = 256;
+inline constexpr std::size_t kMaxSpines = 448;  // Of all three kinds.
 inline constexpr std::size_t kMaxDevices = 32768;
 inline constexpr std::size_t kMaxReplicas = 16;
 

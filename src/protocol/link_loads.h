@@ -27,7 +27,7 @@ struct LoadChange {
   TorId dst;  // May be kAllTors.
   Time at;
   ShortRate rate;  // Beyond what the circuits carry. For a flow, the speed of its server's link.
-  std::uint8_t circuits = 0;
+  std::uint16_t circuits = 0;
   bool same_rate = false;  // Only the circuits have changed.
   Bytes flow;
   std::optional<std::uint16_t> server;  // That the flow is from, unless it is from the whole rack.
@@ -37,7 +37,7 @@ struct LoadChange {
 
   [[nodiscard]] bool well_formed() const {
     return is_tor(src) && dst != kNoTor && dst != src && is_plausible(at) && rate.value >= 0 &&
-           flow >= Bytes() && flow <= kMaxFlowBytes;
+           flow >= Bytes() && flow <= kMaxFlowBytes && circuits <= kMaxSpines;
   }
 };
 

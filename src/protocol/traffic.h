@@ -10,6 +10,7 @@
 #include "base/id_limits.h"
 #include "base/server_ends.h"
 #include "base/units.h"
+#include "fabric/port_set.h"
 #include "protocol/flow_id.h"
 #include "protocol/grant.h"
 #include "protocol/host_orders.h"
@@ -180,7 +181,7 @@ struct FlowNote {
   Time from;
   Time until;
   Bytes sent;
-  std::uint64_t circuits = 0;  // That the pair had at the start. Bit n is the n-th demand-aware spine.
+  PortSet circuits;  // That the pair had at the start.
   bool continues = false;
   std::vector<FlowMark> marks;  // In order of time.
   bool to_all =
@@ -210,7 +211,7 @@ struct CircuitNote {
   Duration clock_ahead{};  // As in a FlowNote.
 
   [[nodiscard]] bool well_formed() const {
-    return is_tor(src) && is_tor(dst) && is_plausible(at) && port < 64 && clock_ahead >= -kMostClockAhead &&
+    return is_tor(src) && is_tor(dst) && is_plausible(at) && clock_ahead >= -kMostClockAhead &&
            clock_ahead <= kMostClockAhead;
   }
 };

@@ -17,7 +17,7 @@ int circuits_filled_by(const Fabric& fabric, Rate rate) {
 
 std::uint8_t circuits_for(const Fabric& fabric, Rate rate) {
   return static_cast<std::uint8_t>(
-      std::min(circuits_filled_by(fabric, rate), static_cast<int>(fabric.demand_aware.spines)));
+      std::min({circuits_filled_by(fabric, rate), static_cast<int>(fabric.demand_aware.spines), UINT8_MAX}));
 }
 
 bool BurstHistory::take(const Fabric& fabric, Time now, const RowView& row, PairList& rises) {

@@ -6,7 +6,7 @@ namespace heliostat::planning {
 Board::Board(const Fabric& fabric)
     : fabric_(fabric),
       spines_(static_cast<Spine>(fabric.demand_aware.spines)),
-      all_spines_(spines_ == 0 ? 0 : ~SpineSet{0} >> (kMaxDemandAwareSpines - spines_)),
+      all_spines_(spines_below(spines_)),
       scale_(fabric.link),
       threshold_(scale_.worth_of(fabric.planner.threshold(fabric.link))),
       flight_time_(fabric.flight_time()),

@@ -10,8 +10,7 @@
 #include "control/planner/restart_room.h"
 #include "control/planner/targets.h"
 
-namespace heliostat {
-namespace planning {
+namespace heliostat::planning {
 namespace {
 
 std::unique_ptr<Strategy> make_strategy(Board& board, Ledger& ledger, Staging& staging) {
@@ -276,18 +275,13 @@ class StagedPlanner final : public Planner {
 };
 
 }  // namespace
-}  // namespace planning
 
-PreparedPlanner prepare_planner(const Fabric& fabric) {
-  return [planner = std::make_unique<planning::StagedPlanner>(fabric)](
-             const Wiring& wiring, Time now) mutable -> std::unique_ptr<Planner> {
+PreparedPlanner prepare(const Fabric& fabric) {
+  return [planner = std::make_unique<StagedPlanner>(fabric)](const Wiring& wiring,
+                                                             Time now) mutable -> std::unique_ptr<Planner> {
     planner->inherit(now, wiring);
     return std::move(planner);
   };
 }
 
-std::unique_ptr<Planner> make_planner(const Fabric& fabric, const Wiring& wiring, Time now) {
-  return prepare_planner(fabric)(wiring, now);
-}
-
-}  // namespace heliostat
+}  // namespace heliostat::planning

@@ -186,7 +186,7 @@ class PortTable {
   }
   [[nodiscard, gnu::noinline, gnu::cold]] SpineSet select_from_all(auto test) const {
     SpineSet set = 0;
-    for (Spine spine = 0; spine < spines_; spine += kBlockSpines) set |= test(spine) << spine;
+    for (Spine spine = 0; spine < spines_; spine += kBlockSpines) set |= SpineSet{test(spine)} << spine;
     return set;
   }
   [[nodiscard, gnu::noinline, gnu::cold]] Worth least_of_all(auto values) const {
@@ -218,7 +218,8 @@ class PortTable::NewCosts {
 
   [[nodiscard]] SpineSet spines_to(TorId peer) const {
     SpineSet spines = 0;
-    for_each_block([&](std::size_t at, Spine spine) { spines |= peers_[at].equal_to(peer.value) << spine; });
+    for_each_block(
+        [&](std::size_t at, Spine spine) { spines |= SpineSet{peers_[at].equal_to(peer.value)} << spine; });
     return spines;
   }
   void set(TorId peer, Worth cost) {
@@ -234,8 +235,9 @@ class PortTable::NewCosts {
   [[nodiscard]] SpineSet changed() const {
     SpineSet spines = 0;
     for_each_block([&](std::size_t at, Spine spine) {
-      spines |= costs_[at].template far_from<kPriceSteps>(ports_.own_costs(side_, spine), kLeastTraffic)
-                << spine;
+      spines |=
+          SpineSet{costs_[at].template far_from<kPriceSteps>(ports_.own_costs(side_, spine), kLeastTraffic)}
+          << spine;
     });
     return spines;
   }

@@ -102,10 +102,10 @@ template <std::size_t kMostBlocks>
     while (std::cmp_less(wanted, spines_) && claim.worth(wanted + 1) >= threshold) ++wanted;
     for (int k = circuits + 1; k <= wanted; ++k) {
       const auto worth = static_cast<std::int16_t>(std::max(claim.worth(k), kLeastTraffic));
-      findings_.needs.push_back({{src, entry->dst}, worth, reviews_[src], static_cast<std::uint8_t>(wanted)});
+      findings_.needs.push_back({{src, entry->dst}, worth, reviews_[src], static_cast<SpineCount>(wanted)});
     }
   }
-  for (SpineSet left = idle; left != 0; left &= left - 1) {
+  for (SpineSet left = idle; left != 0; left = but_first(left)) {
     const Spine spine = first(left);
     const TorId dst = ports_.peer(from, spine);
     findings_.idled.push_back({{spine, src, dst}, ports_.own_cost(from, spine)});
@@ -138,8 +138,7 @@ HELIO_INNER_LOOP void Board::review(Effort& effort) {
   for (std::size_t at = 0; at < senders.size(); ++at) {
     if (at + kAhead < senders.size()) load(senders[at + kAhead]);
     pairs += std::ssize(rows_[senders[at]].pairs);
-    spines_ <= Sixteen::kSize ? review<1>(senders[at])
-                              : review<kMaxDemandAwareSpines / Sixteen::kSize>(senders[at]);
+    spines_ <= Sixteen::kSize ? review<1>(senders[at]) : review<kSpinesInSet / Sixteen::kSize>(senders[at]);
   }
   effort.add_overhead((kWorkPerRow * std::ssize(unreviewed_)) + (pairs / kItemsPerWork));
   unreviewed_.drain([](TorId) {});

@@ -51,7 +51,7 @@ class WorthScale {
  public:
   explicit WorthScale(Rate link)
       : link_(link),
-        most_(link * static_cast<std::int64_t>(kMaxDemandAwareSpines + 1)),
+        most_(link * static_cast<std::int64_t>(kSpinesInSet + 1)),
         scale_(((std::int64_t{kFullLink} << kBits) / link.value) + 1) {}
 
   [[nodiscard]] Worth worth_of(Rate rate) const {

@@ -76,9 +76,9 @@ class Targets {
   std::deque<Port> queue_;      // The keys of `pending_`, in the order of their next turn.
   std::size_t turns_left_ = 0;  // In this pass over the queue.
   Time next_pass_ = Time::min();
-  std::array<std::size_t, kMaxDemandAwareSpines> drafted_{};
-  SpineSet down_ = 0;                                     // As of the last advance().
-  std::array<Time, kMaxDemandAwareSpines> flipped_at_{};  // When each spine last joined or left that set.
+  std::array<std::size_t, kSpinesInSet> drafted_{};
+  SpineSet down_ = 0;                            // As of the last advance().
+  std::array<Time, kSpinesInSet> flipped_at_{};  // When each spine last joined or left that set.
   IdVector<TorId, Time> stale_at_ = IdVector<TorId, Time>(board_.fabric().tors, kLongAgo);  // As recalled.
 };
 

@@ -8,6 +8,7 @@
 #include <cstdint>
 
 #include "base/ids.h"
+#include "control/planner/spine_set.h"
 
 namespace heliostat::planning {
 
@@ -21,8 +22,9 @@ inline void prefetch_line(const auto& value) {
 // For the planner's inner loops: inlines all that the function calls, and builds it a second time for
 // processors with AVX2. A callee that g++ leaves out of line gets no such build, so large ones say
 // always_inline. The thread sanitizer cannot start a program that makes such a choice, and with the address
-// sanitizer's checks g++ takes a quarter of an hour over such a function.
-#if defined(__SANITIZE_THREAD__) || defined(__SANITIZE_ADDRESS__)
+// sanitizer's checks g++ takes a quarter of an hour over such a function. The wide build does without, to
+// compile sooner.
+#if defined(__SANITIZE_THREAD__) || defined(__SANITIZE_ADDRESS__) || defined(HELIO_WIDE_PLANNER)
 #define HELIO_INNER_LOOP
 #elif defined(__x86_64__) && !defined(__clang__)
 #define HELIO_INNER_LOOP [[gnu::flatten, gnu::target_clones("arch=x86-64-v3", "default")]]
@@ -54,29 +56,6 @@ constexpr Worth worth_of_link(Worth there, Worth back) {
                                                : std::max(dearer, std::min(there + back, kLocked - 1));
 }
 
-// A demand-aware spine, counted from 0, and a set of them.
-using Spine = std::uint32_t;
-using SpineSet = std::uint64_t;
-
-constexpr SpineSet only(Spine spine) { return SpineSet{1} << spine; }
-constexpr bool holds(SpineSet set, Spine spine) { return (set & only(spine)) != 0; }
-constexpr void assign(SpineSet& set, Spine spine, bool member) {
-  set = (set & ~only(spine)) | (member ? only(spine) : 0);
-}
-constexpr Spine first(SpineSet set) { return static_cast<Spine>(std::countr_zero(set)); }
-// Without a target flag, std::popcount is a library call.
-constexpr int count(SpineSet set) {
-  set -= (set >> 1) & 0x5555555555555555;
-  set = (set & 0x3333333333333333) + ((set >> 2) & 0x3333333333333333);
-  return static_cast<int>((((set + (set >> 4)) & 0x0f0f0f0f0f0f0f0f) * 0x0101010101010101) >> 56);
-}
-// One bit for each of the sixteen spines from this one on.
-constexpr std::uint64_t sixteen_of(SpineSet set, Spine from) { return set >> from; }
-// Visits the spines in rising order.
-constexpr void for_each_spine(SpineSet set, auto&& visit) {
-  for (; set != 0; set &= set - 1) visit(first(set));
-}
-
 struct TorPair {
   TorId src;
   TorId dst;
@@ -106,7 +85,7 @@ struct Need {
   std::int16_t worth = 0;
   // For the front: the review of its sender that found it, and how many circuits the pair wanted in all.
   std::uint8_t review = 0;
-  std::uint8_t wanted = 0;
+  SpineCount wanted = 0;
 };
 constexpr Need need_of(TorPair pair, Worth worth) { return {pair, static_cast<std::int16_t>(worth)}; }
 

@@ -10,7 +10,6 @@
 namespace heliostat {
 namespace {
 
-static_assert(kFlowBuckets >= kMaxDemandAwareSpines);
 constexpr std::size_t kRecentEntriesPerTor = 64;  // Those that have expired count until they are collected.
 constexpr std::int64_t kLeastBurst = 16;  // nft saves neither 0 nor 5, and cannot load a limit without one.
 constexpr std::uint64_t kAnyDate = ~std::uint64_t{0};

@@ -11,6 +11,7 @@
 
 namespace heliostat {
 
+// A pair uses at most so many of its circuits.
 inline constexpr std::uint32_t kFlowBuckets = 64;
 // The bucket of a destination with one circuit. Each element takes the kernel about 8 us to add.
 inline constexpr std::uint32_t kAllFlows = kFlowBuckets;

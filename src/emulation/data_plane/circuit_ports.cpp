@@ -1,7 +1,5 @@
 #include "emulation/data_plane/circuit_ports.h"
 
-#include <bit>
-
 namespace heliostat {
 
 CircuitPorts::CircuitPorts(const Fabric& fabric, TorId tor, FrameOutlet& dispatcher)
@@ -32,32 +30,28 @@ void CircuitPorts::make_next_change() {
 }
 
 void CircuitPorts::avoid(const Outages& outages) {
-  avoided_ = 0;
   broken_ = {};
   for (std::size_t index = 0; index < ports_.size(); ++index) {
-    avoided_ |= Set{outages.down(SpineId(first_spine_ + index))} << index;
+    avoided_.set(index, outages.down(SpineId(first_spine_ + index)));
     for (const BrokenLinks::Run& run : outages.links.on(SpineId(first_spine_ + index))) broken_.add(run);
   }
 }
 
-CircuitPorts::Set CircuitPorts::working(Set ports, TorId dst) const {
-  ports &= ~avoided_;
-  for (Set left = broken_.empty() ? 0 : ports; left != 0; left &= left - 1) {
-    const auto index = static_cast<std::size_t>(std::countr_zero(left));
-    if (broken_.has(SpineId(first_spine_ + index), dst)) ports &= ~(Set{1} << index);
+bool CircuitPorts::works(std::size_t port, TorId dst) const {
+  return !avoided_.has(port) && (broken_.empty() || !broken_.has(SpineId(first_spine_ + port), dst));
+}
+
+PortSet CircuitPorts::usable_to(TorId dst) const {
+  PortSet ports;
+  for (std::size_t index = 0; index < dsts_.size(); ++index) {
+    if (dsts_[index] == dst && works(index, dst)) ports.set(index, true);
   }
   return ports;
 }
 
-CircuitPorts::Set CircuitPorts::usable_to(TorId dst) const {
-  Set ports = 0;
-  for (std::size_t index = 0; index < dsts_.size(); ++index) ports |= Set{dsts_[index] == dst} << index;
-  return working(ports, dst);
-}
-
 std::optional<GrantedPort> CircuitPorts::newest_to(TorId dst) const {
   for (std::size_t port = 0; port < ports_.size(); ++port) {
-    if (const auto [to, grant] = newest(port); to == dst && working(Set{1} << port, dst) != 0)
+    if (const auto [to, grant] = newest(port); to == dst && works(port, dst))
       return GrantedPort{SpineId(first_spine_ + port), grant};
   }
   return std::nullopt;
@@ -70,12 +64,11 @@ std::pair<TorId, GrantId> CircuitPorts::newest(std::size_t port) const {
   return {dsts_[port], ports_[port].grant};
 }
 
-Bytes CircuitPorts::send_frames(Set ports, Time start, Time end, Bytes bytes, FlowBytes& of_flows) {
-  for (; ports != 0 && bytes > Bytes(); ports &= ports - 1) {
-    const int index = std::countr_zero(ports);
+Bytes CircuitPorts::send_frames(PortSet ports, Time start, Time end, Bytes bytes, FlowBytes& of_flows) {
+  ports.for_each([&](std::size_t index) {
     Port& port = ports_[index];
     const Time from = std::max(start, port.free_from);
-    if (from >= end) continue;
+    if (from >= end || bytes <= Bytes()) return;
     const Bytes taken = std::min(bytes, link_ * (end - from));
     const Bytes flows(mul_div(of_flows.bytes.value, taken.value, bytes.value));
     of_flows.bytes -= flows;
@@ -83,7 +76,7 @@ Bytes CircuitPorts::send_frames(Set ports, Time start, Time end, Bytes bytes, Fl
                                                      rounds_.span(from, end, false), flows, of_flows.batch});
     port.free_from = end;
     bytes -= taken;
-  }
+  });
   return bytes;
 }
 

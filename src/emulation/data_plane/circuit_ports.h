@@ -1,6 +1,5 @@
 #pragma once
 
-#include <bit>
 #include <boost/container/small_vector.hpp>
 #include <vector>
 
@@ -8,6 +7,7 @@
 #include "emulation/data_plane/dispatcher.h"
 #include "emulation/data_plane/rounds.h"
 #include "fabric/circuit.h"
+#include "fabric/port_set.h"
 
 namespace heliostat {
 
@@ -16,9 +16,6 @@ namespace heliostat {
 // change or frames are due.
 class CircuitPorts {
  public:
-  using Set = std::uint64_t;  // Bit n is the n-th demand-aware spine.
-  static_assert(kMaxDemandAwareSpines <= 64);
-
   struct Change {
     Time at;
     GrantId grant;
@@ -43,13 +40,13 @@ class CircuitPorts {
   // Circuits on a spine that has gone quiet, or has lost their receiver, stay installed but carry nothing.
   void avoid(const Outages& outages);
 
-  [[nodiscard]] Set usable_to(TorId dst) const;
+  [[nodiscard]] PortSet usable_to(TorId dst) const;
   // Once all changes are made.
   [[nodiscard]] std::optional<GrantedPort> newest_to(TorId dst) const;
 
   // Puts as many of `bytes` into frames as these usable ports can have carried between two times, and returns
   // the rest. No port is lent to a time before it was up, or lent twice.
-  Bytes send_frames(Set ports, Time start, Time end, Bytes bytes, FlowBytes& of_flows);
+  Bytes send_frames(PortSet ports, Time start, Time end, Bytes bytes, FlowBytes& of_flows);
   void prefetch() const { heliostat::prefetch(std::span(ports_)); }
 
  private:
@@ -60,10 +57,10 @@ class CircuitPorts {
 
   // How a port will be once all changes are made.
   [[nodiscard]] std::pair<TorId, GrantId> newest(std::size_t port) const;
-  [[nodiscard]] Set working(Set ports, TorId dst) const;
+  [[nodiscard]] bool works(std::size_t port, TorId dst) const;
 
   Time next_change_ = kNever;
-  Set avoided_ = 0;
+  PortSet avoided_;
   BrokenLinks broken_;
   boost::container::small_vector<TorId, 16> dsts_;
   std::vector<Port> ports_;

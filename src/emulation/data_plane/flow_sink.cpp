@@ -36,7 +36,7 @@ void FlowSink::note(Time now, Duration skew, const FlowNote& note) {
   Pair& pair = pair_of(now, src, skew, note.until);
   pair.arrivals.expect(note);
   pair.later_circuits.emplace_hint(pair.later_circuits.lower_bound(note.from + pair.skew),
-                                   note.from + pair.skew, PortChange{~std::uint64_t{0}, note.circuits});
+                                   note.from + pair.skew, PortChange{~PortSet(), note.circuits});
   if (note.until + pair.skew > pair.told_until) {
     pair.told_until = note.until + pair.skew;
     pair.continues = note.continues;
@@ -60,8 +60,8 @@ void FlowSink::note(Time now, Duration skew, const FlowNote& note) {
 void FlowSink::note(Time now, Duration skew, const CircuitNote& note) {
   const Source src{note.src};
   Pair& pair = pair_of(now, src, skew, note.at);
-  const std::uint64_t port = std::uint64_t{1} << note.port;
-  pair.later_circuits.emplace(note.at + pair.skew, PortChange{port, note.lit ? port : 0});
+  const PortSet port = PortSet::only(note.port);
+  pair.later_circuits.emplace(note.at + pair.skew, PortChange{port, note.lit ? port : PortSet()});
   turns_.emplace(note.at + pair.skew, src);
 }
 

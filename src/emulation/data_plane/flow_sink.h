@@ -70,8 +70,8 @@ class FlowSink {
     std::size_t operator()(FlowId flow) const { return flow.line; }
   };
   struct PortChange {
-    std::uint64_t ports = 0;
-    std::uint64_t lit = 0;  // Of those.
+    PortSet ports;
+    PortSet lit;  // Of those.
   };
   // Its times are by our clock.
   struct Pair {
@@ -86,8 +86,8 @@ class FlowSink {
     boost::unordered_flat_map<FlowId, Flow, FlowHash> flows;
     PairArrivals arrivals;
 
-    std::uint64_t circuits = 0;  // As in a note.
-    Rate streams;                // On those.
+    PortSet circuits;  // As in a note.
+    Rate streams;      // On those.
     std::multimap<Time, PortChange> later_circuits;
     std::map<Time, Rate> stream_changes;
 

@@ -115,7 +115,7 @@ void FlowSink::share_downlinks(Duration span, const Room& room) {
   for (PairPart& share : shares_) {
     for (const Part& part : share.parts) share.given += part.given;
     const Rate circuits =
-        std::max((fabric_.link * std::popcount(share.pair->circuits)) - share.pair->streams, Rate());
+        std::max((fabric_.link * share.pair->circuits.size()) - share.pair->streams, Rate());
     share.on_circuits = std::min(share.given, circuits * span);
     share.given -= share.on_circuits;
     claims.push_back({&share.given});
@@ -203,7 +203,7 @@ void FlowSink::space_endings(Duration span, const Room& room) {
       free_at = std::min(std::max(free_at, began) + needed, clock_ + span);
       ending.at = std::max(ending.at, free_at);
     };
-    const Rate circuits = fabric_.link * std::popcount(ending.pair->circuits);
+    const Rate circuits = fabric_.link * ending.pair->circuits.size();
     pass(tor_free_at, std::min(room.downlinks() + circuits, room.servers));
     if (ending.servers.named())
       pass(server_free_at[ending.servers.dst], server_link(fabric_, ending.servers));

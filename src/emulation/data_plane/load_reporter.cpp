@@ -209,13 +209,13 @@ void LoadReporter::start_again(LoadReport& report) {
   report.restates = true;
   restated_in_ = report.sequence;
   report.drains = outages_.drains;
-  quiet_ports_ = 0;
+  quiet_ports_ = {};
   const std::size_t first_port = site_.fabric.first_spine(SpineKind::kDemandAware);
   for (const SpineId spine : site_.switches()) {
     if (!outages_.down(spine)) continue;
     report.down_spines.push_back(spine);
     if (site_.fabric.kind_of(spine) == SpineKind::kDemandAware)
-      quiet_ports_ |= std::uint64_t{1} << (spine.value - first_port);
+      quiet_ports_.set(spine.value - first_port, true);
   }
   for (const HostId host : layout.all_hosts()) {
     if (outages_.down(layout.first_tor(host))) report.down_hosts.push_back(host);
@@ -234,20 +234,21 @@ std::span<TorId> LoadReporter::ports_of(TorId src) {
   return std::span(ports_).subspan((src.value - first_.value) * count, count);
 }
 
-std::uint8_t LoadReporter::circuits(TorId src, TorId dst) {
+std::uint16_t LoadReporter::circuits(TorId src, TorId dst) {
   const std::span<const TorId> ports = ports_of(src);
-  std::uint64_t leading = 0;
+  std::uint16_t leading = 0;
   const std::size_t first_port = site_.fabric.first_spine(SpineKind::kDemandAware);
-  for (std::size_t port = 0; port < ports.size(); ++port)
-    leading |= std::uint64_t{ports[port] == dst && !outages_.links.has(SpineId(first_port + port), dst)}
-               << port;
-  return static_cast<std::uint8_t>(std::popcount(leading & ~quiet_ports_));
+  for (std::size_t port = 0; port < ports.size(); ++port) {
+    if (ports[port] == dst && !quiet_ports_.has(port) && !outages_.links.has(SpineId(first_port + port), dst))
+      ++leading;
+  }
+  return leading;
 }
 
 LoadChange LoadReporter::load_of(Time at, TorId src, TorId dst) {
   constexpr Rate kRoundedAway(2);
   const std::vector<FeedRate>& rates = rates_[src.value - first_.value];
-  const std::uint8_t count = circuits(src, dst);
+  const std::uint16_t count = circuits(src, dst);
   Rate rate;
   for (auto pair = first_from(rates, dst, &FeedRate::dst); pair != rates.end() && pair->dst == dst; ++pair)
     rate += pair->rate;

@@ -64,7 +64,7 @@ class LoadReporter {
   void follow_servers(Time at, TorId src, std::vector<LoadChange>& changes);
   void start_again(LoadReport& report);
   [[nodiscard]] std::span<TorId> ports_of(TorId src);
-  [[nodiscard]] std::uint8_t circuits(TorId src, TorId dst);
+  [[nodiscard]] std::uint16_t circuits(TorId src, TorId dst);
   [[nodiscard]] LoadChange load_of(Time at, TorId src, TorId dst);
 
   const Site& site_;
@@ -75,7 +75,7 @@ class LoadReporter {
   std::vector<std::vector<FeedRate>> rates_;  // For each ToR, in order of destination.
   std::vector<Rate> levels_;                  // The most that each ToR's servers bring for one destination.
   std::vector<TorId> ports_;                  // By ToR, then demand-aware spine.
-  std::uint64_t quiet_ports_ = 0;
+  PortSet quiet_ports_;
   Time last_circuit_at_ = kLongAgo;
   std::vector<Event> events_;  // Not yet reported.
 

@@ -107,7 +107,7 @@ SendQueue* Sender::find_queue(TorId dst) {
 }
 
 void Sender::link_circuits(SendQueue& queue) const {
-  queue.circuits = static_cast<std::uint8_t>(std::popcount(ports_.usable_to(queue.dst)));
+  queue.circuits = static_cast<std::uint16_t>(ports_.usable_to(queue.dst).size());
 }
 
 void Sender::admit(std::span<const ArrivalRun> runs) {
@@ -226,7 +226,7 @@ void Sender::send_frames(bool on_all_circuits) {
   if (on_all_circuits || idle()) circuit_frames_start_ = kNever;
 }
 
-void Sender::send_circuit_frames(SendQueue& queue, CircuitPorts::Set ports, Time end) {
+void Sender::send_circuit_frames(SendQueue& queue, const PortSet& ports, Time end) {
   Bytes& bytes = queue.unframed[Path::kCircuit];
   CircuitPorts::FlowBytes of_flows;
   if (queue.batch) of_flows = {queue.batch->unframed[Path::kCircuit], queue.batch->note.batch};

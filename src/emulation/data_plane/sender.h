@@ -26,7 +26,7 @@ struct FlowBatch {
 // What one ToR has for one destination.
 struct SendQueue {
   TorId dst;
-  std::uint8_t circuits = 0;   // That are usable.
+  std::uint16_t circuits = 0;  // That are usable.
   bool crowded = false;        // The paths last took less than it had, or its servers offered.
   bool active = false;         // Bytes arrived in the last step.
   bool loses_circuit = false;  // During this step.
@@ -142,7 +142,7 @@ class alignas(64) Sender {
   std::size_t settle_joined();
   std::size_t step(Time start, Time end);
   void send_frames(bool on_all_circuits);
-  void send_circuit_frames(SendQueue& queue, CircuitPorts::Set ports, Time end);
+  void send_circuit_frames(SendQueue& queue, const PortSet& ports, Time end);
   void gather(SendQueue& queue, const Slice& slice, const Allotment& allotment, Bytes of_flows);
   void send_other_frames(SendQueue& queue);
   void drop(DropCause cause, Bytes bytes);

@@ -38,7 +38,7 @@ void Sender::change_ports(Time at) {
     const CircuitPorts::Change change = ports_.changes().front();
     SendQueue* losing = find_queue(change.from);
     if (losing != nullptr) {
-      send_circuit_frames(*losing, ports_.usable_to(change.from) & CircuitPorts::Set{1} << change.port,
+      send_circuit_frames(*losing, ports_.usable_to(change.from) & PortSet::only(change.port),
                           std::max(at, clock_));
     }
     ports_.make_next_change();

@@ -2,7 +2,7 @@
 
 namespace heliostat::packet {
 
-static_assert(kMaxEngineTors <= RoundRobin::kSize && kMaxSpines <= RoundRobin::kSize);
+static_assert(kMaxEngineTors <= RoundRobin::kSize);
 
 Network::Network(const Fabric& fabric, EventQueue& events, PacketListener& listener)
     : fabric_(fabric),
@@ -125,20 +125,20 @@ void Network::wake_direct_rotors(TorId id, TorId dst) {
 void Network::wake_one(TorId id, SpineKind kind) {
   if (kind == SpineKind::kStatic && fabric_.statics.spines > 0)
     stations_[id].idle_cursor[kind] = static_cast<RoundRobin::Cursor>(random_.below(fabric_.statics.spines));
-  const RoundRobin idle = stations_[id].idle[kind];
+  const auto idle = stations_[id].idle[kind];
   idle.offer(stations_[id].idle_cursor[kind], [&](std::size_t spine) { return wake(id, SpineId(spine)); });
 }
 
 void Network::wake_all(TorId id) {
   for (const SpineKind kind : {SpineKind::kDemandAware, SpineKind::kRotor, SpineKind::kStatic}) {
-    const RoundRobin idle = stations_[id].idle[kind];
+    const auto idle = stations_[id].idle[kind];
     // Each uplink that finds a packet moves the cursor on, so a few packets do not always take the same ones.
     // A rotor with packets for its own peer must not, or every slot would favour the relays just after it.
     RoundRobin::Cursor& cursor = stations_[id].idle_cursor[kind];
     const auto start = [&](std::size_t spine) {
       const Uplink& uplink = stations_[id].uplinks[SpineId(spine)];
       if (wake(id, SpineId(spine)) && (kind != SpineKind::kRotor || uplink.packet.dst != uplink.peer))
-        cursor = static_cast<RoundRobin::Cursor>(spine + 1);
+        cursor = static_cast<RoundRobin::Cursor>((spine + 1) % kMaxSpines);
     };
     idle.for_each(start, cursor);
   }
@@ -147,7 +147,7 @@ void Network::wake_all(TorId id) {
 
 // Starts a packet if the uplink is free and there is one for it.
 bool Network::wake(TorId id, SpineId spine) {
-  RoundRobin& idle = stations_[id].idle[fabric_.kind_of(spine)];
+  auto& idle = stations_[id].idle[fabric_.kind_of(spine)];
   Uplink& uplink = stations_[id].uplinks[spine];
   if (!idle.contains(spine.value)) return false;
   if (events_.now() > uplink.last_start) {

@@ -59,7 +59,7 @@ class Network {
     Standings senders;
     IdVector<SpineId, Uplink> uplinks;
     IdVector<TorId, Direct> direct;
-    EnumArray<SpineKind, RoundRobin> idle;  // Uplinks that are lit and free.
+    EnumArray<SpineKind, RoundRobinBelow<kMaxSpines>> idle;  // Uplinks that are lit and free.
     EnumArray<SpineKind, RoundRobin::Cursor> idle_cursor;
     std::optional<Packet> downlink;  // The packet on its way to the servers.
   };

@@ -6,12 +6,13 @@
 
 namespace heliostat::packet {
 
-// A set of small numbers, whose members take turns.
-class RoundRobin {
+// A set of numbers below a multiple of 64, whose members take turns.
+template <std::size_t kBelow>
+class RoundRobinBelow {
  public:
-  static constexpr std::size_t kSize = 256;
+  static constexpr std::size_t kSize = kBelow;
   // Where a turn starts. Each user of a set keeps its own.
-  using Cursor = std::uint8_t;
+  using Cursor = std::uint16_t;
 
   [[nodiscard]] bool contains(std::size_t number) const {
     return (words_[number / 64] >> (number % 64) & 1) != 0;
@@ -22,7 +23,7 @@ class RoundRobin {
     word = (word & ~(std::uint64_t{1} << (number % 64))) | (std::uint64_t{member} << (number % 64));
   }
 
-  friend RoundRobin operator|(RoundRobin a, const RoundRobin& b) {
+  friend RoundRobinBelow operator|(RoundRobinBelow a, const RoundRobinBelow& b) {
     for (std::size_t index = 0; index < kWords; ++index) a.words_[index] |= b.words_[index];
     return a;
   }
@@ -39,7 +40,7 @@ class RoundRobin {
       for (; word != 0; word &= word - 1) {
         const std::size_t number = index * 64 + static_cast<std::size_t>(std::countr_zero(word));
         if (!take(number)) continue;
-        cursor = static_cast<Cursor>(number + 1);
+        cursor = static_cast<Cursor>((number + 1) % kSize);
         return true;
       }
     }
@@ -54,8 +55,11 @@ class RoundRobin {
   }
 
  private:
+  static_assert(kSize % 64 == 0);
   static constexpr std::size_t kWords = kSize / 64;
   std::array<std::uint64_t, kWords> words_{};
 };
+
+using RoundRobin = RoundRobinBelow<256>;  // Of ToRs.
 
 }  // namespace heliostat::packet

@@ -103,7 +103,7 @@ void SendingTors::change_rate(const TrafficChange& change) {
   if (pair == tor.pairs.end() || pair->dst != change.dst) {
     pair = tor.pairs.insert(pair, {change.dst});
     if (change.dst != kAllTors) {
-      pair->circuits = static_cast<std::uint8_t>(std::ranges::count(ports_of(change.src), change.dst));
+      pair->circuits = static_cast<std::uint16_t>(std::ranges::count(ports_of(change.src), change.dst));
       pair->rotor_slots = static_cast<std::int32_t>(paths_.rotor_slots(change.src, change.dst));
     }
   }

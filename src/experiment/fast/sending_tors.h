@@ -65,7 +65,7 @@ class SendingTors final : public TorQueues {
  private:
   struct Pair {
     TorId dst;
-    std::uint8_t circuits = 0;
+    std::uint16_t circuits = 0;
     std::int32_t rotor_slots = 0;
     BitRate rate;
     EnumArray<Path, BitRate> sent;  // While the ToR is steady.

@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "base/ids.h"
+#include "base/id_limits.h"
 #include "base/units.h"
 #include "fabric/fibre.h"
 
@@ -11,7 +11,8 @@ namespace heliostat {
 
 inline constexpr std::size_t kMaxStaticSpines = 64;
 inline constexpr std::size_t kMaxRotorSpines = 128;
-inline constexpr std::size_t kMaxDemandAwareSpines = 64;
+inline constexpr std::size_t kMaxDemandAwareSpines = 256;
+static_assert(kMaxStaticSpines + kMaxRotorSpines + kMaxDemandAwareSpines == kMaxSpines);
 
 // The destination of each source ToR, or kNoTor.
 using PortMap = std::vector<TorId>;

@@ -73,9 +73,9 @@ std::uint8_t Returns::started(Time now, TorPair pair) {
   constexpr int kMostCounted = 3;
   Sender& sender = senders_[pair.src];
   int returns = 0;
-  if (const SpineSet found = sender.find(pair.dst); found != 0) {
-    const Stamped<std::uint16_t> last = sender.ends[first(found)];
-    sender.peers[first(found)] = kNoTor;
+  if (const std::uint64_t found = sender.find(pair.dst); found != 0) {
+    const Stamped<std::uint16_t> last = sender.ends[std::countr_zero(found)];
+    sender.peers[std::countr_zero(found)] = kNoTor;
     if (now - last.time() <= memory_) returns = std::min(last.value() + 1, kMostCounted);
   }
   returning_share_ += ((returns > 0 ? kOne : 0) - returning_share_) / kFabricMemory;
@@ -91,9 +91,9 @@ void Returns::ended(Time now, TorPair pair, std::uint8_t returns) {
 
 Time Returns::ended_at(TorPair pair, int least_returns) const {
   const Sender& sender = senders_[pair.src];
-  const SpineSet found = sender.find(pair.dst);
+  const std::uint64_t found = sender.find(pair.dst);
   if (found == 0) return kLongAgo;
-  const Stamped<std::uint16_t> last = sender.ends[first(found)];
+  const Stamped<std::uint16_t> last = sender.ends[std::countr_zero(found)];
   return last.value() >= least_returns ? last.time() : kLongAgo;
 }
 

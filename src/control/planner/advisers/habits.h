@@ -137,7 +137,7 @@ class Returns {
   // A ring of a sender's latest pairs to end.
   struct alignas(64) Sender {
     Sender() { peers.fill(kNoTor); }
-    [[nodiscard]] SpineSet find(TorId dst) const {
+    [[nodiscard]] std::uint64_t find(TorId dst) const {
       return Sixteen::load(peers.data()).equal_to(dst.value) |
              (Sixteen::load(&peers[Sixteen::kSize]).equal_to(dst.value) << Sixteen::kSize);
     }

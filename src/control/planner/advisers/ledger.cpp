@@ -82,7 +82,7 @@ inline void Ledger::book(TorId src, const PairEntry& entry, SpineSet spines, Acc
     new_needs_ += std::max(claim.wanted(board_.threshold()) - std::max<int>(account.wanted, lit), 0);
   }
   if (wanted < account.wanted && falls) hold_down_.need_ended(src, heard_at - account.since);
-  account.wanted = static_cast<std::uint8_t>(wanted);
+  account.wanted = static_cast<SpineCount>(wanted);
   if (const bool heavy = claim.worth(1) >= board_.threshold(); heavy && account.heavy_since == kNever) {
     // A pair that an earlier planner served may be of any age, so its end does not show that needs are short.
     const bool inherited = booked_[src] == 0 && (spines & board_.draft().lit(src)) != 0;
@@ -104,7 +104,7 @@ inline void Ledger::book(TorId src, const PairEntry& entry, SpineSet spines, Acc
   const Rate before = account.entry.demand().beyond(board_.fabric().link, account.circuits);
   account.entry = entry;
   account.offered = account.offered && account.circuits == circuits;
-  account.circuits = static_cast<std::uint8_t>(circuits);
+  account.circuits = static_cast<SpineCount>(circuits);
   if (before != unplanned) {
     for (const Side side : {sender(src), receiver(pair.dst)}) loads_.unplanned[side] += unplanned - before;
     loads_.total_unplanned += unplanned - before;

@@ -69,8 +69,8 @@ class Ledger {
     ShortRate mean;             // Follows rises at once, but not noise downward.
     std::int16_t unwanted = 0;  // The worth of the first circuit that it neither has nor wants.
     std::int16_t waiting = 0;   // The worth of the circuit that it waits for.
-    std::uint8_t circuits = 0;
-    std::uint8_t wanted = 0;  // Circuits over its bar.
+    SpineCount circuits = 0;
+    SpineCount wanted = 0;  // Circuits over its bar.
     std::uint8_t returns = 0;
     bool offered = false;  // The auction has heard of what it waits for.
   };

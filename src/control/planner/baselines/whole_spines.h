@@ -33,7 +33,7 @@ class WholeSpines {
       next_turn_ = now + std::max(settings.blackout_period, board_.flight_time());
       return touched;
     }
-    const SpineSet later = touched & ~(only(last_) | (only(last_) - 1));
+    const SpineSet later = touched & ~spines_below(last_ + 1);
     last_ = first(later != 0 ? later : touched);
     next_turn_ = now + board_.flight_time();
     return only(last_);
@@ -42,7 +42,7 @@ class WholeSpines {
   const Board& board_;
   Time next_turn_;
   Time waiting_since_ = kNever;
-  Spine last_ = kMaxDemandAwareSpines - 1;
+  Spine last_ = kSpinesInSet - 1;
 };
 
 }  // namespace heliostat::planning
