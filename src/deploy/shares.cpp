@@ -29,7 +29,7 @@ bool may_exist(const fs::path& path) {
 }
 
 bool is_for_clients(const fs::path& name) {
-  return std::ranges::any_of(all_values<Credential>(), [&](Credential kind) {
+  return std::ranges::any_of(kFolderCredentials, [&](Credential kind) {
     return name == identity_file({}, kind) || name == token_file({}, kind);
   });
 }

@@ -20,6 +20,7 @@
 #include "fabric/settings/planner.h"
 #include "fabric/settings/rehearsal.h"
 #include "fabric/settings/spines.h"
+#include "fabric/tor_range.h"
 
 namespace heliostat {
 
@@ -47,6 +48,7 @@ struct Fabric {
   DataPlaneSettings data_plane;
   RehearsalSettings rehearsal;
   CostSettings cost;
+  std::vector<TorRange> absent;  // Cabled, but not installed when the cluster first starts. Sorted.
 
   static void keys(auto& self, auto& key) {
     key("tors", self.tors, 2, kMaxTors, "Number of ToRs");

@@ -18,11 +18,14 @@
 
 namespace heliostat {
 
-// Weakest first. A kind's name is also that of the credential of that kind in the cluster's folder.
-enum class Credential : std::uint8_t { kViewer, kFeeder, kScheduler, kOperator };
+enum class Credential : std::uint8_t { kViewer, kFeeder, kScheduler, kOperator, kReserver };
 constexpr auto enum_names(Credential) {
-  return std::to_array<std::string_view>({"viewer", "feeder", "scheduler", "operator"});
+  return std::to_array<std::string_view>({"viewer", "feeder", "scheduler", "operator", "reserver"});
 }
+// The kinds of which a cluster's folder has one, under the kind's name. Weakest first. Any other must be
+// issued.
+inline constexpr std::array kFolderCredentials{Credential::kViewer, Credential::kFeeder,
+                                               Credential::kScheduler, Credential::kOperator};
 
 // Ed25519. All zeros stands for the files that the cluster's folder began with.
 using PublicKey = std::array<std::uint8_t, 32>;
@@ -54,7 +57,7 @@ constexpr auto enum_names(ChangeCredential::Action) {
   return std::to_array<std::string_view>({"issue", "rotate", "revoke"});
 }
 
-// One of each kind, as a new cluster's folder has.
+// Those of a new cluster's folder.
 std::vector<NamedCredential> original_credentials();
 
 // The inverse of NodeId::name().

@@ -8,12 +8,14 @@
 
 #include "base/enum_names.h"
 #include "fabric/drain.h"
+#include "fabric/reservation.h"
 #include "fabric/schedule.h"
 #include "fabric/setting_list.h"
 #include "protocol/access.h"
 #include "protocol/generation.h"
 #include "protocol/membership.h"
 #include "protocol/notices.h"
+#include "protocol/rejection.h"
 #include "protocol/switch_control.h"
 
 namespace heliostat {
@@ -88,7 +90,34 @@ struct Restore {
 struct SetDrained {
   Drain part;
   bool drained = false;
+  std::optional<TorId> last_tor;  // The same goes for each ToR after that of `part`, up to this one.
+
+  [[nodiscard]] DrainSet parts() const {
+    DrainSet all{{part}};
+    for (TorId tor = part.tor.value_or(kNoTor); tor < last_tor;)
+      all.parts.push_back({part.spine, tor = tor.next()});
+    return all;
+  }
+  [[nodiscard]] bool well_formed() const {
+    return !last_tor || (is_tor(*last_tor) && part.tor && part.tor < last_tor);
+  }
 };
+
+// For base/codec.h. A second bit beside `drained` announces `last_tor`, so a change of one part has the bytes
+// that earlier releases stored, and from which they made the ids of requests.
+template <class Archive>
+void serialize(Archive& archive, SetDrained& change) {
+  std::uint8_t flags = (change.drained ? 1U : 0U) | (change.last_tor ? 2U : 0U);
+  archive(change.part, flags);
+  if constexpr (Archive::is_loading::value) {
+    Archive::require(flags < 4, "a drain has unknown flags");
+    change.drained = (flags & 1U) != 0;
+    if ((flags & 2U) != 0) archive(change.last_tor.emplace());
+    check_decoded(change, archive.limits());
+  } else if (change.last_tor) {
+    archive(*change.last_tor);
+  }
+}
 // All the settings of a fabric file. Those that cannot change live must be as the leader has them.
 struct ApplyFabric {
   std::vector<Setting> settings;
@@ -103,11 +132,16 @@ struct SpareSwitch {
   SpineId spine;
 };
 
+// All that a dry run starts from.
+struct ShowSituation {};
+
+struct ShowReservations {};
+
 struct OperatorRequest {
   RequestId id;
   std::variant<ShowStatus, ShowWiring, Explain, ApplySchedule, SetPins, SetPaused, ChangeMembers, ForceResume,
                ClearHalt, NoticeRequest, SchedulePart, ShowAccess, ChangeCredential, RollBack, TakeBackup,
-               Restore, SetDrained, ApplyFabric, SpareSwitch>
+               Restore, SetDrained, ApplyFabric, SpareSwitch, ShowSituation, Reserve, ShowReservations>
       body;
   // The receiver's transport sets it, unless a replica asks for one of its HTTP clients.
   std::optional<Requester> by;
@@ -164,6 +198,19 @@ struct BlockedChange {
   std::string why;
 };
 
+struct ReservationView {
+  std::string job;
+  std::string owner;  // The name of the credential that made it.
+  std::uint32_t priority = 0;
+  Duration left{};
+  std::uint64_t circuits = 0;
+  std::uint64_t dark = 0;  // Those of them that should be lit by now, and are not.
+  std::string ended;       // Why, or empty if it stands.
+  // These two are left out of a status.
+  std::vector<ReservedPair> pairs;
+  std::vector<Circuit> placed;
+};
+
 // Any replica gives one. Only the leader's covers the switches.
 struct ControllerStatus {
   ReplicaId replica;
@@ -199,6 +246,7 @@ struct ControllerStatus {
   // What a leader's links add to each retarget, if that has long been too much.
   std::optional<Duration> slow_links;
   std::vector<Credential> ignored_token_files;  // As in Record.
+  std::vector<ReservationView> reservations;    // Those that stand.
 };
 
 // From a leader that has confirmed its majority since the request arrived.
@@ -207,6 +255,15 @@ struct WiringView {
   std::vector<Circuit> committed;
   std::vector<Circuit> pins;
   std::vector<Change> target;  // Committed as a target, but in no stage yet.
+};
+
+// What a leader plans by.
+struct Situation {
+  std::string state;  // A snapshot, without what has no bearing on circuits.
+  DemandRows rows;
+  std::vector<HostId> stale_hosts;     // Sorted.
+  std::vector<HostId> gone_hosts;      // Likewise.
+  std::vector<SwitchStatus> switches;  // Of each demand-aware spine. One that is not heard does not serve.
 };
 
 struct OperatorReply {
@@ -227,7 +284,10 @@ struct OperatorReply {
       witnesses;  // With `remembered`: the switches that can tell whether its log still stands.
   // With a leader's refusal or status: too few switches accept it, so another leader may be the true one.
   bool fenced = false;
-  bool log_in_doubt = false;  // With that: a switch obeys another log, which may hold the request.
+  bool log_in_doubt = false;       // With that: a switch obeys another log, which may hold the request.
+  Reason reason = Reason::kOther;  // If it was refused, or is invalid.
+  std::optional<Situation> situation;
+  std::vector<ReservationView> reservations;  // All for ShowReservations, and its own for a Reserve.
 };
 
 // A client reads back from a demand-aware switch what its optics hold.

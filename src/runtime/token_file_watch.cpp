@@ -36,7 +36,7 @@ std::optional<PublicKey> TokenFileWatch::key_in_file(Credential kind) const {
 std::optional<std::string> TokenFileWatch::review(const Keyring& keyring) {
   read_at_ = kLongAgo;
   bool changed = false;
-  for (const Credential kind : all_values<Credential>()) {
+  for (const Credential kind : kFolderCredentials) {
     const NamedCredential* listed = rotated_credential(keyring, kind);
     Noted& noted = noted_[std::to_underlying(kind)];
     if (listed == nullptr || std::exchange(noted.rotated_to, listed->holder.key) == listed->holder.key)
@@ -55,7 +55,7 @@ const std::vector<Credential>& TokenFileWatch::ignored(Time now, const Keyring& 
   if (now < read_at_ + kReadFilesEvery) return ignored_;
   read_at_ = now;
   ignored_.clear();
-  for (const Credential kind : all_values<Credential>()) {
+  for (const Credential kind : kFolderCredentials) {
     const NamedCredential* listed = rotated_credential(keyring, kind);
     const std::optional<PublicKey> key = listed != nullptr ? key_in_file(kind) : std::nullopt;
     if (!key || key == listed->holder.key || keyring.has_revoked(Requester{.key = *key})) continue;

@@ -46,7 +46,7 @@ TEST_F(ClusterFileTest, LoadsWhatWasWrittenAndListensOnLoopback) {
 
 TEST_F(ClusterFileTest, KeysArePrivate) {
   std::vector keys{identity_file(cluster_.credentials(), kHost)};
-  for (const Credential kind : all_values<Credential>())
+  for (const Credential kind : kFolderCredentials)
     keys.push_back(identity_file(cluster_.credentials(), kind));
   for (const fs::path& key : keys)
     EXPECT_EQ(fs::status(key).permissions(), fs::perms::owner_read | fs::perms::owner_write) << key;

@@ -60,7 +60,7 @@ std::optional<Credential> kind_shown_to(const Cluster& cluster, std::span<const 
 
 // Only the keyring could tell an original token from an issued one that was copied over its file.
 std::string why_turned_away(const Cluster& cluster) {
-  for (const Credential kind : all_values<Credential>()) {
+  for (const Credential kind : kFolderCredentials) {
     if (!cluster.token.empty() && read_token(cluster.credentials(), kind) == cluster.token) {
       return fmt::format(
           "{0}. The {1}.token that a folder begins with is only for HTTP: name no token, and a command shows "

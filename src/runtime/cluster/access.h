@@ -11,10 +11,11 @@ enum class Permission : std::uint8_t {
   kView,     // Read status, wiring, metrics and recorded events.
   kFeed,     // Offer traffic to ToR hosts.
   kNotify,   // Send and withdraw notices, and ask whether their circuits are ready.
+  kReserve,  // Make reservations, and change or release its own.
   kOperate,  // Everything else.
 };
 constexpr auto enum_names(Permission) {
-  return std::to_array<std::string_view>({"view", "feed", "notify", "operate"});
+  return std::to_array<std::string_view>({"view", "feed", "notify", "reserve", "operate"});
 }
 
 // What a client has proved in its handshake.
@@ -32,11 +33,12 @@ struct CredentialRules {
 };
 
 inline constexpr EnumArray<Credential, CredentialRules> kCredentialRules{{{
-    //        view  feed   notify operate
-    {.may = {{true, false, false, false}}, .has_token = true},   // viewer
-    {.may = {{false, true, false, false}}, .has_token = false},  // feeder
-    {.may = {{false, false, true, false}}, .has_token = true},   // scheduler
-    {.may = {{true, true, true, true}}, .has_token = true},      // operator
+    //        view  feed   notify reserve operate
+    {.may = {{true, false, false, false, false}}, .has_token = true},   // viewer
+    {.may = {{false, true, false, false, false}}, .has_token = false},  // feeder
+    {.may = {{false, false, true, false, false}}, .has_token = true},   // scheduler
+    {.may = {{true, true, true, true, true}}, .has_token = true},       // operator
+    {.may = {{true, false, true, true, false}}, .has_token = true},     // reserver
 }}};
 
 constexpr bool allows(Credential credential, Permission permission) {
@@ -44,7 +46,7 @@ constexpr bool allows(Credential credential, Permission permission) {
 }
 
 constexpr Credential weakest_with(Permission permission) {
-  for (const Credential credential : all_values<Credential>()) {
+  for (const Credential credential : kFolderCredentials) {
     if (allows(credential, permission)) return credential;
   }
   return Credential::kOperator;

@@ -137,7 +137,7 @@ fs::path identity_file(const fs::path& credentials, Credential kind) {
 
 Result<fs::path> client_identity_file(const fs::path& credentials, Permission needed) {
   std::vector<std::string> wanted;
-  for (const Credential kind : all_values<Credential>()) {
+  for (const Credential kind : kFolderCredentials) {
     if (!allows(kind, needed)) continue;
     fs::path file = identity_file(credentials, kind);
     if (access(file.c_str(), R_OK) == 0) return file;
@@ -149,7 +149,7 @@ Result<fs::path> client_identity_file(const fs::path& credentials, Permission ne
 
 std::vector<fs::path> credential_files(const fs::path& credentials, std::span<const Member> members) {
   std::vector files{authority_file(credentials)};
-  for (const Credential kind : all_values<Credential>())
+  for (const Credential kind : kFolderCredentials)
     files.insert(files.end(), {identity_file(credentials, kind), token_file(credentials, kind)});
   for (const Member& member : members) files.push_back(identity_file(credentials, member.id));
   return files;
@@ -167,7 +167,7 @@ Result<> issue_credentials(const fs::path& credentials, std::span<const Member> 
     return failed("cannot make a certificate authority: {}", take_openssl_error());
   }
   HELIO_TRY(write_pem(authority_file(credentials), authority, false));
-  for (const Credential kind : all_values<Credential>()) {
+  for (const Credential kind : kFolderCredentials) {
     HELIO_TRY(issue(identity_file(credentials, kind), std::string(name_of(kind)),
                     {{NID_ext_key_usage, "clientAuth"}}, authority));
   }

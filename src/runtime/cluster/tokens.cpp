@@ -65,7 +65,7 @@ Result<> save_token(const std::filesystem::path& credentials, Credential kind, c
 }
 
 Result<> issue_tokens(const std::filesystem::path& credentials) {
-  for (const Credential kind : all_values<Credential>()) {
+  for (const Credential kind : kFolderCredentials) {
     if (kCredentialRules[kind].has_token) HELIO_TRY(issue_token(credentials, kind));
   }
   return {};

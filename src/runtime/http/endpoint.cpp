@@ -55,7 +55,7 @@ Route health_route(std::string_view method, std::shared_ptr<Observer> observer) 
 
 Result<std::unique_ptr<HttpServer>> start_server(const Cluster& cluster, const Member& self,
                                                  Runtime& runtime) {
-  for (const Credential kind : all_values<Credential>()) {
+  for (const Credential kind : kFolderCredentials) {
     const Result<std::string> token = read_token(cluster.credentials(), kind);
     if (std::error_code ignored; !token && exists(token_file(cluster.credentials(), kind), ignored))
       log_line(self.id.name(), "ignores a token: " + token.error().message);

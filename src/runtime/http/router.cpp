@@ -142,7 +142,7 @@ std::optional<Credential> Router::kind_of_original(std::string_view shown) const
            CRYPTO_memcmp(shown.data(), token.data(), token.size()) == 0;
   };
   std::optional<Credential> strongest;
-  for (const Credential credential : all_values<Credential>()) {
+  for (const Credential credential : kFolderCredentials) {
     if (kCredentialRules[credential].has_token && matches(read_token(credentials_, credential).value_or("")))
       strongest = credential;
   }

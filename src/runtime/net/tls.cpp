@@ -79,12 +79,12 @@ Result<std::vector<TlsContext::Identity>> TlsContext::client_identities(const Cl
   // Only for reading may a file stand in for a named token, which a process may not have heard of.
   const bool uses_files = cluster.token.empty() || needed == Permission::kView;
   std::vector<Identity> identities;
-  for (const Credential kind : all_values<Credential>()) {
+  for (const Credential kind : kFolderCredentials) {
     std::filesystem::path file = identity_file(cluster.credentials(), kind);
     if (uses_files && allows(kind, needed) && access(file.c_str(), R_OK) == 0)
       identities.push_back({std::move(file)});
   }
-  for (const Credential kind : all_values<Credential>()) {
+  for (const Credential kind : kFolderCredentials) {
     if (!allows(kind, needed) || !cluster.token.empty()) continue;
     if (Result<std::string> token = read_token(cluster.credentials(), kind))
       identities.push_back({.token = *std::move(token)});

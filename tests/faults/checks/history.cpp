@@ -76,7 +76,7 @@ void History::commit(Token term, std::string_view payload) {
                  },
                  [&](const DrainEntry& drain) {
                    add_request(drain.request, term, {});
-                   const auto& [part, drained] = drain.change;
+                   const auto& [part, drained, last_tor] = drain.change;
                    last_schedule_stands_ &= !drained;
                    drains_[part] = drain.request;
                    if (drained) return;

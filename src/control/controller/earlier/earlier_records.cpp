@@ -62,7 +62,7 @@ Asked asked_in(std::string_view text) {
     asked.replica = number_after(text, asked.kind == kAddReplica ? " add " : " remove ");
   } else if (asked.is_about_credentials()) {
     asked.credential = word_after(text.substr(text.find(' ') + 1), " ");
-    for (const Credential kind : all_values<Credential>()) {
+    for (const Credential kind : kFolderCredentials) {
       if (name_of(kind) == word_after(text, " --kind ")) asked.issued_as = kind;
     }
   }

@@ -53,6 +53,8 @@ class DemandTable {
     Rate received;
   };
   [[nodiscard]] IdVector<TorId, TorTraffic> traffic() const;
+  // Its `src` is the ToR only if that has ever reported.
+  [[nodiscard]] RowView row(TorId tor) const { return rows_[tor].row.view(); }
   [[nodiscard]] bool gone(HostId host) const { return hosts_[host].gone; }
   // Whether the host reports, and says that it does not hear the spine.
   [[nodiscard]] bool has_lost(HostId host, SpineId spine) const {
