@@ -4,8 +4,8 @@ add_executable(heliostat ${sources})
 target_compile_definitions(heliostat PRIVATE HELIOSTAT_VERSION="${PROJECT_VERSION}")
 
 # The commands sit on top of every library.
-target_link_libraries(heliostat PRIVATE heliostat_crosscheck heliostat_device heliostat_http heliostat_runner
-                                        heliostat_sim CLI11::CLI11)
+target_link_libraries(heliostat PRIVATE heliostat_crosscheck heliostat_device heliostat_http heliostat_recording
+                                        heliostat_runner heliostat_sim CLI11::CLI11)
 add_dependencies(heliostat check_layers)
 
 # Messages are short-lived vectors, and glibc's allocator spends a tenth of a node's time on them.

@@ -22,7 +22,8 @@ class CapacityCommand final : public Command {
  public:
   Usage usage() override {
     std::vector<Option> options = {
-        {"--trace", &trace_, "Traffic to scale (CSV)", true},
+        {"--trace", &trace_, "Traffic to scale (CSV)"},
+        from_.option(),
         notices_option(notices_),
         {"--fabric", &fabrics_, "Fabrics (TOML), on each of which every policy is tried"},
         {"--tors", &tors_, "Number of ToRs, in place of each fabric's"},
@@ -88,6 +89,7 @@ class CapacityCommand final : public Command {
     report_.swept_key = sweep_.key;
     if (policies_.empty() && fabrics_.size() < 2 && sweep_.key.empty()) policies_ = all_policy_names();
     if (fabrics_.empty()) fabrics_.emplace_back();
+    HELIO_TRY(from_.load(trace_, fabrics_.front()));
     for (const std::string& path : fabrics_) {
       Fabric fabric = HELIO_TRY(load_fabric(path, tors_));
       if (policies_.empty())
@@ -135,6 +137,10 @@ class CapacityCommand final : public Command {
                              .trace = trace,
                              .notices = notices,
                              .controllers = first_replicas(fabric.consensus.replicas)}});
+      Experiment& experiment = candidates.back().experiment;
+      from_.start(experiment);
+      if (!policies_.empty() || sweep_.key == "planner.policy")
+        experiment.choose_policy(fabric.planner.policy);
     }
     if (fabrics_.front().empty() && !tors_ && sweep_.key != "tors")
       suggest_size(candidates.front().experiment);
@@ -174,6 +180,7 @@ class CapacityCommand final : public Command {
   }
 
   std::string trace_;
+  RecordingOption from_;
   std::string notices_;
   std::vector<std::string> fabrics_;
   std::optional<std::int64_t> tors_;

@@ -24,7 +24,8 @@ class Compare final : public Command {
  public:
   Usage usage() override {
     std::vector<Option> options = {
-        {"--trace", &shared_.trace, "Traffic to replay (CSV)", true},
+        {"--trace", &shared_.trace, "Traffic to replay (CSV)"},
+        shared_.from.option(),
         {"--out", &shared_.out, "Folder for the results", true},
         notices_option(shared_.notices),
         {"--policy", &policies_, "Policies to try", false, all_policy_names()},
@@ -106,7 +107,9 @@ class Compare final : public Command {
   Result<> check_inputs() {
     if (policies_.empty() && schedules_.empty() && fabrics_.size() < 2) policies_ = all_policy_names();
     if (fabrics_.empty()) fabrics_.emplace_back();
-    std::vector<fs::path> inputs = {shared_.trace, shared_.notices, shared_.faults};
+    HELIO_TRY(shared_.from.load(shared_.trace, fabrics_.front()));
+    std::vector<fs::path> inputs = {shared_.trace, shared_.notices, shared_.faults,
+                                    shared_.from.settings_file()};
     inputs.insert(inputs.end(), schedules_.begin(), schedules_.end());
     if (fabrics_.size() > 1) {
       for (const fs::path& input : inputs) HELIO_TRY(refuse_pipe(input));
@@ -127,13 +130,14 @@ class Compare final : public Command {
     const std::string suffix = on_fabric(fabric, fabrics_);
     if (policies_.empty() && schedules_.empty()) add(short_name(fabric, fabrics_), plain);
     for (const std::string& policy : policies_) {
-      add(policy + suffix, plain).fabric.planner.policy = HELIO_TRY(parse_enum<Policy>(policy));
+      add(policy + suffix, plain).choose_policy(HELIO_TRY(parse_enum<Policy>(policy)));
     }
     for (const std::string& path : schedules_) {
       Schedule schedule = HELIO_TRY(load_schedule(path, plain.fabric));
       Experiment& experiment = add(short_name(path, schedules_) + suffix, plain);
       experiment.fabric.planner.policy = Policy::kNone;
       experiment.schedule = std::move(schedule);
+      experiment.await_demand();
     }
     return {};
   }

@@ -12,17 +12,20 @@ void suggest_size(const Experiment& experiment) {
 }
 
 std::vector<Option> ExperimentOptions::options() {
-  std::vector<Option> all = {{"--trace", &trace, "Traffic to replay (CSV)", true},
+  std::vector<Option> all = {{"--trace", &trace, "Traffic to replay (CSV)"},
+                             from.option(),
                              {"--out", &out, "Folder for the results", true}};
   std::ranges::move(fabric_options(), std::back_inserter(all));
   all.push_back(notices_option(notices));
-  all.push_back({"--schedule", &schedule, "Follow this schedule (JSON lines) instead of a policy"});
+  all.push_back(
+      {"--schedule", &schedule, "Follow this schedule (JSON lines) instead of a policy, or beside --policy"});
   all.push_back({"--faults", &faults, "Faults to inject (TOML)"});
   all.push_back({"--json", &json, "Print the summary as JSON"});
   return all;
 }
 
-Result<Experiment> ExperimentOptions::load(Layout (*layout_for)(const Fabric&)) const {
+Result<Experiment> ExperimentOptions::load(Layout (*layout_for)(const Fabric&)) {
+  HELIO_TRY(from.load(trace, fabric));
   return claim_folder(HELIO_TRY(read(layout_for)), ResultsFolder::Use::kRun);
 }
 
@@ -31,16 +34,19 @@ Result<Experiment> ExperimentOptions::load(Fabric settled_fabric, const Layout& 
 }
 
 Result<Experiment> ExperimentOptions::claim_folder(Experiment experiment, ResultsFolder::Use use) const {
-  experiment.folder = HELIO_TRY(ResultsFolder::claim(out, use, {trace, notices, fabric, schedule, faults}));
+  experiment.folder = HELIO_TRY(
+      ResultsFolder::claim(out, use, {trace, notices, fabric, schedule, faults, from.settings_file()}));
   return experiment;
 }
 
 Result<Experiment> ExperimentOptions::read(Layout (*layout_for)(const Fabric&)) const {
-  if (!policy.empty() && !schedule.empty()) return bad_input("give --policy or --schedule, not both");
   Fabric loaded = HELIO_TRY(chosen_fabric());
-  if (!schedule.empty()) loaded.planner.policy = Policy::kNone;
+  if (!schedule.empty() && policy.empty()) loaded.planner.policy = Policy::kNone;
   const Layout layout = layout_for(loaded);
   Experiment experiment = HELIO_TRY(read(std::move(loaded), layout));
+  experiment.plans_beside_schedule = !schedule.empty() && !policy.empty();
+  from.start(experiment);
+  if (!policy.empty()) experiment.choose_policy(experiment.fabric.planner.policy);
   if (fabric.empty() && !tors) suggest_size(experiment);
   return experiment;
 }

@@ -3,6 +3,7 @@
 
 #include "cli/command.h"
 #include "cli/fabric_options.h"
+#include "cli/recording_option.h"
 #include "deploy/core_plan.h"
 #include "experiment/results/experiment.h"
 #include "experiment/results/summary.h"
@@ -24,13 +25,14 @@ struct ExperimentOptions : FabricOptions {
   std::string out;
   std::string schedule;
   std::string faults;
+  RecordingOption from;
   bool json = false;
 
   // Bound to the members above.
   std::vector<Option> options();
 
   // Checks every input, and claims the output folder. Earlier results stay as they are.
-  [[nodiscard]] Result<Experiment> load(Layout (*layout_for)(const Fabric&) = on_one_machine) const;
+  [[nodiscard]] Result<Experiment> load(Layout (*layout_for)(const Fabric&) = on_one_machine);
   // The same for a cluster whose fabric and layout are settled; ignores `fabric`, `tors` and `policy`.
   [[nodiscard]] Result<Experiment> load(Fabric settled_fabric, const Layout& layout) const;
   // Only checks the inputs.

@@ -24,7 +24,7 @@ constexpr std::uint64_t kinds_among() {
 bool is_bulk_kind(std::size_t kind) {
   constexpr std::uint64_t kBulk =
       kinds_among<Frames, IngressRequest, IngressReply, OperatorRequest, OperatorReply, ReadOptics,
-                  OpticsView, RecordRequest, Record, NoticeSync>();
+                  OpticsView, RecordRequest, Record, NoticeSync, ReadDemand, DemandView>();
   return kind < std::variant_size_v<Message> && ((kBulk >> kind) & 1U) != 0;
 }
 
@@ -43,13 +43,14 @@ bool may_send(Role role, const Message& message) {
       return is_one_of<DemandInterest, SwitchCommand, SwitchPrepare, RaftMessage, OperatorReply, NoticeSync,
                        Echo>(message);
     case Role::kCollector:
-      return is_one_of<ReportsHeard, DemandUpdate, Echo>(message);
+      return is_one_of<ReportsHeard, DemandUpdate, DemandView, Echo>(message);
     case Role::kSwitch:
       return is_one_of<Downlink, Frames, SwitchStatus, OpticsView, Echo>(message);
     case Role::kTor:
       return is_one_of<Uplink, Frames, Reports, IngressReply>(message);
     case Role::kClient:
-      return is_one_of<IngressRequest, OperatorRequest, ReadOptics, DeviceFault, PortFault>(message);
+      return is_one_of<IngressRequest, OperatorRequest, ReadOptics, ReadDemand, DeviceFault, PortFault>(
+          message);
     case Role::kGateway:
       return false;
   }

@@ -7,6 +7,7 @@
 
 #include "base/id_limits.h"
 #include "base/result.h"
+#include "protocol/demand_view.h"
 #include "protocol/echo.h"
 #include "protocol/ingress.h"
 #include "protocol/link.h"
@@ -20,10 +21,11 @@
 namespace heliostat {
 
 // The position of an alternative is its number on the wire.
-using Message = std::variant<Uplink, Downlink, Reports, ReportsHeard, DemandUpdate, DemandInterest,
-                             SwitchCommand, SwitchStatus, RaftMessage, IngressRequest, IngressReply,
-                             OperatorRequest, OperatorReply, ReadOptics, OpticsView, RecordRequest, Record,
-                             SwitchPrepare, NoticeSync, Frames, DeviceFault, PortFault, Echo>;
+using Message =
+    std::variant<Uplink, Downlink, Reports, ReportsHeard, DemandUpdate, DemandInterest, SwitchCommand,
+                 SwitchStatus, RaftMessage, IngressRequest, IngressReply, OperatorRequest, OperatorReply,
+                 ReadOptics, OpticsView, RecordRequest, Record, SwitchPrepare, NoticeSync, Frames,
+                 DeviceFault, PortFault, Echo, ReadDemand, DemandView>;
 
 inline constexpr std::uint32_t kWireVersion = 9;
 inline constexpr std::size_t kMaxMessageBytes = 128 << 20;

@@ -70,8 +70,9 @@ struct ShowWiring {};
 struct Explain {
   TorId src;
   TorId dst;
+  std::optional<Time> at;  // A date in the past. Empty means now.
 
-  [[nodiscard]] bool well_formed() const { return is_tor(src) && is_tor(dst); }
+  [[nodiscard]] bool well_formed() const { return is_tor(src) && is_tor(dst) && (!at || is_plausible(*at)); }
 };
 
 // The credentials and the history of requests.
@@ -266,6 +267,23 @@ struct Situation {
   std::vector<SwitchStatus> switches;  // Of each demand-aware spine. One that is not heard does not serve.
 };
 
+struct PairCircuit {
+  SpineId spine;
+  std::optional<bool> lit;  // These two are known only of the present.
+  std::optional<bool> pinned;
+  std::optional<Time> since;  // These dates are given only of the past, and as far as the history goes.
+  std::optional<Time> until;
+};
+
+// The numbers behind an answer to Explain.
+struct PairFacts {
+  std::optional<Rate> demand;  // Its mean. Empty for the past, and for a ToR that is taken for dead.
+  std::optional<std::uint32_t> circuits_wanted;
+  std::optional<Rate> threshold;  // That earns a circuit now.
+  std::vector<PairCircuit> circuits;
+  std::optional<Time> history_since;  // A date, in an answer about the past.
+};
+
 struct OperatorReply {
   RequestId id;
   Outcome outcome = Outcome::kDone;
@@ -288,6 +306,7 @@ struct OperatorReply {
   Reason reason = Reason::kOther;  // If it was refused, or is invalid.
   std::optional<Situation> situation;
   std::vector<ReservationView> reservations;  // All for ShowReservations, and its own for a Reserve.
+  std::optional<PairFacts> pair;
 };
 
 // A client reads back from a demand-aware switch what its optics hold.

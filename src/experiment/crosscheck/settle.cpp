@@ -9,7 +9,8 @@ namespace {
 
 bool can_play(const Experiment& experiment) {
   const Fabric& fabric = experiment.fabric;
-  return experiment.faults.empty() && fabric.demand_aware.port_failure_period == 0s &&
+  return experiment.faults.empty() && (!experiment.from || experiment.from->drains.empty()) &&
+         fabric.demand_aware.port_failure_period == 0s &&
          experiment.trace.bytes() / fabric.data_plane.packet <= kMostPacketsToSettle &&
          check_limits(fabric, experiment.trace).has_value();
 }

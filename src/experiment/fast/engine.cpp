@@ -108,6 +108,7 @@ Result<> check(const Experiment& experiment) {
   const std::initializer_list<std::pair<bool, std::string_view>> beyond = {
       {!experiment.faults.empty(), "faults or drains"},
       {experiment.schedule.has_value(), "a schedule"},
+      {experiment.from.has_value(), "a recorded state"},
       {optics.failed_moves_percent > 0, "demand_aware.failed_moves_percent"},
       {optics.port_failure_period > 0s, "demand_aware.port_failure_period_ms"},
       {costs.hop_jitter > 0s, "rehearsal.hop_jitter_us"},

@@ -17,7 +17,7 @@ Json by_name(const EnumArray<E, Bytes>& bytes) {
 }
 
 std::string policies_of(const Experiment& experiment, const Ending& ending) {
-  if (experiment.schedule) return "schedule";
+  if (experiment.schedule && !experiment.plans_beside_schedule) return "schedule";
   std::string policies(name_of(experiment.fabric.planner.policy));
   for (const auto& [name, value] : ending.settings_changed) {
     if (name == "planner.policy") policies += ", " + value;

@@ -7,7 +7,7 @@
 #include "experiment/results/idle_cuts.h"
 #include "experiment/results/results_folder.h"
 #include "experiment/trace/faults_file.h"
-#include "fabric/fabric.h"
+#include "fabric/fabric_state.h"
 #include "fabric/layout.h"
 #include "fabric/schedule.h"
 #include "formats/notice_file.h"
@@ -32,7 +32,30 @@ struct Experiment {
   std::vector<NodeId> controllers;
   // An agreed instant for the trace to begin. The runner then does not wait past it for slow nodes.
   std::optional<Time> start;
-  IdleCuts cuts;  // A rehearsal sets them for itself.
+  IdleCuts cuts;                    // A rehearsal sets them for itself.
+  std::optional<FabricState> from;  // How the fabric stands as the trace begins, if not dark.
+  bool plans_beside_schedule = false;
+
+  // The leader has heard of all heavy traffic this long after it began. Planning from a recorded state waits
+  // for that.
+  [[nodiscard]] Duration until_needs_are_heard() const {
+    return 8 * fabric.data_plane.counter_period() + 4 * fabric.rehearsal.hop;
+  }
+  // A recorded fabric's leader knew its traffic. So a drain or a step that it would judge waits for the first
+  // rows.
+  void await_demand() {
+    if (!from) return;
+    const Duration heard = 3 * fabric.control.report_period + until_needs_are_heard();
+    for (Fault& fault : faults) fault.at = fault.part ? std::max(fault.at, heard) : fault.at;
+    std::ranges::stable_sort(faults, {}, &Fault::at);
+    if (!schedule || schedule->staged) return;
+    for (ScheduleStep& step : schedule->steps) step.at = std::max(step.at, heard);
+  }
+  // A policy that the user names plans even if the recorded fabric was paused.
+  void choose_policy(Policy policy) {
+    fabric.planner.policy = policy;
+    if (from) from->paused = false;
+  }
 
   [[nodiscard]] Duration played_length() const { return cuts.played(trace.length()); }
   [[nodiscard]] std::filesystem::path result(std::string_view name) const {

@@ -1,12 +1,14 @@
 #include "experiment/results/experiment_runner.h"
 
 #include "control/operator/drain_view.h"
+#include "control/operator/health.h"
 #include "experiment/results/conclusion.h"
 #include "experiment/results/conduct/drain_sender.h"
 #include "experiment/results/conduct/fault_injector.h"
 #include "experiment/results/conduct/outage_watch.h"
 #include "experiment/results/conduct/schedule_sender.h"
 #include "experiment/results/conduct/settings_watch.h"
+#include "experiment/results/conduct/state_setter.h"
 #include "protocol/known_members.h"
 
 namespace heliostat {
@@ -50,8 +52,11 @@ class PollingRunner final : public ExperimentRunner {
         may_be_off_.merge(drained_nodes(site_.layout, reply->status->drains));
         note_drained(now, reply->status->drains);
         settings_.take(reply->status->settings);
+        if (schedule_ && experiment_.from && now < ending_.start + experiment_.played_length())
+          note_unmade(*reply->status);
       }
       drains_.receive(now, from, *reply, out);
+      if (setter_) setter_->receive(now, from, *reply, out);
     }
     auto* record = std::get_if<Record>(&message);
     if (record == nullptr || finished() || !matters(from)) return;
@@ -73,8 +78,9 @@ class PollingRunner final : public ExperimentRunner {
   }
 
   Time tick(Time now, Outbox& out) override {
-    if (experiment_.standing_cluster && now >= next_status_) {
-      next_status_ = now + kStatusPeriod;
+    const bool watches_schedule = phase_ == Phase::kPlaying && schedule_ && experiment_.from;
+    if ((experiment_.standing_cluster || watches_schedule) && now >= next_status_) {
+      next_status_ = now + (watches_schedule ? poller_.period() : kStatusPeriod);
       for (const NodeId replica : experiment_.controllers)
         out.send(replica, OperatorRequest{.body = ShowStatus{}});
     }
@@ -84,6 +90,7 @@ class PollingRunner final : public ExperimentRunner {
     if (phase_ == Phase::kPlaying) next = std::min(next, inject_faults(now, out));
     if (phase_ == Phase::kPlaying || phase_ == Phase::kDraining) next = std::min(next, recorder_.sample(now));
     if (schedule_) next = std::min(next, schedule_->tick(now, out));
+    if (setter_) next = std::min(next, setter_->tick(now, out));
     next = std::min(next, drains_.tick(now, trace_time(now), out));
     return std::min(next, poller_.tick(now, out));
   }
@@ -144,6 +151,15 @@ class PollingRunner final : public ExperimentRunner {
     }
   }
 
+  // The recorded traffic ends, which lets a blocked change through. That of the real fabric would go on.
+  void note_unmade(const ControllerStatus& status) {
+    unmade_.clear();
+    if (status.target_changes_left == 0 && status.blocked.empty()) return;
+    unmade_ = fmt::format("{} while the traffic lasted: {} still waited{}", kScheduleUnfinished,
+                          counted(std::max(status.target_changes_left, status.changes_blocked), "change"),
+                          status.blocked.empty() ? "" : ", as " + status.blocked.front().why);
+  }
+
   void give_up(Error error) {
     error_ = std::move(error);
     phase_ = Phase::kFinished;
@@ -152,6 +168,7 @@ class PollingRunner final : public ExperimentRunner {
   void review(Time now) {
     next_review_ = next_multiple(now, poller_.period());
     if (schedule_ && schedule_->failure()) return give_up(*schedule_->failure());
+    if (setter_ && setter_->failure()) return give_up(*setter_->failure());
     if (phase_ == Phase::kWaiting) return await_cluster(now);
     if (phase_ == Phase::kClosing) return await_stages(now);
     watch_outages(now);
@@ -165,11 +182,14 @@ class PollingRunner final : public ExperimentRunner {
   }
 
   void await_cluster(Time now) {
+    if (setter_ && !setter_->finished()) return;
     std::vector<std::string> late;
     for (const Target& target : poller_.targets()) {
       if (!target.ready && !members_.leave_out(target.id)) late.push_back(target.id.name());
     }
     const bool has_leader = observed().control.leader().has_value();
+    if (late.empty() && has_leader && experiment_.from && !setter_)
+      return void(setter_.emplace(*experiment_.from, experiment_.controllers));
     if (late.empty() && has_leader) return begin_trace(experiment_.start.value_or(choose_start(now)));
 
     // A cluster that is not whole is worth recording all the same. But a host or switch that has not said
@@ -200,14 +220,23 @@ class PollingRunner final : public ExperimentRunner {
   }
 
   void begin_trace(Time start) {
+    if (experiment_.from) {
+      ending_.drained.clear();
+      std::ranges::transform(experiment_.from->drains.parts, std::back_inserter(ending_.drained),
+                             &Drain::name);
+    }
     phase_ = Phase::kPlaying;
     ending_.start = start;
     recorder_.begin(start);
     if (experiment_.schedule) {
       Schedule played = *experiment_.schedule;
       for (ScheduleStep& step : played.steps) step.at = experiment_.cuts.played(step.at);
-      schedule_.emplace(std::move(played), start, experiment_.controllers, observed().control.leader());
+      schedule_.emplace(std::move(played), start, experiment_.controllers, observed().control.leader(),
+                        !experiment_.plans_beside_schedule);
     }
+    const bool plans =
+        experiment_.from && !experiment_.from->paused && (!schedule_ || experiment_.plans_beside_schedule);
+    if (setter_ && plans) setter_->resume_at(start + experiment_.until_needs_are_heard());
     poller_.follow(start);
     backend_.begin_trace(start);
   }
@@ -310,6 +339,7 @@ class PollingRunner final : public ExperimentRunner {
     if ((!stalled && !schedule_ran) || kill_absent(now)) return;
     if (!empty) ending_.warnings.emplace_back("the run was ended before the fabric had drained");
     if (!schedule_ran) ending_.warnings.emplace_back(kScheduleUnfinished);
+    if (!unmade_.empty()) ending_.warnings.push_back(unmade_);
     close(now);
   }
 
@@ -378,6 +408,7 @@ class PollingRunner final : public ExperimentRunner {
   SettingsWatch settings_;
   KnownMembers members_;
   std::optional<ScheduleSender> schedule_;
+  std::optional<StateSetter> setter_;
 
   Phase phase_ = Phase::kWaiting;
   Time created_at_;
@@ -392,6 +423,7 @@ class PollingRunner final : public ExperimentRunner {
   std::size_t stages_awaited_ = 0;
   Time moves_over_by_ = kLongAgo;
   bool schedule_outlasts_traffic_ = false;
+  std::string unmade_;  // A warning, by the last status.
   Ending ending_;
   std::optional<Error> error_;
 };

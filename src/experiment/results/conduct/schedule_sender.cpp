@@ -9,8 +9,9 @@ constexpr Duration kGiveUpAfter = 10s;
 }  // namespace
 
 ScheduleSender::ScheduleSender(Schedule schedule, Time start, std::vector<NodeId> replicas,
-                               std::optional<NodeId> leader)
+                               std::optional<NodeId> leader, bool pause_planning)
     : schedule_(std::move(schedule)),
+      pause_planning_(pause_planning),
       start_(start),
       replicas_(std::move(replicas)),
       patience_(lead_time(schedule_)),
@@ -37,9 +38,10 @@ Time ScheduleSender::tick(Time now, Outbox& out) {
     const auto next = std::ranges::upper_bound(replicas_, node_of(asking_));
     asking_ = ReplicaId((next == replicas_.end() ? replicas_.front() : *next).index);
   }
-  out.send(
-      node_of(asking_),
-      OperatorRequest{id_, ApplySchedule{.schedule = schedule_, .start = start_, .by_leaders_clock = true}});
+  out.send(node_of(asking_), OperatorRequest{id_, ApplySchedule{.schedule = schedule_,
+                                                                .start = start_,
+                                                                .pause_planning = pause_planning_,
+                                                                .by_leaders_clock = true}});
   awaiting_reply_ = true;
   return next_attempt_ = now + patience_;
 }

@@ -11,7 +11,8 @@ namespace heliostat {
 class ScheduleSender {
  public:
   // The schedule begins at `start`. `replicas` are in order.
-  ScheduleSender(Schedule schedule, Time start, std::vector<NodeId> replicas, std::optional<NodeId> leader);
+  ScheduleSender(Schedule schedule, Time start, std::vector<NodeId> replicas, std::optional<NodeId> leader,
+                 bool pause_planning = true);
 
   // How long before its start a live cluster should get a schedule, so as to have committed it by then.
   static Duration lead_time(const Schedule& schedule);
@@ -27,6 +28,7 @@ class ScheduleSender {
 
  private:
   Schedule schedule_;
+  bool pause_planning_;
   Time start_;
   std::vector<NodeId> replicas_;
   Duration patience_;

@@ -1,0 +1,144 @@
+#include <csignal>
+
+#include "cli/operator_command.h"
+#include "control/operator/health.h"
+#include "control/operator/operator_call.h"
+#include "experiment/recording/demand_follower.h"
+#include "experiment/recording/recording.h"
+#include "experiment/results/distribution.h"
+#include "formats/text/json_text.h"
+#include "formats/trace_file.h"
+
+namespace heliostat {
+namespace {
+
+// Makes a call while the follower goes on, so that the answer and the trace are of the same moment.
+class CallBesideFollower final : public Node {
+ public:
+  CallBesideFollower(OperatorCall& call, DemandFollower& follower) : call_(call), follower_(follower) {}
+
+  void receive(Time now, NodeId from, Message message, Outbox& out) override {
+    talks_to(from).receive(now, from, std::move(message), out);
+  }
+  void disconnected(Time now, NodeId peer) override { talks_to(peer).disconnected(now, peer); }
+  void held_up(Time now, Duration span) override { call_.held_up(now, span); }
+  Time tick(Time now, Outbox& out) override {
+    return std::min(call_.tick(now, out), follower_.tick(now, out));
+  }
+
+ private:
+  Node& talks_to(NodeId peer) {
+    return peer.role == Role::kCollector ? static_cast<Node&>(follower_) : call_;
+  }
+
+  OperatorCall& call_;
+  DemandFollower& follower_;
+};
+
+Result<Recording> recording_of(const Fabric& fabric, const ControllerStatus& status,
+                               const WiringView& wiring) {
+  std::vector<Setting> live = status.settings;
+  std::erase_if(live, [](const Setting& setting) { return !changes_live(setting.name); });
+  Recording recording{.fabric = HELIO_TRY(with_settings(fabric, live)),
+                      .state = {.circuits = wiring.committed, .pins = wiring.pins, .paused = status.paused}};
+  for (const DrainView& drain : status.drains)
+    (drain.waits.empty() ? recording.state.drains : recording.state.waiting_drains).set(drain.part, true);
+  return recording;
+}
+
+std::vector<std::string> notes_on(const Json& facts) {
+  std::vector notes = {
+      fmt::format("{} of the trace cover {:.3f} s, from {} with {} and {}.", counted(facts.at("rows"), "row"),
+                  facts.at("seconds").get<double>(), counted(facts.at("circuits"), "circuit"),
+                  counted(facts.at("pins"), "pin"), counted(facts.at("drains"), "drain")),
+      fmt::format(
+          "{:.2f}% of its bytes go to *: they were evenly spread, or of pairs too light for a ToR to name.",
+          100 * facts.at("spread_share").get<double>())};
+  if (const double share = facts.at("unheard_share"); share > 0) {
+    notes.push_back(fmt::format(
+        "The ToRs were not heard for {:.2f}% of their time. A silence of over {} s is left empty.",
+        100 * share, DemandFollower::kLongestBridge / 1s));
+  }
+  if (facts.at("schedule_was_running") == true)
+    notes.emplace_back("A schedule was running, and what it had yet to do is not recorded.");
+  return notes;
+}
+
+class RecordCommand final : public OperatorCommand {
+ public:
+  Usage usage() override {
+    return reading({.words = "record",
+                    .summary = "Save a running cluster's traffic, wiring and settings, for `rehearse --from`",
+                    .options = {{"--seconds",
+                                 &seconds_,
+                                 "How long to record; Ctrl-C ends it sooner",
+                                 true,
+                                 {},
+                                 {{0.01, 7 * 86400}}},
+                                {"--out", &out_, "Folder for the recording", true}},
+                    .examples = {"heliostat record --seconds 10 --out monday"}});
+  }
+
+  Result<> run() override {
+    const Cluster cluster = HELIO_TRY(cluster_.load());
+    const OperatorReply shown = HELIO_TRY(call_controller(cluster, ShowStatus{}, call_));
+    if (!shown.status) return present(shown, "");
+    HELIO_TRY(Recording::make_room(out_));
+    TraceWriter trace = HELIO_TRY(TraceWriter::create(Recording{out_}.trace_file()));
+    DemandFollower follower(*cluster.site, [&](const TraceRow& row) { return trace.write(row); });
+    const auto caught_up = [&] { return follower.caught_up(); };
+
+    const std::unique_ptr<Runtime> runtime = HELIO_TRY(Runtime::create(cluster, Permission::kView));
+    for (const int signal : {SIGINT, SIGTERM, SIGHUP})
+      runtime->on_signal(signal, [&] { follower.end_at(clock_now()); });
+    HELIO_TRY(runtime->run(follower, caught_up));
+    if (!follower.has_heard_any())
+      return failed("no collector that answers hears any ToR. See `heliostat status`");
+
+    OperatorCall call(replicas_of(cluster), {RequestId(CallOptions::random_request_id()), ShowWiring{}}, 30s);
+    CallBesideFollower both(call, follower);
+    HELIO_TRY(runtime->run(both, [&] { return call.result().has_value(); }));
+    const Time start = clock_now();
+    const OperatorReply reply = call.result().value_or(OperatorReply{.outcome = Outcome::kUnknown});
+    if (!reply.wiring) return present(reply, "");
+    Recording recording = HELIO_TRY(recording_of(cluster.site->fabric, *shown.status, *reply.wiring));
+    recording.folder = out_;
+
+    follower.begin(start);
+    follower.end_at(start + std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds_)));
+    HELIO_TRY(runtime->run(follower, caught_up));
+    HELIO_TRY(follower.finish());
+    HELIO_TRY(trace.commit());
+    return conclude(recording, *shown.status, follower, trace.totals());
+  }
+
+ private:
+  [[nodiscard]] Result<> conclude(const Recording& recording, const ControllerStatus& status,
+                                  const DemandFollower& follower, const TraceTotals& totals) const {
+    const double spread = static_cast<double>(follower.spread_bytes().value) /
+                          static_cast<double>(std::max(totals.bytes, Bytes(1)).value);
+    const Json facts = {
+        {"seconds", rounded(in_ms(follower.length()) / 1000, 6)},
+        {"rows", totals.rows},
+        {"bytes", totals.bytes.value},
+        {"spread_share", rounded(spread, 6)},
+        {"unheard_share", rounded(follower.unheard_share(), 4)},
+        {"circuits", recording.state.circuits.size()},
+        {"pins", recording.state.pins.size()},
+        {"drains", status.drains.size()},
+        {"schedule_was_running", status.schedule_steps_left + status.target_changes_left > 0}};
+    const std::vector<std::string> notes = notes_on(facts);
+    HELIO_TRY(recording.save(notes));
+    fmt::print("{}", json_ ? to_text(facts)
+                           : fmt::format("{}\nThe recording is in {}.\n", fmt::join(notes, "\n"), out_));
+    return {};
+  }
+
+  double seconds_ = 0;
+  std::string out_;
+};
+
+const RegisterCommand<RecordCommand> kRegisteredRecord;
+
+}  // namespace
+}  // namespace heliostat

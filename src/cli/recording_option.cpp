@@ -1,0 +1,30 @@
+#include "cli/recording_option.h"
+
+namespace heliostat {
+
+Result<> RecordingOption::load(std::string& trace, std::string& fabric) {
+  if (folder_.empty()) return trace.empty() ? bad_input("--trace is required, or else --from") : Result<>();
+  const Recording& recording = recording_.emplace(HELIO_TRY(Recording::load(folder_)));
+  if (trace.empty()) trace = recording.trace_file();
+  if (fabric.empty()) fabric = recording.settings_file();
+  return {};
+}
+
+void RecordingOption::start(Experiment& experiment) const {
+  if (!recording_) return;
+  const FabricState& whole = recording_->state;
+  const FabricState& kept = experiment.from.emplace(carry_over(whole, recording_->fabric, experiment.fabric));
+  if (kept != whole) {
+    fmt::print(stderr,
+               "note: a fabric differs from the recorded one, so it starts with {} circuits, {} pins and {} "
+               "drains in "
+               "place of {}, {} and {}\n",
+               kept.circuits.size(), kept.pins.size(), kept.drain_count(), whole.circuits.size(),
+               whole.pins.size(), whole.drain_count());
+  }
+  for (const Drain& part : kept.waiting_drains.parts)
+    experiment.faults.insert(experiment.faults.begin(), {.action = FaultAction::kDrain, .part = part});
+  experiment.await_demand();
+}
+
+}  // namespace heliostat

@@ -1,0 +1,1 @@
+heliostat_library(recording heliostat_formats heliostat_operator)

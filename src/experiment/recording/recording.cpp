@@ -1,0 +1,136 @@
+#include "experiment/recording/recording.h"
+
+#include <sys/stat.h>
+
+#include "fabric/cabling.h"
+#include "fabric/fabric_file.h"
+#include "fabric/toml_file.h"
+#include "formats/schedule_file.h"
+#include "formats/text/output_file.h"
+
+namespace heliostat {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::int64_t kStateVersion = 1;
+constexpr std::string_view kRecordedTrace = "trace.csv";
+constexpr std::string_view kRecordedSettings = "settings.toml";
+constexpr std::string_view kRecordedWiring = "wiring.jsonl";
+constexpr std::string_view kRecordedState = "state.toml";
+
+Result<> save_text(const fs::path& path, std::string_view text) {
+  const std::unique_ptr<OutputFile> file = HELIO_TRY(OutputFile::create(path));
+  HELIO_TRY(file->write(text));
+  return file->commit();
+}
+
+template <class SomeId>
+std::optional<SomeId> read_id(const TomlValue& value, std::size_t first, std::size_t end) {
+  if (!value.present()) return std::nullopt;
+  auto number = static_cast<std::int64_t>(first);
+  value.read(number, number, static_cast<std::int64_t>(end) - 1);
+  return SomeId(number);
+}
+
+void read_drain(const TomlValue& entry, const Fabric& fabric, const Cabling& cabling, DrainSet& drains) {
+  Result<Drain> part = Drain{read_id<SpineId>(entry["spine"], 0, fabric.spine_count()),
+                             read_id<TorId>(entry["tor"], 0, fabric.tors)};
+  if (const TomlValue device = entry["device"]; device.present() == part->well_formed()) {
+    part = bad_input("a drain takes `spine`, `tor` or both, or else `device`");
+  } else if (device.present()) {
+    std::int64_t number = 0;
+    device.read(number, 0, std::numeric_limits<std::int32_t>::max());
+    part = Drain::of_device(cabling, number);
+  }
+  if (!part) return entry.reject(part.error().message);
+  if (drains.parts.size() == kMostDrains) return entry.reject(fmt::format("there are over {}", kMostDrains));
+  drains.set(*part, true);
+}
+
+Result<FabricState> load_state(const fs::path& path, const Fabric& fabric) {
+  const TomlFile file = HELIO_TRY(TomlFile::load(path));
+  std::int64_t version = 0;
+  file.root()["version"].required().read(version, kStateVersion, kStateVersion);
+  FabricState state;
+  file.root()["planning_paused"].read(state.paused);
+  Wiring pinned(fabric);
+  for (const TomlValue& entry : file.root()["pin"].items()) {
+    const auto spine = read_id<SpineId>(entry["spine"].required(),
+                                        fabric.first_spine(SpineKind::kDemandAware), fabric.spine_count());
+    const auto src = read_id<TorId>(entry["src"].required(), 0, fabric.tors);
+    const auto dst = read_id<TorId>(entry["dst"].required(), 0, fabric.tors);
+    if (!spine || !src || !dst || spine->value >= fabric.spine_count()) continue;
+    if (src == dst || pinned[*spine].dst_of(*src) != kNoTor || pinned[*spine].src_of(*dst) != kNoTor) {
+      entry.reject("a pin needs two ToRs, whose ports no other pin holds");
+    } else {
+      pinned.apply({*spine, *src, *dst});
+    }
+  }
+  state.pins = pinned.circuits();
+  const Cabling cabling(fabric);
+  for (const TomlValue& entry : file.root()["drain"].items())
+    read_drain(entry, fabric, cabling, state.drains);
+  HELIO_TRY(file.finish());
+  return state;
+}
+
+std::string state_text(const FabricState& state, const std::vector<std::string>& notes) {
+  std::string text;
+  for (const std::string& note : notes) text += fmt::format("# {}\n", note);
+  text += fmt::format("version = {}\nplanning_paused = {}\n", kStateVersion, state.paused);
+  for (const auto [spine, src, dst] : state.pins)
+    text += fmt::format("\n[[pin]]\nspine = {}\nsrc = {}\ndst = {}\n", spine, src, dst);
+  for (const auto& [spine, tor, device] : state.drains.parts) {
+    text += "\n[[drain]]\n";
+    if (device) text += fmt::format("device = {}\n", *device);
+    if (spine && !device) text += fmt::format("spine = {}\n", *spine);
+    if (tor) text += fmt::format("tor = {}\n", *tor);
+  }
+  return text;
+}
+
+}  // namespace
+
+Result<Recording> Recording::load(const fs::path& folder) {
+  if (std::error_code ignored; !fs::exists(folder / kRecordedState, ignored)) {
+    return bad_input("{}: is not a folder that `heliostat record` wrote, as it has no {}", folder.string(),
+                     kRecordedState);
+  }
+  Recording recording{folder, HELIO_TRY(load_fabric(folder / kRecordedSettings))};
+  recording.state = HELIO_TRY(load_state(folder / kRecordedState, recording.fabric));
+  const Schedule schedule = HELIO_TRY(load_schedule(folder / kRecordedWiring, recording.fabric));
+  Wiring wiring(recording.fabric);
+  for (const ScheduleStep& step : schedule.steps) {
+    for (const Change& change : step.stage.changes) wiring.apply(change);
+  }
+  recording.state.circuits = wiring.circuits();
+  return recording;
+}
+
+Result<> Recording::make_room(const fs::path& folder) {
+  if (folder.empty()) return bad_input("the name of the recording's folder is empty");
+  for (const std::string_view name : {kRecordedTrace, kRecordedSettings, kRecordedWiring, kRecordedState}) {
+    if (std::error_code ignored; fs::exists(fs::symlink_status(folder / name, ignored)))
+      return bad_input("{}: the recording would replace this file; choose another --out",
+                       (folder / name).string());
+  }
+  if (const Result<> made = make_folder(folder, ACCESSPERMS); !made)
+    return bad_input("{}: cannot record there: {}", folder.string(), made.error().message);
+  return {};
+}
+
+Result<> Recording::save(const std::vector<std::string>& notes) const {
+  ScheduleStep step;
+  for (const auto [spine, src, dst] : state.circuits) step.stage.changes.push_back({spine, src, dst});
+  HELIO_TRY(save_text(settings_file(), to_toml(fabric)));
+  HELIO_TRY(
+      save_text(folder / kRecordedWiring,
+                schedule_header(false) + (state.circuits.empty() ? "" : ScheduleWriter(fabric).lines(step))));
+  return save_text(folder / kRecordedState, state_text(state, notes));
+}
+
+fs::path Recording::trace_file() const { return folder / kRecordedTrace; }
+fs::path Recording::settings_file() const { return folder / kRecordedSettings; }
+
+}  // namespace heliostat

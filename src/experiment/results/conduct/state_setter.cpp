@@ -1,0 +1,50 @@
+#include "experiment/results/conduct/state_setter.h"
+
+namespace heliostat {
+
+StateSetter::StateSetter(const FabricState& state, std::vector<NodeId> replicas)
+    : replicas_(std::move(replicas)) {
+  add(SetPaused{true});
+  ScheduleStep step;
+  for (const auto [spine, src, dst] : state.circuits) step.stage.changes.push_back({spine, src, dst});
+  if (!state.circuits.empty()) add(ApplySchedule{.schedule = {.staged = true, .steps = {std::move(step)}}});
+  if (!state.pins.empty()) add(SetPins{.pin = state.pins});
+  for (const Drain& part : state.drains.parts) add(SetDrained{part, true});
+}
+
+// Their ids are far below those of the run's other requests, which are times.
+void StateSetter::add(decltype(OperatorRequest::body) body) {
+  constexpr std::uint64_t kIdsApart = 16;
+  requests_.push_back({RequestId(++added_ * kIdsApart), std::move(body)});
+}
+
+void StateSetter::resume_at(Time at) {
+  due_ = at;
+  add(SetPaused{false});
+}
+
+void StateSetter::receive(Time now, NodeId from, const OperatorReply& reply, Outbox& out) {
+  if (call_) call_->receive(now, from, reply, out);
+}
+
+Time StateSetter::tick(Time now, Outbox& out) {
+  constexpr Duration kLongestCall = 60s;
+  if (finished() || failure_) return kNever;
+  if (now < due_) return due_;
+  OperatorCall& call = call_ ? *call_ : call_.emplace(replicas_, requests_.front(), kLongestCall);
+  const Time next = call.tick(now, out);
+  const std::optional<OperatorReply> reply = call.result();
+  if (!reply) return next;
+  call_.reset();
+  // Once the trace has begun, its faults may keep the cluster from answering for a while.
+  if (reply->outcome == Outcome::kDone) {
+    requests_.pop_front();
+  } else if (due_ == kLongAgo) {
+    failure_ = failed("the recorded state cannot be set up: {}", reply->text).error();
+  } else {
+    due_ = now + 10ms;
+  }
+  return now;
+}
+
+}  // namespace heliostat

@@ -1,0 +1,77 @@
+#include "fabric/fabric_state.h"
+
+#include "fabric/cabling.h"
+#include "fabric/wiring.h"
+
+namespace heliostat {
+namespace {
+
+std::optional<SpineId> counterpart(SpineId spine, const Fabric& from, const Fabric& to) {
+  const SpineKind kind = from.kind_of(spine);
+  const std::size_t place = spine.value - from.first_spine(kind);
+  return place < to.spines(kind).size() ? std::optional(SpineId(to.first_spine(kind) + place)) : std::nullopt;
+}
+
+DrainSet counterparts(const DrainSet& drains, const Fabric& from, const Fabric& to) {
+  DrainSet found;
+  for (const auto& [spine, tor, device] : drains.parts) {
+    const std::optional<SpineId> own = spine ? counterpart(*spine, from, to) : std::nullopt;
+    if ((spine && !own) || (tor && tor->value >= to.tors)) continue;
+    if (device && own && spine && (own != spine || fibres_of(from, *spine) != fibres_of(to, *own))) continue;
+    found.set({own, tor, device}, true);
+  }
+  return found;
+}
+
+// Takes circuits for as long as there are ports and fibres for them.
+class WiringFiller {
+ public:
+  WiringFiller(const Fabric& fabric, const Cabling& cabling)
+      : fabric_(fabric), cabling_(cabling), wiring_(fabric), fibres_used_(cabling.bundle_count()) {}
+
+  void add(const Circuit& circuit) {
+    const auto [spine, src, dst] = circuit;
+    if (std::max(src, dst).value >= fabric_.tors || !fits(circuit)) return;
+    ++fibres_used_[cabling_.bundle(circuit)];
+    if (const Circuit reverse{spine, dst, src}; fabric_.demand_aware.duplex) {
+      if (!fits(reverse)) return void(--fibres_used_[cabling_.bundle(circuit)]);
+      ++fibres_used_[cabling_.bundle(reverse)];
+      wiring_.apply({spine, dst, src});
+    }
+    wiring_.apply({spine, src, dst});
+  }
+  [[nodiscard]] std::vector<Circuit> circuits() const { return wiring_.circuits(); }
+
+ private:
+  [[nodiscard]] bool fits(const Circuit& circuit) const {
+    const Matching& matching = wiring_[circuit.spine];
+    const BundleId bundle = cabling_.bundle(circuit);
+    return matching.dst_of(circuit.src) == kNoTor && matching.src_of(circuit.dst) == kNoTor &&
+           fibres_used_[bundle] < cabling_.capacity(bundle);
+  }
+
+  const Fabric& fabric_;
+  const Cabling& cabling_;
+  Wiring wiring_;
+  IdVector<BundleId, std::size_t> fibres_used_;
+};
+
+}  // namespace
+
+FabricState carry_over(const FabricState& state, const Fabric& from, const Fabric& to) {
+  const Cabling cabling(to);
+  WiringFiller filler(to, cabling);
+  const auto fill_with = [&](const std::vector<Circuit>& circuits) {
+    for (const auto [spine, src, dst] : circuits) {
+      if (const std::optional<SpineId> own = counterpart(spine, from, to)) filler.add({*own, src, dst});
+    }
+    return filler.circuits();
+  };
+  FabricState carried{.pins = fill_with(state.pins), .paused = state.paused};
+  carried.circuits = fill_with(state.circuits);
+  carried.drains = counterparts(state.drains, from, to);
+  carried.waiting_drains = counterparts(state.waiting_drains, from, to);
+  return carried;
+}
+
+}  // namespace heliostat

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <vector>
+
+#include "fabric/drain.h"
+#include "fabric/fabric.h"
+
+namespace heliostat {
+
+// How a running fabric stood at one moment.
+struct FabricState {
+  std::vector<Circuit> circuits;  // Sorted. A duplex link is two of them, as it is two pins.
+  std::vector<Circuit> pins;
+  DrainSet drains;          // That are done.
+  DrainSet waiting_drains;  // Their parts may still carry traffic.
+  bool paused = false;
+
+  [[nodiscard]] std::size_t drain_count() const { return drains.parts.size() + waiting_drains.parts.size(); }
+  friend bool operator==(const FabricState&, const FabricState&) = default;
+};
+
+// As much of the state as another fabric can hold. A spine keeps its place among those of its kind.
+FabricState carry_over(const FabricState& state, const Fabric& from, const Fabric& to);
+
+}  // namespace heliostat
