@@ -78,6 +78,25 @@ TEST(Equipment, AScheduleAndThePinsMustFitEachBundleAfterEveryStep) {
   EXPECT_THAT(staged.verdict_on_steps({changes}), HasSubstr("take every fibre"));
 }
 
+TEST(Equipment, APartOfAScheduleMustFitBesideTheEarlierParts) {
+  Equipment staged("ports = 8");
+  std::vector<Change> changes = staged.too_many();
+  const Schedule rest{.steps = {{.stage = {{changes.back()}}}}};
+  changes.pop_back();
+  ASSERT_TRUE(staged.state.apply(Token(1), PartEntry{RequestId(1), 0, {.steps = {{.stage = {changes}}}}}));
+  EXPECT_THAT(staged.verdict(PartEntry{RequestId(1), 1, rest}), HasSubstr("take every fibre"));
+  EXPECT_THAT(staged.verdict(ScheduleEntry{.request = RequestId(1), .schedule = rest}),
+              HasSubstr("take every fibre"));
+  EXPECT_EQ(staged.verdict(ScheduleEntry{.request = RequestId(2), .schedule = rest}), "fits");
+}
+
+TEST(Equipment, AStepFromBeforeTheFabricWasDuplexLeavesNoHalfLink) {
+  const Equipment duplex("duplex = true");
+  Wiring wiring(duplex.site.fabric);
+  for (const Change& change : with_whole_links(wiring, {{to(2, 1), to(1, 0)}}).changes) wiring.apply(change);
+  EXPECT_THAT(wiring.circuits(), ElementsAre(on(0, 1), on(1, 0)));
+}
+
 TEST(Equipment, OneStepGivesADuplexTorOnlyOneLink) {
   const Equipment duplex("duplex = true");
   EXPECT_EQ(duplex.verdict_on_steps({{to(0, 1), to(1, 0), to(3, 2)}, {to(1, 2)}}), "fits");

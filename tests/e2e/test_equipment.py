@@ -60,11 +60,6 @@ def test_a_drained_device_takes_no_pin_and_the_rest_of_its_spine_does(heliostat,
         heliostat("down")
 
 
-class OverfullBundleError(Exception):
-    pass
-
-
-@pytest.mark.xfail(strict=True, reason="bug 480", raises=OverfullBundleError)
 def test_a_staged_step_is_not_committed_without_a_fibre(heliostat, binary, tmp_path):
     (tmp_path / "f.toml").write_text(fabric(False).replace("ports = 10", "ports = 4"))  # One fibre in each bundle.
     senders, receivers = entering(heliostat, 0), entering(heliostat, 1)
@@ -74,9 +69,8 @@ def test_a_staged_step_is_not_committed_without_a_fibre(heliostat, binary, tmp_p
         assert rig.post("/v1/schedule", schedule(connect(6, [senders[0], receivers[0]]))).code == 200
         staged = schedule(connect(6, [senders[1], receivers[1]])).replace("1}", '1, "staged": true}', 1)
         rig.post("/v1/schedule?timeout=1", staged)
-        committed = len(rig.circuits("committed"))
-        if committed == 2:
-            raise OverfullBundleError
-        assert committed == 1
+        assert len(rig.circuits("committed")) == 1
+        assert rig.post("/v1/schedule?force=true", staged).code == 200
+        assert len(rig.circuits("committed")) == 1
     finally:
         heliostat("down")

@@ -3,12 +3,6 @@
 namespace heliostat::faults {
 namespace {
 
-// Only those can run out.
-bool has_fibres_between_devices(const Cabling& cabling) {
-  return std::ranges::any_of(id_range<BundleId>(0, cabling.bundle_count()),
-                             [&](BundleId bundle) { return !cabling.fibres(bundle).empty(); });
-}
-
 constexpr Duration kRepeatAfter = 15ms;
 constexpr std::size_t kFewestVoters = 3;
 
@@ -57,11 +51,6 @@ Time Operator::tick(Time now, Outbox& out) {
 
 void Operator::start(decltype(OperatorRequest::body) body, Time give_up_at) {
   last_id_ = last_id_.next();
-  // While planning is paused, a change that needs another circuit's fibre rightly stays blocked for good.
-  if (has_fibres_between_devices(site_.cabling)) {
-    if (auto* apply = std::get_if<ApplySchedule>(&body)) apply->pause_planning = false;
-    if (auto* pause = std::get_if<SetPaused>(&body)) pause->paused = false;
-  }
   request_ = {last_id_, std::move(body)};
   last_outcome_.reset();
   give_up_at_ = give_up_at;
@@ -69,6 +58,8 @@ void Operator::start(decltype(OperatorRequest::body) body, Time give_up_at) {
 
 void Operator::apply_last_schedule() {
   last_schedule_ = draw_schedule(random_, site_.fabric);
+  // Only in a pause can it be blocked for a fibre, which few seeds would otherwise reach.
+  last_schedule_.pause_planning |= !site_.cabling.plain() && random_.chance(0.6);
   spare_pins();
   start(last_schedule_, kNever);
 }
@@ -136,8 +127,6 @@ decltype(OperatorRequest::body) Operator::draw_request() {
 
 ApplySchedule draw_schedule(Random& random, const Fabric& fabric) {
   ApplySchedule apply{.schedule = {.staged = random.chance(0.3)}, .pause_planning = random.chance(0.25)};
-  // A staged step can overfill a bundle: journal/bugs/480-staged-step-overfills-a-bundle.md.
-  if (has_fibres_between_devices(Cabling(fabric))) apply.schedule.staged = false;
   Duration at{};
   for (std::int64_t steps = random.chance(0.1) ? 0 : random.between(1, 3); steps > 0;
        --steps, at += 1us * random.between(1, 15'000)) {
@@ -177,6 +166,17 @@ decltype(OperatorRequest::body) Operator::draw_membership_change() {
     return ShowWiring{};
   removed_.add(replica);
   return ChangeMembers{replica, false};
+}
+
+Time Unblocker::tick(Time now, Outbox& out) {
+  for (const ReplicaId id : ReplicaSet::first(controllers_).ids()) {
+    if (resumes_) out.send(node_of(id), OperatorRequest{resume_id_, SetPaused{false}});
+    for (OperatorRequest request : resumes_ ? std::vector<OperatorRequest>() : history_.wiring_requests()) {
+      request.force = true;
+      out.send(node_of(id), std::move(request));
+    }
+  }
+  return now + kRepeatAfter;
 }
 
 void Inspector::receive(Time /*now*/, NodeId from, Message message, Outbox& /*out*/) {

@@ -63,6 +63,23 @@ class Operator : public Node {
   Time give_up_at_;
 };
 
+// Ends a wait for a fibre in either way that the manual offers: it resumes planning, or repeats the schedule
+// and the pins with --force.
+class Unblocker : public Node {
+ public:
+  Unblocker(std::size_t controllers, const History& history, bool resumes, RequestId resume_id)
+      : controllers_(controllers), history_(history), resumes_(resumes), resume_id_(resume_id) {}
+
+  void receive(Time /*now*/, NodeId /*from*/, Message /*message*/, Outbox& /*out*/) override {}
+  Time tick(Time now, Outbox& out) override;
+
+ private:
+  std::size_t controllers_;
+  const History& history_;
+  bool resumes_;
+  RequestId resume_id_;
+};
+
 // Asks every node what it holds, so that the witnesses see the answers.
 class Inspector : public Node {
  public:

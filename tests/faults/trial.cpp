@@ -27,6 +27,7 @@ namespace {
 
 constexpr Time kHealAt = Simulator::kStart + kHealing;
 constexpr Duration kTimeToConverge = 1s;
+constexpr Duration kLongestWaitForFibres = 5s;  // A second for each of three steps, the pins, and the report.
 constexpr std::uint64_t kReplayEvery = 32;
 constexpr std::uint64_t kOutgrowEvery = 4;
 constexpr std::uint64_t kForceEvery = 8;
@@ -155,16 +156,33 @@ class Trial {
     }
   }
 
-  // Looks once after each round of the inspector's questions.
+  // Looks once after each round of the inspector's questions. A change that by the history's own count must
+  // wait for a fibre stops the clock, since it is shown as blocked, and can be forced, only after a second.
   void await(const std::function<std::string()>& difference) {
-    const Time deadline = simulator().now() + kTimeToConverge;
+    Time deadline = simulator().now() + kTimeToConverge;
+    const Time latest = deadline + kLongestWaitForFibres;
+    bool unblocking = false;
     std::string left = unsettled();
     do {
-      require(simulator().now() < deadline, Check::kConvergence, "{}", left);
+      require(simulator().now() < std::min(deadline, latest), Check::kConvergence, "{}", left);
       run_until(simulator().now() + Inspector::kPeriod);
       require_no_node_gave_up();
+      if (history_.waits_for_fibre()) {
+        deadline += Inspector::kPeriod;
+        if (convergence_.was_told_of_no_fibre() && !std::exchange(unblocking, true)) unblock();
+      }
       left = difference();
     } while (!left.empty());
+    if (unblocking) simulator().kill({Role::kClient, unblocker_});
+  }
+
+  void unblock() {
+    const bool resumes = random_.chance(0.3);
+    ++coverage_.rare[Rare::kBlockedForFibre];
+    simulator().add({Role::kClient, ++unblocker_}, [this, resumes, id = unblocker_](const Boot&) {
+      return std::make_unique<Unblocker>(staffing_.controllers, history_, resumes,
+                                         RequestId(std::uint64_t{id} << 40U));
+    });
   }
 
   std::string unsettled() {
@@ -214,6 +232,7 @@ class Trial {
   Narrator narrator_;
   std::vector<const Feeder*> feeders_;
   Operator* operator_ = nullptr;
+  std::uint32_t unblocker_ = 700;  // The number of the last such client.
 };
 
 // The digest of the run, or what it broke.

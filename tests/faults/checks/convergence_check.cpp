@@ -34,6 +34,13 @@ void ConvergenceCheck::answered(const OperatorReply& reply) {
     ++coverage_.rare[Rare::kRolloutInherited];
 }
 
+bool ConvergenceCheck::was_told_of_no_fibre() const {
+  const auto names_fibre = [](const BlockedChange& blocked) { return blocked.why.contains("no fibre"); };
+  return std::ranges::any_of(views_.replicas | std::views::values, [&](const ControllerStatus& status) {
+    return std::ranges::any_of(status.blocked, names_fibre);
+  });
+}
+
 std::string ConvergenceCheck::take_difference() {
   const Views views = std::exchange(views_, {});
   if (std::string difference = replica_difference(views); !difference.empty()) return difference;

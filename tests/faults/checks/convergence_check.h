@@ -18,6 +18,8 @@ class ConvergenceCheck : public Witness {
 
   // What differs, going by what the nodes have said since the last call. Empty if nothing does.
   [[nodiscard]] std::string take_difference();
+  // Whether a leader has said, since that call, that a change is blocked for want of a fibre.
+  [[nodiscard]] bool was_told_of_no_fibre() const;
 
  private:
   struct Views {

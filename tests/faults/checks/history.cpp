@@ -26,7 +26,10 @@ History::History(const Site& site) : site_(site), steps_{{.wiring = Wiring(site.
 
 void History::received(Time /*now*/, Life /*to*/, NodeId /*from*/, const Message& message) {
   const auto* request = std::get_if<OperatorRequest>(&message);
-  if (request != nullptr && is_write(*request)) ++unrefused_attempts_[request->id];
+  if (request != nullptr && is_write(*request)) {
+    ++unrefused_attempts_[request->id];
+    sent_.try_emplace(request->id, *request);
+  }
   if (const auto* part = request != nullptr ? std::get_if<SchedulePart>(&request->body) : nullptr)
     parts_[part->of][part->steps_ahead] = part->schedule;
 }
@@ -90,6 +93,7 @@ void History::commit(Token term, std::string_view payload) {
                    require_clear_of_orders(apply.request, whole);
                    add_request(apply.request, term, final_circuits(site_.fabric, whole));
                    last_schedule_ = apply.request;
+                   last_steps_ = whole;
                    paused_ |= apply.pause_planning;
                    last_schedule_stands_ = paused_;
                  },
@@ -101,6 +105,9 @@ void History::commit(Token term, std::string_view payload) {
                    if (change == nullptr) return;
                    for (const Circuit& circuit : change->unpin) pins_.erase(circuit);
                    pins_.insert(change->pin.begin(), change->pin.end());
+                 },
+                 [&](const HeldEntry& held) {
+                   if (held.request == last_schedule_) last_steps_ = {};
                  },
                  [](const HaltEntry& halt) {
                    require(false, Check::kLog, "the controller halted: {}", halt.reason);
@@ -170,6 +177,36 @@ bool History::keeps(const Circuit& circuit, Epoch since) const {
 std::vector<Circuit> History::standing_circuits() const {
   return last_schedule_ && last_schedule_stands_ ? requests_.at(*last_schedule_).circuits
                                                  : std::vector<Circuit>();
+}
+
+bool History::waits_for_fibre() const {
+  const auto lacks_fibre = [&](const Circuit& circuit) {
+    Wiring with = steps_.back().wiring;
+    with.apply({circuit.spine, circuit.src, circuit.dst});
+    if (site_.fabric.demand_aware.duplex) with.apply({circuit.spine, circuit.dst, circuit.src});
+    std::map<BundleId, std::size_t> taken;
+    return std::ranges::any_of(with.circuits(), [&](const Circuit& each) {
+      return ++taken[site_.cabling.bundle(each)] > site_.cabling.capacity(site_.cabling.bundle(each));
+    });
+  };
+  std::vector<Circuit> wanted(pins_.begin(), pins_.end());
+  for (const ScheduleStep& step : last_steps_.steps) {
+    for (const auto& [spine, src, dst] : step.stage.changes) {
+      if (dst != kNoTor) wanted.push_back({spine, src, dst});
+    }
+  }
+  return paused_ && std::ranges::any_of(wanted, lacks_fibre);
+}
+
+std::vector<OperatorRequest> History::wiring_requests() const {
+  std::vector<OperatorRequest> all;
+  for (const auto& [id, request] : sent_) {
+    const auto* pins = std::get_if<SetPins>(&request.body);
+    const bool has_pinned =
+        pins != nullptr && has(id) && !pins->pin.empty() && pins_.contains(pins->pin.front());
+    if (has_pinned || id == last_schedule_) all.push_back(request);
+  }
+  return all;
 }
 
 bool History::carried_out(RequestId id) const {

@@ -49,6 +49,11 @@ class History : public Witness {
   [[nodiscard]] std::optional<RequestId> last_schedule() const { return last_schedule_; }
   [[nodiscard]] const std::set<Circuit>& pins() const { return pins_; }
   [[nodiscard]] const std::map<Drain, RequestId>& drains() const { return drains_; }
+  // Whether planning is paused, and other circuits hold every fibre that a pin or the last schedule still
+  // needs.
+  [[nodiscard]] bool waits_for_fibre() const;
+  // The last schedule, and those that have asked for the pins, as their clients sent them.
+  [[nodiscard]] std::vector<OperatorRequest> wiring_requests() const;
 
  private:
   struct Request {
@@ -68,7 +73,9 @@ class History : public Witness {
   std::map<RequestId, int> unrefused_attempts_;
   std::map<RequestId, Request> requests_;
   std::map<RequestId, std::map<std::uint64_t, Schedule>> parts_;  // As their clients sent them.
+  std::map<RequestId, OperatorRequest> sent_;                     // Likewise.
   std::optional<RequestId> last_schedule_;
+  Schedule last_steps_;                // All of that one's, until the log says that it is done.
   bool last_schedule_stands_ = false;  // Planning has been paused since, and no pin added.
   bool paused_ = false;
   std::set<Circuit> pins_;

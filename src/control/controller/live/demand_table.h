@@ -55,6 +55,11 @@ class DemandTable {
   [[nodiscard]] IdVector<TorId, TorTraffic> traffic() const;
   // Its `src` is the ToR only if that has ever reported.
   [[nodiscard]] RowView row(TorId tor) const { return rows_[tor].row.view(); }
+  [[nodiscard]] Rate rate(TorId src, TorId dst) const {
+    const std::span<const PairDemand> pairs = row(src).pairs;
+    const auto found = std::ranges::lower_bound(pairs, dst, {}, &PairDemand::dst);
+    return found != pairs.end() && found->dst == dst ? found->demand().mean() : Rate();
+  }
   [[nodiscard]] bool gone(HostId host) const { return hosts_[host].gone; }
   // Whether the host reports, and says that it does not hear the spine.
   [[nodiscard]] bool has_lost(HostId host, SpineId spine) const {

@@ -26,11 +26,8 @@ Rollout::Rollout(const Site& site, Time progress_at, const CommittedState& state
       target_open_(state.intents().open_count() > 0),
       paused_(state.facts().paused),
       executor_(state, switches),
-      player_(site.fabric, state, switches, executor_.gate(), proposer, progress_at, std::move(date)) {
-  if (site.fabric.demand_aware.duplex) links_ahead_ = state.wiring();
-  for (const SpineId spine : state.wiring().spines())
-    first_port_[spine] = state.wiring()[spine].dst_of(TorId(0));
-}
+      player_(site.fabric, state, switches, executor_.gate(), proposer, progress_at, std::move(date)),
+      staged_(site, state, demand) {}
 
 Rollout::~Rollout() { stop_planner(); }
 
@@ -90,10 +87,11 @@ void Rollout::take_schedule(Time now, const ScheduleEntry& entry) {
     if (planner_) planner_->set_paused(true);  // Ahead of the first step.
   }
   player_.begin(now, entry);
+  no_fibre_.reset();
 }
 
 void Rollout::count_committed() {
-  if (--uncommitted_ == 0) displaced_.clear();
+  if (--uncommitted_ == 0) staged_.all_committed();
   if (orphans_ > 0) --orphans_;
   if (until_pins_commit_ > 0) --until_pins_commit_;
 }
@@ -186,46 +184,35 @@ void Rollout::choose_planner(Time now, bool by_script) {
   start_planner(now);
 }
 
-// The committed circuit on the change's transmit port, if it should be drained.
-std::optional<Circuit> Rollout::drained_circuit_at(const Change& change) const {
-  const Circuit held{change.spine, change.src, state_.wiring()[change.spine].dst_of(change.src)};
-  return held.dst != kNoTor && state_.facts().drains.covering(site_.cabling, held) ? std::optional(held)
-                                                                                   : std::nullopt;
-}
-
-// A step may have given the port another circuit since the planner chose to disconnect it. No step touches
-// the ports of a pin.
-void Rollout::keep_only_drains_and_pins(Stage& stage) const {
-  stage.blackout = false;
-  std::erase_if(stage.changes, [&](const Change& change) {
-    if (change.dst != kNoTor)
-      return !std::ranges::binary_search(state_.facts().pins, Circuit{change.spine, change.src, change.dst});
-    const std::optional<Circuit> drained = drained_circuit_at(change);
-    return !drained || displaced_.contains(*drained);
-  });
-}
-
-// A stage names a spine only through a change, so a spine that has none gets one that moves nothing.
-Stage Rollout::stage_of(const ScheduleStep& step) const {
-  Stage stage = links_ahead_ ? with_whole_links(*links_ahead_, step.stage) : step.stage;
-  for (const SpineId spine : step.only_named) {
-    const TorId peer = first_port_[spine];
-    stage.changes.insert(stage.changes.begin(), {spine, TorId(0), peer});
-    if (links_ahead_ && peer != kNoTor) stage.changes.insert(stage.changes.begin(), {spine, peer, TorId(0)});
+// Other circuits keep their fibres while planning is paused, as they do against a step that is not staged.
+// Which circuits are the schedule's own is known only once its earlier steps have committed.
+std::optional<Stage> Rollout::stage_of(Time now, const ScheduleStep& step) {
+  const bool forced = executor_.forces_schedule() && no_fibre_ && now >= no_fibre_->since + kBlockedAfter;
+  std::expected<Stage, Change> stage =
+      staged_.stage_of(step, !player_.has_steps_in_flight() && (!state_.facts().paused || forced));
+  if (!stage) {
+    no_fibre_ = {
+        .change = stage.error(), .since = no_fibre_ ? no_fibre_->since : now, .wait = Wait::kNoFibre};
+    return std::nullopt;
   }
-  return in_recorded_order(site_.fabric, std::move(stage));
+  no_fibre_.reset();
+  return *std::move(stage);
 }
 
 Time Rollout::start_due_steps(Time now) {
   const std::optional<RunningSchedule>& running = state_.facts().schedule;
   while (uncommitted_ < kMostUncommitted && held_during_ != state_.facts().revision) {
-    const std::optional<std::uint64_t> due = player_.take_due(now);
+    std::optional<Stage> stage;
+    const std::optional<std::uint64_t> due = player_.take_due(now, [&](const ScheduleStep& step) {
+      stage = stage_of(now, step);
+      return stage.has_value();
+    });
     if (!due || !running) return player_.next();
     const ScheduleStep& step = running->schedule.steps[*due];
     const StepOf step_of{running->request, *due};
-    if (running->schedule.staged) {
+    if (stage) {
       if (!following_) stop_planner();  // The date may have reached the step since scripted() read it.
-      propose(StageEntry{now, now, stage_of(step), step_of});
+      propose(StageEntry{now, now, *std::move(stage), step_of});
     } else {
       propose(TargetEntry{step_of, step.stage.changes, true});
       target_open_ = true;
@@ -254,7 +241,9 @@ Time Rollout::plan(Time now) {
     }
   }
   if (being_planned_ && following_) {
-    keep_only_drains_and_pins(being_planned_->stage);
+    std::optional<Stage> beside = staged_.beside_steps(being_planned_->stage, !player_.has_steps_in_flight());
+    if (!beside) return kNever;
+    being_planned_->stage = *std::move(beside);
     if (being_planned_->stage.changes.empty()) {
       being_planned_.reset();
       entries_ahead_.reset();
@@ -301,16 +290,10 @@ void Rollout::propose(const Entry& entry) {
   if (const auto* staged = std::get_if<StageEntry>(&entry)) {
     if (!staged->step) player_.stage_proposed(staged->proposed_at, target_open_);
     for (const auto& [spine, src, dst] : staged->stage.changes) {
-      if (links_ahead_) links_ahead_->apply({spine, src, dst});
-      if (src == TorId(0) || dst == first_port_[spine]) first_port_[spine] = src == TorId(0) ? dst : kNoTor;
       if (std::ranges::binary_search(state_.facts().pins, Circuit{spine, src, dst}))
         until_pins_commit_ = uncommitted_;
     }
-    if (state_.facts().schedule && !state_.facts().drains.empty()) {
-      for (const Change& change : staged->stage.changes) {
-        if (const std::optional<Circuit> drained = drained_circuit_at(change)) displaced_.insert(*drained);
-      }
-    }
+    staged_.proposed(staged->stage);
   } else {
     ++target_entries_;
   }
@@ -358,6 +341,8 @@ void Rollout::describe(Time now, ControllerStatus& status) const {
   executor_.describe(now, status);
   if (const Stage* step = player_.blocked_step(now); step != nullptr && !step->changes.empty())
     add_blocked(status, step->changes.front(), [&] { return player_.why_held(); });
+  if (no_fibre_ && now >= no_fibre_->since + kBlockedAfter)
+    add_blocked(status, no_fibre_->change, [] { return std::string(reason_of(Wait::kNoFibre)); });
   if (status.schedule_waits.empty() && state_.schedule_runs() && !status.blocked.empty())
     status.schedule_waits = "a change is blocked: " + status.blocked.front().why;
 }

@@ -6,6 +6,7 @@
 #include "control/controller/live/restart_hold.h"
 #include "control/controller/requests/executor.h"
 #include "control/controller/requests/schedule_player.h"
+#include "control/controller/requests/staged_steps.h"
 
 namespace heliostat {
 
@@ -62,9 +63,7 @@ class Rollout {
   [[nodiscard]] bool drain_awaits_circuits() const;
   [[nodiscard]] bool pin_waits() const;
   void choose_planner(Time now, bool by_script);
-  [[nodiscard]] std::optional<Circuit> drained_circuit_at(const Change& change) const;
-  void keep_only_drains_and_pins(Stage& stage) const;
-  [[nodiscard]] Stage stage_of(const ScheduleStep& step) const;
+  std::optional<Stage> stage_of(Time now, const ScheduleStep& step);
   Time start_due_steps(Time now);
   Time plan(Time now);
   bool is_target_reached(Time now);
@@ -81,7 +80,6 @@ class Rollout {
   Fabric planned_with_;  // Changes only while there is no planner.
   std::unique_ptr<Planner> planner_;
   bool following_ = false;  // A staged schedule sets the wiring, and the planner only serves drains and pins.
-  std::set<Circuit> displaced_;  // Circuits on drained ports, by stages that may not have committed yet.
   std::optional<StageEntry> being_planned_;  // In virtual time, until its cost has passed.
   bool behind_ = false;  // The last plan left work in hand, so the next does not wait for a batch.
   bool more_ready_ = false;
@@ -95,13 +93,12 @@ class Rollout {
   bool target_open_;  // A step has been proposed, and no entry yet that says that its intents were reached.
   std::size_t target_entries_ = 0;            // Of both kinds, that have not committed.
   std::optional<std::size_t> entries_ahead_;  // Those of them that were there when the next stage was ready.
-  // Where ToR 0 sends, once all that has been proposed has committed.
-  IdVector<SpineId, TorId> first_port_ = IdVector<SpineId, TorId>(site_.fabric.spine_count());
-  std::optional<Wiring> links_ahead_;  // The same for every port, on a duplex fabric.
-  bool paused_;                        // As of the last entry.
+  std::optional<HeldChange> no_fibre_;        // What holds up the staged step that is due.
+  bool paused_;                               // As of the last entry.
   std::optional<std::uint64_t> held_during_;
   Executor executor_;
   SchedulePlayer player_;
+  StagedSteps staged_;
   RestartHold restart_;
 };
 

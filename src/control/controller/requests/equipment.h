@@ -6,6 +6,10 @@
 
 namespace heliostat {
 
+inline bool limits_nothing(const Site& site) {
+  return site.cabling.plain() && !site.fabric.demand_aware.duplex;
+}
+
 // On a duplex fabric, the pins and unpins with both directions of each.
 SetPins with_whole_links(const Fabric& fabric, SetPins request);
 // For a duplex fabric: the stage with both directions of each link that it makes in `wiring`, or removes.
@@ -13,11 +17,11 @@ Stage with_whole_links(const Wiring& wiring, const Stage& stage);
 
 // Refuses a schedule, a restore or pins that ask for a circuit that the equipment cannot carry, and names it.
 // Only their own circuits and the pins count against a bundle's fibres, as the planner's make way.
-Result<> check_equipment(const Site& site, const CommittedState& state, const Entry& entry);
+Checked<> check_equipment(const Site& site, const CommittedState& state, const Entry& entry);
 
 // The log may have been written for other equipment. The first gives the circuits that must go for the rest
 // to fit, in order. The second fails if an operator asked for one that does not, as only an operator may end
-// that.
+// that. The steps that a schedule has yet to take are judged when their turn comes.
 struct Misfit {
   Circuit circuit;
   std::string why;

@@ -33,6 +33,7 @@ class Executor {
   void step_committed(Time now, const TargetEntry& step);
   bool unpinned(std::span<const Circuit> pins);
   void force(Forced forced);
+  [[nodiscard]] bool forces_schedule() const { return forced_.schedule; }
   // Returns the same.
   bool advance(Time now);
 

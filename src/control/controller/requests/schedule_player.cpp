@@ -94,7 +94,8 @@ Time SchedulePlayer::due(Time now) {
   return start_ + running->schedule.steps[next_step_].at;
 }
 
-std::optional<std::uint64_t> SchedulePlayer::take_due(Time now) {
+std::optional<std::uint64_t> SchedulePlayer::take_due(Time now,
+                                                      const std::function<bool(const ScheduleStep&)>& fits) {
   const std::optional<RunningSchedule>& running = state_.facts().schedule;
   next_ = kNever;
   unanswered_.reset();
@@ -116,7 +117,7 @@ std::optional<std::uint64_t> SchedulePlayer::take_due(Time now) {
     held_ = !may_remove(now, step.stage);
     if (held_) return std::nullopt;
   }
-  if (unanswered_) return std::nullopt;
+  if (unanswered_ || (running->schedule.staged && !fits(step))) return std::nullopt;
   if (std::exchange(interrupted_, false) || now > due_at + tolerance_) start_ = now - step.at;
   logged_at_ = now;
   in_flight_.push_back({now, step.at});

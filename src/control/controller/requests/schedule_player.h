@@ -31,8 +31,8 @@ class SchedulePlayer {
   // When the next step is due, if nothing holds it up. kNever if none is left.
   Time due(Time now);
   [[nodiscard]] bool has_steps_in_flight() const { return !in_flight_.empty(); }
-  // The step to propose now, if any.
-  std::optional<std::uint64_t> take_due(Time now);
+  // The step to propose now, if any. `fits` has the last word on one that is staged.
+  std::optional<std::uint64_t> take_due(Time now, const std::function<bool(const ScheduleStep&)>& fits);
   // When to call take_due() again, apart from after any input.
   [[nodiscard]] Time next() const { return next_; }
   // Why the step that is due does not start. Empty unless one is held.

@@ -100,6 +100,17 @@ void CommittedState::end_schedule() {
   facts_.schedule.reset();
 }
 
+// Where fibres can run out, any leader must know the schedule's own circuits, as a later step takes others'
+// fibres.
+void CommittedState::note_staged_step(const StepOf& step) {
+  if (!facts_.schedule || facts_.schedule->request != step.schedule) return;
+  const StepList& steps = facts_.schedule->schedule.steps;
+  const bool is_kept = !cabling_.plain() && step.step < steps.size();
+  if (is_kept) intents_.add(static_cast<std::uint32_t>(step.step), steps[step.step].stage.changes, false);
+  finish_step(step);
+  if (is_kept) facts_.schedule ? intents_.settle_all() : intents_.clear();
+}
+
 void CommittedState::finish_step(const StepOf& step) {
   if (!facts_.schedule || facts_.schedule->request != step.schedule) return;
   RunningSchedule& running = *facts_.schedule;

@@ -56,7 +56,7 @@ Result<> CommittedState::take(Token term, const StageEntry& entry) {
     wiring_.apply(change);
   }
   intents_.staged(entry.stage.changes);
-  if (entry.step) finish_step(*entry.step);
+  if (entry.step) note_staged_step(*entry.step);
   return {};
 }
 

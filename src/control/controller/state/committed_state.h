@@ -134,6 +134,7 @@ class CommittedState {
   [[nodiscard]] std::uint64_t steps_held(RequestId id) const {
     return facts_.partial.request == id ? facts_.partial.steps.size() : 0;
   }
+  [[nodiscard]] const FinalPorts& partial_ends() const { return partial_ends_; }
   // Growth cannot be undone, so a leader's fabric may be larger than the log's only if an operator applied
   // it. Requires that every committed entry has been applied.
   [[nodiscard]] Result<> check_growth() const;
@@ -172,6 +173,7 @@ class CommittedState {
   Result<> await_schedule(const ScheduleEntry& entry, bool restates);
   void next_epoch(Token term);
   void stamp(SpineId id, Token term);
+  void note_staged_step(const StepOf& step);
   void finish_step(const StepOf& step);
   void renew_rollback_point();
   void note_moves(const StageEntry& entry);

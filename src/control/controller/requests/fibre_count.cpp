@@ -1,0 +1,33 @@
+#include "control/controller/requests/fibre_count.h"
+
+#include "control/controller/state/intents.h"
+#include "protocol/final_ports.h"
+
+namespace heliostat {
+
+void FibreCount::apply(const Change& change) {
+  const std::optional<Change> other = other_half(wiring_[change.spine], change);
+  apply_half(change);
+  if (other && site_->fabric.demand_aware.duplex) apply_half(*other);
+}
+
+void FibreCount::apply_half(const Change& change) {
+  if (wiring_[change.spine].dst_of(change.src) == change.dst) return;
+  const Cabling& cabling = site_->cabling;
+  for_each_displaced(wiring_, change, [&](const Circuit& old) { --taken_[cabling.bundle(old)]; });
+  wiring_.apply(change);
+  if (change.dst != kNoTor) ++taken_[cabling.bundle(change.spine, change.src, change.dst)];
+}
+
+std::optional<BundleId> FibreCount::overfull_bundle(const Circuit& circuit) const {
+  const Cabling& cabling = site_->cabling;
+  const auto [spine, src, dst] = circuit;
+  const BundleId out = cabling.bundle(circuit);
+  for (const BundleId bundle :
+       {out, site_->fabric.demand_aware.duplex ? cabling.bundle(spine, dst, src) : out}) {
+    if (taken_[bundle] > cabling.capacity(bundle)) return bundle;
+  }
+  return std::nullopt;
+}
+
+}  // namespace heliostat

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <set>
+
+#include "control/controller/live/demand_table.h"
+#include "control/controller/requests/fibre_count.h"
+#include "control/controller/state/committed_state.h"
+
+namespace heliostat {
+
+// Makes one leader's stages while a staged schedule sets the wiring.
+//
+// Such steps pass by the planner, which otherwise sees to it that links are whole and that every circuit has
+// a fibre. They overlap in the log too, so each is held against the wiring that all proposals so far will
+// leave.
+class StagedSteps {
+ public:
+  // The arguments outlive this.
+  StagedSteps(const Site& site, const CommittedState& state, const DemandTable& demand);
+
+  // Call the first for every stage, whoever made it.
+  void proposed(const Stage& stage);
+  void all_committed() { displaced_.clear(); }
+
+  // Fails with a change for which no fibre is left. If `evicts`, that is only when every fibre is held by the
+  // schedule's committed steps or by a pin; else the lightest of the other circuits go.
+  [[nodiscard]] std::expected<Stage, Change> stage_of(const ScheduleStep& step, bool evicts) const;
+  // The part of a planner's stage that may commit beside the steps: what serves drains and pins. Empty if
+  // that must wait for a fibre.
+  [[nodiscard]] std::optional<Stage> beside_steps(Stage stage, bool evicts) const;
+
+ private:
+  [[nodiscard]] std::optional<Circuit> drained_circuit_at(const Change& change) const;
+  [[nodiscard]] std::expected<Stage, Change> fitted(Stage stage, bool evicts) const;
+  [[nodiscard]] std::optional<Circuit> lightest_in(BundleId bundle, const Wiring& after,
+                                                   const Wiring& own) const;
+
+  const Site& site_;
+  const CommittedState& state_;
+  const DemandTable& demand_;
+  IdVector<SpineId, TorId> first_port_;  // Where ToR 0 sends, once all that has been proposed has committed.
+  std::optional<FibreCount> ahead_;      // The same for every port, unless the equipment limits nothing.
+  std::set<Circuit> displaced_;  // Circuits on drained ports, by stages that may not have committed yet.
+};
+
+}  // namespace heliostat
