@@ -47,6 +47,8 @@ class PairNeeds {
     met_ = std::min(met_, due);
   }
 
+  [[nodiscard]] std::int64_t due() const { return latest_.due; }
+
   // The pair has its k-th circuit, or had until now. Returns when that was needed. kNever if it is not due,
   // or only replaces one that the pair lost, as when a chain moves it to another spine.
   Time meet(std::int64_t k) {

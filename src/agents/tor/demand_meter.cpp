@@ -161,6 +161,7 @@ bool DemandMeter::update(Source& source, Pair& pair) {
   if (pair.dst != kAllTors) {
     meters_[pair.meter].needs.count_untimed([&] { return std::ranges::count(source.circuits, pair.dst); },
                                             untimed_);
+    if (need_log_ != nullptr) log_need(source, pair);
   }
   const Demand before = pair.demand();
   const Demand after = meters_[pair.meter].demand();
@@ -174,6 +175,14 @@ bool DemandMeter::update(Source& source, Pair& pair) {
   const auto moved = [&](Demand demand) { return Rate(std::abs((demand.mean() - pair.reported).value)); };
   source.unreported += moved(after) - moved(before);
   return source.unreported >= rules_.link;
+}
+
+void DemandMeter::log_need(const Source& source, const Pair& pair) {
+  PairMeter& meter = meters_[pair.meter];
+  const std::int64_t due = meter.needs.due();
+  if (std::exchange(meter.logged_due, static_cast<std::int16_t>(due)) == due) return;
+  const TorId src(first_.value + (&source - sources_.data()));
+  need_log_->push_back({meter.sampled_until(), src, pair.dst, rules_.link * due});
 }
 
 void DemandMeter::plan_next_visit(TorId src, const Pair& pair) {

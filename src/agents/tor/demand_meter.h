@@ -21,6 +21,14 @@ namespace heliostat {
 // of ToRs at a time, so that the planner can start on the first rows while the rest are made.
 class DemandMeter : public CounterListener {
  public:
+  // A pair's rate has come to be due another number of circuits.
+  struct NeedChange {
+    Time at;
+    TorId src;
+    TorId dst;
+    Rate rate;
+  };
+
   DemandMeter(const Site& site, HostId host);
 
   void read(Time end, std::span<const RateChange> changes) override;
@@ -41,6 +49,8 @@ class DemandMeter : public CounterListener {
   Time gained_circuit(TorId src, TorId dst);
   void lost_circuit(TorId src, TorId dst);
   [[nodiscard]] const UntimedNeeds& untimed_needs() const { return untimed_; }  // Since the start.
+  // For a caller that hears of circuits late. The list must last until the next call.
+  void log_needs_in(std::vector<NeedChange>& log) { need_log_ = &log; }
 
  private:
   static constexpr std::size_t kUsualPairs = 24;
@@ -98,6 +108,7 @@ class DemandMeter : public CounterListener {
   void end_sample(Time end, TorId src, Pair& pair);
   // Copies the pair's demand from its meter, and returns whether that is news.
   bool update(Source& source, Pair& pair);
+  void log_need(const Source& source, const Pair& pair);
   void plan_next_visit(TorId src, const Pair& pair);
   void take_turn(Time now, Turn& turn);
   void expect(const Visit& visit) const;
@@ -122,6 +133,7 @@ class DemandMeter : public CounterListener {
   std::deque<HeldRead> held_;                     // From a burst on.
   bool in_burst_ = false;
   UntimedNeeds untimed_;
+  std::vector<NeedChange>* need_log_ = nullptr;
   WorkList<TorId> changed_;
 };
 

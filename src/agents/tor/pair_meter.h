@@ -69,6 +69,7 @@ class PairMeter {
   [[nodiscard]] Time sampled_until() const { return estimate_.seen_until(); }
 
   PairNeeds needs;
+  std::int16_t logged_due = 0;
   bool awaits_turn = false;
 
  private:

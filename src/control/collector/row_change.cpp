@@ -23,12 +23,14 @@ bool all_pairs_of(const RowView& before, const RowView& after, const auto& visit
 
 }  // namespace
 
+bool queues_differ(const Fabric& fabric, const RowView& before, const RowView& after) {
+  return before.congested != after.congested ||
+         apart(before.free_buffer, after.free_buffer) > fabric.buffer / 4;
+}
+
 RowChange compare_rows(const Fabric& fabric, const RowView& before, const RowView& after) {
   const Rate spread_step = apart(before.remainder, after.remainder);
-  if (spread_step > fabric.link || before.congested != after.congested ||
-      apart(before.free_buffer, after.free_buffer) > fabric.buffer / 4) {
-    return RowChange::kMajor;
-  }
+  if (spread_step > fabric.link || queues_differ(fabric, before, after)) return RowChange::kMajor;
 
   const Rate threshold = fabric.planner.threshold(fabric.link);
   RowChange change = spread_step * 4 > before.remainder && spread_step > slight_change(fabric)

@@ -17,6 +17,8 @@ enum class RowChange : std::uint8_t {
 };
 
 RowChange compare_rows(const Fabric& fabric, const RowView& before, const RowView& after);
+// Whether the state of the ToR's buffer alone makes the change a major one.
+bool queues_differ(const Fabric& fabric, const RowView& before, const RowView& after);
 // By enough to matter to a drain, which fills the other spines for good.
 bool rates_differ(const Fabric& fabric, const RowView& before, const RowView& after);
 

@@ -34,21 +34,15 @@ void Agent::expect(std::span<const TrafficChange> changes) {
 // A real host settles its queues once the link model has answered, and asks it only about reads that are
 // over.
 void Agent::hear_of_queues(Time now, std::span<const TorId> unsteady) {
+  now = std::max(now, clock_);
   for (const TorId tor : unsteady) note_change(now, tor);
   if (!flows_.reads.empty())
     flows_due_ = std::min(flows_due_, now + reads_.period() + 3 * site_.fabric.rehearsal.hop);
 }
 
-Event Agent::follow(const CircuitChange& change) {
-  const Circuit& circuit = change.circuit;
-  if (!change.up) {
-    meter_.lost_circuit(circuit.src, circuit.dst);
-    return CircuitDown{circuit, change.at};
-  }
-  // The meter is a little ahead, and may know of a need that came after its circuit.
-  const Time needed_at = meter_.gained_circuit(circuit.src, circuit.dst);
-  return CircuitUp{circuit, change.epoch, change.at, needed_at <= change.at ? needed_at : kNever,
-                   change.times};
+void Agent::follow(const CircuitChange& change) {
+  const auto [spine, src, dst] = change.circuit;
+  change.up ? void(meter_.gained_circuit(src, dst)) : meter_.lost_circuit(src, dst);
 }
 
 Time Agent::next_read() const {
@@ -69,8 +63,11 @@ Time Agent::next_due() const {
                                       has_urgent_news() ? changes_due_ : kNever}));
 }
 
-void Agent::run_until(Time end, std::vector<ReportOnItsWay>& sent) {
+void Agent::run_until(Time end, std::vector<ReportOnItsWay>& sent,
+                      std::vector<DemandMeter::NeedChange>& needs) {
+  meter_.log_needs_in(needs);
   for (Time now = next_due(); now < end; now = next_due()) tick(now, sent);
+  clock_ = end;
 }
 
 void Agent::tick(Time now, std::vector<ReportOnItsWay>& sent) {
@@ -103,6 +100,7 @@ void Agent::read_flows(Time now) {
   flows_.reads.clear();
   flows_.changes.clear();
   flows_due_ = kNever;
+  news_of_queues_at_ = now;
 }
 
 void Agent::note_change(Time now, TorId tor) {
@@ -148,6 +146,7 @@ bool Agent::passes_collector(Time now, const DemandRow& row) {
   if (change < least && now < tor.refresh_at) return false;
   tor.minor_change_at = now + kPeriodsPerMinorChange * site_.fabric.control.report_period;
   tor.refresh_at = next_refresh();
+  if (queues_differ(site_.fabric, tor.passed_on.view(), row.view())) news_of_queues_at_ = now;
   tor.passed_on.assign(row.view());
   return true;
 }
@@ -191,7 +190,9 @@ void Agent::send(Time now, std::size_t collected, std::vector<ReportOnItsWay>& s
   free_at_ += costs.message;
   Time arrives = free_at_ + costs.hop;
   if (collected > 0) arrives += 2 * costs.message + costs.demand_row * std::int64_t(collected) + costs.hop;
-  sent.push_back({arrives, host_, {.stamp = {kBoot, ++sequence_, now}, .urgent = true, .rows = rows_}});
+  sent.push_back({arrives, host_,
+                  std::make_unique<Reports>(
+                      Reports{.stamp = {kBoot, ++sequence_, now}, .urgent = true, .rows = rows_})});
   rows_.heads.clear();
   rows_.pairs.clear();
 }

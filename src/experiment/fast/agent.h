@@ -34,11 +34,13 @@ class Agent {
   void hear_of_queues(Time now, std::span<const TorId> unsteady);
   // A hint that a circuit of the ToR is about to change.
   void expect(TorId tor) const { meter_.expect(tor); }
-  // Returns the event that the real agent would log.
-  Event follow(const CircuitChange& change);
+  void follow(const CircuitChange& change);
 
   [[nodiscard]] Time next_due() const;
-  void run_until(Time end, std::vector<ReportOnItsWay>& sent);
+  // Adds to both lists.
+  void run_until(Time end, std::vector<ReportOnItsWay>& sent, std::vector<DemandMeter::NeedChange>& needs);
+  // When the queues last changed what it tells the leader.
+  [[nodiscard]] Time last_news_of_queues() const { return news_of_queues_at_; }
 
  private:
   struct Tor {
@@ -89,6 +91,8 @@ class Agent {
   Time meter_due_ = kNever;
   Time changes_due_ = kLongAgo;
   Time free_at_ = kLongAgo;
+  Time clock_ = kTraceStart;
+  Time news_of_queues_at_ = kLongAgo;
   std::uint64_t sequence_ = 1;
   DemandRows rows_;  // Scratch.
 };

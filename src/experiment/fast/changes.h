@@ -38,7 +38,7 @@ struct CircuitChange {
 struct ReportOnItsWay {
   Time arrives;  // At the leader.
   HostId host;
-  Reports reports;
+  std::unique_ptr<Reports> reports;
 };
 
 // A change in what the steady ToRs send to one ToR, or evenly to all of a host's.

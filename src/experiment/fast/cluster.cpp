@@ -3,8 +3,6 @@
 namespace heliostat::fast {
 namespace {
 
-// While rates stay, relays' queues can still fill. The link model follows that over no longer a time.
-constexpr Duration kLongestWindowWithTraffic = 160ms;
 constexpr std::size_t kLeastWeightToShare = 64;
 constexpr std::size_t kManyEvents = 4096;  // Of one host.
 // Enough for the hosts to finish together. Through the leader's part of a window, their threads sleep.
@@ -20,16 +18,17 @@ Path path_of_trickles(const Fabric& fabric) {
 
 Cluster::Cluster(const Site& site, const Experiment& experiment, std::uint64_t seed, std::size_t threads)
     : site_(site),
+      trace_end_(kTraceStart + experiment.trace.length()),
       period_(load_report_period(site)),
       rounds_(site.fabric),
-      threads_(std::min(threads, site.layout.hosts), kThreadsWaitFor),
+      threads_(std::min(threads, site.layout.hosts + 2), kThreadsWaitFor),
       hosts_(site.layout.hosts),
       switches_(site, seed),
       leader_(site, experiment.notices, switches_),
       links_(site),
-      played_(hosts_.size()),
-      loads_(hosts_.size()),
-      answers_(hosts_.size()),
+      calm_(site.fabric),
+      window_(hosts_.size()),
+      metered_(hosts_.size()),
       received_until_(rounds_.start_of(rounds_.number_at(kTraceStart))) {
   threads_.run(hosts_.size(), [&](std::size_t index) {
     hosts_[HostId(index)] = std::make_unique<Host>(site, HostId(index), experiment.trace);
@@ -37,14 +36,11 @@ Cluster::Cluster(const Site& site, const Experiment& experiment, std::uint64_t s
 }
 
 Time Cluster::end_of_window(Time latest) {
-  Time first = leader_.next_due();
-  for (const HostId id : hosts_.ids()) {
-    Host& host = *hosts_[id];
-    first = std::min({first, host.next_play(), host.senders().next_due()});
-    for (const CircuitChange& change : switches_.changes_at(id) | std::views::take(1))
-      first = std::min(first, change.at);
-    if (host.rows().any_under_way()) latest = std::min(latest, now_ + kLongestWindowWithTraffic);
-    if (!host.receivers().idle() || last_sent_at_ >= received_until_)
+  Time first = std::min(leader_.next_due(), switches_.next_change());
+  for (const auto& host : hosts_) {
+    first = std::min(first, host->next_due());
+    if (host->outlook().any_under_way()) latest = std::min(latest, now_ + kLongestWindowWithTraffic);
+    if (!host->receivers().idle() || host->senders().outlet().has_news())
       latest = std::min(latest, next_multiple(now_, rounds_.length()));
   }
   return first >= latest ? latest
@@ -53,20 +49,20 @@ Time Cluster::end_of_window(Time latest) {
 }
 
 Result<> Cluster::advance(Time latest) {
-  const Time end = end_of_window(latest);
-  on_hosts(weight_, [&](HostId id, Host& host) { played_[id] = host.play(end); });
-  for (const HostId id : hosts_.ids()) {
-    HELIO_TRY(played_[id]);
-    leader_.expect(hosts_[id]->reports());
-  }
-  leader_.run_until(end);
-  on_hosts(weight_, [&](HostId id, Host& host) { loads_[id] = host.follow(end, switches_.changes_at(id)); });
+  now_ = window_.end = end_of_window(latest);
+  on_hosts(weight_, [&](HostId id, Host& host) { metered_[id] = host.meter(window_); });
+  HELIO_TRY(note_metered(now_));
+  plan(window_);
   weight_ = 0;
-  for (const HostId id : hosts_.ids()) weight_ += loads_[id].size() + hosts_[id]->senders().stepped();
-  const Time known = solve_links(end);
-  on_hosts(weight_, [&](HostId id, Host& host) { host.send(end, std::move(answers_[id])); });
-  now_ = end;
-  receive(known);
+  for (const Window::OfHost& host : window_.hosts) weight_ += host.traffic.size() + host.circuits.size();
+  on_hosts(weight_, [&](HostId /*id*/, Host& host) { host.follow(window_); });
+  solve_links(window_);
+  for (const auto& host : hosts_) weight_ += host->senders().stepped();
+  on_hosts(weight_, [&](HostId /*id*/, Host& host) {
+    host.send(window_);
+    host.hear_of_losses(window_);
+  });
+  receive();
   return {};
 }
 
@@ -79,60 +75,80 @@ void Cluster::on_hosts(std::size_t weight, const std::function<void(HostId, Host
   }
 }
 
-Time Cluster::solve_links(Time end) {
-  for (const HostId id : hosts_.ids()) links_.add(id, std::move(loads_[id]));
-  while (!links_.run_until(end)) continue;
-  const Time known = std::min(links_.known_until(), end);
+Result<> Cluster::note_metered(Time end) {
   for (const HostId id : hosts_.ids()) {
-    answers_[id] = links_.take_news(id);
-    answers_[id].until = known;
+    HELIO_TRY(metered_[id]);
+    calm_.hear_news(hosts_[id]->last_news_of_queues());
   }
-  answers_.front().queued_for_a_ms = links_.take_relay_waiting();
-  return known;
+  for (const auto& host : hosts_) calm_.pass(end, host->outlook().pressures());
+  return {};
 }
 
-void Cluster::receive(Time sent_until) {
-  Time stepped_until = kLongAgo;
-  for (const auto& host : hosts_) {
-    if (host->senders().outlet().take_news()) last_sent_at_ = sent_until - 1ns;
-    stepped_until = std::max(stepped_until, host->senders().stepped_until());
+void Cluster::plan(Window& window) {
+  for (Window::OfHost& host : window.hosts) leader_.expect(host.reports);
+  leader_.run_until(window.end);
+  for (const HostId id : hosts_.ids()) switches_.take_changes(window.end, id, window.hosts[id].circuits);
+}
+
+void Cluster::solve_links(Window& window) {
+  for (const HostId id : hosts_.ids()) {
+    if (!window.hosts[id].loads.empty()) links_.add(id, std::exchange(window.hosts[id].loads, {}));
   }
-  const Time until = rounds_.start_of(rounds_.number_at(sent_until));
+  while (!links_.run_until(window.end)) continue;
+  window.sent_until = std::min(links_.known_until(), window.end);
+  for (const HostId id : hosts_.ids()) {
+    window.hosts[id].answer = links_.take_news(id);
+    window.hosts[id].answer.until = window.sent_until;
+  }
+  window.hosts.front().answer.queued_for_a_ms = links_.take_relay_waiting();
+}
+
+// Receivers move by whole rounds.
+void Cluster::receive() {
+  const Time until = rounds_.start_of(rounds_.number_at(window_.sent_until));
   if (until <= received_until_) return;
-  const bool any_sent = last_sent_at_ >= std::exchange(received_until_, until);
+  received_until_ = until;
+  for (const auto& host : hosts_) host->hand_over(window_);
   const bool any_busy =
       std::ranges::any_of(hosts_, [](const auto& host) { return host->receivers().keeps_books(); });
-  on_hosts(weight_ + (any_busy ? site_.fabric.tors / 8 : 0), [&](HostId id, Host& host) {
-    if (any_sent) {
-      for (const auto& from : hosts_)
-        host.receivers().collect(until, from->senders().outlet().delivery_to(id));
-    }
-    host.receivers().run_until(now_, until, stepped_until);
-  });
+  on_hosts(weight_ + (any_busy ? site_.fabric.tors / 8 : 0),
+           [&](HostId /*id*/, Host& host) { host.receive(window_); });
 }
 
 bool Cluster::drained() const {
-  return last_sent_at_ < received_until_ && std::ranges::all_of(
-                                                hosts_,
-                                                [](const auto& host) {
-                                                  return host->rows().next_due() == kNever &&
-                                                         host->senders().idle() && host->receivers().idle();
-                                                });
+  return std::ranges::all_of(hosts_, [](const auto& host) {
+    return host->outlook().next_due() == kNever && host->senders().idle() &&
+           !host->senders().outlet().has_news() && host->receivers().idle();
+  });
 }
 
 bool Cluster::has_many_events() const {
-  return std::ranges::any_of(hosts_, [](const auto& host) { return host->events_waiting() >= kManyEvents; });
+  return std::ranges::any_of(
+      window_.hosts, [](const Window::OfHost& host) { return host.record.events.size() >= kManyEvents; });
 }
 
-std::vector<Record> Cluster::records(bool are_last) {
-  std::vector<Record> records(hosts_.size());
-  on_hosts(weight_, [&](HostId id, Host& host) { records[id.value] = host.record(now_, are_last); });
+Records Cluster::records(bool are_last) {
+  window_.end = now_;
+  window_.leader = leader_.record(now_);
+  on_hosts(weight_, [&](HostId /*id*/, Host& host) {
+    host.record_sent(window_, are_last);
+    host.record_received(window_, are_last);
+  });
+  Records records = take_records(window_);
   if (!are_last) return records;
-  add_fractions(records.front().ledger);
+  Record& first = records.hosts.front();
+  add_fractions(first.ledger);
   for (const auto& from : hosts_) {
     for (const HostId id : hosts_.ids())
-      records.front().held += from->senders().outlet().delivery_to(id).frames.bytes();
+      first.held += from->senders().outlet().delivery_to(id).frames.bytes();
   }
+  return records;
+}
+
+Records Cluster::take_records(Window& window) {
+  Records records{window.end, std::move(window.leader)};
+  records.hosts.reserve(window.hosts.size());
+  for (Window::OfHost& host : window.hosts) records.hosts.push_back(std::exchange(host.record, {}));
   return records;
 }
 

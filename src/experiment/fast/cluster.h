@@ -3,27 +3,41 @@
 
 #include "base/thread_pool.h"
 #include "emulation/link_model/link_model.h"
+#include "experiment/fast/calm.h"
 #include "experiment/fast/host.h"
 #include "experiment/fast/leader.h"
 #include "experiment/results/experiment.h"
+#include "experiment/results/record/time_series.h"
 
 namespace heliostat::fast {
 
-// Moves through time in windows. In each, the hosts meter the trace, the leader plans, the link model finds
-// the transit, and the hosts send and receive. Only what the queues tell the meters waits for the next
-// window, as it waits for the link model in a real host. So a window ends with the link model's period in
-// which something first happens, and covers any length of time before that at no cost.
+// What the nodes would answer if they were polled at that time.
+struct Records {
+  Time at;
+  Record leader;
+  std::vector<Record> hosts;
+};
+
+// Moves through time in windows. Each passes through six phases: the hosts meter the trace, the leader plans,
+// the hosts follow its circuits, the link model finds the transit, the hosts send, and they receive. Only
+// what the queues tell the meters goes the other way, and so waits for a later window, as it waits for the
+// link model in a real host.
 //
-// The windows depend only on the inputs, and no two hosts share anything within a phase. So the threads make
-// no difference to the results.
+// The windows depend only on the inputs, and jobs that run side by side share nothing. So the threads make no
+// difference to the results.
 class Cluster {
  public:
   // The references outlive this.
   Cluster(const Site& site, const Experiment& experiment, std::uint64_t seed, std::size_t threads);
 
   [[nodiscard]] Time now() const { return now_; }
-  // Runs the next window, which ends by `latest`.
+  // Takes one window, which ends by `latest`, through all phases. It ends with the link model's period in
+  // which something first happens, and covers any length of time before that at no cost.
   Result<> advance(Time latest);
+  // Runs for as long as the fabric is calm and busy, which may be no time. Windows are then long, and go in
+  // batches, and every phase works on a batch of its own at once. They end at the clock's times, among
+  // others. `take` gets the records of each, and returns whether to go on.
+  Result<> run_ahead(SampleClock samples, const std::function<bool(Records)>& take);
   // Whether the whole trace has been offered, and no ToR has more to do about it.
   [[nodiscard]] bool drained() const;
   [[nodiscard]] bool has_many_events() const;
@@ -32,19 +46,37 @@ class Cluster {
   // For jobs, which offer rows and look at their flows between windows.
   Host& host(HostId id) { return *hosts_[id]; }
   LinkModel& links() { return links_; }
-  // One for each host. The ledgers of the last ones have the bytes that were counted only in fractions.
-  std::vector<Record> records(bool are_last);
+  // The ledgers of the last ones have the bytes that were counted only in fractions.
+  Records records(bool are_last);
 
  private:
+  // While rates stay, relays' queues can still fill. The link model follows that over no longer a time.
+  static constexpr Duration kLongestWindowWithTraffic = 160ms;
+
+  enum Phase : std::uint8_t { kMeter, kPlan, kFollow, kSolve, kSend, kReceive, kPhases };
+  using Batch = std::vector<Window>;
+  using Batches = std::array<Batch, kPhases>;
+
+  // cluster.cpp.
   [[nodiscard]] Time end_of_window(Time latest);
   // `weight` is about how many changes the hosts will handle. Few are not worth sharing among threads.
   void on_hosts(std::size_t weight, const std::function<void(HostId, Host&)>& work);
-  // Returns how far it has got.
-  Time solve_links(Time end);
-  void receive(Time sent_until);
+  // Call it when the hosts have metered until `end`.
+  Result<> note_metered(Time end);
+  void plan(Window& window);
+  void solve_links(Window& window);
+  void receive();
+  static Records take_records(Window& window);
   void add_fractions(Ledger& ledger) const;
 
+  // cluster_ahead.cpp.
+  // Leaves it empty unless the fabric is calm and busy.
+  void fill(Batch& batch, SampleClock& samples);
+  void run_phases(Batches& batches);
+  static Result<> run_phases(Batches& batches, Host& host, Time read_until);
+
   const Site& site_;
+  Time trace_end_;
   Duration period_;
   Rounds rounds_;
   ThreadPool threads_;
@@ -52,13 +84,13 @@ class Cluster {
   Switches switches_;
   Leader leader_;
   LinkModel links_;
-  IdVector<HostId, Result<>> played_;
-  IdVector<HostId, std::vector<LoadChange>> loads_;
-  IdVector<HostId, LoadAnswer> answers_;
+  Calm calm_;
+  Window window_;  // That advance() uses. Its records gather events until they are taken.
+  std::vector<Window> spare_windows_;
+  IdVector<HostId, Result<>> metered_;
   Time now_ = kTraceStart;
   Time received_until_ = kTraceStart;
-  Time last_sent_at_ = kLongAgo;  // No receiver has anything to take from later than this.
-  std::size_t weight_ = 0;        // Of the last window.
+  std::size_t weight_ = 0;  // Of the last window.
 };
 
 }  // namespace heliostat::fast

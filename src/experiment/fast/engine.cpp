@@ -26,22 +26,25 @@ class Run {
 
   Result<Json> play(const Watcher& watcher) {
     recorder_.begin(kTraceStart);
-    record(false);
-    Time sample_at = recorder_.sample(kTraceStart);
-    for (std::int64_t windows = 1; !cluster_.drained() && !stalled(); ++windows) {
-      HELIO_TRY(cluster_.advance(sample_at));
-      if (cluster_.now() < sample_at && windows % kMostWindowsBetweenRecords != 0 &&
-          !cluster_.has_many_events())
-        continue;
-      record(false);
-      sample_at = recorder_.sample(cluster_.now());
-      if (watcher(cluster_.now() - kTraceStart, recorder_.observed().totals)) return Json();
+    record(cluster_.records(false));
+    bool goes_on = true;
+    const auto take = [&](Records records) {
+      const Duration since_start = records.at - kTraceStart;
+      record(std::move(records));
+      return goes_on = goes_on && !watcher(since_start, recorder_.observed().totals);
+    };
+    for (std::int64_t windows = 1; goes_on && !cluster_.drained() && !stalled(); ++windows) {
+      HELIO_TRY(cluster_.run_ahead(recorder_.samples(), std::ref(take)));
+      HELIO_TRY(cluster_.advance(sample_at_));
+      if (cluster_.now() >= sample_at_ || windows % kMostWindowsBetweenRecords == 0 ||
+          cluster_.has_many_events())
+        take(cluster_.records(false));
     }
+    if (!goes_on) return Json();
     // The moves under way get the time that a full rehearsal takes to find that it is over.
     for (const Time end = cluster_.now() + 4 * site_.fabric.data_plane.frame_period; cluster_.now() < end;) {
-      HELIO_TRY(cluster_.advance(std::min(sample_at, end)));
-      record(false);
-      sample_at = recorder_.sample(cluster_.now());
+      HELIO_TRY(cluster_.advance(std::min(sample_at_, end)));
+      record(cluster_.records(false));
     }
     return conclude();
   }
@@ -54,11 +57,16 @@ class Run {
            last_move + kStalledAfter + 2 * site_.fabric.control.lease + site_.fabric.flight_time();
   }
 
+  void record(Records records) {
+    const Time now = records.at;
+    show(std::move(records), false);
+    sample_at_ = recorder_.sample(now);
+  }
+
   // No bytes cross between processes here, so one host keeps the books for all.
-  void record(bool is_last) {
-    const Time now = cluster_.now();
-    recorder_.take(now, kLeader, {}, cluster_.leader().record(now));
-    std::vector<Record> records = cluster_.records(is_last);
+  void show(Records all, bool is_last) {
+    auto& [now, leader, records] = all;
+    recorder_.take(now, kLeader, {}, std::move(leader));
     ByteTotals totals;
     Bytes held;
     for (Record& record : records) {
@@ -78,7 +86,7 @@ class Run {
     Ending ending{
         .engine = Engine::kFast, .start = kTraceStart, .end = cluster_.now(), .faults = Json::array()};
     if (!cluster_.drained()) ending.warnings.emplace_back("the run was ended before the fabric had drained");
-    record(true);
+    show(cluster_.records(true), true);
     recorder_.sample_last(ending.end);
     recorder_.end_circuits();
     ending.feeders.resize(site_.layout.hosts);
@@ -96,6 +104,7 @@ class Run {
   std::size_t threads_;
   Cluster cluster_;
   Recorder recorder_;
+  Time sample_at_;
   Bytes moved_;
   Time moved_at_ = kTraceStart;
 };

@@ -1,29 +1,35 @@
 #include "experiment/fast/host.h"
 
+#include "experiment/results/record/byte_totals.h"
+
 namespace heliostat::fast {
 
 Host::Host(const Site& site, HostId id, const Trace& trace)
     : site_(site),
-      rows_(trace, site.layout.first_tor(id), site.layout.end_tor(id)),
-      senders_(site, id, flow_reads_, ledger_),
-      receivers_(site, id, senders_.paths(), senders_.grain().piece(), senders_.outlet(), ledger_),
+      id_(id),
+      outlook_(site, id, trace),
+      senders_(site, id, flow_reads_, sent_),
+      receivers_(site, id, senders_.paths(), senders_.grain().piece(), senders_.outlet(), received_),
       agent_(site, id, senders_, flow_reads_),
+      needs_(site.fabric.link),
       loads_(site, id) {}
 
-Result<> Host::play(Time end) {
-  HELIO_TRY(rows_.play(end, traffic_));
-  agent_.expect(traffic_);
-  senders_.expect(traffic_);
-  agent_.run_until(end, reports_);
+Result<> Host::meter(Window& window) {
+  Window::OfHost& own = window.hosts[id_];
+  HELIO_TRY(outlook_.take(window.end, own.traffic));
+  agent_.expect(own.traffic);
+  agent_.run_until(window.end, own.reports, own.needs);
   return {};
 }
 
-std::vector<LoadChange> Host::follow(Time end, std::vector<CircuitChange>& circuits) {
-  if (!circuits.empty()) std::ranges::stable_sort(circuits, {}, &CircuitChange::at);
-  const auto later = std::ranges::lower_bound(circuits, end, {}, &CircuitChange::at);
-  if (later == circuits.begin() && traffic_.empty()) return {};
+void Host::follow(Window& window) {
+  Window::OfHost& own = window.hosts[id_];
+  if (own.circuits.size() > 1) std::ranges::stable_sort(own.circuits, {}, &CircuitChange::at);
+  needs_.follow(own.needs, own.circuits, own.record.events);
+  own.needs.clear();
+  if (own.circuits.empty() && own.traffic.empty()) return;
   batch_.clear();
-  for (const TrafficChange& change : traffic_) {
+  for (const TrafficChange& change : own.traffic) {
     const Duration at = change.at - kTraceStart;
     if (change.is_flow()) {
       batch_.steps.push_back({.src = change.src, .start = at, .flows = 1});
@@ -32,47 +38,66 @@ std::vector<LoadChange> Host::follow(Time end, std::vector<CircuitChange>& circu
       batch_.edges.push_back({change.src, change.dst, at, rate});
     }
   }
-  traffic_.clear();
   batch_.trace_start = kTraceStart;
-  loads_.note(end, batch_);
+  loads_.note(window.end, batch_);
   const auto expect = [&](const CircuitChange& change) { agent_.expect(change.circuit.src); };
-  for_each_ahead<4>(std::span(circuits.begin(), later), expect, [&](const CircuitChange& change) {
+  for_each_ahead<4>(std::span(own.circuits), expect, [&](const CircuitChange& change) {
     const auto [spine, src, dst] = change.circuit;
     loads_.change_circuit(change.at, src, spine, change.up ? dst : kNoTor);
-    senders_.expect(change);
-    events_.push_back(agent_.follow(change));
+    agent_.follow(change);
   });
-  circuits.erase(circuits.begin(), later);
   // A real host keeps back the last read, of which it may have more to hear.
-  return loads_.report(end, end + site_.fabric.data_plane.counter_period(), false).changes;
+  own.loads = loads_.report(window.end, window.end + site_.fabric.data_plane.counter_period(), false).changes;
 }
 
-void Host::send(Time end, LoadAnswer answer) {
-  receivers_.hear(end, answer);
-  senders_.hear(end, answer);
-  senders_.run_until(answer.until);
-  agent_.hear_of_queues(end, senders_.unsteady());
+void Host::send(Window& window) {
+  Window::OfHost& own = window.hosts[id_];
+  senders_.expect(own.traffic, own.circuits);
+  senders_.hear(window.end, own.answer);
+  senders_.run_until(window.sent_until);
+  agent_.hear_of_queues(window.end, senders_.unsteady());
   senders_.unsteady().clear();
 }
 
-Record Host::record(Time now, bool is_last) {
-  senders_.take_events(events_);
-  receivers_.take_events(events_);
-  Record record{.incarnation = kBoot,
-                .as_of = now,
-                .ledger = ledger_,
-                .host = HostRecord(),
-                .events = std::exchange(events_, {})};
-  Queueing queueing;
-  senders_.describe(is_last, *record.host, queueing);
-  if (!is_last) return record;
-  receivers_.add_totals(*record.host, queueing);
-  record.host->queueing_mib_us = queueing.mib_us();
+void Host::hand_over(Window& window) {
+  Window::OfHost& own = window.hosts[id_];
+  own.sent_any = senders_.outlet().hand_over(own.sent);
+  own.stepped_until = senders_.stepped_until();
+}
+
+void Host::receive(Window& window) {
+  Time stepped_until = kLongAgo;
+  for (Window::OfHost& from : window.hosts) {
+    if (from.sent_any) receivers_.collect(from.sent[id_]);
+    stepped_until = std::max(stepped_until, from.stepped_until);
+  }
+  receivers_.run_until(window.end, window.sent_until, stepped_until);
+}
+
+void Host::record_sent(Window& window, bool is_last) {
+  Record& record = window.hosts[id_].record;
+  senders_.take_events(record.events);
+  record.ledger = sent_;
+  senders_.describe(is_last, record.host.emplace());
+}
+
+void Host::record_received(Window& window, bool is_last) {
+  Record& record = window.hosts[id_].record;
+  receivers_.take_events(record.events);
+  ByteTotals totals;
+  for (const Ledger& ledger : {record.ledger, received_}) totals.add_growth({}, ledger);
+  record.ledger = totals.as_ledger();
+  record.incarnation = kBoot;
+  record.as_of = window.end;
+  if (!is_last) return;
+  Queueing queueing = senders_.queueing();
+  HostRecord& tors = record.host.value();
+  receivers_.add_totals(tors, queueing);
+  tors.queueing_mib_us = queueing.mib_us();
   ByteCounter held;
   senders_.count_held(held);
   receivers_.count_held(held);
   record.held = held - ByteCounter();
-  return record;
 }
 
 }  // namespace heliostat::fast

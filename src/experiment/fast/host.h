@@ -2,50 +2,56 @@
 
 #include "emulation/data_plane/load_reporter.h"
 #include "experiment/fast/agent.h"
+#include "experiment/fast/need_times.h"
+#include "experiment/fast/outlook.h"
 #include "experiment/fast/receiving_tors.h"
-#include "experiment/fast/row_player.h"
 #include "experiment/fast/sending_tors.h"
+#include "experiment/fast/window.h"
 
 namespace heliostat::fast {
 
-// One host's share of the ToRs. The engine makes the calls of a window in the order below, each on any thread
-// and beside the same call to other hosts.
+// One host's share of the ToRs. One thread at a time calls it, beside those that call other hosts.
 class Host {
  public:
   // The site outlives this.
   Host(const Site& site, HostId id, const Trace& trace);
 
-  // Plays the trace, and meters it.
-  Result<> play(Time end);
-  // Takes the changes before `end` out of `circuits`. Returns what the link model must know of the window.
-  std::vector<LoadChange> follow(Time end, std::vector<CircuitChange>& circuits);
-  // The answer reaches as far as the link model has got, and the ToRs then send that far.
-  void send(Time end, LoadAnswer answer);
+  // The phases, in the order in which a window meets them. Each takes the windows in order of time.
+  Result<> meter(Window& window);
+  void follow(Window& window);
+  void send(Window& window);
+  void hand_over(Window& window);
+  void hear_of_losses(Window& window) { receivers_.hear(window.end, window.hosts[id_].answer); }
+  // A window may skip this and hand_over(), and the next then has what was sent in both.
+  void receive(Window& window);
 
-  [[nodiscard]] Time next_play() const { return std::min(rows_.next_due(), agent_.next_due()); }
-  [[nodiscard]] const RowPlayer& rows() const { return rows_; }
-  RowPlayer& rows() { return rows_; }
-  std::vector<ReportOnItsWay>& reports() { return reports_; }
+  // Each adds to the window's record, right after its phase. Only the last record has totals, and the bytes
+  // that are held.
+  void record_sent(Window& window, bool is_last);
+  void record_received(Window& window, bool is_last);
+
+  [[nodiscard]] Time next_due() const {
+    return std::min({outlook_.next_due(), agent_.next_due(), senders_.next_due()});
+  }
+  [[nodiscard]] Time last_news_of_queues() const { return agent_.last_news_of_queues(); }
+  Outlook& outlook() { return outlook_; }
+  RowPlayer& rows() { return outlook_.rows(); }
   SendingTors& senders() { return senders_; }
   ReceivingTors& receivers() { return receivers_; }
-  [[nodiscard]] std::size_t events_waiting() const { return events_.size(); }
-
-  // Takes the events since the last call. Only the last record has totals, and the bytes that are held.
-  Record record(Time now, bool is_last);
 
  private:
   const Site& site_;
-  Ledger ledger_;
-  RowPlayer rows_;
+  HostId id_;
+  Ledger sent_;
+  Ledger received_;
+  Outlook outlook_;
   FlowReads flow_reads_;
   SendingTors senders_;
   ReceivingTors receivers_;
   Agent agent_;
+  NeedTimes needs_;
   LoadReporter loads_;
-  std::vector<TrafficChange> traffic_;  // Of the window in hand.
-  ArrivalBatch batch_{.trace_start = kTraceStart};
-  std::vector<ReportOnItsWay> reports_;
-  std::vector<Event> events_;
+  ArrivalBatch batch_{.trace_start = kTraceStart};  // Scratch.
 };
 
 }  // namespace heliostat::fast

@@ -36,12 +36,11 @@ Leader::Leader(const Site& site, const NoticeFile& notices, Switches& switches)
 }
 
 void Leader::expect(std::vector<ReportOnItsWay>& reports) {
-  if (reports.empty()) return;
-  std::ranges::move(reports, std::back_inserter(inbox_));
+  for (ReportOnItsWay& report : reports) {
+    inbox_.push_back(std::move(report));
+    inbox_sorted_ = false;
+  }
   reports.clear();
-  std::ranges::sort(inbox_, std::greater{}, [](const ReportOnItsWay& report) {
-    return std::tuple(report.arrives, report.host, report.reports.stamp.sequence);
-  });
 }
 
 // Notices that fall due together share a message, and go through the log before the forecaster hears them.
@@ -58,7 +57,7 @@ void Leader::tell(Time now, std::string job, std::vector<Notice> notices) {
 Time Leader::input_due() const {
   const std::deque<Switches::Status>& statuses = switches_.statuses();
   return std::max(free_at_,
-                  std::min({forecast_due_, notices_due(), inbox_.empty() ? kNever : inbox_.back().arrives,
+                  std::min({forecast_due_, notices_due(), inbox_.empty() ? kNever : inbox_.front().arrives,
                             statuses.empty() ? kNever : statuses.front().arrives, disk_.next_due()}));
 }
 
@@ -71,6 +70,7 @@ bool Leader::rests() const {
 }
 
 void Leader::run_until(Time end) {
+  if (!std::exchange(inbox_sorted_, true)) std::ranges::stable_sort(inbox_, {}, &ReportOnItsWay::arrives);
   // The last of the rounds that are passed over keeps the later ones in step.
   if (const Time until = std::min(end, input_due()); rests() && plan_due_ < until)
     plan_due_ += (until - plan_due_) / round_ * round_;
@@ -93,12 +93,12 @@ void Leader::tick(Time now) {
 }
 
 void Leader::take_messages(Time now) {
-  for (; !inbox_.empty() && inbox_.back().arrives <= now; inbox_.pop_back()) {
-    const auto& [arrives, host, reports] = inbox_.back();
-    free_at_ += costs_.message + costs_.demand_row / 2 * std::ssize(reports.rows);
-    demand_.take(now, host, reports);
+  for (; !inbox_.empty() && inbox_.front().arrives <= now; inbox_.pop_front()) {
+    const auto& [arrives, host, reports] = inbox_.front();
+    free_at_ += costs_.message + costs_.demand_row / 2 * std::ssize(reports->rows);
+    demand_.take(now, host, *reports);
     if (heard_.size() == kMostReportsHeard) heard_.clear();
-    heard_.push_back({host, reports.stamp.sent_at, now});
+    heard_.push_back({host, reports->stamp.sent_at, now});
   }
   for (auto& statuses = switches_.statuses(); !statuses.empty() && statuses.front().arrives <= now;
        statuses.pop_front()) {

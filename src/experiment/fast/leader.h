@@ -70,8 +70,9 @@ class Leader {
   Time told_at_ = kLongAgo;
   NoticeTally told_;
 
-  std::vector<ReportOnItsWay> inbox_;  // The last to arrive comes first.
-  std::vector<ReportHeard> heard_;     // Since the last stage.
+  std::deque<ReportOnItsWay> inbox_;
+  bool inbox_sorted_ = true;
+  std::vector<ReportHeard> heard_;  // Since the last stage.
   std::optional<StageCommitted> being_planned_;
   bool behind_ = false;  // The last plan left work in hand, so the next does not wait for a batch.
   Time plan_from_ = kLongAgo;

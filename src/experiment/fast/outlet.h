@@ -30,8 +30,13 @@ class Outlet final : public FrameOutlet {
   // Call it when the ToRs have done for now.
   void flush();
 
-  // Whether anything has been sent since the last call.
-  bool take_news() { return std::exchange(has_news_, false); }
+  // Whether anything has been sent since the last hand-over.
+  [[nodiscard]] bool has_news() const { return has_news_; }
+  // Trades that for these deliveries, which must be empty, and returns whether there was any.
+  bool hand_over(IdVector<HostId, Delivery>& deliveries) {
+    deliveries_.swap(deliveries);
+    return std::exchange(has_news_, false);
+  }
   Delivery& delivery_to(HostId host) { return deliveries_[host]; }
 
  private:

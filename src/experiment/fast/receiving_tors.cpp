@@ -51,23 +51,29 @@ void ReceivingTors::hear(Time now, const LoadAnswer& answer) {
   crowded_until_ = std::max(crowded_until_, now);
 }
 
-void ReceivingTors::collect(Time until, Delivery& delivery) {
-  const auto later = std::ranges::lower_bound(delivery.inflow, until, {}, &InflowChange::at);
-  changes_.insert(changes_.end(), delivery.inflow.begin(), later);
-  delivery.inflow.erase(delivery.inflow.begin(), later);
+void ReceivingTors::collect(Delivery& delivery) {
+  later_changes_.insert(later_changes_.end(), delivery.inflow.begin(), delivery.inflow.end());
+  delivery.inflow.clear();
   if (!delivery.frames.empty()) frames_.push_back(&delivery.frames);
 }
 
 // What a crowded round has left queued is gone within the next.
-void ReceivingTors::run_until(Time now, Time until, Time stepped_until) {
+void ReceivingTors::run_until(Time now, Time sent_until, Time stepped_until) {
+  const Time until = rounds_.start_of(rounds_.number_at(sent_until));
+  changes_.swap(later_changes_);
+  std::erase_if(changes_, [&](const InflowChange& change) {
+    if (change.at >= until) later_changes_.push_back(change);
+    return change.at >= until;
+  });
   crowded_until_ = std::max(crowded_until_, std::min(stepped_until, until));
-  if (!idle() || crowded_until_ >= until || may_lack_room()) crowded_until_ = std::max(crowded_until_, until);
+  if (receivers_due_ != kNever || crowded_until_ >= until || may_lack_room())
+    crowded_until_ = std::max(crowded_until_, until);
   const Time booked_until =
       std::min(until, next_multiple(crowded_until_, rounds_.length()) + rounds_.length());
   for (const InflowChange& change : book_rounds(booked_until)) apply(change);
   changes_.clear();
   clock_ = until;
-  if (frames_.empty() && losses_.empty() && idle()) return;
+  if (frames_.empty() && losses_.empty() && receivers_due_ == kNever) return;
   now_ = now;
   tell_losses(kNever);
   for (LastHops* frames : std::exchange(frames_, {})) frames->hand_to(now, receivers_);

@@ -15,18 +15,16 @@ class ReceivingTors {
                 Ledger& ledger);
 
   void hear(Time now, const LoadAnswer& answer);
-  // Takes the changes of inflow before `until`, and the frames, out of what one host has sent. The frames
-  // stay in their place until run_until().
-  void collect(Time until, Delivery& delivery);
-  // `until` ends a round, and all hosts have sent until then. Some ToR of theirs was stepped until
-  // `stepped_until`.
-  void run_until(Time now, Time until, Time stepped_until);
+  // Takes what one host has sent. The frames stay in their place until run_until().
+  void collect(Delivery& delivery);
+  // Goes through the rounds that end by `sent_until`. Some ToR of any host was stepped until `stepped_until`.
+  void run_until(Time now, Time sent_until, Time stepped_until);
   // These two are for flows whose end cannot wait for that of the round.
   void take_now(Time now, LastHops& frames);
   void serve_flows_now(Time now, TorId tor, std::vector<FlowLeft>& left, std::vector<FlowFinished>& finished);
 
   // Whether it holds nothing, and has nothing to do until more comes.
-  [[nodiscard]] bool idle() const { return receivers_due_ == kNever; }
+  [[nodiscard]] bool idle() const { return receivers_due_ == kNever && later_changes_.empty(); }
   [[nodiscard]] bool keeps_books() const { return crowded_until_ >= clock_; }
   // Enters in the ledger what has been delivered, and adds the events since the last call.
   void take_events(std::vector<Event>& events);
@@ -72,7 +70,7 @@ class ReceivingTors {
   Ledger& ledger_;
   Rounds rounds_;
   ByteTimeline timeline_;
-  EventLog events_;
+  EventLog events_{std::numeric_limits<std::size_t>::max()};
   Receivers receivers_;
   Queueing at_relays_;  // Of any host, as far as the link model has told this one.
   Load room_;
@@ -84,6 +82,7 @@ class ReceivingTors {
   std::vector<Load> rises_;  // Scratch.
   std::vector<RelayLoss> losses_;
   std::vector<InflowChange> changes_;
+  std::vector<InflowChange> later_changes_;  // Of the round that has yet to end.
   std::vector<LastHops*> frames_;
   LastHops steady_frames_;
   Time clock_ = rounds_.start_of(rounds_.number_at(kTraceStart));

@@ -29,8 +29,9 @@ SendingTors::SendingTors(const Site& site, HostId host, CounterListener& flow_li
     senders_.emplace_back(context_, tor, senders_.size()).paths_changed();
 }
 
-void SendingTors::expect(std::span<const TrafficChange> changes) {
-  traffic_.insert(traffic_.end(), changes.begin(), changes.end());
+void SendingTors::expect(std::span<const TrafficChange> traffic, std::span<const CircuitChange> circuits) {
+  std::ranges::copy(traffic, std::back_inserter(traffic_));
+  std::ranges::copy(circuits, std::back_inserter(circuits_));
 }
 
 void SendingTors::hear(Time now, LoadAnswer& answer) {
@@ -150,17 +151,22 @@ void SendingTors::count_held(ByteCounter& held) const {
   for (const Sender& sender : senders_) sender.count_held(held);
 }
 
-void SendingTors::describe(bool details, HostRecord& record, Queueing& queueing) {
+void SendingTors::describe(bool details, HostRecord& record) const {
   for (std::size_t index = 0; index < tors_.size(); ++index) {
     record.buffered += buffered(index);
     record.fullest_buffer = std::max(record.fullest_buffer, buffered(index));
     if (!details) continue;
-    queueing.add(senders_[index].queueing());
     TorTotals& totals = record.tors.emplace_back(senders_[index].totals());
     totals.accepted += RunningVolume(tors_[index].accepted).take(clock_);
     totals.peak_buffer = std::max(totals.peak_buffer, tors_[index].peak_buffer);
   }
-  if (details) queueing.add(Bytes(std::llround(steady_byte_nanos_ / 1e6)), 1ms);
+}
+
+Queueing SendingTors::queueing() const {
+  Queueing queueing;
+  for (const Sender& sender : senders_) queueing.add(sender.queueing());
+  queueing.add(Bytes(std::llround(steady_byte_nanos_ / 1e6)), 1ms);
+  return queueing;
 }
 
 }  // namespace heliostat::fast

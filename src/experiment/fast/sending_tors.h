@@ -26,8 +26,7 @@ class SendingTors final : public TorQueues {
   SendingTors(const Site& site, HostId host, CounterListener& flow_listener, Ledger& ledger);
 
   // Each comes in order of time, and before run_until() passes it.
-  void expect(std::span<const TrafficChange> changes);
-  void expect(const CircuitChange& change) { circuits_.push_back(change); }
+  void expect(std::span<const TrafficChange> traffic, std::span<const CircuitChange> circuits);
   void hear(Time now, LoadAnswer& answer);
 
   [[nodiscard]] Time next_due() const;
@@ -59,8 +58,9 @@ class SendingTors final : public TorQueues {
   [[nodiscard]] const Volume& accepted_fraction() const { return steady_accepted_.fraction(); }
   [[nodiscard]] const Volume& left_out_of_steps() const { return left_out_of_steps_; }
   void count_held(ByteCounter& held) const;
-  // Sets what concerns buffers, and with `details` the ToRs' totals. Adds to `queueing`.
-  void describe(bool details, HostRecord& record, Queueing& queueing);
+  // Sets what concerns buffers, and with `details` the ToRs' totals.
+  void describe(bool details, HostRecord& record) const;
+  [[nodiscard]] Queueing queueing() const;
 
  private:
   struct Pair {

@@ -136,6 +136,20 @@ void Switches::confirm(SpineId spine, TorId src) {
   all.lit.push_back(circuit);
 }
 
+Time Switches::next_change() const {
+  Time first = kNever;
+  for (const CircuitChange& change : changes_ | std::views::join) first = std::min(first, change.at);
+  return first;
+}
+
+void Switches::take_changes(Time end, HostId host, std::vector<CircuitChange>& changes) {
+  changes.clear();
+  std::erase_if(changes_[host], [&](const CircuitChange& change) {
+    if (change.at < end) changes.push_back(change);
+    return change.at < end;
+  });
+}
+
 Time Switches::next_due() const { return timers_.empty() ? kNever : timers_.top().at; }
 
 void Switches::step() {

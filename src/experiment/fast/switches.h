@@ -38,8 +38,10 @@ class Switches {
   void step();
 
   std::deque<Status>& statuses() { return statuses_; }
-  // In no order. The caller removes those that it has taken.
-  std::vector<CircuitChange>& changes_at(HostId host) { return changes_[host]; }
+  // The time of the first change of a circuit that has not been taken.
+  [[nodiscard]] Time next_change() const;
+  // Replaces `changes` with the host's before `end`, in no order.
+  void take_changes(Time end, HostId host, std::vector<CircuitChange>& changes);
 
  private:
   enum class Grant : std::uint8_t { kNone, kAwaited, kHeld };

@@ -50,6 +50,7 @@ class Recorder {
   void take_stages(Time now, NodeId node, const Arrival& arrival, Record& record);
   // Adds to the time series if that is due, and returns when it next will be.
   Time sample(Time now);
+  [[nodiscard]] const SampleClock& samples() const { return samples_; }
   // Ends the time series.
   void sample_last(Time now);
   // Ends the circuits that are still lit, each when its host was last heard.
