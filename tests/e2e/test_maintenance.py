@@ -110,6 +110,16 @@ def test_a_rehearsed_drain_saves_what_switching_off_would_lose(rehearse, tmp_pat
     assert sum(summary["bytes"]["dropped"].values()) == 0
 
 
+@pytest.mark.parametrize("undrain_ms", [702, 716, 730])
+def test_an_undrain_does_not_overtake_its_drain_during_an_election(rehearse, tmp_path, undrain_ms):
+    (tmp_path / "load.csv").write_text("start_us,src,dst,bytes,duration_us\n0,0,1,22000000000,2000000\n")
+    summary = rehearse((700, "kill", 'target = "leader"'), (701, "drain", "spine = 48"),
+                       (undrain_ms, "undrain", "spine = 48"),
+                       fabric="tors = 8\nconsensus.replicas = 3\ndemand_aware.spines = 1\n")
+    assert [drain["outcome"] for drain in summary["drains"]][-1] == "done"
+    assert summary["score"]["direct_share"] > 0.9
+
+
 @pytest.mark.parametrize("kind", ["static", "rotor"])
 def test_nothing_passes_through_drained_tors_or_ports(rehearse, tmp_path, kind):
     other = "rotor" if kind == "static" else "static"

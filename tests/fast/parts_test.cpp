@@ -41,19 +41,40 @@ TEST(FastLogDisk, ALoneReplicaWaitsForItsSealBehindLaterWrites) {
 // Messages cost nothing but their hop of 100 µs, and a move takes 10 ms.
 class FastSwitches : public testing::Test {
  protected:
-  static Fabric fabric() {
+  explicit FastSwitches(std::size_t ports = 0) : site_(fabric(ports), Layout{8, 1}) {}
+
+  static Fabric fabric(std::size_t ports) {
     Fabric settings{.tors = 8};
+    settings.demand_aware.ports = ports;
+    settings.demand_aware.cabling.pattern = CablingPattern::kTwoStage;
     settings.rehearsal.message = 0us;
     return settings;
   }
 
+  void connect(Duration at, int src, int dst) { change(at, {{SpineId(48), TorId(src), TorId(dst)}}); }
+
   // The command comes 700 µs after the prepare.
-  void connect(Duration at, int src, int dst) {
-    const std::array changes{Change{SpineId(48), TorId(src), TorId(dst)}};
+  void change(Duration at, const std::vector<Change>& changes) {
     run_until(at);
     switches_.prepare(kTraceStart + at, changes);
     run_until(at + 700us);
     switches_.command(kTraceStart + at + 700us, kTraceStart + at, epoch_ = epoch_.next(), changes, false);
+  }
+
+  // Three circuits that share a bundle, and no port.
+  [[nodiscard]] std::vector<std::pair<int, int>> rivals_for_fibres() const {
+    const auto bundle = [&](int src, int dst) {
+      return site_.cabling.bundle(SpineId(48), TorId(src), TorId(dst));
+    };
+    std::vector<std::pair<int, int>> found;
+    for (int pair = 0; pair < 64; ++pair) {
+      const int src = pair / 8;
+      const int dst = pair % 8;
+      const auto shares_port = [&](const auto& other) { return other.first == src || other.second == dst; };
+      if (src != dst && bundle(src, dst) == bundle(0, 1) && std::ranges::none_of(found, shares_port))
+        found.emplace_back(src, dst);
+    }
+    return found;
   }
 
   void run_until(Duration end) {
@@ -63,7 +84,9 @@ class FastSwitches : public testing::Test {
   std::vector<std::string> changes() {
     run_until(1s);
     std::vector<std::string> all;
-    for (const CircuitChange& change : switches_.changes_at(HostId(0))) {
+    std::vector<CircuitChange> taken;
+    switches_.take_changes(kNever, HostId(0), taken);
+    for (const CircuitChange& change : taken) {
       all.push_back(fmt::format("{}->{} {} at {}", change.circuit.src, change.circuit.dst,
                                 change.up ? "up" : "down", whole_us(change.at - kTraceStart)));
     }
@@ -71,7 +94,7 @@ class FastSwitches : public testing::Test {
   }
 
  private:
-  Site site_{fabric(), Layout{8, 1}};
+  Site site_;
   Switches switches_{site_, 1};
   Epoch epoch_;
 };
@@ -86,6 +109,21 @@ TEST_F(FastSwitches, ACircuitThatIsEvictedWhileDarkNeverComesUp) {
   connect(0ms, 0, 1);
   connect(5ms, 0, 2);
   EXPECT_THAT(changes(), ElementsAre("0->2 up at 15800"));
+}
+
+// Each bundle has two fibres.
+class FastCabledSwitches : public FastSwitches {
+ protected:
+  FastCabledSwitches() : FastSwitches(4) {}
+};
+
+TEST_F(FastCabledSwitches, AMoveWaitsUntilAFibreHasBeenReleased) {
+  const auto rivals = rivals_for_fibres();
+  connect(0ms, rivals.at(0).first, rivals.at(0).second);
+  connect(1ms, rivals.at(1).first, rivals.at(1).second);
+  change(20ms, {{SpineId(48), TorId(rivals.at(0).first), kNoTor},
+                {SpineId(48), TorId(rivals.at(2).first), TorId(rivals.at(2).second)}});
+  EXPECT_THAT(changes().back(), testing::EndsWith("up at 31000"));
 }
 
 }  // namespace

@@ -175,6 +175,15 @@ TEST_F(ScorerTest, ClocksThatDifferMayShortenTheDarkTimeByTwoPercent) {
               ElementsAre(StartsWith("port reused too soon: 0->2")));
 }
 
+TEST_F(ScorerTest, FindsMoreCircuitsThanFibresBetweenTwoDevices) {
+  Fabric fabric = tiny_fabric();
+  fabric.demand_aware.ports = 4;
+  fabric.demand_aware.cabling.pattern = CablingPattern::kPods;
+  light(0, 50, 2, 0, 1);
+  light(0, 50, 2, 1, 7);
+  EXPECT_THAT(scored({}, fabric).first_impossibilities, ElementsAre(StartsWith("no fibre was free: 1->7")));
+}
+
 TEST_F(ScorerTest, SkewExcusesOnlyAReceivePort) {
   light(0, 50, 2, 0, 1);
   light(59, 100, 2, 0, 2);

@@ -78,6 +78,22 @@ void Switches::vacate(Time at, SpineId spine, TorId src) {
   Time& receiver_free_at = all.ports[all.committed.dst_of(src)].receiver_free_at;
   port.sender_free_at = std::max(at, port.released_at);
   receiver_free_at = std::max(receiver_free_at, port.sender_free_at);
+  if (std::exchange(port.holds_fibre, false))
+    bundles_[site_.cabling.bundle(spine, src, all.committed.dst_of(src))].freed_at.push(port.sender_free_at);
+}
+
+Time Switches::take_fibre(const Circuit& circuit) {
+  const BundleId id = site_.cabling.bundle(circuit);
+  if (site_.cabling.capacity(id) == Cabling::kNeverFull) return kLongAgo;
+  state(circuit.spine).ports[circuit.src].holds_fibre = true;
+  Bundle& bundle = bundles_[id];
+  if (bundle.ever_used < site_.cabling.capacity(id) || bundle.freed_at.empty()) {
+    ++bundle.ever_used;
+    return kLongAgo;
+  }
+  const Time at = bundle.freed_at.top();
+  bundle.freed_at.pop();
+  return at;
 }
 
 void Switches::move(Time at, Time prepared_at, Epoch epoch, const Circuit& circuit) {
@@ -86,7 +102,7 @@ void Switches::move(Time at, Time prepared_at, Epoch epoch, const Circuit& circu
   Port& port = ports[circuit.src];
   Port& far_end = ports[circuit.dst];
   Time turns_at = std::max({optics.overlapping_moves ? std::min(prepared_at, at) : at, port.sender_free_at,
-                            far_end.receiver_free_at});
+                            far_end.receiver_free_at, take_fibre(circuit)});
   // A duplex link moves whole.
   if (optics.duplex) turns_at = std::max({turns_at, far_end.sender_free_at, port.receiver_free_at});
   const Time turned_at = turn_mirrors(turns_at, circuit);

@@ -13,8 +13,8 @@ namespace heliostat::fast {
 
 // The demand-aware switches, with delays in place of their sessions and devices. They keep the order of the
 // real handshake: a prepare recalls the circuits that it would evict; a mirror turns once both of its ports
-// have been released and the committed wiring has no other use for them; and a circuit is confirmed once it
-// has turned and its stage has committed.
+// and a fibre have been released and the committed wiring has no other use for them; and a circuit is
+// confirmed once it has turned and its stage has committed.
 //
 // Calls come in order of the time at which the leader makes them.
 class Switches {
@@ -48,6 +48,7 @@ class Switches {
 
   struct Port {
     Grant grant = Grant::kNone;
+    bool holds_fibre = false;
     Epoch epoch;
     Time confirm_at;
     Duration way{};  // Of the confirmation.
@@ -66,6 +67,10 @@ class Switches {
   struct Device {
     Time began_at = kLongAgo;
     Time idle_at = kLongAgo;
+  };
+  struct Bundle {
+    std::size_t ever_used = 0;
+    std::priority_queue<Time, std::vector<Time>, std::greater<>> freed_at;  // Of those that are free again.
   };
   // A confirmation, or with kNoTor a status.
   struct Timer {
@@ -86,6 +91,8 @@ class Switches {
   void recall(Time at, SpineId spine, TorId src);
   void vacate(Time at, SpineId spine, TorId src);
   void move(Time at, Time prepared_at, Epoch epoch, const Circuit& circuit);
+  // Returns when the fibre is free.
+  Time take_fibre(const Circuit& circuit);
   // Returns when all of them have turned.
   Time turn_mirrors(Time ready_at, const Circuit& circuit);
   void confirm(SpineId spine, TorId src);
@@ -96,6 +103,7 @@ class Switches {
   Random random_;
   std::vector<Spine> spines_;
   boost::unordered_flat_map<DeviceId, Device> devices_;
+  boost::unordered_flat_map<BundleId, Bundle> bundles_;
   std::priority_queue<Timer, std::vector<Timer>, std::greater<>> timers_;
   std::deque<Status> statuses_;
   IdVector<HostId, std::vector<CircuitChange>> changes_;

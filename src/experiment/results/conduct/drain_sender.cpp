@@ -23,14 +23,25 @@ void DrainSender::start(Time now, const Fault& fault) {
 }
 
 void DrainSender::receive(Time now, NodeId from, const OperatorReply& reply, Outbox& out) {
-  for (Request& request : requests_) request.call.receive(now, from, reply, out);
+  for (Request& request : requests_) {
+    if (!request.begun) break;
+    request.call.receive(now, from, reply, out);
+    request.in_log |= reply.id == request.id && reply.outcome == Outcome::kCommitted;
+  }
 }
 
+// Calls that run side by side may reach the log in any order, which matters between a drain and an undrain.
 Time DrainSender::tick(Time now, Duration elapsed, Outbox& out) {
   Time next = kNever;
+  std::optional<FaultAction> on_its_way;
   for (Request& request : requests_) {
+    if (on_its_way && on_its_way != request.fault.action) break;
+    request.begun = true;
     next = std::min(next, request.call.tick(now, out));
     const std::optional<OperatorReply>& result = request.call.result();
+    const bool settled = result && result->outcome != Outcome::kUnknown;
+    request.in_log |= settled && result->outcome == Outcome::kCommitted;
+    if (!request.in_log && !settled) on_its_way = request.fault.action;
     if (!result || request.ended_at) continue;
     // Once it is committed, a later call that finds no leader does not undo that.
     const bool was_committed = request.reply.outcome == Outcome::kCommitted;
@@ -52,7 +63,7 @@ bool DrainSender::finished() const {
 
 Json DrainSender::history(std::vector<std::string>& warnings) const {
   Json all = Json::array();
-  for (const auto& [fault, id, call, reply, ended_at] : requests_) {
+  for (const auto& [fault, id, call, reply, ended_at, begun, in_log] : requests_) {
     const bool done = reply.outcome == Outcome::kDone && ended_at;
     const Drain& part = fault.part.value();
     Json entry = drain_json(part);

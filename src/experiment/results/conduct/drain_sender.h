@@ -29,6 +29,8 @@ class DrainSender {
     OperatorCall call;
     OperatorReply reply{.outcome = Outcome::kUnknown, .text = "the run ended first"};
     std::optional<Duration> ended_at;
+    bool begun = false;
+    bool in_log = false;
   };
 
   [[nodiscard]] OperatorCall call_for(RequestId id, const Fault& fault) const;

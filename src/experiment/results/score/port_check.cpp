@@ -17,7 +17,11 @@ std::string describe(const CircuitRow& row) {
 void PortCheck::add(const CircuitRow& row) {
   const bool on_demand_aware =
       row.spine.value < fabric_.spine_count() && fabric_.kind_of(row.spine) == SpineKind::kDemandAware;
-  if (row.down_us < row.up_us || row.src == row.dst || !on_demand_aware) object("malformed", nullptr, row);
+  if (row.down_us < row.up_us || row.src == row.dst || !on_demand_aware) {
+    object("malformed", nullptr, row);
+  } else if (!cabling_.plain() && std::max(row.src, row.dst).value < fabric_.tors) {
+    take_fibre(row);
+  }
   follow(transmit_, row.src, 0, row);
   if (skew_us_ == 0) return follow(receive_, row.dst, 0, row);
   receive_up_to(row.up_us - skew_us_);
@@ -48,13 +52,29 @@ void PortCheck::follow(LastByPort& last, TorId port, std::int64_t slack_us, cons
   if (is_first) return;
   CircuitRow& before = entry->second;
   const bool moved = before.src != row.src || before.dst != row.dst;
-  std::int64_t dark_us = moved ? whole_us(fabric_.demand_aware.reconfiguration) : 0;
-  // Clocks that differ may also run 1% off: the switch's fast, and the ToR's slow.
-  if (skew_us_ > 0) dark_us -= dark_us / 50;
-  if (row.up_us + slack_us < before.down_us + dark_us) object("port reused too soon", &before, row);
+  if (row.up_us + slack_us < before.down_us + (moved ? dark_us() : 0))
+    object("port reused too soon", &before, row);
   if (moved ? row.epoch <= before.epoch : row.epoch < before.epoch)
     object("epoch did not advance", &before, row);
   before = row;
+}
+
+void PortCheck::take_fibre(const CircuitRow& row) {
+  const BundleId bundle = cabling_.bundle(row.spine, row.src, row.dst);
+  if (cabling_.capacity(bundle) == Cabling::kNeverFull) return;
+  auto& holders = fibres_[bundle];
+  // A circuit that is confirmed again keeps its fibre.
+  if (const auto before = transmit_.find({row.spine, row.src}); before != transmit_.end())
+    holders.erase({before->second.down_us, row.src});
+  holders.erase(holders.begin(), holders.upper_bound({row.up_us - dark_us() + skew_us_, kNoTor}));
+  if (holders.size() >= cabling_.capacity(bundle)) object("no fibre was free", nullptr, row);
+  holders.emplace(row.down_us, row.src);
+}
+
+// Clocks that differ may also run 1% off: the switch's fast, and the ToR's slow.
+std::int64_t PortCheck::dark_us() const {
+  const std::int64_t dark = whole_us(fabric_.demand_aware.reconfiguration);
+  return skew_us_ > 0 ? dark - (dark / 50) : dark;
 }
 
 void PortCheck::object(std::string_view why, const CircuitRow* before, const CircuitRow& row) {
