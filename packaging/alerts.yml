@@ -110,12 +110,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has {{ $value }} failed ports. `heliostat status` names them"
 
-      - alert: HeliostatFlappingPorts
-        expr: heliostat_switch_flapping_ports > 0
+      - alert: HeliostatBadPort
+        expr: heliostat_switch_bad_ports > 0
         for: 10s
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} has set {{ $value }} ports aside that keep failing. `heliostat status` names them"
+          summary: "On {{ $labels.instance }}, {{ $labels.port }} keeps failing, or may be losing packets"
 
       - alert: HeliostatSlowRetargets
         expr: job:heliostat_tor_retarget_seconds:p99 > max by (job) (heliostat_tor_retarget_floor_seconds) + 0.03

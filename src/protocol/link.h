@@ -2,6 +2,7 @@
 // releases. It carries no traffic.
 #pragma once
 
+#include <algorithm>
 #include <vector>
 
 #include "base/units.h"
@@ -54,7 +55,13 @@ struct Confirmation {
 struct Uplink {
   LinkHeader header;
   std::vector<PortGrant> releases;
-  Intake intake;  // What the host's ToRs can take from this spine now.
+  Intake intake;             // What the host's ToRs can take from this spine now.
+  std::vector<TorId> lossy;  // Those that have just had too many bad packets from it.
+
+  // The packets that put a ToR among those came no longer than this before the message.
+  static constexpr Duration kOldestBadPacket = 200ms;
+
+  [[nodiscard]] bool well_formed() const { return std::ranges::all_of(lossy, is_tor); }
 };
 
 // Switch to host. The confirmations come before the release requests.

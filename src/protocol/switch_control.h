@@ -61,12 +61,15 @@ struct DeviceFault {
   bool answers = false;      // Contact can be made again from now on.
 };
 
-// Likewise: the port that a ToR transmits to fails, or works again.
+// Likewise: the port that a ToR transmits to fails, loses packets, or works again.
 struct PortFault {
+  static constexpr std::int64_t kAllLost = 100'000;
+
   TorId tor;
   bool failed = false;
+  std::int64_t lost = 0;  // Of every kAllLost packets, while it stays lit.
 
-  [[nodiscard]] bool well_formed() const { return is_tor(tor); }
+  [[nodiscard]] bool well_formed() const { return is_tor(tor) && lost >= 0 && lost <= kAllLost; }
 };
 
 struct FailedFibres {

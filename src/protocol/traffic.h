@@ -80,6 +80,7 @@ struct CircuitFrame {
   Bytes of_flows;           // With no duration, which wait where other bytes would be dropped.
   std::uint32_t batch = 0;  // That those are in, by its FlowNote.
   CircuitTransit transit;
+  std::uint32_t bad_packets = 0;  // They were damaged on the way, and are not among the bytes.
 
   [[nodiscard]] bool well_formed() const {
     return is_tor(src) && is_tor(dst) && in_range(bytes, kMaxFrameBytes) && is_plausible(start) &&

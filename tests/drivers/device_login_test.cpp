@@ -1,7 +1,6 @@
 #include "drivers/gnmi/device_login.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <unistd.h>
 
 #include <fstream>
@@ -69,10 +68,31 @@ TEST_F(DeviceLoginTest, AnyCodeCountsAsAFailedLoginIfUnlikeCallsGetItInTheSameWo
     EXPECT_FALSE(login_.admit(now_, call));
 }
 
-// Expected to fail: what is left of bug 541. Such a refusal looks just like a locked configuration.
 TEST_F(DeviceLoginTest, APasswordThatIsRefusedAsUnknownBehindOpenCapabilitiesIsTriedSeldom) {
-  const int tries = failed_logins(1min, Code::kUnknown);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(tries, 10), "tries");
+  int tries = 0;
+  for (const Time end = now_ + 10min; now_ < end; now_ += 100ms) {
+    if (login_.admit(now_, Call::kCapabilities)) login_.succeeded(Call::kCapabilities);
+    for (const Call call : {Call::kGet, Call::kEmptySet, Call::kSet, Call::kEmptySet, Call::kSet}) {
+      if (login_.admit(now_, call))
+        login_.failed(now_, call, {Code::kUnknown, fmt::format("bad login, request f{}-ab", ++tries)});
+    }
+    if (end - now_ == 9min) {
+      EXPECT_LE(tries, 10);
+    }
+  }
+  EXPECT_LE(tries, 12);
+}
+
+TEST_F(DeviceLoginTest, NeitherALockNorATerseServerPassesForAWrongPassword) {
+  for (int round = 0; round < 3; ++round) {
+    login_.succeeded(Call::kGet);
+    for (const Call call : {Call::kEmptySet, Call::kSet})
+      login_.failed(now_, call, {Code::kUnknown, "locked"});
+  }
+  for (const Call call : {Call::kGet, Call::kEmptySet}) login_.failed(now_, call, {Code::kUnknown, "error"});
+  for (const Call call : {Call::kGet, Call::kSet})
+    login_.failed(now_, call, {Code::kInvalidArgument, "error"});
+  for (const Call call : {Call::kGet, Call::kEmptySet, Call::kSet}) EXPECT_TRUE(login_.admit(now_, call));
 }
 
 TEST_F(DeviceLoginTest, OnlyAFailedLoginHoldsBackOtherCalls) {

@@ -93,6 +93,14 @@ TEST_F(OutsideDriverTest, MeasuresRatesByTheAgentsClock) {
   EXPECT_EQ(driver_->free_buffer(kCircuit.src), site_.fabric.buffer - Bytes(64));
 }
 
+TEST_F(OutsideDriverTest, PassesOnCountsOfBadPackets) {
+  say(kHello);
+  say("120622040801100C");  // 12 on port 1.
+  say("120622040802100C");  // There is no port 2.
+  EXPECT_THAT(driver_->take_bad_packets(), ElementsAre(testing::FieldsAre(kCircuit.spine, kCircuit.src, 12)));
+  EXPECT_THAT(out_.notes, testing::Contains(HasSubstr("there is no port 2")));
+}
+
 TEST_F(OutsideDriverTest, DrainsUntilTheReleaseOfThatCircuit) {
   light();
   heard();

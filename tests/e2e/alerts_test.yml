@@ -22,7 +22,7 @@ tests:
       - {series: 'heliostat_switch_stuck_ports{job="h", instance="switch:48"}', values: 0x40 1x40}
       - {series: 'heliostat_switch_device_reachable{job="h", instance="switch:48"}', values: 1x40 0x40}
       - {series: 'heliostat_switch_failed_ports{job="h", instance="switch:48"}', values: 0x40 1x40}
-      - {series: 'heliostat_switch_flapping_ports{job="h", instance="switch:48"}', values: 0x40 1x40}
+      - {series: 'heliostat_switch_bad_ports{job="h", instance="switch:48", port="input 1 of device 0"}', values: _x41 1x40}
       - {series: 'heliostat_dark_link_packets_total{job="h", instance="switch:48"}', values: 0x40 1x40}
       - {series: 'heliostat_accepted_bytes_total{job="h", instance="tor:1"}', values: 0+100000x80}
       - {series: 'heliostat_dropped_bytes_total{job="h", cause="no_route"}', values: 0+50x40 2200+200x40}
@@ -49,7 +49,7 @@ tests:
           - {labels: '{alertname="HeliostatStuckPorts"}', value: 1}
           - {labels: '{alertname="HeliostatDeviceLost"}', value: 1}
           - {labels: '{alertname="HeliostatFailedPorts"}', value: 1}
-          - {labels: '{alertname="HeliostatFlappingPorts"}', value: 1}
+          - {labels: '{alertname="HeliostatBadPort"}', value: 1}
           - {labels: '{alertname="HeliostatSlowRetargets"}', value: 1}
           - {labels: '{alertname="HeliostatSlowLinks"}', value: 1}
           - {labels: '{alertname="HeliostatDrops"}', value: 1}

@@ -46,3 +46,29 @@ def test_a_flapping_port_costs_only_its_first_failures(heliostat, tmp_path):
     kept_promises(tmp_path / "r")
     with open(tmp_path / "r" / "circuits.csv") as file:
         assert [int(row["up_us"]) // 100_000 for row in csv.DictReader(file)] == [0, 2, 4, 30]
+
+
+def rehearse_lossy_port(heliostat, folder, spines):
+    """One pair sends 100 Gb/s for 8 s. From 0.5 s, its port on the first spine loses a twentieth."""
+    (folder / "f.toml").write_text(f"tors = 8\n[demand_aware]\nspines = {spines}\n")
+    (folder / "t.csv").write_text("start_us,src,dst,bytes,duration_us\n0,0,2,100000000000,8000000\n")
+    (folder / "faults.toml").write_text(
+        '[[fault]]\nat_ms = 500\naction = "lose-packets"\npercent = 5\ntarget = "port:48:0"\n'
+        '[[fault]]\nat_ms = 5000\naction = "restart"\ntarget = "port:48:0"\n')
+    heliostat("rehearse", "--trace", "t.csv", "--fabric", "f.toml", "--faults", "faults.toml", "--out", "r")
+    with open(folder / "r" / "circuits.csv") as file:
+        lit = [(row["spine"], round(int(row["up_us"]) / 1e6)) for row in csv.DictReader(file) if row["dst"] == "2"]
+    lossy_seconds = kept_promises(folder / "r")["bytes"]["dropped"]["link_lost"] / (0.05 * 12.5e9)
+    return lit, lossy_seconds
+
+
+def test_a_pair_leaves_a_port_that_loses_packets(heliostat, tmp_path):
+    lit, lossy_seconds = rehearse_lossy_port(heliostat, tmp_path, spines=2)
+    assert lit == [("48", 0), ("49", 1)]
+    assert 0.1 < lossy_seconds < 0.4
+
+
+def test_a_pair_with_no_other_spine_tries_its_lossy_port_less_and_less_often(heliostat, tmp_path):
+    lit, lossy_seconds = rehearse_lossy_port(heliostat, tmp_path, spines=1)
+    assert lit == [("48", 0), ("48", 3), ("48", 7)]  # Waits of 2 s and 4 s.
+    assert lossy_seconds < 0.8

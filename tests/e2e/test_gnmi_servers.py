@@ -4,6 +4,7 @@ import json
 import queue
 import sys
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -42,7 +43,7 @@ class Server:
         self.gnmi = gnmi = generate("gnmi", folder)
         self.old, self.password, self.failed_logins = old, None, 0
         self.links, self.streams, self.lock, self.leaves_sent = {}, [], threading.Lock(), 0
-        self.shut = {}
+        self.shut, self.open_calls, self.login_code = {}, [], grpc.StatusCode.UNAUTHENTICATED
         methods = {
             "Capabilities": (grpc.unary_unary_rpc_method_handler, self.capabilities, gnmi.CapabilityRequest),
             "Get": (grpc.unary_unary_rpc_method_handler, self.get, gnmi.GetRequest),
@@ -69,9 +70,9 @@ class Server:
     def after_login(self, call):
         def checked(request, context):
             given = dict(context.invocation_metadata()).get("password")
-            if given != self.password:
+            if given != self.password and call not in self.open_calls:
                 self.failed_logins += 1
-                context.abort(grpc.StatusCode.UNAUTHENTICATED, f"{given} is wrong")
+                context.abort(self.login_code, f"{given} is wrong")
             return call(request, context)
 
         return checked
@@ -165,15 +166,33 @@ def test_a_new_agent_reads_back_circuits_whose_leaves_are_not_text(rig, tmp_path
         assert server.links == {"1": 106, "3": 104}
 
 
-def test_a_stale_password_stops_no_circuit_is_never_shown_and_is_mended_without_a_restart(rig, tmp_path, capfd):
-    def refused(status):
-        return any("refuses the agent's login" in each for each in status["troubles"])
-
+def first_login(tmp_path):
+    """The server's keys, the agent's password file, and the keys of devices.toml that name them."""
     make_certificates(tmp_path, "device", known_as="DNS:ocs-1")
     keys = grpc.ssl_server_credentials([[(tmp_path / f"device.{kind}").read_bytes() for kind in ("key", "pem")]])
     password = tmp_path / "password"
     password.write_text("first-secret\n")
-    access = f'ca = "../device.pem"\nusername = "agent"\npassword_file = "{password}"\n'
+    return keys, password, f'ca = "../device.pem"\nusername = "agent"\npassword_file = "{password}"\n'
+
+
+def test_a_password_that_is_refused_as_unknown_is_held_back(rig, tmp_path):
+    keys, password, access = first_login(tmp_path)
+    with Server(tmp_path, credentials=keys) as server:
+        server.password, server.open_calls, server.login_code = "other", [server.capabilities], grpc.StatusCode.UNKNOWN
+        write_devices(rig.folder, server, f'server_name = "ocs-1"\n{access}{MODEL}')
+        began = time.monotonic()
+        restart_agent(rig)
+        wait_until(lambda: server.failed_logins > 3)
+        assert time.monotonic() - began >= 2  # The first pause. A slow machine only lengthens it.
+        password.write_text("other")
+        wait_until(lambda: server.streams)
+
+
+def test_a_stale_password_stops_no_circuit_is_never_shown_and_is_mended_without_a_restart(rig, tmp_path, capfd):
+    def refused(status):
+        return any("refuses the agent's login" in each for each in status["troubles"])
+
+    keys, password, access = first_login(tmp_path)
     with Server(tmp_path, credentials=keys) as server:
         server.password = "first-secret"
         write_devices(rig.folder, server, access + MODEL)

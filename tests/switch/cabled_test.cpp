@@ -132,6 +132,21 @@ TEST_F(Cabled, ACircuitMovesOffAFailedFibre) {
               ElementsAre(FailedFibres{site_.cabling.bundle(kSpine, TorId(0), TorId(4)), 1}));
 }
 
+TEST_F(Cabled, LostPacketsSetAsideTheCircuitsFibreToo) {
+  light({{0, 4}, {1, 5}});
+  run(300ms);
+  for (int count = 0; count < 3; ++count) send(1, {.lossy = {TorId(4)}});
+  EXPECT_THAT(recalled(), ElementsAre(0));
+  run(20ms);
+  EXPECT_TRUE(shines(0, 4));
+  EXPECT_THAT(status().failed_fibres,
+              ElementsAre(FailedFibres{site_.cabling.bundle(kSpine, TorId(0), TorId(4)), 1}));
+  EXPECT_THAT(switch_.record().limits, testing::Contains(testing::StartsWith("input 1 of device 0 may be")));
+  release(0);
+  run(2100ms);
+  EXPECT_THAT(confirmed(), ElementsAre(Pair(0, 4)));
+}
+
 TEST_F(Cabled, WithNoSpareFibreItWaitsForTheRepair) {
   light({{0, 4}, {1, 5}});
   const SwitchPort output{output_of(0), true};

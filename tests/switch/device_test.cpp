@@ -150,6 +150,77 @@ TEST_F(WithFlappingPort, ItIsNamedAndUnusedForAsLongAsItFlaps) {
   EXPECT_THAT(switch_.record().limits, IsEmpty());
 }
 
+class WithLossyPort : public WithDevice {
+ protected:
+  void report_loss(int dst, int times = 1) {
+    for (; times > 0; --times) send(dst / 4, {.lossy = {TorId(dst)}});
+  }
+  // How long it takes until a circuit is confirmed again.
+  Duration time_aside() {
+    release(0);
+    const Time from = switch_.now;
+    while (confirmed().empty() && switch_.now < from + 20s) run(10ms);
+    return std::chrono::floor<std::chrono::seconds>(switch_.now - from);
+  }
+};
+
+TEST_F(WithLossyPort, BothEndsAreSetAsideFromTheThirdReportForATimeThatGrows) {
+  light({{0, 1}, {4, 5}});
+  run(300ms);
+  report_loss(1, 2);
+  EXPECT_THAT(recalled(), IsEmpty());
+  for (const Duration wait : {2s, 4s, 8s}) {
+    run(300ms);
+    report_loss(1);
+    EXPECT_THAT(recalled(), ElementsAre(0));
+    run(10ms);
+    EXPECT_THAT(status().failed, ElementsAre(SwitchPort{TorId(0), false}, SwitchPort{TorId(1), true}));
+    EXPECT_EQ(time_aside(), wait);
+  }
+  EXPECT_THAT(
+      switch_.record().limits,
+      testing::Contains(
+          "the port that ToR 0 transmits to may be losing packets, and was set aside; reports of that: 5"));
+  switch_.wait(18min);
+  EXPECT_THAT(switch_.record().limits, testing::Not(testing::Contains(testing::HasSubstr("losing"))));
+}
+
+TEST_F(WithLossyPort, BadPacketsFromALightThatHasJustComeOrIsAbsentBlameNoPort) {
+  light({{0, 1}});
+  run(100ms);
+  report_loss(1, 5);
+  report_loss(2, 5);
+  run(200ms);
+  for (int count = 0; count < 5; ++count) send(1, {.lossy = {TorId(1)}});  // Another host's ToR.
+  EXPECT_THAT(recalled(), IsEmpty());
+  EXPECT_THAT(switch_.record().limits, IsEmpty());
+}
+
+TEST_F(WithLossyPort, ItsLightStaysForASenderThatMissedTheRecall) {
+  light({{0, 4}});
+  run(300ms);
+  report_loss(4, 3);
+  for (const Time end = switch_.now + site_.fabric.control.lease_at_switch(); switch_.now <= end;) {
+    keep_alive(1, 10ms);
+    ASSERT_TRUE(shines(0, 4));
+  }
+}
+
+TEST_F(WithDevice, OfAFrameThatSpansAFailureOnlyTheRestIsLost) {
+  light({{0, 1}});
+  switch_.wait(1ms);
+  CircuitFrame spanning = frame(0, 1);
+  spanning.start = switch_.now;
+  spanning.span = 30ms;
+  switch_.wait(20ms);
+  optics_->reboot();
+  send(0, {});
+  switch_.wait(10ms);
+  send_frame(spanning);
+  EXPECT_EQ(switch_.record().ledger.dropped[DropCause::kSwitchDown].value, 1000);
+  EXPECT_EQ(dark_packets(), 0);
+}
+
 TEST(FlapWatch, FailuresThatAreFarApartAreNoFlapping) {
   FlapWatch watch(1s);
   const std::array port{SwitchPort{TorId(3), true}};

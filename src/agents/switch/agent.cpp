@@ -53,6 +53,9 @@ void SwitchAgent::kept(Time /*now*/, KeptPart part, std::string_view bytes) {
 void SwitchAgent::take(Time now, HostId host, const Uplink& uplink, Outbox& out) {
   if (host.value >= layout_.hosts || !sessions_.admit(now, host, uplink, out)) return;
   mover_.released(host, uplink.releases);
+  for (const TorId dst : uplink.lossy) {
+    if (layout_.host_of(dst) == host) mover_.note_loss(now, dst);
+  }
 }
 
 void SwitchAgent::obey(Time now, NodeId from, SwitchCommand command, Outbox& out) {
@@ -134,7 +137,7 @@ Record SwitchAgent::record(Time now, const RecordRequest& request) const {
   Record record{
       .incarnation = boot_, .as_of = now, .ready = serving(now), .term = gate_.token(), .applied = applied()};
   mover_.list_troubles(now, record);
-  record.limits = mover_.flapping_ports();
+  for (const BadPort& port : mover_.bad_ports()) record.limits.push_back(port.name + " " + port.why);
   if (const std::vector<Circuit> unused = mover_.unreceived(); !unused.empty()) {
     record.limits.push_back(fmt::format("ToR {} cannot receive on its circuit from ToR {}{}", unused[0].dst,
                                         unused[0].src,

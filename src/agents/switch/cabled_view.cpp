@@ -247,10 +247,16 @@ void CabledView::list_troubles(Time now, Record& record) const {
   for (const auto& device : devices_) device->view.list_troubles(now, record);
 }
 
-std::vector<std::string> CabledView::flapping_ports() const {
-  std::vector<std::string> all;
-  for (const auto& device : devices_)
-    std::ranges::move(device->view.flapping_ports(), std::back_inserter(all));
+void CabledView::note_loss(Time now, TorId src) {
+  std::ignore = all_hops(src, [&](End input) {
+    view(input.device).note_loss(now, input.port);
+    return true;
+  });
+}
+
+std::vector<BadPort> CabledView::bad_ports() const {
+  std::vector<BadPort> all;
+  for (const auto& device : devices_) std::ranges::move(device->view.bad_ports(), std::back_inserter(all));
   return all;
 }
 

@@ -197,11 +197,18 @@ void DeviceView::list_troubles(Time now, Record& record) const {
   if (quiet(now)) add(" " + silence());
 }
 
-std::vector<std::string> DeviceView::flapping_ports() const {
-  std::vector<std::string> all;
-  for (const auto& [port, failures] : flaps_.flapping()) {
-    all.push_back(fmt::format("{}{} is flapping, and is set aside after {} failures", port_name(port),
-                              cabled_ != nullptr ? fmt::format(" of device {}", cabled_->id) : "", failures));
+void DeviceView::note_loss(Time now, TorId src) {
+  flaps_.take_loss(now, {src, false});
+  flaps_.take_loss(now, {matching_.dst_of(src), true});
+}
+
+std::vector<BadPort> DeviceView::bad_ports() const {
+  std::vector<BadPort> all;
+  for (const auto& [port, failures, losses, set_aside] : flaps_.suspects()) {
+    all.push_back({port_name(port) + (cabled_ != nullptr ? fmt::format(" of device {}", cabled_->id) : ""),
+                   losses == 0 ? fmt::format("is flapping, and is set aside after {} failures", failures)
+                               : fmt::format("may be losing packets, and {} set aside; reports of that: {}",
+                                             set_aside ? "is" : "was", losses)});
   }
   return all;
 }

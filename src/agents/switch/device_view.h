@@ -52,7 +52,8 @@ class DeviceView final : public SpineView {
   void list_losses(SwitchStatus& /*status*/) const override {}
   bool take_failures_changed() override { return std::exchange(failures_changed_, false); }
   void list_troubles(Time now, Record& record) const override;
-  [[nodiscard]] std::vector<std::string> flapping_ports() const override;
+  void note_loss(Time now, TorId src) override;
+  [[nodiscard]] std::vector<BadPort> bad_ports() const override;
   [[nodiscard]] std::uint64_t repeated_moves() const override { return repeated_moves_; }
   std::vector<std::string> take_notes() override;
 

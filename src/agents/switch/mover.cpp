@@ -104,6 +104,13 @@ void Mover::released(HostId host, std::span<const PortGrant> releases) {
       });
 }
 
+// A transceiver also counts bad packets as its light comes and goes, so only a circuit that was lit before
+// the first of them is to blame.
+void Mover::note_loss(Time now, TorId dst) {
+  const TorId src = mirrors_.src_of(dst);
+  if (src != kNoTor && carries(now - Uplink::kOldestBadPacket, src)) device_.note_loss(now, src);
+}
+
 void Mover::session_opened(HostId host) {
   for (const TorId src : site_.layout.tors_of(host)) to_step_.add(src);
 }
@@ -427,9 +434,11 @@ void Mover::measure(Time now, std::vector<Metric>& metrics) const {
                                   device_.failed().size()));
   metrics.push_back(Metric::gauge("switch_device_reachable", "1 while the agent is in contact with a device",
                                   device_.in_contact()));
-  metrics.push_back(Metric::gauge("switch_flapping_ports",
-                                  "Ports that are set aside because they keep failing",
-                                  flapping_ports().size()));
+  const auto bad = [](int count) {
+    return Metric::gauge("switch_bad_ports", "Ports that flap, or may be losing packets", count);
+  };
+  metrics.push_back(bad(0));  // So that a sum over the ports has a value when there are none.
+  for (const BadPort& port : bad_ports()) metrics.push_back(bad(1).with("port", port.name));
   SwitchStatus losses;
   device_.list_losses(losses);
   std::size_t failed_fibres = 0;

@@ -37,6 +37,8 @@ class Mover : public SessionListener {
   void prepare(Time now, std::span<const Circuit> circuits);
   void undo_prepares() { prepared_.undo_all(); }
   void released(HostId host, std::span<const PortGrant> releases);
+  // The ToR has had too many bad packets from this spine.
+  void note_loss(Time now, TorId dst);
   void session_opened(HostId host) override;
   void session_voided(HostId host) override;
   void intake_changed(HostId host) override;
@@ -49,7 +51,7 @@ class Mover : public SessionListener {
   [[nodiscard]] bool can_move(Time now) const { return now >= moves_from_ && device_.in_contact(); }
   [[nodiscard]] Time device_silent_since() const { return device_.silent_since(); }
   void list_troubles(Time now, Record& record) const { device_.list_troubles(now, record); }
-  [[nodiscard]] std::vector<std::string> flapping_ports() const { return device_.flapping_ports(); }
+  [[nodiscard]] std::vector<BadPort> bad_ports() const { return device_.bad_ports(); }
   std::vector<std::string> take_notes() { return device_.take_notes(); }
   [[nodiscard]] const std::vector<SwitchPort>& failed_ports() const { return device_.failed(); }
   [[nodiscard]] const Matching& target() const { return target_; }

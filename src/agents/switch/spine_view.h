@@ -14,6 +14,12 @@ namespace heliostat {
 // One driver for each device of a spine, in the order of Cabling::devices().
 using SwitchDrivers = std::vector<std::shared_ptr<SwitchDriver>>;
 
+// The two halves of a clause for an operator.
+struct BadPort {
+  std::string name;
+  std::string why;
+};
+
 // The circuits that a switch agent has asked of its spine's optics, and which of them the optics vouch for.
 // It starts from the circuits that they hold. From then on it makes them hold what was asked: it repeats a
 // move that failed, and restores what a reboot or a failed port took.
@@ -69,8 +75,10 @@ class SpineView {
   virtual bool take_failures_changed() = 0;
   // Adds a clause for each device that does not answer, with the cause if it is known.
   virtual void list_troubles(Time now, Record& record) const = 0;
-  // A clause for each port that is set aside because it keeps failing. Such a port counts as failed.
-  [[nodiscard]] virtual std::vector<std::string> flapping_ports() const = 0;
+  // The sender's circuit is lit, and loses packets. Any port on it may be the cause.
+  virtual void note_loss(Time now, TorId src) = 0;
+  // Those that flap, or may be losing packets. While one is set aside, it counts as failed.
+  [[nodiscard]] virtual std::vector<BadPort> bad_ports() const = 0;
   [[nodiscard]] virtual std::uint64_t repeated_moves() const = 0;
   virtual std::vector<std::string> take_notes() = 0;
 };

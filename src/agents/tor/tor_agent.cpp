@@ -65,6 +65,9 @@ Time TorAgent::tick(Time now, Outbox& out) {
   circuits_.keep_books();
   const Time driver_due = driver_->advance(now, out);
   read_intakes();
+  for (const BadPackets& bad : driver_->take_bad_packets()) {
+    if (bad_packets_.add(now, bad)) sessions_.pending(bad.spine).lossy.push_back(bad.tor);
+  }
   std::erase_if(unreleased_, [&](const auto& port) { return release(port.first, port.second); });
   const Time sessions_due = sessions_.flush(now, out);
   steps_.expire(now);

@@ -3,6 +3,7 @@
 #include <functional>
 #include <memory>
 
+#include "agents/tor/bad_packet_watch.h"
 #include "agents/tor/circuit_table.h"
 #include "agents/tor/drain_guard.h"
 #include "agents/tor/reporter.h"
@@ -61,6 +62,7 @@ class TorAgent final : public Node, private LeaseListener {
   OrderKeeper orders_;
   DrainGuard drains_;  // Every change of `circuits_` goes through it.
   Reporter reporter_;
+  BadPacketWatch bad_packets_;
   std::vector<std::pair<NodeId, RecordRequest>> observers_;
   std::vector<std::pair<SpineId, PortGrant>> unreleased_;  // Asked for, and still draining.
   Time due_ = kNever;                                      // Of the next tick.

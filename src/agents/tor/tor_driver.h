@@ -51,6 +51,13 @@ class TorQueues {
   [[nodiscard]] virtual Bytes free_buffer(TorId tor) const = 0;
 };
 
+// Packets that reached a ToR from a demand-aware spine, and failed their checksums.
+struct BadPackets {
+  SpineId spine;
+  TorId tor;
+  std::uint64_t count = 0;
+};
+
 // A driver starts with no circuits. No call waits for a queue to drain. One thread at a time.
 class TorDriver : public TorQueues {
  public:
@@ -71,6 +78,8 @@ class TorDriver : public TorQueues {
   // Does the work that is due, which includes telling the agent what the counters show.
   // Follows the calls above in the same tick, and returns when to call it next.
   virtual Time advance(Time now, Outbox& out) = 0;
+  // Those that have been counted since the last call.
+  virtual std::vector<BadPackets> take_bad_packets() { return {}; }
 
   // For a driver that also steers the static and rotor paths: they are to avoid what is drained.
   virtual void follow(const HostOrders& /*orders*/) {}

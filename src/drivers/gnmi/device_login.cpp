@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <boost/algorithm/string/replace.hpp>
+#include <regex>
 #include <utility>
 
 #include "base/files.h"
@@ -20,6 +21,13 @@ void hide(const std::string& password, std::string& message) {
   const std::string quoted = Json(password).dump();
   boost::replace_all(message, quoted.substr(1, quoted.size() - 2), "***");
   boost::replace_all(message, password, "***");
+}
+
+// Without the times and the ids of requests that a server may add.
+GnmiError gist_of(const GnmiError& error) {
+  static const std::regex kNumbered(R"([\w-]*\d[\w-]*)");
+  constexpr std::size_t kMostLetters = 300;
+  return {error.code, std::regex_replace(error.message.substr(0, kMostLetters), kNumbered, "0")};
 }
 
 class GuardedConnection final : public GnmiTarget {
@@ -119,10 +127,27 @@ GnmiResult<> DeviceLogin::admit(Time now, Call call) {
 void DeviceLogin::succeeded(Call call) {
   const std::scoped_lock lock(mutex_);
   refusals_.at(std::to_underlying(call)) = {};
-  if (call == Call::kCapabilities) return capabilities_error_.reset();  // A server may ask no login for that.
+  gists_.erase(call);
+  if (call == Call::kCapabilities) return;  // A server may ask no login for that.
+  gists_.clear();
   for (Refusal& refusal : refusals_) {
-    if (refusal.of_login) refusal = {};
+    if (refusal.error.code != GnmiError::Code::kPermissionDenied) refusal = {};
   }
+}
+
+// Only something in front of the handlers would refuse unlike calls in the very same words. But a terse
+// server may have one answer for all that it does not support, such as a Get and an empty Set. So those words
+// count only if Capabilities, which asks for nothing, has had them too.
+bool DeviceLogin::fails_like_another_kind(Call call, const GnmiError& error) {
+  using enum GnmiError::Code;
+  if (!may_be_wording(error) || error.code == kUnimplemented || error.message.empty()) return false;
+  const GnmiError& gist = gists_[call] = gist_of(error);
+  return std::ranges::any_of(gists_, [&](const auto& entry) {
+    const auto& [other, its] = entry;
+    if (other == call || its.code != gist.code || its.message != gist.message) return false;
+    return other == Call::kCapabilities || (other != Call::kEmptySet && call != Call::kEmptySet &&
+                                            (gist.code == kUnknown || gist.code == kInternal));
+  });
 }
 
 GnmiError DeviceLogin::failed(Time now, Call call, GnmiError error) {
@@ -134,12 +159,8 @@ GnmiError DeviceLogin::failed(Time now, Call call, GnmiError error) {
     error.message = fmt::format("check the username and {}", file_.string());
   // Some servers give this code for a wrong password. To a Set that writes, it may concern only one path.
   const bool denied = error.code == kPermissionDenied && call != Call::kSet && !is_outranked(error);
-  // Others give any code. Calls that have nothing else in common then fail in the very same words.
-  const bool alike = call != Call::kCapabilities && capabilities_error_ &&
-                     capabilities_error_->code == error.code &&
-                     capabilities_error_->message == error.message && may_be_wording(error) &&
-                     error.code != kUnimplemented && !error.message.empty();
-  if (call == Call::kCapabilities) capabilities_error_ = error;
+  // Others give any code.
+  const bool alike = fails_like_another_kind(call, error);
   const bool of_login =
       error.code == kUnauthenticated || (alike && (call == Call::kEmptySet || call == Call::kSet));
   if (of_login || denied || alike) {
@@ -151,6 +172,11 @@ GnmiError DeviceLogin::failed(Time now, Call call, GnmiError error) {
     const Duration pause = std::clamp(2 * last, kFirstLoginPause, kLongestLoginPause);
     refusal = {error, pause, now + pause, of_login};
     if (alike) refusals_.at(std::to_underlying(Call::kCapabilities)) = refusal;
+  }
+  // A new contact gets as far as a Set without these, so each further try costs one login and not three.
+  if (alike && call == Call::kSet) {
+    for (const Call spared : {Call::kGet, Call::kEmptySet})
+      refusals_.at(std::to_underlying(spared)) = {error, kLongestLoginPause, now + 2 * kLongestLoginPause};
   }
   return error;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <map>
 #include <mutex>
 
 #include "drivers/gnmi/devices_file.h"
@@ -34,13 +35,14 @@ class DeviceLogin {
   };
 
   [[nodiscard]] const Refusal* holding_back(Time now, Call call) const;
+  bool fails_like_another_kind(Call call, const GnmiError& error);
   Result<> read_password_locked();
 
   const std::filesystem::path file_;
   mutable std::mutex mutex_;  // Guards all that follows.
   std::string password_;
-  std::string earlier_password_;                 // A call that is under way may still have it.
-  std::optional<GnmiError> capabilities_error_;  // Of the last such call.
+  std::string earlier_password_;     // A call that is under way may still have it.
+  std::map<Call, GnmiError> gists_;  // Of each kind's last error, since the password last worked.
   std::array<Refusal, static_cast<std::size_t>(Call::kSet) + 1> refusals_;
 };
 

@@ -36,6 +36,9 @@ class DeviceReader {
   DeviceReader(GnmiTarget& target, const OcsCodec& codec, const DeviceSettings& device, std::stop_token stop,
                const GnmiCapabilities& offered);
 
+  // Reads something, and ignores the answer. If Sets then fail, DeviceLogin can tell a lock, which lets this
+  // pass, from a wrong password.
+  void try_login() { std::ignore = target_.get(config_scope_, codec_.connections_branch(), patience_); }
   // Through a subscription of its own. The first call tries each encoding, mode and path until one works.
   GnmiResult<FirstValues> first_values();
   // These two need that to have succeeded once.

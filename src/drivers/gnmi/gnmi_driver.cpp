@@ -131,6 +131,7 @@ class GnmiDriver final : public SwitchDriver {
         (*target)->capabilities({device_.timeout, contact_.get_token()});
     DeviceReader reader(**second, *codec_, device_, contact_.get_token(),
                         offered.value_or(GnmiCapabilities()));
+    if (offered && !device_.username.empty()) reader.try_login();
     if (holds(claim(**target, reader.scope_of_sets()))) {
       holds(hold_session(**target, reader));
       Lock lock(mutex_);

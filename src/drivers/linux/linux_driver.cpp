@@ -66,6 +66,17 @@ class LinuxDriver final : public TorDriver {
     return std::min(counters_due(), queues_due_);
   }
 
+  // A count that has fallen is that of a new interface.
+  std::vector<BadPackets> take_bad_packets() override {
+    std::vector<BadPackets> found;
+    for (const SpineId spine : fabric_.spines(SpineKind::kDemandAware)) {
+      const std::uint64_t count = steering_.links().uplink(uplink_of(spine)).bad_packets;
+      const std::uint64_t before = std::exchange(bad_packets_[uplink_of(spine)], count);
+      if (count > before) found.push_back({spine, self_, count - before});
+    }
+    return found;
+  }
+
   [[nodiscard]] bool backlogged(TorId tor) const override {
     return steps_.sending() && free_buffer(tor) < fabric_.buffer;
   }
@@ -166,6 +177,8 @@ class LinuxDriver final : public TorDriver {
   std::function<Time()> clock_;
   std::function<std::shared_future<void>()> grace_period_;
   std::vector<std::optional<Stopping>> drains_;  // By uplink.
+  std::vector<std::uint64_t> bad_packets_ =
+      std::vector(drains_.size(), UINT64_MAX);  // Likewise, as last taken.
   Time read_at_;
   Duration read_gap_{};
   CounterSteps steps_;

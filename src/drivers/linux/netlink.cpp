@@ -50,6 +50,15 @@ bool has_ipv6(const nlmsghdr& link) {
   return settings[kDisableIpv6] == 0;
 }
 
+// The count of all errors would also have packets that were only too long, or found the card busy.
+std::uint64_t checksum_errors(const nlmsghdr& link) {
+  rtnl_link_stats64 counts{};
+  if (const nlattr* found = find_attribute(link, sizeof(ifinfomsg), IFLA_STATS64))
+    std::memcpy(&counts, mnl_attr_get_payload(found),
+                std::min<std::size_t>(sizeof(counts), mnl_attr_get_payload_len(found)));
+  return counts.rx_crc_errors;
+}
+
 // An interface filters by its own rp_filter or by that of "all", whichever is higher.
 Result<> read_ipv4_settings(Netlink& route, std::map<std::string, LinkState>& links) {
   struct Request {
@@ -198,7 +207,8 @@ Result<std::map<std::string, LinkState>> read_links(Netlink& route) {
                           .ipv6 = has_ipv6(message),
                           .ethernet = link->ifi_type == ARPHRD_ETHER,
                           .master = number_in(find_attribute(message, sizeof(ifinfomsg), IFLA_MASTER)),
-                          .name = mnl_attr_get_str(name)};
+                          .name = mnl_attr_get_str(name),
+                          .bad_packets = checksum_errors(message)};
     links[state.name] = state;
     const nlattr* others = find_attribute(message, sizeof(ifinfomsg), IFLA_PROP_LIST);
     if (others == nullptr) return;

@@ -58,8 +58,9 @@ struct LinkState {
   bool rp_filter = false;  // With it, Linux discards IPv4 packets from where it has no route back.
   bool forwards_ipv4 = false;
   bool ethernet = false;
-  unsigned master = 0;  // The index of the bond or bridge that it is a port of.
-  std::string name;     // Its first, which is the one that rules must use.
+  unsigned master = 0;            // The index of the bond or bridge that it is a port of.
+  std::string name;               // Its first, which is the one that rules must use.
+  std::uint64_t bad_packets = 0;  // All that it has received with a wrong checksum.
 };
 // By each of its names. `route` is on NETLINK_ROUTE.
 Result<std::map<std::string, LinkState>> read_links(Netlink& route);

@@ -86,6 +86,8 @@ class OutsideDriver final : public TorDriver {
     return now;
   }
 
+  std::vector<BadPackets> take_bad_packets() override { return std::exchange(bad_packets_, {}); }
+
   // The ToR may still send on the leases of an earlier process, and this one cannot ask for them back.
   [[nodiscard]] std::optional<std::uint64_t> drains_in_use() const override {
     if (now_ < started_at_ + ControlSettings::honoured(longest_lease_)) return std::nullopt;
@@ -199,6 +201,10 @@ class OutsideDriver final : public TorDriver {
       if (agent_clock_ && pair.bytes > 0)
         steps_.count(TorId(pair.dst), Bytes(std::min<std::uint64_t>(pair.bytes, kMaxRunBytes.value)));
     }
+    for (const auto [port, count] : demand.bad_packets) {
+      if (port >= ports_.size()) return bad_input("there is no port {}", port);
+      bad_packets_.push_back({SpineId(fabric_.first_spine(SpineKind::kDemandAware) + port), self_, count});
+    }
     agent_clock_ = demand.clock_us;
     asked_ = true;
     steps_.end_read(now_, std::min<Duration>(std::chrono::microseconds(demand.clock_us - before), 24h));
@@ -234,6 +240,7 @@ class OutsideDriver final : public TorDriver {
   std::optional<std::uint64_t> agent_clock_;  // In its last Demand.
   bool asked_ = false;                        // A Demand has come since leases were last granted.
   Bytes queued_;
+  std::vector<BadPackets> bad_packets_;
 };
 
 }  // namespace

@@ -34,9 +34,13 @@ FromAgent read_body(protozero::pbf_tag_type kind, pbf_reader body) {
   }
   Demand demand;
   read_numbers(body, {&demand.clock_us, nullptr, &demand.queued_bytes});
-  while (body.next(2, pbf_wire_type::length_delimited)) {
+  for (pbf_reader rest = body; rest.next(2, pbf_wire_type::length_delimited);) {
     Demand::Pair& pair = demand.pairs.emplace_back();
-    read_numbers(body.get_message(), {&pair.dst, &pair.bytes});
+    read_numbers(rest.get_message(), {&pair.dst, &pair.bytes});
+  }
+  while (body.next(4, pbf_wire_type::length_delimited)) {
+    Demand::BadPackets& bad = demand.bad_packets.emplace_back();
+    read_numbers(body.get_message(), {&bad.port, &bad.count});
   }
   return demand;
 }

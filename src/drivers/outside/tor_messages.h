@@ -21,9 +21,14 @@ struct Demand {
     std::uint64_t dst = 0;
     std::uint64_t bytes = 0;
   };
+  struct BadPackets {
+    std::uint64_t port = 0;
+    std::uint64_t count = 0;
+  };
   std::uint64_t clock_us = 0;
   std::vector<Pair> pairs;
   std::uint64_t queued_bytes = 0;
+  std::vector<BadPackets> bad_packets;
 };
 struct Release {
   std::uint64_t port = 0;

@@ -49,6 +49,7 @@ class EmulatedDriver final : public TorDriver {
       agent_.counters.read(reads_.front().end, reads_.front().changes);
     return reads_.empty() ? kNever : reads_.front().end;
   }
+  std::vector<BadPackets> take_bad_packets() override { return channel_.bad_packets.take(); }
 
   [[nodiscard]] bool backlogged(TorId tor) const override {
     return queues(tor).backlogged.load(std::memory_order_relaxed);

@@ -28,8 +28,12 @@ void Emulator::receive(Time now, NodeId from, Message message, Outbox& out) {
   std::visit(Overloaded{
                  [&](Frames& frames) {
                    const SpineId spine(from.index);
-                   if (is_spine(from) && links_.admit(now, spine, frames) && !frames.traffic.empty())
-                     plane_.arrive(now, spine, std::move(frames.traffic), out);
+                   if (!is_spine(from) || !links_.admit(now, spine, frames) || frames.traffic.empty()) return;
+                   for (const CircuitFrame& frame : frames.traffic.circuit_frames) {
+                     if (frame.bad_packets > 0)
+                       channel_.bad_packets.put({spine, frame.dst, frame.bad_packets});
+                   }
+                   plane_.arrive(now, spine, std::move(frames.traffic), out);
                  },
                  [&](IngressRequest& request) {
                    if (auto* batch = std::get_if<ArrivalBatch>(&request.body))

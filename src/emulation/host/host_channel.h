@@ -38,6 +38,7 @@ struct HostChannel {
   Handoff<Read> reads;
   Handoff<Event> events;
   Handoff<OrderProgress> progress;
+  Handoff<BadPackets> bad_packets;
   std::vector<Queues> queues;  // By ToR. As old as the emulator is behind.
 };
 

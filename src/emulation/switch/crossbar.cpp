@@ -104,6 +104,11 @@ void Crossbar::pass(HostId from, CircuitFrame frame) {
   ledger_.dropped[DropCause::kOverCapacity] += frame.bytes - carried;
   frame.bytes = carried;
   frame.of_flows = std::min(frame.of_flows, carried);
+  if (const auto loss = losses_.find(frame.src); loss != losses_.end()) {
+    const Bytes lost = take_share(frame, loss->second, PortFault::kAllLost);
+    ledger_.dropped[DropCause::kLinkLost] += lost;
+    frame.bad_packets = static_cast<std::uint32_t>(packets_in(site_.fabric, lost));
+  }
   batcher_[site_.layout.host_of(frame.dst)].circuit_frames.push_back(frame);
 }
 

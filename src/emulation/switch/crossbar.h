@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -11,6 +12,14 @@ namespace heliostat {
 
 inline std::uint64_t packets_in(const Fabric& fabric, Bytes bytes) {
   return static_cast<std::uint64_t>((bytes + fabric.data_plane.packet - Bytes(1)) / fabric.data_plane.packet);
+}
+
+// Takes `part` in `whole` of a frame's bytes out of it, and returns them.
+inline Bytes take_share(CircuitFrame& frame, std::int64_t part, std::int64_t whole) {
+  const Bytes taken(mul_div(frame.bytes.value, part, whole));
+  frame.bytes -= taken;
+  frame.of_flows -= Bytes(mul_div(frame.of_flows.value, part, whole));
+  return taken;
 }
 
 // A switch's links to the ToR hosts, as its crossbar sees them.
@@ -31,6 +40,8 @@ class Crossbar {
   Crossbar(const Site& site, SpineId spine, DownlinkPorts& ports, Ledger& ledger,
            std::unique_ptr<LinkSolver> solver = nullptr);
 
+  // From now on, the port loses the fault's share of its packets.
+  void set_loss(const PortFault& fault) { losses_[fault.tor] = fault.lost; }
   // Sending them on may wait for advance().
   void forward(HostId from, Traffic traffic);
   Time advance(Time now);
@@ -66,6 +77,7 @@ class Crossbar {
   DownlinkPorts& ports_;
   Ledger& ledger_;
   FrameBatcher<HostId> batcher_;
+  std::map<TorId, std::int64_t> losses_;
   std::vector<Spread> spreads_;
   Time deal_at_ = kNever;
   std::unique_ptr<LinkSolver> solver_;

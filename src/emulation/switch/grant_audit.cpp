@@ -164,20 +164,31 @@ std::optional<DropCause> GrantAudit::judge(Time now, const Holder* holder, const
   return std::nullopt;
 }
 
+bool GrantAudit::let_through(Time now, const Holder* holder, CircuitFrame& frame) {
+  const std::optional<DropCause> cause = judge(now, holder, frame);
+  Grant* grant = find_grant(frame.src, frame.grant);
+  if (cause == DropCause::kSwitchDown && grant != nullptr && frame.start < grant->cut_at) {
+    const Duration in_the_dark = frame.start + frame.span - grant->cut_at;
+    ledger_.dropped[*cause] += take_share(frame, in_the_dark.count(), frame.span.count());
+  } else if (cause) {
+    ledger_.dropped[*cause] += frame.bytes;
+    if (cause == DropCause::kDarkLink) ledger_.dark_link_packets += packets_in(site_.fabric, frame.bytes);
+    return false;
+  }
+  grant->framed = true;
+  return true;
+}
+
 void GrantAudit::screen(Time now, HostId host, Frames& frames) {
   watch_light(now);
   const Holder* holder = find_holder(host, frames.sender);
   for (const CircuitFrame& frame : frames.traffic.circuit_frames) prefetch_port(latest_, frame.src);
-  std::erase_if(frames.traffic.circuit_frames, [&](const CircuitFrame& frame) {
-    const std::optional<DropCause> cause = judge(now, holder, frame);
-    if (cause) {
-      ledger_.dropped[*cause] += frame.bytes;
-    } else {
-      find_grant(frame.src, frame.grant)->framed = true;
-    }
-    if (cause == DropCause::kDarkLink) ledger_.dark_link_packets += packets_in(site_.fabric, frame.bytes);
-    return cause.has_value();
-  });
+  std::vector<CircuitFrame>& all = frames.traffic.circuit_frames;
+  std::size_t kept = 0;
+  for (CircuitFrame& frame : all) {
+    if (let_through(now, holder, frame)) all[kept++] = frame;
+  }
+  all.resize(kept);
   std::erase_if(frames.traffic.probes, [&](const Probe& probe) {
     const std::optional<DropCause> cause =
         judge(now, holder, {probe.from(), probe.route[probe.hop].to, probe.grant, Bytes(1), probe.sent_at});

@@ -70,6 +70,8 @@ class GrantAudit {
   void end(Grant& grant, const Holder& holder, Time host_time);
   void lose_light(Time now, TorId src, Light::Cause cause);
   std::optional<DropCause> judge(Time now, const Holder* holder, const CircuitFrame& frame);
+  // Returns whether any of the frame arrives, and takes out of it what was sent after its device failed.
+  bool let_through(Time now, const Holder* holder, CircuitFrame& frame);
 
   const Site& site_;
   Incarnation boot_;

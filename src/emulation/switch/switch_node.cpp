@@ -125,6 +125,7 @@ class SwitchNode final : public Node {
 
   void inject(const PortFault& fault) {
     if (!agent_) return;
+    crossbar_.set_loss(fault);
     const SpineCabling::End entry = SpineCabling(site_.cabling, site_.fabric.tors, spine_).entry(fault.tor);
     if (Optics* optics = emulated(site_.cabling.entry(spine_, fault.tor).device))
       optics->set_failed({entry.port, false}, fault.failed);

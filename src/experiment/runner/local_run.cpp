@@ -132,7 +132,8 @@ class LocalBackend : public LiveBackend {
         return require(restart(target, action));
       case kDrain:
       case kUndrain:
-        return;  // The runner asks the leader.
+      case kLosePackets:
+        return;  // The runner asks the leader, or tells the switch.
     }
   }
 

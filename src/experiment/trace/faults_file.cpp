@@ -43,8 +43,9 @@ Result<> aim_at_port(std::string_view numbers, const Fabric& fabric, Fault& faul
   const SpineId spine(HELIO_TRY(parse_whole(trim(numbers.substr(0, colon)), fabric.spine_count() - 1)));
   if (fabric.kind_of(spine) != SpineKind::kDemandAware)
     return bad_input("spine {} is not demand-aware", spine);
-  if (fault.action != FaultAction::kKill && fault.action != FaultAction::kRestart)
-    return bad_input("a port takes only kill, which fails it, and restart, which repairs it");
+  if (fault.action != FaultAction::kKill && fault.action != FaultAction::kLosePackets &&
+      fault.action != FaultAction::kRestart)
+    return bad_input("a port takes only kill, which fails it, lose-packets, and restart, which repairs it");
   fault.port = HELIO_TRY(parse_tor(trim(numbers.substr(colon + 1)), fabric.tors));
   fault.target = node_of(spine);
   return {};
@@ -88,6 +89,11 @@ Fault read_fault(const TomlValue& entry, const Fabric& fabric, const Cabling& ca
   }
   std::string target = "leader";
   entry["target"].required().read(target);
+  if (fault.action == FaultAction::kLosePackets) {
+    entry["percent"].required().read(fault.percent, Factor(1), kOnce * 100);
+    if (!target.starts_with(kPortPrefix))
+      entry["target"].reject("lose-packets needs a port, as in port:48:7");
+  }
   if (target.starts_with(kDevicePrefix)) {
     const Result<> aimed =
         aim_at_device(std::string_view(target).substr(kDevicePrefix.size()), cabling, fault);

@@ -23,11 +23,13 @@ enum class FaultAction : std::uint8_t {
   kRestartEmpty,
   kRestartOld,
   kDrain,
-  kUndrain
+  kUndrain,
+  kLosePackets
 };
 constexpr auto enum_names(FaultAction) {
   return std::to_array<std::string_view>({"kill", "stop", "pause", "resume", "isolate", "heal", "restart",
-                                          "restart-empty", "restart-old", "drain", "undrain"});
+                                          "restart-empty", "restart-old", "drain", "undrain",
+                                          "lose-packets"});
 }
 
 struct Fault {
@@ -38,6 +40,7 @@ struct Fault {
   std::optional<Drain> part;       // Of a drain or an undrain, which the leader is asked for.
   std::optional<DeviceId> device;  // If set, this is what is hit, and not the target.
   std::optional<TorId> port;       // Likewise: the port that this ToR transmits to.
+  Factor percent;                  // Of that port's packets, for kLosePackets.
 };
 
 // In time order, then file order.

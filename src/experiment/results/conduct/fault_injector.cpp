@@ -25,7 +25,8 @@ std::vector<Fault> FaultInjector::inject_due(Duration elapsed, std::optional<Nod
     if (const std::optional<TorId> tor = fault.port) {
       const NodeId spine = fault.target.value();
       note(elapsed, fault.action, fmt::format("port:{}:{}", spine.index, *tor), false);
-      out.send(spine, PortFault{*tor, fault.action == FaultAction::kKill});
+      static_assert(PortFault::kAllLost == (kOnce * 100).value);
+      out.send(spine, PortFault{*tor, fault.action == FaultAction::kKill, fault.percent.value});
       continue;
     }
     if (fault.device) {
@@ -101,6 +102,7 @@ void FaultInjector::State::take(FaultAction action) {
       break;
     case FaultAction::kDrain:
     case FaultAction::kUndrain:
+    case FaultAction::kLosePackets:
       break;
   }
 }
