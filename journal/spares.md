@@ -27,7 +27,7 @@ The first plan was to run them idle. By reading, that lost:
 
 So the supervisor asks the replicas twice a second, with the spare's own key, and starts it when the leader calls it or the best log has it as a voter. The second is what brings it back after a power cut.
 At first any log would do for that. An existing test then lost a write: an operator had removed a replica, the other two went back to old copies that still listed it, and its supervisor started it, which let the three elect a leader.
-So without a leader, a supervisor starts only a spare that it has started before. Writing that into `cluster.toml` would not do, as a share may be read-only, or copied out again.
+So without a leader, a supervisor starts only a spare that it has started before, or that the switches vouch for ([660](bugs/660-spare-voter-is-not-started.md)). Writing that into `cluster.toml` would not do, as a share may be read-only, or copied out again.
 
 The wait is 20 s. That leaves time within 30 s to try each spare, and outlasts a restart of a process. A slow reboot does bring a swap, which costs nothing.
 

@@ -80,7 +80,8 @@ class Supervisor {
     std::vector<NodeId> nodes = cluster_.working_nodes(options_.host);
     for (const Member& member : cluster_.members) {
       if (!member.spare || (options_.host && member.address.host != *options_.host)) continue;
-      called_.contains(member.id) ? nodes.push_back(member.id) : watch_spare(member.id);
+      if (called_.contains(member.id)) nodes.push_back(member.id);
+      watch_spare(member.id);
     }
     std::ranges::sort(nodes);
     // One that an operator has made an ordinary replica stops again when they mark it spare.
@@ -102,11 +103,22 @@ class Supervisor {
     slots_[id] = {};
   }
 
+  // `cluster restart` passes over a spare that is no member, so one that ran on would keep old settings.
+  void dismiss_spare(NodeId id) {
+    unlink(call_mark(id).c_str());
+    if (called_.erase(id) == 0) return;
+    say(fmt::format("stopping the spare {}, which the replicas no longer need", id.name()));
+    pool_.stop(id);
+    slots_.erase(id);
+    changed_ = true;
+  }
+
   void watch_spare(NodeId id) {
     std::error_code ignored;
-    Result<std::unique_ptr<SpareWatch>> watch =
-        SpareWatch::start(cluster_, id, exists(call_mark(id), ignored),
-                          [this, id] { loop_.post([this, id] { call_spare(id); }); });
+    Result<std::unique_ptr<SpareWatch>> watch = SpareWatch::start(
+        cluster_, id, called_.contains(id) || exists(call_mark(id), ignored), [this, id](bool needed) {
+          loop_.post([this, id, needed] { needed ? call_spare(id) : dismiss_spare(id); });
+        });
     if (!watch)
       return say(fmt::format("the spare {} cannot be started when it is needed: {}", id.name(),
                              watch.error().message));
@@ -204,7 +216,7 @@ class Supervisor {
   bool changed_ = false;  // Since nodes.json was written.
   bool stopping_ = false;
   std::set<NodeId> called_;                           // The spares that it runs.
-  std::vector<std::unique_ptr<SpareWatch>> watches_;  // Of the others. Last, as they post to the loop.
+  std::vector<std::unique_ptr<SpareWatch>> watches_;  // Of all its spares. Last, as they post to the loop.
 };
 
 }  // namespace

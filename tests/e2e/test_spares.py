@@ -1,6 +1,8 @@
 """Supervisors start a spare when the leader calls it, and whenever it is a voter."""
 
-from live_support import SMALL_FABRIC, pids
+import shutil
+
+from live_support import SMALL_FABRIC, pids, wait_until
 from operator_support import Rig, delete_memos
 
 
@@ -37,6 +39,29 @@ def test_a_spare_replaces_a_dead_voter_and_outlasts_a_power_cut(heliostat, binar
         heliostat("up")
         assert voters(rig.healthy()) == [1, 2, spare] and rig.circuits("pins") == {(6, 0, 1)}
         assert f"controller:{spare} is back" in heliostat("cluster", "restart", "controller").stdout
+    finally:
+        rig.close()
+        heliostat("down")
+
+
+def test_a_spare_that_votes_starts_on_an_empty_disk_and_stops_once_it_is_removed(heliostat, binary, tmp_path):
+    (tmp_path / "f.toml").write_text(SMALL_FABRIC.replace("[consensus]", "[consensus]\nreplace_after_ms = 8000"))
+    heliostat("up", "--fabric", "f.toml", "--no-restart")
+    rig = Rig(heliostat, binary, tmp_path / "heliostat-cluster")
+    try:
+        rig.kill("controller:0")
+        spare = voters(rig.status_when(lambda status: status["healthy"] and 0 not in voters(status)))[-1]
+        heliostat("schedule", "pin", 6, 0, 1)
+        heliostat("down")
+
+        delete_memos(rig.folder)
+        shutil.rmtree(rig.folder / "data" / f"controller-{spare}")
+        (rig.folder / f"called-spare-{spare}").unlink()
+        heliostat("up")
+        assert voters(rig.healthy()) == [1, 2, spare] and rig.circuits("pins") == {(6, 0, 1)}
+
+        heliostat("replica", "remove", spare)
+        wait_until(lambda: f"controller:{spare}" not in pids(rig.folder))
     finally:
         rig.close()
         heliostat("down")

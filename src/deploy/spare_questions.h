@@ -1,0 +1,50 @@
+#pragma once
+
+#include <map>
+
+#include "protocol/node.h"
+
+namespace heliostat {
+
+// A client that asks, twice a second, whether a spare controller is needed.
+//
+// A leader that the switches accept has the last word. Without one, the latest list of voters counts. The
+// logs that answer may all be old copies, and name a replica that an operator has removed since. So that list
+// is believed only if half of the demand-aware switches have had their say in it, or the spare `was_called`.
+class SpareQuestions final : public Node {
+ public:
+  static constexpr Duration kRound = 500ms;
+  // Leaves time for a removed replica to store its removal, and for a spare to have another turn.
+  static constexpr int kIdleRounds = 20;
+
+  SpareQuestions(const Fabric& fabric, std::vector<NodeId> replicas, NodeId spare, bool was_called);
+
+  void receive(Time now, NodeId from, Message message, Outbox& out) override;
+  Time tick(Time now, Outbox& out) override;
+
+  // Of the last round: true if the spare has to be started, and false if it can be stopped.
+  std::optional<bool> take_verdict() { return std::exchange(verdict_, std::nullopt); }
+
+ private:
+  struct Answers {
+    std::optional<ControllerStatus> best;
+    std::map<NodeId, Origin> switches;
+    bool spare_runs = false;
+  };
+
+  [[nodiscard]] bool has_leader() const { return answers_.best && answers_.best->leading; }
+  [[nodiscard]] bool is_needed() const;
+  void judge();
+
+  std::vector<NodeId> replicas_;
+  std::vector<NodeId> switches_;
+  ReplicaId spare_;
+  bool was_called_;
+  Answers answers_;  // In this round.
+  int idle_rounds_ = 0;
+  std::optional<bool> verdict_;
+  Time ask_at_ = kLongAgo;
+  Time judge_at_ = kNever;
+};
+
+}  // namespace heliostat
