@@ -77,6 +77,20 @@ TEST_F(Spares, OneOfThreeRebootsWithAnOldDiskWhileAnotherIsDown) {
   expect_service_and({circuit(2, 0, 1)});
 }
 
+TEST_F(Spares, AnAddWhoseClientLeftIsDoneThoughASwapHasUndoneIt) {
+  const OperatorRequest add{RequestId(9001), ChangeMembers{ReplicaId(3), true}};
+  simulator_.kill(replica(3));
+  start(OperatorCall(replicas_, add, kPatience));
+  wait(500ms);
+  simulator_.kill({Role::kClient, clients_});
+  simulator_.restart(replica(3));
+  wait(1s);
+  ASSERT_THAT(voters(), ElementsAre(0, 1, 2, 3));
+  take_down({3});
+  ASSERT_THAT(voters(), ElementsAre(0, 1, 2, 4));
+  EXPECT_EQ(end(start(OperatorCall(replicas_, add, kPatience))).outcome, Outcome::kDone);
+}
+
 TEST_F(Spares, TheReplacedVoterAndAnOldDiskElectNobody) {
   const DiskImage old = disk(1);
   take_down({0});

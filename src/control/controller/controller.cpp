@@ -159,7 +159,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
     keyring_.publish(raft_, state_.facts().keyring, out);
     raft_.compact(*this);
     if (leads()) next = std::min(next, succession_.advance(now, raft_, out));
-    if (leads() && upkeep_) upkeep_->advance(now, leader_->quorum, state_.facts().keyring, raft_);
+    if (leads() && upkeep_) upkeep_->advance(now, leader_->quorum, state_, *this, raft_);
     take_raft_output(out);
     return next;
   }

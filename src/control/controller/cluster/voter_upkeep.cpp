@@ -38,7 +38,8 @@ std::vector<Raft::Swap> VoterUpkeep::possible_swaps(Time now, const Membership& 
   return swaps;
 }
 
-void VoterUpkeep::advance(Time now, const SwitchQuorum& quorum, const Keyring& keyring, Raft& raft) {
+void VoterUpkeep::advance(Time now, const SwitchQuorum& quorum, const CommittedState& state,
+                          Proposer& proposer, Raft& raft) {
   if (replace_after_ == 0s || now < look_at_) return;
   look_at_ = now + std::min<Duration>(replace_after_ / kLooksInSilence, 10ms);
   const Membership& members = raft.latest_members();
@@ -57,13 +58,17 @@ void VoterUpkeep::advance(Time now, const SwitchQuorum& quorum, const Keyring& k
     return std::tuple(!has_turn, called_at, members.unaware.has(swap.spare));
   };
   const std::vector<Raft::Swap> swaps =
-      quorum.accepted(now) ? possible_swaps(now, members, keyring) : std::vector<Raft::Swap>();
+      quorum.accepted(now) ? possible_swaps(now, members, state.facts().keyring) : std::vector<Raft::Swap>();
   const auto best = std::ranges::min_element(swaps, {}, order);
   if (best == swaps.end()) {
     called_at_.fill(kLongAgo);
     swap_.reset();
   } else {
     if (std::get<0>(order(*best))) called_at_[best->spare.value] = now;
+    if (!swap_ || swap_->silent != best->silent || swap_->spare != best->spare) {
+      complete_opposites(raft, state, proposer, {best->silent, false});
+      complete_opposites(raft, state, proposer, {best->spare, true});
+    }
     swap_ = *best;
   }
   raft.set_swap(swap_);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "control/consensus/raft.h"
+#include "control/controller/cluster/member_requests.h"
 #include "control/controller/cluster/switch_quorum.h"
 
 namespace heliostat {
@@ -17,7 +18,8 @@ class VoterUpkeep {
   VoterUpkeep(const ConsensusSettings& settings, std::span<const std::string> machines, Time now);
 
   // Only while the switches accept this leader, as one that a forced resume gave up must take no spare.
-  void advance(Time now, const SwitchQuorum& quorum, const Keyring& keyring, Raft& raft);
+  void advance(Time now, const SwitchQuorum& quorum, const CommittedState& state, Proposer& proposer,
+               Raft& raft);
   void describe(ControllerStatus& status) const;
 
  private:
