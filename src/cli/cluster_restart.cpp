@@ -30,10 +30,11 @@ class ClusterRestart : public Command {
     const std::vector<NodeId> serving = HELIO_TRY(serving_nodes(cluster));
     std::vector<NodeId> nodes = chosen_.empty() ? serving : std::vector<NodeId>();
     for (const std::string& name : chosen_) {
-      const std::size_t before = nodes.size();
+      const auto is_named = [&](NodeId id) { return id.name() == name || name_of(id.role) == name; };
+      if (std::ranges::none_of(serving, is_named))
+        return bad_input("the cluster has no role or node called \"{}\"", name);
       std::ranges::copy_if(serving, std::back_inserter(nodes),
-                           [&](NodeId id) { return id.name() == name || name_of(id.role) == name; });
-      if (nodes.size() == before) return bad_input("the cluster has no role or node called \"{}\"", name);
+                           [&](NodeId id) { return is_named(id) && std::ranges::count(nodes, id) == 0; });
     }
     // The launcher holds the viewers' token, which may have changed.
     if (std::error_code ignored; exists(cluster.folder / kLauncherFileName, ignored))

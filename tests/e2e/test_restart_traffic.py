@@ -42,3 +42,8 @@ def test_scheduled_and_pinned_circuits_come_back_and_no_drain_is_left(heliostat,
         heliostat("cluster", "restart", "switch:6", "--timeout-s", 60)
         assert rig.circuits("committed") == {(6, 0, 9), (6, 1, 2)} and rig.json("status")["drains"] == []
         wait_until(lambda: rig.circuits("lit") == {(6, 0, 9), (6, 1, 2)})
+
+
+def test_a_node_that_is_named_twice_is_restarted_once(heliostat, local):
+    printed = heliostat("cluster", "restart", "switch:1", "switch:0", "switch:1", "--timeout-s", 60).stdout
+    assert [line.split()[0] for line in printed.splitlines()] == ["switch:1", "switch:0"]
