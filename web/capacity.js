@@ -1,6 +1,6 @@
 // Draws the answer of `heliostat capacity` from the JSON in #data.
 
-/** @typedef {{ scale: number, dropped_share: number, slowest_flow_ms: Figure }} Trial */
+/** @typedef {{ scale: number, dropped_share: number, completion_ms: Figure }} Trial */
 /** @typedef {{ name: string, scale: number, limited_by: string, series: string, value: string | null,
  *   trials: Trial[] }} Carrier */
 /** @type {{ verdict: string, carried: boolean, subject: string, criterion: string, warnings: string[],
@@ -63,7 +63,7 @@ function trialChart() {
   const floor = (limit || 1e-4) / 100;
   const lines = candidates.map(({ scale, trials }) => trials
     .filter((trial) => trial.scale >= scale / 2 && trial.scale <= scale * 2)
-    .map((trial) => ({ x: trial.scale, y: byFlows ? trial.slowest_flow_ms : Math.max(floor, trial.dropped_share) }))
+    .map((trial) => ({ x: trial.scale, y: byFlows ? trial.completion_ms : Math.max(floor, trial.dropped_share) }))
     .sort((a, b) => a.x - b.x));
   const scales = lines.flat().map(({ x }) => x);
   if (scales.length === 0) return nothing("trials", "No load was carried.");
@@ -75,7 +75,7 @@ function trialChart() {
   const share = (value) => `${value <= floor ? "≤ " : ""}${Number((100 * value).toPrecision(2))}%`;
   /** @type {(value: number) => string | null} */
   const decade = (value) => (Math.abs(Math.log10(value) - Math.round(Math.log10(value))) < 1e-9 ? share(value) : null);
-  fill("trials-note", byFlows ? "The slowest flow, by load."
+  fill("trials-note", byFlows ? "The slowest flow or job, by load."
     : "Bytes dropped, by load. Above the limit a rehearsal is stopped, and shows its share until then.");
   chart("trials", "line", { datasets }, byFlows ? ms : share, {
     interaction: { mode: "nearest" },

@@ -5,6 +5,7 @@ const report = JSON.parse(byId("data").textContent ?? "");
 
 /** @type {Record<string, string>} */
 const MEANINGS = {
+  "mean job time": "from its first start to its last end",
   "p50 retarget": "half of the needs had a circuit by then",
   "p99 retarget": "99% had one by then",
   "needs ready": "waited under 1 ms",
@@ -326,12 +327,20 @@ function guessTable({ summary }) {
 // The page
 
 /** @type {(run: Run) => void} */
+function jobTable({ summary: { jobs } }) {
+  byId("jobs-section").hidden = !jobs;
+  if (!jobs) return;
+  table("jobs", ["job", "time", "network's cost"], jobs.longest.map(({ job, time_ms, network_ms }) =>
+    (time_ms === null || network_ms === null ? [job, "unfinished", "-"] : [job, ms(time_ms), ms(network_ms)])));
+}
+
+/** @type {(run: Run) => void} */
 function showRun(run) {
   const measures = run.measures.filter(({ text }) => text !== "-");
   fill("tiles", ...measures.map(({ label, text }) => tile(explained(label), text)));
   if (report.runs.length > 1) fill("shown", `In detail: ${run.name}`);
   percentileChart("percentiles", [run]);
-  const parts = [stepChart, waitChart, trafficCharts, heatMaps, worstTors, worstPairs, accountTables, guessTable];
+  const parts = [jobTable, stepChart, waitChart, trafficCharts, heatMaps, worstTors, worstPairs, accountTables, guessTable];
   for (const show of parts) show(run);
   document.querySelectorAll("#tabs button")
     .forEach((tab, i) => tab.setAttribute("aria-pressed", `${report.runs[i] === run}`));

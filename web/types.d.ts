@@ -123,6 +123,7 @@ interface Guesses {
 
 interface Summary {
   kind: string;
+  jobs?: { longest: { job: string; time_ms: Figure; network_ms: Figure }[] };
   length_ms: number;
   setup: {
     policy: string;

@@ -39,7 +39,8 @@ class CapacityCommand final : public Command {
          {{0, 0.99}}},
         {"--max-completion-ms",
          &report_.limits.most_completion_ms,
-         "Longest that a flow with no duration may take; 1000 if drops cannot limit the trace",
+         "Longest that a flow with no duration, or a job whose rows wait, may take; 1000 if drops cannot "
+         "limit the trace",
          false,
          {},
          {{1, 86'400'000}}},
@@ -64,6 +65,11 @@ class CapacityCommand final : public Command {
     const TraceLoad load = TraceLoad::of(candidates.front().experiment.trace);
     report_.flow_share = load.flow_share;
     CapacityLimits& limits = report_.limits;
+    const Trace& trace = candidates.front().experiment.trace;
+    report_.times_jobs = trace.graph() != nullptr && !trace.jobs().empty();
+    if (!limits.most_completion_ms && report_.times_jobs)
+      limits.most_completion_ms =
+          kDefaultCompletionMs + in_ms(std::ranges::max(trace.jobs(), {}, &Job::alone).alone);
     if (!limits.most_completion_ms && 1 - load.flow_share <= limits.most_dropped_share)
       limits.most_completion_ms = kDefaultCompletionMs;
 
@@ -123,7 +129,7 @@ class CapacityCommand final : public Command {
   // The trace is read once, for the smallest fabric, since it must fit them all.
   [[nodiscard]] Result<std::vector<CapacityCandidate>> load_experiments() const {
     const std::size_t tors = std::ranges::min(chosen_, {}, &Fabric::tors).tors;
-    const Trace trace = HELIO_TRY(Trace::load(trace_, tors));
+    const Trace trace = HELIO_TRY(Trace::load_with_graph(trace_, tors));
     const Duration flight = std::ranges::max(chosen_, {}, &Fabric::flight_time).flight_time();
     const NoticeFile notices = HELIO_TRY(NoticeFile::load(notices_, tors, flight));
     if (trace.bytes() == Bytes())

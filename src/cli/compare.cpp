@@ -168,7 +168,7 @@ class Compare final : public Command {
     });
   }
 
-  ExperimentOptions shared_;
+  ExperimentOptions shared_{.rehearses = true};
   RehearsalFlags rehearsal_;
   std::vector<std::string> policies_;
   std::vector<std::string> schedules_;

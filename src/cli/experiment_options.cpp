@@ -56,7 +56,7 @@ Result<Experiment> ExperimentOptions::read(Fabric settled_fabric, const Layout& 
   if (!schedule.empty()) steps = HELIO_TRY(load_schedule(schedule, settled_fabric));
   std::vector<Fault> to_inject;
   if (!faults.empty()) to_inject = HELIO_TRY(load_faults(faults, settled_fabric, layout));
-  Trace rows = HELIO_TRY(Trace::load(trace, settled_fabric.tors));
+  Trace rows = HELIO_TRY((rehearses ? Trace::load_with_graph : Trace::load)(trace, settled_fabric.tors));
   NoticeFile announced =
       HELIO_TRY(NoticeFile::load(notices, settled_fabric.tors, settled_fabric.flight_time()));
   std::vector<NodeId> controllers = first_replicas(settled_fabric.consensus.replicas);

@@ -27,6 +27,7 @@ struct ExperimentOptions : FabricOptions {
   std::string faults;
   RecordingOption from;
   bool json = false;
+  bool rehearses = false;  // Only then may the trace have a graph.
 
   // Bound to the members above.
   std::vector<Option> options();

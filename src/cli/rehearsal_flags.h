@@ -2,7 +2,6 @@
 #pragma once
 
 #include "cli/command.h"
-#include "experiment/fast/engine.h"
 #include "experiment/sim/rehearsal.h"
 
 namespace heliostat {
@@ -15,7 +14,7 @@ struct RehearsalFlags {
   // Bound to the members above.
   void append_to(std::vector<Option>& options,
                  std::string_view default_threads = "one for each 128 ToRs, up to 20",
-                 std::string_view default_engine = "`full`") {
+                 std::string_view default_engine = "`full`, unless rows wait for others") {
     options.push_back({"--engine",
                        &engine,
                        fmt::format("`full` runs every process, and tests the promises; `fast` has delays in "
@@ -40,12 +39,12 @@ struct RehearsalFlags {
 
   // Before anything is rehearsed.
   [[nodiscard]] Result<> check(const Experiment& experiment) const {
-    return named_engine() == Engine::kFast ? fast::check(experiment) : Result<>();
+    HELIO_TRY(choose_engine(experiment, named_engine()));
+    return {};
   }
 
   [[nodiscard]] RehearsalOptions chosen() const {
-    return {static_cast<std::uint64_t>(seed), static_cast<std::size_t>(threads.value_or(0)),
-            named_engine().value_or(Engine::kFull)};
+    return {static_cast<std::uint64_t>(seed), static_cast<std::size_t>(threads.value_or(0)), named_engine()};
   }
 };
 

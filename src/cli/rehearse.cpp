@@ -26,7 +26,7 @@ class Rehearse : public Command {
   }
 
  private:
-  ExperimentOptions experiment_;
+  ExperimentOptions experiment_{.rehearses = true};
   RehearsalFlags rehearsal_;
 };
 

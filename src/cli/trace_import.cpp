@@ -106,8 +106,6 @@ class TraceImport final : public Command {
               {units.begin(), units.end()}},
              {"--ignore-attribute", &matrix_.ignored_attributes,
               "An attribute of connections that changes no size or start; may be repeated"},
-             {"--skip-triggered", &matrix_.skip_triggered,
-              "Leave out connections that start when another ends"},
              {"--from", &from_, "Cut: the first second to keep", false, {}, any_second},
              {"--to", &to_, "Cut: the second at which to stop", false, {}, any_second},
              {"--speed", &speed_, "Send the same bytes this many times as fast", false, {}, {{1e-6, 1e9}}},

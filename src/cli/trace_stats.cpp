@@ -24,6 +24,7 @@ Json describe(const Trace& trace, std::size_t tors, Rate link) {
   };
   return {{"rows", trace.row_count()},
           {"tors", tors},
+          {"jobs", trace.jobs().size()},
           {"length_us", whole_us(trace.length())},
           {"bytes", trace.bytes().value},
           {"local_bytes", trace.local_bytes().value},
@@ -75,6 +76,7 @@ void print_text(const Json& stats) {
   fmt::print("Trace      {} rows, {} ToRs, {} s, {} bytes, and {} more that stay within a ToR\n",
              figure(stats["rows"]), figure(stats["tors"]), stats["length_us"].get<double>() / 1e6,
              figure(stats["bytes"]), figure(stats["local_bytes"]));
+  if (stats["jobs"] != 0) fmt::print("Jobs       {}\n", figure(stats["jobs"]));
   fmt::print("Load       {} Gb/s per ToR on average\n", figure(load["mean_gbps"]));
   fmt::print("           ToR {} sends most, {} Gb/s; ToR {} receives most, {} Gb/s\n",
              figure(load["busiest_sender"]["tor"]), figure(load["busiest_sender"]["gbps"]),
@@ -107,7 +109,12 @@ class TraceStatsCommand final : public Command {
   }
 
   Result<> run() override {
-    const Trace trace = HELIO_TRY(Trace::load(path_, tors_.value_or(kMaxTors)));
+    const Trace loaded = HELIO_TRY(Trace::load_with_graph(path_, tors_.value_or(kMaxTors)));
+    if (loaded.graph() != nullptr)
+      fmt::print(
+          stderr,
+          "note: rows that wait are counted as if flows took no time, and collectives as their flows\n");
+    const Trace trace = HELIO_TRY(loaded.at_earliest_starts());
     const std::size_t tors = tors_.value_or(std::max<std::size_t>(2, trace.tors_named()));
     const Json stats = describe(trace, tors, gbps(link_gbps_));
     if (json_) {

@@ -12,31 +12,29 @@ namespace {
 constexpr std::size_t kNoticesPerBlock = 4096;
 constexpr std::size_t kToldColumn = kTraceColumns;
 constexpr std::size_t kJobColumn = kTraceColumns + 1;
+constexpr std::size_t kAfterColumn = kTraceColumns + 2;
 
 // The forecast looks a few flights ahead.
 constexpr Duration kLeastHorizon = 500ms;
 constexpr std::int64_t kFlightsInHorizon = 8;
 
 Result<CsvReader> open_notices(LineReader lines, bool timed) {
-  return open_trace_rows(std::move(lines), {{{"notice_us"}, timed}, {{"job"}, false}});
+  return open_trace_rows(std::move(lines), {{{"notice_us"}, timed}, {{"job"}, false}, {{"after"}, false}});
 }
 
 // Empty for a row that names no circuit.
 Result<std::optional<NoticeRow>> parse_notice(const CsvReader& csv, std::size_t tors) {
+  if (!csv.text(kAfterColumn).empty())
+    return csv.lines().error(
+        "a notice needs a known start, so it cannot have an `after`; in a trace, the column `announce` has "
+        "such a row announced");
   const TraceRow row = HELIO_TRY(parse_trace_row(csv, tors));
   if (row.start + row.duration > kMaxTraceLength) {
     return csv.lines().error(
         "the row ends more than {} days ahead; times count from the start, not from 1970",
         kMaxTraceLength / 24h);
   }
-  if (row.dst == kAllTors || row.dst == row.src || row.bytes == Bytes()) return std::optional<NoticeRow>();
-  NoticeRow notice{
-      .start = row.start, .duration = row.duration, .bytes = row.bytes, .src = row.src, .dst = row.dst};
-  if (row.duration > kMaxNoticeSpan) {
-    notice.duration = kMaxNoticeSpan;
-    notice.bytes = Bytes(mul_div(row.bytes.value, notice.duration.count(), row.duration.count()));
-  }
-  return std::optional(notice);
+  return notice_of(row);
 }
 
 class NoticeWriter {
@@ -64,6 +62,19 @@ class NoticeWriter {
 };
 
 }  // namespace
+
+std::optional<NoticeRow> notice_of(const TraceRow& row) {
+  if (row.dst == kAllTors || row.dst == row.src || row.bytes == Bytes()) return std::nullopt;
+  NoticeRow notice{
+      .start = row.start, .duration = row.duration, .bytes = row.bytes, .src = row.src, .dst = row.dst};
+  if (row.duration > kMaxNoticeSpan) {
+    notice.duration = kMaxNoticeSpan;
+    notice.bytes = Bytes(mul_div(row.bytes.value, notice.duration.count(), row.duration.count()));
+  }
+  return notice;
+}
+
+Duration notice_horizon(Duration flight) { return std::max(kLeastHorizon, kFlightsInHorizon * flight); }
 
 Result<> check_job_name(std::string_view name) {
   if (is_job_name(name)) return {};
@@ -96,7 +107,7 @@ Result<NoticeFile> NoticeFile::load(const std::filesystem::path& path, std::size
   if (path.empty()) return NoticeFile();
   LineReader lines = HELIO_TRY(LineReader::open(path));
   CsvReader csv = HELIO_TRY(open_notices(std::move(lines), true));
-  const Duration horizon = std::max(kLeastHorizon, kFlightsInHorizon * flight);
+  const Duration horizon = notice_horizon(flight);
   NoticeFile file;
   std::map<std::string, std::uint32_t, std::less<>> job_numbers;
   ExternalSorter<NoticeRow> sorter;

@@ -25,6 +25,11 @@ struct NoticeRow {
   friend auto operator<=>(const NoticeRow&, const NoticeRow&) = default;
 };
 
+// Empty for a row that names no circuit.
+std::optional<NoticeRow> notice_of(const TraceRow& row);
+// Telling of traffic earlier than this changes no decision. `flight` is Fabric::flight_time().
+Duration notice_horizon(Duration flight);
+
 Result<> check_job_name(std::string_view name);
 
 // What one job sends to a running cluster. To send is to tell, so the column notice_us plays no part.

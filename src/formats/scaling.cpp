@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "formats/jobs/job_graph.h"
+
 namespace heliostat {
 
 std::optional<Bytes> ByteScaler::scaled(Bytes bytes) {
@@ -14,18 +16,28 @@ std::optional<Bytes> ByteScaler::scaled(Bytes bytes) {
 }
 
 Result<Trace> scaled(const Trace& trace, double scale, std::size_t tors) {
+  ByteScaler scaler(scale);
+  const auto bytes_of = [&](const TraceRow& row) -> Result<Bytes> {
+    if (const std::optional<Bytes> bytes = scaler.scaled(row.bytes)) return *bytes;
+    return bad_input("line {} would have more than {} bytes", row.line, kMaxRowBytes.value);
+  };
   const auto produce = [&](const RowSink& sink) -> Result<> {
-    ByteScaler scaler(scale);
     const auto rows = trace.rows(TorId(0), TorId(trace.tors_named()));
     while (std::optional<TraceRow> row = rows->next()) {
-      const std::optional<Bytes> bytes = scaler.scaled(row->bytes);
-      if (!bytes) return bad_input("line {} would have more than {} bytes", row->line, kMaxRowBytes.value);
-      row->bytes = *bytes;
+      row->bytes = HELIO_TRY(bytes_of(*row));
       HELIO_TRY(sink(*row));
     }
     return {};
   };
-  return Trace::collect(produce, tors);
+  Trace result = HELIO_TRY(Trace::collect(produce, tors));
+  result.set_jobs(trace.jobs());
+  if (trace.graph() == nullptr) return result;
+  JobGraph graph = *trace.graph();
+  for (StepIndex step = 0; step < graph.steps().size(); ++step)
+    graph.set_bytes(step, HELIO_TRY(bytes_of(graph.steps()[step].row)));
+  if (const Result<> added = result.add_graph(std::move(graph)); !added)
+    return bad_input("line {}", added.error().message);
+  return result;
 }
 
 }  // namespace heliostat

@@ -13,6 +13,7 @@ namespace {
 constexpr std::size_t kFlushBytes = std::size_t{256} << 10;
 
 enum Column : std::uint8_t { kStart, kSrc, kDst, kBytes, kDuration, kSrcServer, kDstServer, kServersPerTor };
+enum JobColumn : std::uint8_t { kJob = kTraceColumns, kId, kAfter, kDelay, kCollective, kTors, kAnnounce };
 
 bool looks_like_duration(std::string_view column) {
   const std::string name = plain_name(column);
@@ -58,6 +59,62 @@ Result<ServerEnds> parse_servers(const CsvReader& csv, const TraceRow& row) {
                     static_cast<std::uint16_t>(per_tor)};
 }
 
+// All but the start.
+Result<TraceRow> parse_transfer(const CsvReader& csv, std::size_t tors) {
+  TraceRow row{.line = csv.lines().line_number()};
+  row.src = HELIO_TRY(csv.parse(kSrc, parse_tor, tors));
+  row.dst = csv.text(kDst) == "*" ? kAllTors : HELIO_TRY(csv.parse(kDst, parse_tor, tors));
+  row.bytes = Bytes(HELIO_TRY(csv.parse(kBytes, parse_whole, kMaxRowBytes.value)));
+  if (!csv.text(kDuration).empty()) row.duration = HELIO_TRY(csv.parse(kDuration, parse_us));
+  row.servers = HELIO_TRY(parse_servers(csv, row));
+  return row;
+}
+
+Result<Collective> parse_collective(std::string_view text) {
+  for (const Collective kind : all_values<Collective>()) {
+    if (plain_name(name_of(kind)) == plain_name(text)) return kind;
+  }
+  return bad_input("{} is none of {}", in_quotes(text), fmt::join(enum_names(Collective()), ", "));
+}
+
+// Without `after`, columns named id and delay_us are some other program's, as are `tors` without
+// `collective`.
+Result<JobCells> parse_job_cells(const CsvReader& csv) {
+  JobCells cells{.job = csv.has(kJob) || !csv.has(kAfter) ? csv.text(kJob) : kOnlyJob};
+  if (csv.has(kAfter)) {
+    cells.id = csv.text(kId);
+    cells.after = csv.text(kAfter);
+    if (!csv.text(kDelay).empty()) cells.delay = HELIO_TRY(csv.parse(kDelay, parse_us));
+  }
+  if (!csv.text(kAnnounce).empty()) cells.announced = HELIO_TRY(csv.parse(kAnnounce, parse_whole, 1)) == 1;
+  if (csv.has(kCollective)) cells.tors = csv.text(kTors);
+  if (!csv.text(kCollective).empty() || !cells.tors.empty())
+    cells.collective = HELIO_TRY(csv.parse(kCollective, parse_collective));
+  return cells;
+}
+
+Result<TraceRow> parse_collective_row(const CsvReader& csv) {
+  for (const Column column : {kSrc, kDst, kSrcServer, kDstServer, kServersPerTor}) {
+    if (!csv.text(column).empty())
+      return csv.lines().error("a collective runs among its tors, so leave its {} empty", csv.name(column));
+  }
+  if (!csv.text(kDuration).empty() && HELIO_TRY(csv.parse(kDuration, parse_us)) > 0s)
+    return csv.lines().error("a collective goes as fast as it can, so leave its {} empty",
+                             csv.name(kDuration));
+  return TraceRow{.bytes = Bytes(HELIO_TRY(csv.parse(kBytes, parse_whole, kMaxRowBytes.value))),
+                  .line = csv.lines().line_number()};
+}
+
+Result<> parse_job_rows(CsvReader& csv, std::size_t tors, const JobRowSink& sink) {
+  while (HELIO_TRY(csv.next())) {
+    const JobCells cells = HELIO_TRY(parse_job_cells(csv));
+    TraceRow row = HELIO_TRY(cells.collective ? parse_collective_row(csv) : parse_transfer(csv, tors));
+    if (cells.after.empty() || !csv.text(kStart).empty()) row.start = HELIO_TRY(csv.parse(kStart, parse_us));
+    HELIO_TRY(sink(row, cells));
+  }
+  return {};
+}
+
 Result<> parse_rows(CsvReader& csv, std::size_t tors, const RowSink& sink) {
   while (HELIO_TRY(csv.next())) {
     const TraceRow row = HELIO_TRY(parse_trace_row(csv, tors));
@@ -91,24 +148,25 @@ Result<CsvReader> open_trace_rows(LineReader lines, const std::vector<CsvColumn>
 }
 
 Result<TraceRow> parse_trace_row(const CsvReader& csv, std::size_t tors) {
-  TraceRow row{.line = csv.lines().line_number()};
-  row.start = HELIO_TRY(csv.parse(kStart, parse_us));
-  row.src = HELIO_TRY(csv.parse(kSrc, parse_tor, tors));
-  row.dst = csv.text(kDst) == "*" ? kAllTors : HELIO_TRY(csv.parse(kDst, parse_tor, tors));
-  row.bytes = Bytes(HELIO_TRY(csv.parse(kBytes, parse_whole, kMaxRowBytes.value)));
-  if (!csv.text(kDuration).empty()) row.duration = HELIO_TRY(csv.parse(kDuration, parse_us));
-  row.servers = HELIO_TRY(parse_servers(csv, row));
+  const Duration start = HELIO_TRY(csv.parse(kStart, parse_us));
+  Result<TraceRow> row = parse_transfer(csv, tors);
+  if (row) row->start = start;
   return row;
 }
 
-Result<> read_trace_file(const std::filesystem::path& path, std::size_t tors, const RowSink& sink) {
+Result<> read_trace_file(const std::filesystem::path& path, std::size_t tors, const JobRowSink& sink) {
   LineReader lines = HELIO_TRY(LineReader::open(path));
-  CsvReader csv = HELIO_TRY(open_trace_rows(std::move(lines)));
-  const RowSink deliver = [&](const TraceRow& row) -> Result<> {
-    Result<> taken = sink(row);
+  std::vector<CsvColumn> job_columns;
+  for (const char* name : {"job", "id", "after", "delay_us", "collective", "tors", "announce"})
+    job_columns.push_back({{name}, false});
+  CsvReader csv = HELIO_TRY(open_trace_rows(std::move(lines), job_columns));
+  const auto deliver = [&](const TraceRow& row, const JobCells& cells = {}) -> Result<> {
+    Result<> taken = sink(row, cells);
     if (taken || taken.error().kind != Error::Kind::kBadInput) return taken;
     return bad_input("{}:{}: {}", path.string(), row.line, taken.error().message);
   };
+  if (csv.has(kJob) || csv.has(kAfter) || csv.has(kCollective) || csv.has(kAnnounce))
+    return parse_job_rows(csv, tors, deliver);
   const auto parse_chunk = [&](LineReader chunk) -> ChunkDelivery {
     CsvReader part = csv.reader_of(std::move(chunk));
     std::vector<TraceRow> rows;
@@ -134,26 +192,53 @@ TraceWriter::TraceWriter(std::unique_ptr<OutputFile> file) : file_(std::move(fil
   text_.append(std::string_view("start_us,src,dst,bytes,duration_us\n"));
 }
 
-void TraceWriter::name_servers() {
-  names_servers_ = true;
+void TraceWriter::add_columns(std::string_view names) {
   text_.resize(text_.size() - 1);
-  text_.append(std::string_view(",src_server,dst_server,servers_per_tor\n"));
+  fmt::format_to(fmt::appender(text_), ",{}\n", names);
 }
 
-Result<> TraceWriter::write(const TraceRow& row) {
-  if (!HELIO_TRY(totals_.add(row))) return {};
+void TraceWriter::name_servers() {
+  names_servers_ = true;
+  add_columns("src_server,dst_server,servers_per_tor");
+}
+
+void TraceWriter::name_jobs() {
+  names_jobs_ = true;
+  add_columns("job");
+}
+
+void TraceWriter::name_waits() {
+  names_waits_ = true;
+  add_columns("id,after,delay_us,collective,tors,announce");
+}
+
+Result<> TraceWriter::write(const TraceRow& row, const JobCells& cells) {
+  if (!HELIO_TRY(totals_.add(row)) && cells.job.empty() && cells.only_name_job()) return {};
   std::array<char, 96> line;  // Three 64-bit numbers and five of 16 bits need 93.
-  char* end = fmt::format_to(line.data(), FMT_COMPILE("{},{},"), whole_us(row.start), row.src.value);
-  end =
-      row.dst == kAllTors ? fmt::format_to(end, "*") : fmt::format_to(end, FMT_COMPILE("{}"), row.dst.value);
+  char* end = fmt::format_to(line.data(), FMT_COMPILE("{},"), whole_us(row.start));
+  if (cells.collective) {
+    *end++ = ',';
+  } else if (row.dst == kAllTors) {
+    end = fmt::format_to(end, FMT_COMPILE("{},*"), row.src.value);
+  } else {
+    end = fmt::format_to(end, FMT_COMPILE("{},{}"), row.src.value, row.dst.value);
+  }
   end = fmt::format_to(end, FMT_COMPILE(",{},{}"), row.bytes.value, whole_us(row.duration));
   if (names_servers_) {
     const auto [src, dst, per_tor] = row.servers;
     end = per_tor == 0 ? fmt::format_to(end, ",,,")
                        : fmt::format_to(end, FMT_COMPILE(",{},{},{}"), src, dst, per_tor);
   }
-  *end++ = '\n';
   text_.append(line.data(), end);
+  if (names_jobs_) fmt::format_to(fmt::appender(text_), FMT_COMPILE(",{}"), csv_cell(cells.job));
+  if (names_waits_) {
+    if (cells.after.size() + cells.tors.size() > kMaxLineBytes - 4096)
+      return bad_input("the row waits for more rows than a line of {} bytes can name", kMaxLineBytes);
+    fmt::format_to(fmt::appender(text_), FMT_COMPILE(",{},{},{},{},{},{}"), cells.id, cells.after,
+                   whole_us(cells.delay), cells.collective ? name_of(*cells.collective) : "", cells.tors,
+                   cells.announced ? "1" : "");
+  }
+  text_.push_back('\n');
   return text_.size() >= kFlushBytes ? flush() : Result<>();
 }
 

@@ -19,6 +19,7 @@ Result<bool> TraceTotals::add(const TraceRow& row) {
     return false;
   }
   ++rows;
+  names_servers |= row.servers.named();
   bytes += row.bytes;
   length = std::max(length, row.start + row.duration);
   tors = std::max(tors, tors_named_by(row));

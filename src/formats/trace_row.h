@@ -30,6 +30,10 @@ struct TraceRow {
   friend bool operator==(const TraceRow&, const TraceRow&) = default;
 };
 
+// The flows of a collective share its line, so each has its number among them in the high bits of its own.
+inline constexpr unsigned kLineBits = 39;
+constexpr std::uint64_t line_in_file(std::uint64_t line) { return line % (std::uint64_t{1} << kLineBits); }
+
 // One more than the highest ToR that the row names.
 constexpr std::size_t tors_named_by(const TraceRow& row) {
   return std::size_t{1} + (row.dst == kAllTors ? row.src : std::max(row.src, row.dst)).value;
@@ -51,6 +55,7 @@ struct TraceTotals {
   Bytes local_bytes;  // Of rows whose source is their destination, which are in no other figure.
   Duration length{};
   std::size_t tors = 0;  // One more than the highest ToR named.
+  bool names_servers = false;
 
   // Whether the row puts any bytes into the fabric. An error names the cause only.
   Result<bool> add(const TraceRow& row);

@@ -11,9 +11,9 @@ using testing::HasSubstr;
 const std::string kWrittenHeader = "start_us,src,dst,bytes,duration_us\n";
 
 TEST_F(ImportTest, CoflowSplitsEachReducersBytesExactly) {
-  EXPECT_THAT(
-      import_rows(kCoflow, "9 2\n1 5 3 0 1 2 1 2:1.0\n2 2 1 4 2 5:0.5 6:2.0\n"),
-      ElementsAre("2000,4,5,524288,0", "2000,4,6,2097152,0", "5000,0,2,349526,0", "5000,1,2,349525,0"));
+  EXPECT_THAT(import_rows(kCoflow, "9 2\n1 5 3 0 1 2 1 2:1.0\n2 2 1 4 2 5:0.5 6:2.0\n"),
+              ElementsAre("2000,4,5,524288,0,2", "2000,4,6,2097152,0,2", "5000,0,2,349526,0,1",
+                          "5000,1,2,349525,0,1"));
   EXPECT_EQ(report_.skipped[SkipCause::kSameTor].bytes, Bytes(349525));
   EXPECT_EQ(report_.written.tors, 9);
 }
@@ -33,14 +33,38 @@ TEST_F(ImportTest, ReshapingATraceKeepsItsServers) {
               ElementsAre("1,0,1,20,5,,,", "2,0,1,60,0,2,3,4"));
 }
 
-TEST_F(ImportTest, TriggeredConnectionsAreLeftOutOnlyWhenAsked) {
-  constexpr std::string_view kText =
-      "Nodes 4\nConnections 3\nTriggers 1\n0->1 id 1 start 7000000 size 20 send_done_trigger 1\n"
-      "3->2 start 0 size 10\n1->2 id 3 trigger 1 size 30\ntrigger id 1 oneshot\n";
-  EXPECT_THAT(refusal(try_import(kConnections, kText)), HasSubstr("--skip-triggered"));
-  options_.matrix.skip_triggered = true;
-  EXPECT_THAT(import_rows(kConnections, kText), ElementsAre("0,3,2,10,0", "7,0,1,20,0"));
-  EXPECT_EQ(skipped(SkipCause::kTriggered), 1);
+TEST_F(ImportTest, ATriggeredConnectionWaitsForTheOneThatFiresIt) {
+  EXPECT_THAT(
+      import_rows(kConnections,
+                  "Nodes 4\nConnections 3\nTriggers 1\n0->1 id 1 start 7000000 size 20 send_done_trigger 1\n"
+                  "3->2 start 0 size 10\n1->2 id 3 trigger 1 size 30\ntrigger id 1 oneshot\n"),
+      ElementsAre("0,3,2,10,0,,,0,,,", "7,0,1,20,0,1,,0,,,", "0,1,2,30,0,2,1,0,,,"));
+  EXPECT_EQ(report_.kept.bytes, Bytes(60));
+}
+
+TEST_F(ImportTest, ABarrierWaitsForAllAndAMultishotForOneAfterAnother) {
+  EXPECT_THAT(
+      import_rows(kConnections,
+                  "trigger id 9 barrier count 2\n0->1 start 0 size 1 recv_done_trigger 9\n"
+                  "1->0 start 0 size 2 send_done_trigger 9\n1->2 trigger 9 size 3\n"),
+      ElementsAre("0,0,1,1,0,1,,0,,,", "0,1,0,2,0,2,,0,,,", "0,1,2,3,0,3,4,0,,,", "0,0,0,0,0,4,1 2,0,,,"));
+  EXPECT_THAT(
+      import_rows(kConnections,
+                  "0->2 trigger 1 size 2 send_done_trigger 1\n0->3 trigger 1 size 3 send_done_trigger 1\n"
+                  "0->1 start 0 size 1 send_done_trigger 1\ntrigger id 1 multishot\n"),
+      ElementsAre("0,0,2,2,0,1,3,0,,,", "0,0,3,3,0,2,1,0,,,", "0,0,1,1,0,3,,0,,,"));
+}
+
+TEST_F(ImportTest, ATriggerThatCannotFireIsRefusedByLine) {
+  const auto refusal_of = [&](std::string_view text) { return refusal(try_import(kConnections, text)); };
+  EXPECT_THAT(refusal_of("0->1 trigger 1 size 5\n"), HasSubstr("in:1: trigger 1 is not declared"));
+  EXPECT_THAT(
+      refusal_of(
+          "trigger id 1 barrier count 2\n1->0 start 0 size 5 send_done_trigger 1\n0->1 trigger 1 size 5\n"),
+      HasSubstr("in:3: trigger 1 must be fired 2 times"));
+  EXPECT_THAT(refusal_of("trigger id 1 oneshot\n0->1 trigger 1 size 5 send_done_trigger 1\n"),
+              HasSubstr("in:2: the triggers form a cycle"));
+  EXPECT_THAT(refusal_of("trigger id 1 sometimes\n"), HasSubstr("in:1: expected: trigger id N"));
 }
 
 TEST_F(ImportTest, AnEndlessConnectionNeedsALength) {

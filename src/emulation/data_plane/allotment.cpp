@@ -43,13 +43,30 @@ const PathShare& share_of(const Allotment& queue, Path path) {
   return path == Path::kStatic ? queue.share->statics : queue.share->relayed;
 }
 
+// The link model keeps its own picture of a ToR's flows, in which some end sooner than they do here. What it
+// then assures the others must leave those their turns.
+Bytes turns_of_unknown_flows(std::span<const Allotment> queues, Bytes pool) {
+  Bytes kept;
+  std::int64_t waiting = 0;
+  for (const Allotment& queue : queues) {
+    if (queue.share != nullptr || queue.unserved + on_all_paths(queue.sent) <= queue.streams) continue;
+    if (waiting == 0)
+      waiting = std::ranges::count_if(queues, [](const Allotment& each) { return each.unserved > Bytes(); });
+    if (waiting == 0) break;
+    kept += std::min(queue.unserved, pool / waiting);
+  }
+  return kept;
+}
+
 // Returns what is left of the pool.
 Bytes send_assured(std::span<Allotment> queues, Path path, Bytes pool, Duration span) {
+  const Bytes kept = turns_of_unknown_flows(queues, pool);
+  pool -= kept;
   for (Allotment& queue : queues) {
     if (queue.share != nullptr)
       pool -= queue.send(path, std::min(Rate(share_of(queue, path).assured) * span, pool));
   }
-  return pool;
+  return pool + kept;
 }
 
 // Returns whether every queue has been served in full.

@@ -126,6 +126,8 @@ Bytes FlowSink::held() const {
 
 void FlowSink::list_unserved(std::vector<FlowLeft>& left) const {
   for (const Pair& pair : pairs_ | std::views::values) {
+    // A flow that begins or ends just now is in no group.
+    for (const FlowId& flow : pair.flows | std::views::keys) left.push_back({flow.line});
     for (const auto& [servers, group] : pair.groups)
       group.unserved().list(pair.to_all ? ServerEnds() : servers, left);
   }

@@ -56,6 +56,7 @@ class FlowSink {
   bool settle(Time now, Time until, UplinkPorts::Stall stall, const RoomAt& room_at);
 
   [[nodiscard]] Bytes held() const;
+  // A flow may be listed twice, once with no bytes.
   void list_unserved(std::vector<FlowLeft>& left) const;
   [[nodiscard]] bool empty() const { return pairs_.empty(); }
 

@@ -18,6 +18,11 @@ struct WaitingFlow {
   Bytes bytes;
 };
 
+// Of a flow from `src` to all ToRs.
+inline TorId receiver_of_part(TorId src, std::size_t part, std::size_t tors) {
+  return TorId((src.value + 1 + (part * (tors - 1) / parts_of_flow_to_all(tors))) % tors);
+}
+
 // The flows that wait at one ToR's servers for one destination. All of a server's flows, to any destination,
 // share its link equally. Where the fabric takes less than the servers offer, each gives up the same part.
 class PairFlows {

@@ -172,7 +172,7 @@ void Sender::send_batch(SendQueue& queue) {
     const std::size_t tors = context_.site.fabric.tors;
     const std::size_t parts = parts_of_flow_to_all(tors);
     for (std::size_t index = 0; index < parts; ++index) {
-      const TorId dst((tor_.value + 1 + (index * (tors - 1) / parts)) % tors);
+      const TorId dst = receiver_of_part(tor_, index, tors);
       send_flow_frames(
           part_for(dst, batch, static_cast<std::int64_t>(index), static_cast<std::int64_t>(parts)));
     }

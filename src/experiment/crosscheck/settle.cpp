@@ -3,6 +3,7 @@
 #include "base/thread_pool.h"
 #include "experiment/crosscheck/measures.h"
 #include "experiment/results/distribution.h"
+#include "experiment/results/record/job_log.h"
 
 namespace heliostat::packet {
 namespace {
@@ -10,9 +11,20 @@ namespace {
 bool can_play(const Experiment& experiment) {
   const Fabric& fabric = experiment.fabric;
   return experiment.faults.empty() && (!experiment.from || experiment.from->drains.empty()) &&
-         fabric.demand_aware.port_failure_period == 0s &&
+         experiment.trace.graph() == nullptr && fabric.demand_aware.port_failure_period == 0s &&
          experiment.trace.bytes() / fabric.data_plane.packet <= kMostPacketsToSettle &&
          check_limits(fabric, experiment.trace).has_value();
+}
+
+Json time_jobs(const Trace& trace, std::vector<FinishedFlow> flows) {
+  std::ranges::sort(flows, {}, &FinishedFlow::line);
+  JobLog jobs(trace);
+  for (const auto rows = trace.rows(TorId(0), kAllTors); const std::optional<TraceRow> row = rows->next();) {
+    if (row->duration > 0s) continue;
+    const auto found = std::ranges::equal_range(flows, row->line, {}, &FinishedFlow::line);
+    jobs.add_flow(row->job, found.empty() ? Duration::max() : row->start + found.front().completion);
+  }
+  return jobs.summary();
 }
 
 // The fields of a summary that the rate model gave, as packets give them.
@@ -28,6 +40,7 @@ Result<Json> play(const Experiment& experiment, std::int64_t flows) {
   if (unfinished > 0) completions.add(Distribution::kInfinite, unfinished);
   figures["flows"] = completions.digest();
   figures["flows"]["unfinished"] = unfinished;
+  if (!experiment.trace.jobs().empty()) figures["jobs"] = time_jobs(experiment.trace, outcome.flows);
   figures["mean_queueing_us"] = rounded(in_ms(outcome.mean_delay) * 1000, 1);
   figures["peak_buffer_bytes"] = outcome.peak_buffer.value;
   return figures;

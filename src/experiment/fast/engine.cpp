@@ -1,6 +1,7 @@
 #include "experiment/fast/engine.h"
 
 #include "experiment/fast/cluster.h"
+#include "experiment/fast/jobs/job_player.h"
 #include "experiment/results/conclusion.h"
 #include "experiment/results/notice_summary.h"
 
@@ -22,7 +23,10 @@ class Run {
         seed_(seed),
         threads_(threads),
         cluster_(site, experiment, seed, threads),
-        recorder_(site, experiment, kSamplePeriod, threads > 1) {}
+        recorder_(site, experiment, kSamplePeriod, threads > 1) {
+    if (experiment.trace.graph() != nullptr)
+      jobs_ = std::make_unique<JobPlayer>(site, experiment.trace, cluster_);
+  }
 
   Result<Json> play(const Watcher& watcher) {
     recorder_.begin(kTraceStart);
@@ -33,9 +37,9 @@ class Run {
       record(std::move(records));
       return goes_on = goes_on && !watcher(since_start, recorder_.observed().totals);
     };
-    for (std::int64_t windows = 1; goes_on && !cluster_.drained() && !stalled(); ++windows) {
-      HELIO_TRY(cluster_.run_ahead(recorder_.samples(), std::ref(take)));
-      HELIO_TRY(cluster_.advance(sample_at_));
+    for (std::int64_t windows = 1; goes_on && !over() && !stalled(); ++windows) {
+      if (!jobs_) HELIO_TRY(cluster_.run_ahead(recorder_.samples(), std::ref(take)));
+      HELIO_TRY(jobs_ ? jobs_->advance(sample_at_) : cluster_.advance(sample_at_));
       if (cluster_.now() >= sample_at_ || windows % kMostWindowsBetweenRecords == 0 ||
           cluster_.has_many_events())
         take(cluster_.records(false));
@@ -50,9 +54,12 @@ class Run {
   }
 
  private:
+  [[nodiscard]] bool over() const { return (!jobs_ || jobs_->idle()) && cluster_.drained(); }
+
   // As a full rehearsal does, it gives up on bytes that have long stopped moving.
   [[nodiscard]] bool stalled() const {
-    const Time last_move = std::max(moved_at_, kTraceStart + experiment_.trace.length());
+    const Time last_move =
+        std::max(moved_at_, kTraceStart + (jobs_ ? jobs_->length() : experiment_.trace.length()));
     return cluster_.now() >
            last_move + kStalledAfter + 2 * site_.fabric.control.lease + site_.fabric.flight_time();
   }
@@ -70,6 +77,7 @@ class Run {
     ByteTotals totals;
     Bytes held;
     for (Record& record : records) {
+      if (jobs_) jobs_->hear(record.events);
       totals.add_growth({}, std::exchange(record.ledger, {}));
       held += std::exchange(record.held, {});
     }
@@ -89,13 +97,18 @@ class Run {
     show(cluster_.records(true), true);
     recorder_.sample_last(ending.end);
     recorder_.end_circuits();
+    Experiment played = experiment_;
+    if (jobs_) {
+      played.trace = HELIO_TRY(jobs_->take_played());
+      ending.graph_digest = experiment_.trace.digest();
+    }
     ending.feeders.resize(site_.layout.hosts);
-    ending.feeders.front().accepted.push_back({kBoot, experiment_.trace.bytes()});
+    ending.feeders.front().accepted.push_back({kBoot, played.trace.bytes()});
     Json extras = {{"seed", seed_}, {"digest", nullptr}, {"idle_ms_skipped", 0}};
     add_notices(cluster_.leader().notices(), extras);
     if (experiment_.folder) HELIO_TRY(experiment_.folder->make_room_for_log());
     if (!experiment_.out.empty()) HELIO_TRY(write_whole_file(experiment_.result(kLogFile), ""));
-    return write_results(experiment_, recorder_.observed(), ending, extras, threads_);
+    return write_results(played, recorder_.observed(), ending, extras, threads_);
   }
 
   const Site& site_;
@@ -105,6 +118,7 @@ class Run {
   Cluster cluster_;
   Recorder recorder_;
   Time sample_at_;
+  std::unique_ptr<JobPlayer> jobs_;  // If the trace has a graph.
   Bytes moved_;
   Time moved_at_ = kTraceStart;
 };

@@ -18,6 +18,7 @@ class Leader {
   void expect(std::vector<ReportOnItsWay>& reports);
   // A job sends these at `now`, which is no earlier than the last `end`.
   void tell(Time now, std::string job, std::vector<Notice> notices);
+  [[nodiscard]] Duration notice_delay() const { return 3 * costs_.hop + costs_.disk_sync; }
   // Both are for the switches too.
   [[nodiscard]] Time next_due() const {
     return std::min(rests() ? input_due() : own_due(), switches_.next_due());
@@ -46,7 +47,6 @@ class Leader {
   [[nodiscard]] Time input_due() const;
   // Whether a policy that plans in rounds has long had nothing to do, so that its rounds can be passed over.
   [[nodiscard]] bool rests() const;
-  [[nodiscard]] Duration notice_delay() const { return 3 * costs_.hop + costs_.disk_sync; }
   [[nodiscard]] Time notices_due() const;
   void tick(Time now);
   void take_messages(Time now);

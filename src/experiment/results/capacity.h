@@ -12,7 +12,7 @@ namespace heliostat {
 // What it takes for a load to count as carried.
 struct CapacityLimits {
   double most_dropped_share = 1e-4;
-  std::optional<double> most_completion_ms;  // Of any flow with no duration.
+  std::optional<double> most_completion_ms;  // Of any flow with no duration, and of any job if rows wait.
 };
 
 // One rehearsal of a multiple of the trace.
@@ -30,6 +30,13 @@ struct Trial {
   [[nodiscard]] std::optional<double> slowest_flow_ms() const {
     if (summary.is_null() || summary.at("flows").at("max_ms").is_null()) return std::nullopt;
     return summary.at("flows").at("max_ms").get<double>();
+  }
+  // What the limit on completion applies to.
+  [[nodiscard]] std::optional<double> completion_ms() const {
+    const std::optional<double> flow = slowest_flow_ms();
+    if (!flow || !summary.at("setup").contains("input_digest") || !summary.contains("jobs")) return flow;
+    const Json& job = summary.at("jobs").at("max_ms");
+    return job.is_null() ? std::nullopt : std::optional(std::max(*flow, job.get<double>()));
   }
 };
 

@@ -202,7 +202,8 @@ Result<Json> write_results(const Experiment& experiment, Observations& observed,
                            const Json& extras, std::size_t threads) {
   if (experiment.folder) HELIO_TRY(experiment.folder->clear());
   HELIO_TRY(observed.stages.commit(ending.end));
-  const Json flows = HELIO_TRY(observed.flows.commit(experiment.trace));
+  JobLog jobs(experiment.trace);
+  const Json flows = HELIO_TRY(observed.flows.commit(experiment.trace, jobs));
   Score scored = HELIO_TRY(observed.circuits.commit_and_score(
       experiment.fabric, experiment.trace, {.threads = threads, .skew = ending.clock_error}));
   const ByteAudit audit = observed.accounts.audit(ending.gone, ending.feeders);
@@ -231,11 +232,17 @@ Result<Json> write_results(const Experiment& experiment, Observations& observed,
                   {"drains", ending.drains},
                   {"clock_error_us", whole_us(ending.clock_error)},
                   {"length_ms", rounded(in_ms(experiment.cuts.traced(ending.end - ending.start)), 3)}};
+  const bool has_jobs = !experiment.trace.jobs().empty() && findings.gaps.empty();
+  if (has_jobs) summary["jobs"] = jobs.summary();
+  if (!ending.graph_digest.empty()) summary["setup"]["input_digest"] = ending.graph_digest;
   if (!findings.gaps.empty()) withhold_score(summary, scored.charts);
   if (ending.engine == Engine::kFast) withhold_unchecked(summary);
   if (extras.is_object()) summary.update(extras);
   if (experiment.out.empty()) return summary;
 
+  if (has_jobs) HELIO_TRY(jobs.write(experiment.out / kJobsFile));
+  if (!ending.graph_digest.empty())
+    HELIO_TRY(write_played_trace(experiment.trace, experiment.out / kPlayedTraceFile));
   HELIO_TRY(write_whole_file(experiment.out / kSettingsFile, to_toml(experiment.fabric)));
   HELIO_TRY(write_charts(experiment.out, observed, scored.charts));
   HELIO_TRY(

@@ -22,6 +22,8 @@ struct Ending {
   std::uint64_t unreachable_pairs = 0;
   Duration clock_error{};
   std::vector<std::string> warnings;
+  // If the trace is what came of playing one with a graph, the digest of that one.
+  std::string graph_digest;
 };
 
 // Scores the run, audits its bytes, and writes every result file, the summary last. Returns the summary.

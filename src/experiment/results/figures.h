@@ -13,6 +13,10 @@ std::string percent(const Json& share);       // 4.51%
 std::string milliseconds(const Json& value);  // 12.5 ms
 std::string microseconds(const Json& value);  // 320.5 us
 std::string size(const Json& bytes);          // 1.23 TB
+// A figure of a summary's jobs, which is null if it has none.
+inline Json of_jobs(const Json& summary, const char* key) {
+  return summary.contains("jobs") ? summary.at("jobs").at(key) : Json();
+}
 // The score, with the count and retarget times of its `all_needs`, which results of 0.4.0 lack. If every need
 // began at time zero, the figures are those of `with_start`.
 Json all_needs(const Json& score);

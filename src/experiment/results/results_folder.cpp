@@ -10,6 +10,7 @@
 
 #include "experiment/results/result_files.h"
 #include "formats/text/sealed_file.h"
+#include "formats/trace.h"
 
 namespace heliostat {
 namespace {
@@ -38,6 +39,8 @@ const std::vector<KnownFile>& known_files() {
       {kChartsFile, R"(^\{"heat":)", {kRecording, kRun}},
       {kCircuitsFile, "^spine,src,dst,epoch,up_us,down_us\n", {kRecording, kRun}, true},
       {kFlowsFile, "^line,src,dst,bytes,start_us,completion_us\n", {kRecording, kRun}, true},
+      {kJobsFile, "^job,start_us,end_us\n", {kRecording, kRun}, true},
+      {kPlayedTraceFile, "^start_us,src,dst,bytes,duration_us,", {kRun}, true},
       {kSeriesFile, "^time_ms,accepted_gbps,", {kRecording, kRun}, true},
       {kScheduleFile, R"(^\{"version": \d+, "staged": true)", {kRecording, kRun}, true},
       {kSettingsFile, R"(^version = \d+\ntors = )", {kRecording, kRun, kComparison}, true},

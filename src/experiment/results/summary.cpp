@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "experiment/results/figures.h"
+#include "formats/text/fields.h"
 
 namespace heliostat {
 namespace {
@@ -112,6 +113,24 @@ void describe_traffic(const Json& summary, Lines& lines) {
         fmt::format("{}, {} unfinished; completion p50 {}, p99 {}", count(flows.at("count")),
                     count(flows.at("unfinished")), milliseconds(flows.at("p50_ms")),
                     milliseconds(flows.at("p99_ms"))));
+  }
+  if (!summary.contains("jobs")) return;
+  constexpr std::size_t kMostJobsShown = 5;
+  const Json& jobs = summary.at("jobs");
+  if (jobs.at("count") != 1) {
+    add(lines, "jobs",
+        fmt::format("{}, {} unfinished; mean time {}, p50 {}, p99 {}", count(jobs.at("count")),
+                    count(jobs.at("unfinished")), milliseconds(jobs.at("mean_ms")),
+                    milliseconds(jobs.at("p50_ms")), milliseconds(jobs.at("p99_ms"))));
+  }
+  for (std::size_t index = 0; index < std::min(jobs.at("longest").size(), kMostJobsShown); ++index) {
+    const Json& job = jobs.at("longest").at(index);
+    const std::string name = in_quotes(job.at("job").get<std::string>());
+    add(lines, "job",
+        job.at("time_ms").is_null()
+            ? name + " never finished"
+            : fmt::format("{} took {}, of which the network cost {}", name, milliseconds(job.at("time_ms")),
+                          milliseconds(job.at("network_ms"))));
   }
 }
 

@@ -2,9 +2,11 @@
 
 #include <atomic>
 
+#include "base/check.h"
 #include "base/thread_pool.h"
 #include "experiment/fast/engine.h"
 #include "experiment/sim/thread_count.h"
+#include "formats/jobs/job_graph.h"
 #include "formats/scaling.h"
 
 namespace heliostat {
@@ -51,7 +53,7 @@ Result<Trial> try_scale(const CapacitySearch& search, const CapacityCandidate& c
   };
   Result<Json> summary = rehearse(experiment, options);
   // Only playing a trace shows that its rates are beyond the fast engine.
-  if (!summary && engine == Engine::kFast && !search.engine)
+  if (!summary && engine == Engine::kFast && !search.engine && experiment.trace.graph() == nullptr)
     return try_scale(search, candidate, scale, Engine::kFull, threads);
   trial.summary = HELIO_TRY(std::move(summary));
   if (trial.summary.is_null()) return trial;
@@ -63,7 +65,7 @@ Result<Trial> try_scale(const CapacitySearch& search, const CapacityCandidate& c
   if (trial.dropped_share > limits.most_dropped_share) {
     trial.verdict = Trial::Verdict::kDrops;
   } else if (limits.most_completion_ms &&
-             (flows.at("unfinished") != 0 || trial.slowest_flow_ms() > limits.most_completion_ms)) {
+             (flows.at("unfinished") != 0 || trial.completion_ms() > limits.most_completion_ms)) {
     trial.verdict = Trial::Verdict::kSlowFlows;
   }
   return trial;
@@ -78,7 +80,10 @@ class CandidateSearch {
       : search_(search),
         candidate_(candidate),
         threads_(std::move(threads)),
-        engine_(search.engine.value_or(fast::check(candidate.experiment) ? Engine::kFast : Engine::kFull)) {}
+        engine_(search.engine.value_or(fast::check(candidate.experiment) ||
+                                               candidate.experiment.trace.graph() != nullptr
+                                           ? Engine::kFast
+                                           : Engine::kFull)) {}
 
   Result<Trials> run() {
     HELIO_TRY(find_edge());
@@ -89,7 +94,8 @@ class CandidateSearch {
       HELIO_TRY(find_edge());
     }
     if (search_.load.flow_share > 0 && search_.limits.most_completion_ms) HELIO_TRY(leave_ragged_edge());
-    if (!search_.engine && candidate_.experiment.trace.length() <= kLongestConfirmed)
+    if (!search_.engine && candidate_.experiment.trace.graph() == nullptr &&
+        candidate_.experiment.trace.length() <= kLongestConfirmed)
       HELIO_TRY(confirm_edge());
     return std::move(trials_);
   }
@@ -188,7 +194,15 @@ TraceLoad TraceLoad::of(const Trace& trace) {
     if (row->duration == 0s) of_flows += row->bytes;
     largest = std::max(largest, row->bytes);
   }
-  const double most = std::min(fraction(kMaxRowBytes, largest), fraction(kMaxTraceBytes, trace.bytes()));
+  Bytes all = trace.bytes();
+  for (const JobStep& step : trace.graph() != nullptr ? trace.graph()->steps() : std::span<const JobStep>()) {
+    TraceTotals own;
+    HELIO_CHECK(trace.graph()->count(step, 0s, own).has_value());
+    if (step.row.duration == 0s) of_flows += own.bytes;
+    largest = std::max({largest, own.bytes + own.local_bytes, step.row.bytes});
+    all += own.local_bytes;
+  }
+  const double most = std::min(fraction(kMaxRowBytes, largest), fraction(kMaxTraceBytes, all));
   return {fraction(of_flows, trace.bytes()), {fraction(Bytes(1), trace.bytes()), most * 0.99}};
 }
 

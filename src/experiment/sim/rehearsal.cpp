@@ -216,8 +216,28 @@ Layout rehearsed_layout(const Fabric& fabric) {
   return layout;
 }
 
+Result<Engine> choose_engine(const Experiment& experiment, std::optional<Engine> named) {
+  const bool needs_fast = experiment.trace.graph() != nullptr;
+  if (needs_fast && named == Engine::kFull) {
+    return bad_input(
+        "the trace uses after, collective or announce, which only the fast engine can play; rehearse it with "
+        "that, and then {} from the results with --engine full",
+        kPlayedTraceFile);
+  }
+  if (!needs_fast && named != Engine::kFast) return Engine::kFull;
+  const Result<> fits = fast::check(experiment);
+  if (fits) return Engine::kFast;
+  return bad_input(
+      "{}{}", fits.error().message,
+      needs_fast
+          ? fmt::format(" on the {} of a rehearsal without that, since only the fast engine plays jobs",
+                        kPlayedTraceFile)
+          : "");
+}
+
 Result<Json> rehearse(const Experiment& experiment, const RehearsalOptions& options) {
-  if (options.engine == Engine::kFast) return rehearse_fast(experiment, options);
+  if (HELIO_TRY(choose_engine(experiment, options.engine)) == Engine::kFast)
+    return rehearse_fast(experiment, options);
   Site site(experiment.fabric, experiment.layout);
   site.virtual_time = true;
   bool is_first = true;

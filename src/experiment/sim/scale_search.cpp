@@ -23,13 +23,13 @@ std::optional<double> estimate(const Trials& trials, const CapacityLimits& limit
   const Trial* high = trials.smallest_not_carried();
   if (!limits.most_completion_ms || trials.all.size() >= kMostEstimates) return std::nullopt;
   if (high != nullptr &&
-      (high->verdict == Trial::Verdict::kDrops || high->slowest_flow_ms() <= limits.most_completion_ms))
+      (high->verdict == Trial::Verdict::kDrops || high->completion_ms() <= limits.most_completion_ms))
     return std::nullopt;
 
   const double limit_ms = *limits.most_completion_ms;
-  const double low_ms = low != nullptr ? low->slowest_flow_ms().value_or(0) : 0;
+  const double low_ms = low != nullptr ? low->completion_ms().value_or(0) : 0;
   if (high == nullptr) return low_ms > 0 ? low->scale * limit_ms / low_ms : std::optional<double>();
-  const double high_ms = high->slowest_flow_ms().value_or(0);
+  const double high_ms = high->completion_ms().value_or(0);
   if (low_ms == 0) return high->scale * limit_ms / high_ms;
   return low->scale *
          std::pow(high->scale / low->scale, std::log(limit_ms / low_ms) / std::log(high_ms / low_ms));

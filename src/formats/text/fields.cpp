@@ -49,6 +49,12 @@ std::string in_quotes(std::string_view text) {
   return fmt::format("{:?}{}", text.substr(0, kQuotedLetters), text.size() > kQuotedLetters ? "..." : "");
 }
 
+std::string csv_cell(std::string_view text) {
+  std::string cell = text.find_first_of("=+-@\t\r") == 0 ? "'" : "";
+  for (const char letter : text) cell.append(letter == '"' ? 2 : 1, letter);
+  return text.find_first_of("\",;#\t\r\n") == std::string_view::npos ? cell : '"' + cell + '"';
+}
+
 Result<std::int64_t> parse_whole(std::string_view text, std::int64_t highest) {
   std::int64_t number = 0;
   if (!parse_all(text, number)) {

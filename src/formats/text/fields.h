@@ -24,6 +24,9 @@ void split_words(std::string_view line, std::vector<std::string_view>& words);
 // A user's text, made short and printable for a message.
 std::string in_quotes(std::string_view text);
 
+// A user's text as a field of CSV. An apostrophe goes before one that a spreadsheet would run as a formula.
+std::string csv_cell(std::string_view text);
+
 // From 0 to `highest`. Takes "12", "12.0" and "1.2e1". Refuses "12.000", which is 12,000 in many countries.
 Result<std::int64_t> parse_whole(std::string_view text, std::int64_t highest);
 

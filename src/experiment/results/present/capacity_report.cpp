@@ -40,7 +40,8 @@ std::string criterion(const CapacityReport& report) {
                                  100 * limits.most_dropped_share);
   if (report.flow_share == 0) return text + ".";
   if (limits.most_completion_ms)
-    text += " and every flow finishes within " + milliseconds(*limits.most_completion_ms);
+    text += fmt::format(" and every {} finishes within {}", report.times_jobs ? "job and flow" : "flow",
+                        milliseconds(*limits.most_completion_ms));
   return fmt::format(
       "{}. {} of the bytes are in flows with no duration, which wait and are never dropped; "
       "--max-completion-ms sets how long they may take.",
@@ -160,6 +161,7 @@ std::vector<std::string> all_warnings(const CapacityReport& report) {
 Table capacity_table(const CapacityReport& report) {
   std::vector<std::string> shown = {"direct share", "mean queueing"};
   if (report.flow_share > 0) shown = {"p50 flow completion", "slowest flow"};
+  if (report.times_jobs) shown = {"mean job time", "longest job"};
   Table rows = {{"", "scale", "limited by", shown[0], shown[1], "rehearsals"}};
   for (const Entry& entry : report.entries) {
     auto& row = rows.emplace_back(std::vector<std::string>{
@@ -179,11 +181,13 @@ Json entry_json(const Entry& entry) {
   Json trials = Json::array();
   for (const Trial& trial : entry.trials.all) {
     const std::optional<double> slowest = trial.slowest_flow_ms();
+    const std::optional<double> completion = trial.completion_ms();
     trials.push_back({{"scale", trial.scale},
                       {"engine", name_of(trial.engine)},
                       {"carried", trial.carried()},
                       {"stopped", trial.summary.is_null()},
                       {"dropped_share", trial.dropped_share},
+                      {"completion_ms", completion ? Json(*completion) : Json()},
                       {"slowest_flow_ms", slowest ? Json(*slowest) : Json()}});
   }
   const auto or_null = [](std::optional<double> figure) { return figure ? Json(*figure) : Json(); };

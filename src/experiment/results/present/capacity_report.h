@@ -20,8 +20,9 @@ struct CapacityReport {
 
   std::string subject;  // Names the trace and the fabrics.
   CapacityLimits limits;
-  double flow_share = 0;  // Of the trace's bytes, those in rows with no duration.
-  std::string swept_key;  // Empty if nothing was swept.
+  bool times_jobs = false;  // The limit on completion is for jobs too.
+  double flow_share = 0;    // Of the trace's bytes, those in rows with no duration.
+  std::string swept_key;    // Empty if nothing was swept.
   std::vector<Entry> entries;
   std::vector<std::string> warnings;
 

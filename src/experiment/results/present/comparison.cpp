@@ -58,6 +58,8 @@ void list_troubles(const Candidate& candidate, const std::string& prefix, Judgem
 
 // Results before 0.6.0 have no digest.
 bool ran_same_trace(const Json& setup, const Json& other) {
+  if (setup.contains("input_digest") && other.contains("input_digest"))
+    return setup.at("input_digest") == other.at("input_digest");
   return std::ranges::all_of(
       std::array{"trace_rows", "trace_bytes", "trace_ms", "trace_digest"}, [&](const char* key) {
         return !setup.contains(key) || !other.contains(key) || setup.at(key) == other.at(key);
@@ -158,12 +160,20 @@ Judgement judge(std::span<const Candidate> candidates) {
   return verdict;
 }
 
-Json main_measures(const Json& summary) {
+bool any_has_jobs(std::span<const Candidate> candidates) {
+  return std::ranges::any_of(candidates, [](const Candidate& each) { return each.summary.contains("jobs"); });
+}
+
+Json main_measures(const Json& summary, bool with_jobs) {
   Json measures = Json::array();
   const auto add = [&](std::string_view label, const std::string& text) {
     measures.push_back({{"label", label}, {"text", text}});
   };
   const Json& score = summary.at("score");
+  if (with_jobs || summary.contains("jobs")) {
+    add("mean job time", milliseconds(of_jobs(summary, "mean_ms")));
+    add("longest job", milliseconds(of_jobs(summary, "max_ms")));
+  }
   add("p50 retarget", retarget_time(score, "p50_ms"));
   add("p99 retarget", retarget_time(score, "p99_ms"));
   add("needs ready", percent(all_needs(score).value("ready_share", Json())));  // Results of 0.3.0 lack it.
@@ -191,7 +201,7 @@ Json main_measures(const Json& summary) {
 std::string describe_comparison(std::span<const Candidate> candidates) {
   constexpr std::size_t kLeastWidth = 10;
   std::vector<std::string> lines = {fmt::format("{:26}", "")};
-  for (const Json& measure : main_measures(candidates.front().summary)) {
+  for (const Json& measure : main_measures(candidates.front().summary, any_has_jobs(candidates))) {
     lines.push_back(fmt::format("{:26}", measure.at("label").get<std::string>()));
   }
   for (const Candidate& candidate : candidates) {
@@ -200,7 +210,8 @@ std::string describe_comparison(std::span<const Candidate> candidates) {
       *line++ += fmt::format("  {:>{}}", text, std::max(kLeastWidth, candidate.name.size()));
     };
     add_cell(candidate.name);
-    for (const Json& measure : main_measures(candidate.summary)) add_cell(measure.at("text"));
+    for (const Json& measure : main_measures(candidate.summary, any_has_jobs(candidates)))
+      add_cell(measure.at("text"));
   }
   const Judgement verdict = judge(candidates);
   lines.emplace_back();

@@ -51,8 +51,10 @@ struct Judgement {
 // Ranks those that pass, as rank() does.
 Judgement judge(std::span<const Candidate> candidates);
 
-// The main measures of a run, as {"label", "text"} for people.
-Json main_measures(const Json& summary);
+// The main measures of a run, as {"label", "text"} for people. Runs that stand side by side need the same
+// measures, so `with_jobs` adds those of jobs even if it has none.
+Json main_measures(const Json& summary, bool with_jobs = false);
+bool any_has_jobs(std::span<const Candidate> candidates);
 
 // A table and the verdict, for a terminal.
 std::string describe_comparison(std::span<const Candidate> candidates);

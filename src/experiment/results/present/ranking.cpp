@@ -127,6 +127,9 @@ constexpr std::array kMeasures = {
     Measure{"its unfinished flows number",
             [](const Json& s) { return figure(s.at("flows").at("unfinished")); },
             [](const Json& s) { return count(s.at("flows").at("unfinished")); }, 0, 0.02},
+    // The model can err only in the network's part of a job's time, and the rest is the same for all.
+    Measure{"its mean job time is", [](const Json& s) { return figure(of_jobs(s, "mean_network_ms")); },
+            [](const Json& s) { return milliseconds(of_jobs(s, "mean_ms")); }, 0.01, 0.005, kCompletionError},
     Measure{"its flows finish in", completion_ms, completion_text, 0, 0.02, kCompletionError},
     Measure{"its slowest flow takes", [](const Json& s) { return figure(s.at("flows").at("max_ms")); },
             [](const Json& s) { return milliseconds(s.at("flows").at("max_ms")); }, 0.5, 0.05,

@@ -19,7 +19,7 @@ std::string report_page(const std::vector<Candidate>& candidates) {
   for (const Candidate& candidate : candidates) {
     data["runs"].push_back({{"name", candidate.name},
                             {"passes", candidate.passes()},
-                            {"measures", main_measures(candidate.summary)},
+                            {"measures", main_measures(candidate.summary, any_has_jobs(candidates))},
                             {"summary", candidate.summary},
                             {"charts", candidate.charts}});
   }

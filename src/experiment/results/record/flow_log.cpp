@@ -10,11 +10,11 @@ void FlowLog::finished(FlowId flow, Duration taken) {
   file_.fail_if(entries_.add({.line = flow.line, .at = taken, .began = flow.began}));
 }
 
-Result<Json> FlowLog::commit(const Trace& trace) {
+Result<Json> FlowLog::commit(const Trace& trace, JobLog& jobs) {
   const auto rows = trace.rows(TorId(0), TorId(layout_.tors));
   while (const std::optional<TraceRow> row = rows->next()) {
     if (row->duration == 0s)
-      HELIO_TRY(entries_.add({row->line, true, row->start, row->bytes, row->src, row->dst}));
+      HELIO_TRY(entries_.add({row->line, true, row->start, row->bytes, row->src, row->dst, row->job}));
   }
 
   file_.write("line,src,dst,bytes,start_us,completion_us\n");
@@ -32,7 +32,8 @@ Result<Json> FlowLog::commit(const Trace& trace) {
     const bool done = finishes.size() >= (is_tor(entry.dst) ? 1 : parts_of_flow_to_all(layout_.tors));
     const std::int64_t taken_us = done ? whole_us(finishes.back().at) : Distribution::kInfinite;
     completions.add(taken_us);
-    file_.print("{},{},{},{},{},{}\n", entry.line, entry.src,
+    jobs.add_flow(entry.job, done ? entry.at + (taken_us * 1us) : Duration::max());
+    file_.print("{},{},{},{},{},{}\n", line_in_file(entry.line), entry.src,
                 is_tor(entry.dst) ? fmt::to_string(entry.dst) : "*", entry.bytes.value, whole_us(entry.at),
                 done ? fmt::to_string(taken_us) : "");
     return {};

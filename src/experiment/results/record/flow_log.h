@@ -1,6 +1,6 @@
 #pragma once
 
-#include "experiment/results/result_files.h"
+#include "experiment/results/record/job_log.h"
 #include "fabric/layout.h"
 #include "formats/store/external_sorter.h"
 #include "formats/trace.h"
@@ -18,7 +18,7 @@ class FlowLog {
   void set_baseline(HostId host, Time at) { earlier_until_[host] = at; }
   void finished(FlowId flow, Duration taken);
   // Returns the "flows" part of the summary.
-  Result<Json> commit(const Trace& trace);
+  Result<Json> commit(const Trace& trace, JobLog& jobs);
 
  private:
   // A flow's finishes, of which one to all ToRs has several, sort just before its start.
@@ -29,6 +29,7 @@ class FlowLog {
     Bytes bytes;
     TorId src;
     TorId dst;
+    std::uint32_t job = kNoJob;
     Time began;
 
     friend auto operator<=>(const Entry&, const Entry&) = default;

@@ -49,12 +49,13 @@ Result<Coflow> parse_coflow(const WordFile& file) {
 }
 
 // Each reducer's bytes come evenly from the mappers; the first few send one byte more if need be.
-Result<> add_flows(WordFile& file, const Coflow& coflow) {
+Result<> add_flows(WordFile& file, const Coflow& coflow, JobList& jobs) {
+  const std::uint32_t job = HELIO_TRY(file.lines().locate(jobs.number_of(file.words().front())));
   const std::int64_t mappers = std::ssize(coflow.mappers);
   for (const auto& [reducer, bytes] : coflow.reducers) {
     for (std::int64_t index = 0; index < mappers; ++index) {
       const Bytes share = bytes / mappers + Bytes(index < bytes.value % mappers ? 1 : 0);
-      HELIO_TRY(file.add({coflow.mappers[index], reducer, share, coflow.arrival}));
+      HELIO_TRY(file.add({coflow.mappers[index], reducer, share, coflow.arrival, job}));
     }
   }
   return {};
@@ -72,7 +73,7 @@ Result<> read_coflow(ImportIntake& intake) {
   std::int64_t found = 0;
   for (; HELIO_TRY(file.next()); ++found) {
     const Result<Coflow> coflow = parse_coflow(file);
-    HELIO_TRY(coflow ? add_flows(file, *coflow) : intake.malformed(coflow.error()));
+    HELIO_TRY(coflow ? add_flows(file, *coflow, intake.jobs()) : intake.malformed(coflow.error()));
   }
   return file.check_count("coflows", declared, found);
 }

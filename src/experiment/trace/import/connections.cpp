@@ -3,16 +3,15 @@
 #include <cfloat>
 
 #include "experiment/trace/import/readers.h"
-#include "experiment/trace/import/word_file.h"
+#include "experiment/trace/import/triggers.h"
 
 namespace heliostat {
 namespace {
 
 constexpr std::string_view kArrow = "->";
 
-// These order flows or chain them, and change no flow's size or start.
-constexpr auto kIdleAttributes =
-    std::to_array<std::string_view>({"id", "prio", "send_done_trigger", "recv_done_trigger"});
+// These name or order flows, and change no flow's size or start.
+constexpr auto kIdleAttributes = std::to_array<std::string_view>({"id", "prio"});
 // Nor do these, of htsim's forks, in which `addon` has no value and `msg` may have none.
 constexpr auto kBareAttributes = std::to_array<std::string_view>({"addon", "msg"});
 
@@ -29,12 +28,16 @@ struct Attributes {
   std::string_view size;
   std::string_view start;
   std::string_view trigger;
+  std::string_view send_done;
+  std::string_view recv_done;
   std::string_view unknown;  // The name of the first attribute that means nothing here.
 
   // Null for a name that says nothing about the traffic.
   std::string_view* value_of(std::string_view name) {
     if (is_keyword(name, "size")) return &size;
     if (is_keyword(name, "start")) return &start;
+    if (is_keyword(name, "send_done_trigger")) return &send_done;
+    if (is_keyword(name, "recv_done_trigger")) return &recv_done;
     return is_keyword(name, "trigger") ? &trigger : nullptr;
   }
 };
@@ -57,7 +60,9 @@ class MatrixReader {
             declared.value_or(0) + HELIO_TRY(file_.whole(words[1], "number of connections", INT32_MAX));
       } else if (is_keyword(words[0], "failure")) {
         ++failures;
-      } else if (!is_one_of(words[0], std::array{"Triggers", "trigger", "Failures"})) {
+      } else if (is_keyword(words[0], "trigger")) {
+        HELIO_TRY(triggers_.declare(file_));
+      } else if (!is_one_of(words[0], std::array{"Triggers", "Failures"})) {
         ++found;
         HELIO_TRY(add_connection());
       }
@@ -67,6 +72,7 @@ class MatrixReader {
           "a trace holds only traffic, so the file's failed links were left out ({} of them)", failures));
     }
     HELIO_TRY(file_.check_count("connections", declared.value_or(found), found));
+    HELIO_TRY(triggers_.finish(intake_));
     return check_start_unit();
   }
 
@@ -130,7 +136,6 @@ class MatrixReader {
           "--ignore-attribute",
           in_quotes(attributes->unknown));
     }
-    if (!attributes->trigger.empty()) return skip_triggered(*flow);
     if (flow->bytes == Bytes(0)) {
       if (!options_.endless_bytes) {
         return file_.lines().error(
@@ -141,18 +146,20 @@ class MatrixReader {
     latest_start_ = std::max(latest_start_, flow->start);
     if (!first_late_line_ && parse_decimal(attributes->start, DBL_MAX).value_or(0) > 0)
       first_late_line_ = file_.lines().line_number();
-    return file_.add(*flow);
+    const Triggers::Uses uses = HELIO_TRY(parse_triggers(*attributes));
+    if (!uses.started_by && uses.fires.empty()) return file_.add(*flow);
+    return file_.lines().locate(triggers_.add(HELIO_TRY(file_.row_of(*flow)), uses));
   }
 
-  Result<> skip_triggered(const HostFlow& flow) {
-    if (!options_.skip_triggered) {
-      return file_.lines().error(
-          "this flow starts when another ends, which a trace cannot say; --skip-triggered leaves such flows "
-          "out");
+  // A flow has one end here, where htsim tells its sender's from its receiver's.
+  [[nodiscard]] Result<Triggers::Uses> parse_triggers(const Attributes& attributes) const {
+    Triggers::Uses uses;
+    if (!attributes.trigger.empty())
+      uses.started_by = HELIO_TRY(file_.whole(attributes.trigger, "trigger", INT64_MAX));
+    for (const std::string_view fired : {attributes.send_done, attributes.recv_done}) {
+      if (!fired.empty()) uses.fires.push_back(HELIO_TRY(file_.whole(fired, "trigger", INT64_MAX)));
     }
-    HELIO_TRY(intake_.count({.bytes = flow.bytes, .line = file_.lines().line_number()}));
-    intake_.skip(SkipCause::kTriggered, flow.bytes);
-    return {};
+    return uses;
   }
 
   // htsim counts picoseconds, and Ultra Ethernet's fork microseconds. Nobody spreads starts over less than a
@@ -169,6 +176,7 @@ class MatrixReader {
   WordFile file_;
   ImportIntake& intake_;
   const MatrixOptions& options_;
+  Triggers triggers_;
   Duration latest_start_{};
   std::optional<std::uint64_t> first_late_line_;  // Whose start is not 0.
 };

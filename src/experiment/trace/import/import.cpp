@@ -3,6 +3,7 @@
 #include "base/id_limits.h"
 #include "experiment/trace/import/readers.h"
 #include "experiment/trace/import/reshaper.h"
+#include "formats/jobs/job_rows.h"
 
 namespace heliostat {
 namespace {
@@ -33,8 +34,7 @@ Result<> check_options(const ImportOptions& options) {
   const MatrixOptions& matrix = options.matrix;
   for (const auto& [given, name] : {std::pair(matrix.endless_bytes.has_value(), "endless-bytes"),
                                     {matrix.start_unit.has_value(), "start-unit"},
-                                    {!matrix.ignored_attributes.empty(), "ignore-attribute"},
-                                    {matrix.skip_triggered, "skip-triggered"}}) {
+                                    {!matrix.ignored_attributes.empty(), "ignore-attribute"}}) {
     if (given && options.format != ImportFormat::kConnections)
       return bad_input("--{} is for --format connections only", name);
   }
@@ -53,11 +53,20 @@ Result<> check_options(const ImportOptions& options) {
 Result<> read_trace(ImportIntake& intake) {
   // The sink's own errors name the line already, so they must not pass through the reader.
   Result<> taken;
-  const Result<> read = read_trace_file(intake.options().input, kMaxTors, [&](const TraceRow& row) {
-    taken = intake.count(row);
-    return taken ? intake.keep(row) : taken;
-  });
-  return taken ? read : taken;
+  JobRows linked(intake.options().input.string(), kMaxTors);
+  bool any_linked = false;
+  const Result<> read =
+      read_trace_file(intake.options().input, kMaxTors, [&](TraceRow row, const JobCells& cells) -> Result<> {
+        row.job = HELIO_TRY(intake.jobs().number_of(cells.job));
+        if (!cells.only_name_job()) {
+          any_linked = true;
+          return linked.add(row, cells);
+        }
+        taken = intake.count(row);
+        return taken ? intake.keep(row) : taken;
+      });
+  HELIO_TRY(taken ? read : taken);
+  return any_linked ? intake.keep(HELIO_TRY(linked.finish())) : Result<>();
 }
 
 Result<> write_rows(ImportIntake& intake, TraceWriter& writer) {
@@ -99,10 +108,13 @@ Result<ImportReport> import_trace(const ImportOptions& options, const std::files
                      intake.tors(), kMaxTors);
   }
   if (intake.names_servers()) writer.name_servers();
+  if (!intake.jobs().all().empty()) writer.name_jobs();
+  const std::optional<JobGraph>& graph = intake.graph();
+  if (graph) writer.name_waits();
   HELIO_TRY(write_rows(intake, writer));
 
   ImportReport& report = intake.report();
-  report.written = writer.totals();
+  report.written = graph ? HELIO_TRY(Reshaper(intake, 0s, writer).add(*graph)) : writer.totals();
   report.written.tors = intake.tors() * options.reshaping.tiles;
   if (report.written.rows == 0) return nothing_to_write(options, report);
   if (holds_flow_records(options.format)) {

@@ -49,7 +49,6 @@ struct MatrixOptions {
   std::optional<Bytes> endless_bytes;  // The length of a flow that never ends.
   std::optional<StartUnit> start_unit;
   std::vector<std::string> ignored_attributes;
-  bool skip_triggered = false;
 };
 
 struct ImportOptions {
@@ -79,14 +78,13 @@ enum class SkipCause : std::uint8_t {
   kNoBytes,
   kNoAddress,
   kNoTime,
-  kTriggered,  // It starts when another flow ends, which only a simulation can tell.
   kOutsideCut,
   kMalformed,
   kMirrored,  // A reply whose bytes are only the exporter's copy of the request's.
 };
 constexpr auto enum_names(SkipCause) {
   return std::to_array<std::string_view>({"same_tor", "unmapped_source", "unmapped_destination", "duplicate",
-                                          "other_exporter", "no_bytes", "no_address", "no_time", "triggered",
+                                          "other_exporter", "no_bytes", "no_address", "no_time",
                                           "outside_cut", "malformed", "mirrored"});
 }
 

@@ -20,6 +20,7 @@ Result<> ImportIntake::count_bytes(const TraceRow& row, Bytes bytes) {
 
 std::unexpected<Error> ImportIntake::error_at(const TraceRow& row, const Error& error) const {
   if (error.kind != Error::Kind::kBadInput) return std::unexpected(error);
+  if (row.line == 0) return bad_input("{}: {}", options_.input.string(), error.message);
   return bad_input("{}:{}: {}", options_.input.string(), row.line, error.message);
 }
 
@@ -32,6 +33,29 @@ Result<> ImportIntake::keep(const TraceRow& row) {
   }
   timeline_.add(row);
   return rows_.add(row);
+}
+
+// A row that stays within its ToR counts as skipped, though it is written, for others to wait for.
+Result<> ImportIntake::keep(JobGraph graph) {
+  if (options_.reshaping.from > 0s || options_.reshaping.to)
+    return bad_input(
+        "--from and --to cannot cut {}: its rows wait for each other, so their times are not known",
+        options_.input.string());
+  for (const JobStep& step : graph.steps()) {
+    TraceTotals own;
+    if (const Result<> counted = graph.count(step, 0s, own); !counted)
+      return error_at(step.row, counted.error());
+    HELIO_TRY(count_bytes(step.row, own.bytes + own.local_bytes));
+    span_tors(own.tors);
+    names_servers_ |= step.row.servers.named();
+    report_.kept.bytes += own.bytes;
+    report_.skipped[SkipCause::kSameTor].bytes += own.local_bytes;
+    if (step.row.bytes == Bytes()) continue;
+    ++report_.read.records;
+    ++(own.rows > 0 ? report_.kept : report_.skipped[SkipCause::kSameTor]).records;
+  }
+  graph_ = std::move(graph);
+  return {};
 }
 
 Result<> ImportIntake::malformed(const Error& error) {

@@ -3,6 +3,8 @@
 
 #include "experiment/trace/import/import.h"
 #include "experiment/trace/import/timeline.h"
+#include "formats/jobs/job_graph.h"
+#include "formats/jobs/job_list.h"
 #include "formats/store/external_sorter.h"
 #include "formats/text/line_reader.h"
 
@@ -22,6 +24,11 @@ class ImportIntake {
   void skip(SkipCause cause, Bytes bytes) { report_.skipped[cause].add(bytes); }
   // Skips a row that would put nothing into the fabric.
   Result<> keep(const TraceRow& row);
+
+  JobList& jobs() { return jobs_; }
+  // Counts and keeps the rows that wait for each other. Call it once at most.
+  Result<> keep(JobGraph graph);
+  [[nodiscard]] const std::optional<JobGraph>& graph() const { return graph_; }
 
   // Passes on the error in reading a record, unless the user asked for such records to be skipped.
   Result<> malformed(const Error& error);
@@ -59,6 +66,8 @@ class ImportIntake {
   ImportReport report_;
   std::size_t tors_ = 0;
   Timeline timeline_;
+  JobList jobs_;
+  std::optional<JobGraph> graph_;
   Stretch recording_;
   bool names_servers_ = false;
   bool warned_of_duration_ = false;

@@ -52,13 +52,18 @@ Result<Duration> Reshaper::sped_up(Duration time) const {
   return std::chrono::floor<std::chrono::microseconds>(Duration(std::llround(nanos)));
 }
 
-Result<> Reshaper::write(TraceRow row) {
+Result<> Reshaper::resize(TraceRow& row) {
   const Duration end = HELIO_TRY(sped_up(row.start + row.duration));
   row.start = HELIO_TRY(sped_up(row.start));
   if (row.duration > 0s) row.duration = std::max<Duration>(end - row.start, 1us);
   const std::optional<Bytes> bytes = scaler_.scaled(row.bytes);
   if (!bytes) return bad_input("--scale would give this record more than {} bytes", kMaxRowBytes.value);
   row.bytes = *bytes;
+  return {};
+}
+
+Result<> Reshaper::write(TraceRow row) {
+  HELIO_TRY(resize(row));
   return row.dst == kAllTors && reshaping_.tiles > 1 ? write_for_each_pair(row) : write_in_each_tile(row);
 }
 
@@ -85,9 +90,57 @@ Result<> Reshaper::write_for_each_pair(const TraceRow& row) {
 
 Result<> Reshaper::write_in_each_tile(TraceRow row) {
   for (std::size_t tile = 0; tile < reshaping_.tiles; ++tile) {
-    HELIO_TRY(writer_.write(row));
+    HELIO_TRY(writer_.write(row, {job_in_tile(row.job, tile)}));
     row.src = TorId(row.src.value + intake_.tors());
     row.dst = TorId(row.dst.value + intake_.tors());
+  }
+  return {};
+}
+
+std::string Reshaper::job_in_tile(std::uint32_t job, std::size_t tile) const {
+  const std::string_view name = intake_.jobs().name_of(job);
+  return name.empty() || reshaping_.tiles == 1 ? std::string(name) : fmt::format("{}.{}", name, tile);
+}
+
+Result<TraceTotals> Reshaper::add(const JobGraph& graph) {
+  TraceTotals totals = writer_.totals();
+  const std::vector<Duration> starts = graph.earliest_starts();
+  for (StepIndex index = 0; index < starts.size(); ++index) {
+    if (const Result<> written = write(graph, index, starts[index], totals); !written)
+      return intake_.error_at(graph.steps()[index].row, written.error());
+  }
+  return totals;
+}
+
+Result<> Reshaper::write(const JobGraph& graph, StepIndex index, Duration earliest_start,
+                         TraceTotals& totals) {
+  JobStep step = graph.steps()[index];
+  if (step.row.dst == kAllTors && reshaping_.tiles > 1)
+    return bad_input("--tile cannot copy a row to * that waits or has an id");
+  if (graph.steps().size() * reshaping_.tiles > kMaxJobSteps)
+    return bad_input("--tile would make more than {} rows that wait", kMaxJobSteps);
+  HELIO_TRY(resize(step.row));
+  const Duration delay = HELIO_TRY(sped_up(step.delay));
+  const Duration start = HELIO_TRY(sped_up(earliest_start));
+  totals.length = std::max(totals.length, start + step.row.duration);
+  for (std::size_t tile = 0; tile < reshaping_.tiles; ++tile) {
+    HELIO_TRY(graph.count(step, start, totals));
+    const auto id_of = [&](StepIndex other) { return (other * reshaping_.tiles) + tile + 1; };
+    const auto in_tile = [&](TorId tor) { return TorId(tor.value + (tile * intake_.tors())); };
+    TraceRow row = step.row;
+    row.src = in_tile(row.src);
+    row.dst = in_tile(row.dst);
+    std::string& tors = group_texts_[{step.group, tile}];
+    if (step.collective && tors.empty()) {
+      std::vector<TorGroup::Member> members;
+      for (const auto& [tor, ranks] : graph.group_of(step).members())
+        members.push_back({in_tile(tor), ranks});
+      tors = TorGroup(members).text();
+    }
+    HELIO_TRY(writer_.write(
+        row, {job_in_tile(row.job, tile), fmt::to_string(id_of(index)),
+              fmt::format("{}", fmt::join(graph.awaited_by(index) | std::views::transform(id_of), " ")),
+              delay, step.collective, step.collective ? tors : std::string_view(), step.announced}));
   }
   return {};
 }

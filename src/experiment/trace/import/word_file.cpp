@@ -41,8 +41,8 @@ Result<> WordFile::check_count(std::string_view things, std::int64_t declared, s
   return {};
 }
 
-Result<> WordFile::add(const HostFlow& flow) {
-  TraceRow row{.start = flow.start, .bytes = flow.bytes, .line = lines_.line_number()};
+Result<TraceRow> WordFile::row_of(const HostFlow& flow) const {
+  TraceRow row{.start = flow.start, .bytes = flow.bytes, .line = lines_.line_number(), .job = flow.job};
   row.src = HELIO_TRY(tor_of(flow.src));
   row.dst = HELIO_TRY(tor_of(flow.dst));
   // A ToR's only host has the whole rack's rate, and a coflow's hosts are racks.
@@ -51,6 +51,11 @@ Result<> WordFile::add(const HostFlow& flow) {
     row.servers = {static_cast<std::uint16_t>(flow.src % per_tor),
                    static_cast<std::uint16_t>(flow.dst % per_tor), per_tor};
   }
+  return row;
+}
+
+Result<> WordFile::add(const HostFlow& flow) {
+  const TraceRow row = HELIO_TRY(row_of(flow));
   HELIO_TRY(intake_->count(row));
   return intake_->keep(row);
 }

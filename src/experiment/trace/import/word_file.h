@@ -13,6 +13,7 @@ struct HostFlow {
   std::int64_t dst = 0;
   Bytes bytes;
   Duration start{};
+  std::uint32_t job = kNoJob;
 };
 
 class WordFile {
@@ -37,6 +38,7 @@ class WordFile {
   // At the end of the file: an error if it holds more or fewer `things` than its header says, as when cut
   // short.
   Result<> check_count(std::string_view things, std::int64_t declared, std::int64_t found);
+  [[nodiscard]] Result<TraceRow> row_of(const HostFlow& flow) const;
   Result<> add(const HostFlow& flow);
 
  private:
