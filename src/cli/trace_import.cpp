@@ -5,6 +5,7 @@
 #include "cli/command.h"
 #include "experiment/trace/import/import.h"
 #include "experiment/trace/import/timeline.h"
+#include "formats/jobs/collective.h"
 #include "formats/text/output_file.h"
 
 namespace heliostat {
@@ -58,7 +59,7 @@ class TraceImport final : public Command {
     const std::pair<double, double> any_second{0, kMaxTraceLength / 1s};
     return {
         .words = "trace import",
-        .summary = "Turn flow records or a simulator's traffic file into a trace",
+        .summary = "Turn flow records, a simulator's traffic file or a training job into a trace",
         .options =
             {{"FILE", &input_, "The recording; may be gzip or zstd", true},
              {"--format", &format_, "What wrote it", true, {formats.begin(), formats.end()}},
@@ -70,6 +71,35 @@ class TraceImport final : public Command {
               false,
               {},
               {{1, ServerEnds::kMostPerTor}}},
+             {"--ranks-per-tor",
+              &training_.ranks_per_tor,
+              "For aicb and chakra: rank r is on ToR r / N",
+              false,
+              {},
+              {{1, kMaxRanks}}},
+             {"--placement", &placement_, "CSV of rank,tor, in place of --ranks-per-tor"},
+             {"--ranks",
+              &training_.ranks,
+              "The job's number of ranks, if its file does not say",
+              false,
+              {},
+              {{1, kMaxRanks}}},
+             {"--comm-groups", &comm_groups_,
+              "JSON that gives the ranks of each of a chakra trace's process groups"},
+             {"--local-gbps",
+              &local_gbps_,
+              "A rank's speed within its rack; without it, such traffic takes no time",
+              false,
+              {},
+              {{1, 100'000}}},
+             {"--iterations",
+              &iterations_,
+              "Of an aicb workload, one after another",
+              false,
+              {},
+              {{1, 10'000}}},
+             {"--announce", &training_.announce,
+              "The job sends a notice of each transfer as soon as it knows its start"},
              {"--sampling-rate",
               &sampling_rate_,
               "For goflow2 records whose rate is 0",
@@ -134,10 +164,15 @@ class TraceImport final : public Command {
                           .utc = utc_,
                           .skip_malformed = skip_malformed_,
                           .matrix = matrix_,
+                          .training = training_,
                           .reshaping = {.from = as_time(from_),
                                         .speed = speed_,
                                         .scale = scale_,
                                         .tiles = static_cast<std::size_t>(tiles_)}};
+    options.training.placement = placement_;
+    options.training.comm_groups = comm_groups_;
+    options.training.iterations = static_cast<std::size_t>(iterations_);
+    if (local_gbps_) options.training.local_speed = gbps(*local_gbps_);
     if (!counters_.empty()) options.counters = HELIO_TRY(parse_enum<Counters>(counters_));
     if (!falls_.empty()) options.falls = HELIO_TRY(parse_enum<Falls>(falls_));
     if (!repeats_.empty()) options.repeats = HELIO_TRY(parse_enum<Repeats>(repeats_));
@@ -168,6 +203,11 @@ class TraceImport final : public Command {
   std::optional<std::int64_t> endless_bytes_;
   std::string start_unit_;
   MatrixOptions matrix_;
+  TrainingOptions training_;
+  std::string placement_;
+  std::string comm_groups_;
+  std::optional<std::int64_t> local_gbps_;
+  std::int64_t iterations_ = 1;
   double from_ = 0;
   std::optional<double> to_;
   double speed_ = 1;

@@ -70,13 +70,6 @@ Result<TraceRow> parse_transfer(const CsvReader& csv, std::size_t tors) {
   return row;
 }
 
-Result<Collective> parse_collective(std::string_view text) {
-  for (const Collective kind : all_values<Collective>()) {
-    if (plain_name(name_of(kind)) == plain_name(text)) return kind;
-  }
-  return bad_input("{} is none of {}", in_quotes(text), fmt::join(enum_names(Collective()), ", "));
-}
-
 // Without `after`, columns named id and delay_us are some other program's, as are `tors` without
 // `collective`.
 Result<JobCells> parse_job_cells(const CsvReader& csv) {

@@ -134,9 +134,22 @@ bool run_cabling(std::string_view bytes) {
   return true;
 }
 
+bool run_jobs(std::string_view bytes) {
+  const Result<Trace> trace = Trace::load_with_graph(as_file(bytes), kTors);
+  if (!accepted(trace)) return false;
+  const Result<Trace> expanded = trace->at_earliest_starts();
+  HELIO_CHECK(expanded.has_value());
+  TraceTotals totals;
+  const auto cursor = expanded->rows(TorId(0), TorId(kTors));
+  while (const std::optional<TraceRow> row = cursor->next()) HELIO_CHECK(totals.add(*row) == true);
+  HELIO_CHECK(totals.rows == trace->row_count() && totals.bytes == trace->bytes());
+  return true;
+}
+
 bool run_import(ImportFormat format, std::string_view bytes, std::string_view map) {
   ImportOptions options{.input = as_file(bytes), .format = format};
   if (!map.empty()) options.map = as_file(map, "map");
+  if (format == ImportFormat::kAicb) options.training.ranks_per_tor = 1;
   const Result<ImportReport> report = import_trace(options, "/dev/null");
   if (!accepted(report)) return false;
   Bytes accounted = report->kept.bytes;
@@ -168,6 +181,10 @@ std::vector<FuzzTarget> text_targets() {
        {"start_us,src,dst,bytes,duration_us\n50,1,*,9000,70\n0,3,4,1500000,100\n10,3,4,77,\n5,2,2,1,1\n",
         "Title\r\n\"dst\";src;note;bytes;start_us\r\n1;2;\"a;\r\nb\";1e3;7.0\r\n;;;;\r\n"},
        run_trace},
+      {"jobs",
+       {"start_us,src,dst,bytes,job,id,after,delay_us,collective,tors\n0,1,2,9,j,a,,,,\n0,,,80,j,b,a "
+        "c,5,all_to_all,0-4/2x2 7\n3,0,0,0,k,c,a,,,\n"},
+       run_jobs},
       {"notices", notices, run_notices},
       {"job_notices", notices, run_job_notices},
       {"schedule",
@@ -196,6 +213,16 @@ std::vector<FuzzTarget> text_targets() {
       importer(ImportFormat::kHtsim, {"62 66 560 182729\n6 11 9 0\n5 6 400 1999"}),
       importer(ImportFormat::kConnections,
                {"Nodes 4\nConnections 2\n0->1 id 1 start 7000000 size 20\n1->2 msg start 0 size 30 addon\n"}),
+      {"triggers",
+       {"0->1 start 0 size 20 send_done_trigger 1\n1->2 trigger 1 size 30 recv_done_trigger 2\n2->0 trigger "
+        "2 size 5\ntrigger id 1 multishot\ntrigger id 2 barrier count 1\n"},
+       [](std::string_view text) { return run_import(ImportFormat::kConnections, text, {}); }},
+      importer(ImportFormat::kAicb,
+               {"MICRO ep: 2 pp: 2 ga: 2 all_gpus: 8 pp_comm: 9\n2\na -1 5 ALLTOALL_EP 64 1 NONE 0 1 "
+                "ALLREDUCE 80 1\na -1 5 ALLTOALL_EP 64 1 NONE 0 1 NONE 0 1\n",
+                "[rank0 ~ "
+                "rank3]\ncomm_type,comm_group,comm_group_size,msg_size\nall_reduce,tp_group,2,8\nepoch_end,"
+                "None,None,0\nbroadcast,dp_group,2,9\n"}),
       importer(ImportFormat::kNfdump,
                {flow_records(kOldNfdumpHeader, old_nfdump_line) + "Summary\nflows,bytes\n1,2,3,4,5,6\n",
                 flow_records(kNewNfdumpHeader, new_nfdump_line)},

@@ -28,6 +28,13 @@ Bytes passed_on(Collective kind, const TorGroup& group, Bytes buffer) {
 
 }  // namespace
 
+Result<Collective> parse_collective(std::string_view text) {
+  for (const Collective kind : all_values<Collective>()) {
+    if (plain_name(name_of(kind)) == plain_name(text)) return kind;
+  }
+  return bad_input("{} is none of {}", in_quotes(text), fmt::join(enum_names(Collective()), ", "));
+}
+
 TorGroup::TorGroup(std::span<const Member> members) {
   boost::unordered_flat_map<std::size_t, std::size_t> places;
   for (const Member& member : members) {

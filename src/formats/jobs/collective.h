@@ -24,6 +24,9 @@ constexpr auto enum_names(Collective) {
                                           "broadcast", "reduce", "scatter", "gather"});
 }
 
+// Letter case and punctuation do not count.
+Result<Collective> parse_collective(std::string_view text);
+
 inline constexpr std::int64_t kMaxRanks = 1 << 24;
 inline constexpr std::int64_t kMaxCollectiveFlows = 1 << 24;
 

@@ -8,6 +8,31 @@
 namespace heliostat {
 namespace {
 
+Result<> check_training_options(const ImportOptions& options) {
+  const TrainingOptions& job = options.training;
+  const bool is_aicb = options.format == ImportFormat::kAicb;
+  const bool is_chakra = options.format == ImportFormat::kChakra;
+  const bool has_ranks = is_aicb || is_chakra;
+  if (has_ranks && job.ranks_per_tor.has_value() != job.placement.empty())
+    return bad_input(
+        "--format {} needs either --ranks-per-tor N, or --placement FILE: a CSV with the header rank,tor",
+        name_of(options.format));
+  for (const auto& [given, applies, name] :
+       {std::tuple(job.ranks_per_tor.has_value(), has_ranks, "ranks-per-tor"),
+        {!job.placement.empty(), has_ranks, "placement"},
+        {job.ranks.has_value(), has_ranks, "ranks"},
+        {job.local_speed.has_value(), has_ranks, "local-gbps"},
+        {job.announce, has_ranks, "announce"},
+        {job.iterations != 1, is_aicb, "iterations"},
+        {!job.comm_groups.empty(), is_chakra, "comm-groups"},
+        {options.hosts_per_tor != 1, !has_ranks, "hosts-per-tor"},
+        {options.max_gap.has_value(), !has_ranks, "max-gap"},
+        {options.skip_malformed, !is_chakra, "skip-malformed"}}) {
+    if (given && !applies) return bad_input("--{} does not apply to {} files", name, name_of(options.format));
+  }
+  return {};
+}
+
 // An option that would be ignored is an error, as its user expects an effect.
 Result<> check_options(const ImportOptions& options) {
   const std::string_view format = name_of(options.format);
@@ -47,7 +72,7 @@ Result<> check_options(const ImportOptions& options) {
   }
   const Reshaping& reshaping = options.reshaping;
   if (reshaping.to && *reshaping.to <= reshaping.from) return bad_input("--to must be later than --from");
-  return {};
+  return check_training_options(options);
 }
 
 Result<> read_trace(ImportIntake& intake) {
@@ -99,7 +124,8 @@ Result<ImportReport> import_trace(const ImportOptions& options, const std::files
   TraceWriter writer = HELIO_TRY(TraceWriter::create(output));
 
   constexpr EnumArray<ImportFormat, Result<> (*)(ImportIntake&)> kReaders{
-      {read_coflow, read_htsim, read_connections, read_nfdump, read_goflow2, read_trace}};
+      {read_coflow, read_htsim, read_connections, read_nfdump, read_goflow2, read_trace, read_aicb,
+       read_chakra}};
   ImportIntake intake(options);
   HELIO_TRY(kReaders[options.format](intake));
   HELIO_TRY(intake.check_times());

@@ -10,9 +10,19 @@
 
 namespace heliostat {
 
-enum class ImportFormat : std::uint8_t { kCoflow, kHtsim, kConnections, kNfdump, kGoflow2, kTrace };
+enum class ImportFormat : std::uint8_t {
+  kCoflow,
+  kHtsim,
+  kConnections,
+  kNfdump,
+  kGoflow2,
+  kTrace,
+  kAicb,
+  kChakra
+};
 constexpr auto enum_names(ImportFormat) {
-  return std::to_array<std::string_view>({"coflow", "htsim", "connections", "nfdump", "goflow2", "trace"});
+  return std::to_array<std::string_view>(
+      {"coflow", "htsim", "connections", "nfdump", "goflow2", "trace", "aicb", "chakra"});
 }
 
 // From routers and switches, with addresses and the time of day.
@@ -51,6 +61,19 @@ struct MatrixOptions {
   std::vector<std::string> ignored_attributes;
 };
 
+// Of the formats that describe a training job's ranks.
+struct TrainingOptions {
+  std::optional<std::int64_t> ranks_per_tor;
+  std::filesystem::path placement;    // In place of that.
+  std::optional<std::int64_t> ranks;  // For a file that does not say.
+  std::filesystem::path comm_groups;
+  std::optional<Rate> local_speed;  // Of each rank, within its rack. Without it, such traffic takes no time.
+  std::size_t iterations = 1;
+  // Notices hide the dark time from transfers that follow a long computation. They are off because today's
+  // training frameworks send none; turn them on to see what doing so would gain. See journal/jobs.md.
+  bool announce = false;
+};
+
 struct ImportOptions {
   std::filesystem::path input;
   ImportFormat format = ImportFormat::kTrace;
@@ -66,6 +89,7 @@ struct ImportOptions {
   // A record that lasts longer, or lies further from the recording, has a wrong time. A day unless given.
   std::optional<Duration> max_gap;
   MatrixOptions matrix;
+  TrainingOptions training;
   Reshaping reshaping;
 };
 

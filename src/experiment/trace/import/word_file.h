@@ -19,6 +19,7 @@ struct HostFlow {
 class WordFile {
  public:
   static Result<WordFile> open(ImportIntake& intake);
+  WordFile(ImportIntake& intake, LineReader lines) : intake_(&intake), lines_(std::move(lines)) {}
 
   // Moves to the next line that is not a '#' comment. False at the end.
   Result<bool> next();
@@ -42,7 +43,6 @@ class WordFile {
   Result<> add(const HostFlow& flow);
 
  private:
-  WordFile(ImportIntake& intake, LineReader lines) : intake_(&intake), lines_(std::move(lines)) {}
   [[nodiscard]] Result<TorId> tor_of(std::int64_t host) const;
 
   ImportIntake* intake_;
