@@ -119,6 +119,25 @@ def test_flows_take_as_long_as_their_packets(heliostat, tmp_path):
     assert model == approx(packets, rel=0.05)
 
 
+def test_rows_that_start_while_the_link_model_is_busy_still_load_the_relays(heliostat, tmp_path):
+    """With 100 times the bytes, the model has the time to follow every change."""
+    times = []
+    for size in (8 * 10**8, 8 * 10**10):
+        write(tmp_path,
+              *(f"0,,,{size},,{tor}.{turn},{f'{tor}.{turn - 1}' if turn else ''},,j,all_to_all,{tor}-{tor + 7}"
+                for turn in range(4) for tor in range(0, 256, 8)))
+        times.append(play(heliostat, tmp_path, "--policy", "none", fabric="tors = 256").jobs["j"][1] / size)
+    assert times[0] == approx(times[1], rel=0.03)
+
+
+def test_a_row_at_a_crowded_tor_is_late_by_a_small_part_of_its_wait(heliostat, tmp_path):
+    write(tmp_path, *(f"0,{tor},0,{tor * 100_000},,in{tor},,,j" for tor in range(1, 61)),
+          *(f"0,61,{tor},1000,,,in{tor},,j" for tor in range(1, 61)))
+    flows = play(heliostat, tmp_path, fabric=ELECTRICAL.replace("16", "62")).flows
+    for first, second in zip(flows[:60], flows[60:], strict=True):
+        assert 0 <= second.start - first.end <= 1 + first.end / 64
+
+
 def test_a_long_delay_is_waited_out(heliostat, tmp_path):
     write(tmp_path, "0,0,1,20000000000,,a,,,j", "0,1,2,1000000,,,a,3600000000,j")
     assert play(heliostat, tmp_path).jobs["j"][1] == approx(3_620_001_000, abs=50)

@@ -58,6 +58,9 @@ void LinkModel::add(HostId host, std::vector<LoadChange> changes) {
   const TorId end = site_.layout.end_tor(host);
   std::erase_if(changes, [&](const LoadChange& change) { return change.src < first || change.src >= end; });
   if (changes.empty()) return;
+  // A flow is late only because the model has run ahead, so none of its load may be left out.
+  for (LoadChange& change : longest_stretch_ ? changes : std::span<LoadChange>())
+    change.at = std::max(change.at, clock_);
   Changes& known = changes_[host];
   if (known.reports.empty()) known.next = changes.front().at;
   known.reports.push_back(std::move(changes));

@@ -1,5 +1,7 @@
 #include "experiment/fast/jobs/job_player.h"
 
+#include <bit>
+
 #include "fabric/server_link.h"
 
 namespace heliostat::fast {
@@ -10,6 +12,8 @@ constexpr std::int64_t kSolutionsInFlow = 4;
 constexpr Duration kLongestTypicalFlow = 100ms;
 // A job with notices to send learns this soon that a row has ended.
 constexpr Duration kNoticeReaction = 100us;
+constexpr std::size_t kMostOtherFlows = 16;  // At a ToR that is not crowded.
+constexpr std::int64_t kWaitOverSlack = 64;
 
 Duration in_whole_us(Duration time) { return std::chrono::floor<std::chrono::microseconds>(time); }
 
@@ -189,41 +193,60 @@ void JobPlayer::look(const Appointment& appointment) {
     }
     std::vector<TorId>& tors = at_senders ? running->second.senders : running->second.receivers;
     finished_.clear();
-    const std::optional<Duration> needed = time_for(
+    const Duration waited = now() - steps_[running->second.step].start;
+    const std::optional<Outlook> outlook = outlook_for(
         waiter, at_senders ? watch_.unsent_at(tors.back()) : watch_.unreceived_at(tors.back(), finished_));
-    if (!needed) tors.pop_back();
+    if (!outlook) tors.pop_back();
     for (const FlowFinished& flow : finished_) {
       ++found_early_[{flow.flow.line, flow.at.time_since_epoch().count()}];
       note_finished(flow);
     }
-    if (needed) return look_after(waiter, now() + *needed);
+    if (outlook)
+      return look_after(waiter, now() + outlook->least_time,
+                        outlook->crowded ? std::optional(waited / kWaitOverSlack) : std::nullopt);
   }
 }
 
-std::optional<Duration> JobPlayer::time_for(StepIndex waiter, std::span<const FlowLeft> flows) const {
+std::optional<JobPlayer::Outlook> JobPlayer::outlook_for(StepIndex waiter,
+                                                         std::span<const FlowLeft> flows) const {
   const auto at_speed = [](Bytes bytes, Rate speed) { return std::min(bytes, speed * 1h) / speed; };
-  std::optional<Duration> needed;
+  const auto line_of = [&](StepIndex step) { return graph_.steps()[step].row.line; };
+  Duration needed{};
   Bytes all;
-  for (const FlowLeft& flow : flows) {
-    const auto running = running_.find(line_in_file(flow.line));
-    if (running == running_.end() ||
-        !std::ranges::binary_search(graph_.awaited_by(waiter), running->second.step))
-      continue;
-    all += flow.own;
-    const Rate speed = std::min(server_link(site_.fabric, flow.servers), tor_speed_);
-    needed = std::max(
-        {needed.value_or(0s), at_speed(std::max(flow.own, flow.shared), speed), at_speed(all, tor_speed_)});
+  std::size_t others = flows.size();
+  // Either list may be far longer than the other, so each skips to where the other has got.
+  std::span<const StepIndex> awaited = graph_.awaited_by(waiter);
+  for (auto flow = flows.begin(); flow != flows.end() && !awaited.empty();) {
+    const std::uint64_t line = line_of(awaited.front());
+    if (row_line(*flow) < line) {
+      flow = std::ranges::lower_bound(flow, flows.end(), line, {}, row_line);
+    } else if (line < row_line(*flow)) {
+      awaited = {std::ranges::lower_bound(awaited, row_line(*flow), {}, line_of), awaited.end()};
+    } else {
+      all += flow->own;
+      const Rate speed = std::min(server_link(site_.fabric, flow->servers), tor_speed_);
+      needed = std::max(needed, at_speed(std::max(flow->own, flow->shared), speed));
+      --others;
+      ++flow;
+    }
   }
-  return needed;
+  if (others == flows.size()) return std::nullopt;
+  return Outlook{std::max(needed, at_speed(all, tor_speed_)), others > kMostOtherFlows};
 }
 
 // Until its delay is over, a row loses nothing by not knowing that it need wait no longer.
-void JobPlayer::look_after(StepIndex waiter, Duration earliest_end) {
+void JobPlayer::look_after(StepIndex waiter, Duration earliest_end, std::optional<Duration> slack) {
   if (steps_[waiter].unended == 0) return;
   const Duration delay = graph_.steps()[waiter].delay;
   const Duration start = std::max(steps_[waiter].start, in_whole_us(earliest_end) + delay);
-  const Duration at = announces_ ? std::min(start, in_whole_us(earliest_end) + kNoticeReaction) : start;
-  agenda_.push({std::max(at, in_whole_us(std::max(earliest_end, now())) + 1us), Task::kLook, waiter});
+  Duration at = announces_ ? std::min(start, in_whole_us(earliest_end) + kNoticeReaction) : start;
+  at = std::max(at, in_whole_us(std::max(earliest_end, now())) + 1us);
+  if (slack) {
+    const auto most_us = static_cast<std::uint64_t>(whole_us(std::max({at - now(), *slack, Duration(1us)})));
+    const Duration grain = 1us * static_cast<std::int64_t>(std::bit_floor(most_us));
+    at = ((now() / grain) + 1) * grain;
+  }
+  agenda_.push({at, Task::kLook, waiter});
 }
 
 Result<Trace> JobPlayer::take_played() {

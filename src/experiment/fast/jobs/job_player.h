@@ -15,6 +15,9 @@ namespace heliostat::fast {
 // earliest that the row could start if that ToR had its links to itself. It ends a window then, and looks
 // again. So every row starts on time, or a microsecond late if it has no delay, and a collective costs about
 // one look for each of its ToRs.
+//
+// At a ToR that is crowded with other rows' flows, that bound is far too early, and each look is dear. There
+// the looks of all rows are gathered on round times, and a row may be late by a small part of its wait.
 class JobPlayer {
  public:
   // The trace has a graph. The references outlive this.
@@ -50,6 +53,10 @@ class JobPlayer {
     std::vector<TorId> senders;  // Both have those that may not be done with it.
     std::vector<TorId> receivers;
   };
+  struct Outlook {
+    Duration least_time{};  // In which a ToR can be done with the flows that a step waits for.
+    bool crowded = false;   // It has many others.
+  };
   enum class Task : std::uint8_t { kLook, kAnnounce, kStart };
   struct Appointment {
     Duration at;
@@ -70,10 +77,10 @@ class JobPlayer {
   void note_ended(StepIndex index, Duration at);
   void note_finished(const FlowFinished& flow);
   void look(const Appointment& appointment);
-  // The least time in which a ToR can be done with those of its flows that the step waits for. Empty if it
-  // has none.
-  [[nodiscard]] std::optional<Duration> time_for(StepIndex waiter, std::span<const FlowLeft> flows) const;
-  void look_after(StepIndex waiter, Duration earliest_end);
+  // Empty if the step waits for none of a ToR's flows.
+  [[nodiscard]] std::optional<Outlook> outlook_for(StepIndex waiter, std::span<const FlowLeft> flows) const;
+  // With a `slack`, the look may come that much too late, and falls where others do.
+  void look_after(StepIndex waiter, Duration earliest_end, std::optional<Duration> slack = {});
 
   const Site& site_;
   const Trace& trace_;
