@@ -169,6 +169,7 @@ decltype(OperatorRequest::body) Operator::draw_membership_change() {
 }
 
 Time Unblocker::tick(Time now, Outbox& out) {
+  if (now < send_at_) return send_at_;
   for (const ReplicaId id : ReplicaSet::first(controllers_).ids()) {
     if (resumes_) out.send(node_of(id), OperatorRequest{resume_id_, SetPaused{false}});
     for (OperatorRequest request : resumes_ ? std::vector<OperatorRequest>() : history_.wiring_requests()) {
@@ -176,7 +177,7 @@ Time Unblocker::tick(Time now, Outbox& out) {
       out.send(node_of(id), std::move(request));
     }
   }
-  return now + kRepeatAfter;
+  return send_at_ = now + kRepeatAfter;
 }
 
 void Inspector::receive(Time /*now*/, NodeId from, Message message, Outbox& /*out*/) {

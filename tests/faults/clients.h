@@ -78,6 +78,7 @@ class Unblocker : public Node {
   const History& history_;
   bool resumes_;
   RequestId resume_id_;
+  Time send_at_;
 };
 
 // Asks every node what it holds, so that the witnesses see the answers.
