@@ -188,6 +188,13 @@ TEST_F(State, KeepsKnownFaultsAcrossASnapshotAndNoTraceOnceTheyEnd) {
   EXPECT_EQ(encode_snapshot(state_), without);
 }
 
+Checked<Entry> entry_for_pins(const CommittedState& state, SetPins pins) {
+  const Site site(state.fabric(), {.tors = state.fabric().tors});
+  PathCounts counts(site);
+  OperatorRequest request{.body = std::move(pins)};
+  return steering_entry(site, counts, state, Time(), request);
+}
+
 TEST_F(State, RequestsMayNotDisplaceAPinOrMoveAnotherKindOfSpine) {
   commit(1, SettingEntry{RequestId(1), SetPins{.pin = {circuit(2, 4, 5)}}});
   EXPECT_TRUE(schedule_entry(state_, kStart, RequestId(2), {one_step(change(2, 4, 5))}));
@@ -195,17 +202,17 @@ TEST_F(State, RequestsMayNotDisplaceAPinOrMoveAnotherKindOfSpine) {
               HasSubstr("pinned"));
   EXPECT_THAT(schedule_entry(state_, kStart, RequestId(2), {one_step(change(1, 0, 5))}).error().message,
               HasSubstr("not demand-aware"));
-  EXPECT_FALSE(check_request(state_, SetPins{.pin = {circuit(2, 4, 6)}}));
-  EXPECT_TRUE(check_request(state_, SetPins{.pin = {circuit(2, 4, 6)}, .unpin = {circuit(2, 4, 5)}}));
+  EXPECT_FALSE(entry_for_pins(state_, SetPins{.pin = {circuit(2, 4, 6)}}));
+  EXPECT_TRUE(entry_for_pins(state_, SetPins{.pin = {circuit(2, 4, 6)}, .unpin = {circuit(2, 4, 5)}}));
 }
 
 TEST_F(State, AnUnpinIsInvalidIfItLeavesOneOfItsPortsPinned) {
   commit(1, SettingEntry{RequestId(1), SetPins{.pin = {circuit(2, 4, 5)}}});
   for (const Circuit& mistaken : {circuit(2, 4, 6), circuit(2, 3, 5)}) {
-    EXPECT_THAT(check_request(state_, SetPins{.unpin = {mistaken}}).error().message,
+    EXPECT_THAT(entry_for_pins(state_, SetPins{.unpin = {mistaken}}).error().message,
                 HasSubstr("`heliostat schedule unpin 2 4 5`"));
   }
-  EXPECT_TRUE(check_request(state_, SetPins{.unpin = {circuit(3, 4, 6)}}));
+  EXPECT_TRUE(entry_for_pins(state_, SetPins{.unpin = {circuit(3, 4, 6)}}));
 }
 
 }  // namespace

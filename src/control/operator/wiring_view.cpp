@@ -63,7 +63,10 @@ std::string wiring_text(const Json& wiring, bool every_circuit) {
 }
 
 Json outcome_json(const OperatorReply& reply) {
-  return {{"outcome", name_of(reply.outcome)}, {"request_id", reply.id.value}, {"text", reply.text}};
+  Json answer = {{"outcome", name_of(reply.outcome)}, {"request_id", reply.id.value}, {"text", reply.text}};
+  if (reply.outcome == Outcome::kRefused || reply.outcome == Outcome::kInvalid)
+    answer["reason"] = name_of(reply.reason);
+  return answer;
 }
 
 }  // namespace heliostat

@@ -31,15 +31,15 @@ OperatorReply BackupRequests::take_backup() const {
           .backup = encode_backup(backup)};
 }
 
-Result<Entry> BackupRequests::entry_for(Time now, RequestId id, const Restore& restore, PathCounts& counts,
-                                        std::string& note) const {
+Checked<Entry> BackupRequests::entry_for(Time now, RequestId id, const Restore& restore, PathCounts& counts,
+                                         std::string& note) const {
   RestorePlan plan = HELIO_TRY(plan_restore(site_, counts, state_, origin(), now, id, restore));
   note = fmt::format("{}", fmt::join(plan.notes, "; "));
   return std::move(plan.entry);
 }
 
-Result<Entry> BackupRequests::entry_for(Time now, RequestId id, const RollBack& back,
-                                        std::string& note) const {
+Checked<Entry> BackupRequests::entry_for(Time now, RequestId id, const RollBack& back,
+                                         std::string& note) const {
   const CommittedFacts& facts = state_.facts();
   const RequestHistory& history = facts.history;
   if (const StoredRequest* earlier = back.before ? nullptr : history.rollback_since_last_schedule()) {

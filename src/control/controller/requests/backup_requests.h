@@ -18,10 +18,10 @@ class BackupRequests {
   [[nodiscard]] bool takes_long(const OperatorRequest& request) const;
   [[nodiscard]] OperatorReply take_backup() const;
   // `note` is for the operator, once the restore is done.
-  [[nodiscard]] Result<Entry> entry_for(Time now, RequestId id, const Restore& restore, PathCounts& counts,
-                                        std::string& note) const;
-  [[nodiscard]] Result<Entry> entry_for(Time now, RequestId id, const RollBack& back,
-                                        std::string& note) const;
+  [[nodiscard]] Checked<Entry> entry_for(Time now, RequestId id, const Restore& restore, PathCounts& counts,
+                                         std::string& note) const;
+  [[nodiscard]] Checked<Entry> entry_for(Time now, RequestId id, const RollBack& back,
+                                         std::string& note) const;
 
  private:
   [[nodiscard]] BackupOrigin origin() const;

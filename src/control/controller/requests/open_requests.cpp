@@ -54,7 +54,8 @@ std::optional<OpenRequest> admit(const OpenRequests& all, const CommittedState& 
   if (rivals.size() < most || rivals.contains(request.id)) return OpenRequest{client, std::move(request)};
   const std::string why = fmt::format("{} other requests with this credential are still open", most);
   const auto answer = [&](Outcome outcome) {
-    out.send(client, OperatorReply{request.id, outcome, {}, why});
+    out.send(client,
+             OperatorReply{.id = request.id, .outcome = outcome, .text = why, .reason = Reason::kBusy});
     return std::nullopt;
   };
   if (only_reads(request)) return answer(Outcome::kRefused);
@@ -62,7 +63,8 @@ std::optional<OpenRequest> admit(const OpenRequests& all, const CommittedState& 
   // later leader, so the refusal waits until this one is confirmed.
   if (state.find_request(request.id) != nullptr) return answer(Outcome::kUnknown);
   if (refusals >= kMostWaitingRefusals) return answer(Outcome::kNotLeader);  // Speaks only of this attempt.
-  return OpenRequest{.client = client, .request = std::move(request), .refusal = Error{.message = why}};
+  return OpenRequest{
+      .client = client, .request = std::move(request), .refusal = Rejection({.message = why}, Reason::kBusy)};
 }
 
 void forget_client(OpenRequests& all, NodeId client) {

@@ -29,10 +29,10 @@ struct OpenRequest {
   Phase phase = Phase::kConfirming;
   AwaitedWiring awaited;
   std::optional<SwitchQuorum::Round> round;
-  CheckedAt checked_at;          // Of its entry, once that is proposed.
-  std::string note;              // For the reply, if that is `done`.
-  std::optional<Error> refusal;  // While it waits for the leader to be confirmed.
-  bool counting = false;         // Its check waits for PathCounts.
+  CheckedAt checked_at;              // Of its entry, once that is proposed.
+  std::string note;                  // For the reply, if that is `done`.
+  std::optional<Rejection> refusal;  // While it waits for the leader to be confirmed.
+  bool counting = false;             // Its check waits for PathCounts.
 };
 
 // Oldest first.

@@ -35,9 +35,10 @@ bool may_count_paths(const OperatorRequest& request) {
          std::holds_alternative<ApplyFabric>(request.body) || std::holds_alternative<Restore>(request.body);
 }
 
-OperatorReply refusal_for(const Error& error) {
+OperatorReply refusal_for(const Rejection& error) {
   return {.outcome = error.kind == Error::Kind::kBadInput ? Outcome::kInvalid : Outcome::kRefused,
-          .text = error.message};
+          .text = error.message,
+          .reason = error.reason};
 }
 
 }  // namespace
@@ -134,7 +135,7 @@ std::optional<OperatorReply> OperatorHandler::progress(Time now, OpenRequest& op
   if (commits_now) {
     if (in_flight(open)) return std::nullopt;
     if (!is_committed(open.request))
-      return refusal_for({.message = "another request overtook it: try again"});
+      return refusal_for({{.message = "another request overtook it: try again"}, Reason::kBusy});
     open.phase = Phase::kRollingOut;
   }
   if (const auto* change = std::get_if<ChangeMembers>(&open.request.body))
@@ -167,21 +168,21 @@ std::optional<OperatorReply> OperatorHandler::log_part(Time now, OpenRequest& op
   if (state_.find_request(part.of) != nullptr) return OperatorReply{.steps_held = kMaxScheduleChanges};
   if (open.phase == Phase::kCommitting || held != part.steps_ahead || part.schedule.steps.empty())
     return OperatorReply{.steps_held = held};
-  const auto refuse = [&](const Error& error) -> std::optional<OperatorReply> {
+  const auto refuse = [&](const Rejection& error) -> std::optional<OperatorReply> {
     open.refusal = error;
     const auto passed = pass_fence(now, open, false);
     if (!passed) return std::nullopt;
     return *passed ? refusal_for(error) : passed->error();
   };
-  if (open.refusal) return refuse(Error(*open.refusal));
+  if (open.refusal) return refuse(Rejection(*open.refusal));
   if (held == 0 && !state_.facts().partial.steps.empty() && now < part_logged_at_ + kPartsAbandonedAfter)
-    return refuse({.message = "another large schedule is arriving: try again"});
+    return refuse({{.message = "another large schedule is arriving: try again"}, Reason::kBusy});
   if (now < part_logged_at_ + kBetweenParts) return std::nullopt;
   // The followers must first hear that the leader will be busy.
   if (is_long_job(state_, open.request) && !raft_.confirmed(open.ticket)) return std::nullopt;
-  if (const Result<> known = check_requester(state_.facts().keyring, open.request); !known)
+  if (const Checked<> known = check_requester(state_.facts().keyring, open.request); !known)
     return refuse(known.error());
-  if (const Result<> sent = submit(open, part_entry(state_, part)); !sent) return refuse(sent.error());
+  if (const Checked<> sent = submit(open, part_entry(state_, part)); !sent) return refuse(sent.error());
   part_logged_at_ = now;
   open.phase = Phase::kCommitting;
   return std::nullopt;
@@ -199,7 +200,7 @@ std::optional<OperatorReply> OperatorHandler::begin(Time now, OpenRequest& open,
   if (is_committed(open.request)) return std::nullopt;
   if (open.refusal) return refusal_for(*open.refusal);
   // The replica that let it in may not have heard of a revocation yet.
-  if (const Result<> known = check_requester(state_.facts().keyring, open.request); !known)
+  if (const Checked<> known = check_requester(state_.facts().keyring, open.request); !known)
     return refusal_for(known.error());
   if (auto reply = answer_if_read(open.request)) return reply;
   const auto* apply = std::get_if<ApplySchedule>(&open.request.body);
@@ -207,14 +208,14 @@ std::optional<OperatorReply> OperatorHandler::begin(Time now, OpenRequest& open,
       apply != nullptr && apply->steps_ahead != held)
     return OperatorReply{
         .outcome = Outcome::kRefused, .text = "its first steps are missing", .steps_held = held};
-  std::optional<Result<Entry>> checked;
+  std::optional<Checked<Entry>> checked;
   if (may_count_paths(open.request)) {
     counts_.begin_check();
     checked = checked_entry(now, open);
     open.counting = !counts_.end_check();
     if (open.counting) return std::nullopt;
   }
-  const Result<> submitted = record_and_submit(now, open, std::move(checked), out);
+  const Checked<> submitted = record_and_submit(now, open, std::move(checked), out);
   if (submitted) return std::nullopt;
   return refusal_for(submitted.error());
 }
@@ -226,19 +227,19 @@ bool OperatorHandler::count_paths(Time now) {
   return counts_.advance();
 }
 
-Result<> OperatorHandler::record_and_submit(Time now, OpenRequest& open, std::optional<Result<Entry>> checked,
-                                            Outbox& out) {
+Checked<> OperatorHandler::record_and_submit(Time now, OpenRequest& open,
+                                             std::optional<Checked<Entry>> checked, Outbox& out) {
   const OperatorRequest& request = open.request;
   const StoredRequest record =
       record_of(request, date_(now), requester_name(state_.facts().keyring, request));
   proposer_.propose(RecordEntry{record});
-  Result<> submitted = submit(open, checked ? *std::move(checked) : checked_entry(now, open));
+  Checked<> submitted = submit(open, checked ? *std::move(checked) : checked_entry(now, open));
   out.notes.push_back(fmt::format("{} asked for: {:?}{}", record.by, record.what,
                                   submitted ? "" : ", which was refused: " + submitted.error().message));
   return submitted;
 }
 
-Result<> OperatorHandler::submit(OpenRequest& open, Result<Entry> checked) {
+Checked<> OperatorHandler::submit(OpenRequest& open, Checked<Entry> checked) {
   Entry entry = HELIO_TRY(std::move(checked));
   HELIO_TRY(check_equipment(site_, state_, entry));
   const std::uint64_t revision = state_.facts().revision;
@@ -250,41 +251,28 @@ Result<> OperatorHandler::submit(OpenRequest& open, Result<Entry> checked) {
   return {};
 }
 
-Result<Entry> OperatorHandler::checked_entry(Time now, OpenRequest& open) {
+Checked<Entry> OperatorHandler::checked_entry(Time now, OpenRequest& open) {
   OperatorRequest& request = open.request;
   const std::string& halted = state_.facts().halted;
-  if (!halted.empty() && steers_circuits(request)) return failed("{}", halt_refusal(halted));
+  if (!halted.empty() && steers_circuits(request))
+    return because(Reason::kHalted, failed("{}", halt_refusal(halted)));
   const RequestId id = request.id;
   return std::visit(
       Overloaded{
-          [&](ApplySchedule& apply) -> Result<Entry> {
-            return schedule_entry(state_, now, id, std::move(apply));
-          },
           [&](RollBack& back) { return backups_.entry_for(now, id, back, open.note); },
           [&](Restore& restore) { return backups_.entry_for(now, id, restore, counts_, open.note); },
-          [&](ChangeCredential& change) { return entry_for(raft_, state_, id, change, open.note); },
-          [&](SetPins& named) -> Result<Entry> {
-            const SetPins pins = with_whole_links(site_.fabric, named);
-            HELIO_TRY(check_request(state_, pins));
-            return SettingEntry{id, pins};
+          [&](ChangeCredential& change) -> Checked<Entry> {
+            return entry_for(raft_, state_, id, change, open.note);
           },
-          [&](SetPaused& paused) -> Result<Entry> { return SettingEntry{id, paused}; },
-          [&](SetDrained& change) -> Result<Entry> {
-            HELIO_TRY(check_request(site_, counts_, state_, change));
-            return DrainEntry{id, change};
-          },
-          [&](ApplyFabric& apply) -> Result<Entry> {
-            return fabric_entry(site_, counts_, state_, id, apply);
-          },
-          [&](ClearHalt&) -> Result<Entry> {
+          [&](ClearHalt&) -> Checked<Entry> {
             if (halted.empty()) return bad_input("the controller is not halted");
             return ClearHaltEntry{id, switches_.highest_epoch()};
           },
-          [&](ChangeMembers& change) {
+          [&](ChangeMembers& change) -> Checked<Entry> {
             complete_opposites(raft_, state_, proposer_, change);
             return begin_change(raft_, state_.facts().keyring, id, change);
           },
-          [](auto&) -> Result<Entry> { return bad_input("this request changes nothing"); },
+          [&](auto&) { return steering_entry(site_, counts_, state_, now, request); },
       },
       request.body);
 }

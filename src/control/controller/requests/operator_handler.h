@@ -38,9 +38,10 @@ class OperatorHandler {
   // Returns whether the count is whole.
   bool count_paths(Time now);
   // `checked` is the request's entry, if it has been checked already.
-  Result<> record_and_submit(Time now, OpenRequest& open, std::optional<Result<Entry>> checked, Outbox& out);
-  Result<> submit(OpenRequest& open, Result<Entry> checked);
-  Result<Entry> checked_entry(Time now, OpenRequest& open);
+  Checked<> record_and_submit(Time now, OpenRequest& open, std::optional<Checked<Entry>> checked,
+                              Outbox& out);
+  Checked<> submit(OpenRequest& open, Checked<Entry> checked);
+  Checked<Entry> checked_entry(Time now, OpenRequest& open);
   [[nodiscard]] std::optional<OperatorReply> answer_if_read(const OperatorRequest& request) const;
   [[nodiscard]] bool is_committed(const OperatorRequest& request) const;
   [[nodiscard]] WiringView wiring_view() const;

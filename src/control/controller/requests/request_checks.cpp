@@ -2,6 +2,8 @@
 
 #include <map>
 
+#include "base/overloaded.h"
+#include "control/controller/requests/equipment.h"
 #include "control/controller/requests/fabric_requests.h"
 
 namespace heliostat {
@@ -34,39 +36,42 @@ class PinnedPorts {
   std::map<std::pair<SpineId, TorId>, Circuit> by_dst_;
 };
 
-Result<> check_change(const CommittedState& state, const PinnedPorts& pinned, const Change& change) {
+Checked<> check_change(const CommittedState& state, const PinnedPorts& pinned, const Change& change) {
   if (!state.steers(change.spine)) return bad_input("spine {} is not demand-aware", change.spine);
   if (const auto part =
           state.facts().drains.covering(state.cabling(), {change.spine, change.src, change.dst});
       part && change.dst != kNoTor)
-    return bad_input("{} is drained; undrain it first", part->name());
+    return because(Reason::kDrained, bad_input("{} is drained; undrain it first", part->name()));
   const Circuit* pin = pinned.in_way_of(change);
   if (pin == nullptr) return {};
-  return bad_input("it would displace the pinned circuit from ToR {} to ToR {} on spine {}; unpin that first",
-                   pin->src, pin->dst, pin->spine);
+  return because(
+      Reason::kPinned,
+      bad_input("it would displace the pinned circuit from ToR {} to ToR {} on spine {}; unpin that first",
+                pin->src, pin->dst, pin->spine));
 }
 
 // Unpinning a circuit that is not pinned is a harmless repeat, unless one of its ports stays pinned.
-Result<> check_unpins(const CommittedState& state, const SetPins& request) {
+Checked<> check_unpins(const CommittedState& state, const SetPins& request) {
   PinnedPorts staying;
   for (const Circuit& pin : pins_after(state.facts().pins, {.unpin = request.unpin})) staying.add(pin);
   for (const Circuit& named : request.unpin) {
     const Circuit* pin = staying.in_way_of({named.spine, named.src, named.dst});
     if (pin == nullptr) continue;
-    return bad_input(
-        "on spine {0} the pinned circuit is from ToR {1} to ToR {2}, not from {3} to {4}. "
-        "`heliostat schedule unpin {0} {1} {2}` frees it",
-        pin->spine, pin->src, pin->dst, named.src, named.dst);
+    return because(
+        Reason::kPinned,
+        bad_input("on spine {0} the pinned circuit is from ToR {1} to ToR {2}, not from {3} to {4}. "
+                  "`heliostat schedule unpin {0} {1} {2}` frees it",
+                  pin->spine, pin->src, pin->dst, named.src, named.dst));
   }
   return {};
 }
 
-Result<> check_steps(const CommittedState& state, const Schedule& schedule, std::uint64_t steps_ahead) {
+Checked<> check_steps(const CommittedState& state, const Schedule& schedule, std::uint64_t steps_ahead) {
   const StepList& ahead = state.facts().partial.steps;
   if (steps_ahead > 0 && (schedule.steps.empty() || schedule.steps.front().at < ahead[steps_ahead - 1].at))
     return bad_input("a part of it is empty or out of order");
   if (schedule.size() + (steps_ahead > 0 ? ahead.changes() : 0) > kMaxScheduleChanges)
-    return bad_input("it has more than {} changes", kMaxScheduleChanges);
+    return because(Reason::kLimit, bad_input("it has more than {} changes", kMaxScheduleChanges));
   PinnedPorts pinned;
   for (const Circuit& pin : state.facts().pins) pinned.add(pin);
   for (const ScheduleStep& step : schedule.steps) {
@@ -81,28 +86,11 @@ Result<> check_steps(const CommittedState& state, const Schedule& schedule, std:
   return {};
 }
 
-}  // namespace
-
-Result<ScheduleEntry> schedule_entry(const CommittedState& state, Time now, RequestId id,
-                                     ApplySchedule request) {
-  if (request.start && !is_plausible(*request.start)) return bad_input("its start time is out of range");
-  HELIO_TRY(check_steps(state, request.schedule, request.steps_ahead));
-  return ScheduleEntry{.request = id,
-                       .start = request.start.value_or(now),
-                       .pause_planning = request.pause_planning,
-                       .schedule = std::move(request.schedule),
-                       .proposed_at = now,
-                       .starts_by_date = request.start && !request.by_leaders_clock};
-}
-
-Result<PartEntry> part_entry(const CommittedState& state, const SchedulePart& request) {
-  HELIO_TRY(check_steps(state, request.schedule, request.steps_ahead));
-  return PartEntry{request.of, request.steps_ahead, request.schedule};
-}
-
-Result<> check_request(const CommittedState& state, const SetPins& request) {
+Checked<> check_pins(const CommittedState& state, const SetPins& request) {
   if (!request.pin.empty() && state.schedule_runs()) {
-    return bad_input("a schedule is running, and could displace the pin; wait for it, or apply an empty one");
+    return because(
+        Reason::kScheduleRunning,
+        bad_input("a schedule is running, and could displace the pin; wait for it, or apply an empty one"));
   }
   HELIO_TRY(check_unpins(state, request));
   PinnedPorts pinned;
@@ -119,8 +107,8 @@ Result<> check_request(const CommittedState& state, const SetPins& request) {
   return {};
 }
 
-Result<> check_request(const Site& site, PathCounts& counts, const CommittedState& state,
-                       const SetDrained& request) {
+Checked<> check_drain(const Site& site, PathCounts& counts, const CommittedState& state,
+                      const SetDrained& request) {
   const CommittedFacts& facts = state.facts();
   const Drain& part = request.part;
   if (request.drained == facts.drains.has(part)) return {};
@@ -131,21 +119,67 @@ Result<> check_request(const Site& site, PathCounts& counts, const CommittedStat
   if (part.device && site.cabling.spine_of(*part.device) != part.spine)
     return bad_input("the leader's fabric has no such device as {}", *part.device);
   if (facts.drains.parts.size() >= kMostDrains)
-    return bad_input("at most {} parts can be drained at once", kMostDrains);
+    return because(Reason::kLimit, bad_input("at most {} parts can be drained at once", kMostDrains));
   if (part.spine && part.spine->value < site.layout.first_switch)
     return bad_input("this cluster does not route over spine {}: drain it in the ToRs' own routing",
                      *part.spine);
   if ((!part.spine || state.steers(*part.spine)) && state.schedule_runs())
-    return bad_input("a schedule is running, and could use {}; wait for it, or apply an empty one",
-                     part.name());
+    return because(Reason::kScheduleRunning,
+                   bad_input("a schedule is running, and could use {}; wait for it, or apply an empty one",
+                             part.name()));
   for (const Circuit& pin : facts.pins) {
     if (part.covers(site.cabling, pin))
-      return bad_input("{} holds a pinned circuit. `heliostat schedule unpin {} {} {}` frees it", part.name(),
-                       pin.spine, pin.src, pin.dst);
+      return because(Reason::kPinned,
+                     bad_input("{} holds a pinned circuit. `heliostat schedule unpin {} {} {}` frees it",
+                               part.name(), pin.spine, pin.src, pin.dst));
   }
   const std::uint64_t pairs = counts.cut_off_by(drains);
   if (pairs == 0) return check_growths_allow(site, counts, facts, drains, part);
-  return bad_input("without {}, {} pairs of ToRs would have no static or rotor path", part.name(), pairs);
+  return because(Reason::kNoPath, bad_input("without {}, {} pairs of ToRs would have no static or rotor path",
+                                            part.name(), pairs));
+}
+
+}  // namespace
+
+Checked<ScheduleEntry> schedule_entry(const CommittedState& state, Time now, RequestId id,
+                                      ApplySchedule request) {
+  if (request.start && !is_plausible(*request.start)) return bad_input("its start time is out of range");
+  HELIO_TRY(check_steps(state, request.schedule, request.steps_ahead));
+  return ScheduleEntry{.request = id,
+                       .start = request.start.value_or(now),
+                       .pause_planning = request.pause_planning,
+                       .schedule = std::move(request.schedule),
+                       .proposed_at = now,
+                       .starts_by_date = request.start && !request.by_leaders_clock};
+}
+
+Checked<PartEntry> part_entry(const CommittedState& state, const SchedulePart& request) {
+  HELIO_TRY(check_steps(state, request.schedule, request.steps_ahead));
+  return PartEntry{request.of, request.steps_ahead, request.schedule};
+}
+
+Checked<Entry> steering_entry(const Site& site, PathCounts& counts, const CommittedState& state, Time now,
+                              OperatorRequest& request) {
+  const RequestId id = request.id;
+  return std::visit(
+      Overloaded{
+          [&](ApplySchedule& apply) -> Checked<Entry> {
+            return schedule_entry(state, now, id, std::move(apply));
+          },
+          [&](SetPins& named) -> Checked<Entry> {
+            const SetPins pins = with_whole_links(site.fabric, named);
+            HELIO_TRY(check_pins(state, pins));
+            return SettingEntry{id, pins};
+          },
+          [&](SetPaused& paused) -> Checked<Entry> { return SettingEntry{id, paused}; },
+          [&](SetDrained& change) -> Checked<Entry> {
+            HELIO_TRY(check_drain(site, counts, state, change));
+            return DrainEntry{id, change};
+          },
+          [&](ApplyFabric& apply) -> Checked<Entry> { return fabric_entry(site, counts, state, id, apply); },
+          [](auto&) -> Checked<Entry> { return bad_input("this request changes nothing"); },
+      },
+      request.body);
 }
 
 }  // namespace heliostat

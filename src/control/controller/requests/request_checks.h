@@ -8,11 +8,11 @@
 namespace heliostat {
 
 // Both require that the state holds the steps that went ahead.
-Result<ScheduleEntry> schedule_entry(const CommittedState& state, Time now, RequestId id,
-                                     ApplySchedule request);
-Result<PartEntry> part_entry(const CommittedState& state, const SchedulePart& request);
-Result<> check_request(const CommittedState& state, const SetPins& request);
-Result<> check_request(const Site& site, PathCounts& counts, const CommittedState& state,
-                       const SetDrained& request);
+Checked<ScheduleEntry> schedule_entry(const CommittedState& state, Time now, RequestId id,
+                                      ApplySchedule request);
+Checked<PartEntry> part_entry(const CommittedState& state, const SchedulePart& request);
+// For a schedule, pins, a pause, a drain or settings. It takes a schedule's steps out of the request.
+Checked<Entry> steering_entry(const Site& site, PathCounts& counts, const CommittedState& state, Time now,
+                              OperatorRequest& request);
 
 }  // namespace heliostat

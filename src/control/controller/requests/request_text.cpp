@@ -75,9 +75,9 @@ std::string requester_name(const Keyring& keyring, const OperatorRequest& reques
   return known != nullptr ? known->name : fmt::format("(an unlisted {})", name_of(request.by->kind));
 }
 
-Result<> check_requester(const Keyring& keyring, const OperatorRequest& request) {
+Checked<> check_requester(const Keyring& keyring, const OperatorRequest& request) {
   if (!request.by || keyring.find(*request.by) != nullptr) return {};
-  return failed("this credential has been revoked");
+  return because(Reason::kCredential, failed("this credential has been revoked"));
 }
 
 }  // namespace heliostat

@@ -9,6 +9,6 @@ std::string describe(const OperatorRequest& request);
 
 // The name of the request's credential. A request that is made inside the cluster shows none.
 std::string requester_name(const Keyring& keyring, const OperatorRequest& request);
-Result<> check_requester(const Keyring& keyring, const OperatorRequest& request);
+Checked<> check_requester(const Keyring& keyring, const OperatorRequest& request);
 
 }  // namespace heliostat
