@@ -20,7 +20,7 @@ class DrainCommand final : public OperatorCommand {
                      "One device of a demand-aware spine, as `fabric cabling` numbers them"},
                     {"--tor", &tor_, "A ToR; with --spine, only its port on that spine"}},
         .examples = {"heliostat " + words + " --spine 48", "heliostat " + words + " --spine 3 --tor 7"}};
-    return kDrain ? forceable(std::move(usage)) : changing(std::move(usage));
+    return kDrain ? with_dry_run(std::move(usage)) : changing(std::move(usage));
   }
 
   Result<> run() override {

@@ -1,5 +1,6 @@
 #include "cli/operator_command.h"
 
+#include "control/dry_run/dry_run_view.h"
 #include "control/operator/operator_call.h"
 #include "deploy/new_mark.h"
 
@@ -31,7 +32,21 @@ Usage OperatorCommand::forceable(Usage usage) {
   return changing(std::move(usage));
 }
 
+Usage OperatorCommand::with_dry_run(Usage usage) {
+  usage.options.push_back(
+      {"--dry-run", &dry_run_, "Change nothing, but say what would go dark, be blocked and be dropped"});
+  return forceable(std::move(usage));
+}
+
 Result<> OperatorCommand::change(const Cluster& cluster, Body body, std::string_view done) const {
+  if (dry_run_) {
+    OperatorReply shown = HELIO_TRY(call_controller(cluster, ShowSituation{}, call_));
+    const DryAnswer answer =
+        answer_dry_run(*cluster.site, std::move(shown), {.body = std::move(body), .force = call_.force});
+    if (json_) fmt::print("{}\n", answer.json().dump());
+    if (!json_ && answer.result) fmt::print("{}\n", dry_run_text(*answer.result));
+    return check_outcome(answer.reply);
+  }
   const OperatorReply reply = HELIO_TRY(call_controller(cluster, std::move(body), call_));
   if (reply.outcome == Outcome::kDone) unmark_new(cluster);
   return present(reply, done);

@@ -16,6 +16,8 @@ class OperatorCommand : public Command {
   Usage changing(Usage usage);
   // And --force, for a request that can be blocked.
   Usage forceable(Usage usage);
+  // And --dry-run, with which change() only says what the request would do.
+  Usage with_dry_run(Usage usage);
 
   // Prints the outcome, which `done` describes if all went well. Any other is an error.
   Result<> present(const OperatorReply& reply, std::string_view done) const;
@@ -26,6 +28,7 @@ class OperatorCommand : public Command {
 
   ClusterOption cluster_;
   bool json_ = false;
+  bool dry_run_ = false;
   CallOptions call_;
 };
 

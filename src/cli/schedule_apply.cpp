@@ -8,7 +8,7 @@ namespace {
 class ScheduleApply final : public OperatorCommand {
  public:
   Usage usage() override {
-    return forceable(
+    return with_dry_run(
         {.words = "schedule apply",
          .summary = "Commit a schedule to a running cluster, and wait until the switches hold it",
          .options = {{"FILE", &path_, "Schedule file (JSON lines), or what `schedule show --json` printed",

@@ -1,1 +1,1 @@
-heliostat_test(sim heliostat_sim heliostat_operator)
+heliostat_test(sim heliostat_sim heliostat_dry_run)

@@ -4,6 +4,7 @@
 
 #include "control/operator/schedule_parts.h"
 #include "protocol/generation.h"
+#include "protocol/request_kinds.h"
 
 namespace heliostat {
 namespace {
@@ -197,12 +198,7 @@ void OperatorCall::take_answer(NodeId from, OperatorReply reply) {
   }
 }
 
-bool OperatorCall::in_doubt() const {
-  const bool reads =
-      std::holds_alternative<ShowWiring>(request_.body) || std::holds_alternative<Explain>(request_.body) ||
-      std::holds_alternative<ShowAccess>(request_.body) || std::holds_alternative<TakeBackup>(request_.body);
-  return !reads && (unanswered_ > 0 || committed_);
-}
+bool OperatorCall::in_doubt() const { return !only_reads(request_) && (unanswered_ > 0 || committed_); }
 
 // Tells our answers from those to an earlier call on the same connections.
 RequestId OperatorCall::survey_id() const { return RequestId(started_->time_since_epoch().count()); }

@@ -139,17 +139,6 @@ Json switches_json(const Cabling& cabling, const ControllerStatus& best, const S
   return all;
 }
 
-Json blocked_json(const ControllerStatus& best) {
-  Json all = Json::array();
-  for (const auto& [change, why] : best.blocked) {
-    all.push_back({{"spine", change.spine.value},
-                   {"src", change.src.value},
-                   {"dst", change.dst == kNoTor ? Json() : Json(change.dst.value)},
-                   {"why", why}});
-  }
-  return all;
-}
-
 Json hosts_json(const Layout& layout, const std::vector<HostId>& hosts, const std::set<NodeId>& drained) {
   Json names = Json::array();
   for (const HostId host : hosts) {
@@ -276,7 +265,7 @@ Json status_json(const Site& site, std::span<const NodeId> nodes, const Survey& 
                {"schedule_steps_left", if_led(best.schedule_steps_left)},
                {"target_changes_left", if_led(best.target_changes_left)},
                {"changes_blocked", if_led(best.changes_blocked)},
-               {"blocked", blocked_json(best)},
+               {"blocked", blocked_json(best.blocked)},
                {"voters", if_led(std::ranges::count_if(best.replicas, &ReplicaView::voter))},
                {"voters_wanted", if_led(best.voters_wanted)},
                {"crowded_machine", crowded_machine_json(replica_machines, best)},

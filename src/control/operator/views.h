@@ -26,6 +26,7 @@ void ask_for_optics(const Site& site, Survey& survey);
 nlohmann::ordered_json wiring_json(const Site& site, const OperatorReply& reply, const Survey& survey);
 std::string wiring_text(const nlohmann::ordered_json& wiring, bool every_circuit);
 
+nlohmann::ordered_json blocked_json(const std::vector<BlockedChange>& blocked);
 nlohmann::ordered_json outcome_json(const OperatorReply& reply);
 
 }  // namespace heliostat

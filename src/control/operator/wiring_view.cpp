@@ -62,6 +62,17 @@ std::string wiring_text(const Json& wiring, bool every_circuit) {
   return text;
 }
 
+Json blocked_json(const std::vector<BlockedChange>& blocked) {
+  Json all = Json::array();
+  for (const auto& [change, why] : blocked) {
+    all.push_back({{"spine", change.spine.value},
+                   {"src", change.src.value},
+                   {"dst", change.dst == kNoTor ? Json() : Json(change.dst.value)},
+                   {"why", why}});
+  }
+  return all;
+}
+
 Json outcome_json(const OperatorReply& reply) {
   Json answer = {{"outcome", name_of(reply.outcome)}, {"request_id", reply.id.value}, {"text", reply.text}};
   if (reply.outcome == Outcome::kRefused || reply.outcome == Outcome::kInvalid)

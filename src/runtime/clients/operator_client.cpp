@@ -5,6 +5,7 @@
 #include "base/codec.h"
 #include "control/operator/health.h"
 #include "control/operator/operator_call.h"
+#include "protocol/request_kinds.h"
 #include "runtime/clients/revocation_probe.h"
 #include "runtime/clients/token_permission.h"
 #include "runtime/clients/version_probe.h"
@@ -96,7 +97,7 @@ Result<OperatorReply> call_controller(const Cluster& cluster, decltype(OperatorR
   const RequestId as_filled = bound_to_content(request, options.key_may_differ);
   request.id = bare ? bound_to_content(*bare, false) : as_filled;
   const Permission needed = permission_for(request);
-  const bool may_repeat = options.request_id && !options.id_is_new;
+  const bool may_repeat = options.request_id && !options.id_is_new && !only_reads(request);
   OperatorCall call(replicas_of(cluster), std::move(request), timeout, may_repeat);
   call.set_leaderless_for(options.leaderless);
   if (bare) call.set_former_id(as_filled);

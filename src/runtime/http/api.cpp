@@ -3,6 +3,7 @@
 #include <charconv>
 #include <mutex>
 
+#include "control/dry_run/dry_run_view.h"
 #include "control/operator/access_view.h"
 #include "control/operator/requests.h"
 #include "fabric/fabric_file.h"
@@ -120,6 +121,18 @@ Result<OperatorReply> call_for(const Cluster& cluster, IdleRuntimes& idle, const
 
 HttpResponse outcome_response(const OperatorReply& reply) {
   return {status_of(reply.outcome), to_text(outcome_json(reply), -1)};
+}
+
+Result<HttpResponse> dry_run_response(const Cluster& cluster, Body body, const CallOptions& options) {
+  // Each builds a planner of its own, and may keep a core busy for seconds.
+  constexpr Duration kLongestWait = 10s;
+  static std::timed_mutex running;
+  const std::unique_lock turn(running, std::chrono::system_clock::now() + kLongestWait);
+  if (!turn) return too_many_requests("this replica is busy with other dry runs");
+  OperatorReply shown = HELIO_TRY(call_controller(cluster, ShowSituation{}, options));
+  const DryAnswer answer =
+      answer_dry_run(*cluster.site, std::move(shown), {.body = std::move(body), .force = options.force});
+  return HttpResponse{status_of(answer.reply.outcome), to_text(answer.json(), -1)};
 }
 
 // A repeat at the same replica gets the same token, which nobody can work out without that replica's key.
@@ -299,6 +312,7 @@ std::vector<Route> api_routes(const Cluster& cluster, const KeptKeyring& keyring
       const auto turn = HELIO_TRY(idle->admit(request.by.value_or(Requester())));
       options.leaderless = turn.leaderless;
       Body body = HELIO_TRY(read(cluster.site->fabric, request));
+      if (HELIO_TRY(flag(request, "dry_run"))) return dry_run_response(cluster, std::move(body), options);
       return outcome_response(HELIO_TRY(call_controller(cluster, std::move(body), options)));
     };
   };
@@ -339,7 +353,7 @@ std::vector<Route> api_routes(const Cluster& cluster, const KeptKeyring& keyring
       observing("/v1/live", &Observer::live),
       {"GET", "/v1/explain", Permission::kView, kCallCost, {"src", "dst"}, calling(explain)},
       {"GET", "/v1/schedule", Permission::kView, kCallCost, {}, bound(show_wiring)},
-      with_body(changing("/v1/schedule", apply, {"keep_planning", "at", "force"})),
+      with_body(changing("/v1/schedule", apply, {"keep_planning", "at", "force", "dry_run"})),
       changing("/v1/rollback", roll_back, {"before", "force"}),
       {"GET", "/v1/history", Permission::kView, kCallCost, {}, bound(show_access, history_json)},
       {"GET", "/v1/credentials", Permission::kView, kCallCost, {}, bound(show_access, credentials_json)},
@@ -356,7 +370,7 @@ std::vector<Route> api_routes(const Cluster& cluster, const KeptKeyring& keyring
           "/v1/fabric",
           [&cluster](const Fabric&, const HttpRequest& request) { return apply_fabric(cluster, request); })),
       changing("/v1/drain", std::bind_front(drain<true>, std::cref(*cluster.site)),
-               {"spine", "tor", "device", "force"}),
+               {"spine", "tor", "device", "force", "dry_run"}),
       changing("/v1/undrain", std::bind_front(drain<false>, std::cref(*cluster.site)),
                {"spine", "tor", "device"}),
       with_body(

@@ -14,8 +14,9 @@ bool holds_any(const auto& variant) {
 
 Permission permission_for(const OperatorRequest& request) {
   if (holds_any<NoticeRequest>(request.body)) return Permission::kNotify;
-  return holds_any<ShowStatus, ShowWiring, Explain, ShowAccess>(request.body) ? Permission::kView
-                                                                              : Permission::kOperate;
+  return holds_any<ShowStatus, ShowWiring, Explain, ShowAccess, ShowSituation, ShowReservations>(request.body)
+             ? Permission::kView
+             : Permission::kOperate;
 }
 
 Permission permission_for(const Message& message) {

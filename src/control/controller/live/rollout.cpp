@@ -3,6 +3,7 @@
 #include "base/overloaded.h"
 #include "control/controller/live/stage_order.h"
 #include "control/controller/requests/equipment.h"
+#include "control/controller/state/stored_form.h"
 
 namespace heliostat {
 namespace {
@@ -11,6 +12,9 @@ namespace {
 constexpr std::size_t kMostUncommitted = 256;
 // No planner is started for a shorter wait between staged steps.
 constexpr Duration kShortestPlanning = 1s;
+// One for the collectors to be asked, one for the next reports, and two to spare.
+constexpr int kPeriodsToExactRates = 4;
+constexpr std::size_t kMostBlockedInStatus = 32;
 
 }  // namespace
 
@@ -136,7 +140,7 @@ Time Rollout::advance(Time now) {
     return now;
   }
   restart_.advance(now, planner_.get());
-  demand_.want_exact_rates(restart_.is_held());
+  demand_.want_exact_rates(restart_.is_held() || now < exact_from_);
   if (planner_ && !std::exchange(knows_switches_, true)) switches_.feed(now, planner_.get());
   if (!facts.halted.empty() || (!by_script && !planner_)) return kNever;
   const Time stage_first_until = steps_yield_until(now);
@@ -336,13 +340,43 @@ std::string Rollout::explain(Time now, TorId src, TorId dst) const {
                                  : "The leader has not begun to plan yet.";
 }
 
-void Rollout::describe(Time now, ControllerStatus& status) const {
-  status.schedule_waits = player_.why_held();
-  executor_.describe(now, status);
-  if (const Stage* step = player_.blocked_step(now); step != nullptr && !step->changes.empty())
-    add_blocked(status, step->changes.front(), [&] { return player_.why_held(); });
+bool Rollout::await_exact_rates(Time now) {
+  const Duration span = kPeriodsToExactRates * site_.fabric.control.report_period;
+  if (now > exact_from_ + span) exact_from_ = now + span;
+  return now >= exact_from_;
+}
+
+Situation Rollout::situation() const {
+  Situation now{.state = encode_outline(state_), .switches = switches_.as_planned_by()};
+  now.rows.reserve(site_.fabric.tors);
+  for (const HostId host : site_.layout.all_hosts()) {
+    if (demand_.stale(host)) now.stale_hosts.push_back(host);
+    if (demand_.gone(host)) now.gone_hosts.push_back(host);
+    for (const TorId tor : site_.layout.tors_of(host)) {
+      if (demand_.row(tor).src == tor) now.rows.add(demand_.row(tor));
+    }
+  }
+  return now;
+}
+
+BlockedChanges Rollout::blocked(Time now, std::size_t most) const {
+  BlockedChanges blocked{most};
+  executor_.list_blocked(now, false, blocked);
+  if (const Stage* step = player_.blocked_step(now)) {
+    for (const Change& change : step->changes) blocked.add(change, [&] { return player_.why_held(); });
+  }
   if (no_fibre_ && now >= no_fibre_->since + kBlockedAfter)
-    add_blocked(status, no_fibre_->change, [] { return std::string(reason_of(Wait::kNoFibre)); });
+    blocked.add(no_fibre_->change, [] { return std::string(reason_of(Wait::kNoFibre)); });
+  return blocked;
+}
+
+void Rollout::describe(Time now, ControllerStatus& status) const {
+  BlockedChanges found = blocked(now, kMostBlockedInStatus);
+  status.changes_blocked = found.count;
+  status.blocked = std::move(found.listed);
+  status.target_changes_left = executor_.left();
+  status.schedule_waits = executor_.why_withheld();
+  if (status.schedule_waits.empty()) status.schedule_waits = player_.why_held();
   if (status.schedule_waits.empty() && state_.schedule_runs() && !status.blocked.empty())
     status.schedule_waits = "a change is blocked: " + status.blocked.front().why;
 }

@@ -40,11 +40,18 @@ class Rollout {
   }
   void client_left(NodeId client) { restart_.client_left(client); }
 
+  // Collectors keep small changes of rate back. This asks for them, and returns whether they have had time to
+  // come.
+  bool await_exact_rates(Time now);
+  [[nodiscard]] Situation situation() const;
+
   // As the planner's. explain() also needs the forecaster to be reserved.
   bool can_explain(Time now, TorId src, TorId dst);
   [[nodiscard]] std::string explain(Time now, TorId src, TorId dst) const;
   // Sets the fields about the changes that schedules and pins have left.
   void describe(Time now, ControllerStatus& status) const;
+  // Those changes that are blocked, with the reasons of the first so many.
+  [[nodiscard]] BlockedChanges blocked(Time now, std::size_t most) const;
   [[nodiscard]] Executor& executor() { return executor_; }
   [[nodiscard]] const Executor& executor() const { return executor_; }
   // Whether the planner has a stage or other work in hand.
@@ -85,6 +92,7 @@ class Rollout {
   bool more_ready_ = false;
   bool knows_switches_ = false;  // The planner does.
   Time plan_from_ = kLongAgo;
+  Time exact_from_ = kLongAgo;  // The rates in the rows are exact from then, for a few report periods.
   Time compare_target_from_ = kLongAgo;
   std::size_t uncommitted_ = 0;
   std::size_t until_pins_commit_ = 0;  // The first of those, up to the last stage that has a pin.

@@ -450,6 +450,16 @@ Epoch SwitchLinks::highest_epoch() const {
   return highest;
 }
 
+std::vector<SwitchStatus> SwitchLinks::as_planned_by() const {
+  std::vector<SwitchStatus> all;
+  for (const SpineId spine : state_.wiring().spines()) {
+    SwitchStatus& status = all.emplace_back(links_[spine].status);
+    status.serving = links_[spine].usable;
+    status.failed = links_[spine].useless;
+  }
+  return all;
+}
+
 std::vector<SwitchView> SwitchLinks::views() const {
   std::vector<SwitchView> all;
   for (const SpineId spine : state_.wiring().spines()) {

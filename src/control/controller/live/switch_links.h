@@ -76,6 +76,9 @@ class SwitchLinks {
   // The highest epoch that any switch holds.
   [[nodiscard]] Epoch highest_epoch() const;
   [[nodiscard]] std::vector<SwitchView> views() const;
+  // The switches' newest statuses, but with what the leader has concluded about their spines and ports.
+  [[nodiscard]] std::vector<SwitchStatus> as_planned_by() const;
+  [[nodiscard]] bool usable(SpineId spine) const { return links_[spine].usable; }
 
  private:
   struct Link {

@@ -9,14 +9,6 @@ constexpr std::size_t kOrdersKept = 16;
 
 double gbps_in(Rate rate) { return static_cast<double>(rate.value) / static_cast<double>(gbps(1).value); }
 
-std::size_t circuits_on(const Cabling& cabling, SpineId spine, const Matching& matching, const Drain& part) {
-  if (const std::optional<TorId> tor = part.tor)
-    return (matching.dst_of(*tor) != kNoTor ? 1 : 0) + (matching.src_of(*tor) != kNoTor ? 1 : 0);
-  return std::ranges::count_if(matching.tors(), [&](TorId src) {
-    return matching.dst_of(src) != kNoTor && part.covers(cabling, {spine, src, matching.dst_of(src)});
-  });
-}
-
 }  // namespace
 
 bool DrainWatch::advance(Time now) {
@@ -92,21 +84,12 @@ DrainSet DrainWatch::waiting() const {
   return waiting;
 }
 
-std::size_t DrainWatch::circuits_in_log(const Drain& part) const {
-  std::size_t circuits = 0;
-  for (const SpineId spine : state_.wiring().spines()) {
-    if (part.spine.value_or(spine) == spine)
-      circuits += circuits_on(site_.cabling, spine, state_.wiring()[spine], part);
-  }
-  return circuits;
-}
-
 // Returns whether the last circuit of some part has left the log, with no earlier move still to come.
 bool DrainWatch::find_vacated() {
   if (rollout_.winding_down()) return false;
   const std::size_t before = awaited_.size();
   for (const Drain& part : waiting().parts) {
-    if (circuits_in_log(part) > 0) continue;
+    if (state_.circuits_on(part) > 0) continue;
     std::map<SpineId, Epoch>& epochs = awaited_[part];
     for (const SpineId spine : state_.wiring().spines()) {
       if (part.spine.value_or(spine) == spine) epochs[spine] = state_.spine(spine).last.epoch;
@@ -175,7 +158,7 @@ std::string DrainWatch::wait_for_circuits(Time now, const Drain& part) {
   const CommittedFacts& facts = state_.facts();
   if (!may_have_circuits(part)) return "";
   if (!awaited_.contains(part)) {
-    const std::size_t circuits = circuits_in_log(part);
+    const std::size_t circuits = state_.circuits_on(part);
     if (circuits > 0) return fmt::format("circuits whose traffic has no other way yet: {}", circuits);
     return "earlier moves have yet to commit";
   }

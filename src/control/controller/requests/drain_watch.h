@@ -49,7 +49,6 @@ class DrainWatch {
 
   void note_new_orders();
   [[nodiscard]] bool may_have_circuits(const Drain& part) const;
-  [[nodiscard]] std::size_t circuits_in_log(const Drain& part) const;
   bool find_vacated();
   void gather_words();
   [[nodiscard]] std::vector<HostId> unheard_hosts() const;

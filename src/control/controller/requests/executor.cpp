@@ -5,8 +5,6 @@
 namespace heliostat {
 namespace {
 
-constexpr std::size_t kMostBlockedListed = 32;
-
 // The other waits end by themselves, as a large rollout goes on.
 bool is_blocked(Time now, const HeldChange& held) {
   return held.wait != Wait::kTurn && held.wait != Wait::kDarkPorts && held.wait != Wait::kReplacement &&
@@ -140,16 +138,20 @@ std::size_t Executor::left() const {
   return withheld_.size() + (planner_ != nullptr ? planner_->target_left() : 0);
 }
 
-void Executor::describe(Time now, ControllerStatus& status) const {
-  status.target_changes_left = left();
-  if (const RemovalGate::Obstacle& obstacle = gate_.withheld_for(); obstacle.circuit && !withheld_.empty()) {
+std::string Executor::why_withheld() const {
+  const std::optional<Circuit>& dark = gate_.withheld_for().circuit;
+  if (!dark || withheld_.empty()) return "";
+  return fmt::format(
+      "a step that has begun removes circuits, and waits until spine {} has lit those of the steps before it",
+      dark->spine);
+}
+
+void Executor::list_blocked(Time now, bool of_drains, BlockedChanges& blocked) const {
+  if (const RemovalGate::Obstacle& obstacle = gate_.withheld_for();
+      !of_drains && obstacle.circuit && obstacle.blocks(now)) {
     const Circuit dark = *obstacle.circuit;
-    status.schedule_waits = fmt::format(
-        "a step that has begun removes circuits, and waits until spine {} has lit those of the steps before "
-        "it",
-        dark.spine);
-    for (const Change& change : obstacle.blocks(now) ? open_at(withheld_) : std::vector<Change>()) {
-      add_blocked(status, change, [&] {
+    for (const Change& change : open_at(withheld_)) {
+      blocked.add(change, [&] {
         return fmt::format("an earlier step's circuit from ToR {} to ToR {} on spine {} is dark", dark.src,
                            dark.dst, dark.spine);
       });
@@ -158,8 +160,8 @@ void Executor::describe(Time now, ControllerStatus& status) const {
   if (planner_ == nullptr) return;
   const HeldChanges all = planner_->held();
   for (const HeldChange& held : *all) {
-    if (held.for_drain || !is_blocked(now, held)) continue;
-    add_blocked(status, held.change, [&] {
+    if (held.for_drain != of_drains || !is_blocked(now, held)) continue;
+    blocked.add(held.change, [&] {
       if (!held.darkens) return std::string(reason_of(held.wait));
       return fmt::format("it would remove the circuit from ToR {} to ToR {}, but {}", held.darkens->src,
                          held.darkens->dst, reason_of(held.wait));
@@ -178,10 +180,6 @@ std::string Executor::why_drain_waits(const Drain& part) const {
                        held.darkens->dst, held.darkens->spine, reason_of(held.wait));
   }
   return "";
-}
-
-void add_blocked(ControllerStatus& status, const Change& change, const std::function<std::string()>& why) {
-  if (status.changes_blocked++ < kMostBlockedListed) status.blocked.push_back({change, why()});
 }
 
 }  // namespace heliostat

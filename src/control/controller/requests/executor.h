@@ -13,6 +13,17 @@ struct Forced {
   friend bool operator==(const Forced&, const Forced&) = default;
 };
 
+// Counts every change, and lists the first ones.
+struct BlockedChanges {
+  std::size_t most = 0;
+  std::size_t count = 0;
+  std::vector<BlockedChange> listed;
+
+  void add(const Change& change, const auto& why) {
+    if (count++ < most) listed.push_back({change, why()});
+  }
+};
+
 // Carries out the committed intents for one leader.
 //
 // An intent passes two gates on its way into a stage. RemovalGate says whether the circuits that it counts on
@@ -42,8 +53,10 @@ class Executor {
   [[nodiscard]] bool has_offered_all() const { return offered_ && withheld_.empty(); }
   // The changes of schedules and pins that no stage has carried.
   [[nodiscard]] std::size_t left() const;
-  // Adds those of them that are blocked.
-  void describe(Time now, ControllerStatus& status) const;
+  // Adds those of them that are blocked, or else the circuits that drains cannot remove.
+  void list_blocked(Time now, bool of_drains, BlockedChanges& blocked) const;
+  // Empty unless some of them wait for the circuits of earlier steps.
+  [[nodiscard]] std::string why_withheld() const;
   // Why the first of a drained part's circuits has not gone. Empty if the planner does not say.
   [[nodiscard]] std::string why_drain_waits(const Drain& part) const;
 
@@ -61,8 +74,5 @@ class Executor {
   std::vector<Circuit> let_go_;  // As the planner was last told. Sorted.
   Time force_at_ = kLongAgo;
 };
-
-// Counts it, and lists it if it is among the first few.
-void add_blocked(ControllerStatus& status, const Change& change, const std::function<std::string()>& why);
 
 }  // namespace heliostat

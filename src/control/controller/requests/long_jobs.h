@@ -1,8 +1,8 @@
 // Work that would keep a leader silent for more than a few milliseconds, so that its followers must be told.
 #pragma once
 
-#include "control/controller/requests/request_kinds.h"
 #include "control/controller/state/committed_state.h"
+#include "protocol/request_kinds.h"
 
 namespace heliostat {
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <set>
 
-#include "control/controller/requests/request_kinds.h"
+#include "protocol/request_kinds.h"
 
 namespace heliostat {
 namespace {

@@ -11,9 +11,9 @@
 #include "control/controller/requests/long_jobs.h"
 #include "control/controller/requests/request_checks.h"
 #include "control/controller/requests/request_fence.h"
-#include "control/controller/requests/request_kinds.h"
 #include "control/controller/requests/request_text.h"
 #include "control/controller/state/stored_form.h"
+#include "protocol/request_kinds.h"
 
 namespace heliostat {
 namespace {
@@ -33,12 +33,6 @@ bool is_long_drain(const Site& site, const OperatorRequest& request) {
 bool may_count_paths(const OperatorRequest& request) {
   return std::holds_alternative<SetDrained>(request.body) ||
          std::holds_alternative<ApplyFabric>(request.body) || std::holds_alternative<Restore>(request.body);
-}
-
-OperatorReply refusal_for(const Rejection& error) {
-  return {.outcome = error.kind == Error::Kind::kBadInput ? Outcome::kInvalid : Outcome::kRefused,
-          .text = error.message,
-          .reason = error.reason};
 }
 
 }  // namespace
@@ -123,6 +117,8 @@ bool OperatorHandler::in_flight(const OpenRequest& open) const {
 std::optional<OperatorReply> OperatorHandler::progress(Time now, OpenRequest& open, Outbox& out) {
   if (const auto* part = std::get_if<SchedulePart>(&open.request.body)) return log_part(now, open, *part);
   if (open.phase == Phase::kConfirming) {
+    if (std::holds_alternative<ShowSituation>(open.request.body) && !rollout_.await_exact_rates(now))
+      return std::nullopt;
     if (open.counting && !count_paths(now)) return std::nullopt;
     const auto passed = pass_fence(now, open, is_committed(open.request));
     if (!passed) return std::nullopt;
@@ -191,6 +187,8 @@ std::optional<OperatorReply> OperatorHandler::log_part(Time now, OpenRequest& op
 std::optional<OperatorReply> OperatorHandler::answer_if_read(const OperatorRequest& request) const {
   if (std::holds_alternative<ShowWiring>(request.body)) return OperatorReply{.wiring = wiring_view()};
   if (std::holds_alternative<ShowAccess>(request.body)) return show_access(state_);
+  if (std::holds_alternative<ShowSituation>(request.body))
+    return OperatorReply{.situation = rollout_.situation()};
   if (std::holds_alternative<TakeBackup>(request.body)) return backups_.take_backup();
   return std::nullopt;
 }

@@ -1,6 +1,6 @@
 #include "control/controller/requests/request_fence.h"
 
-#include "control/controller/requests/request_kinds.h"
+#include "protocol/request_kinds.h"
 
 namespace heliostat {
 

@@ -4,8 +4,8 @@
 
 #include "control/controller/cluster/credential_requests.h"
 #include "control/controller/requests/fabric_requests.h"
-#include "control/controller/requests/request_kinds.h"
 #include "protocol/final_ports.h"
+#include "protocol/request_kinds.h"
 
 namespace heliostat {
 namespace {

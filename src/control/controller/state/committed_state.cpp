@@ -260,6 +260,22 @@ Result<> CommittedState::restore_tail(CommittedTail tail) {
   return {};
 }
 
+std::size_t CommittedState::circuits_on(const Drain& part) const {
+  std::size_t circuits = 0;
+  for (const SpineId spine : wiring_.spines()) {
+    if (part.spine.value_or(spine) != spine) continue;
+    const Matching& matching = wiring_[spine];
+    const auto is_on_part = [&](TorId src) {
+      return src != kNoTor && matching.dst_of(src) != kNoTor &&
+             part.covers(cabling_, {spine, src, matching.dst_of(src)});
+    };
+    circuits += part.tor
+                    ? std::ranges::count_if(std::array{*part.tor, matching.src_of(*part.tor)}, is_on_part)
+                    : std::ranges::count_if(matching.tors(), is_on_part);
+  }
+  return circuits;
+}
+
 bool CommittedState::contains(EpochStamp stamp) const {
   if (stamp.epoch > facts_.epoch) return false;
   const auto after = std::ranges::upper_bound(facts_.term_starts, stamp.epoch, {}, &EpochStamp::epoch);

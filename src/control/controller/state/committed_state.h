@@ -108,6 +108,7 @@ class CommittedState {
   [[nodiscard]] const CommittedFacts& facts() const { return facts_; }
   [[nodiscard]] const Wiring& wiring() const { return wiring_; }
   [[nodiscard]] const Cabling& cabling() const { return cabling_; }
+  [[nodiscard]] std::size_t circuits_on(const Drain& part) const;
   // Those of CommittedFacts::last_schedule.
   [[nodiscard]] const Intents& intents() const { return intents_; }
   // The last of each spine that has any.

@@ -106,6 +106,25 @@ FrozenState freeze(const CommittedState& state) {
           }};
 }
 
+std::string encode_outline(const CommittedState& state) {
+  const CommittedFacts& facts = state.facts();
+  StoredState outline{.facts = {.shape = facts.shape,
+                                .epoch = facts.epoch,
+                                .spines = facts.spines,
+                                .pins = facts.pins,
+                                .paused = facts.paused,
+                                .halted = facts.halted,
+                                .drains = facts.drains,
+                                .settings = facts.settings,
+                                .tors_applied = facts.tors_applied,
+                                .emptied = facts.emptied,
+                                .growths = facts.growths},
+                      .circuits = state.wiring().circuits()};
+  if (state.schedule_runs())
+    outline.facts.schedule.emplace().schedule.steps.append({{.at = kMaxScheduleLength}});
+  return encode_versioned(outline);
+}
+
 Result<> restore_snapshot(std::string_view bytes, const IdLimits& limits, CommittedState& state) {
   StoredState stored = HELIO_TRY(bytes.starts_with(kVersion) ? decode_body<StoredState>(bytes, limits)
                                                              : decode_earlier_snapshot(bytes, limits));

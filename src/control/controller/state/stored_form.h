@@ -31,6 +31,9 @@ std::size_t snapshot_bytes_of(const CommittedState& state);
 // Copies only the wiring and the intents, and leaves the rest of the work to whoever encodes it.
 FrozenState freeze(const CommittedState& state);
 inline std::string encode_snapshot(const CommittedState& state) { return freeze(state).encode(); }
+// A snapshot of only what bears on the next request's circuits, which is small whatever the log has seen. A
+// running schedule is there without its steps.
+std::string encode_outline(const CommittedState& state);
 Result<> restore_snapshot(std::string_view bytes, const IdLimits& limits, CommittedState& state);
 
 }  // namespace heliostat

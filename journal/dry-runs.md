@@ -1,0 +1,37 @@
+# Dry runs
+
+## The problem
+
+An operator could not learn what a schedule would darken before applying it. A rehearsal started dark and had its own traffic: one dropped 688 GB where the live fabric lost nothing and stalled.
+The answer has to come within five seconds at 4,096 ToRs, must not hold up the live loop, and must be what the real request then does.
+
+## The design
+
+The client reads the leader's *situation*: an outline of the committed state, every row, and what the leader has concluded about each switch and host. It then builds the leader's own
+`CommittedState`, `DemandTable`, `SwitchLinks` and `Rollout` from that, and runs them in virtual time. A queue stands in for the log, and `IdealSwitches` for the switches.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Where does it run? | In the client, or in an HTTP thread, which is niced | On a thread of the leader. A state machine has no threads, the simulator would need a second path, and a large schedule would have to be uploaded in parts that are not logged |
+| What judges each change? | The real executor and planner, through time | One question to the planner for each change. Whether a change is blocked depends on those that went before it, on replacements that light meanwhile, and on deadlines |
+| A step that is an hour away | The wait is cut to about 2 s, and its losses are multiplied out | Following it: 360,000 turns for each hour |
+| A schedule of millions of changes | It stops after counted work of about 4 s, and says so | A timer, which would make the answer depend on the machine |
+| Rates | The leader first asks the collectors for the small changes that they keep back, which takes four report periods | The rows as they stand. A drain asks for exact rates too, so the two would have judged different traffic |
+| Losses | One pass over the rotors, static spines and packet network, by the planner's routes | The link model. It is in a layer that a real datacenter lacks, and needs the hosts' queues around it. It is the way to a closer figure |
+
+The rivals were rejected by reasoning, and none was built.
+
+## How close it comes
+
+`RandomDryRuns` makes a dry run and then the real request, on steady traffic at 16 ToRs: one-way and duplex, cabled or not, with rotors or a packet network, staged or not, forced or not. Over 400 seeds, with no relays over circuits:
+
+| | Agree |
+|---|---|
+| Done or blocked, and which changes are blocked | 400 |
+| The circuits that go dark | 397. In one, a policy that kept running chose other links to replace. In two, the list lacked the idle half of a link, which is fixed |
+| The circuit that a wait for a fibre names | 399. The other was probably a tie between two full circuits |
+
+Losses are the weak part. By the room at each ToR alone, the estimate missed the commonest loss whole: a pair of 280 Gb/s with no circuit loses 11.7 at relays that it reaches in two slots, and that have one slot onward.
+With relays followed up to 256 ToRs, and the 512 heaviest pairs followed over static links, it gives 8 to 9.2. Among the 400, about half of the cases that lost traffic were within a quarter, and most others within a factor of 2.5. Three with real losses, of 0.08 to 3.4 GB, were all but missed.
+
+The comparison also found [550](bugs/550-force-took-a-fibre-from-its-own-schedule.md), in the real request.

@@ -1,0 +1,1 @@
+heliostat_library(dry_run heliostat_controller heliostat_operator)

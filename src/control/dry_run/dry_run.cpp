@@ -1,0 +1,264 @@
+#include "control/dry_run/dry_run.h"
+
+#include "base/check.h"
+#include "control/controller/live/rollout.h"
+#include "control/controller/requests/equipment.h"
+#include "control/controller/requests/request_checks.h"
+#include "control/controller/state/stored_form.h"
+#include "control/dry_run/loss_estimate.h"
+
+namespace heliostat {
+namespace {
+
+constexpr Time kDryStart{24h};
+constexpr Token kDryTerm{1};
+constexpr Duration kTimeToCommit = 1ms;
+// Work is counted in the planner's units, of about 20 ns.
+constexpr Duration kUnitOfWork = 20ns;
+constexpr std::int64_t kMostWork = 4s / kUnitOfWork;
+constexpr std::int64_t kWorkOfTurn = 100;
+constexpr std::int64_t kWorkOfChange = 30;
+
+// The table is never asked to doubt a host again, so the traffic stays as it is.
+DemandTable& filled(DemandTable& demand, const Site& site, const Situation& situation) {
+  Outbox unsent;
+  const auto is_reached = [&](HostId host) {
+    return !std::ranges::binary_search(situation.gone_hosts, host);
+  };
+  for (const Duration ago : {2h, 1h}) demand.advance(kDryStart - ago, false, unsent, is_reached);
+  IdVector<HostId, Reports> reports(site.layout.hosts);
+  for (const RowView& row : situation.rows.views()) reports[site.layout.host_of(row.src)].rows.add(row);
+  for (const HostId host : reports.ids()) {
+    reports[host].stamp = {Incarnation(1), 1, kDryStart};
+    // An urgent report brings rows without making its host fresh.
+    reports[host].urgent = std::ranges::binary_search(situation.stale_hosts, host);
+    if (is_reached(host)) demand.take(kDryStart, host, reports[host]);
+  }
+  return demand;
+}
+
+class DryLeader final : private Proposer {
+ public:
+  DryLeader(const Site& site, CommittedState& state, const Situation& situation)
+      : site_(site),
+        state_(state),
+        demand_(site),
+        links_(site, now_, kDryTerm, state, *this),
+        switches_(state, links_, situation.switches, now_),
+        loss_(state, filled(demand_, site, situation), switches_),
+        rollout_(site, now_, state, demand_, links_, *this, planners_) {}
+
+  Checked<DryRun> run(OperatorRequest request) {
+    rollout_.advance(now_);
+    if (auto* apply = std::get_if<ApplySchedule>(&request.body)) shorten_waits(*apply);
+    if (const auto* drain = std::get_if<SetDrained>(&request.body)) draining_ = drain->parts();
+    propose(HELIO_TRY(checked_entry(request)));
+    while (state_.find_request(request.id) == nullptr) take_turn();
+    if (request.force) rollout_.executor().force({.schedule = draining_.empty(), .drains = draining_});
+    std::optional<DryRun::End> end;
+    for (; !end; end = find_end()) take_turn();
+    DryRun result{.end = *end, .takes = elapsed(), .steps_left = steps_left(), .blocked = blocked()};
+    if (end == DryRun::End::kDone) {
+      const Time until = now_ + DryRun::kAftermath;
+      while (now_ < until && work_ < kMostWork) take_turn();
+      now_ = std::max(now_, until);
+    }
+    count_losses();
+    result.dropped = loss_.dropped();
+    result.dropping = loss_.dropping();
+    std::ranges::copy(dark_ | std::views::values, std::back_inserter(result.dark));
+    std::ranges::stable_sort(result.dark, std::greater(), &DarkCircuit::rate);
+    return result;
+  }
+
+ private:
+  // Nothing happens on steady traffic once a step has settled, so the rest of a long wait is only counted.
+  [[nodiscard]] Duration longest_wait() const { return 2 * kBlockedAfter + 16 * site_.fabric.flight_time(); }
+
+  void shorten_waits(ApplySchedule& apply) {
+    apply.start.reset();
+    Duration last{};
+    Duration skipped{};
+    for (ScheduleStep& step : apply.schedule.steps) {
+      skipped += skips_.emplace_back(std::max<Duration>(step.at - last - longest_wait(), 0s));
+      last = std::exchange(step.at, step.at - skipped);
+    }
+  }
+
+  Checked<Entry> checked_entry(OperatorRequest& request) {
+    if (const std::string& halted = state_.facts().halted; !halted.empty())
+      return because(Reason::kHalted, failed("{}", halt_refusal(halted)));
+    for (PathCounts counts(site_);;) {
+      counts.begin_check();
+      Checked<Entry> entry = steering_entry(site_, counts, state_, now_, request);
+      if (counts.end_check()) {
+        if (entry) HELIO_TRY(check_equipment(site_, state_, *entry));
+        return entry;
+      }
+      while (!counts.advance()) continue;
+    }
+  }
+
+  void propose(const Entry& entry) override { log_.emplace_back(now_ + kTimeToCommit, entry); }
+
+  void take_turn() {
+    for (; !log_.empty() && log_.front().first <= now_; log_.pop_front()) commit(log_.front().second);
+    changed_ |= switches_.advance(now_);
+    Time next = std::min(rollout_.advance(now_), now_ + site_.fabric.control.report_period);
+    // A large rollout has too many stages to estimate each.
+    const Time count_at = counted_at_ + site_.fabric.flight_time() / 8;
+    if (changed_ && now_ >= count_at) count_losses();
+    next = std::min(
+        {next, switches_.next(), log_.empty() ? kNever : log_.front().first, changed_ ? count_at : kNever});
+    next = std::max(next, now_ + 1us);
+    // The planner's work passes as virtual time, unless the fabric says that it is free.
+    const bool is_charged = site_.fabric.rehearsal.planning_step > 0s;
+    if (rollout_.busy())
+      work_ += is_charged ? (next - now_) / site_.fabric.rehearsal.planning_step
+                          : site_.fabric.planner.work_per_stage;
+    work_ += kWorkOfTurn + static_cast<std::int64_t>(site_.fabric.tors) / 8;
+    now_ = next;
+  }
+
+  void commit(const Entry& entry) {
+    const auto* staged = std::get_if<StageEntry>(&entry);
+    if (const auto* target = std::get_if<TargetEntry>(&entry)) begin_step(target->step.step);
+    if (staged != nullptr) {
+      if (staged->step) begin_step(staged->step->step);
+      note_dark(*staged);
+      switches_.move(now_, staged->stage);
+      work_ +=
+          kWorkOfChange * std::ssize(staged->stage.changes) + static_cast<std::int64_t>(site_.fabric.tors);
+    }
+    const bool applied = state_.apply(kDryTerm, entry).has_value();
+    HELIO_CHECK(applied);
+    rollout_.committed(now_, entry);
+    if (Outbox unsent; staged != nullptr) links_.committed(staged->stage, unsent);
+    changed_ |= staged != nullptr || std::holds_alternative<DrainEntry>(entry);
+  }
+
+  void begin_step(std::uint64_t step) {
+    progress_at_ = now_;
+    if (skips_[step] == 0s) return;
+    count_losses();
+    loss_.pass(skips_[step]);
+    skipped_ += skips_[step];
+  }
+
+  void count_losses() {
+    loss_.pass(now_ - std::exchange(counted_at_, now_));
+    if (std::exchange(changed_, false)) work_ += loss_.renew();
+  }
+
+  // A policy that runs also clears idle circuits away, which it would have done without the request.
+  void note_dark(const StageEntry& entry) {
+    const auto note = [&](const Circuit& circuit) {
+      const bool asked = entry.step || state_.intents().displaces(circuit) ||
+                         draining_.covering(site_.cabling, circuit) ||
+                         (site_.fabric.demand_aware.duplex &&
+                          state_.intents().displaces({circuit.spine, circuit.dst, circuit.src}));
+      if (asked) progress_at_ = now_;
+      if (switches_.reached_by(circuit.spine, circuit.src) == kNoTor) return;
+      const std::int64_t lit = std::ranges::count_if(state_.wiring().spines(), [&](SpineId spine) {
+        return switches_.reached_by(spine, circuit.src) == circuit.dst;
+      });
+      const Rate rate = std::min(demand_.rate(circuit.src, circuit.dst) / lit, site_.fabric.link);
+      const bool carries_back =
+          site_.fabric.demand_aware.duplex && demand_.rate(circuit.dst, circuit.src) > Rate();
+      const bool plans = !state_.facts().paused && state_.fabric().planner.policy != Policy::kNone;
+      if ((asked || rate > Rate() || carries_back || !plans) && dark_.size() < DryRun::kMostListed)
+        dark_.try_emplace(circuit, circuit, rate, elapsed());
+    };
+    std::optional<SpineId> last;
+    for (const Change& change : entry.stage.changes) {
+      for_each_displaced(state_.wiring(), change, note);
+      if (state_.intents().is_open(change.spine, change.src)) progress_at_ = now_;
+      if (std::exchange(last, change.spine) == change.spine || !entry.stage.blackout) continue;
+      const Matching& matching = state_.wiring()[change.spine];
+      for (const TorId src : matching.tors()) {
+        if (matching.dst_of(src) != kNoTor) note({change.spine, src, matching.dst_of(src)});
+      }
+    }
+  }
+
+  std::optional<DryRun::End> find_end() {
+    if (now_ < look_at_) return std::nullopt;
+    look_at_ = now_ + site_.fabric.flight_time() / 2;
+    if (!is_staged()) {
+      staged_at_ = kNever;
+    } else if (staged_at_ = std::min(staged_at_, now_); now_ >= staged_at_ + site_.fabric.flight_time() / 2) {
+      return DryRun::End::kDone;
+    }
+    const Duration patience = kBlockedAfter +
+                              2 * (site_.fabric.control.stuck_after + site_.fabric.flight_time()) +
+                              (steps_left() > 0 ? longest_wait() : 0s);
+    if (now_ >= progress_at_ + patience && !blocked().empty()) return DryRun::End::kBlocked;
+    return work_ < kMostWork ? std::nullopt : std::optional(DryRun::End::kTooLong);
+  }
+
+  // Whether stages have carried all that the request asks for.
+  [[nodiscard]] bool is_staged() const {
+    if (rollout_.winding_down()) return false;
+    if (draining_.empty()) return !state_.schedule_runs();
+    return std::ranges::all_of(draining_.parts,
+                               [&](const Drain& part) { return state_.circuits_on(part) == 0; });
+  }
+
+  // Pins and other drains may be blocked too, but not because of this request.
+  [[nodiscard]] std::vector<BlockedChange> blocked() const {
+    BlockedChanges found{DryRun::kMostListed};
+    if (draining_.empty()) found = rollout_.blocked(now_, found.most);
+    if (!draining_.empty()) rollout_.executor().list_blocked(now_, true, found);
+    std::erase_if(found.listed, [&](const BlockedChange& each) {
+      const auto [spine, src, dst] = each.change;
+      if (draining_.empty())
+        return std::ranges::binary_search(state_.facts().pins, Circuit{spine, src, dst}) &&
+               !state_.intents().is_open(spine, src);
+      return !draining_.covering(site_.cabling, {spine, src, state_.wiring()[spine].dst_of(src)});
+    });
+    return std::move(found.listed);
+  }
+
+  [[nodiscard]] std::uint64_t steps_left() const {
+    const std::optional<RunningSchedule>& running = state_.facts().schedule;
+    return running && draining_.empty() ? running->schedule.steps.size() - running->next_step : 0;
+  }
+  [[nodiscard]] Duration elapsed() const { return now_ - kDryStart + skipped_; }
+
+  const Site& site_;
+  CommittedState& state_;
+  Time now_ = kDryStart;
+  std::deque<std::pair<Time, Entry>> log_;  // Each with when it commits.
+  PlannerMaker planners_ = make_planner;
+  DemandTable demand_;
+  SwitchLinks links_;
+  IdealSwitches switches_;
+  LossEstimate loss_;
+  Rollout rollout_;
+  DrainSet draining_;            // Empty if the request is a schedule.
+  std::vector<Duration> skips_;  // Before each step.
+  Duration skipped_{};
+  std::map<Circuit, DarkCircuit> dark_;
+  bool changed_ = false;  // Circuits or drains, since the losses were last estimated.
+  Time counted_at_ = kDryStart;
+  Time progress_at_ = kDryStart;
+  Time look_at_ = kDryStart;
+  Time staged_at_ = kNever;
+  std::int64_t work_ = 0;
+};
+
+}  // namespace
+
+Checked<DryRun> dry_run(const Site& site, const Situation& situation, OperatorRequest request) {
+  const auto* drain = std::get_if<SetDrained>(&request.body);
+  if (drain != nullptr ? !drain->drained : !std::holds_alternative<ApplySchedule>(request.body))
+    return bad_input("only a schedule or a drain has a dry run");
+  CommittedState state(site.fabric);
+  HELIO_TRY(restore_snapshot(situation.state, site.id_limits(), state));
+  if (situation.switches.size() != site.fabric.demand_aware.spines)
+    return bad_input("the leader has other demand-aware spines than this fabric file");
+  request.id = RequestId(1);
+  return DryLeader(site, state, situation).run(std::move(request));
+}
+
+}  // namespace heliostat

@@ -1,0 +1,40 @@
+// Finds what a schedule or a drain would do, by having a copy of the leader carry it out in virtual time.
+//
+// The copy has the leader's own checks, executor and planner, and starts from its state and rows. Only the
+// log and the switches are stand-ins. It runs in the client, so the leader's part is one read.
+#pragma once
+
+#include "protocol/node.h"
+
+namespace heliostat {
+
+struct DarkCircuit {
+  Circuit circuit;
+  Rate rate;      // Its share of its pair's traffic.
+  Duration at{};  // From the start of the request.
+};
+
+struct DryRun {
+  static constexpr std::size_t kMostListed = 100'000;
+  // Losses are counted until this long after the request is done.
+  static constexpr Duration kAftermath = 1s;
+
+  enum class End : std::uint8_t { kDone, kBlocked, kTooLong };
+
+  End end = End::kDone;
+  Duration takes{};
+  std::uint64_t steps_left = 0;   // That had not begun by then.
+  std::vector<DarkCircuit> dark;  // Heaviest first. Each is listed once.
+  std::vector<BlockedChange> blocked;
+  // Both are estimates, of what is lost beyond what the fabric loses now. The second goes on afterwards.
+  Bytes dropped;
+  Rate dropping;
+};
+constexpr auto enum_names(DryRun::End) {
+  return std::to_array<std::string_view>({"done", "blocked", "too_long"});
+}
+
+// Fails as the leader would. It gives up after some seconds' work, which is counted and not timed.
+Checked<DryRun> dry_run(const Site& site, const Situation& situation, OperatorRequest request);
+
+}  // namespace heliostat

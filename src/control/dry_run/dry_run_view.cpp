@@ -1,0 +1,83 @@
+#include "control/dry_run/dry_run_view.h"
+
+#include "control/operator/health.h"
+#include "control/operator/views.h"
+#include "protocol/request_kinds.h"
+
+namespace heliostat {
+namespace {
+
+constexpr std::size_t kMostRowsShown = 20;
+
+double as_gbps(Rate rate) { return static_cast<double>(rate.value) / static_cast<double>(gbps(1).value); }
+
+std::string rest_of(std::size_t rows) {
+  return rows <= kMostRowsShown ? ""
+                                : fmt::format("  and {} more, which --json lists\n", rows - kMostRowsShown);
+}
+
+std::string verdict_of(const DryRun& result) {
+  const std::string steps =
+      result.steps_left > 0 ? fmt::format(", with {} yet to begin", counted(result.steps_left, "step")) : "";
+  if (result.end == DryRun::End::kDone)
+    return fmt::format("It would be done in about {:.0f} ms", in_ms(result.takes));
+  if (result.end == DryRun::End::kBlocked) return "It would be BLOCKED" + steps;
+  return fmt::format("It is too long to follow to its end. This covers ONLY its first {:.0f} ms{}",
+                     in_ms(result.takes), steps);
+}
+
+}  // namespace
+
+DryAnswer answer_dry_run(const Site& site, OperatorReply shown, OperatorRequest request) {
+  if (!shown.situation) return {std::move(shown)};
+  Checked<DryRun> result = dry_run(site, *shown.situation, std::move(request));
+  DryAnswer answer =
+      result ? DryAnswer{.result = *std::move(result)} : DryAnswer{refusal_for(result.error())};
+  answer.reply.id = shown.id;
+  return answer;
+}
+
+nlohmann::ordered_json DryAnswer::json() const {
+  nlohmann::ordered_json answer = outcome_json(reply);
+  answer["dry_run"] = true;
+  if (!result) return answer;
+  answer["would_end"] = name_of(result->end);
+  answer["takes_ms"] = result->takes / 1ms;
+  answer["steps_left"] = result->steps_left;
+  answer["dropped_bytes"] = result->dropped.value;
+  answer["dropping_gbps"] = as_gbps(result->dropping);
+  answer["blocked"] = blocked_json(result->blocked);
+  nlohmann::ordered_json& dark = answer["dark"] = nlohmann::ordered_json::array();
+  for (const auto& [circuit, rate, at] : result->dark) {
+    dark.push_back({{"spine", circuit.spine.value},
+                    {"src", circuit.src.value},
+                    {"dst", circuit.dst.value},
+                    {"gbps", as_gbps(rate)},
+                    {"at_ms", at / 1ms}});
+  }
+  return answer;
+}
+
+std::string dry_run_text(const DryRun& result) {
+  std::string text = fmt::format("Dry run: nothing was changed. {}.\n", verdict_of(result));
+  text += fmt::format("{} would go dark.\n", counted(result.dark.size(), "circuit"));
+  for (const auto& [circuit, rate, at] : result.dark | std::views::take(kMostRowsShown)) {
+    text += fmt::format("  spine {}, ToR {} to ToR {}: {:.1f} Gb/s, after {:.0f} ms\n", circuit.spine,
+                        circuit.src, circuit.dst, as_gbps(rate), in_ms(at));
+  }
+  text += rest_of(result.dark.size());
+  text += fmt::format("{} would be blocked.\n", counted(result.blocked.size(), "change"));
+  for (const auto& [change, why] : result.blocked | std::views::take(kMostRowsShown)) {
+    text += fmt::format("  spine {}, ToR {} to {}: {}\n", change.spine, change.src,
+                        change.dst == kNoTor ? "nothing" : fmt::format("ToR {}", change.dst), why);
+  }
+  text += rest_of(result.blocked.size());
+  if (result.dropped == Bytes() && result.dropping == Rate())
+    return text + "No traffic would be dropped because of it.";
+  text += fmt::format("About {:.3g} GB would be dropped", static_cast<double>(result.dropped.value) / 1e9);
+  return text + (result.dropping == Rate()
+                     ? "."
+                     : fmt::format(", and {:.1f} Gb/s from then on.", as_gbps(result.dropping)));
+}
+
+}  // namespace heliostat

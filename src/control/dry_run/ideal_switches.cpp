@@ -1,0 +1,77 @@
+#include "control/dry_run/ideal_switches.h"
+
+namespace heliostat {
+
+IdealSwitches::IdealSwitches(const CommittedState& state, SwitchLinks& links,
+                             std::span<const SwitchStatus> statuses, Time now)
+    : state_(state), links_(links), switches_(state.fabric().spine_count()) {
+  for (auto status = statuses.begin(); const SpineId spine : state.wiring().spines()) {
+    switches_[spine] = {*status++, IdVector<TorId, Time>(state.fabric().tors, kLongAgo)};
+    switches_[spine].status.boot = state.spine(spine).boot;
+  }
+  advance(now);
+  for (const Circuit& circuit : state.wiring().circuits()) {
+    if (links.failed(circuit)) darken(now, circuit);
+  }
+  advance(now);
+}
+
+void IdealSwitches::move(Time now, const Stage& stage) {
+  std::optional<SpineId> last;
+  for (const auto& [spine, src, dst] : stage.changes) {
+    const Matching& before = state_.wiring()[spine];
+    switches_[spine].report_at = now;
+    if (std::exchange(last, spine) != spine && stage.blackout) {
+      for (const TorId tor : before.tors()) darken(now, {spine, tor, before.dst_of(tor)});
+    }
+    if (before.dst_of(src) == dst) continue;
+    std::erase(switches_[spine].status.unusable, src);
+    darken(now, {spine, src, dst});
+  }
+}
+
+void IdealSwitches::darken(Time now, const Circuit& circuit) {
+  if (circuit.dst == kNoTor) return;
+  Switch& own = switches_[circuit.spine];
+  const Time lit_at = links_.failed(circuit) ? kNever : now + state_.fabric().demand_aware.longest_dark();
+  own.lit_at[circuit.src] = lit_at;
+  own.report_at = now;
+  if (lit_at != kNever) lighting_.emplace_back(lit_at, circuit);
+}
+
+bool IdealSwitches::advance(Time now) {
+  const bool lights = next() <= now;
+  for (; next() <= now; lighting_.pop_front()) {
+    const auto& [due, circuit] = lighting_.front();
+    Switch& own = switches_[circuit.spine];
+    if (own.lit_at[circuit.src] != due || !state_.wiring().has(circuit)) continue;
+    own.lit_at[circuit.src] = kLongAgo;
+    own.status.lit.push_back(circuit);
+    own.report_at = now;
+  }
+  for (const SpineId spine : state_.wiring().spines()) {
+    auto& [status, lit_at, report_at] = switches_[spine];
+    if (now < report_at || !status.serving) continue;
+    report_at = now + state_.fabric().control.heartbeat();
+    ++status.sequence;
+    status.applied = state_.spine(spine).last;
+    status.dark.clear();
+    bool settled = true;
+    for (const TorId src : lit_at.ids()) {
+      if (lit_at[src] == kLongAgo || state_.wiring()[spine].dst_of(src) == kNoTor) continue;
+      status.dark.push_back(src);
+      settled &= lit_at[src] == kNever;
+    }
+    if (settled) status.settled = status.applied.epoch;
+    links_.take(now, spine, status);
+    status.lit.clear();
+  }
+  return lights;
+}
+
+TorId IdealSwitches::reached_by(SpineId spine, TorId src) const {
+  const Switch& own = switches_[spine];
+  return own.status.serving && own.lit_at[src] == kLongAgo ? state_.wiring()[spine].dst_of(src) : kNoTor;
+}
+
+}  // namespace heliostat

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <map>
+
+#include "control/controller/live/switch_links.h"
+
+namespace heliostat {
+
+// Stands in for the demand-aware switches of a dry run. Every move takes the devices' dark time, and whatever
+// is broken at the start stays so.
+class IdealSwitches {
+ public:
+  // `statuses` has one for each spine. The references outlive this.
+  IdealSwitches(const CommittedState& state, SwitchLinks& links, std::span<const SwitchStatus> statuses,
+                Time now);
+
+  // Call before the state applies the stage.
+  void move(Time now, const Stage& stage);
+  // Reports to the links. Returns whether a circuit has lit.
+  bool advance(Time now);
+  [[nodiscard]] Time next() const { return lighting_.empty() ? kNever : lighting_.front().first; }
+
+  // The receiver of the sender's circuit, if that carries traffic now. Else kNoTor.
+  [[nodiscard]] TorId reached_by(SpineId spine, TorId src) const;
+
+ private:
+  struct Switch {
+    SwitchStatus status;
+    IdVector<TorId, Time> lit_at;  // By sender. kLongAgo unless its circuit is dark.
+    Time report_at = kLongAgo;
+  };
+
+  void darken(Time now, const Circuit& circuit);
+
+  const CommittedState& state_;
+  SwitchLinks& links_;
+  IdVector<SpineId, Switch> switches_;
+  std::deque<std::pair<Time, Circuit>> lighting_;
+};
+
+}  // namespace heliostat

@@ -1,0 +1,181 @@
+// On steady traffic, a request does what its dry run said.
+#include "control/dry_run/dry_run.h"
+
+#include "sim/carrying.h"
+
+namespace heliostat::operating {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+class DryRuns : public Carrying {
+ protected:
+  using Carrying::Carrying;
+
+  Checked<DryRun> foresee(const OperatorRequest& request) {
+    return dry_run(site_, end(begin(ShowSituation{})).situation.value(), request);
+  }
+  std::vector<Circuit> committed() { return end(begin(ShowWiring{})).wiring.value().committed; }
+  void load_two_circuits(Rate rate) {
+    for (const int id : {4, 5}) ASSERT_EQ(outcome_of(connect(circuit(id, 0, 5))), Outcome::kDone);
+    send({{0, 5, rate}});
+    wait(300ms);
+  }
+};
+
+TEST_F(DryRuns, ItChangesNothingAndFailsAsTheRequestWould) {
+  ASSERT_EQ(outcome_of(SetPins{.pin = {circuit(4, 0, 1)}}), Outcome::kDone);
+  EXPECT_EQ(foresee({.body = connect(circuit(5, 0, 1))}).value().end, DryRun::End::kDone);
+  EXPECT_FALSE(leader().second.paused);
+  EXPECT_THAT(committed(), ElementsAre(circuit(4, 0, 1)));
+  for (const OperatorRequest& request : {OperatorRequest{.body = connect(circuit(4, 0, 2))},
+                                         OperatorRequest{.body = SetDrained{{.spine = SpineId(4)}, true}}}) {
+    const Rejection foreseen = foresee(request).error();
+    EXPECT_EQ(foreseen.reason, Reason::kPinned);
+    EXPECT_EQ(foreseen.message, end(begin(request.body)).text);
+  }
+}
+
+TEST_F(DryRuns, AStepBehindABlockedOneNeverBegins) {
+  load_two_circuits(gbps(270));
+  ApplySchedule apply = connect(circuit(4, 0, 2));
+  apply.schedule.steps.push_back({1h, connect(circuit(4, 8, 9)).schedule.steps[0].stage});
+  const DryRun result = foresee({.body = apply}).value();
+  EXPECT_EQ(result.end, DryRun::End::kBlocked);
+  EXPECT_EQ(result.steps_left, 1);
+  EXPECT_THAT(result.blocked.at(0).why,
+              HasSubstr("from ToR 0 to ToR 5, but the circuit's traffic does not fit"));
+  EXPECT_THAT(result.dark, IsEmpty());
+}
+
+TEST_F(DryRuns, LossesGoOnThroughALongWaitBetweenSteps) {
+  load_two_circuits(gbps(600));
+  ApplySchedule apply = connect(circuit(4, 0, 2), true);
+  apply.schedule.steps[0].stage.changes[0].dst = kNoTor;
+  apply.schedule.steps.push_back({1h, connect(circuit(4, 0, 5)).schedule.steps[0].stage});
+  const DryRun result = foresee({.body = apply}).value();
+  EXPECT_EQ(result.end, DryRun::End::kDone);
+  EXPECT_EQ(result.takes / 1s, 3600);
+  EXPECT_EQ(result.dark.at(0).rate, gbps(100));
+  EXPECT_NEAR(static_cast<double>(result.dropped.value), 12.5e9 * 3600, 1e9);
+  EXPECT_EQ(result.dropping, Rate());
+}
+
+TEST_F(DryRuns, ItKnowsWhichSwitchesAndHostsAreAway) {
+  load_two_circuits(gbps(150));
+  simulator_.kill(spine(5));
+  wait(500ms);
+  EXPECT_THAT(foresee({.body = connect(circuit(5, 8, 9))}).value().blocked.at(0).why,
+              HasSubstr("does not answer"));
+  for (std::uint32_t index = 0; index < site_.layout.collectors; ++index)
+    cut(host(0), {Role::kCollector, index});
+  for (const NodeId id : replicas_) cut(host(0), id);
+  wait(500ms);
+  EXPECT_THAT(foresee({.body = connect(circuit(4, 0, 2))}).value().blocked.at(0).why,
+              HasSubstr("does not report"));
+}
+
+Fabric equipment_of_case(int seed) {
+  Fabric fabric = two_of_each_kind();
+  fabric.demand_aware.spines = 3;
+  fabric.data_plane.relay_over_circuits = false;
+  fabric.demand_aware.duplex = seed % 2 == 1;
+  if (seed % 4 >= 2) fabric.demand_aware.ports = 6;
+  if (seed % 5 == 4) {
+    fabric.statics.spines = fabric.rotors.spines = 0;
+    fabric.packet.speed = gbps(150);
+  }
+  return fabric;
+}
+
+class RandomDryRuns : public DryRuns, public testing::WithParamInterface<int> {
+ protected:
+  RandomDryRuns() : DryRuns(equipment_of_case(GetParam())) {
+    for (const SpineId id : site_.fabric.spines(SpineKind::kPacket)) boot(node_of(id));
+    wait(500ms);
+    std::vector<Stream> streams;
+    const int shift = static_cast<int>(random_.between(1, 15));
+    for (int src = 0; src < 16; ++src) {
+      if (random_.chance(0.4))
+        streams.push_back({src, (src + shift) % 16, gbps(random_.chance(0.4) ? 280 : 80)});
+    }
+    send(streams);
+    wait(700ms);
+  }
+
+  OperatorRequest draw_request() {
+    const auto draw_spine = [&] { return SpineId(site_.fabric.spine_count() - 1 - random_.below(3)); };
+    OperatorRequest request{.id = RequestId(901), .force = random_.chance(0.3)};
+    if (random_.chance(0.4)) {
+      Drain part{.spine = draw_spine()};
+      if (!site_.cabling.plain()) part.device = site_.cabling.devices(*part.spine)[random_.below(6)];
+      request.body = SetDrained{random_.chance(0.4) ? Drain{.tor = TorId(random_.below(16))} : part, true};
+      return request;
+    }
+    ApplySchedule apply{{.staged = random_.chance(0.25), .steps = {{}}}};
+    for (const SpineId id : site_.fabric.spines(SpineKind::kDemandAware)) {
+      for (int src = 0; src < 8; src += 2) {
+        if (random_.chance(0.7))
+          apply.schedule.steps[0].stage.changes.push_back(
+              {id, TorId(src), random_.chance(0.4) ? TorId(src + 9) : kNoTor});
+      }
+    }
+    request.body = apply;
+    return request;
+  }
+
+  Random random_{static_cast<std::uint64_t>(GetParam())};
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomDryRuns, testing::Range(0, 40));
+
+TEST_P(RandomDryRuns, TheRequestDoesJustThat) {
+  if (random_.chance(0.5)) {
+    ASSERT_EQ(outcome_of(SetPaused{true}), Outcome::kDone);
+  }
+  const OperatorRequest request = draw_request();
+  const Checked<DryRun> foreseen = foresee(request);
+  const std::vector<Circuit> before = committed();
+  const double usual_loss = static_cast<double>(during(500ms).dropped.value) / 500;
+  const Fate fate_before = totals();
+  const Time began = simulator_.now();
+  const OperatorReply reply = end(start(OperatorCall(replicas_, request, 2500ms)));
+  if (!foreseen) {
+    EXPECT_EQ(reply.text, foreseen.error().message);
+    return;
+  }
+  EXPECT_EQ(reply.outcome, foreseen->end == DryRun::End::kDone ? Outcome::kDone : Outcome::kCommitted);
+  if (reply.outcome == Outcome::kDone) wait(DryRun::kAftermath);
+  const double dropped =
+      static_cast<double>(since(fate_before).dropped.value) - (usual_loss * in_ms(simulator_.now() - began));
+  // These losses are a few percent of the traffic that was moved, so a small error in the room is a large one
+  // in them.
+  const auto [less, more] =
+      std::minmax({static_cast<double>(foreseen->dropped.value), std::max(dropped, 0.0)});
+  EXPECT_LE(more, (3 * less) + (usual_loss * 1000));
+
+  std::set<Circuit> gone(before.begin(), before.end());
+  for (const Circuit& stays : committed()) gone.erase(stays);
+  std::set<Circuit> dark;
+  for (const DarkCircuit& each : foreseen->dark) dark.insert(each.circuit);
+  // A policy that runs may choose otherwise among equally good ways to replace a drained circuit.
+  if (!leader().second.paused) return;
+  EXPECT_EQ(dark, gone);
+  if (std::holds_alternative<SetDrained>(request.body)) {
+    const auto stays = [&](const Circuit& each) {
+      return std::get<SetDrained>(request.body).part.covers(site_.cabling, each);
+    };
+    EXPECT_EQ(std::ssize(foreseen->blocked), std::ranges::count_if(committed(), stays));
+    return;
+  }
+  const auto listed = [](const std::vector<BlockedChange>& blocked) {
+    std::map<Change, std::string> reasons;
+    for (const auto& [change, why] : blocked) reasons[change] = why.substr(why.rfind(',') + 1);
+    return reasons;
+  };
+  EXPECT_EQ(listed(foreseen->blocked), listed(leader().second.blocked));
+}
+
+}  // namespace
+}  // namespace heliostat::operating
