@@ -36,7 +36,7 @@ class CredentialChange final : public OperatorCommand {
     if (!kRevokes) usage.options.push_back({"--out", &out_, "A new file for the token", true});
     if (kIssues)
       usage.options.push_back(
-          {"--kind", &kind_, "What it may do", false, {"operator", "scheduler", "viewer"}});
+          {"--kind", &kind_, "What it may do", false, {"operator", "reserver", "scheduler", "viewer"}});
     usage.options.push_back(
         {.name = "--as-replica",
          .target = &as_replica_,

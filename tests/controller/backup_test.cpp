@@ -133,7 +133,7 @@ TEST(Backups, AGrowthComesBackOrItsRepeatSaysThatItHasNot) {
   Backup without = lost.backup();
   without.growths.clear();
   std::string version3 = encode_backup(without);
-  version3.resize(version3.size() - encode(without.growths).size());
+  version3.resize(version3.size() - encode(without.growths).size() - encode(ReservationBook()).size());
   version3[0] = 3;
   SavedLog other(3);
   ASSERT_TRUE(other.restore(decode_backup(version3).value()));
@@ -142,7 +142,8 @@ TEST(Backups, AGrowthComesBackOrItsRepeatSaysThatItHasNot) {
 
 TEST(Backups, ARestoreThatWasLoggedWithoutGrowthsIsStillRead) {
   const std::string whole = encode_entry(RestoreEntry{.pins = {kPin}});
-  std::string earlier = whole.substr(0, whole.size() - encode(std::vector<Growth>()).size());
+  std::string earlier =
+      whole.substr(0, whole.size() - encode(std::vector<Growth>()).size() - encode(ReservationBook()).size());
   earlier[0] = 3;
   EXPECT_EQ(encode_entry(decode_entry(earlier, {}).value()), whole);
   EXPECT_FALSE(decode_entry(earlier.substr(0, earlier.size() - 1), {}));

@@ -78,7 +78,9 @@ class OperatedCluster {
     for (;;) {
       OperatorReply reply = call(request);
       if (reply.outcome == Outcome::kDone || reply.outcome == Outcome::kInvalid ||
-          reply.outcome == Outcome::kReplaced)
+          reply.outcome == Outcome::kReplaced ||
+          (reply.outcome == Outcome::kRefused &&
+           (reply.reason == Reason::kNoPort || reply.reason == Reason::kScheduleRunning)))
         return reply;
       waits_for_ = fmt::format("request {} is {}: {}", request.id, name_of(reply.outcome), reply.text);
       if (lost_ && (reply.outcome == Outcome::kCommitted || reply.text.contains("halt")))

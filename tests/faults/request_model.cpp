@@ -21,7 +21,7 @@ void RequestModel::carry_out(const Change& change, Circuits& wiring) const {
 bool RequestModel::allows(const Change& change) const {
   if (change.dst != kNoTor && drains_.covering(cabling_, {change.spine, change.src, change.dst}))
     return false;
-  return std::ranges::none_of(pins_, [&](const Circuit& pin) { return is_in_way_of(change, pin); });
+  return std::ranges::none_of(locked(), [&](const Circuit& pin) { return is_in_way_of(change, pin); });
 }
 
 bool RequestModel::allows(const Schedule& schedule) const {
@@ -87,7 +87,7 @@ bool RequestModel::go_back_to(const Circuits& earlier) {
   const auto drained = [&](const Circuit& circuit) {
     return drains_.covering(cabling_, circuit).has_value();
   };
-  if (!std::ranges::includes(earlier, pins_) || std::ranges::any_of(earlier, drained)) return false;
+  if (!std::ranges::includes(earlier, locked()) || std::ranges::any_of(earlier, drained)) return false;
   begin_schedule();
   move_to(earlier);
   rolled_back_ = true;
@@ -101,6 +101,8 @@ bool RequestModel::restore(const std::string& name, const Saved& backup) {
   if (std::ranges::any_of(backup.pins, drained)) return false;
   begin_to_wire(name);
   pins_ = backup.pins;
+  jobs_ = backup.jobs;
+  std::erase_if(jobs_, [&](const auto& job) { return std::ranges::any_of(job.second.circuits, drained); });
   wiring_ = backup.wiring;
   std::erase_if(wiring_, drained);
   return true;
@@ -128,12 +130,85 @@ bool RequestModel::unpin(const Circuit& circuit) {
 bool RequestModel::set_drained(const Drain& part, bool drained) {
   const auto covers = [&](const Circuit& circuit) { return part.covers(cabling_, circuit); };
   if (drained && !drains_.has(part) && (running_ || std::ranges::any_of(pins_, covers))) return false;
+  std::map<std::string, Circuits> choices;
+  for (const auto& [name, job] : jobs_) {
+    if (!drained || std::ranges::none_of(job.circuits, covers)) continue;
+    std::erase_if(choices[name] = open_to(job, {}), covers);
+    if (choices[name].empty()) return false;
+  }
+  choices_ = choices;
+  for (const auto& [name, open] : choices) std::erase_if(jobs_[name].circuits, covers);
   ++requests_;
   drains_.set(part, drained);
   Circuits wiring = wiring_;
   if (drained) std::erase_if(wiring, covers);
   move_to(wiring);
   return true;
+}
+
+RequestModel::Circuits RequestModel::locked() const {
+  Circuits all = pins_;
+  for (const auto& [name, job] : jobs_) all.insert(job.circuits.begin(), job.circuits.end());
+  return all;
+}
+
+RequestModel::Circuits RequestModel::open_to(const Job& job, const Circuits& yielding) const {
+  const Circuits held = locked();
+  Circuits open;
+  for (const SpineId spine : fabric_.spines(SpineKind::kDemandAware)) {
+    const Circuit wanted{spine, job.src, job.dst};
+    const auto bars = [&](const Circuit& other) {
+      if (yielding.contains(other) && !pins_.contains(other)) return false;
+      return other == wanted ? held.contains(other) : is_in_way_of({spine, job.src, job.dst}, other);
+    };
+    if (!drains_.covering(cabling_, wanted) && std::ranges::none_of(wiring_, bars))
+      carry_out({spine, job.src, job.dst}, open);
+  }
+  return open;
+}
+
+bool RequestModel::reserve(const std::string& name, const Job& asked) {
+  const Job own = jobs_.contains(name) ? jobs_[name] : Job();
+  if (asked.count == 0) {
+    jobs_.erase(name);
+  } else if (std::tie(own.src, own.dst, own.count) == std::tie(asked.src, asked.dst, asked.count)) {
+    if (std::exchange(jobs_[name].priority, asked.priority) == asked.priority) return true;
+  } else {
+    const std::size_t needed = asked.count * (duplex_ ? 2 : 1);
+    Circuits yielding = own.circuits;
+    const bool fits = open_to(asked, yielding).size() >= needed;
+    for (const auto& [other, job] : jobs_) {
+      if (!fits && job.priority < asked.priority) yielding.insert(job.circuits.begin(), job.circuits.end());
+    }
+    if (running_ || open_to(asked, yielding).size() < needed) return false;
+    choices_[name] = open_to(asked, yielding);
+    jobs_[name] = asked;
+  }
+  ++requests_;
+  return true;
+}
+
+bool RequestModel::take_choice(const std::map<std::string, Circuits>& chosen) {
+  Circuits wiring = wiring_;
+  for (const auto& [name, open] : std::exchange(choices_, {})) {
+    for (const Circuit& circuit : open) {
+      if (!chosen.contains(name) || !chosen.at(name).contains(circuit)) continue;
+      const Change change{circuit.spine, circuit.src, circuit.dst};
+      const auto loses = [&](const Circuit& other) {
+        return other == circuit || is_in_way_of(change, other);
+      };
+      std::erase_if(jobs_, [&](const auto& job) {
+        return job.first != name && std::ranges::any_of(job.second.circuits, loses);
+      });
+      carry_out(change, jobs_[name].circuits);
+      carry_out(change, wiring);
+    }
+  }
+  move_to(wiring);
+  return std::ranges::equal(jobs_, chosen, [&](const auto& job, const auto& seen) {
+    return job.first == seen.first && job.second.circuits == seen.second &&
+           seen.second.size() == job.second.count * (duplex_ ? 2 : 1);
+  });
 }
 
 std::vector<std::uint64_t> RequestModel::numbers() const {

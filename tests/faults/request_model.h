@@ -6,6 +6,7 @@
 #include <set>
 
 #include "fabric/drain.h"
+#include "fabric/fabric.h"
 #include "fabric/schedule.h"
 
 namespace heliostat::faults {
@@ -13,12 +14,23 @@ namespace heliostat::faults {
 class RequestModel {
  public:
   using Circuits = std::set<Circuit>;
+  // The reservation of one pair.
+  struct Job {
+    TorId src;
+    TorId dst;
+    std::size_t count = 0;  // Of circuits. 0 releases it.
+    std::uint32_t priority = 0;
+    Circuits circuits;
+  };
+  using Jobs = std::map<std::string, Job>;
   struct Saved {
     Circuits wiring;
     Circuits pins;
+    Jobs jobs;
   };
 
-  RequestModel(const Cabling& cabling, bool duplex) : cabling_(cabling), duplex_(duplex) {}
+  RequestModel(const Cabling& cabling, const Fabric& fabric)
+      : cabling_(cabling), fabric_(fabric), duplex_(fabric.demand_aware.duplex) {}
 
   // Each returns false, and changes nothing, if the request is invalid. `name` is the same for a schedule or
   // a backup and its repeats.
@@ -33,9 +45,14 @@ class RequestModel {
   bool pin(const Circuit& circuit);
   bool unpin(const Circuit& circuit);
   bool set_drained(const Drain& part, bool drained);
+  bool reserve(const std::string& name, const Job& asked);
+  // The controller chooses the spines. This takes its choice after any request, and says whether that was
+  // allowed.
+  bool take_choice(const std::map<std::string, Circuits>& chosen);
 
   [[nodiscard]] const Circuits& wiring() const { return wiring_; }
   [[nodiscard]] const Circuits& pins() const { return pins_; }
+  [[nodiscard]] const Jobs& jobs() const { return jobs_; }
   [[nodiscard]] const DrainSet& drains() const { return drains_; }
   // The numbers of the requests that a rollback could name, if all were kept.
   [[nodiscard]] std::vector<std::uint64_t> numbers() const;
@@ -45,13 +62,19 @@ class RequestModel {
   void carry_out(const Change& change, Circuits& wiring) const;
   [[nodiscard]] bool allows(const Change& change) const;
   [[nodiscard]] bool allows(const Schedule& schedule) const;
+  [[nodiscard]] Circuits locked() const;
+  // The job's circuits on each spine where they could go, if those of `yielding` made way.
+  [[nodiscard]] Circuits open_to(const Job& job, const Circuits& yielding) const;
   void begin_schedule();
   void begin_to_wire(const std::string& name);
   bool go_back_to(const Circuits& earlier);
   void move_to(Circuits wiring);
 
   const Cabling& cabling_;
+  const Fabric& fabric_;
   bool duplex_;
+  Jobs jobs_;
+  std::map<std::string, Circuits> choices_;  // For each job that lacks circuits, those that it may be given.
   Circuits wiring_;
   Circuits pins_;
   DrainSet drains_;

@@ -8,6 +8,7 @@ namespace heliostat::faults {
 namespace {
 
 constexpr int kRequestsOfATrial = 30;
+constexpr int kRequestsAfterFaults = 20;
 // Beyond all that the jumps of a clock add up to, each of which may be an hour.
 constexpr Duration kFarOff = 24h * 300;
 
@@ -35,6 +36,13 @@ class RequestTrial : public OperatedCluster {
     compare();
     waits_for_ = "the switches have not lit the wiring";
     while (!std::ranges::equal(lit_circuits(), model_.wiring())) continue;
+    // What a reservation is given depends on the faults, so the model can judge one only now.
+    run_while([&, until = now() + 4 * site_.fabric.control.lease] { return now() < until; });
+    for (int request = 0; request < kRequestsAfterFaults; ++request) {
+      random_.chance(0.5) ? change_reservation() : make_request();
+      compare_reservations();
+      compare();
+    }
   }
 
  private:
@@ -146,19 +154,45 @@ class RequestTrial : public OperatedCluster {
     expect(model_.set_drained(part, drains), SetDrained{part, drains});
   }
 
+  void change_reservation() {
+    const auto [spine, src, dst] = draw_circuit();
+    const std::string name = fmt::format("job{}", random_.below(3));
+    RequestModel::Job job{src, dst, random_.below(site_.fabric.demand_aware.spines + 1)};
+    if (model_.jobs().contains(name) && random_.chance(0.3)) job = model_.jobs().at(name);
+    job.priority = static_cast<std::uint32_t>(random_.below(3));
+    Reserve asked{name, {}, job.priority, kFarOff};
+    if (job.count > 0)
+      asked.pairs.push_back({job.src, job.dst, site_.fabric.link * static_cast<std::int64_t>(job.count)});
+    story_ += fmt::format(" [{} of {}->{}]", job.count, job.src, job.dst);
+    expect(model_.reserve(name, job), asked, Outcome::kRefused);
+  }
+
+  void compare_reservations() {
+    std::map<std::string, RequestModel::Circuits> chosen;
+    std::string text;
+    for (const ReservationView& view : finish({RequestId(++requests_), ShowReservations{}}).reservations) {
+      if (view.ended.empty())
+        text += " " + view.job + listed(chosen[view.job] = {view.placed.begin(), view.placed.end()});
+    }
+    require(model_.take_choice(chosen), Check::kRequests, "the reservations cannot be{}, after:{}", text,
+            story_);
+  }
+
   // Two backups with no request between them are one, and so a restore of either repeats the other's.
   void take_backup() {
     const std::string bytes = finish({RequestId(++requests_), TakeBackup{}}).backup;
     if (std::ranges::count(backups_, bytes, &Wires::backup) > 0) return;
-    backups_.push_back(
-        {fmt::format("backup {}", backups_.size()), {}, bytes, {model_.wiring(), model_.pins()}});
+    backups_.push_back({fmt::format("backup {}", backups_.size()),
+                        {},
+                        bytes,
+                        {model_.wiring(), model_.pins(), model_.jobs()}});
     story_ += " take " + backups_.back().name + ";";
   }
 
-  void expect(bool valid, RequestBody body) {
+  void expect(bool valid, RequestBody body, Outcome otherwise = Outcome::kInvalid) {
     const OperatorRequest request{RequestId(++requests_), std::move(body)};
     story_ += fmt::format(" {}{};", describe(request), valid ? "" : " (invalid)");
-    judge(finish(request), valid ? Outcome::kDone : Outcome::kInvalid);
+    judge(finish(request), valid ? Outcome::kDone : otherwise);
     if (valid) made_.push_back(request);
   }
 
@@ -175,7 +209,7 @@ class RequestTrial : public OperatedCluster {
             listed(view.pins), listed(model_.pins()), story_);
   }
 
-  RequestModel model_{site_.cabling, site_.fabric.demand_aware.duplex};
+  RequestModel model_{site_.cabling, site_.fabric};
   std::optional<Wires> last_;
   std::vector<Wires> backups_;
   std::vector<OperatorRequest> made_;  // Those that took effect.

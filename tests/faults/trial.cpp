@@ -15,6 +15,7 @@
 #include "faults/narrator.h"
 #include "faults/nemesis.h"
 #include "faults/request_trial.h"
+#include "faults/reserver.h"
 #include "faults/restore_trial.h"
 #include "faults/scenario.h"
 #include "faults/scheduler.h"
@@ -41,6 +42,7 @@ enum class TrialKind : std::uint8_t {
   kForced,
   kCutLinks,
   kEquipment,
+  kReservations,
   kBadLinks,
   kSpares
 };
@@ -94,6 +96,8 @@ class Trial {
     });
     bytes_.count_drop_causes();
     count_notes();
+    coverage_.rare[Rare::kReservationDisplaced] += history_.reservations().displaced();
+    coverage_.rare[Rare::kReservationMoved] += history_.reservations().moved();
   }
 
   [[nodiscard]] Simulator& simulator() { return cluster_.simulator(); }
@@ -141,6 +145,11 @@ class Trial {
       return std::make_unique<Operator>(site_, staffing_, log_, history_, random_, kHealAt);
     });
     operator_ = dynamic_cast<Operator*>(simulator().node(kOperator));
+    if (kind == TrialKind::kReservations) {
+      simulator().add(Reserver::kNode, [this](const Boot& boot) {
+        return std::make_unique<Reserver>(site_.fabric, staffing_.controllers, boot, kHealAt);
+      });
+    }
     if (kind != TrialKind::kPlain) return;
     simulator().add(Uploader::kNode, [this](const Boot& boot) {
       return std::make_unique<Uploader>(site_.fabric, staffing_.controllers, coverage_, boot, kHealAt);
@@ -239,7 +248,8 @@ class Trial {
 Result<std::uint64_t> run_once(std::uint64_t seed, TrialKind kind, bool verbose, Coverage& coverage) {
   Random random(seed);
   Fabric fabric = draw_fabric(random);
-  if (kind == TrialKind::kEquipment) draw_equipment(random, fabric);
+  if (kind == TrialKind::kEquipment || (kind == TrialKind::kReservations && random.chance(0.5)))
+    draw_equipment(random, fabric);
   if (kind == TrialKind::kSpares) fabric.consensus.replace_after = 1ms * random.between(10, 100);
   Staffing staffing = draw_staffing(random, kind == TrialKind::kOutgrows, fabric);
   staffing.forced = kind == TrialKind::kForced;
@@ -279,6 +289,10 @@ std::string run_seed(std::uint64_t seed, bool verbose, Coverage& coverage) {
     broken = run_upheaval(seed, verbose, coverage);
     return broken.empty() ? run_restore_trial(seed, verbose, coverage)
                           : broken + ", in the seed's trial of the runbooks";
+  }
+  if (broken.empty() && seed % kForceEvery == 6) {
+    broken = run_trial(seed, TrialKind::kReservations, verbose, coverage);
+    if (!broken.empty()) return broken + ", in the seed's trial of reservations";
   }
   const bool forced = seed % kForceEvery == 1;
   if (broken.empty() && seed % kForceEvery == 5) {

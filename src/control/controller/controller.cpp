@@ -36,7 +36,9 @@ struct LeaderState {
         rollout(site, progress_at, state, demand, switches, proposer, planners, date),
         quorum(site.fabric, now, term),
         drains(site, state, demand, switches, rollout, proposer),
-        operators(site, raft, state, switches, quorum, rollout, drains, proposer, date),
+        reservations({site, state, demand, switches}, proposer, now),
+        operators({site, state, demand, switches}, raft, quorum, rollout, drains, reservations, proposer,
+                  date),
         notices(site.fabric, raft, state, switches, quorum, keeper, proposer) {}
 
   Token term;
@@ -44,6 +46,7 @@ struct LeaderState {
   Rollout rollout;
   SwitchQuorum quorum;
   DrainWatch drains;
+  ReservationKeeper reservations;
   OperatorHandler operators;
   NoticeHandler notices;
 };
@@ -433,7 +436,8 @@ class Controller final : public Node, private StateMachine, private Proposer {
       if (reply.text.empty()) reply.text = leader_->rollout.spare_switch(now, client, spare->spine);
       if (!reply.text.empty()) reply.outcome = Outcome::kRefused;
     } else if (const auto* pair = std::get_if<Explain>(&request.body)) {
-      reply.text = leader_->rollout.explain(now, pair->src, pair->dst);
+      reply.text = leader_->rollout.explain(now, pair->src, pair->dst) +
+                   leader_->reservations.explain(now, pair->src, pair->dst);
       if (!leader_->quorum.refusal(now).empty() && may_be_superseded(now, raft_, leader_->quorum))
         reply = {.id = request.id, .outcome = Outcome::kRefused, .text = refusal(now), .fenced = true};
     } else {
@@ -478,6 +482,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
       view.slow_links = succession_.lasting_delay(now);
       view.switches = leader_->switches.views();
       view.drains = leader_->drains.views_for_status();
+      view.reservations = leader_->reservations.views(now, false);
       leader_->rollout.describe(now, view);
     } else {
       for (const Drain& part : facts.drains.parts) view.drains.push_back({part, "only a leader can tell"});

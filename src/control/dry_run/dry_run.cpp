@@ -4,6 +4,7 @@
 #include "control/controller/live/rollout.h"
 #include "control/controller/requests/equipment.h"
 #include "control/controller/requests/request_checks.h"
+#include "control/controller/reservations/reservation_keeper.h"
 #include "control/controller/state/stored_form.h"
 #include "control/dry_run/loss_estimate.h"
 
@@ -92,7 +93,10 @@ class DryLeader final : private Proposer {
       counts.begin_check();
       Checked<Entry> entry = steering_entry(site_, counts, state_, now_, request);
       if (counts.end_check()) {
-        if (entry) HELIO_TRY(check_equipment(site_, state_, *entry));
+        if (!entry) return entry;
+        HELIO_TRY(check_equipment(site_, state_, *entry));
+        HELIO_TRY(
+            ReservationKeeper({site_, state_, demand_, links_}, *this, now_).make_way_for(now_, *entry));
         return entry;
       }
       while (!counts.advance()) continue;
@@ -212,8 +216,7 @@ class DryLeader final : private Proposer {
     std::erase_if(found.listed, [&](const BlockedChange& each) {
       const auto [spine, src, dst] = each.change;
       if (draining_.empty())
-        return std::ranges::binary_search(state_.facts().pins, Circuit{spine, src, dst}) &&
-               !state_.intents().is_open(spine, src);
+        return state_.is_locked({spine, src, dst}) && !state_.intents().is_open(spine, src);
       return !draining_.covering(site_.cabling, {spine, src, state_.wiring()[spine].dst_of(src)});
     });
     return std::move(found.listed);

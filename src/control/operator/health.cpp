@@ -183,6 +183,12 @@ void add_notes(const Json& view, Sentences& notes) {
                     "and empty their data folders",
                     first_names(others)));
   }
+  Sentences short_of_circuits;
+  for (const Json& job : view.at("reservations")) {
+    if (job.at("dark") > 0) short_of_circuits.push_back(job.at("job"));
+  }
+  if (!short_of_circuits.empty())
+    notes.push_back("Some reserved circuits are dark, of " + first_names(short_of_circuits));
   if (view.at("planning_paused") == true)
     notes.emplace_back("Automatic planning is paused. `heliostat schedule resume` starts it");
   if (const Json& limits = view.at("circuit_limits"); !limits.empty())

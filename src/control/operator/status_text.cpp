@@ -67,6 +67,13 @@ std::string status_text(const Json& status) {
     line("Replicas", replicas_text(status));
     line("Planning", planning_text(status));
   }
+  if (const Json& jobs = status.at("reservations"); !jobs.empty()) {
+    std::vector<std::string> each;
+    for (const Json& job : jobs)
+      each.push_back(
+          fmt::format("{} ({})", job.at("job").get<std::string>(), counted(job.at("circuits"), "circuit")));
+    line("Reserved", first_names(each, kMostNamesShown));
+  }
   if (!status.at("switches").empty()) line("Switches", switches_text(status.at("switches")));
   line("Dark packets", fmt::format("{}{}", status.at("dark_link_packets").dump(),
                                    status.at("missing").empty() ? "" : ", at the switches that answer"));

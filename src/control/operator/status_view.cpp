@@ -6,6 +6,7 @@
 #include "control/operator/forced_resume.h"
 #include "control/operator/health.h"
 #include "control/operator/path_view.h"
+#include "control/operator/reservation_view.h"
 #include "control/operator/views.h"
 #include "protocol/generation.h"
 
@@ -261,6 +262,7 @@ Json status_json(const Site& site, std::span<const NodeId> nodes, const Survey& 
                {"unused_settings", settings_unlike_leader(list_settings(site.fabric), best)},
                {"planning_paused", if_led(best.paused)},
                {"pins", if_led(best.pins)},
+               {"reservations", if_led(reservations_json(best.reservations))},
                {"drains", drains_json(best.drains)},
                {"schedule_steps_left", if_led(best.schedule_steps_left)},
                {"target_changes_left", if_led(best.target_changes_left)},

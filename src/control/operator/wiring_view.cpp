@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "control/operator/reservation_view.h"
 #include "control/operator/views.h"
 
 namespace heliostat {
@@ -77,6 +78,7 @@ Json outcome_json(const OperatorReply& reply) {
   Json answer = {{"outcome", name_of(reply.outcome)}, {"request_id", reply.id.value}, {"text", reply.text}};
   if (reply.outcome == Outcome::kRefused || reply.outcome == Outcome::kInvalid)
     answer["reason"] = name_of(reply.reason);
+  if (reply.reservations.size() == 1) answer["reservation"] = reservations_json(reply.reservations).front();
   return answer;
 }
 

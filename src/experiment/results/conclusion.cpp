@@ -230,6 +230,7 @@ Result<Json> write_results(const Experiment& experiment, Observations& observed,
                   {"control", describe_control(experiment, observed)},
                   {"faults", ending.faults},
                   {"drains", ending.drains},
+                  {"reservations", ending.reservations},
                   {"clock_error_us", whole_us(ending.clock_error)},
                   {"length_ms", rounded(in_ms(experiment.cuts.traced(ending.end - ending.start)), 3)}};
   const bool has_jobs = !experiment.trace.jobs().empty() && findings.gaps.empty();

@@ -16,6 +16,7 @@ struct Ending {
   std::vector<FeederTotals> feeders;
   Json faults;
   Json drains = Json::array();
+  Json reservations = Json::array();
   std::vector<std::string> drained;        // The parts that were drained before the trace.
   std::vector<std::string> drained_later;  // Others, by an operator.
   std::vector<Setting> settings_changed;

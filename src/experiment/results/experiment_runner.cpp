@@ -122,7 +122,8 @@ class PollingRunner final : public ExperimentRunner {
     if (site_.virtual_time) ending_.engine = Engine::kFull;
     ending_.faults = faults_.history();
     ending_.settings_changed = settings_.changes();
-    ending_.drains = drains_.history(ending_.warnings);
+    ending_.drains = drains_.history(false, ending_.warnings);
+    ending_.reservations = drains_.history(true, ending_.warnings);
     ending_.unreachable_pairs = outages_.most_unreachable_pairs();
     ending_.clock_error = poller_.clock_error(!experiment_.standing_cluster);
     return write_results(experiment_, observed(), ending_, extras, threads);
@@ -243,7 +244,7 @@ class PollingRunner final : public ExperimentRunner {
 
   Time inject_faults(Time now, Outbox& out) {
     for (const Fault& fault : faults_.inject_due(trace_time(now), observed().control.leader(), out)) {
-      if (fault.part) {
+      if (fault.is_request()) {
         drains_.start(now, fault);
         continue;
       }

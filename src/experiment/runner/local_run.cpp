@@ -132,6 +132,8 @@ class LocalBackend : public LiveBackend {
         return require(restart(target, action));
       case kDrain:
       case kUndrain:
+      case kReserve:
+      case kRelease:
       case kLosePackets:
         return;  // The runner asks the leader, or tells the switch.
     }

@@ -120,7 +120,11 @@ class CutFinder {
   [[nodiscard]] std::vector<BusySpan> other_events() const {
     std::vector<BusySpan> spans = notice_spans();
     spans.reserve(experiment_.faults.size());
-    for (const Fault& fault : experiment_.faults) spans.push_back({fault.at, fault.at + padded(margin_)});
+    for (const Fault& fault : experiment_.faults) {
+      // Time that is cut would not count towards the end of a reservation.
+      const bool ends = fault.reservation && fault.at + fault.reservation->ttl < experiment_.trace.length();
+      spans.push_back({fault.at, fault.at + (ends ? fault.reservation->ttl : 0s) + padded(margin_)});
+    }
     if (experiment_.schedule) {
       // A recorded stage falls within the time kept for its traffic, so its replay has the same cuts.
       const bool brief = experiment_.schedule->staged && experiment_.faults.empty();

@@ -156,6 +156,8 @@ class Rehearsal : public Backend {
         return simulator_.restart(target);
       case FaultAction::kDrain:
       case FaultAction::kUndrain:
+      case FaultAction::kReserve:
+      case FaultAction::kRelease:
       case FaultAction::kLosePackets:
         return;  // The runner asks the leader, or tells the switch.
     }

@@ -4,6 +4,8 @@
 
 #include "fabric/cabling.h"
 #include "fabric/toml_file.h"
+#include "formats/notice_file.h"
+#include "formats/reservation_file.h"
 #include "formats/text/fields.h"
 #include "formats/trace_file.h"
 
@@ -79,10 +81,36 @@ Drain read_part(const TomlValue& entry, const Fabric& fabric, const Cabling& cab
   return found.value_or(part);
 }
 
-Fault read_fault(const TomlValue& entry, const Fabric& fabric, const Cabling& cabling, const Layout& layout) {
+Reserve read_reservation(const TomlValue& entry, bool releases, const std::filesystem::path& folder,
+                         std::size_t tors) {
+  Reserve asked{"job"};
+  entry["job"].required().read(asked.job);
+  if (const Result<> named = check_job_name(asked.job); !named) entry["job"].reject(named.error().message);
+  if (releases) return asked;
+  std::size_t priority = 0;
+  entry["priority"].read(priority, 0, kHighestPriority);
+  asked.priority = static_cast<std::uint32_t>(priority);
+  entry["ttl_ms"].required().read(asked.ttl, kShortestReservation, kLongestReservation);
+  std::string file;
+  entry["pairs"].required().read(file);
+  const auto pairs = [&]() -> Result<std::vector<ReservedPair>> {
+    return read_reserved_pairs(HELIO_TRY(LineReader::open(folder / file)), tors);
+  }();
+  if (!pairs) entry["pairs"].reject(pairs.error().message);
+  asked.pairs = pairs.value_or(asked.pairs);
+  return asked;
+}
+
+Fault read_fault(const TomlValue& entry, const Fabric& fabric, const Cabling& cabling, const Layout& layout,
+                 const std::filesystem::path& folder) {
   Fault fault;
   entry["at_ms"].required().read(fault.at, 0ms, kMaxTraceLength);
   entry["action"].required().read(fault.action);
+  if (fault.action == FaultAction::kReserve || fault.action == FaultAction::kRelease) {
+    fault.reservation = std::make_shared<const Reserve>(
+        read_reservation(entry, fault.action == FaultAction::kRelease, folder, fabric.tors));
+    return fault;
+  }
   if (fault.action == FaultAction::kDrain || fault.action == FaultAction::kUndrain) {
     fault.part = read_part(entry, fabric, cabling);
     return fault;
@@ -136,7 +164,7 @@ Result<std::vector<Fault>> load_faults(const std::filesystem::path& path, const 
   const Cabling cabling(fabric);
   std::vector<std::pair<Fault, TomlValue>> entries;
   for (const TomlValue& entry : file.root()["fault"].items()) {
-    Fault fault = read_fault(entry, fabric, cabling, layout);
+    Fault fault = read_fault(entry, fabric, cabling, layout, path.parent_path());
     const auto [times, every] = read_repeats(entry, fault.at, entries.size());
     for (std::size_t count = 0; count < times; ++count, fault.at += every) entries.emplace_back(fault, entry);
   }
@@ -146,7 +174,7 @@ Result<std::vector<Fault>> load_faults(const std::filesystem::path& path, const 
   bool leader_was_hit = false;
   for (const auto& [fault, entry] : entries) {
     faults.push_back(fault);
-    if (fault.target || fault.part) continue;
+    if (fault.target || fault.is_request()) continue;
     const bool undoes = fault.action == FaultAction::kResume || fault.action == FaultAction::kHeal;
     if (undoes && !leader_was_hit) {
       entry["target"].reject(fmt::format(

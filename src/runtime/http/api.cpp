@@ -6,7 +6,9 @@
 #include "control/dry_run/dry_run_view.h"
 #include "control/operator/access_view.h"
 #include "control/operator/requests.h"
+#include "control/operator/reservation_view.h"
 #include "fabric/fabric_file.h"
+#include "formats/reservation_file.h"
 #include "formats/schedule_file.h"
 #include "formats/text/json_text.h"
 #include "runtime/clients/backup_file.h"
@@ -248,6 +250,28 @@ Result<Body> drain(const Site& site, const Fabric& /*fabric*/, const HttpRequest
   return drain_request(site, kDrain, spine, tor, device);
 }
 
+Result<Body> reserve(const Fabric& fabric, const HttpRequest& request) {
+  Reserve body{HELIO_TRY(job_of(request))};
+  if (request.query.contains("priority"))
+    body.priority = HELIO_TRY(number(request, "priority", 0U, kHighestPriority));
+  const double ttl_s = HELIO_TRY(
+      number(request, "ttl", in_ms(kShortestReservation) / 1000, in_ms(kLongestReservation) / 1000));
+  body.ttl = std::chrono::round<Duration>(ttl_s * 1s);
+  body.pairs = HELIO_TRY(read_reserved_pairs(LineReader::from_text("body", request.body), fabric.tors));
+  return body;
+}
+
+Result<Body> release(const Fabric& /*fabric*/, const HttpRequest& request) {
+  return Reserve{HELIO_TRY(job_of(request))};
+}
+
+Result<HttpResponse> show_reservations(const Cluster& cluster, const std::shared_ptr<IdleRuntimes>& idle,
+                                       const HttpRequest& request) {
+  const OperatorReply reply = HELIO_TRY(call_for(cluster, *idle, request, ShowReservations{}));
+  if (reply.outcome != Outcome::kDone) return outcome_response(reply);
+  return HttpResponse{.body = to_text({{"reservations", reservations_json(reply.reservations)}}, -1)};
+}
+
 Result<Body> apply_fabric(const Cluster& cluster, const HttpRequest& request) {
   if (request.body.empty()) return bad_input("the body must be a fabric file");
   static std::mutex parsing;  // It can take 40 times the body's size in memory.
@@ -337,6 +361,10 @@ std::vector<Route> api_routes(const Cluster& cluster, const KeptKeyring& keyring
     route.may_revoke_caller = true;
     return route;
   };
+  const auto reserving = [](Route route) {
+    route.access = Permission::kReserve;
+    return route;
+  };
   const auto with_body = [](Route route) {
     route.takes_body = true;
     return route;
@@ -364,6 +392,9 @@ std::vector<Route> api_routes(const Cluster& cluster, const KeptKeyring& keyring
       revoking(with_body(changing("/v1/restore", restore, {"undo_later", "other_cluster", "force"}))),
       changing("/v1/pin", pin<true>, {"spine", "src", "dst", "force"}),
       changing("/v1/unpin", pin<false>, {"spine", "src", "dst"}),
+      {"GET", "/v1/reservations", Permission::kView, kCallCost, {}, bound(show_reservations)},
+      reserving(with_body(changing("/v1/reservations", reserve, {"job", "ttl", "priority"}))),
+      reserving(changing("/v1/reservations/release", release, {"job"})),
       changing("/v1/pause", pause<true>),
       changing("/v1/resume", pause<false>),
       with_body(changing(

@@ -14,6 +14,7 @@ bool holds_any(const auto& variant) {
 
 Permission permission_for(const OperatorRequest& request) {
   if (holds_any<NoticeRequest>(request.body)) return Permission::kNotify;
+  if (holds_any<Reserve>(request.body)) return Permission::kReserve;
   return holds_any<ShowStatus, ShowWiring, Explain, ShowAccess, ShowSituation, ShowReservations>(request.body)
              ? Permission::kView
              : Permission::kOperate;

@@ -23,12 +23,14 @@ void ConvergenceCheck::answered(const OperatorReply& reply) {
   if (reply.outcome != Outcome::kDone) return;
   require(history_.carried_out(reply.id), Check::kConvergence,
           "request {} was reported done, but has not been carried out", reply.id);
-  if (reply.id != history_.last_schedule()) return;
-  for (const Circuit& circuit : history_.standing_circuits()) {
+  if (reply.id != history_.last_schedule() && reply.reservations.empty()) return;
+  for (const Circuit& circuit :
+       reply.reservations.empty() ? history_.standing_circuits() : reply.reservations[0].placed) {
     require(ever_lit_.contains(circuit), Check::kConvergence,
             "request {} was reported done before spine {} had lit {}->{}", reply.id, circuit.spine,
             circuit.src, circuit.dst);
   }
+  if (!reply.reservations.empty()) return;
   ++coverage_.rare[Rare::kScheduleDone];
   if (history_.term_of(reply.id) < history_.at(history_.epoch()).term)
     ++coverage_.rare[Rare::kRolloutInherited];
@@ -47,6 +49,7 @@ std::string ConvergenceCheck::take_difference() {
   const std::vector<Circuit> committed = history_.at(history_.epoch()).wiring.circuits();
   if (const auto schedule = history_.last_schedule(); schedule && !history_.carried_out(*schedule))
     return fmt::format("schedule {} committed, but was never carried out", *schedule);
+  if (!history_.reservations().circuits().empty()) return "a reservation has not ended by itself";
   if (!std::ranges::includes(committed, history_.pins())) return "a pinned circuit is not in the wiring";
   if (!std::ranges::equal(views.lit, committed)) return "the switches have not lit the committed wiring";
   if (!std::ranges::equal(views.installed, committed))

@@ -37,12 +37,14 @@ void History::received(Time /*now*/, Life /*to*/, NodeId /*from*/, const Message
 bool History::is_write(const OperatorRequest& request) {
   const auto& body = request.body;
   return std::holds_alternative<ApplySchedule>(body) || std::holds_alternative<SetPins>(body) ||
-         std::holds_alternative<SetPaused>(body) || std::holds_alternative<SetDrained>(body);
+         std::holds_alternative<SetPaused>(body) || std::holds_alternative<SetDrained>(body) ||
+         std::holds_alternative<Reserve>(body);
 }
 
 void History::sent(Time /*now*/, Life /*from*/, NodeId /*to*/, const Message& message) {
   const auto* reply = std::get_if<OperatorReply>(&message);
   if (reply == nullptr || !needs_commit(reply->id)) return;
+  for (const ReservationView& view : reply->reservations) reservations_.told_done(view);
   if (reply->outcome == Outcome::kNotLeader || reply->outcome == Outcome::kRefused ||
       reply->outcome == Outcome::kInvalid)
     --unrefused_attempts_[reply->id];
@@ -64,57 +66,65 @@ void History::forbid_refilling(RequestId id) {
 void History::commit(Token term, std::string_view payload) {
   const Result<Entry> entry = decode_entry(payload, site_.id_limits());
   require(entry.has_value(), Check::kLog, "an entry that cannot be read has committed");
-  std::visit(Overloaded{
-                 [&](const StageEntry& staged) {
-                   if (staged.step) require_current(staged.step->schedule);
-                   Step& step = next_epoch(term);
-                   step.stage = staged.stage;
-                   for (const Change& change : staged.stage.changes) {
-                     step.wiring.apply(change);
-                     require(
-                         change.dst == kNoTor ||
-                             !called_safe_.covering(site_.cabling, {change.spine, change.src, change.dst}),
-                         Check::kLog, "a drained port of spine {} was given a circuit", change.spine);
-                   }
-                 },
-                 [&](const DrainEntry& drain) {
-                   add_request(drain.request, term, {});
-                   const auto& [part, drained, last_tor] = drain.change;
-                   last_schedule_stands_ &= !drained;
-                   drains_[part] = drain.request;
-                   if (drained) return;
-                   drains_.erase(part);
-                   called_safe_.set(part, false);
-                 },
-                 [&](const AdmitEntry& admit) { next_epoch(term).admitted[admit.spine] = admit.boot; },
-                 [&](const TargetEntry& target) { require_current(target.step.schedule); },
-                 [&](const ScheduleEntry& apply) {
-                   const Schedule whole = whole_schedule(apply.request, apply.schedule);
-                   require_clear_of_orders(apply.request, whole);
-                   add_request(apply.request, term, final_circuits(site_.fabric, whole));
-                   last_schedule_ = apply.request;
-                   last_steps_ = whole;
-                   paused_ |= apply.pause_planning;
-                   last_schedule_stands_ = paused_;
-                 },
-                 [&](const SettingEntry& setting) {
-                   add_request(setting.request, term, {});
-                   if (const auto* set = std::get_if<SetPaused>(&setting.change)) paused_ = set->paused;
-                   const auto* change = std::get_if<SetPins>(&setting.change);
-                   last_schedule_stands_ &= paused_ && (change == nullptr || change->pin.empty());
-                   if (change == nullptr) return;
-                   for (const Circuit& circuit : change->unpin) pins_.erase(circuit);
-                   pins_.insert(change->pin.begin(), change->pin.end());
-                 },
-                 [&](const HeldEntry& held) {
-                   if (held.request == last_schedule_) last_steps_ = {};
-                 },
-                 [](const HaltEntry& halt) {
-                   require(false, Check::kLog, "the controller halted: {}", halt.reason);
-                 },
-                 [](const auto& /*progress of a target*/) {},
-             },
-             *entry);
+  std::visit(
+      Overloaded{
+          [&](const StageEntry& staged) {
+            if (staged.step) require_current(staged.step->schedule);
+            Step& step = next_epoch(term);
+            step.stage = staged.stage;
+            for (const Change& change : staged.stage.changes) {
+              step.wiring.apply(change);
+              require(change.dst == kNoTor ||
+                          !called_safe_.covering(site_.cabling, {change.spine, change.src, change.dst}),
+                      Check::kLog, "a drained port of spine {} was given a circuit", change.spine);
+            }
+            reservations_.require_kept_by(step.wiring);
+          },
+          [&](const ReservationEntry& reserved) {
+            const bool asked = reserved.request != RequestId();
+            if (asked) add_request(reserved.request, term, {});
+            reservations_.commit(reserved.change,
+                                 asked ? &std::get<Reserve>(sent_.at(reserved.request).body) : nullptr);
+            last_schedule_stands_ &= reserved.change.standing.empty();
+          },
+          [&](const DrainEntry& drain) {
+            add_request(drain.request, term, {});
+            const auto& [part, drained, last_tor] = drain.change;
+            last_schedule_stands_ &= !drained;
+            drains_[part] = drain.request;
+            if (drained) return;
+            drains_.erase(part);
+            called_safe_.set(part, false);
+          },
+          [&](const AdmitEntry& admit) { next_epoch(term).admitted[admit.spine] = admit.boot; },
+          [&](const TargetEntry& target) { require_current(target.step.schedule); },
+          [&](const ScheduleEntry& apply) {
+            const Schedule whole = whole_schedule(apply.request, apply.schedule);
+            require_clear_of_orders(apply.request, whole);
+            add_request(apply.request, term, final_circuits(site_.fabric, whole));
+            last_schedule_ = apply.request;
+            last_steps_ = whole;
+            paused_ |= apply.pause_planning;
+            last_schedule_stands_ = paused_;
+          },
+          [&](const SettingEntry& setting) {
+            add_request(setting.request, term, {});
+            if (const auto* set = std::get_if<SetPaused>(&setting.change)) paused_ = set->paused;
+            const auto* change = std::get_if<SetPins>(&setting.change);
+            last_schedule_stands_ &= paused_ && (change == nullptr || change->pin.empty());
+            if (change == nullptr) return;
+            for (const Circuit& circuit : change->unpin) pins_.erase(circuit);
+            pins_.insert(change->pin.begin(), change->pin.end());
+          },
+          [&](const HeldEntry& held) {
+            if (held.request == last_schedule_) last_steps_ = {};
+          },
+          [](const HaltEntry& halt) {
+            require(false, Check::kLog, "the controller halted: {}", halt.reason);
+          },
+          [](const auto& /*progress of a target*/) {},
+      },
+      *entry);
 }
 
 Schedule History::whole_schedule(RequestId id, const Schedule& last_steps) const {
@@ -136,9 +146,10 @@ void History::require_clear_of_orders(RequestId id, const Schedule& schedule) co
       const auto used = [&](const Drain& part) {
         return change.dst != kNoTor && part.covers(site_.cabling, {change.spine, change.src, change.dst});
       };
-      require(
-          std::ranges::none_of(pins_, displaced) && std::ranges::none_of(drains_ | std::views::keys, used),
-          Check::kLog, "schedule {} committed against a pin or a drain", id);
+      require(std::ranges::none_of(pins_, displaced) &&
+                  std::ranges::none_of(reservations_.circuits(), displaced) &&
+                  std::ranges::none_of(drains_ | std::views::keys, used),
+              Check::kLog, "schedule {} committed against a pin or a drain", id);
     }
   }
 }

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "fabric/wiring.h"
+#include "faults/checks/reservation_check.h"
 #include "faults/witness.h"
 
 namespace heliostat::faults {
@@ -49,6 +50,7 @@ class History : public Witness {
   [[nodiscard]] std::optional<RequestId> last_schedule() const { return last_schedule_; }
   [[nodiscard]] const std::set<Circuit>& pins() const { return pins_; }
   [[nodiscard]] const std::map<Drain, RequestId>& drains() const { return drains_; }
+  [[nodiscard]] const ReservationCheck& reservations() const { return reservations_; }
   // Whether planning is paused, and other circuits hold every fibre that a pin or the last schedule still
   // needs.
   [[nodiscard]] bool waits_for_fibre() const;
@@ -81,6 +83,7 @@ class History : public Witness {
   std::set<Circuit> pins_;
   std::map<Drain, RequestId> drains_;
   DrainSet called_safe_;
+  ReservationCheck reservations_{site_.fabric};
 };
 
 }  // namespace heliostat::faults

@@ -83,10 +83,14 @@ Result<Entry> decode_earlier_entry(std::string_view bytes, const IdLimits& limit
     return decode_before_version3<Entry, version2::Entry, version1::Entry>(bytes, limits);
   Result<Entry> entry = decode_body<Entry>(bytes, limits);
   if (entry) return entry;
-  // The first restores of version 3 end before their growths.
-  Result<Entry> whole = decode_body<Entry>(std::string(bytes) + encode(std::vector<Growth>()), limits);
-  const auto* restore = whole ? std::get_if<RestoreEntry>(&*whole) : nullptr;
-  return restore != nullptr && restore->growths.empty() ? whole : entry;
+  // A restore of version 3 ends before its reservations, and the first ones before their growths too.
+  for (const std::string& growths : {std::string(), encode(std::vector<Growth>())}) {
+    Result<Entry> whole =
+        decode_body<Entry>(std::string(bytes) + growths + encode(ReservationBook()), limits);
+    const auto* restore = whole ? std::get_if<RestoreEntry>(&*whole) : nullptr;
+    if (restore != nullptr && (growths.empty() || restore->growths.empty())) return whole;
+  }
+  return entry;
 }
 
 Result<StoredState> decode_earlier_snapshot(std::string_view bytes, const IdLimits& limits) {
@@ -108,9 +112,11 @@ Result<StoredState> decode_earlier_snapshot(std::string_view bytes, const IdLimi
 Result<Backup> decode_earlier_backup(std::string_view bytes) {
   constexpr char kWithRecordsInWords = 4;
   constexpr char kWithoutGrowths = 3;
-  if (bytes.starts_with(kWithRecordsInWords)) return decode<Backup>(bytes.substr(1));
+  if (bytes.starts_with(kWithRecordsInWords))
+    return decode<Backup>(std::string(bytes.substr(1)) + encode(ReservationBook()));
   if (bytes.starts_with(kWithoutGrowths))
-    return decode<Backup>(std::string(bytes.substr(1)) + encode(std::vector<Growth>()));
+    return decode<Backup>(std::string(bytes.substr(1)) + encode(std::vector<Growth>()) +
+                          encode(ReservationBook()));
   if (bytes.starts_with(version2::kVersion))
     return widened<Backup>(HELIO_TRY(decode<BackupVersion2>(bytes.substr(1))));
   return bad_input("this version does not know its format");

@@ -62,12 +62,16 @@ void Rollout::committed(Time now, const Entry& entry) {
                  [&](const SettingEntry& setting) {
                    const auto* pins = std::get_if<SetPins>(&setting.change);
                    if (pins == nullptr ? state_.facts().paused : !pins->pin.empty()) drain_earlier_moves();
-                   if (planner_ && pins != nullptr) planner_->set_pins(now, state_.facts().pins);
-                   if (pins != nullptr && !pins->unpin.empty() && executor_.unpinned(pins->unpin))
-                     drain_earlier_moves();
+                   renew_locked(now);
+                 },
+                 [&](const ReservationEntry& reserved) {
+                   if (!reserved.change.empty()) renew_locked(now);
                  },
                  [&](const RestoreEntry& restore) {
-                   stop_planner();
+                   if (planned_with_.planner != state_.fabric().planner) stop_planner();
+                   renew_locked(now);
+                   if (planner_) planner_->set_drained(now, state_.facts().drains);
+                   drain_earlier_moves();
                    take_schedule(now, restore.wiring);
                  },
                  [&](const DrainEntry& drain) {
@@ -92,6 +96,16 @@ void Rollout::take_schedule(Time now, const ScheduleEntry& entry) {
   }
   player_.begin(now, entry);
   no_fibre_.reset();
+}
+
+void Rollout::renew_locked(Time now) {
+  if (locked_ == state_.locked()) return;
+  std::vector<Circuit> freed;
+  std::ranges::set_difference(locked_, state_.locked(), std::back_inserter(freed));
+  const bool gains = state_.locked().size() + freed.size() > locked_.size();
+  locked_ = state_.locked();
+  if (planner_) planner_->set_pins(now, locked_);
+  if ((!freed.empty() && executor_.unpinned(freed)) || gains) drain_earlier_moves();
 }
 
 void Rollout::count_committed() {
@@ -172,8 +186,7 @@ bool Rollout::drain_awaits_circuits() const {
 }
 
 bool Rollout::pin_waits() const {
-  return std::ranges::any_of(state_.facts().pins,
-                             [&](const Circuit& pin) { return !state_.wiring().has(pin); });
+  return std::ranges::any_of(state_.locked(), [&](const Circuit& pin) { return !state_.wiring().has(pin); });
 }
 
 // A planner starts from the committed wiring, so the stages of the one before it must have committed. One
@@ -283,7 +296,7 @@ bool Rollout::is_target_reached(Time now) {
   if (target_entries_ > 0 || until_pins_commit_ > 0 || now < compare_target_from_) return false;
   compare_target_from_ = now + site_.fabric.control.stuck_after;
   const auto waits = [&](const Circuit& pin) { return !state_.wiring().has(pin); };
-  return std::cmp_equal(left, std::ranges::count_if(state_.facts().pins, waits)) &&
+  return std::cmp_equal(left, std::ranges::count_if(state_.locked(), waits)) &&
          std::ranges::all_of(state_.intents().open(), [&](const Intent& intent) {
            return state_.wiring()[intent.change.spine].dst_of(intent.change.src) == intent.change.dst;
          });
@@ -294,8 +307,7 @@ void Rollout::propose(const Entry& entry) {
   if (const auto* staged = std::get_if<StageEntry>(&entry)) {
     if (!staged->step) player_.stage_proposed(staged->proposed_at, target_open_);
     for (const auto& [spine, src, dst] : staged->stage.changes) {
-      if (std::ranges::binary_search(state_.facts().pins, Circuit{spine, src, dst}))
-        until_pins_commit_ = uncommitted_;
+      if (state_.is_locked({spine, src, dst})) until_pins_commit_ = uncommitted_;
     }
     staged_.proposed(staged->stage);
   } else {
@@ -311,7 +323,7 @@ void Rollout::start_planner(Time now) {
   knows_switches_ = false;
   restart_.planner_started();
   demand_.feed(now, planner_.get());
-  planner_->set_pins(kLongAgo, state_.facts().pins);
+  planner_->set_pins(kLongAgo, state_.locked());
   if (!state_.facts().drains.empty()) planner_->set_drained(now, state_.facts().drains);
   executor_.attach(planner_.get());
   target_open_ = state_.intents().open_count() > 0;

@@ -66,6 +66,7 @@ class Rollout {
   Time steps_yield_until(Time now);
   void drain_earlier_moves();
   void take_schedule(Time now, const ScheduleEntry& entry);
+  void renew_locked(Time now);
   bool scripted(Time now);
   [[nodiscard]] bool drain_awaits_circuits() const;
   [[nodiscard]] bool pin_waits() const;
@@ -103,6 +104,7 @@ class Rollout {
   std::optional<std::size_t> entries_ahead_;  // Those of them that were there when the next stage was ready.
   std::optional<HeldChange> no_fibre_;        // What holds up the staged step that is due.
   bool paused_;                               // As of the last entry.
+  std::vector<Circuit> locked_ = state_.locked();  // Likewise.
   std::optional<std::uint64_t> held_during_;
   Executor executor_;
   SchedulePlayer player_;

@@ -41,7 +41,7 @@ Backup back_up(const CommittedState& state, const BackupOrigin& origin) {
     if (!may_be_withheld) wanted.apply(change);
     lacks_steps |= may_be_withheld;
   }
-  for (const Circuit& pin : facts.pins) wanted.apply({pin.spine, pin.src, pin.dst});
+  for (const Circuit& pin : state.locked()) wanted.apply({pin.spine, pin.src, pin.dst});
   Backup backup{.shape = facts.shape,
                 .ports = port_table(wanted),
                 .pins = facts.pins,
@@ -53,7 +53,8 @@ Backup back_up(const CommittedState& state, const BackupOrigin& origin) {
                 .origin = origin,
                 .running = lacks_steps ? facts.last_schedule : RequestId(),
                 .older_requests = facts.older_requests,
-                .growths = growths_ahead(facts)};
+                .growths = growths_ahead(facts),
+                .reservations = state.reservations().book()};
   // Wherever this is restored, that schedule has been cut short.
   for (RememberedRequest& request : backup.requests) request.unfinished |= request.id == backup.running;
   return backup;

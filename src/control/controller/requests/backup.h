@@ -31,6 +31,7 @@ struct Backup {
   RequestId running;                   // A schedule whose later steps it lacks, or 0.
   RequestArchive older_requests;
   std::vector<Growth> growths;  // Those that were still ahead.
+  ReservationBook reservations;
 
   [[nodiscard]] const RememberedRequest* find_request(RequestId id) const {
     return find_remembered(requests, older_requests, id);

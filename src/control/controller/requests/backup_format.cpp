@@ -42,10 +42,22 @@ Result<> check_saved_ports(const Backup& backup) {
   return {};
 }
 
-// Pins that the wiring holds cannot share a port.
+// Pins and reserved circuits that the wiring holds cannot share a port.
 Result<> check_saved_pins(const Backup& backup) {
   if (!strictly_rises(backup.pins, std::identity())) return bad_input("its pins repeat, or are out of order");
-  for (const auto& [spine, src, dst] : backup.pins) {
+  std::set<std::string> jobs;
+  std::set<Circuit> locked;
+  for (const auto* list : {&backup.reservations.standing, &backup.reservations.ended}) {
+    for (const Reservation& each : *list) {
+      const auto is_new = [&](const Circuit& circuit) { return locked.insert(circuit).second; };
+      if (!jobs.insert(each.job).second || !std::ranges::all_of(each.circuits, is_new) ||
+          !is_one_line(each.owner + each.ended) ||
+          each.ended.empty() != (list == &backup.reservations.standing))
+        return bad_input("the reservation of job {} is malformed, or overlaps another", each.job);
+    }
+  }
+  locked.insert(backup.pins.begin(), backup.pins.end());
+  for (const auto& [spine, src, dst] : locked) {
     const std::uint64_t row = spine.value - backup.shape.first_spine;
     if (row >= backup.ports.size() || src.value >= backup.shape.tors || backup.ports[row][src.value] != dst)
       return bad_input("its wiring lacks the pin from ToR {} to ToR {} on spine {}", src, dst, spine);

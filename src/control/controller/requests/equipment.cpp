@@ -94,7 +94,7 @@ Stage with_whole_links(const Wiring& wiring, const Stage& stage) {
 
 Checked<> check_equipment(const Site& site, const CommittedState& state, const Entry& entry) {
   if (limits_nothing(site)) return {};
-  const std::vector<Circuit>& pins = state.facts().pins;
+  const std::vector<Circuit>& pins = state.locked();
   const auto ports_so_far = [&](bool goes_on) {
     return goes_on ? state.partial_ends().list() : std::vector<Change>();
   };
@@ -108,13 +108,21 @@ Checked<> check_equipment(const Site& site, const CommittedState& state, const E
             return check_circuits(site, pins, part.schedule.steps, ports_so_far(part.steps_ahead > 0));
           },
           [&](const RestoreEntry& restore) -> Checked<> {
-            if (with_whole_links(site.fabric, {.pin = restore.pins}).pin != restore.pins)
-              return bad_input("the backup pins one-way circuits, but this fabric's are duplex");
-            return check_circuits(site, restore.pins, restore.wiring.schedule.steps);
+            std::vector<Circuit> locked = restore.pins;
+            for (const Reservation& each : restore.reservations.standing)
+              std::ranges::copy(each.circuits, std::back_inserter(locked));
+            locked = pins_after({}, {.pin = locked});
+            if (with_whole_links(site.fabric, {.pin = locked}).pin != locked)
+              return bad_input(
+                  "the backup pins one-way circuits, or reserves them, but this fabric's are duplex");
+            return check_circuits(site, locked, restore.wiring.schedule.steps);
           },
           [&](const SettingEntry& setting) -> Checked<> {
             const auto* change = std::get_if<SetPins>(&setting.change);
-            return change != nullptr ? check_circuits(site, pins_after(pins, *change), {}) : Checked<>();
+            if (change == nullptr) return {};
+            std::vector<Circuit> locked = state.reservations().wiring().circuits();
+            std::ranges::copy(pins_after(state.facts().pins, *change), std::back_inserter(locked));
+            return check_circuits(site, locked, {});
           },
           [](const auto&) { return Checked<>(); },
       },
@@ -145,15 +153,14 @@ std::vector<Misfit> misfits_in(const Site& site, const Wiring& wiring) {
 
 Result<> check_requests_fit(const Site& site, const CommittedState& state) {
   if (limits_nothing(site)) return {};
-  const CommittedFacts& facts = state.facts();
   Wiring asked(site.fabric);
   for (const Intent& intent : state.intents().open()) asked.apply(intent.change);
-  for (const auto& [spine, src, dst] : facts.pins) asked.apply({spine, src, dst});
+  for (const auto& [spine, src, dst] : state.locked()) asked.apply({spine, src, dst});
   const std::vector<Misfit> misfits = misfits_in(site, asked);
   if (misfits.empty()) return {};
   return bad_input(
-      "a pin or a step that has begun is for other equipment, as {}. Start with the earlier fabric file, and "
-      "unpin or cancel it",
+      "a pin, a reservation or a step that has begun is for other equipment, as {}. Start with the earlier "
+      "fabric file, and unpin, release or cancel it",
       misfits.front().why);
 }
 

@@ -82,7 +82,9 @@ bool Executor::advance(Time now) {
     planner_->add_target(kLongAgo, open_at(ports_only_in(withheld_, withheld)));
   }
   if (withheld != withheld_) withheld_ = withheld;
-  if (planner_ != nullptr && (forced_ != Forced() || !let_go_.empty())) renew_forced(now);
+  if (planner_ != nullptr &&
+      (forced_ != Forced() || !let_go_.empty() || !state_.reservations().standing().empty()))
+    renew_forced(now);
   return withdrew;
 }
 
@@ -105,10 +107,13 @@ void Executor::force(Forced forced) {
 bool Executor::is_forced(const HeldChange& held) const {
   const auto [spine, src, dst] = held.change;
   if (held.for_drain) return held.darkens && forced_.drains.covering(state_.cabling(), *held.darkens);
+  // A job that has been granted its circuits must get them all, so other traffic holds none of them up for
+  // long.
+  if (state_.reservations().holder_of({spine, src, dst}) != nullptr) return true;
   const auto is_among = [](const std::vector<Circuit>& pins, const Circuit& circuit) {
     return std::ranges::count(pins, circuit) > 0;
   };
-  if (!is_among(state_.facts().pins, {spine, src, dst})) return forced_.schedule;
+  if (!state_.is_pinned({spine, src, dst})) return forced_.schedule;
   return is_among(forced_.pins, {spine, src, dst}) ||
          (state_.fabric().demand_aware.duplex && is_among(forced_.pins, {spine, dst, src}));
 }

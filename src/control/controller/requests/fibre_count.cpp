@@ -19,6 +19,17 @@ void FibreCount::apply_half(const Change& change) {
   if (change.dst != kNoTor) ++taken_[cabling.bundle(change.spine, change.src, change.dst)];
 }
 
+bool FibreCount::has_room_for(const Circuit& circuit) const {
+  const auto [spine, src, dst] = circuit;
+  if (wiring_[spine].dst_of(src) != kNoTor || wiring_[spine].src_of(dst) != kNoTor) return false;
+  const Cabling& cabling = site_->cabling;
+  const BundleId out = cabling.bundle(circuit);
+  if (taken_[out] >= cabling.capacity(out)) return false;
+  if (!site_->fabric.demand_aware.duplex) return true;
+  const BundleId back = cabling.bundle(spine, dst, src);
+  return taken_[back] + (back == out ? 1 : 0) < cabling.capacity(back);
+}
+
 std::optional<BundleId> FibreCount::overfull_bundle(const Circuit& circuit) const {
   const Cabling& cabling = site_->cabling;
   const auto [spine, src, dst] = circuit;

@@ -20,6 +20,8 @@ class FibreCount {
   }
 
   [[nodiscard]] const Wiring& wiring() const { return wiring_; }
+  // Whether its ports are free, and a fibre for it or for each half of its link.
+  [[nodiscard]] bool has_room_for(const Circuit& circuit) const;
   // One that the circuit or its link crosses, and that holds more circuits than it has fibres.
   [[nodiscard]] std::optional<BundleId> overfull_bundle(const Circuit& circuit) const;
 

@@ -19,7 +19,9 @@ bool is_remedy(const OperatorRequest& request) {
   const auto* pins = std::get_if<SetPins>(&request.body);
   const auto* drain = std::get_if<SetDrained>(&request.body);
   const auto* members = std::get_if<ChangeMembers>(&request.body);
-  return (apply != nullptr && apply->schedule.steps.empty()) || (pins != nullptr && pins->pin.empty()) ||
+  const auto* reserve = std::get_if<Reserve>(&request.body);
+  return (reserve != nullptr && reserve->pairs.empty()) ||
+         (apply != nullptr && apply->schedule.steps.empty()) || (pins != nullptr && pins->pin.empty()) ||
          (drain != nullptr && !drain->drained) || (members != nullptr && !members->add) ||
          std::holds_alternative<ChangeCredential>(request.body);
 }

@@ -37,23 +37,25 @@ bool may_count_paths(const OperatorRequest& request) {
 
 }  // namespace
 
-OperatorHandler::OperatorHandler(const Site& site, Raft& raft, const CommittedState& state,
-                                 const SwitchLinks& switches, SwitchQuorum& quorum, Rollout& rollout,
-                                 const DrainWatch& drains, Proposer& proposer, const DateReader& date)
-    : site_(site),
+OperatorHandler::OperatorHandler(const LeaderView& view, Raft& raft, SwitchQuorum& quorum, Rollout& rollout,
+                                 const DrainWatch& drains, ReservationKeeper& reservations,
+                                 Proposer& proposer, const DateReader& date)
+    : site_(view.site),
       raft_(raft),
-      state_(state),
-      switches_(switches),
+      state_(view.state),
+      switches_(view.switches),
       quorum_(quorum),
       rollout_(rollout),
+      reservations_(reservations),
       proposer_(proposer),
       date_(date),
-      backups_(site, raft, state),
-      counts_(site),
-      watch_(state, switches, rollout, drains, proposer),
-      open_(inherited_requests(state)) {}
+      backups_(site_, raft, state_),
+      counts_(site_),
+      watch_(state_, switches_, rollout, drains, proposer),
+      open_(inherited_requests(state_)) {}
 
 void OperatorHandler::take(NodeId client, OperatorRequest request, Outbox& out) {
+  if (auto* asked = std::get_if<Reserve>(&request.body)) std::ranges::sort(asked->pairs);
   std::optional<OpenRequest> open = admit(open_, state_, client, std::move(request), out);
   if (!open) return;
   const OperatorRequest& taken = open->request;
@@ -69,6 +71,8 @@ void OperatorHandler::client_left(NodeId client) { forget_client(open_, client);
 Time OperatorHandler::advance(Time now, Outbox& out) {
   Time next = kNever;
   bool log_busy = std::ranges::any_of(open_, [&](const OpenRequest& open) { return in_flight(open); });
+  if (!log_busy) reservations_.advance(now);
+  log_busy |= reservations_.is_changing();
   // A request whose client has gone is watched until the log can tell a repeat how it ended.
   std::set<RequestId> unasked;
   const auto stays_watched = [&](const OpenRequest& open) {
@@ -136,12 +140,19 @@ std::optional<OperatorReply> OperatorHandler::progress(Time now, OpenRequest& op
   }
   if (const auto* change = std::get_if<ChangeMembers>(&open.request.body))
     return await_members(raft_, state_, proposer_, open, *change);
-  std::optional<OperatorReply> reply = watch_.outcome(now, open);
+  std::optional<OperatorReply> reply =
+      asks_for<Reserve>(open.request) ? await_reservation(now, open) : watch_.outcome(now, open);
   if (!reply && commits_now && open.client)
     out.send(*open.client, OperatorReply{open.request.id, Outcome::kCommitted});
   if (reply && reply->outcome == Outcome::kDone && !open.note.empty())
     reply->text = reply->text.empty() ? open.note : open.note + "; " + reply->text;
   return reply;
+}
+
+// A stage from before it may yet move a circuit that is lit now.
+std::optional<OperatorReply> OperatorHandler::await_reservation(Time now, OpenRequest& open) const {
+  return rollout_.winding_down() ? std::nullopt
+                                 : reservations_.outcome(now, open.request, open.awaited.cursor);
 }
 
 std::optional<std::expected<void, OperatorReply>> OperatorHandler::pass_fence(Time now, OpenRequest& open,
@@ -178,17 +189,19 @@ std::optional<OperatorReply> OperatorHandler::log_part(Time now, OpenRequest& op
   if (is_long_job(state_, open.request) && !raft_.confirmed(open.ticket)) return std::nullopt;
   if (const Checked<> known = check_requester(state_.facts().keyring, open.request); !known)
     return refuse(known.error());
-  if (const Checked<> sent = submit(open, part_entry(state_, part)); !sent) return refuse(sent.error());
+  if (const Checked<> sent = submit(now, open, part_entry(state_, part)); !sent) return refuse(sent.error());
   part_logged_at_ = now;
   open.phase = Phase::kCommitting;
   return std::nullopt;
 }
 
-std::optional<OperatorReply> OperatorHandler::answer_if_read(const OperatorRequest& request) const {
+std::optional<OperatorReply> OperatorHandler::answer_if_read(Time now, const OperatorRequest& request) const {
   if (std::holds_alternative<ShowWiring>(request.body)) return OperatorReply{.wiring = wiring_view()};
   if (std::holds_alternative<ShowAccess>(request.body)) return show_access(state_);
   if (std::holds_alternative<ShowSituation>(request.body))
     return OperatorReply{.situation = rollout_.situation()};
+  if (asks_for<ShowReservations>(request))
+    return OperatorReply{.reservations = reservations_.views(now, true)};
   if (std::holds_alternative<TakeBackup>(request.body)) return backups_.take_backup();
   return std::nullopt;
 }
@@ -200,7 +213,7 @@ std::optional<OperatorReply> OperatorHandler::begin(Time now, OpenRequest& open,
   // The replica that let it in may not have heard of a revocation yet.
   if (const Checked<> known = check_requester(state_.facts().keyring, open.request); !known)
     return refusal_for(known.error());
-  if (auto reply = answer_if_read(open.request)) return reply;
+  if (auto reply = answer_if_read(now, open.request)) return reply;
   const auto* apply = std::get_if<ApplySchedule>(&open.request.body);
   if (const std::uint64_t held = state_.steps_held(open.request.id);
       apply != nullptr && apply->steps_ahead != held)
@@ -228,21 +241,26 @@ bool OperatorHandler::count_paths(Time now) {
 Checked<> OperatorHandler::record_and_submit(Time now, OpenRequest& open,
                                              std::optional<Checked<Entry>> checked, Outbox& out) {
   const OperatorRequest& request = open.request;
+  // Schedulers renew often, and would soon leave the history with nothing else.
+  if (const auto* asked = std::get_if<Reserve>(&request.body);
+      asked != nullptr && state_.reservations().is_renewed_by(*asked))
+    return submit(now, open, checked_entry(now, open));
   const StoredRequest record =
       record_of(request, date_(now), requester_name(state_.facts().keyring, request));
   proposer_.propose(RecordEntry{record});
-  Checked<> submitted = submit(open, checked ? *std::move(checked) : checked_entry(now, open));
+  Checked<> submitted = submit(now, open, checked ? *std::move(checked) : checked_entry(now, open));
   out.notes.push_back(fmt::format("{} asked for: {:?}{}", record.by, record.what,
                                   submitted ? "" : ", which was refused: " + submitted.error().message));
   return submitted;
 }
 
-Checked<> OperatorHandler::submit(OpenRequest& open, Checked<Entry> checked) {
+Checked<> OperatorHandler::submit(Time now, OpenRequest& open, Checked<Entry> checked) {
   Entry entry = HELIO_TRY(std::move(checked));
   HELIO_TRY(check_equipment(site_, state_, entry));
   const std::uint64_t revision = state_.facts().revision;
   if (CheckedAt* checked_at = checked_at_of(entry)) open.checked_at = *checked_at = revision;
   HELIO_TRY(check_readable(entry, site_.id_limits()));
+  HELIO_TRY(reservations_.make_way_for(now, entry));
   if (std::holds_alternative<ScheduleEntry>(entry) || std::holds_alternative<RestoreEntry>(entry))
     rollout_.hold_steps_during(revision);
   proposer_.propose(entry);
@@ -262,6 +280,7 @@ Checked<Entry> OperatorHandler::checked_entry(Time now, OpenRequest& open) {
           [&](ChangeCredential& change) -> Checked<Entry> {
             return entry_for(raft_, state_, id, change, open.note);
           },
+          [&](Reserve&) { return reservations_.entry_for(now, request); },
           [&](ClearHalt&) -> Checked<Entry> {
             if (halted.empty()) return bad_input("the controller is not halted");
             return ClearHaltEntry{id, switches_.highest_epoch()};

@@ -3,6 +3,7 @@
 #include "control/controller/requests/backup_requests.h"
 #include "control/controller/requests/open_requests.h"
 #include "control/controller/requests/request_watch.h"
+#include "control/controller/reservations/reservation_keeper.h"
 
 namespace heliostat {
 
@@ -13,8 +14,8 @@ namespace heliostat {
 class OperatorHandler {
  public:
   // The arguments outlive this.
-  OperatorHandler(const Site& site, Raft& raft, const CommittedState& state, const SwitchLinks& switches,
-                  SwitchQuorum& quorum, Rollout& rollout, const DrainWatch& drains, Proposer& proposer,
+  OperatorHandler(const LeaderView& view, Raft& raft, SwitchQuorum& quorum, Rollout& rollout,
+                  const DrainWatch& drains, ReservationKeeper& reservations, Proposer& proposer,
                   const DateReader& date);
 
   void take(NodeId client, OperatorRequest request, Outbox& out);
@@ -32,6 +33,7 @@ class OperatorHandler {
   // Each returns the final answer, or nothing if the request goes on.
   std::optional<OperatorReply> progress(Time now, OpenRequest& open, Outbox& out);
   std::optional<OperatorReply> log_part(Time now, OpenRequest& open, const SchedulePart& part);
+  std::optional<OperatorReply> await_reservation(Time now, OpenRequest& open) const;
   // Nothing until this leader has been confirmed, or a reply that says why it may not serve.
   std::optional<std::expected<void, OperatorReply>> pass_fence(Time now, OpenRequest& open, bool repeat);
   std::optional<OperatorReply> begin(Time now, OpenRequest& open, Outbox& out);
@@ -40,9 +42,9 @@ class OperatorHandler {
   // `checked` is the request's entry, if it has been checked already.
   Checked<> record_and_submit(Time now, OpenRequest& open, std::optional<Checked<Entry>> checked,
                               Outbox& out);
-  Checked<> submit(OpenRequest& open, Checked<Entry> checked);
+  Checked<> submit(Time now, OpenRequest& open, Checked<Entry> checked);
   Checked<Entry> checked_entry(Time now, OpenRequest& open);
-  [[nodiscard]] std::optional<OperatorReply> answer_if_read(const OperatorRequest& request) const;
+  [[nodiscard]] std::optional<OperatorReply> answer_if_read(Time now, const OperatorRequest& request) const;
   [[nodiscard]] bool is_committed(const OperatorRequest& request) const;
   [[nodiscard]] WiringView wiring_view() const;
 
@@ -52,6 +54,7 @@ class OperatorHandler {
   const SwitchLinks& switches_;
   SwitchQuorum& quorum_;
   Rollout& rollout_;
+  ReservationKeeper& reservations_;
   Proposer& proposer_;
   const DateReader& date_;
   BackupRequests backups_;

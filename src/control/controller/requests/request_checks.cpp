@@ -1,7 +1,5 @@
 #include "control/controller/requests/request_checks.h"
 
-#include <map>
-
 #include "base/overloaded.h"
 #include "control/controller/requests/equipment.h"
 #include "control/controller/requests/fabric_requests.h"
@@ -12,38 +10,32 @@ namespace {
 // In one step, which cannot be split. A file can disconnect a port and connect it, and no more.
 constexpr std::size_t kMostChangesOfAPort = 2;
 
-// Finds the pin that a change would displace.
-class PinnedPorts {
- public:
-  void add(const Circuit& pin) {
-    by_src_[{pin.spine, pin.src}] = pin;
-    by_dst_[{pin.spine, pin.dst}] = pin;
-  }
+Wiring wiring_of(const CommittedState& state, std::span<const Circuit> circuits) {
+  Wiring wiring(state.fabric());
+  for (const auto& [spine, src, dst] : circuits) wiring.apply({spine, src, dst});
+  return wiring;
+}
 
-  // Null unless another circuit is pinned to one of the change's ports.
-  [[nodiscard]] const Circuit* in_way_of(const Change& change) const {
-    if (by_src_.empty()) return nullptr;
-    for (const auto& [pins, tor] : {std::pair{&by_src_, change.src}, std::pair{&by_dst_, change.dst}}) {
-      const auto found = pins->find({change.spine, tor});
-      if (found != pins->end() && (found->second.src != change.src || found->second.dst != change.dst))
-        return &found->second;
-    }
-    return nullptr;
-  }
+// Another circuit that holds one of the change's ports.
+std::optional<Circuit> in_way_of(const Wiring& wiring, const Change& change) {
+  std::optional<Circuit> first;
+  for_each_displaced(wiring, change, [&](const Circuit& circuit) { first = first.value_or(circuit); });
+  return first;
+}
 
- private:
-  std::map<std::pair<SpineId, TorId>, Circuit> by_src_;
-  std::map<std::pair<SpineId, TorId>, Circuit> by_dst_;
-};
-
-Checked<> check_change(const CommittedState& state, const PinnedPorts& pinned, const Change& change) {
+Checked<> check_change(const CommittedState& state, const Wiring& pinned, const Change& change) {
   if (!state.steers(change.spine)) return bad_input("spine {} is not demand-aware", change.spine);
   if (const auto part =
           state.facts().drains.covering(state.cabling(), {change.spine, change.src, change.dst});
       part && change.dst != kNoTor)
     return because(Reason::kDrained, bad_input("{} is drained; undrain it first", part->name()));
-  const Circuit* pin = pinned.in_way_of(change);
-  if (pin == nullptr) return {};
+  const std::optional<Circuit> pin = in_way_of(pinned, change);
+  if (!pin) return {};
+  if (const Reservation* holder = state.reservations().holder_of(*pin)) {
+    return because(Reason::kReserved, bad_input("it would displace the circuit from ToR {} to ToR {} on "
+                                                "spine {}, which job {} has reserved; release that first",
+                                                pin->src, pin->dst, pin->spine, holder->job));
+  }
   return because(
       Reason::kPinned,
       bad_input("it would displace the pinned circuit from ToR {} to ToR {} on spine {}; unpin that first",
@@ -52,11 +44,11 @@ Checked<> check_change(const CommittedState& state, const PinnedPorts& pinned, c
 
 // Unpinning a circuit that is not pinned is a harmless repeat, unless one of its ports stays pinned.
 Checked<> check_unpins(const CommittedState& state, const SetPins& request) {
-  PinnedPorts staying;
-  for (const Circuit& pin : pins_after(state.facts().pins, {.unpin = request.unpin})) staying.add(pin);
+  const Wiring staying = wiring_of(state, pins_after(state.facts().pins, {.unpin = request.unpin}));
   for (const Circuit& named : request.unpin) {
-    const Circuit* pin = staying.in_way_of({named.spine, named.src, named.dst});
-    if (pin == nullptr) continue;
+    if (!state.steers(named.spine)) continue;
+    const std::optional<Circuit> pin = in_way_of(staying, {named.spine, named.src, named.dst});
+    if (!pin) continue;
     return because(
         Reason::kPinned,
         bad_input("on spine {0} the pinned circuit is from ToR {1} to ToR {2}, not from {3} to {4}. "
@@ -72,8 +64,7 @@ Checked<> check_steps(const CommittedState& state, const Schedule& schedule, std
     return bad_input("a part of it is empty or out of order");
   if (schedule.size() + (steps_ahead > 0 ? ahead.changes() : 0) > kMaxScheduleChanges)
     return because(Reason::kLimit, bad_input("it has more than {} changes", kMaxScheduleChanges));
-  PinnedPorts pinned;
-  for (const Circuit& pin : state.facts().pins) pinned.add(pin);
+  const Wiring pinned = wiring_of(state, state.locked());
   for (const ScheduleStep& step : schedule.steps) {
     if (step.stage.changes.size() >
         kMostChangesOfAPort * state.facts().shape.tors * state.facts().shape.spines)
@@ -93,16 +84,17 @@ Checked<> check_pins(const CommittedState& state, const SetPins& request) {
         bad_input("a schedule is running, and could displace the pin; wait for it, or apply an empty one"));
   }
   HELIO_TRY(check_unpins(state, request));
-  PinnedPorts pinned;
-  for (const Circuit& pin : pins_after(state.facts().pins, {.unpin = request.unpin})) pinned.add(pin);
-  PinnedPorts asked;
+  Wiring pinned = wiring_of(state, pins_after(state.facts().pins, {.unpin = request.unpin}));
+  for (const auto& [spine, src, dst] : state.reservations().wiring().circuits())
+    pinned.apply({spine, src, dst});
+  Wiring asked(state.fabric());
   for (const auto& [spine, src, dst] : request.pin) {
     HELIO_TRY(check_change(state, pinned, {spine, src, dst}));
-    if (const Circuit* other = asked.in_way_of({spine, src, dst})) {
+    if (const std::optional<Circuit> other = in_way_of(asked, {spine, src, dst})) {
       return bad_input("it pins both ToR {} to ToR {} and ToR {} to ToR {} on spine {}, which share a port",
                        other->src, other->dst, src, dst, spine);
     }
-    asked.add({spine, src, dst});
+    asked.apply({spine, src, dst});
   }
   return {};
 }

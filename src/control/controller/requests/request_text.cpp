@@ -61,6 +61,11 @@ std::string describe(const OperatorRequest& request) {
             return fmt::format("{}{}{}", verb, spine ? fmt::format(" --spine {}", *spine) : "",
                                tor ? fmt::format(" --tor {}", *tor) : "");
           },
+          [](const Reserve& asked) {
+            if (asked.pairs.empty()) return "reservation release " + asked.job;
+            return fmt::format("reservation make {} --priority {} --ttl {:g} (pairs: {})", asked.job,
+                               asked.priority, in_ms(asked.ttl) / 1000, asked.pairs.size());
+          },
           [](const ApplyFabric& apply) {
             return fmt::format("fabric apply (policy: {:.16})", value_of(apply.settings, "planner.policy"));
           },

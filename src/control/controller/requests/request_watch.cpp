@@ -189,9 +189,7 @@ RequestWatch::PortCounts RequestWatch::count_ports(OpenRequest& open) const {
 RequestWatch::PortState RequestWatch::state_of(const OpenRequest& open, const Change& port) const {
   const Circuit circuit{port.spine, port.src, port.dst};
   if (port.dst != kNoTor && switches_.lit(circuit)) return PortState::kHeld;
-  if (!is_schedule(open.request))
-    return std::ranges::binary_search(state_.facts().pins, circuit) ? PortState::kWaiting
-                                                                    : PortState::kUndone;
+  if (!is_schedule(open.request)) return state_.is_pinned(circuit) ? PortState::kWaiting : PortState::kUndone;
   if (state_.wiring().has(circuit)) return port.dst == kNoTor ? PortState::kHeld : PortState::kWaiting;
   if (!planner_may_move(open, port)) return PortState::kUndone;
   return port.dst == kNoTor ? PortState::kHeld : PortState::kMovedByPlanner;
@@ -204,9 +202,7 @@ bool RequestWatch::planner_may_move(const OpenRequest& open, const Change& port)
   if (facts.last_schedule != request.id || ends_earlier_moves(request) || open.awaited.restated) return false;
   if (port.dst == kNoTor) return true;
   const Matching& matching = state_.wiring()[port.spine];
-  const auto pinned = [&](TorId src, TorId dst) {
-    return std::ranges::binary_search(facts.pins, Circuit{port.spine, src, dst});
-  };
+  const auto pinned = [&](TorId src, TorId dst) { return state_.is_locked({port.spine, src, dst}); };
   return !facts.drains.covering(state_.cabling(), {port.spine, port.src, port.dst}) &&
          !pinned(port.src, matching.dst_of(port.src)) && !pinned(matching.src_of(port.dst), port.dst);
 }

@@ -148,6 +148,13 @@ Result<> keep_clear_of(const Cabling& cabling, const DrainSet& drains, RestoreEn
     if (const std::optional<Drain> part = drains.covering(cabling, pin))
       return bad_input("the backup pins a circuit on {}, which is drained; undrain it first", part->name());
   }
+  std::erase_if(entry.reservations.standing, [&](const Reservation& each) {
+    const bool ends = std::ranges::any_of(
+        each.circuits, [&](const Circuit& own) { return drains.covering(cabling, own).has_value(); });
+    if (ends)
+      entry.reservations.ended.push_back(each.ending("the backup has it on a part that is drained now"));
+    return ends;
+  });
   for (Change& change : entry.wiring.schedule.steps.front().stage.changes) {
     if (change.dst != kNoTor && drains.covering(cabling, {change.spine, change.src, change.dst}))
       change.dst = kNoTor;
@@ -233,7 +240,8 @@ Result<RestorePlan> plan_restore(const Site& site, PathCounts& counts, const Com
   RestorePlan plan{{.wiring = {id, now, backup.paused, schedule_for(backup.ports, state.fabric()), now},
                     .pins = backup.pins,
                     .keyring = present.keyring,
-                    .history = backup.history}};
+                    .history = backup.history,
+                    .reservations = backup.reservations}};
   if (!earlier || has_lost_steps(present, backup)) {
     plan.entry.requests = backup.older_requests;
     for (const RememberedRequest& each : backup.requests) plan.entry.requests.add(each);

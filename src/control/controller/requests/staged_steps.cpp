@@ -40,8 +40,7 @@ std::expected<Stage, Change> StagedSteps::stage_of(const ScheduleStep& step, boo
 std::optional<Stage> StagedSteps::beside_steps(Stage stage, bool evicts) const {
   stage.blackout = false;
   std::erase_if(stage.changes, [&](const Change& change) {
-    if (change.dst != kNoTor)
-      return !std::ranges::binary_search(state_.facts().pins, Circuit{change.spine, change.src, change.dst});
+    if (change.dst != kNoTor) return !state_.is_locked({change.spine, change.src, change.dst});
     const std::optional<Circuit> drained = drained_circuit_at(change);
     return !drained || displaced_.contains(*drained) || (ahead_ && !ahead_->wiring().has(*drained));
   });
@@ -88,8 +87,7 @@ std::optional<Circuit> StagedSteps::lightest_in(BundleId bundle, const Wiring& a
   for (const TorId src : after[spine].tors()) {
     const Circuit circuit{spine, src, after[spine].dst_of(src)};
     if (circuit.dst != kNoTor && site_.cabling.bundle(circuit) == bundle &&
-        !state_.intents().asks_for(circuit) && !std::ranges::binary_search(state_.facts().pins, circuit) &&
-        !own.has(circuit))
+        !state_.intents().asks_for(circuit) && !state_.is_locked(circuit) && !own.has(circuit))
       others.emplace_back(demand_.rate(src, circuit.dst), circuit);
   }
   return others.empty() ? std::nullopt : std::optional(std::ranges::min(others).second);

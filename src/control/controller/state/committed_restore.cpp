@@ -9,6 +9,7 @@ Result<> CommittedState::take(Token term, const RestoreEntry& entry) {
   facts_.older_requests.add(entry.requests);
   facts_.growths.insert(facts_.growths.end(), entry.growths.begin(), entry.growths.end());
   facts_.pins = entry.pins;
+  HELIO_TRY(replace_reservations(entry.reservations));
   facts_.paused = false;
   HELIO_TRY(begin_schedule(entry.wiring, true));
   if (!entry.orders) return {};
@@ -30,7 +31,7 @@ void CommittedState::keep_restated(const ScheduleEntry& entry) {
       if (steers(change.spine)) wanted.apply(change);
     }
   }
-  for (const auto& [spine, src, dst] : facts_.pins) {
+  for (const auto& [spine, src, dst] : locked_) {
     if (steers(spine)) wanted.apply({spine, src, dst});
   }
   facts_.restated.emplace(port_table(wanted));

@@ -86,7 +86,10 @@ Result<> CommittedState::take(Token /*term*/, const SettingEntry& entry) {
     if (entry.checked_at && !ports.empty())
       await_holding({entry.request, UnheldRequest::Kind::kPins, std::move(ports)});
   }
-  std::visit(Overloaded{[&](const SetPins& change) { facts_.pins = pins_after(facts_.pins, change); },
+  std::visit(Overloaded{[&](const SetPins& change) {
+                          facts_.pins = pins_after(facts_.pins, change);
+                          renew_locked();
+                        },
                         [&](const SetPaused& change) {
                           facts_.paused = change.paused;
                           if (entry.checked_at && change.paused)
@@ -94,6 +97,30 @@ Result<> CommittedState::take(Token /*term*/, const SettingEntry& entry) {
                         }},
              entry.change);
   return {};
+}
+
+Result<> CommittedState::take(Token /*term*/, const ReservationEntry& entry) {
+  if (entry.request != RequestId()) remember(entry.request);
+  for (const Reservation& made : entry.change.standing) {
+    for (const Circuit& circuit : made.circuits) {
+      HELIO_TRY(check_spine(circuit.spine));
+      if (partial_ports_.displaces(circuit)) drop_partial();
+    }
+  }
+  reservations_.apply(entry.change);
+  if (!entry.change.empty()) renew_locked();
+  return {};
+}
+
+Result<> CommittedState::replace_reservations(ReservationBook book) {
+  reservations_ = Reservations(file_);
+  locked_ = facts_.pins;
+  return take(Token(), ReservationEntry{.change = std::move(book)});
+}
+
+void CommittedState::renew_locked() {
+  locked_.clear();
+  std::ranges::set_union(facts_.pins, reservations_.wiring().circuits(), std::back_inserter(locked_));
 }
 
 Result<> CommittedState::take(Token /*term*/, const HaltEntry& entry) {
@@ -257,7 +284,7 @@ Result<> CommittedState::restore_tail(CommittedTail tail) {
   member_changes_ = std::move(tail.member_changes);
   faults_.clear();
   for (const FaultsEntry& entry : tail.faults) HELIO_TRY(take(Token(), entry));
-  return {};
+  return replace_reservations(std::move(tail.reservations));
 }
 
 std::size_t CommittedState::circuits_on(const Drain& part) const {

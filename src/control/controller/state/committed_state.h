@@ -87,6 +87,7 @@ struct CommittedTail {
   std::vector<FaultsEntry> faults;
   std::vector<UnheldRequest> followed;
   std::vector<StoredRequest> member_changes;
+  ReservationBook reservations;
 };
 
 // What the committed entries add up to. The same on every replica.
@@ -109,6 +110,15 @@ class CommittedState {
   [[nodiscard]] const Wiring& wiring() const { return wiring_; }
   [[nodiscard]] const Cabling& cabling() const { return cabling_; }
   [[nodiscard]] std::size_t circuits_on(const Drain& part) const;
+  [[nodiscard]] const Reservations& reservations() const { return reservations_; }
+  // The circuits that neither planning nor a schedule may move: those pinned, and those reserved. Sorted.
+  [[nodiscard]] const std::vector<Circuit>& locked() const { return locked_; }
+  [[nodiscard]] bool is_pinned(const Circuit& circuit) const {
+    return std::ranges::binary_search(facts_.pins, circuit);
+  }
+  [[nodiscard]] bool is_locked(const Circuit& circuit) const {
+    return !locked_.empty() && (reservations_.holder_of(circuit) != nullptr || is_pinned(circuit));
+  }
   // Those of CommittedFacts::last_schedule.
   [[nodiscard]] const Intents& intents() const { return intents_; }
   // The last of each spine that has any.
@@ -169,9 +179,12 @@ class CommittedState {
   Result<> take(Token term, const ClearedEntry& entry);
   Result<> take(Token term, const KeyringEntry& entry);
   Result<> take(Token term, const FaultsEntry& entry);
+  Result<> take(Token term, const ReservationEntry& entry);
 
   Result<> begin_schedule(const ScheduleEntry& entry, bool restores);
   Result<> await_schedule(const ScheduleEntry& entry, bool restates);
+  Result<> replace_reservations(ReservationBook book);
+  void renew_locked();
   void next_epoch(Token term);
   void stamp(SpineId id, Token term);
   void note_staged_step(const StepOf& step);
@@ -198,6 +211,8 @@ class CommittedState {
   NoticeLedger notices_;
   Wiring wiring_;
   Intents intents_;
+  Reservations reservations_{file_};
+  std::vector<Circuit> locked_;
   std::vector<FaultsEntry> faults_;
   PortsUsed partial_ports_;
   FinalPorts partial_ends_;

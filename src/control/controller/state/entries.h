@@ -8,6 +8,7 @@
 #include <variant>
 
 #include "base/result.h"
+#include "control/controller/reservations/reservations.h"
 #include "control/controller/state/request_archive.h"
 #include "control/controller/state/stored_request.h"
 #include "protocol/operator.h"
@@ -142,6 +143,7 @@ struct RestoreEntry {
   RequestArchive requests;
   bool keyring_is_later = false;  // The backup was taken after every change of credentials in this log.
   std::vector<Growth> growths;    // The backup's that this log lacks.
+  ReservationBook reservations;
 
   void apply_to(Keyring& own, Token term) const {
     // Then none of its credentials can be one that `own` has revoked and left off its list.
@@ -226,10 +228,18 @@ struct FaultsEntry {
   KnownFaults faults;
 };
 
-using Entry = std::variant<StageEntry, AdmitEntry, TargetEntry, TargetReachedEntry, ScheduleEntry,
-                           SettingEntry, HaltEntry, ClearHaltEntry, ProgressEntry, MembersEntry, PartEntry,
-                           RecordEntry, CredentialEntry, RestoreEntry, DrainEntry, FabricEntry, EmptiedEntry,
-                           KeyringEntry, NoticeEntry, HeldEntry, ClearedEntry, UndoneEntry, FaultsEntry>;
+// A request's, or with no request the leader's own.
+struct ReservationEntry {
+  RequestId request;
+  ReservationBook change;
+  CheckedAt checked_at;
+};
+
+using Entry =
+    std::variant<StageEntry, AdmitEntry, TargetEntry, TargetReachedEntry, ScheduleEntry, SettingEntry,
+                 HaltEntry, ClearHaltEntry, ProgressEntry, MembersEntry, PartEntry, RecordEntry,
+                 CredentialEntry, RestoreEntry, DrainEntry, FabricEntry, EmptiedEntry, KeyringEntry,
+                 NoticeEntry, HeldEntry, ClearedEntry, UndoneEntry, FaultsEntry, ReservationEntry>;
 
 // Null for an entry that rests on no such check.
 auto* checked_at_of(std::convertible_to<const Entry&> auto& entry) {

@@ -44,6 +44,9 @@ void serialize(Decoder& in, StoredState& state) {
   tagged::load_message(in, state.tail);
 }
 
+void serialize(Encoder& out, ReservationBook& book) { tagged::save_message(out, book); }
+void serialize(Decoder& in, ReservationBook& book) { tagged::load_message(in, book); }
+
 namespace {
 
 constexpr char kVersion = 4;
@@ -84,6 +87,7 @@ std::size_t snapshot_bytes_of(const CommittedState& state) {
   std::size_t followed_ports = 0;
   for (const UnheldRequest& request : state.followed()) followed_ports += request.ports.size();
   return (facts.shape.tors * facts.shape.spines + followed_ports) * sizeof(Change) +
+         state.locked().size() * (sizeof(Circuit) + sizeof(ReservedPair)) +
          state.intents().size() * sizeof(Intent) +
          (facts.history.points.size() + (facts.restated ? 1 : 0)) * facts.shape.tors * facts.shape.spines *
              sizeof(TorId) +
@@ -97,7 +101,8 @@ FrozenState freeze(const CommittedState& state) {
   const auto copy = std::make_shared<const std::pair<StoredState, Wiring>>(
       StoredState{.facts = state.facts(),
                   .notices = state.notices().stored(),
-                  .tail = {state.intents().all(), state.faults(), state.followed(), state.member_changes()}},
+                  .tail = {state.intents().all(), state.faults(), state.followed(), state.member_changes(),
+                           state.reservations().book()}},
       state.wiring());
   return {snapshot_bytes_of(state), [copy] {
             StoredState whole = copy->first;
@@ -119,7 +124,8 @@ std::string encode_outline(const CommittedState& state) {
                                 .tors_applied = facts.tors_applied,
                                 .emptied = facts.emptied,
                                 .growths = facts.growths},
-                      .circuits = state.wiring().circuits()};
+                      .circuits = state.wiring().circuits(),
+                      .tail = {.reservations = state.reservations().book()}};
   if (state.schedule_runs())
     outline.facts.schedule.emplace().schedule.steps.append({{.at = kMaxScheduleLength}});
   return encode_versioned(outline);

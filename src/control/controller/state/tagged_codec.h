@@ -30,6 +30,8 @@ void write(protozero::pbf_writer& out, protozero::pbf_tag_type tag, const T& val
     for (const auto& item : value) write(out, tag, item);
   } else if constexpr (std::is_same_v<T, Time>) {
     out.add_sint64(tag, value.time_since_epoch().count());
+  } else if constexpr (std::is_same_v<T, std::int64_t>) {
+    out.add_sint64(tag, value);
   } else if constexpr (std::is_unsigned_v<T> || std::is_enum_v<T>) {
     out.add_uint64(tag, static_cast<std::uint64_t>(value));
   } else if constexpr (Scalar<T>) {
@@ -63,6 +65,8 @@ void read(protozero::pbf_reader& in, const IdLimits& limits, T& value) {
     read(in, limits, value.emplace_back());
   } else if constexpr (std::is_same_v<T, Time>) {
     value = Time(Duration(protozero::decode_zigzag64(read_number(in))));
+  } else if constexpr (std::is_same_v<T, std::int64_t>) {
+    value = protozero::decode_zigzag64(read_number(in));
   } else if constexpr (std::is_enum_v<T>) {
     value = static_cast<T>(read_number(in, kEnumCount<T> - 1));
   } else if constexpr (std::is_unsigned_v<T>) {

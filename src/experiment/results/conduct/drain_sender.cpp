@@ -13,6 +13,7 @@ constexpr Duration kAskAgainAfter = 5s;  // A drain has no deadline, but an answ
 }  // namespace
 
 OperatorCall DrainSender::call_for(RequestId id, const Fault& fault) const {
+  if (fault.reservation) return {replicas_, {id, *fault.reservation}, kAskAgainAfter};
   return {
       replicas_, {id, SetDrained{fault.part.value(), fault.action == FaultAction::kDrain}}, kAskAgainAfter};
 }
@@ -30,12 +31,13 @@ void DrainSender::receive(Time now, NodeId from, const OperatorReply& reply, Out
   }
 }
 
-// Calls that run side by side may reach the log in any order, which matters between a drain and an undrain.
+// Calls that run side by side may reach the log in any order, which matters between a drain and an undrain,
+// and between any two reservations.
 Time DrainSender::tick(Time now, Duration elapsed, Outbox& out) {
   Time next = kNever;
   std::optional<FaultAction> on_its_way;
   for (Request& request : requests_) {
-    if (on_its_way && on_its_way != request.fault.action) break;
+    if (on_its_way && (on_its_way != request.fault.action || request.fault.reservation)) break;
     request.begun = true;
     next = std::min(next, request.call.tick(now, out));
     const std::optional<OperatorReply>& result = request.call.result();
@@ -61,20 +63,23 @@ bool DrainSender::finished() const {
   return std::ranges::all_of(requests_, [](const Request& request) { return request.ended_at.has_value(); });
 }
 
-Json DrainSender::history(std::vector<std::string>& warnings) const {
+Json DrainSender::history(bool of_reservations, std::vector<std::string>& warnings) const {
   Json all = Json::array();
   for (const auto& [fault, id, call, reply, ended_at, begun, in_log] : requests_) {
     const bool done = reply.outcome == Outcome::kDone && ended_at;
-    const Drain& part = fault.part.value();
-    Json entry = drain_json(part);
+    if (fault.part.has_value() == of_reservations) continue;
+    Json entry =
+        fault.part ? drain_json(*fault.part) : Json{{"job", fault.reservation->job}, {"text", reply.text}};
     entry.update({{"action", name_of(fault.action)},
                   {"at_ms", rounded(in_ms(fault.at), 3)},
                   {"outcome", name_of(reply.outcome)},
                   {"done_ms", done ? Json(rounded(in_ms(*ended_at), 3)) : Json()}});
     all.push_back(std::move(entry));
     if (!done)
-      warnings.push_back(
-          fmt::format("the {} of {} was not done: {}", name_of(fault.action), part.name(), reply.text));
+      warnings.push_back(fault.part ? fmt::format("the {} of {} was not done: {}", name_of(fault.action),
+                                                  fault.part->name(), reply.text)
+                                    : fmt::format("job {} could not {} its circuits: {}",
+                                                  fault.reservation->job, name_of(fault.action), reply.text));
   }
   return all;
 }

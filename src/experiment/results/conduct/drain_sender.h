@@ -8,7 +8,8 @@
 
 namespace heliostat {
 
-// Asks the leader for an experiment's drains, as an operator would, and keeps what came of each.
+// Asks the leader for an experiment's drains and reservations, as an operator would, and keeps what came of
+// each.
 class DrainSender {
  public:
   explicit DrainSender(std::vector<NodeId> replicas) : replicas_(std::move(replicas)) {}
@@ -20,7 +21,7 @@ class DrainSender {
 
   [[nodiscard]] bool finished() const;
   // For the summary. Adds a warning for each that was not done.
-  [[nodiscard]] Json history(std::vector<std::string>& warnings) const;
+  [[nodiscard]] Json history(bool of_reservations, std::vector<std::string>& warnings) const;
 
  private:
   struct Request {

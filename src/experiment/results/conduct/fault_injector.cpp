@@ -18,7 +18,7 @@ std::vector<Fault> FaultInjector::inject_due(Duration elapsed, std::optional<Nod
   std::vector<Fault> injected;
   for (; !left_.empty() && left_.front().at <= elapsed; left_ = left_.subspan(1)) {
     const Fault& fault = left_.front();
-    if (fault.part) {
+    if (fault.is_request()) {
       injected.push_back(fault);
       continue;
     }
@@ -102,6 +102,8 @@ void FaultInjector::State::take(FaultAction action) {
       break;
     case FaultAction::kDrain:
     case FaultAction::kUndrain:
+    case FaultAction::kReserve:
+    case FaultAction::kRelease:
     case FaultAction::kLosePackets:
       break;
   }

@@ -1,0 +1,83 @@
+// The committed reservations. They hold circuits as pins do, but the leader chooses the spines, and they end.
+#pragma once
+
+#include "fabric/reservation.h"
+#include "fabric/wiring.h"
+
+namespace heliostat {
+
+class Encoder;
+class Decoder;
+
+// Both structs are stored as in tagged_codec.h.
+struct Reservation {
+  std::string job;
+  std::string owner;
+  std::uint32_t priority = 0;
+  RequestId request;                // The last that asked for it.
+  Time ends_at;                     // By the clock of its book.
+  std::vector<ReservedPair> pairs;  // Sorted.
+  std::vector<Circuit> circuits;    // Sorted, with both halves of a duplex link.
+  std::string ended;                // Why. One that has ended has no pairs or circuits.
+
+  [[nodiscard]] Reservation ending(std::string why) const {
+    return {.job = job, .owner = owner, .priority = priority, .ended = std::move(why)};
+  }
+  [[nodiscard]] bool well_formed() const {
+    return is_job_name(job) && priority <= kHighestPriority && is_plausible(ends_at) &&
+           std::ranges::is_sorted(pairs) && std::ranges::is_sorted(circuits);
+  }
+};
+
+// All reservations, or a change to them.
+//
+// Replicas' clocks may differ by any amount, so the book has its own. It runs only while some replica leads,
+// and each leader goes on from the last reading in the log. A reservation can thus end late, but never early.
+struct ReservationBook {
+  Time clock;
+  std::vector<Reservation> standing;
+  std::vector<Reservation> ended;  // Oldest first.
+
+  [[nodiscard]] bool empty() const { return standing.empty() && ended.empty(); }
+  [[nodiscard]] bool well_formed() const {
+    return is_plausible(clock) && standing.size() <= kMostReservations &&
+           ended.size() <= 2 * kMostReservations;
+  }
+};
+void serialize(Encoder& out, ReservationBook& book);
+void serialize(Decoder& in, ReservationBook& book);
+
+class Reservations {
+ public:
+  explicit Reservations(const Fabric& fabric) : tors_(fabric.tors), wiring_(fabric) {}
+
+  // Each job that it names loses what it had. Every spine must be demand-aware.
+  void apply(const ReservationBook& change);
+
+  [[nodiscard]] const ReservationBook& book() const { return book_; }
+  [[nodiscard]] const std::vector<Reservation>& standing() const { return book_.standing; }
+  [[nodiscard]] const Wiring& wiring() const { return wiring_; }
+  // Each gives null if there is none. The first also finds the last ones that have ended.
+  [[nodiscard]] const Reservation* find(std::string_view job) const;
+  [[nodiscard]] const Reservation* holder_of(const Circuit& circuit) const {
+    return circuit.well_formed() && wiring_.has(circuit) ? &book_.standing[holders_[index_of(circuit)]]
+                                                         : nullptr;
+  }
+  [[nodiscard]] bool is_renewed_by(const Reserve& asked) const {
+    const Reservation* own = find(asked.job);
+    return own != nullptr && own->ended.empty() && own->pairs == asked.pairs &&
+           own->priority == asked.priority;
+  }
+
+ private:
+  [[nodiscard]] std::size_t index_of(const Circuit& circuit) const {
+    return ((circuit.spine.value - wiring_.spines().front().value) * tors_) + circuit.src.value;
+  }
+
+  std::size_t tors_;
+  ReservationBook book_;
+  Wiring wiring_;
+  std::vector<std::uint16_t> holders_;  // By transmit port, a place among those that stand.
+};
+
+}  // namespace heliostat

@@ -1,0 +1,41 @@
+#include "control/operator/reservation_view.h"
+
+namespace heliostat {
+
+nlohmann::ordered_json reservations_json(const std::vector<ReservationView>& reservations) {
+  using Json = nlohmann::ordered_json;
+  Json all = Json::array();
+  for (const ReservationView& each : reservations) {
+    Json view = {{"job", each.job},
+                 {"owner", each.owner},
+                 {"priority", each.priority},
+                 {"ttl_s", static_cast<double>(each.left / 1ms) / 1000},
+                 {"circuits", each.circuits},
+                 {"dark", each.dark},
+                 {"ended", each.ended.empty() ? Json() : Json(each.ended)}};
+    std::map<std::pair<TorId, TorId>, std::vector<int>> spines;
+    for (const auto& [spine, src, dst] : each.placed) spines[{src, dst}].push_back(spine.value);
+    for (const auto& [src, dst, rate] : each.pairs) {
+      view["pairs"].push_back({{"src", src.value},
+                               {"dst", dst.value},
+                               {"gbps", static_cast<double>(rate.value) / static_cast<double>(gbps(1).value)},
+                               {"spines", spines[{src, dst}]}});
+    }
+    all.push_back(std::move(view));
+  }
+  return all;
+}
+
+std::string reservations_text(const std::vector<ReservationView>& reservations) {
+  if (reservations.empty()) return "No job has a reservation.\n";
+  constexpr auto kRow = "{:<20} {:<12} {:>8} {:>8} {:>5}  {}\n";
+  std::string text = fmt::format(kRow, "job", "owner", "priority", "circuits", "dark", "state");
+  for (const ReservationView& each : reservations) {
+    text += fmt::format(
+        kRow, each.job, each.owner, each.priority, each.circuits, each.dark,
+        each.ended.empty() ? fmt::format("{} s left", each.left / 1s) : "ended, as " + each.ended);
+  }
+  return text;
+}
+
+}  // namespace heliostat
