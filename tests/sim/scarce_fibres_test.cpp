@@ -50,6 +50,17 @@ TEST_P(ScarceFibres, WhilePlanningIsPausedAStepIsBlockedUntilItIsForced) {
   EXPECT_THAT(end(begin(ShowWiring{})).wiring.value().committed, ElementsAre(testing::_, rivals_[2]));
 }
 
+TEST_P(ScarceFibres, ForceTakesNoFibreFromTheSchedulesOwnCircuits) {
+  send({{rivals_[1].src.value, rivals_[1].dst.value, gbps(60)}});
+  ApplySchedule apply = connect(rivals_[0], GetParam());
+  apply.schedule.steps[0].stage.changes.push_back(connect(rivals_.at(2)).schedule.steps[0].stage.changes[0]);
+  wait(200ms);
+  EXPECT_EQ(
+      end(start(OperatorCall(replicas_, {.id = RequestId(901), .body = apply, .force = true}, 3s))).outcome,
+      Outcome::kDone);
+  EXPECT_THAT(lit(4), UnorderedElementsAre(rivals_[0], rivals_[2]));
+}
+
 TEST_P(ScarceFibres, OtherwiseItTakesAFibreThatIsNotItsSchedulesUnderAnyLeader) {
   ASSERT_EQ(outcome_of(SetPaused{false}), Outcome::kDone);
   ApplySchedule apply = connect(rivals_[0], GetParam());

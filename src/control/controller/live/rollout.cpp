@@ -149,7 +149,7 @@ Time Rollout::advance(Time now) {
   // A new leader's planner takes in the rows while the switches answer.
   if (!switches_.surveyed(now)) return switches_.survey_deadline();
   // What a rollout by whole spines has drafted may wait for many periods, and goes only with its planner.
-  if (executor_.advance(now) && planned_with_.planner.by_whole_spines()) {
+  if (executor_.advance(now, &staged_) && planned_with_.planner.by_whole_spines()) {
     stop_planner();
     return now;
   }

@@ -65,7 +65,7 @@ bool Executor::unpinned(std::span<const Circuit> pins) {
   return true;
 }
 
-bool Executor::advance(Time now) {
+bool Executor::advance(Time now, const StagedSteps* fibres) {
   const RemovalGate::Ports& withheld = gate_.withheld(now);
   bool withdrew = false;
   if (planner_ != nullptr && !std::exchange(offered_, true)) {
@@ -84,7 +84,7 @@ bool Executor::advance(Time now) {
   if (withheld != withheld_) withheld_ = withheld;
   if (planner_ != nullptr &&
       (forced_ != Forced() || !let_go_.empty() || !state_.reservations().standing().empty()))
-    renew_forced(now);
+    renew_forced(now, fibres);
   return withdrew;
 }
 
@@ -119,10 +119,11 @@ bool Executor::is_forced(const HeldChange& held) const {
 }
 
 // Only what is blocked is forced, so a request that can go through without loss still does.
-void Executor::renew_forced(Time now) {
+void Executor::renew_forced(Time now, const StagedSteps* fibres) {
   if (now < force_at_) return;
   force_at_ = now + state_.fabric().control.stuck_after;
   std::vector<Circuit> let_go;
+  std::vector<Change> lack_fibres;
   const HeldChanges all = planner_->held();
   for (const HeldChange& held : *all) {
     if (!is_forced(held)) continue;
@@ -132,8 +133,12 @@ void Executor::renew_forced(Time now) {
       if (state_.fabric().demand_aware.duplex) let_go.push_back({circuit.spine, circuit.dst, circuit.src});
     };
     for_each_displaced(state_.wiring(), held.change, add);
-    if (held.darkens) add(*held.darkens);  // It may hold the fibre that the change needs, and neither port.
+    if (held.wait == Wait::kNoFibre && is_blocked(now, held)) lack_fibres.push_back(held.change);
   }
+  // The planner would take the lightest circuit's, though that may be one that the same schedule has asked
+  // for.
+  if (!lack_fibres.empty() && fibres != nullptr)
+    std::ranges::copy(fibres->in_way_of(std::move(lack_fibres)), std::back_inserter(let_go));
   std::ranges::sort(let_go);
   let_go.erase(std::ranges::unique(let_go).begin(), let_go.end());
   if (std::exchange(let_go_, let_go) != let_go) planner_->force(let_go);

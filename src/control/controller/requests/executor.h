@@ -1,6 +1,7 @@
 #pragma once
 
 #include "control/controller/requests/removal_gate.h"
+#include "control/controller/requests/staged_steps.h"
 
 namespace heliostat {
 
@@ -45,8 +46,8 @@ class Executor {
   bool unpinned(std::span<const Circuit> pins);
   void force(Forced forced);
   [[nodiscard]] bool forces_schedule() const { return forced_.schedule; }
-  // Returns the same.
-  bool advance(Time now);
+  // Returns the same. `fibres` chooses what a forced change may take a fibre from.
+  bool advance(Time now, const StagedSteps* fibres = nullptr);
 
   [[nodiscard]] RemovalGate& gate() { return gate_; }
   // Whether the planner has had every open intent.
@@ -63,7 +64,7 @@ class Executor {
  private:
   [[nodiscard]] std::vector<Change> open_at(const RemovalGate::Ports& ports) const;
   [[nodiscard]] bool is_forced(const HeldChange& held) const;
-  void renew_forced(Time now);
+  void renew_forced(Time now, const StagedSteps* fibres);
 
   const CommittedState& state_;
   RemovalGate gate_;

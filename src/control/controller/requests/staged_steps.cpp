@@ -48,6 +48,13 @@ std::optional<Stage> StagedSteps::beside_steps(Stage stage, bool evicts) const {
   return fits ? std::optional(in_recorded_order(site_.fabric, *std::move(fits))) : std::nullopt;
 }
 
+std::vector<Circuit> StagedSteps::in_way_of(std::vector<Change> changes) const {
+  std::vector<Circuit> circuits;
+  for (const Change& change : fitted({std::move(changes)}, true).value_or(Stage()).changes)
+    for_each_displaced(state_.wiring(), change, [&](const Circuit& old) { circuits.push_back(old); });
+  return circuits;
+}
+
 // The committed circuit on the change's transmit port, if it should be drained.
 std::optional<Circuit> StagedSteps::drained_circuit_at(const Change& change) const {
   const Circuit held{change.spine, change.src, state_.wiring()[change.spine].dst_of(change.src)};

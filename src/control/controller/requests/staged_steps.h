@@ -28,6 +28,8 @@ class StagedSteps {
   // The part of a planner's stage that may commit beside the steps: what serves drains and pins. Empty if
   // that must wait for a fibre.
   [[nodiscard]] std::optional<Stage> beside_steps(Stage stage, bool evicts) const;
+  // The circuits whose ports or fibres these changes would take, if they were a step that evicts.
+  [[nodiscard]] std::vector<Circuit> in_way_of(std::vector<Change> changes) const;
 
  private:
   [[nodiscard]] std::optional<Circuit> drained_circuit_at(const Change& change) const;
