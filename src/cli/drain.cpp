@@ -1,6 +1,7 @@
 // `drain` and `undrain`.
 #include "cli/operator_command.h"
 #include "control/operator/requests.h"
+#include "protocol/request_kinds.h"
 
 namespace heliostat {
 namespace {
@@ -18,15 +19,17 @@ class DrainCommand final : public OperatorCommand {
         .options = {{"--spine", &spine_, "A spine of any type"},
                     {"--device", &device_,
                      "One device of a demand-aware spine, as `fabric cabling` numbers them"},
-                    {"--tor", &tor_, "A ToR; with --spine, only its port on that spine"}},
+                    {"--tor", &tor_, "A ToR; with --spine, only its port on that spine"},
+                    {"--last-tor", &last_tor_, "With --tor, every ToR from that one to this"}},
         .examples = {"heliostat " + words + " --spine 48", "heliostat " + words + " --spine 3 --tor 7"}};
     return kDrain ? with_dry_run(std::move(usage)) : changing(std::move(usage));
   }
 
   Result<> run() override {
     const Cluster cluster = HELIO_TRY(cluster_.load());
-    const SetDrained request = HELIO_TRY(drain_request(*cluster.site, kDrain, spine_, tor_, device_));
-    const std::string name = request.part.name();
+    const SetDrained request =
+        HELIO_TRY(drain_request(*cluster.site, kDrain, spine_, tor_, device_, last_tor_));
+    const std::string name = name_of_parts(request);
     if (!kDrain) return change(cluster, request, fmt::format("Undrained {}.", name));
     return change(
         cluster, request,
@@ -37,6 +40,7 @@ class DrainCommand final : public OperatorCommand {
  private:
   std::optional<std::int64_t> spine_;
   std::optional<std::int64_t> tor_;
+  std::optional<std::int64_t> last_tor_;
   std::optional<std::int64_t> device_;
 };
 

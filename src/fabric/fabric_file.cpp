@@ -3,6 +3,7 @@
 
 #include <limits>
 
+#include "fabric/absent_tors.h"
 #include "fabric/cabling_file.h"
 #include "fabric/cabling_patterns.h"
 #include "fabric/retired_keys.h"
@@ -103,6 +104,26 @@ void read_own_matchings(const TomlValue& root, Fabric& fabric) {
   count_own_spines(rotors, fabric.rotors.matchings.size(), kMaxRotorSpines, fabric.rotors.spines);
 }
 
+void read_absent_tors(const TomlValue& list, Fabric& fabric) {
+  for (const TomlValue& item : list.items()) {
+    const std::vector<TomlValue> ends = item.items();
+    if (ends.size() != 2) return item.reject("a range is its first and last ToR, as in [[12, 15]]");
+    std::size_t first = 0;
+    std::size_t last = 0;
+    ends[0].read(first, 0, fabric.tors - 1);
+    ends[1].read(last = first, first, fabric.tors - 1);
+    fabric.absent.push_back({TorId(first), TorId(last)});
+  }
+  std::ranges::sort(fabric.absent);
+  const auto overlap = std::ranges::adjacent_find(
+      fabric.absent, [](TorRange one, TorRange next) { return next.first <= one.last; });
+  if (overlap != fabric.absent.end())
+    return list.reject(fmt::format("ToR {} is in two ranges", overlap[1].first));
+  if (const std::size_t most = std::min(kMostDrains, fabric.tors - 2);
+      absent_tors_of(fabric).parts.size() > most)
+    list.reject(fmt::format("at most {} of these ToRs can be absent", most));
+}
+
 // The value is the name of a file of fibres or, if it has several lines, what such a file would hold.
 Result<std::vector<Fibre>> read_own_fibres(const std::string& value, const FabricFolder& folder,
                                            const Fabric& fabric) {
@@ -171,7 +192,12 @@ void refuse_contradictions(const TomlValue& root, const Fabric& fabric) {
 }
 
 void refuse_unreachable_pairs(const TomlValue& root, const Fabric& fabric) {
-  const std::uint64_t pairs = Topology(fabric).unreachable_pairs({});
+  const Topology topology(fabric);
+  const std::uint64_t pairs = topology.unreachable_pairs({});
+  if (pairs == 0 && !fabric.absent.empty() &&
+      topology.unreachable_pairs(Outages().with(fabric, absent_tors_of(fabric))) > 0)
+    root["absent_tors"].reject(
+        "without them as relays, some pairs of ToRs have no static or rotor path, and packet.gbps is 0");
   if (pairs == 0) return;
   const TomlValue table = root[fabric.rotors.matchings.empty() ? "static" : "rotor"];
   table[table["matchings"].present() ? "matchings" : "spines"].reject(fmt::format(
@@ -204,6 +230,7 @@ Result<Fabric> read_fabric(const TomlFile& file, const FabricFolder& folder, std
   Fabric::sections(fabric, [&](std::string_view name, auto& settings) { read_keys(root[name], settings); });
   if (tors) fabric.tors = static_cast<std::size_t>(*tors);
   read_own_matchings(root, fabric);
+  read_absent_tors(root["absent_tors"], fabric);
   read_cabling(root["demand_aware"], folder, fabric);
   refuse_contradictions(root, fabric);
   HELIO_TRY(file.finish());  // Only sound matchings may reach the topology.

@@ -18,6 +18,12 @@ class FabricWriter {
   std::string write(const Fabric& fabric) {
     add("version", fmt::to_string(kFabricFileVersion), "Version of this format");
     Fabric::keys(fabric, *this);
+    const auto ends = [](TorRange range) { return fmt::format("[{}, {}]", range.first, range.last); };
+    if (annotate_ || !fabric.absent.empty()) {
+      add("absent_tors", fmt::format("[{}]", fmt::join(fabric.absent | std::views::transform(ends), ", ")),
+          "Ranges of ToRs that are not installed yet, such as [[12, 15]]; a new cluster starts with them "
+          "drained");
+    }
     Fabric::sections(fabric, [&]<class Settings>(std::string_view name, const Settings& settings) {
       text_ += fmt::format("\n[{}]\n", name);
       Settings::keys(settings, *this);

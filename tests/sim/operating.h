@@ -11,6 +11,7 @@
 #include "control/operator/survey.h"
 #include "emulation/roles/make_node.h"
 #include "experiment/sim/simulator.h"
+#include "fabric/absent_tors.h"
 #include "support/driver.h"
 
 namespace heliostat::operating {
@@ -75,7 +76,11 @@ class Operating : public testing::Test {
     for (const NodeId id : replicas_) boot(id);
     for (std::uint32_t id = 0; id < site_.layout.collectors; ++id) boot({Role::kCollector, id});
     for (std::size_t id = 0; id < site_.fabric.spine_count(); ++id) boot(node_of(SpineId(id)));
-    for (const HostId host : site_.layout.all_hosts()) boot(node_of(host));
+    for (const HostId host : site_.layout.all_hosts()) {
+      boot(node_of(host));
+      if (absent_tors_of(site_.fabric).has({.tor = site_.layout.first_tor(host)}))
+        simulator_.kill(node_of(host));
+    }
     wait(2s);
   }
 

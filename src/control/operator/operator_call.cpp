@@ -107,8 +107,10 @@ void OperatorCall::take_status(Time now, NodeId from, const OperatorReply& reply
   }
   if (!status.refusal.empty() && turned_down_by_.empty()) refusal_ = status.refusal;
   if (const auto* change = std::get_if<SetDrained>(&request_.body); change != nullptr && status.leading) {
-    const auto drain = std::ranges::find(status.drains, change->part, &DrainView::part);
-    if (drain != status.drains.end() && !drain->waits.empty())
+    const auto drain = std::ranges::find_if(status.drains, [own = change->parts()](const DrainView& each) {
+      return !each.waits.empty() && own.has(each.part);
+    });
+    if (drain != status.drains.end())
       unfinished_ = fmt::format("it is not yet safe to switch off ({})", drain->waits);
   }
   if (status.leading && !status.blocked.empty() && !std::holds_alternative<SetDrained>(request_.body))

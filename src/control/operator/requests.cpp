@@ -31,7 +31,8 @@ Result<SetPins> pin_request(const Fabric& fabric, bool pin, std::int64_t spine, 
 }
 
 Result<SetDrained> drain_request(const Site& site, bool drained, std::optional<std::int64_t> spine,
-                                 std::optional<std::int64_t> tor, std::optional<std::int64_t> device) {
+                                 std::optional<std::int64_t> tor, std::optional<std::int64_t> device,
+                                 std::optional<std::int64_t> last_tor) {
   if (device && (spine || tor)) return bad_input("name a device by itself, with no spine or ToR");
   if (device) return SetDrained{HELIO_TRY(Drain::of_device(site.cabling, *device)), drained};
   if (!spine && !tor) return bad_input("name a spine, a device, a ToR, or a spine and a ToR for one port");
@@ -41,6 +42,9 @@ Result<SetDrained> drain_request(const Site& site, bool drained, std::optional<s
   SetDrained request{.drained = drained};
   if (spine) request.part.spine = SpineId(*spine);
   if (tor) request.part.tor = HELIO_TRY(tor_id(fabric, *tor));
+  if (last_tor && (!tor || last_tor < tor))
+    return bad_input("a range needs a first ToR, no higher than its last");
+  if (last_tor && last_tor != tor) request.last_tor = HELIO_TRY(tor_id(fabric, *last_tor));
   return request;
 }
 

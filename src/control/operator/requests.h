@@ -11,6 +11,7 @@ Result<Explain> explain_request(const Fabric& fabric, std::int64_t src, std::int
 Result<SetPins> pin_request(const Fabric& fabric, bool pin, std::int64_t spine, std::int64_t src,
                             std::int64_t dst);
 Result<SetDrained> drain_request(const Site& site, bool drained, std::optional<std::int64_t> spine,
-                                 std::optional<std::int64_t> tor, std::optional<std::int64_t> device);
+                                 std::optional<std::int64_t> tor, std::optional<std::int64_t> device,
+                                 std::optional<std::int64_t> last_tor = {});
 
 }  // namespace heliostat

@@ -130,6 +130,7 @@ Result<> check(const Experiment& experiment) {
   const RehearsalSettings& costs = experiment.fabric.rehearsal;
   const std::initializer_list<std::pair<bool, std::string_view>> beyond = {
       {!experiment.faults.empty(), "faults or drains"},
+      {!experiment.fabric.absent.empty(), "absent_tors"},
       {experiment.schedule.has_value(), "a schedule"},
       {experiment.from.has_value(), "a recorded state"},
       {optics.failed_moves_percent > 0, "demand_aware.failed_moves_percent"},

@@ -241,13 +241,11 @@ Result<Body> pause(const Fabric& /*fabric*/, const HttpRequest& /*request*/) {
 
 template <bool kDrain>
 Result<Body> drain(const Site& site, const Fabric& /*fabric*/, const HttpRequest& request) {
-  std::optional<std::int64_t> spine;
-  std::optional<std::int64_t> tor;
-  std::optional<std::int64_t> device;
-  if (request.query.contains("spine")) spine = HELIO_TRY(number<int>(request, "spine"));
-  if (request.query.contains("tor")) tor = HELIO_TRY(number<int>(request, "tor"));
-  if (request.query.contains("device")) device = HELIO_TRY(number<int>(request, "device"));
-  return drain_request(site, kDrain, spine, tor, device);
+  std::map<std::string, std::optional<std::int64_t>> given;
+  for (const char* name : {"spine", "tor", "device", "last_tor"}) {
+    if (request.query.contains(name)) given[name] = HELIO_TRY(number<int>(request, name));
+  }
+  return drain_request(site, kDrain, given["spine"], given["tor"], given["device"], given["last_tor"]);
 }
 
 Result<Body> reserve(const Fabric& fabric, const HttpRequest& request) {
@@ -401,9 +399,9 @@ std::vector<Route> api_routes(const Cluster& cluster, const KeptKeyring& keyring
           "/v1/fabric",
           [&cluster](const Fabric&, const HttpRequest& request) { return apply_fabric(cluster, request); })),
       changing("/v1/drain", std::bind_front(drain<true>, std::cref(*cluster.site)),
-               {"spine", "tor", "device", "force", "dry_run"}),
+               {"spine", "tor", "last_tor", "device", "force", "dry_run"}),
       changing("/v1/undrain", std::bind_front(drain<false>, std::cref(*cluster.site)),
-               {"spine", "tor", "device"}),
+               {"spine", "tor", "last_tor", "device"}),
       with_body(
           notice_route(notices, "POST", "/v1/notices", {"job", "at", "replace", "request_id"}, send_notices)),
       notice_route(notices, "POST", "/v1/notices/withdraw", {"job", "request_id"}, withdraw_notices),

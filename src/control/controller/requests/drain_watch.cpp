@@ -11,6 +11,16 @@ double gbps_in(Rate rate) { return static_cast<double>(rate.value) / static_cast
 
 }  // namespace
 
+void DrainWatch::drain_absent_tors() {
+  const CommittedFacts& facts = state_.facts();
+  for (std::uint64_t revision = facts.revision; const auto& [first, last] : site_.fabric.absent) {
+    const SetDrained change{{.tor = first}, true, last > first ? std::optional(last) : std::nullopt};
+    if (facts.requests.empty() && facts.drains.parts.size() + change.parts().parts.size() <= kMostDrains &&
+        !change.parts().without(facts.drains).empty())
+      proposer_.propose(DrainEntry{.change = change, .checked_at = revision++});
+  }
+}
+
 bool DrainWatch::advance(Time now) {
   const CommittedFacts& facts = state_.facts();
   if (std::exchange(orders_count_, facts.orders_count) != facts.orders_count) {

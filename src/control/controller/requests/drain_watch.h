@@ -23,6 +23,8 @@ class DrainWatch {
     find_vacated();
   }
 
+  // Call first. The fabric file says which ToRs are absent only until an operator has made some request.
+  void drain_absent_tors();
   // Looks at once if the drains have changed, and else once a report period. Comes after the rollout's turn.
   // Returns whether waiting() has shrunk.
   bool advance(Time now);

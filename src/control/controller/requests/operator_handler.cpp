@@ -107,7 +107,7 @@ Forced OperatorHandler::forced() const {
     if (const auto* pins = std::get_if<SetPins>(&open.request.body))
       std::ranges::copy(pins->pin, std::back_inserter(forced.pins));
     if (const auto* drain = std::get_if<SetDrained>(&open.request.body); drain != nullptr && drain->drained)
-      forced.drains.set(drain->part, true);
+      forced.drains.add(drain->parts());
   }
   return forced;
 }

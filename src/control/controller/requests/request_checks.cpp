@@ -3,6 +3,7 @@
 #include "base/overloaded.h"
 #include "control/controller/requests/equipment.h"
 #include "control/controller/requests/fabric_requests.h"
+#include "protocol/request_kinds.h"
 
 namespace heliostat {
 namespace {
@@ -102,16 +103,18 @@ Checked<> check_pins(const CommittedState& state, const SetPins& request) {
 Checked<> check_drain(const Site& site, PathCounts& counts, const CommittedState& state,
                       const SetDrained& request) {
   const CommittedFacts& facts = state.facts();
-  const Drain& part = request.part;
-  if (request.drained == facts.drains.has(part)) return {};
-  DrainSet drains = facts.drains;
-  drains.set(part, request.drained);
+  const DrainSet named = request.parts();
+  const DrainSet added = request.drained ? named.without(facts.drains) : DrainSet();
+  if (facts.drains.parts.size() + added.parts.size() > kMostDrains)
+    return because(Reason::kLimit, bad_input("at most {} parts can be drained at once", kMostDrains));
+  DrainSet drains = request.drained ? facts.drains : facts.drains.without(named);
+  drains.add(added);
+  if (drains == facts.drains) return {};
   HELIO_TRY(check_hosts_fit_growths(site, facts, drains));
   if (!request.drained) return {};
+  const Drain& part = added.parts.front();
   if (part.device && site.cabling.spine_of(*part.device) != part.spine)
     return bad_input("the leader's fabric has no such device as {}", *part.device);
-  if (facts.drains.parts.size() >= kMostDrains)
-    return because(Reason::kLimit, bad_input("at most {} parts can be drained at once", kMostDrains));
   if (part.spine && part.spine->value < site.layout.first_switch)
     return bad_input("this cluster does not route over spine {}: drain it in the ToRs' own routing",
                      *part.spine);
@@ -120,15 +123,15 @@ Checked<> check_drain(const Site& site, PathCounts& counts, const CommittedState
                    bad_input("a schedule is running, and could use {}; wait for it, or apply an empty one",
                              part.name()));
   for (const Circuit& pin : facts.pins) {
-    if (part.covers(site.cabling, pin))
+    if (const std::optional<Drain> holder = added.covering(site.cabling, pin))
       return because(Reason::kPinned,
                      bad_input("{} holds a pinned circuit. `heliostat schedule unpin {} {} {}` frees it",
-                               part.name(), pin.spine, pin.src, pin.dst));
+                               holder->name(), pin.spine, pin.src, pin.dst));
   }
   const std::uint64_t pairs = counts.cut_off_by(drains);
   if (pairs == 0) return check_growths_allow(site, counts, facts, drains, part);
   return because(Reason::kNoPath, bad_input("without {}, {} pairs of ToRs would have no static or rotor path",
-                                            part.name(), pairs));
+                                            name_of_parts(request), pairs));
 }
 
 }  // namespace

@@ -58,8 +58,9 @@ std::string describe(const OperatorRequest& request) {
             const auto& [spine, tor, device] = change.part;
             const char* verb = change.drained ? "drain" : "undrain";
             if (device) return fmt::format("{} --device {}", verb, *device);
-            return fmt::format("{}{}{}", verb, spine ? fmt::format(" --spine {}", *spine) : "",
-                               tor ? fmt::format(" --tor {}", *tor) : "");
+            return fmt::format("{}{}{}{}", verb, spine ? fmt::format(" --spine {}", *spine) : "",
+                               tor ? fmt::format(" --tor {}", *tor) : "",
+                               change.last_tor ? fmt::format(" --last-tor {}", *change.last_tor) : "");
           },
           [](const Reserve& asked) {
             if (asked.pairs.empty()) return "reservation release " + asked.job;

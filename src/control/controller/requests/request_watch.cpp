@@ -102,10 +102,14 @@ std::optional<OperatorReply> RequestWatch::outcome(Time now, OpenRequest& open) 
 
 std::optional<OperatorReply> RequestWatch::await_drain(const SetDrained& change) const {
   const DrainSet& drains = state_.facts().drains;
-  const std::optional<std::size_t> index = drains.index_of(change.part);
-  if (index.has_value() != change.drained)
-    return OperatorReply{.outcome = Outcome::kReplaced, .text = "a later request has undone it"};
-  if (index) return drains_.views()[*index].waits.empty() ? std::optional(OperatorReply()) : std::nullopt;
+  bool waits = false;
+  for (const Drain& part : change.parts().parts) {
+    const std::optional<std::size_t> index = drains.index_of(part);
+    if (index.has_value() != change.drained)
+      return OperatorReply{.outcome = Outcome::kReplaced, .text = "a later request has undone it"};
+    waits |= index && !drains_.views()[*index].waits.empty();
+  }
+  if (change.drained) return waits ? std::nullopt : std::optional(OperatorReply());
   const auto [spine, tor, device] = change.part;
   const auto overlaps = std::ranges::find_if(drains.parts, [&](const Drain& other) {
     if (device) return other == Drain{.spine = spine};

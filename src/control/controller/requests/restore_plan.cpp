@@ -59,7 +59,11 @@ bool shares_a_request(const Backup& backup, const Backup& present) {
 using RequestFilter = std::function<bool(const Asked&)>;
 
 RequestFilter same_as(const OperatorRequest& request) {
-  return [asked = asked_by(request)](const Asked& other) { return other == asked; };
+  return [asked = asked_by(request)](Asked other) {
+    // A request for a range of ToRs stands for one for each.
+    if (other.tor <= asked.tor && asked.tor <= std::exchange(other.last_tor, {})) other.tor = asked.tor;
+    return other == asked;
+  };
 }
 
 // Whether `one` is known to come after the last request of `other` that `matches`.

@@ -17,8 +17,7 @@ Result<> CommittedState::take(Token term, const RestoreEntry& entry) {
   fabric_ = HELIO_TRY(with_settings(file_, entry.orders->settings));
   facts_.settings = entry.orders->settings;
   facts_.drains = entry.orders->drains;
-  for (DrainSet* known : {&facts_.emptied, &facts_.cleared})
-    std::erase_if(known->parts, [&](const Drain& part) { return !facts_.drains.has(part); });
+  forget_undrained();
   return {};
 }
 

@@ -179,12 +179,17 @@ Result<> CommittedState::take(Token /*term*/, const FaultsEntry& entry) {
 
 Result<> CommittedState::take(Token /*term*/, const DrainEntry& entry) {
   change_orders(entry.request);
-  if (entry.change.drained && (!entry.checked_at || partial_ports_.uses(entry.change.part))) drop_partial();
-  facts_.drains.set(entry.change.part, entry.change.drained);
-  if (entry.change.drained) return {};
-  facts_.emptied.set(entry.change.part, false);
-  facts_.cleared.set(entry.change.part, false);
+  for (const Drain& part : entry.change.parts().parts) {
+    if (entry.change.drained && (!entry.checked_at || partial_ports_.uses(part))) drop_partial();
+    facts_.drains.set(part, entry.change.drained);
+  }
+  forget_undrained();
   return {};
+}
+
+void CommittedState::forget_undrained() {
+  for (DrainSet* known : {&facts_.emptied, &facts_.cleared})
+    std::erase_if(known->parts, [&](const Drain& part) { return !facts_.drains.has(part); });
 }
 
 Result<> CommittedState::take(Token /*term*/, const EmptiedEntry& entry) {
@@ -230,8 +235,9 @@ Result<> CommittedState::take(Token /*term*/, const FabricEntry& entry) {
 }
 
 void CommittedState::change_orders(RequestId request) {
-  remember(request);
-  facts_.orders_id = request;
+  // Nobody asks for the drains of absent ToRs, but the hosts tell orders apart by their ids.
+  if (request != RequestId()) remember(request);
+  facts_.orders_id = request != RequestId() ? request : RequestId(~facts_.orders_count);
   ++facts_.orders_count;
 }
 

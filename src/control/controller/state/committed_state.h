@@ -185,6 +185,7 @@ class CommittedState {
   Result<> await_schedule(const ScheduleEntry& entry, bool restates);
   Result<> replace_reservations(ReservationBook book);
   void renew_locked();
+  void forget_undrained();
   void next_epoch(Token term);
   void stamp(SpineId id, Token term);
   void note_staged_step(const StepOf& step);

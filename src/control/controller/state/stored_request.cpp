@@ -51,7 +51,8 @@ Asked asked_by(const OperatorRequest& request) {
                           return Asked{.kind = change.drained ? kDrain : kUndrain,
                                        .spine = number(change.part.spine),
                                        .tor = number(change.part.tor),
-                                       .device = number(change.part.device)};
+                                       .device = number(change.part.device),
+                                       .last_tor = number(change.last_tor)};
                         },
                         [](const ApplyFabric&) { return Asked{kSettings}; },
                         [](const ChangeMembers& change) {

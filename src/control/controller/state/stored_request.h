@@ -45,6 +45,7 @@ struct Asked {
   std::string credential;
   std::optional<Credential> issued_as;
   std::optional<std::uint64_t> device;
+  std::optional<std::uint64_t> last_tor;
 
   [[nodiscard]] bool is_about_replicas() const { return replica.has_value(); }
   [[nodiscard]] bool is_about_credentials() const {

@@ -1,0 +1,39 @@
+"""Racks that are not installed yet."""
+
+import pytest
+from operator_support import Rig
+
+FABRIC = "tors = 16\nabsent_tors = {}\nstatic.spines = 3\nrotor.spines = 3\ndemand_aware.spines = 2\n"
+
+
+def test_absent_racks_are_no_trouble_and_join_with_no_restart(heliostat, binary, tmp_path):
+    (tmp_path / "f.toml").write_text(FABRIC.format("[[12, 15]]"))
+    heliostat("up", "--fabric", "f.toml", "--no-restart")
+    rig = Rig(heliostat, binary, tmp_path / "heliostat-cluster")
+    try:
+        rig.kill("tor:3")
+        assert [drain["tor"] for drain in rig.healthy()["drains"]] == [12, 13, 14, 15]
+        assert rig.post("/v1/pin?spine=6&src=0&dst=13").body["reason"] == "drained"
+        assert rig.post("/v1/undrain?tor=13&last_tor=12").code == 400
+        rig.start("tor:3")
+        assert "ToRs 12 to 13" in heliostat("undrain", "--tor", 12, "--last-tor", 13).stdout
+        assert rig.post("/v1/undrain?tor=14&last_tor=15").code == 200
+        assert rig.healthy()["drains"] == []
+        heliostat("schedule", "pin", 6, 0, 13)
+    finally:
+        rig.close()
+        heliostat("down")
+
+
+@pytest.mark.parametrize("ranges, words", [
+    ("[[12]]", "first and last"),
+    ("[[12, 16]]", "absent_tors"),
+    ("[[5, 4]]", "absent_tors"),
+    ("[12, 15]", "absent_tors"),
+    ("[[2, 5], [5, 6]]", "ToR 5 is in two ranges"),
+    ("[[1, 15]]", "at most 14"),
+])
+def test_a_wrong_list_is_refused_by_line(heliostat, tmp_path, ranges, words):
+    (tmp_path / "f.toml").write_text(FABRIC.format(ranges))
+    error = heliostat("fabric", "check", "f.toml", status=2).stderr
+    assert "f.toml:2" in error and words in error
