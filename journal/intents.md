@@ -45,5 +45,6 @@ It takes one request at a time, with planning paused. Requests that race are lef
 
 ## What is left
 
-- The outcome of a request is still two things: a flag among the remembered ids, and the list of those not yet held. They are in the positional part of snapshots and backups.
-- `Rollout` still starts a new planner for a restore, for a staged schedule, and for a rollout by whole spines.
+How a request ended is now one field of its record, `RequestEnd`. It was a flag and a list, and the first two values have the flag's bytes, so only the list needs converting.
+
+`Rollout` keeps its planner through a restore. It still starts a new one for new settings, for a staged schedule, and for a rollout by whole spines, whose draft cannot be taken back.

@@ -93,7 +93,8 @@ class SavedLog {
 Backup as_of_0_5(Backup backup) {
   backup.origin.reset();
   backup.keyring = {backup.keyring.credentials, backup.keyring.term, backup.keyring.changes};
-  for (RememberedRequest& request : backup.requests) request.unfinished &= request.id != backup.running;
+  for (RememberedRequest& request : backup.requests)
+    request.end = request.id == backup.running ? RequestEnd::kDone : request.end;
   backup.running = {};
   return backup;
 }
@@ -262,10 +263,10 @@ TEST(Backups, AScheduleThatWaitedIsNotUndoneUnasked) {
 
   SavedLog next(2);
   EXPECT_THAT(next.restore(waiting, false).value(), ElementsAre(HasSubstr("steps to come")));
-  EXPECT_TRUE(next.state().find_request(id)->unfinished);
+  EXPECT_TRUE(next.state().find_request(id)->unfinished());
   EXPECT_FALSE(check_replacement(done, next.backup()));
   ASSERT_TRUE(next.restore(done));
-  EXPECT_FALSE(next.state().find_request(id)->unfinished);
+  EXPECT_FALSE(next.state().find_request(id)->unfinished());
   EXPECT_TRUE(check_replacement(done, next.backup()));
 }
 

@@ -47,28 +47,35 @@ TEST_F(CheckedEntries, OneThatAnotherOvertookChangesNothing) {
 }
 
 TEST_F(CheckedEntries, AScheduleIsFollowedWithThePortsOfItsOwnPartsUntilItIsHeld) {
+  const Change first{SpineId(2), TorId(0), TorId(1)};
+  const Change last{SpineId(3), TorId(4), TorId(5)};
   for (const int id : {1, 2}) {
     commit(checked_now(PartEntry{RequestId(1), 0, connecting(2, 0, 1)}));
     ASSERT_TRUE(restore_snapshot(encode_snapshot(state_), {}, state_));
     commit(checked_now(ScheduleEntry{.request = RequestId(id), .schedule = connecting(3, 4, 5)}));
+    CommittedState restored(fabric_);
+    ASSERT_TRUE(restore_snapshot(encode_snapshot(state_), {}, restored));
+    ASSERT_EQ(restored.followed().size(), 1);
+    EXPECT_EQ(restored.followed()[0].ports, (id == 1 ? std::vector{first, last} : std::vector{last}));
   }
-  CommittedState restored(fabric_);
-  ASSERT_TRUE(restore_snapshot(encode_snapshot(state_), {}, restored));
-  const Change first{SpineId(2), TorId(0), TorId(1)};
-  const Change last{SpineId(3), TorId(4), TorId(5)};
-  ASSERT_EQ(restored.followed().size(), 2);
-  EXPECT_THAT(restored.followed()[0].ports, testing::ElementsAre(first, last));
-  EXPECT_THAT(restored.followed()[1].ports, testing::ElementsAre(last));
   commit(HeldEntry{RequestId(1)});
   commit(UndoneEntry{RequestId(2)});
+  commit(HeldEntry{RequestId(2)});
+  EXPECT_EQ(state_.find_request(RequestId(1))->end, RequestEnd::kReplaced);
+  EXPECT_EQ(state_.find_request(RequestId(2))->end, RequestEnd::kUnfinished);
   EXPECT_TRUE(state_.followed().empty());
 }
 
 TEST_F(CheckedEntries, ASnapshotThatEndsBeforeTheFollowedRequestsOpens) {
   commit(checked_now(SettingEntry{RequestId(1), SetPaused{true}}));
-  const std::string snapshot = version3::kVersion + encode(version3::State{state_.facts()});
+  CommittedFacts facts = state_.facts();
+  facts.requests.back().end = RequestEnd::kDone;
+  std::string snapshot = version3::kVersion + encode(version3::State{facts});
+  // That version listed the open requests ahead of its last two facts.
+  snapshot.insert(1 + encode(facts).size() - encode(facts.cleared).size() - encode(facts.restated).size(),
+                  encode(std::vector{RequestId(1)}));
   ASSERT_TRUE(restore_snapshot(snapshot, {}, state_));
-  EXPECT_THAT(state_.facts().unheld, testing::ElementsAre(RequestId(1)));
+  EXPECT_TRUE(state_.is_open(RequestId(1)));
   EXPECT_TRUE(state_.followed().empty());
 }
 

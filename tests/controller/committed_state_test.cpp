@@ -80,8 +80,8 @@ TEST_F(State, RemembersThatAnUnfinishedScheduleWasReplaced) {
   commit(1, ScheduleEntry{.request = RequestId(1), .schedule = one_step(change(2, 0, 1))});
   commit(1, ScheduleEntry{.request = RequestId(2)});
   commit(1, ScheduleEntry{.request = RequestId(3)});
-  EXPECT_TRUE(state_.find_request(RequestId(1))->unfinished);
-  EXPECT_FALSE(state_.find_request(RequestId(2))->unfinished);
+  EXPECT_TRUE(state_.find_request(RequestId(1))->unfinished());
+  EXPECT_FALSE(state_.find_request(RequestId(2))->unfinished());
 }
 
 TEST_F(State, NeverForgetsTheLastSchedule) {
@@ -162,7 +162,7 @@ TEST_F(State, KeepsWhatAWaitingStepCountsOnAcrossSnapshotsUntilAnotherSchedule) 
                                                   Intent{builds, 0, Intent::State::kSettled}));
   commit(1, ScheduleEntry{.request = RequestId(2), .schedule = one_step(change(2, 4, 5))});
   EXPECT_EQ(state_.intents().size(), 0);
-  EXPECT_TRUE(state_.find_request(RequestId(1))->unfinished);
+  EXPECT_TRUE(state_.find_request(RequestId(1))->unfinished());
 }
 
 TEST_F(State, AReplacedIntentStillRemovesTheCircuitAtItsReceiver) {

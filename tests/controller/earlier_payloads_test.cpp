@@ -98,7 +98,7 @@ void expect_the_stored_state(const CommittedState& state) {
   EXPECT_EQ(state.facts().epoch, Epoch(21));
   EXPECT_EQ(state.spine(SpineId(2)).lease, 300ms);
   EXPECT_THAT(state.wiring().circuits(), ElementsAre(Circuit{SpineId(2), TorId(0), TorId(1)}));
-  EXPECT_TRUE(state.find_request(RequestId(4))->unfinished);
+  EXPECT_TRUE(state.find_request(RequestId(4))->unfinished());
   EXPECT_EQ(state.facts().history.records.back().by, "ana");
   EXPECT_EQ(state.facts().history.announced.value().what, "schedule resume");
   EXPECT_THAT(state.facts().history.point_numbers(), ElementsAre(2));

@@ -59,7 +59,7 @@ std::optional<OperatorReply> await_members(const Raft& raft, const CommittedStat
                                            OpenRequest& open, const ChangeMembers& change) {
   const bool holds = is_in_effect(raft, change);
   const RememberedRequest* remembered = state.find_request(open.request.id);
-  if (remembered == nullptr || !remembered->unfinished)
+  if (remembered == nullptr || !remembered->unfinished())
     return OperatorReply{.text = holds ? "" : "a later change of members has undone it"};
   if (open.phase == OpenRequest::Phase::kLighting) return std::nullopt;
   if (holds) {

@@ -14,8 +14,8 @@ struct BackupVersion2 {
   bool paused = false;
   decltype(version2::CommittedFacts::keyring) keyring;
   std::vector<version2::RequestRecord> history;
-  std::vector<version2::RememberedRequest> requests;
-  version2::SavedOrders orders;
+  std::vector<RememberedRequest> requests;
+  SavedOrders orders;
 };
 
 struct StateAndTail {
@@ -27,7 +27,17 @@ struct StateAndTail {
 };
 
 void load(Decoder& in, StateAndTail& stored) {
-  in(stored.state);
+  CommittedFacts& facts = stored.state.facts;
+  std::vector<RequestId> open;  // That version listed them apart, ahead of `cleared`.
+  boost::pfr::for_each_field(facts, [&](auto& field) {
+    if (static_cast<void*>(&field) == &facts.cleared) in(open);
+    in(field);
+  });
+  for (auto& [id, end] : facts.requests) {
+    if (std::ranges::count(open, id) > 0)
+      end = end == RequestEnd::kDone ? RequestEnd::kOpen : RequestEnd::kReplaced;
+  }
+  in(stored.state.circuits, stored.state.target, stored.state.notices);
   if (in.left() > 0) in(stored.tail);
 }
 
@@ -71,7 +81,7 @@ std::vector<StoredRequest> open_member_changes(const CommittedFacts& facts) {
   for (const StoredRequest& record : facts.history.records) add_member_change(open, record);
   std::erase_if(open, [&](const StoredRequest& record) {
     const RememberedRequest* known = find_remembered(facts.requests, facts.older_requests, record.request);
-    return known == nullptr || !known->unfinished;
+    return known == nullptr || !known->unfinished();
   });
   return open;
 }

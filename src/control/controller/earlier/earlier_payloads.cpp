@@ -11,7 +11,7 @@ constexpr Duration kLease = 1s;  // They logged none. This was the default.
 
 version2::Entry upgrade(Entry old) {
   auto entry = widened<version2::Entry>(std::move(old));
-  if (auto* admit = std::get_if<version2::AdmitEntry>(&entry)) admit->lease = kLease;
+  if (auto* admit = std::get_if<AdmitEntry>(&entry)) admit->lease = kLease;
   return entry;
 }
 

@@ -31,44 +31,16 @@ struct Tail {
 
 }  // namespace heliostat::version3
 
-// What 0.5.0 wrote. Today's types of the same names begin with the same fields and alternatives.
+// What 0.5.0 wrote, where it differs from today's. Today's types of the same names begin with the same fields
+// and alternatives.
 namespace heliostat::version2 {
 
 inline constexpr char kVersion = 2;
 
-struct Requester {
-  Credential kind = Credential::kOperator;
-  PublicKey key{};
-};
-struct NamedCredential {
-  std::string name;
-  Requester holder;
-};
 struct Keyring {
   std::vector<NamedCredential> credentials;
   Token term;
   std::uint64_t changes = 0;
-};
-struct ChangeCredential {
-  heliostat::ChangeCredential::Action action{};
-  std::string name;
-  Credential kind = Credential::kOperator;
-  PublicKey key{};
-};
-struct SetPins {
-  std::vector<Circuit> pin;
-  std::vector<Circuit> unpin;
-};
-struct SetPaused {
-  bool paused = false;
-};
-struct SetDrained {
-  Drain part;
-  bool drained = false;
-};
-struct SavedOrders {
-  DrainSet drains;
-  std::vector<Setting> settings;
 };
 
 struct ScheduleStep {
@@ -93,24 +65,10 @@ struct StepList {
   }
 };
 
-struct StageEntry {
-  Time planned_at;
-  Time proposed_at;
-  Stage stage;
-  std::optional<StepOf> step;
-};
-struct AdmitEntry {
-  FabricShape shape;
-  SpineId spine;
-  Incarnation boot;
-  Duration lease{};
-  Incarnation served;
-};
 struct TargetEntry {
   StepOf step;
   std::vector<Change> changes;
 };
-struct TargetReachedEntry {};
 struct ScheduleEntry {
   RequestId request;
   Time start;
@@ -122,21 +80,9 @@ struct SettingEntry {
   RequestId request;
   std::variant<SetPins, SetPaused> change;
 };
-struct HaltEntry {
-  std::string reason;
-};
 struct ClearHaltEntry {
   RequestId request;
   Epoch above;
-};
-struct ProgressEntry {
-  RequestId schedule;
-  Duration elapsed{};
-  std::uint64_t unlit_from = 0;
-};
-struct MembersEntry {
-  RequestId request;
-  bool complete = false;
 };
 struct PartEntry {
   RequestId of;
@@ -166,25 +112,10 @@ struct FabricEntry {
   std::vector<Setting> settings;
   std::uint64_t tors = 0;
 };
-struct EmptiedEntry {
-  Drain part;
-  std::uint64_t orders_count = 0;
-};
 using Entry = std::variant<StageEntry, AdmitEntry, TargetEntry, TargetReachedEntry, ScheduleEntry,
                            SettingEntry, HaltEntry, ClearHaltEntry, ProgressEntry, MembersEntry, PartEntry,
                            RecordEntry, CredentialEntry, RestoreEntry, DrainEntry, FabricEntry, EmptiedEntry>;
 
-struct SpineState {
-  Incarnation boot;
-  EpochStamp last;
-  Epoch previous;
-  Duration lease{};
-  Duration earlier_lease{};
-};
-struct RememberedRequest {
-  RequestId id;
-  bool unfinished = false;
-};
 struct StoredSchedule {
   bool staged = false;
   StepList steps;
@@ -253,9 +184,9 @@ struct Admit {
   SpineId spine;
   Incarnation boot;
 };
-using Entry = std::variant<version2::StageEntry, Admit, version2::TargetEntry, version2::TargetReachedEntry,
-                           version2::ScheduleEntry, version2::SettingEntry, version2::HaltEntry,
-                           version2::ClearHaltEntry>;
+using Entry =
+    std::variant<StageEntry, Admit, version2::TargetEntry, TargetReachedEntry, version2::ScheduleEntry,
+                 version2::SettingEntry, HaltEntry, version2::ClearHaltEntry>;
 
 struct Spine {
   Incarnation boot;
@@ -276,7 +207,7 @@ struct State {
   Epoch epoch;
   std::vector<Spine> spines;
   std::vector<EpochStamp> term_starts;
-  std::vector<version2::RememberedRequest> requests;
+  std::vector<RememberedRequest> requests;
   std::optional<Running> schedule;
   RequestId last_schedule;
   std::vector<Circuit> pins;

@@ -55,8 +55,12 @@ Backup back_up(const CommittedState& state, const BackupOrigin& origin) {
                 .older_requests = facts.older_requests,
                 .growths = growths_ahead(facts),
                 .reservations = state.reservations().book()};
-  // Wherever this is restored, that schedule has been cut short.
-  for (RememberedRequest& request : backup.requests) request.unfinished |= request.id == backup.running;
+  // Wherever this is restored, that schedule has been cut short, and what the others ask for is in the
+  // wiring.
+  for (auto& [id, end] : backup.requests) {
+    if (id == backup.running) end = RequestEnd::kUnfinished;
+    if (end == RequestEnd::kOpen) end = RequestEnd::kDone;
+  }
   return backup;
 }
 
@@ -78,7 +82,7 @@ bool has_lost_steps(const Backup& later, const Backup& earlier) {
   if (!earlier.origin || earlier.origin == later.origin) return false;
   return std::ranges::any_of(earlier.requests, [&](const RememberedRequest& request) {
     const RememberedRequest* since = later.find_request(request.id);
-    return !request.unfinished && since != nullptr && since->unfinished;
+    return !request.unfinished() && since != nullptr && since->unfinished();
   });
 }
 

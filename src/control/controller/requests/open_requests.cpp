@@ -69,10 +69,4 @@ std::optional<OpenRequest> admit(const OpenRequests& all, const CommittedState& 
       .client = client, .request = std::move(request), .refusal = Rejection({.message = why}, Reason::kBusy)};
 }
 
-void forget_client(OpenRequests& all, NodeId client) {
-  for (OpenRequest& open : all) {
-    if (open.client == client) open.client.reset();
-  }
-}
-
 }  // namespace heliostat

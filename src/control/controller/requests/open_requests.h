@@ -42,8 +42,4 @@ using OpenRequests = std::deque<OpenRequest>;
 // copy will be.
 std::optional<OpenRequest> admit(const OpenRequests& all, const CommittedState& state, NodeId client,
                                  OperatorRequest request, Outbox& out);
-// A request that is committing stays open, as the next must be checked against it. So may one that the
-// switches do not hold yet.
-void forget_client(OpenRequests& all, NodeId client);
-
 }  // namespace heliostat

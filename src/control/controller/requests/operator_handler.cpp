@@ -27,12 +27,7 @@ constexpr Duration kBetweenPathSlices = 1ms;  // From start to start.
 // Where few spines are left, a drain is checked by a search from each ToR.
 bool is_long_drain(const Site& site, const OperatorRequest& request) {
   constexpr std::size_t kManyTors = 512;
-  return site.fabric.tors >= kManyTors && std::holds_alternative<SetDrained>(request.body);
-}
-
-bool may_count_paths(const OperatorRequest& request) {
-  return std::holds_alternative<SetDrained>(request.body) ||
-         std::holds_alternative<ApplyFabric>(request.body) || std::holds_alternative<Restore>(request.body);
+  return site.fabric.tors >= kManyTors && asks_for<SetDrained>(request);
 }
 
 }  // namespace
@@ -66,7 +61,13 @@ void OperatorHandler::take(NodeId client, OperatorRequest request, Outbox& out) 
   open_.push_back(*std::move(open));
 }
 
-void OperatorHandler::client_left(NodeId client) { forget_client(open_, client); }
+// A request that is committing stays open, as the next must be checked against it. So may one that the
+// switches do not hold yet.
+void OperatorHandler::client_left(NodeId client) {
+  for (OpenRequest& open : open_) {
+    if (open.client == client) open.client.reset();
+  }
+}
 
 Time OperatorHandler::advance(Time now, Outbox& out) {
   Time next = kNever;
@@ -77,7 +78,7 @@ Time OperatorHandler::advance(Time now, Outbox& out) {
   std::set<RequestId> unasked;
   const auto stays_watched = [&](const OpenRequest& open) {
     return open.phase >= Phase::kRollingOut && unasked.size() < kMostWatchedUnasked &&
-           watch_.is_unheld(open.request.id) && unasked.insert(open.request.id).second;
+           state_.is_open(open.request.id) && unasked.insert(open.request.id).second;
   };
   for (auto open = open_.begin(); open != open_.end();) {
     std::optional<OperatorReply> reply;
@@ -115,16 +116,15 @@ Forced OperatorHandler::forced() const {
 // Whether its entry has been proposed, and may yet take effect.
 bool OperatorHandler::in_flight(const OpenRequest& open) const {
   if (open.phase != Phase::kCommitting) return false;
-  return open.checked_at ? open.checked_at == state_.facts().revision : !is_committed(open.request);
+  return open.checked_at ? open.checked_at == state_.facts().revision : !state_.remembers(open.request.id);
 }
 
 std::optional<OperatorReply> OperatorHandler::progress(Time now, OpenRequest& open, Outbox& out) {
   if (const auto* part = std::get_if<SchedulePart>(&open.request.body)) return log_part(now, open, *part);
   if (open.phase == Phase::kConfirming) {
-    if (std::holds_alternative<ShowSituation>(open.request.body) && !rollout_.await_exact_rates(now))
-      return std::nullopt;
+    if (asks_for<ShowSituation>(open.request) && !rollout_.await_exact_rates(now)) return std::nullopt;
     if (open.counting && !count_paths(now)) return std::nullopt;
-    const auto passed = pass_fence(now, open, is_committed(open.request));
+    const auto passed = pass_fence(now, open, state_.remembers(open.request.id));
     if (!passed) return std::nullopt;
     if (!*passed) return passed->error();
     open.counting = false;
@@ -134,7 +134,7 @@ std::optional<OperatorReply> OperatorHandler::progress(Time now, OpenRequest& op
   const bool commits_now = open.phase == Phase::kCommitting;
   if (commits_now) {
     if (in_flight(open)) return std::nullopt;
-    if (!is_committed(open.request))
+    if (!state_.remembers(open.request.id))
       return refusal_for({{.message = "another request overtook it: try again"}, Reason::kBusy});
     open.phase = Phase::kRollingOut;
   }
@@ -196,19 +196,18 @@ std::optional<OperatorReply> OperatorHandler::log_part(Time now, OpenRequest& op
 }
 
 std::optional<OperatorReply> OperatorHandler::answer_if_read(Time now, const OperatorRequest& request) const {
-  if (std::holds_alternative<ShowWiring>(request.body)) return OperatorReply{.wiring = wiring_view()};
-  if (std::holds_alternative<ShowAccess>(request.body)) return show_access(state_);
-  if (std::holds_alternative<ShowSituation>(request.body))
-    return OperatorReply{.situation = rollout_.situation()};
+  if (asks_for<ShowWiring>(request)) return OperatorReply{.wiring = wiring_view()};
+  if (asks_for<ShowAccess>(request)) return show_access(state_);
+  if (asks_for<ShowSituation>(request)) return OperatorReply{.situation = rollout_.situation()};
   if (asks_for<ShowReservations>(request))
     return OperatorReply{.reservations = reservations_.views(now, true)};
-  if (std::holds_alternative<TakeBackup>(request.body)) return backups_.take_backup();
+  if (asks_for<TakeBackup>(request)) return backups_.take_backup();
   return std::nullopt;
 }
 
 std::optional<OperatorReply> OperatorHandler::begin(Time now, OpenRequest& open, Outbox& out) {
   watch_.note_ports(open);
-  if (is_committed(open.request)) return std::nullopt;
+  if (state_.remembers(open.request.id)) return std::nullopt;
   if (open.refusal) return refusal_for(*open.refusal);
   // The replica that let it in may not have heard of a revocation yet.
   if (const Checked<> known = check_requester(state_.facts().keyring, open.request); !known)
@@ -220,7 +219,7 @@ std::optional<OperatorReply> OperatorHandler::begin(Time now, OpenRequest& open,
     return OperatorReply{
         .outcome = Outcome::kRefused, .text = "its first steps are missing", .steps_held = held};
   std::optional<Checked<Entry>> checked;
-  if (may_count_paths(open.request)) {
+  if (asks_for<SetDrained, ApplyFabric, Restore>(open.request)) {
     counts_.begin_check();
     checked = checked_entry(now, open);
     open.counting = !counts_.end_check();
@@ -292,10 +291,6 @@ Checked<Entry> OperatorHandler::checked_entry(Time now, OpenRequest& open) {
           [&](auto&) { return steering_entry(site_, counts_, state_, now, request); },
       },
       request.body);
-}
-
-bool OperatorHandler::is_committed(const OperatorRequest& request) const {
-  return state_.find_request(request.id) != nullptr;
 }
 
 WiringView OperatorHandler::wiring_view() const {

@@ -45,7 +45,7 @@ class OperatorHandler {
   Checked<> submit(Time now, OpenRequest& open, Checked<Entry> checked);
   Checked<Entry> checked_entry(Time now, OpenRequest& open);
   [[nodiscard]] std::optional<OperatorReply> answer_if_read(Time now, const OperatorRequest& request) const;
-  [[nodiscard]] bool is_committed(const OperatorRequest& request) const;
+
   [[nodiscard]] WiringView wiring_view() const;
 
   const Site& site_;

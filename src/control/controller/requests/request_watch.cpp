@@ -11,7 +11,7 @@ namespace heliostat {
 namespace {
 
 bool is_schedule(const OperatorRequest& request) {
-  return std::holds_alternative<ApplySchedule>(request.body) || restates_wiring(request);
+  return asks_for<ApplySchedule>(request) || restates_wiring(request);
 }
 
 // Whether it stops the planner, after which no spine may go on moving.
@@ -71,9 +71,8 @@ void RequestWatch::note_ports(OpenRequest& open) const {
 std::optional<OperatorReply> RequestWatch::outcome(Time now, OpenRequest& open) {
   if (!open.client && !switches_.checked(now)) return std::nullopt;  // An inherited one has passed no fence.
   const OperatorRequest& request = open.request;
-  const auto ended_replaced = [&] { return !state_.stands(request.id) && !is_unheld(request.id); };
   if (const std::string& halted = state_.facts().halted;
-      !halted.empty() && std::holds_alternative<Restore>(request.body) && !ended_replaced())
+      !halted.empty() && asks_for<Restore>(request) && state_.stands(request.id))
     return OperatorReply{.text = "the switches keep their circuits for now, as " + halt_refusal(halted)};
   if (const auto* change = std::get_if<SetDrained>(&request.body)) return await_drain(*change);
   if (const auto* change = std::get_if<ChangeCredential>(&request.body))
@@ -81,8 +80,7 @@ std::optional<OperatorReply> RequestWatch::outcome(Time now, OpenRequest& open) 
   if (const auto* apply = std::get_if<ApplyFabric>(&request.body))
     return rollout_.winding_down() ? std::nullopt : std::optional(fabric_outcome(state_, *apply));
   // A restore that was done during the halt has yet to take its step, which a backup would lack.
-  if (std::holds_alternative<ClearHalt>(request.body) && first_step_is_due(state_.facts()))
-    return std::nullopt;
+  if (asks_for<ClearHalt>(request) && first_step_is_due(state_.facts())) return std::nullopt;
   if (!steers_circuits(request) && !restates_wiring(request)) return OperatorReply{};
 
   // The log records how it ended before anybody is told, so that a repeat gets the same answer.
@@ -91,7 +89,7 @@ std::optional<OperatorReply> RequestWatch::outcome(Time now, OpenRequest& open) 
   if (is_news) answer = await_wiring(now, open);
   if (!answer) return std::nullopt;
   const bool done = answer->outcome == Outcome::kDone;
-  if (is_unheld(request.id)) {
+  if (state_.is_open(request.id)) {
     if (is_news) proposer_.propose(done ? Entry(HeldEntry{request.id}) : Entry(UndoneEntry{request.id}));
     return std::nullopt;
   }
@@ -122,7 +120,8 @@ std::optional<OperatorReply> RequestWatch::await_drain(const SetDrained& change)
 std::optional<OperatorReply> RequestWatch::await_wiring(Time now, OpenRequest& open) const {
   const OperatorRequest& request = open.request;
   if (!state_.stands(request.id)) {
-    if (!is_unheld(request.id)) return undone_reply();
+    const RememberedRequest* known = state_.find_request(request.id);
+    if (known == nullptr || known->end != RequestEnd::kReplaced) return undone_reply();
     return OperatorReply{.outcome = Outcome::kReplaced,
                          .text = "another schedule replaced it before it had finished"};
   }
@@ -224,8 +223,7 @@ std::optional<std::vector<std::string>> RequestWatch::await_moves(Time now, cons
     if (!switches_.down(now, view.spine) && (named || view.serving)) return std::nullopt;
     const bool has_moves = view.settled < moves->second;
     // Stillness is all that a pause asks for, so it cannot do without such a switch.
-    if (has_moves && switches_.frozen(now, view.spine) &&
-        std::holds_alternative<SetPaused>(open.request.body))
+    if (has_moves && switches_.frozen(now, view.spine) && asks_for<SetPaused>(open.request))
       return std::nullopt;
     if (named) emptied.push_back(view.spine);
     if (!named && has_moves) behind.push_back(view.spine);
@@ -242,9 +240,7 @@ std::optional<std::vector<std::string>> RequestWatch::await_moves(Time now, cons
 }
 
 OperatorReply RequestWatch::undone(RequestId id) const {
-  return is_unheld(id) ? undone_reply() : OperatorReply();
+  return state_.is_open(id) ? undone_reply() : OperatorReply();
 }
-
-bool RequestWatch::is_unheld(RequestId id) const { return std::ranges::count(state_.facts().unheld, id) > 0; }
 
 }  // namespace heliostat

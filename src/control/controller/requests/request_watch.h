@@ -22,8 +22,6 @@ class RequestWatch {
   void note_ports(OpenRequest& open) const;
   // The final answer, or nothing if the request goes on.
   std::optional<OperatorReply> outcome(Time now, OpenRequest& open);
-  // Whether the log has yet to record how it ended.
-  [[nodiscard]] bool is_unheld(RequestId id) const;
 
  private:
   enum class PortState { kHeld, kWaiting, kUndone, kMovedByPlanner };

@@ -11,7 +11,7 @@ constexpr std::size_t kRecentRequests = 1024;
 }  // namespace
 
 // The last schedule stays among the recent ones, as its client may wait for as long as it runs.
-void CommittedState::remember(RequestId id, bool unfinished) {
+void CommittedState::remember(RequestId id, RequestEnd end) {
   facts_.history.committed(id, facts_.epoch);
   std::vector<RememberedRequest>& requests = facts_.requests;
   std::erase_if(requests, [&](const RememberedRequest& known) { return known.id == id; });
@@ -20,7 +20,19 @@ void CommittedState::remember(RequestId id, bool unfinished) {
     facts_.older_requests.add(*oldest);
     requests.erase(oldest);
   }
-  requests.push_back({id, unfinished});
+  requests.push_back({id, end});
+}
+
+void CommittedState::await_holding(UnheldRequest request) {
+  remember(request.id, RequestEnd::kOpen);
+  if (followed_.size() >= kMostWatchedUnasked) followed_.erase(followed_.begin());
+  followed_.push_back(std::move(request));
+}
+
+// Only the first word on how a request ended counts.
+void CommittedState::close(RequestId id, RequestEnd end) {
+  std::erase_if(followed_, [&](const UnheldRequest& request) { return request.id == id; });
+  if (is_open(id)) remember(id, end);
 }
 
 const RememberedRequest* CommittedState::find_request(RequestId id) const {

@@ -25,7 +25,8 @@ Result<> CommittedState::take(Token /*term*/, const ScheduleEntry& entry) {
 Result<> CommittedState::begin_schedule(const ScheduleEntry& entry, bool restores) {
   renew_rollback_point();
   const RequestId before = std::exchange(facts_.last_schedule, entry.request);
-  if (stands(before)) remember(before, schedule_runs());
+  if (stands(before)) remember(before, schedule_runs() ? RequestEnd::kReplaced : find_request(before)->end);
+  if (schedule_runs()) close(before, RequestEnd::kReplaced);
   remember(entry.request);
   facts_.history.keep_wiring_before(entry.request, wiring_, !schedule_waits(), entry.pause_planning);
   facts_.restated.reset();

@@ -8,7 +8,7 @@ namespace heliostat {
 namespace {
 
 constexpr std::size_t kTermsKept = 1024;
-constexpr std::size_t kUnheldKept = 4096;
+constexpr std::size_t kMemberChangesKept = 4096;
 
 template <class T>
 void push_bounded(std::vector<T>& items, T item, std::size_t most) {
@@ -140,7 +140,7 @@ Result<> CommittedState::take(Token term, const ClearHaltEntry& entry) {
 }
 
 Result<> CommittedState::take(Token /*term*/, const MembersEntry& entry) {
-  remember(entry.request, !entry.complete);
+  remember(entry.request, entry.complete ? RequestEnd::kDone : RequestEnd::kUnfinished);
   std::erase_if(member_changes_, [&](const StoredRequest& open) { return open.request == entry.request; });
   const std::vector<StoredRequest>& records = facts_.history.records;
   if (!entry.complete && !records.empty() && records.back().request == entry.request)
@@ -205,24 +205,14 @@ Result<> CommittedState::take(Token /*term*/, const ClearedEntry& entry) {
 }
 
 Result<> CommittedState::take(Token /*term*/, const HeldEntry& entry) {
-  stop_awaiting(entry.request);
+  close(entry.request, RequestEnd::kDone);
   if (entry.request == facts_.last_schedule) facts_.restated.reset();
   return {};
 }
 
 Result<> CommittedState::take(Token /*term*/, const UndoneEntry& entry) {
-  if (stop_awaiting(entry.request)) remember(entry.request, true);
+  close(entry.request, RequestEnd::kUnfinished);
   return {};
-}
-
-void CommittedState::await_holding(UnheldRequest request) {
-  push_bounded(facts_.unheld, request.id, kUnheldKept);
-  push_bounded(followed_, std::move(request), kMostWatchedUnasked);
-}
-
-bool CommittedState::stop_awaiting(RequestId id) {
-  std::erase_if(followed_, [&](const UnheldRequest& request) { return request.id == id; });
-  return std::erase(facts_.unheld, id) > 0;
 }
 
 Result<> CommittedState::take(Token /*term*/, const FabricEntry& entry) {
@@ -353,7 +343,7 @@ void add_member_change(std::vector<StoredRequest>& open, const StoredRequest& re
   std::erase_if(open, [&](const StoredRequest& other) {
     return other.asked.replica == record.asked.replica && other.asked.kind != record.asked.kind;
   });
-  push_bounded(open, record, kUnheldKept);
+  push_bounded(open, record, kMemberChangesKept);
 }
 
 std::vector<Circuit> pins_after(const std::vector<Circuit>& pins, const SetPins& change) {

@@ -73,9 +73,8 @@ struct CommittedFacts {
   DrainSet emptied;                 // The drains that have had their EmptiedEntry.
   std::uint64_t revision = 0;       // Counts the entries that named one, and took effect.
   RequestArchive older_requests;
-  std::vector<Growth> growths;    // Of the last FabricEntry, and of restores since.
-  std::vector<RequestId> unheld;  // The last schedules, pins and pauses with no HeldEntry or UndoneEntry.
-  DrainSet cleared;               // By their last ClearedEntry.
+  std::vector<Growth> growths;  // Of the last FabricEntry, and of restores since.
+  DrainSet cleared;             // By their last ClearedEntry.
   // What the last schedule asks for until it is held, if it brings back an earlier wiring and pauses
   // planning.
   std::optional<KeptPorts> restated;
@@ -137,10 +136,16 @@ class CommittedState {
   // Whether the last schedule still waits for its first step.
   [[nodiscard]] bool schedule_waits() const { return facts_.schedule && facts_.schedule->next_step == 0; }
   [[nodiscard]] const RememberedRequest* find_request(RequestId id) const;
+  [[nodiscard]] bool remembers(RequestId id) const { return find_request(id) != nullptr; }
   // Whether the request has committed, and is not known to have been cut short.
   [[nodiscard]] bool stands(RequestId id) const {
     const RememberedRequest* known = find_request(id);
-    return known != nullptr && !known->unfinished;
+    return known != nullptr && !known->unfinished();
+  }
+  // Whether the log has yet to record how it ended.
+  [[nodiscard]] bool is_open(RequestId id) const {
+    const RememberedRequest* known = find_request(id);
+    return known != nullptr && known->end == RequestEnd::kOpen;
   }
   [[nodiscard]] std::uint64_t steps_held(RequestId id) const {
     return facts_.partial.request == id ? facts_.partial.steps.size() : 0;
@@ -198,9 +203,8 @@ class CommittedState {
   Result<> note_partial_ports(const ScheduleStep& step);
   void change_orders(RequestId request);
   void await_holding(UnheldRequest request);
-  // Returns whether it was unheld.
-  bool stop_awaiting(RequestId id);
-  void remember(RequestId id, bool unfinished = false);
+  void close(RequestId id, RequestEnd end);
+  void remember(RequestId id, RequestEnd end = RequestEnd::kDone);
   Result<> restore_tail(CommittedTail tail);
   [[nodiscard]] Result<> check_shape(const FabricShape& stored) const;
   [[nodiscard]] Result<> check_spine(SpineId id) const;

@@ -3,14 +3,31 @@
 
 #include <vector>
 
+#include "base/enum_names.h"
 #include "base/ids.h"
 
 namespace heliostat {
 
+// How a request that has committed stands. The log records this before any client is told, so that a repeat
+// gets the same answer. Earlier formats have a flag in its place, which reads as one of the first two.
+enum class RequestEnd : std::uint8_t {
+  kDone,
+  kUnfinished,  // A later request undid it before it was done, or it is a change of members not seen
+                // complete.
+  kReplaced,    // A schedule that another cut short.
+  kOpen,        // A schedule, pins or a pause that the switches have yet to be seen to hold.
+};
+constexpr auto enum_names(RequestEnd) {
+  return std::to_array<std::string_view>({"done", "unfinished", "replaced", "open"});
+}
+
 struct RememberedRequest {
   RequestId id;
-  // One that another request replaced or undid before it was done, or a change of members not seen complete.
-  bool unfinished = false;
+  RequestEnd end = RequestEnd::kDone;
+
+  [[nodiscard]] bool unfinished() const {
+    return end == RequestEnd::kUnfinished || end == RequestEnd::kReplaced;
+  }
 };
 
 struct RequestArchive {
