@@ -34,7 +34,7 @@ struct Trial {
   // What the limit on completion applies to.
   [[nodiscard]] std::optional<double> completion_ms() const {
     const std::optional<double> flow = slowest_flow_ms();
-    if (!flow || !summary.at("setup").contains("input_digest") || !summary.contains("jobs")) return flow;
+    if (!flow || !summary.contains("jobs") || !summary.at("setup").contains("input_digest")) return flow;
     const Json& job = summary.at("jobs").at("max_ms");
     return job.is_null() ? std::nullopt : std::optional(std::max(*flow, job.get<double>()));
   }
