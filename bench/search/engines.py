@@ -5,6 +5,9 @@ An even seed draws a small fabric and a mix of traffic, as search.py does, and m
 takes a generated shape on 32 to 320 ToRs, at half to twice its load. Either may change the policy, the switches or
 the servers. It prints each seed that misses a margin, and the widest gap of each measure. It exits 1 if any missed.
 
+Many figures of so small a fabric move by more than their margin when the same traffic begins a millisecond later. With
+--shifts, both engines play a mix that missed at several starts, and it agrees if their means do.
+
     bench/search/engines.py --seeds 200
     bench/search/engines.py --first 12 --seeds 1 --keep found    # the inputs and both results, in found/12
 """
@@ -12,10 +15,11 @@ the servers. It prints each seed that misses a margin, and the widest gap of eac
 import argparse
 import json
 import random
+import statistics
 import subprocess
 import sys
 import tempfile
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -23,6 +27,7 @@ from typing import Any, NamedTuple
 import mix
 
 Summary = dict[str, Any]
+SHIFT_US = 1130
 SHAPES = ["drift", "shift", "squeeze", "overload", "noisy", "ramps", "bursts", "uniform", "flows", "incast", "training",
           "alltoall", "collective", "warm", "flap", "fanin", "fanout"]
 VARIANTS: list[dict[str, object]] = [
@@ -82,9 +87,12 @@ def write_case(binary: Path, seed: int, folder: Path) -> tuple[str, list[str]]:
     return f"{text} {variant or ''}", options
 
 
-def delay_trace(path: Path) -> None:
-    header, *rows = (line.split(",", 1) for line in path.read_text().splitlines())
-    path.write_text("".join(f"{start},{rest}\n" for start, rest in [header, *((int(a) + 1130, b) for a, b in rows)]))
+def delay_rows(path: Path, by_us: int) -> None:
+    """Moves a trace's rows, or notices, to later times."""
+    header, *rows = (line.split(",") for line in path.read_text().splitlines() if not line.startswith("#"))
+    times = [name in ("start_us", "notice_us") for name in header]
+    later = [[str(int(text) + by_us) if is_time else text for text, is_time in zip(row, times)] for row in rows]
+    path.write_text("".join(",".join(row) + "\n" for row in [header, *later]))
 
 
 def margins_between(measure: Measure, full: Any, fast: Any) -> float:
@@ -93,24 +101,50 @@ def margins_between(measure: Measure, full: Any, fast: Any) -> float:
     return 0 if full == fast else float(abs(fast - full) / max(measure.share * full, measure.gap, 1e-9))
 
 
+def play_both(options: argparse.Namespace, folder: Path, inputs: list[str]) -> list[list[Any]]:
+    """Returns the figures of each engine."""
+    figures = []
+    for out in ("full", "fast"):
+        if options.itself and out == "fast":
+            delay_inputs(folder)
+        words = f"--engine {'full' if options.itself else out} --threads 1 --json --out {out}".split()
+        done = subprocess.run([options.binary, "rehearse", *inputs, *words], cwd=folder, capture_output=True,
+                              text=True, check=True)
+        figures.append([measure.value(json.loads(done.stdout)) for measure in MEASURES])
+    return figures
+
+
+def delay_inputs(folder: Path) -> None:
+    for path in folder.glob("*.csv"):
+        delay_rows(path, SHIFT_US)
+
+
+def mean_of(values: Sequence[Any]) -> Any:
+    """A figure is None if there is nothing to measure, or if too many needs were never met. Most starts decide."""
+    known = [value for value in values if value is not None]
+    return float(f"{statistics.fmean(known):.6g}") if 2 * len(known) >= len(values) else None
+
+
+def gaps_between(seed: int, plays: list[list[list[Any]]]) -> list[Gap]:
+    full, fast = ([mean_of(values) for values in zip(*of_engine)] for of_engine in zip(*plays))
+    return [Gap(margins_between(measure, *both), seed, measure.name, *both)
+            for measure, *both in zip(MEASURES, full, fast)]
+
+
 def try_seed(options: argparse.Namespace, seed: int) -> list[Gap]:
     with tempfile.TemporaryDirectory() as scratch:
         folder = options.keep / str(seed) if options.keep else Path(scratch)
         folder.mkdir(parents=True, exist_ok=True)
         text, inputs = write_case(options.binary, seed, folder)
-        runs = []
-        for out in ("full", "fast"):
-            engine = "full" if options.itself else out
-            if options.itself and out == "fast":
-                delay_trace(folder / "trace.csv")
-            done = subprocess.run([options.binary, "rehearse", *inputs, "--engine", engine, "--threads", "1", "--json",
-                                   "--out", out], cwd=folder, capture_output=True, text=True)
-            if done.returncode != 0:
-                print(f"seed {seed}: {text}\n  {engine} failed: {done.stderr.strip()}", flush=True)
-                return [Gap(float("inf"), seed, "failures", None, None)]
-            runs.append(json.loads(done.stdout))
-    figures = [(measure, *map(measure.value, runs)) for measure in MEASURES]
-    gaps = [Gap(margins_between(measure, *both), seed, measure.name, *both) for measure, *both in figures]
+        try:
+            plays = [play_both(options, folder, inputs)]
+            for _ in range(1, options.shifts if max(gaps_between(seed, plays)).margins > 1 else 1):
+                delay_inputs(folder)
+                plays.append(play_both(options, folder, inputs))
+        except subprocess.CalledProcessError as error:
+            print(f"seed {seed}: {text}\n  {error.cmd[-1]} failed: {error.stderr.strip()}", flush=True)
+            return [Gap(float("inf"), seed, "failures", None, None)]
+    gaps = gaps_between(seed, plays)
     if missed := [f"  {gap.measure}: full {gap.full}, fast {gap.fast}" for gap in gaps if gap.margins > 1]:
         print("\n".join([f"seed {seed}: {text}", *missed]), flush=True)
     return gaps
@@ -122,6 +156,7 @@ def main() -> None:
     parser.add_argument("--first", type=int, default=0, help="the first seed")
     parser.add_argument("--seeds", type=int, default=100)
     parser.add_argument("--jobs", type=int, default=4)
+    parser.add_argument("--shifts", type=int, default=1, help="starts, 1.13 ms apart, for a mix that misses")
     parser.add_argument("--keep", type=Path, help="a folder for each seed's inputs and results")
     parser.add_argument("--itself", action="store_true", help="in place of the fast engine, the full one with the "
                         "trace 1.13 ms later, which shows how much of a gap is chance")

@@ -145,7 +145,6 @@ def test_memory_does_not_grow_with_the_length_of_the_trace(binary, tmp_path):
 
 @pytest.mark.parametrize("option, text, named", [
     ("--faults", '[[fault]]\nat_ms = 1\naction = "kill"\ntarget = "leader"\n', "faults"),
-    ("--schedule", '{"version": 1}\n{"at_us": 0, "spine": 48, "connect": [[0, 1]]}\n', "a schedule"),
     ("--fabric", "demand_aware.failed_moves_percent = 5\n", "demand_aware.failed_moves_percent"),
     ("--fabric", "rehearsal.hop_jitter_us = 5\n", "rehearsal.hop_jitter_us"),
 ])

@@ -21,20 +21,20 @@ TEST(FastVolume, KeepsEveryFractionOfAByte) {
 
 TEST(FastLogDisk, WritesThatComeDuringASyncShareTheNext) {
   LogDisk disk(500us, false);
-  for (const int epoch : {1, 2, 3}) disk.write(kTraceStart + 100us * epoch, Epoch(epoch));
-  EXPECT_EQ(disk.advance(kTraceStart + 599us), Epoch());
-  EXPECT_EQ(disk.advance(kTraceStart + 1099us), Epoch(1));
-  EXPECT_EQ(disk.advance(kTraceStart + 1100us), Epoch(3));
+  for (const int epoch : {1, 2, 3}) disk.write(kTraceStart + 100us * epoch, epoch);
+  EXPECT_EQ(disk.advance(kTraceStart + 599us), 0U);
+  EXPECT_EQ(disk.advance(kTraceStart + 1099us), 1U);
+  EXPECT_EQ(disk.advance(kTraceStart + 1100us), 3U);
   EXPECT_EQ(disk.next_due(), kNever);
 }
 
 TEST(FastLogDisk, ALoneReplicaWaitsForItsSealBehindLaterWrites) {
   LogDisk disk(500us, true);
-  disk.write(kTraceStart, Epoch(1));
-  disk.write(kTraceStart + 100us, Epoch(2));
-  EXPECT_EQ(disk.advance(kTraceStart + 1499us), Epoch());
-  EXPECT_EQ(disk.advance(kTraceStart + 1500us), Epoch(1));
-  EXPECT_EQ(disk.advance(kTraceStart + 2000us), Epoch(2));
+  disk.write(kTraceStart, 1U);
+  disk.write(kTraceStart + 100us, 2U);
+  EXPECT_EQ(disk.advance(kTraceStart + 1499us), 0U);
+  EXPECT_EQ(disk.advance(kTraceStart + 1500us), 1U);
+  EXPECT_EQ(disk.advance(kTraceStart + 2000us), 2U);
   EXPECT_EQ(disk.next_due(), kNever);
 }
 
@@ -56,9 +56,14 @@ class FastSwitches : public testing::Test {
   // The command comes 700 µs after the prepare.
   void change(Duration at, const std::vector<Change>& changes) {
     run_until(at);
-    switches_.prepare(kTraceStart + at, changes);
+    std::vector<Circuit> circuits;
+    for (const auto& [spine, src, dst] : changes) {
+      if (dst != kNoTor) circuits.push_back({spine, src, dst});
+    }
+    switches_.prepare(kTraceStart + at, circuits);
     run_until(at + 700us);
-    switches_.command(kTraceStart + at + 700us, kTraceStart + at, epoch_ = epoch_.next(), changes, false);
+    switches_.command(kTraceStart + at + 700us, kTraceStart + at, SpineId(48),
+                      {.stamp = {.epoch = epoch_ = epoch_.next()}, .changes = changes});
   }
 
   // Three circuits that share a bundle, and no port.

@@ -14,6 +14,7 @@ class DrainUse {
   // A part that is new to the list counts as used now.
   void set(Time now, const DrainSet& drains);
   void note(Time now, SpineId spine, const Traffic& traffic);
+  void use(Time now, const Drain& part);
   // Forgets the uses that are so old that no frame routed before them can still be on its way.
   void expire(Time now);
 
@@ -22,8 +23,6 @@ class DrainUse {
   [[nodiscard]] std::uint64_t in_use() const { return in_use_; }
 
  private:
-  void use(Time now, const Drain& part);
-
   Duration quiet_span_;
   DrainSet drains_;
   std::vector<Time> used_at_;  // Of each.

@@ -1,6 +1,7 @@
 #include "experiment/fast/agent.h"
 
 #include "control/collector/row_change.h"
+#include "protocol/frame_batcher.h"
 
 namespace heliostat::fast {
 namespace {
@@ -32,12 +33,16 @@ void Agent::expect(std::span<const TrafficChange> changes) {
 }
 
 // A real host settles its queues once the link model has answered, and asks it only about reads that are
-// over.
-void Agent::hear_of_queues(Time now, std::span<const TorId> unsteady) {
+// over. The model waits a little for hosts that have been idle, and answers the hosts in turn.
+void Agent::hear_of_queues(Time now, bool all_hosts_busy, std::span<const TorId> unsteady) {
   now = std::max(now, clock_);
   for (const TorId tor : unsteady) note_change(now, tor);
-  if (!flows_.reads.empty())
-    flows_due_ = std::min(flows_due_, now + reads_.period() + 3 * site_.fabric.rehearsal.hop);
+  if (flows_.reads.empty()) return;
+  const RehearsalSettings& costs = site_.fabric.rehearsal;
+  const Duration wait =
+      all_hosts_busy ? costs.message * std::int64_t(site_.layout.hosts + 1) : load_report_period(site_) / 8;
+  flows_due_ =
+      std::min(flows_due_, now + reads_.period() + 2 * costs.hop + wait + costs.message * (2 + host_.value));
 }
 
 void Agent::follow(const CircuitChange& change) {
@@ -45,11 +50,21 @@ void Agent::follow(const CircuitChange& change) {
   change.up ? void(meter_.gained_circuit(src, dst)) : meter_.lost_circuit(src, dst);
 }
 
+// A new drain is judged by the next reports.
+void Agent::follow(const Orders& orders) {
+  exact_rates_ = orders.exact_rates;
+  if (!exact_rates_) return;
+  for (const TorId tor : site_.layout.tors_of(host_)) {
+    state(tor).minor_change_at = kLongAgo;
+    report_after(clock_, tor);
+  }
+}
+
 Time Agent::next_read() const {
   return std::min(second_read_, edges_.empty() ? kNever : reads_.read_after(kTraceStart + edges_.front().at));
 }
 
-Time Agent::next_periodic() const {
+Time Agent::next_visit() const {
   return visits_.next_due() == Duration::max() ? kNever : kTraceStart + visits_.next_due();
 }
 
@@ -59,8 +74,8 @@ bool Agent::has_urgent_news() const {
 }
 
 Time Agent::next_due() const {
-  return std::max(free_at_, std::min({next_read(), flows_due_, meter_due_, next_periodic(),
-                                      has_urgent_news() ? changes_due_ : kNever}));
+  return whole_tick(std::max(free_at_, std::min({next_read(), flows_due_, meter_due_, next_periodic(),
+                                                 has_urgent_news() ? changes_due_ : kNever})));
 }
 
 void Agent::run_until(Time end, std::vector<ReportOnItsWay>& sent,
@@ -141,7 +156,9 @@ bool Agent::passes_collector(Time now, const DemandRow& row) {
   };
   // The refreshes that a silent ToR has skipped would have brought nothing new.
   if (now >= tor.refresh_at + site_.fabric.control.report_period) tor.refresh_at = next_refresh();
-  const RowChange change = compare_rows(site_.fabric, tor.passed_on.view(), row.view());
+  RowChange change = compare_rows(site_.fabric, tor.passed_on.view(), row.view());
+  if (exact_rates_ && rates_differ(site_.fabric, tor.passed_on.view(), row.view()))
+    change = std::max(change, RowChange::kMinor);
   const RowChange least = now < tor.minor_change_at ? RowChange::kMajor : RowChange::kMinor;
   if (change < least && now < tor.refresh_at) return false;
   tor.minor_change_at = now + kPeriodsPerMinorChange * site_.fabric.control.report_period;
@@ -158,18 +175,21 @@ void Agent::expect_row(TorId tor) {
 
 void Agent::report_changes(Time now, std::vector<ReportOnItsWay>& sent) {
   const bool to_leader = reports_to_leader(site_);
-  const std::size_t made = meter_.changed().size();
+  const auto made = static_cast<std::int64_t>(meter_.changed().size());
   for (const TorId tor : meter_.changed().ids() | std::views::take(kRowsAhead)) expect_row(tor);
   meter_.changed().drain([&](TorId tor) {
     const DemandRow row = meter_.row(now, tor, queues_);
-    if (passes_collector(now, row) || to_leader) rows_.add(row.view());
+    const bool passes = passes_collector(now, row);
+    if (passes || to_leader) rows_.add(row.view());
+    repeats_ += passes && to_leader ? 1 : 0;
   });
-  send(now, to_leader ? 0 : made, sent);
+  to_leader ? send(now, 0s, 0, sent) : send_to_collector(now, made, 0, sent);
+  if (repeats_ > 0 && repeats_due_ == kNever) repeats_due_ = slices_.next_after(now);
   changes_due_ = next_urgent_report(site_, changes_due_, now);
 }
 
 void Agent::report_periodic(Time now, std::vector<ReportOnItsWay>& sent) {
-  while (next_periodic() <= now) {
+  while (next_visit() <= now) {
     for_each_ahead<kRowsAhead>(
         visits_.take_due(), [&](const Visit& visit) { expect_row(visit.tor); },
         [&](const Visit& visit) {
@@ -181,18 +201,28 @@ void Agent::report_periodic(Time now, std::vector<ReportOnItsWay>& sent) {
           plan_next_report(now, row);
         });
   }
-  send(now, tors_.size() / slices_.count(), sent);
+  repeats_due_ = kNever;
+  const std::int64_t repeats = std::exchange(repeats_, 0);
+  send_to_collector(now, std::int64_t(tors_.size() / slices_.count()) + repeats, repeats, sent);
 }
 
-void Agent::send(Time now, std::size_t collected, std::vector<ReportOnItsWay>& sent) {
-  if (rows_.empty()) return;
+void Agent::send_to_collector(Time now, std::int64_t collected, std::int64_t repeats,
+                              std::vector<ReportOnItsWay>& sent) {
+  const RehearsalSettings& costs = site_.fabric.rehearsal;
+  send(now, 2 * costs.message + costs.demand_row * collected + costs.hop, repeats, sent);
+}
+
+void Agent::send(Time now, Duration detour, std::int64_t repeats, std::vector<ReportOnItsWay>& sent) {
+  if (rows_.empty() && repeats == 0) return;
   const RehearsalSettings& costs = site_.fabric.rehearsal;
   free_at_ += costs.message;
-  Time arrives = free_at_ + costs.hop;
-  if (collected > 0) arrives += 2 * costs.message + costs.demand_row * std::int64_t(collected) + costs.hop;
-  sent.push_back({arrives, host_,
-                  std::make_unique<Reports>(
-                      Reports{.stamp = {kBoot, ++sequence_, now}, .urgent = true, .rows = rows_})});
+  sent.push_back({whole_tick(free_at_ + costs.hop + detour), host_, std::ssize(rows_) + repeats});
+  if (rows_.empty()) return;
+  sent.back().reports = std::make_unique<Reports>();
+  Reports& reports = *sent.back().reports;
+  reports.stamp = {kBoot, ++sequence_, now};
+  reports.urgent = true;
+  reports.rows = rows_;
   rows_.heads.clear();
   rows_.pairs.clear();
 }

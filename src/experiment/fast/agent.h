@@ -31,10 +31,11 @@ class Agent {
   // Each change comes before run_until() passes its time.
   void expect(std::span<const TrafficChange> changes);
   // The queues have been settled until `now`. Those of these ToRs are not steady.
-  void hear_of_queues(Time now, std::span<const TorId> unsteady);
+  void hear_of_queues(Time now, bool all_hosts_busy, std::span<const TorId> unsteady);
   // A hint that a circuit of the ToR is about to change.
   void expect(TorId tor) const { meter_.expect(tor); }
   void follow(const CircuitChange& change);
+  void follow(const Orders& orders);
 
   [[nodiscard]] Time next_due() const;
   // Adds to both lists.
@@ -57,7 +58,8 @@ class Agent {
 
   Tor& state(TorId tor) { return tors_[tor.value - first_.value]; }
   [[nodiscard]] Time next_read() const;
-  [[nodiscard]] Time next_periodic() const;
+  [[nodiscard]] Time next_visit() const;
+  [[nodiscard]] Time next_periodic() const { return std::min(repeats_due_, next_visit()); }
   [[nodiscard]] bool has_urgent_news() const;
   void tick(Time now, std::vector<ReportOnItsWay>& sent);
   void read_counters(Time end);
@@ -69,9 +71,11 @@ class Agent {
   void expect_row(TorId tor);
   void report_changes(Time now, std::vector<ReportOnItsWay>& sent);
   void report_periodic(Time now, std::vector<ReportOnItsWay>& sent);
-  // Sends `rows_`. `collected` is how many rows a collector handles on the way, or 0 if they go straight to
-  // the leader.
-  void send(Time now, std::size_t collected, std::vector<ReportOnItsWay>& sent);
+  // Both send `rows_`. `collected` is how many rows the collector handles, and `repeats` how many more it
+  // passes on.
+  void send_to_collector(Time now, std::int64_t collected, std::int64_t repeats,
+                         std::vector<ReportOnItsWay>& sent);
+  void send(Time now, Duration detour, std::int64_t repeats, std::vector<ReportOnItsWay>& sent);
 
   const Site& site_;
   HostId host_;
@@ -93,6 +97,10 @@ class Agent {
   Time free_at_ = kLongAgo;
   Time clock_ = kTraceStart;
   Time news_of_queues_at_ = kLongAgo;
+  // Urgent rows reach the collector with the next periodic report.
+  std::int64_t repeats_ = 0;
+  Time repeats_due_ = kNever;
+  bool exact_rates_ = false;
   std::uint64_t sequence_ = 1;
   DemandRows rows_;  // Scratch.
 };

@@ -12,12 +12,19 @@ namespace heliostat::fast {
 // before it.
 class Calm {
  public:
-  explicit Calm(const Fabric& fabric) : watch_(2 * (fabric.flight_time() + fabric.control.report_period)) {}
+  // Operators' requests come at those times, and count as news.
+  Calm(const Fabric& fabric, std::span<const Time> requests)
+      : watch_(2 * (fabric.flight_time() + fabric.control.report_period)), requests_(requests) {}
 
   void hear_news(Time at) {
     if (at <= news_at_) return;
     news_at_ = at;
     borne_ = {};
+  }
+
+  [[nodiscard]] Time next_request() const { return requests_.empty() ? kNever : requests_.front(); }
+  void pass_requests(Time end) {
+    for (; next_request() < end; requests_ = requests_.subspan(1)) hear_news(end);
   }
 
   // Takes the pressures of a window out of the outlook.
@@ -53,6 +60,7 @@ class Calm {
   }
 
   Duration watch_;  // How long an unusual pressure takes to bring news, if it does.
+  std::span<const Time> requests_;
   Time news_at_ = kTraceStart;
   Pressure borne_;  // The highest since then. Its time is that of the last unusual one.
 };

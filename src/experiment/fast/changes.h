@@ -12,6 +12,13 @@ namespace heliostat::fast {
 inline constexpr Time kTraceStart{1'767'225'600s + 1100ms};
 // Of every process.
 inline constexpr Incarnation kBoot{1};
+inline constexpr Token kTerm{1};
+
+// The processes of a full rehearsal act only on whole microseconds. Which reports share a turn of the leader
+// follows from that, and decides which ToRs get the first circuits.
+inline Time whole_tick(Time time) {
+  return time == kNever ? kNever : std::chrono::ceil<std::chrono::microseconds>(time);
+}
 
 // A row with a duration begins or ends, or a flow begins.
 struct TrafficChange {
@@ -35,10 +42,18 @@ struct CircuitChange {
   MoveTimes times;
 };
 
+// What all hosts and collectors follow from that time on.
+struct Orders {
+  Time at;
+  DrainSet drains;
+  bool exact_rates = false;  // A drain waits for room, which is judged by the rows.
+};
+
 struct ReportOnItsWay {
   Time arrives;  // At the leader.
   HostId host;
-  std::unique_ptr<Reports> reports;
+  std::int64_t rows_read = 0;        // With those that a collector passes on, though the leader has had them.
+  std::unique_ptr<Reports> reports;  // Null if there are no others.
 };
 
 // A change in what the steady ToRs send to one ToR, or evenly to all of a host's.

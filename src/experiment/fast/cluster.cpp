@@ -24,9 +24,9 @@ Cluster::Cluster(const Site& site, const Experiment& experiment, std::uint64_t s
       threads_(std::min(threads, site.layout.hosts + 2), kThreadsWaitFor),
       hosts_(site.layout.hosts),
       switches_(site, seed),
-      leader_(site, experiment.notices, switches_),
+      leader_(site, experiment, switches_),
       links_(site),
-      calm_(site.fabric),
+      calm_(site.fabric, leader_.requests().judged_at()),
       window_(hosts_.size()),
       metered_(hosts_.size()),
       received_until_(rounds_.start_of(rounds_.number_at(kTraceStart))) {
@@ -52,11 +52,15 @@ Result<> Cluster::advance(Time latest) {
   now_ = window_.end = end_of_window(latest);
   on_hosts(weight_, [&](HostId id, Host& host) { metered_[id] = host.meter(window_); });
   HELIO_TRY(note_metered(now_));
-  plan(window_);
+  HELIO_TRY(plan(window_));
   weight_ = 0;
   for (const Window::OfHost& host : window_.hosts) weight_ += host.traffic.size() + host.circuits.size();
   on_hosts(weight_, [&](HostId /*id*/, Host& host) { host.follow(window_); });
   solve_links(window_);
+  window_.all_hosts_busy = std::ranges::all_of(hosts_.ids(), [&](HostId id) {
+    return hosts_[id]->outlook().any_under_way() || !hosts_[id]->senders().idle() ||
+           !window_.hosts[id].traffic.empty();
+  });
   for (const auto& host : hosts_) weight_ += host->senders().stepped();
   on_hosts(weight_, [&](HostId /*id*/, Host& host) {
     host.send(window_);
@@ -80,19 +84,26 @@ Result<> Cluster::note_metered(Time end) {
     HELIO_TRY(metered_[id]);
     calm_.hear_news(hosts_[id]->last_news_of_queues());
   }
+  calm_.pass_requests(end);
   for (const auto& host : hosts_) calm_.pass(end, host->outlook().pressures());
   return {};
 }
 
-void Cluster::plan(Window& window) {
+Result<> Cluster::plan(Window& window) {
   for (Window::OfHost& host : window.hosts) leader_.expect(host.reports);
-  leader_.run_until(window.end);
+  HELIO_TRY(leader_.run_until(window.end));
+  leader_.orders().take(window.end, window.orders);
   for (const HostId id : hosts_.ids()) switches_.take_changes(window.end, id, window.hosts[id].circuits);
+  return {};
 }
 
 void Cluster::solve_links(Window& window) {
   for (const HostId id : hosts_.ids()) {
     if (!window.hosts[id].loads.empty()) links_.add(id, std::exchange(window.hosts[id].loads, {}));
+  }
+  for (const Orders& orders : window.orders) {
+    while (!links_.run_until(orders.at)) continue;
+    links_.set_outages(Outages().with(site_.fabric, orders.drains));
   }
   while (!links_.run_until(window.end)) continue;
   window.sent_until = std::min(links_.known_until(), window.end);

@@ -42,6 +42,8 @@ class Cluster {
   [[nodiscard]] bool drained() const;
   [[nodiscard]] bool has_many_events() const;
 
+  [[nodiscard]] const Requests& requests() const { return leader_.requests(); }
+  [[nodiscard]] Time last_move_ends() const { return switches_.last_move_ends(); }
   Leader& leader() { return leader_; }
   // For jobs, which offer rows and look at their flows between windows.
   Host& host(HostId id) { return *hosts_[id]; }
@@ -63,7 +65,7 @@ class Cluster {
   void on_hosts(std::size_t weight, const std::function<void(HostId, Host&)>& work);
   // Call it when the hosts have metered until `end`.
   Result<> note_metered(Time end);
-  void plan(Window& window);
+  Result<> plan(Window& window);
   void solve_links(Window& window);
   void receive();
   static Records take_records(Window& window);
@@ -72,7 +74,8 @@ class Cluster {
   // cluster_ahead.cpp.
   // Leaves it empty unless the fabric is calm and busy.
   void fill(Batch& batch, SampleClock& samples);
-  void run_phases(Batches& batches);
+  Result<> plan(Batch& batch);
+  Result<> run_phases(Batches& batches);
   static Result<> run_phases(Batches& batches, Host& host, Time read_until);
 
   const Site& site_;

@@ -13,7 +13,7 @@ Result<> Cluster::run_ahead(SampleClock samples, const std::function<bool(Record
   bool goes_on = take(records(false));
   while (!std::ranges::all_of(batches, &Batch::empty)) {
     if (!batches[kMeter].empty()) now_ = batches[kMeter].back().end;
-    run_phases(batches);
+    HELIO_TRY(run_phases(batches));
     HELIO_TRY(note_metered(now_));
     for (Window& window : std::exchange(batches[kReceive], {})) {
       received_until_ = rounds_.start_of(rounds_.number_at(window.sent_until));
@@ -28,7 +28,7 @@ Result<> Cluster::run_ahead(SampleClock samples, const std::function<bool(Record
 }
 
 void Cluster::fill(Batch& batch, SampleClock& samples) {
-  Time until = std::min(now_ + calm_.longest_batch(now_), trace_end_);
+  Time until = std::min({now_ + calm_.longest_batch(now_), calm_.next_request(), trace_end_});
   Time first_change = kNever;
   for (const auto& host : hosts_) {
     Outlook& outlook = host->outlook();
@@ -48,15 +48,21 @@ void Cluster::fill(Batch& batch, SampleClock& samples) {
   }
 }
 
+Result<> Cluster::plan(Batch& batch) {
+  for (Window& window : batch) {
+    HELIO_TRY(plan(window));
+    window.leader = leader_.record(window.end);
+  }
+  return {};
+}
+
 // The leader's job comes first, as it is the longest.
-void Cluster::run_phases(Batches& batches) {
+Result<> Cluster::run_phases(Batches& batches) {
   const Time read_until = now_ + calm_.longest_batch(now_);
+  Result<> planned;
   threads_.run(2 + hosts_.size(), [&](std::size_t job) {
     if (job == 0) {
-      for (Window& window : batches[kPlan]) {
-        plan(window);
-        window.leader = leader_.record(window.end);
-      }
+      planned = plan(batches[kPlan]);
     } else if (job == 1) {
       for (Window& window : batches[kSolve]) solve_links(window);
     } else {
@@ -64,6 +70,7 @@ void Cluster::run_phases(Batches& batches) {
       metered_[id] = run_phases(batches, *hosts_[id], read_until);
     }
   });
+  return planned;
 }
 
 // The meter comes last, and so has the newest that there is of the queues and the circuits.

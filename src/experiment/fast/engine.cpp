@@ -30,6 +30,7 @@ class Run {
 
   Result<Json> play(const Watcher& watcher) {
     recorder_.begin(kTraceStart);
+    HELIO_TRY(cluster_.advance(kTraceStart));  // What the leader does before the trace.
     record(cluster_.records(false));
     bool goes_on = true;
     const auto take = [&](Records records) {
@@ -54,12 +55,14 @@ class Run {
   }
 
  private:
-  [[nodiscard]] bool over() const { return (!jobs_ || jobs_->idle()) && cluster_.drained(); }
+  [[nodiscard]] bool traffic_is_over() const { return (!jobs_ || jobs_->idle()) && cluster_.drained(); }
+  [[nodiscard]] bool over() const { return traffic_is_over() && !cluster_.requests().awaited(); }
 
-  // As a full rehearsal does, it gives up on bytes that have long stopped moving.
+  // As a full rehearsal does, it gives up on bytes and requests that have long stopped moving.
   [[nodiscard]] bool stalled() const {
     const Time last_move =
-        std::max(moved_at_, kTraceStart + (jobs_ ? jobs_->length() : experiment_.trace.length()));
+        std::max({moved_at_, kTraceStart + (jobs_ ? jobs_->length() : experiment_.trace.length()),
+                  cluster_.requests().last_due(), traffic_is_over() ? cluster_.last_move_ends() : kLongAgo});
     return cluster_.now() >
            last_move + kStalledAfter + 2 * site_.fabric.control.lease + site_.fabric.flight_time();
   }
@@ -94,6 +97,7 @@ class Run {
     Ending ending{
         .engine = Engine::kFast, .start = kTraceStart, .end = cluster_.now(), .faults = Json::array()};
     if (!cluster_.drained()) ending.warnings.emplace_back("the run was ended before the fabric had drained");
+    cluster_.requests().conclude(ending);
     show(cluster_.records(true), true);
     recorder_.sample_last(ending.end);
     recorder_.end_circuits();
@@ -129,10 +133,9 @@ Result<> check(const Experiment& experiment) {
   const DemandAwareSpines& optics = experiment.fabric.demand_aware;
   const RehearsalSettings& costs = experiment.fabric.rehearsal;
   const std::initializer_list<std::pair<bool, std::string_view>> beyond = {
-      {!experiment.faults.empty(), "faults or drains"},
-      {!experiment.fabric.absent.empty(), "absent_tors"},
-      {experiment.schedule.has_value(), "a schedule"},
-      {experiment.from.has_value(), "a recorded state"},
+      {std::ranges::any_of(experiment.faults,
+                           [](const Fault& fault) { return !fault.part && !fault.reservation; }),
+       "faults other than drains and reservations"},
       {optics.failed_moves_percent > 0, "demand_aware.failed_moves_percent"},
       {optics.port_failure_period > 0s, "demand_aware.port_failure_period_ms"},
       {costs.hop_jitter > 0s, "rehearsal.hop_jitter_us"},

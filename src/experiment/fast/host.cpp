@@ -24,6 +24,7 @@ Result<> Host::meter(Window& window) {
 
 void Host::follow(Window& window) {
   Window::OfHost& own = window.hosts[id_];
+  for (const Orders& orders : window.orders) agent_.follow(orders);
   if (own.circuits.size() > 1) std::ranges::stable_sort(own.circuits, {}, &CircuitChange::at);
   needs_.follow(own.needs, own.circuits, own.record.events);
   own.needs.clear();
@@ -54,8 +55,13 @@ void Host::send(Window& window) {
   Window::OfHost& own = window.hosts[id_];
   senders_.expect(own.traffic, own.circuits);
   senders_.hear(window.end, own.answer);
+  for (const Orders& orders : window.orders) {
+    senders_.run_until(std::min(orders.at, window.sent_until));
+    senders_.set_outages(Outages().with(site_.fabric, orders.drains));
+    receivers_.paths_changed(orders.at, senders_.paths());
+  }
   senders_.run_until(window.sent_until);
-  agent_.hear_of_queues(window.end, senders_.unsteady());
+  agent_.hear_of_queues(window.end, window.all_hosts_busy, senders_.unsteady());
   senders_.unsteady().clear();
 }
 

@@ -1,38 +1,49 @@
 #include "experiment/fast/leader.h"
 
-#include "control/controller/live/stage_order.h"
+#include "base/check.h"
 
 namespace heliostat::fast {
 namespace {
 
-constexpr Token kTerm{1};
 // While no stage comes, older reports are forgotten. They only date the hops of needs.
 constexpr std::size_t kMostReportsHeard = 1 << 12;
-// About when a full rehearsal's first leader takes office. It sets the phase of a policy that plans in
-// rounds.
+// About when a full rehearsal's first leader takes office, and its switches begin to serve. The first sets
+// the phase of a policy that plans in rounds.
 constexpr Time kElectedAt = kTraceStart - 1055ms;
+constexpr Duration kUntilSwitchesServe = 1031ms;
+constexpr std::int64_t kIdleFlights = 32;
+constexpr Duration kTimeToSetState = 10min;
 
 }  // namespace
 
-// The table trusts a host once it has had a row of each of its ToRs, and is never asked to doubt it again.
-Leader::Leader(const Site& site, const NoticeFile& notices, Switches& switches)
+Leader::Leader(const Site& site, const Experiment& experiment, Switches& switches)
     : site_(site),
       costs_(site.fabric.rehearsal),
       switches_(switches),
-      planner_(make_planner(site.fabric, Wiring(site.fabric), kElectedAt)),
+      elected_at_(kElectedAt - (experiment.from ? kTimeToSetState : 0s)),
+      state_(site.fabric),
       demand_(site),
-      jobs_(notices.jobs()),
-      notices_(notices),
-      next_notice_(notices_.next()),
+      links_(site, elected_at_, kTerm, state_, *this),
+      rollout_(site, elected_at_, state_, demand_, links_, *this, planners_),
+      drains_(site, state_, demand_, links_, rollout_, *this),
+      requests_({site, state_, demand_, links_}, experiment, elected_at_ + kUntilSwitchesServe, rollout_,
+                drains_, *this),
+      orders_(site, state_, drains_, demand_),
+      notices_(costs_, experiment.notices),
       disk_(costs_.disk_sync, site.fabric.consensus.replicas == 1) {
-  for (const HostId host : site.layout.all_hosts()) {
-    Reports idle{.stamp = {kBoot, 1, kElectedAt}};
-    for (const TorId tor : site.layout.tors_of(host))
-      idle.rows.add({.src = tor, .free_buffer = site.fabric.buffer});
-    demand_.take(kElectedAt, host, idle);
+  switches_.start(elected_at_ + kUntilSwitchesServe, requests_.any());
+  take_office(elected_at_);
+}
+
+// The table trusts a host once it has had a row of each of its ToRs, and is never asked to doubt it again.
+void Leader::take_office(Time now) {
+  for (const HostId host : site_.layout.all_hosts()) {
+    Reports idle{.stamp = {kBoot, 1, now}};
+    for (const TorId tor : site_.layout.tors_of(host))
+      idle.rows.add({.src = tor, .free_buffer = site_.fabric.buffer});
+    demand_.take(now, host, idle);
   }
-  demand_.feed(kElectedAt, planner_.get());
-  plan_due_ = active_at_ = kElectedAt;
+  drains_.drain_absent_tors();
 }
 
 void Leader::expect(std::vector<ReportOnItsWay>& reports) {
@@ -43,21 +54,11 @@ void Leader::expect(std::vector<ReportOnItsWay>& reports) {
   reports.clear();
 }
 
-// Notices that fall due together share a message, and go through the log before the forecaster hears them.
-Time Leader::notices_due() const {
-  const Time told = std::min(next_notice_ ? kTraceStart + next_notice_->told : kNever,
-                             calls_.empty() ? kNever : calls_.front().sent_at);
-  return told == kNever ? kNever : std::max(told + notice_delay(), told_at_ + NoticePlayer::kLeastGap);
-}
-
-void Leader::tell(Time now, std::string job, std::vector<Notice> notices) {
-  calls_.push_back({now, std::move(job), std::move(notices)});
-}
-
 Time Leader::input_due() const {
   const std::deque<Switches::Status>& statuses = switches_.statuses();
   return std::max(free_at_,
-                  std::min({forecast_due_, notices_due(), inbox_.empty() ? kNever : inbox_.front().arrives,
+                  std::min({forecast_due_, links_due_, look_due_, notices_.next_due(),
+                            inbox_.empty() ? kNever : inbox_.front().arrives,
                             statuses.empty() ? kNever : statuses.front().arrives, disk_.next_due()}));
 }
 
@@ -65,37 +66,67 @@ bool Leader::rests() const {
   constexpr std::int64_t kIdleRounds = 4;
   const Fabric& fabric = site_.fabric;
   const Duration longest_wait = fabric.flight_time() + fabric.planner.blackout_period;
-  return fabric.planner.plans_in_rounds() && round_ > 0s &&
+  return fabric.planner.plans_in_rounds() && round_ > 0s && !requests_.any_open() &&
          free_at_ > active_at_ + kIdleRounds * (round_ + longest_wait);
 }
 
-void Leader::run_until(Time end) {
+Result<> Leader::run_until(Time end) {
   if (!std::exchange(inbox_sorted_, true)) std::ranges::stable_sort(inbox_, {}, &ReportOnItsWay::arrives);
   // The last of the rounds that are passed over keeps the later ones in step.
   if (const Time until = std::min(end, input_due()); rests() && plan_due_ < until)
     plan_due_ += (until - plan_due_) / round_ * round_;
-  for (Time now = own_due(); std::min(now, switches_.next_due()) < end; now = own_due())
-    switches_.next_due() <= now ? switches_.step() : tick(now);
+  for (Time now = next_turn(); std::min(now, switches_.next_due()) < end; now = next_turn()) {
+    if (switches_.next_due() <= now) {
+      switches_.step();
+    } else {
+      HELIO_TRY(tick(now));
+    }
+  }
+  return {};
 }
 
-void Leader::tick(Time now) {
+// In the order of a real controller's turn.
+Result<> Leader::tick(Time now) {
   free_at_ = now;
   take_messages(now);
-  for (const Epoch committed = disk_.advance(now);
-       !proposals_.empty() && proposals_.front().event.epoch <= committed; proposals_.pop_front())
-    command(now, std::move(proposals_.front()));
-  const Time due = std::max(now, plan(now));
+  for (const std::uint64_t committed = disk_.advance(now); applied_ < committed; ++applied_) {
+    apply(now, std::move(proposals_.front()));
+    proposals_.pop_front();
+  }
+  if (free_at_ > now) active_at_ = now;
+  links_due_ = watch_switches(now);
+  const Time due = whole_tick(std::max(now, rollout_.advance(now)));
   if (due != kNever && now == plan_due_ && due > now) round_ = due - now;
   plan_due_ = due;
-  if (free_at_ > now || !proposals_.empty()) active_at_ = now;
-  if (notices_due() <= now) announce(now);
+  send_proposals(now);
+  orders_.advance(now, drains_.advance(now));
+  HELIO_TRY(requests_.advance(now));
+  send_proposals(now);
+  look_due_ = requests_.next_due();
+  if (requests_.any_open() || orders_.any_in_use())
+    look_due_ = std::min(look_due_, next_multiple(now, site_.fabric.control.report_period));
+  idle_turn_due_ = next_idle_turn(now);
+  if (notices_.next_due() <= now) notices_.announce(now, demand_.forecasts().forecaster());
   forecast_due_ = demand_.look_ahead(now, site_.fabric.planner.policy);
+  return {};
+}
+
+// Collectors tell a real leader of their hosts twice a period, and its planner takes up what it has put off.
+// That soon leads to nothing more.
+Time Leader::next_idle_turn(Time now) const {
+  const Fabric& fabric = site_.fabric;
+  if (now < idle_turn_due_ && idle_turn_due_ != kNever) return idle_turn_due_;
+  if (fabric.planner.plans_in_rounds() || now > active_at_ + kIdleFlights * fabric.flight_time())
+    return kNever;
+  return next_multiple(now, fabric.control.report_period / 2, costs_.message + costs_.hop);
 }
 
 void Leader::take_messages(Time now) {
   for (; !inbox_.empty() && inbox_.front().arrives <= now; inbox_.pop_front()) {
-    const auto& [arrives, host, reports] = inbox_.front();
-    free_at_ += costs_.message + costs_.demand_row / 2 * std::ssize(reports->rows);
+    const auto& [arrives, host, rows_read, reports] = inbox_.front();
+    free_at_ +=
+        std::chrono::round<std::chrono::microseconds>(costs_.message + costs_.demand_row / 2 * rows_read);
+    if (!reports) continue;
     demand_.take(now, host, *reports);
     if (heard_.size() == kMostReportsHeard) heard_.clear();
     heard_.push_back({host, reports->stamp.sent_at, now});
@@ -103,82 +134,83 @@ void Leader::take_messages(Time now) {
   for (auto& statuses = switches_.statuses(); !statuses.empty() && statuses.front().arrives <= now;
        statuses.pop_front()) {
     free_at_ += costs_.message;
-    planner_->lit(statuses.front().lit);
+    links_.take(now, statuses.front().spine, statuses.front().status);
   }
 }
 
-void Leader::announce(Time now) {
-  const Time told = now - notice_delay();
-  std::map<std::uint32_t, std::vector<Notice>> by_job;
-  for (; next_notice_ && kTraceStart + next_notice_->told <= told;
-       next_notice_ = notices_.next(), ++told_.told)
-    by_job[next_notice_->job].push_back(next_notice_->counted_from(kTraceStart));
-  told_at_ = now;
-  for (const auto& [job, notices] : by_job)
-    demand_.forecasts().forecaster().announce(now, jobs_[job], notices);
-  for (; !calls_.empty() && calls_.front().sent_at <= told; calls_.pop_front()) {
-    told_.told += calls_.front().notices.size();
-    demand_.forecasts().forecaster().announce(now, calls_.front().job, calls_.front().notices);
+// Heartbeats stop while nothing moves and no request is open, so that quiet time is free. A switch that has
+// been silent for that reason is heard again before anything could take it for dead.
+Time Leader::watch_switches(Time now) {
+  if (now > elected_at_ + kUntilSwitchesServe && !switches_.busy() && !requests_.any_open()) return kNever;
+  if (links_due_ == kNever) {
+    for (const SpineId spine : state_.wiring().spines()) {
+      if (switches_.reported_at(spine) < now - site_.fabric.control.heartbeat())
+        links_.take(now, spine, switches_.report(now, spine));
+    }
   }
+  const Time due = links_.advance(now, out_);
+  send_commands({});
+  return due;
 }
 
-Time Leader::plan(Time now) {
-  if (now < plan_from_) return plan_from_;
-  if (!being_planned_) {
-    Plan plan = planner_->plan(now);
-    behind_ = plan.next <= now || plan.more_ready;
-    if (!plan.stage.changes.empty())
-      being_planned_ = {.planned_at = plan.began,
-                        .stage = in_recorded_order(site_.fabric, std::move(plan.stage))};
-    if (!being_planned_ && !behind_) return plan.next;
-    const auto cost = std::chrono::floor<std::chrono::microseconds>(costs_.planning_step *
-                                                                    static_cast<std::int64_t>(plan.work));
-    if (cost > 0s || !being_planned_) return plan_from_ = now + cost;
-  }
-  plan_from_ = std::max(being_planned_->planned_at + (behind_ ? 0s : site_.fabric.control.batch), now + 1us);
-  propose(now, *std::exchange(being_planned_, std::nullopt));
-  return plan_from_;
-}
-
-void Leader::propose(Time now, StageCommitted event) {
-  event.epoch = epoch_ = epoch_.next();
-  event.term = kTerm;
-  event.proposed_at = now;
-  append(event.epoch);
-  event.sync = costs_.disk_sync;
-  event.reports = std::exchange(heard_, {});
-  Proposal& proposal = proposals_.emplace_back(std::move(event));
-  const Stage& stage = proposal.event.stage;
-  const ControlSettings& control = site_.fabric.control;
-  const bool prepares = control.prepare_moves && !stage.blackout;
-  for_each_spine(stage, [&](SpineId /*spine*/, std::span<const Change> changes) {
-    const bool connects =
-        std::ranges::any_of(changes, [](const Change& change) { return change.dst != kNoTor; });
-    const Time arrives = proposal.prepared_at.emplace_back(prepares && connects ? send() : kNever);
-    if (arrives != kNever) switches_.prepare(arrives, changes);
-  });
-}
+void Leader::propose(const Entry& entry) { proposals_.push_back({entry}); }
 
 // The follower that completes a majority decides. Its times count here as when its answer would be back.
-void Leader::append(Epoch epoch) {
+void Leader::send_proposals(Time now) {
+  const auto fresh = proposals_ | std::views::drop(appended_ - applied_);
+  if (fresh.empty()) return;
+  active_at_ = now;
   const std::size_t followers = site_.fabric.consensus.replicas - 1;
   Time written_at = free_at_;
   for (std::size_t follower = 1; follower <= followers; ++follower) {
     const Time arrives = send();
     if (follower == (followers + 1) / 2) written_at = arrives + costs_.message + costs_.hop;
   }
-  disk_.write(written_at, epoch);
+  disk_.write(written_at, appended_ = applied_ + proposals_.size());
+  for (Proposal& proposal : fresh) {
+    const auto* staged = std::get_if<StageEntry>(&proposal.entry);
+    if (staged == nullptr) continue;
+    proposal.reports = std::exchange(heard_, {});
+    links_.proposed(now, staged->stage, out_);
+    for (const auto& [to, message] : out_.messages) {
+      proposal.prepares.emplace_back(SpineId(to.index), send());
+      switches_.prepare(proposal.prepares.back().second, std::get<SwitchPrepare>(message).circuits);
+    }
+    out_.messages.clear();
+  }
 }
 
-void Leader::command(Time now, Proposal proposal) {
-  StageCommitted& event = proposal.event;
-  auto prepared_at = proposal.prepared_at.begin();
-  for_each_spine(event.stage, [&](SpineId /*spine*/, std::span<const Change> changes) {
-    switches_.command(send(), *prepared_at++, event.epoch, changes, event.stage.blackout);
-  });
-  event.applied_at = now;
-  event.guesses = demand_.count_lit(event.stage);
+void Leader::apply(Time now, Proposal proposal) {
+  const Epoch before = state_.facts().epoch;
+  if (!state_.admits(proposal.entry)) return;
+  HELIO_CHECK(state_.apply(kTerm, proposal.entry));
+  rollout_.committed(now, proposal.entry);
+  if (state_.facts().epoch == before) return;
+  StageCommitted event{state_.facts().epoch, now, now, now, {}, kTerm};
+  if (auto* staged = std::get_if<StageEntry>(&proposal.entry)) {
+    links_.committed(staged->stage, out_);
+    send_commands(proposal.prepares);
+    event.planned_at = staged->planned_at;
+    event.proposed_at = staged->proposed_at;
+    event.stage = std::move(staged->stage);
+    event.sync = costs_.disk_sync;
+    event.reports = std::move(proposal.reports);
+    event.guesses = demand_.count_lit(event.stage);
+  }
   events_.emplace_back(std::move(event));
+}
+
+// Both the commands and the prepares are in order of spine.
+void Leader::send_commands(std::span<const std::pair<SpineId, Time>> prepares) {
+  for (const auto& [to, message] : out_.messages) {
+    const SpineId spine(to.index);
+    const bool prepared = !prepares.empty() && prepares.front().first == spine;
+    switches_.command(send(), prepared ? prepares.front().second : kNever, spine,
+                      std::get<SwitchCommand>(message));
+    if (prepared) prepares = prepares.subspan(1);
+  }
+  out_.messages.clear();
+  out_.notes.clear();
 }
 
 Time Leader::send() { return (free_at_ += costs_.message) + costs_.hop; }
@@ -187,6 +219,7 @@ Record Leader::record(Time now) {
   return {.incarnation = kBoot,
           .as_of = now,
           .leading = true,
+          .planning_paused = state_.facts().paused,
           .term = kTerm,
           .guesses = demand_.guess_totals(),
           .events = std::exchange(events_, {})};

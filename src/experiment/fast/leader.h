@@ -1,89 +1,100 @@
 #pragma once
 
-#include "control/controller/live/demand_table.h"
-#include "emulation/feeders/notice_player.h"
+#include "experiment/fast/drain_orders.h"
 #include "experiment/fast/log_disk.h"
+#include "experiment/fast/notice_calls.h"
+#include "experiment/fast/requests.h"
 #include "experiment/fast/switches.h"
 
 namespace heliostat::fast {
 
-// The leading replica: the real table of rows, forecaster and planner, with delays in place of the log and
-// the network. It has one thread, which messages and planning keep busy for as long as [rehearsal] says.
-class Leader {
+// The leading replica: the real table of rows, forecaster, committed state and rollout, with its planner and
+// executor, and delays in place of the log and the network. It has one thread, which messages and planning
+// keep busy for as long as [rehearsal] says.
+class Leader final : private Proposer {
  public:
   // The references outlive this.
-  Leader(const Site& site, const NoticeFile& notices, Switches& switches);
+  Leader(const Site& site, const Experiment& experiment, Switches& switches);
 
   // Each arrives no earlier than the last `end` that it ran until.
   void expect(std::vector<ReportOnItsWay>& reports);
   // A job sends these at `now`, which is no earlier than the last `end`.
-  void tell(Time now, std::string job, std::vector<Notice> notices);
-  [[nodiscard]] Duration notice_delay() const { return 3 * costs_.hop + costs_.disk_sync; }
+  void tell(Time now, std::string job, std::vector<Notice> notices) {
+    notices_.add(now, std::move(job), std::move(notices));
+  }
+  [[nodiscard]] Duration notice_delay() const { return notices_.delay(); }
   // Both are for the switches too.
   [[nodiscard]] Time next_due() const {
-    return std::min(rests() ? input_due() : own_due(), switches_.next_due());
+    return std::min({rests() ? input_due() : own_due(), switches_.next_due(), orders_.next_due()});
   }
-  void run_until(Time end);
+  // Fails if the controller refuses the experiment's schedule or recorded state.
+  Result<> run_until(Time end);
 
+  DrainOrders& orders() { return orders_; }
   // Takes the events since the last call.
   Record record(Time now);
-  [[nodiscard]] const NoticeTally& notices() const { return told_; }
+  [[nodiscard]] const NoticeTally& notices() const { return notices_.tally(); }
+  [[nodiscard]] const Requests& requests() const { return requests_; }
 
  private:
-  // A stage on its way through the log.
+  // An entry on its way through the log.
   struct Proposal {
-    StageCommitted event;
-    std::vector<Time> prepared_at;  // For each spine that it names.
-  };
-
-  struct JobCall {
-    Time sent_at;
-    std::string job;
-    std::vector<Notice> notices;
+    Entry entry;
+    std::vector<ReportHeard> reports;
+    std::vector<std::pair<SpineId, Time>> prepares;  // When each reached its switch.
   };
 
   [[nodiscard]] Time own_due() const { return std::min(input_due(), std::max(free_at_, plan_due_)); }
-  // All but the planner's own timer.
+  [[nodiscard]] Time next_turn() const {
+    return whole_tick(std::min(own_due(), std::max(free_at_, idle_turn_due_)));
+  }
+  [[nodiscard]] Time next_idle_turn(Time now) const;
+  // All but the rollout's own timer.
   [[nodiscard]] Time input_due() const;
   // Whether a policy that plans in rounds has long had nothing to do, so that its rounds can be passed over.
   [[nodiscard]] bool rests() const;
-  [[nodiscard]] Time notices_due() const;
-  void tick(Time now);
+  void take_office(Time now);
+  Result<> tick(Time now);
   void take_messages(Time now);
-  void announce(Time now);
-  void command(Time now, Proposal proposal);
-  Time plan(Time now);
-  void propose(Time now, StageCommitted event);
-  void append(Epoch epoch);
+  Time watch_switches(Time now);
+  void propose(const Entry& entry) override;
+  void send_proposals(Time now);
+  void apply(Time now, Proposal proposal);
+  void send_commands(std::span<const std::pair<SpineId, Time>> prepares);
   // Returns when the message arrives.
   Time send();
 
   const Site& site_;
   const RehearsalSettings& costs_;
   Switches& switches_;
-  std::unique_ptr<Planner> planner_;
+  Time elected_at_;
+  const PlannerMaker planners_ = make_planner;
+  CommittedState state_;
   DemandTable demand_;
-  std::vector<std::string> jobs_;
-  NoticeFile::Cursor notices_;
-  std::optional<NoticeRow> next_notice_;
-  std::deque<JobCall> calls_;
-  Time told_at_ = kLongAgo;
-  NoticeTally told_;
+  SwitchLinks links_;
+  Rollout rollout_;
+  DrainWatch drains_;
+  Requests requests_;
+  DrainOrders orders_;
+  NoticeCalls notices_;
 
   std::deque<ReportOnItsWay> inbox_;
   bool inbox_sorted_ = true;
   std::vector<ReportHeard> heard_;  // Since the last stage.
-  std::optional<StageCommitted> being_planned_;
-  bool behind_ = false;  // The last plan left work in hand, so the next does not wait for a batch.
-  Time plan_from_ = kLongAgo;
   std::deque<Proposal> proposals_;
-  Epoch epoch_;
+  // Of all entries so far.
+  std::uint64_t appended_ = 0;
+  std::uint64_t applied_ = 0;
   LogDisk disk_;
+  Outbox out_;
   Time free_at_ = kLongAgo;
-  Time plan_due_;
+  Time plan_due_ = elected_at_;
   Time forecast_due_ = kNever;
-  Time active_at_;    // When it last had a message, or made a stage.
-  Duration round_{};  // Between the planner's last two timers.
+  Time idle_turn_due_ = kNever;
+  Time links_due_ = kNever;
+  Time look_due_ = kNever;        // At the open requests.
+  Time active_at_ = elected_at_;  // When it last had a message, or made a stage.
+  Duration round_{};              // Between the planner's last two timers.
   std::vector<Event> events_;
 };
 

@@ -4,26 +4,25 @@
 #include <optional>
 #include <utility>
 
-#include "base/ids.h"
 #include "base/units.h"
 
 namespace heliostat::fast {
 
-// The disk whose sync commits a stage. What is written during one sync shares the next. A lone replica then
+// The disk whose sync commits an entry. What is written during one sync shares the next. A lone replica then
 // writes a seal for what it has stored, one at a time, and commits only when that has been synced too.
 class LogDisk {
  public:
   LogDisk(Duration sync, bool seals) : sync_(sync), seals_(seals) {}
 
-  // Times and epochs never fall.
-  void write(Time at, Epoch epoch) { writes_.emplace_back(at, epoch); }
+  // The log has so many entries by then. Neither number ever falls.
+  void write(Time at, std::uint64_t entries) { writes_.emplace_back(at, entries); }
   // When the next sync ends.
   [[nodiscard]] Time next_due() const {
     return syncing_ ? syncing_->until : writes_.empty() ? kNever : writes_.front().first + sync_;
   }
 
-  // Returns the last epoch that has committed by then.
-  Epoch advance(Time now) {
+  // Returns how many have committed by then.
+  std::uint64_t advance(Time now) {
     while (next_due() <= now) {
       if (!syncing_) begin_sync(writes_.front().first);
       finish_sync(*std::exchange(syncing_, std::nullopt));
@@ -34,8 +33,8 @@ class LogDisk {
  private:
   struct Sync {
     Time until;
-    Epoch stores;
-    Epoch seals;
+    std::uint64_t stores = 0;
+    std::uint64_t seals = 0;
   };
 
   void begin_sync(Time at) {
@@ -55,11 +54,11 @@ class LogDisk {
 
   Duration sync_;
   bool seals_;
-  std::deque<std::pair<Time, Epoch>> writes_;  // That no sync has taken.
+  std::deque<std::pair<Time, std::uint64_t>> writes_;  // That no sync has taken.
   std::optional<Sync> syncing_;
-  Epoch written_;
-  Epoch sealing_;
-  Epoch committed_;
+  std::uint64_t written_ = 0;
+  std::uint64_t sealing_ = 0;
+  std::uint64_t committed_ = 0;
 };
 
 }  // namespace heliostat::fast

@@ -32,15 +32,19 @@ ReceivingTors::ReceivingTors(const Site& site, HostId host, const Paths& paths, 
       rounds_(site.fabric),
       timeline_(site.fabric, ledger),
       receivers_(site, host, piece, outlet, ledger, timeline_, events_),
-      room_{in_bits(kMostLoad), in_bits(kMostLoad), in_bits(site.fabric.packet.speed),
-            in_bits(site.fabric.servers)},
       by_tor_(site.layout.tors_of(host).size()),
       rises_(by_tor_.size()) {
-  receivers_.paths_changed(kTraceStart - 1s, paths);
-  for (const TorId tor : site.layout.tors_of(host)) {
+  paths_changed(kTraceStart - 1s, paths);
+}
+
+void ReceivingTors::paths_changed(Time at, const Paths& paths) {
+  receivers_.paths_changed(at, paths);
+  room_ = {in_bits(kMostLoad), in_bits(kMostLoad), in_bits(kMostLoad), in_bits(site_.fabric.servers)};
+  for (const TorId tor : id_range<TorId>(first_.value, first_.value + by_tor_.size())) {
     const Paths::Downlinks downlinks = paths.downlinks(tor);
     room_.rotors = std::min(room_.rotors, in_bits(downlinks.rotors));
     room_.statics = std::min(room_.statics, in_bits(downlinks.statics));
+    room_.packets = std::min(room_.packets, in_bits(downlinks.packet));
   }
 }
 

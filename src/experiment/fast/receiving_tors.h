@@ -14,6 +14,7 @@ class ReceivingTors {
   ReceivingTors(const Site& site, HostId host, const Paths& paths, Bytes piece, Outlet& outlet,
                 Ledger& ledger);
 
+  void paths_changed(Time at, const Paths& paths);
   void hear(Time now, const LoadAnswer& answer);
   // Takes what one host has sent. The frames stay in their place until run_until().
   void collect(Delivery& delivery);

@@ -54,6 +54,18 @@ void SendingTors::run_until(Time end) {
   outlet_.flush();
 }
 
+void SendingTors::set_outages(const Outages& outages) {
+  paths_.set_outages(outages);
+  for (const TorId tor : id_range<TorId>(first_.value, first_.value + tors_.size())) {
+    senders_[index_of(tor)].paths_changed();
+    for (Pair& pair : state(tor).pairs) {
+      if (pair.dst != kAllTors)
+        pair.rotor_slots = static_cast<std::int32_t>(paths_.rotor_slots(tor, pair.dst));
+    }
+    link_news_.push_front({clock_ - kTraceStart, tor});
+  }
+}
+
 // A ToR's state has left the cache since its last change, and fetching it takes longer than the change.
 void SendingTors::prefetch_ahead(const auto& queue, auto&& tor_of) {
   constexpr std::size_t kAhead = 3;

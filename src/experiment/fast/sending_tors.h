@@ -32,6 +32,8 @@ class SendingTors final : public TorQueues {
   [[nodiscard]] Time next_due() const;
   // The link model must have answered for that time.
   void run_until(Time end);
+  // From the last `end` on.
+  void set_outages(const Outages& outages);
   // Ends the ToR's step at the last `end`, if it is in one.
   Sender& catch_up(TorId tor);
 

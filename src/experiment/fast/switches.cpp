@@ -14,23 +14,39 @@ Switches::Switches(const Site& site, std::uint64_t seed)
       changes_(site.layout.hosts),
       places_(site.layout.hosts) {}
 
-void Switches::prepare(Time at, std::span<const Change> changes) {
+void Switches::start(Time serve_from, bool lists_ports) {
+  serve_from_ = serve_from;
+  lists_ports_ = lists_ports;
+  for (const SpineId spine : site_.fabric.spines(SpineKind::kDemandAware))
+    timers_.push({serve_from, spine, kNoTor, Timer::Kind::kAnswer});
+}
+
+void Switches::prepare(Time at, std::span<const Circuit> circuits) {
   begin_messages();
-  for (const auto& [spine, src, dst] : changes) {
+  for (const auto& [spine, src, dst] : circuits) {
     const Matching& committed = state(spine).committed;
-    if (dst == kNoTor || committed.dst_of(src) == dst) continue;
+    if (committed.dst_of(src) == dst) continue;
     recall(at, spine, src);
     recall(at, spine, committed.src_of(dst));
   }
 }
 
-void Switches::command(Time at, Time prepared_at, Epoch epoch, std::span<const Change> changes,
-                       bool blackout) {
-  const SpineId spine = changes.front().spine;
+// A command that moves nothing is a question.
+void Switches::command(Time at, Time prepared_at, SpineId spine, const SwitchCommand& command) {
+  state(spine).commands.emplace_back(at, command.stamp);
+  if (command.changes.empty()) return timers_.push({at, spine, kNoTor, Timer::Kind::kAnswer});
+  rewire(at, prepared_at, spine, command);
+  for (const Change& change : command.changes) {
+    if (const Time cleared_at = state(spine).ports[change.src].sender_free_at; change.dst == kNoTor)
+      timers_.push({std::max(at, cleared_at), spine, kNoTor, Timer::Kind::kCleared});
+  }
+}
+
+void Switches::rewire(Time at, Time prepared_at, SpineId spine, const SwitchCommand& command) {
   Matching& committed = state(spine).committed;
   begin_messages();
   moving_.clear();
-  for (const Change& change : changes) {
+  for (const Change& change : command.changes) {
     if (committed.dst_of(change.src) == change.dst) continue;
     vacate(at, spine, change.src);
     if (change.dst != kNoTor) {
@@ -39,7 +55,7 @@ void Switches::command(Time at, Time prepared_at, Epoch epoch, std::span<const C
     }
     committed.connect(change.src, change.dst);
   }
-  if (blackout) {
+  if (command.blackout) {
     moving_.clear();
     for (const TorId src : committed.tors()) {
       if (committed.dst_of(src) == kNoTor) continue;
@@ -49,7 +65,7 @@ void Switches::command(Time at, Time prepared_at, Epoch epoch, std::span<const C
   }
   begin_messages();
   for (const Circuit& circuit : moving_) {
-    if (committed.dst_of(circuit.src) == circuit.dst) move(at, prepared_at, epoch, circuit);
+    if (committed.dst_of(circuit.src) == circuit.dst) move(at, prepared_at, command.stamp.epoch, circuit);
   }
 }
 
@@ -73,6 +89,7 @@ void Switches::recall(Time at, SpineId spine, TorId src) {
 void Switches::vacate(Time at, SpineId spine, TorId src) {
   Spine& all = state(spine);
   if (src == kNoTor || all.committed.dst_of(src) == kNoTor) return;
+  unsettle(at, spine, src);
   recall(at, spine, src);
   Port& port = all.ports[src];
   Time& receiver_free_at = all.ports[all.committed.dst_of(src)].receiver_free_at;
@@ -108,6 +125,7 @@ void Switches::move(Time at, Time prepared_at, Epoch epoch, const Circuit& circu
   const Time turned_at = turn_mirrors(turns_at, circuit);
   const bool prepared = turns_at < at;
   const Time asked_at = prepared ? prepared_at : at;
+  unsettle(at, circuit.spine, circuit.src);
   port.grant = Grant::kAwaited;
   port.epoch = epoch;
   port.confirm_at = std::max(turned_at, at) + optics.lock;
@@ -119,6 +137,7 @@ void Switches::move(Time at, Time prepared_at, Epoch epoch, const Circuit& circu
   port.way = way_to(circuit.src);
   port.times = {turns_at - asked_at, port.confirm_at - turns_at, asked_at, prepared};
   timers_.push({port.confirm_at, circuit.spine, circuit.src});
+  last_move_ends_ = std::max(last_move_ends_, port.confirm_at);
 }
 
 // Moves that wait for a busy device all begin when it is done.
@@ -146,10 +165,54 @@ void Switches::confirm(SpineId spine, TorId src) {
   port.grant = Grant::kHeld;
   changes_[site_.layout.host_of(src)].push_back(
       {port.confirm_at + port.way, circuit, true, port.epoch, port.times});
-  if (all.lit.empty())
-    timers_.push({std::max(port.confirm_at, all.reported_at + site_.fabric.control.batch * kBatchesPerStatus),
-                  spine, kNoTor});
   all.lit.push_back(circuit);
+  note_news(port.confirm_at, spine);
+}
+
+void Switches::unsettle(Time at, SpineId spine, TorId src) {
+  Spine& all = state(spine);
+  Port& port = all.ports[src];
+  const Epoch epoch = all.commands.back().second.epoch;
+  if (!port.moves(at) && std::exchange(port.unsettled_since, epoch) != epoch)
+    all.unsettled.emplace_back(epoch, src);
+}
+
+void Switches::note_news(Time at, SpineId spine) {
+  Spine& all = state(spine);
+  if (all.news_at != kNever) return;
+  all.news_at = std::max(at, all.reported_at + site_.fabric.control.batch * kBatchesPerStatus);
+  timers_.push({all.news_at, spine, kNoTor, Timer::Kind::kNews});
+}
+
+SwitchStatus Switches::report(Time now, SpineId spine) {
+  Spine& all = state(spine);
+  all.reported_at = now;
+  all.news_at = kNever;
+  for (; !all.commands.empty() && all.commands.front().first <= now; all.commands.pop_front())
+    all.applied = all.commands.front().second;
+  const auto has_settled = [&](const std::pair<Epoch, TorId>& move) {
+    return !all.ports[move.second].moves(now) || all.ports[move.second].unsettled_since != move.first;
+  };
+  while (!all.unsettled.empty() && has_settled(all.unsettled.front())) all.unsettled.pop_front();
+  SwitchStatus status{.boot = kBoot,
+                      .sequence = ++all.reports,
+                      .token = kTerm,
+                      .applied = all.applied,
+                      .settled = all.applied.epoch,
+                      .serving = now >= serve_from_,
+                      .lit = std::exchange(all.lit, {}),
+                      .lease = site_.fabric.control.lease};
+  if (!all.unsettled.empty())
+    status.settled = std::min(status.settled, Epoch(all.unsettled.front().first.value - 1));
+  if (!lists_ports_) return status;
+  std::erase_if(all.unsettled, has_settled);
+  for (const TorId src : all.unsettled | std::views::values) {
+    if (all.ports[src].grant == Grant::kAwaited) status.dark.push_back(src);
+    if (all.ports[src].sender_free_at > now) status.uncleared.push_back(src);
+  }
+  std::ranges::sort(status.dark);
+  std::ranges::sort(status.uncleared);
+  return status;
 }
 
 Time Switches::next_change() const {
@@ -169,14 +232,15 @@ void Switches::take_changes(Time end, HostId host, std::vector<CircuitChange>& c
 Time Switches::next_due() const { return timers_.empty() ? kNever : timers_.top().at; }
 
 void Switches::step() {
-  const auto [at, spine, src] = timers_.top();
+  const auto [at, spine, src, kind] = timers_.top();
   timers_.pop();
-  Spine& all = state(spine);
-  if (src == kNoTor) {
-    all.reported_at = at;
-    statuses_.push_back({at + costs_.message + costs_.hop, std::exchange(all.lit, {})});
-  } else if (all.ports[src].grant == Grant::kAwaited && all.ports[src].confirm_at == at) {
-    confirm(spine, src);
+  const Spine& all = state(spine);
+  if (kind == Timer::Kind::kConfirm) {
+    if (all.ports[src].grant == Grant::kAwaited && all.ports[src].confirm_at == at) confirm(spine, src);
+  } else if (kind == Timer::Kind::kCleared) {
+    note_news(at, spine);
+  } else if (kind == Timer::Kind::kAnswer || all.news_at == at) {
+    statuses_.push_back({at + costs_.message + costs_.hop, spine, report(at, spine)});
   }
 }
 

@@ -19,25 +19,36 @@ namespace heliostat::fast {
 // Calls come in order of the time at which the leader makes them.
 class Switches {
  public:
-  // The circuits that a switch tells the leader it has lit.
   struct Status {
-    Time arrives;
-    std::vector<Circuit> lit;
+    Time arrives;  // At the leader.
+    SpineId spine;
+    SwitchStatus status;
   };
 
   // The site outlives this.
   Switches(const Site& site, std::uint64_t seed);
 
-  // Both take one spine's part of a stage, at the time when it reaches the switch.
-  void prepare(Time at, std::span<const Change> changes);
-  // `prepared_at` is kNever if it was not prepared.
-  void command(Time at, Time prepared_at, Epoch epoch, std::span<const Change> changes, bool blackout);
+  // Call it first. Only requests need statuses that list the ports which are dark.
+  void start(Time serve_from, bool lists_ports);
 
+  // Both take the time at which the message reaches the switch.
+  void prepare(Time at, std::span<const Circuit> circuits);
+  // `prepared_at` is kNever if it was not prepared.
+  void command(Time at, Time prepared_at, SpineId spine, const SwitchCommand& command);
+
+  // Whether any move or message is under way.
+  [[nodiscard]] bool busy() const { return !timers_.empty() || !statuses_.empty(); }
+  [[nodiscard]] Time last_move_ends() const { return last_move_ends_; }
   [[nodiscard]] Time next_due() const;
   // Does the one thing that is due then. Every message that arrives by then must have been sent.
   void step();
 
   std::deque<Status>& statuses() { return statuses_; }
+  // A status that the caller takes to the leader itself.
+  SwitchStatus report(Time now, SpineId spine);
+  [[nodiscard]] Time reported_at(SpineId spine) const {
+    return spines_[spine.value - first_spine_].reported_at;
+  }
   // The time of the first change of a circuit that has not been taken.
   [[nodiscard]] Time next_change() const;
   // Replaces `changes` with the host's before `end`, in no order.
@@ -50,18 +61,26 @@ class Switches {
     Grant grant = Grant::kNone;
     bool holds_fibre = false;
     Epoch epoch;
+    Epoch unsettled_since;  // The epoch with which it last began to move.
     Time confirm_at;
     Duration way{};  // Of the confirmation.
     MoveTimes times;
     Time sender_free_at = kLongAgo;    // Of this ToR's transmit port,
     Time receiver_free_at = kLongAgo;  // and of its receive port.
     Time released_at = kLongAgo;
+
+    [[nodiscard]] bool moves(Time now) const { return grant == Grant::kAwaited || sender_free_at > now; }
   };
   struct Spine {
     Matching committed;
     IdVector<TorId, Port> ports;
     std::vector<Circuit> lit;  // Since the last status.
     Time reported_at = kLongAgo;
+    Time news_at = kNever;  // When it will next report by itself.
+    std::uint64_t reports = 0;
+    EpochStamp applied;
+    std::deque<std::pair<Time, EpochStamp>> commands;  // That had not arrived by the last status.
+    std::deque<std::pair<Epoch, TorId>> unsettled;     // Some may have settled since.
   };
   // For a device that makes one batch of moves at a time.
   struct Device {
@@ -72,11 +91,13 @@ class Switches {
     std::size_t ever_used = 0;
     std::priority_queue<Time, std::vector<Time>, std::greater<>> freed_at;  // Of those that are free again.
   };
-  // A confirmation, or with kNoTor a status.
   struct Timer {
+    enum class Kind : std::uint8_t { kConfirm, kCleared, kNews, kAnswer };
+
     Time at;
     SpineId spine;
     TorId src;
+    Kind kind = Kind::kConfirm;
 
     friend auto operator<=>(const Timer&, const Timer&) = default;
   };
@@ -90,17 +111,23 @@ class Switches {
   Duration way_to(TorId tor);
   void recall(Time at, SpineId spine, TorId src);
   void vacate(Time at, SpineId spine, TorId src);
+  void rewire(Time at, Time prepared_at, SpineId spine, const SwitchCommand& command);
   void move(Time at, Time prepared_at, Epoch epoch, const Circuit& circuit);
   // Returns when the fibre is free.
   Time take_fibre(const Circuit& circuit);
   // Returns when all of them have turned.
   Time turn_mirrors(Time ready_at, const Circuit& circuit);
   void confirm(SpineId spine, TorId src);
+  void unsettle(Time at, SpineId spine, TorId src);
+  void note_news(Time at, SpineId spine);
 
   const Site& site_;
   const RehearsalSettings& costs_;
   std::size_t first_spine_;
   Random random_;
+  Time serve_from_;
+  bool lists_ports_ = false;
+  Time last_move_ends_ = kLongAgo;
   std::vector<Spine> spines_;
   boost::unordered_flat_map<DeviceId, Device> devices_;
   boost::unordered_flat_map<BundleId, Bundle> bundles_;

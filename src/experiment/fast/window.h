@@ -27,6 +27,8 @@ struct Window {
 
   Time end;
   Time sent_until;  // As far as the link model has got, which is how far the ToRs send.
+  bool all_hosts_busy = false;
+  std::vector<Orders> orders;
   IdVector<HostId, OfHost> hosts;
   Record leader;
 };

@@ -51,6 +51,9 @@ struct Experiment {
     if (!schedule || schedule->staged) return;
     for (ScheduleStep& step : schedule->steps) step.at = std::max(step.at, heard);
   }
+  [[nodiscard]] bool resumes_planning() const {
+    return from && !from->paused && (!schedule || plans_beside_schedule);
+  }
   // A policy that the user names plans even if the recorded fabric was paused.
   void choose_policy(Policy policy) {
     fabric.planner.policy = policy;

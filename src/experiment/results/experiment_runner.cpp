@@ -53,7 +53,7 @@ class PollingRunner final : public ExperimentRunner {
         note_drained(now, reply->status->drains);
         settings_.take(reply->status->settings);
         if (schedule_ && experiment_.from && now < ending_.start + experiment_.played_length())
-          note_unmade(*reply->status);
+          unmade_ = warning_of_unmade(*reply->status);
       }
       drains_.receive(now, from, *reply, out);
       if (setter_) setter_->receive(now, from, *reply, out);
@@ -152,15 +152,6 @@ class PollingRunner final : public ExperimentRunner {
     }
   }
 
-  // The recorded traffic ends, which lets a blocked change through. That of the real fabric would go on.
-  void note_unmade(const ControllerStatus& status) {
-    unmade_.clear();
-    if (status.target_changes_left == 0 && status.blocked.empty()) return;
-    unmade_ = fmt::format("{} while the traffic lasted: {} still waited{}", kScheduleUnfinished,
-                          counted(std::max(status.target_changes_left, status.changes_blocked), "change"),
-                          status.blocked.empty() ? "" : ", as " + status.blocked.front().why);
-  }
-
   void give_up(Error error) {
     error_ = std::move(error);
     phase_ = Phase::kFinished;
@@ -235,9 +226,8 @@ class PollingRunner final : public ExperimentRunner {
       schedule_.emplace(std::move(played), start, experiment_.controllers, observed().control.leader(),
                         !experiment_.plans_beside_schedule);
     }
-    const bool plans =
-        experiment_.from && !experiment_.from->paused && (!schedule_ || experiment_.plans_beside_schedule);
-    if (setter_ && plans) setter_->resume_at(start + experiment_.until_needs_are_heard());
+    if (setter_ && experiment_.resumes_planning())
+      setter_->resume_at(start + experiment_.until_needs_are_heard());
     poller_.follow(start);
     backend_.begin_trace(start);
   }

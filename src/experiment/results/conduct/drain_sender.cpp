@@ -12,10 +12,13 @@ constexpr Duration kAskAgainAfter = 5s;  // A drain has no deadline, but an answ
 
 }  // namespace
 
+decltype(OperatorRequest::body) request_of(const Fault& fault) {
+  if (fault.reservation) return *fault.reservation;
+  return SetDrained{fault.part.value(), fault.action == FaultAction::kDrain};
+}
+
 OperatorCall DrainSender::call_for(RequestId id, const Fault& fault) const {
-  if (fault.reservation) return {replicas_, {id, *fault.reservation}, kAskAgainAfter};
-  return {
-      replicas_, {id, SetDrained{fault.part.value(), fault.action == FaultAction::kDrain}}, kAskAgainAfter};
+  return {replicas_, {id, request_of(fault)}, kAskAgainAfter};
 }
 
 void DrainSender::start(Time now, const Fault& fault) {
@@ -65,23 +68,29 @@ bool DrainSender::finished() const {
 
 Json DrainSender::history(bool of_reservations, std::vector<std::string>& warnings) const {
   Json all = Json::array();
-  for (const auto& [fault, id, call, reply, ended_at, begun, in_log] : requests_) {
-    const bool done = reply.outcome == Outcome::kDone && ended_at;
-    if (fault.part.has_value() == of_reservations) continue;
-    Json entry =
-        fault.part ? drain_json(*fault.part) : Json{{"job", fault.reservation->job}, {"text", reply.text}};
-    entry.update({{"action", name_of(fault.action)},
-                  {"at_ms", rounded(in_ms(fault.at), 3)},
-                  {"outcome", name_of(reply.outcome)},
-                  {"done_ms", done ? Json(rounded(in_ms(*ended_at), 3)) : Json()}});
-    all.push_back(std::move(entry));
-    if (!done)
-      warnings.push_back(fault.part ? fmt::format("the {} of {} was not done: {}", name_of(fault.action),
-                                                  fault.part->name(), reply.text)
-                                    : fmt::format("job {} could not {} its circuits: {}",
-                                                  fault.reservation->job, name_of(fault.action), reply.text));
+  for (const Request& request : requests_) {
+    if (request.fault.part.has_value() != of_reservations)
+      all.push_back(history_entry(request.fault, request.reply, request.ended_at, warnings));
   }
   return all;
+}
+
+Json history_entry(const Fault& fault, const OperatorReply& reply, std::optional<Duration> ended_at,
+                   std::vector<std::string>& warnings) {
+  const bool done = reply.outcome == Outcome::kDone && ended_at;
+  const std::string job = fault.reservation ? fault.reservation->job : "";
+  Json entry = fault.part ? drain_json(*fault.part) : Json{{"job", job}, {"text", reply.text}};
+  entry.update({{"action", name_of(fault.action)},
+                {"at_ms", rounded(in_ms(fault.at), 3)},
+                {"outcome", name_of(reply.outcome)},
+                {"done_ms", done ? Json(rounded(in_ms(*ended_at), 3)) : Json()}});
+  if (!done) {
+    warnings.push_back(fault.part ? fmt::format("the {} of {} was not done: {}", name_of(fault.action),
+                                                fault.part->name(), reply.text)
+                                  : fmt::format("job {} could not {} its circuits: {}", job,
+                                                name_of(fault.action), reply.text));
+  }
+  return entry;
 }
 
 }  // namespace heliostat

@@ -8,6 +8,12 @@
 
 namespace heliostat {
 
+// Both are for an entry of a faults file that is a drain or a reservation.
+decltype(OperatorRequest::body) request_of(const Fault& fault);
+// For the summary. `ended_at` is when the last word came, if it is final. Adds a warning unless it says done.
+Json history_entry(const Fault& fault, const OperatorReply& reply, std::optional<Duration> ended_at,
+                   std::vector<std::string>& warnings);
+
 // Asks the leader for an experiment's drains and reservations, as an operator would, and keeps what came of
 // each.
 class DrainSender {
@@ -20,7 +26,6 @@ class DrainSender {
   Time tick(Time now, Duration elapsed, Outbox& out);
 
   [[nodiscard]] bool finished() const;
-  // For the summary. Adds a warning for each that was not done.
   [[nodiscard]] Json history(bool of_reservations, std::vector<std::string>& warnings) const;
 
  private:

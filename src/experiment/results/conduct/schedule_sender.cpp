@@ -1,5 +1,8 @@
 #include "experiment/results/conduct/schedule_sender.h"
 
+#include "control/operator/health.h"
+#include "experiment/results/summary.h"
+
 namespace heliostat {
 namespace {
 
@@ -58,7 +61,7 @@ void ScheduleSender::receive(Time now, const OperatorReply& reply) {
       next_attempt_ = std::max(now, last_step_at()) + patience_;
       break;
     case Outcome::kInvalid:
-      failure_ = bad_input("the controller rejected the schedule: {}", reply.text).error();
+      failure_ = schedule_rejected(reply.text).error();
       break;
     case Outcome::kReplaced:
       failure_ = failed("another schedule took the place of this one").error();
@@ -72,6 +75,17 @@ void ScheduleSender::receive(Time now, const OperatorReply& reply) {
       next_attempt_ = now + kAfterRefusal;
       break;
   }
+}
+
+std::unexpected<Error> schedule_rejected(const std::string& why) {
+  return bad_input("the controller rejected the schedule: {}", why);
+}
+
+std::string warning_of_unmade(const ControllerStatus& status) {
+  if (status.target_changes_left == 0 && status.blocked.empty()) return "";
+  return fmt::format("{} while the traffic lasted: {} still waited{}", kScheduleUnfinished,
+                     counted(std::max(status.target_changes_left, status.changes_blocked), "change"),
+                     status.blocked.empty() ? "" : ", as " + status.blocked.front().why);
 }
 
 }  // namespace heliostat

@@ -2,14 +2,25 @@
 
 namespace heliostat {
 
-StateSetter::StateSetter(const FabricState& state, std::vector<NodeId> replicas)
-    : replicas_(std::move(replicas)) {
+std::vector<OperatorRequest> requests_that_set(const FabricState& state) {
+  std::vector<OperatorRequest> requests;
+  const auto add = [&](auto body) { requests.push_back({.body = std::move(body)}); };
   add(SetPaused{true});
   ScheduleStep step;
   for (const auto [spine, src, dst] : state.circuits) step.stage.changes.push_back({spine, src, dst});
   if (!state.circuits.empty()) add(ApplySchedule{.schedule = {.staged = true, .steps = {std::move(step)}}});
   if (!state.pins.empty()) add(SetPins{.pin = state.pins});
   for (const Drain& part : state.drains.parts) add(SetDrained{part, true});
+  return requests;
+}
+
+std::unexpected<Error> state_not_set(const std::string& why) {
+  return failed("the recorded state cannot be set up: {}", why);
+}
+
+StateSetter::StateSetter(const FabricState& state, std::vector<NodeId> replicas)
+    : replicas_(std::move(replicas)) {
+  for (OperatorRequest& request : requests_that_set(state)) add(std::move(request.body));
 }
 
 // Their ids are far below those of the run's other requests, which are times.
@@ -40,7 +51,7 @@ Time StateSetter::tick(Time now, Outbox& out) {
   if (reply->outcome == Outcome::kDone) {
     requests_.pop_front();
   } else if (due_ == kLongAgo) {
-    failure_ = failed("the recorded state cannot be set up: {}", reply->text).error();
+    failure_ = state_not_set(reply->text).error();
   } else {
     due_ = now + 10ms;
   }

@@ -1,0 +1,49 @@
+#include "experiment/fast/drain_orders.h"
+
+namespace heliostat::fast {
+
+void DrainOrders::advance(Time now, bool vacated) {
+  if (std::exchange(orders_count_, state_.facts().orders_count) != state_.facts().orders_count || vacated) {
+    send(now);
+  } else if (!any_in_use()) {
+    return;
+  }
+  report_progress(now);
+}
+
+// Orders leave with the leader's next sweep, and a collector passes them on in its answer to a report. The
+// last frames that took a part come a little later still, and the word of them with the report after that.
+void DrainOrders::send(Time now) {
+  const Fabric& fabric = site_.fabric;
+  const Duration period = fabric.control.report_period;
+  const Time at = next_multiple(now, period) + period / 4 + 2 * fabric.rehearsal.hop;
+  const DrainSet& drains = state_.facts().drains;
+  const DrainSet added = drains.without(use_.drains());
+  const DrainSet waited = std::exchange(waiting_, watch_.waiting());
+  use_.set(at + period, drains);
+  for (const Drain& part : added.parts) {
+    if (!part.spine || !state_.steers(*part.spine))
+      use_.use(at + fabric.data_plane.frame_period + period, part);
+  }
+  for (const Drain& part : waited.without(waiting_).parts) {
+    if (part.spine) use_.use(at + period, part);
+  }
+  sent_.push_back({at, drains, !waiting_.empty()});
+}
+
+void DrainOrders::report_progress(Time now) {
+  use_.expire(now);
+  const OrderProgress progress{.orders = state_.facts().orders_id, .drains_in_use = use_.in_use()};
+  if (demand_.progress_of(HostId(0)) == progress) return;
+  DemandUpdate update{.whole = true};
+  for (const HostId host : site_.layout.all_hosts())
+    update.ages.push_back({.host = host, .stamp = {kBoot, 1, now}, .progress = progress});
+  demand_.take(now, 0, update);
+}
+
+void DrainOrders::take(Time end, std::vector<Orders>& orders) {
+  orders.clear();
+  for (; next_due() < end; sent_.pop_front()) orders.push_back(std::move(sent_.front()));
+}
+
+}  // namespace heliostat::fast

@@ -1,0 +1,180 @@
+#include "experiment/fast/requests.h"
+
+#include "control/controller/requests/equipment.h"
+#include "control/controller/requests/request_checks.h"
+#include "experiment/results/conduct/drain_sender.h"
+#include "experiment/results/conduct/schedule_sender.h"
+#include "experiment/results/conduct/state_setter.h"
+#include "protocol/request_kinds.h"
+
+namespace heliostat::fast {
+namespace {
+
+// A call finds the leader and sends it the request, and the leader confirms that it leads.
+constexpr std::int64_t kHopsOfCall = 5;
+constexpr Duration kScheduleLead = 20ms;
+constexpr Duration kRecordedAfterTraffic = 100ms;
+
+}  // namespace
+
+Requests::Requests(const LeaderView& view, const Experiment& experiment, Time ready_at, Rollout& rollout,
+                   const DrainWatch& drains, Proposer& proposer)
+    : site_(view.site),
+      experiment_(experiment),
+      state_(view.state),
+      rollout_(rollout),
+      drains_(drains),
+      proposer_(proposer),
+      counts_(site_),
+      watch_(state_, view.switches, rollout, drains, proposer),
+      reservations_(view, proposer, ready_at) {
+  const Time start =
+      kTraceStart + kHopsOfCall * (site_.fabric.rehearsal.hop + site_.fabric.rehearsal.message);
+  if (experiment.from) {
+    for (OperatorRequest& request : requests_that_set(*experiment.from))
+      add(ready_at, std::move(request.body)).sets_state = true;
+  }
+  if (experiment.schedule) add_schedule(*experiment.schedule);
+  if (experiment.resumes_planning()) add(start + experiment.until_needs_are_heard(), SetPaused{false});
+  for (const Fault& fault : experiment.faults) {
+    add(start + fault.at, request_of(fault)).fault = &fault;
+    judged_at_.push_back(start + fault.at);
+  }
+  std::ranges::stable_sort(calls_, {}, &Call::at);
+  std::ranges::sort(judged_at_);
+}
+
+Requests::Call& Requests::add(Time at, decltype(OperatorRequest::body) body) {
+  last_due_ = std::max(last_due_, at);
+  return calls_.emplace_back(Call{at, {.request = {RequestId(calls_.size() + 1), std::move(body)}}});
+}
+
+// A recording ends where its run did, with its last stages still under way, and so must its replay.
+void Requests::add_schedule(const Schedule& schedule) {
+  add(kTraceStart - kScheduleLead, ApplySchedule{.schedule = schedule,
+                                                 .start = kTraceStart,
+                                                 .pause_planning = !experiment_.plans_beside_schedule,
+                                                 .by_leaders_clock = true});
+  const Duration length = schedule.steps.empty() ? 0s : schedule.steps.back().at;
+  last_due_ = std::max(last_due_, kTraceStart + length);
+  schedule_is_awaited_ = !schedule.staged || length > experiment_.trace.length() + kRecordedAfterTraffic;
+  if (schedule.staged) return;
+  for (const ScheduleStep& step : schedule.steps) judged_at_.push_back(kTraceStart + step.at);
+}
+
+bool Requests::is_committing(const Call& call) const {
+  const OpenRequest& open = call.open;
+  if (open.phase != OpenRequest::Phase::kCommitting) return false;
+  return open.checked_at ? open.checked_at == state_.facts().revision
+                         : state_.find_request(open.request.id) == nullptr;
+}
+
+Time Requests::next_due() const {
+  if (begun_ == calls_.size() || reservations_.is_changing()) return kNever;
+  const auto holds_up = [&](const Call* call) { return call->sets_state || is_committing(*call); };
+  return std::ranges::any_of(open_, holds_up) ? kNever : calls_[begun_].at;
+}
+
+Result<> Requests::advance(Time now) {
+  for (Call* call : open_) {
+    if (is_committing(*call)) continue;
+    call->open.phase = std::max(call->open.phase, OpenRequest::Phase::kRollingOut);
+    if (std::optional<OperatorReply> reply = outcome(now, call->open)) {
+      HELIO_TRY(answer(now, *call, *std::move(reply)));
+    } else if (call->sets_state && now >= kTraceStart - kScheduleLead) {
+      return state_not_set("the switches do not all hold it");
+    }
+  }
+  std::erase_if(open_, [](const Call* call) { return call->reply.has_value(); });
+  if (!state_.reservations().standing().empty() &&
+      std::ranges::none_of(open_, [&](const Call* call) { return is_committing(*call); }))
+    reservations_.advance(now);
+  while (next_due() <= now) {
+    Call& call = calls_[begun_++];
+    if (std::optional<OperatorReply> refusal = submit(now, call.open)) {
+      HELIO_TRY(answer(now, call, *std::move(refusal)));
+    } else {
+      open_.push_back(&call);
+    }
+  }
+  if (experiment_.from && experiment_.schedule && now >= look_at_ &&
+      now < kTraceStart + experiment_.trace.length()) {
+    look_at_ = now + site_.fabric.control.report_period;
+    ControllerStatus status;
+    rollout_.describe(now, status);
+    unmade_ = warning_of_unmade(status);
+  }
+  return {};
+}
+
+Checked<Entry> Requests::entry_for(Time now, OperatorRequest& request) {
+  if (std::holds_alternative<Reserve>(request.body)) return reservations_.entry_for(now, request);
+  for (;;) {
+    counts_.begin_check();
+    Checked<Entry> entry = steering_entry(site_, counts_, state_, now, request);
+    if (counts_.end_check()) return entry;
+    while (!counts_.advance()) continue;
+  }
+}
+
+std::optional<OperatorReply> Requests::outcome(Time now, OpenRequest& open) {
+  if (!std::holds_alternative<Reserve>(open.request.body)) return watch_.outcome(now, open);
+  return rollout_.winding_down() ? std::nullopt
+                                 : reservations_.outcome(now, open.request, open.awaited.cursor);
+}
+
+std::optional<OperatorReply> Requests::submit(Time now, OpenRequest& open) {
+  watch_.note_ports(open);
+  Checked<Entry> entry = entry_for(now, open.request);
+  if (!entry) return refusal_for(entry.error());
+  if (const Checked<> fits = check_equipment(site_, state_, *entry); !fits) return refusal_for(fits.error());
+  if (const Checked<> moved = reservations_.make_way_for(now, *entry); !moved)
+    return refusal_for(moved.error());
+  if (CheckedAt* checked_at = checked_at_of(*entry)) open.checked_at = *checked_at = state_.facts().revision;
+  proposer_.propose(*entry);
+  open.phase = OpenRequest::Phase::kCommitting;
+  return std::nullopt;
+}
+
+Result<> Requests::answer(Time now, Call& call, OperatorReply reply) {
+  if (call.fault == nullptr && reply.outcome != Outcome::kDone)
+    return call.sets_state ? state_not_set(reply.text) : schedule_rejected(reply.text);
+  look_at_ = now;
+  call.reply = std::move(reply);
+  call.answered_at = now + site_.fabric.rehearsal.hop;
+  return {};
+}
+
+bool Requests::is_awaited(const Call& call) const {
+  return !call.reply &&
+         (schedule_is_awaited_ || !std::holds_alternative<ApplySchedule>(call.open.request.body));
+}
+
+bool Requests::awaited() const {
+  return begun_ < calls_.size() ||
+         std::ranges::any_of(open_, [&](const Call* call) { return is_awaited(*call); });
+}
+
+OperatorReply Requests::last_word_on(const Call& call) const {
+  if (call.reply) return *call.reply;
+  const auto view = std::ranges::find(drains_.views(), call.fault->part, &DrainView::part);
+  if (view == drains_.views().end()) return {.outcome = Outcome::kUnknown, .text = "the run ended first"};
+  return {.outcome = Outcome::kCommitted, .text = view->waits};
+}
+
+void Requests::conclude(Ending& ending) const {
+  if (experiment_.from)
+    std::ranges::transform(experiment_.from->drains.parts, std::back_inserter(ending.drained), &Drain::name);
+  for (const Call& call : calls_) {
+    if (call.fault != nullptr) {
+      const auto ended_at = call.reply ? std::optional(call.answered_at - kTraceStart) : std::nullopt;
+      Json& history = call.fault->part ? ending.drains : ending.reservations;
+      history.push_back(history_entry(*call.fault, last_word_on(call), ended_at, ending.warnings));
+    } else if (is_awaited(call)) {
+      ending.warnings.emplace_back(kScheduleUnfinished);
+    }
+  }
+  if (!unmade_.empty()) ending.warnings.push_back(unmade_);
+}
+
+}  // namespace heliostat::fast
