@@ -16,6 +16,7 @@ class CounterSteps {
   CounterSteps(const Site& site, TorId self, ArrivalListener& arrivals, Time now)
       : schedule_(site, site.layout.host_of(self)),
         smoothing_(kSmoothedOver / site.fabric.link),
+        longest_pause_(longest_counter_gap(site.fabric) / 4),
         self_(self),
         arrivals_(arrivals),
         told_until_(step_end(now)),
@@ -54,7 +55,23 @@ class CounterSteps {
     for (const TorId dst : unfinished) active_.add(dst);
     std::ranges::sort(runs_, {}, &ArrivalRun::dst);
     measured_ = {};
+    measured_at_ = now;
+    rates_.clear();
+    for (const ArrivalRun& run : runs_) rates_.emplace_back(run.dst, run.bytes / told);
     tell(end - told, end);
+  }
+
+  // Traffic goes on while its counters cannot be read, and a listener takes silence for none. So the last
+  // rates are repeated until they are `longest` old. Call it at each tick.
+  void bridge_silence(Time now, Duration longest) {
+    if (now < told_until_ + std::max(longest_pause_, 2 * schedule_.period()) || now >= measured_at_ + longest)
+      return;
+    const Time end = step_end(now);
+    const Time start = std::exchange(told_until_, end);
+    runs_.clear();
+    for (const auto& [dst, rate] : rates_)
+      runs_.push_back({dst, std::min(rate * (end - start), kMaxRunBytes)});
+    tell(start, end);
   }
 
   [[nodiscard]] bool sending() const { return !runs_.empty(); }
@@ -85,6 +102,7 @@ class CounterSteps {
 
   ReadSchedule schedule_;
   Duration smoothing_;
+  Duration longest_pause_;
   TorId self_;
   ArrivalListener& arrivals_;
   Time told_until_;
@@ -93,6 +111,8 @@ class CounterSteps {
   WorkList<TorId> active_;
   Duration measured_{};
   std::vector<ArrivalRun> runs_;  // Of the last step.
+  Time measured_at_ = kLongAgo;
+  std::vector<std::pair<TorId, Rate>> rates_;  // As last measured.
 };
 
 }  // namespace heliostat

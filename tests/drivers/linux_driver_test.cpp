@@ -386,6 +386,24 @@ TEST_F(LinuxDriverTest, ReportsNoStopAndTakesNothingUntilItCanRestoreItsRules) {
   EXPECT_EQ(link_to("10.2.0.1"), "second");
 }
 
+TEST_F(LinuxDriverTest, KeepsTheLastRatesWhileItHasNoCounters) {
+  pass(10ms);
+  link_to("10.1.0.1");
+  while (counted_.empty()) pass(250us);
+  const Bytes in_a_ms = counted_[TorId(1)];
+  shell("nft delete table netdev heliostat_tor0");
+  const std::string path = std::getenv("PATH");  // NOLINT(concurrency-mt-unsafe)
+  setenv("PATH", "/nowhere", 1);                 // NOLINT(concurrency-mt-unsafe)
+  pass(400ms);
+  setenv("PATH", path.c_str(), 1);  // NOLINT(concurrency-mt-unsafe)
+  EXPECT_GT(counted_[TorId(1)], in_a_ms * ((400ms - longest_counter_gap(site_->fabric)) / 1ms));
+
+  pass(1s);
+  counted_.clear();
+  pass(100ms);
+  EXPECT_THAT(counted_, testing::IsEmpty());
+}
+
 TEST_F(LinuxDriverTest, OutlastsFlushesAtAnyMoment) {
   light(kFirst);
   std::atomic<bool> flushing = true;

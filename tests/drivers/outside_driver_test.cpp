@@ -101,6 +101,22 @@ TEST_F(OutsideDriverTest, PassesOnCountsOfBadPackets) {
   EXPECT_THAT(out_.notes, testing::Contains(HasSubstr("there is no port 2")));
 }
 
+TEST_F(OutsideDriverTest, KeepsTheLastRatesUntilItGivesASilentAgentUp) {
+  light();
+  pass(500us);
+  say("120F08A89EB1021206080610C8D0071840");  // 1 Gb/s to ToR 6.
+  for (int tick = 0; tick < 4000; ++tick) {
+    if (tick == 2000) agent_ = Descriptor();
+    pass(1ms);
+  }
+  EXPECT_THAT(rates_, testing::Each(std::pair(TorId(6), gbps(1))));
+  EXPECT_GT(arrived_, gbps(1) * (4s - longest_counter_gap(site_.fabric)));
+  pass(1s);
+  rates_.clear();
+  pass(1s);
+  EXPECT_THAT(rates_, testing::IsEmpty());
+}
+
 TEST_F(OutsideDriverTest, DrainsUntilTheReleaseOfThatCircuit) {
   light();
   heard();

@@ -15,6 +15,8 @@ constexpr std::int64_t kManyDestinations = 1024;
 constexpr int kGapsPerLongRead = 3;
 // For the lightest pair that a report would name. One that needs a circuit takes a small part of that.
 constexpr Duration kTimeToEarnCounter = 2ms;
+// A ToR that has had no rules for so long gives up its circuits, which carry nothing meanwhile.
+constexpr Duration kLongestWithoutCounters = 60s;
 
 class LinuxDriver final : public TorDriver {
  public:
@@ -61,6 +63,7 @@ class LinuxDriver final : public TorDriver {
   Time advance(Time now, Outbox& out) override {
     steering_.mend();
     if (now >= counters_due()) read_counters();
+    steps_.bridge_silence(now, kLongestWithoutCounters);
     std::ranges::move(steering_.take_notes(), std::back_inserter(out.notes));
     if (now >= queues_due_) read_queues();
     return std::min(counters_due(), queues_due_);
@@ -132,12 +135,14 @@ class LinuxDriver final : public TorDriver {
   void read_counters() {
     const Time began = clock_();
     std::int64_t active = 0;
+    // Counters that were loaded since the last read have missed a part of its span.
+    const bool whole = steering_.counting_since() <= read_at_;
     steering_.read_counters([&](TorId dst, Bytes bytes) {
       ++active;
-      if (bytes > Bytes()) steps_.count(dst, bytes);
+      if (whole && bytes > Bytes()) steps_.count(dst, bytes);
     });
     const Time before = std::exchange(read_at_, clock_());
-    steps_.end_read(read_at_, read_at_ - before);
+    if (steering_.counting_since() <= before) steps_.end_read(read_at_, read_at_ - before);
     read_gap_ = active < kManyDestinations ? kShortestReadGap + (active * kReadGapPerDestination)
                                            : kGapsPerLongRead * (read_at_ - began);
   }

@@ -114,6 +114,7 @@ void Steering::reload() {
   if (loaded.has_value() == failure_.has_value())
     notes_.push_back(loaded ? "has loaded its rules" : "cannot load its rules: " + loaded.error().message);
   failure_ = loaded ? std::nullopt : std::optional(loaded.error());
+  loaded_at_ = clocks_.agent();
   reload_at_ = loaded ? kNever : clocks_.agent() + kReloadPause;
 }
 

@@ -36,6 +36,8 @@ class Steering {
   // Passes on the bytes sent since the last call, by any path, to each ToR that has a counter, and to
   // kAllTors.
   void read_counters(const std::function<void(TorId, Bytes)>& each);
+  // kNever while it has no rules.
+  [[nodiscard]] Time counting_since() const { return failure_ ? kNever : loaded_at_; }
 
   // Whether the kernel may still divert to the uplink by rules that could not be changed.
   [[nodiscard]] bool out_of_hand(std::uint32_t uplink) const {
@@ -89,6 +91,7 @@ class Steering {
   TorLinks links_;
   Time links_due_ = kLongAgo;
   std::optional<Error> failure_;  // Of the last load. The rules are then unknown.
+  Time loaded_at_;
   Time reload_at_ = kNever;
   std::vector<Uplink> uplinks_;
   std::vector<Intake> limits_;                           // As the kernel has them.

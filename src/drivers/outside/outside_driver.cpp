@@ -77,6 +77,7 @@ class OutsideDriver final : public TorDriver {
       if (!packet) {
         const Duration limit = std::max(kLongestSilence, longest_lease_);
         if (now >= heard_at_ + limit) refuse(fmt::format("it has sent nothing for {} ms", limit / 1ms), out);
+        steps_.bridge_silence(now, limit);
         return steps_.schedule().read_after(now);
       }
       heard_at_ = now;
