@@ -144,6 +144,7 @@ void Rig::connect(int index, int src, int dst) {
   spine.audit.heard(now_, host, {header});
   spine.audit.told(now_, host, {header, false, 1h, {{lit.src, lit.dst, Epoch(1), grant}}});
   hosts_[host]->plane.circuit_up(now_, lit, grant);
+  hosts_[host]->due = now_;
 }
 
 void Rig::release(int index, int src, int dst) {
@@ -318,6 +319,11 @@ void Rig::tick(Host& host) {
     Frames sent = std::get<Frames>(through_codec(Frames{.sender = kRigBoot, .traffic = std::move(traffic)}));
     if (site_.fabric.kind_of(spine) == SpineKind::kDemandAware)
       spines_[spine]->audit.screen(now_, host.id, sent);
+    for (const CircuitFrame& frame : sent.traffic.circuit_frames) {
+      if (!frame.transit.exists()) continue;
+      on_others_circuits_ += frame.bytes;
+      circuit_relays_.insert(frame.dst == frame.transit.receiver ? frame.src : frame.dst);
+    }
     spines_[spine]->crossbar.forward(host.id, std::move(sent.traffic));
     spines_[spine]->due = now_;
   }

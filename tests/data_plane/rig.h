@@ -89,6 +89,9 @@ class Rig {
   [[nodiscard]] std::size_t uplink_messages() const { return uplink_messages_; }
   [[nodiscard]] std::size_t load_messages() const { return load_messages_; }  // That held no frame.
   [[nodiscard]] std::size_t uplink_frames() const { return uplink_frames_; }
+  // The bytes of other pairs that have entered circuits, once for each, and the ToRs that passed them on.
+  [[nodiscard]] Bytes on_others_circuits() const { return on_others_circuits_; }
+  [[nodiscard]] const std::set<TorId>& circuit_relays() const { return circuit_relays_; }
 
  private:
   struct Host;
@@ -127,6 +130,8 @@ class Rig {
   std::size_t uplink_messages_ = 0;
   std::size_t load_messages_ = 0;
   std::size_t uplink_frames_ = 0;  // But for those of spread traffic.
+  Bytes on_others_circuits_;
+  std::set<TorId> circuit_relays_;
 };
 
 // For EXPECT_NEAR.

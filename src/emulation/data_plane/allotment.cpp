@@ -110,6 +110,10 @@ EnumArray<Path, Bytes> take_dearest(EnumArray<Path, Bytes>& parts, Bytes bytes) 
 
 void allot(std::span<Allotment> queues, const UplinkBudget& budget) {
   if (queues.empty()) return;
+  for (Allotment& queue : budget.any_shares ? queues : std::span<Allotment>()) {
+    if (queue.share != nullptr)
+      queue.send(Path::kCircuitRelayed, Rate(queue.share->over_circuits) * budget.span);
+  }
   Bytes rotors = budget.reach.slots > 0 ? send_direct(queues, budget) : Bytes();
   if (budget.relayed_thousandths < 1000) rotors = part_of(rotors, budget.relayed_thousandths, 1000);
   Bytes statics = budget.statics;

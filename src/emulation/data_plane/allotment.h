@@ -12,8 +12,8 @@
 
 namespace heliostat {
 
-inline constexpr std::array kOffCircuit{Path::kRotorDirect, Path::kRotorRelayed, Path::kStatic,
-                                        Path::kPacket};
+inline constexpr std::array kOffCircuit{Path::kRotorDirect, Path::kRotorRelayed, Path::kStatic, Path::kPacket,
+                                        Path::kCircuitRelayed};
 
 inline Bytes on_all_paths(const EnumArray<Path, Bytes>& parts) {
   return std::reduce(parts.items.begin(), parts.items.end());
@@ -64,8 +64,9 @@ struct Allotment {
   }
 };
 
-// Tries rotor direct, then rotor two-hop, then static, then the packet network. The last three are shared
-// max-min fairly, once each pair has had what the link model assures it.
+// Takes what the link model has found for each pair on other pairs' circuits, which the rest of its answer
+// counts on. Then tries rotor direct, then rotor two-hop, then static, then the packet network. The last
+// three are shared max-min fairly, once each pair has had what the link model assures it.
 void allot(std::span<Allotment> queues, const UplinkBudget& budget);
 
 // The highest level at which the amounts, each cut to it, fit into `pool`. Reorders them. Besides them

@@ -111,6 +111,7 @@ struct DataPlane::Parts {
     const TorId dst = grant ? circuit.dst : kNoTor;
     sender(circuit.src).change_circuit(at, circuit.spine, dst, grant.value_or(GrantId()));
     reporter.change_circuit(at, circuit.src, circuit.spine, dst);
+    dispatcher.relay_ports().change_circuit(at, circuit.src, circuit.spine, dst, grant.value_or(GrantId()));
     if (!status(circuit.src).has_had_flows) return;
     const auto port =
         static_cast<std::uint8_t>(circuit.spine.value - site.fabric.first_spine(SpineKind::kDemandAware));
@@ -128,6 +129,8 @@ struct DataPlane::Parts {
   }
 
   void hear(Time now, LoadAnswer& answer) {
+    for (const TorRates& news : answer.rates) dispatcher.relay_ports().hear(now, news);
+    receivers.hear(now, answer.rates);
     if (!rates.hear(now, answer)) reporter.restate(ports.outages());
     reporter.refused(answer.refused);
     at_relays.add(answer.queued_for_a_ms, 1ms);
@@ -220,6 +223,7 @@ void DataPlane::outages_changed(Time /*now*/) { parts_->knows_outages = false; }
 
 Time DataPlane::advance(Time now, Time horizon) {
   parts_->learn_outages(now);
+  parts_->dispatcher.relay_ports().set_horizon(horizon);
   const std::size_t share_of_backlog = parts_->ingress.waiting() / kMostSlicesInBacklog;
   const std::int64_t budget =
       settle(now, std::max(kWorkPerAdvance, static_cast<std::int64_t>(share_of_backlog)));

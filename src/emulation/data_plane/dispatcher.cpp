@@ -22,10 +22,12 @@ Dispatcher::Dispatcher(const Site& site, HostId host, const Grain& grain, Paths&
       paths_(paths),
       ports_(ports),
       ledger_(ledger),
+      relay_ports_(site, host),
       batcher_(site.fabric.switch_count(), host.value,
                [&](SpineId spine) { return message_period(site, site.fabric.kind_of(spine)); }) {}
 
 void Dispatcher::send(TorId src, Path path, Cargo cargo) {
+  if (path == Path::kCircuitRelayed) return send_over_circuits(src, cargo);
   const bool spread = cargo.dst == kAllTors;
   if (spread && (path == Path::kRotorDirect || path == Path::kPacket) && !cargo.lost) {
     const SpineKind kind = path == Path::kPacket ? SpineKind::kPacket : SpineKind::kRotor;
@@ -42,6 +44,53 @@ void Dispatcher::send(TorId src, Path path, Cargo cargo) {
     if (spread) cargo.dst = paths_.any_tor_but(src);
     send_piece(src, path, cargo);
   }
+}
+
+void Dispatcher::send_over_circuits(TorId src, const Cargo& cargo) {
+  // The parts of a flow to all ToRs have their receivers already, and so no routes.
+  std::span<const RelayPorts::Route> routes = relay_ports_.routes(src, cargo.to_all ? kNoTor : cargo.dst);
+  const TorId any = cargo.dst == kAllTors ? paths_.any_tor_but(src) : cargo.dst;
+  const RelayPorts::Route forgotten{{cargo.dst, src, any, any}};
+  if (routes.empty()) routes = {&forgotten, 1};
+  for (std::int64_t index = 0; const RelayPorts::Route& known : routes) {
+    Cargo piece = cargo;
+    for (Bytes left = (cargo.bytes + Bytes(index++)) / std::ssize(routes); left > Bytes();
+         left -= piece.bytes) {
+      piece.bytes = std::min(left, grain_.piece());
+      send_on_route(src, known.route, piece);
+    }
+  }
+}
+
+// This host may know of a fault or a drain before the link model does.
+void Dispatcher::send_on_route(TorId src, const CircuitRoute& route, Cargo cargo) {
+  const Outages& outages = paths_.outages();
+  const auto is_out = [&](TorId relay) {
+    return relay != src && relay != route.receiver &&
+           (outages.down(relay) || outages.drains.has({.tor = relay}));
+  };
+  const bool open = !is_out(route.first) && !is_out(route.last) && !outages.down(route.receiver);
+  cargo.receiver = route.receiver;
+  cargo.dst = open ? route.last : route.receiver;
+  if (open && route.first != src) return cross_circuit(src, route.first, cargo);
+  send_piece(src, Path::kRotorDirect, cargo);
+}
+
+// Each call leaves one part less of the route, so no cargo loops.
+void Dispatcher::relay(TorId here, Cargo cargo) {
+  if (here != cargo.dst) {
+    if (paths_.outages().down(cargo.dst)) cargo.dst = cargo.receiver;
+    return send_piece(here, Path::kRotorDirect, cargo);
+  }
+  cargo.dst = cargo.receiver;
+  cross_circuit(here, cargo.receiver, cargo);
+}
+
+void Dispatcher::cross_circuit(TorId here, TorId next, Cargo cargo) {
+  if (!paths_.outages().down(next))
+    cargo.bytes = relay_ports_.send(here, next, cargo, paths_.outages(), batcher_);
+  cargo.dst = cargo.receiver;
+  if (cargo.bytes > Bytes()) send_piece(here, Path::kRotorDirect, cargo);
 }
 
 // A flow whose note is lost would never finish, though its bytes may take other spines. So one spine's
@@ -137,7 +186,8 @@ void Dispatcher::send_static(TorId from, const StaticRoute& route, const Cargo& 
       drop(cargo);
     return;
   }
-  const bool announces = route.size() > kMostUnannouncedHops && !rerouted && !cargo.of_flows() && !cargo.lost;
+  const bool announces = route.size() > kMostUnannouncedHops && !rerouted && !cargo.of_flows() &&
+                         !cargo.lost && !cargo.over_circuits();
   const std::optional<SpineId> ahead = announces ? paths_.spine_that_reaches(cargo.dst) : std::nullopt;
   if (ahead) batcher_[*ahead].route_notes.push_back({cargo});
   batcher_[route.front()].static_frames.push_back({from,

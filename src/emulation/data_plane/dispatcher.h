@@ -3,6 +3,7 @@
 #include "emulation/data_plane/frame_outlet.h"
 #include "emulation/data_plane/grain.h"
 #include "emulation/data_plane/paths.h"
+#include "emulation/data_plane/relay_ports.h"
 #include "emulation/data_plane/uplink_ports.h"
 #include "protocol/frame_batcher.h"
 
@@ -24,6 +25,8 @@ class Dispatcher final : public FrameOutlet {
   void send(CircuitNote note);
   void relay(const RotorFrame& frame) override;
   void relay(StaticFrame frame) override;
+  void relay(TorId here, Cargo cargo) override;
+  RelayPorts& relay_ports() { return relay_ports_; }
   // The paths that there would be if the spines that this host does not hear worked for the others.
   Paths& hoped_paths();
 
@@ -31,6 +34,10 @@ class Dispatcher final : public FrameOutlet {
   void count_held(ByteCounter& held) const { batcher_.count_held(held); }
 
  private:
+  void send_over_circuits(TorId src, const Cargo& cargo);
+  void send_on_route(TorId src, const CircuitRoute& route, Cargo cargo);
+  // What the circuits to `next` do not take goes straight to its receiver by other paths.
+  void cross_circuit(TorId here, TorId next, Cargo cargo);
   void send_piece(TorId src, Path path, const Cargo& cargo);
   void send_static(TorId from, const StaticRoute& route, const Cargo& cargo, bool rerouted);
   bool send_by_packets(TorId from, const Cargo& cargo);
@@ -48,6 +55,7 @@ class Dispatcher final : public FrameOutlet {
   Outages hoped_for_;
   UplinkPorts& ports_;
   Ledger& ledger_;
+  RelayPorts relay_ports_;
   FrameBatcher<SpineId> batcher_;
   // Each takes all spread traffic of its kind until the next advance().
   EnumArray<SpineKind, std::optional<SpineId>> spread_spines_;

@@ -33,9 +33,10 @@ void DrainUse::note(Time now, SpineId spine, const Traffic& traffic) {
     use(now, {spine, to});
     if (to != dst) use(now, {.tor = to});
   };
-  for (const CircuitFrame& frame : traffic.circuit_frames) hop(frame.src, frame.dst, frame.dst);
-  for (const RotorFrame& frame : traffic.rotor_frames) hop(frame.from, frame.to, frame.cargo.dst);
-  for (const StaticFrame& frame : traffic.static_frames) hop(frame.from, frame.to, frame.cargo.dst);
+  for (const CircuitFrame& frame : traffic.circuit_frames)
+    hop(frame.src, frame.dst, frame.transit.exists() ? frame.transit.receiver : frame.dst);
+  for (const RotorFrame& frame : traffic.rotor_frames) hop(frame.from, frame.to, frame.cargo.bound_for());
+  for (const StaticFrame& frame : traffic.static_frames) hop(frame.from, frame.to, frame.cargo.bound_for());
   if (traffic.spread_frames.empty() || !drains_.has_any_port(spine)) return;
   for (const Drain& part : drains_.parts) {
     if (part.spine == spine) use(now, part);

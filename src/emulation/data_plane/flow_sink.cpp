@@ -101,7 +101,8 @@ bool FlowSink::settle(Time now, Time until, UplinkPorts::Stall stall, const Room
     begin_slice();
     if (active_.empty()) continue;
     const Time end = next_multiple(clock_, fabric_.data_plane.frame_period / kSlicesInRound);
-    serve_slice(std::min({until, end, clock_ < stall.from ? stall.from : kNever}), room_at(clock_));
+    const Room room = room_at(clock_);
+    serve_slice(std::min({until, end, room.until, clock_ < stall.from ? stall.from : kNever}), room);
   }
 
   bool busy = !turns_.empty() || !active_.empty();

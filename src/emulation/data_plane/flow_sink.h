@@ -27,8 +27,10 @@ class FlowSink {
     Rate statics;
     Rate servers;
     Rate packet;
+    Rate last_hops;       // On other pairs' circuits.
+    Time until = kNever;  // When that changes.
 
-    [[nodiscard]] Rate downlinks() const { return rotors + statics + packet; }
+    [[nodiscard]] Rate downlinks() const { return rotors + statics + packet + last_hops; }
   };
   // A ToR's flows to all ToRs are served apart from those to this one, as if it were another source.
   struct Source {

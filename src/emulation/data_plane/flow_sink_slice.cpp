@@ -218,6 +218,11 @@ void FlowSink::count_late(const PairPart& share, Bytes rest, std::int64_t flows_
   PairArrivals& arrivals = share.pair->arrivals;
   if (room.rotors + room.statics == Rate()) return arrivals.served(rest);
   const Rate all = std::clamp(off_circuits_, Rate(1), room.rotors + room.statics);
+  if (const Rate beyond = std::min(off_circuits_ - all - room.packet, room.last_hops); beyond > Rate()) {
+    const Bytes relayed(mul_div(rest.value, beyond.value, off_circuits_.value));
+    arrivals.served_late(Path::kCircuitRelayed, relayed);
+    rest -= relayed;
+  }
   if (const Rate beyond = std::min(off_circuits_ - all, room.packet); beyond > Rate()) {
     const Bytes on_packets(mul_div(rest.value, beyond.value, (all + beyond).value));
     arrivals.served_late(Path::kPacket, on_packets);

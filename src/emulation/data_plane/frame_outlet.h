@@ -17,6 +17,8 @@ class FrameOutlet {
   // Both pass on a frame that has reached a ToR other than its destination.
   virtual void relay(const RotorFrame& frame) = 0;
   virtual void relay(StaticFrame frame) = 0;
+  // For cargo over other pairs' circuits, at the end of its first hop or the start of its last.
+  virtual void relay(TorId here, Cargo cargo) = 0;
 };
 
 }  // namespace heliostat

@@ -167,7 +167,7 @@ void LoadReporter::move_port(const Event& move, std::vector<LoadChange>& changes
 
 void LoadReporter::change_rate(const Event& edge, std::vector<LoadChange>& changes) {
   std::vector<FeedRate>& rates = rates_[edge.src.value - first_.value];
-  const ShortRate before = load_of(edge.at, edge.src, edge.dst).rate;
+  const LoadChange before = load_of(edge.at, edge.src, edge.dst);
   auto pair = first_from(rates, edge.dst, &FeedRate::dst);
   while (pair != rates.end() && pair->dst == edge.dst && pair->feed != edge.index) ++pair;
   if (pair == rates.end() || pair->dst != edge.dst) {
@@ -179,8 +179,9 @@ void LoadReporter::change_rate(const Event& edge, std::vector<LoadChange>& chang
     rates.erase(pair);
     --feeds_[edge.index].pairs;
   }
-  if (const LoadChange change = load_of(edge.at, edge.src, edge.dst); change.rate != before)
-    changes.push_back(change);
+  LoadChange change = load_of(edge.at, edge.src, edge.dst);
+  change.same_rate = change.rate == before.rate;
+  if (!change.same_rate || change.spare != before.spare) changes.push_back(change);
   if (!site_.fabric.servers_keep_up()) follow_servers(edge.at, edge.src, changes);
 }
 
@@ -255,7 +256,11 @@ LoadChange LoadReporter::load_of(Time at, TorId src, TorId dst) {
   const std::int64_t queues = dst == kAllTors ? static_cast<std::int64_t>(site_.fabric.tors) - 1 : 1;
   rate =
       std::min(rate, levels_[src.value - first_.value] * queues) - (site_.fabric.link * std::int64_t{count});
-  return {src, dst, at, rate > kRoundedAway ? std::min(rate, kMostLoad) : Rate(), count};
+  LoadChange change{src, dst, at, rate > kRoundedAway ? std::min(rate, kMostLoad) : Rate(), count};
+  if (rate < Rate() && site_.fabric.relays_over_circuits())
+    change.spare =
+        static_cast<std::uint16_t>((kRoundedAway - rate) * LoadChange::kPartsOfLink / site_.fabric.link);
+  return change;
 }
 
 }  // namespace heliostat

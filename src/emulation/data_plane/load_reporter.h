@@ -9,8 +9,8 @@
 
 namespace heliostat {
 
-// Tells the link model each change in what this host's pairs have beyond their circuits. It goes by the
-// feeds' edges, since steps come later and give only means.
+// Tells the link model each change in what this host's pairs have beyond their circuits, or leave of
+// them. It goes by the feeds' edges, since steps come later and give only means.
 class LoadReporter {
  public:
   // The site outlives this.

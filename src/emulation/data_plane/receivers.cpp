@@ -116,6 +116,20 @@ void Receivers::lose(Time now, const RelayLoss& loss) {
   at_relays_.add(loss.dst, round, loss.bytes - dropped_early_.take(loss.dst, round, loss.bytes));
 }
 
+void Receivers::hear(Time now, std::span<const TorRates> rates) {
+  for (const TorRates& news : rates) {
+    if (news.relayed_flows.value == 0 && !relayed_flows_.contains(news.tor)) continue;
+    std::map<Time, Rate>& known = relayed_flows_[news.tor];
+    if (known.empty() || known.rbegin()->second != Rate(news.relayed_flows)) {
+      const Time from = std::min(news.from, now);
+      known[known.empty() ? from : std::max(from, known.rbegin()->first)] = news.relayed_flows;
+    }
+    while (known.size() > 1 && std::next(known.begin())->first < now - 2 * FlowSink::kLatestNote)
+      known.erase(known.begin());
+    if (known.size() == 1 && known.begin()->second == Rate()) relayed_flows_.erase(news.tor);
+  }
+}
+
 Time Receivers::advance(Time now, UplinkPorts::Stall stall) {
   const Time deal_at = deal_spread(now);
   return std::min({deal_at, to_servers_.advance(now), settle_flows(now, stall)});
@@ -128,8 +142,8 @@ Time Receivers::settle_flows(Time now, UplinkPorts::Stall stall) {
   for (auto& entry : sinks_) {
     Sink& sink = entry.second;
     if (!sink.busy) continue;
-    sink.busy = sink.flows.settle(
-        now, until, stall, [&](Time at) { return room_for_flows(entry.first, sink, rounds_.number_at(at)); });
+    sink.busy =
+        sink.flows.settle(now, until, stall, [&](Time at) { return room_for_flows(entry.first, sink, at); });
     if (sink.busy) settle_at_ = now + rounds_.length();
   }
   std::erase_if(sinks_, [](const auto& entry) { return entry.second.flows.empty(); });
@@ -186,11 +200,22 @@ void Receivers::prefetch(const Traffic& traffic) const {
 
 void Receivers::take(const CircuitFrame& frame) {
   if (!ours(frame.dst, frame.bytes)) return;
+  if (const CircuitTransit& transit = frame.transit; transit.exists()) {
+    return take_over_circuits(frame.dst, {transit.dst, frame.rounds, transit.to_all, false, transit.src,
+                                          frame.batch, frame.bytes, transit.receiver});
+  }
   if (frame.of_flows > Bytes())
     sink(frame.dst).flows.hold(now_, {frame.src}, frame.batch, Path::kCircuit, frame.of_flows);
   if (const auto found = sinks_.find(frame.dst); found != sinks_.end() && found->second.busy)
     found->second.flows.note_streams(frame);
   deliver(Path::kCircuit, {.dst = frame.dst, .rounds = frame.rounds, .bytes = frame.bytes - frame.of_flows});
+}
+
+// The link model has found room for these bytes on all their links, so only the servers' book is charged.
+void Receivers::take_over_circuits(TorId here, Cargo cargo) {
+  if (here != cargo.receiver) return dispatcher_.relay(here, cargo);
+  cargo.dst = here;
+  deliver(Path::kCircuitRelayed, cargo);
 }
 
 void Receivers::for_each_round(const Cargo& cargo, auto&& take) {
@@ -204,6 +229,7 @@ void Receivers::take(RotorFrame frame) {
   if (!ours(frame.to, cargo.bytes)) return;
   // A first hop takes only slots that are spare, so it crowds nothing out of the downlinks.
   if (frame.to != cargo.dst) return dispatcher_.relay(frame);
+  if (cargo.over_circuits()) return take_over_circuits(frame.to, cargo);
   const Path path = frame.relayed ? Path::kRotorRelayed : Path::kRotorDirect;
   if (cargo.of_flows()) return deliver(path, cargo);
   if (cargo.lost) return drop(cargo.dst, frame.cargo, cargo.bytes);
@@ -236,6 +262,7 @@ void Receivers::take(StaticFrame frame) {
   Cargo& cargo = frame.cargo;
   if (!ours(frame.to, cargo.bytes)) return;
   if (frame.to != cargo.dst) return dispatcher_.relay(std::move(frame));
+  if (cargo.over_circuits()) return take_over_circuits(frame.to, cargo);
   if (frame.announced) {
     for_each_round(cargo, [&](std::int64_t round, Cargo part) {
       drop(part.dst, part, on_long_routes_.take(part.dst, round, part.bytes));
@@ -250,6 +277,7 @@ void Receivers::take(StaticFrame frame) {
 
 void Receivers::take_from_packets(Cargo cargo) {
   if (!ours(cargo.dst, cargo.bytes)) return;
+  if (cargo.over_circuits()) return take_over_circuits(cargo.dst, cargo);
   squeeze(cargo.dst, packets_, cargo);
   deliver(Path::kPacket, cargo);
 }
@@ -355,6 +383,16 @@ void Receivers::enter(Path path, const Cargo& cargo) {
     if (servers_keep_up_) return timeline_.deliver(round, path, part);
     to_servers_.deliver(index_of(cargo.dst), round, round_, path, part);
   });
+}
+
+FlowSink::Room Receivers::room_for_flows(TorId tor, Sink& sink, Time at) const {
+  FlowSink::Room room = room_for_flows(tor, sink, rounds_.number_at(at));
+  const auto known = relayed_flows_.find(tor);
+  if (known == relayed_flows_.end()) return room;
+  const auto next = known->second.upper_bound(at);
+  if (next != known->second.begin()) room.last_hops = std::prev(next)->second;
+  if (next != known->second.end()) room.until = next->first;
+  return room;
 }
 
 // Flows get what other traffic left in `round`. What has come too late for its own round takes room in this,

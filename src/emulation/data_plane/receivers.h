@@ -26,6 +26,8 @@ class Receivers {
   void arrive(Time now, SpineKind kind, const ClockOffset& clock, Traffic& traffic);
   // Takes these bytes out of that ToR's rotor frames of the same round.
   void lose(Time now, const RelayLoss& loss);
+  // Notes the rates at which other pairs' circuits bring flows.
+  void hear(Time now, std::span<const TorRates> rates);
   // Takes the ToRs' downlinks that work from `paths`.
   void paths_changed(Time now, const Paths& paths);
   Time advance(Time now, UplinkPorts::Stall stall);
@@ -65,6 +67,7 @@ class Receivers {
   void take(RotorFrame frame);
   void take(StaticFrame frame);
   void take_from_packets(Cargo cargo);
+  void take_over_circuits(TorId here, Cargo cargo);
   void take_spread(std::int64_t round, Bytes bytes);
   void take_spread_from_packets(std::int64_t round, Bytes bytes);
   // Returns when to call it again.
@@ -84,6 +87,7 @@ class Receivers {
   void enter(Path path, const Cargo& cargo);
   Time settle_flows(Time now, UplinkPorts::Stall stall);
   FlowSink::Room room_for_flows(TorId tor, Sink& sink, std::int64_t round) const;
+  FlowSink::Room room_for_flows(TorId tor, Sink& sink, Time at) const;
 
   const Site& site_;
   TorId first_;
@@ -117,6 +121,7 @@ class Receivers {
   NoteCopies notes_;
   Queueing of_flows_;
   std::map<TorId, Sink> sinks_;
+  std::map<TorId, std::map<Time, Rate>> relayed_flows_;  // Each rate from that time on.
   Time settle_at_ = kNever;
   std::int64_t work_ = 0;
 };

@@ -211,7 +211,8 @@ void Sender::send_frames(bool on_all_circuits) {
     }
     if (const SendSpan& sent = queue.sent; !sent.empty()) {
       const Bytes most = std::max({queue.unframed[Path::kRotorDirect], queue.unframed[Path::kRotorRelayed],
-                                   queue.unframed[Path::kStatic], queue.unframed[Path::kPacket]});
+                                   queue.unframed[Path::kStatic], queue.unframed[Path::kPacket],
+                                   queue.unframed[Path::kCircuitRelayed]});
       const bool may_wait = steady && most + queue.lost <= trickle && sent.steady() && sent.end() == clock_ &&
                             sent.start() >= oldest_kept;
       if (!may_wait) send_other_frames(queue);
@@ -253,7 +254,7 @@ void Sender::gather(SendQueue& queue, const Slice& slice, const Allotment& allot
     }
   }
   const Bytes on_rotors = sent[Path::kRotorDirect] + sent[Path::kRotorRelayed];
-  const Bytes on_others = sent[Path::kStatic] + sent[Path::kPacket];
+  const Bytes on_others = sent[Path::kStatic] + sent[Path::kPacket] + sent[Path::kCircuitRelayed];
   if (on_rotors + on_others == Bytes()) return;
   const SendSpan::Sent rates{slice.start, slice.end(), on_rotors / slice.span,
                              on_others == Bytes() ? Rate() : on_others / slice.span};

@@ -197,6 +197,7 @@ Duration Sender::until_backlog_clears(const Slice& slice) const {
   for (const Allotment& allotment : context_.allotments) {
     if (allotment.unserved > Bytes()) return slice.span;
     spare -= on_all_paths(allotment.sent) - allotment.sent[Path::kCircuit];
+    if (allotment.share != nullptr) spare += Rate(allotment.share->over_circuits) * slice.span;
   }
   return Duration(mul_div(slice.span.count(), queued_.value, (queued_ + spare).value) + 1);
 }

@@ -57,6 +57,7 @@ void SlotWaits::add(const Allotment& allotment, TorId dst, std::optional<Duratio
     queueing_.add(relayed, *relay_wait + (2 * hop_));
   }
   queueing_.add(streams[Path::kStatic], hop_ * paths_.static_hops() / 1000);
+  if (streams[Path::kCircuitRelayed] > Bytes()) queueing_.add(streams[Path::kCircuitRelayed], 2 * hop_);
   if (streams[Path::kPacket] > Bytes())
     queueing_.add(streams[Path::kPacket], 2 * (site_.fabric.data_plane.packet / site_.fabric.packet.speed));
   if (const Bytes of_flows = on_all_paths(streams) - allotment.streams; of_flows > Bytes())

@@ -13,6 +13,8 @@ constexpr std::int64_t kStretchesInRead = 8;
 constexpr Duration kLongestStretch = 20ms;
 constexpr Duration kFarthestBehind = 200ms;  // No host waits for so long.
 constexpr int kMostAttempts = 3;
+constexpr int kMostDiversions = 3;
+constexpr Duration kUntilQueuesAreFull = 1s;
 
 // Relays' queues fill one by one. Losses that have moved by less than this share wait until they are stale.
 constexpr float kLossSlack = 0.02F;
@@ -39,6 +41,7 @@ LinkModel::LinkModel(const Site& site)
       watched_(site.fabric.tors),
       averaged_(site.fabric.tors),
       detailed_{WorkList<TorId>(site.fabric.tors), [this](TorId src) { sources_[src].unfold(); }},
+      circuits_(site.fabric, sources_, demands_, detailed_, *rotors_),
       news_(site) {
   sources_.reserve(site.fabric.tors);
   for (const TorId tor : demands_.ids())
@@ -49,6 +52,7 @@ void LinkModel::set_outages(const Outages& outages) {
   rotors_->set_outages(outages);
   statics_.set_outages(outages);
   packets_.set_outages(outages);
+  circuits_.set_outages(outages);
   changed_ = true;
   uncrowded_ = false;
 }
@@ -111,7 +115,7 @@ void LinkModel::run_stretch(Duration shortest, Time horizon) {
   averaged_.drain([&](TorId src) { note(src, sources_[src].end_averaging(*rotors_)); });
   const Time next_change = take_changes(shortest);
   Time end = averaged_.empty() ? std::min(next_change, horizon) : clock_;
-  for (const TorId src : watched_.ids()) changed_ |= sources_[src].review(shortest, *rotors_);
+  for (const TorId src : watched_.ids()) changed_ |= sources_[src].review(shortest, *rotors_, short_of_room_);
   const bool will_do = uncrowded_ && rotors_->far_from_full() && clock_ < solved_at_ + stale_after_;
   if ((changed_ && !will_do) || losses_change_within(shortest)) solve(shortest);
   if (changed_) end = std::min(end, solved_at_ + stale_after_);
@@ -132,6 +136,8 @@ Time LinkModel::take_changes(Duration span) {
         prefetch(std::span(&sources_[report[host.taken + kAhead].src], 1));
       const LoadChange& change = report[host.taken];
       note(change.src, sources_[change.src].take(change, clock_, span, *rotors_));
+      changed_ |=
+          short_of_room_ && (change.same_rate || change.circuits > 0 || !circuits_.involved().empty());
       if (++host.taken == report.size()) {
         host.reports.pop_front();
         host.taken = 0;
@@ -176,12 +182,8 @@ void LinkModel::solve(Duration span) {
   any_flows_ = false;
   for (const TorId src : detailed_.ids()) any_flows_ |= sources_[src].offer_flows();
   if (any_flows_) limit_flows_to_receivers();
-  std::size_t work = 0;
-  for (int attempt = 0; attempt == 0 || (attempt < kMostAttempts && redivide(attempt == 1)); ++attempt) {
-    work += rotors_->solve(demands_, span, detailed_, excesses_);
-    work += statics_.solve(detailed_.ids(), excesses_, span);
-    work += packets_.solve(detailed_.ids(), demands_);
-  }
+  const std::size_t work =
+      site_.fabric.relays_over_circuits() ? solve_with_circuits(span) : solve_always_on(span);
   flows_queued_ = any_flows_ ? find_flows_queued() : 0;
   uncrowded_ = flows_queued_ == 0;
   for (const TorId src : detailed_.ids()) {
@@ -193,7 +195,42 @@ void LinkModel::solve(Duration span) {
   }
   changed_ = statics_.unfinished();
   solved_at_ = clock_;
-  spend(work + news_.add_solution(clock_, *rotors_, statics_, detailed_.ids(), sources_));
+  spend(work + news_.add_solution(clock_, *rotors_, statics_, circuits_, detailed_.ids(), sources_));
+}
+
+std::size_t LinkModel::solve_always_on(Duration span) {
+  std::size_t work = 0;
+  for (int attempt = 0; attempt == 0 || (attempt < kMostAttempts && redivide(attempt == 1)); ++attempt) {
+    work += rotors_->solve(demands_, span, detailed_, excesses_);
+    work += statics_.solve(detailed_.ids(), excesses_, span);
+    work += packets_.solve(detailed_.ids(), demands_);
+  }
+  for (const TorId src : rotors_->exact() ? std::span(detailed_.ids()) : std::span<const TorId>()) {
+    for (PairRates& demand : demands_[src]) {
+      demand.static_room = 1;
+      demand.static_turns = 0;
+    }
+  }
+  return work;
+}
+
+// Circuits take what the other paths would lose once their relays' queues were full. Going by what those lose
+// in this stretch would keep them full.
+std::size_t LinkModel::solve_with_circuits(Duration span) {
+  Duration ahead = circuits_.involved().empty() ? span : kUntilQueuesAreFull;
+  circuits_.forget();
+  std::size_t work = solve_always_on(ahead);
+  const bool filling = losses_change_within(kUntilQueuesAreFull);
+  short_of_room_ = filling || circuits_.needed();
+  const bool relays = short_of_room_ && circuits_.gather();
+  if (relays) {
+    if (filling) work += solve_always_on(ahead = kUntilQueuesAreFull);
+    for (int round = 0; round < kMostDiversions && circuits_.divert(round); ++round)
+      work += solve_always_on(ahead = kUntilQueuesAreFull);
+  }
+  if (ahead != span && (rotors_->queues().change_within(span, 0) || statics_.queues().change_within(span, 0)))
+    work += solve_always_on(span);
+  return work + (relays ? circuits_.finish() : 0);
 }
 
 void LinkModel::spend(std::size_t work) {
@@ -258,9 +295,16 @@ void LinkModel::limit_flows_to_receivers() {
   for (auto first = flows.begin(); first != flows.end();) {
     const TorId dst = (*first)->dst;
     const std::span together(first, std::ranges::upper_bound(flows, dst, {}, &PairRates::dst));
-    const float room = in_mbps(std::min(downlinks, fabric.servers)) - rotors_->streams_to(dst);
-    const float level = water_level(together, &PairRates::wanted, std::max(room, in_mbps(fabric.link)));
-    for (PairRates* demand : together) demand->wanted = std::min(demand->wanted, level);
+    const auto level_within = [&](Rate links) {
+      return water_level(together, &PairRates::wanted,
+                         std::max(in_mbps(links) - rotors_->streams_to(dst), in_mbps(fabric.link)));
+    };
+    const float level = level_within(std::min(downlinks, fabric.servers));
+    const float for_servers = level_within(fabric.servers);
+    for (PairRates* demand : together) {
+      demand->beyond_receiver = std::max(std::min(demand->wanted, for_servers) - level, 0.0F);
+      demand->wanted = std::min(demand->wanted, level);
+    }
     first += std::ssize(together);
   }
 }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/work_list.h"
+#include "emulation/link_model/circuit_solver.h"
 #include "emulation/link_model/packet_solver.h"
 #include "emulation/link_model/rate_news.h"
 #include "emulation/link_model/rotor_solver.h"
@@ -15,7 +16,8 @@
 
 namespace heliostat {
 
-// The load on the rotor, static and packet links of a whole fabric, a little in the past.
+// The load on the rotor, static and packet links of a whole fabric, and what its circuits relay, a little in
+// the past.
 //
 // A real ToR sees its transit at once, but frames bring it a period or more late. So hosts report each change
 // of their ToRs' rates, and this works out what every ToR relayed, could send, and lost further on. Its work
@@ -59,6 +61,9 @@ class LinkModel {
   void note(TorId src, SourceQueues::Effect effect);
   void pass(Duration span);
   void solve(Duration span);
+  // Both return a measure of the work.
+  std::size_t solve_always_on(Duration span);
+  std::size_t solve_with_circuits(Duration span);
   bool losses_change_within(Duration span);
   bool redivide(bool first);
   void limit_flows_to_receivers();
@@ -78,6 +83,7 @@ class LinkModel {
   WorkList<TorId> watched_;  // Their queues may change in the next stretch.
   WorkList<TorId> averaged_;
   Detailed detailed_;  // In the last solution.
+  CircuitSolver circuits_;
   std::vector<TorId> scratch_;
   RateNews news_;
 
@@ -86,11 +92,12 @@ class LinkModel {
   Time solved_at_ = kLongAgo;
   Time paid_until_ = kLongAgo;  // The work so far, at the pace that is allowed.
   std::size_t work_in_slice_ = 0;
-  double relay_waiting_ = 0;  // In bits times microseconds.
-  double flows_queued_ = 0;   // In bits, at relays, in the last solution.
-  bool any_flows_ = false;    // In the last solution.
-  bool changed_ = false;      // Since the last solution.
-  bool uncrowded_ = false;    // In it, the rotors carried everything.
+  double relay_waiting_ = 0;    // In bits times microseconds.
+  double flows_queued_ = 0;     // In bits, at relays, in the last solution.
+  bool any_flows_ = false;      // In the last solution.
+  bool short_of_room_ = false;  // In it, circuits relayed, or would have if they had had room.
+  bool changed_ = false;        // Since the last solution.
+  bool uncrowded_ = false;      // In it, the rotors carried everything.
 };
 
 }  // namespace heliostat

@@ -39,7 +39,29 @@ std::size_t PacketSolver::solve(std::span<const TorId> tors, Demands& demands) {
     }
     work += own.size() * kWorkForDemand;
   }
+  if (fabric_.relays_over_circuits()) find_losses(tors, demands);
   return work;
+}
+
+void PacketSolver::find_losses(std::span<const TorId> tors, Demands& demands) {
+  const auto for_each_stream = [&](auto&& visit) {
+    for (const TorId src : tors) {
+      for (PairRates& demand : demands[src]) {
+        if (!demand.elastic && demand.packet.sent > 0) visit(demand);
+      }
+    }
+  };
+  std::ranges::fill(sent_to_, 0.0F);
+  float spread = 0;
+  for_each_stream([&](PairRates& demand) {
+    (demand.dst == kAllTors ? spread : sent_to_[demand.dst]) += demand.packet.sent;
+  });
+  const float room =
+      std::max(in_mbps(fabric_.packet.speed) - (spread / static_cast<float>(fabric_.tors)), 0.0F);
+  for_each_stream([&](PairRates& demand) {
+    if (demand.dst != kAllTors && sent_to_[demand.dst] > room * (1 + kRounding))
+      demand.packet.lost = demand.packet.sent * (1 - (room / sent_to_[demand.dst]));
+  });
 }
 
 }  // namespace heliostat

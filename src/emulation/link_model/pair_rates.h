@@ -38,11 +38,13 @@ struct PairRates {
   float spread = 0;        // The share of it that is from rows for all ToRs.
   float static_room = 1;   // The share of what it would rather not keep waiting that static spines can take.
   float static_turns = 0;  // The share of its excess that they take while its ToR is behind.
+  float beyond_receiver = 0;  // What flows would want besides, if their receiver's downlinks had room.
 
   float direct = 0;
   RelayedRates relayed;
   RelayedRates statics;
   RelayedRates packet;
+  float over_circuits = 0;  // Of other pairs. It is no part of sent().
   bool has_path = false;
 
   [[nodiscard]] float sent() const { return direct + relayed.sent + statics.sent + packet.sent; }

@@ -26,12 +26,13 @@ RateNews::RateNews(const Site& site)
       errors_(site.fabric.tors),
       shares_(site.fabric.tors),
       in_solution_(site.fabric.tors),
+      relaying_(site.fabric.tors),
       changed_(site.fabric.tors),
       last_loss_(site.fabric.tors),
       drafts_(site.layout.hosts) {}
 
 std::size_t RateNews::add_solution(Time from, const RotorSolver& rotors, const StaticSolver& statics,
-                                   std::span<const TorId> detailed,
+                                   const CircuitSolver& circuits, std::span<const TorId> detailed,
                                    const IdVector<TorId, SourceQueues>& sources) {
   std::size_t work = 2 * shares_.size();
   const std::vector<TorId> had_shares = std::exchange(with_shares_, {});
@@ -58,17 +59,37 @@ std::size_t RateNews::add_solution(Time from, const RotorSolver& rotors, const S
     return std::min(rotors.queued()[tor] + statics.queued()[tor], buffer / 2);
   };
   find_changes(rotors, statics);
+  find_changes(rotors, circuits);
   work += changed_.size() * kWorkForShare;
   changed_.drain([&](TorId tor) {
     rotor_transit_[tor] = rotors.transit()[tor];
     static_transit_[tor] = statics.transit()[tor];
     queued_[tor] = queued(tor);
+    const CircuitSolver::Part& relaying = relaying_[tor] = circuits.part_of(tor);
     drafts_[site_.layout.host_of(tor)].rates.push_back(
-        {tor, from, rounded_down(rotor_transit_[tor]), rounded_down(rotors.exact() ? 0 : rotor_transit_[tor]),
-         rounded_down(static_transit_[tor]), Bytes(static_cast<std::int64_t>(queued_[tor] / 8)),
-         shares_[tor]});
+        {tor, from, rounded_down(rotor_transit_[tor] + relaying.on_rotors),
+         rounded_down(rotors.exact() ? 0 : rotor_transit_[tor]),
+         rounded_down(static_transit_[tor] + relaying.on_statics),
+         Bytes(static_cast<std::int64_t>(queued_[tor] / 8)), shares_[tor], relaying.routes,
+         rounded_up(relaying.flows_in)});
   });
   return work;
+}
+
+void RateNews::find_changes(const RotorSolver& rotors, const CircuitSolver& circuits) {
+  const auto review = [&](TorId tor) {
+    const CircuitSolver::Part& told = relaying_[tor];
+    const CircuitSolver::Part& now = circuits.part_of(tor);
+    const auto moved = [](float from, float to, float slack) {
+      return std::abs(to - from) > (to > 0 ? std::max(slack, to * kRounding) : 0);
+    };
+    if (moved(told.on_rotors, now.on_rotors, std::min(rotors.spare()[tor] / 8, margin_)) ||
+        moved(told.on_statics, now.on_statics, 0) || moved(told.flows_in, now.flows_in, 0) ||
+        told.routes != now.routes)
+      changed_.add(tor);
+  };
+  std::ranges::for_each(with_relaying_, review);
+  std::ranges::for_each(with_relaying_ = circuits.involved(), review);
 }
 
 // The first loop has no branch, and so becomes vector instructions.
@@ -112,7 +133,7 @@ bool RateNews::alike(const std::vector<PairShare>& told, const std::vector<PairS
   return std::ranges::equal(told, now, [&](const PairShare& a, const PairShare& b) {
     return a.dst == b.dst && a.elastic == b.elastic && will_do(a.direct, b.direct) &&
            same_path(a.relayed, b.relayed) && same_path(a.statics, b.statics) &&
-           same_path(a.packet, b.packet);
+           same_path(a.packet, b.packet) && will_do(a.over_circuits, b.over_circuits);
   });
 }
 

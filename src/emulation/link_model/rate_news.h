@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/work_list.h"
+#include "emulation/link_model/circuit_solver.h"
 #include "emulation/link_model/rotor_solver.h"
 #include "emulation/link_model/source_queues.h"
 #include "emulation/link_model/static_solver.h"
@@ -20,7 +21,8 @@ class RateNews {
 
   // Returns a measure of the work.
   std::size_t add_solution(Time from, const RotorSolver& rotors, const StaticSolver& statics,
-                           std::span<const TorId> detailed, const IdVector<TorId, SourceQueues>& sources);
+                           const CircuitSolver& circuits, std::span<const TorId> detailed,
+                           const IdVector<TorId, SourceQueues>& sources);
   void add_loss(TorId dst, float rate, Time from, Time until);
   // In bits, as its sender has been told.
   [[nodiscard]] float transit_queued(TorId tor) const { return queued_[tor]; }
@@ -30,6 +32,7 @@ class RateNews {
 
  private:
   void find_changes(const RotorSolver& rotors, const StaticSolver& statics);
+  void find_changes(const RotorSolver& rotors, const CircuitSolver& circuits);
   [[nodiscard]] bool alike(const std::vector<PairShare>& told, const std::vector<PairShare>& now) const;
 
   const Site& site_;
@@ -41,6 +44,8 @@ class RateNews {
   IdVector<TorId, std::vector<PairShare>> shares_;
   std::vector<TorId> with_shares_;
   IdVector<TorId, bool> in_solution_;
+  IdVector<TorId, CircuitSolver::Part> relaying_;
+  std::vector<TorId> with_relaying_;
   WorkList<TorId> changed_;
   std::vector<PairShare> scratch_;
   IdVector<TorId, std::size_t> last_loss_;  // Its place in the draft, if that has one.

@@ -35,10 +35,13 @@ class RotorSolver {
 
   // Told of each change of what a queue offers.
   void offer_changed(TorId src, TorId dst, bool elastic, float from, float to) {
-    if (!elastic && dst != kAllTors) streams_to_[dst] += static_cast<double>(to) - from;
+    if (!elastic) (dst == kAllTors ? spread_ : streams_to_[dst]) += static_cast<double>(to) - from;
     note_offer(src, dst, elastic, from, to);
   }
   [[nodiscard]] float streams_to(TorId dst) const { return static_cast<float>(streams_to_[dst]); }
+  [[nodiscard]] float spread_to_each() const {
+    return static_cast<float>(spread_) / static_cast<float>(streams_to_.size());
+  }
   // Whether no link can have filled since the last solution.
   [[nodiscard]] virtual bool far_from_full() const = 0;
 
@@ -77,6 +80,7 @@ class RotorSolver {
 
  private:
   IdVector<TorId, double> streams_to_;
+  double spread_ = 0;  // Of all streams to all ToRs.
 };
 
 // The arguments outlive the solver.

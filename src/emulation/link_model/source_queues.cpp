@@ -43,9 +43,11 @@ struct PairSum {
   PathSum relayed;
   PathSum statics;
   PathSum packet;
+  float over_circuits = 0;
 
   void add(const PairRates& demand, float part) {
     direct += demand.direct * part;
+    over_circuits += demand.over_circuits * part;
     if (part == 0 || !demand.has_path || demand.direct >= demand.wanted * (1 - kRounding)) return;
     overflows = true;
     beyond_rotors |=
@@ -53,11 +55,12 @@ struct PairSum {
     elastic |= demand.elastic;
     relayed.add(demand.relayed, demand.elastic, part);
     statics.add(demand.statics, demand.elastic, part);
-    packet.add(demand.packet, demand.elastic, part);
+    packet.add({.sent = demand.packet.sent, .spare = demand.packet.spare}, demand.elastic, part);
   }
   void finish(TorId dst, bool all, std::vector<PairShare>& shares) const {
-    if (overflows && (all || elastic || beyond_rotors))
-      shares.push_back({dst, elastic, rounded_up(direct), relayed.share(), statics.share(), packet.share()});
+    if (over_circuits == 0 && !(overflows && (all || elastic || beyond_rotors))) return;
+    shares.push_back({dst, elastic, rounded_up(direct), relayed.share(), statics.share(), packet.share(),
+                      rounded_up(over_circuits)});
   }
 };
 
@@ -77,14 +80,31 @@ SourceQueues::Effect SourceQueues::take(const LoadChange& change, Time start, Du
     }
     return Effect::kToReview;
   }
-  circuits_.erase(std::remove(circuits_.begin(), circuits_.end(), change.dst), circuits_.end());
-  for (int circuit = 0; circuit < change.circuits; ++circuit) circuits_.push_back(change.dst);
+  set_circuits(change);
   if (change.same_rate) return crowded_ ? Effect::kToReview : Effect::kNone;
   const float rate = in_mbps(change.rate);
   if (folded_) return set_rate(change.dst, rate, before, rotors) ? Effect::kAveraged : Effect::kChanged;
   Queue& queue = queue_for(change.dst, false);
   queue.late += (rate - std::exchange(queue.rate, rate)) * before;
   return Effect::kToReview;
+}
+
+void SourceQueues::set_circuits(const LoadChange& change) {
+  auto lit = std::ranges::find(circuits_, change.dst, &Circuits::dst);
+  if (change.circuits > 0) {
+    (lit == circuits_.end() ? circuits_.emplace_back() : *lit) = {change.dst, change.circuits, change.spare};
+  } else if (lit != circuits_.end()) {
+    circuits_.erase(lit);
+  }
+}
+
+float SourceQueues::backlog_on_circuits(TorId dst) const {
+  float rate = 0;
+  for (const PairRates& demand : std::ranges::equal_range(demands_, dst, {}, &PairRates::dst)) {
+    const Queue& queue = queues_[&demand - demands_.data()];
+    if (queue.backlog > 0) rate += queue.on_circuits;
+  }
+  return rate;
 }
 
 // Flows that were heard of too late to matter are left out.
@@ -153,7 +173,7 @@ void SourceQueues::fold() {
 }
 
 // A queue that got less than it offered gets the same for any offer above that.
-bool SourceQueues::review(Duration span, RotorSolver& rotors) {
+bool SourceQueues::review(Duration span, RotorSolver& rotors, bool lends_circuits) {
   averaged_ = false;
   for (std::size_t index = 0; index < queues_.size(); ++index) {
     Queue& queue = queues_[index];
@@ -168,8 +188,10 @@ bool SourceQueues::review(Duration span, RotorSolver& rotors) {
   bool any_empty = false;
   for (std::size_t index = 0; index < queues_.size(); ++index) {
     Queue& queue = queues_[index];
+    const float on_circuits = std::exchange(queue.on_circuits, 0);
     const float offered = queue.backlog == 0 ? queue.arriving : find_offer(index, span);
-    any_empty |= queue.rate == 0 && queue.arriving == 0 && queue.backlog == 0;
+    any_empty |= queue.empty();
+    changed |= lends_circuits && queue.on_circuits != on_circuits;
     if (offered == queue.offered) continue;
     rotors.offer_changed(tor_, demands_[index].dst, demands_[index].elastic,
                          std::exchange(queue.offered, offered), offered);
@@ -202,8 +224,10 @@ float SourceQueues::find_offer(std::size_t index, Duration span) {
   Queue& queue = queues_[index];
   const float drain = std::min(static_cast<float>(queue.backlog / in_us(span)), queue.speed);
   // Streams that arrive here have filled the pair's circuits.
-  const bool full = queue.arriving > 0 || (index > 0 && demands_[index - 1].dst == demands_[index].dst);
-  const std::int64_t circuits = full ? 0 : std::ranges::count(circuits_, demands_[index].dst);
+  const bool has_streams = index > 0 && demands_[index - 1].dst == demands_[index].dst;
+  const bool full = queue.arriving > 0 || (has_streams && !queues_[index - 1].empty());
+  const auto lit = std::ranges::find(circuits_, demands_[index].dst, &Circuits::dst);
+  const std::int64_t circuits = full || lit == circuits_.end() ? 0 : lit->count;
   queue.on_circuits = std::min(drain, in_mbps(fabric_.link * circuits));
   return queue.arriving + drain - queue.on_circuits;
 }
@@ -212,7 +236,7 @@ void SourceQueues::drop_empty_queues() {
   std::size_t kept = 0;
   for (std::size_t index = 0; index < queues_.size(); ++index) {
     const Queue& queue = queues_[index];
-    if (queue.rate == 0 && queue.arriving == 0 && queue.backlog == 0) continue;
+    if (queue.empty()) continue;
     demands_[kept] = demands_[index];
     queues_[kept++] = queue;
   }
@@ -240,17 +264,17 @@ bool SourceQueues::solved(bool exactly) {
   bool on_rotors = true;
   for (std::size_t index = 0; index < queues_.size(); ++index) {
     Queue& queue = queues_[index];
-    PairRates& demand = demands_[index];
+    const PairRates& demand = demands_[index];
     queue.solved_for = queue.offered;
     queue.late = 0;
-    queue.got = demand.has_path ? demand.sent() - (demand.elastic ? demand.statics.lost : 0) : queue.offered;
+    const float sent = demand.sent() + demand.over_circuits - (demand.elastic ? demand.statics.lost : 0);
+    queue.got = demand.has_path ? sent : queue.offered;
     if (queue.got >= queue.offered * (1 - kRounding)) queue.got = queue.offered;
     crowded_ |= queue.got < queue.offered;
     spread_parted_ |= exactly && fabric_.tors <= RotorLinks::kMostTorsWithAllPairs &&
                       demand.dst == kAllTors && !demand.elastic && queue.got < queue.offered;
-    on_rotors &= queue.got == queue.offered && demand.statics.sent + demand.packet.sent == 0;
-    demand.static_room = 1;
-    demand.static_turns = 0;
+    on_rotors &=
+        queue.got == queue.offered && demand.statics.sent + demand.packet.sent + demand.over_circuits == 0;
   }
   return on_rotors;
 }

@@ -33,10 +33,25 @@ class alignas(kCacheLineBytes) SourceQueues {
   // Unless it has more than rates to keep.
   void fold();
 
-  // Works out the demands, and returns whether a solution might differ for them.
-  bool review(Duration span, RotorSolver& rotors);
+  // Works out the demands, and returns whether a solution might differ for them. If it
+  // `lends_circuits`, that also depends on what its backlogs take of those.
+  bool review(Duration span, RotorSolver& rotors, bool lends_circuits);
   // It has flows, a backlog, or less than it offers.
   [[nodiscard]] bool crowded() const { return crowded_; }
+
+  // These two are of a ToR that is not folded. Its queues are its first demands.
+  [[nodiscard]] std::size_t queue_count() const { return queues_.size(); }
+  [[nodiscard]] float arriving(std::size_t queue) const { return queues_[queue].arriving; }
+  [[nodiscard]] bool sends_to_any(auto&& is_one) const {
+    return std::ranges::any_of(pairs_, is_one, &FoldedPair::dst) ||
+           std::ranges::any_of(demands_, is_one, &PairRates::dst);
+  }
+  // Calls `visit(dst, rate)` with what each pair leaves of its circuits.
+  void for_each_circuit(auto&& visit) const {
+    const float part = in_mbps(fabric_.link) / LoadChange::kPartsOfLink;
+    for (const Circuits& lit : circuits_)
+      visit(lit.dst, (part * static_cast<float>(lit.spare)) - (crowded_ ? backlog_on_circuits(lit.dst) : 0));
+  }
 
   // Sets what its flows want, for a solver. Returns whether it has any.
   bool offer_flows();
@@ -68,6 +83,8 @@ class alignas(kCacheLineBytes) SourceQueues {
     bool whole_rack = false;
     float server_link = 0;
     std::uint64_t servers = 0;
+
+    [[nodiscard]] bool empty() const { return rate == 0 && arriving == 0 && backlog == 0; }
   };
 
   struct FoldedPair {
@@ -76,6 +93,14 @@ class alignas(kCacheLineBytes) SourceQueues {
     float offered = 0;
   };
 
+  struct Circuits {
+    TorId dst;
+    std::uint16_t count = 0;
+    std::uint16_t spare = 0;  // As in a LoadChange.
+  };
+
+  void set_circuits(const LoadChange& change);
+  [[nodiscard]] float backlog_on_circuits(TorId dst) const;
   bool take_flow(const LoadChange& flow, Time start);
   // Returns whether the stretch has another mean.
   bool set_rate(TorId dst, float rate, float before, RotorSolver& rotors);
@@ -90,7 +115,7 @@ class alignas(kCacheLineBytes) SourceQueues {
   bool averaged_ = false;       // A change fell inside this stretch, so the next will differ.
   bool spread_parted_ = false;  // It has backed up, and so is kept with each destination's own bytes.
   TorId tor_;
-  boost::container::small_vector<TorId, 16> circuits_;
+  boost::container::small_vector<Circuits, 16> circuits_;
   boost::container::small_vector<FoldedPair, 16> pairs_;  // In order of destination.
   std::vector<PairRates>& demands_;                       // Likewise, a stream before flows.
   std::vector<Queue> queues_;

@@ -25,16 +25,16 @@ class Grants {
     if (sources_.empty()) return;
     const Rate cost = fabric_->link * packet.bytes().value / fabric_->data_plane.packet.value;
     servers_.unspent -= cost;
-    if (packet.path != Path::kCircuit) {
-      downlinks_.unspent -= cost;
-    } else if (sources_.contains(packet.src.value)) {
+    if (packet.path == Path::kCircuit && sources_.contains(packet.src.value)) {
       pairs_[packet.src].unspent -= cost;
+    } else if (packet.path != Path::kCircuit || fabric_->relays_over_circuits()) {
+      downlinks_.unspent -= cost;
     }
   }
 
   // Deals out the time that one packet takes on a link. `circuits(src)` counts those that lead here, and
-  // `grant(src)` says whether a source took a turn.
-  void deal(auto&& circuits, auto&& grant) {
+  // `grant(src)` says whether a source took a turn. `last_hops` counts the circuits that any source may use.
+  void deal(std::int64_t last_hops, auto&& circuits, auto&& grant) {
     const Fabric& fabric = *fabric_;
     const auto find_room = [&](std::size_t src) {
       std::size_t& room = pairs_[TorId(src)].room;
@@ -47,7 +47,7 @@ class Grants {
       for (unspent += fabric.link * circuits(TorId(src)); unspent >= fabric.link; unspent -= fabric.link)
         find_room(src);
     });
-    take_turns(downlinks_, fabric.fallback_rate(), find_room);
+    take_turns(downlinks_, fabric.fallback_rate() + (fabric.link * last_hops), find_room);
     take_turns(servers_, fabric.servers, [&](std::size_t src) {
       std::size_t& room = pairs_[TorId(src)].room;
       if (room == 0 || !grant(TorId(src))) return false;

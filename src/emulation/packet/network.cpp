@@ -12,6 +12,8 @@ Network::Network(const Fabric& fabric, EventQueue& events, PacketListener& liste
       routes_(topology_),
       core_(fabric),
       packet_time_(time_to_send(fabric.data_plane.packet, fabric.link)),
+      cycle_(fabric.rotors.slot * static_cast<std::int64_t>(topology_.rotor_slots())),
+      relays_(fabric.relays_over_circuits()),
       downlinks_queue_(!fabric.servers_keep_up()) {
   stations_.reserve(fabric.tors);
   for (const TorId id : id_range<TorId>(0, fabric.tors)) {
@@ -34,14 +36,37 @@ void Network::expect_flows(TorId src, TorId dst, Bytes bytes) {
 void Network::accept(TorId src, const Packet& packet, bool spread) {
   ++packets_inside_;
   if (!slots_running_) schedule_slot(events_.now() / fabric_.rotors.slot);
-  Station& station = stations_[src];
-  station.tor.add_own(packet, spread);
+  tor(src).add_own(packet, spread);
   admitted(src);
-  for (const SpineId spine : station.direct[packet.dst].circuits) wake(src, spine);
-  wake_direct_rotors(src, packet.dst);
-  if (station.tor.wants_relays(packet.dst)) wake_one(src, SpineKind::kRotor);
-  if (station.tor.wants_static(packet.dst)) wake_one(src, SpineKind::kStatic);
-  wake_core_link(src);
+  wake_for(src, packet.dst);
+}
+
+void Network::wake_for(TorId id, TorId dst) {
+  Station& station = stations_[id];
+  for (const SpineId spine : station.direct[dst].circuits) wake(id, spine);
+  wake_direct_rotors(id, dst);
+  if (wants_first_hop(id, dst) || wants_last_hop(dst)) wake_one(id, SpineKind::kDemandAware);
+  if (station.tor.wants_relays(dst)) wake_one(id, SpineKind::kRotor);
+  if (station.tor.wants_static(dst)) wake_one(id, SpineKind::kStatic);
+  wake_core_link(id);
+}
+
+bool Network::wants_first_hop(TorId src, TorId dst) const {
+  const Station& station = stations_[src];
+  return relays_ && (station.tor.all_behind() || station.direct[dst].lossy_until > events_.now());
+}
+
+bool Network::wants_last_hop(TorId dst) const {
+  return relays_ && stations_[dst].crowded_until > events_.now() && !stations_[dst].circuit_sources.empty();
+}
+
+std::int64_t Network::last_hops_into(TorId dst) const {
+  std::int64_t count = 0;
+  stations_[dst].circuit_sources.for_each([&](std::size_t src) {
+    const Tor& relay = stations_[TorId(src)].tor;
+    if (relays_ && !relay.has_flows(dst)) count += relay.circuits_to(dst);
+  });
+  return count;
 }
 
 void Network::circuit_up(const LitCircuit& lit) {
@@ -50,6 +75,7 @@ void Network::circuit_up(const LitCircuit& lit) {
   station.uplinks[spine] = {.peer = dst, .last_start = lit.down - packet_time_};
   station.direct[dst].circuits.push_back(spine);
   station.tor.change_circuits(dst, 1);
+  stations_[dst].circuit_sources.set(src.value, true);
   station.idle[SpineKind::kDemandAware].set(spine.value, true);
   wake(src, spine);
 }
@@ -59,6 +85,7 @@ void Network::circuit_down(const Circuit& circuit) {
   auto& circuits = station.direct[circuit.dst].circuits;
   circuits.erase(std::ranges::find(circuits, circuit.spine));
   station.tor.change_circuits(circuit.dst, -1);
+  stations_[circuit.dst].circuit_sources.set(circuit.src.value, !circuits.empty());
   station.idle[SpineKind::kDemandAware].set(circuit.spine.value, false);
   wake_all(circuit.src);
 }
@@ -166,6 +193,7 @@ bool Network::wake(TorId id, SpineId spine) {
 
 void Network::note_sent(TorId id, Packet& packet) {
   packet.accepted = std::min(packet.accepted, events_.now());
+  packet.crossed = packet.crossed || packet.path == Path::kCircuitRelayed;
   if (!packet.of_flow()) return;
   if (packet.src == id && packet.path != Path::kCircuit)
     stations_[packet.dst].senders.note(id, packet.bytes());
@@ -187,6 +215,9 @@ void Network::wake_core_link(TorId id) {
 void Network::entered_core(TorId src) {
   const Packet packet = *std::exchange(core_[src].entering, std::nullopt);
   if (!core_.queue(packet, fabric_.buffer - Bytes(random_.below(fabric_.buffer.value / 64)))) drop(packet);
+  if (core_.waiting_for(packet.dst) >
+      std::min(fabric_.packet.speed * fabric_.rotors.slot * 3, fabric_.buffer / 2))
+    stations_[packet.dst].crowded_until = events_.now() + cycle_;
   feed_from_core(packet.dst);
   wake_core_link(src);
 }
@@ -206,7 +237,23 @@ std::optional<Packet> Network::next_packet(TorId id, SpineId spine) {
   const SpineKind kind = fabric_.kind_of(spine);
   if (kind == SpineKind::kStatic) return next_for_static(id, spine);
   if (kind == SpineKind::kRotor) return next_for_rotor(id, uplink);
-  return tor(id).next_for_circuit(uplink.peer, way_into(id, uplink.peer));
+  return next_for_circuit(id, uplink);
+}
+
+// Two circuits take no room on the rotors, so a packet that the far end has a circuit for goes first.
+std::optional<Packet> Network::next_for_circuit(TorId id, Uplink& uplink) {
+  std::optional<Packet> packet = tor(id).next_for_circuit(uplink.peer, way_into(id, uplink.peer));
+  if (packet || !relays_) return packet;
+  const Tor& relay = tor(uplink.peer);
+  packet = tor(id).next_for_first_hop(relay.circuit_peers(), uplink.cursor, [&](TorId dst) {
+    const bool open = relay.offers_last_hop(dst) && (wants_first_hop(id, dst) || wants_last_hop(dst));
+    return open ? way_into(id, dst) : Way::kNone;
+  });
+  if (packet) packet->last_hop = true;
+  if (packet || !relay.rotors_have_room()) return packet;
+  return tor(id).next_for_first_hop(tor(id).wanting_relays(), uplink.cursor, [&](TorId dst) {
+    return dst != uplink.peer && wants_first_hop(id, dst) ? way_into(id, dst) : Way::kNone;
+  });
 }
 
 std::optional<Packet> Network::next_for_rotor(TorId id, Uplink& uplink) {
@@ -214,7 +261,8 @@ std::optional<Packet> Network::next_for_rotor(TorId id, Uplink& uplink) {
   const Station& relay = stations_[uplink.peer];
   return tor(id).next_for_relay(uplink.cursor, [&](TorId dst) {
     if (relay.direct[dst].rotors.empty()) return Way::kNone;
-    return has_room(id, dst, relay.tor.for_rotor(dst)) ? way_into(id, dst) : Way::kStreamsOnly;
+    const bool open = has_room(id, dst, relay.tor.for_rotor(dst)) || find_last_hop(uplink.peer, dst);
+    return open ? way_into(id, dst) : Way::kStreamsOnly;
   });
 }
 
@@ -248,16 +296,59 @@ void Network::arrive(TorId id, Packet packet) {
     tor(id).add_arrived(packet);
     admitted(id);
     feed_downlink(id);
+  } else if (packet.last_hop || packet.path == Path::kCircuitRelayed) {
+    tor(id).add_crossed(packet);
+    admitted(id);
+    wake_for(id, packet.dst);
   } else if (packet.path == Path::kStatic) {
     const SpineId spine = routes_.spine_at(packet.next_hop++);
+    if (tor(id).nearly_full(tor(id).for_static(spine)))
+      stations_[packet.src].direct[packet.dst].lossy_until = events_.now() + fabric_.rotors.slot;
     if (!tor(id).add_static(spine, packet)) return drop(packet);
     admitted(id);
     wake(id, spine);
   } else {
-    if (!tor(id).add_relayed(packet)) return drop(packet);
-    admitted(id);
-    wake_direct_rotors(id, packet.dst);
+    relay_from_rotor(id, packet);
   }
+}
+
+// A relay whose queue for the receiver is nearly full, or would make a flow yield, looks for a last hop.
+void Network::relay_from_rotor(TorId id, Packet packet) {
+  const Tor::Crowd crowd = tor(id).for_rotor(packet.dst);
+  TorId next = packet.dst;
+  if (packet.of_flow() ? crowd.queued >= crowd.limit : tor(id).nearly_full(crowd)) {
+    stations_[packet.dst].crowded_until = events_.now() + cycle_;
+    if (!packet.missed_last_hop) next = find_last_hop(id, packet.dst).value_or(next);
+  }
+  packet.last_hop = next != packet.dst;
+  if (next == id) return take_crossed(id, packet);
+  if (!tor(id).add_relayed(next, packet)) return drop(packet);
+  admitted(id);
+  wake_direct_rotors(id, next);
+}
+
+void Network::take_crossed(TorId id, const Packet& packet) {
+  tor(id).add_crossed(packet);
+  admitted(id);
+  wake_for(id, packet.dst);
+}
+
+std::optional<TorId> Network::find_last_hop(TorId relay, TorId dst) {
+  std::optional<TorId> best;
+  const auto waiting = [&](TorId last) {
+    return last == relay ? Bytes() : tor(relay).for_rotor(last).queued;
+  };
+  if (!relays_) return best;
+  stations_[dst].circuit_sources.for_each(
+      [&](std::size_t index) {
+        const TorId last(index);
+        const bool reached = last == relay || !stations_[relay].direct[last].rotors.empty();
+        if (reached && tor(last).offers_last_hop(dst) &&
+            waiting(last) < (best ? waiting(*best) : tor(relay).for_rotor(last).limit))
+          best = last;
+      },
+      static_cast<RoundRobin::Cursor>(relay.value));
+  return best;
 }
 
 void Network::feed_downlink(TorId id) {

@@ -30,6 +30,9 @@ class Network {
   [[nodiscard]] Tor& tor(TorId id) { return stations_[id].tor; }
   [[nodiscard]] Bytes peak_buffer() const { return peak_buffer_; }
 
+  // The circuits into `dst` whose own pairs have no flows.
+  [[nodiscard]] std::int64_t last_hops_into(TorId dst) const;
+
   // So many more bytes of flows wait at the servers.
   void expect_flows(TorId src, TorId dst, Bytes bytes);
   void accept(TorId src, const Packet& packet, bool spread);
@@ -53,6 +56,7 @@ class Network {
   struct Direct {
     Topology::RotorLinks rotors;
     boost::container::small_vector<SpineId, 4> circuits;
+    Picos lossy_until{};  // A queue on one of the pair's static routes has lately been nearly full.
   };
   struct Station {
     Tor tor;
@@ -62,9 +66,12 @@ class Network {
     EnumArray<SpineKind, RoundRobinBelow<kMaxSpines>> idle;  // Uplinks that are lit and free.
     EnumArray<SpineKind, RoundRobin::Cursor> idle_cursor;
     std::optional<Packet> downlink;  // The packet on its way to the servers.
+    RoundRobin circuit_sources;
+    Picos crowded_until{};  // A relay's queue for it, or the packet network's, has lately been nearly full.
   };
 
   void admitted(TorId id);
+  void wake_for(TorId id, TorId dst);
   void wake_direct_rotors(TorId id, TorId dst);
   void wake_one(TorId id, SpineKind kind);
   void wake_all(TorId id);
@@ -74,11 +81,18 @@ class Network {
   // Its source or a relay has put it on a link.
   void note_sent(TorId id, Packet& packet);
   std::optional<Packet> next_packet(TorId id, SpineId spine);
+  std::optional<Packet> next_for_circuit(TorId id, Uplink& uplink);
+  [[nodiscard]] bool wants_first_hop(TorId src, TorId dst) const;
+  [[nodiscard]] bool wants_last_hop(TorId dst) const;
   std::optional<Packet> next_for_rotor(TorId id, Uplink& uplink);
   std::optional<Packet> next_for_static(TorId id, SpineId spine);
   [[nodiscard]] bool has_room(TorId src, TorId dst, Tor::Crowd crowd) const;
   [[nodiscard]] Way way_into(TorId src, TorId dst) const;
   void arrive(TorId id, Packet packet);
+  void relay_from_rotor(TorId id, Packet packet);
+  void take_crossed(TorId id, const Packet& packet);
+  // A ToR with a circuit to `dst` that has room, and which this relay is, or can pass a packet to.
+  std::optional<TorId> find_last_hop(TorId relay, TorId dst);
   void feed_downlink(TorId id);
   void deliver(const Packet& packet);
   void drop(const Packet& packet);
@@ -93,6 +107,8 @@ class Network {
   IdVector<TorId, Station> stations_;
   PacketCore core_;
   Picos packet_time_;
+  Picos cycle_;
+  bool relays_;           // Over circuits.
   bool downlinks_queue_;  // False if the servers outrun all uplinks together.
 
   std::int64_t slot_ = 0;  // Counted from the start of the trace.

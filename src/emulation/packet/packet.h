@@ -25,8 +25,11 @@ struct Packet {
   std::uint32_t next_hop = 0;  // On a static path, its place in the RouteTable.
   TorId src;
   TorId dst;
-  std::uint32_t size : 24 = 0;
-  Path path : 8 = Path::kCircuit;  // Set as it leaves its source.
+  std::uint32_t size : 21 = 0;
+  bool crossed : 1 = false;          // It has been on another pair's circuit.
+  bool last_hop : 1 = false;         // The next ToR is to send it on by a circuit.
+  bool missed_last_hop : 1 = false;  // That circuit was gone. It is offered no other, so that it cannot loop.
+  Path path : 8 = Path::kCircuit;    // Set as it leaves its source, and again after a first hop.
 
   [[nodiscard]] Bytes bytes() const { return Bytes(size); }
   [[nodiscard]] bool of_flow() const { return flow != kNoFlow; }

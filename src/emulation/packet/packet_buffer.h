@@ -40,6 +40,7 @@ class PacketBuffer {
   }
 
   // The queue must not be empty.
+  [[nodiscard]] const Packet& oldest(const Queue& queue) const { return cells_[queue.oldest_].packet; }
   Packet pop_oldest(Queue& queue) {
     const std::uint32_t cell = std::exchange(queue.oldest_, cells_[queue.oldest_].newer);
     __builtin_prefetch(&cells_[queue.oldest_]);  // Waiting for it was a third of the engine's time.

@@ -119,7 +119,7 @@ void Servers::deal_grants(TorId dst) {
   rack.granting = !rack.grants.sources().empty();
   if (!rack.granting) return;
   const auto circuits = [&](TorId src) { return network_.tor(src).circuits_to(dst); };
-  rack.grants.deal(circuits, [&](TorId src) {
+  rack.grants.deal(network_.last_hops_into(dst), circuits, [&](TorId src) {
     if (!network_.tor(src).grant(dst)) return false;
     pull_flows(src);
     return true;
@@ -171,7 +171,7 @@ Packet Servers::accept(TorId src, TorId dst, Bytes unsent) {
 void Servers::delivered(const Packet& packet) {
   const Picos delay = events_.now() - packet.accepted;
   ++outcome_.packets;
-  outcome_.delivered[packet.path] += packet.bytes();
+  outcome_.delivered[packet.crossed ? Path::kCircuitRelayed : packet.path] += packet.bytes();
   outcome_.longest_delay = std::max(outcome_.longest_delay, round<Duration>(delay));
   byte_picos_ += static_cast<__int128>(delay.count()) * packet.size;
   if (!packet.of_flow()) return racks_[packet.dst].grants.charge(packet);

@@ -20,6 +20,7 @@ Tor::Tor(const Fabric& fabric, const Topology& topology, TorId id)
       rotors_in_slot_(rotor_in_slot_ * static_cast<std::int64_t>(fabric.rotors.spines)),
       link_in_slot_(fabric.link * fabric.rotors.slot),
       statics_in_slot_(link_in_slot_ * static_cast<std::int64_t>(fabric.statics.spines)),
+      core_in_slot_(fabric.packet.speed * fabric.rotors.slot),
       link_in_cycle_(link_in_slot_ * static_cast<std::int64_t>(topology.rotor_slots())),
       servers_in_slot_(fabric.servers * fabric.rotors.slot),
       jitter_(id.value),
@@ -41,10 +42,26 @@ void Tor::add_own(const Packet& packet, bool spread) {
   review(packet.dst);
 }
 
-bool Tor::add_relayed(const Packet& packet) {
+void Tor::add_crossed(const Packet& packet) {
   Pair& pair = pairs_[packet.dst];
+  Packet held = packet;
+  held.last_hop = false;
+  held.missed_last_hop = packet.last_hop;
+  add_droppable(packet.last_hop && pair.circuits > 0 ? pair.last_hops : pair.crossed, held);
+  review(packet.dst);
+}
+
+bool Tor::all_behind() const {
+  return excess_ > rotors_in_slot_ + statics_in_slot_ + core_in_slot_ || held() > buffer_size_ * 3 / 4 ||
+         !far_behind_.empty();
+}
+
+bool Tor::nearly_full(Crowd transit) const { return transit.queued > rotor_in_slot_ * (kTransitSlots - 1); }
+
+bool Tor::add_relayed(TorId next, const Packet& packet) {
+  Pair& pair = pairs_[next];
   if (!add_transit(pair.relayed, packet)) return false;
-  if (pair.backlog() > Bytes()) review(packet.dst);
+  if (pair.backlog() > Bytes()) review(next);
   return true;
 }
 
@@ -74,13 +91,18 @@ std::optional<Packet> Tor::shed() {
 // Own flows fill little more than half the buffer, so in a full one some other queue holds a packet.
 PacketQueue& Tor::find_longest() {
   std::vector<PacketQueue*> queues = {&arrived_};
-  for (Pair& pair : pairs_) queues.insert(queues.end(), {&pair.streams, &pair.spread, &pair.relayed});
+  for (Pair& pair : pairs_)
+    queues.insert(queues.end(), {&pair.streams, &pair.spread, &pair.relayed, &pair.crossed, &pair.last_hops});
   for (PacketQueue& queue : statics_) queues.push_back(&queue);
   return *std::ranges::max(queues, {}, &PacketQueue::bytes);
 }
 
 void Tor::change_circuits(TorId dst, std::int64_t more) {
-  pairs_[dst].circuits += more;
+  Pair& pair = pairs_[dst];
+  pair.circuits += more;
+  circuit_peers_.set(dst.value, pair.circuits > 0);
+  while (pair.circuits == 0 && !pair.last_hops.empty())
+    buffer_.push(pair.crossed, buffer_.pop_oldest(pair.last_hops));
   review(dst);
 }
 
@@ -108,8 +130,16 @@ std::optional<TorId> Tor::next_flow_to_pull() {
   return found;
 }
 
+// Its own pair goes first. But once that leaves no room, the few packets that were promised some must not
+// wait for ever.
 std::optional<Packet> Tor::next_for_circuit(TorId dst, Way way) {
-  return take_named(dst, way, Path::kCircuit);
+  Pair& pair = pairs_[dst];
+  if (pair.last_hops.empty() || pair.backlog() < link_in_slot_ * pair.circuits) {
+    if (std::optional<Packet> packet = take_own(dst, way, Path::kCircuit)) return packet;
+  }
+  const std::optional<Packet> packet = take(pair.last_hops.empty() ? pair.crossed : pair.last_hops);
+  if (packet) review(dst);
+  return on_path(packet, Path::kCircuitRelayed);
 }
 
 std::optional<Packet> Tor::next_for_rotor_peer(TorId peer, Way way) {
@@ -142,9 +172,18 @@ std::optional<Packet> Tor::take_spread(TorId dst, Path path) {
   return on_path(packet, path);
 }
 
-// A pair's flows get what its streams leave.
 std::optional<Packet> Tor::take_named(TorId dst, Way way, Path path) {
   if (way == Way::kNone) return std::nullopt;
+  if (pairs_[dst].crossed.empty()) return take_own(dst, way, path);
+  if (way == Way::kStreamsOnly && buffer_.oldest(pairs_[dst].crossed).of_flow())
+    return take_own(dst, way, path);
+  const std::optional<Packet> packet = take(pairs_[dst].crossed);
+  review(dst);
+  return on_path(packet, path);
+}
+
+// A pair's flows get what its streams leave.
+std::optional<Packet> Tor::take_own(TorId dst, Way way, Path path) {
   Pair& pair = pairs_[dst];
   const bool flow = way == Way::kOpen && pair.streams.empty();
   const std::optional<Packet> packet = take(flow ? pair.flows : pair.streams);
@@ -167,6 +206,8 @@ void Tor::review(TorId dst) {
   want_relays_.set(dst.value, overflows || spread_overflows(pair));
   want_static_.set(dst.value,
                    spread_overflows(pair) || (overflows && (!pair.flows.empty() || pair.rotor_slots == 0)));
+  far_behind_.set(dst.value, pair.spread.bytes() >
+                                 spread_room(pair) + (link_in_slot_ * (core_in_slot_ > Bytes() ? 2 : 1)));
   want_pull_.set(dst.value, pair.granted > Bytes());
 }
 

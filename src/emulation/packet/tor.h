@@ -24,10 +24,12 @@ class Tor {
   void add_own(const Packet& packet, bool spread);
   // For another ToR, by rotor or on a static uplink. False if a stream's packet finds that queue at its
   // limit.
-  [[nodiscard]] bool add_relayed(const Packet& packet);
+  [[nodiscard]] bool add_relayed(TorId next, const Packet& packet);
   [[nodiscard]] bool add_static(SpineId spine, const Packet& packet) {
     return add_transit(statics_[spine], packet);
   }
+  // For another ToR, after a first hop over a circuit, or for a last one.
+  void add_crossed(const Packet& packet);
   // For its own servers.
   void add_arrived(const Packet& packet) { add_droppable(arrived_, packet); }
   // If the buffer is over its size, pushes out the newest packet of the longest queue.
@@ -43,6 +45,7 @@ class Tor {
 
   // Each removes and returns the packet that a free link should send. `way(dst)` says what may go there.
   std::optional<Packet> next_for_circuit(TorId dst, Way way);
+  std::optional<Packet> next_for_first_hop(const RoundRobin& dsts, RoundRobin::Cursor& cursor, auto&& way);
   std::optional<Packet> next_for_rotor_peer(TorId peer, Way way);
   std::optional<Packet> next_for_relay(RoundRobin::Cursor& cursor, auto&& way);
   std::optional<Packet> next_in_transit(SpineId spine) { return take(statics_[spine]); }
@@ -56,12 +59,26 @@ class Tor {
     return want_static_.contains(dst.value) || (rotors_behind() && wants_relays(dst));
   }
 
+  // Whether so much waits that all paths but other pairs' circuits are behind.
+  [[nodiscard]] bool all_behind() const;
+  [[nodiscard]] bool rotors_have_room() const {
+    return excess_ < rotors_in_slot_ / 4 && want_static_.empty();
+  }
+  [[nodiscard]] bool offers_last_hop(TorId dst) const {
+    const Pair& pair = pairs_[dst];
+    return pair.backlog() < link_in_slot_ * pair.circuits &&
+           pair.last_hops.bytes() < link_in_cycle_ * pair.circuits * 2;
+  }
+  [[nodiscard]] const RoundRobin& circuit_peers() const { return circuit_peers_; }
+  [[nodiscard]] const RoundRobin& wanting_relays() const { return want_relays_; }
+
   struct Crowd {
     Bytes queued;
     Bytes limit;  // At which flows yield: what is gone within one visit of the queue's link.
   };
   [[nodiscard]] Crowd for_rotor(TorId dst) const { return {pairs_[dst].relayed.bytes(), rotor_in_slot_}; }
   [[nodiscard]] Crowd for_static(SpineId spine) const { return {statics_[spine].bytes(), link_in_slot_}; }
+  [[nodiscard]] bool nearly_full(Crowd transit) const;
   [[nodiscard]] Crowd for_servers() const { return {arrived_.bytes(), servers_in_slot_}; }
   [[nodiscard]] bool has_flows(TorId dst) const {
     return pairs_[dst].at_servers > Bytes() || !pairs_[dst].flows.empty();
@@ -74,6 +91,8 @@ class Tor {
     PacketQueue flows;
     PacketQueue spread;
     PacketQueue relayed;
+    PacketQueue crossed;  // These go on as its own streams do, but take no second first hop.
+    PacketQueue last_hops;
     Bytes at_servers;
     Bytes granted;  // Of those.
     std::int64_t circuits = 0;
@@ -81,7 +100,9 @@ class Tor {
     Bytes passed_over;  // The transit that has taken those since it last had one, while its flows waited.
     Bytes excess;       // Of its backlog, over what its direct paths carry in a cycle.
 
-    [[nodiscard]] Bytes backlog() const { return streams.bytes() + flows.bytes() + at_servers; }
+    [[nodiscard]] Bytes backlog() const {
+      return streams.bytes() + crossed.bytes() + flows.bytes() + at_servers;
+    }
   };
 
   [[nodiscard]] bool rotors_behind() const { return excess_ > rotors_in_slot_; }
@@ -95,6 +116,7 @@ class Tor {
   PacketQueue& find_longest();
   std::optional<Packet> take(PacketQueue& queue);
   std::optional<Packet> take_named(TorId dst, Way way, Path path);
+  std::optional<Packet> take_own(TorId dst, Way way, Path path);
   std::optional<Packet> take_spread(TorId dst, Path path);
   std::optional<Packet> take_excess(TorId dst, Way way, Path path);
   void review(TorId dst);
@@ -105,6 +127,7 @@ class Tor {
   Bytes rotors_in_slot_;  // And all of them.
   Bytes link_in_slot_;
   Bytes statics_in_slot_;
+  Bytes core_in_slot_;
   Bytes link_in_cycle_;
   Bytes servers_in_slot_;
   Random jitter_;
@@ -121,6 +144,8 @@ class Tor {
   // Sets of destinations, which review() keeps current.
   RoundRobin want_relays_;
   RoundRobin want_static_;  // Even while the rotors keep up with the ToR as a whole.
+  RoundRobin far_behind_;   // With their spread traffic.
+  RoundRobin circuit_peers_;
   RoundRobin want_pull_;
   RoundRobin::Cursor pull_cursor_ = 0;
 };
@@ -143,7 +168,24 @@ std::optional<Packet> Tor::next_for_static(RoundRobin::Cursor& cursor, auto&& wa
   return packet;
 }
 
-// The packet network comes last. Beside static spines, it takes only what they too are behind with.
+// Only a ToR's own packets are offered, so none loops.
+std::optional<Packet> Tor::next_for_first_hop(const RoundRobin& dsts, RoundRobin::Cursor& cursor,
+                                              auto&& way) {
+  std::optional<Packet> packet;
+  dsts.offer(cursor, [&](std::size_t index) {
+    const TorId dst(index);
+    if (!wants_relays(dst) && pairs_[dst].spread.empty()) return false;
+    const Way open = way(dst);
+    if (open == Way::kNone) return false;
+    packet = spread_overflows(pairs_[dst]) || !wants_relays(dst) ? take_spread(dst, Path::kCircuitRelayed)
+                                                                 : take_own(dst, open, Path::kCircuitRelayed);
+    return packet.has_value();
+  });
+  return packet;
+}
+
+// The packet network comes after the spines. Beside static spines, it takes only what they too are behind
+// with.
 std::optional<Packet> Tor::next_for_core(RoundRobin::Cursor& cursor, auto&& way) {
   const bool behind = excess_ > rotors_in_slot_ + statics_in_slot_;
   std::optional<Packet> packet;

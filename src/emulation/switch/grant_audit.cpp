@@ -175,7 +175,7 @@ bool GrantAudit::let_through(Time now, const Holder* holder, CircuitFrame& frame
     if (cause == DropCause::kDarkLink) ledger_.dark_link_packets += packets_in(site_.fabric, frame.bytes);
     return false;
   }
-  grant->framed = true;
+  grant->framed = grant->framed || !frame.transit.exists();
   return true;
 }
 

@@ -58,7 +58,7 @@ class GrantAudit {
     Time used_until = kLongAgo;
     std::uint32_t last_packets = 0;  // In the frame that ended at `used_until`.
     TorId dst = kNoTor;
-    bool framed = false;  // A probe does not count, as it overtakes frames.
+    bool framed = false;  // Probes and other pairs' frames do not count, as they overtake its own.
   };
 
   Holder* find_holder(HostId host, Incarnation boot);

@@ -10,7 +10,8 @@ struct LastHops {
   static bool spreads(Path path) { return path == Path::kRotorDirect || path == Path::kPacket; }
 
   // Not for circuits. The cargo may be for kAllTors if its path spreads.
-  void add(TorId src, Path path, const Cargo& cargo) {
+  void add(TorId src, Path path, Cargo cargo) {
+    if (path == Path::kCircuitRelayed) cargo.receiver = cargo.dst;
     Traffic& frames = path == Path::kPacket ? by_packets : by_spines;
     if (cargo.dst == kAllTors) {
       cargo.rounds.divide(cargo.bytes, [&](Round round, Bytes part) { frames.add_spread(round, part); });

@@ -65,6 +65,7 @@ std::int64_t Outlet::share_of(HostId host, std::int64_t amount) const {
 
 // Every frame goes to its destination, so no ToR is given one to pass on.
 void Outlet::relay(const RotorFrame& frame) { HELIO_CHECK(frame.to == frame.cargo.dst); }
+void Outlet::relay(TorId here, Cargo cargo) { HELIO_CHECK(here == cargo.receiver); }
 void Outlet::relay(StaticFrame frame) { HELIO_CHECK(frame.to == frame.cargo.dst); }
 
 }  // namespace heliostat::fast

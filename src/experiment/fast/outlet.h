@@ -42,6 +42,7 @@ class Outlet final : public FrameOutlet {
  private:
   void relay(const RotorFrame& frame) override;
   void relay(StaticFrame frame) override;
+  void relay(TorId here, Cargo cargo) override;
 
   LastHops& frames_for(TorId dst);
   // Of an amount that one of our ToRs spreads over all others, the part for that host's.

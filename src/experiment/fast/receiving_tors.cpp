@@ -50,6 +50,7 @@ void ReceivingTors::paths_changed(Time at, const Paths& paths) {
 
 void ReceivingTors::hear(Time now, const LoadAnswer& answer) {
   at_relays_.add(answer.queued_for_a_ms, 1ms);
+  receivers_.hear(now, answer.rates);
   if (answer.losses.empty()) return;
   losses_.insert(losses_.end(), answer.losses.begin(), answer.losses.end());
   crowded_until_ = std::max(crowded_until_, now);
