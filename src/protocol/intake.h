@@ -14,7 +14,7 @@ constexpr auto enum_names(InterfaceState) {
   return std::to_array<std::string_view>({"up", "no carrier", "down", "unlisted"});
 }
 
-// The packets that a ToR can take from a circuit. By default, all.
+// The packets that a ToR can take from a circuit. By default, all that are for it.
 struct Intake {
   static constexpr std::uint16_t kAnySize = std::numeric_limits<std::uint16_t>::max();
 
@@ -22,6 +22,7 @@ struct Intake {
   bool ipv4 = true;
   bool ipv6 = true;
   InterfaceState interface = InterfaceState::kUp;  // One that is down cannot send either.
+  bool transit = false;  // A real ToR also takes packets for other ToRs, and sends them on.
 
   static constexpr Intake nothing(InterfaceState interface = InterfaceState::kDown) {
     return {0, false, false, interface};

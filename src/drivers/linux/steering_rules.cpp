@@ -257,7 +257,7 @@ void limit_uplinks(NftTable& table, std::span<const Intake> limits) {
         put_verdict(rule, NFT_RETURN);
       });
     };
-    const auto [mtu, ipv4, ipv6, interface] = limits[uplink];
+    const auto [mtu, ipv4, ipv6, interface, transit] = limits[uplink];
     if (!ipv4) refuse(NFT_META_PROTOCOL, NFT_CMP_EQ, htobe16(ETH_P_IP));
     if (!ipv6) refuse(NFT_META_PROTOCOL, NFT_CMP_EQ, htobe16(ETH_P_IPV6));
     if (mtu == Intake::kAnySize) continue;

@@ -145,7 +145,7 @@ class OutsideDriver final : public TorDriver {
   void confirm(std::size_t index) {
     const Port& port = ports_[index];
     if (!greeted_ || port.dst == kNoTor) return;
-    const auto [mtu, ipv4, ipv6, interface] = port.receiver;
+    const auto [mtu, ipv4, ipv6, interface, transit] = port.receiver;
     socket_.send(
         encode(ToAgent::kConfirmation, {index, port.dst.value, port.circuit,
                                         mtu == Intake::kAnySize ? 0U : mtu, ipv4 ? 0U : 1U, ipv6 ? 0U : 1U}));
