@@ -112,7 +112,8 @@ void allot(std::span<Allotment> queues, const UplinkBudget& budget) {
   if (queues.empty()) return;
   for (Allotment& queue : budget.any_shares ? queues : std::span<Allotment>()) {
     if (queue.share != nullptr)
-      queue.send(Path::kCircuitRelayed, Rate(queue.share->over_circuits) * budget.span);
+      queue.send(Path::kCircuitRelayed,
+                 part_of(Rate(queue.share->over_circuits) * budget.span, budget.lent_thousandths, 1000));
   }
   Bytes rotors = budget.reach.slots > 0 ? send_direct(queues, budget) : Bytes();
   if (budget.relayed_thousandths < 1000) rotors = part_of(rotors, budget.relayed_thousandths, 1000);

@@ -44,6 +44,7 @@ struct UplinkBudget {
   Duration span{};
   bool any_shares = false;
   std::int64_t relayed_thousandths = 1000;  // The part that first hops may take of what direct bytes leave.
+  std::int64_t lent_thousandths = 1000;     // The part of the rates over circuits that those have room for.
 };
 
 // One queue's part in a step.

@@ -41,6 +41,7 @@ class CircuitPorts {
   void avoid(const Outages& outages);
 
   [[nodiscard]] PortSet usable_to(TorId dst) const;
+  [[nodiscard]] std::int64_t lit() const { return std::ssize(dsts_) - std::ranges::count(dsts_, kNoTor); }
   // Once all changes are made.
   [[nodiscard]] std::optional<GrantedPort> newest_to(TorId dst) const;
 

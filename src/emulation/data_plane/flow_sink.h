@@ -27,10 +27,11 @@ class FlowSink {
     Rate statics;
     Rate servers;
     Rate packet;
-    Rate last_hops;       // On other pairs' circuits.
+    // What flows have of all the circuits into it. Any source may have the part that their own pairs leave.
+    Rate last_hops;
     Time until = kNever;  // When that changes.
 
-    [[nodiscard]] Rate downlinks() const { return rotors + statics + packet + last_hops; }
+    [[nodiscard]] Rate downlinks() const { return rotors + statics + packet; }
   };
   // A ToR's flows to all ToRs are served apart from those to this one, as if it were another source.
   struct Source {

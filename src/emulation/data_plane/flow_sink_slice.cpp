@@ -112,17 +112,19 @@ void FlowSink::share_server_links(Duration span) {
 void FlowSink::share_downlinks(Duration span, const Room& room) {
   const auto pool = [&](Rate rate) { return (std::max(rate, fabric_.link / 100) * span) + Bytes(1); };
   std::vector<Claim> claims;
+  Bytes last_hops = room.last_hops * span;
   for (PairPart& share : shares_) {
     for (const Part& part : share.parts) share.given += part.given;
     const Rate circuits =
         std::max((fabric_.link * share.pair->circuits.size()) - share.pair->streams, Rate());
     share.on_circuits = std::min(share.given, circuits * span);
     share.given -= share.on_circuits;
+    last_hops -= share.on_circuits;
     claims.push_back({&share.given});
   }
   const auto sources =
       std::ranges::count_if(shares_, [](const PairPart& share) { return share.given > Bytes(); });
-  share_fairly(claims, pool(room.downlinks()));
+  share_fairly(claims, pool(room.downlinks()) + std::max(last_hops, Bytes()));
   for (PairPart& share : shares_) share.given += share.on_circuits;
   share_fairly(claims, pool(room.servers));
   off_circuits_ = Rate();
@@ -204,7 +206,7 @@ void FlowSink::space_endings(Duration span, const Room& room) {
       ending.at = std::max(ending.at, free_at);
     };
     const Rate circuits = fabric_.link * ending.pair->circuits.size();
-    pass(tor_free_at, std::min(room.downlinks() + circuits, room.servers));
+    pass(tor_free_at, std::min(room.downlinks() + std::max(circuits, room.last_hops), room.servers));
     if (ending.servers.named())
       pass(server_free_at[ending.servers.dst], server_link(fabric_, ending.servers));
   }

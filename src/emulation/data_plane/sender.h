@@ -72,6 +72,7 @@ struct SenderContext {
   // Scratch space for one step.
   std::vector<SendQueue*> open;       // The queues that need more than their circuits.
   std::vector<Allotment> allotments;  // One for each of those.
+  Rate on_circuits_alone;             // Of the other queues.
   std::vector<ArrivalRun> runs;
   const TorRates* rates = nullptr;         // From the link model, for this slice.
   bool answered = true;                    // If not, those show no load.
@@ -168,6 +169,7 @@ class alignas(64) Sender {
   void open_queues(Time start, Time end);
   [[nodiscard]] UplinkBudget budget(Duration span) const;
   void plan(const Slice& slice);
+  [[nodiscard]] std::int64_t room_for_first_hops(const Slice& slice) const;
   void limit_to_servers(const Slice& slice);
   void bridge_dark_time(Duration span);
   [[nodiscard]] Duration until_a_flow_ends(const Slice& slice) const;

@@ -72,6 +72,7 @@ void Sender::open_queues(Time start, Time end) {
   std::vector<SendQueue*>& open = context_.open;
   open.resize(queues_.size());
   std::size_t opened = 0;
+  Bytes closed;
   for (SendQueue& queue : queues_) {
     const std::int64_t unfit = std::max(queue.incoming - each_circuit * queue.circuits, Bytes()).value;
     const bool opens = (unfit | queue.queued.value | open_all |
@@ -79,10 +80,12 @@ void Sender::open_queues(Time start, Time end) {
     const Bytes carried = queue.incoming * std::int64_t{!opens};
     queue.active = queue.incoming > Bytes();
     queue.incoming -= carried;
+    closed += carried;
     queue.unframed[Path::kCircuit] += carried;
     open[opened] = &queue;
     opened += std::size_t{opens};
   }
+  context_.on_circuits_alone = closed / std::max(end - start, 1ns);
   open.resize(opened);
   context_.allotments.resize(opened);
 }
@@ -122,12 +125,31 @@ void Sender::plan(const Slice& slice) {
                   .streams = streams};
     ++allotment;
   }
-  allot(context_.allotments, budget(slice.span));
+  UplinkBudget links = budget(slice.span);
+  if (!context_.rates->routes.empty()) links.lent_thousandths = room_for_first_hops(slice);
+  allot(context_.allotments, links);
   for (std::size_t index = 0; beyond_servers_ && index < queues_.size(); ++index)
     context_.allotments[index].unserved += waiting(queues_[index]) - context_.allotments[index].streams;
   if (flows_ == 0) return;
   limit_to_servers(slice);
   bridge_dark_time(slice.span);
+}
+
+// In thousandths of what the link model has placed. It knows only roughly when a pair's flows or backlog
+// leave their circuits.
+std::int64_t Sender::room_for_first_hops(const Slice& slice) const {
+  const TorRates& rates = *context_.rates;
+  Rate placed;
+  for (const PairShare& share : rates.shares) {
+    const auto routes = std::ranges::equal_range(rates.routes, share.dst, {}, &CircuitRoute::dst);
+    const std::int64_t first_hops =
+        std::ssize(routes) - std::ranges::count(routes, tor_, &CircuitRoute::first);
+    if (first_hops > 0) placed += Rate(share.over_circuits) * first_hops / std::ssize(routes);
+  }
+  Rate room = (context_.site.fabric.link * ports_.lit()) - context_.on_circuits_alone;
+  for (const Allotment& allotment : context_.allotments) room -= allotment.sent[Path::kCircuit] / slice.span;
+  room = std::max(room, Rate());
+  return room + (room / 100) >= placed ? 1000 : room * 1000 / placed;
 }
 
 // Flows get what the links from the servers have left after the traffic that cannot wait.

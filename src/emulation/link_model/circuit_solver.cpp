@@ -33,6 +33,7 @@ CircuitSolver::CircuitSolver(const Fabric& fabric, const IdVector<TorId, SourceQ
       rotors_(rotors),
       room_(fabric),
       sums_(fabric.tors),
+      backlogs_in_(fabric.tors),
       parts_(fabric.tors),
       involved_(fabric.tors) {
   set_outages({});
@@ -67,9 +68,11 @@ bool CircuitSolver::needed() const {
 
 bool CircuitSolver::gather() {
   room_.clear();
+  std::ranges::fill(backlogs_in_, 0.0F);
   for (const TorId src : sources_.ids()) {
-    sources_[src].for_each_circuit([&](TorId dst, float spare) {
-      if (!outages_.down(src) && !outages_.down(dst)) room_.add(src, dst, spare);
+    sources_[src].for_each_circuit([&](TorId dst, float spare, float taken) {
+      backlogs_in_[dst] += std::min(taken, spare);
+      if (!outages_.down(src) && !outages_.down(dst)) room_.add(src, dst, spare - taken);
     });
   }
   return room_.index();
@@ -245,7 +248,7 @@ std::size_t CircuitSolver::finish() {
       way.rate *= leg->carried;
     }
     if (!demand.elastic || way.route.last == way.route.receiver) continue;
-    parts_[way.route.receiver].flows_in += way.rate;
+    parts_[way.route.receiver].flows_in += way.rate + std::exchange(backlogs_in_[way.route.receiver], 0);
     involved_.add(way.route.receiver);
   }
   const auto pair_of = [](const Way& way) { return std::pair(way.src, way.route.dst); };

@@ -19,7 +19,7 @@ class CircuitSolver {
   struct Part {
     float on_rotors = 0;  // These two it sends on from a first hop, or toward a last hop.
     float on_statics = 0;
-    float flows_in = 0;  // That come to it by last hops.
+    float flows_in = 0;  // That come to it by circuits, if any come by last hops.
     std::vector<CircuitRoute> routes;
   };
 
@@ -81,7 +81,8 @@ class CircuitSolver {
   CircuitRoom room_;
 
   std::vector<Ask> asks_;
-  IdVector<TorId, float> sums_;  // Scratch.
+  IdVector<TorId, float> sums_;         // Scratch.
+  IdVector<TorId, float> backlogs_in_;  // That come by their own pairs' circuits.
   std::vector<Leg> legs_;
   boost::unordered_flat_map<std::uint32_t, std::size_t> leg_places_;
   std::vector<Edit> edits_;      // Each with what it replaced.

@@ -46,11 +46,12 @@ class alignas(kCacheLineBytes) SourceQueues {
     return std::ranges::any_of(pairs_, is_one, &FoldedPair::dst) ||
            std::ranges::any_of(demands_, is_one, &PairRates::dst);
   }
-  // Calls `visit(dst, rate)` with what each pair leaves of its circuits.
+  // Calls `visit(dst, spare, taken)` with what each pair's arrivals leave of its circuits, and what its
+  // backlog takes of that.
   void for_each_circuit(auto&& visit) const {
     const float part = in_mbps(fabric_.link) / LoadChange::kPartsOfLink;
     for (const Circuits& lit : circuits_)
-      visit(lit.dst, (part * static_cast<float>(lit.spare)) - (crowded_ ? backlog_on_circuits(lit.dst) : 0));
+      visit(lit.dst, part * static_cast<float>(lit.spare), crowded_ ? backlog_on_circuits(lit.dst) : 0);
   }
 
   // Sets what its flows want, for a solver. Returns whether it has any.
