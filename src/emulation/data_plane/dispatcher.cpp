@@ -47,11 +47,15 @@ void Dispatcher::send(TorId src, Path path, Cargo cargo) {
 }
 
 void Dispatcher::send_over_circuits(TorId src, const Cargo& cargo) {
-  // The parts of a flow to all ToRs have their receivers already, and so no routes.
-  std::span<const RelayPorts::Route> routes = relay_ports_.routes(src, cargo.to_all ? kNoTor : cargo.dst);
-  const TorId any = cargo.dst == kAllTors ? paths_.any_tor_but(src) : cargo.dst;
-  const RelayPorts::Route forgotten{{cargo.dst, src, any, any}};
-  if (routes.empty()) routes = {&forgotten, 1};
+  std::span<const RelayPorts::Route> routes = relay_ports_.routes(src, cargo.to_all ? kAllTors : cargo.dst);
+  RelayPorts::Route only;
+  // A part of a flow to all ToRs has its receiver already, and so takes only a first hop.
+  if (routes.empty() || cargo.to_all) {
+    const TorId receiver = cargo.dst == kAllTors ? paths_.any_tor_but(src) : cargo.dst;
+    const TorId first = routes.empty() ? src : routes[receiver.value % routes.size()].route.first;
+    only.route = {cargo.dst, first, receiver, receiver};
+    routes = {&only, 1};
+  }
   for (std::int64_t index = 0; const RelayPorts::Route& known : routes) {
     Cargo piece = cargo;
     for (Bytes left = (cargo.bytes + Bytes(index++)) / std::ssize(routes); left > Bytes();

@@ -27,9 +27,11 @@ class FlowSink {
     Rate statics;
     Rate servers;
     Rate packet;
-    // What flows have of all the circuits into it. Any source may have the part that their own pairs leave.
+    // As in TorRates. Any source may have the part that the circuits' own pairs leave.
     Rate last_hops;
-    Time until = kNever;  // When that changes.
+    Time until = kNever;   // When that changes.
+    Rate relayed_streams;  // What has come over other pairs' circuits, and must be taken from all of the
+                           // above.
 
     [[nodiscard]] Rate downlinks() const { return rotors + statics + packet; }
   };

@@ -112,21 +112,23 @@ void FlowSink::share_server_links(Duration span) {
 void FlowSink::share_downlinks(Duration span, const Room& room) {
   const auto pool = [&](Rate rate) { return (std::max(rate, fabric_.link / 100) * span) + Bytes(1); };
   std::vector<Claim> claims;
-  Bytes last_hops = room.last_hops * span;
+  Bytes on_circuits;
   for (PairPart& share : shares_) {
     for (const Part& part : share.parts) share.given += part.given;
     const Rate circuits =
         std::max((fabric_.link * share.pair->circuits.size()) - share.pair->streams, Rate());
     share.on_circuits = std::min(share.given, circuits * span);
     share.given -= share.on_circuits;
-    last_hops -= share.on_circuits;
+    on_circuits += share.on_circuits;
     claims.push_back({&share.given});
   }
   const auto sources =
       std::ranges::count_if(shares_, [](const PairPart& share) { return share.given > Bytes(); });
-  share_fairly(claims, pool(room.downlinks()) + std::max(last_hops, Bytes()));
+  const Rate own = on_circuits / span;
+  const Rate shared = room.downlinks() + std::max(room.last_hops - own, Rate()) - room.relayed_streams;
+  share_fairly(claims, pool(shared));
   for (PairPart& share : shares_) share.given += share.on_circuits;
-  share_fairly(claims, pool(room.servers));
+  share_fairly(claims, pool(shared < Rate() ? std::min(room.servers, own + shared) : room.servers));
   off_circuits_ = Rate();
   for (PairPart& share : shares_) {
     share.on_circuits = std::min(share.on_circuits, share.given);

@@ -64,6 +64,7 @@ Receivers::Receivers(const Site& site, HostId host, Bytes piece, FrameOutlet& di
       downlinks_(rotors_ + statics_),
       packets_(book_of(site.fabric, dropped_.size(), site.fabric.packet.speed, site.fabric.buffer)),
       servers_(server_book(site.fabric, dropped_.size())),
+      relayed_(book_of(site.fabric, dropped_.size(), site.fabric.all_links(), Bytes())),
       to_servers_(site.fabric, dropped_.size(), timeline) {}
 
 void Receivers::arrive(Time now, SpineKind kind, const ClockOffset& clock, Traffic& traffic) {
@@ -211,10 +212,11 @@ void Receivers::take(const CircuitFrame& frame) {
   deliver(Path::kCircuit, {.dst = frame.dst, .rounds = frame.rounds, .bytes = frame.bytes - frame.of_flows});
 }
 
-// The link model has found room for these bytes on all their links, so only the servers' book is charged.
+// The link model has found room for these bytes on all their links, so only the servers can drop them.
 void Receivers::take_over_circuits(TorId here, Cargo cargo) {
   if (here != cargo.receiver) return dispatcher_.relay(here, cargo);
   cargo.dst = here;
+  if (!cargo.of_flows()) charge(here, relayed_, cargo);
   deliver(Path::kCircuitRelayed, cargo);
 }
 
@@ -413,7 +415,7 @@ FlowSink::Room Receivers::room_for_flows(TorId tor, Sink& sink, std::int64_t rou
              packets_.size(index, round)};
   for (std::int64_t past = std::max(sink.first_round, round - Sink::kRounds + 1); past <= round; ++past) {
     const Taken taken{downlinks_.used(index, past), statics_.used(index, past), servers_.used(index, past),
-                      packets_.used(index, past)};
+                      packets_.used(index, past), relayed_.used(index, past)};
     for (std::size_t kind = 0; kind < taken.size(); ++kind)
       left[kind] -= std::max(taken[kind] - std::exchange(counted_in(past)[kind], taken[kind]), Bytes());
   }
@@ -424,7 +426,9 @@ FlowSink::Room Receivers::room_for_flows(TorId tor, Sink& sink, std::int64_t rou
   };
   const Rate downlinks = rate(0);
   const Rate statics = std::min(rate(1), downlinks);
-  return sink.room = {downlinks - statics, statics, rate(2), rate(3)};
+  sink.room = {downlinks - statics, statics, rate(2), rate(3)};
+  sink.room.relayed_streams = (Bytes() - left.back()) / rounds_.length();
+  return sink.room;
 }
 
 }  // namespace heliostat

@@ -43,8 +43,8 @@ class Receivers {
 
  private:
   // What streams took in a round, of the rotor and static downlinks together, the static ones, the servers
-  // and the packet network.
-  using Taken = std::array<Bytes, 4>;
+  // and the packet network, and what they brought over other pairs' circuits.
+  using Taken = std::array<Bytes, 5>;
   struct Sink {
     static constexpr std::int64_t kRounds = 32;
 
@@ -113,6 +113,7 @@ class Receivers {
   CapacityBook downlinks_;  // Both kinds. Spread bytes are only here, as they take whichever has room.
   CapacityBook packets_;
   CapacityBook servers_;
+  CapacityBook relayed_;  // It only counts.
   ServerQueues to_servers_;
   // By round. Each frame is for all our ToRs, and a round's bytes come in many, so they are dealt out
   // together.

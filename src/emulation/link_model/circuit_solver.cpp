@@ -240,23 +240,17 @@ std::size_t CircuitSolver::finish() {
   constexpr std::size_t kWorkForEdit = 48;
   const std::size_t edits = edits_.size();
   for (Leg& leg : legs_) take_out(leg);
-  std::vector<Way>& ways = room_.ways();
-  for (Way& way : ways) {
-    PairRates& demand = demands_[way.src][way.queue];
+  for (Way& way : room_.ways()) {
     if (const Leg* leg = leg_of(way); leg != nullptr && leg->carried < 1) {
-      demand.over_circuits = std::max(demand.over_circuits - (way.rate * (1 - leg->carried)), 0.0F);
+      float& rate = demands_[way.src][way.queue].over_circuits;
+      rate = std::max(rate - (way.rate * (1 - leg->carried)), 0.0F);
       way.rate *= leg->carried;
     }
-    if (!demand.elastic || way.route.last == way.route.receiver) continue;
-    parts_[way.route.receiver].flows_in += way.rate + std::exchange(backlogs_in_[way.route.receiver], 0);
+    if (way.route.last == way.route.receiver) continue;
+    parts_[way.route.receiver].last_hops += way.rate + std::exchange(backlogs_in_[way.route.receiver], 0);
     involved_.add(way.route.receiver);
   }
-  const auto pair_of = [](const Way& way) { return std::pair(way.src, way.route.dst); };
-  std::ranges::stable_sort(ways, {}, pair_of);
-  for (auto first = ways.begin(), end = first; first != ways.end(); first = end) {
-    end = std::find_if(first, ways.end(), [&](const Way& way) { return pair_of(way) != pair_of(*first); });
-    room_.sample({first, end}, parts_[first->src].routes);
-  }
+  list_routes();
   for (; !edits_.empty(); edits_.pop_back()) set_wanted(edits_.back());
   for (const Leg& leg : std::exchange(legs_, {})) {
     if (leg.added) demands_[leg.src].pop_back();
@@ -265,18 +259,35 @@ std::size_t CircuitSolver::finish() {
   return room_.take_work() + (edits * kWorkForEdit);
 }
 
-// Its ToR sends it as transit, before its own stream.
+// A sender keeps its spread traffic in one queue, even where the model has parted it by destination.
+void CircuitSolver::list_routes() {
+  std::vector<Way> ways;
+  for (Way way : room_.ways()) {
+    const float of_spread = way.rate * demands_[way.src][way.queue].spread;
+    way.rate -= of_spread;
+    if (way.rate > 0) ways.push_back(way);
+    way.route.dst = kAllTors;
+    way.rate = of_spread;
+    if (way.rate > 0) ways.push_back(way);
+  }
+  const auto pair_of = [](const Way& way) { return std::pair(way.src, way.route.dst); };
+  std::ranges::stable_sort(ways, {}, pair_of);
+  for (auto first = ways.begin(), end = first; first != ways.end(); first = end) {
+    end = std::find_if(first, ways.end(), [&](const Way& way) { return pair_of(way) != pair_of(*first); });
+    room_.sample({first, end}, parts_[first->src].routes);
+  }
+}
+
+// Its ToR sends it as transit, before its own stream. What the rotors have not taken stays at its source.
 void CircuitSolver::take_out(Leg& leg) {
   PairRates& demand = demands_[leg.src][leg.queue];
-  const float through = demand.sent() - demand.relayed.lost - demand.statics.lost;
-  if (through < leg.rate * (1 - kRounding)) leg.carried = std::max(through, 0.0F) / leg.rate;
-  const float share = demand.sent() > leg.rate ? leg.rate / demand.sent() : 1;
-  parts_[leg.src].on_rotors += (demand.direct + demand.relayed.sent) * share;
-  parts_[leg.src].on_statics += demand.statics.sent * share;
+  const float on_rotors = demand.direct + demand.relayed.sent;
+  if (const float through = on_rotors - demand.relayed.lost; through < leg.rate * (1 - kRounding))
+    leg.carried = std::max(through, 0.0F) / leg.rate;
+  const float share = on_rotors > leg.rate ? leg.rate / on_rotors : 1;
+  parts_[leg.src].on_rotors += on_rotors * share;
   involved_.add(leg.src);
-  for (float* rate : {&demand.direct, &demand.relayed.sent, &demand.relayed.lost, &demand.statics.sent,
-                      &demand.statics.lost, &demand.packet.sent})
-    *rate *= 1 - share;
+  for (float* rate : {&demand.direct, &demand.relayed.sent, &demand.relayed.lost}) *rate *= 1 - share;
 }
 
 }  // namespace heliostat

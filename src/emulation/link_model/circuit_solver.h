@@ -17,9 +17,8 @@ class CircuitSolver {
  public:
   // One ToR's part in a solution, besides its demands' `over_circuits`.
   struct Part {
-    float on_rotors = 0;  // These two it sends on from a first hop, or toward a last hop.
-    float on_statics = 0;
-    float flows_in = 0;  // That come to it by circuits, if any come by last hops.
+    float on_rotors = 0;  // What it sends on from a first hop, or toward a last hop.
+    float last_hops = 0;  // As in TorRates.
     std::vector<CircuitRoute> routes;
   };
 
@@ -70,6 +69,7 @@ class CircuitSolver {
   void edit(TorId src, std::uint32_t queue, float change);
   void set_wanted(const Edit& to);
   void take_out(Leg& leg);
+  void list_routes();
 
   const Fabric& fabric_;
   const IdVector<TorId, SourceQueues>& sources_;
