@@ -110,7 +110,9 @@ struct TorRates {
   std::vector<PairShare> shares;
   // In order of destination. A pair's routes each stand for an equal part of its rate `over_circuits`.
   std::vector<CircuitRoute> routes;
-  ShortRate relayed_flows;  // The rate at which flows come to this ToR by other pairs' circuits.
+  // If circuits bring this ToR other pairs' traffic: that rate, plus that of their own pairs' flows and
+  // backlogs.
+  ShortRate last_hops;
 
   [[nodiscard]] const PairShare* share_of(TorId dst) const {
     const auto share = std::ranges::lower_bound(shares, dst, {}, &PairShare::dst);
@@ -118,7 +120,7 @@ struct TorRates {
   }
   [[nodiscard]] bool well_formed() const {
     return is_tor(tor) && is_plausible(from) && transit_queued >= Bytes() &&
-           std::min({rotor_transit, even_transit, static_transit, relayed_flows}).value >= 0;
+           std::min({rotor_transit, even_transit, static_transit, last_hops}).value >= 0;
   }
 };
 

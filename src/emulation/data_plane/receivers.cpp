@@ -119,15 +119,15 @@ void Receivers::lose(Time now, const RelayLoss& loss) {
 
 void Receivers::hear(Time now, std::span<const TorRates> rates) {
   for (const TorRates& news : rates) {
-    if (news.relayed_flows.value == 0 && !relayed_flows_.contains(news.tor)) continue;
-    std::map<Time, Rate>& known = relayed_flows_[news.tor];
-    if (known.empty() || known.rbegin()->second != Rate(news.relayed_flows)) {
+    if (news.last_hops.value == 0 && !last_hops_.contains(news.tor)) continue;
+    std::map<Time, Rate>& known = last_hops_[news.tor];
+    if (known.empty() || known.rbegin()->second != Rate(news.last_hops)) {
       const Time from = std::min(news.from, now);
-      known[known.empty() ? from : std::max(from, known.rbegin()->first)] = news.relayed_flows;
+      known[known.empty() ? from : std::max(from, known.rbegin()->first)] = news.last_hops;
     }
     while (known.size() > 1 && std::next(known.begin())->first < now - 2 * FlowSink::kLatestNote)
       known.erase(known.begin());
-    if (known.size() == 1 && known.begin()->second == Rate()) relayed_flows_.erase(news.tor);
+    if (known.size() == 1 && known.begin()->second == Rate()) last_hops_.erase(news.tor);
   }
 }
 
@@ -389,8 +389,8 @@ void Receivers::enter(Path path, const Cargo& cargo) {
 
 FlowSink::Room Receivers::room_for_flows(TorId tor, Sink& sink, Time at) const {
   FlowSink::Room room = room_for_flows(tor, sink, rounds_.number_at(at));
-  const auto known = relayed_flows_.find(tor);
-  if (known == relayed_flows_.end()) return room;
+  const auto known = last_hops_.find(tor);
+  if (known == last_hops_.end()) return room;
   const auto next = known->second.upper_bound(at);
   if (next != known->second.begin()) room.last_hops = std::prev(next)->second;
   if (next != known->second.end()) room.until = next->first;

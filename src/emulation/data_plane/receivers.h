@@ -26,7 +26,7 @@ class Receivers {
   void arrive(Time now, SpineKind kind, const ClockOffset& clock, Traffic& traffic);
   // Takes these bytes out of that ToR's rotor frames of the same round.
   void lose(Time now, const RelayLoss& loss);
-  // Notes the rates at which other pairs' circuits bring flows.
+  // Notes what last hops bring, of which flows may have what streams leave.
   void hear(Time now, std::span<const TorRates> rates);
   // Takes the ToRs' downlinks that work from `paths`.
   void paths_changed(Time now, const Paths& paths);
@@ -122,7 +122,7 @@ class Receivers {
   NoteCopies notes_;
   Queueing of_flows_;
   std::map<TorId, Sink> sinks_;
-  std::map<TorId, std::map<Time, Rate>> relayed_flows_;  // Each rate from that time on.
+  std::map<TorId, std::map<Time, Rate>> last_hops_;  // Each rate from that time on.
   Time settle_at_ = kNever;
   std::int64_t work_ = 0;
 };

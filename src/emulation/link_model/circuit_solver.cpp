@@ -96,6 +96,9 @@ bool CircuitSolver::divert(int round) {
 
 // What a relay sends on takes the rotors of another relay too, so only half of the spare room is lent.
 void CircuitSolver::find_rotor_room() {
+  // With half of the rotors out, two ToRs may have no relay between them, which sums for each do not show.
+  const float all_rotors = in_mbps(fabric_.rotor_link() * static_cast<std::int64_t>(fabric_.rotors.spines));
+  if (!rotors_.exact() && 2 * rotor_links_ <= all_rotors) return;
   std::ranges::fill(sums_, rotors_.spread_to_each());
   for (const TorId src : detailed_.ids()) {
     for (const PairRates& demand : demands_[src]) {
