@@ -22,8 +22,8 @@ struct Shape {
   int most_ports = 0;
   double together = 0;  // The share of pairs that move in bursts.
   Policy policy = Policy::kAdaptive;
-  std::size_t ports =
-      0;  // If not 0, spines are duplex and of two stages, and each hot pair sends as much back.
+  std::size_t ports = 0;     // If not 0, spines are of two stages.
+  bool duplex = ports != 0;  // Each hot pair then sends as much back.
 };
 
 constexpr Duration kTick = 500us;
@@ -80,7 +80,7 @@ class Traffic {
   TorId any_tor() {
     return TorId(random_.below(1 + random_.below(rows_.size())) * 2'654'435'761 % rows_.size());
   }
-  [[nodiscard]] bool two_way() const { return shape_.ports != 0; }
+  [[nodiscard]] bool two_way() const { return shape_.duplex; }
   [[nodiscard]] int needs_of(int width) const { return two_way() ? 2 * width : width; }
   int& used(TorId tor, bool receives) {
     return used_[(2 * std::size_t{tor.value}) + (receives && !two_way() ? 1 : 0)];
@@ -192,7 +192,7 @@ void needs(benchmark::State& state, Shape shape) {
   fabric.tors = static_cast<std::size_t>(state.range());
   fabric.planner.policy = shape.policy;
   fabric.demand_aware.ports = shape.ports;
-  fabric.demand_aware.duplex = shape.ports != 0;
+  fabric.demand_aware.duplex = shape.duplex;
   Traffic traffic(fabric.tors, shape);
   TimedPlanner planner(fabric);
   for (int tick = 0; tick < kTicksOfLife; ++tick) {
@@ -238,6 +238,12 @@ BENCHMARK_CAPTURE(needs, duplex_squeeze, Shape{11, 14, 0.2, Policy::kAdaptive, 5
     ->Arg(4096)
     ->Iterations(7);
 BENCHMARK_CAPTURE(needs, duplex_shift, Shape{6, 12, 1, Policy::kAdaptive, 576})->Arg(4096)->Iterations(7);
+BENCHMARK_CAPTURE(needs, cabled_shift, Shape{6, 12, 1, Policy::kAdaptive, 300, false})
+    ->Arg(4096)
+    ->Iterations(7);
+BENCHMARK_CAPTURE(needs, counted_cabled, Shape{6, 12, 1, Policy::kAdaptive, 160, false})
+    ->Arg(1024)
+    ->Iterations(2);
 BENCHMARK_CAPTURE(needs, counted_drift, Shape{6, 12, 0})->Arg(1024)->Iterations(2);
 BENCHMARK_CAPTURE(needs, counted_squeeze, Shape{11, 14, 0.2})->Arg(1024)->Iterations(2);
 BENCHMARK_CAPTURE(needs, counted_shift, Shape{6, 12, 1})->Arg(1024)->Iterations(2);

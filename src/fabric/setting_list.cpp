@@ -64,7 +64,8 @@ std::uint32_t checksum_of(const std::vector<Setting>& settings) { return checksu
 bool changes_live(std::string_view name) {
   constexpr auto kLive = std::to_array<std::string_view>(
       {"planner.policy", "planner.rollout", "planner.dark_ports_per_tor", "planner.dark_ports_percent",
-       "planner.stage_deadline_ms", "planner.blackout_period_ms", "planner.round_offset_us"});
+       "planner.stage_deadline_ms", "planner.blackout_period_ms", "planner.round_offset_us",
+       "planner.fill_from_percent"});
   return std::ranges::find(kLive, name) != kLive.end();
 }
 

@@ -70,7 +70,6 @@ def test_a_drain_drops_nothing_for_good(heliostat, tmp_path, tors, statics, roto
         raise DropsForGood(late[-1])
 
 
-@pytest.mark.xfail(reason="bug 544: drained rotors put no room in doubt", strict=True, raises=DropsForGood)
 def test_a_drain_drops_nothing_beside_drained_rotors(heliostat, tmp_path):
     pairs = [(2, 9, 54), (6, 3, 95), (9, 4, 103), (4, 6, 164), (2, 3, 162), (3, 2, 22)]
     late = drain_all(heliostat, tmp_path, 12, 2, 4, pairs, 0, [(4, None), (2, None)], 400, steered=1)

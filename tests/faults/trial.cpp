@@ -32,6 +32,7 @@ constexpr Duration kLongestWaitForFibres = 5s;  // A second for each of three st
 constexpr std::uint64_t kReplayEvery = 32;
 constexpr std::uint64_t kOutgrowEvery = 4;
 constexpr std::uint64_t kForceEvery = 8;
+constexpr std::uint64_t kManySpinesEvery = 512;  // Such a trial takes as long as dozens of others.
 
 // Seven seeds in eight have a second trial of one of these kinds, and the other has an upheaval and a
 // restore.
@@ -43,6 +44,7 @@ enum class TrialKind : std::uint8_t {
   kCutLinks,
   kEquipment,
   kReservations,
+  kManySpines,
   kBadLinks,
   kSpares
 };
@@ -248,7 +250,9 @@ class Trial {
 Result<std::uint64_t> run_once(std::uint64_t seed, TrialKind kind, bool verbose, Coverage& coverage) {
   Random random(seed);
   Fabric fabric = draw_fabric(random);
-  if (kind == TrialKind::kEquipment || (kind == TrialKind::kReservations && random.chance(0.5)))
+  if (kind == TrialKind::kManySpines) fabric.demand_aware.spines = random.between(65, kMaxDemandAwareSpines);
+  if (kind == TrialKind::kEquipment || kind == TrialKind::kManySpines ||
+      (kind == TrialKind::kReservations && random.chance(0.5)))
     draw_equipment(random, fabric);
   if (kind == TrialKind::kSpares) fabric.consensus.replace_after = 1ms * random.between(10, 100);
   Staffing staffing = draw_staffing(random, kind == TrialKind::kOutgrows, fabric);
@@ -293,6 +297,10 @@ std::string run_seed(std::uint64_t seed, bool verbose, Coverage& coverage) {
   if (broken.empty() && seed % kForceEvery == 6) {
     broken = run_trial(seed, TrialKind::kReservations, verbose, coverage);
     if (!broken.empty()) return broken + ", in the seed's trial of reservations";
+  }
+  if (broken.empty() && seed % kManySpinesEvery == 130) {
+    broken = run_trial(seed, TrialKind::kManySpines, verbose, coverage);
+    if (!broken.empty()) return broken + ", in the seed's trial of many spines";
   }
   const bool forced = seed % kForceEvery == 1;
   if (broken.empty() && seed % kForceEvery == 5) {

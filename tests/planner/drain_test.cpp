@@ -173,7 +173,7 @@ TEST(DrainedPorts, AReplacementThatIsDrainedBeforeItIsLitCountsForNothing) {
 TEST(DrainedPorts, AReplacementEvictsNoPairWhoseTrafficHasNoRoom) {
   Fabric fabric = fabric_with(8, 1, 0);
   fabric.demand_aware.spines = 2;
-  Rig rig(fabric, {{0, 0, 1}, {1, 2, 1}});
+  Rig rig(without_fillers(fabric), {{0, 0, 1}, {1, 2, 1}});
   rig.demand(0, 1, gbps(100));
   rig.demand(2, 1, gbps(55));
   rig.demand(3, 1, gbps(40));

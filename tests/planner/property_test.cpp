@@ -33,6 +33,31 @@ TEST_P(Seeded, ComesCloseToTheExactBoundFromCold) {
   EXPECT_GE(percent_of_bound(rig), 93);
 }
 
+TEST_P(Seeded, ComesAsCloseOnMoreSpinesThanAWordHasBits) {
+  const std::size_t spines = 65 + random.below(192);
+  Rig rig(fabric_of(16, spines));
+  add_random_demand(rig, random, 16 * spines / 24, gbps(2000), gbps(4000));
+  rig.run(100ms);
+  EXPECT_GE(percent_of_bound(rig), 93);
+}
+
+TEST(ManySpines, OnePairCanHaveThemAllAndAnOperatorTheLast) {
+  for (const bool duplex : {false, true}) {
+    Fabric fabric = fabric_of(4, kMaxDemandAwareSpines);
+    fabric.demand_aware.duplex = duplex;
+    Rig rig(fabric);
+    rig.demand(0, 1, gbps(25'600));
+    rig.run(1ms);
+    EXPECT_EQ(rig.circuits(0, 1), 256);
+    rig.pin({{255, 0, 2}});
+    rig.planner().set_drained(rig.now(), {{{.spine = rig.spine(130)}}});
+    rig.run(200ms);
+    EXPECT_TRUE(rig.has({255, 0, 2}));
+    EXPECT_FALSE(rig.has({130, 0, 1}));
+    EXPECT_EQ(rig.circuits(0, 1), 254);
+  }
+}
+
 TEST_P(Seeded, StaysCloseUnderChurnAndThenStopsMoving) {
   Rig rig(fabric_of(64, 8));
   for (int step = 0; step < 60; ++step) {

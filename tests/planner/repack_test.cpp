@@ -172,7 +172,7 @@ TEST(Repacking, ALongPathMovesInStagesWithinTheShareThatMayBeDark) {
   const OnePath path(150);
   Fabric fabric = thin_fabric(path.tors, 2);
   fabric.planner.dark_ports_percent = 5;
-  Rig rig(fabric, path.lit);
+  Rig rig(without_fillers(fabric), path.lit);
   offer(rig, path.links, gbps(90));
   rig.run(1s);
   EXPECT_EQ(missing(rig, path.links), 0);

@@ -25,7 +25,7 @@ void report_rings(Rig& rig, int peers, Rate rate, Rate background) {
 }
 
 TEST(Bar, LightPairsGetCircuitsOnlyOnceTheRotorsFill) {
-  Rig rig(fabric_of(kWorthTors, 16));
+  Rig rig(without_fillers(fabric_of(kWorthTors, 16)));
   report_rings(rig, 4, gbps(10), gbps(1000));
   rig.run(100ms);
   EXPECT_EQ(rig.changes(), 0);
@@ -47,7 +47,7 @@ TEST(Bar, EvenTrafficThatFitsItsOwnRotorSlotsMovesNothing) {
 
 TEST(Bar, ACrowdedReceiverGivesItsPortsToLightSenders) {
   for (const auto& [rate, circuits] : {std::pair{gbps(5), 0U}, {gbps(20), 16U}}) {
-    Rig rig(fabric_of(kWorthTors, 16));
+    Rig rig(without_fillers(fabric_of(kWorthTors, 16)));
     for (int src = 1; src <= 200; ++src) rig.demand(src, 0, rate);
     rig.run(100ms);
     EXPECT_EQ(rig.changes(), circuits);
@@ -55,7 +55,7 @@ TEST(Bar, ACrowdedReceiverGivesItsPortsToLightSenders) {
 }
 
 TEST(Bar, AStandingQueueLowersItAtThatSenderAlone) {
-  Rig rig(fabric_of(kWorthTors, 16));
+  Rig rig(without_fillers(fabric_of(kWorthTors, 16)));
   rig.demand(2, 3, gbps(10));
   rig.report(DemandRow{TorId(0), Rate(), mib(128), {{TorId(1), gbps(10)}}, true});
   rig.run(3ms);

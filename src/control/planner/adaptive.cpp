@@ -25,7 +25,7 @@ bool Adaptive::draft(Effort& effort) {
   effort.resume_at(effort.spent() || front_.behind()
                        ? effort.now
                        : std::min({auction_.next_timer(), repacker_.next_timer(), links_.due(),
-                                   ledger_.bars_due(), ledger_.margins().next_update()}));
+                                   fillers_.due(), ledger_.bars_due(), ledger_.margins().next_update()}));
   idle_.count_needs(effort.now, ledger_.take_new_needs());
   idle_.advance(effort);
   return false;
@@ -43,7 +43,7 @@ void Adaptive::advise(Effort& effort) {
   for (Task task = most_pressing(effort.now); task != kTasks && !effort.spent();
        task = most_pressing(effort.now))
     step(task, effort);
-  for (const Task task : {kBook, kPriceIdle, kOffer, kServe, kBars, kTrade, kWatch, kRepack}) {
+  for (const Task task : {kBook, kPriceIdle, kOffer, kServe, kBars, kTrade, kWatch, kRepack, kFill}) {
     const Duration patience = board_.flight_time() / (task < kBars ? 12 : 2);
     due_[task] = has_work(task, effort.now) ? std::min(due_[task], effort.now + patience) : kNever;
   }
@@ -71,6 +71,8 @@ bool Adaptive::has_work(Task task, Time now) const {
       return auction_.has_trades();
     case kWatch:
       return links_.due() <= now;
+    case kFill:
+      return fillers_.due() <= now;
     default:
       return repacker_.next_timer() <= now;
   }
@@ -79,7 +81,7 @@ bool Adaptive::has_work(Task task, Time now) const {
 // The tasks after kBook wait until the ledger has booked the auction's moves.
 Adaptive::Task Adaptive::most_pressing(Time now) const {
   if (ledger_.in_round()) return kBook;
-  for (const Task task : {kPriceIdle, kOffer, kServe, kBook, kBars, kTrade, kWatch, kRepack}) {
+  for (const Task task : {kPriceIdle, kOffer, kServe, kBook, kBars, kTrade, kWatch, kRepack, kFill}) {
     if (has_work(task, now)) return task;
   }
   return kTasks;
@@ -110,6 +112,8 @@ void Adaptive::step(Task task, Effort& effort) {
       return auction_.trade_next(effort);
     case kWatch:
       return links_.look(effort);
+    case kFill:
+      return fillers_.step(effort);
     default:
       return repacker_.serve_next(effort);
   }

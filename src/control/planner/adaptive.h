@@ -2,6 +2,7 @@
 #pragma once
 
 #include "control/planner/advisers/auction.h"
+#include "control/planner/advisers/fillers.h"
 #include "control/planner/advisers/idle_circuits.h"
 #include "control/planner/advisers/link_watch.h"
 #include "control/planner/front.h"
@@ -20,7 +21,8 @@ class Adaptive final : public Strategy {
         links_(board, ledger, staging),
         repacker_(board, ledger, staging),
         auction_(board, ledger, staging, repacker_),
-        idle_(board, ledger.returns()) {
+        idle_(board, ledger),
+        fillers_(board, ledger) {
     due_.fill(kNever);
   }
 
@@ -30,7 +32,18 @@ class Adaptive final : public Strategy {
   }
 
  private:
-  enum Task : std::uint8_t { kBook, kPriceIdle, kOffer, kServe, kBars, kTrade, kWatch, kRepack, kTasks };
+  enum Task : std::uint8_t {
+    kBook,
+    kPriceIdle,
+    kOffer,
+    kServe,
+    kBars,
+    kTrade,
+    kWatch,
+    kRepack,
+    kFill,
+    kTasks
+  };
 
   void advise(Effort& effort);
   [[nodiscard]] bool has_work(Task task, Time now) const;
@@ -46,6 +59,7 @@ class Adaptive final : public Strategy {
   Repacker repacker_;
   Auction auction_;
   IdleCircuits idle_;
+  Fillers fillers_;
   Time put_off_at_ = kNever;  // When the advisers first gave way to a burst.
   Time round_began_ = kLongAgo;
   Time rested_at_ = kLongAgo;

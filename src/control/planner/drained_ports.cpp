@@ -104,9 +104,12 @@ bool DrainedPorts::is_spare(Effort& effort, Leaving& leaving) {
     if (carrying != others) return false;
     needed.push_back(half);
   }
-  if (needed.empty()) return true;
-  board_.review(effort);
   ledger_.catch_up(effort);
+  leaving.wait = Wait::kNoRoom;
+  if (std::ranges::any_of(board_.ports().halves(circuit),
+                          [&](CrossConnect half) { return staging_.is_needed_as_relay(half); }))
+    return false;
+  if (needed.empty()) return true;
   const bool admitted = staging_.admit_drained(needed.front());
   effort.work += staging_.take_work();
   leaving.wait = staging_.refusal();

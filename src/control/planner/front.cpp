@@ -131,7 +131,7 @@ HELIO_INNER_LOOP std::int64_t Front::advance(Effort& effort) {
   freed_ += board_.findings().idled.size() - idled_before;
   std::vector<Need>& found = board_.findings().needs;
   for (const Need need : found) {
-    if (ledger_.hold_down().to_connect(need.pair.src) == 0s) queue_.push(need, need.worth);
+    if (ledger_.wait_to_connect(need.pair) == 0s) queue_.push(need, need.worth);
   }
   // Where ports are short, each review finds the same needs again. That is no burst, so few circuits fall
   // idle.

@@ -48,6 +48,10 @@ class PairPaths {
   [[nodiscard]] std::int64_t turns() const { return static_cast<std::int64_t>(topology_.rotor_slots()); }
   // Sets `peers` to where the ToR's rotor ports lead in one turn of the cycle.
   void rotor_peers(TorId src, std::size_t turn, std::vector<TorId>& peers) const;
+  // Whether the rotors in service are known to join every pair.
+  [[nodiscard]] bool rotors_join_all() const {
+    return topology_.rotors_generated() && std::cmp_equal(usual_ports_.rotors, fabric_.rotors.spines);
+  }
   // Whether a ToR has so few slots, and some pairs none, that their order matters.
   [[nodiscard]] bool has_few_relays() const;
   [[nodiscard]] std::size_t tors() const { return fabric_.tors; }

@@ -175,6 +175,10 @@ class StagedPlanner final : public Planner {
     const TorPair pair{src, dst};
     std::string text =
         describe_pair(board_, ledger_.bars().of(pair), pair, drained_.reaching(pair, board_.all_spines()));
+    if (ledger_.bars().is_short(pair))
+      text +=
+          " The other paths are short of room here, so free ports are kept lit, and circuits relay other "
+          "pairs' traffic.";
     if (targets_.awaits(pair)) text += " An operator's circuit for the pair waits for its stage.";
     text += why_held(pair);
     if (ledger_.lack(pair) > 0) text += " " + why_waiting(now, pair);

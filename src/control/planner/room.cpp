@@ -1,5 +1,7 @@
 #include "control/planner/room.h"
 
+#include "control/planner/relayed_loads.h"
+
 namespace heliostat::planning {
 namespace {
 
@@ -72,6 +74,12 @@ bool Room::carries(TorPair pair, std::span<const TorPair> crowded) {
          (!overfull({kFullPercentBesideDrainedPorts}) &&
           (paths_.statics == Rate() || !pairs_.has_few_relays() ||
            !overfull({.full_percent = kFullPercentBesideDrainedPorts, .rest_leaves = true})));
+}
+
+bool Room::is_needed_as_relay(CrossConnect circuit) const {
+  work_ += kWorkPerCircuit;
+  return RelayedLoads(board_, loads_, paths_, pairs_)
+      .depend_on(circuit, fits_fabric({.once_lit = true, .percent = kFullPercent}));
 }
 
 // The estimate takes the static links to be evenly loaded, so the sender's own queues are believed too.

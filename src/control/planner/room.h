@@ -52,6 +52,8 @@ class Room {
   [[nodiscard]] bool admits(const Claim& claim);
   // Whether a move that gains nothing should wait even if it is admitted.
   [[nodiscard]] bool is_in_doubt(const Claim& claim);
+  // Whether other pairs' traffic, which it may be relaying, could not do without the circuit.
+  [[nodiscard]] bool is_needed_as_relay(CrossConnect circuit) const;
   // Whether the pair has traffic beyond its circuits, lit or not, that meets a full link on any of its
   // routes.
   [[nodiscard]] bool loses_traffic(TorPair pair);

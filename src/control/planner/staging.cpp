@@ -10,8 +10,37 @@ Staging::Staging(const Board& board, const Ledger& ledger)
                   settings_.dark_ports_percent / 100),
       dark_ports_(2 * board.fabric().tors) {}
 
-HELIO_INNER_LOOP bool Staging::admit(Time now, std::span<const CrossConnect> move, Time since, Mover mover) {
+// A policy takes a relaying circuit only for direct traffic, which is a better use of it. An operator's new
+// circuit relays as well as the old one, once it is lit, so it waits only for the allowance of dark ports.
+bool Staging::admit(Time now, std::span<const CrossConnect> move, Time since, Mover mover) {
   if (settings_.by_whole_spines()) return true;
+  if (mover != Mover::kOperator || settings_.rollout != RolloutMode::kLoadAware)
+    return admit_victims(now, move, since, mover);
+  const std::vector<Victim> relays = find_relays(move);
+  if (!relays.empty()) {
+    if (move.back().dst == kNoTor) return refuse(Wait::kNoRoom);
+    refill(now);
+    if (!within_allowance(relays, settings_.dark_ports_per_tor)) return refuse(Wait::kDarkPorts);
+  }
+  if (!admit_victims(now, move, since, mover)) return false;
+  hold_dark(now, move.back(), relays);
+  return true;
+}
+
+std::vector<Victim> Staging::find_relays(std::span<const CrossConnect> move) const {
+  std::vector<Victim> relays;
+  for (const CrossConnect circuit : move) {
+    for (const CrossConnect old : board_.ports().at_ports_of(circuit)) {
+      // A loaded circuit counts toward the allowance already.
+      if ((move.back().dst == kNoTor || board_.load(old) == Rate()) && is_needed_as_relay(old))
+        relays.push_back({old});
+    }
+  }
+  return relays;
+}
+
+HELIO_INNER_LOOP bool Staging::admit_victims(Time now, std::span<const CrossConnect> move, Time since,
+                                             Mover mover) {
   find_victims(move, mover);
   if (victims_.empty()) return true;
   if (settings_.rollout == RolloutMode::kFixedWaves)
@@ -26,7 +55,8 @@ HELIO_INNER_LOOP bool Staging::admit(Time now, std::span<const CrossConnect> mov
   // A policy does not spend the allowance on pairs under the threshold.
   const bool counted =
       mover == Mover::kOperator || board_.scale().worth_of(heaviest) >= board_.threshold() - 1;
-  if (counted && !within_allowance(settings_.dark_ports_per_tor) && !(overdue && within_allowance(0)))
+  if (counted && !within_allowance(victims_, settings_.dark_ports_per_tor) &&
+      !(overdue && within_allowance(victims_, 0)))
     return refuse(Wait::kDarkPorts);
   const bool brief = std::ranges::all_of(victims_, [&](const Victim& victim) {
     return std::ranges::any_of(move,
@@ -44,15 +74,18 @@ HELIO_INNER_LOOP bool Staging::admit(Time now, std::span<const CrossConnect> mov
     claim.ordered = true;
   }
   if (!has_room(claim)) return false;
-  if (!counted) return true;
+  if (counted) hold_dark(now, move.back(), victims_);
+  return true;
+}
+
+void Staging::hold_dark(Time now, CrossConnect last, std::span<const Victim> victims) {
   // A disconnection is never reported lit, and a report can be lost with a switch, so holds also expire.
-  const Time expires = now + (move.back().dst == kNoTor ? 1 : 3) * board_.flight_time();
-  for (const Victim& victim : victims_) {
-    holds_.push_back({move.back(), victim.circuit.pair(), expires});
+  const Time expires = now + (last.dst == kNoTor ? 1 : 3) * board_.flight_time();
+  for (const Victim& victim : victims) {
+    holds_.push_back({last, victim.circuit.pair(), expires});
     ++dark_ports_[sender(victim.circuit.src)];
     ++dark_ports_[receiver(victim.circuit.dst)];
   }
-  return true;
 }
 
 bool Staging::admit_drained(CrossConnect circuit) {
@@ -171,11 +204,11 @@ bool Staging::join_wave(Time now, std::int64_t count) {
 }
 
 // A move cannot be split, so one that alone exceeds a cap passes it when nothing else there is dark.
-bool Staging::within_allowance(std::int64_t per_side) const {
-  if (!holds_.empty() && std::ssize(holds_) + std::ssize(victims_) > fabric_cap_) return false;
-  return std::ranges::all_of(victims_, [&](const Victim& victim) {
+bool Staging::within_allowance(std::span<const Victim> victims, std::int64_t per_side) const {
+  if (!holds_.empty() && std::ssize(holds_) + std::ssize(victims) > fabric_cap_) return false;
+  return std::ranges::all_of(victims, [&](const Victim& victim) {
     const auto allowed = [&](Side side) {
-      const auto ports = std::ranges::count_if(victims_, [&](const Victim& other) {
+      const auto ports = std::ranges::count_if(victims, [&](const Victim& other) {
         return sender(other.circuit.src) == side || receiver(other.circuit.dst) == side;
       });
       return dark_ports_[side] == 0 || dark_ports_[side] + ports <= per_side;

@@ -12,9 +12,9 @@ namespace heliostat::planning {
 // move for a pair of which loses_traffic() holds.
 enum class Mover : std::uint8_t { kPolicy, kRelief, kOperator };
 
-// Idle circuits always may. Under `load_aware`, a loaded one may while its traffic fits elsewhere and its
-// ToRs' allowances of dark ports last. Under `fixed_waves`, a fixed number may in each flight time. The other
-// modes take whole spines dark, and admit everything.
+// Circuits that carry nothing always may. Under `load_aware`, a loaded one may while its traffic fits
+// elsewhere and its ToRs' allowances of dark ports last. Under `fixed_waves`, a fixed number may in each
+// flight time. The other modes take whole spines dark, and admit everything.
 class Staging {
  public:
   // The arguments outlive this.
@@ -39,6 +39,9 @@ class Staging {
   [[nodiscard]] bool forced(CrossConnect circuit) const {
     return std::ranges::binary_search(forced_, circuit);
   }
+  [[nodiscard]] bool is_needed_as_relay(CrossConnect circuit) const {
+    return room_.is_needed_as_relay(circuit);
+  }
   bool loses_traffic(TorPair pair) { return room_.loses_traffic(pair); }
   [[nodiscard]] bool may_be_crowded() const { return room_.may_be_crowded(); }
   std::vector<TorPair> crowded_pairs() { return room_.crowded_pairs(); }
@@ -60,8 +63,11 @@ class Staging {
   bool misses_demand();
   bool has_room(const Room::Claim& claim);
   void find_victims(std::span<const CrossConnect> move, Mover mover);
+  [[nodiscard]] std::vector<Victim> find_relays(std::span<const CrossConnect> move) const;
+  bool admit_victims(Time now, std::span<const CrossConnect> move, Time since, Mover mover);
+  void hold_dark(Time now, CrossConnect last, std::span<const Victim> victims);
   bool join_wave(Time now, std::int64_t count);
-  [[nodiscard]] bool within_allowance(std::int64_t per_side) const;
+  [[nodiscard]] bool within_allowance(std::span<const Victim> victims, std::int64_t per_side) const;
   [[nodiscard]] std::optional<TorPair> gainer(std::span<const CrossConnect> move, Mover mover) const;
   [[nodiscard]] bool on_drained_port(TorPair pair) const;
   [[nodiscard]] bool serves(CrossConnect circuit, TorPair pair) const;

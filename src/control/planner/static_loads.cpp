@@ -8,6 +8,8 @@ namespace {
 constexpr std::size_t kMostPairsRouted = 512;
 // Relays are not loaded evenly, so a sender turns to static spines a little before the mean says.
 constexpr std::int64_t kRotorsUsedPercent = 90;
+// A pair under this part of its sender's rotors is not worth a look at its relays.
+constexpr std::int64_t kLightPairParts = 16;
 
 }  // namespace
 
@@ -19,7 +21,8 @@ Rate StaticLoads::rotor_room(TorId src, Rate transit) const {
 bool StaticLoads::any(Rate more) const {
   const Rate transit = (loads_.total_unplanned + more) / std::ssize(loads_.senders);
   return std::ranges::any_of(loads_.senders.ids(), [&](TorId src) {
-    return loads_.unplanned[sender(src)] + more > rotor_room(src, transit);
+    return loads_.unplanned[sender(src)] + more >
+           rotor_room(src, transit) / (paths_.rotors_join_all() ? 1 : kLightPairParts);
   });
 }
 
@@ -39,14 +42,18 @@ Rate StaticLoads::mean_transit(std::span<const Offer> offers) const {
   return high;
 }
 
-// A sender's queues take turns, so the light ones go whole.
+// A sender's queues take turns, so the light ones go whole. A pair can use only the slots that lead on to its
+// receiver.
 void StaticLoads::take_off_rotors(std::span<Offer> of_sender, Rate transit) const {
   std::ranges::sort(of_sender, {}, [](const Offer& offer) { return std::pair{offer.rate, offer.pair}; });
   const Rate whole = rotor_room(of_sender.front().pair.src, transit);
   Rate room = whole;
   std::int64_t queues = std::ssize(of_sender);
   for (auto& [pair, rate] : of_sender) {
-    const Rate taken = std::min({rate, room / queues--, whole * paths_.rotor_ports_percent(pair.dst) / 100});
+    std::int64_t usable_percent = paths_.rotor_ports_percent(pair.dst);
+    if (whole > Rate() && rate > whole / kLightPairParts)
+      usable_percent = std::min(usable_percent, paths_.relays(pair.src, pair.dst).usable_percent);
+    const Rate taken = std::min({rate, room / queues--, whole * usable_percent / 100});
     room -= taken;
     rate -= taken;
   }

@@ -297,7 +297,7 @@ Move Targets::admit(Effort& effort, CrossConnect circuit, Pending& pending) {
       waited < settings.stage_deadline + 2 * board_.flight_time() &&
       std::ranges::any_of(displaced, [&](CrossConnect old) { return awaits_replacement(old); }))
     return wait(Wait::kReplacement);
-  if (darkens) ledger_.catch_up(effort);
+  if (!displaced.empty()) ledger_.catch_up(effort);
   Move move;
   for (const CrossConnect evicted : fibres.evicted) move.push_back({evicted.spine, evicted.src, kNoTor});
   move.push_back(circuit);

@@ -31,6 +31,10 @@ inline constexpr int kIdleMemoryFlights = 64;
 struct PlannerSettings {
   Policy policy = Policy::kAdaptive;
   std::int64_t threshold_percent = 50;
+  // At 0, free ports are always lit, so a load that comes all at once is relayed without waiting for a dark
+  // time. That is not the default, since every new circuit then waits for a commit and a release, and costs
+  // more moves. Set it where sudden overload matters more than retarget time. See journal/fillers.md.
+  std::int64_t fill_from_percent = 70;
   Learning learning = Learning::kBoth;
   RolloutMode rollout = RolloutMode::kLoadAware;
   std::int64_t dark_ports_per_tor = 4;
@@ -45,6 +49,8 @@ struct PlannerSettings {
     key("policy", self.policy, "How circuits are chosen");
     key("threshold_percent", self.threshold_percent, 1, 100,
         "Share of a link that earns a circuit on an idle fabric; less does as the other spines fill");
+    key("fill_from_percent", self.fill_from_percent, 0, 85,
+        "Load on a ToR's other paths from which its free ports are lit, to relay over; 0 for always");
     key("learning", self.learning, "How traffic that recurs is predicted, to light its circuits ahead of it");
     key("rollout", self.rollout, "How changes are split into stages");
     key("dark_ports_per_tor", self.dark_ports_per_tor, 1, 64,

@@ -13,6 +13,11 @@ Fabric fabric_of(std::size_t tors, std::size_t spines) {
   return fabric;
 }
 
+Fabric without_fillers(Fabric fabric) {
+  fabric.data_plane.relay_over_circuits = false;
+  return fabric;
+}
+
 Rig::Rig(Fabric fabric, const std::vector<Link>& lit) : fabric_(std::move(fabric)), wiring_(fabric_) {
   for (const TorId src : id_range<TorId>(0, fabric_.tors)) rows_.push_back({src, Rate(), fabric_.buffer});
   for (const Link& link : lit) {

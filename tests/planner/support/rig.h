@@ -10,6 +10,8 @@ namespace heliostat {
 
 // The default fabric, with another number of ToRs and of demand-aware spines.
 Fabric fabric_of(std::size_t tors, std::size_t spines);
+// For tests that count the circuits which demand earns.
+Fabric without_fillers(Fabric fabric);
 
 // Calls plan() only after news or when it was asked to, as a leader does, and lights each staged circuit one
 // dark time later. Spines are numbered from the first demand-aware one. After each stage it checks that every

@@ -99,7 +99,7 @@ inline bool Auction::fit(Need need, Effort& effort) {
     offer(need);
     return true;
   }
-  if (board_.conditions().stale(need.pair) || ledger_.hold_down().to_connect(need.pair.src) > 0s ||
+  if (board_.conditions().stale(need.pair) || ledger_.wait_to_connect(need.pair) > 0s ||
       ledger_.must_spare_idle(need))
     return false;
   ++effort.work;
@@ -206,7 +206,7 @@ Time Auction::proven_at(Time now, const Proposal& proposal, Need need, Time sinc
     undo(sender(circuit.src), circuit.spine);
     if (circuit.dst != kNoTor) undo(receiver(circuit.dst), circuit.spine);
   }
-  if (oldest == 0s) return since + ledger_.hold_down().to_connect(need.pair.src);
+  if (oldest == 0s) return since + ledger_.wait_to_connect(need.pair);
   const HoldDown& hold_down = ledger_.hold_down();
   const Duration wait = hold_down.to_break(need.pair.src, proposal.cost);
   if (const bool trade = proposal.move.front().dst == kNoTor; trade || since == kLongAgo) return since + wait;

@@ -23,7 +23,13 @@ Bars::Bars(const Fabric& fabric)
       beside_guesses_(scale_.worth_of(std::min(link_ / 8, threshold_))),
       expecting_(fabric.tors),
       bars_(2 * fabric.tors, static_cast<std::int16_t>(scale_.worth_of(threshold_))),
-      fills_(2 * fabric.tors) {}
+      fills_(2 * fabric.tors),
+      short_for_(2 * fabric.tors),
+      turned_(2 * fabric.tors) {
+  if (fabric.relays_over_circuits()) short_from_percent_ = fabric.planner.fill_from_percent;
+  if (short_from_percent_ != 0) return;
+  for (const Side side : short_for_.ids()) set_short(side, kStillShort);
+}
 
 std::int64_t Bars::fill_of(Rate load, Rate usable) { return load >= usable ? kFull : load * kFull / usable; }
 
@@ -55,13 +61,38 @@ std::int64_t Bars::fill_at(Side side, const Loads& loads, std::int64_t usable_pe
       fabric_fill(usable_percent));
 }
 
+void Bars::count_second(WorkList<TorId>& to_book) {
+  for (const TorId tor : expecting_.ids()) {
+    if (expecting_[tor] == 1) to_book.add(tor);
+    if (expecting_[tor] > 0) --expecting_[tor];
+  }
+  for (const Side side : short_for_.ids()) {
+    if (is_short(side) && short_for_[side] != kStillShort) set_short(side, short_for_[side] - 1);
+  }
+}
+
+void Bars::set_short(Side side, std::uint8_t seconds) {
+  const bool was_short = std::exchange(short_for_[side], seconds) != 0;
+  if (was_short == (seconds != 0)) return;
+  short_sides_ += was_short ? -1 : 1;
+  turned_.add(side);
+}
+
+// A side that is short stays so until its load is a quarter below the mark.
+void Bars::judge_shortage(Side side, const Loads& loads, bool full) {
+  if (!short_from_percent_) return;
+  const bool was_short = short_for_[side] == kStillShort;
+  if (full || fill_at(side, loads, *short_from_percent_ * (was_short ? 3 : 4) / 4) == kFull) {
+    set_short(side, kStillShort);
+  } else if (was_short) {
+    set_short(side, kStillShort - 1);
+  }
+}
+
 void Bars::update(Effort& effort, Loads& loads, WorkList<TorId>& to_book) {
   if (effort.now >= next_second_) {
     next_second_ = effort.now + 1s;
-    for (const TorId tor : expecting_.ids()) {
-      if (expecting_[tor] == 1) to_book.add(tor);
-      if (expecting_[tor] > 0) --expecting_[tor];
-    }
+    count_second(to_book);
   }
   const std::int64_t tors = std::ssize(expecting_);
   const Rate relayed = loads.total_detoured / tors;
@@ -87,6 +118,7 @@ void Bars::update(Effort& effort, Loads& loads, WorkList<TorId>& to_book) {
       return;
     const bool rises = fill > std::exchange(fills_[side], static_cast<std::int16_t>(fill));
     bars_[side] = static_cast<std::int16_t>(bar_at_fill(fill));
+    judge_shortage(side, loads, fill == kFull);
     if (!rises) return;
     if (!sends(side)) {
       at_receivers = std::min(at_receivers, at(side));

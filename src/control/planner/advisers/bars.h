@@ -25,6 +25,17 @@ class Bars {
     return std::max(fill_at(sender(pair.src), loads, 100), fill_at(receiver(pair.dst), loads, 100)) == kFull;
   }
 
+  // Whether the side's other paths are so full that it should have circuits to relay over.
+  [[nodiscard]] bool is_short(Side side) const { return any_short() && short_for_[side] != 0; }
+  [[nodiscard]] bool is_short(TorPair pair) const {
+    return is_short(sender(pair.src)) || is_short(receiver(pair.dst));
+  }
+  [[nodiscard]] bool any_short() const { return short_sides_ > 0; }
+  // The sides that have begun or ceased to be. The reader removes them.
+  [[nodiscard]] WorkList<Side>& turned() { return turned_; }
+  // When an update may change something even if no load has changed.
+  [[nodiscard]] Time next_timer() const { return any_short() ? next_second_ : kNever; }
+
   // A light pair that takes a port between two phases of a job keeps the next phase from being lit ahead. So
   // for a second or two after a guess, the bar at its ToRs is no lower than what that costs.
   void expect_traffic(TorPair pair) { expecting_[pair.src] = expecting_[pair.dst] = 2; }
@@ -34,6 +45,8 @@ class Bars {
 
  private:
   static constexpr std::int64_t kFull = 1024;
+  // A side stays short for a second or two after its load has fallen, as loads often come in phases.
+  static constexpr std::uint8_t kStillShort = 3;
 
   // What every ToR has, on average.
   struct Shared {
@@ -46,6 +59,10 @@ class Bars {
   [[nodiscard]] std::int64_t fill_at(Side side, const Loads& loads, std::int64_t usable_percent) const;
   [[nodiscard]] std::int64_t fabric_fill(std::int64_t usable_percent) const;
   [[nodiscard]] Worth bar_at_fill(std::int64_t fill) const;
+
+  void count_second(WorkList<TorId>& to_book);
+  void judge_shortage(Side side, const Loads& loads, bool full);
+  void set_short(Side side, std::uint8_t seconds);
 
   PacketPaths paths_;
   Rate rotor_hops_;
@@ -61,7 +78,11 @@ class Bars {
   std::int64_t fabric_fill_ = 0;
   std::int64_t shared_fill_ = 0;
   IdVector<Side, std::int16_t> bars_;
-  IdVector<Side, std::int16_t> fills_;  // From which each bar was set, out of kFull.
+  IdVector<Side, std::int16_t> fills_;              // From which each bar was set, out of kFull.
+  std::optional<std::int64_t> short_from_percent_;  // None if ToRs do not relay over circuits.
+  IdVector<Side, std::uint8_t> short_for_;          // So many more seconds, or kStillShort.
+  std::int64_t short_sides_ = 0;
+  WorkList<Side> turned_;
 };
 
 }  // namespace heliostat::planning

@@ -39,7 +39,7 @@ void IdleCircuits::take_idled(Effort& effort) {
     if (ended >= effort.now - returns_.memory()) {
       board_.set_idle_cost(circuit, kKept);
       kept_.emplace_back(effort.now, circuit);
-    } else if (!lit) {
+    } else if (!lit && !bars_.is_short(circuit.pair())) {
       board_.disconnect(circuit);
     } else {
       // A heavy pair's circuits all cost what its last one carries, which may be little.
@@ -75,7 +75,9 @@ void IdleCircuits::sweep(Sweep& sweep, Duration wait, std::size_t& most, Effort&
       board_.ports().prefetch(receiver(queue[kAhead].second.dst));
     }
     ++effort.work;
-    if (!idle(circuit) || board_.ports().cost(sender(circuit.src), circuit.spine) == kKept) continue;
+    if (!idle(circuit) || board_.ports().cost(sender(circuit.src), circuit.spine) == kKept ||
+        bars_.is_short(circuit.pair()))
+      continue;
     board_.disconnect(circuit);
     --sweep.allowances.front().second;
   }

@@ -4,18 +4,19 @@
 
 #include <deque>
 
-#include "control/planner/advisers/habits.h"
-#include "control/planner/board.h"
+#include "control/planner/advisers/ledger.h"
 
 namespace heliostat::planning {
 
 // An idle circuit saves a dark time if its pair returns. An empty port saves a new pair the commit and the
 // release, which is far less. So a circuit whose pair is likely to return stays, and of the others only as
 // many are disconnected as new needs are using ports. One that has yet to light is called off at once.
+// None goes from a side that is short of room, where it serves as a filler.
 class IdleCircuits {
  public:
   // The arguments outlive this.
-  IdleCircuits(Board& board, const Returns& returns) : board_(board), returns_(returns) {}
+  IdleCircuits(Board& board, const Ledger& ledger)
+      : board_(board), returns_(ledger.returns()), bars_(ledger.bars()) {}
 
   void count_needs(Time now, std::int64_t needs);
   // Prices the circuits that the board has found idle. The ledger must have booked their senders.
@@ -42,6 +43,7 @@ class IdleCircuits {
 
   Board& board_;
   const Returns& returns_;
+  const Bars& bars_;
   Sweep to_sweep_;
   Sweep from_bursts_;
   Time burst_until_ = kLongAgo;

@@ -37,6 +37,10 @@ class Ledger {
   }
   // Whether the pair must leave idle circuits at its ends alone.
   [[nodiscard]] bool must_spare_idle(Need need) const;
+  // The wait before a move that takes only spare ports. Where those relay traffic, it takes that dark.
+  [[nodiscard]] Duration wait_to_connect(TorPair pair) const {
+    return bars_.is_short(pair) ? hold_down_.to_swap(pair.src, 0) : hold_down_.to_connect(pair.src);
+  }
   // When the pair last came to want more circuits.
   [[nodiscard]] Time since(TorPair pair) const;
   [[nodiscard]] std::span<const Waiter> waiters(Side side) const { return waiters_[side]; }
@@ -59,7 +63,7 @@ class Ledger {
   void catch_up(Effort& effort);
   // The loads must have been booked after the last moves, or they would count traffic that has circuits.
   void update_bars(Effort& effort);
-  [[nodiscard]] Time bars_due() const { return loads_.changed.empty() ? kNever : bars_due_; }
+  [[nodiscard]] Time bars_due() const { return loads_.changed.empty() ? bars_.next_timer() : bars_due_; }
 
  private:
   struct Account {

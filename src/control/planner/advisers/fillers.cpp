@@ -1,0 +1,165 @@
+#include "control/planner/advisers/fillers.h"
+
+namespace heliostat::planning {
+namespace {
+
+// A cabling of one stage may join only one pair in sixteen on a given spine.
+constexpr std::size_t kMostPeersTried = 64;
+// Passes that find nothing to do must not crowd out new needs.
+constexpr Duration kRestPerFillerWork = 16 * kTimePerWork;
+constexpr std::int64_t kSidesPerWork = 16;
+
+int even_share(const Fabric& fabric) {
+  return static_cast<int>((fabric.demand_aware.spines + fabric.tors - 2) / (fabric.tors - 1));
+}
+
+}  // namespace
+
+Fillers::Fillers(Board& board, Ledger& ledger)
+    : board_(board),
+      ports_(board.ports()),
+      bars_(ledger.bars()),
+      most_for_pair_(2 * even_share(board.fabric())),
+      free_(std::size_t{2} * board.spines()) {}
+
+// Ports come free in many ways, so passes repeat for as long as any side is short of room.
+Time Fillers::due() const {
+  if (!pass_.empty()) return kLongAgo;
+  if (!bars_.turned().empty()) return rested_at_;
+  return bars_.any_short() ? std::max(next_pass_, rested_at_) : kNever;
+}
+
+void Fillers::step(Effort& effort) {
+  const std::int64_t work_before = effort.work++;
+  if (pass_.empty()) {
+    begin_pass(effort);
+  } else {
+    const Side side = pass_.back();
+    pass_.pop_back();
+    if (!board_.conditions().stale(tor_of(side))) {
+      thin_out(side, effort);
+      for_each_spine(free_ports(side), [&](Spine spine) { fill({side, spine}, effort); });
+    }
+  }
+  pass_work_ += effort.work - work_before;
+  rested_at_ = effort.now + kRestPerFillerWork * pass_work_;
+}
+
+void Fillers::begin_pass(Effort& effort) {
+  effort.work += std::ssize(bars_.turned());
+  bars_.turned().drain([&](Side side) {
+    if (!bars_.is_short(side)) let_go(side);
+  });
+  const auto sides = id_range<Side>(0, 2 * board_.fabric().tors);
+  std::ranges::copy_if(sides, std::back_inserter(pass_), [&](Side side) { return bars_.is_short(side); });
+  effort.work += static_cast<std::int64_t>(sides.size()) / kSidesPerWork;
+  listed_ = false;
+  pass_work_ = 0;
+  next_pass_ = effort.now + board_.flight_time() / 2;
+}
+
+// Its fillers become idle circuits like any other, which go as new needs use up ports.
+void Fillers::let_go(Side side) {
+  for_each_spine(ports_.cheaper_than(side, kKept) & ~ports_.empty(side), [&](Spine spine) {
+    const TorPair pair = pair_of(side, ports_.peer(side, spine));
+    board_.findings().idled.push_back({{spine, pair.src, pair.dst}, kFreed});
+  });
+}
+
+void Fillers::list_free_ports(Effort& effort) {
+  for (std::vector<TorId>& tors : free_) tors.clear();
+  for (const Side side : id_range<Side>(0, 2 * board_.fabric().tors)) {
+    for_each_spine(free_ports(side),
+                   [&](Spine spine) { free_peers({opposite(side), spine}).push_back(tor_of(side)); });
+  }
+  effort.work += static_cast<std::int64_t>(board_.fabric().tors) / kItemsPerWork;
+}
+
+// A pair that was once heavy leaves many circuits side by side, which relay no more than a few would.
+void Fillers::thin_out(Side side, Effort& effort) {
+  for (SpineSet left = fillers_at(side); count(left) > most_for_pair_; effort.work += count(left) % 2) {
+    const TorId peer = ports_.peer(side, first(left));
+    const auto [src, dst] = pair_of(side, peer);
+    SpineSet spines = left & ports_.spines_to(side, peer);
+    left &= ~spines;
+    for (int going = (count(spines) - most_for_pair_ + 1) / 2; going > 0; --going, spines = but_first(spines))
+      board_.disconnect({first(spines), src, dst});
+  }
+}
+
+void Fillers::fill(Port port, Effort& effort) {
+  if (!std::exchange(listed_, true)) list_free_ports(effort);
+  std::vector<TorId>& peers = free_peers(port);
+  TorId best = kNoTor;
+  TorId any = kNoTor;
+  int fewest = most_for_pair_;
+  for (std::size_t tried = 0; tried < std::min(peers.size(), kMostPeersTried) && fewest > 0; ++effort.work) {
+    std::swap(peers[tried], peers[tried + random_.below(peers.size() - tried)]);
+    const TorId peer = peers[tried];
+    if (!is_free(facing(port.side, peer), port.spine) || board_.conditions().stale(peer)) {
+      peers[tried] = peers.back();
+      peers.pop_back();
+      continue;
+    }
+    ++tried;
+    if (!ports_.duplex() || peer != tor_of(port.side)) any = peer;
+    const TorPair pair = pair_of(port.side, peer);
+    if (const int circuits = spare_circuits(pair); circuits < fewest && can_join(port.spine, pair))
+      std::tie(best, fewest) = std::pair{peer, circuits};
+  }
+  if (best != kNoTor) {
+    const auto [src, dst] = pair_of(port.side, best);
+    board_.connect({port.spine, src, dst}, kFreed);
+    effort.work += kWorkPerCircuit;
+  } else if (any != kNoTor) {
+    splice(port, any, effort);
+  }
+}
+
+// Two free ports that may not be joined take the two ends of another filler. That leaves one circuit more, so
+// it cannot go on for ever.
+void Fillers::splice(Port port, TorId free_peer, Effort& effort) {
+  constexpr int kTries = 4;
+  const auto [side, spine] = port;
+  for (int tried = 0; tried < kTries; ++tried, effort.work += kWorkPerSearchStep) {
+    const Side far = facing(side, TorId(random_.below(board_.fabric().tors)));
+    if (!holds(fillers_at(far), spine)) continue;
+    const TorId near = ports_.peer(far, spine);
+    const std::array pairs{pair_of(side, tor_of(far)), pair_of(facing(side, free_peer), near)};
+    const auto both_fit = [&] {
+      Trial trial(board_.ports_for_trial());
+      return std::ranges::all_of(pairs, [&](TorPair pair) {
+        if (!can_join(port.spine, pair) || spare_circuits(pair) >= most_for_pair_) return false;
+        trial.connect({port.spine, pair.src, pair.dst});
+        return true;
+      });
+    };
+    if (!both_fit()) continue;
+    for (const auto [src, dst] : pairs) board_.connect({spine, src, dst}, kFreed);
+    return;
+  }
+}
+
+// A port that has only just been emptied costs more, so needs have the first turn at it.
+SpineSet Fillers::free_ports(Side side) const {
+  return ports_.cheaper_than(side, kFreed) & ports_.empty(side);
+}
+
+bool Fillers::is_free(Side side, Spine spine) const {
+  return ports_.cost(side, spine) == kEmpty && ports_.peer(side, spine) == kNoTor;
+}
+
+SpineSet Fillers::fillers_at(Side side) const {
+  return ports_.cheaper_than(side, kIdle) & ~ports_.empty(side);
+}
+
+int Fillers::spare_circuits(TorPair pair) const {
+  return count(ports_.spines_of(pair) & ports_.own_cheaper_than(sender(pair.src), kLeastTraffic + 1));
+}
+
+bool Fillers::can_join(Spine spine, TorPair pair) const {
+  return pair.src != pair.dst && !board_.conditions().stale(pair) &&
+         !ports_.lacks_fibres({spine, pair.src, pair.dst});
+}
+
+}  // namespace heliostat::planning

@@ -1,0 +1,32 @@
+// Which circuits the traffic of other pairs depends on.
+#pragma once
+
+#include "control/planner/advisers/ledger.h"
+#include "control/planner/packet_paths.h"
+#include "control/planner/pair_paths.h"
+
+namespace heliostat::planning {
+
+// ToRs relay over circuits only what their other paths cannot take, and no report says how much that is or
+// which way it goes. So no move counts on relays for room. But where a side's traffic may not fit without
+// them, its circuits are taken to carry all of it, and must keep room for it several times over.
+class RelayedLoads {
+ public:
+  // The arguments outlive this, and allow for drains.
+  RelayedLoads(const Board& board, const Loads& loads, const PacketPaths& paths, const PairPaths& pairs)
+      : board_(board), loads_(loads), paths_(paths), pairs_(pairs) {}
+
+  // `fabric_fits` if the always-on network as a whole has room for all traffic without circuits.
+  [[nodiscard]] bool depend_on(CrossConnect circuit, bool fabric_fits) const;
+
+ private:
+  [[nodiscard]] Rate most_at(Side side, bool fabric_fits) const;
+  [[nodiscard]] Rate room_at(Side side, SpineSet spines) const;
+
+  const Board& board_;
+  const Loads& loads_;
+  const PacketPaths& paths_;
+  const PairPaths& pairs_;
+};
+
+}  // namespace heliostat::planning

@@ -1,0 +1,182 @@
+#include <gmock/gmock.h>
+
+#include <numeric>
+
+#include "planner/support/rig.h"
+
+namespace heliostat {
+namespace {
+
+// The default rotors carry 2,880 Gb/s of evenly spread traffic.
+constexpr Rate kEasySpread = gbps(2100);
+constexpr Rate kSpreadThatJustFits = gbps(2850);
+constexpr Rate kSpreadThatNeedsRelays = gbps(3400);
+
+void spread_from_all(Rig& rig, Rate rate) {
+  std::vector<DemandRow> rows = rig.rows();
+  for (DemandRow& row : rows) row.remainder = rate;
+  rig.report(rows);
+}
+
+std::vector<std::int64_t> circuits_of_each_pair(const Rig& rig) {
+  std::vector<std::int64_t> counts;
+  for (int src = 0; std::cmp_less(src, rig.fabric().tors); ++src) {
+    for (int dst = 0; std::cmp_less(dst, rig.fabric().tors); ++dst) {
+      if (src != dst) counts.push_back(rig.circuits(src, dst));
+    }
+  }
+  return counts;
+}
+
+std::int64_t circuits_in_all(const Rig& rig) {
+  const std::vector<std::int64_t> counts = circuits_of_each_pair(rig);
+  return std::reduce(counts.begin(), counts.end());
+}
+
+Fabric with_few_statics(std::size_t tors, std::size_t spines) {
+  Fabric fabric = fabric_of(tors, spines);
+  fabric.statics.spines = 8;
+  return fabric;
+}
+
+Fabric blocks_of(std::size_t tors, std::size_t spines) {
+  Fabric fabric = with_few_statics(tors, spines);
+  fabric.rotors.spines = 0;
+  fabric.demand_aware.duplex = true;
+  fabric.planner.fill_from_percent = 0;
+  return fabric;
+}
+
+TEST(Fillers, AFabricThatKeepsUpHasNone) {
+  Rig rig(fabric_of(32, 8));
+  spread_from_all(rig, kEasySpread);
+  rig.run(200ms);
+  EXPECT_EQ(rig.changes(), 0);
+}
+
+TEST(Fillers, NoneIsLitWhereTorsDoNotRelay) {
+  Fabric fabric = with_few_statics(32, 8);
+  fabric.data_plane.relay_over_circuits = false;
+  Rig rig(fabric);
+  spread_from_all(rig, kSpreadThatNeedsRelays);
+  rig.run(200ms);
+  EXPECT_EQ(rig.changes(), 0);
+}
+
+TEST(Fillers, TakeNearlyEveryPortOfAnyEquipmentAndThenStay) {
+  for (const bool duplex : {false, true}) {
+    for (const auto pattern :
+         {std::optional<CablingPattern>(), std::optional(CablingPattern::kTwoStage),
+          std::optional(CablingPattern::kSpread), std::optional(CablingPattern::kPods)}) {
+      Fabric fabric = with_few_statics(64, 8);
+      fabric.demand_aware.duplex = duplex;
+      fabric.demand_aware.ports = pattern ? 16 : 0;
+      if (pattern) fabric.demand_aware.cabling.pattern = *pattern;
+      SCOPED_TRACE(fmt::format("{} {}", duplex, pattern ? name_of(*pattern) : "ideal"));
+      Rig rig(fabric);
+      spread_from_all(rig, kSpreadThatNeedsRelays);
+      rig.run(3ms);
+      EXPECT_GE(circuits_in_all(rig), 64 * 8 * 9 / 10);
+      rig.run(1s);
+      EXPECT_THAT(circuits_of_each_pair(rig), testing::Each(testing::Le(2)));
+      const std::size_t changes = rig.changes();
+      rig.fail_over();
+      rig.run(200ms);
+      EXPECT_EQ(rig.changes(), changes);
+    }
+  }
+}
+
+TEST(Fillers, OnlyACrowdedSideGetsThem) {
+  Rig rig(with_few_statics(32, 8));
+  rig.report({TorId(5), kSpreadThatNeedsRelays, rig.fabric().buffer});
+  rig.run(50ms);
+  EXPECT_EQ(circuits_in_all(rig), 8);
+  for (int spine = 0; spine < 8; ++spine) EXPECT_NE(rig.wiring()[rig.spine(spine)].dst_of(TorId(5)), kNoTor);
+  EXPECT_THAT(rig.explain(5, 6), testing::HasSubstr("relay"));
+  EXPECT_THAT(rig.explain(6, 7), testing::Not(testing::HasSubstr("relay")));
+}
+
+TEST(Fillers, YieldAtOnceToANeedOrAGuessAndTheirOtherEndsAreLitAgain) {
+  Rig rig(with_few_statics(32, 8));
+  spread_from_all(rig, kSpreadThatNeedsRelays);
+  rig.run(100ms);
+  rig.demand(0, 1, gbps(500));
+  const std::array guess{Expectation{TorId(2), TorId(3), 4, 50}};
+  rig.planner().set_expected(rig.now(), guess);
+  rig.run(300us);
+  EXPECT_EQ(rig.circuits(0, 1), 5);
+  EXPECT_EQ(rig.circuits(2, 3), 4);
+  rig.run(200ms);
+  EXPECT_EQ(circuits_in_all(rig), 32 * 8);
+}
+
+TEST(Fillers, OutlastALullButGoForNewNeedsOnceTheLoadHasStayedAway) {
+  Rig rig(with_few_statics(32, 8));
+  spread_from_all(rig, kSpreadThatNeedsRelays);
+  rig.run(100ms);
+  spread_from_all(rig, Rate());
+  const auto come_and_go = [&](int distance) {
+    for (const Rate rate : {gbps(400), Rate()}) {
+      for (int src = 0; src < 32; ++src) rig.demand(src, (src + distance) % 32, rate);
+      rig.run(150ms);
+    }
+  };
+  come_and_go(1);
+  EXPECT_EQ(circuits_in_all(rig), 32 * 8);
+  rig.run(3s);
+  come_and_go(2);
+  come_and_go(3);
+  EXPECT_LE(circuits_in_all(rig), 32 * 6);
+}
+
+TEST(Fillers, FormAnEvenMeshOnManySpinesEvenAfterOnePairHadMostPorts) {
+  Rig rig(blocks_of(16, 120));
+  rig.demand(0, 1, gbps(10'000));
+  rig.run(100ms);
+  EXPECT_GE(rig.circuits(0, 1), 100);
+  rig.demand(0, 1, Rate());
+  rig.run(2s);
+  EXPECT_EQ(circuits_in_all(rig), 16 * 120);
+  EXPECT_THAT(circuits_of_each_pair(rig), testing::Each(testing::AllOf(testing::Ge(2), testing::Le(16))));
+}
+
+std::int64_t left_by_draining(int spines, Rate spread) {
+  Rig rig(with_few_statics(32, 16));
+  spread_from_all(rig, spread);
+  rig.run(100ms);
+  EXPECT_EQ(circuits_in_all(rig), 32 * 16);
+  DrainSet drains;
+  for (int spine = 0; spine < spines; ++spine) drains.set({.spine = rig.spine(spine)}, true);
+  rig.planner().set_drained(rig.now(), drains);
+  rig.run(300ms);
+  return circuits_in_all(rig);
+}
+
+TEST(Fillers, ADrainLeavesThoseThatTheTrafficCannotDoWithout) {
+  EXPECT_EQ(left_by_draining(16, kSpreadThatJustFits), 0);
+  EXPECT_EQ(left_by_draining(2, kSpreadThatNeedsRelays), 32 * 14);
+  EXPECT_GE(left_by_draining(16, kSpreadThatNeedsRelays), 32 * 10);
+}
+
+TEST(Fillers, AScheduleMovesThoseThatRelayAFewAtATime) {
+  Rig rig(with_few_statics(32, 16));
+  spread_from_all(rig, gbps(3600));
+  rig.run(100ms);
+  rig.planner().set_paused(true);
+  std::vector<Rig::Link> wiring;
+  for (int port = 0; port < 32 * 16; ++port)
+    wiring.push_back({port / 32, port % 32, (port + 1 + (port / 32)) % 32});
+  const std::size_t before = rig.connections();
+  rig.target(wiring);
+  rig.run(5ms);
+  EXPECT_LE(rig.connections() - before, 32 * 4);
+  rig.run(500ms);
+  EXPECT_EQ(rig.planner().target_left(), 0);
+  rig.target({{0, 0, kNoTor.value}});
+  rig.run(200ms);
+  EXPECT_THAT(*rig.planner().held(), testing::ElementsAre(testing::Field(&HeldChange::wait, Wait::kNoRoom)));
+}
+
+}  // namespace
+}  // namespace heliostat
