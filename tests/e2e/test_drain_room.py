@@ -70,9 +70,15 @@ def test_a_drain_drops_nothing_for_good(heliostat, tmp_path, tors, statics, roto
         raise DropsForGood(late[-1])
 
 
-def test_a_drain_drops_nothing_beside_drained_rotors(heliostat, tmp_path):
-    pairs = [(2, 9, 54), (6, 3, 95), (9, 4, 103), (4, 6, 164), (2, 3, 162), (3, 2, 22)]
-    late = drain_all(heliostat, tmp_path, 12, 2, 4, pairs, 0, [(4, None), (2, None)], 400, steered=1)
+@pytest.mark.parametrize("tors, statics, rotors, steered, pairs, spread_gbps, drained", [
+    (12, 2, 4, 1, [(2, 9, 54), (6, 3, 95), (9, 4, 103), (4, 6, 164), (2, 3, 162), (3, 2, 22)], 0, [4, 2]),
+    (12, 4, 6, 2, [(7, 0, 208), (3, 6, 235), (6, 7, 42), (1, 3, 71), (7, 6, 269)], 0, [9, 8, 5]),
+    (24, 2, 6, 2, [(10, 5, 64), (11, 20, 127), (20, 5, 142), (9, 20, 22), (11, 5, 183)], 30, [7, 3, 6]),
+])
+def test_a_drain_drops_nothing_beside_drained_rotors(
+        heliostat, tmp_path, tors, statics, rotors, steered, pairs, spread_gbps, drained):
+    parts = [(spine, None) for spine in drained]
+    late = drain_all(heliostat, tmp_path, tors, statics, rotors, pairs, spread_gbps, parts, 400, steered)
     if any(float(row["dropped_buffer_overflow_gbps"]) for row in late):
         raise DropsForGood(late[-1])
 

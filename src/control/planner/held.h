@@ -28,7 +28,7 @@ constexpr std::string_view reason_of(Wait wait) {
     case Wait::kNoRoom:
       return "the circuit's traffic does not fit on the other spines";
     case Wait::kRoomInDoubt:
-      return "ports or ToRs are drained, and the circuit's traffic might overfill a relay";
+      return "other parts are drained, and the circuit's traffic might overfill a relay";
     case Wait::kDarkPorts:
       return "as many loaded ports are dark as the settings allow";
     case Wait::kReplacement:

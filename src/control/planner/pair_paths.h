@@ -49,9 +49,7 @@ class PairPaths {
   // Sets `peers` to where the ToR's rotor ports lead in one turn of the cycle.
   void rotor_peers(TorId src, std::size_t turn, std::vector<TorId>& peers) const;
   // Whether the rotors in service are known to join every pair.
-  [[nodiscard]] bool rotors_join_all() const {
-    return topology_.rotors_generated() && std::cmp_equal(usual_ports_.rotors, fabric_.rotors.spines);
-  }
+  [[nodiscard]] bool rotors_join_all() const { return topology_.rotors_generated() && !has_drained_rotors(); }
   // Whether a ToR has so few slots, and some pairs none, that their order matters.
   [[nodiscard]] bool has_few_relays() const;
   [[nodiscard]] std::size_t tors() const { return fabric_.tors; }
@@ -69,6 +67,9 @@ class PairPaths {
   // Of those on the rotors that are in service.
   [[nodiscard]] std::int64_t rotor_ports_percent(TorId tor) const {
     return 100 * ports_at(tor).rotors / std::max<std::int64_t>(usual_ports_.rotors, 1);
+  }
+  [[nodiscard]] bool has_drained_rotors() const {
+    return std::cmp_less(usual_ports_.rotors, fabric_.rotors.spines);
   }
   [[nodiscard]] bool has_drained_ports() const { return !fewer_ports_.empty(); }
   [[nodiscard]] bool has_drained_rotor_ports() const;

@@ -179,8 +179,9 @@ bool Room::fits_relays(const Claim& claim) {
 // The estimates take all ToRs to be alike. Where drains have set some apart, no estimate has followed the
 // loads closely enough, so there must be room several times over.
 bool Room::is_in_doubt(TorPair pair, const Case& terms) {
-  return !pairs_.all_tors_alike() && uncarried(pair, board_.row(pair.src).find(pair.dst), terms) > Rate() &&
-         (doubts_relays(pair, terms) || doubts_static_links(pair, terms));
+  if (uncarried(pair, board_.row(pair.src).find(pair.dst), terms) == Rate()) return false;
+  return doubts_rotors_left(pair, terms) ||
+         (!pairs_.all_tors_alike() && (doubts_relays(pair, terms) || doubts_static_links(pair, terms)));
 }
 
 bool Room::is_in_doubt(const Claim& claim) {
@@ -204,6 +205,18 @@ bool Room::doubts_relays(TorPair pair, const Case& terms) {
   const Rate usable = pairs_.rotors_at(pair.dst) * pairs_.relays(pair.src, pair.dst).usable_percent / 100;
   return usable > Rate() && needed > usable &&
          (std::ranges::any_of(pairs_.drained_tors(), was_relay) || !pairs_.short_of_rotor_ports().empty());
+}
+
+// Without some rotors, each pair has only some of the slots that are left, and pairs crowd onto the same
+// ones. The error of the estimates grows with the share that is drained, so the margin does too.
+bool Room::doubts_rotors_left(TorPair pair, const Case& terms) {
+  if (!pairs_.has_drained_rotors() || paths_.rotors == Rate()) return false;
+  const Rate all_rotors = pairs_.rotor_link() * static_cast<std::int64_t>(board_.fabric().rotors.spines);
+  const Rate usable =
+      (paths_.rotors - mean_spread()) * pairs_.relays(pair.src, pair.dst).usable_percent / 100;
+  const Rate beside = pairs_.static_rate(pair.src, pair.dst) / kTimesOverInDoubt + paths_.core_share;
+  return std::max(sent_by(pair.src, terms), received_by(pair.dst, terms)) >
+         (std::max(usable, Rate()) + beside) * paths_.rotors.value / all_rotors.value;
 }
 
 // Spread traffic crowds onto the links that lead round a drained port or ToR.
