@@ -52,9 +52,13 @@ void Devices::strike(Time now) {
   const bool reboots = random_.chance(0.5);
   ++coverage_.rare[reboots ? Rare::kDeviceRebooted : Rare::kDeviceUnreachable];
   reboots ? optics.reboot() : optics.set_reachable(false);
+  const auto crosses = [&](TorId from, TorId to) {
+    return cabling.entry(from).device == place || cabling.exit(to).device == place;
+  };
   for (const auto& [src, grant] : latest_[spine]) {
-    if (cabling.entry(src).device == place || cabling.exit(grant->confirmation.dst).device == place)
-      harm(now, spine, src);
+    // A link needs the light of its other half, even if that has never been confirmed to its sender.
+    const TorId dst = grant->confirmation.dst;
+    if (crosses(src, dst) || (duplex() && crosses(dst, src))) harm(now, spine, src);
   }
   repairs_.emplace(until, [&optics] { optics.set_reachable(true); });
 }
