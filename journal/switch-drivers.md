@@ -186,9 +186,19 @@ These are from `run --gnmi` at 64 ToRs, with 16 duplex spines of four devices, o
 | Moves of 40 to 65 ms, one command at a time, emulated in the agent | 106 | 150 |
 | The same, over gNMI | 117 | 201 |
 
-A device that takes one command at a time answers when its last mirror has turned, so no port of the batch can be opened before that: half of the jitter, which is the 11 ms at p50. I guess that the rest of the tail
-is the agent starting a batch by its own clock, while the last is still unanswered, and I have not confirmed it. Such a device at first counted as stalled 16 times in 4 s, as its quick answers had taught the driver to expect them. Allowing
+A device that takes one command at a time answers when its last mirror has turned, so no port of the batch can be opened before that: half of the jitter, which is the 11 ms at p50. Such a device at first counted as stalled 16 times in 4 s, as its quick answers had taught the driver to expect them. Allowing
 one move's time for an answer left 3.
+
+The rest of the tail came from two queues in a row. The agent held a batch until the last one's moves should be over, and the driver then held it until its own last Set was answered. Whenever the driver had sent a Set by itself, as to open a port, the two were out of step, and a move waited for three commands.
+Now the driver says when its Sets are answered only after their moves, and the agent then hands settings over at once. Doing so whenever a Set is unanswered was rejected on paper: a device that answers at once would get a stream of small commands, and queue them.
+
+| The same fabric, at a load of 25 to 50; needs of 200 ms or more | Runs | p99 of the dark step, ms | p99, ms |
+|---|---|---|---|
+| Over gNMI, with two queues | 5 | 160 to 169 | 169 to 181 |
+| Over gNMI, with one | 5 | 129 to 148 | 147 to 165 |
+| Emulated in the agent | 3 | 123 to 124 | 132 to 141 |
+
+So the target of 140 ms is still missed. By reading, a port that was lit turns with its light blocked, and is opened only by the next Set, so it waits for the slowest mirror of its batch and not for its own.
 
 With 16 of the 64 devices killed for 1.5 s, no packet met a dark link. Those that died with no Set under way were in contact 0.1 s after their return. The others waited out `timeout_ms`, counted from their death. Needs that began 4 s after the return were all met, with the p99 of before.
 A device that has lost power cannot land a Set, but the agent cannot tell that from a cable that was pulled.

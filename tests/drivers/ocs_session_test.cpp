@@ -73,6 +73,22 @@ class Session : public testing::Test {
   Time now_{1h};
 };
 
+TEST_F(Session, GathersForItsCallerOnlyWhileAnswersWaitForTheMirrors) {
+  settings_.shortest_move = 10ms;
+  start();
+  const auto gathers_after = [&](int src, int dst, Duration taken) {
+    set(dst, false, TorId(src));
+    session_->set_sent(now_);
+    session_->set_done(now_ += taken);
+    return poll().gathers;
+  };
+  EXPECT_FALSE(poll().gathers);
+  EXPECT_TRUE(gathers_after(0, 1, 12ms));
+  say(kTuned, 1);
+  EXPECT_TRUE(gathers_after(0, kNone, 1ms));
+  EXPECT_FALSE(gathers_after(2, 3, 1ms));
+}
+
 TEST_F(Session, APreparedMirrorIsUnblockedWithoutAWait) {
   start();
   EXPECT_EQ(set(1, true), "block0 +0>1");

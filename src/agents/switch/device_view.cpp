@@ -83,7 +83,7 @@ void DeviceView::end_batch() {
 // A move that has been replaced or has failed is never reported lit, so only the time says that it is over.
 bool DeviceView::busy(Time now) {
   while (!under_way_.empty() && ports_[under_way_.back()].lit_at != kNever) under_way_.pop_back();
-  return now < busy_until_ && !under_way_.empty();
+  return now < busy_until_ && !under_way_.empty() && !news_.gathers;
 }
 
 void DeviceView::start_moves(Time now) {

@@ -55,6 +55,9 @@ struct DeviceNews {
   // Since when the device has owed an answer, if that is longer than it should take. It stands until it is
   // set again.
   Time silent_since = kNever;
+  // The driver holds settings back until the device has made its last moves, so the caller need not. It
+  // stands likewise.
+  bool gathers = false;
   std::string trouble;             // Why there is no contact, as a clause. It stands likewise.
   std::vector<std::string> notes;  // For the log.
 };

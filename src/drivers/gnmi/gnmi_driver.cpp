@@ -49,6 +49,7 @@ class GnmiDriver final : public SwitchDriver {
                   .patience = device_.timeout + state_lag_,
                   .most_in_set = codec_->most_ports_in_set(),
                   .queueing = fabric.demand_aware.overlapping_moves ? 0s : longest_move(fabric),
+                  .shortest_move = fabric.demand_aware.reconfiguration,
                   .numbering = device_.numbering},
         connect_(std::move(connect)),
         wake_(std::move(wake)),

@@ -186,6 +186,7 @@ Time OcsSession::poll(Time now, DeviceNews& news) {
     if (ports_[src].reportable) news.ports.push_back({src, ports_[src].progress == Progress::kTuned});
   });
   cleared_ = false;
+  news.gathers = answers_once_moved_;
   news.clearing.clear();
   clearing_.drain([&](TorId src) {
     if (clearing(ports_[src])) news.clearing.push_back(src);
@@ -236,10 +237,13 @@ Time OcsSession::set_due() const {
 }
 
 void OcsSession::set_done(Time now) {
-  set_pace_.learn(now - std::exchange(set_sent_at_, kNever), settings_.grace);
+  const Duration taken = now - std::exchange(set_sent_at_, kNever);
+  set_pace_.learn(taken, settings_.grace);
   for (const auto& [src, before] : before_set_) {
     const TorId dst = ports_[src].config.peer.tor;
     if (dst != kNoTor) fed_by_[dst].clear();
+    if (dst != kNoTor && dst != before.config.peer.tor)
+      answers_once_moved_ = taken >= settings_.shortest_move;
     ports_[src].alone = false;
   }
   if (!before_set_.empty()) most_in_set_ = std::min({2 * most_in_set_, ports_.size(), settings_.most_in_set});

@@ -18,6 +18,7 @@ struct SessionSettings {
   Duration patience;  // The longest that the device takes to act on a Set and to report it.
   std::size_t most_in_set = SIZE_MAX;  // Ports.
   Duration queueing{};                 // The longest that a move should wait for an earlier one to end.
+  Duration shortest_move{};
   PortNumbering numbering;
 };
 
@@ -196,6 +197,9 @@ class OcsSession {
   Time last_set_at_ = kLongAgo;
   Time heard_at_ = kLongAgo;
   Time rests_until_ = kLongAgo;  // Of the port that rests longest.
+  // The last Set that turned a mirror took as long as that does. Sending one Set at a time then gives a
+  // device that takes one command at a time all that has gathered, just as it becomes free.
+  bool answers_once_moved_ = false;
   bool said_silent_ = false;
   bool cleared_ = false;  // A port that is to stay dark has gone dark since the last poll.
   bool failures_changed_ = true;
