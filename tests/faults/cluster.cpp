@@ -32,7 +32,7 @@ Cluster::Cluster(const Site& site, std::size_t controllers, Random& random, cons
 void Cluster::boot() {
   for (const auto& [role, count] :
        {std::pair{Role::kController, controllers_}, std::pair{Role::kCollector, site_.layout.collectors},
-        std::pair{Role::kSwitch, site_.fabric.spine_count()}, std::pair{Role::kTor, site_.layout.hosts}}) {
+        std::pair{Role::kSwitch, site_.fabric.switch_count()}, std::pair{Role::kTor, site_.layout.hosts}}) {
     for (std::uint32_t index = 0; index < count; ++index) {
       const NodeId id = nodes_.emplace_back(role, index);
       add_watched(id, [this, id](const Boot& boot) -> Result<std::unique_ptr<Node>> {

@@ -89,6 +89,14 @@ void draw_equipment(Random& random, Fabric& fabric) {
   fabric = checked(fabric);
 }
 
+void draw_packet_network(Random& random, Fabric& fabric) {
+  fabric.packet.speed = gbps(draw_from(random, std::array{50, 200, 800}));
+  fabric.packet.oversubscription = kOnce * random.between(1, 3);
+  if (random.chance(0.7)) fabric.statics.spines = 0;
+  if (random.chance(0.7)) fabric.rotors.spines = 0;
+  fabric = checked(fabric);
+}
+
 Staffing draw_staffing(Random& random, bool outgrows, Fabric& fabric) {
   std::size_t& first = fabric.consensus.replicas;
   if (!outgrows) return {first + 2};

@@ -27,6 +27,8 @@ Fabric draw_fabric(Random& random);
 // Makes its circuits duplex, its spines several devices each, or both. Bundles are often too small for the
 // demand.
 void draw_equipment(Random& random, Fabric& fabric);
+// Adds one, mostly in place of the static and rotor spines.
+void draw_packet_network(Random& random, Fabric& fabric);
 // If the cluster outgrows its first members, this draws their number again.
 Staffing draw_staffing(Random& random, bool outgrows, Fabric& fabric);
 Layout draw_layout(Random& random, const Fabric& fabric);

@@ -45,6 +45,7 @@ enum class TrialKind : std::uint8_t {
   kEquipment,
   kReservations,
   kManySpines,
+  kPacketNetwork,
   kBadLinks,
   kSpares
 };
@@ -85,7 +86,8 @@ class Trial {
   void run(TrialKind kind) {
     cluster_.boot();
     add_clients(kind);
-    if (kind == TrialKind::kCutLinks) nemesis_.cut_single_links();
+    if (kind == TrialKind::kCutLinks || (kind == TrialKind::kPacketNetwork && random_.chance(0.5)))
+      nemesis_.cut_single_links();
     if (kind == TrialKind::kSpares) nemesis_.silence_voters();
     if (kind == TrialKind::kBadLinks) nemesis_.spoil_leaders_links();
     run_until(kHealAt + Inspector::kPeriod / 2);
@@ -254,6 +256,7 @@ Result<std::uint64_t> run_once(std::uint64_t seed, TrialKind kind, bool verbose,
   if (kind == TrialKind::kEquipment || kind == TrialKind::kManySpines ||
       (kind == TrialKind::kReservations && random.chance(0.5)))
     draw_equipment(random, fabric);
+  if (kind == TrialKind::kPacketNetwork) draw_packet_network(random, fabric);
   if (kind == TrialKind::kSpares) fabric.consensus.replace_after = 1ms * random.between(10, 100);
   Staffing staffing = draw_staffing(random, kind == TrialKind::kOutgrows, fabric);
   staffing.forced = kind == TrialKind::kForced;
@@ -289,6 +292,10 @@ std::string run_trial(std::uint64_t seed, TrialKind kind, bool verbose, Coverage
 std::string run_seed(std::uint64_t seed, bool verbose, Coverage& coverage) {
   std::string broken = run_trial(seed, TrialKind::kPlain, verbose, coverage);
   if (broken.empty() && seed % kForceEvery == 5) broken = run_request_trial(seed, verbose, coverage);
+  if (broken.empty() && seed % kForceEvery == 6) {
+    broken = run_trial(seed, TrialKind::kPacketNetwork, verbose, coverage);
+    if (!broken.empty()) return broken + ", in the seed's trial of a packet network";
+  }
   if (broken.empty() && seed % kForceEvery == 3) {
     broken = run_upheaval(seed, verbose, coverage);
     return broken.empty() ? run_restore_trial(seed, verbose, coverage)

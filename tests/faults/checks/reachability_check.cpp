@@ -9,6 +9,11 @@ namespace {
 constexpr Duration kProbePeriod = 6ms;
 constexpr Duration kProbeTimeout = 16ms;
 
+SpineKind spines_for(ProbeVia via) {
+  if (via == ProbeVia::kPacket) return SpineKind::kPacket;
+  return via == ProbeVia::kStatic ? SpineKind::kStatic : SpineKind::kRotor;
+}
+
 }  // namespace
 
 void ReachabilityCheck::receive(Time now, NodeId from, Message message, Outbox& out) {
@@ -18,7 +23,7 @@ void ReachabilityCheck::receive(Time now, NodeId from, Message message, Outbox& 
 Time ReachabilityCheck::tick(Time now, Outbox& out) {
   if (!pinger_ && now >= started_at_ + kProbePeriod) {
     const auto [src, dst] = draw_pair(random_, site_.fabric);
-    const ProbeVia via = random_.chance(0.5) ? ProbeVia::kStatic : ProbeVia::kRotor;
+    const ProbeVia via = draw_via();
     request_ = {src, dst, via, std::to_string(random_.next()), request_.id + 1, kProbeTimeout};
     pinger_.emplace(site_, request_);
     started_at_ = now;
@@ -30,6 +35,13 @@ Time ReachabilityCheck::tick(Time now, Outbox& out) {
     pinger_.reset();
   }
   return started_at_ + kProbePeriod;
+}
+
+ProbeVia ReachabilityCheck::draw_via() {
+  const Fabric& fabric = site_.fabric;
+  const ProbeVia via = random_.chance(0.5) ? ProbeVia::kStatic : ProbeVia::kRotor;
+  if (fabric.spines(SpineKind::kPacket).empty()) return via;
+  return fabric.spines(spines_for(via)).empty() || random_.chance(0.5) ? ProbeVia::kPacket : via;
 }
 
 // A silent peer is noticed after `quiet_after`, and a new session is asked for within half a lease.
@@ -50,16 +62,23 @@ void ReachabilityCheck::judge(const Result<PingReply>& outcome) {
   if (started_at_ < cluster_.paths_calm_since() + time_to_notice() || !works(request_.src) ||
       !works(request_.dst))
     return;
-  if (!(request_.via == ProbeVia::kStatic ? has_static_path() : has_rotor_path())) return;
+  if (!has_path()) return;
   if (!outcome) require(false, Check::kReachability, "{}", outcome.error().message);
 
-  const SpineKind kind = request_.via == ProbeVia::kStatic ? SpineKind::kStatic : SpineKind::kRotor;
+  const SpineKind kind = spines_for(request_.via);
   const auto is_present = [&](auto id) { return cluster_.is_present(node_of(id)); };
   ++coverage_.rare[Rare::kProbeArrived];
   if (!std::ranges::all_of(site_.fabric.spines(kind), is_present))
-    ++coverage_.rare[Rare::kProbeAroundDeadSpine];
+    ++coverage_.rare[kind == SpineKind::kPacket ? Rare::kProbeOverHalfANetwork : Rare::kProbeAroundDeadSpine];
   if (!std::ranges::all_of(site_.layout.all_hosts(), is_present))
     ++coverage_.rare[Rare::kProbeAroundDeadHost];
+}
+
+bool ReachabilityCheck::has_path() const {
+  if (request_.via == ProbeVia::kStatic) return has_static_path();
+  if (request_.via == ProbeVia::kRotor) return has_rotor_path();
+  return std::ranges::any_of(site_.fabric.spines(SpineKind::kPacket),
+                             [&](SpineId half) { return joins(half, request_.src, request_.dst); });
 }
 
 bool ReachabilityCheck::has_static_path() const {

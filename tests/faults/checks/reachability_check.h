@@ -5,9 +5,10 @@
 
 namespace heliostat::faults {
 
-// Promise 3: ToRs reach each other over static and rotor paths. A client that sends one probe after another.
+// Promise 3: ToRs reach each other over static, rotor and packet paths. A client that sends one probe after
+// another.
 //
-// A probe must arrive if a path of its kind exists, and the hosts and the static and rotor spines have had
+// A probe must arrive if a path of its kind exists, and the hosts and the switches of those paths have had
 // time to notice the last fault among them. No fault elsewhere, and no reconfiguration, is any excuse.
 class ReachabilityCheck : public Node {
  public:
@@ -18,12 +19,14 @@ class ReachabilityCheck : public Node {
   Time tick(Time now, Outbox& out) override;
 
  private:
+  ProbeVia draw_via();
   void judge(const Result<PingReply>& outcome);
   [[nodiscard]] bool works(TorId tor) const {
     return cluster_.is_present(node_of(site_.layout.host_of(tor)));
   }
   [[nodiscard]] Duration time_to_notice() const;
   [[nodiscard]] bool joins(SpineId spine, TorId from, TorId to) const;
+  [[nodiscard]] bool has_path() const;
   [[nodiscard]] bool has_static_path() const;
   [[nodiscard]] bool has_rotor_hop(TorId src, TorId dst) const;
   [[nodiscard]] bool has_rotor_path() const;
