@@ -17,7 +17,8 @@ def parse_arguments():
     parser = argparse.ArgumentParser(prog="python3 -m tests.history", description=__doc__)
     commands = parser.add_subparsers(dest="command", required=True)
     local = commands.add_parser("record", help="start a cluster on this machine, break it, and record")
-    local.add_argument("--with", dest="extras", nargs="+", choices=EXTRAS, default=[], help="outside implies gnmi")
+    local.add_argument("--with", dest="extras", nargs="+", choices=EXTRAS, default=[],
+                       help="outside and duplex imply gnmi")
     local.add_argument("--episodes", nargs="+", choices=[*EPISODES, *itertools.chain(*EXTRAS.values())])
     local.add_argument("--drift-percent", type=float, default=0.99, help="how fast or slow wrong clocks run")
     local.add_argument("--tors", type=int, default=32, help="a multiple of 16; from 256, hosts have an agent thread")
@@ -35,7 +36,7 @@ def parse_arguments():
     check.add_argument("--json", action="store_true")
     options = parser.parse_args()
     if options.command == "record":
-        options.extras = sorted({*options.extras, *["gnmi"] * ("outside" in options.extras)})
+        options.extras = sorted({*options.extras, *["gnmi"] * len({"outside", "duplex"} & {*options.extras})})
         for extra, episodes in EXTRAS.items():
             if extra not in options.extras and set(episodes).intersection(options.episodes or []):
                 parser.error(f"those episodes need --with {extra}")

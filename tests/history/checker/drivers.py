@@ -43,6 +43,12 @@ def kills(history, role):
             yield int(outage.node.split(":")[1]), outage
 
 
+def crosses(use, device):
+    """A spine's only device is `device:SPINE`. Of two, `device:SPINE:0` has the even ToRs, and the other the odd."""
+    spine = f"device:{use['spine']}"
+    return device in (spine, f"{spine}:{use['src'] % 2}", f"{spine}:{use['dst'] % 2}")
+
+
 def describe(use):
     return f"{use['src']}->{use['dst']} on spine {use['spine']}, in use from {use['start']:.4f} to {use['end']:.4f},"
 
@@ -52,9 +58,10 @@ def sent_only_on_light(history):
     """Whenever a ToR may send on a circuit, the device says that it is lit, unless the device died under it."""
     looks, deaths = looks_by_spine(history), list(kills(history, "device"))
     for use in uses(history):
-        died = [out.start for spine, out in deaths if spine == use["spine"] and use["start"] < out.end + IN_FLIGHT_S]
+        died = [out.start for _, out in deaths if crosses(use, out.node) and use["start"] < out.end + IN_FLIGHT_S]
         if seen := between(looks[use["spine"]], use["start"], min([use["end"], *died])):
-            dark = [look["where"] for look in seen if [use["src"], use["dst"]] not in look["lit"]]
+            ways = [[use["src"], use["dst"]], *[[use["dst"], use["src"]]] * history.setup.get("duplex", False)]
+            dark = [look["where"] for look in seen if not all(way in look["lit"] for way in ways)]
             yield expect(not dark, use, f"{describe(use)} was dark at {dark[:1]}")
 
 
@@ -65,7 +72,7 @@ def dead_devices_recalled(history):
     for use in uses(history) if deaths else []:
         for spine, out in deaths:
             limit = out.hit + IN_FLIGHT_S + history.stalled_s(out.hit, out.hit + IN_FLIGHT_S)
-            if spine == use["spine"] and use["start"] < out.start < use["end"]:
+            if crosses(use, out.node) and use["start"] < out.start < use["end"]:
                 others = {each.node for each in history.outages if each.start < limit and out.start < each.end}
                 if not others & {f"switch:{spine}", f"agent:{use['src']}", history.host_of(use["src"])}:
                     yield expect(use["end"] <= limit, use, f"{describe(use)} lost its device at {out.hit:.4f}")

@@ -80,6 +80,7 @@ class History:
     def disturbed(self, start, end, actions=BREAKS):
         """The nodes that may have been out of service between the two. A device or an agent takes its node out."""
         nodes = {out.node for out in self.outages if out.action in actions and out.start <= end and start <= out.end}
+        nodes |= {":".join(node.split(":")[:2]) for node in nodes}  # One of a spine's devices stands for all.
         return nodes | {node.replace("device", "switch").replace("agent", "tor") for node in nodes}
 
     def forced(self):

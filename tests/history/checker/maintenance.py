@@ -12,6 +12,8 @@ from .traffic import RECONNECT_S
 SURE = ("done", "committed")
 WAKING_S = 0.5  # A host that is mended has caught up by then.
 REVOKE = "credentials/revoke"
+# After its own death or its device's, an agent leaves the device alone for so long, as a Set may still land.
+SET_TIMEOUT_S = 5
 
 
 def served(history):
@@ -58,7 +60,10 @@ def drained_stay_dark(history):
         for show in history.within("show", start, end):
             sights += [(show, spine) for spine in (show["reply"] or {}).get("spines", [])]
         for event, spine in sights:
-            away = f"switch:{spine['spine']}" in history.disturbed(event["start"] - RECONNECT_S - move_s, event["end"])
+            switch, since = f"switch:{spine['spine']}", event["start"] - RECONNECT_S - move_s
+            away = switch in history.disturbed(since, event["end"])
+            if event["type"] == "device":
+                away = away or switch in history.disturbed(since - SET_TIMEOUT_S, event["end"], ["kill"])
             circuits = (spine.get("committed") or []) + ([] if away else spine["lit"] or [])
             strays = [circuit for circuit in circuits if covers(part, spine["spine"], circuit)]
             yield expect(not strays, event, f"spine {spine['spine']} has {strays}, though {part} is safe")

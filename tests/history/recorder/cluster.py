@@ -42,6 +42,7 @@ class Cluster:
         for kind in ("static", "rotor", "demand_aware"):
             first = sum(map(len, self.spines.values()))
             self.spines[kind] = list(range(first, first + self.fabric[kind]["spines"]))
+        self.duplex = self.fabric["demand_aware"]["duplex"]
         self.emulated = "switch:0" in self.nodes
 
     def split(self):

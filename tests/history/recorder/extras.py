@@ -12,6 +12,7 @@ from .traffic import BLOCK
 EXTRAS = {
     "recovery": ("forced_resume_with_loss", "forced_resume", "damaged_disks"),
     "gnmi": ("device_reboot_without_majority", "switch_agent_restart", "device_faults"),
+    "duplex": (),
     "outside": ("silent_agents",),
     "clocks": ("date_steps", "leases_run_out"),
     "gateways": ("gateway",),
@@ -117,11 +118,11 @@ class ExtraNemesis(Nemesis):
         self._break_replicas(3)
         time.sleep(1 + SLOWEST_MOVE_S)
         name = self._rng.choice(list(self._devices.habits))
-        before = self._devices.lit[name] or []
+        before = self._devices.lit[number(name)] or []
         self._break(name, "kill")
-        wait_until(lambda: self._devices.lit[name] is None)
+        wait_until(lambda: self._devices.lit[number(name)] is None)
         self._mend([name])
-        wait_until(lambda: all(pair in (self._devices.lit[name] or []) for pair in before), RESTORE_LIMIT_S)
+        wait_until(lambda: all(pair in (self._devices.lit[number(name)] or []) for pair in before), RESTORE_LIMIT_S)
 
     def switch_agent_restart(self):
         """Kills an agent, and sometimes its successor too, while the first one's leases still run."""

@@ -251,6 +251,8 @@ class Nemesis:
     def _await_new_leader(self):
         self._clients.await_status(lambda s: s["accepting_schedules"] and self._leader(s) not in self._hit)
         self._clients.await_turns(WRITERS)
+        if self._cluster.duplex:  # Its schedules are three times as large, and can outlast those turns.
+            self._clients.await_done("schedule")
 
     def _spares(self):
         return [name for name in self._cluster.named("controller") if name not in self._voters]

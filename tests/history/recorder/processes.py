@@ -9,6 +9,7 @@ import subprocess
 import time
 from pathlib import Path
 
+from .cabling import duplex_keys
 from .cluster import PATIENCE_S
 
 FABRIC = """\
@@ -27,11 +28,12 @@ SIGNALS = {
 }
 
 
-def create_folder(binary, out, tors, emulated, gateways, quick_spares=False):
+def create_folder(binary, out, tors, emulated, gateways, quick_spares=False, duplex=False):
     """Makes a cluster on loopback addresses taken from our process id, so that recordings can run side by side."""
     high, low = divmod(os.getpid(), 256)
     (out / "hosts.txt").write_text("".join(f"127.{1 + high % 254}.{low}.{n}\n" for n in range(1, 9)))
-    (out / "fabric.toml").write_text(FABRIC.format(tors=tors) + "consensus.replace_after_ms = 3000\n" * quick_spares)
+    more = "consensus.replace_after_ms = 3000\n" * quick_spares + duplex_keys(tors, range(6, 9)) * duplex
+    (out / "fabric.toml").write_text(FABRIC.format(tors=tors) + more)
     words = "cluster init hosts.txt --cluster cluster --fabric fabric.toml --collectors 2".split()
     words += ["--tor-hosts", "4"] if emulated else ["--tor-hosts", str(tors), "--no-emulation"]
     words += ["--gateways", "2"] if gateways else []
@@ -81,7 +83,7 @@ class Processes:
         self._running[name] = subprocess.Popen(command, stdout=self._output, stderr=self._output)
 
     def _command(self, name):
-        role, number = name.split(":")
+        role, number = name.split(":")[:2]
         if role == "device":
             return self._devices.command(name)
         data = ["--data", self._disk(name)] if role == "controller" else []

@@ -40,6 +40,7 @@ def open_log(cluster, options, **equipment):
         hosts=len(cluster.named("tor")),
         spines=cluster.spines,
         dark_us=cluster.fabric["demand_aware"]["reconfiguration_us"],
+        duplex=cluster.duplex,
         policy=cluster.fabric["planner"]["policy"],
         voters=[name for name in first_nodes(cluster) if name.startswith("controller")],
         **equipment,
@@ -76,7 +77,7 @@ def run_rounds(cluster, log, clients, options, play, linger_s=0):
 
 def record_local(options):
     out, extras = options.out, options.extras
-    kinds = "outside" not in extras, "gateways" in extras, "spares" in extras
+    kinds = "outside" not in extras, "gateways" in extras, "spares" in extras, "duplex" in extras
     folder = create_folder(options.binary, out, options.tors, *kinds)
     cluster = Cluster(options.binary, folder)
     rng, equipment_rng = (random.Random(f"{options.seed} {purpose}") for purpose in ("faults", "equipment"))
@@ -99,7 +100,8 @@ def record_local(options):
         stack.callback(processes.close)
         for name in devices.habits if devices else []:
             processes.start(name)
-            clients.repeat(name, devices.watcher(name, log), LOOK_REST_S, to_the_end=True)
+        for spine in devices.names if devices else []:
+            clients.repeat(f"device:{spine}", devices.watcher(spine, log), LOOK_REST_S, to_the_end=True)
         for name in first_nodes(cluster):
             processes.start(name)
         clients.repeat("usage", processes.measure, 2)

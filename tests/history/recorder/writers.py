@@ -13,6 +13,11 @@ STEP_GAP_US = 400_000
 SLOW_STEP_GAP_US = 2_000_000
 
 
+def pairs_along(ring, duplex):
+    """A ToR has one duplex link on a spine, so only every other pair of a ring can have one."""
+    return list(zip(ring, ring[1:] + ring[:1]))[::2 if duplex else 1]
+
+
 class Writer:
     """Sends one request at a time, by command line or HTTP, and repeats it until its outcome is certain."""
 
@@ -84,7 +89,10 @@ class ScheduleWriter(Writer):
 
     def __init__(self, cluster, log, rng):
         super().__init__(cluster, log, rng)
-        firsts = range(0, cluster.fabric["tors"] - BLOCK, BLOCK)
+        unpinned = cluster.fabric["tors"] - BLOCK
+        # One block has only 105 duplex wirings, so the planner would hit on some of ours by chance.
+        self._size = unpinned if cluster.duplex else BLOCK
+        firsts = range(0, unpinned, self._size)
         self._block_count = len(firsts) * len(cluster.spines["demand_aware"])
         self._blocks = itertools.cycle(itertools.product(firsts, cluster.spines["demand_aware"]))
         self._used = set()
@@ -99,9 +107,10 @@ class ScheduleWriter(Writer):
 
     def _next_step(self, at_us):
         first, spine = next(self._blocks)
+        duplex = self._cluster.duplex
         while True:
-            ring = self._rng.sample(range(first, first + BLOCK), BLOCK)
-            circuits = tuple(sorted(zip(ring, ring[1:] + ring[:1])))
+            pairs = pairs_along(self._rng.sample(range(first, first + self._size), self._size), duplex)
+            circuits = tuple(sorted(pairs + [pair[::-1] for pair in pairs] * duplex))
             if (spine, circuits) not in self._used:
                 self._used.add((spine, circuits))
                 return {"at_us": at_us, "spine": spine, "connect": circuits}
@@ -117,7 +126,7 @@ class PinWriter(Writer):
     def __init__(self, cluster, log, rng):
         super().__init__(cluster, log, rng)
         ring = list(range(cluster.fabric["tors"]))[-BLOCK:]
-        pairs = list(zip(ring, ring[1:] + ring[:1]))
+        pairs = pairs_along(ring, cluster.duplex)
         circuits = [(spine, *pair) for pair in pairs for spine in cluster.spines["demand_aware"]]
         self._turns = itertools.cycle(itertools.product(("pin", "unpin"), circuits))
 
