@@ -19,7 +19,7 @@ struct Answers {
 // Waits only for each node's first answer.
 Result<Answers> answers(const Cluster& cluster, Runtime& runtime, const std::vector<NodeId>& nodes,
                         Duration patience) {
-  ReadinessProbe probe(cluster.site->layout, {}, any_boot(nodes));
+  ReadinessProbe probe(*cluster.site, {}, any_boot(nodes));
   const Duration deadline = runtime.time_listened() + patience;
   HELIO_TRY(runtime.run(
       probe, [&] { return probe.answered().size() == nodes.size() || runtime.time_listened() >= deadline; }));
@@ -80,7 +80,7 @@ Result<Boots> run_probe(ReadinessProbe& probe, Runtime& runtime, Duration patien
 // Until then, a gateway may carry the hosts of others too, and so be the only way for every one of them.
 Result<> await_hosts_at_home(const Cluster& cluster, Runtime& runtime, const Boots& nodes,
                              Duration patience) {
-  ReadinessProbe probe(cluster.site->layout, replicas_of(cluster), nodes);
+  ReadinessProbe probe(*cluster.site, replicas_of(cluster), nodes);
   probe.await_hosts_at_home();
   const Result<Boots> ready = run_probe(probe, runtime, patience, {});
   if (!ready) return failed("waiting for hosts to use their home gateways: {}", ready.error().message);
@@ -105,7 +105,7 @@ Result<std::vector<NodeId>> serving_nodes(const Cluster& cluster) {
 
 Result<Boots> await_ready(const Cluster& cluster, Runtime& runtime, const Boots& excluded, Duration patience,
                           const std::function<Result<>()>& check) {
-  ReadinessProbe probe(cluster.site->layout, replicas_of(cluster), excluded);
+  ReadinessProbe probe(*cluster.site, replicas_of(cluster), excluded);
   return run_probe(probe, runtime, patience, check);
 }
 

@@ -10,9 +10,8 @@ constexpr Duration kProbeAgainAfter = 1s;  // With no answer.
 
 }  // namespace
 
-ReadinessProbe::ReadinessProbe(const Layout& layout, const std::vector<NodeId>& replicas,
-                               const Boots& excluded)
-    : layout_(layout) {
+ReadinessProbe::ReadinessProbe(const Site& site, const std::vector<NodeId>& replicas, const Boots& excluded)
+    : site_(site) {
   for (const NodeId replica : replicas) status_due_[replica] = {};
   for (const auto& [id, boot] : excluded) {
     awaited_[id] = {.excluded = boot};
@@ -53,7 +52,7 @@ void ReadinessProbe::take(NodeId leader, const ControllerStatus& status, const S
   if (ready_but_for_drains_ == leader) ready_but_for_drains_.reset();
   if (!status.leading || (believed_ && standing.is_below(*believed_))) return;
   believed_ = standing;
-  drained_ = drained_nodes(layout_, status.drains);
+  drained_ = drained_nodes(site_, status.drains);
   members_.clear();
   out_of_step_.clear();
   for (const ReplicaView& member : status.replicas) {

@@ -17,7 +17,7 @@ using Boots = std::map<NodeId, Incarnation>;
 class ReadinessProbe : public Node {
  public:
   // `replicas` are all that may lead. The layout outlives the probe.
-  ReadinessProbe(const Layout& layout, const std::vector<NodeId>& replicas, const Boots& excluded);
+  ReadinessProbe(const Site& site, const std::vector<NodeId>& replicas, const Boots& excluded);
 
   // From now on, a host is ready only if it reaches every switch that is not drained by its home gateway.
   void await_hosts_at_home() { hosts_at_home_ = true; }
@@ -53,7 +53,7 @@ class ReadinessProbe : public Node {
   void take(NodeId leader, const ControllerStatus& status, const Standing& standing);
   [[nodiscard]] bool is_ready(NodeId id, const Awaited& node) const;
 
-  const Layout& layout_;
+  const Site& site_;
   std::map<NodeId, Time> status_due_;  // Of each replica.
   std::map<NodeId, Awaited> awaited_;
   bool awaits_members_ = false;

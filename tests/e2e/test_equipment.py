@@ -56,6 +56,10 @@ def test_a_drained_device_takes_no_pin_and_the_rest_of_its_spine_does(heliostat,
         assert rig.post("/v1/drain?device=1&spine=6").code == 400
         assert rig.post("/v1/undrain?device=0").code == 200
         heliostat("schedule", "pin", 6, outside[2], inside[0])
+
+        for device in range(4, 8):
+            heliostat("drain", "--device", device)
+        rig.status_when(lambda status: [spine["drained"] for spine in status["switches"] or []] == [False, True])
     finally:
         heliostat("down")
 

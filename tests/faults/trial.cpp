@@ -292,7 +292,7 @@ std::string run_trial(std::uint64_t seed, TrialKind kind, bool verbose, Coverage
 std::string run_seed(std::uint64_t seed, bool verbose, Coverage& coverage) {
   std::string broken = run_trial(seed, TrialKind::kPlain, verbose, coverage);
   if (broken.empty() && seed % kForceEvery == 5) broken = run_request_trial(seed, verbose, coverage);
-  if (broken.empty() && seed % kForceEvery == 6) {
+  if (broken.empty() && seed % kForceEvery == 2) {
     broken = run_trial(seed, TrialKind::kPacketNetwork, verbose, coverage);
     if (!broken.empty()) return broken + ", in the seed's trial of a packet network";
   }

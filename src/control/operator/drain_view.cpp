@@ -24,15 +24,19 @@ nlohmann::ordered_json drains_json(const std::vector<DrainView>& drains) {
   return all;
 }
 
-std::set<NodeId> drained_nodes(const Layout& layout, const std::vector<DrainView>& drains) {
+std::set<NodeId> drained_nodes(const Site& site, const std::vector<DrainView>& drains) {
   std::set<NodeId> nodes;
   std::map<HostId, std::size_t> tors_drained;
+  std::map<SpineId, std::size_t> devices_drained;
   for (const DrainView& drain : drains) {
     const auto [spine, tor, device] = drain.part;
     if (spine && !tor && !device) nodes.insert(node_of(*spine));
+    if (const std::optional<SpineId> own = device ? site.cabling.spine_of(*device) : std::nullopt;
+        own && ++devices_drained[*own] == site.cabling.devices(*own).size())
+      nodes.insert(node_of(*own));
     if (spine || !tor) continue;
-    const HostId host = layout.host_of(*tor);
-    if (++tors_drained[host] == layout.tors_of(host).size()) nodes.insert(node_of(host));
+    const HostId host = site.layout.host_of(*tor);
+    if (++tors_drained[host] == site.layout.tors_of(host).size()) nodes.insert(node_of(host));
   }
   return nodes;
 }

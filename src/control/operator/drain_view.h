@@ -11,7 +11,8 @@ namespace heliostat {
 nlohmann::ordered_json drain_json(const Drain& part);
 nlohmann::ordered_json drains_json(const std::vector<DrainView>& drains);
 
-// The processes that may be off: a drained spine's, and a host whose ToRs are all drained.
-std::set<NodeId> drained_nodes(const Layout& layout, const std::vector<DrainView>& drains);
+// The processes that may be off: that of a spine which is drained, or whose devices all are, and a host whose
+// ToRs are all drained.
+std::set<NodeId> drained_nodes(const Site& site, const std::vector<DrainView>& drains);
 
 }  // namespace heliostat

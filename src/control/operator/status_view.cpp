@@ -111,7 +111,9 @@ Json failed_fibres_json(const Cabling& cabling, const SwitchView& view, const Dr
   return all;
 }
 
-Json switches_json(const Cabling& cabling, const ControllerStatus& best, const Survey& survey) {
+Json switches_json(const Site& site, const ControllerStatus& best, const Survey& survey) {
+  const Cabling& cabling = site.cabling;
+  const std::set<NodeId> drained = drained_nodes(site, best.drains);
   DrainSet drains;
   for (const DrainView& drain : best.drains) drains.parts.push_back(drain.part);
   Json all = Json::array();
@@ -127,7 +129,7 @@ Json switches_json(const Cabling& cabling, const ControllerStatus& best, const S
     for (const DeviceId device : view.lost_devices) lost.push_back(device.value);
     all.push_back({{"spine", view.spine.value},
                    {"serving", view.serving && (own == nullptr || own->ready)},
-                   {"drained", drains.has({.spine = view.spine})},
+                   {"drained", drained.contains(node_of(view.spine))},
                    {"committed_epoch", view.committed.value},
                    {"applied_epoch", own != nullptr ? Json(own->applied.value) : Json()},
                    {"settled_epoch", view.settled.value},
@@ -247,7 +249,7 @@ Json status_json(const Site& site, std::span<const NodeId> nodes, const Survey& 
   // A part may be off only once its drain is done, which only a leader can tell.
   std::vector<DrainView> done = best.drains;
   std::erase_if(done, [&](const DrainView& drain) { return best.leading && !drain.waits.empty(); });
-  const std::set<NodeId> drained = drained_nodes(site.layout, done);
+  const std::set<NodeId> drained = drained_nodes(site, done);
   Json view = {{"healthy", false},
                {"troubles", Json::array()},
                {"trouble_kinds", Json::array()},
@@ -280,7 +282,7 @@ Json status_json(const Site& site, std::span<const NodeId> nodes, const Survey& 
                {"learner_waits", best.learner_waits},
                {"spare_voters", ""},  // Programs written for 0.3.0 read it.
                {"resume_risk", best.resume_risk},
-               {"switches", switches_json(site.cabling, best, survey)},
+               {"switches", switches_json(site, best, survey)},
                {"missing", missing_json(site.layout, best, survey, drained)},
                {"other_version", other_version_json(survey.other_version())},
                {"ignored_token_files", ignored_token_files_json(nodes, survey)},

@@ -49,7 +49,7 @@ class PollingRunner final : public ExperimentRunner {
     if (const auto* reply = std::get_if<OperatorReply>(&message)) {
       if (schedule_ && !reply->status) schedule_->receive(now, *reply);
       if (reply->status && reply->status->leading && !reply->log_in_doubt) {
-        may_be_off_.merge(drained_nodes(site_.layout, reply->status->drains));
+        may_be_off_.merge(drained_nodes(site_, reply->status->drains));
         note_drained(now, reply->status->drains);
         settings_.take(reply->status->settings);
         if (schedule_ && experiment_.from && now < ending_.start + experiment_.played_length())
