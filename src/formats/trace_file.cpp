@@ -36,6 +36,24 @@ Result<> check_no_misnamed_duration(const CsvReader& csv) {
       in_quotes(*found));
 }
 
+// Ignoring such a column would quietly make a job far quicker than it is.
+Result<> check_no_misnamed_waits(const CsvReader& csv) {
+  for (const std::string& column : csv.header()) {
+    const std::string name = plain_name(column);
+    if (csv.has(kAfter) && !csv.has(kDelay) && name.contains("delay"))
+      return csv.lines().error(
+          "the column {} must be delay_us, in microseconds; if it is no row's delay, add an empty delay_us "
+          "column",
+          in_quotes(column));
+    const bool names_waits = name.starts_with("after") || name.starts_with("depend") || name == "deps";
+    if (csv.has(kId) && !csv.has(kAfter) && names_waits)
+      return csv.lines().error(
+          "the column {} must be named after; if no row waits, add an empty column of that name",
+          in_quotes(column));
+  }
+  return {};
+}
+
 Result<Duration> parse_us(std::string_view text) {
   // TraceTotals has the real limit, and words it better. This one only keeps sums in range.
   return std::chrono::microseconds(HELIO_TRY(parse_whole(text, whole_us(Duration::max()) / 2)));
@@ -153,6 +171,7 @@ Result<> read_trace_file(const std::filesystem::path& path, std::size_t tors, co
   for (const char* name : {"job", "id", "after", "delay_us", "collective", "tors", "announce"})
     job_columns.push_back({{name}, false});
   CsvReader csv = HELIO_TRY(open_trace_rows(std::move(lines), job_columns));
+  HELIO_TRY(check_no_misnamed_waits(csv));
   const auto deliver = [&](const TraceRow& row, const JobCells& cells = {}) -> Result<> {
     Result<> taken = sink(row, cells);
     if (taken || taken.error().kind != Error::Kind::kBadInput) return taken;

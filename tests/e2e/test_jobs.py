@@ -176,6 +176,13 @@ def test_a_mistake_is_refused_by_its_line(heliostat, tmp_path, rows, message):
     assert not (tmp_path / "r").exists()
 
 
+@pytest.mark.parametrize("columns, message", [("after,delay_ms", '"delay_ms" must be delay_us'),
+                                              ("depends_on,delay_us", '"depends_on" must be named after')])
+def test_a_misnamed_column_is_not_ignored(heliostat, tmp_path, columns, message):
+    (tmp_path / "t.csv").write_text(f"start_us,src,dst,bytes,id,{columns}\n0,0,1,5,a,,\n0,0,1,5,b,a,30\n")
+    assert message in heliostat("trace", "stats", "t.csv", status=2).stderr
+
+
 def test_what_needs_fixed_starts_names_the_played_trace(heliostat, tmp_path):
     write(tmp_path, "0,0,1,5000000,,a", "0,1,2,5000000,,,a,,j")
     play(heliostat, tmp_path)

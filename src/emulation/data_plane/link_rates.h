@@ -23,7 +23,9 @@ class LinkRates {
     for (TorRates& rates : answer.rates) {
       const auto index = static_cast<std::size_t>(rates.tor.value - first_.value);
       if (index >= tors_.size()) continue;
-      move_on(tors_[index], now - (3 * patience_));
+      // Each move shifts all that is left, so an idle ToR's old rates go in batches.
+      if (Tor& tor = tors_[index]; !tor.later.empty() && tor.later.front().from < now - (4 * patience_))
+        move_on(tor, now - (3 * patience_));
       // The model knows how far our clock is from its own only roughly.
       rates.from = std::min(rates.from, now);
       tors_[index].later.push_back(std::move(rates));

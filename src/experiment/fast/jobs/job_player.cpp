@@ -237,6 +237,8 @@ std::optional<JobPlayer::Outlook> JobPlayer::outlook_for(StepIndex waiter,
 // Until its delay is over, a row loses nothing by not knowing that it need wait no longer.
 void JobPlayer::look_after(StepIndex waiter, Duration earliest_end, std::optional<Duration> slack) {
   if (steps_[waiter].unended == 0) return;
+  // Links round in a flow's favour, so one at full speed can end a little sooner.
+  earliest_end -= (std::max(earliest_end - now(), 0ns) / 1024) + 50ns;
   const Duration delay = graph_.steps()[waiter].delay;
   const Duration start = std::max(steps_[waiter].start, in_whole_us(earliest_end) + delay);
   Duration at = announces_ ? std::min(start, in_whole_us(earliest_end) + kNoticeReaction) : start;
