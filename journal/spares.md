@@ -39,7 +39,7 @@ The number of machines that must return is the same, and the case is the mirror 
 
 A controller that is marked spare used to ignore its memo, so that replicas which were given up could not elect a leader. A crash of the new voter would then have counted as a reboot.
 It now ignores only a memo from before it had the mark. A spare that votes and is then given up keeps its own, and is fenced by the switches, like any replica whose file was never updated.
-A new leader counts the silence afresh.
+A new leader counts the silence that it saw as a follower ([670](bugs/670-new-leader-counts-silence-afresh.md)).
 
 ## Tests
 

@@ -91,6 +91,17 @@ TEST_F(Spares, AnAddWhoseClientLeftIsDoneThoughASwapHasUndoneIt) {
   EXPECT_EQ(end(start(OperatorCall(replicas_, add, kPatience))).outcome, Outcome::kDone);
 }
 
+TEST_F(Spares, ANewLeaderCountsTheSilenceThatItSawAsAFollower) {
+  const int first = leaders_status().replica.value;
+  const int silent = (first + 1) % 3;
+  simulator_.kill(replica(silent));
+  wait(1500ms);
+  simulator_.kill(replica(first));
+  simulator_.restart(replica(first));
+  wait(1500ms);
+  EXPECT_THAT(voters(), testing::Not(testing::Contains(silent)));
+}
+
 TEST_F(Spares, TheReplacedVoterAndAnOldDiskElectNobody) {
   const DiskImage old = disk(1);
   take_down({0});

@@ -123,7 +123,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
     if (takes_office)
       leader_.emplace(site_, now, progress_at_, raft_, state_, demand_, static_cast<Proposer&>(*this),
                       notices_, planners_, date_);
-    if (takes_office) upkeep_.emplace(site_.fabric.consensus, machines_, now);
+    if (!upkeep_) upkeep_.emplace(site_.fabric.consensus, id_, machines_, now);
     if (takes_office) give_orders();
     if (takes_office) leader_->rollout.drop_misfits(now, out);
     if (takes_office) leader_->drains.drain_absent_tors();
@@ -164,6 +164,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
     raft_.compact(*this);
     if (leads()) next = std::min(next, succession_.advance(now, raft_, out));
     if (leads() && upkeep_) upkeep_->advance(now, leader_->quorum, state_, *this, raft_);
+    if (!leads() && upkeep_) upkeep_->follow(now, raft_, out);
     take_raft_output(out);
     return next;
   }
@@ -238,7 +239,10 @@ class Controller final : public Node, private StateMachine, private Proposer {
                    },
                    [&](OperatorRequest& request) { serve(now, from, std::move(request), out); },
                    [&](RecordRequest& request) { out.send(from, record(now, request)); },
-                   [&](Echo& echo) { succession_.take(now, from, echo, raft_, out); },
+                   [&](Echo& echo) {
+                     if (upkeep_) upkeep_->heard(now, from);
+                     succession_.take(now, from, echo, raft_, out);
+                   },
                    [](auto&) {},
                },
                message);
@@ -517,7 +521,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
   Raft raft_;
   Founding founding_;
   std::vector<std::string> machines_;
-  std::optional<VoterUpkeep> upkeep_;  // Of the last term in which it led.
+  std::optional<VoterUpkeep> upkeep_;  // From its first tick.
   PlannerMaker planners_;
   std::vector<Setting> settings_ = list_settings(site_.fabric);
   CommittedState state_;

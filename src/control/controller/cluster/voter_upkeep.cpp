@@ -3,16 +3,44 @@
 namespace heliostat {
 namespace {
 
-// As shares of the silence that is borne: 10 ms between looks by default, and 2.5 s for a spare to start.
+// As shares of the silence that is borne: by default 10 ms between looks, 1 s between a follower's questions,
+// and 2.5 s for a spare to start.
 constexpr int kLooksInSilence = 2000;
+constexpr int kQuestionsInSilence = 20;
 constexpr int kCallsInSilence = 8;
 
 }  // namespace
 
-VoterUpkeep::VoterUpkeep(const ConsensusSettings& settings, std::span<const std::string> machines, Time now)
-    : replace_after_(settings.replace_after), machines_(machines) {
+VoterUpkeep::VoterUpkeep(const ConsensusSettings& settings, ReplicaId self,
+                         std::span<const std::string> machines, Time now)
+    : replace_after_(settings.replace_after), self_(self), machines_(machines) {
   heard_at_.fill(now);
+}
+
+void VoterUpkeep::follow(Time now, const Raft& raft, Outbox& out) {
+  if (replace_after_ == 0s || now < ask_at_) return;
+  ask_at_ = now + replace_after_ / kQuestionsInSilence;
+  for (const ReplicaId id : id_range<ReplicaId>(0, machines_.size())) {
+    if (id == self_ || !raft.latest_members().voters.has(id)) {
+      heard_at_[id.value] = now;
+    } else {
+      out.send(node_of(id), Echo{.asked_at = now});
+    }
+  }
+}
+
+void VoterUpkeep::heard(Time now, NodeId from) {
+  if (from.role == Role::kController && from.index < kMaxReplicas) heard_at_[from.index] = now;
+}
+
+// A voter may have died just before a question, or come back just after the last.
+void VoterUpkeep::take_office(Time now, Token term) {
+  const Duration gap = replace_after_ / kQuestionsInSilence;
+  for (Time& at : heard_at_) at = std::min(std::max(at, now - replace_after_) + gap, now);
+  term_ = term;
   called_at_.fill(kLongAgo);
+  swap_.reset();
+  replaced_ = {};
 }
 
 // No machine may come to have half of the voters by it.
@@ -40,6 +68,7 @@ std::vector<Raft::Swap> VoterUpkeep::possible_swaps(Time now, const Membership& 
 
 void VoterUpkeep::advance(Time now, const SwitchQuorum& quorum, const CommittedState& state,
                           Proposer& proposer, Raft& raft) {
+  if (raft.term() != term_) take_office(now, raft.term());
   if (replace_after_ == 0s || now < look_at_) return;
   look_at_ = now + std::min<Duration>(replace_after_ / kLooksInSilence, 10ms);
   const Membership& members = raft.latest_members();
