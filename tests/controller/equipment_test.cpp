@@ -107,8 +107,12 @@ TEST(Equipment, OneStepGivesADuplexTorOnlyOneLink) {
 TEST(Equipment, IntentsAndStagedStepsGetWholeLinks) {
   Equipment duplex("duplex = true");
   Wiring wiring(duplex.site.fabric);
-  for (const std::vector<Change>& step : std::vector<std::vector<Change>>{
-           {to(0, 1), to(3, 2), to(4, 5)}, {to(2, 1)}, {to(5, -1), to(6, 4)}, {to(6, -1), to(7, 8)}}) {
+  for (const std::vector<Change>& step : std::vector<std::vector<Change>>{{to(0, 1), to(3, 2), to(4, 5)},
+                                                                          {to(2, 1)},
+                                                                          {to(5, -1), to(6, 4)},
+                                                                          {to(6, -1), to(7, 8)},
+                                                                          {to(9, 10)},
+                                                                          {to(9, 11), to(11, -1)}}) {
     ASSERT_TRUE(duplex.state.apply(Token(1), TargetEntry{.changes = step}));
     for (const Change& change : with_whole_links(wiring, {step}).changes) wiring.apply(change);
     EXPECT_EQ(wiring, duplex.state.intents().circuits());

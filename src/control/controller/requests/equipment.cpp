@@ -67,28 +67,27 @@ SetPins with_whole_links(const Fabric& fabric, SetPins request) {
   return request;
 }
 
-// A new link displaces both halves of the old ones by itself. The far end of one that is only removed is left
-// alone if the stage names it too, since it may be getting another link.
+// The changes apply in order, as those of a step that is not staged do.
 Stage with_whole_links(const Wiring& wiring, const Stage& stage) {
   std::map<std::pair<SpineId, TorId>, TorId> peers;
-  for (const Change& change : stage.changes) {
-    if (change.dst != kNoTor) continue;
-    peers[{change.spine, change.src}] = kNoTor;
-    if (const auto other = other_half(wiring[change.spine], change))
-      peers[{change.spine, other->src}] = kNoTor;
-  }
+  std::set<std::pair<SpineId, TorId>> named;
   for (const auto& [spine, src, dst] : stage.changes) {
-    if (dst == kNoTor) continue;
-    // Only a schedule from before the fabric was duplex gives a ToR two links. The later one holds.
     for (const TorId end : {src, dst}) {
-      const auto earlier = peers.find({spine, end});
-      if (earlier != peers.end() && earlier->second != kNoTor) peers[{spine, earlier->second}] = kNoTor;
+      if (end == kNoTor) continue;
+      named.emplace(spine, end);
+      const TorId old = peers.try_emplace({spine, end}, wiring[spine].dst_of(end)).first->second;
+      if (old != kNoTor) peers[{spine, old}] = kNoTor;
     }
     peers[{spine, src}] = dst;
-    peers[{spine, dst}] = src;
+    if (dst != kNoTor) peers[{spine, dst}] = src;
   }
   Stage whole{.blackout = stage.blackout};
-  for (const auto& [port, peer] : peers) whole.changes.push_back({port.first, port.second, peer});
+  for (const auto& [port, peer] : peers) {
+    const auto [spine, tor] = port;
+    // A new link displaces both halves of the old ones by itself.
+    if (named.contains(port) || peers.at({spine, wiring[spine].src_of(tor)}) == kNoTor)
+      whole.changes.push_back({spine, tor, peer});
+  }
   return whole;
 }
 
