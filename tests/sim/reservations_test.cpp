@@ -67,6 +67,31 @@ TEST_F(Reserving, AHigherPriorityEndsOnlyTheLowestThatAreInItsWay) {
   EXPECT_THAT(listed().back().ended, HasSubstr("job high, of priority 3"));
 }
 
+TEST_F(Reserving, TheLowestEndsEvenIfAnotherHasTheVeryCircuit) {
+  for (const Reserve& each :
+       {job("mid", {{0, 1, 100}}, 4), job("low", {{0, 2, 100}}), job("high", {{0, 1, 100}}, 9)})
+    ASSERT_EQ(outcome_of(each), Outcome::kDone);
+  EXPECT_THAT(standing(), UnorderedElementsAre("mid", "high"));
+}
+
+TEST_F(Reserving, NoScheduleBlacksOutItsSpines) {
+  ASSERT_EQ(outcome_of(job("a", {{0, 1, 100}})), Outcome::kDone);
+  for (const int id : {4, 5}) {
+    ApplySchedule apply = connect(circuit(id, 8, 9), true);
+    apply.schedule.steps[0].stage.blackout = true;
+    EXPECT_EQ(outcome_of(apply), id == 4 ? Outcome::kInvalid : Outcome::kDone);
+  }
+}
+
+TEST_F(Reserving, ALateRepeatOfAReleaseIsDoneAndReleasesNothing) {
+  const OperatorCall release(replicas_, {RequestId(901), job("a", {})}, kPatience);
+  for (int round = 0; round < 2; ++round) {
+    ASSERT_EQ(outcome_of(job("a", {{0, 1, 100}})), Outcome::kDone);
+    EXPECT_EQ(end(start(release)).outcome, Outcome::kDone);
+    EXPECT_THAT(standing(), SizeIs(round));
+  }
+}
+
 TEST_F(Reserving, ItTakesThePortsOfOtherTrafficAndGivesThemBackOnTime) {
   send({{0, 5, gbps(270)}});
   wait(300ms);

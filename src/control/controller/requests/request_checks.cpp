@@ -66,6 +66,15 @@ Checked<> check_steps(const CommittedState& state, const Schedule& schedule, std
   if (schedule.size() + (steps_ahead > 0 ? ahead.changes() : 0) > kMaxScheduleChanges)
     return because(Reason::kLimit, bad_input("it has more than {} changes", kMaxScheduleChanges));
   const Wiring pinned = wiring_of(state, state.locked());
+  const std::vector<Circuit> reserved = state.reservations().wiring().circuits();
+  const auto check_blackout = [&](SpineId spine) -> Checked<> {
+    const auto first = std::ranges::lower_bound(reserved, spine, {}, &Circuit::spine);
+    if (first == reserved.end() || first->spine != spine) return {};
+    return because(
+        Reason::kReserved,
+        bad_input("it would black out spine {}, where job {} has reserved circuits; release those first",
+                  spine, state.reservations().holder_of(*first)->job));
+  };
   for (const ScheduleStep& step : schedule.steps) {
     if (step.stage.changes.size() >
         kMostChangesOfAPort * state.facts().shape.tors * state.facts().shape.spines)
@@ -74,6 +83,9 @@ Checked<> check_steps(const CommittedState& state, const Schedule& schedule, std
     for (const SpineId spine : step.only_named) {
       if (!state.steers(spine)) return bad_input("spine {} is not demand-aware", spine);
     }
+    if (!step.stage.blackout) continue;
+    for (const Change& change : step.stage.changes) HELIO_TRY(check_blackout(change.spine));
+    for (const SpineId spine : step.only_named) HELIO_TRY(check_blackout(spine));
   }
   return {};
 }

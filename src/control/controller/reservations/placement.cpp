@@ -11,12 +11,13 @@ constexpr std::size_t kMostSteps = 1'000'000;
 
 }  // namespace
 
-Placement::Placement(const LeaderView& view, DrainSet drains, FibreCount fixed)
+Placement::Placement(const LeaderView& view, DrainSet drains, FibreCount fixed, const Reservation* own)
     : view_(view),
       duplex_(view.site.fabric.demand_aware.duplex),
       drains_(std::move(drains)),
       fixed_(std::move(fixed)),
-      all_(fixed_) {}
+      all_(fixed_),
+      ending_{own} {}
 
 Checked<std::vector<Circuit>> Placement::place(std::span<const Link> links) {
   HELIO_TRY(check_ports(links));
@@ -26,8 +27,9 @@ Checked<std::vector<Circuit>> Placement::place(std::span<const Link> links) {
   for (const auto& [src, dst] : links | std::views::reverse) {
     const auto spines = all_.wiring().spines();
     const auto lit = std::ranges::find_if(spines, [&](SpineId spine) {
-      return view_.state.wiring().has({spine, src, dst}) && all_.has_room_for({spine, src, dst}) &&
-             is_open({spine, src, dst});
+      const Reservation* holder = view_.state.reservations().holder_of({spine, src, dst});
+      return (holder == nullptr || ending_.contains(holder)) && view_.state.wiring().has({spine, src, dst}) &&
+             all_.has_room_for({spine, src, dst}) && is_open({spine, src, dst});
     });
     lit != spines.end() ? put({*lit, src, dst}, homeless) : homeless.push_back({SpineId(), src, dst});
   }

@@ -28,8 +28,9 @@ class Placement {
   // On a duplex fabric, it stands for both directions.
   using Link = std::pair<TorId, TorId>;
 
-  // Nothing in `fixed` is displaced. Any reservation that it lacks may be, but only as a last resort.
-  Placement(const LeaderView& view, DrainSet drains, FibreCount fixed);
+  // Nothing in `fixed` is displaced. Any reservation that it lacks may be, but other than `own` only as a
+  // last resort.
+  Placement(const LeaderView& view, DrainSet drains, FibreCount fixed, const Reservation* own = nullptr);
 
   // Sorted, and with both halves of each link. They are fixed from then on. A failure changes nothing.
   Checked<std::vector<Circuit>> place(std::span<const Link> links);

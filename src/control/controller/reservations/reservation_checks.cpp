@@ -114,14 +114,26 @@ Checked<> find_circuits(const LeaderView& view, Reservation& made, std::vector<R
     const auto yields = [&](const Reservation& other, const Circuit&) {
       return other.priority < priority || other.job == made.job;
     };
-    return Placement(view, view.state.facts().drains, fixed_circuits(view, yields, links)).place(links);
+    return Placement(view, view.state.facts().drains, fixed_circuits(view, yields, links),
+                     view.state.reservations().find(made.job))
+        .place(links);
   };
   Checked<std::vector<Circuit>> circuits = place_above(0);
-  const bool displaces =
-      !circuits && std::ranges::any_of(view.state.reservations().standing(), [&](const Reservation& other) {
-        return other.priority < made.priority;
-      });
-  if (displaces) circuits = place_above(made.priority);
+  const bool displaces = !circuits;
+  // The more that yield, the easier it fits, so halving finds the lowest priority that has to.
+  std::set<std::uint32_t> lower;
+  for (const Reservation& other : view.state.reservations().standing()) {
+    if (displaces && other.priority < made.priority) lower.insert(other.priority);
+  }
+  if (!lower.empty()) circuits = place_above(made.priority);
+  if (!lower.empty() && circuits) {
+    std::ignore =
+        std::ranges::partition_point(lower.begin(), std::prev(lower.end()), [&](std::uint32_t priority) {
+          Checked<std::vector<Circuit>> milder = place_above(priority + 1);
+          if (milder) circuits = milder;
+          return !milder;
+        });
+  }
   if (!circuits && view.state.facts().paused)
     circuits.error().message += ". Planning is paused, so no other circuit makes way";
   made.circuits = HELIO_TRY(std::move(circuits));

@@ -87,11 +87,9 @@ std::optional<OperatorReply> ReservationKeeper::outcome(Time now, const Operator
   const auto replaced = [](std::string why) {
     return OperatorReply{.outcome = Outcome::kReplaced, .text = std::move(why)};
   };
-  if (own == nullptr)
-    return asked.pairs.empty() ? OperatorReply{.text = "the job has no reservation"}
-                               : replaced("it has ended");
-  if (!own->ended.empty())
-    return asked.pairs.empty() ? OperatorReply() : replaced("it has ended, as " + own->ended);
+  if (asked.pairs.empty()) return OperatorReply{.text = own == nullptr ? "the job has no reservation" : ""};
+  if (own == nullptr) return replaced("it has ended");
+  if (!own->ended.empty()) return replaced("it has ended, as " + own->ended);
   if (own->request != request.id && own->pairs != asked.pairs)
     return replaced("a later request has reserved other pairs for the job");
   for (std::size_t left = own->circuits.size(); left > 0; --left, ++cursor) {
