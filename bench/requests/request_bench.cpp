@@ -1,0 +1,143 @@
+// The processor time of dry runs and of reservations, on a fabric whose every port is in use.
+#include <ctime>
+#include <numeric>
+
+#include "control/controller/live/rollout.h"
+#include "control/controller/reservations/reservation_checks.h"
+#include "control/dry_run/dry_run_view.h"
+#include "fabric/fabric_file.h"
+
+namespace heliostat {
+namespace {
+
+constexpr Time kNow{1h};
+
+double cpu_ms() { return 1000.0 * static_cast<double>(std::clock()) / CLOCKS_PER_SEC; }
+
+// As many circuits as go in, among the first so many ToRs and spines.
+std::vector<Circuit> draw_wiring(const Site& site, Random& random, std::size_t tors, std::size_t spines) {
+  FibreCount wiring(site);
+  for (const SpineId spine : wiring.wiring().spines() | std::views::take(spines)) {
+    for (const TorId src : id_range<TorId>(0, tors)) {
+      for (std::size_t tried = 0, at = random.below(tors);
+           tried < tors && wiring.wiring()[spine].dst_of(src) == kNoTor; ++tried) {
+        const TorId dst((at + tried) % tors);
+        if (dst != src && wiring.has_room_for({spine, src, dst})) wiring.apply({spine, src, dst});
+      }
+    }
+  }
+  return wiring.wiring().circuits();
+}
+
+Stage stage_of(const std::vector<Circuit>& circuits) {
+  Stage stage;
+  for (const auto& [spine, src, dst] : circuits) stage.changes.push_back({spine, src, dst});
+  return stage;
+}
+
+std::vector<ReservedPair> pairs_of(const std::vector<Circuit>& circuits, Rate each) {
+  std::map<std::pair<TorId, TorId>, Rate> rates;
+  for (const Circuit& circuit : circuits) rates[{circuit.src, circuit.dst}] += each;
+  std::vector<ReservedPair> pairs;
+  pairs.reserve(rates.size());
+  for (const auto& [pair, rate] : rates) pairs.push_back({pair.first, pair.second, rate});
+  return pairs;
+}
+
+class FullFabric final : private Proposer {
+ public:
+  // Each circuit carries 80% of a link, and each ToR spreads this share of what it can send without circuits.
+  FullFabric(const Site& site, std::int64_t spread_percent) : site_(site) {
+    const std::vector<Circuit> circuits = draw(site.fabric.tors);
+    std::ignore = state_.apply(Token(1), StageEntry{.stage = stage_of(circuits)});
+    std::vector<DemandRow> rows(site.fabric.tors);
+    for (const auto& [src, dst, rate] : pairs_of(circuits, site.fabric.link * 80 / 100))
+      rows[src.value].pairs.push_back({dst, rate});
+    for (const HostId host : site.layout.all_hosts()) {
+      Reports reports{.stamp = {Incarnation(1), 1, kNow}};
+      for (const TorId tor : site.layout.tors_of(host))
+        reports.rows.add({tor, site.fabric.fallback_rate() * spread_percent / 100, site.fabric.buffer,
+                          rows[tor.value].view().pairs});
+      demand_.take(kNow, host, reports);
+    }
+    for (const SpineId spine : state_.wiring().spines())
+      switches_.take(kNow, spine, {.sequence = 1, .applied = state_.spine(spine).last, .serving = true});
+  }
+
+  std::vector<Circuit> draw(std::size_t tors, std::size_t spines = kMaxSpines) {
+    return draw_wiring(site_, random_, tors, spines);
+  }
+
+  void time_dry_run(std::string_view name, OperatorRequest request) {
+    const PlannerMaker planners = make_planner;
+    const Rollout rollout(site_, kNow, state_, demand_, switches_, *this, planners);
+    const double began = cpu_ms();
+    const Message shown = OperatorReply{.situation = rollout.situation()};
+    std::string bytes;
+    encode_message(shown, bytes);
+    const double read = cpu_ms();
+    const DryAnswer answer = answer_dry_run(site_, std::get<OperatorReply>(shown), std::move(request));
+    bytes = answer.json().dump();
+    const DryRun result = answer.result.value_or(DryRun());
+    fmt::print(
+        "{:<34} {:6.0f} ms, {:.1f} at the leader: {} after {:.0f} ms, {} dark, {} blocked, {} bytes dropped "
+        "{}\n",
+        name, cpu_ms() - began, read - began, name_of(result.end), in_ms(result.takes), result.dark.size(),
+        result.blocked.size(), result.dropped.value, answer.reply.text);
+  }
+
+  void time_reservation(std::size_t tors, std::size_t spines) {
+    const std::vector<Circuit> fits = draw(tors, spines);
+    const OperatorRequest request{.body = Reserve{"job", pairs_of(fits, site_.fabric.link)}};
+    const double began = cpu_ms();
+    const Checked<ReservationBook> change =
+        reservation_change({site_, state_, demand_, switches_}, kNow, request);
+    fmt::print("reserve {:5} circuits of {:4} ToRs {:6.1f} ms: {}\n", fits.size(), tors, cpu_ms() - began,
+               change ? "placed" : change.error().message);
+  }
+
+ private:
+  void propose(const Entry& /*entry*/) override {}
+
+  const Site& site_;
+  Random random_{1};
+  CommittedState state_{site_.fabric};
+  DemandTable demand_{site_};
+  SwitchLinks switches_{site_, kNow, Token(1), state_, *this};
+};
+
+void run(const Fabric& fabric) {
+  const Site site(fabric, Layout::for_one_machine(fabric.tors));
+  for (const std::int64_t spread_percent : {10, 95}) {
+    fmt::print("Spread traffic takes {}% of the other spines.\n", spread_percent);
+    FullFabric full(site, spread_percent);
+    const auto apply = [](const std::vector<Circuit>& circuits, bool staged = false) {
+      return ApplySchedule{{staged, {{.stage = stage_of(circuits)}}}};
+    };
+    const SetDrained drain{{.spine = SpineId(fabric.spine_count() - 1)}, true};
+    full.time_dry_run("drain a spine", {.body = drain});
+    full.time_dry_run("the same, forced", {.body = drain, .force = true});
+    full.time_dry_run("drain a ToR", {.body = SetDrained{{.tor = TorId(7)}, true}});
+    full.time_dry_run("move 64 circuits", {.body = apply(full.draw(64, 1))});
+    full.time_dry_run("move every circuit", {.body = apply(full.draw(fabric.tors))});
+    full.time_dry_run("the same, forced", {.body = apply(full.draw(fabric.tors)), .force = true});
+    full.time_dry_run("the same, staged", {.body = apply(full.draw(fabric.tors), true)});
+  }
+  FullFabric full(site, 10);
+  for (const std::size_t tors : {std::size_t{64}, fabric.tors}) {
+    for (const std::size_t spines :
+         {fabric.demand_aware.spines / 2, fabric.demand_aware.spines - 1, fabric.demand_aware.spines})
+      full.time_reservation(tors, spines);
+  }
+}
+
+}  // namespace
+}  // namespace heliostat
+
+// The argument is a fabric file. Without it, the default fabric.
+int main(int argc, char** argv) try {
+  heliostat::run(heliostat::load_fabric(argc > 1 ? argv[1] : "").value());
+} catch (const std::exception& error) {
+  std::puts(error.what());
+  return 1;
+}
