@@ -109,8 +109,9 @@ class DryLeader final : private Proposer {
     for (; !log_.empty() && log_.front().first <= now_; log_.pop_front()) commit(log_.front().second);
     changed_ |= switches_.advance(now_);
     Time next = std::min(rollout_.advance(now_), now_ + site_.fabric.control.report_period);
-    // A large rollout has too many stages to estimate each.
-    const Time count_at = counted_at_ + site_.fabric.flight_time() / 8;
+    // A large rollout has too many stages to estimate each, and the estimates must leave the planner most of
+    // the work.
+    const Time count_at = counted_at_ + site_.fabric.flight_time() / 8 * (1 + loss_work_ / (kMostWork / 100));
     if (changed_ && now_ >= count_at) count_losses();
     next = std::min(
         {next, switches_.next(), log_.empty() ? kNever : log_.front().first, changed_ ? count_at : kNever});
@@ -151,7 +152,10 @@ class DryLeader final : private Proposer {
 
   void count_losses() {
     loss_.pass(now_ - std::exchange(counted_at_, now_));
-    if (std::exchange(changed_, false)) work_ += loss_.renew();
+    if (!std::exchange(changed_, false)) return;
+    const std::int64_t work = loss_.renew();
+    loss_work_ += work;
+    work_ += work;
   }
 
   // A policy that runs also clears idle circuits away, which it would have done without the request.
@@ -248,6 +252,7 @@ class DryLeader final : private Proposer {
   Time look_at_ = kDryStart;
   Time staged_at_ = kNever;
   std::int64_t work_ = 0;
+  std::int64_t loss_work_ = 0;  // A part of that.
 };
 
 }  // namespace

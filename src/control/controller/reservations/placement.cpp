@@ -44,7 +44,7 @@ Checked<std::vector<Circuit>> Placement::place(std::span<const Link> links) {
                             from.src, from.dst));
     }
     const std::optional<Circuit> free = cheapest_free({from.src, from.dst});
-    put(free ? *free : choose_taken(from), homeless);
+    put(free ? *free : choose_taken(from, links.size()), homeless);
   }
   std::vector<Circuit> placed;
   for (const auto& [src, dst] : links) {
@@ -139,15 +139,15 @@ std::optional<Circuit> Placement::cheapest_free(Link link) const {
 }
 
 // Displacing two, or going back, is seldom progress. But nothing else gets a walk out of a dead end.
-Circuit Placement::choose_taken(const Circuit& from) {
-  constexpr std::uint64_t kOddsOfProgress = 1000;
+Circuit Placement::choose_taken(const Circuit& from, std::size_t links) {
+  // A walk may pass every link, and must seldom start another on its way, or they would multiply.
+  const std::uint64_t odds_of_progress = std::max<std::size_t>(links, 1000) * all_.wiring().spines().size();
   Circuit chosen = from;
   std::uint64_t total = 0;
   for (const SpineId spine : all_.wiring().spines()) {
     const Matching& matching = all_.wiring()[spine];
     const bool displaces_two = matching.dst_of(from.src) != kNoTor && matching.src_of(from.dst) != kNoTor;
-    const std::uint64_t odds =
-        displaces_two || spine == from.spine ? 1 : kOddsOfProgress * all_.wiring().spines().size();
+    const std::uint64_t odds = displaces_two || spine == from.spine ? 1 : odds_of_progress;
     if (!is_open({spine, from.src, from.dst})) continue;
     total += odds;
     if (random_.below(total) < odds) chosen.spine = spine;

@@ -40,7 +40,7 @@ class Placement {
   [[nodiscard]] Checked<> check_ports(std::span<const Link> links) const;
   [[nodiscard]] std::int64_t cost(const Circuit& circuit) const;
   [[nodiscard]] std::optional<Circuit> cheapest_free(Link link) const;
-  Circuit choose_taken(const Circuit& from);
+  Circuit choose_taken(const Circuit& from, std::size_t links);
   void put(const Circuit& circuit, std::vector<Circuit>& evicted);
 
   LeaderView view_;
