@@ -31,7 +31,7 @@ TEST_F(AbsentTors, TheOthersRunWithoutThemAndTheyJoinWithNoRestart) {
   for (const bool drained : {true, false})
     EXPECT_EQ(outcome_of(SetDrained{{.spine = SpineId(4)}, drained}), Outcome::kDone);
 
-  boot(host(3));
+  simulator_.restart(host(3));
   wait(500ms);
   ASSERT_EQ(outcome_of(kBringIn), Outcome::kDone);
   simulator_.restart(leader().first);
