@@ -77,9 +77,28 @@ TEST_F(DryRuns, ItKnowsWhichSwitchesAndHostsAreAway) {
               HasSubstr("does not report"));
 }
 
+Fabric without_rotors() {
+  Fabric fabric = two_of_each_kind();
+  fabric.statics.spines = 4;
+  fabric.rotors.spines = 0;
+  return fabric;
+}
+
+class DryRunsWithoutRotors : public DryRuns {
+ protected:
+  DryRunsWithoutRotors() : DryRuns(without_rotors()) {}
+};
+
+TEST_F(DryRunsWithoutRotors, AnIdleCircuitThatLeadsNowhereSavesNothing) {
+  load_two_circuits(gbps(700));
+  const DryRun result = foresee({.body = connect(circuit(4, 0, 2), true)}).value();
+  EXPECT_NEAR(static_cast<double>(result.dropping.value), static_cast<double>(gbps(100).value), 1000);
+}
+
 Fabric equipment_of_case(int seed) {
   Fabric fabric = two_of_each_kind();
   fabric.demand_aware.spines = 3;
+  // The estimate of losses leaves out some routes over circuits.
   fabric.data_plane.relay_over_circuits = false;
   fabric.demand_aware.duplex = seed % 2 == 1;
   if (seed % 4 >= 2) fabric.demand_aware.ports = 6;

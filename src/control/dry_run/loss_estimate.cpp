@@ -1,5 +1,7 @@
 #include "control/dry_run/loss_estimate.h"
 
+#include <numeric>
+
 namespace heliostat {
 namespace {
 
@@ -42,22 +44,34 @@ LossEstimate::LossEstimate(const CommittedState& state, const DemandTable& deman
 
 std::int64_t LossEstimate::renew() {
   if (drains_ != state_.facts().drains) pair_paths_.set_drained(drains_ = state_.facts().drains);
-  spare_out_ = spare_in_ = filling_ = lost_at_ = ByTor(fabric_.tors);
+  spare_out_ = spare_in_ = filling_ = too_much_for_ = lost_at_ = ByTor(fabric_.tors);
   list_overflows();
   const std::int64_t work =
       std::ssize(overflows_) + (std::ssize(filling_) * (8 + std::ssize(state_.wiring().spines())));
+  Rate rotor_room;
   for (const SpineKind kind : {SpineKind::kRotor, SpineKind::kStatic, SpineKind::kPacket}) {
     if (fabric_.spine_count(kind) > 0) carry(kind);
+    if (kind == SpineKind::kRotor) rotor_room -= std::reduce(filling_.begin(), filling_.end());
   }
   ByTor unsent(fabric_.tors);
   for (const Overflow& overflow : overflows_) unsent[overflow.src] += overflow.rate;
   for (const TorId tor : unsent.ids()) {
     if (unsent[tor] > Rate()) filling_[tor] = unsent[tor];
-    if (!fabric_.relays_over_circuits()) continue;
-    filling_[tor] -= spare_out_[tor];
-    lost_at_[tor] = above_zero(lost_at_[tor] - spare_in_[tor]);
   }
+  if (fabric_.relays_over_circuits()) relay_over_circuits(rotor_room / 2);
   return work + pair_paths_.take_work();
+}
+
+// Such a route takes two rotor hops besides. Routes of two circuits are left out, which errs towards loss.
+void LossEstimate::relay_over_circuits(Rate most) {
+  for (const TorId tor : filling_.ids()) {
+    for (const auto& [excess, spare] :
+         {std::pair(&filling_[tor], spare_out_[tor]), std::pair(&too_much_for_[tor], spare_in_[tor])}) {
+      const Rate relayed = above_zero(std::min({*excess, spare, most}));
+      *excess -= relayed;
+      most -= relayed;
+    }
+  }
 }
 
 void LossEstimate::list_overflows() {
@@ -140,8 +154,11 @@ void LossEstimate::carry(SpineKind kind) {
   ByTor lost_on_way(fabric_.tors);
   if (kind == SpineKind::kRotor) lost_on_way = lost_at_relays(carried, spread / tors);
   if (kind == SpineKind::kStatic) lost_on_way = lost_on_static_links(std::move(carried), spread);
-  for (const TorId tor : room.ids())
-    lost_at_[tor] += std::max(received[tor] + spread / tors - room_at(kind, tor), lost_on_way[tor]);
+  for (const TorId tor : room.ids()) {
+    const Rate excess = above_zero(received[tor] + spread / tors - room_at(kind, tor));
+    too_much_for_[tor] += excess;
+    lost_at_[tor] += above_zero(lost_on_way[tor] - excess);
+  }
   std::erase_if(overflows_, [](const Overflow& overflow) { return overflow.rate == Rate(); });
 }
 
@@ -202,7 +219,8 @@ LossEstimate::ByTor LossEstimate::lost_on_static_links(std::vector<Overflow> car
 
 Rate LossEstimate::losing() const {
   Rate lost;
-  for (const TorId tor : filling_.ids()) lost += lost_at_[tor] + above_zero(filling_[tor]);
+  for (const TorId tor : filling_.ids())
+    lost += lost_at_[tor] + too_much_for_[tor] + above_zero(filling_[tor]);
   return lost;
 }
 

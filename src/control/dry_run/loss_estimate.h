@@ -34,6 +34,7 @@ class LossEstimate {
   };
 
   void list_overflows();
+  void relay_over_circuits(Rate most);
   void carry(SpineKind kind);
   [[nodiscard]] Rate room_at(SpineKind kind, TorId tor) const;
   [[nodiscard]] Rate most_of(SpineKind kind, const Overflow& overflow);
@@ -52,8 +53,9 @@ class LossEstimate {
   std::vector<Overflow> overflows_;  // What no path so far has taken.
   ByTor spare_out_;                  // On lit circuits.
   ByTor spare_in_;
-  ByTor filling_;  // Of each sender's buffer. Below zero, it empties.
-  ByTor lost_at_;  // By receiver.
+  ByTor filling_;       // Of each sender's buffer. Below zero, it empties.
+  ByTor too_much_for_;  // Each receiver's links.
+  ByTor lost_at_;       // What else is lost on the way there.
   IdVector<TorId, double> buffered_bytes_;
   double dropped_bytes_ = 0;
   Rate losing_at_start_;
