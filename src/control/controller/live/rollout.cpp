@@ -204,6 +204,9 @@ void Rollout::choose_planner(Time now, bool by_script) {
 // Other circuits keep their fibres while planning is paused, as they do against a step that is not staged.
 // Which circuits are the schedule's own is known only once its earlier steps have committed.
 std::optional<Stage> Rollout::stage_of(Time now, const ScheduleStep& step) {
+  if (no_fibre_ && now < fibres_counted_until_) return std::nullopt;
+  // A large step takes milliseconds to judge, so one that is blocked is not judged in every turn.
+  fibres_counted_until_ = player_.has_steps_in_flight() ? now : now + site_.fabric.control.stuck_after;
   const bool forced = executor_.forces_schedule() && no_fibre_ && now >= no_fibre_->since + kBlockedAfter;
   std::expected<Stage, Change> stage =
       staged_.stage_of(step, !player_.has_steps_in_flight() && (!state_.facts().paused || forced));

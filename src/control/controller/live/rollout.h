@@ -103,7 +103,8 @@ class Rollout {
   std::size_t target_entries_ = 0;            // Of both kinds, that have not committed.
   std::optional<std::size_t> entries_ahead_;  // Those of them that were there when the next stage was ready.
   std::optional<HeldChange> no_fibre_;        // What holds up the staged step that is due.
-  bool paused_;                               // As of the last entry.
+  Time fibres_counted_until_ = kLongAgo;
+  bool paused_;                                    // As of the last entry.
   std::vector<Circuit> locked_ = state_.locked();  // Likewise.
   std::optional<std::uint64_t> held_during_;
   Executor executor_;
