@@ -92,7 +92,7 @@ TEST(FabricFile, EveryKeySurvivesWritingAndReading) {
 
 TEST(FabricFile, NamesLineAndCauseOfEachMistake) {
   const std::vector<std::pair<std::string_view, std::string_view>> mistakes = {
-      {"tors = 8\nlinks = 3", "f.toml:2: unknown key \"links\"; the keys here are: buffer_mib,"},
+      {"tors = 8\nlinks = 3", "f.toml:2: unknown key \"links\"; the keys here are: absent_tors, buffer_mib,"},
       {"[rotor]\n\nspine = 3", "f.toml:3: unknown key \"rotor.spine\""},
       {"\n[rotors]\nspines = 3", "f.toml:2: unknown key \"rotors\""},
       {"tors = 8\ntors = 9", "f.toml:2: not valid TOML"},

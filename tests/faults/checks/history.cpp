@@ -191,22 +191,26 @@ std::vector<Circuit> History::standing_circuits() const {
 }
 
 bool History::waits_for_fibre() const {
-  const auto lacks_fibre = [&](const Circuit& circuit) {
+  const auto lacks_fibres = [&](std::span<const Change> changes) {
     Wiring with = steps_.back().wiring;
-    with.apply({circuit.spine, circuit.src, circuit.dst});
-    if (site_.fabric.demand_aware.duplex) with.apply({circuit.spine, circuit.dst, circuit.src});
+    for (const auto& [spine, src, dst] : changes) {
+      if (dst != kNoTor) with.apply({spine, src, dst});
+      if (dst != kNoTor && site_.fabric.demand_aware.duplex) with.apply({spine, dst, src});
+    }
     std::map<BundleId, std::size_t> taken;
     return std::ranges::any_of(with.circuits(), [&](const Circuit& each) {
       return ++taken[site_.cabling.bundle(each)] > site_.cabling.capacity(site_.cabling.bundle(each));
     });
   };
-  std::vector<Circuit> wanted(pins_.begin(), pins_.end());
+  // A staged step needs its fibres all at once.
+  std::vector<std::vector<Change>> wanted;
+  wanted.reserve(pins_.size());
+  for (const auto& [spine, src, dst] : pins_) wanted.push_back({{spine, src, dst}});
   for (const ScheduleStep& step : last_steps_.steps) {
-    for (const auto& [spine, src, dst] : step.stage.changes) {
-      if (dst != kNoTor) wanted.push_back({spine, src, dst});
-    }
+    if (last_steps_.staged) wanted.push_back(step.stage.changes);
+    for (const Change& change : step.stage.changes) wanted.push_back({change});
   }
-  return paused_ && std::ranges::any_of(wanted, lacks_fibre);
+  return paused_ && std::ranges::any_of(wanted, lacks_fibres);
 }
 
 std::vector<OperatorRequest> History::wiring_requests() const {
