@@ -65,13 +65,24 @@ class Cluster:
         (self.folder / "devices.toml").write_text("version = 1\n" + "".join(
             f'[[device]]\ndevice = {device}\naddress = "127.0.0.1:{FIRST_DEVICE_PORT + device}"\n'
             for device in self.devices))
+        self.write_tors([])
+
+    def write_tors(self, relaying: list[int]) -> None:
         circuits = json.dumps([f"ocs{spine}" for spine in range(CIRCUIT_SPINES)])
         (self.folder / "tors.toml").write_text(
             'version = 1\ndrain_us = 500\nstatic_interfaces = ["static0"]\n'
             f"circuit_interfaces = {circuits}\n" + "".join(
-                f'[[tor]]\nid = {rack}\n'
+                f'[[tor]]\nid = {rack}\nrelay = {json.dumps(rack in relaying)}\n'
                 f'prefixes = ["{network.server_prefix(rack)}", "{network.server_prefix6(rack)}"]\n'
                 for rack in range(self.racks)))
+
+    def let_racks_relay(self, racks: list[int]) -> None:
+        self.write_tors(racks)
+        for rack in racks:
+            network.allow_transit(rack)
+            self.kill(f"tor:{rack}")
+            self.start(f"tor:{rack}")
+        self.wait_until_healthy()
 
     def spawn(self, name: str, *arguments: str, rack: int | None = None) -> None:
         with (self.out / f"{name.replace(':', '-')}.log").open("ab") as log:

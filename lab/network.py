@@ -132,18 +132,24 @@ def watching_rules(rack: int, circuits: list[str]) -> str:
         return (f"ip length > 1000 ip {peer} != @{peer}s dup to tap0\n"
                 f"ip length > 1000 update @{peer}s {{ ip {peer} }}\n")
 
-    text = "counter astray {}\n"
+    text = "counter astray {}\nchain astray { counter name astray drop; }\n"
     for peer in ["saddr", "daddr"]:
         text += f"set {peer}s {{ type ipv4_addr; flags dynamic; timeout {int(LONGEST_PAUSE_S * 1000)}ms; }}\n"
     text += f"chain sent {{ type filter hook egress device static0 priority -10;\n{first_packet('daddr')}}}\n"
     for name in circuits:
         text += (f"counter {name} {{}}\nchain {name} {{ type filter hook ingress device {name} priority -10;\n"
-                 f"ip daddr != {server_prefix(rack)} counter name astray drop\n"
-                 f"ip6 daddr != {server_prefix6(rack)} counter name astray drop\n"
+                 f"ip daddr != {server_prefix(rack)} goto astray\n"
+                 f"ip6 daddr != {server_prefix6(rack)} goto astray\n"
                  f"counter name {name}\n{first_packet('saddr')}}}\n")
     # The servers stand behind the ToR, which would not forward a broadcast frame to them.
     servers = "chain input { type filter hook input priority 0; meta pkttype broadcast drop; }"
     return f"table netdev lab {{\n{text}}}\ntable inet servers {{\n{servers}\n}}\n"
+
+
+def allow_transit(rack: int) -> None:
+    """From now on, the rack forwards what a circuit brings for another, which is then not astray."""
+    run("sysctl", "-qw", "net.ipv4.conf.all.forwarding=1", rack=rack)
+    run("nft", "flush", "chain", "netdev", "lab", "astray", rack=rack)
 
 
 def counters(rack: int | None = None) -> list[dict[str, Any]]:

@@ -12,6 +12,7 @@ import network
 from cluster import DARK_MS, FIRST_CIRCUIT_SPINE, LEASE_S, Cluster
 from network import CIRCUIT_SPINES, LabError
 from receivers import Receivers
+from relays import Relays
 from stopwatch import Stopwatch
 from traffic import Traffic
 
@@ -122,6 +123,11 @@ class Lab:
             total += lost
         return total
 
+    def measure_relays(self) -> None:
+        print(f"\n{'A pair with no circuit':<32}{'Gb/s':>8}")
+        for words, gbps in Relays(self.cluster).cases():
+            print(f"{words:<32}{gbps:>8.2f}", flush=True)
+
     def run(self, seconds: int, faults: bool) -> bool:
         print(f"{'':<32}{'Gb/s':>8}{'Into dark links':>18}{'To a wrong rack':>18}")
         without = self.measure("Without circuits", self.round_s)
@@ -134,6 +140,8 @@ class Lab:
         if faults:
             self.survive_faults()
         self.traffic.stop()
+        if faults:
+            self.measure_relays()
         missing = self.count_losses_at_receivers() if faults else 0
 
         moves = self.stopwatch.retargets_ms(start, end)

@@ -13,9 +13,15 @@ FIRST_PORT = 5201
 LONGEST_RUN_S = 3600
 
 
-def iperf(rack: int, *arguments: str) -> subprocess.Popen[bytes]:
+def iperf(rack: int, *arguments: str, quiet: bool = False) -> subprocess.Popen[bytes]:
     return subprocess.Popen([*network.inside(rack), "iperf3", "--interval", "0", *arguments],
-                            stdout=subprocess.DEVNULL)
+                            stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL if quiet else None)
+
+
+def received_bytes(rack: int, sockets: str) -> int:
+    """Payload that TCP has put in order, on the sockets that this filter of `ss` chooses."""
+    listed = network.run("ss", "-Htni", "state", "established", sockets, rack=rack)
+    return sum(int(count) for count in re.findall(r"bytes_received:(\d+)", listed))
 
 
 class Traffic:
@@ -24,6 +30,7 @@ class Traffic:
     def __init__(self, racks: int, move_every_s: float) -> None:
         self.racks = racks
         self.move_every_s = move_every_s
+        self.ports = f"sport > :{FIRST_PORT} and sport < :{FIRST_PORT + racks}"
         self.servers = [iperf(rack, "--server", "--one-off", "--port", str(FIRST_PORT + shift))
                         for rack in range(racks) for shift in range(1, racks)]
         self.wait_for("listening", racks - 1)
@@ -39,9 +46,8 @@ class Traffic:
         self.mover = threading.Thread(target=self.keep_moving, daemon=True)
         self.mover.start()
 
-    def sockets(self, rack: int, state: str, *options: str) -> str:
-        return network.run("ss", "-Htn", *options, "state", state,
-                           f"sport > :{FIRST_PORT} and sport < :{FIRST_PORT + self.racks}", rack=rack)
+    def sockets(self, rack: int, state: str) -> str:
+        return network.run("ss", "-Htn", "state", state, self.ports, rack=rack)
 
     def wait_for(self, state: str, count: int) -> None:
         deadline = time.monotonic() + 60
@@ -64,9 +70,7 @@ class Traffic:
             turn += 1
 
     def received(self) -> int:
-        """Payload that TCP has put in order at the receivers."""
-        return sum(int(count) for rack in range(self.racks)
-                   for count in re.findall(r"bytes_received:(\d+)", self.sockets(rack, "established", "-i")))
+        return sum(received_bytes(rack, self.ports) for rack in range(self.racks))
 
     def gbps_over(self, seconds: float) -> float:
         start, before = time.monotonic(), self.received()

@@ -63,6 +63,7 @@ void read_links(const TomlValue& table, RealTor& tor) {
   read_interfaces(table["static_interfaces"], tor.static_interfaces);
   read_interfaces(table["circuit_interfaces"], tor.circuit_interfaces);
   table["drain_us"].read(tor.drain, 100us, 10ms);
+  table["relay"].read(tor.relay);
 }
 
 void check_links(const TomlValue& entry, const RealTor& tor, std::size_t spines) {

@@ -15,6 +15,10 @@ struct RealTor {
   std::vector<std::string> static_interfaces;  // Where its routes send what is for other ToRs.
   std::vector<std::string> circuit_interfaces;  // One for each demand-aware spine.
   Duration drain = 1ms;  // The longest from a packet's reaching the card to the switch.
+  // It sends over other pairs' circuits, and relays what others send so. In the lab a pair with no circuit
+  // then gets several times as much. It is off because a firewall that drops transit would lose packets
+  // unseen. Turn it on once the ToR may forward between racks. See journal/relays-over-circuits.md.
+  bool relay = false;
 };
 using RealTors = IdVector<TorId, RealTor>;
 

@@ -12,6 +12,7 @@
 #include <sys/ioctl.h>
 
 #include <atomic>
+#include <numeric>
 #include <set>
 #include <thread>
 
@@ -132,6 +133,35 @@ class LinuxDriverTest : public testing::Test, public ArrivalListener {
     std::set<std::string> links;
     for (int flow = 0; flow < 100; ++flow) links.insert(link_to(address));
     return links;
+  }
+
+  // The links by which many flows leave at once. A veth passes a packet on within the call that sends it.
+  std::set<std::string> links_of_burst(const char* address) {
+    const auto used_links = [&] {
+      std::set<std::string> links;
+      for (std::size_t link = 0; link < taps_.size(); ++link) {
+        for (ssize_t size = 0; (size = recv(taps_[link].get(), nullptr, 0, MSG_TRUNC | MSG_DONTWAIT)) >= 0;) {
+          if (std::cmp_greater(size, kPayload)) links.insert(kLinks[link]);
+        }
+      }
+      return links;
+    };
+    used_links();
+    for (int flow = 0; flow < 50; ++flow) send(address);
+    return used_links();
+  }
+  // The link by which a packet from ToR 5 leaves, that came by the first circuit interface.
+  std::string link_of_transit(std::uint16_t dst) {
+    std::array<std::uint16_t, (kPayload / 2) + 10> words{
+        0x4500, kPayload + 20, 0, 0, 0x40fd, 0, 0x0a05, 1, static_cast<std::uint16_t>(0x0a00 + dst), 1};
+    words[5] = static_cast<std::uint16_t>(~std::reduce(words.begin(), words.end()));  // The checksum.
+    std::ranges::transform(words, words.begin(), [](std::uint16_t word) { return htons(word); });
+    const sockaddr_ll to{
+        AF_PACKET, htons(0x0800), static_cast<int>(interface_index("first-far").value()), 0, 0, 6};
+    EXPECT_GT(sendto(taps_[1].get(), words.data(), sizeof(words), 0, reinterpret_cast<const sockaddr*>(&to),
+                     sizeof(to)),
+              0);
+    return next_link();
   }
 
   void arrived(TorId /*src*/, Time /*start*/, Time /*end*/, std::span<const ArrivalRun> runs) override {
@@ -318,6 +348,11 @@ TEST_F(LinuxDriverTest, CountsADestinationAgainAfterItsCounterHasGone) {
   EXPECT_EQ(counted_[TorId(1)], Bytes(2 * (kPayload + 42)));
 }
 
+TEST(LinuxKernel, EndsGracePeriodsThatOverlap) {
+  for (const auto& period : {start_grace_period(), start_grace_period(), start_grace_period()})
+    EXPECT_EQ(period.wait_for(5min), std::future_status::ready);
+}
+
 TEST(LinuxKernel, MustHaveASoundEgressHook) {
   EXPECT_THAT(check_kernel("5.18.19-arch1").error().message, testing::HasSubstr("needs Linux 5.19"));
   EXPECT_TRUE(check_kernel("5.19.0"));
@@ -402,6 +437,60 @@ TEST_F(LinuxDriverTest, KeepsTheLastRatesWhileItHasNoCounters) {
   counted_.clear();
   pass(100ms);
   EXPECT_THAT(counted_, testing::IsEmpty());
+}
+
+TEST_F(LinuxDriverTest, SendsOverAnotherPairsCircuitWhileItsOwnPathHasAQueue) {
+  tors_[TorId(0)].relay = true;
+  restart();
+  shell("tc qdisc add dev static root tbf rate 8bit burst 1100 limit 10000000");
+  light(kFirst, 1h, {.transit = true});
+  light({kSecond.spine, TorId(0), TorId(3)});
+  const auto links_after = [&](int windows) {
+    for (int window = 0; window < windows; ++window) {
+      send("10.2.0.1");
+      pass(50ms);
+    }
+    return links_of_burst("10.2.0.1");
+  };
+  EXPECT_THAT(links_after(12), testing::ElementsAre("first"));
+  EXPECT_THAT(counted_, testing::ElementsAre(testing::Key(TorId(2))));
+
+  HostOrders orders;
+  orders.drains.set({.tor = kFirst.dst}, true);
+  driver_->follow(orders);
+  EXPECT_THAT(links_after(1), testing::IsEmpty());
+  driver_->follow({});
+  EXPECT_THAT(links_after(12), testing::ElementsAre("first"));
+  driver_->circuit_down(now_, kFirst);
+  EXPECT_THAT(links_after(0), testing::IsEmpty());
+}
+
+TEST_F(LinuxDriverTest, RelaysByTheDestinationsOwnCircuitOrTheStaticPathAndCountsNothing) {
+  tors_[TorId(0)].relay = true;
+  shell("sysctl -qw net.ipv4.conf.all.forwarding=0");
+  restart();
+  EXPECT_FALSE(driver_->intake(kFirst.spine).transit);
+  EXPECT_THAT(driver_->limits(), testing::Contains(testing::HasSubstr("relays nothing")));
+  shell("sysctl -qw net.ipv4.conf.all.forwarding=1 net.ipv6.conf.all.forwarding=1");
+  pass(200ms);
+  EXPECT_TRUE(driver_->intake(kFirst.spine).transit);
+
+  light(kSecond);
+  EXPECT_EQ(link_of_transit(1), "second");
+  EXPECT_EQ(link_of_transit(2), "static");
+  pass(10ms);
+  EXPECT_THAT(counted_, testing::IsEmpty());
+
+  // Its own packets for that ToR now all take a first hop, but transit gets no second.
+  shell("tc qdisc add dev static root tbf rate 8bit burst 1100 limit 10000000");
+  light({kFirst.spine, TorId(0), TorId(3)}, 1h, {.transit = true});
+  for (int window = 0; window < 12; ++window) {
+    send("10.2.0.1");
+    pass(50ms);
+  }
+  shell("tc qdisc delete dev static root");
+  EXPECT_THAT(links_of_burst("10.2.0.1"), testing::ElementsAre("first"));
+  EXPECT_EQ(link_of_transit(2), "static");
 }
 
 TEST_F(LinuxDriverTest, OutlastsFlushesAtAnyMoment) {

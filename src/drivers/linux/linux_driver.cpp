@@ -3,6 +3,7 @@
 #include <linux/netlink.h>
 
 #include "drivers/counter_steps.h"
+#include "drivers/linux/first_hops.h"
 
 namespace heliostat {
 namespace {
@@ -20,18 +21,20 @@ constexpr Duration kLongestWithoutCounters = 60s;
 
 class LinuxDriver final : public TorDriver {
  public:
-  LinuxDriver(const Site& site, TorId self, Duration drain, Steering steering, Netlink route,
+  LinuxDriver(const Site& site, TorId self, const RealTor& tor, Steering steering, Netlink route,
               ArrivalListener& arrivals, const TorClocks& clocks)
       : fabric_(site.fabric),
         self_(self),
-        drain_(drain),
+        drain_(tor.drain),
         steering_(std::move(steering)),
         route_(std::move(route)),
         clock_(clocks.agent),
         grace_period_(clocks.grace_period),
         drains_(fabric_.demand_aware.spines),
         read_at_(clock_()),
-        steps_(site, self, arrivals, read_at_) {}
+        steps_(site, self, arrivals, read_at_) {
+    if (tor.relay) first_hops_.emplace(fabric_.link, drains_.size());
+  }
 
   // The kernel stops an eighth of a lease early, so that the queue has drained by the end.
   void extend_lease(SpineId spine, Time end, Duration length) override {
@@ -60,12 +63,17 @@ class LinuxDriver final : public TorDriver {
     return src == self_ && uplink < drains_.size() && drains_[uplink];
   }
 
+  void follow(const HostOrders& orders) override { drained_ = orders.drains; }
+
   Time advance(Time now, Outbox& out) override {
     steering_.mend();
     if (now >= counters_due()) read_counters();
     steps_.bridge_silence(now, kLongestWithoutCounters);
     std::ranges::move(steering_.take_notes(), std::back_inserter(out.notes));
-    if (now >= queues_due_) read_queues();
+    if (now >= queues_due_) {
+      read_queues();
+      if (first_hops_) lend_circuits(now);
+    }
     return std::min(counters_due(), queues_due_);
   }
 
@@ -139,7 +147,9 @@ class LinuxDriver final : public TorDriver {
     const bool whole = steering_.counting_since() <= read_at_;
     steering_.read_counters([&](TorId dst, Bytes bytes) {
       ++active;
-      if (whole && bytes > Bytes()) steps_.count(dst, bytes);
+      if (!whole || bytes == Bytes()) return;
+      steps_.count(dst, bytes);
+      if (first_hops_) first_hops_->count(dst, bytes);
     });
     const Time before = std::exchange(read_at_, clock_());
     if (steering_.counting_since() <= before) steps_.end_read(read_at_, read_at_ - before);
@@ -158,6 +168,16 @@ class LinuxDriver final : public TorDriver {
       if (drain && has_drained(before, uplink, *drain)) drain.reset();
       if (drain) queues_due_ = std::min(queues_due_, before + drain_ / 4);
     }
+  }
+
+  void lend_circuits(Time now) {
+    std::vector<FirstHops::Uplink> uplinks(drains_.size());
+    for (std::uint32_t index = 0; index < uplinks.size(); ++index) {
+      const TorId dst = steering_.far_end(index);
+      uplinks[index] = {dst, steering_.leads_to_relay(index) && !drained_.has({.tor = dst}),
+                        queued(steering_.links().uplink(index).index) > Bytes()};
+    }
+    steering_.lend(first_hops_->review(now, uplinks, static_queued() > Bytes()));
   }
 
   // A packet may have passed the rule and not be in the queue yet, or have left the queue and not be in the
@@ -189,6 +209,8 @@ class LinuxDriver final : public TorDriver {
   CounterSteps steps_;
   std::map<unsigned, QueueState> queues_;
   Time queues_due_ = kLongAgo;
+  std::optional<FirstHops> first_hops_;
+  DrainSet drained_;
 };
 
 }  // namespace
@@ -198,9 +220,11 @@ Result<StartLinuxDriver> open_linux_driver(const Site& site, const RealTors& tor
   const Netlink route = HELIO_TRY(Netlink::open(NETLINK_ROUTE));
   const CounterRule counting{site.fabric.planner.lowest_bar(site.fabric.link) * kTimeToEarnCounter,
                              clocks.counter_life};
-  const Steering steering = HELIO_TRY(Steering::create(tors, self, clocks, counting));
-  return [&site, self, drain = tors[self].drain, steering, route, clocks](ArrivalListener& arrivals) {
-    return std::make_unique<LinuxDriver>(site, self, drain, steering, route, arrivals, clocks);
+  RealTors in_force = tors;
+  in_force[self].relay = tors[self].relay && site.fabric.data_plane.relay_over_circuits;
+  const Steering steering = HELIO_TRY(Steering::create(in_force, self, clocks, counting));
+  return [&site, self, tor = in_force[self], steering, route, clocks](ArrivalListener& arrivals) {
+    return std::make_unique<LinuxDriver>(site, self, tor, steering, route, arrivals, clocks);
   };
 }
 

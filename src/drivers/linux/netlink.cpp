@@ -60,24 +60,38 @@ std::uint64_t checksum_errors(const nlmsghdr& link) {
 }
 
 // An interface filters by its own rp_filter or by that of "all", whichever is higher.
-Result<> read_ipv4_settings(Netlink& route, std::map<std::string, LinkState>& links) {
+struct FamilySettings {
+  bool rp_filter = false;
+  bool forwards = false;
+};
+
+// By the index of each interface, and NETCONFA_IFINDEX_ALL.
+Result<std::map<unsigned, FamilySettings>> read_family_settings(Netlink& route, std::uint8_t family) {
   struct Request {
     nlmsghdr header{sizeof(Request), RTM_GETNETCONF, NLM_F_REQUEST | NLM_F_DUMP};
-    netconfmsg filter{AF_INET};
+    netconfmsg filter{};
   };
-  const Request request;
-  std::map<unsigned, LinkState> by_index;
+  const Request request{.filter = {family}};
+  std::map<unsigned, FamilySettings> by_index;
   HELIO_TRY(route.dump(request.header, [&](const nlmsghdr& message) {
+    // A kernel that lacks the family answers for all others.
+    if (static_cast<const netconfmsg*>(mnl_nlmsg_get_payload(&message))->ncm_family != family) return;
     const auto number = [&](int type) {
       return number_in(find_attribute(message, sizeof(netconfmsg), type));
     };
-    by_index[number(NETCONFA_IFINDEX)] = {.rp_filter = number(NETCONFA_RP_FILTER) != 0,
-                                          .forwards_ipv4 = number(NETCONFA_FORWARDING) != 0};
+    by_index[number(NETCONFA_IFINDEX)] = {number(NETCONFA_RP_FILTER) != 0, number(NETCONFA_FORWARDING) != 0};
   }));
-  const bool all_filter = by_index[static_cast<unsigned>(NETCONFA_IFINDEX_ALL)].rp_filter;
+  return by_index;
+}
+
+Result<> read_ip_settings(Netlink& route, std::map<std::string, LinkState>& links) {
+  constexpr auto kAll = static_cast<unsigned>(NETCONFA_IFINDEX_ALL);
+  std::map<unsigned, FamilySettings> ipv4 = HELIO_TRY(read_family_settings(route, AF_INET));
+  std::map<unsigned, FamilySettings> ipv6 = HELIO_TRY(read_family_settings(route, AF_INET6));
   for (auto& [name, link] : links) {
-    link.rp_filter = all_filter || by_index[link.index].rp_filter;
-    link.forwards_ipv4 = by_index[link.index].forwards_ipv4;
+    link.rp_filter = ipv4[kAll].rp_filter || ipv4[link.index].rp_filter;
+    link.forwards_ipv4 = ipv4[link.index].forwards;
+    link.forwards_ipv6 = ipv6[kAll].forwards;
   }
   return {};
 }
@@ -217,7 +231,7 @@ Result<std::map<std::string, LinkState>> read_links(Netlink& route) {
       return false;
     });
   }));
-  HELIO_TRY(read_ipv4_settings(route, links));
+  HELIO_TRY(read_ip_settings(route, links));
   return links;
 }
 

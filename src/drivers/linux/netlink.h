@@ -57,6 +57,7 @@ struct LinkState {
   bool ipv6 = false;       // Without it, Linux discards the IPv6 packets that arrive.
   bool rp_filter = false;  // With it, Linux discards IPv4 packets from where it has no route back.
   bool forwards_ipv4 = false;
+  bool forwards_ipv6 = false;
   bool ethernet = false;
   unsigned master = 0;            // The index of the bond or bridge that it is a port of.
   std::string name;               // Its first, which is the one that rules must use.

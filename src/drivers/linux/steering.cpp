@@ -42,9 +42,35 @@ void Steering::aim(std::uint32_t uplink, TorId dst) {
   const TorId before = std::exchange(uplinks_[uplink].dst, dst);
   if (failure_) return;
   limit();
+  change_loan(uplink, {});
   steer(before);
   steer(dst);
   check(table_.commit());
+}
+
+void Steering::lend(std::span<const Loan> loans) {
+  if (failure_ || std::ranges::equal(loans, loans_)) return;
+  // One commit holds only so many changes, and a bucket must be gone before another uplink gets it.
+  for (const bool adding : {false, true}) {
+    for (std::uint32_t uplink = 0; uplink < loans.size(); ++uplink) {
+      Loan loan = loans[uplink];
+      if (!adding) loan.buckets &= loan.dst == loans_[uplink].dst ? loans_[uplink].buckets : FlowBuckets();
+      change_loan(uplink, loan);
+      if (const Result<> done = table_.commit(); !done) return check(done);
+    }
+  }
+}
+
+void Steering::change_loan(std::uint32_t uplink, const Loan& loan) {
+  const Loan before = std::exchange(loans_[uplink], loan);
+  const FlowBuckets kept = before.dst == loan.dst ? before.buckets & loan.buckets : FlowBuckets();
+  for (std::uint32_t bucket = 0; bucket < kFlowBuckets; ++bucket) {
+    if (kept[bucket]) continue;
+    if (before.buckets[bucket])
+      table_.remove(kCircuitsMap, circuit_element(before.dst, kFirstLentBucket + bucket, uplink));
+    if (loan.buckets[bucket])
+      table_.add(kCircuitsMap, circuit_element(loan.dst, kFirstLentBucket + bucket, uplink));
+  }
 }
 
 void Steering::lease(std::uint32_t uplink, Time end, Duration least_gain) {
@@ -123,6 +149,7 @@ Result<> Steering::load() {
   links_ = TorLinks(tors_[self_], self_, found);
   table_ = HELIO_TRY(load_steering_rules(tors_, self_, found, counting_));
   steered_.clear();
+  loans_.assign(uplinks_.size(), {});
   limits_.assign(uplinks_.size(), {});
   counters_.assign(counters_.size(), {});
   limit();

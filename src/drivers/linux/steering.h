@@ -28,6 +28,15 @@ class Steering {
   void expect_receiver(std::uint32_t uplink, Intake intake) { uplinks_[uplink].receiver = intake; }
   // Gives the uplink a share of the flows to `dst`, or none if that is kNoTor.
   void aim(std::uint32_t uplink, TorId dst);
+  // One for each uplink. No two have the same bucket of one destination. A loan ends with its circuit.
+  void lend(std::span<const Loan> loans);
+  // Where the uplink leads, if it works, and whether that ToR relays.
+  [[nodiscard]] TorId far_end(std::uint32_t uplink) const {
+    return links_.can_send(uplink) ? uplinks_[uplink].dst : kNoTor;
+  }
+  [[nodiscard]] bool leads_to_relay(std::uint32_t uplink) const {
+    return far_end(uplink) != kNoTor && uplinks_[uplink].receiver.transit;
+  }
   // The kernel diverts nothing to the uplink after `end`. It is told only when that gains `least_gain`.
   void lease(std::uint32_t uplink, Time end, Duration least_gain);
   // Follows what has happened to the table and the interfaces. It mostly costs two system calls if nothing
@@ -79,6 +88,7 @@ class Steering {
   [[nodiscard]] std::vector<std::uint32_t> uplinks_to(TorId dst) const;
   void limit();
   void steer(TorId dst);
+  void change_loan(std::uint32_t uplink, const Loan& loan);
   void add_slots(std::uint32_t uplink, Duration least_gain);
 
   RealTors tors_;
@@ -96,6 +106,7 @@ class Steering {
   std::vector<Uplink> uplinks_;
   std::vector<Intake> limits_;                           // As the kernel has them.
   std::map<TorId, std::vector<std::uint32_t>> steered_;  // As the kernel has it.
+  std::vector<Loan> loans_;                              // Likewise.
   IdVector<TorId, Counter> counters_;                    // The last is the shared one.
   std::uint64_t reads_ = 0;
   std::map<TorId, std::string> misrouted_;  // Clauses about the ends of circuits.

@@ -12,6 +12,7 @@ namespace {
 
 constexpr std::size_t kRecentEntriesPerTor = 64;  // Those that have expired count until they are collected.
 constexpr std::int64_t kLeastBurst = 16;  // nft saves neither 0 nor 5, and cannot load a limit without one.
+constexpr std::uint32_t kTransitMark = 0x4865'6c69;
 constexpr std::uint64_t kAnyDate = ~std::uint64_t{0};
 constexpr std::uint64_t kAnyTimeInSlot = kLeaseSlot.count() - 1;
 
@@ -45,10 +46,10 @@ set {0} {{ type mark; flags dynamic, timeout; timeout {1}ms; gc-interval 100ms; 
 set recent {{ type mark; size {2}; flags dynamic, timeout; timeout {1}ms; gc-interval 100ms; }}
 chain count {{
   add @recent {{ meta mark limit rate over 1 bytes/second burst {3} bytes }} \
-    update @{0} {{ meta mark counter }} goto divert
-  meta mark @{0} goto divert
+    update @{0} {{ meta mark counter }} goto borrow
+  meta mark @{0} goto borrow
   update @{0} {{ meta mark & 0 | {4} counter }}
-  goto divert
+  goto borrow
 }}
 )",
                      kCountersSet, counting.life / 1ms, kRecentEntriesPerTor * tors,
@@ -60,12 +61,15 @@ chain count {{
 // A circuit runs one way, so no neighbour can be resolved over it. Frames go to the broadcast address, and
 // the receiver takes them as its own. The multicast of an interface with IPv6 on would enter dark links.
 // A VLAN tag would cross the circuit too, and the receiver would discard its frame.
+// A packet takes no relay if it can hardly spare the hop, or if its limit of 255 is to prove that it had
+// none.
 std::string fixed_rules(const RealTors& tors, TorId self, const std::map<std::string, LinkState>& links,
                         CounterRule counting) {
   std::string text = fmt::format(
       "map {} {{ typeof meta time . meta mark . symhash mod {} : meta mark; }}\n"
       "set {} {{ typeof meta time . meta mark; flags timeout; }}\n"
-      "chain divert {{ }}\nchain leased {{ }}\n",
+      "chain divert {{ }}\nchain leased {{ }}\n"
+      "chain borrow {{ ip ttl != 8-254 goto divert; ip6 hoplimit != 8-254 goto divert; }}\n",
       kCircuitsMap, kFlowBuckets, kLeasesSet);
   text += counting_rules(tors.size(), counting);
   std::string uplinks;
@@ -76,8 +80,15 @@ std::string fixed_rules(const RealTors& tors, TorId self, const std::map<std::st
   text += nft_map("uplinks", "type mark : iface_index", uplinks);
   std::string rules =
       fmt::format("meta oiftype ether @ll,96,16 {{ {}, {} }} accept\n", ETH_P_8021Q, ETH_P_8021AD);
+  std::string receiving = "meta pkttype set host\n";
   for (const std::string family : {"ip", "ip6"}) {
     text += address_map(tors, self, family);
+    if (tors[self].relay) {
+      receiving +=
+          fmt::format("meta mark set {0} daddr map @{0}_tors meta mark set {1}\n", family, kTransitMark);
+      rules += fmt::format("meta mark {1} meta mark set {0} daddr map @{0}_tors goto divert\n", family,
+                           kTransitMark);
+    }
     rules += fmt::format("meta mark set {0} daddr map @{0}_tors goto count\n", family);
   }
   const auto hook = [&](const std::vector<std::string>& names, std::string_view job, std::string_view kind,
@@ -88,7 +99,7 @@ std::string fixed_rules(const RealTors& tors, TorId self, const std::map<std::st
                           kind, links.at(names[index]).name, body);
     }
   };
-  hook(tors[self].circuit_interfaces, "receive", "ingress", "meta pkttype set host\n");
+  hook(tors[self].circuit_interfaces, "receive", "ingress", receiving);
   hook(tors[self].circuit_interfaces, "hush", "egress", "ip6 daddr ff00::/8 drop\n");
   hook(tors[self].static_interfaces, "send", "egress", rules);
   return text;
@@ -152,18 +163,18 @@ void compare_meta(NftMessage& rule, nft_meta_keys key, nft_cmp_ops test, auto va
 //
 //   meta mark set meta time | kAnyDate . meta mark . BUCKET map @circuits goto leased
 //
-// where BUCKET is `symhash mod 64` or `symhash mod 1 offset kAllFlows`, and
+// where BUCKET is `symhash mod BUCKETS offset FIRST`, and
 //
 //   meta oiftype ether LEASED @ll,0,48 set 0xffffffffffff fwd to meta mark map @uplinks
 //   meta oiftype != ether ip ttl 3-254 LEASED fwd ip to 224.0.0.1 device meta mark map @uplinks
 //
 // where LEASED is `meta time | kAnyTimeInSlot . meta mark @leases`. The last has a twin for IPv6.
-void put_choice_rule(NftMessage& rule, bool by_flow) {
+void put_choice_rule(NftMessage& rule, std::uint32_t first, std::uint32_t buckets) {
   load_date_and_mark(rule, kAnyDate);
   put_step(rule, "hash",
            {{NFTA_HASH_TYPE, NFT_HASH_SYM},
-            {NFTA_HASH_MODULUS, by_flow ? kFlowBuckets : 1},
-            {NFTA_HASH_OFFSET, by_flow ? 0 : kAllFlows},
+            {NFTA_HASH_MODULUS, buckets},
+            {NFTA_HASH_OFFSET, first},
             {NFTA_HASH_DREG, NFT_REG32_03}});
   look_up(rule, kCircuitsMap);
   put_step(rule, "meta", {{NFTA_META_KEY, NFT_META_MARK}, {NFTA_META_SREG, NFT_REG_1}});
@@ -274,8 +285,11 @@ Result<NftTable> load_steering_rules(const RealTors& tors, TorId self,
   NftTable table = HELIO_TRY(
       NftTable::create(fmt::format("heliostat_tor{}", self), fixed_rules(tors, self, links, counting)));
   HELIO_TRY(table.watch());
-  for (const bool by_flow : {false, true})
-    table.add_rule("divert", [&](NftMessage& rule) { put_choice_rule(rule, by_flow); });
+  if (tors[self].relay)
+    table.add_rule("borrow", [](NftMessage& rule) { put_choice_rule(rule, kFirstLentBucket, kFlowBuckets); });
+  table.add_rule("borrow", [](NftMessage& rule) { put_verdict(rule, NFT_GOTO, "divert"); });
+  table.add_rule("divert", [](NftMessage& rule) { put_choice_rule(rule, kAllFlows, 1); });
+  table.add_rule("divert", [](NftMessage& rule) { put_choice_rule(rule, 0, kFlowBuckets); });
   limit_uplinks(table, {});
   HELIO_TRY(table.commit());
   return table;
