@@ -18,6 +18,20 @@ TraceRow between_servers(TraceRow row, std::uint16_t src, std::uint16_t dst) {
   return row;
 }
 
+TEST(Flows, SourcesShowDemandForAsLongAsTheirReceiverHoldsThemBack) {
+  for (const auto& [tors, statics] : {std::pair(16, 4), {16, 0}, {150, 4}}) {
+    const Fabric fabric = fabric_of(tors, statics, 4);
+    std::vector<TraceRow> rows;
+    for (int src = 1; src < 16; ++src) rows.push_back(flow(src, 0, fabric.fallback_rate() * 500ms / 15));
+    Rig rig(fabric, rows);
+    rig.drain();
+    Bytes in_last_half;
+    for (const Rig::Run& run : rig.runs()) in_last_half += run.start >= 250ms ? run.bytes : Bytes();
+    EXPECT_NEAR(ratio(in_last_half, rig.offered()), 0.5, 0.03) << tors << " ToRs";
+    EXPECT_NEAR(ratio(std::ranges::max(rig.finish_times() | std::views::values), 500ms), 1, 0.02);
+  }
+}
+
 TEST(Flows, ACircuitServesOnlyItsOwnPairAndOnlyWhileItIsLit) {
   const Fabric fabric = fabric_of(16, 4, 4);
   std::vector<TraceRow> rows;

@@ -189,7 +189,7 @@ void CircuitSolver::relieve_neighbours() {
   for (const TorId src : detailed_.ids()) {
     for (std::uint32_t queue = 0; sums_[src] > 0 && queue < sources_[src].queue_count(); ++queue) {
       const PairRates& demand = demands_[src][queue];
-      if (!demand.elastic && demand.dst != kAllTors && lacking(demand) == 0)
+      if (!demand.elastic && demand.dst != kAllTors)
         asks_.push_back({src, demand.dst, queue, demand.sent() - demand.direct, &sums_[src]});
     }
   }

@@ -42,6 +42,7 @@ LinkModel::LinkModel(const Site& site)
       averaged_(site.fabric.tors),
       detailed_{WorkList<TorId>(site.fabric.tors), [this](TorId src) { sources_[src].unfold(); }},
       circuits_(site.fabric, sources_, demands_, detailed_, *rotors_),
+      room_for_flows_(site.fabric.tors),
       news_(site) {
   sources_.reserve(site.fabric.tors);
   for (const TorId tor : demands_.ids())
@@ -184,6 +185,7 @@ void LinkModel::solve(Duration span) {
   if (any_flows_) limit_flows_to_receivers();
   const std::size_t work =
       site_.fabric.relays_over_circuits() ? solve_with_circuits(span) : solve_always_on(span);
+  if (any_flows_) hold_back_flows();
   flows_queued_ = any_flows_ ? find_flows_queued() : 0;
   uncrowded_ = flows_queued_ == 0;
   for (const TorId src : detailed_.ids()) {
@@ -300,13 +302,26 @@ void LinkModel::limit_flows_to_receivers() {
                          std::max(in_mbps(links) - rotors_->streams_to(dst), in_mbps(fabric.link)));
     };
     const float level = level_within(std::min(downlinks, fabric.servers));
+    room_for_flows_[dst] = in_mbps(std::min(downlinks, fabric.servers)) - rotors_->streams_to(dst);
     const float for_servers = level_within(fabric.servers);
     for (PairRates* demand : together) {
       demand->beyond_receiver = std::max(std::min(demand->wanted, for_servers) - level, 0.0F);
+      demand->held_back = demand->wanted > level;
       demand->wanted = std::min(demand->wanted, level);
     }
     first += std::ssize(together);
   }
+}
+
+// Sources that ran ahead would report no demand while their receiver was still at work.
+void LinkModel::hold_back_flows() {
+  for (const TorId src : detailed_.ids()) {
+    for (const PairRates& demand : demands_[src]) {
+      if (demand.elastic && demand.dst != kAllTors)
+        room_for_flows_[demand.dst] -= demand.sent() - demand.statics.lost;
+    }
+  }
+  for (const TorId src : detailed_.ids()) sources_[src].hold_back_flows(room_for_flows_);
 }
 
 // Flows yield to a relay only once a slot's worth waits there, so that much stays at each link that is too

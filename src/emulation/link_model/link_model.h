@@ -67,6 +67,7 @@ class LinkModel {
   bool losses_change_within(Duration span);
   bool redivide(bool first);
   void limit_flows_to_receivers();
+  void hold_back_flows();
   [[nodiscard]] double find_flows_queued() const;
   void spend(std::size_t work);
 
@@ -85,6 +86,7 @@ class LinkModel {
   Detailed detailed_;  // In the last solution.
   CircuitSolver circuits_;
   std::vector<TorId> scratch_;
+  IdVector<TorId, float> room_for_flows_;  // At each of their receivers, during a solution.
   RateNews news_;
 
   Time clock_ = kLongAgo;

@@ -34,6 +34,7 @@ struct RelayedRates {
 struct PairRates {
   TorId dst;  // May be kAllTors.
   bool elastic = false;
+  bool held_back = false;  // By its receiver.
   float wanted = 0;
   float spread = 0;        // The share of it that is from rows for all ToRs.
   float static_room = 1;   // The share of what it would rather not keep waiting that static spines can take.

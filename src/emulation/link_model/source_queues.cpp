@@ -12,6 +12,8 @@ namespace {
 
 constexpr std::size_t kServers = 64;  // That are told apart.
 constexpr double kLeastBacklog = 8;
+constexpr Duration kShortestHeldFlow = 20ms;
+constexpr float kAheadOfReceiver = 0.005F;
 constexpr double kLongestSteadyUs = 1e9;
 
 // Flows are not dropped, but held back to what would get through.
@@ -48,7 +50,8 @@ struct PairSum {
   void add(const PairRates& demand, float part) {
     direct += demand.direct * part;
     over_circuits += demand.over_circuits * part;
-    if (part == 0 || !demand.has_path || demand.direct >= demand.wanted * (1 - kRounding)) return;
+    const bool fits_own_slots = !demand.held_back && demand.direct >= demand.wanted * (1 - kRounding);
+    if (part == 0 || !demand.has_path || fits_own_slots) return;
     overflows = true;
     beyond_rotors |=
         demand.statics.sent + demand.packet.sent > 0 || demand.sent() < demand.wanted * (1 - kRounding);
@@ -172,7 +175,8 @@ void SourceQueues::fold() {
   folded_ = true;
 }
 
-// A queue that got less than it offered gets the same for any offer above that.
+// A queue that got less than it offered gets the same for any offer above that. But circuits are dealt in a
+// few rounds, so a stream that a solution left a little short may get more once it has a backlog.
 bool SourceQueues::review(Duration span, RotorSolver& rotors, bool lends_circuits) {
   averaged_ = false;
   for (std::size_t index = 0; index < queues_.size(); ++index) {
@@ -197,6 +201,7 @@ bool SourceQueues::review(Duration span, RotorSolver& rotors, bool lends_circuit
                          std::exchange(queue.offered, offered), offered);
     demands_[index].wanted = offered;
     const bool held_back = queue.got < queue.solved_for && queue.got <= offered && offered > 0;
+    changed |= lends_circuits && !demands_[index].elastic && offered > queue.solved_for * 4;
     changed |= !held_back && std::abs(offered - queue.solved_for) > queue.solved_for * kRounding;
   }
   if (any_empty) drop_empty_queues();
@@ -258,6 +263,20 @@ bool SourceQueues::offer_flows() {
     if (demand.elastic) demand.wanted = std::min(demand.wanted, level);
   }
   return true;
+}
+
+// A short flow would be gone before the next solution could let it speed up, so it is left to its receiver.
+// The others stay a little ahead of theirs, which then never waits for them.
+void SourceQueues::hold_back_flows(const IdVector<TorId, float>& unused) {
+  for (std::size_t index = 0; index < queues_.size(); ++index) {
+    PairRates& demand = demands_[index];
+    const float rate = demand.sent() + demand.over_circuits + queues_[index].on_circuits;
+    demand.held_back = demand.held_back && queues_[index].backlog > rate * in_us(kShortestHeldFlow);
+    if (!demand.held_back) continue;
+    const float more = std::max(unused[demand.dst], 0.0F) + (rate * kAheadOfReceiver);
+    for (RelayedRates* path : {&demand.relayed, &demand.statics, &demand.packet})
+      path->spare = std::min(path->spare, more);
+  }
 }
 
 bool SourceQueues::solved(bool exactly) {

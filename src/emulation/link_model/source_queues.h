@@ -56,6 +56,9 @@ class alignas(kCacheLineBytes) SourceQueues {
 
   // Sets what its flows want, for a solver. Returns whether it has any.
   bool offer_flows();
+  // After a solution. A long flow that its receiver holds back may send more only by `unused`, which is what
+  // the solution leaves of each receiver's room.
+  void hold_back_flows(const IdVector<TorId, float>& unused);
   // The demands have been solved. Returns whether each got what it offered, on the rotors alone.
   bool solved(bool exactly);
   // Without `all`, only those that its sender would not find by taking turns.
