@@ -1,6 +1,5 @@
 """Sends TCP between two racks that have no circuit, and measures what other pairs' circuits add."""
 
-import subprocess
 import time
 from collections.abc import Callable, Iterator
 

@@ -347,7 +347,10 @@ PlannerMaker planners_on_own_threads(const Fabric& fabric, std::function<void()>
   };
   const auto next = std::make_shared<std::unique_ptr<ThreadedPlanner>>(prepare(fabric, 0s));
   return [prepare, next](const Fabric& current, const Wiring& wiring, Time now) -> std::unique_ptr<Planner> {
-    if ((*next)->fabric().planner != current.planner) *next = prepare(current, 0s);
+    const Fabric& prepared = (*next)->fabric();
+    if (prepared.planner != current.planner ||
+        prepared.relays_over_circuits() != current.relays_over_circuits())
+      *next = prepare(current, 0s);
     (*next)->start(wiring, now);
     return std::exchange(*next, prepare(current, kNextBuiltAfter));
   };

@@ -321,6 +321,8 @@ void Rollout::propose(const Entry& entry) {
 
 void Rollout::start_planner(Time now) {
   planned_with_.planner = state_.fabric().planner;
+  // Each real ToR chooses for itself whether it relays, so the planner must not count on any.
+  if (site_.real_tors) planned_with_.data_plane.relay_over_circuits = false;
   planner_ = planners_(planned_with_, state_.wiring(), now);
   planner_->set_paused(following_ || state_.facts().paused);
   knows_switches_ = false;
