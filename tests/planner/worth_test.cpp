@@ -63,6 +63,18 @@ TEST(Bar, AStandingQueueLowersItAtThatSenderAlone) {
   EXPECT_EQ(rig.changes(), 1);
 }
 
+TEST(Bar, ShortBurstsLowerItIfTheyWouldOverfillTheOtherSpines) {
+  for (const auto& [rotors, circuits] : {std::pair{32U, 0}, {3U, 4}}) {
+    Fabric fabric = without_fillers(fabric_of(32, 4));
+    fabric.statics.spines = 3;
+    fabric.rotors.spines = rotors;
+    Rig rig(fabric);
+    rig.report(DemandRow{TorId(0), Rate(), mib(128), {{TorId(5), gbps(350), 20}}});
+    rig.run(100ms);
+    EXPECT_EQ(rig.circuits(0, 5), circuits);
+  }
+}
+
 TEST(Bar, NeedsThatAreAboutToBeMetDoNotLowerIt) {
   Rig rig(fabric_of(kWorthTors, 16));
   report_rings(rig, 1, gbps(1200), gbps(1000));

@@ -130,6 +130,7 @@ inline void Ledger::book(TorId src) {
   const SpineSet working = board_.working(src);
   std::vector<Account>& accounts = accounts_[src];
   std::int16_t unwanted = 0;
+  Rate bursts;
   auto account = accounts.begin();
   const auto close_before = [&](TorId dst) {
     for (; account != accounts.end() && account->entry.dst < dst; account = accounts.erase(account))
@@ -146,11 +147,14 @@ inline void Ledger::book(TorId src) {
         (account->waiting != 0 && !account->offered) ||
         (account->unwanted != 0 && account->unwanted >= bars_.of(pair)))
       book(src, entry, spines, *account);
+    if (entry.share != kAlways) [[unlikely]]
+      bursts += Demand{entry.rate}.beyond(board_.fabric().link, account->circuits);
     unwanted = std::max(unwanted, account++->unwanted);
   }
   close_before(kNoTor);
   booked_[src] |= row.pairs.empty() ? 0 : 1;
   loads_.senders[src].heaviest_unwanted = unwanted;
+  loads_.senders[src].bursts = std::min(bursts, kMaxDemand);
 }
 
 HELIO_INNER_LOOP void Ledger::book(Effort& effort) {

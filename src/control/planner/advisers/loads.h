@@ -10,6 +10,7 @@ namespace heliostat::planning {
 struct Loads {
   struct Sender {
     ShortRate remainder;
+    ShortRate bursts;  // What its pairs that keep pausing send beyond their circuits, if all send at once.
     std::int16_t heaviest_unwanted =
         0;  // The most that any circuit is worth which it lacks and does not want.
     bool congested = false;
