@@ -404,5 +404,27 @@ TEST_P(AnyEquipment, LeavesNoNeedBesideFreePortsAndFibres) {
   }
 }
 
+TEST(Cabled, ACircuitIsTradedForTwoThatOnlyItsSpineJoins) {
+  Fabric fabric = fabric_of(32, 4);
+  fabric.demand_aware.ports = 8;
+  fabric.demand_aware.cabling.pattern = CablingPattern::kSpread;
+  Rig rig(fabric);
+  const auto joined = [&](int src, int dst) {
+    return rig.cabling().capacity(rig.cabling().bundle(rig.circuit({0, src, dst}))) > 0;
+  };
+  std::vector<int> receivers;
+  for (int tor = 1; tor < 32; ++tor) {
+    if (joined(0, tor)) receivers.push_back(tor);
+  }
+  int other = 31;
+  while (other == receivers[0] || !joined(other, receivers[0])) --other;
+  rig.demand(0, receivers[0], gbps(90));
+  rig.run(50ms);
+  rig.demand(0, receivers[1], gbps(85));
+  rig.demand(other, receivers[0], gbps(85));
+  rig.run(5ms);
+  EXPECT_EQ(rig.circuits(0, receivers[1]) + rig.circuits(other, receivers[0]), 2);
+}
+
 }  // namespace
 }  // namespace heliostat

@@ -67,6 +67,11 @@ class Board {
     return ports_.joining(pair, all_spines_) == 0 ? kLocked
                                                   : floor(sender(pair.src)) + floor(receiver(pair.dst));
   }
+  // Whether the cabling joins the pair on under half of the spines.
+  [[nodiscard]] bool shares_few_spines(TorPair pair) const {
+    return ports_.bundles() != nullptr &&
+           std::cmp_less(2 * count(ports_.joining(pair, all_spines_)), spines_);
+  }
   [[nodiscard]] bool lit(CrossConnect circuit) const { return holds(draft_.lit(circuit.src), circuit.spine); }
   [[nodiscard]] bool pinned(CrossConnect circuit) const {
     return holds(senders_[circuit.src].pinned, circuit.spine);

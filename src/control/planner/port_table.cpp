@@ -68,7 +68,7 @@ std::pair<CrossConnect, Worth> PortTable::lightest_in(BundleId bundle, Spine spi
 }
 
 // Finding a circuit to evict reads all those of a bundle, so spines with a free fibre are looked at first.
-HELIO_INNER_LOOP PortTable::Offer PortTable::cheapest_on_equipment(TorPair pair) const {
+HELIO_INNER_LOOP PortTable::Offer PortTable::search_cheapest(TorPair pair) const {
   std::array<Sixteen, kSpinesInSet / kBlockSpines> both;
   for (Spine spine = 0; spine == 0 || spine < spines_; spine += kBlockSpines)
     both[spine / kBlockSpines] = costs(sender(pair.src), spine) + costs(receiver(pair.dst), spine);

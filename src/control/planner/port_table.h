@@ -174,7 +174,17 @@ class PortTable {
     return bundles_->free(there) > (there == back ? 1 : 0) && bundles_->free(back) > 0;
   }
   [[nodiscard]] Fibres find_fibres(CrossConnect circuit, Price price) const;
-  [[nodiscard]] Offer cheapest_on_equipment(TorPair pair) const;
+  [[nodiscard]] Offer cheapest_on_equipment(TorPair pair) const {
+    if (spines_ <= kBlockSpines) {
+      // Most often the cheapest ports have a fibre too.
+      const Sixteen sums = costs(sender(pair.src), 0) + costs(receiver(pair.dst), 0);
+      const Worth cost = sums.least();
+      const Spine spine = first(sums.equal_to(cost));
+      if (cost < kLocked && !lacks_fibres({spine, pair.src, pair.dst})) return {spine, cost};
+    }
+    return search_cheapest(pair);
+  }
+  [[nodiscard]] Offer search_cheapest(TorPair pair) const;
 
   // Both take a function of the first spine of a block. Few fabrics have a second, so that code is kept
   // apart.

@@ -130,6 +130,7 @@ inline bool Auction::fit(Need need, Effort& effort) {
     look_again(effort.now + board_.flight_time(), need.pair);  // The loads may have grown by then.
   } else if (const Time again = next_search(effort.now, need, since); again != kNever) {
     look_again(again, need.pair);
+    if (board_.shares_few_spines(need.pair)) turn_away(need);
   } else {
     turn_away(need);
   }

@@ -45,6 +45,8 @@ int ChainSearch::paid_shifts_for(TorPair pair) const {
   constexpr int kMostPaidShifts = 3;
   const bool contended = ledger_.waiters(sender(pair.src)).size() > kFewWaiting ||
                          ledger_.waiters(receiver(pair.dst)).size() > kFewWaiting;
+  // A pair that few spines join has few chains to try, and its ports suit few of the others.
+  if (contended && board_.shares_few_spines(pair)) return 2;
   return contended ? 1 : kMostPaidShifts;
 }
 

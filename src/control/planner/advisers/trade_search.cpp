@@ -12,6 +12,7 @@ TradeSearch::TradeSearch(Board& board, const Ledger& ledger, ChainSearch& chains
 
 HELIO_INNER_LOOP std::optional<Proposal> TradeSearch::find(Time now, Side roomy, Need need) {
   const Side full = sends(roomy) ? receiver(need.pair.dst) : sender(need.pair.src);
+  if (board_.shares_few_spines(need.pair)) return find_on_one_spine(roomy, full, need);
   if (is_spare(board_.floor(full)) || board_.conditions().stale(tor_of(full))) return std::nullopt;
   const Waiter bid{tor_of(roomy), need.worth};
   if (bid.worth > bids_[bidder(full)].worth || !stands(full)) bids_[bidder(full)] = bid;
@@ -23,6 +24,51 @@ HELIO_INNER_LOOP std::optional<Proposal> TradeSearch::find(Time now, Side roomy,
     return std::nullopt;
   }
   return place_both(now, need.pair, trade);
+}
+
+// Under such a cabling a side is full for one pair and has room for the next, so bids for sides say little.
+// But with so few spines to try, the pairs that wait at each blocker's other end can be read directly.
+[[gnu::noinline]] std::optional<Proposal> TradeSearch::find_on_one_spine(Side roomy, Side full,
+                                                                         Need need) const {
+  const PortTable& ports = board_.ports();
+  std::optional<Proposal> best;
+  Worth best_gain = 0;
+  if (board_.conditions().stale(need.pair)) return best;
+  const SpineSet blocked = ports.spare(roomy) & ports.cheaper_than(full, kLocked) & ~ports.spare(full);
+  for_each_spine(ports.joining(need.pair, blocked), [&](Spine spine) {
+    const TorId peer = ports.peer(full, spine);
+    const Side freed = facing(full, peer);
+    const Worth cost = ports.cost(full, spine);
+    for (const Waiter other : ledger_.waiters(freed)) {
+      const Worth gain =
+          ledger_.margins().budget(need.worth + other.worth) - cost - ledger_.margins().shift_charge(cost);
+      const TorPair second = pair_of(freed, other.peer);
+      if (gain <= best_gain || !is_spare(ports.cost(facing(freed, other.peer), spine)) ||
+          board_.conditions().stale(second))
+        continue;
+      const Move move{{spine, pair_of(full, peer).src, kNoTor},
+                      {spine, need.pair.src, need.pair.dst},
+                      {spine, second.src, second.dst}};
+      if (!fits_after_first(move)) continue;
+      best = {move, cost};
+      best_gain = gain;
+    }
+  });
+  return best;
+}
+
+// Whether each circuit after the first finds spare ports and a free fibre.
+bool TradeSearch::fits_after_first(const Move& move) const {
+  const PortTable& ports = board_.ports();
+  Trial trial(board_.ports_for_trial());
+  trial.connect(move.front());
+  return std::ranges::all_of(move | std::views::drop(1), [&](CrossConnect circuit) {
+    const Worth cost =
+        ports.cost(sender(circuit.src), circuit.spine) + ports.cost(receiver(circuit.dst), circuit.spine);
+    if (!is_spare(cost) || ports.lacks_fibres(circuit)) return false;
+    trial.connect(circuit);
+    return true;
+  });
 }
 
 bool TradeSearch::stands(Side side) const {

@@ -29,6 +29,8 @@ class TradeSearch {
   [[nodiscard]] bool stands(Side side) const;
   [[nodiscard]] Worth likely_cost(Side roomy, Spine spine) const;
   [[nodiscard]] Trade best_trade(Side full, Waiter bid) const;
+  [[nodiscard]] std::optional<Proposal> find_on_one_spine(Side roomy, Side full, Need need) const;
+  [[nodiscard]] bool fits_after_first(const Move& move) const;
   std::optional<Proposal> place_both(Time now, TorPair first, const Trade& trade);
 
   Board& board_;
