@@ -97,6 +97,15 @@ TEST(Fillers, OnlyACrowdedSideGetsThem) {
   EXPECT_THAT(rig.explain(6, 7), testing::Not(testing::HasSubstr("relay")));
 }
 
+TEST(Fillers, LightWithTheFirstCircuitsWhereTheOtherPathsCouldNotBridgeADarkTime) {
+  Fabric fabric = with_few_statics(16, 80);
+  fabric.rotors.spines = 0;
+  Rig rig(fabric);
+  for (int pair = 0; pair < 16 * 15; ++pair) rig.demand(pair % 16, (pair + 1 + (pair / 16)) % 16, gbps(200));
+  rig.run(3ms);
+  EXPECT_GE(circuits_in_all(rig), 16 * 78);
+}
+
 TEST(Fillers, YieldAtOnceToANeedOrAGuessAndTheirOtherEndsAreLitAgain) {
   Rig rig(with_few_statics(32, 8));
   spread_from_all(rig, kSpreadThatNeedsRelays);

@@ -24,6 +24,8 @@ Bars::Bars(const Fabric& fabric)
       expecting_(fabric.tors),
       bars_(2 * fabric.tors, static_cast<std::int16_t>(scale_.worth_of(threshold_))),
       fills_(2 * fabric.tors),
+      seconds_short_(static_cast<std::uint8_t>(
+          std::min<std::int64_t>(2 + (16 * fabric.flight_time() / 1s), kStillShort - 1))),
       short_for_(2 * fabric.tors),
       turned_(2 * fabric.tors) {
   if (fabric.relays_over_circuits()) short_from_percent_ = fabric.planner.fill_from_percent;
@@ -86,6 +88,20 @@ void Bars::set_short(Side side, std::uint8_t seconds) {
   turned_.add(side);
 }
 
+void Bars::note_dark(TorId src, Rate dark, const Loads& loads) {
+  const Rate load = dark + loads.unplanned[sender(src)] + loads.senders[src].remainder;
+  if (short_from_percent_ && load > paths_.rotors + paths_.statics + paths_.network)
+    set_short(sender(src), std::max(short_for_[sender(src)], seconds_short_));
+}
+
+void Bars::note_dark(Rate dark, Effort& effort) {
+  if (!short_from_percent_ || fabric_fill_ == kFull ||
+      shared_.spread + shared_.named + dark * 2 / std::ssize(expecting_) <= rotor_hops_)
+    return;
+  for (const Side side : short_for_.ids()) set_short(side, std::max(short_for_[side], seconds_short_));
+  effort.work += std::ssize(short_for_) / kSendersPerWork;
+}
+
 // A side that is short stays so until its load is a quarter below the mark.
 void Bars::judge_shortage(Side side, const Loads& loads, bool full) {
   if (!short_from_percent_) return;
@@ -93,7 +109,7 @@ void Bars::judge_shortage(Side side, const Loads& loads, bool full) {
   if (full || fill_at(side, loads, *short_from_percent_ * (was_short ? 3 : 4) / 4) == kFull) {
     set_short(side, kStillShort);
   } else if (was_short) {
-    set_short(side, kStillShort - 1);
+    set_short(side, seconds_short_);
   }
 }
 

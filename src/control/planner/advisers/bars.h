@@ -31,6 +31,10 @@ class Bars {
     return is_short(sender(pair.src)) || is_short(receiver(pair.dst));
   }
   [[nodiscard]] bool any_short() const { return short_sides_ > 0; }
+  // So much traffic waits for circuits that have yet to light, at one sender or in all. If the other paths
+  // cannot take it, they will not take that of the next such change either, and so count as short.
+  void note_dark(TorId src, Rate dark, const Loads& loads);
+  void note_dark(Rate dark, Effort& effort);
   // The sides that have begun or ceased to be. The reader removes them.
   [[nodiscard]] WorkList<Side>& turned() { return turned_; }
   // When an update may change something even if no load has changed.
@@ -45,8 +49,7 @@ class Bars {
 
  private:
   static constexpr std::int64_t kFull = 1024;
-  // A side stays short for a second or two after its load has fallen, as loads often come in phases.
-  static constexpr std::uint8_t kStillShort = 3;
+  static constexpr std::uint8_t kStillShort = 255;
 
   // What every ToR has, on average.
   struct Shared {
@@ -81,7 +84,9 @@ class Bars {
   IdVector<Side, std::int16_t> bars_;
   IdVector<Side, std::int16_t> fills_;              // From which each bar was set, out of kFull.
   std::optional<std::int64_t> short_from_percent_;  // None if ToRs do not relay over circuits.
-  IdVector<Side, std::uint8_t> short_for_;          // So many more seconds, or kStillShort.
+  // A side stays short for a while after its load has fallen, as loads often come in phases.
+  std::uint8_t seconds_short_;
+  IdVector<Side, std::uint8_t> short_for_;  // So many more seconds, or kStillShort.
   std::int64_t short_sides_ = 0;
   WorkList<Side> turned_;
 };

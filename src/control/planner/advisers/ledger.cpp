@@ -154,6 +154,10 @@ inline void Ledger::book(TorId src) {
   close_before(kNoTor);
   booked_[src] |= row.pairs.empty() ? 0 : 1;
   loads_.senders[src].heaviest_unwanted = unwanted;
+  if (const SpineSet dark = working & ~board_.draft().lit(src); dark != 0) {
+    const SpineSet needed = dark & ~board_.ports().own_cheaper_than(sender(src), board_.threshold());
+    bars_.note_dark(src, board_.fabric().link * count(needed), loads_);
+  }
   loads_.senders[src].bursts = std::min(bursts, kMaxDemand);
 }
 
@@ -186,6 +190,7 @@ void Ledger::catch_up(Effort& effort) {
 void Ledger::update_bars(Effort& effort) {
   bars_due_ = effort.now + kBarsPeriod;
   bars_.update(effort, loads_, board_.findings().changed);
+  bars_.note_dark(board_.fabric().link * board_.draft().awaited(), effort);
 }
 
 }  // namespace heliostat::planning
