@@ -150,22 +150,39 @@ TEST(Fillers, FormAnEvenMeshOnManySpinesEvenAfterOnePairHadMostPorts) {
   EXPECT_THAT(circuits_of_each_pair(rig), testing::Each(testing::AllOf(testing::Ge(2), testing::Le(16))));
 }
 
-std::int64_t left_by_draining(int spines, Rate spread) {
+std::int64_t left_by_draining(Rate spread) {
   Rig rig(with_few_statics(32, 16));
   spread_from_all(rig, spread);
   rig.run(100ms);
   EXPECT_EQ(circuits_in_all(rig), 32 * 16);
   DrainSet drains;
-  for (int spine = 0; spine < spines; ++spine) drains.set({.spine = rig.spine(spine)}, true);
+  for (int spine = 0; spine < 16; ++spine) drains.set({.spine = rig.spine(spine)}, true);
   rig.planner().set_drained(rig.now(), drains);
   rig.run(300ms);
   return circuits_in_all(rig);
 }
 
 TEST(Fillers, ADrainLeavesThoseThatTheTrafficCannotDoWithout) {
-  EXPECT_EQ(left_by_draining(16, kSpreadThatJustFits), 0);
-  EXPECT_EQ(left_by_draining(2, kSpreadThatNeedsRelays), 32 * 14);
-  EXPECT_GE(left_by_draining(16, kSpreadThatNeedsRelays), 32 * 10);
+  EXPECT_EQ(left_by_draining(kSpreadThatJustFits), 0);
+  EXPECT_EQ(left_by_draining(kSpreadThatNeedsRelays), 32 * 16);
+}
+
+TEST(Fillers, ADrainTakesThoseThatHaveOthersBesideThem) {
+  Rig rig(blocks_of(8, 70));
+  rig.run(100ms);
+  rig.planner().set_paused(true);
+  rig.demand(0, 1, gbps(100) * rig.circuits(0, 1) + gbps(1000));
+  DrainSet drains;
+  for (int spine = 0; spine < 70; ++spine) {
+    drains.set({.spine = rig.spine(spine)}, true);
+    rig.planner().set_drained(rig.now(), drains);
+    rig.run(50ms);
+    EXPECT_TRUE(spine > 10 || rig.planner().held()->empty());
+  }
+  std::int64_t two_hops = 0;
+  for (int relay = 2; relay < 8; ++relay)
+    two_hops += std::min(rig.circuits(0, relay), rig.circuits(relay, 1));
+  EXPECT_GE(two_hops, 10);
 }
 
 TEST(Fillers, AScheduleMovesThoseThatRelayAFewAtATime) {

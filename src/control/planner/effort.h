@@ -29,8 +29,7 @@ inline constexpr Duration kTimePerWork = 20ns;
 // What each step costs, as planner_bench measures it.
 inline constexpr std::int64_t kWorkPerRow = 3;
 inline constexpr std::int64_t kWorkPerBookedRow = 4;
-inline constexpr std::int64_t kWorkPerFit = 1;
-inline constexpr std::int64_t kWorkPerFitOnEquipment = 4;  // With duplex links or a cabling.
+inline constexpr std::int64_t kWorkPerFit = 1;  // As much again for duplex links, and for a cabling.
 inline constexpr std::int64_t kWorkPerSwap = 8;
 inline constexpr std::int64_t kWorkPerNeed = 3;
 inline constexpr std::int64_t kWorkPerSearchStep = 2;

@@ -125,7 +125,8 @@ HELIO_INNER_LOOP std::int64_t Front::advance(Effort& effort) {
   const std::size_t fits_before_swaps = std::clamp<std::size_t>(board_.fabric().tors / 16, 16, 256);
   constexpr std::size_t kMostBlockedPerTor = 2;
   constexpr std::size_t kMostRetriesACircuit = 8;  // That has fallen idle in a burst.
-  const std::int64_t work_per_fit = board_.ports().plain() ? kWorkPerFit : kWorkPerFitOnEquipment;
+  const std::int64_t work_per_fit =
+      kWorkPerFit * (1 + (board_.ports().duplex() ? 1 : 0) + (board_.ports().bundles() != nullptr ? 1 : 0));
   const std::size_t idled_before = board_.findings().idled.size();
   board_.review(effort);
   freed_ += board_.findings().idled.size() - idled_before;

@@ -9,13 +9,31 @@ constexpr std::int64_t kRelayedFromPercent = 90;
 
 }  // namespace
 
+void RelayedLoads::for_each_peer(Side side, const auto& visit) const {
+  const PortTable& ports = board_.ports();
+  for (SpineSet left = board_.all_spines() & ~ports.empty(side); left != 0;) {
+    const TorId peer = ports.peer(side, first(left));
+    left &= ~ports.spines_to(side, peer);
+    visit(peer);
+  }
+}
+
 bool RelayedLoads::depend_on(CrossConnect circuit, bool fabric_fits) const {
   if (!board_.fabric().relays_over_circuits()) return false;
+  const SpineSet others = board_.all_spines() & ~only(circuit.spine);
+  const Rate beside = room_of(circuit.pair(), others);
+  if (beside == room_of(circuit.pair(), board_.all_spines())) return false;
   return std::ranges::any_of(std::array{sender(circuit.src), receiver(circuit.dst)}, [&](Side side) {
-    const Rate needed = most_at(side, fabric_fits) * kTimesOverForRelays;
-    if (needed == Rate()) return false;
-    const Rate left = room_at(side, board_.all_spines() & ~only(circuit.spine));
-    return left < std::min(needed, room_at(side, board_.all_spines()));
+    Rate relayed = most_at(side, fabric_fits);
+    // It may also be the other hop of what crosses this ToR's circuits in the opposite direction.
+    for_each_peer(opposite(side), [&](TorId peer) {
+      if (const Rate theirs = most_at(facing(opposite(side), peer), fabric_fits); theirs > Rate())
+        relayed += std::min(theirs, room_of(pair_of(opposite(side), peer), board_.all_spines()));
+    });
+    if (relayed == Rate()) return false;
+    Rate left;
+    for_each_peer(side, [&](TorId peer) { left += room_of(pair_of(side, peer), others); });
+    return beside < board_.fabric().link || left < relayed * kTimesOverForRelays;
   });
 }
 
@@ -28,32 +46,28 @@ Rate RelayedLoads::most_at(Side side, bool fabric_fits) const {
   // Static links are loaded unevenly, and a receiver's are used only by senders whose own rotors are full.
   const Rate statics = pairs_.statics_at(tor) / 2;
   const bool has_statics = sends(side) || rotors == Rate();
-  const Rate for_spread = rotors + paths_.core_share + statics * 100 / paths_.static_hops_percent;
+  const Rate for_spread = rotors / (pairs_.rotors_join_all() ? 1 : 2) + paths_.core_share +
+                          statics * 100 / paths_.static_hops_percent;
   const Rate for_pairs =
       (rotors + paths_.network + (has_statics ? statics : Rate()) - spread) * kRelayedFromPercent / 100;
   const bool crowded = sends(side) ? state.crowded || state.congested
                                    : std::ranges::count(loads_.crowded, tor, &TorPair::dst) > 0;
   const Rate named = loads_.unplanned[side];
-  return std::max(spread - for_spread, Rate()) +
-         (crowded || !fabric_fits || named > for_pairs ? named : Rate());
+  if (!fabric_fits) return spread + named;
+  return std::max(spread - for_spread, Rate()) + (crowded || named > for_pairs ? named : Rate());
 }
 
-// What their own pairs leave of the side's lit circuits on these spines.
-Rate RelayedLoads::room_at(Side side, SpineSet spines) const {
-  const PortTable& ports = board_.ports();
+// What the pair's own traffic leaves of its lit circuits on these spines.
+Rate RelayedLoads::room_of(TorPair pair, SpineSet spines) const {
   const Conditions& conditions = board_.conditions();
-  Rate room;
-  for (SpineSet left = spines & ~ports.empty(side) & ~conditions.down & ~conditions.failed[side];
-       left != 0;) {
-    const TorId peer = ports.peer(side, first(left));
-    const TorPair pair = pair_of(side, peer);
-    const SpineSet of_pair = left & ports.spines_to(side, peer);
-    left &= ~of_pair;
-    if (conditions.stale(peer) || std::ranges::count(pairs_.drained_tors(), peer) > 0) continue;
-    const int lit = count(of_pair & board_.draft().lit(pair.src) & ~conditions.failed[facing(side, peer)]);
-    room += std::max(board_.fabric().link * lit - Rate(board_.row(pair.src).find(pair.dst).rate), Rate());
-  }
-  return room;
+  const auto is_end = [&](TorId tor) { return tor == pair.src || tor == pair.dst; };
+  if (conditions.gone(pair.src) || conditions.gone(pair.dst) ||
+      std::ranges::any_of(pairs_.drained_tors(), is_end))
+    return {};
+  spines &= board_.ports().spines_of(pair) & board_.draft().lit(pair.src) & ~conditions.down &
+            ~conditions.failed[sender(pair.src)] & ~conditions.failed[receiver(pair.dst)];
+  return std::max(board_.fabric().link * count(spines) - board_.row(pair.src).find(pair.dst).demand().mean(),
+                  Rate());
 }
 
 }  // namespace heliostat::planning

@@ -9,7 +9,9 @@ namespace heliostat::planning {
 
 // ToRs relay over circuits only what their other paths cannot take, and no report says how much that is or
 // which way it goes. So no move counts on relays for room. But where a side's traffic may not fit without
-// them, its circuits are taken to carry all of it, and must keep room for it several times over.
+// them, its circuits and the next ones are taken to carry all of it. Such a circuit may be the only way
+// between its two ToRs, so it goes only if others join them, and its sides keep room for that traffic several
+// times over.
 class RelayedLoads {
  public:
   // The arguments outlive this, and allow for drains.
@@ -21,7 +23,8 @@ class RelayedLoads {
 
  private:
   [[nodiscard]] Rate most_at(Side side, bool fabric_fits) const;
-  [[nodiscard]] Rate room_at(Side side, SpineSet spines) const;
+  [[nodiscard]] Rate room_of(TorPair pair, SpineSet spines) const;
+  void for_each_peer(Side side, const auto& visit) const;
 
   const Board& board_;
   const Loads& loads_;

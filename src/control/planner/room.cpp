@@ -77,7 +77,7 @@ bool Room::carries(TorPair pair, std::span<const TorPair> crowded) {
 }
 
 bool Room::is_needed_as_relay(CrossConnect circuit) const {
-  work_ += kWorkPerCircuit;
+  work_ += board_.spines();
   return RelayedLoads(board_, loads_, paths_, pairs_)
       .depend_on(circuit, fits_fabric({.once_lit = true, .percent = kFullPercent}));
 }

@@ -65,10 +65,9 @@ std::int64_t Bars::fill_at(Side side, const Loads& loads, std::int64_t usable_pe
 
 // Relays have next to no buffer, so they can drop what neither the mean load nor the sender's queues show.
 // The ToRs of a job send their bursts together, so those have only one ToR's share of the fabric.
-std::int64_t Bars::hidden_fill(const Loads::Sender& sender) const {
-  if (sender.crowded) return kFull;
-  if (sender.bursts == ShortRate()) return 0;
-  return fill_of(Rate(sender.bursts) * 2 + sender.remainder, rotor_hops_ * kUsablePercent / 100);
+bool Bars::overfills_relays(const Loads::Sender& sender) const {
+  return sender.crowded || (sender.bursts != ShortRate() &&
+                            Rate(sender.bursts) * 2 + sender.remainder >= rotor_hops_ * kUsablePercent / 100);
 }
 
 void Bars::count_second(WorkList<TorId>& to_book) {
@@ -135,8 +134,8 @@ void Bars::update(Effort& effort, Loads& loads, WorkList<TorId>& to_book) {
   effort.work += std::ssize(loads.changed) / kItemsPerWork;
   Worth at_receivers = kLocked;
   loads.changed.drain([&](Side side) {
-    const std::int64_t fill = std::max(fill_at(side, loads, kUsablePercent),
-                                       sends(side) ? hidden_fill(loads.senders[tor_of(side)]) : 0);
+    const bool crowded = sends(side) && overfills_relays(loads.senders[tor_of(side)]);
+    const std::int64_t fill = crowded ? kFull : fill_at(side, loads, kUsablePercent);
     const std::int64_t change = std::abs(fill - fills_[side]);
     if (change == 0 || (change < kFull / kFillSteps && std::max<std::int64_t>(fill, fills_[side]) != kFull))
       return;

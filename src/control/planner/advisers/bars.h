@@ -61,7 +61,7 @@ class Bars {
   static std::int64_t fill_of(Rate load, Rate usable);
   [[nodiscard]] std::int64_t fill_at(Side side, const Loads& loads, std::int64_t usable_percent) const;
   [[nodiscard]] std::int64_t fabric_fill(std::int64_t usable_percent) const;
-  [[nodiscard]] std::int64_t hidden_fill(const Loads::Sender& sender) const;
+  [[nodiscard]] bool overfills_relays(const Loads::Sender& sender) const;
   [[nodiscard]] Worth bar_at_fill(std::int64_t fill) const;
 
   void count_second(WorkList<TorId>& to_book);
