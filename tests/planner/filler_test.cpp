@@ -167,6 +167,19 @@ TEST(Fillers, ADrainLeavesThoseThatTheTrafficCannotDoWithout) {
   EXPECT_EQ(left_by_draining(kSpreadThatNeedsRelays), 32 * 16);
 }
 
+TEST(Fillers, ThoseThatRelayDoNotYieldToTheReplacementOfADrainedCircuit) {
+  for (const auto& [spread, replaced] : {std::pair{gbps(2600), true}, {kSpreadThatNeedsRelays, false}}) {
+    Rig rig(with_few_statics(64, 4), {{0, 0, 1}});
+    rig.demand(0, 1, gbps(90));
+    spread_from_all(rig, spread);
+    rig.run(100ms);
+    rig.planner().set_drained(rig.now(), {{{.spine = rig.spine(0)}}});
+    rig.run(100ms);
+    EXPECT_EQ(rig.circuits(0, 1), 1);
+    EXPECT_EQ(rig.has({0, 0, 1}), !replaced);
+  }
+}
+
 TEST(Fillers, ADrainTakesThoseThatHaveOthersBesideThem) {
   Rig rig(blocks_of(8, 70));
   rig.run(100ms);
@@ -177,8 +190,8 @@ TEST(Fillers, ADrainTakesThoseThatHaveOthersBesideThem) {
     drains.set({.spine = rig.spine(spine)}, true);
     rig.planner().set_drained(rig.now(), drains);
     rig.run(50ms);
-    EXPECT_TRUE(spine > 10 || rig.planner().held()->empty());
   }
+  EXPECT_LT(circuits_in_all(rig), 8 * 60);
   std::int64_t two_hops = 0;
   for (int relay = 2; relay < 8; ++relay)
     two_hops += std::min(rig.circuits(0, relay), rig.circuits(relay, 1));

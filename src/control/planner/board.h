@@ -67,6 +67,12 @@ class Board {
     return ports_.joining(pair, all_spines_) == 0 ? kLocked
                                                   : floor(sender(pair.src)) + floor(receiver(pair.dst));
   }
+  // Whether one of the pair's circuits is.
+  [[nodiscard]] bool on_drained_port(TorPair pair) const {
+    return conditions_.ever_barred != 0 &&
+           (ports_.spines_of(pair) &
+            (conditions_.drained[sender(pair.src)] | conditions_.drained[receiver(pair.dst)])) != 0;
+  }
   // Whether the cabling joins the pair on under half of the spines.
   [[nodiscard]] bool shares_few_spines(TorPair pair) const {
     return ports_.bundles() != nullptr &&

@@ -14,6 +14,12 @@ Staging::Staging(const Board& board, const Ledger& ledger)
 // circuit relays as well as the old one, once it is lit, so it waits only for the allowance of dark ports.
 bool Staging::admit(Time now, std::span<const CrossConnect> move, Time since, Mover mover) {
   if (settings_.by_whole_spines()) return true;
+  // Replacing a drained circuit gains nothing, as that still carries its traffic.
+  const auto replaces_drained = [&](CrossConnect each) {
+    return each.dst != kNoTor && board_.on_drained_port(each.pair());
+  };
+  if (mover != Mover::kOperator && std::ranges::any_of(move, replaces_drained) && !find_relays(move).empty())
+    return refuse(Wait::kNoRoom);
   if (mover != Mover::kOperator || settings_.rollout != RolloutMode::kLoadAware)
     return admit_victims(now, move, since, mover);
   const std::vector<Victim> relays = find_relays(move);
@@ -65,9 +71,10 @@ HELIO_INNER_LOOP bool Staging::admit_victims(Time now, std::span<const CrossConn
   Room::Claim claim{
       victims_, overdue, brief, gainer(move, mover), mover == Mover::kOperator, mover == Mover::kRelief};
   const auto replaces_drained = [&](const CrossConnect& circuit) {
-    return circuit.dst != kNoTor && on_drained_port(circuit.pair()) && !is_victim(circuit.pair());
+    return circuit.dst != kNoTor && board_.on_drained_port(circuit.pair()) && !is_victim(circuit.pair());
   };
-  if (claim.gainer && (on_drained_port(*claim.gainer) || std::ranges::any_of(move, replaces_drained))) {
+  if (claim.gainer &&
+      (board_.on_drained_port(*claim.gainer) || std::ranges::any_of(move, replaces_drained))) {
     // Collectors keep small changes of rate back until they hear of the drain.
     if (now < drained_at_ + board_.fabric().control.report_period) return refuse(Wait::kTurn);
     claim.gainer.reset();  // The old circuit still carries its traffic.
@@ -126,13 +133,6 @@ bool Staging::has_room(const Room::Claim& claim) {
   if (claim.ordered && !claim.brief && misses_demand()) return refuse(Wait::kUnheard);
   if (!room_.admits(claim)) return refuse(Wait::kNoRoom);
   return !room_.is_in_doubt(claim) || refuse(Wait::kRoomInDoubt);
-}
-
-bool Staging::on_drained_port(TorPair pair) const {
-  const Conditions& conditions = board_.conditions();
-  return conditions.ever_barred != 0 &&
-         (board_.ports().spines_of(pair) &
-          (conditions.drained[sender(pair.src)] | conditions.drained[receiver(pair.dst)])) != 0;
 }
 
 bool Staging::serves(CrossConnect circuit, TorPair pair) const {

@@ -69,7 +69,6 @@ class Staging {
   bool join_wave(Time now, std::int64_t count);
   [[nodiscard]] bool within_allowance(std::span<const Victim> victims, std::int64_t per_side) const;
   [[nodiscard]] std::optional<TorPair> gainer(std::span<const CrossConnect> move, Mover mover) const;
-  [[nodiscard]] bool on_drained_port(TorPair pair) const;
   [[nodiscard]] bool serves(CrossConnect circuit, TorPair pair) const;
   [[nodiscard]] bool is_victim(TorPair pair) const;
   void refill(Time now);

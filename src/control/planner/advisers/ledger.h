@@ -39,7 +39,9 @@ class Ledger {
   [[nodiscard]] bool must_spare_idle(Need need) const;
   // The wait before a move that takes only spare ports. Where those relay traffic, it takes that dark.
   [[nodiscard]] Duration wait_to_connect(TorPair pair) const {
-    return bars_.is_short(pair) ? hold_down_.to_swap(pair.src, 0) : hold_down_.to_connect(pair.src);
+    if (!bars_.is_short(pair)) return hold_down_.to_connect(pair.src);
+    // The first is never zero, so the front leaves such a move to staging.
+    return board_.on_drained_port(pair) ? hold_down_.to_break(pair.src, 0) : hold_down_.to_swap(pair.src, 0);
   }
   // When the pair last came to want more circuits.
   [[nodiscard]] Time since(TorPair pair) const;
