@@ -138,6 +138,13 @@ def test_a_row_at_a_crowded_tor_is_late_by_a_small_part_of_its_wait(heliostat, t
         assert 0 <= second.start - first.end <= 1 + first.end / 64
 
 
+def test_barriers_add_no_time(heliostat, tmp_path):
+    write(tmp_path, "0,0,1,2000500,,b0,,,j", *(f"0,{i + 1},{i + 8},1000,,f{i},,,j" for i in range(1, 6)),
+          *(f"0,0,0,0,,b{i},b{i - 1} f{i},,j" for i in range(1, 5)), "0,1,0,1000,,,b4 f5,,j")
+    flows = play(heliostat, tmp_path).flows
+    assert flows[-1].start - flows[0].end in (0, 1)
+
+
 def test_a_long_delay_is_waited_out(heliostat, tmp_path):
     write(tmp_path, "0,0,1,20000000000,,a,,,j", "0,1,2,1000000,,,a,3600000000,j")
     assert play(heliostat, tmp_path).jobs["j"][1] == approx(3_620_001_000, abs=50)

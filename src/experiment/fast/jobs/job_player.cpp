@@ -7,13 +7,17 @@
 namespace heliostat::fast {
 namespace {
 
-// A link model with much to do solves less often, which must still be this often within a typical flow.
-constexpr std::int64_t kSolutionsInFlow = 4;
 constexpr Duration kLongestTypicalFlow = 100ms;
 // A job with notices to send learns this soon that a row has ended.
 constexpr Duration kNoticeReaction = 100us;
 constexpr std::size_t kMostOtherFlows = 16;  // At a ToR that is not crowded.
 constexpr std::int64_t kWaitOverSlack = 64;
+
+// A link model with much to do solves less often, which must still be this often within a typical flow's
+// least time. A solution's cost grows with the fabric. journal/jobs.md has the error of each choice.
+std::int64_t solutions_in_flow(const Fabric& fabric) {
+  return std::clamp<std::int64_t>(8192 / static_cast<std::int64_t>(fabric.tors), 2, 4);
+}
 
 Duration in_whole_us(Duration time) { return std::chrono::floor<std::chrono::microseconds>(time); }
 
@@ -58,7 +62,7 @@ Result<> JobPlayer::advance(Time latest) {
   }
   cluster_.links().keep_up(
       (running_flows_ > 0 ? their_least_times_ / running_flows_ : load_report_period(site_)) /
-      kSolutionsInFlow);
+      solutions_in_flow(site_.fabric));
   return cluster_.advance(agenda_.empty() ? latest : std::min(latest, kTraceStart + agenda_.top().at));
 }
 
@@ -89,7 +93,7 @@ void JobPlayer::schedule_released() {
     if (step.row.job != kNoJob) jobs_[step.row.job].cover(start, end);
     if (sends && step.row.duration == 0s) continue;
     note_ended(index, end);
-    note_started(index, end);
+    note_started(index, end - 1us);  // Unlike a flow's, this end need not have passed to be known.
   }
 }
 
@@ -237,12 +241,10 @@ std::optional<JobPlayer::Outlook> JobPlayer::outlook_for(StepIndex waiter,
 // Until its delay is over, a row loses nothing by not knowing that it need wait no longer.
 void JobPlayer::look_after(StepIndex waiter, Duration earliest_end, std::optional<Duration> slack) {
   if (steps_[waiter].unended == 0) return;
-  // Links round in a flow's favour, so one at full speed can end a little sooner.
-  earliest_end -= (std::max(earliest_end - now(), 0ns) / 1024) + 50ns;
   const Duration delay = graph_.steps()[waiter].delay;
   const Duration start = std::max(steps_[waiter].start, in_whole_us(earliest_end) + delay);
   Duration at = announces_ ? std::min(start, in_whole_us(earliest_end) + kNoticeReaction) : start;
-  at = std::max(at, in_whole_us(std::max(earliest_end, now())) + 1us);
+  at = std::max(at, in_whole_us(earliest_end) + 1us);
   if (slack) {
     const auto most_us = static_cast<std::uint64_t>(whole_us(std::max({at - now(), *slack, Duration(1us)})));
     const Duration grain = 1us * static_cast<std::int64_t>(std::bit_floor(most_us));
