@@ -96,7 +96,8 @@ def test_a_part_is_drained_and_comes_back(both, part, fabric):
 def test_drained_rotors_carry_nothing(both):
     fabric = "static.spines = 0\nrotor.spines = 6\ndemand_aware.spines = 1\n"
     trace = "".join(f"0,{tor},*,{450 * 10**9 // 8},{SECOND}\n" for tor in range(TORS))
-    full, fast = both(trace=trace, fabric=fabric, faults=drains((300, "drain", "spine = 0"), (300, "drain", "spine = 1")))
+    full, fast = both(trace=trace, fabric=fabric,
+                      faults=drains((300, "drain", "spine = 0"), (300, "drain", "spine = 1")))
     assert_same_drains(full, fast)
     assert sum(fast["bytes"]["dropped"].values()) > 0.1 * fast["bytes"]["accepted"]
 
@@ -158,7 +159,8 @@ def test_absent_tors_get_no_circuits_and_relay_nothing(both):
 def test_a_reservation_keeps_its_ports_until_it_ends(both, tmp_path):
     (tmp_path / "pairs.csv").write_text("src,dst,gbps\n0,1,200\n")
     asked = [(50, "reserve", f'job = "{job}"\nttl_ms = 600\npairs = "pairs.csv"') for job in "ab"]
-    full, fast = both(trace=f"200000,0,5,{10**10},{SECOND}\n", fabric="demand_aware.spines = 2\n", faults=drains(*asked))
+    full, fast = both(trace=f"200000,0,5,{10**10},{SECOND}\n", fabric="demand_aware.spines = 2\n",
+                      faults=drains(*asked))
     outcomes = [[entry["outcome"] for entry in run["reservations"]] for run in (full, fast)]
     assert outcomes[0] == outcomes[1] and outcomes[1][0] == "done" != outcomes[1][1]
     assert 0.4 < fast["score"]["direct_share"] < 0.6

@@ -116,6 +116,7 @@ void DemandMeter::take(Time end, const RateChange& change) {
     }
   }
   if (light == Rate()) return;
+  news_from_[index(change.src)] = kLongAgo;
   source.count_light(end - rules_.period);
   source.light_now += light;
 }
@@ -166,6 +167,7 @@ bool DemandMeter::update(Source& source, Pair& pair) {
   const Demand before = pair.demand();
   const Demand after = meters_[pair.meter].demand();
   if (after == before) return false;
+  news_from_[&source - sources_.data()] = kLongAgo;
   pair.rate = after.rate;
   pair.share = static_cast<std::uint8_t>(after.share);
   if (pair.dst == kAllTors) return false;
@@ -279,6 +281,9 @@ DemandRow DemandMeter::row(Time now, TorId src, const TorQueues& queues) {
   source.backlog_since = queues.backlogged(src) ? std::min(source.backlog_since, now) : kNever;
   // A pair that only waits for its circuit has cleared its queue by then.
   row.congested = source.backlog_since <= now - 2 * rules_.flight;
+  const bool has_light = source.light_now + source.light_mean > Rate() || source.light_bytes > Bytes();
+  news_from_[index(src)] = has_light ? source.light_since + light_span_ : kNever;
+  if (crowded || source.backlog_since != kNever) news_from_[index(src)] = now;
   return row;
 }
 

@@ -44,6 +44,10 @@ class DemandMeter : public CounterListener {
   [[nodiscard]] bool has_changed() const { return !changed_.empty(); }
   // A hint that the ToR's row is about to be wanted.
   void expect(TorId src) const { prefetch(std::span(&sources_[index(src)], 1)); }
+  // Whether the rates in the ToR's row may differ from those in its last one.
+  [[nodiscard]] bool has_news(Time now, TorId src) const { return now >= news_from_[index(src)]; }
+  // Whether they will stay the same until its traffic changes.
+  [[nodiscard]] bool is_settled(TorId src) const { return news_from_[index(src)] == kNever; }
   DemandRow row(Time now, TorId src, const TorQueues& queues);
   // Returns when the need that it meets began, or kNever if it meets none.
   Time gained_circuit(TorId src, TorId dst);
@@ -125,6 +129,7 @@ class DemandMeter : public CounterListener {
   Duration light_span_;  // Over which the light pairs' sum is averaged.
   TorId first_;
   std::vector<Source> sources_;
+  std::vector<Time> news_from_ = std::vector(sources_.size(), kLongAgo);
   std::vector<PairMeter> meters_;
   std::vector<std::uint32_t> free_meters_;
   std::deque<Visit> next_reads_;                  // Of pairs that have shown a large change.

@@ -116,7 +116,15 @@ void Forecaster::visit_some(Time now, const RowReader& rows, Slice& slice) {
   boost::container::static_vector<std::pair<TorId, RowView>, kVisitsAtOnce> visits;
   for (; cursor_ < tors_.size() && visits.size() < kVisitsAtOnce; ++cursor_) {
     const TorId tor(cursor_);
+    Time& block_due = due_in_block_[cursor_ / kTorsInBlock];
+    if (cursor_ % kTorsInBlock == 0 && block_due > now) {
+      first_due_ = std::min(first_due_, block_due);
+      cursor_ = std::min(cursor_ + kTorsInBlock, tors_.size()) - 1;
+      continue;
+    }
+    if (cursor_ % kTorsInBlock == 0) block_due = kNever;
     if (due_[tor] > now) {
+      block_due = std::min(block_due, due_[tor]);
       first_due_ = std::min(first_due_, due_[tor]);
       continue;
     }
@@ -249,6 +257,8 @@ std::int64_t Forecaster::visit(Time now, TorId id, const RowView& row) {
   tor.guesses.expire(fabric_, now, row, judging);
   count_unjudged(tor, 1);
   due_[id] = std::min(next, tor.guesses.next_expiry());
+  Time& block_due = due_in_block_[id.value / kTorsInBlock];
+  block_due = std::min(block_due, due_[id]);
   return work + std::ssize(tor.guesses.guesses());
 }
 

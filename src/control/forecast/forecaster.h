@@ -67,7 +67,7 @@ class Forecaster {
   [[nodiscard]] bool distrusts(std::string_view name) const;
 
   // The ToR has a new row. It is read later, so this costs next to nothing.
-  void heard(TorId tor) { due_[tor] = first_due_ = kLongAgo; }
+  void heard(TorId tor) { due_[tor] = due_in_block_[tor.value / kTorsInBlock] = first_due_ = kLongAgo; }
   // Does about 50 µs of work at most, and sets `next` to now if more is left. Call it after any input.
   Slice advance(Time now, const RowReader& rows);
 
@@ -137,6 +137,9 @@ class Forecaster {
 
   // The ToRs that are due are visited in passes, so that a phase's rows and guesses come in one batch.
   IdVector<TorId, Time> due_;
+  // No later than any of those in a block of ToRs, so that a pass can skip the quiet ones.
+  static constexpr std::size_t kTorsInBlock = 32;
+  std::vector<Time> due_in_block_ = std::vector((due_.size() / kTorsInBlock) + 1, kLongAgo);
   Time first_due_ = kNever;
   Time next_pass_ = kLongAgo;
   std::optional<Time> pass_;  // When the one in hand began.

@@ -101,6 +101,7 @@ bool share(std::span<Allotment> queues, Path path, Bytes pool, Duration span, co
 EnumArray<Path, Bytes> take_dearest(EnumArray<Path, Bytes>& parts, Bytes bytes) {
   EnumArray<Path, Bytes> taken;
   for (const Path path : all_values<Path>() | std::views::reverse) {
+    if (bytes == Bytes()) break;
     taken[path] = std::min(parts[path], bytes);
     parts[path] -= taken[path];
     bytes -= taken[path];

@@ -15,6 +15,7 @@ constexpr Duration kLeastSliceForGroup = 250ns;
 struct Claim {
   Bytes* bytes = nullptr;
   std::int64_t weight = 1;
+  std::pair<Bytes, std::size_t> rank;
 };
 
 // Cuts the claims down to `pool`, max-min fairly by their weights. Reorders them.
@@ -26,7 +27,9 @@ void share_fairly(std::span<Claim> claims, Bytes pool) {
     weights += claim.weight;
   }
   if (all <= pool) return;
-  std::ranges::stable_sort(claims, {}, [](const Claim& claim) { return *claim.bytes / claim.weight; });
+  for (std::size_t index = 0; Claim & claim : claims)
+    claim.rank = {claim.weight == 1 ? *claim.bytes : *claim.bytes / claim.weight, index++};
+  if (!std::ranges::is_sorted(claims, {}, &Claim::rank)) std::ranges::sort(claims, {}, &Claim::rank);
   for (const Claim& claim : claims) {
     *claim.bytes = std::min(*claim.bytes, Bytes(mul_div(pool.value, claim.weight, weights)));
     pool -= *claim.bytes;
@@ -113,6 +116,7 @@ void FlowSink::share_downlinks(Duration span, const Room& room) {
   const auto pool = [&](Rate rate) { return (std::max(rate, fabric_.link / 100) * span) + Bytes(1); };
   std::vector<Claim> claims;
   Bytes on_circuits;
+  claims.reserve(shares_.size());
   for (PairPart& share : shares_) {
     for (const Part& part : share.parts) share.given += part.given;
     const Rate circuits =

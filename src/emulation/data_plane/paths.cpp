@@ -4,6 +4,8 @@
 #include <bitset>
 #include <numeric>
 
+#include "emulation/data_plane/rotor_wait.h"
+
 namespace heliostat {
 namespace {
 
@@ -32,6 +34,7 @@ Paths::Paths(const Site& site, HostId host)
       router_(site.topology),
       uplinks_(site.layout.tors_of(host).size()),
       turn_(first_.value * 0x85ebca6bU) {
+  if (!relay_waits_differ(site)) common_relay_wait_ = wait_at_relay(site, first_, kAllTors);
   sample_static_routes();
   survey_uplinks();
 }
@@ -41,6 +44,7 @@ void Paths::set_outages(const Outages& outages) {
                            outages.links == outages_.links;
   outages_ = outages;
   router_.set_outages(outages);
+  fans_.clear();
   if (!same_spines) survey_uplinks();
 }
 
@@ -155,7 +159,12 @@ RotorReach Paths::survey_rotors(TorId tor) const {
   return reach;
 }
 
-Paths::StaticFan Paths::static_fan(TorId src, TorId dst) {
+Duration Paths::relay_wait(TorId src, TorId dst) {
+  return common_relay_wait_ ? *common_relay_wait_
+                            : relay_waits_.get(src, dst, [&] { return wait_at_relay(site_, src, dst); });
+}
+
+Paths::StaticFan Paths::find_static_fan(TorId src, TorId dst) {
   StaticFan fan;
   std::bitset<kMaxStaticSpines> last_hops;
   for (const SpineId spine : site_.topology.static_spines()) {

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "emulation/data_plane/allotment.h"
+#include "emulation/data_plane/pair_cache.h"
 #include "fabric/static_router.h"
 #include "protocol/node.h"
 
@@ -52,7 +53,11 @@ class Paths {
     std::int64_t downlinks = 0;
     std::int64_t hops = 0;  // Of all routes.
   };
-  StaticFan static_fan(TorId src, TorId dst);
+  StaticFan static_fan(TorId src, TorId dst) {
+    return fans_.get(src, dst, [&] { return find_static_fan(src, dst); });
+  }
+  // As wait_at_relay().
+  Duration relay_wait(TorId src, TorId dst);
 
   std::optional<SpineId> rotor_spine(TorId src, TorId dst);
   [[nodiscard]] std::optional<SpineId> packet_switch(TorId dst) const {
@@ -87,6 +92,7 @@ class Paths {
   [[nodiscard]] std::optional<SpineId> reaching(SpineKind kind, TorId dst,
                                                 std::optional<SpineId> other_than = {}) const;
   [[nodiscard]] RotorReach survey_rotors(TorId tor) const;
+  StaticFan find_static_fan(TorId src, TorId dst);
   void sample_static_routes();
   [[nodiscard]] bool on_some_rotor(TorId tor) const;
   [[nodiscard]] bool has_own_outage(TorId tor) const;
@@ -100,6 +106,9 @@ class Paths {
   TorId first_;
   Outages outages_;
   StaticRouter router_;
+  PairCache<StaticFan> fans_;
+  PairCache<Duration> relay_waits_;
+  std::optional<Duration> common_relay_wait_;
   EnumArray<SpineKind, std::vector<SpineId>> working_;
   EnumArray<SpineKind, std::vector<SpineId>> whole_;  // Those that work, and have no drained or broken port.
   std::vector<Uplinks> uplinks_;

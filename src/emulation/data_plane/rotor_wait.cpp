@@ -7,7 +7,7 @@ namespace {
 
 // The relays of one slot mostly have their onward slots together, so a few stand for all.
 constexpr std::int64_t kSampledSlots = 8;
-constexpr std::int64_t kMostLinksFollowed = 160;
+constexpr std::size_t kMostLinksFollowed = 160;
 
 // When a rotor link that is given `work` at time `from` has sent it. That is at most a slot's worth.
 Time sent_at(const Site& site, Topology::RotorLink link, Time from, Duration work) {
@@ -49,14 +49,17 @@ Duration wait_at_source(const Site& site, std::int64_t slots, std::int64_t load)
   return Duration(mul_div((period - lit).count(), (period - lit).count(), std::max(2 * unused, 1ns).count()));
 }
 
+bool relay_waits_differ(const Site& site) {
+  return site.topology.rotor_slots() * site.topology.rotor_spines().size() <= kMostLinksFollowed;
+}
+
 Duration wait_at_relay(const Site& site, TorId src, TorId dst) {
   const auto spines = site.topology.rotor_spines();
   const auto slots = static_cast<std::int64_t>(site.topology.rotor_slots());
   const Duration slot = site.fabric.rotors.slot;
   const auto others = static_cast<std::int64_t>(site.fabric.tors) - 1;
   const std::int64_t links = slots * std::ssize(spines);
-  // With many slots, all pairs wait about as long.
-  if (dst == kAllTors || links > kMostLinksFollowed) return (between_slots(site, links / others) - slot) / 2;
+  if (dst == kAllTors || !relay_waits_differ(site)) return (between_slots(site, links / others) - slot) / 2;
   std::int64_t relays = 0;
   std::int64_t waits = 0;
   for (std::int64_t link = 0; slots > 1 && link < links; ++link) {

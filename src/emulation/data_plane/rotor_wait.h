@@ -20,5 +20,7 @@ Bytes while_rotors_are_dark(const Fabric& fabric, Bytes bytes);
 Duration wait_at_source(const Site& site, std::int64_t slots, std::int64_t load);
 // The mean wait of a pair's relayed bytes for their second slot. Outages are left out.
 Duration wait_at_relay(const Site& site, TorId src, TorId dst);
+// With many slots, all pairs wait about as long.
+bool relay_waits_differ(const Site& site);
 
 }  // namespace heliostat

@@ -155,18 +155,22 @@ std::int64_t Sender::room_for_first_hops(const Slice& slice) const {
 // Flows get what the links from the servers have left after the traffic that cannot wait.
 void Sender::limit_to_servers(const Slice& slice) {
   Bytes room = context_.site.fabric.servers * slice.span;
-  std::vector<Bytes> pulls;
+  Bytes pulled;
+  const auto pull = [](const Allotment& each) {
+    return std::max(on_all_paths(each.sent) - each.streams, Bytes());
+  };
   for (std::size_t index = 0; index < queues_.size(); ++index) {
     const Allotment& allotment = context_.allotments[index];
     const Bytes sent = on_all_paths(allotment.sent);
     room -= std::max(slice.part_of(queues_[index].incoming), std::min(sent, allotment.streams));
-    pulls.push_back(std::max(sent - allotment.streams, Bytes()));
+    pulled += pull(allotment);
   }
-  std::vector<Bytes> sorted = pulls;
-  const Bytes level = fair_level(sorted, std::max(room, Bytes()));
-  for (std::size_t index = 0; index < queues_.size(); ++index) {
-    if (pulls[index] > level) take_dearest(context_.allotments[index].sent, pulls[index] - level);
-  }
+  if (pulled <= room) return;
+  std::vector<Bytes> pulls(queues_.size());
+  std::ranges::transform(context_.allotments, pulls.begin(), pull);
+  const Bytes level = fair_level(pulls, std::max(room, Bytes()));
+  for (Allotment& allotment : context_.allotments)
+    take_dearest(allotment.sent, std::max(pull(allotment) - level, Bytes()));
 }
 
 // Flows that the rotors could carry in the mean still take the static spines while the rotors are dark, if
@@ -230,6 +234,7 @@ void Sender::carry_out(const Slice& slice) {
   for (std::size_t index = 0; index < context_.open.size(); ++index) {
     SendQueue& queue = *context_.open[index];
     Allotment& allotment = context_.allotments[index];
+    if (!queue.flows && queue.incoming + queue.queued == Bytes()) continue;
     const Bytes fresh = slice.part_of(queue.incoming);
     queue.incoming -= fresh;
     queue.queued += fresh;

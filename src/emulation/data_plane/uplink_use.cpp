@@ -43,7 +43,7 @@ Bytes held_for_slots(const Site& site, Rate direct_and_transit) {
   return std::min(site.fabric.buffer, direct_and_transit * (rotor_cycle(site) / 2));
 }
 
-SlotWaits::SlotWaits(const Site& site, const Paths& paths, TorId tor, Queueing& queueing)
+SlotWaits::SlotWaits(const Site& site, Paths& paths, TorId tor, Queueing& queueing)
     : site_(site),
       paths_(paths),
       tor_(tor),
@@ -53,13 +53,14 @@ SlotWaits::SlotWaits(const Site& site, const Paths& paths, TorId tor, Queueing& 
 void SlotWaits::add(const Allotment& allotment, TorId dst, std::optional<Duration>& relay_wait) {
   EnumArray<Path, Bytes> streams = allotment.sent;
   if (const Bytes relayed = streams[Path::kRotorRelayed]; relayed > Bytes()) {
-    if (!relay_wait) relay_wait = wait_at_relay(site_, tor_, dst);
+    if (!relay_wait) relay_wait = paths_.relay_wait(tor_, dst);
     queueing_.add(relayed, *relay_wait + (2 * hop_));
   }
   queueing_.add(streams[Path::kStatic], hop_ * paths_.static_hops() / 1000);
   if (streams[Path::kCircuitRelayed] > Bytes()) queueing_.add(streams[Path::kCircuitRelayed], 2 * hop_);
   if (streams[Path::kPacket] > Bytes())
     queueing_.add(streams[Path::kPacket], 2 * (site_.fabric.data_plane.packet / site_.fabric.packet.speed));
+  if (allotment.streams == Bytes()) return;
   if (const Bytes of_flows = on_all_paths(streams) - allotment.streams; of_flows > Bytes())
     take_dearest(streams, of_flows);
   if (streams[Path::kRotorRelayed] + streams[Path::kStatic] + streams[Path::kPacket] > Bytes()) {

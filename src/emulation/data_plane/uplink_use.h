@@ -21,7 +21,7 @@ Bytes held_for_slots(const Site& site, Rate direct_and_transit);
 class SlotWaits {
  public:
   // The references outlive this.
-  SlotWaits(const Site& site, const Paths& paths, TorId tor, Queueing& queueing);
+  SlotWaits(const Site& site, Paths& paths, TorId tor, Queueing& queueing);
 
   // `relay_wait` is the pair's own, which is worked out when it is first needed.
   void add(const Allotment& allotment, TorId dst, std::optional<Duration>& relay_wait);
@@ -30,7 +30,7 @@ class SlotWaits {
 
  private:
   const Site& site_;
-  const Paths& paths_;
+  Paths& paths_;
   TorId tor_;
   Queueing& queueing_;
   Duration hop_;

@@ -8,6 +8,8 @@ namespace {
 
 constexpr std::size_t kRowsAhead = 4;
 
+bool is_on_and_off(const PairDemand& pair) { return pair.share != kAlways; }
+
 }  // namespace
 
 Agent::Agent(const Site& site, HostId host, const TorQueues& queues, FlowReads& flows)
@@ -22,7 +24,7 @@ Agent::Agent(const Site& site, HostId host, const TorQueues& queues, FlowReads& 
       meter_(site, host),
       tors_(site.layout.tors_of(host).size()) {
   for (const TorId tor : site.layout.tors_of(host))
-    state(tor).passed_on = {.src = tor, .free_buffer = site.fabric.buffer};
+    passed_on_.push_back({.src = tor, .free_buffer = site.fabric.buffer});
 }
 
 void Agent::expect(std::span<const TrafficChange> changes) {
@@ -138,13 +140,13 @@ void Agent::plan_next_report(Time now, const DemandRow& row) {
   const Tor& tor = state(row.src);
   const Duration since_change = now - tor.changed_at;
   const Duration light_span = longest_counter_gap(site_.fabric);
-  const auto is_on_and_off = [](const PairDemand& pair) { return pair.share != kAlways; };
   if (since_change < 2 * kLongestRateMemory || row.congested || std::ranges::any_of(row.pairs, is_on_and_off))
     return report_after(now, row.src);
-  Time next =
-      since_change < 2 * (light_span + site_.fabric.control.report_period) ? now + light_span : kNever;
-  if (row.pairs != tor.passed_on.pairs || row.remainder != tor.passed_on.remainder ||
-      row.free_buffer != tor.passed_on.free_buffer)
+  const bool settles =
+      !meter_.is_settled(row.src) && since_change < 2 * (light_span + site_.fabric.control.report_period);
+  Time next = settles ? now + light_span : kNever;
+  if (row.pairs != passed_on(row.src).pairs || row.remainder != passed_on(row.src).remainder ||
+      row.free_buffer != passed_on(row.src).free_buffer)
     next = std::min({next, tor.refresh_at, now < tor.minor_change_at ? tor.minor_change_at : kNever});
   if (next != kNever) report_after(std::max(now, next - 1ns), row.src);
 }
@@ -156,21 +158,24 @@ bool Agent::passes_collector(Time now, const DemandRow& row) {
   };
   // The refreshes that a silent ToR has skipped would have brought nothing new.
   if (now >= tor.refresh_at + site_.fabric.control.report_period) tor.refresh_at = next_refresh();
-  RowChange change = compare_rows(site_.fabric, tor.passed_on.view(), row.view());
-  if (exact_rates_ && rates_differ(site_.fabric, tor.passed_on.view(), row.view()))
+  RowChange change = compare_rows(site_.fabric, passed_on(row.src).view(), row.view());
+  if (exact_rates_ && rates_differ(site_.fabric, passed_on(row.src).view(), row.view()))
     change = std::max(change, RowChange::kMinor);
   const RowChange least = now < tor.minor_change_at ? RowChange::kMajor : RowChange::kMinor;
-  if (change < least && now < tor.refresh_at) return false;
+  const bool passes = change >= least || now >= tor.refresh_at;
+  tor.free_buffer = row.free_buffer;
+  tor.is_known = passes && std::ranges::none_of(row.pairs, is_on_and_off);
+  if (!passes) return false;
   tor.minor_change_at = now + kPeriodsPerMinorChange * site_.fabric.control.report_period;
   tor.refresh_at = next_refresh();
-  if (queues_differ(site_.fabric, tor.passed_on.view(), row.view())) news_of_queues_at_ = now;
-  tor.passed_on.assign(row.view());
+  if (queues_differ(site_.fabric, passed_on(row.src).view(), row.view())) news_of_queues_at_ = now;
+  passed_on(row.src).assign(row.view());
   return true;
 }
 
 void Agent::expect_row(TorId tor) {
   meter_.expect(tor);
-  prefetch(std::span(&state(tor), 1));
+  prefetch(std::span(&passed_on(tor), 1));
 }
 
 void Agent::report_changes(Time now, std::vector<ReportOnItsWay>& sent) {
@@ -188,18 +193,33 @@ void Agent::report_changes(Time now, std::vector<ReportOnItsWay>& sent) {
   changes_due_ = next_urgent_report(site_, changes_due_, now);
 }
 
+bool Agent::is_unchanged(Time now, TorId tor) {
+  return state(tor).is_known && !meter_.has_news(now, tor) && now < state(tor).refresh_at &&
+         !queues_differ(site_.fabric, {.free_buffer = state(tor).free_buffer},
+                        {.free_buffer = queues_.free_buffer(tor)}) &&
+         !queues_.backlogged(tor);
+}
+
+void Agent::report(Time now, TorId tor) {
+  if (!is_unchanged(now, tor)) {
+    const DemandRow row = meter_.row(now, tor, queues_);
+    if (passes_collector(now, row)) rows_.add(row.view());
+    plan_next_report(now, row);
+  } else if (now < state(tor).changed_at + 2 * kLongestRateMemory) {
+    report_after(now, tor);
+  } else {
+    if (!meter_.is_settled(tor)) plan_next_report(now, passed_on(tor));
+    if (queues_.free_buffer(tor) != state(tor).free_buffer) report_after(state(tor).refresh_at - 1ns, tor);
+  }
+}
+
 void Agent::report_periodic(Time now, std::vector<ReportOnItsWay>& sent) {
   while (next_visit() <= now) {
-    for_each_ahead<kRowsAhead>(
-        visits_.take_due(), [&](const Visit& visit) { expect_row(visit.tor); },
-        [&](const Visit& visit) {
-          Time& report_at = state(visit.tor).report_at;
-          if (report_at != kTraceStart + visit.at) return;
-          report_at = kNever;
-          const DemandRow row = meter_.row(now, visit.tor, queues_);
-          if (passes_collector(now, row)) rows_.add(row.view());
-          plan_next_report(now, row);
-        });
+    for (const Visit& visit : visits_.take_due()) {
+      if (state(visit.tor).report_at != kTraceStart + visit.at) continue;
+      state(visit.tor).report_at = kNever;
+      report(now, visit.tor);
+    }
   }
   repeats_due_ = kNever;
   const std::int64_t repeats = std::exchange(repeats_, 0);

@@ -49,7 +49,8 @@ class Agent {
     Time report_at = kNever;  // Its next periodic report that could be news.
     Time minor_change_at = kLongAgo;
     Time refresh_at = kLongAgo;
-    DemandRow passed_on;
+    Bytes free_buffer;      // In its last row.
+    bool is_known = false;  // The leader has that row's rates, and none is on and off.
   };
   struct Visit {
     Duration at;  // Since kTraceStart.
@@ -57,6 +58,7 @@ class Agent {
   };
 
   Tor& state(TorId tor) { return tors_[tor.value - first_.value]; }
+  DemandRow& passed_on(TorId tor) { return passed_on_[tor.value - first_.value]; }
   [[nodiscard]] Time next_read() const;
   [[nodiscard]] Time next_visit() const;
   [[nodiscard]] Time next_periodic() const { return std::min(repeats_due_, next_visit()); }
@@ -67,6 +69,8 @@ class Agent {
   void note_change(Time now, TorId tor);
   void report_after(Time time, TorId tor);
   void plan_next_report(Time now, const DemandRow& row);
+  [[nodiscard]] bool is_unchanged(Time now, TorId tor);
+  void report(Time now, TorId tor);
   bool passes_collector(Time now, const DemandRow& row);
   void expect_row(TorId tor);
   void report_changes(Time now, std::vector<ReportOnItsWay>& sent);
@@ -87,6 +91,7 @@ class Agent {
   FeedCounters counters_;
   DemandMeter meter_;
   std::vector<Tor> tors_;
+  std::vector<DemandRow> passed_on_;
   std::deque<ArrivalEdge> edges_;  // That no read has shown.
   ArrivalBatch batch_;
   Time second_read_ = kNever;  // After one with edges, which it may have shown only in part.

@@ -173,6 +173,7 @@ void Cluster::add_fractions(Ledger& ledger) const {
       delivered.add(trickle);
     }
     accepted.add(host->senders().accepted_fraction());
+    delivered.add(host->senders().delivered_fraction());
     delivered.add(host->receivers().delivered_fraction());
   }
   ledger.accepted += accepted.take_whole();

@@ -147,6 +147,9 @@ Time Leader::watch_switches(Time now) {
       if (switches_.reported_at(spine) < now - site_.fabric.control.heartbeat())
         links_.take(now, spine, switches_.report(now, spine));
     }
+    // The heartbeats that are overdue would have left on time, and must not hold up this turn.
+    links_.advance(now, out_);
+    out_.messages.clear();
   }
   const Time due = links_.advance(now, out_);
   send_commands({});

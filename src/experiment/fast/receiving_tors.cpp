@@ -3,6 +3,11 @@
 #include "emulation/data_plane/allotment.h"
 
 namespace heliostat::fast {
+namespace {
+
+constexpr std::int64_t kRoundsAtOnce = 3;
+
+}  // namespace
 
 ReceivingTors::Load ReceivingTors::Load::of(const Inflow& inflow) {
   EnumArray<Path, BitRate> rates;
@@ -82,7 +87,12 @@ void ReceivingTors::run_until(Time now, Time sent_until, Time stepped_until) {
   now_ = now;
   tell_losses(kNever);
   for (LastHops* frames : std::exchange(frames_, {})) frames->hand_to(now, receivers_);
-  receivers_due_ = receivers_.advance(now, {});
+  // Flows are served some rounds in the past, and each visit to a pair before that is wasted.
+  if (now < advanced_at_ + kRoundsAtOnce * rounds_.length() && site_.fabric.servers_keep_up()) {
+    receivers_due_ = now;
+    return;
+  }
+  receivers_due_ = receivers_.advance(advanced_at_ = now, {});
 }
 
 void ReceivingTors::take_now(Time now, LastHops& frames) {

@@ -88,6 +88,7 @@ class ReceivingTors {
   LastHops steady_frames_;
   Time clock_ = rounds_.start_of(rounds_.number_at(kTraceStart));
   Time now_ = kTraceStart;  // As the receivers were last told.
+  Time advanced_at_ = kLongAgo;
   Time booked_until_ = kLongAgo;
   Time crowded_until_ = kLongAgo;
   Time receivers_due_ = kNever;

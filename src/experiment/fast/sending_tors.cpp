@@ -75,7 +75,9 @@ void SendingTors::prefetch_ahead(const auto& queue, auto&& tor_of) {
   prefetch(std::span(&paths_.uplinks(later), 1));
   prefetch(ports_of(later));
   links_.prefetch(index_of(later));
-  prefetch(std::span(state(tor_of(queue[kAhead])).pairs));
+  const Tor& sooner = state(tor_of(queue[kAhead]));
+  prefetch(std::span(sooner.pairs));
+  prefetch(std::span(sooner.overflows));
 }
 
 void SendingTors::play_instant(Time at) {
@@ -120,9 +122,16 @@ void SendingTors::change_rate(const TrafficChange& change) {
       pair->rotor_slots = static_cast<std::int32_t>(paths_.rotor_slots(change.src, change.dst));
     }
   }
+  const bool was_apart = is_apart(*pair);
   pair->rate += change.rate;
   tor.offered += change.rate;
-  changed_.add(change.src);
+  if (tor.stepped || !was_apart || !is_apart(*pair) || tor.pairs.size() == 1) {
+    changed_.add(change.src);
+    return;
+  }
+  change_on_circuits(change.at, tor, change.rate);
+  set_steady_sums(change.at, tor, tor.accepted.rate() + change.rate, tor.waiting);
+  if (pair->rate == BitRate()) tor.pairs.erase(pair);
 }
 
 void SendingTors::change_circuit(const CircuitChange& change) {
@@ -154,7 +163,10 @@ Bytes SendingTors::buffered(std::size_t index) const {
 void SendingTors::take_events(std::vector<Event>& events) {
   const Bytes bytes = steady_accepted_.take(clock_);
   ledger_.accepted += bytes;
-  if (bytes > Bytes()) events.emplace_back(BytesMoved{counted_until_, clock_, bytes});
+  const Bytes delivered = on_circuits_.take(clock_);
+  ledger_.delivered[Path::kCircuit] += delivered;
+  if (bytes + delivered > Bytes())
+    events.emplace_back(BytesMoved{counted_until_, clock_, bytes, {{delivered}}});
   counted_until_ = clock_;
   std::ranges::copy(accepted_in_steps_.take(), std::back_inserter(events));
 }

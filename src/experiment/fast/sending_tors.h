@@ -56,8 +56,10 @@ class SendingTors final : public TorQueues {
 
   // Enters in the ledger what has been accepted up to the last `end`, and adds the events that tell when.
   void take_events(std::vector<Event>& events);
-  // The fractions of bytes that the ledger lacks: of accepted bytes, and of those the ones that took no path.
+  // The fractions of bytes that the ledger lacks: of accepted bytes, of delivered ones, and of those that
+  // took no path.
   [[nodiscard]] const Volume& accepted_fraction() const { return steady_accepted_.fraction(); }
+  [[nodiscard]] const Volume& delivered_fraction() const { return on_circuits_.fraction(); }
   [[nodiscard]] const Volume& left_out_of_steps() const { return left_out_of_steps_; }
   void count_held(ByteCounter& held) const;
   // Sets what concerns buffers, and with `details` the ToRs' totals.
@@ -70,8 +72,11 @@ class SendingTors final : public TorQueues {
     std::uint16_t circuits = 0;
     std::int32_t rotor_slots = 0;
     BitRate rate;
-    EnumArray<Path, BitRate> sent;  // While the ToR is steady.
-    std::optional<Duration> relay_wait;
+  };
+  // What a pair of a steady ToR sends beyond its circuits.
+  struct Overflow {
+    TorId dst;
+    EnumArray<Path, BitRate> sent;
   };
   // Of a stepped ToR.
   struct Step {
@@ -84,8 +89,10 @@ class SendingTors final : public TorQueues {
     std::vector<TorId> ports;  // As the sender has been told.
   };
   struct Tor {
-    std::vector<Pair> pairs;  // In order of destination.
+    std::vector<Pair> pairs;          // In order of destination.
+    std::vector<Overflow> overflows;  // Likewise.
     BitRate offered;
+    BitRate on_circuits;  // While it is steady, and its receivers need not be told of that.
     bool stepped = false;
     bool has_had_flows = false;
     Time changed_at = kLongAgo;  // Its rates, its circuits or its state.
@@ -115,7 +122,12 @@ class SendingTors final : public TorQueues {
   bool allot_rates(Time at, TorId tor);
   void keep_steady(Time at, TorId tor);
   void leave_steady(Time at, TorId tor);
-  void set_paths(Time at, Pair& pair, const EnumArray<Path, BitRate>& sent);
+  void set_overflows(Time at, Tor& tor);
+  void change_on_circuits(Time at, Tor& tor, BitRate by);
+  // Whether its circuits carry all of the pair, so that it affects no other, and no receiver.
+  [[nodiscard]] bool is_apart(const Pair& pair) const {
+    return pair.rate <= (circuits_fit_ ? link_ * pair.circuits : BitRate());
+  }
   void set_steady_sums(Time at, Tor& tor, BitRate accepted, double waiting);
 
   // stepped_tors.cpp.
@@ -128,6 +140,9 @@ class SendingTors final : public TorQueues {
 
   const Site& site_;
   TorId first_;
+  BitRate link_ = in_bits(site_.fabric.link);
+  // No receiver can lack room for what circuits bring, so that counts as delivered here.
+  bool circuits_fit_ = site_.fabric.servers_keep_up();
   Ledger& ledger_;
   ReadSchedule reads_;
   Grain grain_;
@@ -155,12 +170,14 @@ class SendingTors final : public TorQueues {
   Time counted_until_ = kTraceStart;
   Volume left_out_of_steps_;
   RunningVolume steady_accepted_;
+  RunningVolume on_circuits_;
   double steady_waiting_ = 0;
   double steady_byte_nanos_ = 0;
   Time waiting_since_ = kTraceStart;
 
   // Scratch.
   std::vector<Allotment> allotments_;
+  std::vector<Overflow> overflows_;
   const TorRates* rates_ = nullptr;
   std::vector<ArrivalRun> runs_;
 };

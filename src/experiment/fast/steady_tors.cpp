@@ -16,11 +16,10 @@ bool SendingTors::allot_rates(Time at, TorId tor) {
   const Fabric& fabric = site_.fabric;
   if (state(tor).offered > in_bits(fabric.servers)) return false;
   rates_ = links_.at(index_of(tor), at).rates;
-  const BitRate link = in_bits(fabric.link);
   allotments_.clear();
   for (const Pair& pair : state(tor).pairs) {
     const Bytes offered(pair.rate.value);
-    const Bytes on_circuits(link.value * pair.circuits);
+    const Bytes on_circuits(link_.value * pair.circuits);
     if (offered <= on_circuits) continue;
     allotments_.push_back({.unserved = offered - on_circuits,
                            .rotor_slots = pair.rotor_slots,
@@ -36,21 +35,28 @@ bool SendingTors::allot_rates(Time at, TorId tor) {
 
 void SendingTors::keep_steady(Time at, TorId tor) {
   Tor& steady = state(tor);
-  const BitRate link = in_bits(site_.fabric.link);
   Queueing queueing;
   SlotWaits waits(site_, paths_, tor, queueing);
   Bytes direct;
   auto allotment = allotments_.begin();
-  for (Pair& pair : steady.pairs) {
-    EnumArray<Path, BitRate> sent{{pair.rate}};
-    if (pair.rate > link * pair.circuits) {
+  BitRate on_circuits;
+  overflows_.clear();
+  std::erase_if(steady.pairs, [](const Pair& pair) { return pair.rate == BitRate(); });
+  for (const Pair& pair : steady.pairs) {
+    const BitRate carried = std::min(pair.rate, link_ * pair.circuits);
+    on_circuits += carried;
+    if (is_apart(pair)) continue;
+    EnumArray<Path, BitRate>& sent = overflows_.emplace_back(pair.dst).sent;
+    if (pair.rate > carried) {
       for (const Path path : all_values<Path>()) sent[path] = BitRate(allotment->sent[path].value);
       direct += allotment->sent[Path::kRotorDirect];
-      waits.add(*allotment++, pair.dst, pair.relay_wait);
+      std::optional<Duration> relay_wait;
+      waits.add(*allotment++, pair.dst, relay_wait);
     }
-    set_paths(at, pair, sent);
+    sent[Path::kCircuit] = circuits_fit_ ? BitRate() : carried;
   }
-  std::erase_if(steady.pairs, [](const Pair& pair) { return pair.rate == BitRate(); });
+  set_overflows(at, steady);
+  if (circuits_fit_) change_on_circuits(at, steady, on_circuits - steady.on_circuits);
   waits.finish(paths_.uplinks(tor), kBitRateSpan, rates_->rotor_transit, false);
   set_steady_sums(at, steady, steady.offered, queueing.byte_nanos() / kBitRateSpan.count());
   Bytes& buffered = steady_buffered_[index_of(tor)];
@@ -60,17 +66,34 @@ void SendingTors::keep_steady(Time at, TorId tor) {
 }
 
 void SendingTors::leave_steady(Time at, TorId tor) {
-  for (Pair& pair : state(tor).pairs) set_paths(at, pair, {});
+  overflows_.clear();
+  set_overflows(at, state(tor));
+  change_on_circuits(at, state(tor), BitRate() - state(tor).on_circuits);
   set_steady_sums(at, state(tor), BitRate(), 0);
   steady_buffered_[index_of(tor)] = Bytes();
 }
 
-void SendingTors::set_paths(Time at, Pair& pair, const EnumArray<Path, BitRate>& sent) {
-  if (sent.items == pair.sent.items) return;
-  InflowChange change{at, pair.dst};
-  for (const Path path : all_values<Path>()) change.by[path] = sent[path] - pair.sent[path];
-  pair.sent = sent;
-  outlet_.send(change);
+// Tells the receivers how `overflows_` differ from the ToR's.
+void SendingTors::set_overflows(Time at, Tor& tor) {
+  static constexpr EnumArray<Path, BitRate> kNothing;
+  auto old = tor.overflows.begin();
+  for (auto fresh = overflows_.begin(); old != tor.overflows.end() || fresh != overflows_.end();) {
+    const bool has_old = old != tor.overflows.end() && (fresh == overflows_.end() || old->dst <= fresh->dst);
+    const bool has_fresh = fresh != overflows_.end() && (!has_old || fresh->dst == old->dst);
+    const TorId dst = has_old ? old->dst : fresh->dst;
+    const auto& before = has_old ? (old++)->sent : kNothing;
+    const auto& after = has_fresh ? (fresh++)->sent : kNothing;
+    if (before.items == after.items) continue;
+    InflowChange change{at, dst};
+    for (const Path path : all_values<Path>()) change.by[path] = after[path] - before[path];
+    outlet_.send(change);
+  }
+  tor.overflows = overflows_;
+}
+
+void SendingTors::change_on_circuits(Time at, Tor& tor, BitRate by) {
+  tor.on_circuits += by;
+  on_circuits_.change(at, by);
 }
 
 void SendingTors::set_steady_sums(Time at, Tor& tor, BitRate accepted, double waiting) {

@@ -18,7 +18,7 @@ void Switches::start(Time serve_from, bool lists_ports) {
   serve_from_ = serve_from;
   lists_ports_ = lists_ports;
   for (const SpineId spine : site_.fabric.spines(SpineKind::kDemandAware))
-    timers_.push({serve_from, spine, kNoTor, Timer::Kind::kAnswer});
+    set_timer(serve_from, spine, kNoTor, Timer::Kind::kAnswer);
 }
 
 void Switches::prepare(Time at, std::span<const Circuit> circuits) {
@@ -34,11 +34,11 @@ void Switches::prepare(Time at, std::span<const Circuit> circuits) {
 // A command that moves nothing is a question.
 void Switches::command(Time at, Time prepared_at, SpineId spine, const SwitchCommand& command) {
   state(spine).commands.emplace_back(at, command.stamp);
-  if (command.changes.empty()) return timers_.push({at, spine, kNoTor, Timer::Kind::kAnswer});
+  if (command.changes.empty()) return set_timer(at, spine, kNoTor, Timer::Kind::kAnswer);
   rewire(at, prepared_at, spine, command);
   for (const Change& change : command.changes) {
     if (const Time cleared_at = state(spine).ports[change.src].sender_free_at; change.dst == kNoTor)
-      timers_.push({std::max(at, cleared_at), spine, kNoTor, Timer::Kind::kCleared});
+      set_timer(std::max(at, cleared_at), spine, kNoTor, Timer::Kind::kCleared);
   }
 }
 
@@ -132,11 +132,11 @@ void Switches::move(Time at, Time prepared_at, Epoch epoch, const Circuit& circu
   if (optics.duplex && far_end.grant == Grant::kAwaited && far_end.epoch == epoch) {
     port.confirm_at = far_end.confirm_at = std::max(port.confirm_at, far_end.confirm_at);
     far_end.times.dark = far_end.confirm_at - turns_at;
-    timers_.push({far_end.confirm_at, circuit.spine, circuit.dst});
+    set_timer(far_end.confirm_at, circuit.spine, circuit.dst);
   }
   port.way = way_to(circuit.src);
   port.times = {turns_at - asked_at, port.confirm_at - turns_at, asked_at, prepared};
-  timers_.push({port.confirm_at, circuit.spine, circuit.src});
+  set_timer(port.confirm_at, circuit.spine, circuit.src);
   last_move_ends_ = std::max(last_move_ends_, port.confirm_at);
 }
 
@@ -181,7 +181,7 @@ void Switches::note_news(Time at, SpineId spine) {
   Spine& all = state(spine);
   if (all.news_at != kNever) return;
   all.news_at = std::max(at, all.reported_at + site_.fabric.control.batch * kBatchesPerStatus);
-  timers_.push({all.news_at, spine, kNoTor, Timer::Kind::kNews});
+  set_timer(all.news_at, spine, kNoTor, Timer::Kind::kNews);
 }
 
 SwitchStatus Switches::report(Time now, SpineId spine) {
@@ -229,11 +229,17 @@ void Switches::take_changes(Time end, HostId host, std::vector<CircuitChange>& c
   });
 }
 
-Time Switches::next_due() const { return timers_.empty() ? kNever : timers_.top().at; }
+Time Switches::next_due() const {
+  return timers_.next_due() == Duration::max() ? kNever : Time(timers_.next_due());
+}
 
 void Switches::step() {
-  const auto [at, spine, src, kind] = timers_.top();
-  timers_.pop();
+  for (const Timer& timer : timers_.take_due()) ring(timer);
+}
+
+void Switches::ring(const Timer& timer) {
+  const auto [due, spine, src, kind] = timer;
+  const Time at(due);
   const Spine& all = state(spine);
   if (kind == Timer::Kind::kConfirm) {
     if (all.ports[src].grant == Grant::kAwaited && all.ports[src].confirm_at == at) confirm(spine, src);

@@ -5,6 +5,7 @@
 #include <queue>
 
 #include "base/random.h"
+#include "emulation/feeders/agenda.h"
 #include "experiment/fast/changes.h"
 #include "fabric/matching.h"
 #include "protocol/node.h"
@@ -37,10 +38,10 @@ class Switches {
   void command(Time at, Time prepared_at, SpineId spine, const SwitchCommand& command);
 
   // Whether any move or message is under way.
-  [[nodiscard]] bool busy() const { return !timers_.empty() || !statuses_.empty(); }
+  [[nodiscard]] bool busy() const { return next_due() != kNever || !statuses_.empty(); }
   [[nodiscard]] Time last_move_ends() const { return last_move_ends_; }
   [[nodiscard]] Time next_due() const;
-  // Does the one thing that is due then. Every message that arrives by then must have been sent.
+  // Does all that is due then. Every message that arrives by then must have been sent.
   void step();
 
   std::deque<Status>& statuses() { return statuses_; }
@@ -94,12 +95,10 @@ class Switches {
   struct Timer {
     enum class Kind : std::uint8_t { kConfirm, kCleared, kNews, kAnswer };
 
-    Time at;
+    Duration at;  // Since the epoch.
     SpineId spine;
     TorId src;
     Kind kind = Kind::kConfirm;
-
-    friend auto operator<=>(const Timer&, const Timer&) = default;
   };
 
   Spine& state(SpineId spine) { return spines_[spine.value - first_spine_]; }
@@ -117,6 +116,10 @@ class Switches {
   Time take_fibre(const Circuit& circuit);
   // Returns when all of them have turned.
   Time turn_mirrors(Time ready_at, const Circuit& circuit);
+  void set_timer(Time at, SpineId spine, TorId src, Timer::Kind kind = Timer::Kind::kConfirm) {
+    timers_.push({at.time_since_epoch(), spine, src, kind});
+  }
+  void ring(const Timer& timer);
   void confirm(SpineId spine, TorId src);
   void unsettle(Time at, SpineId spine, TorId src);
   void note_news(Time at, SpineId spine);
@@ -131,7 +134,7 @@ class Switches {
   std::vector<Spine> spines_;
   boost::unordered_flat_map<DeviceId, Device> devices_;
   boost::unordered_flat_map<BundleId, Bundle> bundles_;
-  std::priority_queue<Timer, std::vector<Timer>, std::greater<>> timers_;
+  Agenda<Timer> timers_;
   std::deque<Status> statuses_;
   IdVector<HostId, std::vector<CircuitChange>> changes_;
   std::vector<Circuit> moving_;  // Scratch.

@@ -37,7 +37,8 @@ Result<Trial> try_scale(const CapacitySearch& search, const CapacityCandidate& c
 
   RehearsalOptions options = search.rehearsal;
   options.engine = engine;
-  options.threads = thread_count(experiment.layout, 0, std::max<std::size_t>(threads, 1));
+  threads = std::max<std::size_t>(threads, 1);
+  options.threads = engine == Engine::kFast ? threads : thread_count(experiment.layout, 0, threads);
   options.name = fmt::format("{} at {} times", candidate.name, scale);
   options.stop_when = [&](Duration elapsed, const ByteTotals& totals) {
     const Bytes dropped = totals.all_dropped();
@@ -132,12 +133,22 @@ class CandidateSearch {
 
   // The slowest flow's time does not rise steadily with the load, as it depends on which flows get circuits.
   Result<> leave_ragged_edge() {
-    while (const std::optional<double> scale = untried_scale_near_answer(trials_, search_.load.scales)) {
-      if (threads_() == 0) break;
-      HELIO_TRY(try_load(*scale));
+    for (auto scales = untried_near_answer(); !scales.empty() && threads_() > 0;
+         scales = untried_near_answer()) {
+      HELIO_TRY(try_loads(scales));
       HELIO_TRY(find_edge());
     }
     return {};
+  }
+
+  // Those that are still to try if each is carried. The full engine takes one at a time anyway.
+  [[nodiscard]] std::vector<double> untried_near_answer() const {
+    std::vector<double> scales;
+    for (Trials hoped = trials_; const auto scale = untried_scale_near_answer(hoped, search_.load.scales);) {
+      hoped.all.push_back({.scale = scales.emplace_back(*scale)});
+      if (engine_ == Engine::kFull) break;
+    }
+    return scales;
   }
 
   // The full engine's verdict replaces the fast one's on either side of the answer, until it has given both.
@@ -159,12 +170,13 @@ class CandidateSearch {
 
   Result<> try_load(double scale) { return try_loads({scale}); }
 
-  // The full engine takes too much memory for many rehearsals to run side by side.
+  // The full engine takes too much memory for many rehearsals to run side by side. A few trials too many
+  // share the cores, which is quicker than a round of their own.
   Result<> try_loads(const std::vector<double>& scales) {
     const std::size_t cores = std::max<std::size_t>(threads_(), 1);
     const std::size_t at_once = engine_ == Engine::kFast ? cores : 1;
     for (std::span left = scales; !left.empty() && threads_() > 0;) {
-      std::vector<Result<Trial>> batch(std::min(at_once, left.size()));
+      std::vector<Result<Trial>> batch(left.size() <= at_once * 3 / 2 ? left.size() : at_once);
       ThreadPool(batch.size(), 0ns).run(batch.size(), [&](std::size_t index) {
         batch[index] = try_scale(search_, candidate_, left[index], engine_, cores / batch.size());
       });

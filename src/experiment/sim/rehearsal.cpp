@@ -39,7 +39,9 @@ class Progress {
 
 Result<Json> rehearse_fast(const Experiment& experiment, const RehearsalOptions& options) {
   Progress progress(options.name);
-  const std::size_t threads = thread_count(experiment.layout, options.threads, usable_cores());
+  // It shares only the windows that have enough work, so spare threads cost nothing.
+  const std::size_t threads =
+      options.threads == 0 ? usable_cores() : std::min(options.threads, usable_cores());
   return fast::rehearse(experiment, options.seed, threads, [&](Duration done, const ByteTotals& totals) {
     progress.show(done, experiment.trace.length());
     return options.stop_when && options.stop_when(done, totals);

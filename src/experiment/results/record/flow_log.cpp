@@ -1,5 +1,7 @@
 #include "experiment/results/record/flow_log.h"
 
+#include <fmt/compile.h>
+
 #include "base/id_limits.h"
 #include "experiment/results/distribution.h"
 #include "protocol/traffic.h"
@@ -33,9 +35,14 @@ Result<Json> FlowLog::commit(const Trace& trace, JobLog& jobs) {
     const std::int64_t taken_us = done ? whole_us(finishes.back().at) : Distribution::kInfinite;
     completions.add(taken_us);
     jobs.add_flow(entry.job, done ? entry.at + (taken_us * 1us) : Duration::max());
-    file_.print("{},{},{},{},{},{}\n", line_in_file(entry.line), entry.src,
-                is_tor(entry.dst) ? fmt::to_string(entry.dst) : "*", entry.bytes.value, whole_us(entry.at),
-                done ? fmt::to_string(taken_us) : "");
+    std::array<char, 128> text;  // Four 64-bit numbers and two ToRs need 96.
+    char* end = fmt::format_to(text.data(), FMT_COMPILE("{},{},"), line_in_file(entry.line), entry.src.value);
+    end = is_tor(entry.dst) ? fmt::format_to(end, FMT_COMPILE("{}"), entry.dst.value)
+                            : fmt::format_to(end, "*");
+    end = fmt::format_to(end, FMT_COMPILE(",{},{},"), entry.bytes.value, whole_us(entry.at));
+    if (done) end = fmt::format_to(end, FMT_COMPILE("{}"), taken_us);
+    *end++ = '\n';
+    file_.write({text.data(), end});
     return {};
   }));
   HELIO_TRY(file_.commit());

@@ -5,6 +5,12 @@ namespace {
 
 constexpr std::int64_t kStaleAfterUs = 100'000;
 
+// An agenda takes no negative times, and these are whole microseconds, of any size that a file may give.
+constexpr std::int64_t kEarliestUs = -(std::int64_t{1} << 61);
+Duration key_of(std::int64_t at_us) {
+  return Duration(std::clamp(at_us, kEarliestUs, -kEarliestUs) - kEarliestUs);
+}
+
 }  // namespace
 
 Sweep::Sweep(const Fabric& fabric, const Trace& trace, TorId first, TorId end, const ScoreOptions& options)
@@ -29,7 +35,7 @@ void Sweep::add(std::span<const CircuitRow> rows) {
     tally_.circuits += row.up_us >= 0 ? 1 : 0;
     timeline.last_needed_us = row.needed_us;
     endings_.push(
-        {.at_us = row.down_us,
+        {.at = key_of(row.down_us),
          .amount = timeline.carried_each,
          .pair = pair,
          .is_circuit = true,
@@ -58,7 +64,7 @@ void Sweep::start_traffic_up_to(std::int64_t at_us) {
     if (row.duration == 0s || row.dst == kAllTors || excluded(pair)) continue;
     const FineRate rate = fine_rate(row);
     open(pair, whole_us(row.start)).rate += rate;
-    endings_.push({.at_us = whole_us(row.start + row.duration), .amount = rate, .pair = pair});
+    endings_.push({.at = key_of(whole_us(row.start + row.duration)), .amount = rate, .pair = pair});
   }
 }
 
@@ -73,16 +79,21 @@ PairTimeline& Sweep::open(Pair pair, std::int64_t at_us) {
 }
 
 void Sweep::end_before(std::int64_t at_us) {
-  for (; !endings_.empty() && endings_.top().at_us < at_us; endings_.pop()) end(endings_.top());
+  while (endings_.next_due() != Duration::max() && endings_.next_due().count() + kEarliestUs < at_us) {
+    due_ = endings_.take_due();
+    std::ranges::sort(due_);
+    for (const Ending& ending : due_) end(ending);
+  }
 }
 
 void Sweep::end(const Ending& ending) {
+  const std::int64_t at_us = ending.at.count() + kEarliestUs;
   const auto entry = pairs_.find(ending.pair);
   PairTimeline& timeline = entry->second;
-  timeline.advance(ending.at_us, link_, ended_);
+  timeline.advance(at_us, link_, ended_);
   const bool was_due = timeline.due(link_) > 0;
   if (!ending.is_circuit) timeline.rate -= ending.amount;
-  if (was_due && timeline.due(link_) == 0) note_due(ending.pair, ending.at_us);
+  if (was_due && timeline.due(link_) == 0) note_due(ending.pair, at_us);
   if (ending.is_circuit) {
     --timeline.lit;
     const Microbits carried = timeline.carried_each - ending.amount;

@@ -1,9 +1,9 @@
 #pragma once
 
 #include <array>
-#include <queue>
 #include <span>
 
+#include "emulation/feeders/agenda.h"
 #include "experiment/results/score/scorer.h"
 #include "experiment/results/score/tally.h"
 
@@ -27,7 +27,7 @@ class Sweep {
 
   // The end of a trace row or of a circuit.
   struct Ending {
-    std::int64_t at_us = 0;
+    Duration at{};        // See key_of().
     __int128 amount = 0;  // A row's rate, or the pair's `carried_each` when a circuit came up.
     Pair pair;
     bool is_circuit = false;
@@ -56,7 +56,8 @@ class Sweep {
   std::unique_ptr<TraceCursor> traffic_;
   std::optional<TraceRow> next_traffic_;
   boost::unordered_flat_map<Pair, PairTimeline> pairs_;
-  std::priority_queue<Ending, std::vector<Ending>, std::greater<>> endings_;
+  Agenda<Ending> endings_;
+  std::vector<Ending> due_;  // Scratch.
   std::vector<ScoredNeed> ended_;
   // When pairs ceased to be due a circuit: lately, and in the stretch before that.
   std::array<boost::unordered_flat_map<Pair, std::int64_t>, 2> due_until_us_;
