@@ -7,15 +7,18 @@ namespace {
 class ExplainPair final : public OperatorCommand {
  public:
   Usage usage() override {
-    return reading({.words = "explain",
-                    .summary = "Say why a pair of ToRs has or lacks a circuit right now",
-                    .options = {{"SRC", &src_, "Sending ToR", true}, {"DST", &dst_, "Receiving ToR", true}},
-                    .examples = {"heliostat explain 3 17"}});
+    return reading(
+        {.words = "explain",
+         .summary = "Say why a pair of ToRs has or lacks a circuit now, or what it had earlier",
+         .options = {{"SRC", &src_, "Sending ToR", true},
+                     {"DST", &dst_, "Receiving ToR", true},
+                     {"--at", &at_, "A time in the past: a span such as -90s, -10m or -2h, or Unix time"}},
+         .examples = {"heliostat explain 3 17", "heliostat explain 3 17 --at -10m"}});
   }
 
   Result<> run() override {
     const Cluster cluster = HELIO_TRY(cluster_.load());
-    const Explain pair = HELIO_TRY(explain_request(cluster.site->fabric, src_, dst_));
+    const Explain pair = HELIO_TRY(explain_request(cluster.site->fabric, src_, dst_, at_, date_now()));
     const OperatorReply reply = HELIO_TRY(call_controller(cluster, pair, call_));
     if (json_ || reply.outcome != Outcome::kDone) return present(reply, "");
     fmt::print("{}\n", reply.text);
@@ -25,6 +28,7 @@ class ExplainPair final : public OperatorCommand {
  private:
   std::int64_t src_ = 0;
   std::int64_t dst_ = 0;
+  std::string at_;
 };
 
 const RegisterCommand<ExplainPair> kRegisteredExplainPair;

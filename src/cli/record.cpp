@@ -81,8 +81,13 @@ class RecordCommand final : public OperatorCommand {
 
   Result<> run() override {
     const Cluster cluster = HELIO_TRY(cluster_.load());
-    const OperatorReply shown = HELIO_TRY(call_controller(cluster, ShowStatus{}, call_));
-    if (!shown.status) return present(shown, "");
+    // The call waits out an election, and says why there is no leader.
+    const OperatorReply led = HELIO_TRY(call_controller(cluster, ShowWiring{}, call_));
+    if (led.outcome != Outcome::kDone) return present(led, "");
+    Survey survey = status_survey(replicas_of(cluster));
+    HELIO_TRY(conduct(cluster, survey));
+    const ControllerStatus* status = best_status(*cluster.site, replicas_of(cluster), survey);
+    if (status == nullptr || !status->leading) return failed("the leader has just been lost. Try again");
     HELIO_TRY(Recording::make_room(out_));
     TraceWriter trace = HELIO_TRY(TraceWriter::create(Recording{out_}.trace_file()));
     DemandFollower follower(*cluster.site, [&](const TraceRow& row) { return trace.write(row); });
@@ -101,15 +106,16 @@ class RecordCommand final : public OperatorCommand {
     const Time start = clock_now();
     const OperatorReply reply = call.result().value_or(OperatorReply{.outcome = Outcome::kUnknown});
     if (!reply.wiring) return present(reply, "");
-    Recording recording = HELIO_TRY(recording_of(cluster.site->fabric, *shown.status, *reply.wiring));
+    Recording recording = HELIO_TRY(recording_of(cluster.site->fabric, *status, *reply.wiring));
     recording.folder = out_;
 
+    fmt::print(stderr, "Recording for {} s. Ctrl-C ends it sooner, and keeps it.\n", seconds_);
     follower.begin(start);
     follower.end_at(start + std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds_)));
     HELIO_TRY(runtime->run(follower, caught_up));
     HELIO_TRY(follower.finish());
     HELIO_TRY(trace.commit());
-    return conclude(recording, *shown.status, follower, trace.totals());
+    return conclude(recording, *status, follower, trace.totals());
   }
 
  private:

@@ -118,7 +118,7 @@ class ThreadedPlanner final : public Planner {
   void follow(Time now, std::span<const Change> changes) override {
     add_input(&Planner::follow, now, std::vector(changes.begin(), changes.end()));
   }
-  [[nodiscard]] std::string explain(Time now, TorId src, TorId dst) override {
+  [[nodiscard]] Explanation explain(Time now, TorId src, TorId dst) override {
     if (!has_answer(src, dst)) return Interruption(*this)->explain(now, src, dst);
     return std::exchange(question_, nullptr)->answer;
   }
@@ -172,7 +172,7 @@ class ThreadedPlanner final : public Planner {
   struct Question {
     TorId src;
     TorId dst;
-    std::string answer;
+    Explanation answer;
     std::atomic<bool> answered = false;
   };
 

@@ -41,7 +41,7 @@ class DemandTableTest : public testing::Test {
     const std::unique_ptr<Planner> planner = make_planner(site_.fabric, wiring, now_);
     table_.feed(now_, planner.get());
     table_.feed(now_, nullptr);
-    return planner->explain(now_, TorId(1), TorId(6));
+    return planner->explain(now_, TorId(1), TorId(6)).text;
   }
 
   // What a new leader would say of a circuit that ToR 1 sends on.

@@ -44,7 +44,7 @@ class PlannedAhead final : public Planner {
   void follow(Time /*now*/, std::span<const Change> /*changes*/) override {}
   [[nodiscard]] std::size_t target_left() const override { return left; }
   [[nodiscard]] bool holds_earlier_moves() const override { return returned_ < stages_; }
-  [[nodiscard]] std::string explain(Time /*now*/, TorId /*src*/, TorId /*dst*/) override { return {}; }
+  [[nodiscard]] Explanation explain(Time /*now*/, TorId /*src*/, TorId /*dst*/) override { return {}; }
 
   std::set<Circuit> told_lit;
   std::size_t left = 0;

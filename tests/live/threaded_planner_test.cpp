@@ -63,7 +63,8 @@ TEST_F(ThreadedPlannerTest, ReturnsEveryStageInOrderAsDemandMoves) {
     demand_ring(step);
     plan_until([&] { return ring_circuits(step) == 2 * kTors; });
   }
-  EXPECT_THAT(planner_->explain(clock_now(), TorId(0), TorId(20)), testing::HasSubstr("earns 2 circuits"));
+  EXPECT_THAT(planner_->explain(clock_now(), TorId(0), TorId(20)).text,
+              testing::HasSubstr("earns 2 circuits"));
 }
 
 TEST_F(ThreadedPlannerTest, ATargetIsLeftUntilTheStageThatCarriesItHasBeenReturned) {
@@ -122,7 +123,8 @@ TEST_F(ThreadedPlannerTest, AQueuedRowDoesNotOutliveItsTorsDeath) {
   planner_->set_demand(clock_now(), std::array{row.view()});
   planner_->set_gone(clock_now(), TorId(0));
   planner_->set_stale(TorId(0), false);
-  EXPECT_THAT(planner_->explain(clock_now(), TorId(0), TorId(1)), testing::HasSubstr("reports 0.0 Gb/s"));
+  EXPECT_THAT(planner_->explain(clock_now(), TorId(0), TorId(1)).text,
+              testing::HasSubstr("reports 0.0 Gb/s"));
 }
 
 TEST_F(ThreadedPlannerTest, ItsOwnThreadAnswersAQuestionFromTheRowsBeforeIt) {
@@ -131,13 +133,14 @@ TEST_F(ThreadedPlannerTest, ItsOwnThreadAnswersAQuestionFromTheRowsBeforeIt) {
     EXPECT_FALSE(planner_->can_explain(clock_now(), TorId(0), TorId(step)));
     plan_until([&] { return planner_->can_explain(clock_now(), TorId(0), TorId(step)); });
     demand_ring(step + 1);
-    EXPECT_THAT(planner_->explain(clock_now(), TorId(0), TorId(step)), testing::HasSubstr("190.0 Gb/s"));
+    EXPECT_THAT(planner_->explain(clock_now(), TorId(0), TorId(step)).text, testing::HasSubstr("190.0 Gb/s"));
   }
 }
 
 TEST_F(ThreadedPlannerTest, AnInterruptionSeesTheRowsBeforeIt) {
   demand_ring(3);
-  EXPECT_THAT(planner_->explain(clock_now(), TorId(kTors - 1), TorId(2)), testing::HasSubstr("190.0 Gb/s"));
+  EXPECT_THAT(planner_->explain(clock_now(), TorId(kTors - 1), TorId(2)).text,
+              testing::HasSubstr("190.0 Gb/s"));
 }
 
 TEST(PlannerNews, KeepsItsOrderWhenItIsTakenInParts) {
@@ -147,7 +150,7 @@ TEST(PlannerNews, KeepsItsOrderWhenItIsTakenInParts) {
   const auto rows_known = [&] {
     std::int64_t known = 0;
     for (const TorId src : id_range<TorId>(0, 16))
-      known += planner->explain(Time(), src, TorId(31)).contains("earns 2 circuits") ? 1 : 0;
+      known += planner->explain(Time(), src, TorId(31)).text.contains("earns 2 circuits") ? 1 : 0;
     return known;
   };
   PlannerNews news;

@@ -10,6 +10,7 @@
 #include "control/controller/cluster/switch_quorum.h"
 #include "control/controller/cluster/token_guard.h"
 #include "control/controller/cluster/voter_upkeep.h"
+#include "control/controller/live/circuit_history.h"
 #include "control/controller/live/guess_metrics.h"
 #include "control/controller/live/rollout.h"
 #include "control/controller/live/stage_times.h"
@@ -70,6 +71,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
         machines_(boot.replica_machines),
         planners_(std::move(planners)),
         state_(site.fabric),
+        history_(date_(boot.now), state_.wiring()),
         demand_(site, std::move(forecasts)),
         notices_(id, state_.notices(), demand_.forecasts(), date_),
         keyring_(site, boot) {}
@@ -159,6 +161,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
     }
     account_for_applied();
     waiting_.serve([&](NodeId from, Message& message) { return try_to_take(now, from, message, out); });
+    if (history_.is_searching()) next = now;
     next = std::min(next, demand_.look_ahead(now, state_.fabric().planner.policy));
     keyring_.publish(raft_, state_.facts().keyring, out);
     raft_.compact(*this);
@@ -267,6 +270,15 @@ class Controller final : public Node, private StateMachine, private Proposer {
   bool try_to_take(Time now, NodeId from, Message& message, Outbox& out) {
     const auto* request = std::get_if<OperatorRequest>(&message);
     const auto* pair = request != nullptr ? std::get_if<Explain>(&request->body) : nullptr;
+    if (pair != nullptr && pair->at) {
+      std::optional<CircuitHistory::Answer> answer = history_.look_up(pair->src, pair->dst, *pair->at);
+      if (!answer) return false;
+      out.send(from, OperatorReply{.id = request->id,
+                                   .outcome = answer->known ? Outcome::kDone : Outcome::kInvalid,
+                                   .text = std::move(answer->text),
+                                   .pair = std::move(answer->facts)});
+      return true;
+    }
     if (pair != nullptr && leader_ && !leader_->rollout.can_explain(now, pair->src, pair->dst)) return false;
     if (!demand_.forecasts().reserve()) return false;
     take(now, from, message, out);
@@ -297,11 +309,14 @@ class Controller final : public Node, private StateMachine, private Proposer {
   }
 
   void account_for_applied() {
+    if (applied_.empty()) return;
+    const Duration to_date = date_(turn_.now) - turn_.now;
     for (auto& [event, proposed_here] : applied_) {
       if (proposed_here) {
         times_.committed(event);
         event.guesses = demand_.count_lit(event.stage);
       }
+      history_.add(event.proposed_at + to_date, event.stage);
       events_.add(std::move(event));
     }
     applied_.clear();
@@ -396,6 +411,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
     end_lost_leadership(*turn_.out);
     account_for_applied();
     HELIO_TRY(restore_snapshot(snapshot, site_.id_limits(), state_));
+    history_ = CircuitHistory(date_(turn_.now), state_.wiring());
     progress_at_ = turn_.now;
     settings_ = list_settings(state_.fabric());
     notices_.restored();
@@ -441,8 +457,8 @@ class Controller final : public Node, private StateMachine, private Proposer {
       if (reply.text.empty()) reply.text = leader_->rollout.spare_switch(now, client, spare->spine);
       if (!reply.text.empty()) reply.outcome = Outcome::kRefused;
     } else if (const auto* pair = std::get_if<Explain>(&request.body)) {
-      reply.text = leader_->rollout.explain(now, pair->src, pair->dst) +
-                   leader_->reservations.explain(now, pair->src, pair->dst);
+      leader_->rollout.explain(now, pair->src, pair->dst, reply);
+      reply.text += leader_->reservations.explain(now, pair->src, pair->dst);
       if (!leader_->quorum.refusal(now).empty() && may_be_superseded(now, raft_, leader_->quorum))
         reply = {.id = request.id, .outcome = Outcome::kRefused, .text = refusal(now), .fenced = true};
     } else {
@@ -525,6 +541,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
   PlannerMaker planners_;
   std::vector<Setting> settings_ = list_settings(site_.fabric);
   CommittedState state_;
+  CircuitHistory history_;
   DemandTable demand_;
   NoticeKeeper notices_;
   KeyringKeeper keyring_;

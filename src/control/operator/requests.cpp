@@ -1,7 +1,29 @@
 #include "control/operator/requests.h"
 
+#include <charconv>
+
 namespace heliostat {
 namespace {
+
+Result<Time> past_time(std::string_view text, Time now) {
+  using Seconds = std::chrono::duration<double>;
+  constexpr auto kUnits = std::to_array<std::pair<std::string_view, Duration>>(
+      {{"ms", 1ms}, {"s", 1s}, {"m", 60s}, {"h", 1h}, {"d", 24h}});
+  double number = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), number);
+  const std::string_view suffix(end, text.end());
+  const auto* unit = std::ranges::find(kUnits, suffix, [](const auto& each) { return each.first; });
+  const bool is_span = text.starts_with('-');
+  if (error != std::errc() || !std::isfinite(number) || (is_span ? unit == kUnits.end() : !suffix.empty()))
+    return bad_input(
+        "`at` must be a span before now, such as -500ms, -90s, -10m, -2h or -1d, or Unix time in seconds");
+  const Seconds ago =
+      is_span ? -number * Seconds(unit->second) : Seconds(now.time_since_epoch()) - Seconds(number);
+  if (ago < 0s || ago > now.time_since_epoch()) return bad_input("`at` must be a time between 1970 and now");
+  return now - std::chrono::round<Duration>(ago);
+}
+
+}  // namespace
 
 Result<TorId> tor_id(const Fabric& fabric, std::int64_t number) {
   if (number < 0 || std::cmp_greater_equal(number, fabric.tors))
@@ -9,11 +31,11 @@ Result<TorId> tor_id(const Fabric& fabric, std::int64_t number) {
   return TorId(number);
 }
 
-}  // namespace
-
-Result<Explain> explain_request(const Fabric& fabric, std::int64_t src, std::int64_t dst) {
-  const Explain pair{HELIO_TRY(tor_id(fabric, src)), HELIO_TRY(tor_id(fabric, dst))};
+Result<Explain> explain_request(const Fabric& fabric, std::int64_t src, std::int64_t dst, std::string_view at,
+                                Time now) {
+  Explain pair{HELIO_TRY(tor_id(fabric, src)), HELIO_TRY(tor_id(fabric, dst))};
   if (pair.src == pair.dst) return bad_input("a ToR needs no circuit to itself");
+  if (!at.empty()) pair.at = HELIO_TRY(past_time(at, now));
   return pair;
 }
 

@@ -6,7 +6,10 @@
 
 namespace heliostat {
 
-Result<Explain> explain_request(const Fabric& fabric, std::int64_t src, std::int64_t dst);
+Result<TorId> tor_id(const Fabric& fabric, std::int64_t number);
+// `at` is empty, a Unix time in seconds, or a span before the date `now`, such as -10m.
+Result<Explain> explain_request(const Fabric& fabric, std::int64_t src, std::int64_t dst,
+                                std::string_view at = "", Time now = {});
 // To pin the circuit, or else to unpin it.
 Result<SetPins> pin_request(const Fabric& fabric, bool pin, std::int64_t spine, std::int64_t src,
                             std::int64_t dst);

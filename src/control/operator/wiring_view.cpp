@@ -22,6 +22,28 @@ Json pairs_on(SpineId spine, const auto& circuits) {
 
 std::string count_of(const Json& pairs) { return pairs.is_null() ? "?" : std::to_string(pairs.size()); }
 
+template <class T>
+Json or_null(const std::optional<T>& value, const auto& shown) {
+  return value ? Json(shown(*value)) : Json();
+}
+
+Json pair_json(const PairFacts& facts) {
+  const auto unix_time = [](Time at) { return static_cast<double>(whole_us(at.time_since_epoch())) / 1e6; };
+  Json circuits = Json::array();
+  for (const PairCircuit& circuit : facts.circuits) {
+    circuits.push_back({{"spine", circuit.spine.value},
+                        {"lit", or_null(circuit.lit, std::identity())},
+                        {"pinned", or_null(circuit.pinned, std::identity())},
+                        {"since", or_null(circuit.since, unix_time)},
+                        {"until", or_null(circuit.until, unix_time)}});
+  }
+  return {{"gbps", or_null(facts.demand, gbps_json)},
+          {"threshold_gbps", or_null(facts.threshold, gbps_json)},
+          {"circuits_wanted", or_null(facts.circuits_wanted, std::identity())},
+          {"circuits", std::move(circuits)},
+          {"history_since", or_null(facts.history_since, unix_time)}};
+}
+
 }  // namespace
 
 void ask_for_optics(const Site& site, Survey& survey) {
@@ -63,6 +85,8 @@ std::string wiring_text(const Json& wiring, bool every_circuit) {
   return text;
 }
 
+Json gbps_json(Rate rate) { return static_cast<double>(rate.value) / static_cast<double>(gbps(1).value); }
+
 Json blocked_json(const std::vector<BlockedChange>& blocked) {
   Json all = Json::array();
   for (const auto& [change, why] : blocked) {
@@ -79,6 +103,7 @@ Json outcome_json(const OperatorReply& reply) {
   if (reply.outcome == Outcome::kRefused || reply.outcome == Outcome::kInvalid)
     answer["reason"] = name_of(reply.reason);
   if (reply.reservations.size() == 1) answer["reservation"] = reservations_json(reply.reservations).front();
+  if (reply.pair) answer.update(pair_json(*reply.pair));
   return answer;
 }
 

@@ -74,19 +74,30 @@ std::string describe_demand(const Board& board, Worth bar, TorPair pair) {
 
 }  // namespace
 
-std::string describe_pair(const Board& board, Worth bar, TorPair pair, SpineSet reaching) {
-  std::string text = describe_demand(board, bar, pair);
+Explanation describe_pair(const Board& board, Worth bar, TorPair pair, SpineSet reaching) {
+  Explanation answer{.text = describe_demand(board, bar, pair), .threshold = board.scale().rate_of(bar)};
+  if (!board.conditions().gone(pair.src)) {
+    const PairEntry entry = board.row(pair.src).find(pair.dst);
+    answer.demand = Demand{entry.rate, entry.share}.mean();
+    answer.circuits_wanted = board.scale().claim(entry).wanted(bar);
+  }
+  std::string& text = answer.text;
   const SpineSet spines = board.ports().spines_of(pair);
   if (spines == 0) text += " The pair has no circuit.";
   if (const SpineSet joining = board.ports().joining(pair, board.all_spines());
       joining != 0 && joining != board.all_spines())
     text += fmt::format(" The cabling joins it on {} of the {} spines.", count(joining), board.spines());
+  const Conditions& conditions = board.conditions();
+  const SpineSet carrying = reaching & ~(conditions.down | conditions.failed[sender(pair.src)] |
+                                         conditions.failed[receiver(pair.dst)]);
   for_each_spine(spines, [&](Spine spine) {
     const CrossConnect circuit{spine, pair.src, pair.dst};
     text += fmt::format(" Its {}circuit on spine {} {}.", board.pinned(circuit) ? "pinned " : "",
                         board.draft().id_of(spine), condition_of(board, circuit, reaching));
+    answer.circuits.push_back(
+        {board.draft().id_of(spine), board.lit(circuit) && holds(carrying, spine), board.pinned(circuit)});
   });
-  return text;
+  return answer;
 }
 
 }  // namespace heliostat::planning

@@ -171,10 +171,11 @@ class StagedPlanner final : public Planner {
     return plan;
   }
 
-  [[nodiscard]] std::string explain(Time now, TorId src, TorId dst) override {
+  [[nodiscard]] Explanation explain(Time now, TorId src, TorId dst) override {
     const TorPair pair{src, dst};
-    std::string text =
+    Explanation answer =
         describe_pair(board_, ledger_.bars().of(pair), pair, drained_.reaching(pair, board_.all_spines()));
+    std::string& text = answer.text;
     if (ledger_.bars().is_short(pair))
       text +=
           " The other paths are short of room here, so free ports are kept lit, and circuits relay other "
@@ -182,7 +183,7 @@ class StagedPlanner final : public Planner {
     if (targets_.awaits(pair)) text += " An operator's circuit for the pair waits for its stage.";
     text += why_held(pair);
     if (ledger_.lack(pair) > 0) text += " " + why_waiting(now, pair);
-    return text;
+    return answer;
   }
 
  private:

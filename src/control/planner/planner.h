@@ -16,6 +16,21 @@
 
 namespace heliostat {
 
+// Why a pair has or lacks circuits.
+struct Explanation {
+  struct Own {
+    SpineId spine;
+    bool lit = false;
+    bool pinned = false;
+  };
+
+  std::string text;
+  std::optional<Rate> demand;  // Its mean. Empty if its sender is taken for dead.
+  int circuits_wanted = 0;
+  Rate threshold;
+  std::vector<Own> circuits;
+};
+
 struct Plan {
   Stage stage;  // May be empty. The planner takes it as done: it commits, or the planner is thrown away.
   Time began;
@@ -117,8 +132,7 @@ class Planner {
   // Cheap when nothing has changed. Does a bounded amount of work, and sets `next` to now if more is left.
   virtual Plan plan(Time now) = 0;
 
-  // In plain words, why a pair has or lacks circuits.
-  [[nodiscard]] virtual std::string explain(Time now, TorId src, TorId dst) = 0;
+  [[nodiscard]] virtual Explanation explain(Time now, TorId src, TorId dst) = 0;
   // Whether explain() would answer without waiting. If not, the leader is woken to ask again.
   virtual bool can_explain(Time /*now*/, TorId /*src*/, TorId /*dst*/) { return true; }
 };

@@ -33,7 +33,10 @@ std::optional<SomeId> read_id(const TomlValue& value, std::size_t first, std::si
   return SomeId(number);
 }
 
-void read_drain(const TomlValue& entry, const Fabric& fabric, const Cabling& cabling, DrainSet& drains) {
+void read_drain(const TomlValue& entry, const Fabric& fabric, const Cabling& cabling, FabricState& state) {
+  bool waiting = false;
+  entry["waiting"].read(waiting);
+  DrainSet& drains = waiting ? state.waiting_drains : state.drains;
   Result<Drain> part = Drain{read_id<SpineId>(entry["spine"], 0, fabric.spine_count()),
                              read_id<TorId>(entry["tor"], 0, fabric.tors)};
   if (const TomlValue device = entry["device"]; device.present() == part->well_formed()) {
@@ -44,7 +47,7 @@ void read_drain(const TomlValue& entry, const Fabric& fabric, const Cabling& cab
     part = Drain::of_device(cabling, number);
   }
   if (!part) return entry.reject(part.error().message);
-  if (drains.parts.size() == kMostDrains) return entry.reject(fmt::format("there are over {}", kMostDrains));
+  if (state.drain_count() == kMostDrains) return entry.reject(fmt::format("there are over {}", kMostDrains));
   drains.set(*part, true);
 }
 
@@ -69,8 +72,7 @@ Result<FabricState> load_state(const fs::path& path, const Fabric& fabric) {
   }
   state.pins = pinned.circuits();
   const Cabling cabling(fabric);
-  for (const TomlValue& entry : file.root()["drain"].items())
-    read_drain(entry, fabric, cabling, state.drains);
+  for (const TomlValue& entry : file.root()["drain"].items()) read_drain(entry, fabric, cabling, state);
   HELIO_TRY(file.finish());
   return state;
 }
@@ -81,11 +83,14 @@ std::string state_text(const FabricState& state, const std::vector<std::string>&
   text += fmt::format("version = {}\nplanning_paused = {}\n", kStateVersion, state.paused);
   for (const auto [spine, src, dst] : state.pins)
     text += fmt::format("\n[[pin]]\nspine = {}\nsrc = {}\ndst = {}\n", spine, src, dst);
-  for (const auto& [spine, tor, device] : state.drains.parts) {
+  DrainSet drains = state.drains;
+  drains.add(state.waiting_drains);
+  for (const auto& [spine, tor, device] : drains.parts) {
     text += "\n[[drain]]\n";
     if (device) text += fmt::format("device = {}\n", *device);
     if (spine && !device) text += fmt::format("spine = {}\n", *spine);
     if (tor) text += fmt::format("tor = {}\n", *tor);
+    if (state.waiting_drains.has({spine, tor, device})) text += "waiting = true\n";
   }
   return text;
 }

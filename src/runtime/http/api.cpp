@@ -5,6 +5,7 @@
 
 #include "control/dry_run/dry_run_view.h"
 #include "control/operator/access_view.h"
+#include "control/operator/demand_json.h"
 #include "control/operator/requests.h"
 #include "control/operator/reservation_view.h"
 #include "fabric/fabric_file.h"
@@ -278,8 +279,27 @@ Result<Body> apply_fabric(const Cluster& cluster, const HttpRequest& request) {
 }
 
 Result<Body> explain(const Fabric& fabric, const HttpRequest& request) {
+  const auto at = request.query.find("at");
   return explain_request(fabric, HELIO_TRY(number<int>(request, "src")),
-                         HELIO_TRY(number<int>(request, "dst")));
+                         HELIO_TRY(number<int>(request, "dst")),
+                         at == request.query.end() ? std::string_view() : at->second, date_now());
+}
+
+Result<HttpResponse> show_demand(const Cluster& cluster, const std::shared_ptr<IdleRuntimes>& idle,
+                                 const HttpRequest& request) {
+  std::int64_t top = DemandQuestion::kUsualPairs;
+  std::optional<std::int64_t> tor;
+  if (request.query.contains("top"))
+    top = HELIO_TRY(number<std::int64_t>(request, "top", 1, DemandQuestion::kMostPairs));
+  if (request.query.contains("tor")) tor = HELIO_TRY(number<int>(request, "tor"));
+  const DemandQuestion question = HELIO_TRY(DemandQuestion::of(cluster.site->fabric, top, tor));
+  const auto turn = HELIO_TRY(idle->admit(request.by.value_or(Requester())));
+  std::unique_ptr<Runtime> runtime = HELIO_TRY(idle->take());
+  Survey survey = demand_survey(*cluster.site);
+  HELIO_TRY(conduct(cluster, survey, *runtime));
+  // The next survey would take a late answer for its own.
+  if (survey.unanswered().empty()) idle->give_back(std::move(runtime));
+  return HttpResponse{.body = to_text(demand_json(*cluster.site, survey, question), -1)};
 }
 
 Result<HttpResponse> show_wiring(const Cluster& cluster, const std::shared_ptr<IdleRuntimes>& idle,
@@ -377,7 +397,8 @@ std::vector<Route> api_routes(const Cluster& cluster, const KeptKeyring& keyring
   return {
       observing("/v1/status", &Observer::status),
       observing("/v1/live", &Observer::live),
-      {"GET", "/v1/explain", Permission::kView, kCallCost, {"src", "dst"}, calling(explain)},
+      {"GET", "/v1/explain", Permission::kView, kCallCost, {"src", "dst", "at"}, calling(explain)},
+      {"GET", "/v1/demand", Permission::kView, kCallCost, {"top", "tor"}, bound(show_demand)},
       {"GET", "/v1/schedule", Permission::kView, kCallCost, {}, bound(show_wiring)},
       with_body(changing("/v1/schedule", apply, {"keep_planning", "at", "force", "dry_run"})),
       changing("/v1/rollback", roll_back, {"before", "force"}),

@@ -62,7 +62,7 @@ class Rig {
   [[nodiscard]] bool has(Link link) const { return wiring_.has(circuit(link)); }
   [[nodiscard]] std::int64_t circuits(int src, int dst) const;
   [[nodiscard]] std::string explain(int src, int dst) const {
-    return planner_->explain(now_, TorId(src), TorId(dst));
+    return planner_->explain(now_, TorId(src), TorId(dst)).text;
   }
 
  private:

@@ -349,12 +349,22 @@ bool Rollout::can_explain(Time now, TorId src, TorId dst) {
   return !planner_ || following_ || planner_->can_explain(now, src, dst);
 }
 
-std::string Rollout::explain(Time now, TorId src, TorId dst) const {
-  if (planner_ && !following_)
-    return planner_->explain(now, src, dst) + demand_.forecasts().forecaster().explain(src, dst);
-  if (!state_.facts().halted.empty()) return "Planning is halted: " + state_.facts().halted + ".";
-  return state_.facts().schedule ? "A staged schedule is setting the circuits."
-                                 : "The leader has not begun to plan yet.";
+void Rollout::explain(Time now, TorId src, TorId dst, OperatorReply& reply) const {
+  PairFacts& facts = reply.pair.emplace();
+  if (planner_ && !following_) {
+    const Explanation found = planner_->explain(now, src, dst);
+    reply.text = found.text + demand_.forecasts().forecaster().explain(src, dst);
+    facts = {.demand = found.demand, .threshold = found.threshold};
+    if (found.demand) facts.circuits_wanted = found.circuits_wanted;
+    for (const auto [spine, lit, pinned] : found.circuits) facts.circuits.push_back({spine, lit, pinned});
+    return;
+  }
+  reply.text = state_.facts().schedule ? "A staged schedule is setting the circuits."
+                                       : "The leader has not begun to plan yet.";
+  if (!state_.facts().halted.empty()) reply.text = "Planning is halted: " + state_.facts().halted + ".";
+  for (const SpineId spine : state_.wiring().spines()) {
+    if (state_.wiring().has({spine, src, dst})) facts.circuits.push_back({spine});
+  }
 }
 
 bool Rollout::await_exact_rates(Time now) {

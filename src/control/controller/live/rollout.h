@@ -47,7 +47,7 @@ class Rollout {
 
   // As the planner's. explain() also needs the forecaster to be reserved.
   bool can_explain(Time now, TorId src, TorId dst);
-  [[nodiscard]] std::string explain(Time now, TorId src, TorId dst) const;
+  void explain(Time now, TorId src, TorId dst, OperatorReply& reply) const;
   // Sets the fields about the changes that schedules and pins have left.
   void describe(Time now, ControllerStatus& status) const;
   // Those changes that are blocked, with the reasons of the first so many.

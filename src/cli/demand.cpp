@@ -1,0 +1,38 @@
+#include "cli/operator_command.h"
+#include "control/operator/demand_json.h"
+#include "formats/text/json_text.h"
+
+namespace heliostat {
+namespace {
+
+class DemandCommand final : public OperatorCommand {
+ public:
+  Usage usage() override {
+    return reading(
+        {.words = "demand",
+         .summary = "List the heaviest pairs of ToRs right now, with their circuits",
+         .options = {{"--top", &top_, "How many pairs"}, {"--tor", &tor_, "Only those from and to this ToR"}},
+         .examples = {"heliostat demand", "heliostat demand --tor 17 --json"}});
+  }
+
+  Result<> run() override {
+    const Cluster cluster = HELIO_TRY(cluster_.load());
+    const DemandQuestion question = HELIO_TRY(DemandQuestion::of(cluster.site->fabric, top_, tor_));
+    Survey survey = demand_survey(*cluster.site);
+    HELIO_TRY(conduct(cluster, survey));
+    const Json view = demand_json(*cluster.site, survey, question);
+    fmt::print("{}", json_ ? to_text(view, -1) : demand_text(view));
+    if (view.at("unheard_tors") == cluster.site->fabric.tors)
+      return failed("no collector that answers hears any ToR. See `heliostat status`");
+    return {};
+  }
+
+ private:
+  std::int64_t top_ = DemandQuestion::kUsualPairs;
+  std::optional<std::int64_t> tor_;
+};
+
+const RegisterCommand<DemandCommand> kRegisteredDemand;
+
+}  // namespace
+}  // namespace heliostat

@@ -1,0 +1,158 @@
+"""Recording a running cluster, and rehearsing from there."""
+
+import csv
+import json
+import signal
+import subprocess
+from contextlib import contextmanager
+
+import pytest
+from live_support import SMALL_FABRIC, wait_until
+from operator_support import connect, schedule
+
+HEADER = "start_us,src,dst,bytes,duration_us\n"
+RING = [(src, (src + 1) % 16) for src in range(16)]
+
+
+def ring(gbps, seconds):
+    return HEADER + "".join(f"0,{a},{b},{int(gbps * 125e6 * seconds)},{int(seconds * 1e6)}\n" for a, b in RING)
+
+
+@contextmanager
+def steady_ring(rig, tmp_path):
+    """Until each pair is known to have both of its circuits."""
+    (tmp_path / "ring.csv").write_text(ring(180, 3600))
+    with subprocess.Popen([rig.binary, "replay", "ring.csv"], cwd=tmp_path) as replay:
+        try:
+            settled = [(180, 2)] * 16
+            wait_until(lambda: [(pair["gbps"], pair["circuits"]) for pair in rig.curl("/v1/demand").body["pairs"]] == settled)
+            yield
+        finally:
+            replay.kill()
+
+
+def summary(folder):
+    return json.loads((folder / "summary.json").read_text())
+
+
+def dropped(folder):
+    return sum(summary(folder)["bytes"]["dropped"].values())
+
+
+def direct_share(folder):
+    counts = summary(folder)["bytes"]
+    return counts["delivered_by_path"]["circuit"] / counts["delivered"]
+
+
+def test_a_recording_has_the_traffic_and_the_state_and_rehearses_like_the_cluster(rig, heliostat, tmp_path):
+    heliostat("schedule", "pin", 6, 0, 1)
+    heliostat("drain", "--spine", 3)
+    (tmp_path / "f.toml").write_text(SMALL_FABRIC + "[planner]\nthreshold_percent = 60\n")
+    heliostat("fabric", "apply", "f.toml")
+    with steady_ring(rig, tmp_path):
+        viewer = rig.folder / "credentials/viewer.token"
+        facts = rig.json("record", "--seconds", 0.3, "--out", "rec", "--token-file", viewer)
+    assert (facts["circuits"], facts["pins"], facts["drains"], facts["spread_share"]) == (32, 1, 1, 0)
+    with open(tmp_path / "rec/trace.csv") as trace:
+        assert {(int(row["src"]), int(row["dst"])) for row in csv.DictReader(trace)} == set(RING)
+    assert "threshold_percent = 60" in (tmp_path / "rec/settings.toml").read_text()
+
+    heliostat("rehearse", "--from", "rec", "--out", "r")
+    assert summary(tmp_path / "r")["bytes"]["accepted"] == facts["bytes"]
+    assert direct_share(tmp_path / "r") > 0.99 and dropped(tmp_path / "r") == 0
+    assert "would replace" in heliostat("record", "--seconds", 1, "--out", "rec", status=2).stderr
+
+
+def test_ctrl_c_ends_a_recording_and_keeps_it(rig, heliostat, tmp_path):
+    command = [rig.binary, "record", "--seconds", "3600", "--out", "rec", "--json"]
+    with subprocess.Popen(command, cwd=tmp_path, stdout=subprocess.PIPE, stderr=subprocess.PIPE) as recorder:
+        assert b"Recording" in recorder.stderr.readline()
+        recorder.send_signal(signal.SIGINT)
+        assert json.load(recorder.stdout)["seconds"] < 3600 and recorder.wait() == 0
+    heliostat("rehearse", "--from", "rec", "--trace", "t.csv", "--out", "r")
+
+
+def test_explain_gives_numbers_and_answers_of_the_past(rig, heliostat, tmp_path):
+    with steady_ring(rig, tmp_path):
+        wait_until(lambda: [circuit["lit"] for circuit in rig.json("explain", 3, 4)["circuits"]] == [True, True])
+        wait_until(lambda: [rig.json("explain", 3, 4)[key] for key in ["gbps", "circuits_wanted"]] == [180, 2])
+        wait_until(lambda: [(pair["src"], pair["dst"]) for pair in rig.json("demand", "--tor", 3)["pairs"]] == RING[2:4])
+    past = rig.json("explain", 3, 4, "--at", "-0s")
+    lit_at = max(circuit["since"] for circuit in past["circuits"]) + 1e-5
+    heliostat("schedule", "pin", 6, 3, 9, "--force")
+    circuits = rig.curl(f"/v1/explain?src=3&dst=4&at={lit_at}", holder="viewer").body["circuits"]
+    assert [circuit["spine"] for circuit in circuits] == [6, 7] and circuits[0]["until"] > lit_at
+    assert "goes back only to" in heliostat("explain", 3, 4, "--at", "-2h", status=2).stderr
+    for wrong in ["10m", "-10", "-nanm", "9e99", "-1e9d"]:
+        assert "`at` must be" in heliostat("explain", 3, 4, f"--at={wrong}", status=2).stderr
+    assert rig.curl("/v1/demand?tor=16").code == rig.curl("/v1/demand?top=0").code == 400
+
+
+@pytest.fixture
+def recording(tmp_path):
+    """A ring whose traffic would not fit without its circuits."""
+    folder = tmp_path / "rec"
+    folder.mkdir()
+    (folder / "settings.toml").write_text(SMALL_FABRIC)
+    (folder / "trace.csv").write_text(ring(320, 1.5))
+    (folder / "wiring.jsonl").write_text(schedule(connect(6, *RING), connect(7, *RING)))
+    (folder / "state.toml").write_text("version = 1\n")
+    return folder
+
+
+def test_a_schedule_that_a_live_fabric_would_hold_back_is_held_back(heliostat, recording, tmp_path):
+    away = [(src, (src + 5) % 16) for src in range(16)]
+    (tmp_path / "s.jsonl").write_text(schedule(connect(6, *away), connect(7, *away)))
+    for policy in [[], ["--policy", "adaptive"]]:
+        printed = heliostat("rehearse", "--from", "rec", "--schedule", "s.jsonl", *policy, "--out", "r").stdout
+        assert "while the traffic lasted" in printed and dropped(tmp_path / "r") == 0
+    compared = heliostat("compare", "--from", "rec", "--schedule", "s.jsonl", "--out", "c", status=1)
+    assert "while the traffic lasted" in compared.stdout + compared.stderr
+
+
+def test_a_drain_that_was_waiting_goes_on_waiting(heliostat, recording, tmp_path):
+    (recording / "state.toml").write_text(
+        "version = 1\n" + "".join(f"[[drain]]\nspine = {spine}\nwaiting = true\n" for spine in [6, 7]))
+    heliostat("rehearse", "--from", "rec", "--out", "r")
+    assert dropped(tmp_path / "r") == 0
+    assert max(drain["done_ms"] for drain in summary(tmp_path / "r")["drains"]) > 1500
+
+
+def test_a_pause_holds_unless_a_policy_is_named_and_a_pin_holds_always(heliostat, recording, tmp_path):
+    (recording / "wiring.jsonl").write_text(schedule())
+    (recording / "trace.csv").write_text(ring(200, 0.3))
+    (recording / "state.toml").write_text("version = 1\nplanning_paused = true\n[[pin]]\nspine = 6\nsrc = 0\ndst = 9\n")
+    heliostat("rehearse", "--from", "rec", "--out", "paused")
+    heliostat("rehearse", "--from", "rec", "--policy", "adaptive", "--out", "planned")
+    assert direct_share(tmp_path / "paused") == 0 and direct_share(tmp_path / "planned") > 0.8
+    with open(tmp_path / "planned/circuits.csv") as circuits:
+        assert [row["dst"] for row in csv.DictReader(circuits) if (row["spine"], row["src"]) == ("6", "0")] == ["9"]
+
+
+def test_another_fabric_starts_with_what_it_can_hold(heliostat, recording, tmp_path):
+    (tmp_path / "g.toml").write_text("tors = 16\n[demand_aware]\nspines = 1\nduplex = true\n")
+    noted = heliostat("rehearse", "--from", "rec", "--fabric", "g.toml", "--out", "r").stderr
+    assert "starts with 16 circuits" in noted and summary(tmp_path / "r")["broken_promises"] == []
+
+
+def test_capacity_is_not_limited_by_a_dark_start(heliostat, recording, tmp_path):
+    (recording / "settings.toml").write_text("buffer_mib = 16\n" + SMALL_FABRIC)
+    (recording / "trace.csv").write_text(ring(200, 0.1))
+    found = [json.loads(heliostat("capacity", *source, "--policy", "adaptive", "--json").stdout)["candidates"][0]
+             for source in [["--from", "rec"], ["--trace", "rec/trace.csv", "--fabric", "rec/settings.toml"]]]
+    assert found[0]["scale"] > 1.4 * found[1]["scale"]
+
+
+@pytest.mark.parametrize("state, cause", [
+    ("version = 2\n", "state.toml:1: version"),
+    ("version = 1\n[[pin]]\nspine = 2\nsrc = 0\ndst = 1\n", "state.toml:3:"),
+    ("version = 1\n[[pin]]\nspine = 6\nsrc = 1\ndst = 1\n", "a pin needs two ToRs"),
+    ("version = 1\n[[drain]]\n", "a drain takes"),
+    (None, "has no state.toml"),
+])
+def test_a_damaged_recording_is_refused(heliostat, recording, tmp_path, state, cause):
+    (recording / "state.toml").unlink()
+    if state:
+        (recording / "state.toml").write_text(state)
+    assert cause in heliostat("rehearse", "--from", "rec", "--out", "r", status=2).stderr
+    assert not (tmp_path / "r").exists()

@@ -1,0 +1,1 @@
+heliostat_test(recording heliostat_recording heliostat_collector)
