@@ -47,7 +47,7 @@ def direct_share(folder):
 def test_a_recording_has_the_traffic_and_the_state_and_rehearses_like_the_cluster(rig, heliostat, tmp_path):
     heliostat("schedule", "pin", 6, 0, 1)
     heliostat("drain", "--spine", 3)
-    (tmp_path / "f.toml").write_text(SMALL_FABRIC + "[planner]\nthreshold_percent = 60\n")
+    (tmp_path / "f.toml").write_text(SMALL_FABRIC + "[planner]\ndark_ports_percent = 60\n")
     heliostat("fabric", "apply", "f.toml")
     with steady_ring(rig, tmp_path):
         viewer = rig.folder / "credentials/viewer.token"
@@ -55,7 +55,7 @@ def test_a_recording_has_the_traffic_and_the_state_and_rehearses_like_the_cluste
     assert (facts["circuits"], facts["pins"], facts["drains"], facts["spread_share"]) == (32, 1, 1, 0)
     with open(tmp_path / "rec/trace.csv") as trace:
         assert {(int(row["src"]), int(row["dst"])) for row in csv.DictReader(trace)} == set(RING)
-    assert "threshold_percent = 60" in (tmp_path / "rec/settings.toml").read_text()
+    assert "dark_ports_percent = 60" in (tmp_path / "rec/settings.toml").read_text()
 
     heliostat("rehearse", "--from", "rec", "--out", "r")
     assert summary(tmp_path / "r")["bytes"]["accepted"] == facts["bytes"]
