@@ -27,9 +27,7 @@ class CallBesideFollower final : public Node {
   }
 
  private:
-  Node& talks_to(NodeId peer) {
-    return peer.role == Role::kCollector ? static_cast<Node&>(follower_) : call_;
-  }
+  Node& talks_to(NodeId peer) { return peer.role == Role::kTor ? static_cast<Node&>(follower_) : call_; }
 
   OperatorCall& call_;
   DemandFollower& follower_;
@@ -90,15 +88,15 @@ class RecordCommand final : public OperatorCommand {
     if (status == nullptr || !status->leading) return failed("the leader has just been lost. Try again");
     HELIO_TRY(Recording::make_room(out_));
     TraceWriter trace = HELIO_TRY(TraceWriter::create(Recording{out_}.trace_file()));
-    DemandFollower follower(*cluster.site, [&](const TraceRow& row) { return trace.write(row); });
+    DemandFollower follower(*cluster.site, clock_now(),
+                            [&](const TraceRow& row) { return trace.write(row); });
     const auto caught_up = [&] { return follower.caught_up(); };
 
     const std::unique_ptr<Runtime> runtime = HELIO_TRY(Runtime::create(cluster, Permission::kView));
     for (const int signal : {SIGINT, SIGTERM, SIGHUP})
       runtime->on_signal(signal, [&] { follower.end_at(clock_now()); });
     HELIO_TRY(runtime->run(follower, caught_up));
-    if (!follower.has_heard_any())
-      return failed("no collector that answers hears any ToR. See `heliostat status`");
+    if (!follower.has_heard_any()) return failed("no ToR's agent answers. See `heliostat status`");
 
     OperatorCall call(replicas_of(cluster), {RequestId(CallOptions::random_request_id()), ShowWiring{}}, 30s);
     CallBesideFollower both(call, follower);

@@ -1,4 +1,4 @@
-// Demand, as a client reads it from a collector.
+// Demand, as a client reads it: from a collector as the planner has it, or from a host as it was counted.
 #pragma once
 
 #include <vector>
@@ -7,40 +7,42 @@
 
 namespace heliostat {
 
-// A place in the sequence of rows that one boot of a collector has kept for its clients.
-struct TapPosition {
-  Incarnation collector;
-  std::uint64_t batch = 0;
-};
-
-struct ReadDemand {
-  // Asks for the rows that have changed since then, and has the collector keep later ones for a few seconds.
-  std::optional<TapPosition> after;
-};
-
-struct HostHeard {
-  HostId host;
-  Time at;  // When its last row was measured.
-
-  [[nodiscard]] bool well_formed() const { return is_plausible(at); }
-};
-
-// Its times are by the collector's clock.
+struct ReadDemand {};
+// The rows that a collector has fresh.
 struct DemandView {
-  Time as_of;
-  std::uint64_t first_batch = 0;
-  TapPosition next;
-  bool whole =
-      false;  // It has each fresh row as it is now, since the changes were not asked for, or not kept.
-  bool more = false;  // It is full, so ask again at once.
   DemandRows rows;
-  std::vector<Time> measured_at;  // Of `rows`.
-  std::vector<HostHeard> hosts;   // Those that report to this collector, in order.
+};
+
+// Asks for a host's changes from `next` on, and has it keep later ones for a few seconds.
+struct ReadCounters {
+  Incarnation host;
+  std::uint64_t next = 0;
+};
+
+struct CountedChange {
+  Time at;  // By the host's clock.
+  TorId src;
+  TorId dst;  // May be kAllTors, or kNoTor for the sum of the pairs that the host cannot name.
+  ShortRate before;
+  ShortRate after;
 
   [[nodiscard]] bool well_formed() const {
-    return is_plausible(as_of) && measured_at.size() == rows.size() &&
-           std::ranges::all_of(measured_at, [](Time at) { return is_plausible(at); });
+    return is_plausible(at) && is_tor(src) && std::min(before, after) >= ShortRate() &&
+           Rate(std::max(before, after)) <= kMaxDemand;
   }
+};
+
+struct CounterLog {
+  Incarnation host;
+  Time as_of;
+  std::uint64_t first = 0;
+  std::uint64_t next = 0;
+  bool whole =
+      false;          // What was asked for is not kept, so these changes lead from no traffic to the present.
+  bool more = false;  // It is full, so ask again at once.
+  std::vector<CountedChange> changes;
+
+  [[nodiscard]] bool well_formed() const { return is_plausible(as_of); }
 };
 
 }  // namespace heliostat

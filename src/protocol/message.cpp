@@ -22,9 +22,9 @@ constexpr std::uint64_t kinds_among() {
 }
 
 bool is_bulk_kind(std::size_t kind) {
-  constexpr std::uint64_t kBulk =
-      kinds_among<Frames, IngressRequest, IngressReply, OperatorRequest, OperatorReply, ReadOptics,
-                  OpticsView, RecordRequest, Record, NoticeSync, ReadDemand, DemandView>();
+  constexpr std::uint64_t kBulk = kinds_among<Frames, IngressRequest, IngressReply, OperatorRequest,
+                                              OperatorReply, ReadOptics, OpticsView, RecordRequest, Record,
+                                              NoticeSync, ReadDemand, DemandView, ReadCounters, CounterLog>();
   return kind < std::variant_size_v<Message> && ((kBulk >> kind) & 1U) != 0;
 }
 
@@ -47,10 +47,10 @@ bool may_send(Role role, const Message& message) {
     case Role::kSwitch:
       return is_one_of<Downlink, Frames, SwitchStatus, OpticsView, Echo>(message);
     case Role::kTor:
-      return is_one_of<Uplink, Frames, Reports, IngressReply>(message);
+      return is_one_of<Uplink, Frames, Reports, IngressReply, CounterLog>(message);
     case Role::kClient:
-      return is_one_of<IngressRequest, OperatorRequest, ReadOptics, ReadDemand, DeviceFault, PortFault>(
-          message);
+      return is_one_of<IngressRequest, OperatorRequest, ReadOptics, ReadDemand, ReadCounters, DeviceFault,
+                       PortFault>(message);
     case Role::kGateway:
       return false;
   }

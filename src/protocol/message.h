@@ -25,7 +25,7 @@ using Message =
     std::variant<Uplink, Downlink, Reports, ReportsHeard, DemandUpdate, DemandInterest, SwitchCommand,
                  SwitchStatus, RaftMessage, IngressRequest, IngressReply, OperatorRequest, OperatorReply,
                  ReadOptics, OpticsView, RecordRequest, Record, SwitchPrepare, NoticeSync, Frames,
-                 DeviceFault, PortFault, Echo, ReadDemand, DemandView>;
+                 DeviceFault, PortFault, Echo, ReadDemand, DemandView, ReadCounters, CounterLog>;
 
 inline constexpr std::uint32_t kWireVersion = 9;
 inline constexpr std::size_t kMaxMessageBytes = 128 << 20;

@@ -50,8 +50,8 @@ def test_a_recording_has_the_traffic_and_the_state_and_rehearses_like_the_cluste
     (tmp_path / "f.toml").write_text(SMALL_FABRIC + "[planner]\ndark_ports_percent = 60\n")
     heliostat("fabric", "apply", "f.toml")
     with steady_ring(rig, tmp_path):
-        viewer = rig.folder / "credentials/viewer.token"
-        facts = rig.json("record", "--seconds", 0.3, "--out", "rec", "--token-file", viewer)
+        heliostat("credential", "issue", "ana", "--kind", "viewer", "--out", "ana.token")
+        facts = rig.json("record", "--seconds", 0.3, "--out", "rec", "--token-file", "ana.token")
     assert (facts["circuits"], facts["pins"], facts["drains"], facts["spread_share"]) == (32, 1, 1, 0)
     with open(tmp_path / "rec/trace.csv") as trace:
         assert {(int(row["src"]), int(row["dst"])) for row in csv.DictReader(trace)} == set(RING)
@@ -103,11 +103,13 @@ def recording(tmp_path):
 def test_a_schedule_that_a_live_fabric_would_hold_back_is_held_back(heliostat, recording, tmp_path):
     away = [(src, (src + 5) % 16) for src in range(16)]
     (tmp_path / "s.jsonl").write_text(schedule(connect(6, *away), connect(7, *away)))
-    for policy in [[], ["--policy", "adaptive"]]:
-        printed = heliostat("rehearse", "--from", "rec", "--schedule", "s.jsonl", *policy, "--out", "r").stdout
-        assert "while the traffic lasted" in printed and dropped(tmp_path / "r") == 0
+    printed = heliostat("rehearse", "--from", "rec", "--schedule", "s.jsonl", "--out", "r").stdout
+    assert "held back" in printed and dropped(tmp_path / "r") == 0
+    heliostat("rehearse", "--from", "rec", "--schedule", "s.jsonl", "--policy", "adaptive", "--out", "both")
+    assert "[0, 5]" in (tmp_path / "both/schedule.jsonl").read_text() and dropped(tmp_path / "both") == 0
+    assert direct_share(tmp_path / "both") > direct_share(tmp_path / "r")
     compared = heliostat("compare", "--from", "rec", "--schedule", "s.jsonl", "--out", "c", status=1)
-    assert "while the traffic lasted" in compared.stdout + compared.stderr
+    assert "held back" in compared.stdout + compared.stderr
 
 
 def test_a_drain_that_was_waiting_goes_on_waiting(heliostat, recording, tmp_path):

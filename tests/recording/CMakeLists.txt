@@ -1,1 +1,1 @@
-heliostat_test(recording heliostat_recording heliostat_collector)
+heliostat_test(recording heliostat_recording heliostat_tor)

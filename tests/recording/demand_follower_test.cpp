@@ -2,137 +2,178 @@
 
 #include <gmock/gmock.h>
 
-#include "control/collector/collector.h"
+#include "agents/tor/counter_tap.h"
+#include "agents/tor/step_rates.h"
+#include "base/random.h"
 #include "support/driver.h"
 
 namespace heliostat {
 namespace {
 
 using testing::ElementsAre;
-using SpanInMs = std::tuple<std::int64_t, std::int64_t, std::int64_t>;  // From, until, and Gb/s.
+using SpanInMs = std::tuple<double, double, std::int64_t>;  // From, until, and Gb/s.
 
-// Real collectors, to which host 0 reports ToR 1's demand toward ToR 6 every 10 ms.
+// A real meter and tap, which count ToR 1's traffic toward ToR 6.
 class Following : public testing::Test {
  protected:
-  Following() {
-    restart(0);
-    restart(1);
-    send(40, 100ms, 0);
-    start_ = now_;
-    follower_.begin(start_);
-  }
+  void begin() { follower_.begin(now_); }
 
-  void restart(std::uint32_t collector) {
-    collectors_.at(collector) = make_collector(site_, {now_, Incarnation(++sequence_)});
-  }
+  void restart_host() { host_ = std::make_unique<Host>(site_, Incarnation(2)); }
 
-  // To no collector, if none is named.
-  void send(std::int64_t rate_gbps, Duration span, std::optional<std::uint32_t> collector) {
-    for (const Time end = now_ + span; now_ < end; now_ += 10ms) {
-      Outbox out;
-      const Reports reports{.stamp = {Incarnation(1), ++sequence_},
-                            .rows = packed({{.src = TorId(1), .pairs = {{TorId(6), gbps(rate_gbps)}}}})};
-      if (collector) collectors_.at(*collector)->receive(now_, node_of(HostId(0)), reports, out);
-      for (const auto& each : collectors_) each->tick(now_, out);
-      if (awake_) poll();
+  // In reads of that length, or of 10 ms if it is longer.
+  void send(Rate rate, Duration span) {
+    for (const Time end = now_ + span; now_ < end;) {
+      const Time start = std::exchange(now_, std::min(end, now_ + 10ms));
+      const std::array runs{ArrivalRun{.dst = TorId(6), .bytes = rate * (now_ - start)}};
+      host_->steps.arrived(TorId(1), start, now_, runs);
+      host_->meter.advance(now_);
+      host_->tap.forget_old(now_);
+      if (connected_) poll();
     }
   }
 
-  std::vector<SpanInMs> finish() {
-    follower_.end_at(now_);
+  const std::vector<TraceRow>& finish() {
+    send(Rate(), 50ms);
+    follower_.end_at(now_ - 50ms);
     EXPECT_TRUE(follower_.finish());
-    return spans_;
+    return rows_;
+  }
+
+  std::vector<SpanInMs> spans() {
+    std::vector<SpanInMs> all;
+    for (const TraceRow& row : finish())
+      all.emplace_back(in_ms(row.start), in_ms(row.start + row.duration), row.bytes / row.duration / gbps(1));
+    return all;
   }
 
   [[nodiscard]] double unheard_share() const { return follower_.unheard_share(); }
-  void set_awake(bool awake) { awake_ = awake; }
+  void set_connected(bool connected) { connected_ = connected; }
 
  private:
+  struct Host {
+    Host(const Site& site, Incarnation boot)
+        : meter(site, HostId(0)), tap(site.fabric, boot, meter), steps(site, HostId(0), tap) {}
+    DemandMeter meter;
+    CounterTap tap;
+    StepRates steps;
+  };
+
+  // Each answer comes twice.
   void poll() {
-    Outbox questions;
-    follower_.tick(now_, questions);
-    for (const auto& [peer, question] : questions.messages) {
-      Outbox answers;
-      collectors_.at(peer.index)->receive(now_, {Role::kClient, 0}, question, answers);
-      for (int copy = 0; copy < 2; ++copy)
-        follower_.receive(now_, peer, answers.messages.at(0).message, answers);
+    Outbox out;
+    follower_.tick(now_, out);
+    for (const ReadCounters& question : take_sent<ReadCounters>(out, node_of(HostId(0)))) {
+      const CounterLog log = host_->tap.answer(now_, question);
+      for (int copy = 0; copy < 2; ++copy) follower_.receive(now_, node_of(HostId(0)), log, out);
     }
   }
 
-  Site site_{tiny_fabric(), {.tors = 8, .hosts = 1, .collectors = 2}};
+  Site site_{tiny_fabric(), {.tors = 8, .hosts = 1}};
   Time now_ = kStart;
-  Time start_;
-  std::uint64_t sequence_ = 0;
-  bool awake_ = true;
-  std::array<std::unique_ptr<Node>, 2> collectors_;
-  std::vector<SpanInMs> spans_;
-  DemandFollower follower_{site_, [this](const TraceRow& row) {
-                             spans_.emplace_back(row.start / 1ms, (row.start + row.duration) / 1ms,
-                                                 row.bytes / row.duration / gbps(1));
+  bool connected_ = true;
+  std::unique_ptr<Host> host_ = std::make_unique<Host>(site_, Incarnation(1));
+  std::vector<TraceRow> rows_;
+  DemandFollower follower_{site_, now_, [this](const TraceRow& row) {
+                             rows_.push_back(row);
                              return Result<>();
                            }};
 };
 
-TEST_F(Following, KeepsChangesThatNoPlannerWouldHearAndAveragesNoise) {
-  send(40, 100ms, 0);
-  send(44, 100ms, 0);
-  send(100, 100ms, 0);
-  send(102, 100ms, 0);
-  EXPECT_THAT(finish(), ElementsAre(SpanInMs(0, 100, 40), SpanInMs(100, 200, 44), SpanInMs(200, 400, 101)));
+TEST_F(Following, PutsAStepBackInsideTheReadThatShowedPartOfIt) {
+  send(gbps(40), 100ms);
+  begin();
+  send(gbps(40), 100ms);
+  send(gbps(70), 250us);
+  send(gbps(100), 99750us);
+  EXPECT_THAT(spans(), ElementsAre(SpanInMs(0, 100.125, 40), SpanInMs(100.125, 200, 100)));
   EXPECT_EQ(unheard_share(), 0);
 }
 
-TEST_F(Following, AHostComesBackToACollectorWithTheRowThatItLeftThere) {
-  send(40, 100ms, 0);
-  send(80, 100ms, 1);
-  send(40, 100ms, 0);
-  EXPECT_THAT(finish(), ElementsAre(SpanInMs(0, 100, 40), SpanInMs(100, 200, 80), SpanInMs(200, 300, 40)));
+TEST_F(Following, KeepsTheBytesOfNoisyReadsOfAnyLengthInFewRows) {
+  send(Rate(), 100ms);
+  begin();
+  Random random(3);
+  Bytes sent;
+  for (int read = 0; read < 2000; ++read) {
+    const Rate rate = gbps(read == 900 ? 800 : 18 + static_cast<std::int64_t>(random.below(5)));
+    const Duration span = 256us * static_cast<std::int64_t>(1 + random.below(4));
+    send(rate, span);
+    sent += rate * span;
+  }
+  const std::vector<TraceRow>& rows = finish();
+  for (const TraceRow& row : rows) sent -= row.bytes;
+  EXPECT_LT(std::abs(sent.value), 100'000);
+  EXPECT_LT(rows.size(), 400U);
+  EXPECT_TRUE(
+      std::ranges::any_of(rows, [](const TraceRow& row) { return row.bytes / row.duration > gbps(790); }));
+}
+
+TEST_F(Following, ALightPairIsSpreadUntilItsFirstChange) {
+  send(gbps(1), 100ms);
+  begin();
+  send(gbps(1), 100ms);
+  send(Rate(1200), 100ms);
+  const std::vector<TraceRow>& rows = finish();
+  ASSERT_EQ(rows.size(), 2U);
+  EXPECT_EQ(std::tuple(rows[0].dst, rows[0].bytes), std::tuple(kAllTors, gbps(1) * 100ms));
+  EXPECT_EQ(std::tuple(rows[1].dst, rows[1].bytes), std::tuple(TorId(6), Rate(1200) * 100ms));
 }
 
 TEST_F(Following, ItsOwnPauseLosesNothing) {
-  set_awake(false);
-  send(40, 1s, 0);
-  send(80, 2s, 0);
-  set_awake(true);
-  send(20, 100ms, 0);
-  EXPECT_THAT(finish(),
+  send(gbps(40), 100ms);
+  begin();
+  set_connected(false);
+  send(gbps(40), 1s);
+  send(gbps(80), 2s);
+  set_connected(true);
+  send(gbps(20), 100ms);
+  EXPECT_THAT(spans(),
               ElementsAre(SpanInMs(0, 1000, 40), SpanInMs(1000, 3000, 80), SpanInMs(3000, 3100, 20)));
   EXPECT_EQ(unheard_share(), 0);
 }
 
-TEST_F(Following, APauseThatOutlastsWhatCollectorsKeepIsASilence) {
-  send(40, 1s, 0);
-  set_awake(false);
-  send(80, 8s, 0);
-  set_awake(true);
-  send(40, 1s, 0);
-  EXPECT_THAT(finish(), ElementsAre(SpanInMs(0, 1000, 40), SpanInMs(9000, 10000, 40)));
+TEST_F(Following, APauseThatOutlastsWhatHostsKeepIsLeftEmpty) {
+  send(gbps(40), 90ms);
+  begin();
+  send(gbps(40), 1s);
+  set_connected(false);
+  send(gbps(80), 7990ms);
+  set_connected(true);
+  send(gbps(40), 1010ms);
+  EXPECT_THAT(spans(), ElementsAre(SpanInMs(0, 1000, 40), SpanInMs(9000, 10000, 40)));
   EXPECT_DOUBLE_EQ(unheard_share(), 0.8);
 }
 
-TEST_F(Following, ACollectorsRestartIsBridgedAndCounted) {
-  send(40, 400ms, 0);
-  restart(0);
-  send(40, 200ms, std::nullopt);
-  send(40, 400ms, 0);
-  EXPECT_THAT(finish(), ElementsAre(SpanInMs(0, 1000, 40)));
+TEST_F(Following, AnAgentsRestartIsBridgedAndCounted) {
+  send(gbps(40), 90ms);
+  begin();
+  send(gbps(40), 400ms);
+  restart_host();
+  set_connected(false);
+  send(gbps(40), 190ms);
+  set_connected(true);
+  send(gbps(40), 410ms);
+  EXPECT_THAT(spans(), ElementsAre(SpanInMs(0, 600, 40), SpanInMs(600, 1000, 40)));
   EXPECT_DOUBLE_EQ(unheard_share(), 0.2);
 }
 
 TEST_F(Following, ADeadHostsTrafficEndsWhereItWasLastHeard) {
-  send(40, 1s, 0);
-  send(40, 3s, std::nullopt);
-  EXPECT_THAT(finish(), ElementsAre(SpanInMs(0, 1000, 40)));
+  send(gbps(40), 90ms);
+  begin();
+  send(gbps(40), 1s);
+  set_connected(false);
+  send(gbps(40), 3s);
+  EXPECT_THAT(spans(), ElementsAre(SpanInMs(0, 1000, 40)));
 }
 
 TEST(DemandTrace, PartsASpanThatNoRowCouldHold) {
   TraceTotals totals;
-  DemandTrace trace(8, [&](const TraceRow& row) -> Result<> {
+  DemandTrace trace(tiny_fabric(), [&](const TraceRow& row) -> Result<> {
     HELIO_TRY(totals.add(row));
     return {};
   });
-  ASSERT_TRUE(trace.take(0s, {.src = TorId(1), .remainder = gbps(4000)}));
-  ASSERT_TRUE(trace.take(24h, {.src = TorId(1)}));
+  ASSERT_TRUE(trace.take(0s, {.src = TorId(1), .dst = kAllTors, .after = gbps(4000)}));
+  ASSERT_TRUE(trace.silence(24h, TorId(1)));
   EXPECT_EQ(totals.bytes, Bytes(500'000'000'000 * 86400));
   EXPECT_EQ(trace.spread_bytes(), totals.bytes);
   EXPECT_EQ(totals.length, 24h);

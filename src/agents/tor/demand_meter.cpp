@@ -287,6 +287,21 @@ DemandRow DemandMeter::row(Time now, TorId src, const TorQueues& queues) {
   return row;
 }
 
+std::vector<RateChange> DemandMeter::counted_rates() const {
+  std::vector<RateChange> changes;
+  for (TorId src = first_; const Source& source : sources_) {
+    const auto add = [&](TorId dst, Rate rate) {
+      if (rate > Rate()) changes.push_back({src, dst, {}, std::min(rate, kMaxDemand)});
+    };
+    add(kNoTor, source.light_now);
+    for (const Pair& pair : source.pairs) add(pair.dst, meters_[pair.meter].rate());
+    src = src.next();
+  }
+  for (const HeldRead& held : held_)
+    std::ranges::copy(held.changes | std::views::drop(held.taken), std::back_inserter(changes));
+  return changes;
+}
+
 DemandMeter::Pair* DemandMeter::find(TorId src, TorId dst) {
   auto& pairs = sources_[index(src)].pairs;
   // Counting has no branch to guess and no load that waits for another, which a search has.

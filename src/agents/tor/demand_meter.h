@@ -49,6 +49,9 @@ class DemandMeter : public CounterListener {
   // Whether they will stay the same until its traffic changes.
   [[nodiscard]] bool is_settled(TorId src) const { return news_from_[index(src)] == kNever; }
   DemandRow row(Time now, TorId src, const TorQueues& queues);
+  // Changes that lead from no traffic to what the counters last showed. A ToR's light pairs are one, to
+  // kNoTor.
+  [[nodiscard]] std::vector<RateChange> counted_rates() const;
   // Returns when the need that it meets began, or kNever if it meets none.
   Time gained_circuit(TorId src, TorId dst);
   void lost_circuit(TorId src, TorId dst);

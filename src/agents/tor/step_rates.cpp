@@ -49,7 +49,7 @@ void StepRates::tell(TorId src, Source& source) {
   for (; old != source.rates.end(); ++old) note(old->first, old->second, {});
   source.rates.swap(rates_);
   source.runs.clear();
-  if (!changes_.empty()) listener_.read(source.end, changes_);
+  if (!changes_.empty()) listener_.read_since(source.end - span, source.end, changes_);
 }
 
 }  // namespace heliostat

@@ -10,8 +10,8 @@ TorAgent::TorAgent(const Site& site, HostId host, const Boot& boot, const MakeTo
       boot_(boot.incarnation),
       sessions_(site, host, boot.incarnation, *this),
       meter_(site, host),
-      steps_(site, host, meter_),
-      driver_(make_driver({meter_, steps_, events_})),
+      steps_(site, host, tap_),
+      driver_(make_driver({tap_, steps_, events_})),
       circuits_(site, host, *driver_, meter_, events_),
       orders_(site, boot),
       drains_(site, host, circuits_, *driver_, orders_),
@@ -45,6 +45,7 @@ void TorAgent::receive(Time now, NodeId from, Message message, Outbox& out) {
                    if (orders_.take(now, heard, out)) follow_orders(now);
                  },
                  [&](RecordRequest& request) { observers_.emplace_back(from, request); },
+                 [&](ReadCounters& request) { out.send(from, tap_.answer(now, request)); },
                  [](auto&) {},
              },
              message);
@@ -73,6 +74,7 @@ Time TorAgent::tick(Time now, Outbox& out) {
   steps_.expire(now);
   const Time meter_due = meter_.advance(now);
   const Time reports_due = reporter_.advance(now, out);
+  tap_.forget_old(now);
   for (const auto& [observer, request] : std::exchange(observers_, {}))
     out.send(observer, record(now, observer, request));
   return due_ = std::max(now, std::min({driver_due, meter_due, reports_due, sessions_due}));

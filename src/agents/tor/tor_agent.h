@@ -5,6 +5,7 @@
 
 #include "agents/tor/bad_packet_watch.h"
 #include "agents/tor/circuit_table.h"
+#include "agents/tor/counter_tap.h"
 #include "agents/tor/drain_guard.h"
 #include "agents/tor/reporter.h"
 #include "agents/tor/spine_sessions.h"
@@ -56,6 +57,7 @@ class TorAgent final : public Node, private LeaseListener {
   EventLog events_;
   SpineSessions sessions_;
   DemandMeter meter_;
+  CounterTap tap_{site_.fabric, boot_, meter_};
   StepRates steps_;
   std::unique_ptr<TorDriver> driver_;
   CircuitTable circuits_;

@@ -24,6 +24,10 @@ class CounterListener {
   // The read that ended at `end`. The changes are in order of source. Every other pair gained as much as
   // before.
   virtual void read(Time end, std::span<const RateChange> changes) = 0;
+  // The same for a read that may have been longer than the counters' period.
+  virtual void read_since(Time /*start*/, Time end, std::span<const RateChange> changes) {
+    read(end, changes);
+  }
 };
 
 // The same, for a driver that leaves finding the changes to the agent.

@@ -5,7 +5,6 @@
 #include "base/overloaded.h"
 #include "base/work_list.h"
 #include "control/collector/row_change.h"
-#include "control/collector/row_tap.h"
 #include "control/collector/update_pace.h"
 
 namespace heliostat {
@@ -36,7 +35,7 @@ class Collector final : public Node {
     std::visit(Overloaded{
                    [&](Reports& reports) { take(now, HostId(from.index), reports, out); },
                    [&](DemandInterest& interest) { subscribe(now, from, interest); },
-                   [&](ReadDemand& request) { out.send(from, view_for(now, request)); },
+                   [&](ReadDemand&) { out.send(from, fresh_rows(now)); },
                    [&](Echo& echo) { out.send(from, echo.answer()); },
                    [&](RecordRequest&) {
                      out.send(from, Record{.incarnation = boot_,
@@ -57,7 +56,6 @@ class Collector final : public Node {
     std::erase_if(feeds_, [&](const auto& entry) {
       return now > entry.second.asked_at + kHeartbeatsOfInterest * control_.heartbeat();
     });
-    tap_.forget_old(now);
     Time next = kNever;
     for (auto& [replica, feed] : feeds_) {
       UpdatePace& pace = paces_[replica];
@@ -148,7 +146,6 @@ class Collector final : public Node {
     const bool replicas_have_it = is_fresh(now, row) && now < row.refresh_at;
     row.heard_at = std::max(row.heard_at, measured_at);
     ++taken_;
-    tap_.take(now, measured_at, report);
     if (replicas_have_it && !is_news(now, report)) return;
     row.minor_change_at = now + kPeriodsPerMinorChange * control_.report_period;
     passed_on_[tor].stamp = reports.stamp;
@@ -259,17 +256,10 @@ class Collector final : public Node {
     return all;
   }
 
-  DemandView view_for(Time now, const ReadDemand& request) {
-    DemandView view = tap_.read(now, request);
-    for (const HostId host : hosts_.ids()) {
-      if (now <= hosts_[host].heard_at + stale_after()) view.hosts.push_back({host, hosts_[host].heard_at});
-    }
-    if (!view.whole) return view;
+  [[nodiscard]] DemandView fresh_rows(Time now) const {
+    DemandView view;
     for (const TorId tor : rows_.ids()) {
-      if (!is_fresh(now, rows_[tor])) continue;
-      const DemandRow* exact = tap_.latest(tor);
-      view.rows.add((exact != nullptr ? *exact : passed_on_[tor].row).view());
-      view.measured_at.push_back(rows_[tor].heard_at);
+      if (is_fresh(now, rows_[tor])) view.rows.add(passed_on_[tor].row.view());
     }
     return view;
   }
@@ -282,7 +272,6 @@ class Collector final : public Node {
   IdVector<TorId, Row> rows_;
   IdVector<TorId, StampedRow> passed_on_;
   IdVector<HostId, Host> hosts_;
-  RowTap tap_{boot_, rows_.size()};
   std::map<NodeId, Feed> feeds_;
   std::map<NodeId, UpdatePace> paces_;
   std::optional<ReplicaId> leader_;

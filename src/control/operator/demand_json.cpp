@@ -13,17 +13,12 @@ using Json = nlohmann::ordered_json;
 constexpr std::size_t kMostCellsAcross = 64;
 
 // A host that has just moved is known to two collectors.
-std::vector<RowView> newest_rows(const Site& site, const Survey& survey) {
+std::vector<RowView> one_row_each(const Site& site, const Survey& survey) {
   std::vector<RowView> rows(site.fabric.tors, {.src = kNoTor});
-  std::vector<Time> measured_at(rows.size(), Time::min());
   for (std::uint32_t index = 0; index < site.layout.collectors; ++index) {
     const auto* view = survey.answer<DemandView>({Role::kCollector, index});
-    for (std::size_t i = 0; view != nullptr && i < view->rows.size(); ++i) {
-      const RowView row = view->rows[i];
-      if (view->measured_at[i] < measured_at[row.src.value]) continue;
-      measured_at[row.src.value] = view->measured_at[i];
-      rows[row.src.value] = row;
-    }
+    if (view == nullptr) continue;
+    for (const RowView row : view->rows.views()) rows[row.src.value] = row;
   }
   std::erase_if(rows, [](const RowView& row) { return row.src == kNoTor; });
   return rows;
@@ -89,7 +84,7 @@ Survey demand_survey(const Site& site) {
 }
 
 Json demand_json(const Site& site, const Survey& survey, const DemandQuestion& question) {
-  const std::vector<RowView> rows = newest_rows(site, survey);
+  const std::vector<RowView> rows = one_row_each(site, survey);
   Rate named;
   Rate spread;
   for (const RowView& row : rows) {

@@ -1,15 +1,13 @@
 #pragma once
 
-#include <boost/unordered/unordered_flat_map.hpp>
-
 #include "experiment/recording/demand_trace.h"
 #include "protocol/node.h"
 #include "protocol/patience.h"
 
 namespace heliostat {
 
-// A client that follows every change of the collectors' rows, and writes them as a trace. Hosts may move
-// between collectors, and collectors may die or restart.
+// A client that follows every change of the hosts' counters, and writes them as a trace. It needs no
+// collector and no leader.
 class DemandFollower : public Node {
  public:
   // Through a silence of up to this long, a host's traffic is taken to have gone on. A longer one is left
@@ -17,15 +15,14 @@ class DemandFollower : public Node {
   static constexpr Duration kLongestBridge = 1s;
 
   // The site outlives this.
-  DemandFollower(const Site& site, RowSink sink);
+  DemandFollower(const Site& site, Time now, RowSink sink);
 
   void receive(Time now, NodeId from, Message message, Outbox& out) override;
-  void disconnected(Time now, NodeId peer) override;
   void held_up(Time now, Duration span) override { patience_.held_up(now, span); }
   Time tick(Time now, Outbox& out) override;
   [[nodiscard]] std::optional<Error> failure() const override { return failure_; }
 
-  // Whether it has the rows of every host that is to be heard: from after its first tick, or up to the end.
+  // Whether every host that answers has done so; or once there is an end, has told all up to it.
   [[nodiscard]] bool caught_up() const { return caught_up_; }
   [[nodiscard]] bool has_heard_any() const;
   void begin(Time start) { start_ = start; }
@@ -34,44 +31,36 @@ class DemandFollower : public Node {
   // Writes the last rows, once it has caught up with the end.
   Result<> finish();
 
-  [[nodiscard]] Duration length() const { return std::max<Duration>(end_ - start_, 0s); }
+  [[nodiscard]] Duration length() const { return in_trace(end_); }
   [[nodiscard]] Bytes spread_bytes() const { return trace_.spread_bytes(); }
   // Of all the ToRs' time, after finish().
   [[nodiscard]] double unheard_share() const;
 
  private:
-  struct Source {
-    TapPosition position;
-    PeerClock clock;
-    std::optional<Time> asked_at;  // The first question that is unanswered.
-    Time due = kLongAgo;
-    Time complete_until = kLongAgo;
-    // A host that comes back to it with the same row makes no change there.
-    boost::unordered_flat_map<TorId, DemandRow> rows;
-  };
   struct Host {
-    const Source* source = nullptr;  // That has heard it without a break.
-    Time heard_at = kLongAgo;
+    ReadCounters question;
+    Time due;
+    bool asked = false;
+    Time heard_until = kLongAgo;
+    // What to add to its clock. An answer gives an upper bound, so the quickest gives the best.
+    Duration to_own_clock{};
+    Time clock_set_at;
   };
 
-  void take(Time now, Source& source, const DemandView& view);
-  // Returns whether this collector has the host's latest word.
-  bool hear(HostId id, const Source& source, Time at);
-  void note_silence(HostId id, Time until);
-  void write(Time at, const RowView& row);
+  Result<> take(Time now, HostId id, const CounterLog& log);
+  Result<> end_traffic(HostId id, Time at);
   [[nodiscard]] Duration in_trace(Time at) const {
     return std::min(at, end_) < start_ ? 0s : std::min(at, end_) - start_;
   }
 
   const Site& site_;
+  Duration period_;  // Between two questions to one host.
   DemandTrace trace_;
-  std::vector<Source> sources_;
   IdVector<HostId, Host> hosts_;
   Time start_ = kNever;
   Time end_ = kNever;
-  std::optional<Time> wanted_until_;
-  bool waiting_ = false;  // For rows from then.
-  Patience patience_{2s};
+  Time wanted_until_;
+  Patience patience_{period_ + 2s};  // From then, or from the last answer that brought it nearer.
   bool caught_up_ = false;
   Time weigh_at_ = kLongAgo;
   double unheard_tor_ms_ = 0;

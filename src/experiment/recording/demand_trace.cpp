@@ -3,62 +3,104 @@
 namespace heliostat {
 namespace {
 
-// A real ToR's counters never give the same rate twice. Its bytes are kept all the same.
-bool is_about(Rate rate, Rate first) { return std::abs((rate - first).value) <= first.value / 32; }
+// A rate that has held for this long gets a row of its own. In a mean with others, one that just earns a
+// circuit might not.
+constexpr Duration kSteadyAfter = 20ms;
+constexpr std::int64_t kTolerancesInBuffer = 256;
 
 }  // namespace
 
-void DemandTrace::Span::count_until(Duration at) { bytes += rate * (at - std::exchange(rate_since, at)); }
+DemandTrace::DemandTrace(const Fabric& fabric, RowSink sink)
+    : read_period_(std::chrono::ceil<std::chrono::microseconds>(fabric.data_plane.counter_period())),
+      tolerance_(fabric.buffer / kTolerancesInBuffer),
+      pairs_(fabric.tors),
+      sink_(std::move(sink)) {}
 
-Result<> DemandTrace::take(Duration at, const RowView& row) {
-  Sender& sender = senders_[row.src];
-  at = sender.at = std::max<Duration>(sender.at, std::chrono::floor<std::chrono::microseconds>(at));
-  next_.clear();
-  const auto begin = [&](TorId dst, Rate rate) {
-    if (rate > Rate() && dst != row.src) next_.push_back({dst, rate, rate, at, at});
+Result<> DemandTrace::take(Duration at, const CountedChange& change) {
+  at = std::chrono::round<std::chrono::microseconds>(at);
+  const auto rate_of = [&](TorId dst) {
+    const auto found = pairs_[change.src].find(dst);
+    return found == pairs_[change.src].end() ? Rate() : found->second.present.rate;
   };
-  for (const PairDemand& pair : row.pairs) begin(pair.dst, pair.demand().mean());
-  begin(kAllTors, row.remainder);
+  // A light pair is part of the sum until its first change names it.
+  if (const Rate unnamed = Rate(change.before) - rate_of(change.dst); unnamed > Rate())
+    HELIO_TRY(set_rate(at, change.src, kNoTor, std::max(rate_of(kNoTor) - unnamed, Rate())));
+  return set_rate(at, change.src, change.dst, change.after);
+}
 
-  for (Span& span : sender.spans) {
-    const auto next = std::ranges::lower_bound(next_, span.dst, {}, &Span::dst);
-    if (next == next_.end() || next->dst != span.dst || !is_about(next->rate, span.first_rate)) {
-      HELIO_TRY(end(row.src, span, at));
-      continue;
-    }
-    if (next->rate != span.rate) span.count_until(at);
-    span.rate = next->rate;
-    *next = span;
+Result<> DemandTrace::silence(Duration at, TorId src) {
+  std::vector<TorId> peers;
+  for (const auto& [dst, pair] : pairs_[src]) peers.push_back(dst);
+  for (const TorId dst : peers) HELIO_TRY(take(at, {.src = src, .dst = dst}));
+  return {};
+}
+
+Result<> DemandTrace::set_rate(Duration at, TorId src, TorId dst, Rate rate) {
+  auto& [row, earlier, present] =
+      pairs_[src].try_emplace(dst, Pair{.earlier = {at}, .present = {at}}).first->second;
+  at = std::max(at, present.since);
+  const Duration held = at - present.since;
+  const bool between =
+      std::min(earlier.rate, rate) < present.rate && present.rate < std::max(earlier.rate, rate);
+  if (between && held <= read_period_ * 3 / 2) {
+    const Duration late(mul_div(held.count(), (rate - present.rate).value, (rate - earlier.rate).value));
+    at = present.since + std::chrono::round<std::chrono::microseconds>(late);
+  } else if (held > 0s) {
+    HELIO_TRY(extend(src, dst, row, std::exchange(earlier, present), present.since));
   }
-  sender.spans = next_;
+  present = {at, rate};
+  if (rate > Rate()) return {};
+  HELIO_TRY(extend(src, dst, row, earlier, at));
+  HELIO_TRY(write(src, dst, row));
+  pairs_[src].erase(dst);
+  return {};
+}
+
+Result<> DemandTrace::extend(TorId src, TorId dst, OpenRow& row, Level level, Duration until) {
+  if (level.rate == Rate() || until == level.since) return {};
+  const Bytes bytes = level.rate * (until - level.since);
+  const auto mean_with = [&](Bytes more) {
+    return static_cast<double>((row.bytes + more).value) / static_cast<double>((until - row.start).count());
+  };
+  const bool steady = until - level.since >= kSteadyAfter;
+  if (steady || row.bytes == Bytes() || mean_with(bytes) < row.lowest_mean ||
+      mean_with(bytes) > row.highest_mean)
+    HELIO_TRY(write(src, dst, std::exchange(row, {.start = level.since})));
+  row.end = until;
+  row.bytes += bytes;
+  row.lowest_mean = std::max(row.lowest_mean, mean_with(Bytes() - tolerance_));
+  row.highest_mean = std::min(row.highest_mean, mean_with(tolerance_));
+  return steady ? write(src, dst, std::exchange(row, {})) : Result<>();
+}
+
+// A day of one ToR's whole traffic is more than one row of a trace may hold.
+Result<> DemandTrace::write(TorId src, TorId dst, OpenRow row) {
+  if (row.bytes == Bytes()) return {};
+  written_ += row.bytes;
+  if (!is_tor(dst)) spread_bytes_ += row.bytes;
+  for (std::int64_t parts = 1 + (row.bytes.value / (kMaxRowBytes.value / 2)); parts > 0; --parts) {
+    const TraceRow part{
+        .start = row.start,
+        .duration = std::chrono::floor<std::chrono::microseconds>((row.end - row.start) / parts),
+        .bytes = row.bytes / parts,
+        .src = src,
+        .dst = is_tor(dst) ? dst : kAllTors};
+    HELIO_TRY(sink_(part));
+    row.start += part.duration;
+    row.bytes -= part.bytes;
+  }
   return {};
 }
 
 Bytes DemandTrace::bytes_until(Duration at) const {
   Bytes bytes = written_;
-  for (const Sender& sender : senders_) {
-    for (const Span& span : sender.spans) bytes += span.bytes + span.rate * (at - span.rate_since);
+  for (const auto& of_sender : pairs_) {
+    for (const auto& [dst, pair] : of_sender) {
+      bytes += pair.row.bytes + pair.earlier.rate * (pair.present.since - pair.earlier.since) +
+               pair.present.rate * (at - pair.present.since);
+    }
   }
   return bytes;
-}
-
-Result<> DemandTrace::end(TorId src, Span span, Duration at) {
-  span.count_until(at);
-  if (span.bytes == Bytes()) return {};
-  written_ += span.bytes;
-  if (span.dst == kAllTors) spread_bytes_ += span.bytes;
-  // A day of one ToR's whole traffic is more than a row may hold.
-  for (std::int64_t parts = 1 + span.bytes.value / (kMaxRowBytes.value / 2); parts > 0; --parts) {
-    const TraceRow part{.start = span.start,
-                        .duration = std::chrono::floor<std::chrono::microseconds>((at - span.start) / parts),
-                        .bytes = span.bytes / parts,
-                        .src = src,
-                        .dst = span.dst};
-    HELIO_TRY(sink_(part));
-    span.start += part.duration;
-    span.bytes -= part.bytes;
-  }
-  return {};
 }
 
 }  // namespace heliostat

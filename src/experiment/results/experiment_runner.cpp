@@ -1,7 +1,6 @@
 #include "experiment/results/experiment_runner.h"
 
 #include "control/operator/drain_view.h"
-#include "control/operator/health.h"
 #include "experiment/results/conclusion.h"
 #include "experiment/results/conduct/drain_sender.h"
 #include "experiment/results/conduct/fault_injector.h"
@@ -52,8 +51,6 @@ class PollingRunner final : public ExperimentRunner {
         may_be_off_.merge(drained_nodes(site_, reply->status->drains));
         note_drained(now, reply->status->drains);
         settings_.take(reply->status->settings);
-        if (schedule_ && experiment_.from && now < ending_.start + experiment_.played_length())
-          unmade_ = warning_of_unmade(*reply->status);
       }
       drains_.receive(now, from, *reply, out);
       if (setter_) setter_->receive(now, from, *reply, out);
@@ -78,9 +75,8 @@ class PollingRunner final : public ExperimentRunner {
   }
 
   Time tick(Time now, Outbox& out) override {
-    const bool watches_schedule = phase_ == Phase::kPlaying && schedule_ && experiment_.from;
-    if ((experiment_.standing_cluster || watches_schedule) && now >= next_status_) {
-      next_status_ = now + (watches_schedule ? poller_.period() : kStatusPeriod);
+    if (experiment_.standing_cluster && now >= next_status_) {
+      next_status_ = now + kStatusPeriod;
       for (const NodeId replica : experiment_.controllers)
         out.send(replica, OperatorRequest{.body = ShowStatus{}});
     }
@@ -330,7 +326,6 @@ class PollingRunner final : public ExperimentRunner {
     if ((!stalled && !schedule_ran) || kill_absent(now)) return;
     if (!empty) ending_.warnings.emplace_back("the run was ended before the fabric had drained");
     if (!schedule_ran) ending_.warnings.emplace_back(kScheduleUnfinished);
-    if (!unmade_.empty()) ending_.warnings.push_back(unmade_);
     close(now);
   }
 
@@ -414,7 +409,6 @@ class PollingRunner final : public ExperimentRunner {
   std::size_t stages_awaited_ = 0;
   Time moves_over_by_ = kLongAgo;
   bool schedule_outlasts_traffic_ = false;
-  std::string unmade_;  // A warning, by the last status.
   Ending ending_;
   std::optional<Error> error_;
 };

@@ -24,7 +24,8 @@ Permission permission_for(const Message& message) {
   if (const auto* request = std::get_if<OperatorRequest>(&message)) return permission_for(*request);
   if (const auto* ingress = std::get_if<IngressRequest>(&message))
     return holds_any<IngressHello, ArrivalBatch>(ingress->body) ? Permission::kFeed : Permission::kOperate;
-  return holds_any<RecordRequest, ReadOptics, ReadDemand>(message) ? Permission::kView : Permission::kOperate;
+  return holds_any<RecordRequest, ReadOptics, ReadDemand, ReadCounters>(message) ? Permission::kView
+                                                                                 : Permission::kOperate;
 }
 
 Result<> check_kind_allows(Credential kind, Permission needed) {

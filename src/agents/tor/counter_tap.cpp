@@ -1,0 +1,39 @@
+#include "agents/tor/counter_tap.h"
+
+namespace heliostat {
+
+void CounterTap::read_since(Time start, Time end, std::span<const RateChange> changes) {
+  meter_.read(end, changes);
+  if (!asked_at_) return;
+  for (const auto& [src, dst, before, after] : changes) kept_.push_back({start, src, dst, before, after});
+}
+
+CounterLog CounterTap::answer(Time now, const ReadCounters& request) {
+  constexpr std::uint64_t kMostInAnswer = 2048;  // So that it holds up a report by under 0.1 ms.
+  const std::uint64_t end = first_ + kept_.size();
+  const bool was_open = std::exchange(asked_at_, now).has_value();
+  if (!was_open || request.host != boot_ || request.next < first_ || request.next > end) {
+    CounterLog log{.host = boot_, .as_of = now, .next = end, .whole = true};
+    for (const auto& [src, dst, before, after] : meter_.counted_rates())
+      log.changes.push_back({now, src, dst, before, after});
+    return log;
+  }
+  const std::uint64_t next = std::min(end, request.next + kMostInAnswer);
+  const auto place = [&](std::uint64_t number) {
+    return kept_.begin() + static_cast<std::ptrdiff_t>(number - first_);
+  };
+  return {boot_, now, request.next, next, false, next < end, {place(request.next), place(next)}};
+}
+
+void CounterTap::forget_old(Time now) {
+  if (!asked_at_) return;
+  const bool closes = now > *asked_at_ + kKeptFor;
+  for (; !kept_.empty() && (closes || kept_.size() > kMostKept || now > kept_.front().at + kKeptFor);
+       ++first_)
+    kept_.pop_front();
+  if (!closes) return;
+  asked_at_.reset();
+  ++first_;  // So that a client which comes back learns that it has missed changes.
+}
+
+}  // namespace heliostat

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <deque>
+
+#include "agents/tor/demand_meter.h"
+
+namespace heliostat {
+
+// Passes a host's counters on to its meter, and keeps their changes for the clients that record them. It
+// keeps nothing unless one has asked lately.
+class CounterTap : public CounterListener {
+ public:
+  // A change is kept for this long, and a client that is silent for longer is taken to be gone.
+  static constexpr Duration kKeptFor = 5s;
+  static constexpr std::size_t kMostKept = 1 << 20;
+
+  // The meter outlives this.
+  CounterTap(const Fabric& fabric, Incarnation boot, DemandMeter& meter)
+      : period_(fabric.data_plane.counter_period()), boot_(boot), meter_(meter) {}
+
+  void read(Time end, std::span<const RateChange> changes) override {
+    read_since(end - period_, end, changes);
+  }
+  void read_since(Time start, Time end, std::span<const RateChange> changes) override;
+  CounterLog answer(Time now, const ReadCounters& request);
+  void forget_old(Time now);
+
+ private:
+  Duration period_;
+  Incarnation boot_;
+  DemandMeter& meter_;
+  std::optional<Time> asked_at_;
+  std::deque<CountedChange> kept_;
+  std::uint64_t first_ = 1;
+};
+
+}  // namespace heliostat
