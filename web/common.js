@@ -183,3 +183,63 @@ function chart(id, type, data, format, { title, plugins = [], ...options }) {
   const config = { type, data, plugins, options: { ...options, plugins: { tooltip: { callbacks } } } };
   new Chart(canvas, /** @type {import("chart.js").ChartConfiguration} */ (config));
 }
+// Heat maps
+
+/** @type {Format} */
+const blues = (level) => `hsl(214 72% ${90 - 72 * level ** 0.7}%)`;
+
+// `value` gives a cell's figure, and `colour` the colour for a place on the scale, from 0 to 1. The scale
+// spans the figures of `cells`, and all others stay blank.
+/** @type {(id: string, heat: Grid, how: { cells: number[], none: string, value: (cell: number) => number,
+ *   describe: Format, format: Format, colour: Format }) => void} */
+function heatMap(id, heat, { cells, none, value, describe, format, colour }) {
+  if (cells.length === 0) return nothing(id, none);
+  const [low, high] = [Math.min(...cells.map(value)), Math.max(...cells.map(value))];
+  const canvas = Object.assign(element("canvas", "heat"), { width: heat.side, height: heat.side });
+  const context = /** @type {CanvasRenderingContext2D} */ (canvas.getContext("2d"));
+  for (const cell of cells) {
+    context.fillStyle = colour(high > low ? (value(cell) - low) / (high - low) : Math.sign(high));
+    context.fillRect(cell % heat.side, Math.floor(cell / heat.side), 1, 1);
+  }
+
+  const reading = element("p", "reading", `A cell is ${heat.tors_per_cell} by ${heat.tors_per_cell} ToRs. ` +
+    "Point at one, or use the arrow keys.");
+  /** @type {Format} */
+  const tors = (index) => {
+    const [first, last] = [index * heat.tors_per_cell, Math.min(heat.tors, (index + 1) * heat.tors_per_cell) - 1];
+    return first === last ? `${first}` : `${first}–${last}`;
+  };
+  const cursor = element("i", "cursor");
+  let [row, column] = [0, 0];
+  /** @type {(toRow: number, toColumn: number) => void} */
+  const read = (toRow, toColumn) => {
+    [row, column] = [toRow, toColumn].map((index) => Math.max(0, Math.min(heat.side - 1, Math.floor(index))));
+    const cell = row * heat.side + column;
+    const [top, left, side] = [row, column, 1].map((count) => `${(100 * count) / heat.side}%`);
+    Object.assign(cursor.style, { top, left, width: side, height: side, display: "block" });
+    reading.textContent = `ToR ${tors(row)} to ${tors(column)}: ${describe(cell)}`;
+  };
+  /** @type {(event: PointerEvent) => void} */
+  const point = ({ offsetX, offsetY }) =>
+    read((offsetY * heat.side) / canvas.clientHeight, (offsetX * heat.side) / canvas.clientWidth);
+  Object.assign(canvas, { tabIndex: 0, onpointermove: point, onpointerdown: point });
+  canvas.addEventListener("keydown", (event) => {
+    const step = { ArrowUp: [-1, 0], ArrowDown: [1, 0], ArrowLeft: [0, -1], ArrowRight: [0, 1] }[event.key];
+    if (!step) return;
+    event.preventDefault();
+    read(row + step[0], column + step[1]);
+  });
+  reading.setAttribute("aria-live", "polite");
+
+  /** @type {(className: string, name: string) => Node} */
+  const scale = (className, name) =>
+    element("p", className, ...["0", name, whole(heat.tors - 1)].map((text) => element("span", "", text)));
+  const map = element("div", "heat-map", scale("across", "to ToR"), scale("down", "from ToR"),
+    element("div", "cells", canvas, cursor));
+  const bar = element("i", "");
+  bar.style.background = `linear-gradient(to right, ${[0, 0.25, 0.5, 0.75, 1].map(colour).join()})`;
+  fill(id, map, element("p", "key", format(low), bar, format(high)), reading);
+  const most = cells.reduce((a, b) => (value(b) > value(a) ? b : a));
+  labelPicture(canvas, `From ${format(low)} to ${format(high)}, which is for ToR ${tors(Math.floor(most / heat.side))} ` +
+    `to ${tors(most % heat.side)}. The arrow keys read each cell.`);
+}

@@ -4,9 +4,9 @@
 
 const PATIENCE_MS = 4000;
 
-/** @type {(url: string, options?: RequestInit) => Promise<Response>} */
+/** @type {(url: string, options?: RequestInit, patienceMs?: number) => Promise<Response>} */
 // @ts-expect-error: TypeScript 4.8 is older than AbortSignal.timeout.
-const ask = (url, options = {}) => fetch(url, { ...options, signal: AbortSignal.timeout(PATIENCE_MS) });
+const ask = (url, options = {}, patienceMs = PATIENCE_MS) => fetch(url, { ...options, signal: AbortSignal.timeout(patienceMs) });
 
 /** @type {(url: string) => boolean} */
 const isCertified = (url) => url.startsWith("https:");

@@ -153,71 +153,21 @@ function trafficCharts({ summary, charts: { series } }) {
 
 // Heat maps
 
-// `value` gives a cell's figure, and `colour` the colour for a place on the scale, from 0 to 1. The scale
-// spans the figures that occur, and a cell with no demand stays blank.
-/** @type {(id: string, heat: Heat, how: { value: (cell: number) => number, format: Format, colour: Format }) => void} */
-function heatMap(id, heat, { value, format, colour }) {
-  const cells = [...heat.offered_bytes.keys()].filter((cell) => heat.offered_bytes[cell] > 0);
-  if (cells.length === 0) return nothing(id, "The trace gives no pair a rate.");
-  const [low, high] = [Math.min(...cells.map(value)), Math.max(...cells.map(value))];
-  const canvas = Object.assign(element("canvas", "heat"), { width: heat.side, height: heat.side });
-  const context = /** @type {CanvasRenderingContext2D} */ (canvas.getContext("2d"));
-  for (const cell of cells) {
-    context.fillStyle = colour(high > low ? (value(cell) - low) / (high - low) : Math.sign(high));
-    context.fillRect(cell % heat.side, Math.floor(cell / heat.side), 1, 1);
-  }
-
-  const reading = element("p", "reading", `A cell is ${heat.tors_per_cell} by ${heat.tors_per_cell} ToRs. ` +
-    "Point at one, or use the arrow keys.");
-  /** @type {Format} */
-  const tors = (index) => {
-    const [first, last] = [index * heat.tors_per_cell, Math.min(heat.tors, (index + 1) * heat.tors_per_cell) - 1];
-    return first === last ? `${first}` : `${first}–${last}`;
-  };
-  const cursor = element("i", "cursor");
-  let [row, column] = [0, 0];
-  /** @type {(toRow: number, toColumn: number) => void} */
-  const read = (toRow, toColumn) => {
-    [row, column] = [toRow, toColumn].map((index) => Math.max(0, Math.min(heat.side - 1, Math.floor(index))));
-    const cell = row * heat.side + column;
-    const [top, left, side] = [row, column, 1].map((count) => `${(100 * count) / heat.side}%`);
-    Object.assign(cursor.style, { top, left, width: side, height: side, display: "block" });
-    reading.textContent = `ToR ${tors(row)} to ${tors(column)}: ` +
-      `${size(heat.offered_bytes[cell])} offered, ${size(heat.direct_bytes[cell])} on circuits`;
-  };
-  /** @type {(event: PointerEvent) => void} */
-  const point = ({ offsetX, offsetY }) =>
-    read((offsetY * heat.side) / canvas.clientHeight, (offsetX * heat.side) / canvas.clientWidth);
-  Object.assign(canvas, { tabIndex: 0, onpointermove: point, onpointerdown: point });
-  canvas.addEventListener("keydown", (event) => {
-    const step = { ArrowUp: [-1, 0], ArrowDown: [1, 0], ArrowLeft: [0, -1], ArrowRight: [0, 1] }[event.key];
-    if (!step) return;
-    event.preventDefault();
-    read(row + step[0], column + step[1]);
-  });
-  reading.setAttribute("aria-live", "polite");
-
-  /** @type {(className: string, name: string) => Node} */
-  const scale = (className, name) =>
-    element("p", className, ...["0", name, whole(heat.tors - 1)].map((text) => element("span", "", text)));
-  const map = element("div", "heat-map", scale("across", "to ToR"), scale("down", "from ToR"),
-    element("div", "cells", canvas, cursor));
-  const bar = element("i", "");
-  bar.style.background = `linear-gradient(to right, ${[0, 0.25, 0.5, 0.75, 1].map(colour).join()})`;
-  fill(id, map, element("p", "key", format(low), bar, format(high)), reading);
-  const most = cells.reduce((a, b) => (value(b) > value(a) ? b : a));
-  labelPicture(canvas, `From ${format(low)} to ${format(high)}, which is for ToR ${tors(Math.floor(most / heat.side))} ` +
-    `to ${tors(most % heat.side)}. The arrow keys read each cell.`);
-}
-
 /** @type {(run: Run) => void} */
 function heatMaps({ charts: { heat } }) {
+  const shared = {
+    cells: [...heat.offered_bytes.keys()].filter((cell) => heat.offered_bytes[cell] > 0),
+    none: "The trace gives no pair a rate.",
+    describe: /** @type {Format} */ (cell) => `${size(heat.offered_bytes[cell])} offered, ${size(heat.direct_bytes[cell])} on circuits`,
+  };
   heatMap("heat-demand", heat, {
+    ...shared,
     value: (cell) => heat.offered_bytes[cell],
     format: size,
-    colour: (level) => `hsl(214 72% ${90 - 72 * level ** 0.7}%)`,
+    colour: blues,
   });
   heatMap("heat-circuits", heat, {
+    ...shared,
     value: (cell) => heat.direct_bytes[cell] / heat.offered_bytes[cell],
     format: percent,
     colour: (level) => `hsl(${45 - 20 * level} 88% ${88 - 52 * level}%)`,

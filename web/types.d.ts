@@ -161,10 +161,32 @@ interface Summary {
   drains?: { name: string; action: string; at_ms: number; done_ms: Figure }[];
 }
 
-interface Heat {
+interface Grid {
   tors: number;
   side: number;
   tors_per_cell: number;
+}
+
+type Circuit = Record<"spine" | "src" | "dst", number>;
+
+interface Demand {
+  pairs: Record<"src" | "dst" | "gbps" | "circuits", number>[];
+  sent_gbps: Figure;
+  unheard_tors: number;
+  unheard_spines: number[];
+  circuits?: Circuit[];
+  map?: Grid & { circuits: number[] };
+}
+
+interface DryRun {
+  would_end: string;
+  dark: (Circuit & { gbps: number })[];
+  blocked: { spine: number; src: number; why: string }[];
+  dropped_bytes: number;
+  dropping_gbps: number;
+}
+
+interface Heat extends Grid {
   offered_bytes: number[];
   direct_bytes: number[];
 }

@@ -13,6 +13,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 from live_support import SMALL_FABRIC, wait_until, write_inputs
+from operator_support import connect, schedule
 from selenium.webdriver.common.by import By
 
 DAY = 86400
@@ -321,3 +322,56 @@ def test_a_page_from_a_share_with_one_replica_still_moves_to_another(browser, ri
     shows(browser, "#headline", "^Healthy$")
     rig.kill("controller:0")
     shows(browser, "#replicas", r"controller:0\s+missing")
+
+
+def press(browser, label, **fields):
+    for name, value in fields.items():
+        field = browser.find_element(By.ID, name.replace("_", "-"))
+        field.clear()
+        field.send_keys(str(value))
+    # The cards above may grow at any time, so a click at a place on the screen could miss.
+    wait_until(lambda: browser.execute_script("""
+        const found = [...document.querySelectorAll('#cluster button')].find((each) => each.innerText === arguments[0]);
+        found?.click();
+        return found !== undefined""", label))
+
+
+def test_it_looks_up_tors_and_pairs_and_maps_the_circuits(browser, rig, heliostat):
+    heliostat("schedule", "pin", 6, 3, 9)
+    browser.get((rig.folder / "live.html").as_uri())
+    label = "return document.querySelector('#circuit-map canvas')?.ariaLabel ?? ''"
+    wait_until(lambda: "which is for ToR 3 to 9" in browser.execute_script(label))
+    press(browser, "Look up", look_src=3)
+    shows(browser, "#found", r"has 1 circuit lit(.|\n)*6\s+9\s+-")
+    press(browser, "Look up", look_dst=9)
+    shows(browser, "#found", "pinned circuit on spine 6")
+    press(browser, "Look up", look_at="-0s")
+    shows(browser, "#found", "had 1 circuit to ToR 9")
+    press(browser, "Look up", look_dst=16)
+    shows(browser, "#found", "there is no ToR 16")
+
+
+def test_only_an_operator_changes_anything_and_only_what_was_shown(browser, rig, heliostat):
+    browser.get((rig.folder / "live.html").as_uri())
+    shows(browser, "#headline", "^Healthy$")
+    press(browser, "Pause…")
+    press(browser, "Pause planning")
+    shows(browser, "#outcome", "needs an operator's token")
+    press(browser, "Use another token")
+    sign_in(browser, rig.token("operator"))
+    shows(browser, "#headline", "^Healthy$")
+
+    (rig.folder.parent / "s.jsonl").write_text(schedule(connect(7, (1, 2))))
+    heliostat("schedule", "apply", "s.jsonl")
+    press(browser, "Drain…", drain_spine=7)
+    shows(browser, "#outcome", r"1 circuit would go dark(.|\n)*7\s+1\s+2")
+    assert rig.json("status")["drains"] == []
+    press(browser, "Drain spine 7", drain_spine=6)
+    shows(browser, "#drains", r"spine 7\s+drained")
+    press(browser, "Undrain…", drain_spine=7)
+    press(browser, "Undrain spine 7")
+    rig.status_when(lambda status: status["leader"] is not None and status["drains"] == [])
+    for verb, paused in [("Resume", False), ("Pause", True)]:
+        press(browser, f"{verb}…")
+        press(browser, f"{verb} planning")
+        rig.status_when(lambda status: status["planning_paused"] is paused)

@@ -8,7 +8,7 @@ from contextlib import contextmanager
 
 import pytest
 from live_support import SMALL_FABRIC, wait_until
-from operator_support import connect, schedule
+from operator_support import Rig, connect, schedule
 
 HEADER = "start_us,src,dst,bytes,duration_us\n"
 RING = [(src, (src + 1) % 16) for src in range(16)]
@@ -61,6 +61,18 @@ def test_a_recording_has_the_traffic_and_the_state_and_rehearses_like_the_cluste
     assert summary(tmp_path / "r")["bytes"]["accepted"] == facts["bytes"]
     assert direct_share(tmp_path / "r") > 0.99 and dropped(tmp_path / "r") == 0
     assert "would replace" in heliostat("record", "--seconds", 1, "--out", "rec", status=2).stderr
+
+
+def test_hosts_with_two_threads_are_recorded_without_their_collectors(heliostat, binary, tmp_path):
+    (tmp_path / "f.toml").write_text(SMALL_FABRIC.replace("tors = 16", "tors = 64"))
+    heliostat("up", "--fabric", "f.toml", "--no-restart")
+    try:
+        rig = Rig(heliostat, binary, tmp_path / "heliostat-cluster")
+        with steady_ring(rig, tmp_path):
+            rig.kill(*(name for name in rig.pids if name.startswith("collector")))
+            assert rig.json("record", "--seconds", 0.1, "--out", "rec")["rows"] >= 16
+    finally:
+        heliostat("down")
 
 
 def test_ctrl_c_ends_a_recording_and_keeps_it(rig, heliostat, tmp_path):

@@ -21,7 +21,7 @@ Emulator::Emulator(const Site& site, HostId host, const Boot& boot, HostChannel&
 
 bool Emulator::handles(const Message& message) {
   return std::holds_alternative<Frames>(message) || std::holds_alternative<IngressRequest>(message) ||
-         std::holds_alternative<RecordRequest>(message);
+         std::holds_alternative<RecordRequest>(message) || std::holds_alternative<ReadCounters>(message);
 }
 
 void Emulator::receive(Time now, NodeId from, Message message, Outbox& out) {
@@ -43,6 +43,10 @@ void Emulator::receive(Time now, NodeId from, Message message, Outbox& out) {
                    plane_.serve(probes ? std::min(now, follow_agent()) : now, from, std::move(request), out);
                  },
                  [&](RecordRequest& request) { observers_.emplace_back(from, request); },
+                 [&](ReadCounters& request) {
+                   agent_.call(now,
+                               [&](Time then, TorAgent& agent) { agent.receive(then, from, request, out); });
+                 },
                  [](auto&) {},
              },
              message);

@@ -1,0 +1,174 @@
+// The live page's look-ups and controls. It follows live.js, and uses its helpers.
+"use strict";
+
+const DEMAND_PERIOD_MS = 3000;
+const ROWS_OF_DRY_RUN = 20;
+const REQUEST_SECONDS = 3; // After that a drain goes on by itself, and the list of drains follows it.
+const LONGEST_ANSWER_MS = 20000;
+
+/** @type {(id: string) => string} */
+const typedIn = (id) => /** @type {HTMLInputElement} */ (byId(id)).value.trim();
+/** @type {(text: string) => Node} */
+const sentence = (text) => element("p", "answer", ...withCode(text));
+/** @type {(error: unknown) => Node} */
+const complaint = (error) => element("p", "answer fails", ...withCode(error instanceof Error ? error.message : `${error}`));
+
+// Fails with a sentence for the reader. Parameters that are empty are left out.
+/** @type {(method: "GET" | "POST", path: string, parameters?: Record<string, string>) => Promise<any>} */
+async function call(method, path, parameters = {}) {
+  if (!(await isStillOurs())) throw new Error("This replica does not answer, so nothing was sent.");
+  const query = new URLSearchParams(Object.entries(parameters).filter(([, value]) => value !== ""));
+  const headers = { Authorization: `Bearer ${sessionStorage.getItem("token")}` };
+  const answer = await ask(`v1/${path}?${query}`, { method, headers }, LONGEST_ANSWER_MS)
+    .then(async (response) => ({ status: response.status, body: await response.json() }))
+    .catch(() => null);
+  const changes = method === "POST" && !parameters.dry_run;
+  if (answer === null) throw new Error(changes ? "No answer came. It may have taken effect." : "No answer came.");
+  if (answer.status < 300) return answer.body;
+  const why = answer.body.error ?? answer.body.text;
+  if (answer.status === 403) throw new Error(`This needs an operator's token: ${why}.`);
+  throw new Error(answer.body.outcome === "unknown" ? `The outcome is unknown: ${why}.` : `Not done: ${why}.`);
+}
+
+// Shows what `make` gives, unless a later question for the same place has been asked by then.
+/** @type {Record<string, number>} */
+const questions = {};
+/** @type {(id: string, make: () => Promise<Content[]>) => Promise<void>} */
+async function answerIn(id, make) {
+  const question = (questions[id] = (questions[id] ?? 0) + 1);
+  if (byId(id).contains(document.activeElement)) byId(id).focus();
+  fill(id, sentence("Asking…"));
+  const children = await make().catch((error) => [complaint(error)]);
+  if (questions[id] === question) fill(id, ...children);
+}
+
+// Look-ups
+
+/** @type {(demand: Demand) => Node} */
+const pairsTable = ({ pairs }) => tableOf(["From ToR", "To ToR", "Traffic", "Circuits"],
+  pairs.map(({ src, dst, gbps, circuits }) => [src, dst, rate(gbps), circuits]));
+
+/** @type {(demand: Demand) => Node[]} */
+const unknowns = ({ unheard_tors, unheard_spines }) => [
+  ...(unheard_tors > 0 ? [complaint(`The traffic of ${plural(unheard_tors, "ToR")} is unknown.`)] : []),
+  ...(unheard_spines.length > 0 ? [complaint(`The circuits of spine ${unheard_spines.join(", ")} are unknown.`)] : []),
+];
+
+/** @type {(tor: number, demand: Demand) => Content[]} */
+function describeTor(tor, { circuits = [], ...demand }) {
+  /** @type {(spine: number) => Cell[]} */
+  const peersOn = (spine) => [spine, circuits.find((each) => each.spine === spine && each.src === tor)?.dst ?? "-",
+    circuits.find((each) => each.spine === spine && each.dst === tor)?.src ?? "-"];
+  const sends = demand.sent_gbps === null ? "is not heard" : `sends ${rate(demand.sent_gbps)}`;
+  const spines = [...new Set(circuits.map(({ spine }) => spine))];
+  return [
+    sentence(`ToR ${tor} ${sends}, and has ${plural(circuits.length, "circuit")} lit.`), ...unknowns(demand),
+    ...(demand.pairs.length > 0 ? [pairsTable(demand)] : []),
+    ...(spines.length > 0 ? [tableOf(["Spine", "Sends to ToR", "Receives from ToR"], spines.map(peersOn))] : []),
+  ];
+}
+
+byId("look-up").onsubmit = (event) => {
+  event.preventDefault();
+  const [src, dst, at] = ["look-src", "look-dst", "look-at"].map(typedIn);
+  answerIn("found", async () => {
+    if (dst !== "") return [sentence((await call("GET", "explain", { src, dst, at })).text)];
+    if (at !== "") throw new Error("Only a pair can be looked up in the past. Name both ToRs.");
+    return describeTor(Number(src), await call("GET", "demand", { tor: src }));
+  });
+};
+
+/** @type {(demand: Demand) => void} */
+function drawDemand({ map, ...demand }) {
+  const none = element("p", "nothing", "No pair is known to send enough to be named.");
+  show("pairs", ...unknowns(demand), demand.pairs.length > 0 ? pairsTable(demand) : none);
+  if (!map || byId("circuit-map").querySelector("canvas:hover, canvas:focus-visible")) return;
+  heatMap("circuit-map", map, {
+    cells: [...map.circuits.keys()].filter((cell) => map.circuits[cell] > 0),
+    none: "No circuit is lit.",
+    value: (cell) => map.circuits[cell],
+    describe: (cell) => plural(map.circuits[cell], "circuit"),
+    format: whole,
+    colour: blues,
+  });
+}
+
+async function keepDrawingDemand() {
+  for (;;) {
+    const shown = !document.hidden && !byId("cluster").hidden && !failing;
+    if (shown) {
+      await call("GET", "demand").then(drawDemand, (error) => {
+        show("pairs", complaint(error));
+        nothing("circuit-map", "The circuits are unknown.");
+      });
+    }
+    await new Promise((wake) => setTimeout(wake, shown ? DEMAND_PERIOD_MS : PERIOD_MS / 4));
+  }
+}
+
+// Controls
+
+/** @type {(label: string, act: () => void) => Node} */
+const button = (label, act) => Object.assign(element("button", "", label), { onclick: act });
+
+/** @type {(path: string, parameters: Record<string, string>, done: string) => Promise<void>} */
+const change = (path, parameters, done) => answerIn("outcome", async () => {
+  const { outcome, text } = await call("POST", path, { ...parameters, timeout: `${REQUEST_SECONDS}` });
+  return [sentence(outcome === "done" ? done : `It is committed, but not done yet: ${text}.`)];
+});
+
+/** @type {(header: string[], rows: Cell[][]) => Node[]} */
+const firstRows = (header, rows) => [
+  ...(rows.length > 0 ? [tableOf(header, rows.slice(0, ROWS_OF_DRY_RUN))] : []),
+  ...(rows.length > ROWS_OF_DRY_RUN ? [element("p", "", `And ${whole(rows.length - ROWS_OF_DRY_RUN)} more.`)] : []),
+];
+
+/** @type {(name: string, run: DryRun) => Node} */
+function dryVerdict(name, { would_end, dark, blocked, dropped_bytes, dropping_gbps }) {
+  const end = { done: "would be done", blocked: "would be BLOCKED" }[would_end] ?? "is too long to follow to its end";
+  const lasting = dropping_gbps > 0 ? `, and ${rate(dropping_gbps)} from then on` : "";
+  const drops = dropped_bytes > 0 || lasting ? `About ${size(dropped_bytes)} would be dropped${lasting}` : "Nothing would be dropped";
+  const text = `Dry run: the drain of ${name} ${end}. ${plural(dark.length, "circuit")} would go dark, and ` +
+    `${plural(blocked.length, "change")} would be blocked. ${drops}.`;
+  return would_end === "done" && dropped_bytes === 0 && !lasting ? sentence(text) : complaint(text);
+}
+
+/** @type {(label: string, act: () => void) => Node} */
+const confirmation = (label, act) =>
+  element("div", "buttons", button(label, act), button("Cancel", () => answerIn("outcome", async () => [sentence("Nothing was changed.")])));
+
+// What is confirmed is what was shown, whatever the fields hold by then.
+byId("drain").onsubmit = (event) => {
+  event.preventDefault();
+  const part = { spine: typedIn("drain-spine"), tor: typedIn("drain-tor"), device: typedIn("drain-device") };
+  const name = [part.tor && `ToR ${part.tor}`, part.device && `device ${part.device}`, part.spine && `spine ${part.spine}`]
+    .filter(Boolean).join(" on ");
+  answerIn("outcome", async () => {
+    if (name === "") throw new Error("Name a spine, a ToR or both, or else a device.");
+    if (event.submitter?.id === "undrain") {
+      return [sentence(`Traffic would use ${name} again.`),
+        confirmation(`Undrain ${name}`, () => change("undrain", part, `Back in use: ${name}.`))];
+    }
+    const run = /** @type {DryRun} */ (await call("POST", "drain", { ...part, dry_run: "true" }));
+    return [
+      dryVerdict(name, run),
+      confirmation(`Drain ${name}`, () => change("drain", part, `Drained: ${name}. See Drains for whether it is safe to switch off.`)),
+      ...firstRows(["Blocked on spine", "From ToR", "Why"], run.blocked.map(({ spine, src, why }) => [spine, src, why])),
+      ...firstRows(["Dark on spine", "From ToR", "To ToR", "Traffic"], run.dark.map(({ spine, src, dst, gbps }) => [spine, src, dst, rate(gbps)])),
+    ];
+  });
+};
+
+byId("pause").onclick = () => answerIn("outcome", async () => [
+  sentence("No circuit would go dark, but none would follow the traffic until you resume."),
+  confirmation("Pause planning", () => change("pause", {}, "Planning is paused.")),
+]);
+byId("resume").onclick = () => answerIn("outcome", async () => [
+  sentence("Circuits would follow the traffic again. Only pinned ones are sure to stay."),
+  confirmation("Resume planning", () => change("resume", {}, "Planning has resumed.")),
+]);
+byId("sign-out").onclick = () => {
+  fill("outcome");
+  askForToken("Sign in", "Paste another token. An operator's is in the cluster's `credentials/operator.token`");
+};
+keepDrawingDemand();
