@@ -88,6 +88,7 @@ class RecordCommand final : public OperatorCommand {
     if (status == nullptr || !status->leading) return failed("the leader has just been lost. Try again");
     HELIO_TRY(Recording::make_room(out_));
     TraceWriter trace = HELIO_TRY(TraceWriter::create(Recording{out_}.trace_file()));
+    if (!cluster.site->real_tors) trace.name_servers();
     DemandFollower follower(*cluster.site, clock_now(),
                             [&](const TraceRow& row) { return trace.write(row); });
     const auto caught_up = [&] { return follower.caught_up(); };

@@ -3,6 +3,7 @@
 
 #include <vector>
 
+#include "base/server_ends.h"
 #include "fabric/demand.h"
 
 namespace heliostat {
@@ -17,6 +18,7 @@ struct DemandView {
 struct ReadCounters {
   Incarnation host;
   std::uint64_t next = 0;
+  bool wants_waiting = false;
 };
 
 struct CountedChange {
@@ -25,10 +27,12 @@ struct CountedChange {
   TorId dst;  // May be kAllTors, or kNoTor for the sum of the pairs that the host cannot name.
   ShortRate before;
   ShortRate after;
+  Bytes flow;  // From an emulated host, in place of rates: a flow of this size began.
+  ServerEnds servers;
 
   [[nodiscard]] bool well_formed() const {
-    return is_plausible(at) && is_tor(src) && std::min(before, after) >= ShortRate() &&
-           Rate(std::max(before, after)) <= kMaxDemand;
+    return is_plausible(at) && is_tor(src) && flow >= Bytes() && (flow == Bytes() || dst != kNoTor) &&
+           std::min(before, after) >= ShortRate() && Rate(std::max(before, after)) <= kMaxDemand;
   }
 };
 
@@ -41,6 +45,8 @@ struct CounterLog {
       false;          // What was asked for is not kept, so these changes lead from no traffic to the present.
   bool more = false;  // It is full, so ask again at once.
   std::vector<CountedChange> changes;
+  std::optional<std::vector<CountedChange>>
+      waiting;  // What is left of the flows under way, unless there is `more`.
 
   [[nodiscard]] bool well_formed() const { return is_plausible(as_of); }
 };

@@ -75,13 +75,24 @@ def test_hosts_with_two_threads_are_recorded_without_their_collectors(heliostat,
         heliostat("down")
 
 
-def test_ctrl_c_ends_a_recording_and_keeps_it(rig, heliostat, tmp_path):
+def test_flows_are_recorded_as_flows_until_ctrl_c(rig, heliostat, tmp_path):
     command = [rig.binary, "record", "--seconds", "3600", "--out", "rec", "--json"]
     with subprocess.Popen(command, cwd=tmp_path, stdout=subprocess.PIPE, stderr=subprocess.PIPE) as recorder:
         assert b"Recording" in recorder.stderr.readline()
+        (tmp_path / "incast.csv").write_text(HEADER + "".join(f"0,{src},0,200000000,\n" for src in range(1, 16)))
+        heliostat("replay", "incast.csv", "--out", "live")
         recorder.send_signal(signal.SIGINT)
         assert json.load(recorder.stdout)["seconds"] < 3600 and recorder.wait() == 0
-    heliostat("rehearse", "--from", "rec", "--trace", "t.csv", "--out", "r")
+    heliostat("rehearse", "--from", "rec", "--out", "r")
+    assert (summary(tmp_path / "r")["bytes"]["delivered"], summary(tmp_path / "r")["flows"]["count"]) == (3e9, 15)
+
+
+def test_a_flow_under_way_is_recorded_with_what_is_left(rig, tmp_path):
+    (tmp_path / "long.csv").write_text(HEADER + "0,1,2,1e15,\n")
+    rig.heliostat("replay", "long.csv")
+    wait_until(lambda: rig.curl("/v1/demand").body["pairs"])
+    facts = rig.json("record", "--seconds", 0.1, "--out", "rec")
+    assert facts["rows"] == 1 and 0.9e15 < facts["bytes"] < 1e15
 
 
 def test_explain_gives_numbers_and_answers_of_the_past(rig, heliostat, tmp_path):

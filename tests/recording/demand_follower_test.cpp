@@ -63,7 +63,7 @@ class Following : public testing::Test {
     Outbox out;
     follower_.tick(now_, out);
     for (const ReadCounters& question : take_sent<ReadCounters>(out, node_of(HostId(0)))) {
-      const CounterLog log = host_->tap.answer(now_, question);
+      const CounterLog log = host_->tap.answer(now_, question, [&] { return host_->meter.counted_rates(); });
       for (int copy = 0; copy < 2; ++copy) follower_.receive(now_, node_of(HostId(0)), log, out);
     }
   }

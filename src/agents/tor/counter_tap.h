@@ -2,11 +2,11 @@
 
 #include <deque>
 
-#include "agents/tor/demand_meter.h"
+#include "agents/tor/tor_driver.h"
 
 namespace heliostat {
 
-// Passes a host's counters on to its meter, and keeps their changes for the clients that record them. It
+// Passes a host's counters on, and keeps their changes for the clients that record them. It
 // keeps nothing unless one has asked lately.
 class CounterTap : public CounterListener {
  public:
@@ -14,21 +14,24 @@ class CounterTap : public CounterListener {
   static constexpr Duration kKeptFor = 5s;
   static constexpr std::size_t kMostKept = 1 << 20;
 
-  // The meter outlives this.
-  CounterTap(const Fabric& fabric, Incarnation boot, DemandMeter& meter)
-      : period_(fabric.data_plane.counter_period()), boot_(boot), meter_(meter) {}
+  // `next` outlives this.
+  CounterTap(const Fabric& fabric, Incarnation boot, CounterListener& next)
+      : period_(fabric.data_plane.counter_period()), boot_(boot), next_(next) {}
 
   void read(Time end, std::span<const RateChange> changes) override {
     read_since(end - period_, end, changes);
   }
   void read_since(Time start, Time end, std::span<const RateChange> changes) override;
-  CounterLog answer(Time now, const ReadCounters& request);
+  void note_flows(const ArrivalBatch& batch);
+  // `rates` gives the changes that lead from no traffic to the present.
+  CounterLog answer(Time now, const ReadCounters& request,
+                    const std::function<std::vector<RateChange>()>& rates);
   void forget_old(Time now);
 
  private:
   Duration period_;
   Incarnation boot_;
-  DemandMeter& meter_;
+  CounterListener& next_;
   std::optional<Time> asked_at_;
   std::deque<CountedChange> kept_;
   std::uint64_t first_ = 1;

@@ -45,7 +45,9 @@ void TorAgent::receive(Time now, NodeId from, Message message, Outbox& out) {
                    if (orders_.take(now, heard, out)) follow_orders(now);
                  },
                  [&](RecordRequest& request) { observers_.emplace_back(from, request); },
-                 [&](ReadCounters& request) { out.send(from, tap_.answer(now, request)); },
+                 [&](ReadCounters& request) {
+                   out.send(from, tap_.answer(now, request, [&] { return meter_.counted_rates(); }));
+                 },
                  [](auto&) {},
              },
              message);

@@ -345,4 +345,6 @@ bool DataPlane::sweep(Time now, Time horizon, std::int64_t budget) {
   return true;
 }
 
+std::vector<WaitingFlow> DataPlane::waiting_flows() const { return parts_->waiting_flows(); }
+
 }  // namespace heliostat

@@ -44,6 +44,7 @@ class DataPlane {
   std::vector<BytesMoved> take_bytes_moved();
   // A count of the steps that entering bytes in its books has taken. A late host cannot put those off.
   [[nodiscard]] std::int64_t booking_work() const;
+  [[nodiscard]] std::vector<WaitingFlow> waiting_flows() const;
 
  private:
   struct Parts;

@@ -46,6 +46,12 @@ std::optional<EarlyBatches::Due> EarlyBatches::take(Time until) {
   return due;
 }
 
+std::vector<RateChange> EarlyBatches::counted_rates() const {
+  std::vector<RateChange> rates;
+  for (const auto& [key, feed] : feeds_) feed.counters.list_rates(rates);
+  return rates;
+}
+
 Time EarlyBatches::expire(Time now) {
   if (now < expire_at_) return expire_at_;
   expire_at_ = kNever;

@@ -26,6 +26,8 @@ class EarlyBatches {
   [[nodiscard]] Time next_due() const { return held_.empty() ? kNever : held_.front().at; }
   // Stops the counters of feeders that have fallen silent. Returns when to call it next.
   Time expire(Time now);
+  // The changes that lead from no traffic to what the counters were last told.
+  [[nodiscard]] std::vector<RateChange> counted_rates() const;
 
  private:
   struct Feed {

@@ -17,7 +17,8 @@ Emulator::Emulator(const Site& site, HostId host, const Boot& boot, HostChannel&
       links_(site, host, boot.incarnation, ledger_),
       flows_(site, host, *this),
       plane_(site, host, boot, links_, flows_, ledger_, events_),
-      early_(site, host, boot.incarnation, *this) {}
+      tap_(site.fabric, boot.incarnation, *this),
+      early_(site, host, boot.incarnation, tap_) {}
 
 bool Emulator::handles(const Message& message) {
   return std::holds_alternative<Frames>(message) || std::holds_alternative<IngressRequest>(message) ||
@@ -43,10 +44,7 @@ void Emulator::receive(Time now, NodeId from, Message message, Outbox& out) {
                    plane_.serve(probes ? std::min(now, follow_agent()) : now, from, std::move(request), out);
                  },
                  [&](RecordRequest& request) { observers_.emplace_back(from, request); },
-                 [&](ReadCounters& request) {
-                   agent_.call(now,
-                               [&](Time then, TorAgent& agent) { agent.receive(then, from, request, out); });
-                 },
+                 [&](ReadCounters& request) { out.send(from, counted(now, request)); },
                  [](auto&) {},
              },
              message);
@@ -61,8 +59,11 @@ Time Emulator::tick(Time now, Outbox& out) {
   follow_orders(now);
   if (links_.sweep(now)) plane_.outages_changed(now);
   const Time horizon = std::min(now, follow_agent());
-  while (std::optional<EarlyBatches::Due> due = early_.take(horizon))
+  while (std::optional<EarlyBatches::Due> due = early_.take(horizon)) {
+    tap_.note_flows(due->batch);
     plane_.serve(due->at, due->client, IngressRequest{std::move(due->batch)}, out);
+  }
+  tap_.forget_old(now);
   Time next = std::min(plane_.advance(now, horizon), early_.expire(now));
   if (const Time due = early_.next_due(); due != kNever) next = std::min(next, std::max(due, now) + lag_);
   next = std::min(next, links_.flush(now, out));
@@ -87,6 +88,15 @@ void Emulator::measure(Time now, std::vector<Metric>& metrics) const {
   metrics.push_back(Metric::gauge("tor_emulator_longest_lag_seconds",
                                   "The most that the emulated queues have been behind",
                                   in_ms(plane_.longest_lag()) / 1000));
+}
+
+CounterLog Emulator::counted(Time now, const ReadCounters& request) {
+  CounterLog log = tap_.answer(now, request, [&] { return early_.counted_rates(); });
+  if (!request.wants_waiting || log.more) return log;
+  std::vector<CountedChange>& waiting = log.waiting.emplace();
+  for (const auto& [src, dst, since, servers, bytes] : plane_.waiting_flows())
+    waiting.push_back({since, src, dst, {}, {}, bytes, servers});
+  return log;
 }
 
 void Emulator::read(Time end, std::span<const RateChange> changes) {

@@ -40,6 +40,7 @@ class Emulator final : public Node, private CounterListener {
 
  private:
   void read(Time end, std::span<const RateChange> changes) override;
+  CounterLog counted(Time now, const ReadCounters& request);
   // Returns the horizon.
   Time follow_agent();
   void follow_orders(Time now);
@@ -57,6 +58,7 @@ class Emulator final : public Node, private CounterListener {
   SpineLinks links_;
   StepRates flows_;  // What flows bring is known only once they are served.
   DataPlane plane_;
+  CounterTap tap_;  // The agent's would count what a flow offers, again and again, and not what it sends.
   EarlyBatches early_;
   std::vector<std::pair<NodeId, RecordRequest>> observers_;
   Time show_queues_at_ = kLongAgo;

@@ -26,6 +26,13 @@ void FeedCounters::stop(Time end, CounterListener& listener) {
   show(end, listener);
 }
 
+void FeedCounters::list_rates(std::vector<RateChange>& rates) const {
+  for (const auto& [key, counter] : counters_) {
+    const auto [src, dst] = ArrivalEdge::pair_of(key);
+    rates.push_back({src, dst, {}, counter.shown});
+  }
+}
+
 FeedCounters::Counter& FeedCounters::list(std::uint32_t key) {
   Counter& counter = counters_[key];
   if (!std::exchange(counter.listed, true)) listed_.push_back(key);

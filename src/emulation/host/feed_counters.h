@@ -20,6 +20,7 @@ class FeedCounters {
   // The feed has stopped, or some of its edges are lost.
   void stop(Time end, CounterListener& listener);
   [[nodiscard]] bool silent() const { return counters_.empty(); }
+  void list_rates(std::vector<RateChange>& rates) const;
 
  private:
   struct Counter {

@@ -40,11 +40,12 @@ Result<> DemandFollower::take(Time now, HostId id, const CounterLog& log) {
   const Duration slewed = host.to_own_clock - 10 * (drifted - host.to_own_clock);
   host.to_own_clock = log.whole || now < start_ ? bound : std::max(bound, slewed);
   host.asked = false;
-  host.question = {log.host, log.next};
+  const bool takes_flows = start_ != kNever && !host.question.wants_waiting;
+  host.question = {log.host, log.next, host.question.wants_waiting && !log.waiting};
   host.due = log.more ? now : now + period_;
   if (log.whole) HELIO_TRY(end_traffic(id, now));
   for (const CountedChange& change : log.changes) {
-    if (site_.layout.host_of(change.src) == id)
+    if (site_.layout.host_of(change.src) == id && (takes_flows || change.flow == Bytes()))
       HELIO_TRY(trace_.take(in_trace(change.at + host.to_own_clock), change));
   }
   host.heard_until =
@@ -84,6 +85,16 @@ Time DemandFollower::tick(Time now, Outbox& out) {
 
 bool DemandFollower::has_heard_any() const {
   return std::ranges::any_of(hosts_, [](const Host& host) { return host.heard_until != kLongAgo; });
+}
+
+// Earlier flows count only with what is left of them.
+void DemandFollower::begin(Time start) {
+  start_ = start;
+  if (site_.real_tors) return;
+  for (Host& host : hosts_) {
+    host.question.wants_waiting = true;
+    if (!host.asked) host.due = start;
+  }
 }
 
 // A counter shows what came only when it is next read.

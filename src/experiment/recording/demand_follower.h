@@ -25,7 +25,7 @@ class DemandFollower : public Node {
   // Whether every host that answers has done so; or once there is an end, has told all up to it.
   [[nodiscard]] bool caught_up() const { return caught_up_; }
   [[nodiscard]] bool has_heard_any() const;
-  void begin(Time start) { start_ = start; }
+  void begin(Time start);
   // May be called again, to end it sooner. It also ends once the trace is nearly full.
   void end_at(Time end);
   // Writes the last rows, once it has caught up with the end.

@@ -18,20 +18,23 @@ DemandTrace::DemandTrace(const Fabric& fabric, RowSink sink)
 
 Result<> DemandTrace::take(Duration at, const CountedChange& change) {
   at = std::chrono::round<std::chrono::microseconds>(at);
+  if (change.flow > Bytes()) return write(change.src, change.dst, {at, at, change.flow}, change.servers);
   const auto rate_of = [&](TorId dst) {
     const auto found = pairs_[change.src].find(dst);
     return found == pairs_[change.src].end() ? Rate() : found->second.present.rate;
   };
   // A light pair is part of the sum until its first change names it.
-  if (const Rate unnamed = Rate(change.before) - rate_of(change.dst); unnamed > Rate())
-    HELIO_TRY(set_rate(at, change.src, kNoTor, std::max(rate_of(kNoTor) - unnamed, Rate())));
-  return set_rate(at, change.src, change.dst, change.after);
+  const Rate of_other_counters = rate_of(change.dst) - change.before;
+  if (of_other_counters < Rate())
+    HELIO_TRY(set_rate(at, change.src, kNoTor, std::max(rate_of(kNoTor) + of_other_counters, Rate())));
+  return set_rate(at, change.src, change.dst, std::max(of_other_counters, Rate()) + change.after);
 }
 
 Result<> DemandTrace::silence(Duration at, TorId src) {
   std::vector<TorId> peers;
   for (const auto& [dst, pair] : pairs_[src]) peers.push_back(dst);
-  for (const TorId dst : peers) HELIO_TRY(take(at, {.src = src, .dst = dst}));
+  for (const TorId dst : peers)
+    HELIO_TRY(set_rate(std::chrono::round<std::chrono::microseconds>(at), src, dst, Rate()));
   return {};
 }
 
@@ -74,7 +77,7 @@ Result<> DemandTrace::extend(TorId src, TorId dst, OpenRow& row, Level level, Du
 }
 
 // A day of one ToR's whole traffic is more than one row of a trace may hold.
-Result<> DemandTrace::write(TorId src, TorId dst, OpenRow row) {
+Result<> DemandTrace::write(TorId src, TorId dst, OpenRow row, ServerEnds servers) {
   if (row.bytes == Bytes()) return {};
   written_ += row.bytes;
   if (!is_tor(dst)) spread_bytes_ += row.bytes;
@@ -84,7 +87,8 @@ Result<> DemandTrace::write(TorId src, TorId dst, OpenRow row) {
         .duration = std::chrono::floor<std::chrono::microseconds>((row.end - row.start) / parts),
         .bytes = row.bytes / parts,
         .src = src,
-        .dst = is_tor(dst) ? dst : kAllTors};
+        .dst = is_tor(dst) ? dst : kAllTors,
+        .servers = servers};
     HELIO_TRY(sink_(part));
     row.start += part.duration;
     row.bytes -= part.bytes;

@@ -46,7 +46,7 @@ class DemandTrace {
 
   Result<> set_rate(Duration at, TorId src, TorId dst, Rate rate);
   Result<> extend(TorId src, TorId dst, OpenRow& row, Level level, Duration until);
-  Result<> write(TorId src, TorId dst, OpenRow row);
+  Result<> write(TorId src, TorId dst, OpenRow row, ServerEnds servers = {});
 
   Duration read_period_;
   Bytes tolerance_;
