@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "agents/tor/counter_tap.h"
+#include "agents/tor/demand_meter.h"
 #include "agents/tor/step_rates.h"
 #include "base/random.h"
 #include "support/driver.h"

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "agents/tor/tor_driver.h"
+#include "emulation/data_plane/pair_flows.h"
 #include "emulation/data_plane/uplink_ports.h"
 #include "protocol/event_log.h"
 #include "protocol/node.h"

@@ -48,6 +48,10 @@ Result<> DemandFollower::take(Time now, HostId id, const CounterLog& log) {
     if (site_.layout.host_of(change.src) == id && (takes_flows || change.flow == Bytes()))
       HELIO_TRY(trace_.take(in_trace(change.at + host.to_own_clock), change));
   }
+  if (log.waiting && !takes_flows) {
+    for (const CountedChange& flow : *log.waiting)
+      HELIO_TRY(trace_.take(in_trace(flow.at + host.to_own_clock), flow));
+  }
   host.heard_until =
       (log.more && !log.changes.empty() ? log.changes.back().at : log.as_of) + host.to_own_clock;
   return {};

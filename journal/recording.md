@@ -1,0 +1,46 @@
+# Recording a running cluster, and rehearsing from there
+
+## The problem
+
+A rehearsal started dark, on a trace that the operator had to get from somewhere else. So a schedule's first step found no circuit to take and no traffic to protect.
+One rehearsed to 688 GB dropped, where the live fabric held it back and lost nothing. The aim: an unchanged recording rehearses to the live direct share within 0.01, and drops nothing if the live run dropped nothing.
+
+## Where to tap
+
+Each row is one replay of 5 s at 64 ToRs on a busy machine, recorded whole. "Bytes" is the recording's over the trace's.
+
+| Tap | `drift` | `bursts` | `flows` | `incast` | `collective` |
+|---|---|---|---|---|---|
+| Reports, at the collectors (commit 17e38007): bytes | 0.9992 | 1.004 | 2.01 | 1.29 | 1.70 |
+| Dropped in its rehearsal, where live dropped nothing | 0 | 0 | 78 GB | 4 GB | 476 GB |
+| Counters, at the ToR agents: bytes | 1.00001 | 1.000004 | 2.03 | 1.65 | 1.03 |
+| Dropped | 0 | 0 | 76 GB | 119 GB | 230 GB |
+| **Counters, and an emulated host's flows as flows** | @LAST@ |
+
+Reports came first, since they all pass a few processes. They are the planner's estimates, though: a restless pair is averaged, and only 48 pairs are named. `training` rehearsed from them to a p99 of 15.3 ms, against 12.2 from its own trace, and 12.2 from counters.
+That tap also needed rules for hosts that move between collectors, and recorded nothing while those were down.
+
+**A wrong guess.** The doubled bytes of flows were put down to the meter, which believes a burst at once and reports its end only with the next period. That is why the tap moved to the counters, and the bytes stayed doubled.
+An emulated flow shows its ToR's counters what it *offers* in each step, so that it can earn a circuit, and offers again what was not sent. So an emulator has its own tap, ahead of that. It also keeps the work off the agent's thread.
+
+## From counters to rows
+
+A step of rate falls inside a read, which then shows a rate between the two. Taken as it came, each row would become three. Averaging them into one would dilute the rate, and a pair at exactly the threshold would lose its circuit.
+So a lone read between two rates is turned back into one step, at the time that keeps its bytes. Other brief rates share a row while the bytes so far stay within 1/256 of a buffer of what was counted.
+`drift` gives 22,017 rows for the trace's 19,117, and `noisy` 265,133 for 283,794.
+
+## Starting from a state
+
+| Option | Verdict |
+|---|---|
+| Write the state into the new replicas' disks and the switches | Every role would need a second way to start |
+| Play a lead-in of steady traffic before time 0 | Needs that were unmet at the start would queue through it, and drop |
+| **Make an operator's requests before the trace** | Built. It works for `run` too |
+
+Two things must wait for the traffic. Planning stays paused for eight reads, or the first row to arrive evicts circuits whose rows have not. And a step or a drain waits three report periods, or it is judged against no traffic, which is the 688 GB again.
+A drain that was still waiting is asked for then too, and not before the trace.
+
+## The past, for `explain`
+
+`drift` changes 166,000 ports a second, so ten minutes are 600 MB. The history is bounded by bytes instead. A ring for each ToR would answer at once, but costs the leader a cache miss for each change.
+One list costs a copy, and a search of all of it goes in slices of 32,768 changes, between the loop's other work. None of these three was timed.
