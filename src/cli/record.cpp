@@ -4,6 +4,7 @@
 #include "control/operator/health.h"
 #include "control/operator/operator_call.h"
 #include "experiment/recording/demand_follower.h"
+#include "experiment/recording/live_state.h"
 #include "experiment/recording/recording.h"
 #include "experiment/results/distribution.h"
 #include "formats/text/json_text.h"
@@ -33,17 +34,6 @@ class CallBesideFollower final : public Node {
   DemandFollower& follower_;
 };
 
-Result<Recording> recording_of(const Fabric& fabric, const ControllerStatus& status,
-                               const WiringView& wiring) {
-  std::vector<Setting> live = status.settings;
-  std::erase_if(live, [](const Setting& setting) { return !changes_live(setting.name); });
-  Recording recording{.fabric = HELIO_TRY(with_settings(fabric, live)),
-                      .state = {.circuits = wiring.committed, .pins = wiring.pins, .paused = status.paused}};
-  for (const DrainView& drain : status.drains)
-    (drain.waits.empty() ? recording.state.drains : recording.state.waiting_drains).set(drain.part, true);
-  return recording;
-}
-
 std::vector<std::string> notes_on(const Json& facts) {
   std::vector notes = {
       fmt::format("{} of the trace cover {:.3f} s, from {} with {} and {}.", counted(facts.at("rows"), "row"),
@@ -56,6 +46,10 @@ std::vector<std::string> notes_on(const Json& facts) {
     notes.push_back(fmt::format(
         "The ToRs were not heard for {:.2f}% of their time. A silence of over {} s is left empty.",
         100 * share, DemandFollower::kLongestBridge / 1s));
+  }
+  if (const std::size_t count = facts.at("failed_parts"); count > 0) {
+    notes.push_back(fmt::format("{} had failed, and drains stand in for {} of them.", counted(count, "part"),
+                                count - facts.at("failed_parts_left_out").get<std::size_t>()));
   }
   if (facts.at("schedule_was_running") == true)
     notes.emplace_back("A schedule was running, and what it had yet to do is not recorded.");
@@ -82,12 +76,14 @@ class RecordCommand final : public OperatorCommand {
     // The call waits out an election, and says why there is no leader.
     const OperatorReply led = HELIO_TRY(call_controller(cluster, ShowWiring{}, call_));
     if (led.outcome != Outcome::kDone) return present(led, "");
-    Survey survey = status_survey(replicas_of(cluster));
+    Survey survey = status_survey(all_nodes_of(cluster));
     HELIO_TRY(conduct(cluster, survey));
     const ControllerStatus* status = best_status(*cluster.site, replicas_of(cluster), survey);
     if (status == nullptr || !status->leading) return failed("the leader has just been lost. Try again");
+    const DrainSet out_of_order = failed_parts(*status, survey.silent());
+    Recording recording{out_, HELIO_TRY(fabric_in_force(cluster.site->fabric, *status))};
     HELIO_TRY(Recording::make_room(out_));
-    TraceWriter trace = HELIO_TRY(TraceWriter::create(Recording{out_}.trace_file()));
+    TraceWriter trace = HELIO_TRY(TraceWriter::create(recording.trace_file()));
     if (!cluster.site->real_tors) trace.name_servers();
     DemandFollower follower(*cluster.site, clock_now(),
                             [&](const TraceRow& row) { return trace.write(row); });
@@ -105,8 +101,7 @@ class RecordCommand final : public OperatorCommand {
     const Time start = clock_now();
     const OperatorReply reply = call.result().value_or(OperatorReply{.outcome = Outcome::kUnknown});
     if (!reply.wiring) return present(reply, "");
-    Recording recording = HELIO_TRY(recording_of(cluster.site->fabric, *status, *reply.wiring));
-    recording.folder = out_;
+    recording.state = state_of(*cluster.site, *status, *reply.wiring, out_of_order);
 
     fmt::print(stderr, "Recording for {} s. Ctrl-C ends it sooner, and keeps it.\n", seconds_);
     follower.begin(start);
@@ -114,12 +109,13 @@ class RecordCommand final : public OperatorCommand {
     HELIO_TRY(runtime->run(follower, caught_up));
     HELIO_TRY(follower.finish());
     HELIO_TRY(trace.commit());
-    return conclude(recording, *status, follower, trace.totals());
+    return conclude(recording, *status, out_of_order, follower, trace.totals());
   }
 
  private:
   [[nodiscard]] Result<> conclude(const Recording& recording, const ControllerStatus& status,
-                                  const DemandFollower& follower, const TraceTotals& totals) const {
+                                  const DrainSet& out_of_order, const DemandFollower& follower,
+                                  const TraceTotals& totals) const {
     const double spread = static_cast<double>(follower.spread_bytes().value) /
                           static_cast<double>(std::max(totals.bytes, Bytes(1)).value);
     const Json facts = {
@@ -130,7 +126,9 @@ class RecordCommand final : public OperatorCommand {
         {"unheard_share", rounded(follower.unheard_share(), 4)},
         {"circuits", recording.state.circuits.size()},
         {"pins", recording.state.pins.size()},
-        {"drains", status.drains.size()},
+        {"drains", recording.state.drain_count()},
+        {"failed_parts", out_of_order.parts.size()},
+        {"failed_parts_left_out", out_of_order.without(recording.state.drains).parts.size()},
         {"schedule_was_running", status.schedule_steps_left + status.target_changes_left > 0}};
     const std::vector<std::string> notes = notes_on(facts);
     HELIO_TRY(recording.save(notes));

@@ -4,6 +4,7 @@ import csv
 import json
 import signal
 import subprocess
+import tomllib
 from contextlib import contextmanager
 
 import pytest
@@ -61,6 +62,18 @@ def test_a_recording_has_the_traffic_and_the_state_and_rehearses_like_the_cluste
     assert summary(tmp_path / "r")["bytes"]["accepted"] == facts["bytes"]
     assert direct_share(tmp_path / "r") > 0.99 and dropped(tmp_path / "r") == 0
     assert "would replace" in heliostat("record", "--seconds", 1, "--out", "rec", status=2).stderr
+
+
+def test_it_records_the_leaders_settings_and_the_parts_that_have_failed(rig, heliostat, tmp_path):
+    heliostat("schedule", "pin", 7, 0, 1)
+    rig.kill("switch:3", "switch:7")
+    rig.status_when(lambda status: [spine["serving"] for spine in status["switches"]] == [True, False])
+    local = rig.folder / "fabric.toml"
+    local.write_text(local.read_text().replace("link_gbps = 100", "link_gbps = 25"))
+    assert rig.json("record", "--seconds", 0.01, "--out", "rec")["failed_parts"] >= 2
+    assert tomllib.loads((tmp_path / "rec/settings.toml").read_text())["link_gbps"] == 100
+    assert {drain["spine"] for drain in tomllib.loads((tmp_path / "rec/state.toml").read_text())["drain"]} >= {3, 7}
+    heliostat("rehearse", "--from", "rec", "--trace", "t.csv", "--out", "r")
 
 
 def test_hosts_with_two_threads_are_recorded_without_their_collectors(heliostat, binary, tmp_path):
@@ -126,8 +139,9 @@ def recording(tmp_path):
 def test_a_schedule_that_a_live_fabric_would_hold_back_is_held_back(heliostat, recording, tmp_path):
     away = [(src, (src + 5) % 16) for src in range(16)]
     (tmp_path / "s.jsonl").write_text(schedule(connect(6, *away), connect(7, *away)))
-    printed = heliostat("rehearse", "--from", "rec", "--schedule", "s.jsonl", "--out", "r").stdout
-    assert "held back" in printed and dropped(tmp_path / "r") == 0
+    for engine in ["fast", "full"]:
+        done = heliostat("rehearse", "--from", "rec", "--schedule", "s.jsonl", "--engine", engine, "--out", "r")
+        assert "held back" in done.stdout and dropped(tmp_path / "r") == 0
     heliostat("rehearse", "--from", "rec", "--schedule", "s.jsonl", "--policy", "adaptive", "--out", "both")
     assert "[0, 5]" in (tmp_path / "both/schedule.jsonl").read_text() and dropped(tmp_path / "both") == 0
     assert direct_share(tmp_path / "both") > direct_share(tmp_path / "r")

@@ -17,7 +17,10 @@ using SpanInMs = std::tuple<double, double, std::int64_t>;  // From, until, and 
 // A real meter and tap, which count ToR 1's traffic toward ToR 6.
 class Following : public testing::Test {
  protected:
-  void begin() { follower_.begin(now_); }
+  void begin() {
+    follower_.begin(now_);
+    poll();
+  }
 
   void restart_host() { host_ = std::make_unique<Host>(site_, Incarnation(2)); }
 

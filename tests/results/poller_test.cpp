@@ -31,6 +31,7 @@ class PollerTest : public testing::Test {
 
   void answer(const RecordRequest& request) {
     Record record{.incarnation = boot, .as_of = now + delay / 2 + clock_ahead};
+    if (trace_start) record.host = HostRecord{.feed = FeedRecord{*trace_start}};
     log.fill(request, record);
     circuit_lists += request.details && request.circuits ? 1 : 0;
     events_sent += record.events.size();
@@ -54,6 +55,7 @@ class PollerTest : public testing::Test {
   Duration delay = 2ms;
   Incarnation boot{1};
   Duration clock_ahead{};
+  std::optional<Time> trace_start;
   Duration each_event{};
   bool lose_next = false;
   Time link_free_at;
@@ -113,6 +115,18 @@ TEST_F(PollerTest, TheClockErrorCoversAHostsEarlierAndLaterProcesses) {
   run_for(100ms);
   EXPECT_EQ(poller.clock_error(true), 13ms + delay);
   EXPECT_EQ(poller.clock_error(false), 13ms + delay);
+}
+
+// Bug 611.
+TEST_F(PollerTest, TheClockErrorCoversStartsThatAFeederMisjudged) {
+  poller.follow(kStart);
+  clock_ahead = 13ms;
+  trace_start = kStart + 13ms;
+  run_for(100ms);
+  boot = Incarnation(2);
+  trace_start = kStart + 9ms;
+  run_for(100ms);
+  EXPECT_EQ(poller.clock_error(false), 4ms + delay);
 }
 
 TEST_F(PollerTest, TheClockErrorCoversAClockThatDrifts) {
