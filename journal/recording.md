@@ -15,7 +15,11 @@ Each row is one replay of 5 s at 64 ToRs on a busy machine, recorded whole. "Byt
 | Dropped in its rehearsal, where live dropped nothing | 0 | 0 | 78 GB | 4 GB | 476 GB |
 | Counters, at the ToR agents: bytes | 1.00001 | 1.000004 | 2.03 | 1.65 | 1.03 |
 | Dropped | 0 | 0 | 76 GB | 119 GB | 230 GB |
-| **Counters, and an emulated host's flows as flows** | @LAST@ |
+| **Counters, and an emulated host's flows as flows** | 1.00000 | 1.00000 | 1 | 1 | 1 |
+| Dropped | 0 | 0 | 0 | 0 | 0 |
+| Direct share: live; rehearsed | 0.3176; 0.3179 | 0.3134; 0.3141 | 0.0001; 0.0001 | 0.011; 0.007 | **0.117; 0.250** |
+
+`collective` misses the aim, but not for the recording's sake: its own trace rehearses to 0.243. Live flows on a busy machine get fewer circuits, and the cause was not traced.
 
 Reports came first, since they all pass a few processes. They are the planner's estimates, though: a restless pair is averaged, and only 48 pairs are named. `training` rehearsed from them to a p99 of 15.3 ms, against 12.2 from its own trace, and 12.2 from counters.
 That tap also needed rules for hosts that move between collectors, and recorded nothing while those were down.
@@ -39,6 +43,9 @@ So a lone read between two rates is turned back into one step, at the time that 
 
 Two things must wait for the traffic. Planning stays paused for eight reads, or the first row to arrive evicts circuits whose rows have not. And a step or a drain waits three report periods, or it is judged against no traffic, which is the 688 GB again.
 A drain that was still waiting is asked for then too, and not before the trace.
+
+A model that tested it found two things that the state lacked. The settings were the local file's, which may have been edited since the leader started (bug 666). And a dead switch was not recorded, so a fabric that dropped 4.8% rehearsed to none (bug 667).
+Failed parts are drains in the state, and not faults at time 0, which would add the drops of a failure that the live fabric was long past.
 
 ## The past, for `explain`
 

@@ -74,7 +74,7 @@ class RecordCommand final : public OperatorCommand {
   Result<> run() override {
     const Cluster cluster = HELIO_TRY(cluster_.load());
     // The call waits out an election, and says why there is no leader.
-    const OperatorReply led = HELIO_TRY(call_controller(cluster, ShowWiring{}, call_));
+    const OperatorReply led = HELIO_TRY(call_controller(cluster, ShowReservations{}, call_));
     if (led.outcome != Outcome::kDone) return present(led, "");
     Survey survey = status_survey(all_nodes_of(cluster));
     HELIO_TRY(conduct(cluster, survey));
@@ -101,7 +101,15 @@ class RecordCommand final : public OperatorCommand {
     const Time start = clock_now();
     const OperatorReply reply = call.result().value_or(OperatorReply{.outcome = Outcome::kUnknown});
     if (!reply.wiring) return present(reply, "");
-    recording.state = state_of(*cluster.site, *status, *reply.wiring, out_of_order);
+    WiringView wiring = *reply.wiring;
+    const std::vector<Circuit> pinned = wiring.pins;
+    for (const ReservationView& job : led.reservations) {
+      std::ranges::copy_if(job.placed, std::back_inserter(wiring.pins), [&](const Circuit& circuit) {
+        return job.ended.empty() && std::ranges::binary_search(wiring.committed, circuit) &&
+               !std::ranges::binary_search(pinned, circuit);
+      });
+    }
+    recording.state = state_of(*cluster.site, *status, wiring, out_of_order);
 
     fmt::print(stderr, "Recording for {} s. Ctrl-C ends it sooner, and keeps it.\n", seconds_);
     follower.begin(start);

@@ -39,7 +39,7 @@ FabricState state_of(const Site& site, const ControllerStatus& leader, const Wir
   for (const Drain& part : failed.parts | std::views::take(kMostDrains - state.drain_count())) {
     const SpineKind kind = site.fabric.kind_of(part.spine.value_or(SpineId()));
     state.drains.set(part, kind != SpineKind::kPacket);
-    if (kind != SpineKind::kDemandAware && site.pairs_cut_off_by(state.drains, Outages(site.fabric)) > 0)
+    if (kind != SpineKind::kDemandAware && site.pairs_cut_off_by(state.drains, {}) > 0)
       state.drains.set(part, false);
   }
   const auto is_out = [&](const Circuit& circuit) {

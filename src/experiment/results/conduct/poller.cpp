@@ -186,6 +186,8 @@ void Poller::note_reply(Time now, Target& target, const Record& record) {
   if (asked && !record.more_events) target.complete_since = *asked;
   if (record.asked_at && *record.asked_at <= now)
     note_clock(target, now - *record.asked_at, record.as_of - now);
+  if (start_ && record.host && record.host->feed)
+    target.start_ahead = record.host->feed->trace_start - *start_;
   const ByteCounter moved = bytes_moved(record);
   if (record.host && !record.host->tors.empty() && !record.more_events) {
     target.details_due = now + kDetailsPeriod;
@@ -278,14 +280,18 @@ void Poller::ClockRange::include(const Target& target) {
   if (target.id.role != Role::kTor || target.round_trip == Duration::max()) return;
   most_ahead = std::max(most_ahead, target.clock_ahead + target.round_trip / 2);
   most_behind = std::min(most_behind, target.clock_ahead - target.round_trip / 2);
-  differs_from_ours |= std::chrono::abs(target.clock_ahead) > target.round_trip / 2;
+  const Duration in_trace = target.clock_ahead - target.start_ahead;
+  latest_in_trace = std::max(latest_in_trace, in_trace + target.round_trip / 2);
+  earliest_in_trace = std::min(earliest_in_trace, in_trace - target.round_trip / 2);
+  differs_from_ours |=
+      target.start_ahead != 0s || std::chrono::abs(target.clock_ahead) > target.round_trip / 2;
 }
 
 Duration Poller::clock_error(bool one_machine) const {
   ClockRange all = ended_clocks_;
   for (const Target& target : targets_) all.include(target);
   if (all.most_ahead < all.most_behind || (one_machine && !all.differs_from_ours)) return 0s;
-  return all.most_ahead - all.most_behind;
+  return std::max(all.most_ahead - all.most_behind, all.latest_in_trace - all.earliest_in_trace);
 }
 
 Poller::Target* Poller::find(NodeId node) {

@@ -58,6 +58,7 @@ class Poller {
     // The shortest round trip, and how far the node's clock then seemed to be ahead of ours.
     Duration round_trip = Duration::max();
     Duration clock_ahead{};
+    Duration start_ahead{};  // Of the trace's start by its clock, as its feeder judged it, over that by ours.
 
     [[nodiscard]] Duration usual_latency() const {
       return round_trip == Duration::max() ? latency : round_trip;
@@ -95,6 +96,9 @@ class Poller {
   struct ClockRange {
     Duration most_ahead = Duration::min();
     Duration most_behind = Duration::max();
+    // The same for the time since the trace began, which is what a host's circuits bear.
+    Duration latest_in_trace = Duration::min();
+    Duration earliest_in_trace = Duration::max();
     bool differs_from_ours = false;
 
     void include(const Target& target);
