@@ -76,7 +76,10 @@ std::size_t Connection::read_socket(char* into, std::size_t room) {
   const ssize_t result = recv(socket_, into, room, 0);
   if (result == 0) read_error_ = failed("it closed the connection").error();
   if (result < 0 && !would_block()) read_error_ = socket_failure().error();
-  const auto count = static_cast<std::size_t>(std::max<ssize_t>(result, 0));
+  return count_read(static_cast<std::size_t>(std::max<ssize_t>(result, 0)), room);
+}
+
+std::size_t Connection::count_read(std::size_t count, std::size_t room) {
   counters_.bytes_in += count;
   if (private_ && count > 0) ++counters_.packets.in;
   // A short read has emptied the socket, which saves asking again.
@@ -84,14 +87,50 @@ std::size_t Connection::read_socket(char* into, std::size_t room) {
   return count;
 }
 
+void Connection::share_memory(EventLoop& loop) {
+  if (!private_) return;
+  rings_.emplace(loop, socket_, output_);
+  std::ignore = write_socket();  // A failure shows when the socket is next read.
+}
+
+// What a peer left in the ring is read before its end is reported.
+Result<std::size_t> Connection::read_plain(std::span<char> into) {
+  std::size_t count = 0;
+  if (!reads_ring_) {
+    count = rings_ ? HELIO_TRY(read_before_ring(into)) : read_socket(into.data(), into.size());
+  } else if (watch_.take_socket_news()) {
+    const std::size_t allowance = read_allowance_;
+    if (read_socket(into.data(), 1) > 0) return failed("it wrote to both its socket and its ring");
+    read_allowance_ = allowance;
+  }
+  if (reads_ring_) count = count_read(rings_->read(into), into.size());
+  if (count == 0 && read_error_) return std::unexpected(*read_error_);
+  return count;
+}
+
+// A peer that has begun on the ring writes no more to the socket. So if the socket is empty after that, it
+// has been read to its end.
+Result<std::size_t> Connection::read_before_ring(std::span<char> into) {
+  const bool was_joined = rings_->joined();
+  if (!HELIO_TRY(rings_->take_offer())) return 0;
+  if (!was_joined && rings_->joined())
+    watch_.poll(
+        [this] { return rings_->has_bytes() || (writes_ring_ && unsent_bytes() > 0 && rings_->has_room()); });
+  const bool begun = rings_->joined() && rings_->has_bytes();
+  const std::size_t count = read_socket(into.data(), into.size());
+  reads_ring_ = count == 0 && (begun || (read_error_ && rings_->joined()));
+  return count;
+}
+
 Result<std::size_t> Connection::write_some(std::string_view bytes) {
   ++counters_.writes;
-  const ssize_t result = ::send(socket_, bytes.data(), bytes.size(), MSG_NOSIGNAL);
+  const ssize_t result = writes_ring_ ? static_cast<ssize_t>(rings_->write(bytes))
+                                      : ::send(socket_, bytes.data(), bytes.size(), MSG_NOSIGNAL);
   if (result < 0 && !would_block()) return socket_failure();
   const auto count = static_cast<std::size_t>(std::max<ssize_t>(result, 0));
   counters_.bytes_out += count;
   if (private_ && count > 0) ++counters_.packets.out;
-  if (count < bytes.size()) watch_.await_room();
+  if (count < bytes.size() && !writes_ring_) watch_.await_room();
   return count;
 }
 
@@ -151,8 +190,7 @@ Result<bool> Connection::read_more() {
   }
   std::size_t count = 0;
   if (private_) {
-    count = read_socket(input_.data() + input_end_, input_.size() - input_end_);
-    if (read_error_) return std::unexpected(*read_error_);
+    count = HELIO_TRY(read_plain(std::span(input_).subspan(input_end_)));
   } else if (SSL_read_ex(session_.get(), input_.data() + input_end_, kRecordBytes, &count) != 1) {
     HELIO_TRY(check_stall());
   }
@@ -198,6 +236,7 @@ Result<> Connection::encrypt(std::string_view frames) {
 Result<> Connection::send(std::string_view frames) {
   const bool socket_is_full = unsent_bytes() > 0;
   if (private_) {
+    writes_ring_ = writes_ring_ || (!socket_is_full && rings_ && rings_->joined());
     if (!socket_is_full) frames.remove_prefix(HELIO_TRY(write_some(frames)));
     output_.append(frames);
     return {};

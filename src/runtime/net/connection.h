@@ -5,6 +5,7 @@
 
 #include "runtime/net/counters.h"
 #include "runtime/net/frame.h"
+#include "runtime/net/ring_pair.h"
 #include "runtime/net/tls.h"
 #include "runtime/system/event_loop.h"
 
@@ -34,6 +35,9 @@ class Connection {
   Result<> exchange();
   // Empty until the handshake is over.
   [[nodiscard]] const std::optional<Holder>& peer() const { return peer_; }
+  // Moves the frames of a private socket to shared memory. Both ends must call it, or neither, right after
+  // the handshake.
+  void share_memory(EventLoop& loop);
 
   // After exchange(): the next whole frame, valid until the next call, or nothing if it has yet to arrive.
   Result<std::optional<Frame>> next_frame();
@@ -51,6 +55,9 @@ class Connection {
  private:
   static const BIO_METHOD* bio_method();
   std::size_t read_socket(char* into, std::size_t room);
+  Result<std::size_t> read_plain(std::span<char> into);
+  Result<std::size_t> read_before_ring(std::span<char> into);
+  std::size_t count_read(std::size_t count, std::size_t room);
   Result<std::size_t> write_some(std::string_view bytes);
   Result<> write_socket();
   Result<> shake_hands();
@@ -69,6 +76,9 @@ class Connection {
   std::optional<Holder> peer_;
   std::size_t records_under_key_ = 0;
   PacketCounts packets_;
+  std::optional<RingPair> rings_;
+  bool reads_ring_ = false;  // All that the peer wrote to the socket has been read.
+  bool writes_ring_ = false;
 
   std::size_t read_allowance_ = 0;  // Bytes that may still be read before the loop's next turn.
   std::optional<Error> read_error_;

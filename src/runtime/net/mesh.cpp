@@ -260,6 +260,7 @@ Result<> Mesh::admit(std::unique_ptr<Connection>& connection) {
   proof ? send(id, {.kind = FrameKind::kWelcome, .far_end = std::to_underlying(proof->holder.kind)})
         : listener_.on_connected(id);
   if (proof) --counters_.frames_out;  // It is no message.
+  if (!proof) connection->share_memory(loop_);
   attach(peer, std::move(connection));
   return {};
 }
@@ -317,6 +318,8 @@ Result<> Mesh::serve(Peer& peer) {
       --counters_.frames_in;
       if (peer.id.role == Role::kController && welcome->header.far_end < kEnumCount<Credential>)
         kind_at_replicas_ = static_cast<Credential>(welcome->header.far_end);
+    } else {
+      connection.share_memory(loop_);
     }
     peer.established = true;
     peer.down_since = kNever;

@@ -7,6 +7,7 @@
 #include <sys/timerfd.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <csignal>
 #include <span>
 #include <system_error>
@@ -34,6 +35,12 @@ EventLoop::Watch::~Watch() {
   for (epoll_event& event : std::span(loop_.ready_).first(loop_.ready_count_)) {
     if (event.data.ptr == this) event.data.ptr = nullptr;
   }
+  if (has_work_) std::ranges::replace(loop_.polled_, this, nullptr);
+}
+
+void EventLoop::Watch::poll(std::function<bool()> has_work) {
+  has_work_ = std::move(has_work);
+  loop_.polled_.push_back(this);
 }
 
 void EventLoop::Watch::await_room() { ask_for(EPOLLIN | EPOLLOUT); }
@@ -44,6 +51,7 @@ void EventLoop::Watch::ask_for(std::uint32_t events) {
 
 void EventLoop::Watch::notify(std::uint32_t events) {
   if ((events & EPOLLOUT) != 0) ask_for(EPOLLIN);
+  socket_news_ = socket_news_ || events != 0;
   Callback{on_ready_}();  // A copy, since it may destroy the watch.
 }
 
@@ -92,10 +100,7 @@ void EventLoop::wait(Time until) {
     until = std::min(until, listener.resume_at);
   }
   if (now < naps_until_) nap(std::exchange(until, now), now);
-  if (until > now) ring_by(until, now);
-  int count = epoll_wait(epoll_.get(), ready_.data(), kMostEventsPerTurn, until > now ? -1 : 0);
-  // The end of a pause interrupts the wait, however much input has come meanwhile.
-  if (count < 0) count = epoll_wait(epoll_.get(), ready_.data(), kMostEventsPerTurn, 0);
+  const int count = look(until, now);
   start_turn();
   bool had_input = false;
   ready_count_ = static_cast<std::size_t>(std::max(count, 0));
@@ -110,7 +115,47 @@ void EventLoop::wait(Time until) {
     }
   }
   ready_count_ = 0;
-  if (had_input) note_input();
+  if (serve_polled() || had_input) note_input();
+}
+
+// Fills `ready_`, and returns how many events it holds.
+int EventLoop::look(Time until, Time now) {
+  int count = -1;
+  if (until > now && !has_polled_work()) {
+    ring_by(until, now);
+    if (doorbell_) doorbell_->will_sleep();
+    if (!has_polled_work()) count = epoll_wait(epoll_.get(), ready_.data(), kMostEventsPerTurn, -1);
+    if (doorbell_) doorbell_->woke();
+  }
+  // The end of a pause also interrupts the wait, however much input has come meanwhile.
+  return count >= 0 ? count : epoll_wait(epoll_.get(), ready_.data(), kMostEventsPerTurn, 0);
+}
+
+bool EventLoop::has_polled_work() const {
+  return std::ranges::any_of(polled_, [](Watch* watch) { return watch != nullptr && watch->has_work_(); });
+}
+
+bool EventLoop::serve_polled() {
+  bool served = false;
+  // A callback may add watches, and destroy any.
+  for (std::size_t at = 0, count = polled_.size(); at < count; ++at) {
+    if (polled_[at] == nullptr || !polled_[at]->has_work_()) continue;
+    served = true;
+    polled_[at]->notify(0);
+  }
+  std::erase(polled_, nullptr);
+  return served;
+}
+
+Result<std::pair<int, int>> EventLoop::doorbell() {
+  if (!doorbell_) {
+    Descriptor bell(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
+    if (bell.get() < 0) return system_failure("make", "a doorbell");
+    doorbell_page_ = HELIO_TRY(SharedMemory::make_file(sizeof(Doorbell::Sleep)));
+    doorbell_ = HELIO_TRY(Doorbell::open(doorbell_page_, std::move(bell)));
+    control(EPOLL_CTL_ADD, doorbell_->bell(), EPOLLIN | EPOLLET, nullptr);
+  }
+  return std::pair(doorbell_page_.get(), doorbell_->bell().get());
 }
 
 void EventLoop::moderate(Duration period) {

@@ -9,6 +9,7 @@
 #include <mutex>
 #include <vector>
 
+#include "runtime/system/doorbell.h"
 #include "runtime/system/sockets.h"
 
 namespace heliostat {
@@ -30,6 +31,11 @@ class EventLoop {
 
     // Also calls back, once, when the socket has room for output.
     void await_room();
+    // Also calls back in each turn in which `has_work` holds. Another process that makes it hold must then
+    // ring the loop's doorbell. Call it once at most.
+    void poll(std::function<bool()> has_work);
+    // Whether the socket itself has been the cause of a call, since this was last asked.
+    bool take_socket_news() { return std::exchange(socket_news_, false); }
 
    private:
     friend class EventLoop;
@@ -39,7 +45,9 @@ class EventLoop {
     EventLoop& loop_;
     Descriptor socket_;
     Callback on_ready_;
+    std::function<bool()> has_work_;
     std::uint32_t events_ = EPOLLIN;
+    bool socket_news_ = false;
   };
 
   EventLoop();
@@ -56,6 +64,10 @@ class EventLoop {
   // does. Only from the loop's own thread.
   void moderate(Duration period);
   void post(Callback work);
+  // The page and the bell with which another process can open this loop's Doorbell.
+  Result<std::pair<int, int>> doorbell();
+  // Each turn looks at every polled watch, so they must be few.
+  [[nodiscard]] bool may_poll_more() const { return polled_.size() < kMostPolled; }
   // Also unblocks the signal, unless it is a real-time one. Those must be blocked in every thread. They are
   // handled in order of arrival, and those that wait together in order of their numbers.
   void on_signal(int signal, Callback handler);
@@ -73,8 +85,12 @@ class EventLoop {
 
  private:
   struct Listener;
+  static constexpr std::size_t kMostPolled = 128;
 
   void control(int operation, const Descriptor& file, std::uint32_t events, void* tag);
+  int look(Time until, Time now);
+  [[nodiscard]] bool has_polled_work() const;
+  bool serve_polled();
   void ring_by(Time until, Time now);
   void nap(Time until, Time now) const;
   void note_input();
@@ -85,6 +101,9 @@ class EventLoop {
   Descriptor epoll_;
   Descriptor timer_;
   Descriptor bell_;  // Rung when work is posted.
+  Descriptor doorbell_page_;
+  std::optional<Doorbell> doorbell_;
+  std::vector<Watch*> polled_;  // Null for one that has gone in this turn.
   Time rings_at_ = kNever;
   Time woke_at_;
   Duration nap_period_{};
