@@ -59,10 +59,13 @@ CoreShare cores_for(const Cluster& cluster, NodeId node, std::span<const int> co
     share.loop = range(first_agent + (node.index % agents));
   } else if (is_switch_agent(fabric, node)) {
     const std::size_t taken = 2 * hosts <= agents ? hosts : 0;
-    share.loop = range(first_agent + taken + (node.index % (agents - taken)));
+    const std::size_t rank = node.index - fabric.first_spine(SpineKind::kDemandAware);
+    // The first spines have the most moves, so they share their cores with the last.
+    const std::size_t there_and_back = 2 * (agents - taken);
+    const std::size_t place = rank % there_and_back;
+    share.loop = range(first_agent + taken + std::min(place, there_and_back - 1 - place));
     if (has_devices(cluster.folder)) {
-      // Speaking gNMI triples a spine's work, so each gets a core. The first spines have the most moves.
-      const std::size_t rank = node.index - fabric.first_spine(SpineKind::kDemandAware);
+      // Speaking gNMI triples a spine's work, so each gets a core.
       share.loop = share.bulk = range(first_agent + ((hosts + rank) % agents));
     }
   }

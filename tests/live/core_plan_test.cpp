@@ -40,7 +40,8 @@ TEST(CorePlan, GivesReplicasAndThePlannerACoreEachAndAgentsTheRest) {
   EXPECT_THAT(plan(4096, 32, node_of(HostId(0))).loop, ElementsAre(116));
   EXPECT_THAT(plan(4096, 32, node_of(SpineId(48))).loop, ElementsAre(124));
   EXPECT_THAT(plan(16384, 32, node_of(SpineId(48))).loop, ElementsAre(116));
-  EXPECT_THAT(plan(4096, 32, node_of(SpineId(63))).loop, ElementsAre(131));
+  EXPECT_THAT(plan(4096, 32, node_of(SpineId(55))).loop, ElementsAre(131));
+  EXPECT_THAT(plan(4096, 32, node_of(SpineId(63))).loop, ElementsAre(124));
 }
 
 using CorePlanWithDevices = FolderTest;
