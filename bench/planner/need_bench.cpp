@@ -1,13 +1,15 @@
 // What a need costs the planner, on hot pairs that come and go as in `trace generate`.
 //
-// ns_a_need counts all of the planner's time. burst_ms runs from a burst's rows, which come all at once and
-// find the caches cold, until 99% of its needs have been staged. ns_a_unit is what a unit of work really
-// took.
+// ns_a_need counts all of the planner's time. burst_ms runs from a burst's rows, which come in slices as they
+// do live and find the caches cold, until 97% of its needs have been staged. ns_a_unit is what a unit of work
+// really took.
 #include <benchmark/benchmark.h>
 
 #include <boost/range/algorithm_ext/erase.hpp>
 #include <deque>
 #include <functional>
+#include <numeric>
+#include <set>
 
 #include "base/random.h"
 #include "control/planner/planner.h"
@@ -26,14 +28,17 @@ struct Shape {
   bool duplex = ports != 0;  // Each hot pair then sends as much back.
 };
 
+using PairKey = std::pair<TorId, TorId>;
+
 constexpr Duration kTick = 500us;
 constexpr int kTicksOfLife = 600;
+constexpr std::size_t kRowsPerStage = 1024;  // As the planner's thread takes them.
 
 class Traffic {
  public:
   Traffic(std::size_t tors, Shape shape) : shape_(shape), used_(2 * tors), changed_(tors, true) {
     for (const TorId src : id_range<TorId>(0, tors)) {
-      rows_.push_back({src, gbps(1000), mib(128)});
+      rows_.push_back({src, gbps(shape.mean_ports > 8 ? 2100 : 1000), mib(128)});
       for (int light = 0; light < 2; ++light) add(src, any_tor(), Rate(random_.between(1'600, 6'000)));
     }
     for (std::size_t ports = 0; ports < tors * static_cast<std::size_t>(shape.mean_ports);) {
@@ -58,6 +63,15 @@ class Traffic {
     for (const Pair& pair : together_) end(pair);
     for (Pair& pair : together_) needs += needs_of((pair = start(pair.width)).width);
     return needs;
+  }
+
+  [[nodiscard]] std::set<PairKey> pairs_of_burst() const {
+    std::set<PairKey> pairs;
+    for (const Pair& pair : together_) {
+      pairs.emplace(pair.src, pair.dst);
+      if (two_way()) pairs.emplace(pair.dst, pair.src);
+    }
+    return pairs;
   }
 
   DemandRows take_changed() {
@@ -136,35 +150,57 @@ class Traffic {
   benchmark::ClobberMemory();
 }
 
+// And apart from those, the ones that a burst's needs wait for.
+[[gnu::noipa]] void awaited_in_a_burst(const std::function<void()>& action) {
+  action();
+  benchmark::ClobberMemory();
+}
+
+// Eight hosts meter side by side, and each sends a burst in pieces of 64 rows.
+std::vector<RowView> in_order_of_arrival(const DemandRows& rows) {
+  std::vector<std::size_t> order(rows.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::stable_sort(order, {},
+                           [&](std::size_t index) { return index % ((rows.size() + 7) / 8) / 64; });
+  std::vector<RowView> views;
+  std::ranges::transform(order, std::back_inserter(views), [&](std::size_t index) { return rows[index]; });
+  return views;
+}
+
 // A planner whose switches light every circuit a dark time after its stage.
 class TimedPlanner {
  public:
   explicit TimedPlanner(const Fabric& fabric) : planner_(make_planner(fabric, Wiring(fabric), now_)) {}
 
-  // Returns how long it took to stage `awaited` circuits.
-  Duration tick(const DemandRows& rows, std::int64_t awaited = 0) {
+  // Returns how long it took to stage `awaited` circuits for pairs that the rows are the first to name.
+  Duration tick(const DemandRows& rows, std::int64_t awaited = 0, const std::set<PairKey>& fresh = {}) {
     now_ += kTick;
-    views_.clear();
-    for (const RowView row : rows.views()) views_.push_back(row);
+    const std::vector<RowView> views = in_order_of_arrival(rows);
     const Duration before = busy;
     Duration until_staged{};
     timed([&] {
       for (; !lighting_.empty() && lighting_.front().first <= now_; lighting_.pop_front())
         planner_->lit(lighting_.front().second);
-      planner_->set_demand(now_, views_);
     });
-    for (Time next = now_; next <= now_;) {
+    std::span left(views);
+    for (Time next = now_; next <= now_ || !left.empty();) {
+      const std::span slice = left.first(std::min(left.size(), kRowsPerStage));
+      left = left.subspan(slice.size());
       Plan plan;
-      timed([&] { plan = planner_->plan(now_); });
+      const auto step = [&] {
+        planner_->set_demand(now_, slice);
+        plan = planner_->plan(now_);
+      };
+      timed([&] { awaited > 0 ? awaited_in_a_burst(step) : step(); });
       next = plan.next;
       work += plan.work;
       std::vector<Circuit>& circuits = lighting_.emplace_back(now_ + 10ms, std::vector<Circuit>()).second;
+      if (awaited > 0) until_staged = busy - before;
       for (const auto [spine, src, dst] : plan.stage.changes) {
         if (dst != kNoTor) circuits.push_back({spine, src, dst});
+        awaited -= fresh.contains({src, dst}) ? 1 : 0;
       }
       moves += std::ssize(circuits);
-      if (awaited > 0 && !circuits.empty()) until_staged = busy - before;
-      awaited -= std::ssize(circuits);
     }
     return until_staged;
   }
@@ -209,10 +245,10 @@ void needs(benchmark::State& state, Shape shape) {
   while (state.KeepRunning()) {
     const std::int64_t burst = traffic.shift();
     const DemandRows rows = traffic.take_changed();
+    const std::set<PairKey> fresh = traffic.pairs_of_burst();
     std::ranges::fill(other_data, static_cast<char>(burst));
     benchmark::DoNotOptimize(other_data);
-    // A need that swaps stages two circuits, so this waits for most of those too.
-    bursts.push_back(planner.tick(rows, burst + (shape.most_ports > 12 ? burst / 10 : -burst / 100)));
+    bursts.push_back(planner.tick(rows, burst * 97 / 100, fresh));
     needs += burst;
     for (int tick = 0; tick < kTicksOfLife; ++tick) {
       needs += traffic.drift();

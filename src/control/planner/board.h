@@ -314,7 +314,7 @@ inline void Board::take_half(CrossConnect circuit, Worth worth) {
   ports_.set(sender(src), spine, dst, worth);
   ports_.set(receiver(dst), spine, src, worth);
   draft_.set(circuit);
-  guess_drafted_ |= is_guess(worth);
+  guess_drafted_ |= is_guess(worth) && !is_spare(worth);
   findings_.changed.add(src);
 }
 

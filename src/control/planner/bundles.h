@@ -1,9 +1,11 @@
 // Which circuits use the fibres between each two devices.
 #pragma once
 
+#include <boost/align/aligned_allocator.hpp>
 #include <set>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "control/planner/terms.h"
 #include "fabric/cabling.h"
 
@@ -41,10 +43,7 @@ class Bundles {
   [[nodiscard]] SpineSet joining(TorPair pair) const { return joins_all_ ? all_spines_ : find_joining(pair); }
   // Those that have been overfull, and may still be.
   [[nodiscard]] std::set<BundleId>& overfull() { return overfull_; }
-  void prefetch(TorId tor) const {
-    prefetch_line(ends(tor, 0));
-    prefetch_line(ends(tor, static_cast<Spine>(spines_ - 1)));
-  }
+  void prefetch(TorId tor) const { heliostat::prefetch(std::span(&ends(tor, 0), spines_)); }
 
   void add(CrossConnect circuit) {
     if (--flip(circuit).free < 0) [[unlikely]]
@@ -89,7 +88,8 @@ class Bundles {
   bool duplex_;
   SpineSet all_spines_ = 0;
   bool joins_all_ = true;
-  std::vector<Ends> ends_;  // By ToR, then spine.
+  // By ToR, then spine.
+  std::vector<Ends, boost::alignment::aligned_allocator<Ends, kCacheLineBytes>> ends_;
   IdVector<BundleId, Bundle> bundles_;
   std::vector<std::vector<TorId>> groups_;  // The ToRs that send into each device.
   std::vector<std::uint64_t> used_;

@@ -26,6 +26,9 @@ inline void Front::prefetch_blockers(TorPair pair) const {
       const TorId peer = ports.peer(shifting, spine);
       ports.prefetch(facing(shifting, peer));
       board_.draft().prefetch(pair_of(shifting, peer).src, spine);
+      board_.draft().prefetch(pair_of(shifting, peer).src);
+      if (ports.duplex()) ports.prefetch(opposite(facing(shifting, peer)));
+      if (const Bundles* bundles = ports.bundles()) bundles->prefetch(peer);
     });
   }
 }
@@ -122,7 +125,9 @@ inline std::int64_t Front::unblock(Effort& effort, std::size_t from) {
 HELIO_INNER_LOOP std::int64_t Front::advance(Effort& effort) {
   constexpr std::size_t kAhead = 8;
   // Swaps go in batches, so that their cache misses overlap, but before much lighter needs take their ports.
-  const std::size_t fits_before_swaps = std::clamp<std::size_t>(board_.fabric().tors / 16, 16, 256);
+  constexpr std::size_t kMostFitsBeforeSwaps = 256;
+  const std::size_t fits_before_swaps =
+      std::clamp<std::size_t>(board_.fabric().tors / 16, 16, kMostFitsBeforeSwaps);
   constexpr std::size_t kMostBlockedPerTor = 2;
   constexpr std::size_t kMostRetriesACircuit = 8;  // That has fallen idle in a burst.
   const std::int64_t work_per_fit =
@@ -136,31 +141,39 @@ HELIO_INNER_LOOP std::int64_t Front::advance(Effort& effort) {
   }
   // Where ports are short, each review finds the same needs again. That is no burst, so few circuits fall
   // idle.
-  if (std::ssize(found) >= board_.burst() &&
-      2 * (board_.findings().idled.size() - idled_before) >= found.size())
-    burst_at_ = effort.now;
+  const bool burst = std::ssize(found) >= board_.burst() &&
+                     2 * (board_.findings().idled.size() - idled_before) >= found.size();
+  if (burst) burst_at_ = effort.now;
   found.clear();
   std::int64_t met = 0;
-  if (freed_ >= blocked_.size() ||
-      (freed_ * kMostRetriesACircuit >= blocked_.size() && effort.now < burst_at_ + blocked_for())) {
+  // A burst's rows come in slices, and the next may free the very port that a swap would take from traffic.
+  // So swaps wait for the first turn without such a slice.
+  const Time held_at = std::exchange(swaps_held_at_, kNever);
+  const bool holds_swaps = burst && effort.now < std::min(held_at, effort.now) + blocked_for();
+  if (!holds_swaps &&
+      (held_at != kNever || freed_ >= blocked_.size() ||
+       (freed_ * kMostRetriesACircuit >= blocked_.size() && effort.now < burst_at_ + blocked_for()))) {
     freed_ = 0;
     met = unblock(effort, 0);
   }
   while (!queue_.empty() && !effort.spent()) {
     const std::size_t tried = blocked_.size();
-    for (std::size_t left = fits_before_swaps; left > 0 && !queue_.empty();
-         --left, effort.work += work_per_fit) {
-      if (const Need* later = queue_.peek(kAhead)) prefetch_ports(later->pair);
-      const Need need = queue_.pop();
-      if (!still_lacks(need)) continue;
-      if (fit(need)) {
-        ++met;
-      } else if (board_.ports().spare(sender(need.pair.src)) != 0) {
-        blocked_.emplace_back(need, effort.now);
-      }
-    }
-    met += unblock(effort, tried);
+    boost::container::static_vector<Need, kMostFitsBeforeSwaps> batch;
+    while (batch.size() < fits_before_swaps && !queue_.empty()) batch.push_back(queue_.pop());
+    effort.work += work_per_fit * std::ssize(batch);
+    for_each_ahead<kAhead>(
+        batch, [&](Need need) { prefetch_ports(need.pair); },
+        [&](Need need) {
+          if (!still_lacks(need)) return;
+          if (fit(need)) {
+            ++met;
+          } else if (board_.ports().spare(sender(need.pair.src)) != 0) {
+            blocked_.emplace_back(need, effort.now);
+          }
+        });
+    if (!holds_swaps) met += unblock(effort, tried);
   }
+  if (holds_swaps && !blocked_.empty()) swaps_held_at_ = std::min(held_at, effort.now);
   // So many are blocked only where ports are short, and more rows will not help.
   if (blocked_.size() > kMostBlockedPerTor * board_.fabric().tors) blocked_.clear();
   return met;

@@ -17,7 +17,7 @@ class Front {
 
   // Returns how many needs it met.
   std::int64_t advance(Effort& effort);
-  [[nodiscard]] bool behind() const { return !queue_.empty(); }
+  [[nodiscard]] bool behind() const { return !queue_.empty() || swaps_held_at_ != kNever; }
 
  private:
   // Moving `blocker` to `spine` frees its own for a need.
@@ -43,6 +43,7 @@ class Front {
   // Needs that are tried again for a while, each time that as many circuits have fallen idle.
   std::vector<std::pair<Need, Time>> blocked_;
   std::size_t freed_ = 0;
+  Time swaps_held_at_ = kNever;
   Time burst_at_ = kLongAgo;  // Through a burst none is given up, and each row may be the last.
 };
 

@@ -30,6 +30,7 @@ void Room::set_drained(const DrainSet& drains) {
 bool Room::admits(const Claim& claim) {
   const Case with{claim.victims, false, claim.overdue ? kFullPercent : kUsualPercent, claim.brief};
   const Case without{.once_lit = true, .percent = kFullPercent};
+  for (const Victim& victim : claim.victims) board_.row(victim.circuit.src).prefetch();
   const auto relieves = [&] {
     return claim.gainer && claim.overdue && (claim.gainer_loses_traffic || overflows(*claim.gainer));
   };
@@ -305,21 +306,25 @@ HELIO_INNER_LOOP Rate Room::sent_by(TorId src, const Case& terms) const {
   return load;
 }
 
-// This reads a row for each sender with a circuit there, so all are asked for before the first is needed.
-HELIO_INNER_LOOP Rate Room::received_by(TorId dst, const Case& terms) const {
+// Each sender's circuits can only lower the load, but its row is seldom in the cache. So this reads rows only
+// until the load is low enough, and asks for as many as that should take before the first is needed.
+HELIO_INNER_LOOP Rate Room::received_by(TorId dst, const Case& terms, Rate enough) const {
   const PortTable& ports = board_.ports();
-  const SpineSet taken = board_.all_spines() & ~ports.empty(receiver(dst));
-  for_each_spine(taken, [&](Spine spine) {
-    const TorId src = ports.peer(receiver(dst), spine);
+  const Rate link = board_.fabric().link;
+  Rate load = board_.bound_for(dst);
+  SpineSet left = board_.all_spines() & ~ports.empty(receiver(dst));
+  SpineSet unasked = left;
+  for (Rate likely = load; likely > enough && unasked != 0;
+       likely -= link / 2, unasked = but_first(unasked)) {
+    const TorId src = ports.peer(receiver(dst), first(unasked));
     board_.row(src).prefetch();
     board_.draft().prefetch(src);
-  });
-  Rate load = board_.bound_for(dst);
-  for (SpineSet left = taken; left != 0; work_ += kWorkPerCircuit) {
+  }
+  for (; load > enough && left != 0; work_ += kWorkPerCircuit) {
     const TorPair pair{ports.peer(receiver(dst), first(left)), dst};
     const SpineSet spines = ports.spines_to(receiver(dst), pair.src);
     const Demand demand = board_.row(pair.src).find(dst).demand();
-    load -= demand.mean() - demand.beyond(board_.fabric().link, carrying(pair, spines, terms));
+    load -= demand.mean() - demand.beyond(link, carrying(pair, spines, terms));
     left &= ~spines;
   }
   return load;
@@ -344,6 +349,7 @@ Rate Room::spare_beside(TorId tor, Rate spread, const Case& terms) const {
 }
 
 bool Room::absorbs(TorId tor, Rate excess, const Case& terms) const {
+  if (excess <= Rate()) return true;
   const Bytes free = std::min(board_.row(tor).free_buffer, board_.fabric().buffer);
   return excess <= (terms.buffers ? free * kBufferPercent / 100 / board_.flight_time() : Rate());
 }
@@ -361,17 +367,29 @@ bool Room::fits_fabric(const Case& terms) const {
 
 bool Room::fits_sender(TorPair pair, const Case& terms) const {
   const Rate spare = spare_beside(pair.src, board_.row(pair.src).remainder, terms);
-  return absorbs(pair.src, sent_by(pair.src, terms) - spare, terms);
+  return board_.row(pair.src).named_rate() <= spare ||
+         absorbs(pair.src, sent_by(pair.src, terms) - spare, terms);
+}
+
+Rate Room::spare_on_rotors(TorId dst) const {
+  return std::max(pairs_.rotors_at(dst) - mean_spread(), Rate());
+}
+
+// Whatever fits with a load that is too high also fits with the true one.
+bool Room::fits_receiver(TorPair pair, const Case& terms) {
+  const Rate enough = spare_on_rotors(pair.dst) * terms.percent / 100;
+  const Rate at_most = received_by(pair.dst, terms, enough);
+  return fits_receiver_with(at_most, pair, terms) ||
+         (at_most <= enough && fits_receiver_with(received_by(pair.dst, terms), pair, terms));
 }
 
 // With the routes that lead there. Relays have next to no buffer.
-bool Room::fits_receiver(TorPair pair, const Case& terms) {
-  const Rate received = received_by(pair.dst, terms);
-  const Rate rotor_spare = std::max(pairs_.rotors_at(pair.dst) - mean_spread(), Rate());
-  const Rate overflow = paths_.rotors == Rate()
+bool Room::fits_receiver_with(Rate received, TorPair pair, const Case& terms) {
+  const Rate rotor_spare = spare_on_rotors(pair.dst);
+  const Rate rotor_room = rotor_spare * terms.percent / 100;
+  const Rate overflow = paths_.rotors == Rate() || received <= rotor_room
                             ? Rate()
-                            : PacketPaths::rotor_overflow(received, sent_by(pair.src, terms),
-                                                          rotor_spare * terms.percent / 100);
+                            : PacketPaths::rotor_overflow(received, sent_by(pair.src, terms), rotor_room);
   if (!absorbs(pair.dst, std::max(received - spare_beside(pair.dst, mean_spread(), terms), overflow), terms))
     return false;
 

@@ -80,7 +80,8 @@ class Room {
   [[nodiscard]] Rate uncarried(TorPair pair, const PairEntry& entry, const Case& terms) const;
   [[nodiscard]] int carrying(TorPair pair, SpineSet spines, const Case& terms) const;
   [[nodiscard]] Rate sent_by(TorId src, const Case& terms) const;
-  [[nodiscard]] Rate received_by(TorId dst, const Case& terms) const;
+  // Exact if it is above `enough`. Otherwise it may be too high, though never too low.
+  [[nodiscard]] Rate received_by(TorId dst, const Case& terms, Rate enough = {}) const;
   [[nodiscard]] Rate mean_spread() const;
   [[nodiscard]] Rate spare_beside(TorId tor, Rate spread, const Case& terms) const;
   [[nodiscard]] bool absorbs(TorId tor, Rate excess, const Case& terms) const;
@@ -88,6 +89,8 @@ class Room {
   [[nodiscard]] bool fits_fabric(const Case& terms) const;
   [[nodiscard]] bool fits_sender(TorPair pair, const Case& terms) const;
   [[nodiscard]] bool fits_receiver(TorPair pair, const Case& terms);
+  [[nodiscard]] bool fits_receiver_with(Rate received, TorPair pair, const Case& terms);
+  [[nodiscard]] Rate spare_on_rotors(TorId dst) const;
   [[nodiscard]] std::vector<TorId> busy_receivers() const;
   void find_crowded_on_static_links(std::vector<TorPair>& crowded);
   void find_crowded_at_relays(std::vector<TorPair>& crowded);

@@ -82,6 +82,12 @@ struct alignas(kCacheLineBytes) Row {
     const auto found = std::ranges::find(pairs, dst, &PairEntry::dst);
     return found != pairs.end() ? *found : PairEntry{.dst = dst};
   }
+  // Of all its pairs, while they send.
+  [[nodiscard]] Rate named_rate() const {
+    Rate sum;
+    for (const PairEntry& pair : pairs) sum += pair.rate;
+    return sum;
+  }
   void prefetch() const {
     heliostat::prefetch(std::as_bytes(std::span(this, 1)).first<3 * kCacheLineBytes>());
   }
