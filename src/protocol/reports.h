@@ -52,6 +52,11 @@ struct StampedRow {
   void prefetch() const { heliostat::prefetch(std::as_bytes(std::span(this, 1)).first<160>()); }
 };
 
+struct HostStamp {
+  HostId host;
+  ReportStamp stamp;
+};
+
 struct HostAge {
   HostId host;
   ReportStamp stamp;  // Of the host's newest report.
@@ -65,16 +70,19 @@ struct HostAge {
 struct DemandUpdate {
   Incarnation collector;
   std::uint64_t sequence = 0;
-  bool whole = false;  // Holds every row that is not stale, and so mends any gap before it.
-  DemandRows rows;
-  std::vector<ReportStamp> stamps;  // Of `rows`.
-  std::vector<HostAge> ages;        // Of every host that reports to the collector; sent once a period.
-  Time sent_at;                     // By the collector's clock.
-  std::optional<Time> dated;        // The same by the replica's.
-  Duration distance{};              // From the collector's hosts to it.
+  bool whole = false;   // Holds every row that is not stale, and so mends any gap before it.
+  std::string changes;  // See row_changes.h.
+  // The newest report of each host that has a change here, in rising order of host. The changes are of that
+  // boot.
+  std::vector<HostStamp> stamps;
+  std::vector<HostAge> ages;  // Of every host that reports to the collector; sent once a period.
+  Time sent_at;               // By the collector's clock.
+  std::optional<Time> dated;  // The same by the replica's.
+  Duration distance{};        // From the collector's hosts to it.
 
   [[nodiscard]] bool well_formed() const {
-    return stamps.size() == rows.size() && is_plausible(sent_at) && distance >= 0s && distance <= 24h;
+    return std::ranges::is_sorted(stamps, {}, &HostStamp::host) && is_plausible(sent_at) && distance >= 0s &&
+           distance <= 24h;
   }
 };
 

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "collector/update_reader.h"
 #include "support/driver.h"
 
 namespace heliostat {
@@ -21,6 +22,8 @@ class Collector : public testing::Test {
     collector_.wait(1ms);
     report(45);
     collector_.wait(10ms);
+    passed_to(kLeader);
+    passed_to(kStandby);
     collector_.out.messages.clear();
   }
 
@@ -36,13 +39,15 @@ class Collector : public testing::Test {
   std::vector<std::int64_t> passed_to(NodeId replica) {
     std::vector<std::int64_t> rates;
     for (const DemandUpdate& update : take_sent<DemandUpdate>(collector_.out, replica)) {
-      for (const RowView row : update.rows.views()) rates.push_back(row.pairs.front().rate / gbps(1));
+      for (const DemandRow& row : readers_[replica].take(update))
+        rates.push_back(row.pairs.front().rate / gbps(1));
     }
     return rates;
   }
 
   Site site_{tiny_fabric(), kTinyLayout};
   Driver collector_{make_collector(site_, {kStart, Incarnation(9)})};
+  std::map<NodeId, UpdateReader> readers_;
   std::uint64_t sequence_ = 0;
 };
 
@@ -94,6 +99,25 @@ TEST_F(Collector, DoesNotHurryARowThatTheLeaderHasBeenSent) {
   EXPECT_THAT(passed_to(kLeader), IsEmpty());
   collector_.wait(5ms);
   EXPECT_THAT(passed_to(kLeader), ElementsAre(50)) << "in case it was lost";
+}
+
+TEST_F(Collector, PassesOnEveryRowThatTheLeaderHasBeenSent) {
+  report(46, 0, true);
+  collector_.wait(10ms);
+  EXPECT_THAT(passed_to(kStandby), ElementsAre(46)) << "so that the next change fits the leader's row too";
+}
+
+TEST_F(Collector, SendsOneWholeRowInPlaceOfManyChanges) {
+  for (int change = 1; change <= 200; ++change) report(100 * (1 + change % 3));
+  collector_.wait(10ms);
+  EXPECT_THAT(passed_to(kStandby), ElementsAre(300));
+}
+
+TEST_F(Collector, DoesNotSendTheChangesOfOneBootUnderTheStampOfAnother) {
+  report(300);
+  collector_.deliver(node_of(HostId(0)), Reports{.stamp = {Incarnation(2), 1}});
+  collector_.wait(10ms);
+  EXPECT_THAT(passed_to(kStandby), IsEmpty());
 }
 
 TEST_F(Collector, TheNewestReportWins) {

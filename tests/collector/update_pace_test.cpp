@@ -2,6 +2,7 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include "collector/update_reader.h"
 #include "control/collector/collector.h"
 #include "support/driver.h"
 
@@ -30,7 +31,7 @@ Flood flood(std::int64_t budget, std::size_t packet_bytes) {
     std::vector<DemandRow> rows;
     for (const TorId tor : site.layout.tors_of(HostId(0))) {
       DemandRow& row = rows.emplace_back(DemandRow{.src = tor});
-      for (int pair = 0; pair < 16; ++pair) row.pairs.push_back({TorId(2000 + pair), rate_in(period)});
+      for (int pair = 0; pair < 32; ++pair) row.pairs.push_back({TorId(2000 + pair), rate_in(period)});
     }
     collector.deliver(kReplica, DemandInterest{.leading = true});
     collector.deliver(node_of(HostId(0)),
@@ -40,6 +41,7 @@ Flood flood(std::int64_t budget, std::size_t packet_bytes) {
   collector.wait(fabric.control.stale_after / 2);
 
   Flood result;
+  UpdateReader reader;
   Time last = kStart;
   for (const DemandUpdate& update : take_sent<DemandUpdate>(collector.out, kReplica)) {
     std::string encoded;
@@ -48,8 +50,8 @@ Flood flood(std::int64_t budget, std::size_t packet_bytes) {
       result.packets += kCollectors * static_cast<std::int64_t>(1 + (encoded.size() / packet_bytes));
     result.longest_silence =
         std::max(result.longest_silence, update.sent_at - std::exchange(last, update.sent_at));
-    if (!update.rows.empty())
-      result.newest_arrived = Rate(update.rows[0].pairs[0].rate) == rate_in(kPeriods - 1);
+    if (const std::vector<DemandRow> rows = reader.take(update); !rows.empty())
+      result.newest_arrived = Rate(rows.back().pairs[0].rate) == rate_in(kPeriods - 1);
   }
   return result;
 }

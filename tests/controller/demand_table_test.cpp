@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "protocol/row_changes.h"
 #include "support/driver.h"
 
 namespace heliostat {
@@ -22,11 +23,23 @@ class DemandTableTest : public testing::Test {
     update.whole = whole || update.sequence == 1;
     for (const TorId tor : site_.layout.tors_of(HostId(0))) {
       if (rate_gbps == 0) break;
-      update.rows.add(DemandRow{.src = tor, .pairs = {{TorId(6), gbps(rate_gbps)}}}.view());
-      update.stamps.push_back(stamp);
+      put_whole_row(DemandRow{.src = tor, .pairs = {{TorId(6), gbps(rate_gbps)}}}.view(), stamp.sequence,
+                    update.changes);
     }
+    update.stamps = {{HostId(0), stamp}};
     update.ages = {{HostId(0), stamp}};
     table_.take(now_, collector, update);
+  }
+
+  // The same as a change to ToR 1's row of the report `earlier`.
+  void change(std::uint64_t earlier, ReportStamp stamp, std::int64_t rate_gbps) {
+    stamp.sent_at = now_;
+    DemandUpdate update{.collector = Incarnation(1), .sequence = ++sequences_[0]};
+    put_row_change({}, earlier, DemandRow{.src = TorId(1), .pairs = {{TorId(6), gbps(rate_gbps)}}}.view(),
+                   stamp.sequence, update.changes);
+    update.stamps = {{HostId(0), stamp}};
+    update.ages = {{HostId(0), stamp}};
+    table_.take(now_, 0, update);
   }
 
   void wait(Duration span) {
@@ -60,6 +73,32 @@ class DemandTableTest : public testing::Test {
   std::optional<bool> reached_ = false;  // By the switches.
   std::array<std::uint64_t, 2> sequences_{};
 };
+
+TEST_F(DemandTableTest, AChangeMayStartFromARowThatCameAnotherWay) {
+  update(0, {kNewBoot, 1}, 73);
+  table_.take(
+      now_, HostId(0),
+      Reports{.stamp = {kNewBoot, 2}, .rows = packed({{.src = TorId(1), .pairs = {{TorId(5), gbps(9)}}}})});
+  change(1, {kNewBoot, 2}, 50);
+  EXPECT_EQ(table_.rate(TorId(1), TorId(6)), Rate());
+  change(2, {kNewBoot, 3}, 60);
+  EXPECT_EQ(table_.rate(TorId(1), TorId(5)), gbps(9));
+  EXPECT_EQ(table_.rate(TorId(1), TorId(6)), gbps(60));
+}
+
+TEST_F(DemandTableTest, AChangeToARowThatIsMissingKeepsNoHostFreshUntilAllIsSentAgain) {
+  update(0, {kNewBoot, 1}, 73);
+  wait(30ms);
+  change(2, {kNewBoot, 3}, 60);
+  EXPECT_EQ(table_.rate(TorId(1), TorId(6)), gbps(73));
+  out_.messages.clear();
+  wait(20ms);
+  EXPECT_THAT(stale_hosts(), ElementsAre(HostId(0)));
+  EXPECT_TRUE(take_sent<DemandInterest>(out_, {Role::kCollector, 0}).at(0).wants_whole);
+  update(0, {kNewBoot, 3}, 60, true);
+  EXPECT_THAT(stale_hosts(), IsEmpty());
+  EXPECT_EQ(table_.rate(TorId(1), TorId(6)), gbps(60));
+}
 
 TEST_F(DemandTableTest, RowsOfAnotherBootDoNotReplaceThoseOfALiveOne) {
   update(0, {kNewBoot, 1}, 73);

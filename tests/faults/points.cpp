@@ -29,7 +29,7 @@ bool passes(const Message& message, Point point) {
     case Point::kUrgentReport:
       return is<Reports>(message, &Reports::urgent);
     case Point::kDemandUpdate:
-      return is<DemandUpdate>(message, [](auto& update) { return !update.rows.empty(); });
+      return is<DemandUpdate>(message, [](auto& update) { return !update.changes.empty(); });
     case Point::kProposal:
       return is_raft<Append>(message, carries<Fragment>);
     case Point::kPrepare:

@@ -3,8 +3,8 @@
 #include <map>
 
 #include "base/overloaded.h"
-#include "base/work_list.h"
 #include "control/collector/row_change.h"
+#include "control/collector/unsent_rows.h"
 #include "control/collector/update_pace.h"
 
 namespace heliostat {
@@ -90,10 +90,10 @@ class Collector final : public Node {
 
   // What one replica has yet to be sent.
   struct Feed {
-    explicit Feed(std::size_t tors) : changed(tors) {}
+    explicit Feed(std::size_t tors) : unsent(tors) {}
     [[nodiscard]] Time due() const { return leading && awaited ? std::min(changes_due, ages_due) : ages_due; }
 
-    WorkList<TorId> changed;
+    UnsentRows unsent;
     bool leading = false;
     bool whole = false;
     bool awaited = false;  // The leader has not had some of the changed rows from their hosts.
@@ -111,6 +111,7 @@ class Collector final : public Node {
     if (same_boot && reports.stamp.sequence <= host.stamp.sequence) return;
     if (!same_boot) {
       for (const TorId tor : site_.layout.tors_of(id)) rows_[tor] = {};
+      for (auto& [replica, feed] : feeds_) feed.unsent.drop_changes();
     } else if (reports.told_others > host.stamp.sequence) {
       for (const TorId tor : site_.layout.tors_of(id)) rows_[tor].refresh_at = kLongAgo;
     }
@@ -146,14 +147,20 @@ class Collector final : public Node {
     const bool replicas_have_it = is_fresh(now, row) && now < row.refresh_at;
     row.heard_at = std::max(row.heard_at, measured_at);
     ++taken_;
-    if (replicas_have_it && !is_news(now, report)) return;
+    // A row that the leader has had from its host is what the next change must start from.
+    if (replicas_have_it && !reports.copied && !is_news(now, report)) return;
     row.minor_change_at = now + kPeriodsPerMinorChange * control_.report_period;
-    passed_on_[tor].stamp = reports.stamp;
-    passed_on_[tor].row.assign(report);
+    StampedRow& last = passed_on_[tor];
+    change_.clear();
+    replicas_have_it
+        ? put_row_change(last.row.view(), last.stamp.sequence, report, reports.stamp.sequence, change_)
+        : put_whole_row(report, reports.stamp.sequence, change_);
+    last.stamp = reports.stamp;
+    last.row.assign(report);
     row.refresh_at = next_multiple(now, kRefreshEvery, kRefreshEvery * tor.value / std::ssize(rows_));
     ++changes_;
     for (auto& [replica, feed] : feeds_) {
-      feed.changed.add(tor);
+      feed.unsent.add(report, change_);
       feed.awaited = feed.awaited || !reports.copied;
     }
   }
@@ -200,7 +207,7 @@ class Collector final : public Node {
     feed.whole = true;
     feed.ages_due = now;
     for (const TorId tor : rows_.ids()) {
-      if (is_fresh(now, rows_[tor])) feed.changed.add(tor);
+      if (is_fresh(now, rows_[tor])) feed.unsent.add_whole(tor);
     }
   }
 
@@ -227,11 +234,10 @@ class Collector final : public Node {
     update.sent_at = now;
     update.distance = distance_.get();
     update.dated = feed.clock.at(now);
-    update.rows.reserve(feed.changed.size());
-    update.stamps.reserve(feed.changed.size());
-    feed.changed.drain([&](TorId tor) {
-      update.rows.add(passed_on_[tor].row.view());
-      update.stamps.push_back(passed_on_[tor].stamp);
+    update.stamps = stamps_for(feed.unsent.tors());
+    update.changes = feed.unsent.take([&](TorId tor) {
+      const Incarnation boot = hosts_[site_.layout.host_of(tor)].stamp.incarnation;
+      return passed_on_[tor].stamp.incarnation == boot ? &passed_on_[tor] : nullptr;
     });
     if (std::exchange(feed.awaited, false)) feed.changes_due = now + pause_;
     if (now >= feed.ages_due) {
@@ -242,6 +248,14 @@ class Collector final : public Node {
                                    : next_multiple(now, period, period * (2 * replica.index + 1) / 10);
     }
     return update;
+  }
+
+  std::vector<HostStamp> stamps_for(std::span<const TorId> tors) {
+    for (const TorId tor : tors) named_hosts_.add(site_.layout.host_of(tor));
+    std::vector<HostStamp> stamps;
+    named_hosts_.drain([&](HostId host) { stamps.push_back({host, hosts_[host].stamp}); });
+    std::ranges::sort(stamps, {}, &HostStamp::host);
+    return stamps;
   }
 
   [[nodiscard]] std::vector<HostAge> ages(Time now) const {
@@ -283,6 +297,8 @@ class Collector final : public Node {
   Time heard_by_leader_at_ = kLongAgo;
   std::uint64_t taken_ = 0;
   std::uint64_t changes_ = 0;
+  std::string change_;                                // Scratch.
+  WorkList<HostId> named_hosts_{site_.layout.hosts};  // Likewise.
 };
 
 }  // namespace

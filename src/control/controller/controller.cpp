@@ -326,8 +326,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
     if (const auto* reports = std::get_if<Reports>(&message)) {
       times_.heard(now, HostId(from.index), reports->stamp.sent_at);
     } else if (const auto* update = std::get_if<DemandUpdate>(&message)) {
-      for (std::size_t row = 0; row < update->stamps.size(); ++row)
-        times_.heard(now, site_.layout.host_of(update->rows.heads[row].src), update->stamps[row].sent_at);
+      for (const auto& [host, stamp] : update->stamps) times_.heard(now, host, stamp.sent_at);
     }
   }
 

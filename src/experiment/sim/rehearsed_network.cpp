@@ -6,6 +6,8 @@
 #include "control/controller/state/stored_form.h"
 #include "experiment/sim/digest.h"
 
+#include "protocol/row_changes.h"
+
 namespace heliostat {
 namespace {
 
@@ -28,7 +30,9 @@ bool is_raft_upkeep(const Message& message) {
 
 std::int64_t demand_rows_in(const Message& message) {
   if (const auto* reports = std::get_if<Reports>(&message)) return std::ssize(reports->rows);
-  if (const auto* update = std::get_if<DemandUpdate>(&message)) return std::ssize(update->rows);
+  if (const auto* update = std::get_if<DemandUpdate>(&message))
+    return static_cast<std::int64_t>(
+        split_row_changes(update->changes, kMaxTors).transform(std::ranges::size).value_or(0));
   return 0;
 }
 

@@ -1,7 +1,7 @@
 #include "runtime/cluster/budget_fit.h"
 
 #include "fabric/toml_file.h"
-#include "protocol/message.h"
+#include "protocol/row_changes.h"
 
 namespace heliostat {
 namespace {
@@ -13,14 +13,9 @@ constexpr Duration kMostStaleAfter = 2s;
 
 // One from every ToR.
 std::int64_t packets_of_full_rows(const Fabric& fabric) {
-  const auto bytes_with = [&](std::size_t count) {
-    DemandRow full;
-    full.pairs.resize(most_row_entries(fabric.demand_aware.spines));
-    std::string encoded;
-    encode_message(DemandUpdate{.rows = packed(std::vector(count, full))}, encoded);
-    return std::ssize(encoded);
-  };
-  const std::int64_t row_bytes = bytes_with(1) - bytes_with(0);
+  const std::size_t pairs = most_row_entries(fabric.demand_aware.spines);
+  // A pair that pauses takes one byte more.
+  const auto row_bytes = static_cast<std::int64_t>(whole_row_bytes(pairs) + pairs);
   return 1 + (static_cast<std::int64_t>(fabric.tors) * row_bytes / kOrdinaryPacketBytes);
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/prefetch.h"
+#include "protocol/row_changes.h"
 
 namespace heliostat {
 namespace {
@@ -35,14 +36,46 @@ void DemandTable::take(Time now, std::uint32_t collector, const DemandUpdate& up
   if (update.whole) source.owes_rows = false;
 
   for (const HostAge& report : update.ages) choose_boot(now, report);
-  auto stamp = update.stamps.begin();
-  for_each_ahead<kRowsAhead>(
-      update.rows, [&](const RowView& row) { rows_[row.src].prefetch(); },
-      [&](const RowView& row) { take_row(*stamp++, row); });
+  if (update.whole) {
+    for (const HostAge& report : update.ages) {
+      Host& host = hosts_[report.host];
+      if (report.stamp.incarnation == host.vouched.incarnation && report.stamp.sequence >= host.missed)
+        host.missed = 0;
+    }
+  }
+  if (!take_changes(update)) source.has_gap = true;
+  changed_.drain([&](TorId tor) { news_.push_back(rows_[tor].row.view()); });
   tell_planner(now);
   if (source.has_gap) return;  // The ages speak of rows that we may not have.
   for (const HostAge& report : update.ages) take_age(now, source.heard_at, report, source);
   tell_planner(now);
+}
+
+// Returns false if the update is malformed.
+bool DemandTable::take_changes(const DemandUpdate& update) {
+  const auto changes = split_row_changes(update.changes, rows_.size());
+  if (!changes) return false;
+  bool good = true;
+  DemandRow row;
+  for_each_ahead<kRowsAhead>(
+      *changes, [&](const RowPatch& change) { rows_[change.src].prefetch(); },
+      [&](const RowPatch& change) {
+        const HostId id = site_.layout.host_of(change.src);
+        const auto newest = std::ranges::lower_bound(update.stamps, id, {}, &HostStamp::host);
+        good = good && newest != update.stamps.end() && newest->host == id;
+        if (!good) return;
+        const ReportStamp stamp{newest->stamp.incarnation, change.sequence};
+        if (!is_newest(stamp, change.src)) return;
+        const StampedRow& known = rows_[change.src];
+        if (!change.whole() && (known.stamp.incarnation != stamp.incarnation ||
+                                known.stamp.sequence != change.sequence - change.since)) {
+          hosts_[id].missed = std::max(hosts_[id].missed, change.sequence);
+          return;
+        }
+        good = apply_row_change(change, known.row.view(), rows_.size(), row);
+        if (good && keep_row(stamp, row.view())) changed_.add(change.src);
+      });
+  return good;
 }
 
 void DemandTable::choose_boot(Time now, const HostAge& report) {
@@ -50,6 +83,7 @@ void DemandTable::choose_boot(Time now, const HostAge& report) {
   if (report.stamp.incarnation == host.vouched.incarnation || now <= host.rows_from + stale_after()) return;
   host.vouched = {report.stamp.incarnation};
   host.vouched_for = kNever;
+  host.missed = 0;
   for (const TorId tor : site_.layout.tors_of(report.host)) {
     rows_[tor].stamp = {};
     heard_directly_[tor] = kLongAgo;
@@ -62,7 +96,8 @@ void DemandTable::take_age(Time now, Time sent_at, const HostAge& report, Source
   const Incarnation boot = host.vouched.incarnation;
   if (report.stamp.incarnation != boot || report.stamp.sequence < host.vouched.sequence) return;
   const auto of_this_boot = [&](TorId tor) { return rows_[tor].stamp.incarnation == boot; };
-  if (host.stale && !std::ranges::all_of(site_.layout.tors_of(report.host), of_this_boot)) {
+  if (host.missed != 0 ||
+      (host.stale && !std::ranges::all_of(site_.layout.tors_of(report.host), of_this_boot))) {
     source.owes_rows = true;
     return;
   }
@@ -77,7 +112,9 @@ void DemandTable::take(Time now, HostId host, const Reports& reports) {
   for_each_ahead<kRowsAhead>(
       reports.rows, [&](const RowView& row) { rows_[row.src].prefetch(); },
       [&](const RowView& row) {
-        if (site_.layout.host_of(row.src) == host) take_row(reports.stamp, row);
+        if (site_.layout.host_of(row.src) == host && is_newest(reports.stamp, row.src) &&
+            keep_row(reports.stamp, row))
+          news_.push_back(row);
       });
   tell_planner(now);
   if (reports.urgent || host.value >= hosts_.size() ||
@@ -98,17 +135,20 @@ void DemandTable::take(Time now, HostId host, const Reports& reports) {
   tell_planner(now);
 }
 
-void DemandTable::take_row(ReportStamp stamp, const RowView& row) {
-  Host& host = hosts_[site_.layout.host_of(row.src)];
-  Incarnation& followed = host.vouched.incarnation;
+// The first boot that is heard of becomes the one that is followed.
+bool DemandTable::is_newest(ReportStamp stamp, TorId tor) {
+  Incarnation& followed = hosts_[site_.layout.host_of(tor)].vouched.incarnation;
   if (followed == Incarnation()) followed = stamp.incarnation;
-  if (stamp.incarnation != followed) return;
-  StampedRow& known = rows_[row.src];
-  if (stamp.incarnation == known.stamp.incarnation && stamp.sequence <= known.stamp.sequence) return;
-  known.stamp = stamp;
-  known.row.assign(row);
+  const ReportStamp& known = rows_[tor].stamp;
+  return stamp.incarnation == followed && (known.incarnation != followed || stamp.sequence > known.sequence);
+}
+
+// Returns whether the planner is to get it.
+bool DemandTable::keep_row(ReportStamp stamp, const RowView& row) {
+  rows_[row.src].stamp = stamp;
+  rows_[row.src].row.assign(row);
   forecasts_->heard(row.src);
-  if (planner_ != nullptr && !host.gone) news_.push_back(row);
+  return planner_ != nullptr && !hosts_[site_.layout.host_of(row.src)].gone;
 }
 
 void DemandTable::tell_planner(Time now) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/work_list.h"
 #include "control/forecast/forecasts.h"
 #include "control/forecast/standing_guesses.h"
 #include "control/planner/planner.h"
@@ -85,6 +86,9 @@ class DemandTable {
     Time stale_at = kLongAgo;  // When it last was.
     OrderProgress progress;
     Time vouched_for = kNever;  // When, at the earliest, the report that `vouched` names was sent.
+    // The newest report with a change that started from a row that we lack, or 0. No age counts until it has
+    // come in a whole update.
+    std::uint64_t missed = 0;
   };
 
   struct Source {
@@ -102,7 +106,9 @@ class DemandTable {
   }
   // Where every collector is far away, rows that are no later than that are as fresh as any can be.
   [[nodiscard]] Duration stale_after() const { return control_.stale_after + distance_.get(); }
-  void take_row(ReportStamp stamp, const RowView& row);
+  bool take_changes(const DemandUpdate& update);
+  bool is_newest(ReportStamp stamp, TorId tor);
+  bool keep_row(ReportStamp stamp, const RowView& row);
   void choose_boot(Time now, const HostAge& report);
   void take_age(Time now, Time sent_at, const HostAge& report, Source& source);
   void tell_planner(Time now);
@@ -123,7 +129,8 @@ class DemandTable {
   StandingGuesses guesses_;
   Policy forecasting_for_ = site_.fabric.planner.policy;
   Planner* planner_ = nullptr;
-  std::vector<RowView> news_;  // Rows of the message in hand that the planner is to get.
+  std::vector<RowView> news_;                   // Rows of the message in hand that the planner is to get.
+  WorkList<TorId> changed_{site_.fabric.tors};  // Scratch.
   bool leading_ = false;
   HostOrders orders_;
   bool orders_withheld_ = false;
