@@ -9,6 +9,7 @@ import subprocess
 import pytest
 from conftest import ROOT
 from live_support import wait_until
+from manual import as_pattern
 
 RUNBOOKS = dict(re.findall(r"(?ms)^## (.*?)\n(.*?)(?=^## |\Z)", (ROOT / "docs" / "recovery.md").read_text()))
 
@@ -67,7 +68,7 @@ def test_the_runbook_works(rig, binary, tmp_path, title):
         env = {**os.environ, "PATH": f"{binary.parent}:{os.environ['PATH']}"}
         done = subprocess.run(["bash", "-c", command], cwd=tmp_path, env=env, capture_output=True, text=True)
         print(done.stdout + done.stderr)
-        return re.search("(?m)^" + ".*".join(map(re.escape, expected.split("..."))) + "$", done.stdout + done.stderr)
+        return re.search(f"(?m)^{as_pattern(expected)}$", done.stdout + done.stderr)
 
     rig.healthy()
     SYMPTOMS[title](rig)
