@@ -36,6 +36,11 @@ class ClusterRestart : public Command {
       std::ranges::copy_if(serving, std::back_inserter(nodes),
                            [&](NodeId id) { return is_named(id) && std::ranges::count(nodes, id) == 0; });
     }
+    const std::vector<NodeId> off = HELIO_TRY(drained_and_off(cluster));
+    for (const NodeId id : off) {
+      if (std::ranges::count(chosen_, id.name()) == 0 && std::erase(nodes, id) > 0)
+        fmt::print(stderr, "note: {} is drained and does not answer, so it is not restarted\n", id.name());
+    }
     // The launcher holds the viewers' token, which may have changed.
     if (std::error_code ignored; exists(cluster.folder / kLauncherFileName, ignored))
       std::ignore = offer_live_page(cluster);

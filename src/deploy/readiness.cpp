@@ -2,7 +2,9 @@
 
 #include <thread>
 
+#include "control/operator/drain_view.h"
 #include "control/operator/health.h"
+#include "control/operator/views.h"
 #include "deploy/switch_sparing.h"
 #include "drivers/tors_file.h"
 #include "runtime/clients/operator_client.h"
@@ -101,6 +103,17 @@ Result<std::vector<NodeId>> serving_nodes(const Cluster& cluster) {
                        [](NodeId id) { return id.role != Role::kController; });
   std::ranges::sort(nodes);
   return nodes;
+}
+
+Result<std::vector<NodeId>> drained_and_off(const Cluster& cluster) {
+  Survey survey = status_survey(all_nodes_of(cluster));
+  HELIO_TRY(conduct(cluster, survey));
+  const ControllerStatus* best = best_status(*cluster.site, replicas_of(cluster), survey);
+  if (best == nullptr) return {};
+  const std::set<NodeId> drained = drained_nodes(*cluster.site, best->drains);
+  std::vector<NodeId> off = survey.silent();
+  std::erase_if(off, [&](NodeId id) { return !drained.contains(id); });
+  return off;
 }
 
 Result<Boots> await_ready(const Cluster& cluster, Runtime& runtime, const Boots& excluded, Duration patience,

@@ -17,6 +17,9 @@ Result<Boots> await_ready(const Cluster& cluster, Runtime& runtime, const Boots&
 // The nodes, with no boot excluded.
 Boots any_boot(const std::vector<NodeId>& nodes);
 
+// The processes that do not answer, and need not, as they are drained.
+Result<std::vector<NodeId>> drained_and_off(const Cluster& cluster);
+
 struct RestartPatience {
   Duration ready;                // For each wait until nodes are ready.
   std::optional<Duration> room;  // For a switch's traffic to find other ways. Empty restarts it regardless.

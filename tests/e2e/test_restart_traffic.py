@@ -1,5 +1,7 @@
 """`cluster restart` beside traffic. tests/sim/restart_test.cpp counts the bytes, in virtual time."""
 
+import os
+import signal
 import subprocess
 from contextlib import contextmanager
 
@@ -47,3 +49,12 @@ def test_scheduled_and_pinned_circuits_come_back_and_no_drain_is_left(heliostat,
 def test_a_node_that_is_named_twice_is_restarted_once(heliostat, local):
     printed = heliostat("cluster", "restart", "switch:1", "switch:0", "switch:1", "--timeout-s", 60).stdout
     assert [line.split()[0] for line in printed.splitlines()] == ["switch:1", "switch:0"]
+
+
+def test_a_process_that_is_drained_and_off_is_left_out_unless_it_is_named(heliostat, local):
+    heliostat("drain", "--spine", 7)
+    before = pids(local)
+    os.kill(before["switch:7"], signal.SIGSTOP)
+    assert "switch:7 is drained" in heliostat("cluster", "restart", "switch", "--timeout-s", 60).stderr
+    assert {name for name, pid in pids(local).items() if pid != before[name]} == {f"switch:{n}" for n in range(7)}
+    assert "switch:7" in heliostat("cluster", "restart", "switch:7", "--timeout-s", 1, status=1).stderr
