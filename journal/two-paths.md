@@ -1,0 +1,9 @@
+# Sending a need's messages by two paths
+
+## The problem
+
+Between machines, p99 is set by single late packets. In rehearsal, sending each message twice took it from 48, 60 and 43 ms to 28, 34 and 36.
+But rehearsal draws two thirds of a packet's delay afresh for each copy, which nobody had measured.
+
+**The question for real machines:** when a message is late, is its copy on time, if that goes by a second connection, as a datagram, or through a third machine?
+One machine cannot say, as it has no path. Three small ones can, with `bench/two_paths.py`.
