@@ -19,7 +19,16 @@ Each row is one replay of 5 s at 64 ToRs on a busy machine, recorded whole. "Byt
 | Dropped | 0 | 0 | 0 | 0 | 0 |
 | Direct share: live; rehearsed | 0.3176; 0.3179 | 0.3134; 0.3141 | 0.0001; 0.0001 | 0.011; 0.007 | **0.117; 0.250** |
 
-`collective` misses the aim, but not for the recording's sake: its own trace rehearses to 0.243. Live flows on a busy machine get fewer circuits, and the cause was not traced.
+`collective` misses the aim, but not for the recording's sake: its own trace rehearses to 0.243. The live side is the one that is off.
+An emulated flow reaches the counters only once its host has settled the step, and the host waits for the link model to do that. Its first circuits lit at 25 to 45 ms, where they take 13 in rehearsal, and each later move was as late.
+
+| Tried | Direct share: live; rehearsed |
+|---|---|
+| A higher priority for the cluster, in case the busy machine was the cause | 0.11; 0.24, as before |
+| Flows four times as long | 0.20; 0.31 |
+| 24 ToRs, which cost the emulator a seventh as much | 0.25; 0.29 |
+
+All 4,032 flows at once cost 5.4 core-seconds a second, on five threads, so the emulator also falls behind. A real ToR's counters have neither delay.
 
 Reports came first, since they all pass a few processes. They are the planner's estimates, though: a restless pair is averaged, and only 48 pairs are named. `training` rehearsed from them to a p99 of 15.3 ms, against 12.2 from its own trace, and 12.2 from counters.
 That tap also needed rules for hosts that move between collectors, and recorded nothing while those were down.

@@ -35,6 +35,10 @@ constexpr std::int64_t key_unit(std::string_view key) {
   return 1;
 }
 
+constexpr double in_gbps(Rate rate) {
+  return static_cast<double>(rate.value) / static_cast<double>(gbps(1).value);
+}
+
 // The shortest text that reads back as `count`.
 inline std::string in_unit(std::int64_t count, std::int64_t unit) {
   if (count % unit == 0) return fmt::to_string(count / unit);

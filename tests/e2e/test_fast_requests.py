@@ -145,7 +145,7 @@ def test_it_starts_from_a_recorded_state_and_keeps_its_pins(both, recording, pau
 def test_it_warns_of_a_schedule_that_the_recorded_traffic_would_block(both, recording):
     plan = schedule({"at_us": 0, "spine": 2, "connect": [[tor, (tor + 2) % TORS] for tor in range(TORS)]})
     full, fast = both(*recording(ring(150), "", "rotor.spines = 2\ndemand_aware.spines = 1\n"), schedule=plan)
-    assert "still waited" in fast["warnings"][0]
+    assert "held back" in fast["warnings"][0]
 
 
 def test_absent_tors_get_no_circuits_and_relay_nothing(both):

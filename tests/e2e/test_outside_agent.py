@@ -1,7 +1,9 @@
 """The reference agent, with code generated from api/tor.proto, against a running cluster."""
 
+import csv
 import json
 import os
+import shutil
 import signal
 import subprocess
 import sys
@@ -55,6 +57,21 @@ def test_circuits_follow_the_reference_agents_demand(start_agent):
 
     agent, printed = start_agent(1, "--to", 9)
     assert agent.wait(60) == 1 and printed().startswith("heliostat-cluster/1.sock: ")
+
+
+def test_its_traffic_is_recorded_and_rehearsed(start_agent, heliostat, tmp_path):
+    _, printed = start_agent(0, "--to", 3)
+    wait_until(lambda: "to ToR 3" in printed())
+
+    def records_traffic():
+        shutil.rmtree(tmp_path / "rec", ignore_errors=True)
+        return json.loads(heliostat("record", "--seconds", 1, "--out", "rec", "--json").stdout)["rows"] > 0
+
+    wait_until(records_traffic)
+    with open(tmp_path / "rec/trace.csv") as trace:
+        assert {(row["src"], row["dst"]) for row in csv.DictReader(trace)} == {("0", "3")}
+    rehearsed = json.loads(heliostat("rehearse", "--from", "rec", "--out", "r", "--json").stdout)
+    assert rehearsed["bytes"]["delivered_by_path"]["circuit"] > 0
 
 
 def test_a_drained_tor_that_is_off_holds_up_no_other_drain(start_agent, heliostat, tmp_path):

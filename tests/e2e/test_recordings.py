@@ -19,14 +19,17 @@ def ring(gbps, seconds):
     return HEADER + "".join(f"0,{a},{b},{int(gbps * 125e6 * seconds)},{int(seconds * 1e6)}\n" for a, b in RING)
 
 
+def of_pairs(demand, *keys):
+    return [tuple(pair[key] for key in keys) for pair in demand["pairs"]]
+
+
 @contextmanager
 def steady_ring(rig, tmp_path):
     """Until each pair is known to have both of its circuits."""
     (tmp_path / "ring.csv").write_text(ring(180, 3600))
     with subprocess.Popen([rig.binary, "replay", "ring.csv"], cwd=tmp_path) as replay:
         try:
-            settled = [(180, 2)] * 16
-            wait_until(lambda: [(pair["gbps"], pair["circuits"]) for pair in rig.curl("/v1/demand").body["pairs"]] == settled)
+            wait_until(lambda: of_pairs(rig.curl("/v1/demand").body, "gbps", "circuits") == [(180, 2)] * 16)
             yield
         finally:
             replay.kill()
@@ -76,6 +79,14 @@ def test_it_records_the_leaders_settings_and_the_parts_that_have_failed(rig, hel
     heliostat("rehearse", "--from", "rec", "--trace", "t.csv", "--out", "r")
 
 
+def test_a_reserved_circuit_is_recorded_as_pinned(rig, heliostat, tmp_path):
+    (tmp_path / "pairs.csv").write_text("src,dst,gbps\n2,9,150\n")
+    heliostat("reservation", "make", "job", "pairs.csv", "--ttl", 3600)
+    heliostat("record", "--seconds", 0.01, "--out", "rec")
+    pins = tomllib.loads((tmp_path / "rec/state.toml").read_text())["pin"]
+    assert pins == [{"spine": spine, "src": 2, "dst": 9} for spine in [6, 7]]
+
+
 def test_hosts_with_two_threads_are_recorded_without_their_collectors(heliostat, binary, tmp_path):
     (tmp_path / "f.toml").write_text(SMALL_FABRIC.replace("tors = 16", "tors = 64"))
     heliostat("up", "--fabric", "f.toml", "--no-restart")
@@ -112,7 +123,7 @@ def test_explain_gives_numbers_and_answers_of_the_past(rig, heliostat, tmp_path)
     with steady_ring(rig, tmp_path):
         wait_until(lambda: [circuit["lit"] for circuit in rig.json("explain", 3, 4)["circuits"]] == [True, True])
         wait_until(lambda: [rig.json("explain", 3, 4)[key] for key in ["gbps", "circuits_wanted"]] == [180, 2])
-        wait_until(lambda: [(pair["src"], pair["dst"]) for pair in rig.json("demand", "--tor", 3)["pairs"]] == RING[2:4])
+        wait_until(lambda: of_pairs(rig.json("demand", "--tor", 3), "src", "dst") == RING[2:4])
     past = rig.json("explain", 3, 4, "--at", "-0s")
     lit_at = max(circuit["since"] for circuit in past["circuits"]) + 1e-5
     heliostat("schedule", "pin", 6, 3, 9, "--force")

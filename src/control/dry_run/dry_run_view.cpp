@@ -2,14 +2,13 @@
 
 #include "control/operator/health.h"
 #include "control/operator/views.h"
+#include "fabric/key_units.h"
 #include "protocol/request_kinds.h"
 
 namespace heliostat {
 namespace {
 
 constexpr std::size_t kMostRowsShown = 20;
-
-double as_gbps(Rate rate) { return static_cast<double>(rate.value) / static_cast<double>(gbps(1).value); }
 
 std::string rest_of(std::size_t rows) {
   return rows <= kMostRowsShown ? ""
@@ -45,14 +44,14 @@ nlohmann::ordered_json DryAnswer::json() const {
   answer["takes_ms"] = result->takes / 1ms;
   answer["steps_left"] = result->steps_left;
   answer["dropped_bytes"] = result->dropped.value;
-  answer["dropping_gbps"] = as_gbps(result->dropping);
+  answer["dropping_gbps"] = in_gbps(result->dropping);
   answer["blocked"] = blocked_json(result->blocked);
   nlohmann::ordered_json& dark = answer["dark"] = nlohmann::ordered_json::array();
   for (const auto& [circuit, rate, at] : result->dark) {
     dark.push_back({{"spine", circuit.spine.value},
                     {"src", circuit.src.value},
                     {"dst", circuit.dst.value},
-                    {"gbps", as_gbps(rate)},
+                    {"gbps", in_gbps(rate)},
                     {"at_ms", at / 1ms}});
   }
   return answer;
@@ -63,7 +62,7 @@ std::string dry_run_text(const DryRun& result) {
   text += fmt::format("{} would go dark.\n", counted(result.dark.size(), "circuit"));
   for (const auto& [circuit, rate, at] : result.dark | std::views::take(kMostRowsShown)) {
     text += fmt::format("  spine {}, ToR {} to ToR {}: {:.1f} Gb/s, after {:.0f} ms\n", circuit.spine,
-                        circuit.src, circuit.dst, as_gbps(rate), in_ms(at));
+                        circuit.src, circuit.dst, in_gbps(rate), in_ms(at));
   }
   text += rest_of(result.dark.size());
   text += fmt::format("{} would be blocked.\n", counted(result.blocked.size(), "change"));
@@ -77,7 +76,7 @@ std::string dry_run_text(const DryRun& result) {
   text += fmt::format("About {:.3g} GB would be dropped", static_cast<double>(result.dropped.value) / 1e9);
   return text + (result.dropping == Rate()
                      ? "."
-                     : fmt::format(", and {:.1f} Gb/s from then on.", as_gbps(result.dropping)));
+                     : fmt::format(", and {:.1f} Gb/s from then on.", in_gbps(result.dropping)));
 }
 
 }  // namespace heliostat

@@ -4,6 +4,7 @@
 
 #include "control/operator/requests.h"
 #include "control/operator/views.h"
+#include "fabric/key_units.h"
 
 namespace heliostat {
 namespace {
@@ -41,7 +42,7 @@ Json heaviest_pairs(std::span<const RowView> rows, std::span<const Circuit> lit,
   for (const auto& [negated, src, dst] : std::span(pairs).first(count)) {
     all.push_back({{"src", src.value},
                    {"dst", dst.value},
-                   {"gbps", gbps_json(Rate() - negated)},
+                   {"gbps", in_gbps(Rate() - negated)},
                    {"circuits", circuits[{src.value, dst.value}]}});
   }
   return all;
@@ -102,8 +103,8 @@ Json demand_json(const Site& site, const Survey& survey, const DemandQuestion& q
   const bool heard =
       question.tor ? std::ranges::count(rows, *question.tor, &RowView::src) > 0 : !rows.empty();
   Json view = {{"pairs", heaviest_pairs(rows, lit, question)},
-               {"sent_gbps", heard ? gbps_json(named + spread) : Json()},
-               {"spread_gbps", heard ? gbps_json(spread) : Json()},
+               {"sent_gbps", heard ? Json(in_gbps(named + spread)) : Json()},
+               {"spread_gbps", heard ? Json(in_gbps(spread)) : Json()},
                {"unheard_tors", site.fabric.tors - rows.size()},
                {"unheard_spines", std::move(silent)}};
   if (question.tor) {

@@ -1,4 +1,5 @@
 #include "control/operator/reservation_view.h"
+#include "fabric/key_units.h"
 
 namespace heliostat {
 
@@ -16,10 +17,8 @@ nlohmann::ordered_json reservations_json(const std::vector<ReservationView>& res
     std::map<std::pair<TorId, TorId>, std::vector<int>> spines;
     for (const auto& [spine, src, dst] : each.placed) spines[{src, dst}].push_back(spine.value);
     for (const auto& [src, dst, rate] : each.pairs) {
-      view["pairs"].push_back({{"src", src.value},
-                               {"dst", dst.value},
-                               {"gbps", static_cast<double>(rate.value) / static_cast<double>(gbps(1).value)},
-                               {"spines", spines[{src, dst}]}});
+      view["pairs"].push_back(
+          {{"src", src.value}, {"dst", dst.value}, {"gbps", in_gbps(rate)}, {"spines", spines[{src, dst}]}});
     }
     all.push_back(std::move(view));
   }

@@ -27,7 +27,6 @@ nlohmann::ordered_json wiring_json(const Site& site, const OperatorReply& reply,
 std::string wiring_text(const nlohmann::ordered_json& wiring, bool every_circuit);
 
 nlohmann::ordered_json blocked_json(const std::vector<BlockedChange>& blocked);
-nlohmann::ordered_json gbps_json(Rate rate);
 nlohmann::ordered_json outcome_json(const OperatorReply& reply);
 
 }  // namespace heliostat

@@ -4,6 +4,7 @@
 
 #include "control/operator/reservation_view.h"
 #include "control/operator/views.h"
+#include "fabric/key_units.h"
 
 namespace heliostat {
 namespace {
@@ -37,8 +38,8 @@ Json pair_json(const PairFacts& facts) {
                         {"since", or_null(circuit.since, unix_time)},
                         {"until", or_null(circuit.until, unix_time)}});
   }
-  return {{"gbps", or_null(facts.demand, gbps_json)},
-          {"threshold_gbps", or_null(facts.threshold, gbps_json)},
+  return {{"gbps", or_null(facts.demand, in_gbps)},
+          {"threshold_gbps", or_null(facts.threshold, in_gbps)},
           {"circuits_wanted", or_null(facts.circuits_wanted, std::identity())},
           {"circuits", std::move(circuits)},
           {"history_since", or_null(facts.history_since, unix_time)}};
@@ -84,8 +85,6 @@ std::string wiring_text(const Json& wiring, bool every_circuit) {
   }
   return text;
 }
-
-Json gbps_json(Rate rate) { return static_cast<double>(rate.value) / static_cast<double>(gbps(1).value); }
 
 Json blocked_json(const std::vector<BlockedChange>& blocked) {
   Json all = Json::array();

@@ -1,9 +1,8 @@
 #include "control/planner/explain.h"
+#include "fabric/key_units.h"
 
 namespace heliostat::planning {
 namespace {
-
-double in_gbps(Rate rate) { return static_cast<double>(rate.value) / static_cast<double>(gbps(1).value); }
 
 std::string_view condition_of(const Board& board, CrossConnect circuit, SpineSet reaching) {
   const Conditions& conditions = board.conditions();

@@ -97,13 +97,6 @@ Result<> Requests::advance(Time now) {
       open_.push_back(&call);
     }
   }
-  if (experiment_.from && experiment_.schedule && now >= look_at_ &&
-      now < kTraceStart + experiment_.trace.length()) {
-    look_at_ = now + site_.fabric.control.report_period;
-    ControllerStatus status;
-    rollout_.describe(now, status);
-    unmade_ = warning_of_unmade(status);
-  }
   return {};
 }
 
@@ -139,7 +132,6 @@ std::optional<OperatorReply> Requests::submit(Time now, OpenRequest& open) {
 Result<> Requests::answer(Time now, Call& call, OperatorReply reply) {
   if (call.fault == nullptr && reply.outcome != Outcome::kDone)
     return call.sets_state ? state_not_set(reply.text) : schedule_rejected(reply.text);
-  look_at_ = now;
   call.reply = std::move(reply);
   call.answered_at = now + site_.fabric.rehearsal.hop;
   return {};
@@ -174,7 +166,6 @@ void Requests::conclude(Ending& ending) const {
       ending.warnings.emplace_back(kScheduleUnfinished);
     }
   }
-  if (!unmade_.empty()) ending.warnings.push_back(unmade_);
 }
 
 }  // namespace heliostat::fast

@@ -71,8 +71,6 @@ class Requests {
   std::vector<Time> judged_at_;
   Time last_due_ = kLongAgo;
   bool schedule_is_awaited_ = false;
-  std::string unmade_;  // A warning about the schedule, as of the last turn with traffic.
-  Time look_at_ = kTraceStart;
 };
 
 }  // namespace heliostat::fast

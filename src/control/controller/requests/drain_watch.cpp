@@ -1,13 +1,12 @@
 #include "control/controller/requests/drain_watch.h"
 
 #include <algorithm>
+#include "fabric/key_units.h"
 
 namespace heliostat {
 namespace {
 
 constexpr std::size_t kOrdersKept = 16;
-
-double gbps_in(Rate rate) { return static_cast<double>(rate.value) / static_cast<double>(gbps(1).value); }
 
 }  // namespace
 
@@ -76,8 +75,8 @@ std::vector<DrainView> DrainWatch::views_for_status() const {
     }
     if (traffic.size() == 0) traffic = demand_.traffic();
     if (const auto [sent, received] = traffic[*tor]; sent + received > Rate()) {
-      view.own_traffic = fmt::format("its own servers still send {:g} Gb/s and receive {:g}", gbps_in(sent),
-                                     gbps_in(received));
+      view.own_traffic = fmt::format("its own servers still send {:g} Gb/s and receive {:g}", in_gbps(sent),
+                                     in_gbps(received));
     }
   }
   return views;

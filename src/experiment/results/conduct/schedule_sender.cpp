@@ -81,11 +81,4 @@ std::unexpected<Error> schedule_rejected(const std::string& why) {
   return bad_input("the controller rejected the schedule: {}", why);
 }
 
-std::string warning_of_unmade(const ControllerStatus& status) {
-  if (status.target_changes_left == 0 && status.blocked.empty()) return "";
-  return fmt::format("{} while the traffic lasted: {} still waited{}", kScheduleUnfinished,
-                     counted(std::max(status.target_changes_left, status.changes_blocked), "change"),
-                     status.blocked.empty() ? "" : ", as " + status.blocked.front().why);
-}
-
 }  // namespace heliostat

@@ -43,8 +43,5 @@ class ScheduleSender {
 };
 
 std::unexpected<Error> schedule_rejected(const std::string& why);
-// Recorded traffic ends, which lets a blocked change through, where that of the real fabric would go on. So
-// this is for the last status with traffic. Empty if nothing waits.
-std::string warning_of_unmade(const ControllerStatus& status);
 
 }  // namespace heliostat
