@@ -20,7 +20,7 @@ struct NetCounters {
   std::uint64_t frames_in = 0;
   std::uint64_t frames_out = 0;
   std::uint64_t reads = 0;  // System calls.
-  std::uint64_t writes = 0;
+  std::uint64_t writes = 0;  // To sockets or rings.
   std::uint64_t bytes_in = 0;
   std::uint64_t bytes_out = 0;
   PacketCounts packets;
