@@ -10,18 +10,31 @@ import pytest
 # Each limit is about a tenth above the count. When the planner gets faster, lower it.
 # The second keeps the planner's own units honest: work that it does not count is work that no rehearsal shows.
 LIMITS = {"drift": (6200, 185), "squeeze": (9900, 180), "shift": (2200, 320), "duplex": (13500, 225)}
+# In millions. The slowest needs are the last of a burst, and a mean over all needs hides what they wait for.
+BURST_LIMITS = {"squeeze": 1, "shift": 1, "duplex": 1}
+
+pytestmark = pytest.mark.skipif("avx2" not in Path("/proc/cpuinfo").read_text(), reason="the limits are for AVX2")
 
 
-@pytest.mark.skipif("avx2" not in Path("/proc/cpuinfo").read_text(), reason="the limits are those of the AVX2 build")
-@pytest.mark.parametrize("shape", LIMITS)
-def test_a_need_takes_no_more_instructions_than_it_did(binary, tmp_path, shape):
+def count(function, binary, tmp_path, shape):
     counts = tmp_path / "counts"
     output = subprocess.check_output(
         ["valgrind", "--quiet", "--tool=callgrind", f"--callgrind-out-file={counts}",
-         "--toggle-collect=*counted_by_callgrind*", binary.parent / "need_bench",
+         f"--toggle-collect=*{function}*", binary.parent / "need_bench",
          f"--benchmark_filter=counted_{shape}", "--benchmark_format=json"], text=True)
     [run] = json.loads(output)["benchmarks"]
-    instructions = int(re.search(r"(?m)^totals: (\d+)", counts.read_text())[1])
+    return int(re.search(r"(?m)^totals: (\d+)", counts.read_text())[1]), run
+
+
+@pytest.mark.parametrize("shape", LIMITS)
+def test_a_need_takes_no_more_instructions_than_it_did(binary, tmp_path, shape):
+    instructions, run = count("counted_by_callgrind", binary, tmp_path, shape)
     for_a_need, for_a_unit = LIMITS[shape]
     assert for_a_need / 2 < instructions / run["needs"] <= for_a_need
     assert instructions / run["units"] <= for_a_unit
+
+
+@pytest.mark.parametrize("shape", BURST_LIMITS)
+def test_a_burst_waits_for_no_more_instructions_than_it_did(binary, tmp_path, shape):
+    instructions, run = count("awaited_in_a_burst", binary, tmp_path, shape)
+    assert BURST_LIMITS[shape] / 2 < instructions / run["iterations"] / 1e6 <= BURST_LIMITS[shape]

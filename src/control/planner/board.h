@@ -143,6 +143,7 @@ class Board {
   }
   void mark_all();
   [[nodiscard]] bool has_news() const { return !unreviewed_.empty(); }
+  [[nodiscard]] std::size_t marked() const { return unreviewed_.size(); }
   // Prices the ports of every marked sender, and finds its needs.
   void review(Effort& effort);
   // For when no adviser will read them.

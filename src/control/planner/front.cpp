@@ -133,6 +133,8 @@ HELIO_INNER_LOOP std::int64_t Front::advance(Effort& effort) {
   const std::int64_t work_per_fit =
       kWorkPerFit * (1 + (board_.ports().duplex() ? 1 : 0) + (board_.ports().bundles() != nullptr ? 1 : 0));
   const std::size_t idled_before = board_.findings().idled.size();
+  if (effort.now >= burst_at_ + blocked_for()) rows_of_burst_ = 0;
+  rows_of_burst_ += board_.marked();
   board_.review(effort);
   freed_ += board_.findings().idled.size() - idled_before;
   std::vector<Need>& found = board_.findings().needs;
@@ -147,9 +149,9 @@ HELIO_INNER_LOOP std::int64_t Front::advance(Effort& effort) {
   found.clear();
   std::int64_t met = 0;
   // A burst's rows come in slices, and the next may free the very port that a swap would take from traffic.
-  // So swaps wait for the first turn without such a slice.
+  // So swaps wait for the first turn without such a slice, or until as many rows have come as there are ToRs.
   const Time held_at = std::exchange(swaps_held_at_, kNever);
-  const bool holds_swaps = burst && effort.now < std::min(held_at, effort.now) + blocked_for();
+  const bool holds_swaps = burst && rows_of_burst_ < board_.fabric().tors && effort.now < std::min(held_at, effort.now) + blocked_for();
   if (!holds_swaps &&
       (held_at != kNever || freed_ >= blocked_.size() ||
        (freed_ * kMostRetriesACircuit >= blocked_.size() && effort.now < burst_at_ + blocked_for()))) {

@@ -43,6 +43,7 @@ class Front {
   // Needs that are tried again for a while, each time that as many circuits have fallen idle.
   std::vector<std::pair<Need, Time>> blocked_;
   std::size_t freed_ = 0;
+  std::size_t rows_of_burst_ = 0;
   Time swaps_held_at_ = kNever;
   Time burst_at_ = kLongAgo;  // Through a burst none is given up, and each row may be the last.
 };
