@@ -23,6 +23,7 @@ struct Shape {
   int mean_ports = 0;
   int most_ports = 0;
   double together = 0;  // The share of pairs that move in bursts.
+  int background_gbps = 1000;
   Policy policy = Policy::kAdaptive;
   std::size_t ports = 0;     // If not 0, spines are of two stages.
   bool duplex = ports != 0;  // Each hot pair then sends as much back.
@@ -38,7 +39,7 @@ class Traffic {
  public:
   Traffic(std::size_t tors, Shape shape) : shape_(shape), used_(2 * tors), changed_(tors, true) {
     for (const TorId src : id_range<TorId>(0, tors)) {
-      rows_.push_back({src, gbps(shape.mean_ports > 8 ? 2100 : 1000), mib(128)});
+      rows_.push_back({src, Rate(), mib(128)});
       for (int light = 0; light < 2; ++light) add(src, any_tor(), Rate(random_.between(1'600, 6'000)));
     }
     for (std::size_t ports = 0; ports < tors * static_cast<std::size_t>(shape.mean_ports);) {
@@ -46,6 +47,12 @@ class Traffic {
       (random_.chance(shape.together) ? together_ : apart_).push_back(start(width));
       ports += static_cast<std::size_t>(needs_of(width));
     }
+  }
+
+  // As in `trace generate`, this comes once the first circuits are lit.
+  void start_background() {
+    for (DemandRow& row : rows_) row.remainder = gbps(shape_.background_gbps);
+    changed_.assign(changed_.size(), true);
   }
 
   // Both return the new needs.
@@ -219,7 +226,6 @@ class TimedPlanner {
 
   Time now_{1000s};
   std::unique_ptr<Planner> planner_;
-  std::vector<RowView> views_;
   std::deque<std::pair<Time, std::vector<Circuit>>> lighting_;
 };
 
@@ -232,6 +238,7 @@ void needs(benchmark::State& state, Shape shape) {
   Traffic traffic(fabric.tors, shape);
   TimedPlanner planner(fabric);
   for (int tick = 0; tick < kTicksOfLife; ++tick) {
+    if (tick == kTicksOfLife / 6) traffic.start_background();
     traffic.drift();
     planner.tick(traffic.take_changed());
   }
@@ -268,26 +275,32 @@ void needs(benchmark::State& state, Shape shape) {
 }
 
 BENCHMARK_CAPTURE(needs, drift, Shape{6, 12, 0})->Arg(4096)->Arg(16384)->Iterations(7);
-BENCHMARK_CAPTURE(needs, squeeze, Shape{11, 14, 0.2})->Arg(4096)->Arg(16384)->Iterations(7);
+BENCHMARK_CAPTURE(needs, squeeze, Shape{11, 14, 0.2, 2100})->Arg(4096)->Arg(16384)->Iterations(7);
 BENCHMARK_CAPTURE(needs, shift, Shape{6, 12, 1})->Arg(4096)->Arg(16384)->Iterations(7);
-BENCHMARK_CAPTURE(needs, duplex_squeeze, Shape{11, 14, 0.2, Policy::kAdaptive, 576})
+BENCHMARK_CAPTURE(needs, duplex_squeeze, Shape{11, 14, 0.2, 2100, Policy::kAdaptive, 576})
     ->Arg(4096)
     ->Iterations(7);
-BENCHMARK_CAPTURE(needs, duplex_shift, Shape{6, 12, 1, Policy::kAdaptive, 576})->Arg(4096)->Iterations(7);
-BENCHMARK_CAPTURE(needs, cabled_shift, Shape{6, 12, 1, Policy::kAdaptive, 300, false})
+BENCHMARK_CAPTURE(needs, duplex_shift, Shape{6, 12, 1, 1000, Policy::kAdaptive, 576})
     ->Arg(4096)
     ->Iterations(7);
-BENCHMARK_CAPTURE(needs, counted_cabled, Shape{6, 12, 1, Policy::kAdaptive, 160, false})
+BENCHMARK_CAPTURE(needs, cabled_shift, Shape{6, 12, 1, 1000, Policy::kAdaptive, 300, false})
+    ->Arg(4096)
+    ->Iterations(7);
+BENCHMARK_CAPTURE(needs, counted_cabled, Shape{6, 12, 1, 1000, Policy::kAdaptive, 160, false})
     ->Arg(1024)
     ->Iterations(2);
 BENCHMARK_CAPTURE(needs, counted_drift, Shape{6, 12, 0})->Arg(1024)->Iterations(2);
-BENCHMARK_CAPTURE(needs, counted_squeeze, Shape{11, 14, 0.2})->Arg(1024)->Iterations(2);
+BENCHMARK_CAPTURE(needs, counted_squeeze, Shape{11, 14, 0.2, 2100})->Arg(1024)->Iterations(2);
+BENCHMARK_CAPTURE(needs, counted_fillers, Shape{6, 12, 0, 3400})->Arg(1024)->Iterations(2);
 BENCHMARK_CAPTURE(needs, counted_shift, Shape{6, 12, 1})->Arg(1024)->Iterations(2);
-BENCHMARK_CAPTURE(needs, counted_duplex, Shape{11, 14, 0.2, Policy::kAdaptive, 160})
+BENCHMARK_CAPTURE(needs, counted_duplex, Shape{11, 14, 0.2, 2100, Policy::kAdaptive, 160})
     ->Arg(1024)
     ->Iterations(2);
-BENCHMARK_CAPTURE(needs, helios_drift, Shape{6, 12, 0, Policy::kHelios})->Arg(256)->Arg(4096)->Iterations(7);
-BENCHMARK_CAPTURE(needs, helios_squeeze, Shape{11, 14, 0.2, Policy::kHelios})
+BENCHMARK_CAPTURE(needs, helios_drift, Shape{6, 12, 0, 1000, Policy::kHelios})
+    ->Arg(256)
+    ->Arg(4096)
+    ->Iterations(7);
+BENCHMARK_CAPTURE(needs, helios_squeeze, Shape{11, 14, 0.2, 2100, Policy::kHelios})
     ->Arg(256)
     ->Arg(4096)
     ->Iterations(7);

@@ -151,7 +151,8 @@ HELIO_INNER_LOOP std::int64_t Front::advance(Effort& effort) {
   // A burst's rows come in slices, and the next may free the very port that a swap would take from traffic.
   // So swaps wait for the first turn without such a slice, or until as many rows have come as there are ToRs.
   const Time held_at = std::exchange(swaps_held_at_, kNever);
-  const bool holds_swaps = burst && rows_of_burst_ < board_.fabric().tors && effort.now < std::min(held_at, effort.now) + blocked_for();
+  const bool holds_swaps = burst && rows_of_burst_ < board_.fabric().tors &&
+                           effort.now < std::min(held_at, effort.now) + blocked_for();
   if (!holds_swaps &&
       (held_at != kNever || freed_ >= blocked_.size() ||
        (freed_ * kMostRetriesACircuit >= blocked_.size() && effort.now < burst_at_ + blocked_for()))) {

@@ -19,7 +19,7 @@ constexpr auto enum_names(Refusal) {
 struct NetCounters {
   std::uint64_t frames_in = 0;
   std::uint64_t frames_out = 0;
-  std::uint64_t reads = 0;  // System calls.
+  std::uint64_t reads = 0;   // System calls.
   std::uint64_t writes = 0;  // To sockets or rings.
   std::uint64_t bytes_in = 0;
   std::uint64_t bytes_out = 0;

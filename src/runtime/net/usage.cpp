@@ -42,7 +42,8 @@ void add_metrics(const ProcessUsage& usage, std::vector<Metric>& metrics) {
   add(kCounter, "cpu_seconds_total", "Processor time used", in_ms(usage.cpu) / 1000);
   add(kGauge, "peak_memory_bytes", "Most resident memory so far", usage.peak_memory.value);
   add_both_ways("net_messages_total", "Messages, relayed ones included", net.frames_in, net.frames_out);
-  add_both_ways("net_calls_total", "Reads from sockets, and writes to sockets or shared memory", net.reads, net.writes);
+  add_both_ways("net_calls_total", "Reads from sockets, and writes to sockets or shared memory", net.reads,
+                net.writes);
   add_both_ways("net_bytes_total", "Bytes of TLS on sockets", net.bytes_in, net.bytes_out);
   add_both_ways("net_packets_total", "TCP segments", net.packets.in, net.packets.out);
   add(kCounter, "net_key_updates_total", "TLS keys for sending that were replaced", net.key_updates);

@@ -8,6 +8,8 @@ constexpr std::size_t kMostPeersTried = 64;
 // Passes that find nothing to do must not crowd out new needs.
 constexpr Duration kRestPerFillerWork = 16 * kTimePerWork;
 constexpr std::int64_t kSidesPerWork = 16;
+// Most sides need nothing, and choosing the next task costs more than a look at one.
+constexpr std::int64_t kWorkPerFillerStep = 64;
 
 int even_share(const Fabric& fabric) {
   return static_cast<int>((fabric.demand_aware.spines + fabric.tors - 2) / (fabric.tors - 1));
@@ -29,11 +31,10 @@ Time Fillers::due() const {
   return bars_.any_short() ? std::max(next_pass_, rested_at_) : kNever;
 }
 
-void Fillers::step(Effort& effort) {
+HELIO_INNER_LOOP void Fillers::step(Effort& effort) {
   const std::int64_t work_before = effort.work++;
-  if (pass_.empty()) {
-    begin_pass(effort);
-  } else {
+  if (pass_.empty()) begin_pass(effort);
+  for (; !pass_.empty() && effort.work < work_before + kWorkPerFillerStep; ++effort.work) {
     const Side side = pass_.back();
     pass_.pop_back();
     if (!board_.conditions().stale(tor_of(side))) {
@@ -76,7 +77,7 @@ void Fillers::list_free_ports(Effort& effort) {
 }
 
 // A pair that was once heavy leaves many circuits side by side, which relay no more than a few would.
-void Fillers::thin_out(Side side, Effort& effort) {
+HELIO_INNER_LOOP void Fillers::thin_out(Side side, Effort& effort) {
   for (SpineSet left = fillers_at(side); count(left) > most_for_pair_; effort.work += count(left) % 2) {
     const TorId peer = ports_.peer(side, first(left));
     const auto [src, dst] = pair_of(side, peer);
