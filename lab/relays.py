@@ -35,7 +35,7 @@ class Relays:
                                   "--parallel", str(FLOWS), "--time", "3600", "--window", "64K", "--length", "32K"))
             self.wait_until(lambda: self.gbps_over(0.2) > 0, "the flows")
             yield "No circuit relays", self.gbps_over(SPAN_S)
-            self.pin(0, RELAY, RECEIVER)
+            self.pin(1, RELAY, RECEIVER)  # Duplex links would share the relay's port if both hops took one spine.
             self.cluster.command("schedule", "unpin", str(FIRST_CIRCUIT_SPINE), str(SENDER), str(RECEIVER + 1))
             self.pin(0, SENDER, RELAY)
             self.wait_until(lambda: self.gbps_over(0.5) > 1.5 * network.STATIC_MBPS / 1000, "the relay")
