@@ -22,8 +22,15 @@ Result<LocalDevices> LocalDevices::start(const Cluster& cluster, int log) {
   return made;
 }
 
+void LocalDevices::power_off(DeviceId id) {
+  Device& device = devices_.at(id);
+  device.process.signal(SIGKILL);
+  device.killed = true;
+}
+
 Result<> LocalDevices::power_on(DeviceId id) {
   Device& device = devices_.at(id);
+  if (std::exchange(device.killed, false)) device.process = ChildProcess();
   device.process.reap();
   if (device.process.pid() != 0) {
     for (const int signal : {SIGCONT, SIGRTMIN}) device.process.signal(signal);

@@ -16,8 +16,8 @@ class LocalDevices {
   // outlive this.
   static Result<LocalDevices> start(const Cluster& cluster, int log);
 
-  // The device forgets its circuits.
-  void power_off(DeviceId device) { devices_.at(device).process = ChildProcess(); }
+  // The device forgets its circuits. This does not wait for its process to end, so many can go at once.
+  void power_off(DeviceId device);
   // If the device has power already, only its gNMI server restarts.
   Result<> power_on(DeviceId device);
   void set_frozen(DeviceId device, bool frozen) const;
@@ -27,6 +27,7 @@ class LocalDevices {
     SpineId spine;
     ReservedPort port;
     ChildProcess process;
+    bool killed = false;
 
     [[nodiscard]] std::string address() const { return Address{std::string(kLoopback), port.port}.text(); }
   };

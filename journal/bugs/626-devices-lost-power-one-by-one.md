@@ -1,0 +1,9 @@
+# 626. Under `run --gnmi`, devices that were to lose power together went one by one
+
+**Found by** a model that tested the equipment. Of 16 devices killed at 500 ms, some still carried circuits 180 ms later, on a busy machine. The summary gave all the faults one time.
+
+**Cause.** The runner waited for each device's process to end before it went on, and polled nothing meanwhile. It did not wait for nodes.
+
+**Fix.** It only sends the signal, and waits when that device is next given power.
+
+**Test.** None fails without the fix, as the effect is only on time. `test_a_run_has_a_process_for_each_device_and_faults_reach_them` covers a kill, and a return straight after one.
