@@ -46,3 +46,13 @@ def test_a_comparison_fails_only_if_a_switch_that_is_still_needed_is_down(helios
     inputs = write_case(tmp_path, [(0, 0, 1, 10**6, 400_000)], steps, fault)
     done = heliostat("compare", *inputs, "--tors", 8, "--max-dropped", 0, status=status)
     assert ("never came to hold" in done.stdout + done.stderr) == (status == 1)
+
+
+@pytest.mark.parametrize("engine", ["full", "fast"])
+def test_a_drain_that_undoes_the_last_step_leaves_results_and_a_warning(heliostat, tmp_path, engine):
+    inputs = write_case(tmp_path, [(0, 0, 1, 10**6, 400_000)], [(0, 48, "connect", [0, 1])], (0, "", ""))
+    (tmp_path / "f.toml").write_text('[[fault]]\nat_ms = 20\naction = "drain"\nspine = 48\n')
+    (tmp_path / "slow.toml").write_text("tors = 8\ndemand_aware.reconfiguration_us = 200000\n")
+    summary = json.loads(heliostat("rehearse", *inputs, "--fabric", "slow.toml", "--engine", engine, "--json").stdout)
+    assert summary["warnings"] == ["the switches never came to hold the whole schedule"]
+    assert [drain["outcome"] for drain in summary["drains"]] == ["done"]

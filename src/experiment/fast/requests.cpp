@@ -130,7 +130,8 @@ std::optional<OperatorReply> Requests::submit(Time now, OpenRequest& open) {
 }
 
 Result<> Requests::answer(Time now, Call& call, OperatorReply reply) {
-  if (call.fault == nullptr && reply.outcome != Outcome::kDone)
+  const bool undone = !call.sets_state && reply.outcome == Outcome::kReplaced;  // By a drain or reservation.
+  if (call.fault == nullptr && reply.outcome != Outcome::kDone && !undone)
     return call.sets_state ? state_not_set(reply.text) : schedule_rejected(reply.text);
   call.reply = std::move(reply);
   call.answered_at = now + site_.fabric.rehearsal.hop;
@@ -162,7 +163,7 @@ void Requests::conclude(Ending& ending) const {
       const auto ended_at = call.reply ? std::optional(call.answered_at - kTraceStart) : std::nullopt;
       Json& history = call.fault->part ? ending.drains : ending.reservations;
       history.push_back(history_entry(*call.fault, last_word_on(call), ended_at, ending.warnings));
-    } else if (is_awaited(call)) {
+    } else if (is_awaited(call) || (call.reply && call.reply->outcome == Outcome::kReplaced)) {
       ending.warnings.emplace_back(kScheduleUnfinished);
     }
   }

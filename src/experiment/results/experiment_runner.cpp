@@ -325,7 +325,8 @@ class PollingRunner final : public ExperimentRunner {
     const bool schedule_ran = schedule_over(now, round_began);
     if ((!stalled && !schedule_ran) || kill_absent(now)) return;
     if (!empty) ending_.warnings.emplace_back("the run was ended before the fabric had drained");
-    if (!schedule_ran) ending_.warnings.emplace_back(kScheduleUnfinished);
+    if (!schedule_ran || (schedule_ && schedule_->undone()))
+      ending_.warnings.emplace_back(kScheduleUnfinished);
     close(now);
   }
 
@@ -357,8 +358,8 @@ class PollingRunner final : public ExperimentRunner {
     const bool replayed =
         experiment_.schedule->staged && !schedule_outlasts_traffic_ && schedule_->committed_at();
     // When the switches are done, their confirmations have yet to reach the ToRs, and the ToRs to be polled.
-    const std::optional<Time> done_at = schedule_->done_at();
-    return replayed || (done_at && round_began > *done_at + poller_.period());
+    const std::optional<Time> ended_at = schedule_->ended_at();
+    return replayed || (ended_at && round_began > *ended_at + poller_.period());
   }
 
   void close(Time now) {

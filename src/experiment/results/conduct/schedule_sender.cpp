@@ -35,7 +35,7 @@ Time ScheduleSender::tick(Time now, Outbox& out) {
   if (!committed_at_ && now > start_ + kGiveUpAfter) {
     failure_ = failed("the schedule was not committed: {}", refusal_).error();
   }
-  if (done_at_ || failure_) return kNever;
+  if (ended_at_ || failure_) return kNever;
   if (now < next_attempt_) return next_attempt_;
   if (awaiting_reply_) {
     const auto next = std::ranges::upper_bound(replicas_, node_of(asking_));
@@ -53,8 +53,10 @@ void ScheduleSender::receive(Time now, const OperatorReply& reply) {
   if (reply.id != id_) return;
   switch (reply.outcome) {
     case Outcome::kDone:
+    case Outcome::kReplaced:
     case Outcome::kCommitted:
-      if (reply.outcome == Outcome::kDone) done_at_ = done_at_.value_or(now);
+      if (reply.outcome != Outcome::kCommitted) ended_at_ = ended_at_.value_or(now);
+      undone_ |= reply.outcome == Outcome::kReplaced;
       committed_at_ = committed_at_.value_or(now);
       awaiting_reply_ = false;
       // The leader says when it is done. Asking again covers a leader that dies first.
@@ -62,9 +64,6 @@ void ScheduleSender::receive(Time now, const OperatorReply& reply) {
       break;
     case Outcome::kInvalid:
       failure_ = schedule_rejected(reply.text).error();
-      break;
-    case Outcome::kReplaced:
-      failure_ = failed("another schedule took the place of this one").error();
       break;
     case Outcome::kNotLeader:
     case Outcome::kRefused:

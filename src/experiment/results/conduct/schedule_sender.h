@@ -22,7 +22,9 @@ class ScheduleSender {
 
   [[nodiscard]] Time last_step_at() const;
   [[nodiscard]] std::optional<Time> committed_at() const { return committed_at_; }
-  [[nodiscard]] std::optional<Time> done_at() const { return done_at_; }
+  [[nodiscard]] std::optional<Time> ended_at() const { return ended_at_; }
+  // Whether a later request, such as a drain, ended it before the switches held its last step.
+  [[nodiscard]] bool undone() const { return undone_; }
   // Set if the schedule is invalid, or has long been refused.
   [[nodiscard]] const std::optional<Error>& failure() const { return failure_; }
 
@@ -37,7 +39,8 @@ class ScheduleSender {
   bool awaiting_reply_ = false;
   Time next_attempt_ = Time::min();
   std::optional<Time> committed_at_;
-  std::optional<Time> done_at_;
+  std::optional<Time> ended_at_;
+  bool undone_ = false;
   std::string refusal_ = "no leader answered";
   std::optional<Error> failure_;
 };
