@@ -15,7 +15,7 @@ The client reads the leader's *situation*: an outline of the committed state, ev
 | Where does it run? | In the client, or in an HTTP thread, which is niced | On a thread of the leader. A state machine has no threads, the simulator would need a second path, and a large schedule would have to be uploaded in parts that are not logged |
 | What judges each change? | The real executor and planner, through time | One question to the planner for each change. Whether a change is blocked depends on those that went before it, on replacements that light meanwhile, and on deadlines |
 | A step that is an hour away | The wait is cut to about 2 s, and its losses are multiplied out | Following it: 360,000 turns for each hour |
-| A schedule of millions of changes | It stops after counted work of about 4 s, and says so | A timer, which would make the answer depend on the machine |
+| A schedule of millions of changes | It stops after counted work of about 3 s, and says so | A timer, which would make the answer depend on the machine |
 | Rates | The leader first asks the collectors for the small changes that they keep back, which takes four report periods | The rows as they stand. A drain asks for exact rates too, so the two would have judged different traffic |
 | Losses | One pass over the rotors, static spines and packet network, by the planner's routes | The link model. It is in a layer that a real datacenter lacks, and needs the hosts' queues around it. It is the way to a closer figure |
 
@@ -35,3 +35,9 @@ Losses are the weak part. By the room at each ToR alone, the estimate missed the
 With relays followed up to 256 ToRs, and the 512 heaviest pairs followed over static links, it gives 8 to 9.2. Among the 400, about half of the cases that lost traffic were within a quarter, and most others within a factor of 2.5. Three with real losses, of 0.08 to 3.4 GB, were all but missed.
 
 The comparison also found [550](bugs/550-force-took-a-fibre-from-its-own-schedule.md), in the real request.
+
+## A case that is too long
+
+At 4,096 ToRs with 49,000 loaded circuits, a schedule that replaces all 65,536 was followed for only half of its changes, in 6 core-seconds on a busy machine. The budget of work was then cut by a quarter.
+The real request is as slow, and had 19,000 changes left after 7 s. Once receivers are crowded, each change needs an estimate of the relays' loads, which reads every pair: 68% of the time.
+Keeping that estimate between changes would cure both. It was not tried, since an estimate that is out of date lets a needed circuit go.

@@ -36,7 +36,7 @@ TEST_F(AbsentTors, TheOthersRunWithoutThemAndTheyJoinWithNoRestart) {
   ASSERT_EQ(outcome_of(kBringIn), Outcome::kDone);
   simulator_.restart(leader().first);
   wait(500ms);
-  send({{13, 3, gbps(200)}}, 2s);
+  send({{13, 3, gbps(160)}}, 2s);  // It earns both spines, and fits the rotors until they are lit.
   wait(1s);
   EXPECT_THAT(lit(4), Contains(circuit(4, 13, 3)));
   EXPECT_THAT(leader().second.drains, SizeIs(0));

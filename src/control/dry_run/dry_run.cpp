@@ -16,7 +16,7 @@ constexpr Token kDryTerm{1};
 constexpr Duration kTimeToCommit = 1ms;
 // Work is counted in the planner's units, of about 20 ns.
 constexpr Duration kUnitOfWork = 20ns;
-constexpr std::int64_t kMostWork = 4s / kUnitOfWork;
+constexpr std::int64_t kMostWork = 3s / kUnitOfWork;
 constexpr std::int64_t kWorkOfTurn = 100;
 constexpr std::int64_t kWorkOfChange = 30;
 
