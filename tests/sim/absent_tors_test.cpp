@@ -36,11 +36,12 @@ TEST_F(AbsentTors, TheOthersRunWithoutThemAndTheyJoinWithNoRestart) {
   ASSERT_EQ(outcome_of(kBringIn), Outcome::kDone);
   simulator_.restart(leader().first);
   wait(500ms);
-  send({{13, 3, gbps(160)}}, 2s);  // It earns both spines, and fits the rotors until they are lit.
-  wait(1s);
+  EXPECT_EQ(totals().dropped.value, 0);
+  send({{13, 3, gbps(200)}}, 2s);  // More than the other spines take, until its circuits are lit.
+  wait(100ms);
+  EXPECT_EQ(during(900ms).dropped.value, 0);
   EXPECT_THAT(lit(4), Contains(circuit(4, 13, 3)));
   EXPECT_THAT(leader().second.drains, SizeIs(0));
-  EXPECT_EQ(totals().dropped.value, 0);
 }
 
 TEST_F(AbsentTors, ARangeIsDrainedWholeOrNotAtAll) {
