@@ -1,5 +1,7 @@
 # Finding a fabric's capacity in few rehearsals
 
+The search now runs on the [fast engine](fast-engine.md), so the costs here are those of `--engine full`.
+
 ## Problem
 
 A rehearsal of 1 s at 4,096 ToRs costs 5 core-seconds at the trace's own load and 14 near the limit, so a search to 1% has to

@@ -41,3 +41,17 @@ The comparison also found [550](bugs/550-force-took-a-fibre-from-its-own-schedul
 At 4,096 ToRs with 49,000 loaded circuits, a schedule that replaces all 65,536 was followed for only half of its changes, in 6 core-seconds on a busy machine. The budget of work was then cut by a quarter.
 The real request is as slow, and had 19,000 changes left after 7 s. Once receivers are crowded, each change needs an estimate of the relays' loads, which reads every pair: 68% of the time.
 Keeping that estimate between changes would cure both. It was not tried, since an estimate that is out of date lets a needed circuit go.
+
+## Time
+
+Processor time by `request_bench`, at 4,096 ToRs with every port loaded, on a busy machine:
+
+| | Other spines 10% full | 95% full |
+|---|---|---|
+| Drain a spine | 0.2 s | 0.7 s |
+| Move 64 circuits | 0.02 s | 0.03 s |
+| Move all 65,536, staged | 0.2 s | 0.2 s |
+| Move all 65,536 | 2.8 s, and `too_long` after 13,600 | 1.8 s, all blocked; 3.4 s if forced |
+
+The last cell was 5.8 s both ways. A pass over so many blocked changes took far longer than the fixed pause after it, so the planner did nothing else, in a real leader too.
+A pass that lets nothing go is now followed by a pause three times as long, up to 200 ms.

@@ -1,5 +1,7 @@
 # Planning on several threads
 
+[A front with advisers](front-planner.md) has replaced the threads of this design.
+
 ## The problem
 
 One thread planned for every ToR. A burst of `squeeze` at 4,096 ToRs took it 4 ms, and at 16,384 ToRs the rehearsed p99 was 59 ms.

@@ -1,5 +1,7 @@
 # Taking the collector's hop off a new need
 
+[One route](one-route.md) has replaced the shards and the rationed copies.
+
 ## The problem
 
 With prepares, a need for free ports still made four hops: host, collector, leader, switch, host. It also waited for a batch at each of the first three.

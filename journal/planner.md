@@ -1,5 +1,7 @@
 # The planner
 
+[A front with advisers](front-planner.md) has replaced this structure. The auction and the searches live on as advisers.
+
 ## Problem
 
 Tens of thousands of circuits fall due each second, each should be placed well within a millisecond, and every

@@ -1,5 +1,7 @@
 # Which candidate `compare` calls best
 
+Close candidates are now settled by packets, or tied: see the file of bug 116 in `bugs/`.
+
 ## Problem
 
 0.3.0 sorted by bytes dropped, then p99 retarget time, then queueing, and any difference decided. It preferred a fabric with a

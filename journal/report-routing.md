@@ -1,5 +1,7 @@
 # The route of a demand report
 
+[One route](one-route.md) has replaced these shortcuts.
+
 ## The problem
 
 Report and plan is the largest step of a retarget after the dark time: 1.4 of 12.6 ms at the median in rehearsal. A report

@@ -1,5 +1,7 @@
 # When a schedule's steps start
 
+The [table of intents](intents.md) has replaced the way that a due step waits. The rules for clocks remain.
+
 ## The problems
 
 | Seen | Cause |

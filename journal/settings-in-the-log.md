@@ -1,5 +1,7 @@
 # Settings in the log, and growth
 
+[Absent racks](absent-racks.md) have replaced growth as the usual way to add ToRs.
+
 ## The problem
 
 A new policy needed every replica's file edited and every replica restarted, and until then an election could change the policy. More ToRs needed a new cluster.

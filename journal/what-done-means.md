@@ -1,5 +1,7 @@
 # What `done` rests on
 
+The [table of intents](intents.md) now holds what a request waits for, and its record holds how it ended. What `done` promises is the same.
+
 ## The problem
 
 `done` was inferred from epochs: each spine that a request named had settled at the request's epoch, or a later one. That said too little, as a later epoch may have undone the request, and a circuit

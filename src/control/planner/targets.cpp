@@ -83,11 +83,15 @@ void Targets::recall_spine(Spine spine, Time since) {
 
 void Targets::advance(Effort& effort, bool paused) {
   constexpr std::int64_t kWorkPerTurn = 5;
+  constexpr Duration kLongestPause = 200ms;
   paused_ = paused;
   const SpineSet down = board_.conditions().down;
   for_each_spine(down ^ std::exchange(down_, down), [&](Spine spine) { flipped_at_[spine] = effort.now; });
   if (queue_.empty()) return;
-  if (effort.now >= next_pass_) turns_left_ = queue_.size();
+  if (effort.now >= next_pass_) {
+    turns_left_ = queued_before_pass_ = queue_.size();
+    pass_began_ = effort.now;
+  }
   for (; turns_left_ > 0 && !effort.spent(); --turns_left_) {
     const Port key = queue_.front();
     queue_.pop_front();
@@ -102,13 +106,15 @@ void Targets::advance(Effort& effort, bool paused) {
       queue_.push_back(key);
     }
   }
-  // Each pass is followed by a pause, so that a blocked target does not keep the leader busy.
   if (turns_left_ > 0) {
     next_pass_ = kNever;
     effort.resume_at(effort.now);
     return;
   }
-  if (next_pass_ == kNever || next_pass_ <= effort.now) next_pass_ = effort.now + staging_.retry_after();
+  // Each pass is followed by a pause, so that blocked targets do not keep the leader busy, however many.
+  const Duration wasted = queue_.size() == queued_before_pass_ ? effort.now - pass_began_ : 0s;
+  if (next_pass_ == kNever || next_pass_ <= effort.now)
+    next_pass_ = effort.now + std::max(staging_.retry_after(), std::min(3 * wasted, kLongestPause));
   if (!queue_.empty()) effort.resume_at(next_pass_);
 }
 

@@ -76,6 +76,8 @@ class Targets {
   std::deque<Port> queue_;      // The keys of `pending_`, in the order of their next turn.
   std::size_t turns_left_ = 0;  // In this pass over the queue.
   Time next_pass_ = Time::min();
+  Time pass_began_;
+  std::size_t queued_before_pass_ = 0;
   std::array<std::size_t, kSpinesInSet> drafted_{};
   SpineSet down_ = 0;                            // As of the last advance().
   std::array<Time, kSpinesInSet> flipped_at_{};  // When each spine last joined or left that set.
