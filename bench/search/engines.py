@@ -3,7 +3,8 @@
 
 An even seed draws a small fabric and a mix of traffic, as search.py does, and may turn rows into flows. An odd seed
 takes a generated shape on 32 to 320 ToRs, at half to twice its load. Either may change the policy, the switches or
-the servers. It prints each seed that misses a margin, and the widest gap of each measure. It exits 1 if any missed.
+the servers, and have absent racks, a drain or a reservation. It prints each seed that misses a margin, and the widest
+gap of each measure. It exits 1 if any missed.
 
 Many figures of so small a fabric move by more than their margin when the same traffic begins a millisecond later. With
 --shifts, both engines play a mix that missed at several starts, and it agrees if their means do.
@@ -28,14 +29,25 @@ import mix
 
 Summary = dict[str, Any]
 SHIFT_US = 1130
+DEFAULT_SPINES = {"static": 16, "rotor": 32, "demand_aware": 16}
 SHAPES = ["drift", "shift", "squeeze", "overload", "noisy", "ramps", "bursts", "uniform", "flows", "incast", "training",
           "alltoall", "collective", "warm", "flap", "fanin", "fanout"]
+TWO_STAGES: dict[str, object] = {"demand_aware.ports": 48, "demand_aware.cabling": '"two_stage"',
+                                 "demand_aware.duplex": "true"}
 VARIANTS: list[dict[str, object]] = [
     {"planner.policy": '"greedy"'}, {"planner.policy": '"helios"'}, {"planner.policy": '"none"'},
     {"demand_aware.overlapping_moves": "false"}, {"demand_aware.lock_us": 2000}, {"control.prepare_moves": "false"},
     {"rehearsal.hop_us": 500}, {"consensus.replicas": 1}, {"servers_gbps": 1200},
     {"packet.gbps": 800, "packet.oversubscription": 2}, {"packet.gbps": 2400, "static.spines": 0, "rotor.spines": 0},
-    {"demand_aware.ports": 24, "demand_aware.move_jitter_us": 3000}, {"demand_aware.duplex": "true"}]
+    {"demand_aware.ports": 24, "demand_aware.move_jitter_us": 3000}, {"demand_aware.duplex": "true"},
+    {"data_plane.relay_over_circuits": "false"}, TWO_STAGES,
+    TWO_STAGES | {"demand_aware.reconfiguration_us": 40_000, "demand_aware.move_jitter_us": 25_000,
+                  "demand_aware.overlapping_moves": "false"},
+    # A training pod, and aggregation blocks that are joined by many slow switches.
+    {"static.spines": 0, "rotor.spines": 0, "packet.gbps": 200, "demand_aware.spines": 48,
+     "demand_aware.duplex": "true"},
+    {"servers_gbps": 25_600, "static.spines": 8, "rotor.spines": 0, "demand_aware.spines": 248,
+     "demand_aware.duplex": "true", "demand_aware.reconfiguration_us": 100_000}]
 
 
 class Measure(NamedTuple):
@@ -63,11 +75,25 @@ class Gap(NamedTuple):
     fast: Any
 
 
+def draw_request(rng: random.Random, settings: dict[str, Any], folder: Path) -> str:
+    """Returns a file of faults, in which a part is drained for a while, or a job reserves circuits."""
+    at_ms, for_ms = rng.randrange(200), rng.randrange(100, 400)
+    if rng.random() < 0.4:
+        ring = rng.sample(range(settings["tors"]), 8)
+        rows = (f"{src},{dst},100\n" for src, dst in zip(ring, ring[1:] + ring))
+        (folder / "pairs").write_text("src,dst,gbps\n" + "".join(rows))
+        return f'[[fault]]\nat_ms = {at_ms}\naction = "reserve"\njob = "a"\nttl_ms = {for_ms}\npairs = "pairs"\n'
+    spines = sum(settings.get(f"{kind}.spines", default) for kind, default in DEFAULT_SPINES.items())
+    part = rng.choice([f"spine = {rng.randrange(spines)}", f"spine = {spines - 1}", "spine = 0\ntor = 1"])
+    return "".join(f'[[fault]]\nat_ms = {at}\naction = "{action}"\n{part}\n'
+                   for at, action in [(at_ms, "drain"), (at_ms + for_ms, "undrain")])
+
+
 def write_case(binary: Path, seed: int, folder: Path) -> tuple[str, list[str]]:
     """Returns what the case is, and the options that it needs."""
     rng = random.Random(seed)
     options = ["--trace", "trace.csv", "--fabric", "fabric.toml"]
-    settings: dict[str, object]
+    settings: dict[str, Any]
     if seed % 2 == 0:
         drawn = mix.draw(seed, list(mix.KINDS))
         flow_share = rng.choice([0, 0, 0.2, 1])
@@ -82,7 +108,14 @@ def write_case(binary: Path, seed: int, folder: Path) -> tuple[str, list[str]]:
         words = f"trace generate {shape} --tors {tors} --load {load} --seed {seed} --seconds {seconds} --out trace.csv"
         subprocess.run([binary, *words.split(), *notices], cwd=folder, check=True, capture_output=True)
         settings, text, options = {"tors": tors}, f"{shape} on {tors} ToRs at {load}", options + notices
-    variant = rng.choice(VARIANTS) if rng.random() < 0.4 else {}
+    variant = rng.choice(VARIANTS) if rng.random() < 0.5 else {}
+    if rng.random() < 0.2:
+        (folder / "faults.toml").write_text(request := draw_request(rng, settings | variant, folder))
+        text += "; a reservation" if "reserve" in request else "; a drain"
+        options += ["--faults", "faults.toml"]
+    if rng.random() < 0.1:
+        installed = settings["tors"]
+        variant = variant | {"tors": installed * 3 // 2, "absent_tors": [[installed, installed * 3 // 2 - 1]]}
     (folder / "fabric.toml").write_text("".join(f"{key} = {value}\n" for key, value in (settings | variant).items()))
     return f"{text} {variant or ''}", options
 
