@@ -6,7 +6,7 @@ takes a generated shape on 32 to 320 ToRs, at half to twice its load. Either may
 the servers, and have absent racks, a drain or a reservation. It prints each seed that misses a margin, and the widest
 gap of each measure. It exits 1 if any missed.
 
-Many figures of so small a fabric move by more than their margin when the same traffic begins a millisecond later. With
+Many figures of so small a fabric move by more than their margin when the same traffic begins a little later. With
 --shifts, both engines play a mix that missed at several starts, and it agrees if their means do.
 
     bench/search/engines.py --seeds 200
@@ -28,7 +28,7 @@ from typing import Any, NamedTuple
 import mix
 
 Summary = dict[str, Any]
-SHIFT_US = 1130
+SHIFT_US = 11_300
 DEFAULT_SPINES = {"static": 16, "rotor": 32, "demand_aware": 16}
 SHAPES = ["drift", "shift", "squeeze", "overload", "noisy", "ramps", "bursts", "uniform", "flows", "incast", "training",
           "alltoall", "collective", "warm", "flap", "fanin", "fanout"]
@@ -189,10 +189,10 @@ def main() -> None:
     parser.add_argument("--first", type=int, default=0, help="the first seed")
     parser.add_argument("--seeds", type=int, default=100)
     parser.add_argument("--jobs", type=int, default=4)
-    parser.add_argument("--shifts", type=int, default=1, help="starts, 1.13 ms apart, for a mix that misses")
+    parser.add_argument("--shifts", type=int, default=1, help="starts, 11.3 ms apart, for a mix that misses")
     parser.add_argument("--keep", type=Path, help="a folder for each seed's inputs and results")
     parser.add_argument("--itself", action="store_true", help="in place of the fast engine, the full one with the "
-                        "trace 1.13 ms later, which shows how much of a gap is chance")
+                        "trace 11.3 ms later, which shows how much of a gap is chance")
     options = parser.parse_args()
     with ThreadPoolExecutor(options.jobs) as pool:
         seeds = range(options.first, options.first + options.seeds)

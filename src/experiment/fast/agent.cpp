@@ -22,7 +22,8 @@ Agent::Agent(const Site& site, HostId host, const TorQueues& queues, FlowReads& 
       slices_(site, host, site.fabric.planner.plans_in_rounds()),
       counters_(site, host),
       meter_(site, host),
-      tors_(site.layout.tors_of(host).size()) {
+      tors_(site.layout.tors_of(host).size()),
+      seen_(tors_.size(), {site.fabric.buffer}) {
   for (const TorId tor : site.layout.tors_of(host))
     passed_on_.push_back({.src = tor, .free_buffer = site.fabric.buffer});
 }
@@ -36,15 +37,27 @@ void Agent::expect(std::span<const TrafficChange> changes) {
 
 // A real host settles its queues once the link model has answered, and asks it only about reads that are
 // over. The model waits a little for hosts that have been idle, and answers the hosts in turn.
-void Agent::hear_of_queues(Time now, bool all_hosts_busy, std::span<const TorId> unsteady) {
+void Agent::hear_of_queues(Time now, bool all_hosts_busy, std::span<const TorId> stepped,
+                           std::span<const TorId> steady) {
   now = std::max(now, clock_);
-  for (const TorId tor : unsteady) note_change(now, tor);
-  if (flows_.reads.empty()) return;
+  if (answer_due_ <= now) see_queues();
+  for (const TorId tor : stepped) note_change(now, tor);
+  for (const auto tors : {stepped, steady}) {
+    for (const TorId tor : tors)
+      unseen_.push_back({tor, {queues_.free_buffer(tor), queues_.backlogged(tor)}});
+  }
   const RehearsalSettings& costs = site_.fabric.rehearsal;
   const Duration wait =
       all_hosts_busy ? costs.message * std::int64_t(site_.layout.hosts + 1) : load_report_period(site_) / 8;
-  flows_due_ =
-      std::min(flows_due_, now + reads_.period() + 2 * costs.hop + wait + costs.message * (2 + host_.value));
+  const Time answered_at = now + reads_.period() + 2 * costs.hop + wait + costs.message * (2 + host_.value);
+  answer_due_ = std::min(answer_due_, answered_at);
+  if (!flows_.reads.empty()) flows_due_ = std::min(flows_due_, answered_at);
+}
+
+void Agent::see_queues() {
+  for (const auto& [tor, queues] : unseen_) seen_[tor.value - first_.value] = queues;
+  unseen_.clear();
+  answer_due_ = kNever;
 }
 
 void Agent::follow(const CircuitChange& change) {
@@ -89,6 +102,7 @@ void Agent::run_until(Time end, std::vector<ReportOnItsWay>& sent,
 
 void Agent::tick(Time now, std::vector<ReportOnItsWay>& sent) {
   free_at_ = now;
+  if (answer_due_ <= now) see_queues();
   if (flows_due_ <= now) read_flows(now);
   for (Time end = next_read(); end <= now; end = next_read()) read_counters(end);
   meter_due_ = meter_.advance(now);
@@ -151,26 +165,39 @@ void Agent::plan_next_report(Time now, const DemandRow& row) {
   if (next != kNever) report_after(std::max(now, next - 1ns), row.src);
 }
 
+Time Agent::next_refresh(Time now, TorId tor) const {
+  return next_multiple(now, kRefreshEvery, kRefreshEvery * tor.value / std::int64_t(site_.fabric.tors));
+}
+
 bool Agent::passes_collector(Time now, const DemandRow& row) {
   Tor& tor = state(row.src);
-  const auto next_refresh = [&] {
-    return next_multiple(now, kRefreshEvery, kRefreshEvery * row.src.value / std::int64_t(site_.fabric.tors));
-  };
-  // The refreshes that a silent ToR has skipped would have brought nothing new.
-  if (now >= tor.refresh_at + site_.fabric.control.report_period) tor.refresh_at = next_refresh();
+  // The refreshes that a silent ToR has skipped would have brought nothing new, but the last of them still
+  // holds back a minor change.
+  if (const Duration period = site_.fabric.control.report_period; now >= tor.refresh_at + period) {
+    tor.refresh_at = next_refresh(now - period, row.src);
+    const Time refreshed_at =
+        slices_.turn_after(row.src.value - first_.value, tor.refresh_at - kRefreshEvery - 1ns);
+    if (!exact_rates_) tor.minor_change_at = refreshed_at + kPeriodsPerMinorChange * period;
+  }
   RowChange change = compare_rows(site_.fabric, passed_on(row.src).view(), row.view());
   if (exact_rates_ && rates_differ(site_.fabric, passed_on(row.src).view(), row.view()))
     change = std::max(change, RowChange::kMinor);
   const RowChange least = now < tor.minor_change_at ? RowChange::kMajor : RowChange::kMinor;
   const bool passes = change >= least || now >= tor.refresh_at;
   tor.free_buffer = row.free_buffer;
-  tor.is_known = passes && std::ranges::none_of(row.pairs, is_on_and_off);
-  if (!passes) return false;
+  tor.is_known = false;
+  return passes;
+}
+
+void Agent::pass_on(Time now, const DemandRow& row) {
+  Tor& tor = state(row.src);
+  tor.free_buffer = row.free_buffer;
+  tor.is_known = std::ranges::none_of(row.pairs, is_on_and_off);
   tor.minor_change_at = now + kPeriodsPerMinorChange * site_.fabric.control.report_period;
-  tor.refresh_at = next_refresh();
+  if (now >= tor.refresh_at) tor.refresh_at = next_refresh(now, row.src);
   if (queues_differ(site_.fabric, passed_on(row.src).view(), row.view())) news_of_queues_at_ = now;
   passed_on(row.src).assign(row.view());
-  return true;
+  rows_.add(row.view());
 }
 
 void Agent::expect_row(TorId tor) {
@@ -183,11 +210,10 @@ void Agent::report_changes(Time now, std::vector<ReportOnItsWay>& sent) {
   const auto made = static_cast<std::int64_t>(meter_.changed().size());
   for (const TorId tor : meter_.changed().ids() | std::views::take(kRowsAhead)) expect_row(tor);
   meter_.changed().drain([&](TorId tor) {
-    const DemandRow row = meter_.row(now, tor, queues_);
-    const bool passes = passes_collector(now, row);
-    if (passes || to_leader) rows_.add(row.view());
-    repeats_ += passes && to_leader ? 1 : 0;
+    const DemandRow row = meter_.row(now, tor, *this);
+    if (to_leader || passes_collector(now, row)) pass_on(now, row);
   });
+  if (to_leader) repeats_ += made;
   to_leader ? send(now, 0s, 0, sent) : send_to_collector(now, made, 0, sent);
   if (repeats_ > 0 && repeats_due_ == kNever) repeats_due_ = slices_.next_after(now);
   changes_due_ = next_urgent_report(site_, changes_due_, now);
@@ -196,20 +222,20 @@ void Agent::report_changes(Time now, std::vector<ReportOnItsWay>& sent) {
 bool Agent::is_unchanged(Time now, TorId tor) {
   return state(tor).is_known && !meter_.has_news(now, tor) && now < state(tor).refresh_at &&
          !queues_differ(site_.fabric, {.free_buffer = state(tor).free_buffer},
-                        {.free_buffer = queues_.free_buffer(tor)}) &&
-         !queues_.backlogged(tor);
+                        {.free_buffer = free_buffer(tor)}) &&
+         !backlogged(tor);
 }
 
 void Agent::report(Time now, TorId tor) {
   if (!is_unchanged(now, tor)) {
-    const DemandRow row = meter_.row(now, tor, queues_);
-    if (passes_collector(now, row)) rows_.add(row.view());
+    const DemandRow row = meter_.row(now, tor, *this);
+    if (passes_collector(now, row)) pass_on(now, row);
     plan_next_report(now, row);
   } else if (now < state(tor).changed_at + 2 * kLongestRateMemory) {
     report_after(now, tor);
   } else {
     if (!meter_.is_settled(tor)) plan_next_report(now, passed_on(tor));
-    if (queues_.free_buffer(tor) != state(tor).free_buffer) report_after(state(tor).refresh_at - 1ns, tor);
+    if (free_buffer(tor) != state(tor).free_buffer) report_after(state(tor).refresh_at - 1ns, tor);
   }
 }
 

@@ -23,15 +23,17 @@ struct FlowReads final : CounterListener {
 
 // One host's ToR agent, and its collector's choice of rows, around the real counters and meter. It makes the
 // reports that would reach the leader. A ToR whose row cannot have changed makes none, so silence is free.
-class Agent {
+class Agent final : private TorQueues {
  public:
   // The references outlive this.
   Agent(const Site& site, HostId host, const TorQueues& queues, FlowReads& flows);
 
   // Each change comes before run_until() passes its time.
   void expect(std::span<const TrafficChange> changes);
-  // The queues have been settled until `now`. Those of these ToRs are not steady.
-  void hear_of_queues(Time now, bool all_hosts_busy, std::span<const TorId> unsteady);
+  // The queues have been settled until `now`. The `stepped` ToRs have had a step, and the `steady` ones
+  // hold more or less for their rotor slots.
+  void hear_of_queues(Time now, bool all_hosts_busy, std::span<const TorId> stepped,
+                      std::span<const TorId> steady);
   // A hint that a circuit of the ToR is about to change.
   void expect(TorId tor) const { meter_.expect(tor); }
   void follow(const CircuitChange& change);
@@ -52,6 +54,10 @@ class Agent {
     Bytes free_buffer;      // In its last row.
     bool is_known = false;  // The leader has that row's rates, and none is on and off.
   };
+  struct QueueState {
+    Bytes free_buffer;
+    bool backlogged = false;
+  };
   struct Visit {
     Duration at;  // Since kTraceStart.
     TorId tor;
@@ -59,19 +65,28 @@ class Agent {
 
   Tor& state(TorId tor) { return tors_[tor.value - first_.value]; }
   DemandRow& passed_on(TorId tor) { return passed_on_[tor.value - first_.value]; }
+  [[nodiscard]] bool backlogged(TorId tor) const override {
+    return seen_[tor.value - first_.value].backlogged;
+  }
+  [[nodiscard]] Bytes free_buffer(TorId tor) const override {
+    return seen_[tor.value - first_.value].free_buffer;
+  }
   [[nodiscard]] Time next_read() const;
   [[nodiscard]] Time next_visit() const;
   [[nodiscard]] Time next_periodic() const { return std::min(repeats_due_, next_visit()); }
   [[nodiscard]] bool has_urgent_news() const;
   void tick(Time now, std::vector<ReportOnItsWay>& sent);
   void read_counters(Time end);
+  void see_queues();
   void read_flows(Time now);
   void note_change(Time now, TorId tor);
   void report_after(Time time, TorId tor);
   void plan_next_report(Time now, const DemandRow& row);
   [[nodiscard]] bool is_unchanged(Time now, TorId tor);
   void report(Time now, TorId tor);
+  [[nodiscard]] Time next_refresh(Time now, TorId tor) const;
   bool passes_collector(Time now, const DemandRow& row);
+  void pass_on(Time now, const DemandRow& row);
   void expect_row(TorId tor);
   void report_changes(Time now, std::vector<ReportOnItsWay>& sent);
   void report_periodic(Time now, std::vector<ReportOnItsWay>& sent);
@@ -95,6 +110,10 @@ class Agent {
   std::deque<ArrivalEdge> edges_;  // That no read has shown.
   ArrivalBatch batch_;
   Time second_read_ = kNever;  // After one with edges, which it may have shown only in part.
+  // What the queues have done reaches the meter when a real host would have the link model's answer.
+  std::vector<QueueState> seen_;
+  std::vector<std::pair<TorId, QueueState>> unseen_;
+  Time answer_due_ = kNever;
   Time flows_due_ = kNever;
   Agenda<Visit> visits_;
   Time meter_due_ = kNever;

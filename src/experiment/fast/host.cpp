@@ -61,7 +61,8 @@ void Host::send(Window& window) {
     receivers_.paths_changed(orders.at, senders_.paths());
   }
   senders_.run_until(window.sent_until);
-  agent_.hear_of_queues(window.end, window.all_hosts_busy, senders_.unsteady());
+  agent_.hear_of_queues(window.end, window.all_hosts_busy, senders_.unsteady(), senders_.reallotted());
+  senders_.reallotted().clear();
   senders_.unsteady().clear();
 }
 

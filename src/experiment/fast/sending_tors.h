@@ -53,6 +53,8 @@ class SendingTors final : public TorQueues {
   [[nodiscard]] Time stepped_until() const { return stepped_ > 0 ? kNever : stepped_until_; }
   // The ToRs that have had a step since the caller last emptied this.
   std::vector<TorId>& unsteady() { return unsteady_; }
+  // Likewise, the steady ones whose buffers have changed.
+  std::vector<TorId>& reallotted() { return reallotted_; }
 
   // Enters in the ledger what has been accepted up to the last `end`, and adds the events that tell when.
   void take_events(std::vector<Event>& events);
@@ -166,6 +168,7 @@ class SendingTors final : public TorQueues {
   std::size_t stepped_ = 0;
   Time stepped_until_ = kLongAgo;
   std::vector<TorId> unsteady_;
+  std::vector<TorId> reallotted_;
   ByteTimeline accepted_in_steps_;
   Time counted_until_ = kTraceStart;
   Volume left_out_of_steps_;

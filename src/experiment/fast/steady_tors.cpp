@@ -59,9 +59,9 @@ void SendingTors::keep_steady(Time at, TorId tor) {
   if (circuits_fit_) change_on_circuits(at, steady, on_circuits - steady.on_circuits);
   waits.finish(paths_.uplinks(tor), kBitRateSpan, rates_->rotor_transit, false);
   set_steady_sums(at, steady, steady.offered, queueing.byte_nanos() / kBitRateSpan.count());
-  Bytes& buffered = steady_buffered_[index_of(tor)];
-  buffered =
+  const Bytes buffered =
       steady.pairs.empty() ? Bytes() : held_for_slots(site_, direct / kBitRateSpan + rates_->rotor_transit);
+  if (std::exchange(steady_buffered_[index_of(tor)], buffered) != buffered) reallotted_.push_back(tor);
   steady.peak_buffer = std::max(steady.peak_buffer, buffered);
 }
 

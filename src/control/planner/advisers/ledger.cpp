@@ -49,7 +49,6 @@ void Ledger::set_crowded(std::vector<TorPair> pairs) {
 }
 
 void Ledger::begin_round() {
-  bookings_ += board_.findings().changed.size();
   board_.findings().changed.drain([&](TorId src) { round_.push_back(src); });
 }
 
@@ -64,6 +63,7 @@ void Ledger::begin_round() {
 }
 
 inline void Ledger::book(TorId src, const PairEntry& entry, SpineSet spines, Account& account) {
+  ++bookings_;
   const TorPair pair{src, entry.dst};
   const Time heard_at = board_.row(src).heard_at;
   const Claim claim = board_.scale().claim(entry);
@@ -123,6 +123,7 @@ inline void Ledger::book(TorId src, const PairEntry& entry, SpineSet spines, Acc
 
 inline void Ledger::book(TorId src) {
   const Row& row = board_.row(src);
+  bookings_ += loads_.senders[src].remainder != row.remainder ? 1 : 0;
   loads_.total_remainder += Rate(row.remainder) - loads_.senders[src].remainder;
   loads_.senders[src].remainder = row.remainder;
   loads_.senders[src].congested = row.congested;

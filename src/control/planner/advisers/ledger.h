@@ -54,7 +54,7 @@ class Ledger {
 
   void set_crowded(std::vector<TorPair> pairs);
 
-  // Rises whenever the loads may have changed.
+  // Rises whenever the loads may have changed, which a row that is only repeated does not make them do.
   [[nodiscard]] std::uint64_t bookings() const { return bookings_; }
   // A round books the senders that had changed when it began.
   void begin_round();
