@@ -78,6 +78,12 @@ def test_the_engines_agree_on_most_random_mixes(binary):
     assert "failed" not in printed and int(re.search(r"(\d+) of 20 seeds agreed", printed)[1]) >= 14, printed
 
 
+def test_flows_that_end_within_a_read_get_no_circuits_in_either_engine(rehearse):
+    """Bug 580. Each begins in the last read before the link model answers."""
+    rows = [(1910 + n * 50_000, 8 + n % 4, n, 10**7, "") for n in range(8)]
+    assert [rehearse(engine, rows)["stages"] for engine in ("full", "fast")] == [0, 0]
+
+
 def test_notices_light_circuits_ahead_in_both_engines(heliostat, rehearse):
     heliostat("trace", "generate", "training", "--tors", 64, "--seconds", 1, "--notices", "n.csv", "--out", "t.csv")
     full, fast = (rehearse(engine, tors=64, options=["--notices", "n.csv"]) for engine in ("full", "fast"))

@@ -123,13 +123,15 @@ void Agent::read_counters(Time end) {
 
 void Agent::read_flows(Time now) {
   std::span<const RateChange> changes = flows_.changes;
-  for (const auto& [end, count] : flows_.reads) {
+  const auto held =
+      std::ranges::find_if(flows_.reads, [&](const auto& read) { return read.first >= flows_.held_from; });
+  for (const auto& [end, count] : std::ranges::subrange(flows_.reads.begin(), held)) {
     note_change(now, changes.front().src);
     meter_.read(end, changes.first(count));
     changes = changes.subspan(count);
   }
-  flows_.reads.clear();
-  flows_.changes.clear();
+  flows_.reads.erase(flows_.reads.begin(), held);
+  flows_.changes.erase(flows_.changes.begin(), flows_.changes.end() - std::ssize(changes));
   flows_due_ = kNever;
   news_of_queues_at_ = now;
 }

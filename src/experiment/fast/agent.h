@@ -19,6 +19,7 @@ struct FlowReads final : CounterListener {
 
   std::vector<std::pair<Time, std::size_t>> reads;  // The end of each, and how many of the changes it has.
   std::vector<RateChange> changes;
+  Time held_from = kNever;  // Reads that end from then on wait for the link model's next answer.
 };
 
 // One host's ToR agent, and its collector's choice of rows, around the real counters and meter. It makes the

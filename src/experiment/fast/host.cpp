@@ -61,6 +61,11 @@ void Host::send(Window& window) {
     receivers_.paths_changed(orders.at, senders_.paths());
   }
   senders_.run_until(window.sent_until);
+  // A real host settles a flow's first read only together with its second, so that a flow which has ended by
+  // then is never reported.
+  const Time first_read = senders_.newest_flows_read_at();
+  flow_reads_.held_from =
+      first_read + site_.fabric.data_plane.counter_period() > window.sent_until ? first_read : kNever;
   agent_.hear_of_queues(window.end, window.all_hosts_busy, senders_.unsteady(), senders_.reallotted());
   senders_.reallotted().clear();
   senders_.unsteady().clear();

@@ -51,6 +51,7 @@ class SendingTors final : public TorQueues {
   [[nodiscard]] bool idle() const { return stepped_ == 0 && traffic_.empty(); }
   // The end of the last step, or kNever while a ToR is stepped.
   [[nodiscard]] Time stepped_until() const { return stepped_ > 0 ? kNever : stepped_until_; }
+  [[nodiscard]] Time newest_flows_read_at() const { return newest_flows_read_at_; }
   // The ToRs that have had a step since the caller last emptied this.
   std::vector<TorId>& unsteady() { return unsteady_; }
   // Likewise, the steady ones whose buffers have changed.
@@ -135,6 +136,7 @@ class SendingTors final : public TorQueues {
   // stepped_tors.cpp.
   void begin_steps(Time at, TorId tor);
   [[nodiscard]] Time usual_step_end(Time start, TorId tor);
+  Time sweep_after(Time start);
   void end_step_by(Time end, TorId tor);
   void begin_flow(const TrafficChange& flow);
   void take_step(Time end, TorId tor);
@@ -167,6 +169,8 @@ class SendingTors final : public TorQueues {
 
   std::size_t stepped_ = 0;
   Time stepped_until_ = kLongAgo;
+  Time newest_flows_read_at_ = kLongAgo;
+  Time sweep_at_ = kLongAgo;
   std::vector<TorId> unsteady_;
   std::vector<TorId> reallotted_;
   ByteTimeline accepted_in_steps_;

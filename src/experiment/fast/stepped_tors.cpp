@@ -21,13 +21,23 @@ void SendingTors::begin_steps(Time at, TorId tor) {
   }
 }
 
-// A feeder ends a ToR's steps at its turns. A ToR that has no rows under way gets none, and a real host
-// drains it after each answer of the link model, up to where a feeder could still have news.
+// A feeder ends a ToR's steps at its turns. A ToR that has no rows under way gets none.
 Time SendingTors::usual_step_end(Time start, TorId tor) {
-  if (!state(tor).pairs.empty()) return reads_.turn_after(tor, start);
+  return state(tor).pairs.empty() ? sweep_after(start) : reads_.turn_after(tor, start);
+}
+
+// A real host drains such ToRs in sweeps, up to where a feeder could still have news. The first comes a long
+// step after the link model has answered for any step, and the others with each answer while a ToR has more.
+// That decides for how long a brief flow counts as demand.
+Time SendingTors::sweep_after(Time start) {
   const Fabric& fabric = site_.fabric;
-  return next_multiple(start, load_report_period(site_),
-                       3 * (fabric.rehearsal.hop - fabric.data_plane.arrival_notice));
+  const Duration period = load_report_period(site_);
+  const Duration long_step = fabric.data_plane.longest_step();
+  if (start < sweep_at_) return sweep_at_;
+  if (start == sweep_at_) return sweep_at_ += period;
+  const Duration after_answer = 3 * (fabric.rehearsal.hop - fabric.data_plane.arrival_notice);
+  if (steady_accepted_.rate() > BitRate()) return sweep_at_ = next_multiple(start, long_step, after_answer);
+  return sweep_at_ = std::max(next_multiple(start, period) + long_step + after_answer, start + period);
 }
 
 void SendingTors::end_step_by(Time end, TorId tor) {
@@ -72,7 +82,10 @@ void SendingTors::take_step(Time end, TorId tor) {
   accepted_in_steps_.accept(step.start, end, accepted);
   for (const ArrivalFlow& flow : step.flows)
     accepted_in_steps_.accept(step.start + flow.delay, step.start + flow.delay, flow.bytes);
-  senders_[index_of(tor)].take(end, {std::exchange(step.start, end), end, true, runs_, step.flows});
+  Sender& sender = senders_[index_of(tor)];
+  const Time start = std::exchange(step.start, end);
+  pairs.empty() && step.flows.empty() ? sender.coast(end)
+                                      : sender.take(end, {start, end, true, runs_, step.flows});
   std::erase_if(pairs, [](const Pair& pair) { return pair.rate == BitRate(); });
   step.changes.clear();
   step.flows.clear();
@@ -93,6 +106,7 @@ void SendingTors::finish_step(Time at, TorId tor) {
   Sender& sender = senders_[index_of(tor)];
   Step& step = *state(tor).step;
   const bool had_flows = std::exchange(step.had_flows, false) || sender.has_flows() || !step.flows.empty();
+  if (!step.flows.empty()) newest_flows_read_at_ = at;
   take_step(at, tor);
   unsteady_.push_back(tor);
   step.end = kNever;
