@@ -13,3 +13,5 @@ to a destination server, and in the link model, which gave each flow a whole ser
 **Cost.** A ToR that has had flows sends a note for each circuit that changes.
 
 **Tests.** `tests/data_plane/flows_test.cpp`, the first three.
+
+**Since circuits relay,** the other seven flows use those circuits too, so the schedule's removal waits until they end, and says so. Both runs then take 311 ms. With a `staged` schedule, which is never held for traffic, removal takes the incast to 613 ms, where the links need 610.

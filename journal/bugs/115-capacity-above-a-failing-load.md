@@ -23,3 +23,8 @@ About ten more rehearsals for a trace of flows, and more where the edge is ragge
 ## Test
 
 `test_the_loads_just_below_a_capacity_of_flows_are_carried_too`. The script passes.
+
+## It came back with the fast engine
+
+The fast engine tried the lighter loads, and the full one only the two beside the answer. On this trace the fast engine's times rise smoothly, so the answer was 800, though 792 fails in the full engine, which `rehearse` uses.
+The test passed, as it read the search's own trials. The full engine now repeats every load within 10% of a ragged answer, which gives 785, and the test asks which engine judged them. The cost above is paid again, for traces of up to 10 s.

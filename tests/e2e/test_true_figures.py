@@ -150,7 +150,7 @@ def test_the_loads_just_below_a_capacity_of_flows_are_carried_too(heliostat):
     (answer,) = json.loads(heliostat("capacity", "--trace", "t.csv", "--tors", 32, "--policy", "adaptive",
                                      "--threads", 1, "--json").stdout)["candidates"]
     below = [trial for trial in answer["trials"] if 0.89 * answer["scale"] <= trial["scale"] <= answer["scale"]]
-    assert len(below) >= 9 and all(trial["carried"] for trial in below)
+    assert len(below) >= 9 and all(trial["carried"] and trial["engine"] == "full" for trial in below)
 
 
 def test_the_recording_of_a_plan_gives_the_same_circuits(rehearse, tmp_path):

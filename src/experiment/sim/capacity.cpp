@@ -94,10 +94,10 @@ class CandidateSearch {
       HELIO_TRY(try_lighter_loads());
       HELIO_TRY(find_edge());
     }
-    if (search_.load.flow_share > 0 && search_.limits.most_completion_ms) HELIO_TRY(leave_ragged_edge());
     if (!search_.engine && candidate_.experiment.trace.graph() == nullptr &&
         candidate_.experiment.trace.length() <= kLongestConfirmed)
-      HELIO_TRY(confirm_edge());
+      engine_ = Engine::kFull;
+    HELIO_TRY(confirm_edge());
     return std::move(trials_);
   }
 
@@ -132,18 +132,15 @@ class CandidateSearch {
   }
 
   // The slowest flow's time does not rise steadily with the load, as it depends on which flows get circuits.
-  Result<> leave_ragged_edge() {
-    for (auto scales = untried_near_answer(); !scales.empty() && threads_() > 0;
-         scales = untried_near_answer()) {
-      HELIO_TRY(try_loads(scales));
-      HELIO_TRY(find_edge());
-    }
-    return {};
+  // The two engines are ragged at different loads.
+  [[nodiscard]] bool is_ragged() const {
+    return search_.load.flow_share > 0 && search_.limits.most_completion_ms;
   }
 
   // Those that are still to try if each is carried. The full engine takes one at a time anyway.
   [[nodiscard]] std::vector<double> untried_near_answer() const {
     std::vector<double> scales;
+    if (!is_ragged()) return scales;
     for (Trials hoped = trials_; const auto scale = untried_scale_near_answer(hoped, search_.load.scales);) {
       hoped.all.push_back({.scale = scales.emplace_back(*scale)});
       if (engine_ == Engine::kFull) break;
@@ -151,21 +148,30 @@ class CandidateSearch {
     return scales;
   }
 
-  // The full engine's verdict replaces the fast one's on either side of the answer, until it has given both.
+  // Goes on until the engine in use has judged both sides of the answer, and all loads near a ragged one.
   Result<> confirm_edge() {
-    for (engine_ = Engine::kFull; threads_() > 0;) {
-      const auto is_unconfirmed = [&](const Trial& trial) {
-        return trial.engine != Engine::kFull &&
-               (&trial == trials_.largest_carried() || &trial == trials_.smallest_not_carried());
-      };
-      const auto edge = std::ranges::find_if(trials_.all, is_unconfirmed);
-      if (edge == trials_.all.end()) break;
-      const double scale = edge->scale;
-      trials_.all.erase(edge);
-      HELIO_TRY(try_load(scale));
+    while (threads_() > 0) {
+      const std::optional<double> again = take_unconfirmed();
+      const std::vector<double> scales = again ? std::vector{*again} : untried_near_answer();
+      if (scales.empty()) break;
+      HELIO_TRY(try_loads(scales));
       HELIO_TRY(find_edge());
     }
     return {};
+  }
+
+  // Removes a trial of the fast engine that the full one must repeat, and returns its scale.
+  std::optional<double> take_unconfirmed() {
+    const double answer = trials_.scale();
+    const double lightest = is_ragged() ? answer * (kLightestPercentNearAnswer - 1) / 100 : answer;
+    const auto found = std::ranges::find_if(trials_.all, [&](const Trial& trial) {
+      return engine_ == Engine::kFull && trial.engine == Engine::kFast &&
+             ((trial.scale >= lightest && trial.scale <= answer) || &trial == trials_.smallest_not_carried());
+    });
+    if (found == trials_.all.end()) return std::nullopt;
+    const double scale = found->scale;
+    trials_.all.erase(found);
+    return scale;
   }
 
   Result<> try_load(double scale) { return try_loads({scale}); }

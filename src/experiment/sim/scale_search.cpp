@@ -66,7 +66,7 @@ std::vector<double> lighter_scales(double answer, ScaleRange range) {
 }
 
 std::optional<double> untried_scale_near_answer(const Trials& trials, ScaleRange range) {
-  for (int percent = 99; percent >= 90; --percent) {
+  for (int percent = 99; percent >= kLightestPercentNearAnswer; --percent) {
     if (trials.scale() * percent / 100 <= range.least) break;
     const double scale = three_digits(trials.scale() * percent / 100);
     const auto is_near = [&](const Trial& trial) { return std::abs(trial.scale - scale) < scale / 200; };

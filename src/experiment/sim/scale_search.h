@@ -17,7 +17,8 @@ std::optional<double> next_scale(const Trials& trials, const CapacityLimits& lim
 // The loads below an answer that have to be tried too, heaviest first: 1% of it apart, down to an eighth.
 std::vector<double> lighter_scales(double answer, ScaleRange range);
 
-// The heaviest load up to 10% below the answer that lies 1% from those tried, if there is one.
+inline constexpr int kLightestPercentNearAnswer = 90;
+// The heaviest load near the answer that lies 1% from those tried, if there is one.
 std::optional<double> untried_scale_near_answer(const Trials& trials, ScaleRange range);
 
 }  // namespace heliostat
