@@ -28,12 +28,12 @@ SIGNALS = {
 }
 
 
-def create_folder(binary, out, tors, emulated, gateways, quick_spares=False, duplex=False):
+def create_folder(binary, out, tors, emulated, gateways, quick_spares=False, duplex=False, settings=""):
     """Makes a cluster on loopback addresses taken from our process id, so that recordings can run side by side."""
     high, low = divmod(os.getpid(), 256)
     (out / "hosts.txt").write_text("".join(f"127.{1 + high % 254}.{low}.{n}\n" for n in range(1, 9)))
     more = "consensus.replace_after_ms = 3000\n" * quick_spares + duplex_keys(tors, range(6, 9)) * duplex
-    (out / "fabric.toml").write_text(FABRIC.format(tors=tors) + more)
+    (out / "fabric.toml").write_text(FABRIC.format(tors=tors) + settings + more)
     words = "cluster init hosts.txt --cluster cluster --fabric fabric.toml --collectors 2".split()
     words += ["--tor-hosts", "4"] if emulated else ["--tor-hosts", str(tors), "--no-emulation"]
     words += ["--gateways", "2"] if gateways else []
