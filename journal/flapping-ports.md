@@ -37,7 +37,7 @@ The receiver's agent tells the spine's agent, in the session that they have. Tha
 
 - **Which port?** One circuit cannot say. Trying each port against a known good one would find out, at the price of moves that nobody asked for. Setting all aside costs the sound ones two leases, and they earn no more reports.
 - **A count, and not a share.** Ten bad packets in 100 ms is about one in 80,000 at 100 Gb/s. A share would need the count of good packets too, and would condemn an idle link for one error.
-- **The first 200 ms do not count.** Otherwise the errors of a transceiver that is locking would set aside every port that moves three times. So a port whose circuits are all shorter goes unnoticed.
+- **Packets that may be older than the light do not count.** Otherwise the errors of a transceiver that is locking would set aside every port that moves three times. At first that left out a circuit's first 200 ms ([668](bugs/668-lossy-port-under-short-circuits.md)).
 - **The first wait is two leases.** Unlike a failed port, this one still has light, and its mirror turns again when it is trusted. A sender that missed the recall must have run out of lease by then, on a clock that may be 1% slow.
 - **It stays named.** Once its pair has moved, the port may never be used again, and a mention that lasted two seconds would reach no operator.
 

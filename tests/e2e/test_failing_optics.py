@@ -72,3 +72,14 @@ def test_a_pair_with_no_other_spine_tries_its_lossy_port_less_and_less_often(hel
     lit, lossy_seconds = rehearse_lossy_port(heliostat, tmp_path, spines=1)
     assert lit == [("48", 0), ("48", 3), ("48", 7)]  # Waits of 2 s and 4 s.
     assert lossy_seconds < 0.8
+
+
+def test_a_lossy_port_is_set_aside_though_all_its_circuits_are_short(heliostat, tmp_path):
+    """One ToR sends 100 Gb/s for 6 s, to another peer every 100 ms. Its only port loses a twentieth."""
+    (tmp_path / "f.toml").write_text("tors = 64\n[demand_aware]\nspines = 1\n")
+    (tmp_path / "t.csv").write_text("start_us,src,dst,bytes,duration_us\n" + "".join(
+        f"{turn * 100_000},0,{turn + 1},1250000000,100000\n" for turn in range(60)))
+    (tmp_path / "faults.toml").write_text(
+        '[[fault]]\nat_ms = 0\naction = "lose-packets"\npercent = 5\ntarget = "port:48:0"\n')
+    heliostat("rehearse", "--trace", "t.csv", "--fabric", "f.toml", "--faults", "faults.toml", "--out", "r")
+    assert kept_promises(tmp_path / "r")["bytes"]["dropped"]["link_lost"] / (0.05 * 12.5e9) < 0.5

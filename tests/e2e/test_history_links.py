@@ -1,6 +1,14 @@
 """Records a cluster whose replicas have bad links, or are replaced by spares, and checks the record."""
 
-from history_support import judge, record, violations
+import random
+import sys
+
+from history_support import ROOT, judge, record, violations
+from live_support import kept_promises
+
+sys.path.insert(0, str(ROOT))
+from tests.history.recorder import processes, traffic  # noqa: E402
+from tests.history.recorder.log import Log  # noqa: E402
 
 
 def test_bad_links_and_spares_break_no_promise(binary, tmp_path):
@@ -9,3 +17,25 @@ def test_bad_links_and_spares_break_no_promise(binary, tmp_path):
     assert violations(verdicts) == {}
     assert verdicts["schedules_kept"]["cases"] and verdicts["membership_kept"]["cases"]
     assert "takes the place of replica" in (tmp_path / "out/nodes.log").read_text()
+
+
+def test_ports_that_flap_or_lose_packets_break_no_promise(heliostat, tmp_path):
+    (tmp_path / "f.toml").write_text(processes.FABRIC.format(tors=16))
+    offered = sum(row[3] for row in traffic.write_trace(tmp_path / "t.csv", random.Random(1), 16, 4))
+    flaps = "times = 12\nevery_ms = 250"
+    faults = [(100, "kill", "port:6:0", flaps), (200, "restart", "port:6:0", flaps), (1500, "kill", "leader", "")]
+    faults += [(0, "lose-packets", f"port:{spine}:5", "percent = 5") for spine in (6, 7, 8)]
+    (tmp_path / "faults.toml").write_text("".join(
+        '[[fault]]\nat_ms = {}\naction = "{}"\ntarget = "{}"\n{}\n'.format(*fault) for fault in faults))
+    heliostat("run", "--trace", "t.csv", "--fabric", "f.toml", "--faults", "faults.toml", "--out", "r")
+    summary = kept_promises(tmp_path / "r")
+    assert summary["bytes"]["dropped"]["link_lost"]
+
+    log = Log(tmp_path / "history.jsonl")
+    log.add("setup", 0, version=1, tors=16, hosts=1, dark_us=10_000, voters=[], policy="adaptive", spines={})
+    results = traffic.read_results(tmp_path / "r")
+    log.add("replay", 1, 5, seconds=4, offered_bytes=offered, hot=[], code=0, reply=summary, error="", **results)
+    log.close()
+    verdicts = judge(tmp_path / "history.jsonl", "--untimed")
+    for name in ("no_dark_packets", "ports_never_shared", "only_committed_circuits", "bytes_balance"):
+        assert verdicts[name]["cases"] and not verdicts[name]["violations"]

@@ -66,12 +66,33 @@ void Devices::strike(Time now) {
 void Devices::fail_port(Time now, Time until, SpineId spine, Optics& optics) {
   const SwitchPort port{TorId(random_.below(optics.ports())), random_.chance(0.5)};
   ++coverage_.rare[Rare::kPortFailed];
+  cut_light(now, spine, optics, port);
+  repairs_.emplace(until, [&optics, port] { optics.set_failed(port, false); });
+}
+
+void Devices::cut_light(Time now, SpineId spine, Optics& optics, SwitchPort port) {
   optics.set_failed(port, true);
   const std::pair input{&optics, port.receives ? optics.src_of(port.tor) : port.tor};
   for (const TorId src : id_range<TorId>(0, site_->fabric.tors)) {
     if (std::ranges::count(follow(spine, src).inputs, input) > 0) harm(now, spine, src);
   }
-  repairs_.emplace(until, [&optics, port] { optics.set_failed(port, false); });
+}
+
+// A report of lost packets excuses only the circuit that leads to its ToR, and until it is confirmed again.
+void Devices::received(Time now, Life to, NodeId /*from*/, const Message& message) {
+  const SpineId spine(to.node.index);
+  if (const auto* fault = std::get_if<PortFault>(&message); fault != nullptr && fault->failed) {
+    const auto [optics, port] = follow(spine, fault->tor).inputs.front();
+    cut_light(now, spine, *optics, {port, false});
+  } else if (const auto* uplink = std::get_if<Uplink>(&message);
+             uplink != nullptr && !uplink->lossy.empty()) {
+    for (const TorId src : id_range<TorId>(0, site_->fabric.tors)) {
+      const TorId dst = follow(spine, src).dst;
+      if (std::ranges::count(uplink->lossy, dst) == 0) continue;
+      lossy_.insert({spine, src});
+      if (duplex()) lossy_.insert({spine, dst});
+    }
+  }
 }
 
 Devices::Path Devices::follow(SpineId spine, TorId src) const {
@@ -156,6 +177,11 @@ void Devices::sent(Time /*now*/, Life from, NodeId to, const Message& message) {
     if (!outlive_ || jumped_.contains(to)) return;
     for_each_circuit_use(site_->fabric, to, *frames,
                          [&](const CircuitFrame& frame) { used(from, SpineId(to.index), frame); });
+  } else if (const auto* record = std::get_if<Record>(&message)) {
+    for (const std::string& text : record->limits) {
+      coverage_.rare[Rare::kFlappingPortNamed] += text.contains("is flapping") ? 1 : 0;
+      coverage_.rare[Rare::kLossyPortNamed] += text.contains("losing packets") ? 1 : 0;
+    }
   } else if (const auto* status = std::get_if<SwitchStatus>(&message); status != nullptr && outlive_) {
     coverage_.rare[Rare::kServedWithoutADevice] += status->lost_devices.empty() ? 0 : 1;
     coverage_.rare[Rare::kNoFibreLeft] += status->unrouted.empty() ? 0 : 1;
@@ -185,6 +211,7 @@ void Devices::told_host(Life from, const Downlink& downlink) {
     Grant& grant = grants_[each.grant] = {each, from.incarnation, session};
     lit_[spine].push_back(&grant);
     harmed_.erase({spine, each.src});
+    lossy_.erase({spine, each.src});
     const Grant* before = std::exchange(latest_[spine][each.src], &grant);
     if (before == nullptr || before->confirmation.dst != each.dst) continue;
     if (before->cut) {

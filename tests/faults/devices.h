@@ -32,11 +32,14 @@ class Devices : public Witness {
   [[nodiscard]] bool outlive_agents() const { return outlive_; }
   // Whether a fault has struck this port's circuit, and the agent cannot vouch for the port again yet. That
   // is a reason to recall the circuit, and to withhold it.
-  [[nodiscard]] bool harmed(SpineId spine, TorId src) const { return harmed_.contains({spine, src}); }
+  [[nodiscard]] bool harmed(SpineId spine, TorId src) const {
+    return harmed_.contains({spine, src}) || lossy_.contains({spine, src});
+  }
 
   void clock_jumped(Time now, NodeId node) override;
   void ticked(Time now, Life life) override;
   void sent(Time now, Life from, NodeId to, const Message& message) override;
+  void received(Time now, Life to, NodeId from, const Message& message) override;
 
  private:
   struct Grant {
@@ -60,6 +63,7 @@ class Devices : public Witness {
 
   void strike(Time now);
   void fail_port(Time now, Time until, SpineId spine, Optics& optics);
+  void cut_light(Time now, SpineId spine, Optics& optics, SwitchPort port);
   void harm(Time now, SpineId spine, TorId src);
   void harm_one_way(Time now, SpineId spine, TorId src);
   [[nodiscard]] Path follow(SpineId spine, TorId src) const;
@@ -84,6 +88,7 @@ class Devices : public Witness {
   std::map<SpineId, std::map<TorId, Grant*>> latest_;  // For each port, by any boot.
   std::map<SpineId, std::vector<Grant*>> lit_;         // Those whose light has stayed so far.
   std::map<std::pair<SpineId, TorId>, Time> harmed_;   // With when the agent first found it well again.
+  std::set<std::pair<SpineId, TorId>> lossy_;
   std::set<NodeId> jumped_;
 };
 

@@ -14,6 +14,7 @@
 #include "faults/forcer.h"
 #include "faults/narrator.h"
 #include "faults/nemesis.h"
+#include "faults/port_spoiler.h"
 #include "faults/request_trial.h"
 #include "faults/reserver.h"
 #include "faults/restore_trial.h"
@@ -47,6 +48,7 @@ enum class TrialKind : std::uint8_t {
   kManySpines,
   kPacketNetwork,
   kBadLinks,
+  kBadPorts,
   kSpares
 };
 
@@ -154,6 +156,11 @@ class Trial {
         return std::make_unique<Reserver>(site_.fabric, staffing_.controllers, boot, kHealAt);
       });
     }
+    if (kind == TrialKind::kBadPorts) {
+      simulator().add(PortSpoiler::kNode, [this](const Boot& boot) {
+        return std::make_unique<PortSpoiler>(site_.fabric, boot, kHealAt);
+      });
+    }
     if (kind != TrialKind::kPlain) return;
     simulator().add(Uploader::kNode, [this](const Boot& boot) {
       return std::make_unique<Uploader>(site_.fabric, staffing_.controllers, coverage_, boot, kHealAt);
@@ -254,7 +261,7 @@ Result<std::uint64_t> run_once(std::uint64_t seed, TrialKind kind, bool verbose,
   Fabric fabric = draw_fabric(random);
   if (kind == TrialKind::kManySpines) fabric.demand_aware.spines = random.between(65, kMaxDemandAwareSpines);
   if (kind == TrialKind::kEquipment || kind == TrialKind::kManySpines ||
-      (kind == TrialKind::kReservations && random.chance(0.5)))
+      ((kind == TrialKind::kReservations || kind == TrialKind::kBadPorts) && random.chance(0.5)))
     draw_equipment(random, fabric);
   if (kind == TrialKind::kPacketNetwork) draw_packet_network(random, fabric);
   if (kind == TrialKind::kSpares) fabric.consensus.replace_after = 1ms * random.between(10, 100);
@@ -300,6 +307,10 @@ std::string run_seed(std::uint64_t seed, bool verbose, Coverage& coverage) {
     broken = run_upheaval(seed, verbose, coverage);
     return broken.empty() ? run_restore_trial(seed, verbose, coverage)
                           : broken + ", in the seed's trial of the runbooks";
+  }
+  if (broken.empty() && seed % (2 * kForceEvery) == 4) {
+    broken = run_trial(seed, TrialKind::kBadPorts, verbose, coverage);
+    if (!broken.empty()) return broken + ", in the seed's trial of bad ports";
   }
   if (broken.empty() && seed % kForceEvery == 6) {
     broken = run_trial(seed, TrialKind::kReservations, verbose, coverage);

@@ -134,8 +134,11 @@ TEST_F(Cabled, ACircuitMovesOffAFailedFibre) {
 
 TEST_F(Cabled, LostPacketsSetAsideTheCircuitsFibreToo) {
   light({{0, 4}, {1, 5}});
-  run(300ms);
-  for (int count = 0; count < 3; ++count) send(1, {.lossy = {TorId(4)}});
+  run(200ms);
+  for (int count = 0; count < 3; ++count) {
+    run(100ms);
+    send(1, {.lossy = {TorId(4)}});
+  }
   EXPECT_THAT(recalled(), ElementsAre(0));
   run(20ms);
   EXPECT_TRUE(shines(0, 4));

@@ -152,8 +152,11 @@ TEST_F(WithFlappingPort, ItIsNamedAndUnusedForAsLongAsItFlaps) {
 
 class WithLossyPort : public WithDevice {
  protected:
-  void report_loss(int dst, int times = 1) {
-    for (; times > 0; --times) send(dst / 4, {.lossy = {TorId(dst)}});
+  void report_loss(int dst, int times = 1, Duration gap = 100ms) {
+    for (; times > 0; --times) {
+      send(dst / 4, {.lossy = {TorId(dst)}});
+      if (times > 1) run(gap);
+    }
   }
   // How long it takes until a circuit is confirmed again.
   Duration time_aside() {
@@ -187,13 +190,27 @@ TEST_F(WithLossyPort, BothEndsAreSetAsideFromTheThirdReportForATimeThatGrows) {
 
 TEST_F(WithLossyPort, BadPacketsFromALightThatHasJustComeOrIsAbsentBlameNoPort) {
   light({{0, 1}});
-  run(100ms);
-  report_loss(1, 5);
+  report_loss(1, 2, 10ms);
   report_loss(2, 5);
-  run(200ms);
-  for (int count = 0; count < 5; ++count) send(1, {.lossy = {TorId(1)}});  // Another host's ToR.
+  send(1, {.lossy = {TorId(1)}});  // Another host's ToR.
+  run(100ms);
+  report_loss(1, 2);  // If any of the others had counted, these would make three.
   EXPECT_THAT(recalled(), IsEmpty());
   EXPECT_THAT(switch_.record().limits, IsEmpty());
+}
+
+TEST_F(WithLossyPort, ALoneReportMayBeOfPacketsThatCameLongBefore) {
+  light({{0, 1}});
+  run(100ms);
+  report_loss(1, 3);
+  EXPECT_THAT(recalled(), IsEmpty());
+}
+
+TEST_F(WithLossyPort, ABriefLossCountsOnce) {
+  light({{0, 1}});
+  run(300ms);
+  report_loss(1, 8, 10ms);
+  EXPECT_THAT(recalled(), IsEmpty());
 }
 
 TEST_F(WithLossyPort, ItsLightStaysForASenderThatMissedTheRecall) {

@@ -89,6 +89,11 @@ class Mover : public SessionListener {
     bool must_move = false;     // Even if it already points at its target.
   };
 
+  struct Losses {
+    Time reported_at = kLongAgo;
+    Time counted_at = kLongAgo;
+  };
+
   void prefetch(TorId src) const;
   Time aim(Time now, TorId src, TorId dst);
   void unsettle(Time now, TorId src);
@@ -139,6 +144,7 @@ class Mover : public SessionListener {
   boost::container::flat_map<Epoch, std::uint32_t> unsettled_;  // Ports by `unsettled_since`.
   boost::container::flat_map<TorId, Circuit> stuck_;            // By the ToR that owes a release.
   boost::container::flat_set<TorId> unreceived_;                // By sender.
+  boost::container::flat_map<TorId, Losses> losses_;            // By receiver.
   std::vector<Circuit> lit_;
   bool news_ = false;
   std::uint32_t moving_ = 0;
