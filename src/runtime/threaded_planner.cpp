@@ -105,6 +105,9 @@ class ThreadedPlanner final : public Planner {
   void add_target(Time now, std::span<const Change> changes) override {
     add_orders(changes.size(), &Planner::add_target, now, std::vector(changes.begin(), changes.end()));
   }
+  void begin_targets(std::span<const Circuit> earlier) override {
+    add_input(&Planner::begin_targets, std::vector(earlier.begin(), earlier.end()));
+  }
   void withdraw_target(std::span<const Change> changes) override {
     add_orders(1, &Planner::withdraw_target, std::vector(changes.begin(), changes.end()));
   }

@@ -38,6 +38,7 @@ class PlannedAhead final : public Planner {
   void add_target(Time /*now*/, std::span<const Change> changes) override {
     EXPECT_TRUE(changes.empty() || paused_) << "a step reached the planner ahead of its pause";
   }
+  void begin_targets(std::span<const Circuit> /*earlier*/) override {}
   void withdraw_target(std::span<const Change> /*changes*/) override {}
   void force(std::span<const Circuit> /*circuits*/) override {}
   [[nodiscard]] HeldChanges held() const override { return std::make_shared<std::vector<HeldChange>>(); }

@@ -70,10 +70,7 @@ TEST_P(ScarceFibres, OtherwiseItTakesAFibreThatIsNotItsSchedulesUnderAnyLeader) 
   wait(300ms);
   simulator_.restart(leader().first);
   EXPECT_EQ(end(call).outcome, Outcome::kDone);
-  // Planning may move what a step that is not staged has finished with.
-  if (GetParam()) {
-    EXPECT_THAT(lit(4), UnorderedElementsAre(rivals_[0], rivals_[2]));
-  }
+  EXPECT_THAT(lit(4), UnorderedElementsAre(rivals_[0], rivals_[2]));
   EXPECT_THAT(end(begin(ShowWiring{})).wiring.value().committed, ElementsAre(testing::_, rivals_[2]));
 }
 

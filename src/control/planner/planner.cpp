@@ -122,6 +122,7 @@ class StagedPlanner final : public Planner {
   void add_target(Time now, std::span<const Change> changes) override {
     for (const CrossConnect& circuit : cross_connects(changes)) targets_.add(now, circuit);
   }
+  void begin_targets(std::span<const Circuit> earlier) override { targets_.begin(cross_connects(earlier)); }
   void withdraw_target(std::span<const Change> changes) override {
     targets_.withdraw(cross_connects(changes));
     held_due_ = kLongAgo;

@@ -113,6 +113,9 @@ class Planner {
   // An operator's changes, to be rolled out in stages. They replace earlier targets for the same ports.
   // Here and for pins, kLongAgo says that an earlier planner may have held them back.
   virtual void add_target(Time now, std::span<const Change> changes) = 0;
+  // The targets that follow are of one schedule, whose earlier steps asked for `earlier`. They take each
+  // other's fibres last.
+  virtual void begin_targets(std::span<const Circuit> earlier) = 0;
   // Forgets the targets for these transmit ports, whatever their `dst`, unless they are pins or have been
   // drafted already.
   virtual void withdraw_target(std::span<const Change> changes) = 0;

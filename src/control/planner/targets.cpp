@@ -4,6 +4,11 @@
 
 namespace heliostat::planning {
 
+void Targets::begin(std::span<const CrossConnect> earlier) {
+  scheduled_.clear();
+  for (const auto [spine, src, dst] : earlier) scheduled_[Port{sender(src), spine}] = dst;
+}
+
 void Targets::add(Time now, CrossConnect circuit) {
   if (crosses_pin(circuit)) return;
   add_half(now, circuit);
@@ -159,7 +164,10 @@ PortTable::Fibres Targets::fibres_for(CrossConnect circuit) const {
       if (claimant(dst, spine) != kNoTor) return kEmpty;
     }
     if (staging_.forced(old) && !is_pin(old)) return kFreed;
-    return paused_ ? kLocked : ports.cost(sender(old.src), old.spine);
+    if (paused_) return kLocked;
+    // What the same schedule has just made is idle, and would otherwise be the cheapest.
+    const Worth cost = ports.cost(sender(old.src), old.spine);
+    return is_scheduled(old) && !is_pin(circuit) ? std::max(cost, kLocked - 1) : cost;
   };
   return ports.fibres_for(circuit, &price);
 }
@@ -175,6 +183,11 @@ PortTable::Displaced Targets::displaced_by(CrossConnect circuit) const {
 bool Targets::is_pin(CrossConnect circuit) const {
   const auto found = pinned_peer_.find(Port{sender(circuit.src), circuit.spine});
   return found != pinned_peer_.end() && found->second == circuit.dst;
+}
+
+bool Targets::is_scheduled(CrossConnect circuit) const {
+  const auto found = scheduled_.find(Port{sender(circuit.src), circuit.spine});
+  return found != scheduled_.end() && found->second == circuit.dst;
 }
 
 bool Targets::crosses_pin(CrossConnect circuit) const {
@@ -324,7 +337,11 @@ bool Targets::try_draft(Effort& effort, CrossConnect circuit, Pending& pending) 
   }
   if (circuit.dst != kNoTor) board_.set_ordered(circuit);
   if (holds(board_.draft().drafted(circuit.src), circuit.spine)) ++drafted_[circuit.spine];
-  if (is_pin(circuit)) board_.set_pinned(circuit, true);
+  if (is_pin(circuit)) {
+    board_.set_pinned(circuit, true);
+  } else if (board_.ports().bundles() != nullptr) {
+    scheduled_[Port{sender(circuit.src), circuit.spine}] = circuit.dst;
+  }
   return true;
 }
 

@@ -20,6 +20,8 @@ class Targets {
   Targets(Board& board, Ledger& ledger, Staging& staging, const DrainedPorts& reach)
       : board_(board), ledger_(ledger), staging_(staging), reach_(reach) {}
 
+  // As the planner's begin_targets().
+  void begin(std::span<const CrossConnect> earlier);
   void add(Time now, CrossConnect circuit);
   // Forgets the changes that wait at these transmit ports, but no pins.
   void withdraw(std::span<const CrossConnect> ports);
@@ -51,6 +53,7 @@ class Targets {
   };
 
   [[nodiscard]] bool is_pin(CrossConnect circuit) const;
+  [[nodiscard]] bool is_scheduled(CrossConnect circuit) const;
   [[nodiscard]] bool crosses_pin(CrossConnect circuit) const;
   [[nodiscard]] bool touches_stale(CrossConnect circuit) const;
   [[nodiscard]] bool awaits_replacement(CrossConnect old) const;
@@ -71,9 +74,10 @@ class Targets {
   bool paused_ = true;
   std::vector<CrossConnect> pins_;
   PortMap<TorId> pinned_peer_;  // For both ports of each pin.
-  PortMap<Pending> pending_;    // By transmit port.
-  PortMap<TorId> claimed_by_;   // The sender of the pending change that wants a receive port.
-  std::deque<Port> queue_;      // The keys of `pending_`, in the order of their next turn.
+  PortMap<TorId> scheduled_;   // By transmit port: what the schedule has made. Only where fibres can run out.
+  PortMap<Pending> pending_;   // By transmit port.
+  PortMap<TorId> claimed_by_;  // The sender of the pending change that wants a receive port.
+  std::deque<Port> queue_;     // The keys of `pending_`, in the order of their next turn.
   std::size_t turns_left_ = 0;  // In this pass over the queue.
   Time next_pass_ = Time::min();
   Time pass_began_;
