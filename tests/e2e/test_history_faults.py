@@ -9,7 +9,9 @@ import pytest
 sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
 from tests.history.checker.history import History  # noqa: E402
 from tests.history.checker.registers import effect  # noqa: E402
-from tests.history.checker.schedules import acknowledged_finish, committed_epochs_rise, rollouts_inherited  # noqa: E402
+from tests.history.checker.schedules import (  # noqa: E402
+    acknowledged_finish, committed_epochs_rise, rollouts_inherited, schedules_kept
+)
 from tests.history.checker.traffic import explains_gap, only_committed_circuits  # noqa: E402
 
 NODE = "controller:0"
@@ -185,3 +187,28 @@ def test_a_repeat_at_the_paused_leader_says_nothing_of_its_successor(tmp_path, t
         {**attempt, "start": 2.1, "end": 2.2, "reply": {"outcome": "done"}},
     ]
     assert sum(map(bool, rollouts_inherited(history_of(tmp_path, "", *events)))) == violations
+
+
+@pytest.mark.parametrize(
+    "seen, ending, rival, sound",
+    [
+        ([[0, 2], [2, 3], [3, 0]], "replaced", "done", True),
+        ([[0, 1], [1, 2], [2, 3], [3, 0]], "replaced", "done", True),
+        ([[0, 2], [2, 3]], "replaced", "done", False),  # Nothing has taken a port of 3->0.
+        ([[0, 3], [1, 2], [3, 0]], "replaced", "done", False),
+        ([[0, 2], [2, 3], [3, 0]], "done", "done", False),
+        ([[0, 2], [2, 3], [3, 0]], "replaced", "refused", False),
+    ],
+)
+def test_only_a_cancelled_schedule_may_leave_part_of_a_step(tmp_path, seen, ending, rival, sound):
+    def attempt(second, number, spine, ring, outcome):
+        steps = [{"at_us": 0, "spine": spine, "connect": list(zip(ring, ring[1:] + ring[:1]))}]
+        return {"type": "request", "start": second, "end": second + 0.5, "reply": {"outcome": outcome}, "error": "",
+                "request": {"id": number, "verb": "schedule", "steps": steps}}
+
+    old, new = [0, 1, 2, 3], [0, 2, 1, 3]
+    show = {"type": "show", "start": 5, "end": 6, "reply": {"spines": [{"spine": 6, "committed": seen, "target": []}]}}
+    pause = {**attempt(0, 0, 6, old, "done"), "request": {"id": 0, "verb": "schedule pause"}}
+    history = history_of(tmp_path, "", pause, attempt(1, 1, 6, old, "done"), attempt(2, 2, 6, new, "committed"),
+                         attempt(3, 3, 7, old, rival), attempt(4, 2, 6, new, ending), show)
+    assert [not case for case in schedules_kept(history)] == [sound]

@@ -20,6 +20,13 @@ class Write:
     end: float
 
 
+@dataclass
+class Cancel(Write):
+    """It leaves any part of the step `value` laid over one of the writes `before`."""
+
+    before: list
+
+
 class Register:
     def __init__(self, writes):
         self._by_start = sorted(writes, key=lambda write: write.start)
@@ -79,16 +86,33 @@ def planner_writes(history):
     ]
 
 
+def cancel_span(schedules, attempts):
+    """When another schedule may have cancelled this one, if this one ended as `replaced`."""
+    start, end = span(attempts, ("replaced",))
+    if end == math.inf or span(attempts, ("done",))[1] < math.inf:
+        return None
+    others = (span(other, ("done", "committed", "replaced")) for _, other in schedules if other is not attempts)
+    first = min((began for began, ended in others if ended > start), default=math.inf)
+    return (max(start, first), end) if first < end else None
+
+
 def block_registers(history, first_step_outcomes):
     """By spine and set of ToRs. A schedule's later steps are sure only once it is done."""
     returns = [Write(ANYTHING, event["start"], event["end"]) for event in history["return"]]
     writes = defaultdict(lambda: planner_writes(history) + returns)
-    for request, attempts in with_verb(history, "schedule"):
+    schedules = with_verb(history, "schedule")
+    for request, attempts in schedules:
+        cancelled = cancel_span(schedules, attempts) if "committed" in first_step_outcomes else None
         for step in request["steps"]:
             circuits = frozenset(map(tuple, step["connect"]))
             sure = ("done",) if step["at_us"] else first_step_outcomes
             block = frozenset(src for src, _ in circuits)
-            writes[step["spine"], block].append(Write(circuits, *effect(history, attempts, sure)))
+            earlier = writes[step["spine"], block]
+            if cancelled:
+                before = Register(earlier).candidates({"start": attempts[0]["start"], "end": cancelled[1]})
+                planned = any(write.value is ANYTHING for write in before)
+                earlier.append(Write(ANYTHING, *cancelled) if planned else Cancel(circuits, *cancelled, before))
+            earlier.append(Write(circuits, *effect(history, attempts, sure)))
     return {key: register_of(history, values) for key, values in writes.items()}
 
 

@@ -8,7 +8,7 @@ from collections import defaultdict
 from .check import check, expect
 from .history import outcome
 from .registers import (
-    ANYTHING, block_registers, covers, drain_registers, may_have_effect, pin_registers, span, with_verb
+    ANYTHING, Cancel, block_registers, covers, drain_registers, may_have_effect, pin_registers, span, with_verb
 )
 
 
@@ -37,6 +37,18 @@ def block_readings(history, field, first_step_outcomes):
                 yield show, spines[number], block, writes
 
 
+def wirings_of(write):
+    """Each wiring that it can leave. An old circuit goes only if a new one takes one of its ports."""
+    if not isinstance(write, Cancel):
+        return {write.value}
+    wirings = set().union(*map(wirings_of, write.before))
+    for src, dst in write.value:
+        link = write.value & {(src, dst), (dst, src)}
+        senders, receivers = zip(*link)
+        wirings |= {link | {(a, b) for a, b in old if a not in senders and b not in receivers} for old in wirings}
+    return wirings
+
+
 def shows_whole(drains, show, number, seen, write):
     """Whether these are the circuits of a write, less any on a part that may have been drained since it began."""
     since = {"start": write.start, "end": show["end"]}
@@ -45,12 +57,15 @@ def shows_whole(drains, show, number, seen, write):
         registers = (register for part, register in drains.items() if covers(part, number, circuit))
         return any(each.value for register in registers for each in register.candidates(since))
 
-    return seen <= write.value and all(map(drained, write.value - seen))
+    return any(seen <= whole and all(map(drained, whole - seen)) for whole in wirings_of(write))
 
 
 @check(2)
 def schedules_kept(history):
-    """Every read shows the last acknowledged schedule or one in flight: never an older, refused or partial one."""
+    """Every read shows the last acknowledged schedule or one in flight: never an older or refused one.
+
+    It shows a part of one only if another has cancelled it.
+    """
     drains = drain_registers(history)
     for show, spine, block, writes in block_readings(history, "committed", ("done", "committed")):
         seen = {circuit for circuit in intended(spine) if circuit[0] in block}

@@ -1,0 +1,14 @@
+# 677. The checker of histories took a cancelled step for a lost schedule
+
+**Found by** one run of `test_history_links.py` at a load of 100. Its record was lost.
+
+**How it showed.** `schedules_kept` saw seven circuits in a block of eight. They were parts of two rings.
+
+**Cause.** Since [intents](../intents.md), a new schedule also cancels the rest of a step that has begun. The checker still expected such a step to finish.
+The writer overlaps two schedules only if one times out and its repeat is then refused, so this was rare. Three more runs did not show it.
+A writer with a timeout of 80 ms, which overlapped on purpose, had 28 answers of `replaced`, and broke the check in 546 of 1,232 reads in the same way.
+
+**Fix.** In the check. If a schedule ends as `replaced`, and another may have committed meanwhile, its block may hold any subset of its circuits laid over the earlier wiring.
+An old circuit may be missing only if a new one has its port. All 546 reads fit that, so the product had done as the manual says.
+
+**Test.** `test_only_a_cancelled_schedule_may_leave_part_of_a_step`, four of whose six cases must fail the check.
