@@ -1,6 +1,7 @@
 #include <csignal>
 
 #include "cli/operator_command.h"
+#include "control/operator/drain_view.h"
 #include "control/operator/health.h"
 #include "control/operator/operator_call.h"
 #include "experiment/recording/demand_follower.h"
@@ -87,6 +88,10 @@ class RecordCommand final : public OperatorCommand {
     if (!cluster.site->real_tors) trace.name_servers();
     DemandFollower follower(*cluster.site, clock_now(),
                             [&](const TraceRow& row) { return trace.write(row); });
+    const std::set<NodeId> drained = drained_nodes(*cluster.site, status->drains);
+    for (const NodeId node : survey.silent()) {
+      if (node.role == Role::kTor && drained.contains(node)) follower.excuse(HostId(node.index));
+    }
     const auto caught_up = [&] { return follower.caught_up(); };
 
     const std::unique_ptr<Runtime> runtime = HELIO_TRY(Runtime::create(cluster, Permission::kView));

@@ -44,6 +44,7 @@ Result<> DemandFollower::take(Time now, HostId id, const CounterLog& log) {
   host.question = {log.host, log.next, host.question.wants_waiting && !log.waiting};
   host.due = log.more ? now : now + period_;
   if (log.whole) HELIO_TRY(end_traffic(id, now));
+  host.excused = false;
   for (const CountedChange& change : log.changes) {
     if (site_.layout.host_of(change.src) == id && (takes_flows || change.flow == Bytes()))
       HELIO_TRY(trace_.take(in_trace(change.at + host.to_own_clock), change));
@@ -58,6 +59,7 @@ Result<> DemandFollower::take(Time now, HostId id, const CounterLog& log) {
 }
 
 Result<> DemandFollower::end_traffic(HostId id, Time at) {
+  if (hosts_[id].excused) return {};
   const Time since = std::min(hosts_[id].heard_until, at);
   const auto tors = site_.layout.tors_of(id);
   unheard_tor_ms_ += in_ms(in_trace(at) - in_trace(since)) * static_cast<double>(tors.size());
@@ -82,7 +84,7 @@ Time DemandFollower::tick(Time now, Outbox& out) {
     if (trace_.bytes_until(in_trace(now)) > kMaxTraceBytes / 8 * 7) end_at(now);
   }
   caught_up_ = now >= patience_.end() || std::ranges::all_of(hosts_, [&](const Host& host) {
-                 return host.heard_until >= wanted_until_;
+                 return host.excused || host.heard_until >= wanted_until_;
                });
   return next;
 }

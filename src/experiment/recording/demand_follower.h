@@ -22,6 +22,8 @@ class DemandFollower : public Node {
   Time tick(Time now, Outbox& out) override;
   [[nodiscard]] std::optional<Error> failure() const override { return failure_; }
 
+  // For a host that is drained and off. Unless it answers, it is neither waited for nor counted as unheard.
+  void excuse(HostId host) { hosts_[host].excused = true; }
   // Whether every host that answers has done so; or once there is an end, has told all up to it.
   [[nodiscard]] bool caught_up() const { return caught_up_; }
   [[nodiscard]] bool has_heard_any() const;
@@ -41,6 +43,7 @@ class DemandFollower : public Node {
     ReadCounters question;
     Time due;
     bool asked = false;
+    bool excused = false;
     Time heard_until = kLongAgo;
     // What to add to its clock. An answer gives an upper bound, so the quickest gives the best.
     Duration to_own_clock{};

@@ -366,6 +366,11 @@ class PollingRunner final : public ExperimentRunner {
     phase_ = Phase::kClosing;
     ending_.end = now;
     recorder_.sample_last(now);
+    // A drained node that was off throughout has left nothing unrecorded.
+    for (const Target& target : poller_.targets()) {
+      if (target.incarnation == Incarnation() && may_be_off_.contains(target.id))
+        ending_.gone.erase(target.id);
+    }
     for (const NodeId node : ending_.gone) {
       if (node.role != Role::kTor && !faults_.killed(node) && !may_be_off_.contains(node))
         ending_.warnings.push_back(node.name() + " stopped answering");
