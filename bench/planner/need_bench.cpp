@@ -158,6 +158,7 @@ class Traffic {
 }
 
 // And apart from those, the ones that a burst's needs wait for.
+// NOLINTNEXTLINE(clang-diagnostic-unknown-attributes): g++ builds this, and must not merge the two.
 [[gnu::noipa]] void awaited_in_a_burst(const std::function<void()>& action) {
   action();
   benchmark::ClobberMemory();

@@ -57,7 +57,7 @@ class TraceImport final : public Command {
     const auto repeats = enum_names(Repeats{});
     const auto units = enum_names(StartUnit{});
     const std::pair<double, double> any_second{0, kMaxTraceLength / 1s};
-    return {
+    Usage usage{
         .words = "trace import",
         .summary = "Turn flow records, a simulator's traffic file or a training job into a trace",
         .options =
@@ -71,35 +71,6 @@ class TraceImport final : public Command {
               false,
               {},
               {{1, ServerEnds::kMostPerTor}}},
-             {"--ranks-per-tor",
-              &training_.ranks_per_tor,
-              "For aicb and chakra: rank r is on ToR r / N",
-              false,
-              {},
-              {{1, kMaxRanks}}},
-             {"--placement", &placement_, "CSV of rank,tor, in place of --ranks-per-tor"},
-             {"--ranks",
-              &training_.ranks,
-              "The job's number of ranks, if its file does not say",
-              false,
-              {},
-              {{1, kMaxRanks}}},
-             {"--comm-groups", &comm_groups_,
-              "JSON that gives the ranks of each of a chakra trace's process groups"},
-             {"--local-gbps",
-              &local_gbps_,
-              "A rank's speed within its rack; without it, such traffic takes no time",
-              false,
-              {},
-              {{1, 100'000}}},
-             {"--iterations",
-              &iterations_,
-              "Of an aicb workload, one after another",
-              false,
-              {},
-              {{1, 10'000}}},
-             {"--announce", &training_.announce,
-              "The job sends a notice of each transfer as soon as it knows its start"},
              {"--sampling-rate",
               &sampling_rate_,
               "For goflow2 records whose rate is 0",
@@ -152,6 +123,8 @@ class TraceImport final : public Command {
         .examples = {"heliostat trace import flows.csv.gz --format nfdump --map racks.csv --out trace.csv",
                      "heliostat trace import flows.htsim --format htsim --hosts-per-tor 6 --out trace.csv",
                      "heliostat trace import trace.csv --format trace --to 0.5 --tile 4 --out big.csv"}};
+    std::ranges::move(training_options(), std::back_inserter(usage.options));
+    return usage;
   }
 
   Result<> run() override {
@@ -189,6 +162,34 @@ class TraceImport final : public Command {
   }
 
  private:
+  std::vector<Option> training_options() {
+    return {
+        {"--ranks-per-tor",
+         &training_.ranks_per_tor,
+         "For aicb and chakra: rank r is on ToR r / N",
+         false,
+         {},
+         {{1, kMaxRanks}}},
+        {"--placement", &placement_, "CSV of rank,tor, in place of --ranks-per-tor"},
+        {"--ranks",
+         &training_.ranks,
+         "The job's number of ranks, if its file does not say",
+         false,
+         {},
+         {{1, kMaxRanks}}},
+        {"--comm-groups", &comm_groups_,
+         "JSON that gives the ranks of each of a chakra trace's process groups"},
+        {"--local-gbps",
+         &local_gbps_,
+         "A rank's speed within its rack; without it, such traffic takes no time",
+         false,
+         {},
+         {{1, 100'000}}},
+        {"--iterations", &iterations_, "Of an aicb workload, one after another", false, {}, {{1, 10'000}}},
+        {"--announce", &training_.announce,
+         "The job sends a notice of each transfer as soon as it knows its start"}};
+  }
+
   std::string input_;
   std::string format_;
   std::string out_;

@@ -62,6 +62,7 @@ std::optional<NodeId> parse_node_name(std::string_view name) {
 
 std::vector<NamedCredential> original_credentials() {
   std::vector<NamedCredential> credentials;
+  credentials.reserve(kFolderCredentials.size());
   for (const Credential kind : kFolderCredentials)
     credentials.push_back({std::string(name_of(kind)), {kind}});
   return credentials;

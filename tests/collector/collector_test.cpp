@@ -108,7 +108,7 @@ TEST_F(Collector, PassesOnEveryRowThatTheLeaderHasBeenSent) {
 }
 
 TEST_F(Collector, SendsOneWholeRowInPlaceOfManyChanges) {
-  for (int change = 1; change <= 200; ++change) report(100 * (1 + change % 3));
+  for (std::int64_t change = 1; change <= 200; ++change) report(100 * (1 + change % 3));
   collector_.wait(10ms);
   EXPECT_THAT(passed_to(kStandby), ElementsAre(300));
 }

@@ -91,6 +91,7 @@ class FastSwitches : public testing::Test {
     std::vector<std::string> all;
     std::vector<CircuitChange> taken;
     switches_.take_changes(kNever, HostId(0), taken);
+    all.reserve(taken.size());
     for (const CircuitChange& change : taken) {
       all.push_back(fmt::format("{}->{} {} at {}", change.circuit.src, change.circuit.dst,
                                 change.up ? "up" : "down", whole_us(change.at - kTraceStart)));

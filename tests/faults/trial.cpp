@@ -199,7 +199,8 @@ class Trial {
   void unblock() {
     const bool resumes = random_.chance(0.3);
     ++coverage_.rare[Rare::kBlockedForFibre];
-    simulator().add({Role::kClient, ++unblocker_}, [this, resumes, id = unblocker_](const Boot&) {
+    ++unblocker_;
+    simulator().add({Role::kClient, unblocker_}, [this, resumes, id = unblocker_](const Boot&) {
       return std::make_unique<Unblocker>(staffing_.controllers, history_, resumes,
                                          RequestId(std::uint64_t{id} << 40U));
     });

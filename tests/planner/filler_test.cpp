@@ -204,6 +204,7 @@ TEST(Fillers, AScheduleMovesThoseThatRelayAFewAtATime) {
   rig.run(100ms);
   rig.planner().set_paused(true);
   std::vector<Rig::Link> wiring;
+  wiring.reserve(32UZ * 16);
   for (int port = 0; port < 32 * 16; ++port)
     wiring.push_back({port / 32, port % 32, (port + 1 + (port / 32)) % 32});
   const std::size_t before = rig.connections();

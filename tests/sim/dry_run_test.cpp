@@ -77,7 +77,7 @@ TEST_F(DryRuns, ItKnowsWhichSwitchesAndHostsAreAway) {
               HasSubstr("does not report"));
 }
 
-Fabric without_rotors() {
+Fabric rotorless_fabric() {
   Fabric fabric = two_of_each_kind();
   fabric.statics.spines = 4;
   fabric.rotors.spines = 0;
@@ -86,7 +86,7 @@ Fabric without_rotors() {
 
 class DryRunsWithoutRotors : public DryRuns {
  protected:
-  DryRunsWithoutRotors() : DryRuns(without_rotors()) {}
+  DryRunsWithoutRotors() : DryRuns(rotorless_fabric()) {}
 };
 
 TEST_F(DryRunsWithoutRotors, AnIdleCircuitThatLeadsNowhereSavesNothing) {

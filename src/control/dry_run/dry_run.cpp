@@ -167,9 +167,10 @@ class DryLeader final : private Proposer {
                           state_.intents().displaces({circuit.spine, circuit.dst, circuit.src}));
       if (asked) progress_at_ = now_;
       if (switches_.reached_by(circuit.spine, circuit.src) == kNoTor) return;
-      const std::int64_t lit = std::ranges::count_if(state_.wiring().spines(), [&](SpineId spine) {
-        return switches_.reached_by(spine, circuit.src) == circuit.dst;
-      });
+      const auto lit =
+          static_cast<std::int64_t>(std::ranges::count_if(state_.wiring().spines(), [&](SpineId spine) {
+            return switches_.reached_by(spine, circuit.src) == circuit.dst;
+          }));
       const Rate rate = std::min(demand_.rate(circuit.src, circuit.dst) / lit, site_.fabric.link);
       const bool carries_back =
           site_.fabric.demand_aware.duplex && demand_.rate(circuit.dst, circuit.src) > Rate();

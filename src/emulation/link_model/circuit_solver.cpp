@@ -42,8 +42,9 @@ CircuitSolver::CircuitSolver(const Fabric& fabric, const IdVector<TorId, SourceQ
 void CircuitSolver::set_outages(const Outages& outages) {
   outages_ = outages;
   const auto works = [&](SpineId spine) { return !outages.down(spine); };
-  rotor_links_ =
-      in_mbps(fabric_.rotor_link() * std::ranges::count_if(fabric_.spines(SpineKind::kRotor), works));
+  const auto rotors =
+      static_cast<std::int64_t>(std::ranges::count_if(fabric_.spines(SpineKind::kRotor), works));
+  rotor_links_ = in_mbps(fabric_.rotor_link() * rotors);
   IdVector<TorId, bool> may_relay(fabric_.tors);
   for (const TorId tor : may_relay.ids())
     may_relay[tor] = !outages.down(tor) && !outages.drains.has({.tor = tor});

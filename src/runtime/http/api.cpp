@@ -342,6 +342,21 @@ Route notice_route(std::shared_ptr<NoticeClient> client, std::string_view method
   return {method, path, Permission::kNotify, kNoticeCost, std::move(parameters), std::move(answer)};
 }
 
+Route revoking(Route route) {
+  route.may_revoke_caller = true;
+  return route;
+}
+
+Route reserving(Route route) {
+  route.access = Permission::kReserve;
+  return route;
+}
+
+Route with_body(Route route) {
+  route.takes_body = true;
+  return route;
+}
+
 }  // namespace
 
 std::vector<Route> api_routes(const Cluster& cluster, const KeptKeyring& keyring,
@@ -374,18 +389,6 @@ std::vector<Route> api_routes(const Cluster& cluster, const KeptKeyring& keyring
   };
   const auto bound = [&](auto answer, auto... arguments) {
     return std::bind_front(answer, std::cref(cluster), idle, arguments...);
-  };
-  const auto revoking = [](Route route) {
-    route.may_revoke_caller = true;
-    return route;
-  };
-  const auto reserving = [](Route route) {
-    route.access = Permission::kReserve;
-    return route;
-  };
-  const auto with_body = [](Route route) {
-    route.takes_body = true;
-    return route;
   };
   const auto keying = [&](std::string_view path, ChangeCredential::Action action,
                           std::vector<std::string_view> parameters) {

@@ -12,7 +12,7 @@ std::size_t Ring::write(std::string_view bytes) {
   const std::size_t count = std::min(bytes.size(), kCapacity - held);
   const std::size_t offset = own_offset();
   const std::size_t before_end = std::min(count, kCapacity - offset);
-  std::copy_n(bytes.data(), before_end, ring.bytes.data() + offset);
+  std::copy_n(bytes.begin(), before_end, ring.bytes.data() + offset);
   std::copy_n(bytes.data() + before_end, count - before_end, ring.bytes.data());
   ring.wants_room.store(count < bytes.size() ? 1 : 0, std::memory_order_relaxed);
   ring.written = own_count_ += count;

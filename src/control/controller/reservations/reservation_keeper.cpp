@@ -93,7 +93,8 @@ std::optional<OperatorReply> ReservationKeeper::outcome(Time now, const Operator
   if (own->request != request.id && own->pairs != asked.pairs)
     return replaced("a later request has reserved other pairs for the job");
   for (std::size_t left = own->circuits.size(); left > 0; --left, ++cursor) {
-    if (!view_.switches.lit(own->circuits[cursor %= own->circuits.size()])) return std::nullopt;
+    cursor %= own->circuits.size();
+    if (!view_.switches.lit(own->circuits[cursor])) return std::nullopt;
   }
   return OperatorReply{.reservations = {view_of(now, *own, true)}};
 }
