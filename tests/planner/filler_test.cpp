@@ -120,6 +120,29 @@ TEST(Fillers, YieldAtOnceToANeedOrAGuessAndTheirOtherEndsAreLitAgain) {
   EXPECT_EQ(circuits_in_all(rig), 32 * 8);
 }
 
+TEST(Fillers, OfAFullSideGiveWayToLightPairsOneAtATime) {
+  Fabric fabric = with_few_statics(64, 8);
+  fabric.planner.fill_from_percent = 0;
+  Rig rig(fabric);
+  rig.run(100ms);
+  std::vector<int> peers;
+  for (int dst = 1; dst < 64 && peers.size() < 16; ++dst) {
+    if (rig.circuits(0, dst) == 0) peers.push_back(dst);
+  }
+  rig.report({TorId(0), kSpreadThatNeedsRelays * 2});
+  rig.run(5ms);
+  for (const int dst : peers) rig.demand(0, dst, gbps(30));
+  const auto served = [&] {
+    return std::ranges::count_if(peers, [&](int dst) { return rig.circuits(0, dst) > 0; });
+  };
+  for (int dark_times = 1; dark_times < 8; ++dark_times) {
+    rig.run(fabric.demand_aware.reconfiguration);
+    EXPECT_LE(served(), dark_times);
+  }
+  rig.run(200ms);
+  EXPECT_EQ(served(), 8);
+}
+
 TEST(Fillers, OutlastALullButGoForNewNeedsOnceTheLoadHasStayedAway) {
   Rig rig(with_few_statics(32, 8));
   spread_from_all(rig, kSpreadThatNeedsRelays);

@@ -7,6 +7,15 @@ namespace {
 constexpr std::int64_t kTimesOverForRelays = 3;
 constexpr std::int64_t kRelayedFromPercent = 90;
 
+// Dark, or emptied so lately that no filler has had its turn there.
+bool has_moving_port(const Board& board, Side side) {
+  const PortTable& ports = board.ports();
+  bool moving = (ports.empty(side) & ports.spare(side) & ~ports.cheaper_than(side, kFreed)) != 0;
+  for_each_spine(ports.cheaper_than(side, kLocked) & ~ports.empty(side),
+                 [&](Spine spine) { moving = moving || !board.lit(*ports.holder(side, spine)); });
+  return moving;
+}
+
 }  // namespace
 
 void RelayedLoads::for_each_peer(Side side, const auto& visit) const {
@@ -68,6 +77,17 @@ Rate RelayedLoads::room_of(TorPair pair, SpineSet spines) const {
             ~conditions.failed[sender(pair.src)] & ~conditions.failed[receiver(pair.dst)];
   return std::max(board_.fabric().link * count(spines) - board_.row(pair.src).find(pair.dst).demand().mean(),
                   Rate());
+}
+
+bool waits_for_relays(const Board& board, const Bars& bars, Need need, std::span<const CrossConnect> move) {
+  if (!bars.any_short() || need.worth >= board.threshold() || is_guess(need.worth)) return false;
+  const auto cannot_spare = [&](Side side) { return bars.is_short(side) && has_moving_port(board, side); };
+  return std::ranges::any_of(move, [&](CrossConnect circuit) {
+    return std::ranges::any_of(board.ports().at_ports_of(circuit), [&](CrossConnect old) {
+      return board.lit(old) && board.ports().spines_of(old.pair()) == only(old.spine) &&
+             (cannot_spare(sender(old.src)) || cannot_spare(receiver(old.dst)));
+    });
+  });
 }
 
 }  // namespace heliostat::planning

@@ -32,4 +32,10 @@ class RelayedLoads {
   const PairPaths& pairs_;
 };
 
+// Whether a light pair's move would displace the only circuit between two ToRs, which relays for a side that
+// is short of room, while another port of that side is still moving. The new circuit is of little more use
+// than the old, and the side loses a whole link for the dark time. See journal/relays-over-circuits.md.
+[[nodiscard]] bool waits_for_relays(const Board& board, const Bars& bars, Need need,
+                                    std::span<const CrossConnect> move);
+
 }  // namespace heliostat::planning

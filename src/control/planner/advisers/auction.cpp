@@ -1,5 +1,7 @@
 #include "control/planner/advisers/auction.h"
 
+#include "control/planner/relayed_loads.h"
+
 namespace heliostat::planning {
 namespace {
 
@@ -100,7 +102,8 @@ inline bool Auction::fit(Need need, Effort& effort) {
     return true;
   }
   if (board_.conditions().stale(need.pair) || ledger_.wait_to_connect(need.pair) > 0s ||
-      ledger_.must_spare_idle(need))
+      ledger_.must_spare_idle(need) ||
+      waits_for_relays(board_, ledger_.bars(), need, {{{spine, need.pair.src, need.pair.dst}}}))
     return false;
   ++effort.work;
   const Worth worth = ledger_.lack(need.pair);
@@ -223,6 +226,10 @@ bool Auction::make(const Proposal& proposal, Need need, Time since, Effort& effo
   }
   const Move whole = board_.with_fibres(proposal.move);
   const std::span move(whole.data(), whole.size());
+  if (waits_for_relays(board_, ledger_.bars(), need, move)) {
+    look_again(next_multiple(effort.now, board_.flight_time()), need.pair);
+    return false;
+  }
   const bool admitted = staging_.admit(effort.now, move, since, Mover::kPolicy);
   effort.work += staging_.take_work();
   if (!admitted) {
@@ -270,6 +277,8 @@ std::string Auction::why_waiting(Time now, TorPair pair) const {
   const Duration wait = proven_at(now, *proposal, need, ledger_.since(pair)) - now;
   if (wait > 0s)
     return fmt::format("The need is new, and must last {:.1f} ms more to rule out a burst.", in_ms(wait));
+  if (waits_for_relays(board_, ledger_.bars(), need, {proposal->move.data(), proposal->move.size()}))
+    return "The circuits on its ports relay traffic that has no other way, so they move one at a time.";
   if (is_guess(proposal->cost)) return "Ports are free, and the next stage will connect them.";
   return "The move takes busy circuits dark, and waits until staging has room for their traffic.";
 }

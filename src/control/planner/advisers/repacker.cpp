@@ -1,5 +1,7 @@
 #include "control/planner/advisers/repacker.h"
 
+#include "control/planner/relayed_loads.h"
+
 namespace heliostat::planning {
 namespace {
 
@@ -89,7 +91,9 @@ void Repacker::make(Move move, Need need, Time since, Mover mover, Effort& effor
   move = board_.with_fibres(move);
   const std::span circuits(move.data(), move.size());
   effort.work += kWorkPerCircuit * std::ssize(move);
-  if (!staging_.admit(effort.now, circuits, since, mover)) return;
+  if (waits_for_relays(board_, ledger_.bars(), need, circuits) ||
+      !staging_.admit(effort.now, circuits, since, mover))
+    return;
   board_.connect(circuits, need);
   effort.urgent = true;
   if (left) add(*left, since, effort.now + board_.flight_time());
