@@ -142,4 +142,31 @@ std::vector<TraceRow> draw_traffic(Random& random, const Fabric& fabric) {
   return rows;
 }
 
+void add_overloads(Random& random, const Fabric& fabric, std::vector<TraceRow>& rows) {
+  constexpr Duration kSpell = 60ms;
+  for (Duration start = 0ms; start + kSpell <= kHealing - kTrafficStarts; start += kSpell) {
+    const TorId hub(random.below(fabric.tors));
+    const bool inward = random.chance(0.5);
+    const Duration duration = random.chance(0.3) ? 0ms : kSpell;
+    const Bytes bytes = fabric.fallback_rate() * random.between(100, 160) / 100 * kSpell;
+    const auto add = [&](TorId src, TorId dst, Bytes part) {
+      rows.push_back({.start = start,
+                      .duration = duration,
+                      .bytes = part,
+                      .line = rows.size() + 2,
+                      .src = src,
+                      .dst = dst});
+    };
+    if (!inward && random.chance(0.4)) {
+      add(hub, kAllTors, bytes);
+      continue;
+    }
+    const std::int64_t peers = random.between(1, static_cast<std::int64_t>(fabric.tors) - 1);
+    for (std::int64_t distance = 1; distance <= peers; ++distance) {
+      const TorId peer((hub.value + distance) % fabric.tors);
+      add(inward ? peer : hub, inward ? hub : peer, bytes / peers);
+    }
+  }
+}
+
 }  // namespace heliostat::faults

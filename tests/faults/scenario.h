@@ -34,6 +34,8 @@ Staffing draw_staffing(Random& random, bool outgrows, Fabric& fabric);
 Layout draw_layout(Random& random, const Fabric& fabric);
 // Hot spots that come and go, over a background of spread traffic and flows.
 std::vector<TraceRow> draw_traffic(Random& random, const Fabric& fabric);
+// Adds spells in which one ToR sends, or is sent, more than it can carry without other pairs' circuits.
+void add_overloads(Random& random, const Fabric& fabric, std::vector<TraceRow>& rows);
 
 // Two different ToRs.
 std::pair<TorId, TorId> draw_pair(Random& random, const Fabric& fabric);

@@ -10,6 +10,7 @@
 #include "faults/checks/majority_check.h"
 #include "faults/checks/prepare_check.h"
 #include "faults/checks/reachability_check.h"
+#include "faults/checks/relay_check.h"
 #include "faults/clients.h"
 #include "faults/forcer.h"
 #include "faults/narrator.h"
@@ -49,6 +50,7 @@ enum class TrialKind : std::uint8_t {
   kPacketNetwork,
   kBadLinks,
   kBadPorts,
+  kRelays,
   kSpares
 };
 
@@ -69,11 +71,12 @@ class Trial {
         prepares_(site, history_, devices, coverage),
         majority_(cluster_, log_, history_, coverage),
         bytes_(site.layout, coverage),
+        relays_(coverage),
         convergence_(log_, history_, coverage),
         nemesis_(cluster_, log_, random, coverage, kHealAt) {
     for (Witness* witness : std::initializer_list<Witness*>{&times_, &history_, &log_, &circuits_, &epochs_,
                                                             &equipment_, &prepares_, &majority_, &devices_,
-                                                            &bytes_, &convergence_, &nemesis_})
+                                                            &bytes_, &relays_, &convergence_, &nemesis_})
       witnesses_.join(*witness);
     devices.watch(site, history_, times_, kHealAt);
     if (staffing.outgrows) nemesis_.hunt_earlier_memberships();
@@ -94,12 +97,9 @@ class Trial {
     if (kind == TrialKind::kBadLinks) nemesis_.spoil_leaders_links();
     run_until(kHealAt + Inspector::kPeriod / 2);
     await([&] { return unsettled(); });
-    operator_->apply_last_schedule();
-    await([&] {
-      const std::string difference = unsettled();
-      operator_->yield_to_late_pins();
-      return operator_->last_outcome() == Outcome::kDone ? difference : "a new schedule is not done";
-    });
+    do {
+      await_new_schedule();
+    } while (operator_->last_outcome() != Outcome::kDone);
     bytes_.count_drop_causes();
     count_notes();
     coverage_.rare[Rare::kReservationDisplaced] += history_.reservations().displaced();
@@ -133,6 +133,7 @@ class Trial {
   void add_clients(TrialKind kind) {
     std::vector<TraceRow> traffic = draw_traffic(random_, site_.fabric);
     if (kind == TrialKind::kLooksAhead) add_training(traffic);
+    if (kind == TrialKind::kRelays) add_overloads(random_, site_.fabric, traffic);
     const Trace trace = Trace::from_rows(traffic, site_.fabric.tors).value();
     for (const HostId host : site_.layout.all_hosts()) {
       cluster_.add_watched(feeder_of(host), [this, trace, host](const Boot& boot) {
@@ -196,8 +197,23 @@ class Trial {
     if (unblocking) simulator().kill({Role::kClient, unblocker_});
   }
 
+  // Resuming is a later request, which lets the planner undo a schedule that paused it, as by lighting a
+  // filler on a port that it emptied. Another schedule must then be done.
+  void await_new_schedule() {
+    resumed_ = false;
+    operator_->apply_last_schedule();
+    await([&] {
+      const std::string difference = unsettled();
+      operator_->yield_to_late_pins();
+      const auto outcome = operator_->last_outcome();
+      return outcome == Outcome::kDone || (resumed_ && outcome == Outcome::kReplaced)
+                 ? difference
+                 : "a new schedule is not done";
+    });
+  }
+
   void unblock() {
-    const bool resumes = random_.chance(0.3);
+    const bool resumes = resumed_ = random_.chance(0.3);
     ++coverage_.rare[Rare::kBlockedForFibre];
     ++unblocker_;
     simulator().add({Role::kClient, unblocker_}, [this, resumes, id = unblocker_](const Boot&) {
@@ -247,12 +263,14 @@ class Trial {
   PrepareCheck prepares_;
   MajorityCheck majority_;
   ByteCheck bytes_;
+  RelayCheck relays_;
   ConvergenceCheck convergence_;
   Nemesis nemesis_;
   std::optional<Forcer> forcer_;
   Narrator narrator_;
   std::vector<const Feeder*> feeders_;
   Operator* operator_ = nullptr;
+  bool resumed_ = false;
   std::uint32_t unblocker_ = 700;  // The number of the last such client.
 };
 
@@ -260,11 +278,14 @@ class Trial {
 Result<std::uint64_t> run_once(std::uint64_t seed, TrialKind kind, bool verbose, Coverage& coverage) {
   Random random(seed);
   Fabric fabric = draw_fabric(random);
+  if (kind == TrialKind::kRelays && random.chance(0.25)) draw_packet_network(random, fabric);
   if (kind == TrialKind::kManySpines) fabric.demand_aware.spines = random.between(65, kMaxDemandAwareSpines);
   if (kind == TrialKind::kEquipment || kind == TrialKind::kManySpines ||
-      ((kind == TrialKind::kReservations || kind == TrialKind::kBadPorts) && random.chance(0.5)))
+      ((kind == TrialKind::kReservations || kind == TrialKind::kBadPorts || kind == TrialKind::kRelays) &&
+       random.chance(0.5)))
     draw_equipment(random, fabric);
   if (kind == TrialKind::kPacketNetwork) draw_packet_network(random, fabric);
+  if (kind == TrialKind::kRelays && random.chance(0.5)) fabric.planner.fill_from_percent = 0;
   if (kind == TrialKind::kSpares) fabric.consensus.replace_after = 1ms * random.between(10, 100);
   Staffing staffing = draw_staffing(random, kind == TrialKind::kOutgrows, fabric);
   staffing.forced = kind == TrialKind::kForced;
@@ -312,6 +333,10 @@ std::string run_seed(std::uint64_t seed, bool verbose, Coverage& coverage) {
   if (broken.empty() && seed % (2 * kForceEvery) == 4) {
     broken = run_trial(seed, TrialKind::kBadPorts, verbose, coverage);
     if (!broken.empty()) return broken + ", in the seed's trial of bad ports";
+  }
+  if (broken.empty() && seed % (2 * kForceEvery) == 12) {
+    broken = run_trial(seed, TrialKind::kRelays, verbose, coverage);
+    if (!broken.empty()) return broken + ", in the seed's trial of relays";
   }
   if (broken.empty() && seed % kForceEvery == 6) {
     broken = run_trial(seed, TrialKind::kReservations, verbose, coverage);

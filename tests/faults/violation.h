@@ -17,6 +17,7 @@ enum class Check : std::uint8_t {
   kReachability,
   kNoMajority,
   kBytes,
+  kRelays,
   kReplay,
   kConvergence,
   kRestore,
@@ -24,10 +25,10 @@ enum class Check : std::uint8_t {
   kWire
 };
 constexpr auto enum_names(Check) {
-  return std::to_array<std::string_view>({"promise 1, circuits", "promise 2, epochs", "promise 2, prepares",
-                                          "equipment", "promise 2, log", "promise 3, reachability",
-                                          "promise 4, no majority", "promise 5, bytes", "promise 5, replay",
-                                          "convergence", "restore", "requests", "wire format"});
+  return std::to_array<std::string_view>(
+      {"promise 1, circuits", "promise 2, epochs", "promise 2, prepares", "equipment", "promise 2, log",
+       "promise 3, reachability", "promise 4, no majority", "promise 5, bytes", "relays", "promise 5, replay",
+       "convergence", "restore", "requests", "wire format"});
 }
 
 // Ends the seed.

@@ -74,6 +74,7 @@ void Dispatcher::send_on_route(TorId src, const CircuitRoute& route, Cargo cargo
            (outages.down(relay) || outages.drains.has({.tor = relay}));
   };
   const bool open = !is_out(route.first) && !is_out(route.last) && !outages.down(route.receiver);
+  cargo.src = src;
   cargo.receiver = route.receiver;
   cargo.dst = open ? route.last : route.receiver;
   if (open && route.first != src) return cross_circuit(src, route.first, cargo);
