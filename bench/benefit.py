@@ -3,7 +3,8 @@
 
 A case is TRAFFIC[,KEY=VALUE...]. TRAFFIC is a shape of `heliostat trace generate`, or the path of a trace.
 A key that starts with -- goes to the generator, and `max-completion-ms` to `heliostat capacity`. `notices` is the path
-of a trace's notices, or `on` for those that the generator writes. Any other key is a fabric setting.
+of a trace's notices, or `on` for those that the generator writes. With `ramp-ms`, the streams of time 0 first
+rise to their rates over that time, so the first dark time is not the limit. Any other key is a fabric setting.
 With no cases it runs the built-in ones; `all` stands for those among others.
 
     bench/benefit.py --tors 512
@@ -11,6 +12,7 @@ With no cases it runs the built-in ones; `all` stands for those among others.
 """
 
 import argparse
+import csv
 import json
 import re
 import shlex
@@ -46,6 +48,22 @@ def completion(summary: dict[str, Any]) -> str:
     return " / ".join(str(flows[f"{name}_ms"]) for name in ("p50", "p99", "max")) if flows["count"] else "no flows"
 
 
+def add_ramp(trace: Path, ramp_ms: float, out: Path) -> Path:
+    steps = 10
+    step_us = round(ramp_ms * 1000 / steps)
+    rows = list(csv.DictReader(trace.read_text().splitlines()))
+    first = [row for row in rows if int(row["start_us"]) == 0 < int(row["duration_us"])]
+    with out.open("w") as file:
+        writer = csv.DictWriter(file, list(rows[0]))
+        writer.writeheader()
+        for step in range(steps):
+            for row in first:
+                size = int(row["bytes"]) * step_us * (step + 1) // (int(row["duration_us"]) * steps)
+                writer.writerow({**row, "start_us": step * step_us, "duration_us": step_us, "bytes": max(size, 1)})
+        writer.writerows({**row, "start_us": int(row["start_us"]) + steps * step_us} for row in rows)
+    return out
+
+
 def measure(options: argparse.Namespace, case: str, folder: Path) -> list[str]:
     traffic, *pairs = case.split(",")
     settings = dict(pair.split("=", 1) for pair in pairs if not pair.startswith("--"))
@@ -61,6 +79,8 @@ def measure(options: argparse.Namespace, case: str, folder: Path) -> list[str]:
         heliostat(options, "trace", "generate", traffic, "--tors", settings.setdefault("tors", options.tors),
                   "--seconds", options.seconds, "--seed", options.seed, "--out", trace, *notices,
                   *(pair for pair in pairs if pair.startswith("--")))
+    if "ramp-ms" in settings:
+        trace = add_ramp(trace, float(settings.pop("ramp-ms")), folder / "ramped.csv")
     for name, (rotors, demand_aware) in SPLITS.items():
         spines = {"rotor.spines": rotors, "demand_aware.spines": demand_aware}
         lines = (f"{key} = {value}\n" for key, value in (settings | spines).items())

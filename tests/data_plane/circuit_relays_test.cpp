@@ -173,6 +173,21 @@ TEST(CircuitRelays, FlowsFinishAsSoonAsAllLinksAllow) {
   }
 }
 
+TEST(CircuitRelays, AFirstHopTakesTheLastRoomOfAReceiverThatHasNoCircuit) {
+  Relaying test(25, 0, 2);
+  test.fan(false, 2, test.fabric.fallback_rate() * 3 / 2);
+  test.expect_carried();
+}
+
+TEST(CircuitRelays, AFlowThatWaitsForItsReceiverTakesNoFirstHop) {
+  Relaying test(25, 0, 4);
+  test.fan(false, 0, Rate());
+  for (const int src : {0, 2}) test.rows.push_back(flow(src, 1, test.fabric.fallback_rate() * kRelaySpan));
+  EXPECT_EQ(test.run()->delivered(Path::kCircuitRelayed), Bytes());
+  const packet::Outcome packets = test.in_packets();
+  EXPECT_LT(ratio(packets.delivered[Path::kCircuitRelayed], packets.accepted), 0.01);
+}
+
 TEST(CircuitRelays, ACircuitsOwnPairGoesFirst) {
   for (const bool of_flows : {false, true}) {
     Relaying test(25, 0, 4);

@@ -53,11 +53,14 @@ void Network::wake_for(TorId id, TorId dst) {
 
 bool Network::wants_first_hop(TorId src, TorId dst) const {
   const Station& station = stations_[src];
-  return relays_ && (station.tor.all_behind() || station.direct[dst].lossy_until > events_.now());
+  return relays_ && (station.tor.all_behind(dst) || station.direct[dst].lossy_until > events_.now());
 }
 
 bool Network::wants_last_hop(TorId dst) const {
-  return relays_ && stations_[dst].crowded_until > events_.now() && !stations_[dst].circuit_sources.empty();
+  RoundRobin::Cursor any = 0;
+  return relays_ && stations_[dst].crowded_until > events_.now() &&
+         stations_[dst].circuit_sources.offer(
+             any, [&](std::size_t src) { return stations_[TorId(src)].tor.offers_last_hop(dst); });
 }
 
 std::int64_t Network::last_hops_into(TorId dst) const {
@@ -252,7 +255,9 @@ std::optional<Packet> Network::next_for_circuit(TorId id, Uplink& uplink) {
   if (packet) packet->last_hop = true;
   if (packet || !relay.rotors_have_room()) return packet;
   return tor(id).next_for_first_hop(tor(id).wanting_relays(), uplink.cursor, [&](TorId dst) {
-    return dst != uplink.peer && wants_first_hop(id, dst) ? way_into(id, dst) : Way::kNone;
+    // Another ToR's rotors are no help if they lead to the same full downlinks.
+    const bool helps = stations_[dst].crowded_until <= events_.now() || wants_last_hop(dst);
+    return dst != uplink.peer && helps && wants_first_hop(id, dst) ? way_into(id, dst) : Way::kNone;
   });
 }
 

@@ -51,9 +51,13 @@ void Tor::add_crossed(const Packet& packet) {
   review(packet.dst);
 }
 
-bool Tor::all_behind() const {
-  return excess_ > rotors_in_slot_ + statics_in_slot_ + core_in_slot_ || held() > buffer_size_ * 3 / 4 ||
-         !far_behind_.empty();
+// Flows at the servers may be waiting for their receiver or their servers' links, where a relay gains
+// nothing. They wait for uplinks only if their packets pile up here.
+bool Tor::all_behind(TorId dst) const {
+  const Bytes in_slot = rotors_in_slot_ + statics_in_slot_ + core_in_slot_;
+  const bool piles_up = held() > std::min(in_slot, buffer_size_ * 3 / 8) ||
+                        pairs_[dst].flows.bytes() > kFlowBytesPerPair * 3 / 4;
+  return (excess_ > in_slot && piles_up) || held() > buffer_size_ * 3 / 4 || !far_behind_.empty();
 }
 
 bool Tor::nearly_full(Crowd transit) const { return transit.queued > rotor_in_slot_ * (kTransitSlots - 1); }

@@ -59,8 +59,8 @@ class Tor {
     return want_static_.contains(dst.value) || (rotors_behind() && wants_relays(dst));
   }
 
-  // Whether so much waits that all paths but other pairs' circuits are behind.
-  [[nodiscard]] bool all_behind() const;
+  // Whether so much waits that all paths to `dst` but other pairs' circuits are behind.
+  [[nodiscard]] bool all_behind(TorId dst) const;
   [[nodiscard]] bool rotors_have_room() const {
     return excess_ < rotors_in_slot_ / 4 && want_static_.empty();
   }
