@@ -107,6 +107,14 @@ def test_imported_flows_keep_to_their_servers_links_in_both_engines(heliostat, t
     assert [median["rate"], median["packet"]] == pytest.approx([24_000, 24_000], rel=0.01)
 
 
+def test_relays_drop_nothing_of_a_ring_that_fits_without_them(heliostat, tmp_path):
+    (tmp_path / "f.toml").write_text("tors = 16\nstatic.spines = 2\nrotor.spines = 4\ndemand_aware.spines = 4\n")
+    rows = (f"0,{src},{(src + 1) % 16},8675000000,200000\n" for src in range(16))
+    (tmp_path / "t.csv").write_text(HEADER + "".join(rows))
+    done = heliostat("rehearse", "--trace", "t.csv", "--out", "r", "--fabric", "f.toml", "--json")
+    assert not any(json.loads(done.stdout)["bytes"]["dropped"].values())
+
+
 def test_a_run_with_failing_ports_is_refused(heliostat, tmp_path):
     (tmp_path / "f.toml").write_text("[demand_aware]\nport_failure_period_ms = 100\n")
     rehearse(heliostat, tmp_path, [stream(0, 1, 2, 80, 40)], "--fabric", "f.toml")

@@ -157,6 +157,13 @@ void CircuitSolver::relieve_sources(bool elastic, float margin) {
       std::ranges::stable_partition(asks_, [](const Ask& ask) { return ask.dst != kAllTors; });
   room_.place(CircuitRoom::Kind::kTwoCircuits, std::span(asks_.begin(), spread.begin()));
   place_spread(spread);
+  // A way over rotors can overfill a relay, which a backlog that is leaving anyway is not worth.
+  for (Ask& ask : elastic ? std::span<Ask>() : asks_) {
+    const PairRates& demand = demands_[ask.src][ask.queue];
+    if (demand.over_circuits + demand.statics.lost == 0 &&
+        sources_[ask.src].arriving(ask.queue) < demand.sent())
+      ask.wanted = 0;
+  }
   // The second call turns to circuits at the ends whose rotors the first has filled.
   for (int call = 0; call < 2; ++call) room_.place(CircuitRoom::Kind::kWithRotors, asks_);
 }

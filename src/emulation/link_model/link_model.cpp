@@ -222,11 +222,11 @@ std::size_t LinkModel::solve_with_circuits(Duration span) {
   Duration ahead = circuits_.involved().empty() ? span : kUntilQueuesAreFull;
   circuits_.forget();
   std::size_t work = solve_always_on(ahead);
-  const bool filling = losses_change_within(kUntilQueuesAreFull);
-  short_of_room_ = filling || circuits_.needed();
+  const bool needed = circuits_.needed();
+  short_of_room_ = needed || losses_change_within(kUntilQueuesAreFull);
   const bool relays = short_of_room_ && circuits_.gather();
   if (relays) {
-    if (filling) work += solve_always_on(ahead = kUntilQueuesAreFull);
+    if (!needed && ahead == span) work += solve_always_on(ahead = kUntilQueuesAreFull);
     for (int round = 0; round < kMostDiversions && circuits_.divert(round); ++round)
       work += solve_always_on(ahead = kUntilQueuesAreFull);
   }
