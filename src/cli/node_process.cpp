@@ -151,6 +151,7 @@ Result<> run_threaded_host(const Cluster& cluster, NodeId id, const std::filesys
       make_threaded_host(cluster, HostId(id.index), boot, data_folder, *runtime, {cores.loop, all_cores}));
   set_urgency(Urgency::kBulk);
   runtime->post([&] { runtime->keep_to({cores.bulk, all_cores}); });
+  runtime->moderate(bulk_wakeup_period(cluster));
   HELIO_TRY(drive(cluster, id, *runtime, *node));
   flush_log();
   return {};

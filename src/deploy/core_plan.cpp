@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "drivers/gnmi/devices_file.h"
+#include "protocol/report_routes.h"
 
 namespace heliostat {
 namespace {
@@ -12,8 +13,10 @@ constexpr std::size_t kTorsPerHost = 1024;
 constexpr std::size_t kMostCoresPerHost = 6;
 constexpr std::size_t kLeastSharedCores = 16;
 constexpr Duration kWakeupPeriod = 250us;
-constexpr std::size_t kBulkPercent = 40;  // Of the shared cores.
-constexpr std::size_t kLogCores = 2;      // Out of those.
+constexpr Duration kBulkWakeupPeriod = 1ms;
+constexpr std::size_t kBulkPercent = 48;  // Of the shared cores.
+constexpr std::size_t kBulkPercentWithDevices = 40;
+constexpr std::size_t kLogCores = 2;  // Out of those.
 
 bool is_large_and_all_here(const Cluster& cluster) {
   return cluster.site->layout.hosts >= kLeastHosts &&
@@ -33,8 +36,8 @@ Layout live_layout(std::size_t tors) {
 }
 
 // In order: a pool for what no retarget waits for; one for the logs; a core for each replica; one for the
-// leader's planner; and the rest for the agents. Each ToR host's has a core to itself, if that leaves half of
-// those for switches.
+// leader's planner; and the rest for the agents. Each ToR host's has a core to itself, if that leaves a third
+// of those for switches.
 CoreShare cores_for(const Cluster& cluster, NodeId node, std::span<const int> cores) {
   const Fabric& fabric = cluster.site->fabric;
   const std::size_t hosts = cluster.site->layout.hosts;
@@ -47,7 +50,9 @@ CoreShare cores_for(const Cluster& cluster, NodeId node, std::span<const int> co
     const std::span<const int> part = cores.subspan(first, count);
     return std::vector(part.begin(), part.end());
   };
-  const std::size_t bulk = (cores.size() - replicas - 1) * kBulkPercent / 100;
+  const bool devices = has_devices(cluster.folder);
+  const std::size_t bulk =
+      (cores.size() - replicas - 1) * (devices ? kBulkPercentWithDevices : kBulkPercent) / 100;
   const std::size_t first_agent = bulk + replicas + 1;
   const std::size_t agents = cores.size() - first_agent;
   CoreShare share{.loop = range(0, bulk - kLogCores), .bulk = range(0, bulk - kLogCores)};
@@ -58,13 +63,13 @@ CoreShare cores_for(const Cluster& cluster, NodeId node, std::span<const int> co
   } else if (node.role == Role::kTor) {
     share.loop = range(first_agent + (node.index % agents));
   } else if (is_switch_agent(fabric, node)) {
-    const std::size_t taken = 2 * hosts <= agents ? hosts : 0;
+    const std::size_t taken = 3 * hosts <= 2 * agents ? hosts : 0;
     const std::size_t rank = node.index - fabric.first_spine(SpineKind::kDemandAware);
     // The first spines have the most moves, so they share their cores with the last.
     const std::size_t there_and_back = 2 * (agents - taken);
     const std::size_t place = rank % there_and_back;
     share.loop = range(first_agent + taken + std::min(place, there_and_back - 1 - place));
-    if (has_devices(cluster.folder)) {
+    if (devices) {
       // Speaking gNMI triples a spine's work, so each gets a core.
       share.loop = share.bulk = range(first_agent + ((hosts + rank) % agents));
     }
@@ -76,7 +81,14 @@ CoreShare cores_for(const Cluster& cluster, NodeId node, std::span<const int> co
 Duration wakeup_period(const Cluster& cluster, NodeId node) {
   const Fabric& fabric = cluster.site->fabric;
   const bool is_agent = node.role == Role::kTor || is_switch_agent(fabric, node);
-  return is_agent && is_large_and_all_here(cluster) ? kWakeupPeriod : 0s;
+  if (is_agent) return is_large_and_all_here(cluster) ? kWakeupPeriod : 0s;
+  const bool is_bypassed = node.role == Role::kCollector && reports_to_leader(*cluster.site) &&
+                           fabric.control.urgent_reports && !fabric.planner.plans_in_rounds();
+  return node.role == Role::kSwitch || is_bypassed ? bulk_wakeup_period(cluster) : 0s;
+}
+
+Duration bulk_wakeup_period(const Cluster& cluster) {
+  return is_large_and_all_here(cluster) ? kBulkWakeupPeriod : 0s;
 }
 
 std::size_t working_bytes(const Site& site, NodeId node) {

@@ -25,9 +25,11 @@ struct CoreShare {
 // cluster gains nothing, and would crowd others that made the same choice.
 CoreShare cores_for(const Cluster& cluster, NodeId node, std::span<const int> cores);
 
-// For EventLoop::moderate(). Zero unless the node is an agent in a large cluster on one machine, where each
+// For EventLoop::moderate(). Zero except in a large cluster on one machine, where each
 // stage makes every switch and every host write to each other.
 Duration wakeup_period(const Cluster& cluster, NodeId node);
+// The same for a loop that no retarget waits for.
+Duration bulk_wakeup_period(const Cluster& cluster);
 // How far the heap of a node's loop grows in its first bursts. Zero if no retarget waits for the node.
 std::size_t working_bytes(const Site& site, NodeId node);
 

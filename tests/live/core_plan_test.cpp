@@ -28,20 +28,20 @@ CoreShare plan(std::size_t tors, std::size_t core_count, NodeId node, std::strin
 
 TEST(CorePlan, KeepsWhatNoRetargetWaitsForToOnePool) {
   const std::vector<int> pool = plan(4096, 32, node_of(HostId(3))).bulk;
-  EXPECT_THAT(pool, ElementsAre(100, 101, 102, 103, 104, 105, 106, 107));
+  EXPECT_THAT(pool, ElementsAre(100, 101, 102, 103, 104, 105, 106, 107, 108, 109));
   for (const NodeId node : {node_of(SpineId(47)), NodeId{Role::kCollector, 1}, NodeId{Role::kClient}})
     EXPECT_EQ(plan(4096, 32, node).loop, pool);
 }
 
 TEST(CorePlan, GivesReplicasAndThePlannerACoreEachAndAgentsTheRest) {
-  EXPECT_THAT(plan(4096, 32, node_of(ReplicaId(0))).loop, ElementsAre(110));
-  EXPECT_THAT(plan(4096, 32, node_of(ReplicaId(6))).helpers, ElementsAre(108, 109));
-  EXPECT_THAT(plan(4096, 32, node_of(ReplicaId(4))).planner, ElementsAre(115));
-  EXPECT_THAT(plan(4096, 32, node_of(HostId(0))).loop, ElementsAre(116));
-  EXPECT_THAT(plan(4096, 32, node_of(SpineId(48))).loop, ElementsAre(124));
-  EXPECT_THAT(plan(16384, 32, node_of(SpineId(48))).loop, ElementsAre(116));
-  EXPECT_THAT(plan(4096, 32, node_of(SpineId(55))).loop, ElementsAre(131));
-  EXPECT_THAT(plan(4096, 32, node_of(SpineId(63))).loop, ElementsAre(124));
+  EXPECT_THAT(plan(4096, 32, node_of(ReplicaId(0))).loop, ElementsAre(112));
+  EXPECT_THAT(plan(4096, 32, node_of(ReplicaId(6))).helpers, ElementsAre(110, 111));
+  EXPECT_THAT(plan(4096, 32, node_of(ReplicaId(4))).planner, ElementsAre(117));
+  EXPECT_THAT(plan(4096, 32, node_of(HostId(0))).loop, ElementsAre(118));
+  EXPECT_THAT(plan(4096, 32, node_of(SpineId(48))).loop, ElementsAre(126));
+  EXPECT_THAT(plan(16384, 32, node_of(SpineId(48))).loop, ElementsAre(118));
+  EXPECT_THAT(plan(4096, 32, node_of(SpineId(53))).loop, ElementsAre(131));
+  EXPECT_THAT(plan(4096, 32, node_of(SpineId(59))).loop, ElementsAre(126));
 }
 
 using CorePlanWithDevices = FolderTest;
@@ -67,15 +67,26 @@ TEST(CorePlan, LeavesOtherClustersToTheScheduler) {
   EXPECT_THAT(plan(4096, 32, node_of(HostId(0)), "rack-1.example").loop, IsEmpty());
 }
 
-TEST(CorePlan, OnlyAgentsOfALargeClusterOnOneMachineModerateTheirWakeups) {
+TEST(CorePlan, OnlyALargeClusterOnOneMachineModeratesItsWakeups) {
   const auto period = [](std::size_t tors, NodeId node, std::string_view host = kLoopback) {
     return wakeup_period(cluster_with(tors, node, host), node);
   };
   EXPECT_GT(period(4096, node_of(HostId(0))), 0s);
   EXPECT_GT(period(4096, node_of(SpineId(48))), 0s);
+  EXPECT_GT(period(4096, node_of(SpineId(47))), period(4096, node_of(SpineId(48))));
+  EXPECT_GT(period(4096, {Role::kCollector, 0}), period(4096, node_of(HostId(0))));
   EXPECT_EQ(period(4096, node_of(ReplicaId(0))), 0s);
   EXPECT_EQ(period(256, node_of(HostId(0))), 0s);
   EXPECT_EQ(period(4096, node_of(SpineId(48)), "rack-1.example"), 0s);
+}
+
+TEST(CorePlan, CollectorsThatCarryUrgentReportsAreWokenAtOnce) {
+  const NodeId collector{Role::kCollector, 0};
+  Cluster cluster = cluster_with(4096, collector, kLoopback);
+  auto site = std::make_shared<Site>(cluster.site->fabric, cluster.site->layout);
+  site->packet_budget = 25'000;
+  cluster.site = site;
+  EXPECT_EQ(wakeup_period(cluster, collector), 0s);
 }
 
 }  // namespace

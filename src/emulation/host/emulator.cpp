@@ -100,6 +100,7 @@ CounterLog Emulator::counted(Time now, const ReadCounters& request) {
 }
 
 void Emulator::read(Time end, std::span<const RateChange> changes) {
+  if (changes.empty()) return;  // The meter keeps its own timers, so the agent may sleep on.
   channel_.reads.put({end, {changes.begin(), changes.end()}});
   agent_.wake_by(end);
 }
