@@ -139,8 +139,10 @@ void DemandMeter::visit_until(Time now) {
 void DemandMeter::take_turn(Time now, Turn& turn) {
   const Time end = schedule_.read_after(now) - rules_.period;
   turn.at = kNever;
+  visiting_.clear();
+  visiting_.swap(turn.visits);
   for_each_ahead<kVisitsAhead>(
-      std::exchange(turn.visits, {}), [&](const Visit& visit) { expect(visit); },
+      visiting_, [&](const Visit& visit) { expect(visit); },
       [&](const Visit& visit) {
         meters_[visit.meter].awaits_turn = false;
         end_sample(end, visit.src, *find(visit.src, visit.dst));

@@ -139,6 +139,7 @@ class DemandMeter : public CounterListener {
   std::array<Turn, ReadSchedule::kTurns> turns_;  // Of other pairs that have yet to settle.
   std::deque<Visit> silent_;                      // When to forget each.
   std::deque<HeldRead> held_;                     // From a burst on.
+  std::vector<Visit> visiting_;                   // Scratch.
   bool in_burst_ = false;
   UntimedNeeds untimed_;
   std::vector<NeedChange>* need_log_ = nullptr;

@@ -72,6 +72,7 @@ Bytes send_assured(std::span<Allotment> queues, Path path, Bytes pool, Duration 
 // Returns whether every queue has been served in full.
 bool share(std::span<Allotment> queues, Path path, Bytes pool, Duration span, const auto& most_for_pair) {
   const auto want = [&](const Allotment& queue) {
+    if (queue.unserved == Bytes()) return Bytes();
     if (queue.share == nullptr)
       return queue.spread || path != Path::kStatic ? queue.unserved
                                                    : std::min(queue.unserved, most_for_pair(queue));
@@ -112,7 +113,7 @@ EnumArray<Path, Bytes> take_dearest(EnumArray<Path, Bytes>& parts, Bytes bytes) 
 void allot(std::span<Allotment> queues, const UplinkBudget& budget) {
   if (queues.empty()) return;
   for (Allotment& queue : budget.any_shares ? queues : std::span<Allotment>()) {
-    if (queue.share != nullptr)
+    if (queue.share != nullptr && queue.share->over_circuits.value > 0)
       queue.send(Path::kCircuitRelayed,
                  part_of(Rate(queue.share->over_circuits) * budget.span, budget.lent_thousandths, 1000));
   }

@@ -1,7 +1,7 @@
 #pragma once
 
 #include <algorithm>
-#include <vector>
+#include <boost/container/small_vector.hpp>
 
 #include "emulation/data_plane/flow_share.h"
 #include "protocol/traffic.h"
@@ -22,6 +22,9 @@ class FlowGroup {
   // Sent, and not yet served.
   [[nodiscard]] Bytes backlog() const { return std::max(share_.waiting() - at_source_, Bytes()); }
   [[nodiscard]] bool has_work() const { return passed_ < marks_.size() || backlog() > Bytes(); }
+  [[nodiscard]] bool has_marks_before(Time end) const {
+    return passed_ < marks_.size() && marks_[passed_].at < end;
+  }
   [[nodiscard]] bool empty() const { return passed_ == marks_.size() && share_.empty(); }
   [[nodiscard]] std::int64_t flows() const { return std::max<std::int64_t>(share_.count(), 1); }
   [[nodiscard]] Bytes until_next_end() const { return share_.empty() ? Bytes() : share_.until_next(); }
@@ -90,7 +93,7 @@ class FlowGroup {
   }
 
   FlowShare share_;
-  std::vector<FlowMark> marks_;
+  boost::container::small_vector<FlowMark, 2> marks_;
   std::size_t passed_ = 0;
   Time at_;
   Bytes at_source_;  // Then.

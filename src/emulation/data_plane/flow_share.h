@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/container/small_vector.hpp>
 #include <queue>
 #include <vector>
 
@@ -74,7 +75,7 @@ class FlowShare {
     friend auto operator<=>(const Flow&, const Flow&) = default;
   };
 
-  struct Flows : std::priority_queue<Flow, std::vector<Flow>, std::greater<>> {
+  struct Flows : std::priority_queue<Flow, boost::container::small_vector<Flow, 1>, std::greater<>> {
     using priority_queue::c;
   };
 

@@ -25,7 +25,7 @@ FlowSink::FlowSink(const Site& site, TorId tor, Ledger& ledger, ByteTimeline& ti
 FlowSink::Pair& FlowSink::pair_of(Time now, Source src, Duration skew, Time source_time) {
   Pair& pair = pairs_[src];
   pair.to_all = src.to_all;
-  pair.rotor_slots = std::ssize(site_.topology.rotor_links(src.tor, tor_));
+  if (pair.rotor_slots == 0) pair.rotor_slots = std::ssize(site_.topology.rotor_links(src.tor, tor_));
   pair.heard_at = now;
   pair.skew = std::min(skew, now - source_time);
   return pair;
@@ -37,6 +37,7 @@ void FlowSink::note(Time now, Duration skew, const FlowNote& note) {
   pair.arrivals.expect(note);
   pair.later_circuits.emplace_hint(pair.later_circuits.lower_bound(note.from + pair.skew),
                                    note.from + pair.skew, PortChange{~PortSet(), note.circuits});
+  pair.changes_at = std::min(pair.changes_at, note.from + pair.skew);
   if (note.until + pair.skew > pair.told_until) {
     pair.told_until = note.until + pair.skew;
     pair.continues = note.continues;
@@ -52,6 +53,7 @@ void FlowSink::note(Time now, Duration skew, const FlowNote& note) {
       }
     }
     mark.at += pair.skew;
+    if (mark.kind == FlowMark::Kind::kBegan) newest_begins_ = std::max(newest_begins_, mark.at);
     pair.groups[mark.servers].add(mark);
     if (mark.kind != FlowMark::Kind::kProgress) turns_.emplace(mark.at, src);
   }
@@ -62,6 +64,7 @@ void FlowSink::note(Time now, Duration skew, const CircuitNote& note) {
   Pair& pair = pair_of(now, src, skew, note.at);
   const PortSet port = PortSet::only(note.port);
   pair.later_circuits.emplace(note.at + pair.skew, PortChange{port, note.lit ? port : PortSet()});
+  pair.changes_at = std::min(pair.changes_at, note.at + pair.skew);
   turns_.emplace(note.at + pair.skew, src);
 }
 
@@ -84,6 +87,7 @@ void FlowSink::note_streams(const CircuitFrame& frame) {
   const Time start = std::max(frame.start + pair.skew, clock_);
   pair.stream_changes[start] += rate;
   pair.stream_changes[start + frame.span] -= rate;
+  pair.changes_at = std::min(pair.changes_at, start);
 }
 
 bool FlowSink::settle(Time now, Time until, UplinkPorts::Stall stall, const RoomAt& room_at) {
@@ -142,14 +146,17 @@ void FlowSink::begin_slice() {
   }
   std::erase_if(active_, [&](Pair* pair) {
     pair->follow_circuits(clock_);
-    for (FlowGroup& group : pair->groups | std::views::values) pass_marks(*pair, group, clock_ + 1ns);
-    std::erase_if(pair->groups, [](const auto& entry) { return entry.second.empty(); });
+    for (auto at = pair->groups.begin(); at != pair->groups.end();) {
+      pass_marks(*pair, at->second, clock_ + 1ns);
+      at = at->second.empty() ? pair->groups.erase(at) : std::next(at);
+    }
     pair->active = pair->has_work();
     return !pair->active;
   });
 }
 
 void FlowSink::pass_marks(Pair& pair, FlowGroup& group, Time end) {
+  if (!group.has_marks_before(end)) return;
   const auto passed = [&](const FlowMark& mark) {
     if (mark.kind != FlowMark::Kind::kEnded) return;
     if (const auto flow = pair.flows.find(mark.flow); flow != pair.flows.end())
@@ -176,12 +183,16 @@ bool FlowSink::Pair::has_work() const {
 }
 
 void FlowSink::Pair::follow_circuits(Time at) {
-  while (!later_circuits.empty() && later_circuits.begin()->first <= at) {
-    const PortChange change = later_circuits.extract(later_circuits.begin()).mapped();
+  if (at < changes_at) return;
+  const auto later = later_circuits.upper_bound(at);
+  for (const auto& [time, change] : std::ranges::subrange(later_circuits.begin(), later))
     circuits = (circuits & ~change.ports) | change.lit;
-  }
+  later_circuits.erase(later_circuits.begin(), later);
+  lit = circuits.size();
   while (!stream_changes.empty() && stream_changes.begin()->first <= at)
     streams += stream_changes.extract(stream_changes.begin()).mapped();
+  changes_at = std::min(later_circuits.empty() ? kNever : later_circuits.begin()->first,
+                        stream_changes.empty() ? kNever : stream_changes.begin()->first);
 }
 
 }  // namespace heliostat

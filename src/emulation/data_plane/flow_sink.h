@@ -1,6 +1,6 @@
 #pragma once
 
-#include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/container/flat_map.hpp>
 #include <functional>
 #include <map>
 #include <optional>
@@ -72,9 +72,6 @@ class FlowSink {
     std::optional<Time> sent_at;
     Duration travel{};
   };
-  struct FlowHash {
-    std::size_t operator()(FlowId flow) const { return flow.line; }
-  };
   struct PortChange {
     PortSet ports;
     PortSet lit;  // Of those.
@@ -88,14 +85,16 @@ class FlowSink {
     bool active = false;
     bool to_all = false;
     std::int64_t rotor_slots = 0;  // That lead straight here.
-    std::map<ServerEnds, FlowGroup> groups;
-    boost::unordered_flat_map<FlowId, Flow, FlowHash> flows;
-    PairArrivals arrivals;
-
-    PortSet circuits;  // As in a note.
-    Rate streams;      // On those.
-    std::multimap<Time, PortChange> later_circuits;
+    PortSet circuits;              // As in a note.
+    int lit = 0;                   // How many those are.
+    Rate streams;                  // On those.
+    Time changes_at = kNever;      // The first in either of the next two.
+    boost::container::small_flat_multimap<Time, PortChange, 1> later_circuits;
     std::map<Time, Rate> stream_changes;
+    // Most pairs have one flow, and all but that then take no allocation.
+    boost::container::small_flat_map<ServerEnds, FlowGroup, 1> groups;
+    std::map<FlowId, Flow> flows;
+    PairArrivals arrivals;
 
     [[nodiscard]] bool has_work() const;
     void follow_circuits(Time at);
@@ -151,6 +150,7 @@ class FlowSink {
   std::priority_queue<Turn, std::vector<Turn>, std::greater<>> turns_;  // When a pair's rates may change.
   std::vector<Pair*> active_;
   Time clock_ = kLongAgo;
+  Time newest_begins_ = kLongAgo;  // Of the flows that have been noted.
   Time now_;
   // Of the slice in hand.
   std::vector<Part> parts_;

@@ -11,6 +11,9 @@ namespace {
 
 // Changes that come closer together than this for each group are taken together, which bounds the work.
 constexpr Duration kLeastSliceForGroup = 250ns;
+// Where there are many groups, so are changes within this part of the age of the newest flow.
+constexpr std::size_t kManyGroups = 16;
+constexpr std::int64_t kSlicesInAge = 128;
 
 struct Claim {
   Bytes* bytes = nullptr;
@@ -60,8 +63,10 @@ Duration time_for(Bytes part, Bytes whole, Duration span) {
 void FlowSink::serve_slice(Time latest_end, const Room& room) {
   std::size_t groups = 0;
   for (const Pair* pair : active_) groups += pair->groups.size();
-  const Duration shortest =
-      std::min(kLeastSliceForGroup * static_cast<std::int64_t>(groups), latest_end - clock_);
+  const Duration by_age =
+      groups < kManyGroups || newest_begins_ == kLongAgo ? 0s : (clock_ - newest_begins_) / kSlicesInAge;
+  const Duration shortest = std::min(
+      std::max(kLeastSliceForGroup * static_cast<std::int64_t>(groups), by_age), latest_end - clock_);
   const Time next_turn = turns_.empty() ? kNever : turns_.top().first;
   const Duration planned = std::max(std::min(next_turn, latest_end) - clock_, shortest);
   const Bytes most = (fabric_.servers * planned) + Bytes(1);
@@ -114,13 +119,12 @@ void FlowSink::share_server_links(Duration span) {
 // Flows never get nothing, or bytes that came before the ToR's links failed would be held for ever.
 void FlowSink::share_downlinks(Duration span, const Room& room) {
   const auto pool = [&](Rate rate) { return (std::max(rate, fabric_.link / 100) * span) + Bytes(1); };
-  std::vector<Claim> claims;
+  boost::container::small_vector<Claim, 8> claims;
   Bytes on_circuits;
   claims.reserve(shares_.size());
   for (PairPart& share : shares_) {
     for (const Part& part : share.parts) share.given += part.given;
-    const Rate circuits =
-        std::max((fabric_.link * share.pair->circuits.size()) - share.pair->streams, Rate());
+    const Rate circuits = std::max((fabric_.link * share.pair->lit) - share.pair->streams, Rate());
     share.on_circuits = std::min(share.given, circuits * span);
     share.given -= share.on_circuits;
     on_circuits += share.on_circuits;
@@ -130,9 +134,10 @@ void FlowSink::share_downlinks(Duration span, const Room& room) {
       std::ranges::count_if(shares_, [](const PairPart& share) { return share.given > Bytes(); });
   const Rate own = on_circuits / span;
   const Rate shared = room.downlinks() + std::max(room.last_hops - own, Rate()) - room.relayed_streams;
-  share_fairly(claims, pool(shared));
+  share_fairly({claims.data(), claims.size()}, pool(shared));
   for (PairPart& share : shares_) share.given += share.on_circuits;
-  share_fairly(claims, pool(shared < Rate() ? std::min(room.servers, own + shared) : room.servers));
+  share_fairly({claims.data(), claims.size()},
+               pool(shared < Rate() ? std::min(room.servers, own + shared) : room.servers));
   off_circuits_ = Rate();
   for (PairPart& share : shares_) {
     share.on_circuits = std::min(share.on_circuits, share.given);
@@ -144,7 +149,8 @@ void FlowSink::share_downlinks(Duration span, const Room& room) {
       claims.push_back({&part.given, part.group->flows()});
     }
     share.crowded = share.given < asked;
-    share_fairly(claims, share.given);
+    share.parts.size() == 1 ? void(share.parts.front().given = std::min(asked, share.given))
+                            : share_fairly({claims.data(), claims.size()}, share.given);
   }
   downlinks_full_ = sources > 1 && off_circuits_ > Rate() && off_circuits_ >= room.downlinks() * 98 / 100;
 }
@@ -211,7 +217,7 @@ void FlowSink::space_endings(Duration span, const Room& room) {
       free_at = std::min(std::max(free_at, began) + needed, clock_ + span);
       ending.at = std::max(ending.at, free_at);
     };
-    const Rate circuits = fabric_.link * ending.pair->circuits.size();
+    const Rate circuits = fabric_.link * ending.pair->lit;
     pass(tor_free_at, std::min(room.downlinks() + std::max(circuits, room.last_hops), room.servers));
     if (ending.servers.named())
       pass(server_free_at[ending.servers.dst], server_link(fabric_, ending.servers));

@@ -14,6 +14,10 @@ constexpr std::size_t kMostOpenBatches = 4096;
 // its time.
 constexpr std::int64_t kFlowOverMostLost = 100;
 
+void erase_where(auto& items, auto&& unwanted) {
+  items.erase(std::ranges::remove_if(items, unwanted).begin(), items.end());
+}
+
 }  // namespace
 
 void PairArrivals::expect(const FlowNote& note) {
@@ -93,7 +97,7 @@ void PairArrivals::flow_served(Time now, FlowId flow, Bytes size, Time sent_at, 
 void PairArrivals::deliver(Time now, std::int64_t round, bool all_served, ByteTimeline& timeline,
                            EventLog& events) {
   if (std::exchange(changed_, false)) {
-    std::erase_if(flows_, [&](const Flow& flow) {
+    erase_where(flows_, [&](const Flow& flow) {
       if (!arrived(flow)) return now - flow.served_at > kLostAfter;
       events.add(flow.finished);
       return true;
@@ -113,7 +117,7 @@ void PairArrivals::deliver(Time now, std::int64_t round, bool all_served, ByteTi
     served->bytes -= bytes;
     due -= bytes;
   }
-  std::erase_if(by_round_, [](const Served& served) { return served.bytes == Bytes(); });
+  erase_where(by_round_, [](const Served& served) { return served.bytes == Bytes(); });
   if (due > Bytes()) enter({round, due}, timeline);
 }
 
@@ -152,7 +156,8 @@ bool PairArrivals::arrived(const Flow& flow) const {
 
 Bytes PairArrivals::sweep_batches(Time now) {
   while (batches_.size() > kMostOpenBatches) {
-    const Batch first = batches_.extract(batches_.begin()).mapped();
+    const Batch first = batches_.begin()->second;
+    batches_.erase(batches_.begin());
     Batch& next = batches_.begin()->second;
     if (!first.noted || !next.noted) continue;
     next = {true,
@@ -163,7 +168,7 @@ Bytes PairArrivals::sweep_batches(Time now) {
             next.first};
   }
   Bytes unnoted;
-  std::erase_if(batches_, [&](const auto& entry) {
+  erase_where(batches_, [&](const auto& entry) {
     const Batch& batch = entry.second;
     if (batch.noted) return false;
     if (now - batch.seen_at <= kWaitForNote) unnoted -= batch.missing;

@@ -1,7 +1,7 @@
 #pragma once
 
-#include <map>
-#include <vector>
+#include <boost/container/flat_map.hpp>
+#include <boost/container/small_vector.hpp>
 
 #include "emulation/data_plane/byte_timeline.h"
 #include "protocol/event_log.h"
@@ -66,19 +66,19 @@ class PairArrivals {
   // Returns the bytes that wait for their notes.
   Bytes sweep_batches(Time now);
 
-  std::map<std::uint32_t, Batch> batches_;  // That are not whole.
+  boost::container::small_flat_map<std::uint32_t, Batch, 1> batches_;  // That are not whole.
   // As of the newest note.
   FlowRun told_;
   std::uint32_t last_batch_ = 0;
   Time told_until_ = kLongAgo;
-  std::vector<Flow> flows_;
+  boost::container::small_vector<Flow, 1> flows_;
   bool changed_ = false;
   EnumArray<Path, Bytes> held_;
   Bytes unserved_;
   // Served off the circuits, and not yet delivered.
   Bytes on_time_;
   EnumArray<Path, Bytes> late_;
-  std::vector<Served> by_round_;  // With the circuits, oldest first.
+  boost::container::small_vector<Served, 1> by_round_;  // With the circuits, oldest first.
 };
 
 }  // namespace heliostat

@@ -41,6 +41,7 @@ class PairFlows {
   [[nodiscard]] bool any_of_whole_rack() const {
     return std::ranges::any_of(sources_, [](const Source& source) { return !source.servers.named(); });
   }
+  [[nodiscard]] bool all_of_whole_rack() const { return sources_.size() == 1 && any_of_whole_rack(); }
   [[nodiscard]] Bytes served() const { return served_ - ByteCounter(); }
 
   // Returns what now waits between those servers.

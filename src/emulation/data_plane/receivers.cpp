@@ -65,7 +65,9 @@ Receivers::Receivers(const Site& site, HostId host, Bytes piece, FrameOutlet& di
       packets_(book_of(site.fabric, dropped_.size(), site.fabric.packet.speed, site.fabric.buffer)),
       servers_(server_book(site.fabric, dropped_.size())),
       relayed_(book_of(site.fabric, dropped_.size(), site.fabric.all_links(), Bytes())),
-      to_servers_(site.fabric, dropped_.size(), timeline) {}
+      to_servers_(site.fabric, dropped_.size(), timeline) {
+  sink_of_.resize(dropped_.size());
+}
 
 void Receivers::arrive(Time now, SpineKind kind, const ClockOffset& clock, Traffic& traffic) {
   now_ = now;
@@ -85,7 +87,7 @@ void Receivers::arrive(Time now, SpineKind kind, const ClockOffset& clock, Traff
            source_ahead;
   };
   for (const FlowNote& note : traffic.flow_notes) {
-    if (!ours(note.dst, Bytes()) || !notes_.is_first(now, note)) continue;
+    if (!ours(note.dst, Bytes()) || (notes_ && !notes_->is_first(now, note))) continue;
     const Duration skew = skew_of(note.clock_ahead, note.until);
     note_delay_ = std::max({note_delay(site_), note_delay_ - note_delay_ / 16,
                             std::min(now - (note.from + skew), FlowSink::kLatestNote)});
@@ -147,15 +149,17 @@ Time Receivers::settle_flows(Time now, UplinkPorts::Stall stall) {
         sink.flows.settle(now, until, stall, [&](Time at) { return room_for_flows(entry.first, sink, at); });
     if (sink.busy) settle_at_ = now + rounds_.length();
   }
-  std::erase_if(sinks_, [](const auto& entry) { return entry.second.flows.empty(); });
+  std::erase_if(sinks_, [&](const auto& entry) {
+    if (entry.second.flows.empty()) sink_of_[index_of(entry.first)] = nullptr;
+    return entry.second.flows.empty();
+  });
   return settle_at_;
 }
 
 // The streams of the present round have not been booked yet, so the last round's stand for them.
 void Receivers::serve_flows_now(Time now, TorId tor, std::vector<FlowLeft>& left) {
-  const auto found = sinks_.find(tor);
-  if (found == sinks_.end()) return;
-  Sink& sink = found->second;
+  if (sink_of_[index_of(tor)] == nullptr) return;
+  Sink& sink = *sink_of_[index_of(tor)];
   sink.flows.settle(now, now, {}, [&](Time at) {
     return room_for_flows(tor, sink, std::min(rounds_.number_at(at), rounds_.number_at(now) - 1));
   });
@@ -182,11 +186,11 @@ bool Receivers::ours(TorId tor, Bytes bytes) {
 
 Receivers::Sink& Receivers::sink(TorId tor) {
   settle_at_ = std::min(settle_at_, rounds_.start_of(round_ + 1));
-  auto found = sinks_.find(tor);
-  if (found == sinks_.end())
-    found = sinks_.emplace(tor, Sink{{site_, tor, ledger_, timeline_, events_, of_flows_}}).first;
-  found->second.busy = true;
-  return found->second;
+  Sink*& found = sink_of_[index_of(tor)];
+  if (found == nullptr)
+    found = &sinks_.emplace(tor, Sink{{site_, tor, ledger_, timeline_, events_, of_flows_}}).first->second;
+  found->busy = true;
+  return *found;
 }
 
 void Receivers::prefetch(const Traffic& traffic) const {
@@ -207,8 +211,8 @@ void Receivers::take(const CircuitFrame& frame) {
   }
   if (frame.of_flows > Bytes())
     sink(frame.dst).flows.hold(now_, {frame.src}, frame.batch, Path::kCircuit, frame.of_flows);
-  if (const auto found = sinks_.find(frame.dst); found != sinks_.end() && found->second.busy)
-    found->second.flows.note_streams(frame);
+  if (Sink* found = sink_of_[index_of(frame.dst)]; found != nullptr && found->busy)
+    found->flows.note_streams(frame);
   deliver(Path::kCircuit, {.dst = frame.dst, .rounds = frame.rounds, .bytes = frame.bytes - frame.of_flows});
 }
 

@@ -30,6 +30,8 @@ class Receivers {
   void hear(Time now, std::span<const TorRates> rates);
   // Takes the ToRs' downlinks that work from `paths`.
   void paths_changed(Time now, const Paths& paths);
+  // For a caller that passes each flow note on only once.
+  void expect_no_copies() { notes_.reset(); }
   Time advance(Time now, UplinkPorts::Stall stall);
   // Serves one ToR's flows right up to `now`, and lists those that are left. All their notes must have come.
   void serve_flows_now(Time now, TorId tor, std::vector<FlowLeft>& left);
@@ -119,9 +121,10 @@ class Receivers {
   // together.
   std::map<std::pair<std::int64_t, SpineKind>, Bytes> spread_;
   Time deal_at_ = kLongAgo;
-  NoteCopies notes_;
+  std::optional<NoteCopies> notes_ = NoteCopies();
   Queueing of_flows_;
   std::map<TorId, Sink> sinks_;
+  std::vector<Sink*> sink_of_;                       // By index_of(). Null for a ToR that has none.
   std::map<TorId, std::map<Time, Rate>> last_hops_;  // Each rate from that time on.
   Time settle_at_ = kNever;
   std::int64_t work_ = 0;

@@ -74,6 +74,9 @@ struct SenderContext {
   std::vector<Allotment> allotments;  // One for each of those.
   Rate on_circuits_alone;             // Of the other queues.
   std::vector<ArrivalRun> runs;
+  // Empty, unless flows end within this slice. Then how long each queue sends.
+  std::vector<Duration> sends_for;
+  std::vector<Duration> sorted_ends;
   const TorRates* rates = nullptr;         // From the link model, for this slice.
   bool answered = true;                    // If not, those show no load.
   std::span<const ArrivalFlow> new_flows;  // Those that have yet to begin.
@@ -172,7 +175,11 @@ class alignas(64) Sender {
   [[nodiscard]] std::int64_t room_for_first_hops(const Slice& slice) const;
   void limit_to_servers(const Slice& slice);
   void bridge_dark_time(Duration span);
-  [[nodiscard]] Duration until_a_flow_ends(const Slice& slice) const;
+  Duration until_flows_end(const Slice& slice);
+  [[nodiscard]] Time end_for(const SendQueue& queue, const Slice& slice) const {
+    if (context_.sends_for.empty()) return slice.end();
+    return slice.start + std::min(slice.span, context_.sends_for[&queue - queues_.data()]);
+  }
   [[nodiscard]] Duration until_backlog_clears(const Slice& slice) const;
   void carry_out(const Slice& slice);
   // The level to which `amounts`, one for each queue, must be cut to fit into `room`.

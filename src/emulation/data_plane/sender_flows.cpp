@@ -99,6 +99,7 @@ FlowBatch& Sender::batch_of(SendQueue& queue, Time at) {
     queue.batch = std::make_unique<FlowBatch>();
     context_.last_batch = std::max(context_.last_batch + 1, 1U);
     queue.batch->note = {tor_, queue.dst, context_.last_batch, at, at, Bytes(), ports_.usable_to(queue.dst)};
+    queue.batch->note.marks.reserve(2);
     const FlowRun& told = queue.flows->told();
     queue.batch->note.before = told.first_batch != 0 ? told : FlowRun{context_.last_batch};
   }
@@ -125,7 +126,7 @@ Bytes Sender::pull_flows(SendQueue& queue, Allotment& allotment, const Slice& sl
   const Bytes offered = std::max(on_all_paths(allotment.sent) - queue.queued, Bytes());
   const bool on_rotors = allotment.sent[Path::kRotorDirect] + allotment.sent[Path::kRotorRelayed] > Bytes();
   const Bytes pulled = queue.flows->serve(offered, [&](FlowMark end) {
-    end.at = slice.end();
+    end.at = end_for(queue, slice);
     finish_flow(queue, end, on_rotors);
   });
   take_dearest(allotment.sent, offered - pulled);

@@ -19,14 +19,15 @@ std::size_t Sender::serve(Time start, Time end) {
     context_.answered = answered;
     Slice slice{at, std::min({ports_.next_change(), begin_flows(start, at), rates_end, end}) - at, end - at};
     plan(slice);
-    const Duration span = std::max(std::min(until_a_flow_ends(slice), until_backlog_clears(slice)), shortest);
+    const Duration span = std::max(std::min(until_flows_end(slice), until_backlog_clears(slice)), shortest);
     const bool cut = span < slice.span;
-    if (cut) {
-      slice.span = span;
+    if (cut || !context_.sends_for.empty()) {
+      slice.span = std::min(slice.span, span);
       plan(slice);
     }
     const std::size_t flows_before = flows_;
     carry_out(slice);
+    context_.sends_for.clear();
     if (cut && flows_ == flows_before) shortest *= 2;  // Rounding must not keep a remnant alive.
     at = slice.end();
   }
@@ -111,16 +112,22 @@ void Sender::plan(const Slice& slice) {
     level = queue_level(std::move(amounts), context_.site.fabric.servers * slice.span);
   }
   auto allotment = context_.allotments.begin();
+  std::span shares = context_.rates->shares;
   for (const SendQueue* queue : context_.open) {
     const Bytes streams = beyond_servers_ ? cut_to(level, *queue, waiting(*queue)) : waiting(*queue);
     Bytes wanted = streams;
     if (queue->flows) wanted += queue->flows->offer(slice.span);
-    const Bytes carried = std::min(wanted, each_circuit * queue->circuits);
+    Bytes carried = std::min(wanted, each_circuit * queue->circuits);
+    if (const Time end = end_for(*queue, slice); end < slice.end()) {
+      wanted = queue->flows->waiting();
+      carried = std::min(wanted, circuit_capacity(slice.start, end) * queue->circuits);
+    }
+    while (!shares.empty() && shares.front().dst < queue->dst) shares = shares.subspan(1);
     *allotment = {.unserved = wanted - carried,
                   .rotor_slots = queue->rotor_slots,
                   .static_links = queue->static_links,
                   .spread = queue->dst == kAllTors,
-                  .share = context_.rates->share_of(queue->dst),
+                  .share = !shares.empty() && shares.front().dst == queue->dst ? shares.data() : nullptr,
                   .sent = {{carried}},
                   .streams = streams};
     ++allotment;
@@ -141,13 +148,16 @@ std::int64_t Sender::room_for_first_hops(const Slice& slice) const {
   const TorRates& rates = *context_.rates;
   Rate placed;
   for (const PairShare& share : rates.shares) {
+    if (share.over_circuits.value == 0) continue;
     const auto routes = std::ranges::equal_range(rates.routes, share.dst, {}, &CircuitRoute::dst);
     const std::int64_t first_hops =
         std::ssize(routes) - std::ranges::count(routes, tor_, &CircuitRoute::first);
     if (first_hops > 0) placed += Rate(share.over_circuits) * first_hops / std::ssize(routes);
   }
   Rate room = (context_.site.fabric.link * ports_.lit()) - context_.on_circuits_alone;
-  for (const Allotment& allotment : context_.allotments) room -= allotment.sent[Path::kCircuit] / slice.span;
+  for (const Allotment& allotment : context_.allotments) {
+    if (const Bytes own = allotment.sent[Path::kCircuit]; own > Bytes()) room -= own / slice.span;
+  }
   room = std::max(room, Rate());
   return room + (room / 100) >= placed ? 1000 : room * 1000 / placed;
 }
@@ -202,7 +212,18 @@ void Sender::bridge_dark_time(Duration span) {
   }
 }
 
-Duration Sender::until_a_flow_ends(const Slice& slice) const {
+// Each end changes what the other queues get, but by little if there are many. So an eighth of them may run
+// empty within one slice, each at its own time, and the others share what that leaves. The work for a ToR's
+// flows then follows their number, and not its square.
+Duration Sender::until_flows_end(const Slice& slice) {
+  constexpr std::size_t kManyQueues = 16;
+  constexpr std::size_t kQueuesForEachEnd = 8;
+  const std::size_t with_flows =
+      flows_ < kManyQueues
+          ? 0
+          : std::ranges::count_if(queues_, [](const SendQueue& queue) { return queue.flows != nullptr; });
+  std::vector<Duration>& ends = context_.sorted_ends;
+  ends.clear();
   Duration first = slice.span;
   for (std::size_t index = 0; flows_ > 0 && index < queues_.size(); ++index) {
     const SendQueue& queue = queues_[index];
@@ -210,9 +231,19 @@ Duration Sender::until_a_flow_ends(const Slice& slice) const {
     const Bytes needed = queue.queued + queue.flows->until_next();
     const Bytes given = on_all_paths(context_.allotments[index].sent) - slice.part_of(queue.incoming);
     if (given <= needed) continue;
-    first = std::min(first, Duration(mul_div(slice.span.count(), needed.value, given.value) + 1));
+    const Duration end(mul_div(slice.span.count(), needed.value, given.value) + 1);
+    if (with_flows >= kManyQueues && queue.queued + queue.incoming == Bytes() &&
+        queue.flows->all_of_whole_rack() && needed == queue.flows->waiting()) {
+      context_.sends_for.resize(queues_.size(), slice.span);
+      context_.sends_for[index] = ends.emplace_back(end);
+    } else {
+      first = std::min(first, end);
+    }
   }
-  return first;
+  if (ends.empty()) return first;
+  const auto last = ends.begin() + std::ptrdiff_t(std::min(with_flows / kQueuesForEachEnd, ends.size()) - 1);
+  std::ranges::nth_element(ends, last);
+  return std::min(first, *last);
 }
 
 // A backlog leaves by every path at once. Spread over a longer slice, it would seem to need only the best.

@@ -1,7 +1,7 @@
 #include "emulation/link_model/link_model.h"
 
 #include <algorithm>
-#include <map>
+#include <boost/container/flat_map.hpp>
 
 #include "base/prefetch.h"
 #include "protocol/frame_batcher.h"
@@ -332,7 +332,7 @@ double LinkModel::find_flows_queued() const {
     float rate = 0;
     int sources = 0;
   };
-  std::map<TorId, Receiver> receivers;
+  boost::container::flat_map<TorId, Receiver> receivers;
   for (const TorId src : detailed_.ids()) {
     for (const PairRates& demand : demands_[src]) {
       if (!demand.elastic || demand.dst == kAllTors || demand.wanted == 0) continue;

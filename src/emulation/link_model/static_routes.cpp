@@ -78,6 +78,9 @@ std::size_t StaticRoutes::lay_out(std::span<const TorId> tors, const Excesses& e
   const float lightest = lightest_routed();
   float routes = 0;
   for (const Source& source : sources_) {
+    unrouted_.clear();
+    for (const SpineId spine : topology_.static_spines())
+      unrouted_.push_back({0, works(source.tor, spine) ? 0 : -1});
     for (const Excess& queue : std::span(queues_).subspan(source.first, source.count)) {
       const bool fits = routes < kMostRoutes && hops_.size() < kMostHops;
       add_routes(source.tor, queue, fits && queue.dst != kAllTors && queue.wanted >= lightest);
@@ -112,16 +115,17 @@ void StaticRoutes::add_routes(TorId src, const Excess& queue, bool wanted) {
     }
   }
   routed_.push_back(known != first_known_.end());
-  for (const SpineId spine : topology_.static_spines()) {
-    if (!routed_.back()) {
-      routes_.push_back({0, works(src, spine) ? 0 : -1});
-      continue;
-    }
-    const Route route = known_routes_[known->second + spine.value];
-    routes_.push_back({static_cast<std::uint32_t>(hops_.size()), route.relays});
-    for (const Link link : std::span(known_hops_).subspan(route.place, std::max(route.relays, 0)))
-      hops_.push_back(number(link));
+  if (!routed_.back()) {
+    routes_.insert(routes_.end(), unrouted_.begin(), unrouted_.end());
+    return;
   }
+  const std::span routes = std::span(known_routes_).subspan(known->second, spines_);
+  const auto first = static_cast<std::uint32_t>(hops_.size());
+  routes_.insert(routes_.end(), routes.begin(), routes.end());
+  for (Route& route : std::span(routes_).last(spines_)) route.place += first - routes.front().place;
+  hops_.insert(hops_.end(), known_hops_.begin() + routes.front().place,
+               known_hops_.begin() + routes.back().place + std::max(routes.back().relays, 0));
+  for (Hop& hop : std::span(hops_).subspan(first)) hop.link = number(hop.link);
 }
 
 std::uint32_t StaticRoutes::find(TorId src, TorId dst) {
@@ -133,7 +137,8 @@ std::uint32_t StaticRoutes::find(TorId src, TorId dst) {
         {static_cast<std::uint32_t>(known_hops_.size()), static_cast<std::int32_t>(route.size()) - 1});
     TorId tor = src;
     for (const SpineId spine : route) {
-      if (tor != src) known_hops_.push_back(static_cast<Link>((tor.value * spines_) + spine.value));
+      if (tor != src)
+        known_hops_.push_back({static_cast<Link>((tor.value * spines_) + spine.value), uplink.value});
       tor = topology_.static_dst(spine, tor);
     }
     search_work_ += 8 * std::max(spines_ > 1 ? visits : 1, route.size());

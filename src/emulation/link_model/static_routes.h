@@ -21,6 +21,10 @@ class StaticRoutes {
 
     [[nodiscard]] bool exists() const { return relays >= 0; }
   };
+  struct Hop {
+    Link link = 0;
+    std::uint32_t uplink = 0;  // By which its route began.
+  };
   struct Source {
     TorId tor;
     std::size_t first = 0;  // Of its queues.
@@ -53,8 +57,12 @@ class StaticRoutes {
     return std::span(usable_).subspan(queue * spines_, spines_);
   }
   // Those after the uplink.
-  [[nodiscard]] std::span<const Link> links(Route route) const {
+  [[nodiscard]] std::span<const Hop> hops_of(Route route) const {
     return std::span(hops_).subspan(route.place, std::max(route.relays, 0));
+  }
+  // Those of all its routes, one route after another.
+  [[nodiscard]] std::span<const Hop> hops_of(std::size_t queue) const {
+    return {hops_of(route(queue, 0)).begin(), hops_of(route(queue, spines_ - 1)).end()};
   }
   // On the way of a queue that is not routed.
   [[nodiscard]] float mean_relays(std::size_t queue) const {
@@ -79,14 +87,15 @@ class StaticRoutes {
   // The routes found so far, in the fabric's numbers.
   boost::unordered_flat_map<std::uint32_t, std::uint32_t> first_known_;  // By pair.
   std::vector<Route> known_routes_;
-  std::vector<Link> known_hops_;
+  std::vector<Hop> known_hops_;
 
   std::vector<Source> sources_;
   std::vector<Excess> queues_;
   std::vector<bool> routed_;
   std::vector<Route> routes_;
   std::vector<float> usable_;
-  std::vector<Link> hops_;
+  std::vector<Hop> hops_;
+  std::vector<Route> unrouted_;  // Those of any queue of the source in hand that is not routed.
   std::vector<Link> in_fabric_;
   std::vector<Link> numbers_;  // By link of the fabric: one more than its number here, or 0.
   float relays_of_routed_ = -1;

@@ -116,23 +116,29 @@ void StaticSolver::share_links(std::span<const float> waiting) {
   work_ += links_ * 8;
 }
 
-void StaticSolver::fill_uplinks(std::size_t source, std::span<Excess> queues, auto&& sent) {
+std::span<const float> StaticSolver::turns_of(std::size_t queue) const {
+  return turns_taken_.empty() ? routes_.usable(queue)
+                              : std::span(turns_taken_).subspan(queue * spines_, spines_);
+}
+
+void StaticSolver::fill_uplinks(std::size_t source, bool follows_routes) {
+  const std::size_t first = routes_.sources()[source].first;
+  const std::span queues = std::span(queues_).subspan(first, routes_.sources()[source].count);
+  sent_.assign(queues.size() * spines_, 0);
   for (std::size_t spine = 0; spine < spines_; ++spine) {
     const std::size_t link = (source * spines_) + spine;
     free_[spine] = std::max(link_ - transit_[link] - transit_[links_ + link], 0.0F);
   }
-  const auto number = [&, first = routes_.sources()[source].first](const Excess& queue) {
-    return first + static_cast<std::size_t>(&queue - queues.data());
-  };
-  const auto leads = [&](const Excess& queue) {
-    if (turns_taken_.empty()) return routes_.usable(number(queue));
-    return std::span<const float>(turns_taken_).subspan(number(queue) * spines_, spines_);
-  };
+  const auto number = [&](const Excess& queue) { return static_cast<std::size_t>(&queue - queues_.data()); };
+  const auto leads = [&](const Excess& queue) { return turns_of(number(queue)); };
   work_ += turns_.share(free_, queues, leads, [&](const Excess& queue, std::span<const float> rates) {
-    for (std::size_t spine = 0; spine < spines_; ++spine) {
-      if (rates[spine] > 0) sent(number(queue), spine, rates[spine]);
+    const std::span sent = std::span(sent_).subspan((number(queue) - first) * spines_, spines_);
+    std::int32_t hops = 0;
+    for (std::size_t spine = 0; spine < sent.size(); ++spine) {
+      sent[spine] += rates[spine];
+      hops += routes_.route(number(queue), spine).relays * std::int32_t{rates[spine] > 0};
     }
-    work_ += 4 * spines_;
+    work_ += (4 * spines_) + (follows_routes ? 2 * hops : 0);
   });
 }
 
@@ -142,24 +148,33 @@ void StaticSolver::send_all() {
   for (const Excess& queue : queues_) queue.demand->statics = {};
   for (std::size_t index = 0; index < routes_.sources().size(); ++index) {
     const StaticRoutes::Source& source = routes_.sources()[index];
-    const auto send = [&](std::size_t queue, std::size_t spine, float rate) {
-      PairRates& demand = *queues_[queue].demand;
-      if (!routes_.routed(queue)) return send_unrouted(queue, rate);
-      const std::size_t kind = demand.elastic ? links_ : 0;
-      float left = rate;
-      for (const std::size_t link : routes_.links(routes_.route(queue, spine))) {
-        arriving_[kind + link] += left;
-        demand.statics.lost += left * (1 - passing_[kind + link]) * (1 - kept_[kind + link]);
-        left *= passing_[kind + link];
-        work_ += 2;
-      }
-      demand.statics.sent += rate;
-    };
-    fill_uplinks(index, std::span(queues_).subspan(source.first, source.count), send);
+    fill_uplinks(index, true);
+    for (std::size_t queue = source.first; queue < source.first + source.count; ++queue) {
+      const std::span rates = std::span(sent_).subspan((queue - source.first) * spines_, spines_);
+      const float all = sum_of(spines_, [&](std::size_t spine) { return rates[spine]; });
+      if (all == 0) continue;
+      queues_[queue].demand->statics.sent += all;
+      routes_.routed(queue) ? send_routed(queue, rates) : send_unrouted(queue, all);
+    }
     note_spare_room(source);
   }
   if (on_each_link_[0] + on_each_link_[1] == 0) return;
   for (std::size_t link = 0; link < 2 * links_; ++link) arriving_[link] += on_each_link_[link / links_];
+}
+
+// Routes differ in length at random, so one loop over all their hops is far quicker than one for each.
+void StaticSolver::send_routed(std::size_t queue, std::span<float> rates) {
+  PairRates& demand = *queues_[queue].demand;
+  const std::size_t kind = demand.elastic ? links_ : 0;
+  float lost = 0;
+  for (const auto [link, uplink] : routes_.hops_of(queue)) {
+    const float left = rates[uplink];
+    const float passing = passing_[kind + link];
+    lost += left * (1 - passing) * (1 - kept_[kind + link]);
+    arriving_[kind + link] += left;
+    rates[uplink] = left * passing;
+  }
+  demand.statics.lost += lost;
 }
 
 // Flows leave their turns at an uplink to other queues while a relay on its route is full.
@@ -172,7 +187,7 @@ bool StaticSolver::yield_turns() {
     for (std::size_t each = turns_taken_.size() / spines_; each < queues.size(); ++each)
       std::ranges::copy(routes_.usable(each), std::back_inserter(turns_taken_));
     for (std::size_t spine = 0; spine < spines_; ++spine) {
-      for (const StaticRoutes::Link link : routes_.links(routes_.route(queue, spine))) {
+      for (const auto [link, uplink] : routes_.hops_of(routes_.route(queue, spine))) {
         turns_taken_[(queue * spines_) + spine] *= passing_[links_ + link];
         if (passing_[links_ + link] < 1) full_of_flows_.push_back(routes_.in_fabric()[link]);
       }
@@ -194,7 +209,6 @@ void StaticSolver::send_unrouted(std::size_t queue, float rate) {
   through *= 1 - ((relays - std::floor(relays)) * (1 - passing));
   const float hops = relays * (1 - passing) > kRounding ? (1 - through) / (1 - passing) : relays;
   on_each_link_[demand.elastic] += rate * hops / std::max(routes_.working_links(), 1.0F);
-  demand.statics.sent += rate;
   demand.statics.lost += rate * (1 - through);
 }
 
@@ -217,12 +231,11 @@ bool StaticSolver::fill_queues(Duration span) {
 void StaticSolver::note_spare_room(const StaticRoutes::Source& source) {
   for (std::size_t queue = source.first; queue < source.first + source.count; ++queue) {
     PairRates& demand = *queues_[queue].demand;
-    float spare = 0;
-    for (std::size_t spine = 0; spine < spines_; ++spine) {
-      if (!routes_.route(queue, spine).exists()) continue;
-      if (turns_taken_.empty() || turns_taken_[(queue * spines_) + spine] == 1) spare += free_[spine];
-      demand.has_path = true;
-    }
+    const std::span<const float> turns = turns_of(queue);
+    const float spare =
+        sum_of(spines_, [&](std::size_t spine) { return free_[spine] * (turns[spine] == 1 ? 1.0F : 0); });
+    demand.has_path = demand.has_path ||
+                      std::ranges::any_of(routes_.usable(queue), [](float usable) { return usable > 0; });
     demand.statics.spare = std::max(demand.statics.spare, spare);
   }
 }
@@ -238,7 +251,7 @@ bool StaticSolver::average_over_time() {
     if (!routes_.routed(queue)) return false;
     for (std::size_t spine = 0; spine < spines_; ++spine) {
       const StaticRoutes::Route route = routes_.route(queue, spine);
-      const auto links = routes_.links(route);
+      const auto links = routes_.hops_of(route);
       pipes.push_back({excesses[queue].demand, links, std::span(waiting).subspan(route.place, links.size())});
       longest = std::max(longest, links.size());
     }
@@ -261,10 +274,9 @@ bool StaticSolver::average_over_time() {
     share_links(transit_);
     for (std::size_t index = 0; index < routes_.sources().size(); ++index) {
       const StaticRoutes::Source& source = routes_.sources()[index];
-      fill_uplinks(index, std::span(queues_).subspan(source.first, source.count),
-                   [&](std::size_t queue, std::size_t spine, float rate) {
-                     pipes[(queue * spines_) + spine].entering += rate;
-                   });
+      fill_uplinks(index, false);
+      for (std::size_t each = 0; each < sent_.size(); ++each)
+        pipes[(source.first * spines_) + each].entering = sent_[each];
     }
     for (std::size_t queue = 0; queue < queues_.size(); ++queue)
       queues_[queue].wanted += excesses[queue].wanted;
@@ -296,7 +308,7 @@ void StaticSolver::move_one_hop(Pipe& pipe, float weight) {
   float moving = std::exchange(pipe.entering, 0);
   pipe.demand->statics.sent += moving * weight;
   for (std::size_t relay = 0; relay < pipe.links.size(); ++relay) {
-    const std::size_t link = kind + pipe.links[relay];
+    const std::size_t link = kind + pipe.links[relay].link;
     const float kept = pipe.waiting[relay] * kept_[link];
     pipe.demand->statics.lost += (pipe.waiting[relay] - kept) * weight;
     const float leaving = kept * passing_[link];

@@ -36,20 +36,23 @@ class StaticSolver {
   // What waits at each relay of one route, in a hop's time at these rates.
   struct Pipe {
     PairRates* demand = nullptr;
-    std::span<const StaticRoutes::Link> links;
+    std::span<const StaticRoutes::Hop> links;
     std::span<float> waiting;
     float entering = 0;
   };
 
   void start_from_last_solution();
   void share_links(std::span<const float> waiting);
-  // Calls `sent(queue, uplink, rate)`, with the queue's number in the routes.
-  void fill_uplinks(std::size_t source, std::span<Excess> queues, auto&& sent);
+  [[nodiscard]] std::span<const float> turns_of(std::size_t queue) const;
+  // Sets `sent_` for the source's queues.
+  void fill_uplinks(std::size_t source, bool follows_routes);
   void send_all();
   // Returns whether it found rates that are steady.
   bool search_transit();
   // Returns whether any flow has.
   bool yield_turns();
+  // Leaves in `rates`, which are by uplink, what gets through.
+  void send_routed(std::size_t queue, std::span<float> rates);
   void send_unrouted(std::size_t queue, float rate);
   // Returns whether a queue takes in what its link cannot pass on.
   bool fill_queues(Duration span);
@@ -84,6 +87,7 @@ class StaticSolver {
 
   std::vector<Excess> queues_;
   std::vector<float> turns_taken_;  // By queue, then uplink, the share. Empty while no flow has yielded.
+  std::vector<float> sent_;         // By queue of one source, then uplink.
   std::vector<float> free_;
   UplinkTurns turns_;
   std::size_t work_ = 0;

@@ -39,6 +39,7 @@ ReceivingTors::ReceivingTors(const Site& site, HostId host, const Paths& paths, 
       receivers_(site, host, piece, outlet, ledger, timeline_, events_),
       by_tor_(site.layout.tors_of(host).size()),
       rises_(by_tor_.size()) {
+  receivers_.expect_no_copies();
   paths_changed(kTraceStart - 1s, paths);
 }
 
