@@ -2,13 +2,17 @@
 
 A new pair needs a circuit every 10 ms, and waits from its start until its ToR has one. Retargeting has recovered once
 ten needs in a row wait at most 10 ms longer than the median before the fault.
+
+The case `dropping` has the kernel drop packets, so it runs only if named, and in a network namespace of its own.
 """
 
 import argparse
 import contextlib
 import math
 import os
+import socket
 import statistics
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -42,6 +46,16 @@ class Trial:
         self.links.spoil([self.leader()], peers, **harm)
         yield
 
+    def drop_packets(self):
+        yield
+        owner = f"pid={self.processes.pid(self.leader())},"
+        ends = {line.split()[3] for line in subprocess.getoutput("ss -Htnp").splitlines() if owner in line}
+        listed = ", ".join(end.replace(":", " . ") for end in ends)
+        drops = "".join(f"ip {way}addr . tcp {way}port {{ {listed} }} numgen random mod 5 0 drop;" for way in "sd")
+        rules = f"table ip loss {{ chain in {{ type filter hook input priority 0; {drops} }}; }}"
+        subprocess.run(["nft", rules], check=True)
+        yield
+
     def flap(self):
         yield
         leader = self.leader()
@@ -62,11 +76,13 @@ class Trial:
         voters = [f"controller:{each['id']}" for each in self.status()["replicas"]]
         for name in voters:
             self.processes.back_up(name)
+        for spare in set(self.cluster.named("controller")) - set(voters):
+            self.processes.start(spare)  # There is no supervisor to do that when it is called.
         self.processes.inject("kill", voters.pop())
         time.sleep(30 - LEAD_S - CALM_S)
         yield
         leader = self.leader()
-        rebooted = sorted(voters, key=lambda name: name != leader)[:len(voters) // 2]
+        rebooted = [leader, *(name for name in voters if name != leader)][:len(voters) // 2]
         for name in rebooted:
             self.processes.inject("kill", name)
             self.processes.forget_memo(name)
@@ -86,17 +102,24 @@ CASES = {
     "cut_from_collectors": lambda trial: trial.spoil_leader(trial.links.collectors, cut=True),
     "flapping": Trial.flap,
     "distant": Trial.move_away,
+    "dropping": Trial.drop_packets,
 }
 
 
 @contextlib.contextmanager
-def running(binary, out, replicas):
+def running(binary, out, case):
+    replicas, relayed = 3 if case == "reboot_of_3" else 5, case != "dropping"
     folder = create_folder(binary, out, TORS, True, False, settings=f"consensus.replicas = {replicas}\n")
+    if not relayed:
+        assert [name for _, name in socket.if_nameindex()] == ["lo"], "run this case under `unshare --net`"
+        subprocess.run("ip link set lo up".split(), check=True)
+        layout = folder / "cluster.toml"
+        layout.write_text(layout.read_text().replace("local_sockets = true", "local_sockets = false"))
     cluster = Cluster(binary, folder)
     cluster.split()
     with contextlib.ExitStack() as stack:
         log = stack.enter_context(contextlib.closing(Log(out / "history.jsonl")))
-        links = stack.enter_context(contextlib.closing(Links(cluster, log, out)))
+        links = stack.enter_context(contextlib.closing(Links(cluster, log, out))) if relayed else None
         processes = stack.enter_context(contextlib.closing(Processes(cluster, log, out, None, None, None, links)))
         for name in first_nodes(cluster):
             processes.start(name)
@@ -144,12 +167,12 @@ def measure(trial, case, out):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("out", type=Path)
-    parser.add_argument("cases", nargs="*", default=CASES, help=", ".join(CASES))
+    parser.add_argument("cases", nargs="*", default=list(CASES)[:-1], help=", ".join(CASES))
     parser.add_argument("--binary", type=Path, default=Path("build/heliostat"))
     options = parser.parse_args()
     for case in options.cases:
         (out := options.out / case).mkdir(parents=True)
-        with running(options.binary, out, 3 if case == "reboot_of_3" else 5) as trial:
+        with running(options.binary, out, case) as trial:
             print(measure(trial, case, out), flush=True)
 
 

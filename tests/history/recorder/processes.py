@@ -82,6 +82,9 @@ class Processes:
         command = ["setpriv", "--pdeathsig", "KILL", *self._command(name)]
         self._running[name] = subprocess.Popen(command, stdout=self._output, stderr=self._output)
 
+    def pid(self, name):
+        return self._running[name].pid
+
     def _command(self, name):
         role, number = name.split(":")[:2]
         if role == "device":
