@@ -50,3 +50,12 @@ The watch for stalled switches also allows for the usual round trip.
 ## Tests
 
 `tests/sim/bad_links_test.cpp` holds the times, in virtual time: a new need is served in under 20 ms from 500 ms after the leader's links turn slow or lossy, and from 300 ms after a cut. The fault simulation has a trial of these faults.
+
+## On real processes
+
+A model that tested the core timed these with `tests/history/recovery.py`. The manual has the figures.
+
+- At a load of 100 on 32 cores, the relay that spoils the links starved. p50 was 45 ms with no fault, and one cut brought five elections. Those runs say nothing of the product.
+- The two runs that missed 300 ms had no need wait over 167 ms. Stray late needs kept them from ten good ones in a row. Three clusters or more shared the machine, each behind a relay in Python.
+- A loss was first imitated by holding a fifth of the data for 12 ms. p50 went from 13 to 24 ms, and the lead moved in one run of three. The gauge leaves out the worst round and the links to followers, and the relay's own delay is in the margin.
+  With the kernel dropping packets and no relay, it moved once in each of ten runs. The rule was left alone, as a lower margin had brought needless hand-overs.
