@@ -131,6 +131,13 @@ groups:
         annotations:
           summary: Retargeting is slow, as the leader's links are, and no other replica is better placed
 
+      - alert: HeliostatOverloaded
+        expr: max by (job) (heliostat_cluster_troubles{kind="overloaded", role!="spare"}) > 0
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: Demand changes faster than the leader can plan
+
       - alert: HeliostatDrops
         expr: >
           sum by (job, cause) (rate(heliostat_dropped_bytes_total[1m]))

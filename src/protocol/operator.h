@@ -246,6 +246,7 @@ struct ControllerStatus {
   std::vector<BlockedChange> blocked;  // The first of them.
   // What a leader's links add to each retarget, if that has long been too much.
   std::optional<Duration> slow_links;
+  bool overloaded = false;                      // Demand has long changed faster than a leader can plan.
   std::vector<Credential> ignored_token_files;  // As in Record.
   std::vector<ReservationView> reservations;    // Those that stand.
 };

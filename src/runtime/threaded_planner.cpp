@@ -17,6 +17,7 @@ namespace {
 constexpr std::size_t kRowsOfBurst = 256;
 // These take about as long to plan as a stage takes to commit, so the two overlap through a burst.
 constexpr std::size_t kRowsPerStage = 1024;
+constexpr std::size_t kMostRowsATor = 3;
 // Past this much news the caller takes it in itself, and so stops reading.
 constexpr std::size_t kMostNews = 1 << 16;
 constexpr std::size_t kMostStagesAhead = 8;
@@ -151,7 +152,9 @@ class ThreadedPlanner final : public Planner {
 
   Plan plan(Time now) override {
     std::unique_lock lock(mutex_);
-    Plan plan{.began = now, .next = asked_ || busy_ ? kNever : next_};
+    Plan plan{.began = now,
+              .next = asked_ || busy_ ? kNever : next_,
+              .overloaded = overloaded_ && (asked_ || busy_)};
     const bool first = !std::exchange(informed_, true);
     if (!stages_.empty()) {
       plan = std::move(stages_.front());
@@ -283,7 +286,9 @@ class ThreadedPlanner final : public Planner {
       if (stopping_) return;
       if (taken_.size() == 0) std::swap(taken_, news_);
       // The first plan must see every row, or it would take busy circuits for idle.
-      const std::size_t most_rows = informed ? kRowsPerStage : PlannerNews::kAllRows;
+      // Nor are rows worth planning once newer ones wait behind them.
+      const bool lags = taken_.rows() + news_.rows() > kMostRowsATor * fabric_.tors;
+      const std::size_t most_rows = informed && !lags ? kRowsPerStage : PlannerNews::kAllRows;
       informed = informed_;
       asked_ = false;
       busy_ = true;
@@ -292,12 +297,15 @@ class ThreadedPlanner final : public Planner {
       taken_.move_into(*planner_, most_rows);
       const Time now = clock_now();
       Plan plan = informed ? planner_->plan(now) : Plan();
+      if (informed) planner_->plan_took(clock_now() - now);
       plan.work = 0;  // It has taken its time already.
       const bool active = !plan.stage.changes.empty();
 
       lock.lock();
       busy_ = false;
       sparing_ = planner_->sparing();
+      overloaded_ = plan.overloaded || taken_.rows() > 0 || stages_.size() + 1 >= kMostStagesAhead;
+      plan.overloaded = overloaded_;
       const Time next = next_ = plan.next;
       if (next <= now || taken_.size() > 0 || news_.rows() >= kRowsOfBurst) asked_ = true;
       if (active) stages_.push_back(std::move(plan));
@@ -328,6 +336,7 @@ class ThreadedPlanner final : public Planner {
   PlannerNews news_;
   Time next_ = kLongAgo;  // When to plan again without news.
   bool interrupted_ = false;
+  bool overloaded_ = false;          // The planner is, or it waits for the caller to take its stages.
   std::atomic<bool> asked_ = false;  // May be peeked at without the mutex.
   bool busy_ = true;
   bool stopping_ = false;

@@ -8,6 +8,7 @@ tests:
       - {series: 'up{job="h", role="tor", instance="tor:0"}', values: 1x10 0 1x28 0x40}
       - {series: 'heliostat_cluster_healthy{job="h", instance="controller:0"}', values: 1x10 0 1x28 0x40}
       - {series: 'heliostat_cluster_troubles{job="h", kind="slow_links", instance="controller:0"}', values: 0x10 1 0x28 1x40}
+      - {series: 'heliostat_cluster_troubles{job="h", kind="overloaded", instance="controller:0"}', values: 0x10 1 0x28 1x40}
       - {series: 'heliostat_tor_retarget_floor_seconds{job="h", instance="tor:1"}', values: 0.01x80}
       - {series: 'heliostat_controller_leading{job="h", instance="controller:0"}', values: 1x80}
       - {series: 'heliostat_controller_refusing{job="h", instance="controller:0"}', values: 0x40 1x40}
@@ -52,6 +53,7 @@ tests:
           - {labels: '{alertname="HeliostatBadPort"}', value: 1}
           - {labels: '{alertname="HeliostatSlowRetargets"}', value: 1}
           - {labels: '{alertname="HeliostatSlowLinks"}', value: 1}
+          - {labels: '{alertname="HeliostatOverloaded"}', value: 1}
           - {labels: '{alertname="HeliostatDrops"}', value: 1}
 
   - name: With every replica down, none says that it refuses

@@ -113,7 +113,7 @@ std::pair<TorId, TorId> draw_pair(Random& random, const Fabric& fabric) {
   return {TorId(src), TorId((src + 1 + random.below(fabric.tors - 1)) % fabric.tors)};
 }
 
-std::vector<TraceRow> draw_traffic(Random& random, const Fabric& fabric) {
+std::vector<TraceRow> draw_traffic(Random& random, const Fabric& fabric, int haste) {
   constexpr Duration kLength = kHealing - kTrafficStarts;
   std::vector<TraceRow> rows;
   const auto add = [&](Duration start, Duration duration, Bytes bytes, TorId src, TorId dst) {
@@ -126,11 +126,11 @@ std::vector<TraceRow> draw_traffic(Random& random, const Fabric& fabric) {
   };
   const auto draw_time = [&](Duration most) -> Duration { return 1us * random.between(1, whole_us(most)); };
 
-  const std::size_t hot_spots = fabric.tors * random.between(3, 12);
+  const std::size_t hot_spots = fabric.tors * random.between(3, 12) * haste;
   for (std::size_t i = 0; i < hot_spots; ++i) {
     const auto [src, dst] = draw_pair(random, fabric);
     const Duration start = draw_time(kLength - 1ms);
-    const Duration duration = draw_time(std::min<Duration>(120ms, kLength - start));
+    const Duration duration = draw_time(std::min<Duration>(Duration(120ms) / haste, kLength - start));
     add(start, duration, fabric.link * random.between(30, 180) / 100 * duration, src, dst);
   }
   for (const TorId src : id_range<TorId>(0, fabric.tors)) {

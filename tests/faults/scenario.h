@@ -32,10 +32,11 @@ void draw_packet_network(Random& random, Fabric& fabric);
 // If the cluster outgrows its first members, this draws their number again.
 Staffing draw_staffing(Random& random, bool outgrows, Fabric& fabric);
 Layout draw_layout(Random& random, const Fabric& fabric);
-// Hot spots that come and go, over a background of spread traffic and flows.
-std::vector<TraceRow> draw_traffic(Random& random, const Fabric& fabric);
 // Adds spells in which one ToR sends, or is sent, more than it can carry without other pairs' circuits.
 void add_overloads(Random& random, const Fabric& fabric, std::vector<TraceRow>& rows);
+// Hot spots that come and go, over a background of spread traffic and flows. They are `haste` times as many,
+// and as brief.
+std::vector<TraceRow> draw_traffic(Random& random, const Fabric& fabric, int haste = 1);
 
 // Two different ToRs.
 std::pair<TorId, TorId> draw_pair(Random& random, const Fabric& fabric);

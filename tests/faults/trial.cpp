@@ -51,6 +51,7 @@ enum class TrialKind : std::uint8_t {
   kBadLinks,
   kBadPorts,
   kRelays,
+  kOverload,
   kSpares
 };
 
@@ -131,7 +132,7 @@ class Trial {
   }
 
   void add_clients(TrialKind kind) {
-    std::vector<TraceRow> traffic = draw_traffic(random_, site_.fabric);
+    std::vector<TraceRow> traffic = draw_traffic(random_, site_.fabric, kind == TrialKind::kOverload ? 6 : 1);
     if (kind == TrialKind::kLooksAhead) add_training(traffic);
     if (kind == TrialKind::kRelays) add_overloads(random_, site_.fabric, traffic);
     const Trace trace = Trace::from_rows(traffic, site_.fabric.tors).value();
@@ -287,6 +288,7 @@ Result<std::uint64_t> run_once(std::uint64_t seed, TrialKind kind, bool verbose,
   if (kind == TrialKind::kPacketNetwork) draw_packet_network(random, fabric);
   if (kind == TrialKind::kRelays && random.chance(0.5)) fabric.planner.fill_from_percent = 0;
   if (kind == TrialKind::kSpares) fabric.consensus.replace_after = 1ms * random.between(10, 100);
+  if (kind == TrialKind::kOverload) fabric.rehearsal.planning_step = 1us * random.between(10, 60);
   Staffing staffing = draw_staffing(random, kind == TrialKind::kOutgrows, fabric);
   staffing.forced = kind == TrialKind::kForced;
   Devices devices(seed, fabric, coverage);
@@ -337,6 +339,10 @@ std::string run_seed(std::uint64_t seed, bool verbose, Coverage& coverage) {
   if (broken.empty() && seed % (2 * kForceEvery) == 12) {
     broken = run_trial(seed, TrialKind::kRelays, verbose, coverage);
     if (!broken.empty()) return broken + ", in the seed's trial of relays";
+  }
+  if (broken.empty() && seed % (2 * kForceEvery) == 4) {
+    broken = run_trial(seed, TrialKind::kOverload, verbose, coverage);
+    if (!broken.empty()) return broken + ", in the seed's trial of overload";
   }
   if (broken.empty() && seed % kForceEvery == 6) {
     broken = run_trial(seed, TrialKind::kReservations, verbose, coverage);

@@ -109,6 +109,11 @@ void judge_replicas(const Json& view, Findings& verdict) {
                     "network, or add a replica nearer to the switches and collectors",
                     delay.dump()));
   }
+  if (view.at("overloaded") == true) {
+    verdict.troubles[Trouble::kOverloaded].emplace_back(
+        "Demand changes faster than the leader can plan, so light and brief needs go without circuits. Give "
+        "the controllers faster cores, or cores of their own");
+  }
   Sentences out_of_step;
   for (const Json& replica : view.at("replicas")) {
     const std::string name = "controller:" + replica.at("id").dump();

@@ -24,6 +24,7 @@ enum class Trouble : std::uint8_t {
   kDrops,
   kStale,
   kSlowLinks,
+  kOverloaded,
   kNotServing,
   kFailedPorts,
   kBlocked,
@@ -35,8 +36,8 @@ enum class Trouble : std::uint8_t {
 constexpr auto enum_names(Trouble) {
   return std::to_array<std::string_view>({"other_version", "dark_link", "no_path", "refusing", "missing",
                                           "cut_off", "disk", "device", "drops", "stale", "slow_links",
-                                          "not_serving", "failed_ports", "blocked", "out_of_step",
-                                          "few_voters", "settings", "token_file"});
+                                          "overloaded", "not_serving", "failed_ports", "blocked",
+                                          "out_of_step", "few_voters", "settings", "token_file"});
 }
 
 // Sets `troubles`, `trouble_kinds`, `healthy` and `notes` from the other fields of a status_json().

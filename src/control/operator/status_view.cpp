@@ -286,6 +286,7 @@ Json status_json(const Site& site, std::span<const NodeId> nodes, const Survey& 
                {"missing", missing_json(site.layout, best, survey, drained)},
                {"other_version", other_version_json(survey.other_version())},
                {"ignored_token_files", ignored_token_files_json(nodes, survey)},
+               {"overloaded", best.overloaded},
                {"slow_links_ms", best.slow_links ? Json(*best.slow_links / 1ms) : Json()},
                {"stale", hosts_json(site.layout, best.stale_hosts, drained)},
                {"slow", hosts_json(site.layout, best.slow_hosts, drained)}};

@@ -9,7 +9,7 @@ constexpr int kRestFactor = 3;
 }  // namespace
 
 bool Adaptive::draft(Effort& effort) {
-  const std::int64_t slice = board_.fabric().planner.work_per_stage / 3;
+  const std::int64_t slice = effort.allowed / 3;
   const std::int64_t met = front_.advance(effort);
   effort.urgent = effort.urgent || met > 0;
   if (met >= board_.burst() || front_.behind()) {

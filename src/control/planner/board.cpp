@@ -55,8 +55,16 @@ void Board::set_rows(Time now, std::span<const RowView> rows) {
       rows, [&](const RowView& row) { rows_[row.src].prefetch(); },
       [&](const RowView& row) {
         assign_row(now, row);
-        mark(row.src);
+        mark_in_turn(row.src);
       });
+}
+
+void Board::admit_rows(std::size_t most) {
+  for (; !line_.empty() && unreviewed_.size() < most; line_.pop_front()) {
+    in_line_[line_.front()] = 0;
+    mark(line_.front());
+  }
+  marks_at_once_ = line_.empty() ? most : 0;
 }
 
 void Board::set_guess(const Expectation& guess) {

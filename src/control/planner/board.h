@@ -1,6 +1,7 @@
 // The state that every policy plans on: who holds each port, priced by the newest rows.
 #pragma once
 
+#include <deque>
 #include <set>
 #include <span>
 #include <vector>
@@ -33,6 +34,8 @@ class Board {
     WorkList<TorId> changed;  // Senders whose row or circuits have changed.
     WorkList<Side> to_wake;   // Watched sides at which a port has become cheaper.
   };
+
+  static constexpr std::size_t kAllRows = std::numeric_limits<std::size_t>::max();
 
   explicit Board(const Fabric& fabric);
   // Comes before all else. Takes every circuit of `wiring` as lit.
@@ -142,6 +145,15 @@ class Board {
     unreviewed_.add(src);
   }
   void mark_all();
+  // For a new row, which a review may put off without harm: until then it is as if the row had not come. So
+  // past the limit for one plan, the sender waits in line.
+  void mark_in_turn(TorId src) {
+    if (unreviewed_.size() < marks_at_once_) return mark(src);
+    if (std::exchange(in_line_[src], 1) == 0) line_.push_back(src);
+  }
+  // Sets that limit, and marks the senders that have waited longest, up to it.
+  void admit_rows(std::size_t most);
+  [[nodiscard]] bool rows_wait() const { return !line_.empty(); }
   [[nodiscard]] bool has_news() const { return !unreviewed_.empty(); }
   [[nodiscard]] std::size_t marked() const { return unreviewed_.size(); }
   // Prices the ports of every marked sender, and finds its needs.
@@ -259,6 +271,9 @@ class Board {
   IdVector<TorId, std::uint8_t> reviews_;
   IdVector<Side, std::uint8_t> watched_;
   WorkList<TorId> unreviewed_;
+  std::deque<TorId> line_;
+  IdVector<TorId, std::uint8_t> in_line_ = IdVector<TorId, std::uint8_t>(fabric_.tors);
+  std::size_t marks_at_once_ = kAllRows;
   std::set<Port> reported_failed_;  // On a duplex fabric, either port of a ToR fails both.
   std::set<Port> failed_ports_;     // Those that may hold a circuit.
   Findings findings_;

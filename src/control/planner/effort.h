@@ -12,8 +12,10 @@ struct Effort {
   Time now;
   std::int64_t limit = 0;
   std::int64_t work = 0;
+  std::int64_t allowed = 0;  // For the whole call, but for overheads.
   Time next = kNever;
-  bool urgent = false;  // Something was drafted that must not wait for the work that is left.
+  bool urgent = false;      // Something was drafted that must not wait for the work that is left.
+  bool needs_wait = false;  // There was no time even to look at some that are over the threshold.
 
   [[nodiscard]] bool spent() const { return work >= limit; }
   void resume_at(Time when) { next = std::min(next, std::max(when, now)); }

@@ -139,7 +139,7 @@ HELIO_INNER_LOOP std::int64_t Front::advance(Effort& effort) {
   freed_ += board_.findings().idled.size() - idled_before;
   std::vector<Need>& found = board_.findings().needs;
   for (const Need need : found) {
-    if (ledger_.wait_to_connect(need.pair) == 0s) queue_.push(need, need.worth);
+    if (ledger_.wait_to_connect(need.pair) == 0s) queue_.push(need, backlog_.priority(need));
   }
   // Where ports are short, each review finds the same needs again. That is no burst, so few circuits fall
   // idle.
@@ -179,6 +179,8 @@ HELIO_INNER_LOOP std::int64_t Front::advance(Effort& effort) {
   if (holds_swaps && !blocked_.empty()) swaps_held_at_ = std::min(held_at, effort.now);
   // So many are blocked only where ports are short, and more rows will not help.
   if (blocked_.size() > kMostBlockedPerTor * board_.fabric().tors) blocked_.clear();
+  effort.needs_wait = !queue_.empty();
+  backlog_.sift(board_, queue_, effort);
   return met;
 }
 

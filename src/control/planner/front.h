@@ -1,7 +1,7 @@
 // Places the needs that cannot wait: first fit, and else one swap.
 #pragma once
 
-#include "control/planner/need_queue.h"
+#include "control/planner/backlog.h"
 #include "control/planner/staging.h"
 
 namespace heliostat::planning {
@@ -40,6 +40,7 @@ class Front {
   const Ledger& ledger_;
   Staging& staging_;
   NeedQueue queue_;
+  Backlog backlog_;
   // Needs that are tried again for a while, each time that as many circuits have fallen idle.
   std::vector<std::pair<Need, Time>> blocked_;
   std::size_t freed_ = 0;

@@ -7,6 +7,7 @@
 #include "control/planner/baselines/whole_spines.h"
 #include "control/planner/drained_ports.h"
 #include "control/planner/explain.h"
+#include "control/planner/pace.h"
 #include "control/planner/restart_room.h"
 #include "control/planner/targets.h"
 
@@ -141,14 +142,15 @@ class StagedPlanner final : public Planner {
 
   Plan plan(Time now) override {
     // Targets get half the work at most, so that a long rollout cannot starve the policy.
-    Effort effort{now, fabric_.planner.work_per_stage / 2};
+    Effort effort{.now = now, .limit = pace_.work() / 2, .allowed = pace_.work()};
+    board_.admit_rows(pace_.rows());
     effort.urgent = std::exchange(earlier_moves_, false);
     const bool plans = !paused_ && fabric_.planner.policy != Policy::kNone;
     if (plans) board_.clear_failed_ports();
     targets_.advance(effort, paused_);
     drained_.advance(effort);
     restart_.advance(effort);
-    effort.limit += fabric_.planner.work_per_stage / 2;
+    effort.limit += effort.allowed / 2;
     Plan plan{.stage = std::exchange(unreturned_, {}), .began = now};
     if (plans) {
       plan.stage.blackout = strategy_->draft(effort);
@@ -166,10 +168,15 @@ class StagedPlanner final : public Planner {
     list_held(effort);
     plan.stage.blackout =
         !plan.stage.changes.empty() && (plan.stage.blackout || fabric_.planner.by_whole_spines());
-    plan.work = static_cast<std::uint64_t>(
-        effort.work + ((std::exchange(items_, 0) + std::ssize(plan.stage.changes)) / kItemsPerWork));
-    plan.next = effort.next;
+    last_work_ = effort.work + ((std::exchange(items_, 0) + std::ssize(plan.stage.changes)) / kItemsPerWork);
+    plan.work = static_cast<std::uint64_t>(last_work_);
+    plan.next = board_.rows_wait() ? now : effort.next;
+    plan.overloaded = board_.rows_wait() || effort.needs_wait;
     return plan;
+  }
+  // The other policies plan from all rows at once.
+  void plan_took(Duration time) override {
+    if (fabric_.planner.policy == Policy::kAdaptive) pace_.note(last_work_, time);
   }
 
   [[nodiscard]] Explanation explain(Time now, TorId src, TorId dst) override {
@@ -271,6 +278,8 @@ class StagedPlanner final : public Planner {
   RestartRoom restart_{board_, ledger_, staging_, drained_};
   std::unique_ptr<Strategy> strategy_;
   WholeSpines whole_spines_;
+  Pace pace_{fabric_};
+  std::int64_t last_work_ = 0;
   Stage unreturned_;        // What was drafted when follow() was called.
   std::int64_t items_ = 0;  // Of input since the last plan.
   bool paused_ = false;

@@ -36,6 +36,7 @@ struct Plan {
   Time began;
   std::uint64_t work = 0;   // Units of about 20 ns each, which a rehearsal charges for. Counted, never timed.
   Time next = kNever;       // When to plan again even if nothing is heard.
+  bool overloaded = false;  // Rows or needs were left for lack of time.
   bool more_ready = false;  // The next call will return a stage that has been planned already.
 };
 
@@ -134,6 +135,8 @@ class Planner {
 
   // Cheap when nothing has changed. Does a bounded amount of work, and sets `next` to now if more is left.
   virtual Plan plan(Time now) = 0;
+  // How long the last call took. If that is too long, later ones do less, and serve the best needs first.
+  virtual void plan_took(Duration /*time*/) {}
 
   [[nodiscard]] virtual Explanation explain(Time now, TorId src, TorId dst) = 0;
   // Whether explain() would answer without waiting. If not, the leader is woken to ask again.

@@ -255,6 +255,8 @@ Time Rollout::plan(Time now) {
       being_planned_ = {.planned_at = plan.began,
                         .stage = in_recorded_order(site_.fabric, std::move(plan.stage))};
     const Duration cost = site_.fabric.rehearsal.planning_step * static_cast<std::int64_t>(plan.work);
+    if (cost > 0s) planner_->plan_took(cost);
+    overload_.note(now, plan.overloaded);
     if (cost >= 1us && (being_planned_ || next <= now)) {
       plan_from_ = now + std::chrono::floor<std::chrono::microseconds>(cost);
       return plan_from_;
@@ -341,6 +343,7 @@ void Rollout::stop_planner() {
   executor_.attach(nullptr);
   planner_.reset();
   being_planned_.reset();
+  overload_ = {};
   draining_ = following_ = false;
   entries_ahead_.reset();
 }
@@ -399,6 +402,7 @@ BlockedChanges Rollout::blocked(Time now, std::size_t most) const {
 
 void Rollout::describe(Time now, ControllerStatus& status) const {
   BlockedChanges found = blocked(now, kMostBlockedInStatus);
+  status.overloaded = overload_.lasts(now);
   status.changes_blocked = found.count;
   status.blocked = std::move(found.listed);
   status.target_changes_left = executor_.left();

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "control/controller/live/demand_table.h"
+#include "control/controller/live/overload_watch.h"
 #include "control/controller/live/restart_hold.h"
 #include "control/controller/requests/executor.h"
 #include "control/controller/requests/schedule_player.h"
@@ -111,6 +112,7 @@ class Rollout {
   SchedulePlayer player_;
   StagedSteps staged_;
   RestartHold restart_;
+  OverloadWatch overload_;
 };
 
 }  // namespace heliostat

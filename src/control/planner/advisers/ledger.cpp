@@ -181,6 +181,7 @@ HELIO_INNER_LOOP void Ledger::book(Effort& effort) {
 }
 
 void Ledger::catch_up(Effort& effort) {
+  board_.admit_rows(Board::kAllRows);
   board_.review(effort);
   begin_round();
   Effort all{effort.now, std::numeric_limits<std::int64_t>::max()};
