@@ -33,7 +33,9 @@ bool RelayedLoads::depend_on(CrossConnect circuit, bool fabric_fits) const {
   const Rate beside = room_of(circuit.pair(), others);
   if (beside == room_of(circuit.pair(), board_.all_spines())) return false;
   return std::ranges::any_of(std::array{sender(circuit.src), receiver(circuit.dst)}, [&](Side side) {
-    Rate relayed = most_at(side, fabric_fits);
+    Rate relayed = leads_on(sends(side) ? sender(circuit.dst) : receiver(circuit.src))
+                       ? most_at(side, fabric_fits)
+                       : Rate();
     // It may also be the other hop of what crosses this ToR's circuits in the opposite direction.
     for_each_peer(opposite(side), [&](TorId peer) {
       if (const Rate theirs = most_at(facing(opposite(side), peer), fabric_fits); theirs > Rate())
@@ -44,6 +46,11 @@ bool RelayedLoads::depend_on(CrossConnect circuit, bool fabric_fits) const {
     for_each_peer(side, [&](TorId peer) { left += room_of(pair_of(side, peer), others); });
     return beside < board_.fabric().link || left < relayed * kTimesOverForRelays;
   });
+}
+
+// A relay's other hop is a rotor or a circuit at this side.
+bool RelayedLoads::leads_on(Side side) const {
+  return pairs_.rotors_at(tor_of(side)) > Rate() || (board_.all_spines() & ~board_.ports().empty(side)) != 0;
 }
 
 Rate RelayedLoads::most_at(Side side, bool fabric_fits) const {

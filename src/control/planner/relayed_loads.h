@@ -22,6 +22,7 @@ class RelayedLoads {
   [[nodiscard]] bool depend_on(CrossConnect circuit, bool fabric_fits) const;
 
  private:
+  [[nodiscard]] bool leads_on(Side side) const;
   [[nodiscard]] Rate most_at(Side side, bool fabric_fits) const;
   [[nodiscard]] Rate room_of(TorPair pair, SpineSet spines) const;
   void for_each_peer(Side side, const auto& visit) const;
