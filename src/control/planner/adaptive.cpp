@@ -12,7 +12,7 @@ bool Adaptive::draft(Effort& effort) {
   const std::int64_t slice = effort.allowed / 3;
   const std::int64_t met = front_.advance(effort);
   effort.urgent = effort.urgent || met > 0;
-  if (met >= board_.burst() || front_.behind()) {
+  if (met >= board_.burst() || front_.behind() || board_.rows_wait()) {
     put_off_at_ = std::min(put_off_at_, effort.now);
     effort.resume_at(effort.now);
     if (effort.now < put_off_at_ + board_.flight_time() / 2) return false;

@@ -9,8 +9,9 @@
 namespace heliostat::planning {
 
 // A circuit that is planned late serves demand that has gone. So a plan is kept to a small part of a dark
-// time, however much is waiting: half of it for reviewing rows, and half for placing needs. There is no such
-// limit until two plans in a row have been too long, since one may only have waited for a core.
+// time, however much is waiting: half of it for reviewing rows, and a sixth for placing needs, which brings
+// more work later. There is no such limit until two plans in a row have been too long, since one may only
+// have waited for a core.
 class Pace {
  public:
   explicit Pace(const Fabric& fabric)
@@ -24,7 +25,7 @@ class Pace {
     allowance_ = std::max(fits, was_long && was_long_ ? fitted : allowance_);
   }
 
-  [[nodiscard]] std::int64_t work() const { return std::min(work_per_stage_, allowance_ / 2); }
+  [[nodiscard]] std::int64_t work() const { return std::min(work_per_stage_, allowance_ / 6); }
   [[nodiscard]] std::size_t rows() const {
     return static_cast<std::size_t>(allowance_ / 2 / kWorkPerUsualRow);
   }
