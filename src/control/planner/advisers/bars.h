@@ -43,6 +43,7 @@ class Bars {
   // A light pair that takes a port between two phases of a job keeps the next phase from being lit ahead. So
   // for a second or two after a guess, the bar at its ToRs is no lower than what that costs.
   void expect_traffic(TorPair pair) { expecting_[pair.src] = expecting_[pair.dst] = 2; }
+  [[nodiscard]] bool expects_traffic(TorId tor) const { return expecting_[tor] != 0; }
 
   // Follows the loads. Adds the senders that may now have a pair over its bar.
   void update(Effort& effort, Loads& loads, WorkList<TorId>& to_book);

@@ -52,7 +52,10 @@ void Fillers::begin_pass(Effort& effort) {
     if (!bars_.is_short(side)) let_go(side);
   });
   const auto sides = id_range<Side>(0, 2 * board_.fabric().tors);
-  std::ranges::copy_if(sides, std::back_inserter(pass_), [&](Side side) { return bars_.is_short(side); });
+  // Where traffic is announced, the next guess soon takes a free port, and a filler only makes work.
+  std::ranges::copy_if(sides, std::back_inserter(pass_), [&](Side side) {
+    return bars_.is_short(side) && !bars_.expects_traffic(tor_of(side));
+  });
   effort.work += static_cast<std::int64_t>(sides.size()) / kSidesPerWork;
   listed_ = false;
   pass_work_ = 0;
