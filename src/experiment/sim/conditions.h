@@ -38,6 +38,8 @@ class Conditions {
   }
   // How long that many bytes fill the sender's network link, and again the receiver's.
   [[nodiscard]] virtual Duration transfer(NodeId /*from*/, NodeId /*to*/, Bytes /*size*/) const { return {}; }
+  // Whether reports are charged for their packed size.
+  [[nodiscard]] virtual bool packs_reports() const { return false; }
   [[nodiscard]] virtual Pace pace(NodeId /*from*/, NodeId /*to*/) const { return {}; }
   // A further delay for one write. Unlike those of carry(), it also holds up the writes behind it.
   [[nodiscard]] virtual Duration jitter(Time /*now*/, NodeId /*from*/, NodeId /*to*/) const { return {}; }

@@ -5,7 +5,7 @@
 
 #include "control/controller/state/stored_form.h"
 #include "experiment/sim/digest.h"
-
+#include "protocol/report_stream.h"
 #include "protocol/row_changes.h"
 
 namespace heliostat {
@@ -56,6 +56,10 @@ Duration RehearsedNetwork::transfer(NodeId from, NodeId to, Bytes size) const {
   constexpr Bytes kHeaders{100};  // Of Ethernet, IP, TCP and TLS.
   if (settings().network == Rate() || with_client(from, to)) return 0ns;
   return std::max((size + kHeaders) / settings().network, 1ns);
+}
+
+bool RehearsedNetwork::packs_reports() const {
+  return settings().network != Rate() && heliostat::packs_reports(site_);
 }
 
 Pace RehearsedNetwork::pace(NodeId from, NodeId to) const {

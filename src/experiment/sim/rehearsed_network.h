@@ -25,6 +25,7 @@ class RehearsedNetwork : public Conditions {
   Delays carry(Time now, NodeId from, NodeId to, const Message* message) override;
   [[nodiscard]] Handling handling(NodeId from, NodeId to, const Message& message) const override;
   [[nodiscard]] Duration transfer(NodeId from, NodeId to, Bytes size) const override;
+  [[nodiscard]] bool packs_reports() const override;
   [[nodiscard]] Pace pace(NodeId from, NodeId to) const override;
   [[nodiscard]] Duration jitter(Time now, NodeId from, NodeId to) const override;
   Duration sync_time(Time now, NodeId node) override;

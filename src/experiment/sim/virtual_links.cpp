@@ -30,6 +30,11 @@ Time VirtualLinks::receive(Parcel& parcel) {
 
 void VirtualLinks::queue(NodeId to, Message message, Bytes size) {
   Link& link = link_to(to);
+  if (const auto* reports = std::get_if<Reports>(&message); reports != nullptr && conditions_.packs_reports()) {
+    std::string packed;
+    link.packer.pack(*reports, packed);
+    size = Bytes(std::ssize(packed));
+  }
   if (link.queued.empty()) waiting_.push_back(to);
   link.open = true;
   link.urgent |= is_urgent(message);
@@ -77,6 +82,7 @@ void VirtualLinks::close(Time now) {
   for (auto& [peer, link] : links_) {
     link.queued.clear();
     link.urgent = false;
+    link.packer = {};
     if (std::exchange(link.open, false))
       post(std::max(now, link.held_until), peer, nullptr, 0ns, conditions_.transfer(owner_, peer, Bytes()));
   }

@@ -6,6 +6,7 @@
 
 #include "experiment/sim/conditions.h"
 #include "experiment/sim/mailbox.h"
+#include "protocol/report_stream.h"
 
 namespace heliostat {
 
@@ -47,6 +48,7 @@ class VirtualLinks {
   struct Link {
     Pace pace;
     std::vector<Queued> queued;
+    ReportPacker packer;
     bool carries_demand = false;
     bool urgent = false;
     bool open = false;  // This boot would have a connection to the peer.

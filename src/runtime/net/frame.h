@@ -18,6 +18,7 @@ enum class FrameKind : std::uint8_t {
   kStamp,         // Between the two ends of a paced connection: see mesh.cpp.
   kKeyring,       // Between processes: an encoded HeldKeyring, or nothing to ask for one.
   kWelcome,       // To a client: its credential is accepted, and there is room for it. `far_end` is its kind.
+  kPackedReports,  // From a host: see report_stream.h. To a host it is empty, and asks it to start afresh.
 };
 
 // Little-endian on the wire, as in memory.

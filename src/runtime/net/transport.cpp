@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "protocol/report_stream.h"
 #include "runtime/net/permissions.h"
 #include "runtime/net/routing.h"
 #include "runtime/system/clock.h"
@@ -13,6 +14,7 @@ class MeshTransport final : public Transport, private Mesh::Listener {
  public:
   MeshTransport(EventLoop& loop, const Cluster& cluster, NodeId self, std::unique_ptr<TlsContext> tls)
       : self_(self),
+        site_(cluster.site),
         limits_(cluster.site->id_limits()),
         tls_(std::move(tls)),
         mesh_(loop, cluster, self, *tls_, *this),
@@ -25,6 +27,10 @@ class MeshTransport final : public Transport, private Mesh::Listener {
   Result<> listen(const Address& address) { return mesh_.listen(address); }
 
   void send(NodeId to, const Message& message) override {
+    if (const auto* reports = std::get_if<Reports>(&message); reports != nullptr && packs_reports(*site_)) {
+      return mesh_.send(to, {.kind = FrameKind::kPackedReports},
+                        [&](std::string& out) { packers_[to].pack(*reports, out); });
+    }
     // A host's state machine knows nothing of gateways.
     const auto* record = std::get_if<Record>(&message);
     std::vector<SpineId> detours = record != nullptr ? routing_->detours() : std::vector<SpineId>();
@@ -97,6 +103,10 @@ class MeshTransport final : public Transport, private Mesh::Listener {
       case FrameKind::kMessage:
         routing_->heard_directly(from);
         return deliver(from, frame.payload);
+      case FrameKind::kPackedReports:
+        if (self_.role == Role::kTor && steers(from.role)) return void(packers_.erase(from));
+        return from.role == Role::kTor && steers(self_.role) ? unpack(from, frame.payload)
+                                                             : mesh_.refuse(Refusal::kForbidden);
       case FrameKind::kRelayed:
       case FrameKind::kPeerGone:
       case FrameKind::kHeartbeat:
@@ -132,6 +142,8 @@ class MeshTransport final : public Transport, private Mesh::Listener {
 
   void on_lost(NodeId peer) override {
     restoring_.erase(peer);
+    packers_.erase(peer);
+    unpackers_.erase(peer);
     routing_->lost(peer);
     // Only clients talk to a gateway itself. Other nodes hear of the peers beyond it.
     if (peer.role != Role::kGateway || self_.role == Role::kClient) report_loss(peer);
@@ -154,6 +166,13 @@ class MeshTransport final : public Transport, private Mesh::Listener {
     if (from.id.role == Role::kClient && !(from.client && admit(from.id, *from.client, *message)))
       return mesh_.refuse(Refusal::kForbidden);
     handlers.message(from.id, *std::move(message));
+  }
+
+  void unpack(NodeId host, std::string_view bytes) {
+    auto reports = unpackers_.try_emplace(host, *site_, HostId(host.index)).first->second.unpack(bytes);
+    if (!reports) return mesh_.refuse(Refusal::kMalformed);
+    if (!*reports) return mesh_.send(host, {.kind = FrameKind::kPackedReports});
+    handlers.message(host, **std::move(reports));
   }
 
   // Also writes into a request who has made it.
@@ -193,11 +212,14 @@ class MeshTransport final : public Transport, private Mesh::Listener {
 
   Time started_at_ = clock_now();
   NodeId self_;
+  std::shared_ptr<const Site> site_;
   IdLimits limits_;
   std::unique_ptr<TlsContext> tls_;
   BulkQueue bulk_;
   Mesh mesh_;
   std::unique_ptr<Routing> routing_;
+  std::map<NodeId, ReportPacker> packers_;
+  std::map<NodeId, ReportUnpacker> unpackers_;
   // Clients whose restore is open. It may revoke the credential that asked for it, and they still need the
   // answer.
   std::map<NodeId, RequestId> restoring_;
