@@ -24,8 +24,8 @@ struct PeerNews {
   std::optional<Message> message;
 };
 
-// The demand-aware switches have one connection to a host, which is the agent's. So their
-// frames pass through it.
+// A demand-aware switch or a gateway has one connection to a host, which is the agent's. So their frames pass
+// through it.
 struct FrameRelay {
   Handoff<PeerNews> inward;
   Handoff<Envelope> outward;
@@ -71,6 +71,7 @@ class EmulatorThreadNode final : public ThreadedHost, private AgentAccess {
   EmulatorThreadNode(const Cluster& cluster, HostId host, const Boot& boot, Runtime& runtime,
                      std::unique_ptr<Runtime> agent_runtime, CoreChoice agent_cores)
       : fabric_(cluster.site->fabric),
+        has_gateways_(cluster.count(Role::kGateway) > 0),
         channel_(*cluster.site, host),
         emulator_(*cluster.site, host, boot, channel_, *this, kEmulatorLag),
         agent_(*cluster.site, host, boot, channel_, relay_, runtime),
@@ -89,6 +90,12 @@ class EmulatorThreadNode final : public ThreadedHost, private AgentAccess {
       NetCounters counters;
       on_agent_thread([&] { counters = agent_transport_.usage().net; });
       return counters;
+    };
+    if (!has_gateways_) return;
+    runtime.transport().handlers.other_detours = [this] {
+      std::vector<SpineId> detours;
+      on_agent_thread([&] { detours = agent_transport_.detours(); });
+      return detours;
     };
   }
 
@@ -133,10 +140,12 @@ class EmulatorThreadNode final : public ThreadedHost, private AgentAccess {
   }
 
   [[nodiscard]] bool goes_by_agent(NodeId peer) const {
-    return peer.role == Role::kSwitch && fabric_.kind_of(SpineId(peer.index)) == SpineKind::kDemandAware;
+    return peer.role == Role::kSwitch &&
+           (has_gateways_ || fabric_.kind_of(SpineId(peer.index)) == SpineKind::kDemandAware);
   }
 
   const Fabric& fabric_;
+  bool has_gateways_;
   HostChannel channel_;
   FrameRelay relay_;
   Emulator emulator_;
@@ -150,7 +159,7 @@ class EmulatorThreadNode final : public ThreadedHost, private AgentAccess {
 }  // namespace
 
 bool wants_agent_thread(const Cluster& cluster, HostId host, std::size_t cores) {
-  return cores > 1 && cluster.count(Role::kGateway) == 0 && cluster.site->layout.emulated() &&
+  return cores > 1 && cluster.site->layout.emulated() &&
          cluster.site->layout.tors_of(host).size() >= kLeastTorsForThread;
 }
 

@@ -30,7 +30,8 @@ Time VirtualLinks::receive(Parcel& parcel) {
 
 void VirtualLinks::queue(NodeId to, Message message, Bytes size) {
   Link& link = link_to(to);
-  if (const auto* reports = std::get_if<Reports>(&message); reports != nullptr && conditions_.packs_reports()) {
+  if (const auto* reports = std::get_if<Reports>(&message);
+      reports != nullptr && conditions_.packs_reports()) {
     std::string packed;
     link.packer.pack(*reports, packed);
     size = Bytes(std::ssize(packed));

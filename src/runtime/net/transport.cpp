@@ -12,15 +12,19 @@ namespace {
 
 class MeshTransport final : public Transport, private Mesh::Listener {
  public:
-  MeshTransport(EventLoop& loop, const Cluster& cluster, NodeId self, std::unique_ptr<TlsContext> tls)
+  MeshTransport(EventLoop& loop, const Cluster& cluster, NodeId self, std::unique_ptr<TlsContext> tls,
+                Connections connections)
       : self_(self),
         site_(cluster.site),
         limits_(cluster.site->id_limits()),
         tls_(std::move(tls)),
         mesh_(loop, cluster, self, *tls_, *this),
-        routing_(make_routing(cluster, self,
-                              {mesh_, [this](NodeId from, std::string_view bytes) { deliver(from, bytes); },
-                               [this](NodeId peer) { report_loss(peer); }})) {}
+        routing_(
+            connections == Connections::kWithoutControl
+                ? std::make_unique<Routing>()
+                : make_routing(cluster, self,
+                               {mesh_, [this](NodeId from, std::string_view bytes) { deliver(from, bytes); },
+                                [this](NodeId peer) { report_loss(peer); }})) {}
 
   void keep_connected(NodeId peer) override { mesh_.keep_connected(peer); }
 
@@ -33,10 +37,11 @@ class MeshTransport final : public Transport, private Mesh::Listener {
     }
     // A host's state machine knows nothing of gateways.
     const auto* record = std::get_if<Record>(&message);
-    std::vector<SpineId> detours = record != nullptr ? routing_->detours() : std::vector<SpineId>();
-    if (detours.empty()) return route(to, message);
+    if (record == nullptr) return route(to, message);
+    std::vector<SpineId> spines = handlers.other_detours ? handlers.other_detours() : detours();
+    if (spines.empty()) return route(to, message);
     Record completed = *record;
-    completed.unconnected = std::move(detours);
+    completed.unconnected = std::move(spines);
     route(to, std::move(completed));
   }
 
@@ -91,6 +96,7 @@ class MeshTransport final : public Transport, private Mesh::Listener {
   [[nodiscard]] std::optional<Credential> kind_at_replicas() const override {
     return mesh_.kind_at_replicas();
   }
+  [[nodiscard]] std::vector<SpineId> detours() const override { return routing_->detours(); }
   ProcessUsage usage() override {
     NetCounters counters = mesh_.count();
     if (handlers.other_counters) counters += handlers.other_counters();
@@ -234,7 +240,7 @@ Result<std::unique_ptr<Transport>> Transport::create(EventLoop& loop, const Clus
   if (member == nullptr && self.role != Role::kClient)
     return bad_input("{}: has no {}", (cluster.folder / Cluster::kFileName).string(), self.name());
   auto tls = HELIO_TRY(TlsContext::create(cluster, self, needed));
-  auto transport = std::make_unique<MeshTransport>(loop, cluster, self, std::move(tls));
+  auto transport = std::make_unique<MeshTransport>(loop, cluster, self, std::move(tls), connections);
   if (connections != Connections::kWithoutControl) {
     for (const NodeId peer : standing_peers(cluster, self)) transport->keep_connected(peer);
   }

@@ -11,7 +11,8 @@
 
 namespace heliostat {
 
-// A ToR host may share its connections between two threads. Its agent dials, and listens to nobody.
+// A ToR host may share its connections between two threads. Its agent dials, and listens to nobody. Gateways
+// are the agent's.
 enum class Connections : std::uint8_t { kAll, kOnlyControl, kWithoutControl };
 
 // Carries one node's messages: encodes and routes them, and lets in only those that decode and that their
@@ -24,7 +25,9 @@ class Transport {
     std::function<void(NodeId peer)> disconnected;
     std::function<void()> restart;
     std::function<void(NodeId from, const ProcessUsage& usage)> usage;
-    std::function<NetCounters()> other_counters;  // Of the process's other transport.
+    // These two are of the process's other transport.
+    std::function<NetCounters()> other_counters;
+    std::function<std::vector<SpineId>()> other_detours;
     // A process can now be reached. Frames may have been lost with no word of it, if it had been isolated.
     std::function<void(NodeId peer, bool was_isolated)> connected;
     std::function<void(NodeId from, std::string_view bytes)> keyring;
@@ -66,6 +69,8 @@ class Transport {
   // For a client: what kind of credential a replica has taken it for, once one has let it in.
   [[nodiscard]] virtual std::optional<Credential> kind_at_replicas() const = 0;
   virtual ProcessUsage usage() = 0;
+  // The switches that a host does not reach by its home gateway alone.
+  [[nodiscard]] virtual std::vector<SpineId> detours() const = 0;
 
   Handlers handlers;
 };
