@@ -7,3 +7,7 @@ But rehearsal draws two thirds of a packet's delay afresh for each copy, which n
 
 **The question for real machines:** when a message is late, is its copy on time, if that goes by a second connection, as a datagram, or through a third machine?
 One machine cannot say, as it has no path. Three small ones can, with `bench/two_paths.py`.
+
+**The second question for real machines:** rehearsal's model of delay has now been shown wrong, so it cannot rank what is left. Under the load of 4,096 ToRs, which of these
+lowers p99: fewer bytes, reports straight to the leader, reports by both routes, or less emulated traffic? And are the paths still alike under that load?
+It takes the 16 machines on which 0.6.0 was timed, since fewer would put replicas beside hosts.
