@@ -47,7 +47,7 @@ class ClusterInit : public Command {
     Fabric fabric = HELIO_TRY(fabric_.chosen_fabric());
     const Roster roster = HELIO_TRY(place_on_machines(fabric, machines, placement_));
     HELIO_TRY(allow_for_distance(fabric, fabric_.fabric, write_gap(roster, fabric, Role::kController)));
-    HELIO_TRY(fit_to_budget(fabric, fabric_.fabric, roster.packet_budget));
+    HELIO_TRY(fit_to_budget(fabric, fabric_.fabric, budget_of(roster)));
     const Cluster cluster = HELIO_TRY(create_cluster(cluster_.path, fabric, roster));
     HELIO_TRY(note_original_mark(cluster));
     HELIO_TRY(write_shares(cluster));

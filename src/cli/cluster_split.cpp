@@ -1,6 +1,8 @@
 #include "cli/cluster_option.h"
 #include "deploy/machine_loss.h"
 #include "deploy/shares.h"
+#include "runtime/cluster/budget_fit.h"
+#include "runtime/net/link_rules.h"
 
 namespace heliostat {
 namespace {
@@ -21,6 +23,8 @@ class ClusterSplit : public Command {
     // No refusal: the edit may be what gets a cluster going again on the machines that it has left.
     if (const Result<> safe = check_machine_losses(cluster, *cluster.site); !safe && !on_one_machine(cluster))
       fmt::print(stderr, "note: {}\n", safe.error().message);
+    if (const Result<> kept = check_budget(cluster.site->fabric, budget_of(cluster)); !kept)
+      fmt::print(stderr, "note: {}\n", kept.error().message);
     return {};
   }
 

@@ -6,8 +6,7 @@
 
 namespace heliostat {
 
-// Whether the host has enough ToRs, and the process enough cores, for a second thread to pay. Behind a
-// gateway, control and frames share one connection, and so one thread.
+// Whether the host has enough ToRs, and the process enough cores, for a second thread to pay.
 bool wants_agent_thread(const Cluster& cluster, HostId host, std::size_t cores);
 
 class ThreadedHost : public Node {

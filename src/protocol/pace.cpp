@@ -10,6 +10,11 @@ constexpr std::int64_t kPacedPercent = 85;
 constexpr std::int64_t kMostSlackInGaps = 2;
 // One to a process that is short of budget keeps a sixth, unless so long a gap would pass for a fault.
 constexpr std::int64_t kMostRestraintInGaps = 5;
+// The kernel may hold an acknowledgement no longer than this for a write to ride on.
+constexpr Duration kAckDelay = 4ms;
+
+// Beyond that delay, each write soon costs two packets: itself, and a bare acknowledgement.
+Duration with_bare_acks(Duration gap) { return gap + std::max(gap - kAckDelay, Duration()); }
 
 // How many connections of a process may be busy at once. Those to static and rotor spines write about once a
 // frame period, and count for a quarter.
@@ -42,7 +47,7 @@ Duration most_restraint(const Fabric& fabric, Duration gap) {
 Duration write_gap(const PacketBudget& budget, const Fabric& fabric, Role role) {
   if (budget.per_second == 0) return 0s;
   const auto connections = static_cast<std::int64_t>(busy_connections(budget, fabric, role));
-  return Duration(1s) * connections * 100 / (kPacedPercent * budget.per_second);
+  return with_bare_acks(Duration(1s) * connections * 100 / (kPacedPercent * budget.per_second));
 }
 
 Pace::Pace(const PacketBudget& budget, const Fabric& fabric, Role one, Role other) {
@@ -66,6 +71,10 @@ Pace::Pace(const PacketBudget& budget, const Fabric& fabric, Role one, Role othe
     return steers(peer) ? 0s : write_gap(budget, fabric, role);
   };
   gap_ = std::max(gap_of(one, other), gap_of(other, one));
+  const auto joins = [&](Role role) { return one == role || other == role; };
+  if (joins(Role::kTor) && joins(Role::kController) && budget.per_second > 0)
+    gap_ = with_bare_acks(Duration(1s) * static_cast<std::int64_t>(budget.hosts) /
+                          share_of_hosts(budget.per_second));
   most_slack_ = kMostSlackInGaps * gap_;
   most_restraint_ = most_restraint(fabric, gap_);
   // A little under the period, so that a sender who keeps to the period is not held.

@@ -18,6 +18,10 @@ constexpr bool steers(Role role) { return role == Role::kController || role == R
 
 // The mean time between writes on each busy connection of a role that keeps it within the packet budget.
 Duration write_gap(const PacketBudget& budget, const Fabric& fabric, Role role);
+// The packets a second that a leader's budget has for reports that come straight from hosts.
+constexpr std::int64_t share_of_hosts(std::int64_t per_second) { return (per_second + 2) / 3; }
+// What a packet carries at an MTU of 1,500.
+inline constexpr std::int64_t kOrdinaryPacketBytes = 1448;
 
 // When one connection may be written to. A frame that finds it idle never waits.
 class Pace {
@@ -27,10 +31,12 @@ class Pace {
 
   Pace() = default;  // Nothing waits.
   // The same at both ends, and slow enough for the busier one. But a switch has one leader and a host one
-  // collector, so those connections keep the pace of the leader or the collector.
+  // collector, so those connections keep the pace of the leader or the collector. Hosts divide their share of
+  // a leader evenly.
   Pace(const PacketBudget& budget, const Fabric& fabric, Role one, Role other);
 
   [[nodiscard]] bool adapts() const { return most_slack_ > 0s; }
+  [[nodiscard]] Duration longest_gap() const { return gap_ + std::max(most_slack_, most_restraint_); }
   // Widens the gap by the time for which packets queue on the way. Waiting here instead lets them merge.
   void yield_to(Duration queueing) { for_queues_ = std::min(queueing, most_slack_); }
   // Widens it for a process at either end that is short of budget. At 100 the pace is its slowest.

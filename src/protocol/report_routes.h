@@ -1,14 +1,20 @@
-// How a new need reaches the leader. It takes one route, which depends on the cluster alone.
+// How a new need reaches the leader. Each report takes one route.
 #pragma once
 
 #include "protocol/node.h"
 
 namespace heliostat {
 
-// Whether hosts send their urgent reports straight to the leader, which saves a hop. Their collectors then
-// get those rows with the next periodic report. Otherwise the collectors gather them, which saves the
-// leader's packets.
+// Whether hosts send a burst's reports straight to the leader, which saves a hop. Their collectors then get
+// those rows with their next report.
+bool hosts_reach_leader(const Site& site);
+// Whether the leader has packets enough for every urgent report to go that way. Otherwise the collectors
+// gather those that are of no burst.
 bool reports_to_leader(const Site& site);
+// How long a collector may stay silent. It answers once a period; `stale_after` is raised for a slow network.
+inline Duration longest_silence(const ControlSettings& control) {
+  return std::max(3 * control.report_period, control.stale_after / 4);
+}
 // The least time between two urgent reports of a host.
 Duration urgent_report_gap(const Site& site);
 // When a host may send its next urgent report, having sent one now that was `due`.

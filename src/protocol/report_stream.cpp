@@ -35,7 +35,8 @@ Result<std::optional<Reports>> ReportUnpacker::unpack(std::string_view bytes) {
   auto* reports = std::get_if<Reports>(&message);
   const auto changes = split_row_changes(bytes.substr(length), site_->fabric.tors);
   // A few bytes can stand for a full row, so their number is bounded here.
-  if (reports == nullptr || !changes || changes->size() > site_->layout.tors_of(host_).size())
+  if (reports == nullptr || !reports->rows.empty() || !changes ||
+      changes->size() > site_->layout.tors_of(host_).size())
     return bad_input("packed reports are malformed");
   reports->rows.reserve(changes->size());
   DemandRow row;

@@ -7,13 +7,13 @@ import pytest
 from live_support import wait_until, write_inputs
 
 
-@pytest.fixture
-def log(heliostat, binary, tmp_path):
+@pytest.fixture(params=[16, 64], ids=["one thread", "agents with threads of their own"])
+def log(heliostat, binary, tmp_path, request):
     """That of four machines with two gateways, on addresses that differ between test processes."""
     names = [f"127.{100 + os.getpid() // 256 % 100}.{os.getpid() % 256}.{number}" for number in range(1, 5)]
     (tmp_path / "hosts").write_text("\n".join(names))
     write_inputs(tmp_path, 1)
-    heliostat("cluster", "init", "hosts", "--fabric", "f.toml", "--gateways", 2)
+    heliostat("cluster", "init", "hosts", "--fabric", "f.toml", "--gateways", 2, "--tors", request.param)
     serve = [binary, "cluster", "serve"]
     with (tmp_path / "log").open("a") as file:
         supervisors = [
@@ -38,3 +38,4 @@ def test_a_gateway_restarts_only_once_the_hosts_of_the_last_have_gone_home(helio
     heliostat("cluster", "restart", "gateway")
     wait_until(lambda: "gateway:1: restarting" in log.read_text())
     assert has_gone_home("tor:0") and has_gone_home("tor:2"), log.read_text()
+    heliostat("ping", 1, 14, "--via", "rotor")

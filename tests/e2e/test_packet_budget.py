@@ -1,4 +1,4 @@
-"""`cluster init` lays out no cluster whose leader cannot keep to its packet budget."""
+"""`cluster init` lays out no cluster whose processes cannot keep to its packet budget."""
 
 import re
 import tomllib
@@ -38,7 +38,21 @@ def test_a_budget_that_cannot_work_is_refused_and_both_remedies_work(init, tmp_p
     assert "stale_after_ms" not in init("c", "tors = 1024\n", "--packet-budget", 100, status=2).stderr
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 408")
 def test_a_budget_is_refused_if_hosts_would_seem_stale_at_the_pace_that_keeps_it(init):
     """Each collector has 32 hosts. At two packets a write, they could write only every 32 ms, and rows last 100."""
     init("c", "tors = 64\n", "--no-emulation", "--tor-hosts", 64, "--collectors", 2, "--packet-budget", 2000, status=2)
+
+
+def test_the_budget_that_a_refusal_names_suits_every_role(init):
+    for name, layout in ("direct", ["--collectors", 2]), ("far", ["--gateways", 2]):
+        options = ["--no-emulation", "--tor-hosts", 64, *layout, "--packet-budget"]
+        error = init(name, "tors = 64\n", *options, 500, status=2).stderr
+        init(name, "tors = 64\n", *options, re.search(r"--packet-budget (\d+) or more", error)[1])
+
+
+def test_split_points_out_a_budget_that_was_lowered_too_far(init, heliostat, tmp_path):
+    init("c", "tors = 1024\n")
+    assert "packet_budget" not in heliostat("cluster", "split", "--cluster", "c").stderr
+    file = tmp_path / "c" / "cluster.toml"
+    file.write_text(file.read_text().replace("packet_budget = 25000", "packet_budget = 4000"))
+    assert "Set packet_budget" in heliostat("cluster", "split", "--cluster", "c").stderr

@@ -1,4 +1,4 @@
-"""The two routes of an urgent report: straight to the leader, or under a packet budget through a collector."""
+"""The two routes of an urgent report: straight to the leader, or, to save its packets, through a collector."""
 
 import json
 
@@ -8,8 +8,9 @@ INPUTS = ["--trace", "t.csv", "--fabric", "f.toml", "--out", "r"]
 def test_reports_save_a_hop_where_packets_are_not_scarce(heliostat, tmp_path):
     heliostat("trace", "generate", "drift", "--tors", 64, "--seconds", 0.6, "--out", "t.csv")
     p50_ms = []
-    for budget in (0, 100_000_000):
-        (tmp_path / "f.toml").write_text(f"tors = 64\n[rehearsal]\nhop_us = 1000\npacket_budget = {budget}\n")
+    for budget in (40_000, 30_000):
+        network = f"hop_us = 3000\ntor_hosts = 48\npacket_budget = {budget}\n"
+        (tmp_path / "f.toml").write_text(f"tors = 64\n[consensus]\nelection_timeout_ms = 70\n[rehearsal]\n{network}")
         heliostat("rehearse", *INPUTS)
         p50_ms.append(json.loads((tmp_path / "r" / "summary.json").read_text())["score"]["p50_ms"])
     assert p50_ms[0] < p50_ms[1] - 0.5

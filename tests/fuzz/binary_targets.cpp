@@ -8,6 +8,7 @@
 #include "fuzz/arbitrary.h"
 #include "fuzz/target.h"
 #include "protocol/message.h"
+#include "protocol/report_stream.h"
 
 namespace heliostat {
 namespace {
@@ -39,6 +40,31 @@ bool run_message(std::string_view bytes) {
   const Result<Message> message = decode_message(bytes, kLimits);
   HELIO_CHECK(!message || message_bytes(*message) == bytes);
   return message.has_value();
+}
+
+// A report, and the same rows again as changes.
+std::string packed_bytes(Reports reports) {
+  reports.stamp.sequence = 1;
+  reports.rows = packed({{.src = TorId(0), .remainder = gbps(3), .pairs = {{TorId(2), gbps(70), 40}}}});
+  ReportPacker packer;
+  std::array<std::string, 2> frames;
+  for (std::string& frame : frames) {
+    packer.pack(reports, frame);
+    ++reports.stamp.sequence;
+    reports.rows.pairs[0].dst = TorId(3);
+  }
+  return encode(frames);
+}
+
+bool run_packed(std::string_view bytes) {
+  static const Site site(kFabric, {kFabric.tors, 2, 1});
+  ReportUnpacker unpacker(site, HostId(0));
+  const auto frames = decode<std::array<std::string, 2>>(bytes);
+  return frames && std::ranges::all_of(*frames, [&](const std::string& frame) {
+           const std::optional<Reports> reports = unpacker.unpack(frame).value_or(std::nullopt);
+           HELIO_CHECK(!reports || run_message(message_bytes(*reports)));
+           return reports.has_value();
+         });
 }
 
 // Accepts only a disk without damage.
@@ -149,6 +175,7 @@ bool run_notice_session(std::string_view bytes) {
 
 std::vector<FuzzTarget> binary_targets() {
   return {target_of<Message>("wire", message_bytes, run_message),
+          target_of<Reports>("packed_reports", packed_bytes, run_packed),
           target_of<std::array<NoticeStep, 3>>("notice_messages", notice_session_bytes, run_notice_session),
           target_of<Records>("raft_files", disk_bytes, run_disk),
           target_of<Records>("raft_records", encode<Records>, run_records),

@@ -189,6 +189,15 @@ TEST_P(PlacementTest, TheLeaderStaysWithinTheBudgetWhenEachWriteTakesSeveralPack
             25'000);
 }
 
+// Bug 408.
+TEST_P(PlacementTest, ALowBudgetHasRoomForABareAcknowledgementOfEachWrite) {
+  using enum Role;
+  const Role below = cluster_.count(kGateway) > 0 ? kGateway : kTor;
+  cluster_.packet_budget = 40 * static_cast<std::int64_t>(cluster_.count(below));
+  const std::size_t writes = writes_allowed(pace_between(cluster_, kSwitch, below), true) - Pace::kBurst;
+  EXPECT_LE(2 * writes * cluster_.count(below), cluster_.packet_budget);
+}
+
 TEST_P(PlacementTest, NoBudgetIsLowEnoughToHoldUpHeartbeats) {
   cluster_.packet_budget = 1;
   const Pace consensus = pace_between(cluster_, Role::kController, Role::kController);

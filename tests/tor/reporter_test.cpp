@@ -14,17 +14,18 @@ constexpr NodeId kFeeder{Role::kClient, 0};
 constexpr ReplicaId kLeading(3);
 constexpr std::size_t kHostTors = 32;
 
-// A host at which every ToR has just come to need circuits to half of the other host's ToRs.
+// A host at which the first ToRs have just come to need circuits to half of the other host's ToRs.
 class BusyHost {
  public:
-  explicit BusyHost(std::int64_t packet_budget) : site_(fabric_with(packet_budget), {2 * kHostTors, 2, 2}) {
+  explicit BusyHost(std::int64_t packet_budget, std::size_t senders = kHostTors)
+      : site_(fabric_with(packet_budget), {2 * kHostTors, 2, 2}) {
     driver.deliver(kOwnCollector, ReportsHeard{kLeading});
     driver.deliver(kFeeder, IngressRequest{IngressHello{.feed = 1, .asked_at = kStart}});
     driver.wait(1ms);
     driver.out.messages.clear();
     ArrivalBatch batch{
         .feed = 1, .host = Incarnation(1), .sequence = 1, .trace_start = kStart, .read_at = 1ms};
-    for (const TorId src : id_range<TorId>(0, kHostTors)) {
+    for (const TorId src : id_range<TorId>(0, senders)) {
       for (const TorId dst : id_range<TorId>(kHostTors, kHostTors * 3 / 2))
         batch.edges.push_back({src, dst, 0s, gbps(60)});
     }
@@ -46,8 +47,18 @@ class BusyHost {
   Driver driver{make_tor_host(site_, HostId(0), {kStart, Incarnation(1)})};
 };
 
-TEST(Reporter, TellsOnlyItsCollectorUnderAPacketBudget) {
-  BusyHost host(25'000);
+TEST(Reporter, TellsTheLeaderItselfIfThePacketBudgetHasRoom) {
+  BusyHost host(25'000, 1);
+  EXPECT_TRUE(take_sent<Reports>(host.driver.out, node_of(kLeading)).at(0).urgent);
+}
+
+TEST(Reporter, TellsTheLeaderOfABurstUnderAnyBudget) {
+  BusyHost host(1'000);
+  EXPECT_TRUE(take_sent<Reports>(host.driver.out, node_of(kLeading)).at(0).urgent);
+}
+
+TEST(Reporter, TellsOnlyItsCollectorUnderATightPacketBudget) {
+  BusyHost host(1'000, 1);
   EXPECT_THAT(take_sent<Reports>(host.driver.out, node_of(kLeading)), IsEmpty());
   EXPECT_TRUE(take_sent<Reports>(host.driver.out, kOwnCollector).at(0).urgent);
 }

@@ -6,11 +6,6 @@ namespace {
 constexpr Duration kProbeEvery = 1s;
 constexpr Duration kMostExtraPatience = 1s;
 
-// How long a collector may stay silent. It answers once a period; `stale_after` is raised for a slow network.
-Duration longest_silence(const ControlSettings& control) {
-  return std::max(3 * control.report_period, control.stale_after / 4);
-}
-
 // How long a collector may take over its first answer, for which a connection may have to be opened.
 Duration patience(const ControlSettings& control) {
   return std::max(longest_silence(control), control.stale_after * 3 / 4);
@@ -23,6 +18,7 @@ Reporter::Reporter(const Site& site, HostId host, const Boot& boot, DemandMeter&
     : site_(site),
       control_(site.fabric.control),
       host_(host),
+      always_to_leader_(reports_to_leader(site)),
       meter_(meter),
       queues_(queues),
       drains_(drains),
@@ -60,7 +56,7 @@ void Reporter::heard_by(Time now, std::uint32_t collector, const ReportsHeard& h
     return;
   }
   connected_ = true;
-  if (reports_to_leader(site_)) leader_ = heard.leader;
+  if (hosts_reach_leader(site_)) leader_ = heard.leader;
   give_up_at_ = kNever;
   unanswered_ = {};
   consider_leaving(now, heard.cut_off);
@@ -138,7 +134,7 @@ Time Reporter::advance(Time now, Outbox& out) {
 }
 
 void Reporter::report_changes(Time now, Outbox& out) {
-  Reports reports{.urgent = true, .copied = leader_.has_value()};
+  Reports reports{.urgent = true, .copied = leader_ && (always_to_leader_ || meter_.in_burst())};
   reports.rows.reserve(meter_.changed().size());
   meter_.changed().drain([&](TorId tor) { reports.rows.add(meter_.row(now, tor, queues_).view()); });
   send(std::move(reports), collector_, out);

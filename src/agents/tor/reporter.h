@@ -47,6 +47,7 @@ class Reporter {
   const Site& site_;
   const ControlSettings& control_;
   HostId host_;
+  bool always_to_leader_;  // Not only in a burst.
   DemandMeter& meter_;
   const TorDriver& queues_;
   DrainGuard& drains_;

@@ -11,12 +11,12 @@ int dialling_rank(Role role) {
   return static_cast<int>(std::ranges::find(kOrder, role) - kOrder.begin());
 }
 
+}  // namespace
+
 PacketBudget budget_of(const Roster& roster) {
   return {roster.packet_budget, roster.count(Role::kTor), roster.count(Role::kCollector),
           roster.count(Role::kGateway)};
 }
-
-}  // namespace
 
 bool dials(NodeId self, NodeId peer) {
   if (self.role == peer.role) return self.role == Role::kController && self.index > peer.index;
@@ -41,7 +41,8 @@ std::vector<NodeId> standing_peers(const Cluster& cluster, NodeId self) {
   const auto wanted = [&](NodeId peer) {
     if (self.role == Role::kGateway) return peer.role == Role::kSwitch;
     if (self.role == Role::kTor) {  // Whichever leads, it need not stop for every host's handshake.
-      return reports_to_leader(*cluster.site) && peer.role == Role::kController && !cluster.find(peer)->spare;
+      return hosts_reach_leader(*cluster.site) && peer.role == Role::kController &&
+             !cluster.find(peer)->spare;
     }
     if (self.role != Role::kController) return false;
     // A standby's too, so that a new leader need not wait for handshakes.

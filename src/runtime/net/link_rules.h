@@ -19,6 +19,7 @@ std::optional<Duration> resend_floor(const Fabric& fabric, Role one, Role other,
 // The peers that `self` dials before it has anything to send, and again whenever the connection breaks.
 std::vector<NodeId> standing_peers(const Cluster& cluster, NodeId self);
 
+PacketBudget budget_of(const Roster& roster);
 // Both as in protocol/pace.h, for the cluster's packet budget.
 Duration write_gap(const Roster& roster, const Fabric& fabric, Role role);
 Pace pace_between(const Cluster& cluster, Role one, Role other);

@@ -36,8 +36,8 @@ Mesh::Mesh(EventLoop& loop, const Cluster& cluster, NodeId self, const TlsContex
       self_(self),
       tls_(tls),
       listener_(listener),
-      // Others may carry emulated traffic, for which no pace would make room.
-      budget_(self.role == Role::kController ? cluster.packet_budget : 0),
+      // No pace would make room for emulated traffic.
+      budget_(steers(self.role) || cluster.site->real_tors ? cluster.packet_budget : 0),
       acceptor_(loop, tls, counters_, [this](auto& connection) { return admit(connection); }) {}
 
 Result<> Mesh::listen(const Address& address) {
