@@ -289,16 +289,25 @@ void CircuitSolver::list_routes() {
   }
 }
 
-// Its ToR sends it as transit, before its own stream. What the rotors have not taken stays at its source.
+// Its ToR sends it as transit, before its own stream: by rotor, and over static spines what the rotors have
+// not taken. What neither has stays at its source.
 void CircuitSolver::take_out(Leg& leg) {
   PairRates& demand = demands_[leg.src][leg.queue];
-  const float on_rotors = demand.direct + demand.relayed.sent;
-  if (const float through = on_rotors - demand.relayed.lost; through < leg.rate * (1 - kRounding))
-    leg.carried = std::max(through, 0.0F) / leg.rate;
-  const float share = on_rotors > leg.rate ? leg.rate / on_rotors : 1;
-  parts_[leg.src].on_rotors += on_rotors * share;
+  float left = leg.rate;
+  // Returns the share of the path that stays the ToR's own.
+  const auto take = [&](float sent, float lost, float& transit) {
+    const float share = sent - lost > left ? left / (sent - lost) : 1;
+    transit += sent * share;
+    left -= std::clamp(sent - lost, 0.0F, left);
+    return 1 - share;
+  };
+  Part& part = parts_[leg.src];
+  const float of_rotors = take(demand.direct + demand.relayed.sent, demand.relayed.lost, part.on_rotors);
+  for (float* rate : {&demand.direct, &demand.relayed.sent, &demand.relayed.lost}) *rate *= of_rotors;
+  const float of_statics = left > 0 ? take(demand.statics.sent, demand.statics.lost, part.on_statics) : 1;
+  for (float* rate : {&demand.statics.sent, &demand.statics.lost}) *rate *= of_statics;
+  if (left > leg.rate * kRounding) leg.carried = 1 - (left / leg.rate);
   involved_.add(leg.src);
-  for (float* rate : {&demand.direct, &demand.relayed.sent, &demand.relayed.lost}) *rate *= 1 - share;
 }
 
 }  // namespace heliostat

@@ -18,6 +18,7 @@ class CircuitSolver {
   // One ToR's part in a solution, besides its demands' `over_circuits`.
   struct Part {
     float on_rotors = 0;  // What it sends on from a first hop, or toward a last hop.
+    float on_statics = 0;
     float last_hops = 0;  // As in TorRates.
     std::vector<CircuitRoute> routes;
   };

@@ -68,7 +68,8 @@ std::size_t RateNews::add_solution(Time from, const RotorSolver& rotors, const S
     const CircuitSolver::Part& relaying = relaying_[tor] = circuits.part_of(tor);
     drafts_[site_.layout.host_of(tor)].rates.push_back(
         {tor, from, rounded_down(rotor_transit_[tor] + relaying.on_rotors),
-         rounded_down(rotors.exact() ? 0 : rotor_transit_[tor]), rounded_down(static_transit_[tor]),
+         rounded_down(rotors.exact() ? 0 : rotor_transit_[tor]),
+         rounded_down(static_transit_[tor] + relaying.on_statics),
          Bytes(static_cast<std::int64_t>(queued_[tor] / 8)), shares_[tor], relaying.routes,
          rounded_up(relaying.last_hops)});
   });
@@ -83,7 +84,8 @@ void RateNews::find_changes(const RotorSolver& rotors, const CircuitSolver& circ
       return std::abs(to - from) > (to > 0 ? std::max(slack, to * kRounding) : 0);
     };
     if (moved(told.on_rotors, now.on_rotors, std::min(rotors.spare()[tor] / 8, margin_)) ||
-        moved(told.last_hops, now.last_hops, 0) || told.routes != now.routes)
+        moved(told.on_statics, now.on_statics, 0) || moved(told.last_hops, now.last_hops, 0) ||
+        told.routes != now.routes)
       changed_.add(tor);
   };
   std::ranges::for_each(with_relaying_, review);
