@@ -3,6 +3,8 @@
 #include <array>
 #include <bit>
 #include <cstdint>
+#include <functional>
+#include <numeric>
 
 namespace heliostat::packet {
 
@@ -17,7 +19,9 @@ class RoundRobinBelow {
   [[nodiscard]] bool contains(std::size_t number) const {
     return (words_[number / 64] >> (number % 64) & 1) != 0;
   }
-  [[nodiscard]] bool empty() const { return words_ == decltype(words_){}; }
+  [[nodiscard]] bool empty() const {
+    return std::reduce(words_.begin(), words_.end(), std::uint64_t{0}, std::bit_or()) == 0;
+  }
   void set(std::size_t number, bool member) {
     std::uint64_t& word = words_[number / 64];
     word = (word & ~(std::uint64_t{1} << (number % 64))) | (std::uint64_t{member} << (number % 64));
