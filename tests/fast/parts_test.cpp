@@ -61,6 +61,9 @@ class FastSwitches : public testing::Test {
       if (dst != kNoTor) circuits.push_back({spine, src, dst});
     }
     switches_.prepare(kTraceStart + at, circuits);
+    command(at, changes);
+  }
+  void command(Duration at, const std::vector<Change>& changes) {
     run_until(at + 700us);
     switches_.command(kTraceStart + at + 700us, kTraceStart + at, SpineId(48),
                       {.stamp = {.epoch = epoch_ = epoch_.next()}, .changes = changes});
@@ -129,6 +132,16 @@ TEST_F(FastCabledSwitches, AMoveWaitsUntilAFibreHasBeenReleased) {
   connect(1ms, rivals.at(1).first, rivals.at(1).second);
   change(20ms, {{SpineId(48), TorId(rivals.at(0).first), kNoTor},
                 {SpineId(48), TorId(rivals.at(2).first), TorId(rivals.at(2).second)}});
+  EXPECT_THAT(changes().back(), testing::EndsWith("up at 31000"));
+}
+
+TEST_F(FastCabledSwitches, AMoveThatIsCalledOffPassesOnItsWaitForAFibre) {
+  const auto rivals = rivals_for_fibres();
+  connect(0ms, rivals.at(0).first, rivals.at(0).second);
+  connect(1ms, rivals.at(1).first, rivals.at(1).second);
+  const Change third{SpineId(48), TorId(rivals.at(2).first), TorId(rivals.at(2).second)};
+  change(20ms, {{SpineId(48), TorId(rivals.at(0).first), kNoTor}, third});
+  command(20ms + 50us, {{third.spine, third.src, kNoTor}, third});
   EXPECT_THAT(changes().back(), testing::EndsWith("up at 31000"));
 }
 

@@ -95,22 +95,23 @@ void Switches::vacate(Time at, SpineId spine, TorId src) {
   Time& receiver_free_at = all.ports[all.committed.dst_of(src)].receiver_free_at;
   port.sender_free_at = std::max(at, port.released_at);
   receiver_free_at = std::max(receiver_free_at, port.sender_free_at);
-  if (std::exchange(port.holds_fibre, false))
-    bundles_[site_.cabling.bundle(spine, src, all.committed.dst_of(src))].freed_at.push(port.sender_free_at);
+  if (const std::optional<Time> from = std::exchange(port.fibre_from, std::nullopt))
+    bundles_[site_.cabling.bundle(spine, src, all.committed.dst_of(src))].freed_at.push(
+        std::max(*from, port.sender_free_at));
 }
 
 Time Switches::take_fibre(const Circuit& circuit) {
   const BundleId id = site_.cabling.bundle(circuit);
   if (site_.cabling.capacity(id) == Cabling::kNeverFull) return kLongAgo;
-  state(circuit.spine).ports[circuit.src].holds_fibre = true;
+  Time& from = state(circuit.spine).ports[circuit.src].fibre_from.emplace(kLongAgo);
   Bundle& bundle = bundles_[id];
   if (bundle.ever_used < site_.cabling.capacity(id) || bundle.freed_at.empty()) {
     ++bundle.ever_used;
     return kLongAgo;
   }
-  const Time at = bundle.freed_at.top();
+  from = bundle.freed_at.top();
   bundle.freed_at.pop();
-  return at;
+  return from;
 }
 
 void Switches::move(Time at, Time prepared_at, Epoch epoch, const Circuit& circuit) {

@@ -60,7 +60,7 @@ class Switches {
 
   struct Port {
     Grant grant = Grant::kNone;
-    bool holds_fibre = false;
+    std::optional<Time> fibre_from;  // When its fibre's last holder lets go. Empty if it has no fibre.
     Epoch epoch;
     Epoch unsettled_since;  // The epoch with which it last began to move.
     Time confirm_at;
