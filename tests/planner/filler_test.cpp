@@ -190,6 +190,20 @@ TEST(Fillers, ADrainLeavesThoseThatTheTrafficCannotDoWithout) {
   EXPECT_EQ(left_by_draining(kSpreadThatNeedsRelays), 32 * 16);
 }
 
+TEST(Fillers, ADrainAllowsForRotorSlotsThatDoNotDivideEvenly) {
+  for (const auto& [tors, fits] : {std::pair{41, true}, {38, false}}) {
+    Fabric fabric = fabric_of(tors, 1);
+    fabric.statics.spines = 0;
+    fabric.rotors.spines = 4;
+    Rig rig(fabric, {{0, 0, 1}});
+    spread_from_all(rig, fabric.rotor_link() * 4 * 98 / 100);
+    rig.run(100ms);
+    rig.planner().set_drained(rig.now(), {{{.spine = rig.spine(0)}}});
+    rig.run(100ms);
+    EXPECT_EQ(circuits_in_all(rig) == 0, fits) << tors;
+  }
+}
+
 TEST(Fillers, ThoseThatRelayDoNotYieldToTheReplacementOfADrainedCircuit) {
   for (const auto& [spread, replaced] : {std::pair{gbps(2600), true}, {kSpreadThatNeedsRelays, false}}) {
     Rig rig(with_few_statics(64, 4), {{0, 0, 1}});

@@ -16,6 +16,16 @@ bool has_moving_port(const Board& board, Side side) {
   return moving;
 }
 
+// The share of the rotors that evenly spread traffic can fill. Slots that do not divide among the pairs go to
+// only some of them, and the others can make up no more than a part of that through relays.
+std::int64_t even_percent(const Fabric& fabric) {
+  constexpr std::size_t kLeastWithRelays = 83;  // Measured: see journal/bugs/630-uneven-rotor-slots.md.
+  const std::size_t peers = fabric.tors - 1;
+  const std::size_t rotors = std::max<std::size_t>(fabric.rotors.spines, 1);
+  const std::size_t slots = (peers + rotors - 1) / rotors * rotors;
+  return static_cast<std::int64_t>(std::max(100 * (slots - (slots % peers)) / slots, kLeastWithRelays));
+}
+
 }  // namespace
 
 void RelayedLoads::for_each_peer(Side side, const auto& visit) const {
@@ -62,8 +72,8 @@ Rate RelayedLoads::most_at(Side side, bool fabric_fits) const {
   // Static links are loaded unevenly, and a receiver's are used only by senders whose own rotors are full.
   const Rate statics = pairs_.statics_at(tor) / 2;
   const bool has_statics = sends(side) || rotors == Rate();
-  const Rate for_spread = rotors / (pairs_.rotors_join_all() ? 1 : 2) + paths_.core_share +
-                          statics * 100 / paths_.static_hops_percent;
+  const Rate for_spread = rotors * (pairs_.rotors_join_all() ? even_percent(board_.fabric()) : 50) / 100 +
+                          paths_.core_share + statics * 100 / paths_.static_hops_percent;
   const Rate for_pairs =
       (rotors + paths_.network + (has_statics ? statics : Rate()) - spread) * kRelayedFromPercent / 100;
   const bool crowded = sends(side) ? state.crowded || state.congested
