@@ -84,7 +84,7 @@ TEST(CorePlan, CollectorsThatCarryUrgentReportsAreWokenAtOnce) {
   const NodeId collector{Role::kCollector, 0};
   Cluster cluster = cluster_with(4096, collector, kLoopback);
   auto site = std::make_shared<Site>(cluster.site->fabric, cluster.site->layout);
-  site->packet_budget = 25'000;
+  site->packet_budget = 1'000;
   cluster.site = site;
   EXPECT_EQ(wakeup_period(cluster, collector), 0s);
 }
