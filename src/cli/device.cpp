@@ -25,7 +25,7 @@ class RunDevice : public Command {
              {"--refused-port", &refused_,
               "A port that looks healthy, but that no Set may connect; may be repeated"},
              {"--habit", &habits_,
-              "Behave as some real servers do: sonic, or one that docs/switches.md lists; may be repeated"},
+              "Behave as some servers do: sonic, or one in docs/internals/drivers.md; may be repeated"},
              {"--seed", &seed_, "Seed of the move times and faults"},
              {"--forward", &forward_,
               "Carry real frames between the network interfaces NAME1, NAME2 and so on. {port} in NAME "

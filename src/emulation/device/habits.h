@@ -7,7 +7,7 @@
 
 namespace heliostat {
 
-// What real gNMI servers do, and an emulated one does only when asked. docs/switches.md describes each.
+// What real gNMI servers do, and an emulated one does only when asked. See docs/internals/drivers.md.
 struct Habits {
   bool needs_target = false;
   bool needs_wrapping = false;
