@@ -1,4 +1,6 @@
 #include "cli/command.h"
+#include "control/controller/requests/equipment.h"
+#include "control/controller/requests/fibre_count.h"
 #include "fabric/fabric_file.h"
 #include "formats/schedule_file.h"
 
@@ -18,16 +20,18 @@ class ScheduleCheck final : public Command {
   }
 
   Result<> run() override {
-    const Fabric fabric = HELIO_TRY(load_fabric(fabric_path_, tors_));
-    const Schedule schedule = HELIO_TRY(load_schedule(path_, fabric));
-    Wiring wiring(fabric);
+    const Site site(HELIO_TRY(load_fabric(fabric_path_, tors_)), {});
+    const Schedule schedule = HELIO_TRY(load_schedule(path_, site.fabric));
+    if (const Checked<> fits = check_equipment(site, schedule); !fits)
+      return bad_input("{}: {}", path_, fits.error().message);
+    FibreCount count(site);
     std::size_t changes = 0;
     for (const ScheduleStep& step : schedule.steps) {
       changes += step.stage.changes.size();
-      for (const Change& change : step.stage.changes) wiring.apply(change);
+      for (const Change& change : step.stage.changes) count.apply(change);
     }
     const std::size_t steps = schedule.steps.size();
-    const std::size_t circuits = wiring.circuits().size();
+    const std::size_t circuits = count.wiring().circuits().size();
     const Duration length = steps == 0 ? 0s : schedule.steps.back().at;
     if (json_) {
       fmt::print(R"({{"staged": {}, "steps": {}, "changes": {}, "length_us": {}, "final_circuits": {}}})"

@@ -39,3 +39,16 @@ def test_a_mistake_is_named_by_the_line_of_the_list(heliostat, tmp_path, fibres)
     (tmp_path / "site/floor.csv").write_text("\n".join([*rows, rows[1]]))
     refusal = heliostat("fabric", "check", "site/own.toml", status=2).stderr
     assert f"floor.csv:{len(rows) + 1}: ToR 0 already has a fibre to spine 48, on line 2" in refusal
+
+
+@pytest.mark.parametrize("keys, pairs, status, words", [
+    ('ports = 8\ncabling = "pods"', [[0, 15]], 2, "no fibre joins their devices"),
+    ("ports = 4", [[tor, (tor + 1) % 16] for tor in range(16)], 2, "take every fibre"),
+    ("duplex = true", [[0, 1], [1, 2]], 2, "circuits are duplex"),
+    ("duplex = true", [[0, 1]], 0, "circuits at the end: 2"),
+])
+def test_a_schedule_is_checked_against_the_equipment(heliostat, tmp_path, keys, pairs, status, words):
+    (tmp_path / "f.toml").write_text(f"tors = 16\n[demand_aware]\n{keys}\n")
+    (tmp_path / "plan.jsonl").write_text('{"version": 1}\n' + json.dumps({"at_us": 0, "spine": 48, "connect": pairs}))
+    done = heliostat("schedule", "check", "plan.jsonl", "--fabric", "f.toml", status=status)
+    assert words in done.stdout + done.stderr

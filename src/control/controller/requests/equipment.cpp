@@ -128,6 +128,10 @@ Checked<> check_equipment(const Site& site, const CommittedState& state, const E
       entry);
 }
 
+Checked<> check_equipment(const Site& site, const Schedule& schedule) {
+  return limits_nothing(site) ? Checked<>() : check_circuits(site, {}, schedule.steps);
+}
+
 std::vector<Misfit> misfits_in(const Site& site, const Wiring& wiring) {
   std::vector<Misfit> misfits;
   if (limits_nothing(site)) return misfits;

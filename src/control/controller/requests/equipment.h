@@ -18,6 +18,8 @@ Stage with_whole_links(const Wiring& wiring, const Stage& stage);
 // Refuses a schedule, a restore or pins that ask for a circuit that the equipment cannot carry, and names it.
 // Only their own circuits and the pins count against a bundle's fibres, as the planner's make way.
 Checked<> check_equipment(const Site& site, const CommittedState& state, const Entry& entry);
+// The same, for a cluster with no pins.
+Checked<> check_equipment(const Site& site, const Schedule& schedule);
 
 // The log may have been written for other equipment. The first gives the circuits that must go for the rest
 // to fit, in order. The second fails if an operator asked for one that does not, as only an operator may end
