@@ -39,6 +39,13 @@ The 14 were mostly one brief flow, rounded two ways, which had passed for one ex
 
 **A wrong test.** `ARecordThatBridgesAPauseIsStillADuplicate` counted rows only. With no exporters and bursts of a second, the new check refuses its file, in which the long record may as well follow the first burst. It now checks each row, and that refusal.
 
-**What remains.** Views that agree within 1.25% can be mixed: edge seed 15135 is 0.09% over on one connection. With exact starts and `--repeats skip`, the fullest inferred view is trusted: seed 79103 is 3.6% over on one. The manual lists both.
+**Fourth fix.** The last two had one cause: a short last record went to the wrong view, which then was the fullest. Edge seed 15135 was 0.09% over, inside the margin, and seed 79103 3.6%,
+where `--repeats skip` had waived the check. The margin stood in for the real question, which is whether the views' difference could be one misplaced record. So if the fullest view exceeds another
+by as much as any one of its own records, the import stops, and names `--repeats keep` and `%ra`.
+
+None of 240,000 recordings is now wrong (seeds 1 to 120,000 and 200,001 to 260,000, and 1 to 60,000 on the edge; 80,000 of them were never tried before). 3.9% are asked for `%ra`, where 3.1% were.
+Not taken: asking that unnamed views be exactly equal, which would send back any file in which one exporter missed a packet.
+
+**What no import can tell.** Two unnamed exporters that cut a flow at the same instants and count a little differently may have their records mixed. The test allows those 2%, and the manual lists the case.
 
 **Test.** `tests/trace/known_traffic_test.cpp`.

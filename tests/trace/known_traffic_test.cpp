@@ -82,6 +82,11 @@ TEST_F(KnownTrafficTest, StopsWhereInferredExportersDisagree) {
   for (const int seed : {13131, 27138, 33358, 38231}) expect_true_bytes(seed, true);
 }
 
+TEST_F(KnownTrafficTest, StopsWhereARecordMayBelongToAnotherInferredExporter) {
+  expect_true_bytes(79103);
+  expect_true_bytes(15135, true);
+}
+
 TEST_F(KnownTrafficTest, ACounterMayRestartInTheSecondOfItsLastUpdate) { expect_true_bytes(40580); }
 
 TEST_F(KnownTrafficTest, AStartMayFallOnAWholeSecondWithoutRounding) {

@@ -227,6 +227,15 @@ const Sighting* misfit_among_unnamed(std::span<Sighting> by_observer, bool round
   return &views.back().sightings.back();
 }
 
+// A view that exceeds another by as much as one of its own records may have been given that record wrongly.
+const Sighting* may_be_misplaced(std::span<Sighting> by_observer) {
+  const Accounts views = accounts_of(by_observer);
+  const auto record = std::ranges::find_if(views.front().sightings, [&](const Sighting& each) {
+    return each.row.bytes > Bytes(0) && each.row.bytes <= views.front().bytes - views.back().bytes;
+  });
+  return record == views.front().sightings.end() ? nullptr : &*record;
+}
+
 }  // namespace
 
 Result<> DuplicateFilter::add(const Sighting& sighting) {
@@ -309,13 +318,16 @@ Result<bool> DuplicateFilter::settle_episode() {
   const bool rounded = std::ranges::all_of(episode_, is_rounded);
   const bool unnamed = std::ranges::none_of(episode_, &Sighting::names_exporter);
   const Sighting* misfit = unnamed ? misfit_among_unnamed(observed_, rounded) : nullptr;
+  const Sighting* misplaced = unnamed ? may_be_misplaced(observed_) : nullptr;
+  if (misplaced != nullptr) misfit = misplaced;
+  const bool tangled = rounded || misplaced != nullptr;
   if (misfit != nullptr && repeats == Repeats::kKeep) {
     observed_ = episode_;
     sort_by_observer(observed_);
     if (!HELIO_TRY(resolve_overlaps())) return false;
-  } else if (misfit != nullptr && (rounded || !repeats)) {
-    // With exact starts the fullest view can be trusted, once the user says that there are several.
-    HELIO_TRY(stop_at({rounded ? RecordInDoubt::Kind::kTangle : RecordInDoubt::Kind::kRepeat, misfit->row}));
+  } else if (misfit != nullptr && (tangled || !repeats)) {
+    // Otherwise the fullest view can be trusted, once the user says that there are several.
+    HELIO_TRY(stop_at({tangled ? RecordInDoubt::Kind::kTangle : RecordInDoubt::Kind::kRepeat, misfit->row}));
   }
   HELIO_TRY(join_parts(by_crossing));
   HELIO_TRY(keep_best_observers());
