@@ -223,6 +223,18 @@ function worstPairs({ summary, charts }) {
       size(need.missed_bytes)]));
 }
 
+/** @type {(run: Run) => void} */
+function sufferers({ charts: { pairs } }) {
+  fill("suffered-note", !pairs ? "" : pairs.worst.some((pair) => pair.lost_bytes > 0)
+    ? `${whole(pairs.with_losses)} of ${whole(pairs.count)} pairs are known to have lost bytes. These lost most, and pairs.csv has all.`
+    : "No pair lost bytes. These did most of the queueing, and pairs.csv has all.");
+  if (!pairs?.worst.length) return nothing("suffered", pairs ? "No pair stands out." : "Only rehearsals count bytes by pair.");
+  table("suffered", ["pair", "offered", "lost", "on circuits", "mean queueing"], pairs.worst.map((pair) => (pair.src === "*"
+    ? ["in flight at a fault", "", size(pair.lost_bytes), "", ""]
+    : [`${pair.src} → ${pair.dst === "*" ? "all" : pair.dst}`, size(pair.offered_bytes), size(pair.lost_bytes),
+      percent(pair.circuit_bytes / pair.offered_bytes), pair.mean_queueing_us === null ? "-" : `${short(pair.mean_queueing_us)} µs`])));
+}
+
 /** @typedef {[label: string, bytes: number]} Amount */
 
 /** @type {(run: Run) => void} */
@@ -290,7 +302,7 @@ function showRun(run) {
   fill("tiles", ...measures.map(({ label, text }) => tile(explained(label), text)));
   if (report.runs.length > 1) fill("shown", `In detail: ${run.name}`);
   percentileChart("percentiles", [run]);
-  const parts = [jobTable, stepChart, waitChart, trafficCharts, heatMaps, worstTors, worstPairs, accountTables, guessTable];
+  const parts = [jobTable, stepChart, waitChart, trafficCharts, heatMaps, sufferers, worstTors, worstPairs, accountTables, guessTable];
   for (const show of parts) show(run);
   document.querySelectorAll("#tabs button")
     .forEach((tab, i) => tab.setAttribute("aria-pressed", `${report.runs[i] === run}`));

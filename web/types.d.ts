@@ -211,6 +211,13 @@ interface Run {
     worst_tors: (Record<"tor" | "accepted_bytes" | "dropped_bytes" | "peak_buffer_bytes", number> & {
       dropped_as_receiver_bytes?: number;
     })[];
+    pairs?: {
+      count: number;
+      with_losses: number;
+      worst: (Record<"src" | "dst", number | "*"> & Record<"offered_bytes" | "lost_bytes" | "circuit_bytes", number> & {
+        mean_queueing_us: Figure;
+      })[];
+    };
     worst_pairs: (Record<"src" | "dst" | "circuit" | "onset_ms" | "breaks" | "missed_bytes", number> & {
       wait_ms: Figure;
     })[];

@@ -285,6 +285,7 @@ void DataPlane::describe(bool details, HostRecord& record) const {
     record.fullest_buffer = std::max(record.fullest_buffer, parts_->status(tor).buffered);
     queueing.add(sender.queueing());
     if (details) {
+      sender.book_backlogged_pairs();
       record.tors.push_back(sender.totals());
       record.tors.back().dropped += parts_->receivers.dropped(tor) - ByteCounter();
       record.tors.back().dropped_as_receiver = parts_->receivers.dropped(tor);

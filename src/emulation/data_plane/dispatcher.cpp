@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "emulation/data_plane/rounds.h"
+#include "emulation/data_plane/stream_tally.h"
+
 namespace heliostat {
 namespace {
 
@@ -158,6 +161,7 @@ void Dispatcher::relay(StaticFrame frame) {
 
 Time Dispatcher::advance(Time now) {
   spread_spines_ = {};
+  advanced_at_ = now;
   return batcher_.advance(now, ports_);
 }
 
@@ -254,6 +258,9 @@ bool Dispatcher::send_by(Paths& paths, TorId from, const Cargo& cargo, bool at_s
 void Dispatcher::drop(const Cargo& cargo) {
   const bool gone = paths_.outages().down(cargo.dst) || (paths_.first_spine() && !paths_.attached(cargo.dst));
   ledger_.dropped[gone ? DropCause::kTorDown : DropCause::kNoRoute] += cargo.bytes;
+  // Any round that is not before the cargo's will do.
+  book_loss(site_, std::nullopt, cargo, cargo.bytes,
+            Rounds(site_.fabric).number_at(advanced_at_) + INT16_MAX / 2);
 }
 
 }  // namespace heliostat

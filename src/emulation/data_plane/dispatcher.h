@@ -55,6 +55,7 @@ class Dispatcher final : public FrameOutlet {
   Outages hoped_for_;
   UplinkPorts& ports_;
   Ledger& ledger_;
+  Time advanced_at_;
   RelayPorts relay_ports_;
   FrameBatcher<SpineId> batcher_;
   // Each takes all spread traffic of its kind until the next advance().

@@ -133,7 +133,11 @@ void PairArrivals::enter(const Served& part, ByteTimeline& timeline) {
   parts[Path::kCircuit] += on_circuits;
   const EnumArray<Path, Bytes> as_sent = take_off_circuits(rest - recounted);
   take_off_circuits(recounted + on_circuits - as_sent_on_circuits);
-  for (const Path path : all_values<Path>()) timeline.deliver(part.round, path, parts[path] + as_sent[path]);
+  for (const Path path : all_values<Path>()) {
+    timeline.deliver(part.round, path, parts[path] + as_sent[path]);
+    delivered_[path] += parts[path] + as_sent[path];
+  }
+  delivered_late_ += recounted;
 }
 
 EnumArray<Path, Bytes> PairArrivals::take_off_circuits(Bytes bytes) {

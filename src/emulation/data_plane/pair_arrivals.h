@@ -5,6 +5,7 @@
 
 #include "emulation/data_plane/byte_timeline.h"
 #include "protocol/event_log.h"
+#include "protocol/pair_book.h"
 #include "protocol/traffic.h"
 
 namespace heliostat {
@@ -31,6 +32,14 @@ class PairArrivals {
 
   // With `all_served`, nothing that the source has told of still waits for the ToR.
   void deliver(Time now, std::int64_t round, bool all_served, ByteTimeline& timeline, EventLog& events);
+
+  // What has been delivered since the last call.
+  PairBytes take_delivered(TorId src, TorId dst) {
+    return {.src = src,
+            .dst = dst,
+            .by_path = std::exchange(delivered_, {}),
+            .crowded = std::exchange(delivered_late_, {})};
+  }
 
   [[nodiscard]] Bytes held() const;
   [[nodiscard]] bool empty() const { return held() == Bytes() && batches_.empty() && flows_.empty(); }
@@ -79,6 +88,8 @@ class PairArrivals {
   Bytes on_time_;
   EnumArray<Path, Bytes> late_;
   boost::container::small_vector<Served, 1> by_round_;  // With the circuits, oldest first.
+  EnumArray<Path, Bytes> delivered_;
+  Bytes delivered_late_;
 };
 
 }  // namespace heliostat

@@ -4,6 +4,10 @@
 
 namespace heliostat {
 
+inline double byte_nanos_in(Bytes bytes, Duration span) {
+  return static_cast<double>(bytes.value) * static_cast<double>(span.count());
+}
+
 // The sum of the time that bytes have waited. By Little's law, that is also the area under a queue's length.
 class Queueing {
  public:

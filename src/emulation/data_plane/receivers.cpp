@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "emulation/data_plane/stream_tally.h"
 #include "protocol/frame_batcher.h"
 
 namespace heliostat {
@@ -238,13 +239,13 @@ void Receivers::take(RotorFrame frame) {
   if (cargo.over_circuits()) return take_over_circuits(frame.to, cargo);
   const Path path = frame.relayed ? Path::kRotorRelayed : Path::kRotorDirect;
   if (cargo.of_flows()) return deliver(path, cargo);
-  if (cargo.lost) return drop(cargo.dst, frame.cargo, cargo.bytes);
+  if (cargo.lost) return drop(path, frame.cargo, cargo.bytes);
   const std::int64_t first = Rounds::number_of(cargo.rounds.first, round_);
   const std::int64_t last = first + cargo.rounds.further_rounds();
   if (!at_relays_.any(cargo.dst, first, last) && !lost_by_spread_.any(cargo.dst, first, last))
     return take_from_rotors(path, cargo);
   for_each_round(cargo, [&](std::int64_t round, Cargo part) {
-    drop(part.dst, part, at_relays_.take(part.dst, round, part.bytes));
+    drop(path, part, at_relays_.take(part.dst, round, part.bytes));
     take_from_rotors(path, part);
   });
 }
@@ -253,9 +254,9 @@ void Receivers::take_from_rotors(Path path, Cargo cargo) {
   const Bytes before = cargo.bytes;
   if (const Bytes excess = charge(cargo.dst, rotors_, cargo); excess > Bytes()) {
     const std::int64_t round = Rounds::number_of(cargo.rounds.first, round_);
-    drop(cargo.dst, cargo, excess - lost_by_spread_.take(cargo.dst, round, excess));
+    drop(path, cargo, excess - lost_by_spread_.take(cargo.dst, round, excess));
   }
-  drop(cargo.dst, cargo, charge_downlinks(cargo));
+  drop(path, cargo, charge_downlinks(cargo));
   if (cargo.bytes < before) {
     for_each_round(
         {.dst = cargo.dst, .rounds = cargo.rounds, .bytes = before - cargo.bytes},
@@ -271,20 +272,20 @@ void Receivers::take(StaticFrame frame) {
   if (cargo.over_circuits()) return take_over_circuits(frame.to, cargo);
   if (frame.announced) {
     for_each_round(cargo, [&](std::int64_t round, Cargo part) {
-      drop(part.dst, part, on_long_routes_.take(part.dst, round, part.bytes));
+      drop(Path::kStatic, part, on_long_routes_.take(part.dst, round, part.bytes));
       enter(Path::kStatic, part);
     });
     return;
   }
-  squeeze(frame.to, statics_, cargo);
-  if (!cargo.of_flows()) drop(frame.to, cargo, charge_downlinks(cargo));
+  squeeze(Path::kStatic, statics_, cargo);
+  if (!cargo.of_flows()) drop(Path::kStatic, cargo, charge_downlinks(cargo));
   deliver(Path::kStatic, cargo);
 }
 
 void Receivers::take_from_packets(Cargo cargo) {
   if (!ours(cargo.dst, cargo.bytes)) return;
   if (cargo.over_circuits()) return take_over_circuits(cargo.dst, cargo);
-  squeeze(cargo.dst, packets_, cargo);
+  squeeze(Path::kPacket, packets_, cargo);
   deliver(Path::kPacket, cargo);
 }
 
@@ -319,10 +320,10 @@ void Receivers::take_spread(std::int64_t round, Bytes bytes) {
     Cargo part{.dst = tor, .rounds = {Round(round)}, .bytes = each};
     const Bytes lost = at_relays_.take(tor, round, each);
     lost_by_spread_.add(tor, round, lost);
-    drop(tor, part, lost);
+    drop(Path::kRotorDirect, part, lost);
     const Bytes excess = charge_downlinks(part);
     dropped_early_.add(tor, round, excess);
-    drop(tor, part, excess);
+    drop(Path::kRotorDirect, part, excess);
     if (!servers_keep_up_) {
       deliver(Path::kRotorDirect, part);
       part.bytes = Bytes();
@@ -348,8 +349,8 @@ Bytes Receivers::charge_downlinks(const Cargo& cargo) {
   return site_.fabric.tors > kMostExactTors ? excess : Bytes();
 }
 
-void Receivers::squeeze(TorId tor, CapacityBook& book, Cargo& cargo) {
-  if (!cargo.of_flows()) drop(tor, cargo, cargo.lost ? cargo.bytes : charge(tor, book, cargo));
+void Receivers::squeeze(Path path, CapacityBook& book, Cargo& cargo) {
+  if (!cargo.of_flows()) drop(path, cargo, cargo.lost ? cargo.bytes : charge(cargo.dst, book, cargo));
 }
 
 Bytes Receivers::charge(TorId tor, CapacityBook& book, const Cargo& cargo) {
@@ -367,10 +368,11 @@ Bytes Receivers::charge(TorId tor, CapacityBook& book, const Cargo& cargo) {
   return excess;
 }
 
-void Receivers::drop(TorId tor, Cargo& cargo, Bytes bytes) {
+void Receivers::drop(Path path, Cargo& cargo, Bytes bytes) {
   if (bytes == Bytes()) return;
   cargo.bytes -= bytes;
-  dropped_[index_of(tor)] += bytes;
+  book_loss(site_, path, cargo, bytes, round_);
+  dropped_[index_of(cargo.dst)] += bytes;
   ledger_.dropped[DropCause::kBufferOverflow] += bytes;
 }
 
@@ -379,7 +381,7 @@ void Receivers::deliver(Path path, Cargo cargo) {
     sink(cargo.dst).flows.hold(now_, {cargo.src, cargo.to_all}, cargo.batch, path, cargo.bytes);
     return;
   }
-  if (!servers_keep_up_) squeeze(cargo.dst, servers_, cargo);
+  if (!servers_keep_up_) squeeze(path, servers_, cargo);
   enter(path, cargo);
 }
 

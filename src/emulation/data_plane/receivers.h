@@ -80,11 +80,11 @@ class Receivers {
   Bytes charge_downlinks(const Cargo& cargo);
   // Calls `take(round, part)` for the part of the cargo in each of its rounds.
   void for_each_round(const Cargo& cargo, auto&& take);
-  void drop(TorId tor, Cargo& cargo, Bytes bytes);
+  void drop(Path path, Cargo& cargo, Bytes bytes);
   // Returns what the book has no room for.
   Bytes charge(TorId tor, CapacityBook& book, const Cargo& cargo);
   // Cuts `cargo` down to what the book has room for.
-  void squeeze(TorId tor, CapacityBook& book, Cargo& cargo);
+  void squeeze(Path path, CapacityBook& book, Cargo& cargo);
   void deliver(Path path, Cargo cargo);
   void enter(Path path, const Cargo& cargo);
   Time settle_flows(Time now, UplinkPorts::Stall stall);

@@ -83,6 +83,13 @@ bool Sender::backlogged() const {
   return queued_ > Bytes() || (flows_ > 0 && std::ranges::any_of(queues_, held_back));
 }
 
+void Sender::book_backlogged_pairs() const {
+  if (context_.site.pairs == nullptr) return;
+  for (const SendQueue& queue : queues_) {
+    if (queue.tally && (queue.flows || queue.queued > Bytes())) queue.tally->flush();
+  }
+}
+
 void Sender::count_held(ByteCounter& held) const {
   for (const SendQueue& queue : queues_) {
     held += queue.incoming + queue.queued + queue.lost;
@@ -174,7 +181,8 @@ std::size_t Sender::step(Time start, Time end) {
   return work;
 }
 
-void Sender::drop(DropCause cause, Bytes bytes) {
+void Sender::drop(SendQueue& queue, DropCause cause, Bytes bytes) {
+  if (StreamTally* tally = tally_of(queue)) tally->dropped(bytes);
   totals_.dropped += bytes;
   context_.ledger.dropped[cause] += bytes;
 }
@@ -189,10 +197,10 @@ void Sender::drop_if_stranded(Time start) {
     if (queue.circuits > 0) continue;
     queued_ -= queue.queued;
     status().buffered -= queue.queued;
-    drop(DropCause::kNoRoute, std::exchange(queue.queued, Bytes()));
+    drop(queue, DropCause::kNoRoute, std::exchange(queue.queued, Bytes()));
     if (!queue.flows) continue;
     flows_ -= static_cast<std::size_t>(queue.flows->abandon());
-    drop(DropCause::kNoRoute, std::exchange(queue.flows, nullptr)->waiting());
+    drop(queue, DropCause::kNoRoute, std::exchange(queue.flows, nullptr)->waiting());
   }
 }
 
@@ -202,6 +210,7 @@ void Sender::send_frames(bool on_all_circuits) {
   on_all_circuits |= clock_ - circuit_frames_start_ + grain.frame() > grain.circuit_frame();
   const Bytes trickle = grain.trickle();
   const Time oldest_kept = clock_ + grain.frame() - grain.trickle_span();
+  if (on_all_circuits && context_.site.pairs != nullptr) std::ranges::for_each(queues_, &SendQueue::prefetch_tally);
   bool any_done = false;
   for (SendQueue& queue : queues_) {
     const bool steady = queue.active && !queue.batch;
@@ -231,7 +240,11 @@ void Sender::send_circuit_frames(SendQueue& queue, const PortSet& ports, Time en
   Bytes& bytes = queue.unframed[Path::kCircuit];
   CircuitPorts::FlowBytes of_flows;
   if (queue.batch) of_flows = {queue.batch->unframed[Path::kCircuit], queue.batch->note.batch};
+  Bytes streams = bytes - of_flows.bytes;
   bytes = ports_.send_frames(ports, circuit_frames_start_, end, bytes, of_flows);
+  streams -= bytes - of_flows.bytes;
+  if (StreamTally* tally = streams > Bytes() ? tally_of(queue) : nullptr)
+    tally->on_circuits(circuit_frames_start_, end, streams);
   if (queue.batch) queue.batch->unframed[Path::kCircuit] = of_flows.bytes;
 }
 
@@ -246,6 +259,8 @@ void Sender::gather(SendQueue& queue, const Slice& slice, const Allotment& allot
     for (const Path path : all_values<Path>()) queue.batch->unframed[path] += parts[path];
     queue.batch->note.sent += of_flows;
   }
+  if (context_.site.pairs != nullptr && on_all_paths(sent) > sent[Path::kCircuit])
+    tally_of(queue)->off_circuits(slice.start, slice.end(), sent, allotment.share);
   if (queue.dst == kAllTors) {
     const RoundSpan rounds = Rounds(context_.site.fabric).span(slice.start, slice.end(), true);
     for (const Path path : {Path::kRotorDirect, Path::kPacket}) {

@@ -6,11 +6,13 @@
 #include <vector>
 
 #include "agents/tor/tor_driver.h"
+#include "base/prefetch.h"
 #include "emulation/data_plane/circuit_ports.h"
 #include "emulation/data_plane/link_rates.h"
 #include "emulation/data_plane/pair_flows.h"
 #include "emulation/data_plane/queueing.h"
 #include "emulation/data_plane/send_span.h"
+#include "emulation/data_plane/stream_tally.h"
 #include "emulation/data_plane/transit_guess.h"
 #include "protocol/event_log.h"
 #include "protocol/ingress.h"
@@ -41,8 +43,12 @@ struct SendQueue {
   EnumArray<Path, Bytes> unframed;  // Sent, and not yet in a frame.
   Bytes lost;                       // Besides those.
   SendSpan sent;                    // Of those bytes, but for the circuits'.
+  std::unique_ptr<StreamTally> tally;
 
   [[nodiscard]] bool busy() const { return active || flows || queued > Bytes(); }
+  void prefetch_tally() const {
+    if (tally) prefetch(std::span(tally.get(), 1));
+  }
 };
 
 // What a host asks of every sender far more often than the sender works. These lie together, apart from the
@@ -116,6 +122,8 @@ class alignas(64) Sender {
   [[nodiscard]] const TorTotals& totals() const { return totals_; }
   void restart_peak() { totals_.peak_buffer = status().buffered; }
   [[nodiscard]] const Queueing& queueing() const { return queueing_; }
+  // A queue tells the PairBook the last of its bytes when it ends, which one with a backlog may never do.
+  void book_backlogged_pairs() const;
   void count_held(ByteCounter& held) const;
   void list_flows(std::vector<WaitingFlow>& flows) const;
   void list_unsent(std::vector<FlowLeft>& left) const;
@@ -149,7 +157,13 @@ class alignas(64) Sender {
   void send_circuit_frames(SendQueue& queue, const PortSet& ports, Time end);
   void gather(SendQueue& queue, const Slice& slice, const Allotment& allotment, Bytes of_flows);
   void send_other_frames(SendQueue& queue);
-  void drop(DropCause cause, Bytes bytes);
+  // Null unless the site has a PairBook.
+  StreamTally* tally_of(SendQueue& queue) const {
+    if (context_.site.pairs != nullptr && !queue.tally)
+      queue.tally = std::make_unique<StreamTally>(context_.site, tor_, queue.dst);
+    return queue.tally.get();
+  }
+  void drop(SendQueue& queue, DropCause cause, Bytes bytes);
   void drop_if_stranded(Time start);
 
   // sender_flows.cpp: flows with no duration, and what their receivers are told of them.

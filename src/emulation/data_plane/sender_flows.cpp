@@ -84,7 +84,7 @@ void Sender::admit(Time start, const ArrivalFlow& flow) {
   if (!queue->flows) queue->flows = std::make_unique<PairFlows>(*flow_counts_);
   totals_.accepted += flow.bytes;
   if (queue->flows->full()) {
-    drop(DropCause::kBufferOverflow, flow.bytes);
+    drop(*queue, DropCause::kBufferOverflow, flow.bytes);
     --flows_;
     return;
   }

@@ -89,6 +89,7 @@ void Sender::open_queues(Time start, Time end) {
   context_.on_circuits_alone = closed / std::max(end - start, 1ns);
   open.resize(opened);
   context_.allotments.resize(opened);
+  for (const SendQueue* queue : open) queue->prefetch_tally();
 }
 
 UplinkBudget Sender::budget(Duration span) const {
@@ -280,8 +281,8 @@ void Sender::carry_out(const Slice& slice) {
     gather(queue, slice, allotment, of_flows);
     queued += queue.queued;
   }
-  count_slot_waits(slice.span);
   fit_buffer(slice.span, sent[Path::kRotorDirect], queued);
+  count_slot_waits(slice.span);
   if (context_.answered) return;
   const auto load = [&](Bytes bytes, std::int64_t hops, Rate uplinks) {
     return mul_div(bytes.value, hops, std::max<std::int64_t>((uplinks * slice.span).value, 1));
@@ -296,6 +297,11 @@ void Sender::count_slot_waits(Duration span) {
   for (std::size_t index = 0; index < context_.open.size(); ++index)
     waits.add(context_.allotments[index], context_.open[index]->dst, context_.open[index]->relay_wait);
   waits.finish(uplinks_, span, context_.rates->rotor_transit, flows_ > 0);
+  for (std::size_t index = 0; context_.site.pairs != nullptr && index < context_.open.size(); ++index) {
+    SendQueue& queue = *context_.open[index];
+    const double part = waits.byte_nanos_of(index) + byte_nanos_in(queue.queued, span);
+ if (part > 0) tally_of(queue)->waited(part);
+  }
 }
 
 // Spread traffic has a queue for each other ToR.
@@ -327,7 +333,7 @@ void Sender::fit_buffer(Duration span, Bytes sent_direct, Bytes queued) {
       const Bytes cut = queue.queued - cut_to(level, queue, queue.queued);
       queue.queued -= cut;
       queued -= cut;
-      drop(DropCause::kBufferOverflow, cut);
+      drop(queue, DropCause::kBufferOverflow, cut);
     }
   }
   queued_ = queued;

@@ -51,35 +51,60 @@ SlotWaits::SlotWaits(const Site& site, Paths& paths, TorId tor, Queueing& queuei
       hop_(site.fabric.data_plane.packet / site.fabric.link) {}
 
 void SlotWaits::add(const Allotment& allotment, TorId dst, std::optional<Duration>& relay_wait) {
+  const Bytes direct_before = direct_;
+  const double byte_nanos = count(allotment, dst, relay_wait);
+  if (site_.pairs == nullptr) return;
+  const Bytes on_rotors = allotment.sent[Path::kRotorDirect] + allotment.sent[Path::kRotorRelayed];
+  on_rotors_ += on_rotors;
+  parts_.push_back({byte_nanos, direct_ - direct_before, on_rotors});
+}
+
+double SlotWaits::byte_nanos_of(std::size_t index) const {
+  const Part& part = parts_[index];
+  return part.byte_nanos + byte_nanos_in(part.direct, direct_wait_) + byte_nanos_in(part.on_rotors, wait_behind_);
+}
+
+double SlotWaits::count(const Allotment& allotment, TorId dst, std::optional<Duration>& relay_wait) {
+  double own = 0;
+  const auto wait = [&](Bytes bytes, Duration span) {
+    queueing_.add(bytes, span);
+    own += byte_nanos_in(bytes, span);
+  };
   EnumArray<Path, Bytes> streams = allotment.sent;
   if (const Bytes relayed = streams[Path::kRotorRelayed]; relayed > Bytes()) {
     if (!relay_wait) relay_wait = paths_.relay_wait(tor_, dst);
-    queueing_.add(relayed, *relay_wait + (2 * hop_));
+    wait(relayed, *relay_wait + (2 * hop_));
   }
-  queueing_.add(streams[Path::kStatic], hop_ * paths_.static_hops() / 1000);
-  if (streams[Path::kCircuitRelayed] > Bytes()) queueing_.add(streams[Path::kCircuitRelayed], 2 * hop_);
+  wait(streams[Path::kStatic], hop_ * paths_.static_hops() / 1000);
+  if (streams[Path::kCircuitRelayed] > Bytes()) wait(streams[Path::kCircuitRelayed], 2 * hop_);
   if (streams[Path::kPacket] > Bytes())
-    queueing_.add(streams[Path::kPacket], 2 * (site_.fabric.data_plane.packet / site_.fabric.packet.speed));
-  if (allotment.streams == Bytes()) return;
+    wait(streams[Path::kPacket], 2 * (site_.fabric.data_plane.packet / site_.fabric.packet.speed));
+  if (allotment.streams == Bytes()) return own;
   if (const Bytes of_flows = on_all_paths(streams) - allotment.streams; of_flows > Bytes())
     take_dearest(streams, of_flows);
   if (streams[Path::kRotorRelayed] + streams[Path::kStatic] + streams[Path::kPacket] > Bytes()) {
-    queueing_.add(streams[Path::kCircuit] + streams[Path::kRotorDirect], rotor_cycle(site_));
+    wait(streams[Path::kCircuit] + streams[Path::kRotorDirect], rotor_cycle(site_));
     rotors_behind_ |= streams[Path::kStatic] + streams[Path::kPacket] > Bytes() && allotment.rotor_slots > 0;
   } else if (streams[Path::kRotorDirect] > Bytes()) {
-    queueing_.add(streams[Path::kCircuit], site_.fabric.rotors.slot);
+    wait(streams[Path::kCircuit], site_.fabric.rotors.slot);
     direct_ += streams[Path::kRotorDirect];
   }
+  return own;
 }
 
 void SlotWaits::finish(const Paths::Uplinks& uplinks, Duration span, Rate rotor_transit, bool has_flows) {
   // Flows that wait at the servers put the rotors behind with no queue.
-  if (rotors_behind_ && !has_flows) queueing_.add(uplinks.rotor * site_.fabric.rotors.slot, span);
+  if (rotors_behind_ && !has_flows) {
+    const Bytes behind = uplinks.rotor * site_.fabric.rotors.slot;
+    queueing_.add(behind, span);
+    if (on_rotors_ > Bytes()) wait_behind_ = Duration(mul_div(span.count(), behind.value, on_rotors_.value));
+  }
   if (direct_ == Bytes()) return;
   const std::int64_t slots = uplinks.reach.slots / std::max<std::int64_t>(uplinks.reach.peers, 1);
   const Rate load = (direct_ / span) + rotor_transit;
-  queueing_.add(direct_, hop_ + wait_at_source(site_, slots,
-                                               load.value * 1000 / std::max(uplinks.rotor, Rate(1)).value));
+  direct_wait_ =
+      hop_ + wait_at_source(site_, slots, load.value * 1000 / std::max(uplinks.rotor, Rate(1)).value);
+  queueing_.add(direct_, direct_wait_);
 }
 
 }  // namespace heliostat

@@ -1,6 +1,8 @@
 // What a ToR's rotor and static uplinks can take, and how long bytes wait for them although they have room.
 #pragma once
 
+#include <boost/container/small_vector.hpp>
+
 #include "emulation/data_plane/paths.h"
 #include "emulation/data_plane/queueing.h"
 
@@ -27,8 +29,19 @@ class SlotWaits {
   void add(const Allotment& allotment, TorId dst, std::optional<Duration>& relay_wait);
   // Call it once, after all queues.
   void finish(const Paths::Uplinks& uplinks, Duration span, Rate rotor_transit, bool has_flows);
+  // After that, and only if the site has a PairBook: the part of the queue that was added in this place.
+  [[nodiscard]] double byte_nanos_of(std::size_t index) const;
 
  private:
+  struct Part {
+    double byte_nanos = 0;
+    Bytes direct;
+    Bytes on_rotors;
+  };
+
+  // Returns the byte-nanoseconds that it has added.
+  double count(const Allotment& allotment, TorId dst, std::optional<Duration>& relay_wait);
+
   const Site& site_;
   Paths& paths_;
   TorId tor_;
@@ -36,6 +49,10 @@ class SlotWaits {
   Duration hop_;
   Bytes direct_;
   bool rotors_behind_ = false;
+  boost::container::small_vector<Part, 16> parts_;
+  Bytes on_rotors_;
+  Duration direct_wait_{};
+  Duration wait_behind_{};
 };
 
 }  // namespace heliostat

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/pair_book.h"
+
 namespace heliostat {
 namespace {
 
@@ -11,7 +13,7 @@ constexpr std::size_t kIncarnationsKept = 16;
 }  // namespace
 
 FrameLinks::FrameLinks(const Site& site, Role peer_role, Incarnation boot, Ledger& ledger)
-    : control_(site.fabric.control),
+    : pairs_(site.pairs), control_(site.fabric.control),
       peer_role_(peer_role),
       boot_(boot),
       ledger_(ledger),
@@ -144,7 +146,10 @@ void FrameLinks::set_leaving(DrainSet leaving) {
   }
 }
 
-void FrameLinks::drop_pending(Link& link) {
+void FrameLinks::drop_pending(Time now, Link& link) {
+  if (pairs_ != nullptr && !calls()) {
+    for (const SpreadFrame& frame : link.pending.spread_frames) pairs_->lost(kAllTors, std::nullopt, frame.bytes, now, now);
+  }
   const DropCause cause = calls() ? DropCause::kLeaseExpired : DropCause::kTorDown;
   ledger_.dropped[cause] += std::exchange(link.pending, {}).bytes();
 }
@@ -159,7 +164,7 @@ void FrameLinks::flush(Time now, std::span<const HostId> quiet_hosts, std::span<
       before = open;
       open.sent += link.pending.bytes();
     } else {
-      drop_pending(link);
+      drop_pending(now, link);
       if (!calls()) return;
     }
     if (was_silent(now, link)) link.woke_at = now;

@@ -94,13 +94,14 @@ class FrameLinks {
   bool is_written_off(Time now, Link& link, const Frames& frames) const;
   [[nodiscard]] bool was_silent(Time now, const Link& link) const;
   void show_lost_held(Account& sender, const Frames& frames);
-  void drop_pending(Link& link);
+  void drop_pending(Time now, Link& link);
   [[nodiscard]] DropCause peer_gone() const { return calls() ? DropCause::kSwitchDown : DropCause::kTorDown; }
   // The ledger, with what has been written off.
   [[nodiscard]] Ledger shown() const;
   // Hosts call spines, and spines only answer.
   [[nodiscard]] bool calls() const { return peer_role_ == Role::kSwitch; }
 
+  PairBook* pairs_;
   const ControlSettings& control_;
   Role peer_role_;
   Incarnation boot_;

@@ -154,7 +154,8 @@ Result<Json> rehearse(const Experiment& experiment, std::uint64_t seed, std::siz
   HELIO_TRY(check(experiment));
   Site site(experiment.fabric, experiment.layout);
   site.virtual_time = true;
-  return Run(site, experiment, seed, threads).play(watcher);
+  const Experiment logged = with_pair_log(experiment, site);
+  return Run(site, logged, seed, threads).play(watcher);
 }
 
 }  // namespace heliostat::fast

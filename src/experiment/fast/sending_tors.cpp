@@ -130,6 +130,7 @@ void SendingTors::change_rate(const TrafficChange& change) {
     return;
   }
   change_on_circuits(change.at, tor, change.rate);
+  tally_on_circuits(change.at, change.src, *pair, pair->rate);
   set_steady_sums(change.at, tor, tor.accepted.rate() + change.rate, tor.waiting);
   if (pair->rate == BitRate()) tor.pairs.erase(pair);
 }
@@ -180,6 +181,7 @@ void SendingTors::describe(bool details, HostRecord& record) const {
     record.buffered += buffered(index);
     record.fullest_buffer = std::max(record.fullest_buffer, buffered(index));
     if (!details) continue;
+    senders_[index].book_backlogged_pairs();
     TorTotals& totals = record.tors.emplace_back(senders_[index].totals());
     totals.accepted += RunningVolume(tors_[index].accepted).take(clock_);
     totals.peak_buffer = std::max(totals.peak_buffer, tors_[index].peak_buffer);

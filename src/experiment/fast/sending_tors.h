@@ -8,6 +8,7 @@
 #include "emulation/data_plane/sender.h"
 #include "emulation/feeders/agenda.h"
 #include "experiment/fast/outlet.h"
+#include "experiment/fast/steady_tally.h"
 #include "protocol/read_schedule.h"
 
 namespace heliostat::fast {
@@ -75,6 +76,8 @@ class SendingTors final : public TorQueues {
     std::uint16_t circuits = 0;
     std::int32_t rotor_slots = 0;
     BitRate rate;
+    BitRate tallied;  // What the tally takes it to send, or -1 if some of that is off its circuits.
+    std::unique_ptr<SteadyTally> tally;
   };
   // What a pair of a steady ToR sends beyond its circuits.
   struct Overflow {
@@ -125,6 +128,8 @@ class SendingTors final : public TorQueues {
   bool allot_rates(Time at, TorId tor);
   void keep_steady(Time at, TorId tor);
   void leave_steady(Time at, TorId tor);
+  void tally(Time at, TorId tor, Pair& pair, const EnumArray<Path, Bytes>& sent, double waited_byte_nanos);
+  void tally_on_circuits(Time at, TorId tor, Pair& pair, BitRate rate);
   void set_overflows(Time at, Tor& tor);
   void change_on_circuits(Time at, Tor& tor, BitRate by);
   // Whether its circuits carry all of the pair, so that it affects no other, and no receiver.

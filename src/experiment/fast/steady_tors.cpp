@@ -18,6 +18,7 @@ bool SendingTors::allot_rates(Time at, TorId tor) {
   rates_ = links_.at(index_of(tor), at).rates;
   allotments_.clear();
   for (const Pair& pair : state(tor).pairs) {
+    if (pair.tally && pair.tallied != pair.rate) prefetch(std::span(pair.tally.get(), 1));
     const Bytes offered(pair.rate.value);
     const Bytes on_circuits(link_.value * pair.circuits);
     if (offered <= on_circuits) continue;
@@ -41,7 +42,6 @@ void SendingTors::keep_steady(Time at, TorId tor) {
   auto allotment = allotments_.begin();
   BitRate on_circuits;
   overflows_.clear();
-  std::erase_if(steady.pairs, [](const Pair& pair) { return pair.rate == BitRate(); });
   for (const Pair& pair : steady.pairs) {
     const BitRate carried = std::min(pair.rate, link_ * pair.circuits);
     on_circuits += carried;
@@ -58,6 +58,15 @@ void SendingTors::keep_steady(Time at, TorId tor) {
   set_overflows(at, steady);
   if (circuits_fit_) change_on_circuits(at, steady, on_circuits - steady.on_circuits);
   waits.finish(paths_.uplinks(tor), kBitRateSpan, rates_->rotor_transit, false);
+  for (std::size_t index = 0; Pair & pair : site_.pairs != nullptr ? steady.pairs : std::span<Pair>()) {
+    if (pair.rate <= link_ * pair.circuits) {
+      tally_on_circuits(at, tor, pair, pair.rate);
+    } else {
+      tally(at, tor, pair, allotments_[index].sent, waits.byte_nanos_of(index));
+      ++index;
+    }
+  }
+  std::erase_if(steady.pairs, [](const Pair& pair) { return pair.rate == BitRate(); });
   set_steady_sums(at, steady, steady.offered, queueing.byte_nanos() / kBitRateSpan.count());
   const Bytes buffered =
       steady.pairs.empty() ? Bytes() : held_for_slots(site_, direct / kBitRateSpan + rates_->rotor_transit);
@@ -66,11 +75,25 @@ void SendingTors::keep_steady(Time at, TorId tor) {
 }
 
 void SendingTors::leave_steady(Time at, TorId tor) {
+  for (Pair& pair : state(tor).pairs) tally_on_circuits(at, tor, pair, BitRate());
   overflows_.clear();
   set_overflows(at, state(tor));
   change_on_circuits(at, state(tor), BitRate() - state(tor).on_circuits);
   set_steady_sums(at, state(tor), BitRate(), 0);
   steady_buffered_[index_of(tor)] = Bytes();
+}
+
+void SendingTors::tally(Time at, TorId tor, Pair& pair, const EnumArray<Path, Bytes>& sent,
+                        double waited_byte_nanos) {
+  if (!pair.tally) pair.tally = std::make_unique<SteadyTally>(site_, tor, pair.dst);
+  pair.tally->set(at, sent, waited_byte_nanos);
+  pair.tallied = BitRate(-1);
+}
+
+void SendingTors::tally_on_circuits(Time at, TorId tor, Pair& pair, BitRate rate) {
+  if (site_.pairs == nullptr || pair.tallied == rate) return;
+  tally(at, tor, pair, {{Bytes(rate.value)}}, 0);
+  pair.tallied = rate;
 }
 
 // Tells the receivers how `overflows_` differ from the ToR's.

@@ -1,6 +1,9 @@
 #include "experiment/results/conclusion.h"
 
+#include <future>
+
 #include "experiment/results/figures.h"
+#include "experiment/results/pairs/pair_log.h"
 #include "experiment/results/present/report_page.h"
 #include "fabric/fabric_file.h"
 
@@ -196,17 +199,34 @@ Result<> write_charts(const std::filesystem::path& out, const Observations& obse
   return write_whole_file(out / kChartsFile, to_text(charts, -1));
 }
 
+// Returns the report's part.
+Result<Json> write_pairs(const Experiment& experiment, const HostTally& hosts, const ByteAudit& audit) {
+  PairTable table(experiment.fabric.tors);
+  HELIO_TRY(experiment.pairs->drain_into(table));
+  table.balance(audit, hosts.waited_byte_nanos());
+  HELIO_TRY(table.write(experiment.out / kPairsFile));
+  return table.worst();
+}
+
 }  // namespace
+
+Experiment with_pair_log(Experiment experiment, Site& site) {
+  if (!experiment.out.empty()) experiment.pairs = std::make_shared<PairLog>(experiment.fabric);
+  site.pairs = experiment.pairs.get();
+  return experiment;
+}
 
 Result<Json> write_results(const Experiment& experiment, Observations& observed, const Ending& ending,
                            const Json& extras, std::size_t threads) {
   if (experiment.folder) HELIO_TRY(experiment.folder->clear());
   HELIO_TRY(observed.stages.commit(ending.end));
   JobLog jobs(experiment.trace);
-  const Json flows = HELIO_TRY(observed.flows.commit(experiment.trace, jobs));
+  const Json flows = HELIO_TRY(observed.flows.commit(experiment.trace, jobs, experiment.pairs.get()));
+  const ByteAudit audit = observed.accounts.audit(ending.gone, ending.feeders);
+  std::future pairs = std::async(experiment.pairs && threads > 1 ? std::launch::async : std::launch::deferred,
+                                 [&] { return write_pairs(experiment, observed.hosts, audit); });
   Score scored = HELIO_TRY(observed.circuits.commit_and_score(
       experiment.fabric, experiment.trace, {.threads = threads, .skew = ending.clock_error}));
-  const ByteAudit audit = observed.accounts.audit(ending.gone, ending.feeders);
   const Completeness::Findings findings = judge_record(experiment, observed, audit, ending);
 
   Json summary = {{"version", kResultsVersion},
@@ -241,6 +261,7 @@ Result<Json> write_results(const Experiment& experiment, Observations& observed,
   if (extras.is_object()) summary.update(extras);
   if (experiment.out.empty()) return summary;
 
+  if (experiment.pairs) scored.charts["pairs"] = HELIO_TRY(pairs.get());
   if (has_jobs) HELIO_TRY(jobs.write(experiment.out / kJobsFile));
   if (!ending.graph_digest.empty())
     HELIO_TRY(write_played_trace(experiment.trace, experiment.out / kPlayedTraceFile));

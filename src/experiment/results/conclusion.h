@@ -27,6 +27,9 @@ struct Ending {
   std::string graph_digest;
 };
 
+// Has the site tell of its pairs, if the experiment writes results. The copy must outlive the nodes.
+Experiment with_pair_log(Experiment experiment, Site& site);
+
 // Scores the run, audits its bytes, and writes every result file, the summary last. Returns the summary.
 Result<Json> write_results(const Experiment& experiment, Observations& observed, const Ending& ending,
                            const Json& extras, std::size_t threads);

@@ -18,6 +18,7 @@ inline constexpr std::string_view kChartsFile = "charts.json";
 inline constexpr std::string_view kCircuitsFile = "circuits.csv";
 inline constexpr std::string_view kScheduleFile = "schedule.jsonl";
 inline constexpr std::string_view kFlowsFile = "flows.csv";
+inline constexpr std::string_view kPairsFile = "pairs.csv";
 inline constexpr std::string_view kJobsFile = "jobs.csv";
 inline constexpr std::string_view kSeriesFile = "timeseries.csv";
 inline constexpr std::string_view kSettingsFile = "settings.toml";

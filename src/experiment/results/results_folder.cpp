@@ -39,6 +39,7 @@ const std::vector<KnownFile>& known_files() {
       {kChartsFile, R"(^\{"heat":)", {kRecording, kRun}},
       {kCircuitsFile, "^spine,src,dst,epoch,up_us,down_us\n", {kRecording, kRun}, true},
       {kFlowsFile, "^line,src,dst,bytes,start_us,completion_us\n", {kRecording, kRun}, true},
+      {kPairsFile, "^src,dst,offered_bytes,", {kRecording, kRun}, true},
       {kJobsFile, "^job,start_us,end_us\n", {kRecording, kRun}, true},
       {kPlayedTraceFile, "^start_us,src,dst,bytes,duration_us,", {kRun}, true},
       {kSeriesFile, "^time_ms,accepted_gbps,", {kRecording, kRun}, true},

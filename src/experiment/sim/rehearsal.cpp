@@ -4,6 +4,7 @@
 
 #include "emulation/roles/make_node.h"
 #include "experiment/fast/engine.h"
+#include "experiment/results/conclusion.h"
 #include "experiment/results/experiment_runner.h"
 #include "experiment/results/notice_summary.h"
 #include "experiment/results/result_files.h"
@@ -248,7 +249,7 @@ Result<Json> rehearse(const Experiment& experiment, const RehearsalOptions& opti
   for (CutAttempts attempts(experiment, site);;) {
     IdleCuts cuts = options.skip_idle_time ? attempts.next() : IdleCuts();
     if (std::exchange(is_first, false) && options.name.empty()) suggest_fast_engine(experiment, cuts);
-    Rehearsal rehearsal(experiment, site, options, std::move(cuts));
+    Rehearsal rehearsal(with_pair_log(experiment, site), site, options, std::move(cuts));
     if (std::optional<Json> summary = HELIO_TRY(rehearsal.run())) return *std::move(summary);
   }
 }

@@ -4,6 +4,7 @@
 
 #include "base/id_limits.h"
 #include "experiment/results/distribution.h"
+#include "experiment/results/pairs/pair_log.h"
 #include "protocol/traffic.h"
 
 namespace heliostat {
@@ -12,9 +13,10 @@ void FlowLog::finished(FlowId flow, Duration taken) {
   file_.fail_if(entries_.add({.line = flow.line, .at = taken, .began = flow.began}));
 }
 
-Result<Json> FlowLog::commit(const Trace& trace, JobLog& jobs) {
+Result<Json> FlowLog::commit(const Trace& trace, JobLog& jobs, PairLog* pairs) {
   const auto rows = trace.rows(TorId(0), TorId(layout_.tors));
   while (const std::optional<TraceRow> row = rows->next()) {
+    if (row->duration > 0s && pairs != nullptr) pairs->offered(row->src, row->dst, row->bytes);
     if (row->duration == 0s)
       HELIO_TRY(entries_.add({row->line, true, row->start, row->bytes, row->src, row->dst, row->job}));
   }
@@ -34,6 +36,7 @@ Result<Json> FlowLog::commit(const Trace& trace, JobLog& jobs) {
     const bool done = finishes.size() >= (is_tor(entry.dst) ? 1 : parts_of_flow_to_all(layout_.tors));
     const std::int64_t taken_us = done ? whole_us(finishes.back().at) : Distribution::kInfinite;
     completions.add(taken_us);
+    if (pairs != nullptr) pairs->offered(entry.src, entry.dst, entry.bytes, taken_us);
     jobs.add_flow(entry.job, done ? entry.at + (taken_us * 1us) : Duration::max());
     std::array<char, 128> text;  // Four 64-bit numbers and two ToRs need 96.
     char* end = fmt::format_to(text.data(), FMT_COMPILE("{},{},"), line_in_file(entry.line), entry.src.value);

@@ -17,8 +17,8 @@ class FlowLog {
   // Flows that began at this host before `at`, by its clock, are an earlier replay's.
   void set_baseline(HostId host, Time at) { earlier_until_[host] = at; }
   void finished(FlowId flow, Duration taken);
-  // Returns the "flows" part of the summary.
-  Result<Json> commit(const Trace& trace, JobLog& jobs);
+  // Returns the "flows" part of the summary. Tells `pairs`, if any, of every row of the trace.
+  Result<Json> commit(const Trace& trace, JobLog& jobs, class PairLog* pairs);
 
  private:
   // A flow's finishes, of which one to all ToRs has several, sort just before its start.

@@ -21,6 +21,7 @@ class HostTally {
   // The fullest buffer seen since the last call.
   Bytes take_fullest() { return std::exchange(fullest_, Bytes()); }
   [[nodiscard]] Bytes peak_buffer() const;
+  [[nodiscard]] double waited_byte_nanos() const { return queueing_mib_us_ * 0x1p20 * 1000; }
   // Null if nothing was delivered.
   [[nodiscard]] Json mean_queueing_us(Bytes delivered) const;
   // Those that dropped most, then those whose buffers were fullest.

@@ -1,0 +1,25 @@
+#include "experiment/results/pairs/pair_table.h"
+
+#include <gtest/gtest.h>
+
+namespace heliostat {
+namespace {
+
+TEST(PairTable, PastItsLimitItKeepsThePairsThatLostAndThenThoseThatSentMost) {
+  PairTable table(100, 3);
+  ByteAudit audit;
+  for (std::int64_t dst = 1; dst < 100; ++dst) {
+    PairRow row{{TorId(0), TorId(dst)}};
+    audit.totals.delivered[Path::kStatic] += row.by_path[Path::kStatic] = Bytes(1000 * dst);
+    audit.totals.dropped[DropCause::kBufferOverflow] += row.dropped = Bytes(dst == 2 ? 7 : 0);
+    row.offered = row.delivered() + row.dropped;
+    table.add(row);
+  }
+  table.balance(audit, 0);
+  std::vector<std::pair<TorId, std::int64_t>> kept;
+  for (const PairRow& row : table.rows()) kept.emplace_back(row.dst, row.offered.value);
+  EXPECT_EQ(kept, (decltype(kept){{TorId(2), 2007}, {TorId(98), 98'000}, {TorId(99), 99'000}, {kAllTors, 4'751'000}}));
+}
+
+}  // namespace
+}  // namespace heliostat
