@@ -40,7 +40,8 @@ Result<std::vector<TorId>> place_ranks(const ImportOptions& options, std::option
     return bad_input("{}: it does not say how many ranks the job has; give --ranks N",
                      options.input.string());
   if (std::cmp_greater_equal((*ranks - 1) / *job.ranks_per_tor, kMaxTors))
-    return bad_input("{} ranks would need more than {} ToRs; raise --ranks-per-tor", *ranks, kMaxTors);
+    return bad_input("{}: {} ranks would need more than {} ToRs; raise --ranks-per-tor",
+                     options.input.string(), *ranks, kMaxTors);
   std::vector<TorId> tors;
   tors.reserve(static_cast<std::size_t>(*ranks));
   for (std::int64_t rank = 0; rank < *ranks; ++rank) tors.emplace_back(rank / *job.ranks_per_tor);
