@@ -10,7 +10,7 @@ from manual import PAGES, anchors, run_examples, tokens
 # test_failures_of_scale.py runs docs/rehearsal.md. The pages of measurements need whole machines.
 RUNNABLE = ["access", "cabling", "capacity", "cluster", "configuration", "equipment", "file-formats", "importing",
             "monitoring", "notices", "looking-ahead", "internals/packet-engine", "maintenance", "operating",
-            "reservations", "results", "switches", "tor-protocol"]
+            "reservations", "results", "switches", "tor-protocol", "jobs", "buying"]
 INSTALLED = ["README.md", "LICENSE", "docs"]
 MANUAL = [page for page in PAGES if page != "CONTRIBUTING.md"]
 
