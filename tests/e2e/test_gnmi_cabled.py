@@ -3,10 +3,12 @@
 import csv
 import io
 import signal
+import subprocess
 from collections import defaultdict
 
+import grpc
 import pytest
-from gnmi_support import AGENT, SPINE, Device, restart_agent, stop_agent
+from gnmi_support import AGENT, SPINE, Device, path, protoc, restart_agent, stop_agent
 from live_support import kept_promises, wait_until, write_inputs
 from operator_support import Rig
 
@@ -95,3 +97,27 @@ def test_a_run_has_a_process_for_each_device_and_faults_reach_them(heliostat, tm
     log = (tmp_path / "r" / "nodes.log").read_text()
     assert log.count("device: serving 8 by 8 ports") == 8 + 2
     assert log.count("its gNMI server has restarted") == 1
+
+
+def test_a_device_outlives_a_restart_of_its_server_during_a_slow_set(binary, tmp_path):
+    write_cabled_inputs(tmp_path, 1)
+    device = Device(binary, tmp_path)
+    device.command += ["--habit", "slow-sets"]
+    entry = 'elem { name: "OCS_CROSS_CONNECT_LIST" key { key: "cross_connect_id" value: "1A-2B" } }'
+    value = '{"cross_connect_id": "1A-2B", "a_side": "1A", "b_side": "2B"}'
+    update = f"path {{ {path('sonic-ocs:sonic-ocs', 'OCS_CROSS_CONNECT')} {entry} }} val {{ json_ietf_val: '{value}' }}"
+    body = protoc("--encode=gnmi.SetRequest", f"update {{ {update} }}".encode())
+    own_connection = [("grpc.enable_http_proxy", 0), ("grpc.use_local_subchannel_pool", 1)]
+
+    with device.holder, subprocess.Popen(device.command, stderr=subprocess.PIPE, text=True) as device.process:
+        try:
+            assert any("serving" in line for line in device.process.stderr)
+            for _ in range(10):
+                with grpc.insecure_channel(device.address, own_connection) as channel:
+                    start_set = channel.unary_unary("/gnmi.gNMI/Set").future
+                    queued = [start_set(body, wait_for_ready=True, timeout=30) for _ in range(5)]
+                    queued[0].result()
+                    device.process.send_signal(signal.SIGRTMIN)
+                    assert any("has restarted" in line for line in device.process.stderr)
+        finally:
+            device.kill()

@@ -1,4 +1,5 @@
 #include <deque>
+#include <latch>
 #include <mutex>
 
 #include "drivers/grpc/event_thread.h"
@@ -105,13 +106,20 @@ grpc::Status read_subscription(const gnmi::SubscribeRequest& request, const Gnmi
   return check_encoding(offered, wanted.scope.encoding);
 }
 
+// Each call holds a copy, and the server waits for the last to go. So a call may use the queue while it
+// lives.
+using ServerHold = std::shared_ptr<void>;
+
 // A call lives for as long as the sequel of one of its operations holds it.
 template <class Request, class Response>
 struct UnaryCall : std::enable_shared_from_this<UnaryCall<Request, Response>> {
+  explicit UnaryCall(ServerHold server) : hold(std::move(server)) {}
+
   void answer(const Response& response, const grpc::Status& status = {}) {
     writer.Finish(response, status, tag_of([self = this->shared_from_this()](bool /*ok*/) {}));
   }
 
+  ServerHold hold;
   grpc::ServerContext context;
   Request request;
   grpc::ServerAsyncResponseWriter<Response> writer{&context};
@@ -119,6 +127,8 @@ struct UnaryCall : std::enable_shared_from_this<UnaryCall<Request, Response>> {
 
 class SubscribeCall : public std::enable_shared_from_this<SubscribeCall> {
  public:
+  explicit SubscribeCall(ServerHold hold) : hold_(std::move(hold)) {}
+
   // Calls `accepted` when a client has come.
   void await(Service& service, grpc::ServerCompletionQueue& queue, GnmiTarget& target,
              std::function<void()> accepted) {
@@ -187,6 +197,7 @@ class SubscribeCall : public std::enable_shared_from_this<SubscribeCall> {
     }));
   }
 
+  ServerHold hold_;
   grpc::ServerContext context_;
   grpc::ServerAsyncReaderWriter<gnmi::SubscribeResponse, gnmi::SubscribeRequest> call_{&context_};
   gnmi::SubscribeRequest request_;
@@ -222,47 +233,44 @@ class Server final : public GnmiServer {
                   .RegisterService(&service_)
                   .BuildAndStart();
     thread_.emplace(*queue_);
+    const ServerHold hold(&calls_gone_, [](std::latch* gone) { gone->count_down(); });
     if (!server_) return;
     serve<gnmi::CapabilityRequest, gnmi::CapabilityResponse>(
-        &Service::RequestCapabilities,
+        hold, &Service::RequestCapabilities,
         [this](const auto& call) { call->answer(encode_capabilities(offered_)); });
-    serve<gnmi::GetRequest, gnmi::GetResponse>(&Service::RequestGet, [this](const auto& call) {
+    serve<gnmi::GetRequest, gnmi::GetResponse>(hold, &Service::RequestGet, [this](const auto& call) {
       gnmi::GetResponse response;
       const grpc::Status status = answer_get(target_, call->request, response);
       call->answer(response, status);
     });
-    serve<grpc::ByteBuffer, grpc::ByteBuffer>(&Service::RequestSet,
+    serve<grpc::ByteBuffer, grpc::ByteBuffer>(hold, &Service::RequestSet,
                                               [this](const auto& call) { take_set(call); });
-    serve_subscriptions();
+    serve_subscriptions(hold);
   }
   Server(const Server&) = delete;
   Server& operator=(const Server&) = delete;
   ~Server() override {
     if (server_) server_->Shutdown(std::chrono::system_clock::now());
-    const std::scoped_lock lock(mutex_);
-    closed_ = true;
+    calls_gone_.wait();  // The target still answers a Set that was cancelled.
   }
 
   [[nodiscard]] bool listening() const { return server_ != nullptr; }
 
  private:
   template <class Request, class Response>
-  void serve(auto await, auto handle) {
-    const std::scoped_lock lock(mutex_);
-    if (closed_) return;
-    const auto call = std::make_shared<UnaryCall<Request, Response>>();
+  void serve(const ServerHold& hold, auto await, auto handle) {
+    const auto call = std::make_shared<UnaryCall<Request, Response>>(hold);
     (service_.*await)(&call->context, &call->request, &call->writer, queue_.get(), queue_.get(),
                       tag_of([this, await, handle, call](bool came) {
                         if (!came) return;
                         handle(call);
-                        serve<Request, Response>(await, handle);
+                        serve<Request, Response>(call->hold, await, handle);
                       }));
   }
 
-  void serve_subscriptions() {
-    const std::scoped_lock lock(mutex_);
-    if (!closed_)
-      std::make_shared<SubscribeCall>()->await(service_, *queue_, target_, [this] { serve_subscriptions(); });
+  void serve_subscriptions(const ServerHold& hold) {
+    std::make_shared<SubscribeCall>(hold)->await(service_, *queue_, target_,
+                                                 [this, hold] { serve_subscriptions(hold); });
   }
 
   void take_set(const std::shared_ptr<UnaryCall<grpc::ByteBuffer, grpc::ByteBuffer>>& call) {
@@ -282,8 +290,7 @@ class Server final : public GnmiServer {
   Service service_;
   std::unique_ptr<grpc::ServerCompletionQueue> queue_;
   std::unique_ptr<grpc::Server> server_;
-  std::mutex mutex_;
-  bool closed_ = false;  // Nothing may be asked of a queue that has been shut down.
+  std::latch calls_gone_{1};
   std::optional<EventThread> thread_;
 };
 
