@@ -154,5 +154,18 @@ TEST(Ranking, AGapBeyondTheErrorDecidesUnlessABufferIsSmall) {
   EXPECT_EQ(rank_changed({dropping(0.01), dropping(0.05, small)}, TrafficModel::kRates).leaders.size(), 2);
 }
 
+TEST(Ranking, BetweenDifferentSpinesEqualFiguresMayHideAGap) {
+  const std::string other =
+      R"(, "setup": {"spines": {"rotor": 48}}, "flows": {"p50_ms": 500, "p99_ms": 900})";
+  EXPECT_EQ(rank_changed({dropping(0.01), dropping(0.01, other)}, TrafficModel::kRates).leaders.size(), 2);
+  EXPECT_EQ(rank_changed({dropping(0), dropping(0, other)}, TrafficModel::kRates).leaders.size(), 1);
+}
+
+TEST(Ranking, OnlyPacketsRankDifferentSpinesWithASmallBuffer) {
+  const std::string other = dropping(0.66, R"(, "setup": {"small_buffer": true, "spines": {"rotor": 48}})");
+  EXPECT_EQ(rank_changed({dropping(0.27), other}, TrafficModel::kRates).leaders.size(), 2);
+  EXPECT_EQ(rank_changed({dropping(0.27), other}).leaders.size(), 1);
+}
+
 }  // namespace
 }  // namespace heliostat

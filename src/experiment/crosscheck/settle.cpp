@@ -12,7 +12,6 @@ bool can_play(const Experiment& experiment) {
   const Fabric& fabric = experiment.fabric;
   return experiment.faults.empty() && (!experiment.from || experiment.from->drains.empty()) &&
          experiment.trace.graph() == nullptr && fabric.demand_aware.port_failure_period == 0s &&
-         experiment.trace.bytes() / fabric.data_plane.packet <= kMostPacketsToSettle &&
          check_limits(fabric, experiment.trace).has_value();
 }
 
@@ -51,12 +50,14 @@ Result<Json> play(const Experiment& experiment, std::int64_t flows) {
 Result<> settle(std::span<Candidate> candidates, std::span<const Experiment> experiments, std::size_t threads,
                 const std::function<void()>& announce) {
   std::vector<std::size_t> passing;
+  std::int64_t packets = 0;
   for (std::size_t index = 0; index < candidates.size(); ++index) {
     if (!candidates[index].passes()) continue;
     if (!can_play(experiments[index])) return {};
     passing.push_back(index);
+    packets += experiments[index].trace.bytes() / experiments[index].fabric.data_plane.packet;
   }
-  if (passing.size() < 2) return {};
+  if (passing.size() < 2 || packets > kMostPacketsToSettle) return {};
   announce();
   std::vector<Result<Json>> played(candidates.size());
   ThreadPool(std::min(threads, passing.size()), 0s).run(passing, [&](std::size_t index) {

@@ -8,7 +8,7 @@
 
 namespace heliostat::packet {
 
-// A candidate takes up to about half a minute for so many.
+// Of all candidates together. One core takes about half a minute for so many.
 inline constexpr std::int64_t kMostPacketsToSettle = 100'000'000;
 
 // Sets `by_packets` in every candidate that passes, or in none if the packet engine cannot take them all.

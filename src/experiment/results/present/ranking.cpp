@@ -85,8 +85,8 @@ struct ModelError {
   Doubt with_small_buffer;
 };
 constexpr ModelError kNoError;
-constexpr ModelError kDropsError{{0.001, 3, 0.025}, {0.001, 12, 0.25}};
-constexpr ModelError kCompletionError{{0, 0.15}, {0, 1}};
+constexpr ModelError kDropsError{{0.001, 3, 0.05}, {0.001, 12, 0.25}};
+constexpr ModelError kCompletionError{{0, 0.2}, {0, 1}};
 constexpr ModelError kQueueingError{{20, 1.5}, {20, 1.5}};
 constexpr ModelError kBufferError{{0.15}, {0.15}};
 
@@ -211,9 +211,17 @@ class Contest {
   [[nodiscard]] bool beats(const Measure& measure, const Json& winner, const Json& loser) const {
     if (!is_behind(measure, loser, winner)) return false;
     if (!allows_for_error_) return true;
-    const auto favours_loser = [&](const Measure& graver) { return is_behind(graver, winner, loser); };
+    // On the same static and rotor spines, the model errs alike for both. On others it can hide a gap, unless
+    // the winner's figure is too slight to have one, and with a small buffer its error has no useful bound.
+    const bool errs_apart =
+        has_fewer_lasting_spines(winner, loser) || has_fewer_lasting_spines(loser, winner);
+    if (errs_apart && (has_small_buffer(winner) || has_small_buffer(loser))) return false;
+    const auto may_favour_loser = [&](const Measure& graver) {
+      return is_behind(graver, winner, loser) ||
+             (errs_apart && !graver.is_of_needs() && graver.value(winner) > graver.least_gap);
+    };
     return !is_within_error(measure, loser, winner) &&
-           std::none_of(kMeasures.data(), &measure, favours_loser);
+           std::none_of(kMeasures.data(), &measure, may_favour_loser);
   }
 
   void narrow(const Measure& measure) {

@@ -29,7 +29,7 @@ struct Ranking {
 // are clearly behind the best one left. A measure that one of them lacks is passed over. Needs two entrants.
 //
 // A gap within the error of the rate model puts nobody out. It may be real all the same, so the one that it
-// favours cannot lose to the other by a slighter measure.
+// favours, or that a hidden gap may favour, cannot lose to the other by a slighter measure.
 Ranking rank(std::span<const Entrant> entrants, TrafficModel model);
 
 // Over all needs, those that were ready too. Infinite if over 1% of them were never met, and empty if there
