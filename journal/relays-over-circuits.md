@@ -1,6 +1,6 @@
 # Relaying other pairs' traffic over circuits
 
-Not built yet. This records which rule to build, as measured with packets, and what the rate model then needs.
+This records which rule to build, as measured with packets, and then what went wrong once it was built.
 
 ## The problem
 
@@ -44,3 +44,64 @@ A first scaled fabric kept a slot's bytes and cut the buffer to 2 MiB. No queue 
 | **The link model places relayed rates at the time they were sent, and frames follow** | As for rotors. Hosts must report the room on their circuits, which they now leave out, and the model must tell both ends their rates |
 
 Under the second, the far end frames the last hop under a grant of its own that covered that time, and takes its other paths if it had none. The switch's audit must then allow two frames for one span, whose sum fits the link.
+
+## What was built
+
+The second option. `CircuitSolver` runs after the other solvers, and only if they leave something short. It moves that onto circuits, and has them solve again, up to three times.
+With a fixed random mesh at 512 ToRs, that carried 82% of what 48 rotors do on `uniform`, 107% on `fanin` and 103% on `fanout`.
+
+`spec/relay.pml` shows that no lease is needed besides each ToR's own, however stale the routes are. One seed in sixteen of the fault simulation overloads its ToRs, and three planted bugs test that.
+
+## With the planner, at first, nothing
+
+`capacity` gave 71, 69, 77 and 78 on `uniform`, `fanin`, `fanout` and `alltoall`: the figures of 0.6.0. There were two causes.
+
+**The first dark time.** Those traces start at full load, on a fabric with no circuit. Until one lights, the fabric has 32 rotors against 48, and 10 ms of a 5% excess is ten times the drops that `capacity` allows in half a second.
+No rule that waits for traffic can help. Only fillers that are lit beforehand can, as `fill_from_percent = 0` has them. That is not the default, as every need then waits for a commit and a release.
+Leaving the first dark time out of `capacity` would have met the targets by changing the measure, so it was not done. `bench/benefit.py` has `ramp-ms` for the load that a running fabric carries.
+
+**Light pairs took every filler at once.** A side that needs relays is full, so its bar is at its lowest, and sixteen pairs of 7 Gb/s each earn a circuit. What the fillers relayed was dropped for a dark time, to gain almost nothing.
+Such pairs now take a side's lit ports one at a time. These are drops in percent, and in brackets the thousands of circuits lit, at 512 ToRs. The first four have fillers from the start.
+
+| Light pairs wait their turn | `fanout` at 1.9 | `fanin` at 4 | `alltoall` at 0.68 | `uniform` at 2.44 | `drift` at 2.4 | `squeeze` at 1.4 |
+|---|---|---|---|---|---|---|
+| Never | 0.36 | 0.31 | 0.15 | 0.027 (22) | 0.021 (62) | 0.036 (56) |
+| At an overloaded side, in the auction only | 0.30 | 0.18 | 0.14 | | | |
+| The same, and in the repacker | 0 | 0 | 0.14 | 0.027 (22) | 0.021 (60) | 0.042 (56) |
+| At a side that is 70% full | 0 | 0 | 0.068 | 0 (18) | 0.022 (54) | 0.036 (49) |
+| **At any side that has fillers** | 0 | 0 | 0.067 | 0 (18) | 0.022 (54) | 0.039 (49) |
+
+The loads count a dark circuit as carrying its traffic. So under any threshold, the first few moves make a side look roomy, and the rest go together.
+Pacing every lit port also held light pairs back from the sixteen idle circuits of a paused ring, which relay no more than one would. So only a pair's sole circuit is spared.
+
+## The two engines
+
+`bench/agreement.py`, on its first 100 seeds. Each row includes those above it.
+
+| | Agree | In delivered bytes, drops and completion time |
+|---|---|---|
+| 0.6.0 | 45 | 74 |
+| Relays. A flow's packets take a first hop only if they pile up in the ToR, and not while they wait for their receiver | 23 | 68 |
+| The model takes a first hop toward a nearly full receiver that has no circuit. It had insisted on a last hop there, and so placed nothing | 22 | 70 |
+| Packets take no first hop toward a crowded receiver whose circuits have no room. One such incast had dropped 62% against the model's 47% | 24 | 73 |
+
+The first change took an incast's relayed bytes from 1,250 MB to 368, where the model has 365. The totals are back where they were, but the split is not. Relayed bytes are what all other paths leave,
+often a few percent, and `crosscheck` wants each path within 5% of itself. Widening that margin would have restored the count and told nobody anything.
+
+## Relays that add drops
+
+On an overloaded exchange among 19 of 24 ToRs (`bench/search/search.py --first 526`), the model dropped 27.5% without relays and 33.8% with them. On a scaled piece of it, packets dropped slightly less with them.
+
+| Change | Dropped |
+|---|---|
+| No second solution for full queues where the first already shows a need. The extra work had stretched solutions to 19 ms, across changes of partner | 31.1% |
+| A relay's transit may take static spines. The solvers had put it there, and the result was then thrown away | 30.0% |
+
+The rest is probably the same staleness: five solutions for one leave stretches of 10 ms.
+
+## What limits the hot spots
+
+- **`drift`** at 2.42 drops at a few receivers that are sent 5,100 Gb/s. Their circuits are full of their own pairs, so 0.0% is relayed. Their static downlinks are nearly idle, since a sender takes those only when its own rotors are full.
+  Steering onto them for a receiver's sake is the next thing to try. It would help 48 rotors too.
+- **`squeeze`** drops when a quarter of all circuits move at once.
+- **Duplex:** the busiest ToRs have 2,200 Gb/s without a circuit, and 1,500 to spare on the reverse halves of links into them. First hops then need their far ends' rotors, which the background has filled.
