@@ -99,6 +99,18 @@ On an overloaded exchange among 19 of 24 ToRs (`bench/search/search.py --first 5
 
 The rest is probably the same staleness: five solutions for one leave stretches of 10 ms.
 
+## More room for a full source
+
+A hot ToR's spread traffic has the first claim on its rotors, so it never lacked anything, and was never moved. But any two circuits suit it, where a named pair needs the right two. Drops in percent, at 512 ToRs:
+
+| | Duplex `drift` at 2.2 | Duplex `squeeze` at 1.23 | `squeeze` at 1.4 |
+|---|---|---|---|
+| Before | 0.118 | 0.215 | 0.035 |
+| Spread traffic takes two circuits for its neighbours' sake | 0.078 | 0.014 | 0.030 |
+| The same, and a first hop with rotors. Not kept | 0.077 | 0.014 | 0.030 |
+| Both, and far ends lend 6% of their static uplinks. Not kept | 0.032 | 0.010 | 0.047 |
+| **The first, and far ends lend static uplinks until transit has half of them** | 0.043 | 0.010 | 0.030 |
+
 ## What limits the hot spots
 
 - **`drift`** at 2.42 drops at a few receivers that are sent 5,100 Gb/s. Their circuits are full of their own pairs, so 0.0% is relayed. Their static downlinks are nearly idle, since a sender takes those only when its own rotors are full.

@@ -179,6 +179,17 @@ TEST(CircuitRelays, AFirstHopTakesTheLastRoomOfAReceiverThatHasNoCircuit) {
   test.expect_carried();
 }
 
+TEST(CircuitRelays, SpreadTrafficTakesTwoCircuitsToMakeRoomForAPairThatHasNone) {
+  Relaying test(133, 0, 4);
+  test.mesh();
+  for (const int src : {0, 1, 3, 6, 10})
+    test.rows.push_back(stream(src, kAllTors, test.fabric.fallback_rate() * 995 / 1000, 3 * kRelaySpan));
+  test.rows.push_back(stream(0, 60, kRelayLink * 3 / 10, 3 * kRelaySpan));
+  const std::unique_ptr<Rig> rig = test.run();
+  EXPECT_EQ(rig->dropped(), Bytes());
+  EXPECT_LT(ratio(packet::total(test.in_packets().dropped), rig->offered()), 0.002);
+}
+
 TEST(CircuitRelays, AFlowThatWaitsForItsReceiverTakesNoFirstHop) {
   Relaying test(25, 0, 4);
   test.fan(false, 0, Rate());

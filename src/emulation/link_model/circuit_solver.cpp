@@ -8,6 +8,7 @@ namespace {
 constexpr float kMarginOfRound = 0.005F;
 // Of a ToR's rotors, the share up to which it is sent what circuits relay. Uneven slots fill before that.
 constexpr float kFullestDownlinks = 0.9F;
+constexpr float kStaticHops = 3;
 
 // A stream that loses bytes on static spines must leave them, as it would take back any room that it made.
 float lacking(const PairRates& demand) {
@@ -25,12 +26,14 @@ bool loses_on_rotors(const PairRates& demand) {
 }  // namespace
 
 CircuitSolver::CircuitSolver(const Fabric& fabric, const IdVector<TorId, SourceQueues>& sources,
-                             Demands& demands, Detailed& detailed, RotorSolver& rotors)
+                             Demands& demands, Detailed& detailed, RotorSolver& rotors,
+                             const IdVector<TorId, float>& static_transit)
     : fabric_(fabric),
       sources_(sources),
       demands_(demands),
       detailed_(detailed),
       rotors_(rotors),
+      static_transit_(static_transit),
       room_(fabric),
       sums_(fabric.tors),
       backlogs_in_(fabric.tors),
@@ -95,7 +98,8 @@ bool CircuitSolver::divert(int round) {
   return edits_.size() > edits || detailed_.ids().size() > solved;
 }
 
-// What a relay sends on takes the rotors of another relay too, so only half of the spare room is lent.
+// What a relay sends on takes the rotors of another relay too, so only half of the spare room is lent. Static
+// links are loaded unevenly, so they are lent only until transit takes half of them.
 void CircuitSolver::find_rotor_room() {
   // With half of the rotors out, two ToRs may have no relay between them, which sums for each do not show.
   const float all_rotors = in_mbps(fabric_.rotor_link() * static_cast<std::int64_t>(fabric_.rotors.spines));
@@ -108,7 +112,9 @@ void CircuitSolver::find_rotor_room() {
     }
   }
   for (const TorId tor : sums_.ids()) {
-    room_.set_rotor_room(tor, std::min(rotors_.spare()[tor], rotor_links_) / 2,
+    const float on_statics =
+        std::max((static_uplinks(fabric_) / 2) - static_transit_[tor], 0.0F) / kStaticHops;
+    room_.set_rotor_room(tor, on_statics + (std::min(rotors_.spare()[tor], rotor_links_) / 2),
                          (rotor_links_ * kFullestDownlinks) - rotors_.streams_to(tor) - sums_[tor]);
   }
 }
@@ -197,8 +203,11 @@ void CircuitSolver::relieve_neighbours() {
   for (const TorId src : detailed_.ids()) {
     for (std::uint32_t queue = 0; sums_[src] > 0 && queue < sources_[src].queue_count(); ++queue) {
       const PairRates& demand = demands_[src][queue];
-      if (!demand.elastic && demand.dst != kAllTors)
-        asks_.push_back({src, demand.dst, queue, demand.sent() - demand.direct, &sums_[src]});
+      if (demand.elastic) continue;
+      const float movable = demand.dst == kAllTors
+                                ? (room_.reach(src) * sources_[src].arriving(queue)) - demand.over_circuits
+                                : demand.sent() - demand.direct;
+      if (movable > 0) asks_.push_back({src, demand.dst, queue, movable, &sums_[src]});
     }
   }
   room_.place(CircuitRoom::Kind::kTwoCircuits, asks_);

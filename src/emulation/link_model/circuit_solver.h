@@ -25,7 +25,7 @@ class CircuitSolver {
 
   // The references outlive this.
   CircuitSolver(const Fabric& fabric, const IdVector<TorId, SourceQueues>& sources, Demands& demands,
-                Detailed& detailed, RotorSolver& rotors);
+                Detailed& detailed, RotorSolver& rotors, const IdVector<TorId, float>& static_transit);
 
   void set_outages(const Outages& outages);
   // Comes first in each solution.
@@ -77,6 +77,7 @@ class CircuitSolver {
   Demands& demands_;
   Detailed& detailed_;
   RotorSolver& rotors_;
+  const IdVector<TorId, float>& static_transit_;
   Outages outages_;
   float rotor_links_ = 0;  // Of one ToR, each way.
   CircuitRoom room_;

@@ -41,7 +41,7 @@ LinkModel::LinkModel(const Site& site)
       watched_(site.fabric.tors),
       averaged_(site.fabric.tors),
       detailed_{WorkList<TorId>(site.fabric.tors), [this](TorId src) { sources_[src].unfold(); }},
-      circuits_(site.fabric, sources_, demands_, detailed_, *rotors_),
+      circuits_(site.fabric, sources_, demands_, detailed_, *rotors_, statics_.transit()),
       room_for_flows_(site.fabric.tors),
       news_(site) {
   sources_.reserve(site.fabric.tors);
