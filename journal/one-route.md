@@ -1,5 +1,7 @@
 # One route for a report
 
+*The rule that a packet budget always means collectors has been [replaced](demand-as-changes.md#straight-to-the-leader-within-its-budget).*
+
 ## The problem
 
 0.4.0 had three shortcuts for an urgent report: copies to the leader rationed by tokens, planner shards in the collectors, and UDP.

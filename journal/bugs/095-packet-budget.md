@@ -59,9 +59,15 @@ So `cluster init` computes what those need if every row is full and always chang
 A growth by `fabric apply` is checked in the same way, over HTTP too, unless the present size does not fit either. It changes no setting by itself, since the leader would refuse that: the error names both remedies.
 `test_a_growth_beyond_the_packet_budget_is_refused_until_that_is_raised` shows it.
 
+## Collectors: fixed for usual traffic
+
+At an MTU of 1,500, rehearsed `squeeze` brought one of five collectors 26,800 packets for each second of the trace, as whole rows. Hosts now send [changes](../demand-as-changes.md), and a collector counts its packets as a replica does.
+Live over loopback, with 1,024 ToRs of `drift`, two collectors and a budget of 5,000, the busier one's packets in and out fell from 3,983 and 5,459 to 1,476 and 2,013.
+In the same runs an emulating host took 13,500 and the link model's switch 12,900, which is the open part below.
+
 ## Still open
 
 | Part | Why | Expected to fail |
 |---|---|---|
-| A budget or `stale_after_ms` that is lowered later | They change by an edit and a restart, and not by `fabric apply`, so no command sees the change. Refusing at a node's start would keep existing clusters from starting | `UpdatePace.ABudgetTooSmallForFreshRowsIsKeptToo` |
+| A budget or `stale_after_ms` that is lowered later | They change by an edit and a restart, and not by `fabric apply`, so only `cluster split` sees the change, and it prints a note. No pace can keep such a budget and fresh rows too. Refusing at a node's start would keep existing clusters from starting | `UpdatePace.ABudgetTooSmallForFreshRowsIsKeptToo` |
 | Emulated traffic: the switch that runs the link model took over 50,000 packets a second, and hosts over 25,000 | The trace sets how many bytes those messages have each second, and it is not known when the cluster is laid out. If they fill more packets than the budget, a pace can only queue them without end or drop them. Either falsifies the run. Real ToRs send none | `BudgetedHost.EmulatedTrafficKeepsToTheBudgetToo` |
