@@ -138,6 +138,12 @@ def test_a_row_at_a_crowded_tor_is_late_by_a_small_part_of_its_wait(heliostat, t
         assert 0 <= second.start - first.end <= 1 + first.end / 64
 
 
+def test_repeated_tors_count_against_the_limit_of_groups(heliostat, tmp_path):
+    rows = "".join(f"0,,,1000,all_reduce,{'0-4095 ' * 100}{last}\n" for last in range(50))
+    (tmp_path / "t.csv").write_text("start_us,src,dst,bytes,collective,tors\n" + rows)
+    assert "t.csv:42: tors: a trace's different groups" in heliostat("trace", "stats", "t.csv", status=2).stderr
+
+
 def test_barriers_add_no_time(heliostat, tmp_path):
     write(tmp_path, "0,0,1,2000500,,b0,,,j", *(f"0,{i + 1},{i + 8},1000,,f{i},,,j" for i in range(1, 6)),
           *(f"0,0,0,0,,b{i},b{i - 1} f{i},,j" for i in range(1, 5)), "0,1,0,1000,,,b4 f5,,j")

@@ -4,6 +4,7 @@ import json
 from collections import Counter
 
 import pytest
+from selenium.webdriver.common.by import By
 
 from jobs_support import rows_of
 
@@ -84,6 +85,14 @@ def test_each_pair_has_its_own_paths_and_slowest_flow(rehearse, tmp_path, engine
     assert pairs["0", "2"]["max_completion_us"] is None
     flows = rows_of(tmp_path / "r/flows.csv")
     assert pairs["3", "4"]["max_completion_us"] == max(int(flow["completion_us"]) for flow in flows)
+
+
+def test_the_report_names_the_pair_that_lost_bytes(rehearse, tmp_path, browser):
+    rehearse("fast", [stream(0, 1, 10), stream(2, 3, 8000)])
+    browser.get((tmp_path / "r/report.html").as_uri())
+    assert browser.get_log("browser") == []
+    assert browser.find_element(By.ID, "suffered-note").text.startswith("1 of 2 pairs")
+    assert [cell.text for cell in browser.find_elements(By.CSS_SELECTOR, "#suffered td")][:2] == ["2 → 3", "100 GB"]
 
 
 def test_a_dead_host_costs_only_the_pairs_of_its_tors(rehearse, tmp_path):

@@ -49,7 +49,7 @@ class SlotWaits {
   Duration hop_;
   Bytes direct_;
   bool rotors_behind_ = false;
-  boost::container::small_vector<Part, 16> parts_;
+  boost::container::small_vector<Part, 64> parts_;
   Bytes on_rotors_;
   Duration direct_wait_{};
   Duration wait_behind_{};

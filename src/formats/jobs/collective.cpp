@@ -49,7 +49,7 @@ TorGroup::TorGroup(std::span<const Member> members) {
   }
 }
 
-Result<TorGroup> TorGroup::parse(std::string_view text, std::size_t tors) {
+Result<std::vector<TorGroup::Member>> TorGroup::parse(std::string_view text, std::size_t tors) {
   std::vector<std::string_view> words;
   split_words(text, words);
   if (words.empty()) return bad_input("a collective needs its ToRs, such as 0-7 or 0-7x8");
@@ -69,7 +69,7 @@ Result<TorGroup> TorGroup::parse(std::string_view text, std::size_t tors) {
       members.push_back({TorId(tor), ranks});
     }
   }
-  return TorGroup(members);
+  return members;
 }
 
 std::string TorGroup::text() const {

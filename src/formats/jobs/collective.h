@@ -43,7 +43,7 @@ class TorGroup {
   // A ToR that comes again adds its ranks at its first place. There is at least one member.
   explicit TorGroup(std::span<const Member> members);
   // Words such as "7", "0-63" and "0-4032/64", each of which may end like "x8" for the ranks at each ToR.
-  static Result<TorGroup> parse(std::string_view text, std::size_t tors);
+  static Result<std::vector<Member>> parse(std::string_view text, std::size_t tors);
 
   [[nodiscard]] std::string text() const;
   [[nodiscard]] std::span<const Member> members() const { return members_; }

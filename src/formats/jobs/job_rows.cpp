@@ -5,12 +5,12 @@ namespace heliostat {
 Result<std::uint32_t> JobRows::group_named(std::string_view text) {
   constexpr std::size_t kMostMembers = 1 << 24;
   if (const auto known = groups_.find(std::string(text)); known != groups_.end()) return known->second;
-  const Result<TorGroup> group = TorGroup::parse(text, tors_);
-  if (!group) return bad_input("tors: {}", group.error().message);
-  group_members_ += group->members().size();
+  const auto listed = TorGroup::parse(text, tors_);
+  if (!listed) return bad_input("tors: {}", listed.error().message);
+  group_members_ += listed->size();  // Repeats count, as they take as long to read.
   if (group_members_ > kMostMembers)
     return bad_input("tors: a trace's different groups may have at most {} ToRs in all", kMostMembers);
-  return groups_[std::string(text)] = graph_.number_of(*group);
+  return groups_[std::string(text)] = graph_.number_of(TorGroup(*listed));
 }
 
 Result<> JobRows::add(const TraceRow& row, const JobCells& cells) {

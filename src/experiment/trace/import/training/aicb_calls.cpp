@@ -65,9 +65,10 @@ class CallReader {
 
   Result<> take_call(const CsvReader& csv) {
     HELIO_TRY(csv.check_width());
-    const auto word = [&](CallColumn column) {
-      return plain_name(csv.text(column).substr(csv.text(column).find('.') + 1));
+    const auto after_prefix = [&](CallColumn column) {
+      return csv.text(column).substr(csv.text(column).find('.') + 1);
     };
+    const auto word = [&](CallColumn column) { return plain_name(after_prefix(column)); };
     const auto number = [&](CallColumn column, std::int64_t most, std::int64_t otherwise) {
       return csv.text(column).empty() || word(column) == "none" ? Result<std::int64_t>(otherwise)
                                                                 : csv.parse(column, parse_whole, most);
@@ -94,7 +95,8 @@ class CallReader {
     if (type == "barrier") {
       action.bytes = Bytes();
     } else {
-      action.collective = HELIO_TRY(csv.lines().locate(parse_collective(type), csv.name(kType)));
+      action.collective =
+          HELIO_TRY(csv.lines().locate(parse_collective(after_prefix(kType)), csv.name(kType)));
     }
     action.groups.size = HELIO_TRY(number(kGroupSize, kMaxRanks, 0));
     std::int64_t& largest = group_sizes_[word(kGroup)];
