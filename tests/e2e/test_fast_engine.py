@@ -91,6 +91,15 @@ def test_notices_light_circuits_ahead_in_both_engines(heliostat, rehearse):
     assert fast["score"]["missed_share"] < rehearse("fast", tors=64)["score"]["missed_share"] / 2
 
 
+def test_notices_beyond_a_quota_are_lost_in_both_engines(rehearse, tmp_path):
+    """Bug 581. At most 4,096 jobs may hold notices."""
+    notices = (f"job{n},0,2000000,{n % 16},{(n + 1) % 16},1,1000\n" for n in range(4100))
+    (tmp_path / "n.csv").write_text("job,notice_us," + HEADER + "".join(notices))
+    full, fast = (rehearse(engine, [(0, 0, 1, 10**6, 10**6)], options=["--notices", "n.csv"],
+                           fabric="demand_aware.reconfiguration_us = 1000000") for engine in ("full", "fast"))
+    assert fast["notices"] == full["notices"] == {"told": 4100, "lost": 4}
+
+
 def test_it_writes_the_same_files_and_claims_nothing_that_it_did_not_check(heliostat, rehearse, tmp_path):
     rows = [(1000, 0, 1, 10**9, 100_000), (0, 2, 3, 10**9, "")]
     full, fast = rehearse("full", rows), rehearse("fast")

@@ -216,7 +216,7 @@ void Agent::report_changes(Time now, std::vector<ReportOnItsWay>& sent) {
     if (to_leader || passes_collector(now, row)) pass_on(now, row);
   });
   if (to_leader) repeats_ += made;
-  to_leader ? send(now, 0s, 0, sent) : send_to_collector(now, made, 0, sent);
+  send(now, to_leader ? 0 : made, 0, sent);
   if (repeats_ > 0 && repeats_due_ == kNever) repeats_due_ = slices_.next_after(now);
   changes_due_ = next_urgent_report(site_, changes_due_, now);
 }
@@ -251,20 +251,14 @@ void Agent::report_periodic(Time now, std::vector<ReportOnItsWay>& sent) {
   }
   repeats_due_ = kNever;
   const std::int64_t repeats = std::exchange(repeats_, 0);
-  send_to_collector(now, std::int64_t(tors_.size() / slices_.count()) + repeats, repeats, sent);
+  send(now, std::max<std::int64_t>(std::int64_t(tors_.size() / slices_.count()), 1) + repeats, repeats, sent);
 }
 
-void Agent::send_to_collector(Time now, std::int64_t collected, std::int64_t repeats,
-                              std::vector<ReportOnItsWay>& sent) {
-  const RehearsalSettings& costs = site_.fabric.rehearsal;
-  send(now, 2 * costs.message + costs.demand_row * collected + costs.hop, repeats, sent);
-}
-
-void Agent::send(Time now, Duration detour, std::int64_t repeats, std::vector<ReportOnItsWay>& sent) {
+void Agent::send(Time now, std::int64_t collected, std::int64_t repeats, std::vector<ReportOnItsWay>& sent) {
   if (rows_.empty() && repeats == 0) return;
   const RehearsalSettings& costs = site_.fabric.rehearsal;
   free_at_ += costs.message;
-  sent.push_back({whole_tick(free_at_ + costs.hop + detour), host_, std::ssize(rows_) + repeats});
+  sent.push_back({whole_tick(free_at_ + costs.hop), host_, std::ssize(rows_) + repeats, nullptr, collected});
   if (rows_.empty()) return;
   sent.back().reports = std::make_unique<Reports>();
   Reports& reports = *sent.back().reports;

@@ -91,11 +91,9 @@ class Agent final : private TorQueues {
   void expect_row(TorId tor);
   void report_changes(Time now, std::vector<ReportOnItsWay>& sent);
   void report_periodic(Time now, std::vector<ReportOnItsWay>& sent);
-  // Both send `rows_`. `collected` is how many rows the collector handles, and `repeats` how many more it
+  // Sends `rows_`. `collected` is how many rows the collector handles, and `repeats` how many more it
   // passes on.
-  void send_to_collector(Time now, std::int64_t collected, std::int64_t repeats,
-                         std::vector<ReportOnItsWay>& sent);
-  void send(Time now, Duration detour, std::int64_t repeats, std::vector<ReportOnItsWay>& sent);
+  void send(Time now, std::int64_t collected, std::int64_t repeats, std::vector<ReportOnItsWay>& sent);
 
   const Site& site_;
   HostId host_;

@@ -50,10 +50,11 @@ struct Orders {
 };
 
 struct ReportOnItsWay {
-  Time arrives;  // At the leader.
+  Time arrives;  // At the leader, or first at the collector.
   HostId host;
   std::int64_t rows_read = 0;        // With those that a collector passes on, though the leader has had them.
   std::unique_ptr<Reports> reports;  // Null if there are no others.
+  std::int64_t collected = 0;  // The rows that the collector handles. 0 if it goes straight to the leader.
 };
 
 // A change in what the steady ToRs send to one ToR, or evenly to all of a host's.

@@ -47,11 +47,24 @@ void Leader::take_office(Time now) {
 }
 
 void Leader::expect(std::vector<ReportOnItsWay>& reports) {
-  for (ReportOnItsWay& report : reports) {
-    inbox_.push_back(std::move(report));
-    inbox_sorted_ = false;
-  }
+  std::ranges::move(reports, std::back_inserter(expected_));
   reports.clear();
+}
+
+void Leader::deliver_reports(Time end) {
+  const std::size_t known = inbox_.size();
+  if (expected_.size() > 1) std::ranges::stable_sort(expected_, {}, &ReportOnItsWay::arrives);
+  for (ReportOnItsWay& report : expected_) {
+    if (report.collected > 0) {
+      collectors_.take(std::move(report), inbox_);
+    } else {
+      inbox_.push_back(std::move(report));
+    }
+  }
+  expected_.clear();
+  collectors_.run_until(end, inbox_);
+  if (inbox_.size() > known && !std::ranges::is_sorted(inbox_, {}, &ReportOnItsWay::arrives))
+    std::ranges::stable_sort(inbox_, {}, &ReportOnItsWay::arrives);
 }
 
 Time Leader::input_due() const {
@@ -71,7 +84,7 @@ bool Leader::rests() const {
 }
 
 Result<> Leader::run_until(Time end) {
-  if (!std::exchange(inbox_sorted_, true)) std::ranges::stable_sort(inbox_, {}, &ReportOnItsWay::arrives);
+  deliver_reports(end);
   // The last of the rounds that are passed over keeps the later ones in step.
   if (const Time until = std::min(end, input_due()); rests() && plan_due_ < until)
     plan_due_ += (until - plan_due_) / round_ * round_;
@@ -123,7 +136,7 @@ Time Leader::next_idle_turn(Time now) const {
 
 void Leader::take_messages(Time now) {
   for (; !inbox_.empty() && inbox_.front().arrives <= now; inbox_.pop_front()) {
-    const auto& [arrives, host, rows_read, reports] = inbox_.front();
+    const auto& [arrives, host, rows_read, reports, collected] = inbox_.front();
     free_at_ +=
         std::chrono::round<std::chrono::microseconds>(costs_.message + costs_.demand_row / 2 * rows_read);
     if (!reports) continue;

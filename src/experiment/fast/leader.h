@@ -1,5 +1,6 @@
 #pragma once
 
+#include "experiment/fast/collectors.h"
 #include "experiment/fast/drain_orders.h"
 #include "experiment/fast/log_disk.h"
 #include "experiment/fast/notice_calls.h"
@@ -54,6 +55,7 @@ class Leader final : private Proposer {
   // Whether a policy that plans in rounds has long had nothing to do, so that its rounds can be passed over.
   [[nodiscard]] bool rests() const;
   void take_office(Time now);
+  void deliver_reports(Time end);
   Result<> tick(Time now);
   void take_messages(Time now);
   Time watch_switches(Time now);
@@ -79,7 +81,8 @@ class Leader final : private Proposer {
   NoticeCalls notices_;
 
   std::deque<ReportOnItsWay> inbox_;
-  bool inbox_sorted_ = true;
+  std::vector<ReportOnItsWay> expected_;  // Since the last run.
+  Collectors collectors_{site_};
   std::vector<ReportHeard> heard_;  // Since the last stage.
   std::deque<Proposal> proposals_;
   // Of all entries so far.

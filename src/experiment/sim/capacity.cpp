@@ -88,9 +88,7 @@ class CandidateSearch {
 
   Result<Trials> run() {
     HELIO_TRY(find_edge());
-    const Fabric& fabric = candidate_.experiment.fabric;
-    if (fabric.planner.policy != Policy::kNone && fabric.demand_aware.spines > 0 &&
-        search_.load.flow_share < 1) {
+    if (moves_circuits() && search_.load.flow_share < 1) {
       HELIO_TRY(try_lighter_loads());
       HELIO_TRY(find_edge());
     }
@@ -102,6 +100,11 @@ class CandidateSearch {
   }
 
  private:
+  [[nodiscard]] bool moves_circuits() const {
+    const Fabric& fabric = candidate_.experiment.fabric;
+    return fabric.planner.policy != Policy::kNone && fabric.demand_aware.spines > 0;
+  }
+
   Result<> find_edge() {
     while (const std::optional<double> scale = next_scale(trials_, search_.limits, search_.load.scales)) {
       if (threads_() == 0) break;
@@ -134,7 +137,7 @@ class CandidateSearch {
   // The slowest flow's time does not rise steadily with the load, as it depends on which flows get circuits.
   // The two engines are ragged at different loads.
   [[nodiscard]] bool is_ragged() const {
-    return search_.load.flow_share > 0 && search_.limits.most_completion_ms;
+    return moves_circuits() && search_.load.flow_share > 0 && search_.limits.most_completion_ms;
   }
 
   // Those that are still to try if each is carried. The full engine takes one at a time anyway.
