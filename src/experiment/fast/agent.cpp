@@ -89,8 +89,8 @@ bool Agent::has_urgent_news() const {
 }
 
 Time Agent::next_due() const {
-  return whole_tick(std::max(free_at_, std::min({next_read(), flows_due_, meter_due_, next_periodic(),
-                                                 has_urgent_news() ? changes_due_ : kNever})));
+  return whole_tick(std::max(ticked_at_, std::min({next_read(), flows_due_, meter_due_, next_periodic(),
+                                                   has_urgent_news() ? changes_due_ : kNever})));
 }
 
 void Agent::run_until(Time end, std::vector<ReportOnItsWay>& sent,
@@ -101,7 +101,7 @@ void Agent::run_until(Time end, std::vector<ReportOnItsWay>& sent,
 }
 
 void Agent::tick(Time now, std::vector<ReportOnItsWay>& sent) {
-  free_at_ = now;
+  ticked_at_ = now;
   if (answer_due_ <= now) see_queues();
   if (flows_due_ <= now) read_flows(now);
   for (Time end = next_read(); end <= now; end = next_read()) read_counters(end);
@@ -115,7 +115,7 @@ void Agent::read_counters(Time end) {
   batch_.edges.clear();
   for (; !edges_.empty() && kTraceStart + edges_.front().at < end; edges_.pop_front()) {
     batch_.edges.push_back(edges_.front());
-    note_change(free_at_, edges_.front().src);
+    note_change(ticked_at_, edges_.front().src);
   }
   second_read_ = batch_.edges.empty() ? kNever : end + reads_.period();
   counters_.take(end, batch_, meter_);
@@ -257,8 +257,9 @@ void Agent::report_periodic(Time now, std::vector<ReportOnItsWay>& sent) {
 void Agent::send(Time now, std::int64_t collected, std::int64_t repeats, std::vector<ReportOnItsWay>& sent) {
   if (rows_.empty() && repeats == 0) return;
   const RehearsalSettings& costs = site_.fabric.rehearsal;
-  free_at_ += costs.message;
-  sent.push_back({whole_tick(free_at_ + costs.hop), host_, std::ssize(rows_) + repeats, nullptr, collected});
+  sent_until_ = std::max(sent_until_, now) + costs.message;
+  sent.push_back(
+      {whole_tick(sent_until_ + costs.hop), host_, std::ssize(rows_) + repeats, nullptr, collected});
   if (rows_.empty()) return;
   sent.back().reports = std::make_unique<Reports>();
   Reports& reports = *sent.back().reports;

@@ -117,7 +117,8 @@ class Agent final : private TorQueues {
   Agenda<Visit> visits_;
   Time meter_due_ = kNever;
   Time changes_due_ = kLongAgo;
-  Time free_at_ = kLongAgo;
+  Time ticked_at_ = kLongAgo;
+  Time sent_until_ = kLongAgo;  // Reports wait only for each other.
   Time clock_ = kTraceStart;
   Time news_of_queues_at_ = kLongAgo;
   // Urgent rows reach the collector with the next periodic report.

@@ -67,11 +67,17 @@ void Leader::deliver_reports(Time end) {
     std::ranges::stable_sort(inbox_, {}, &ReportOnItsWay::arrives);
 }
 
+Time Leader::report_due() const {
+  if (inbox_.empty()) return kNever;
+  const Duration reading = costs_.message + costs_.demand_row / 2 * inbox_.front().rows_read;
+  return std::max(read_until_, inbox_.front().arrives) +
+         std::chrono::round<std::chrono::microseconds>(reading);
+}
+
 Time Leader::input_due() const {
   const std::deque<Switches::Status>& statuses = switches_.statuses();
   return std::max(free_at_,
-                  std::min({forecast_due_, links_due_, look_due_, notices_.next_due(),
-                            inbox_.empty() ? kNever : inbox_.front().arrives,
+                  std::min({forecast_due_, links_due_, look_due_, notices_.next_due(), report_due(),
                             statuses.empty() ? kNever : statuses.front().arrives, disk_.next_due()}));
 }
 
@@ -134,11 +140,25 @@ Time Leader::next_idle_turn(Time now) const {
   return next_multiple(now, fabric.control.report_period / 2, costs_.message + costs_.hop);
 }
 
+// Other cores have written them, long ago.
+void Leader::expect_reports() const {
+  const auto ahead = [&](std::size_t by) { return by < inbox_.size() ? inbox_[by].reports.get() : nullptr; };
+  if (const Reports* later = ahead(6)) prefetch(std::span(later, 1));
+  if (const Reports* later = ahead(4)) {
+    prefetch(std::span(later->rows.heads));
+    prefetch(std::span(later->rows.pairs));
+  }
+  if (const Reports* next = ahead(2)) {
+    for (const DemandRows::Head& head : next->rows.heads | std::views::take(4)) demand_.expect(head.src);
+  }
+}
+
 void Leader::take_messages(Time now) {
-  for (; !inbox_.empty() && inbox_.front().arrives <= now; inbox_.pop_front()) {
+  for (Time due = report_due(); due <= now; inbox_.pop_front(), due = report_due()) {
+    read_until_ = due;
+    active_at_ = now;
+    expect_reports();
     const auto& [arrives, host, rows_read, reports, collected] = inbox_.front();
-    free_at_ +=
-        std::chrono::round<std::chrono::microseconds>(costs_.message + costs_.demand_row / 2 * rows_read);
     if (!reports) continue;
     demand_.take(now, host, *reports);
     if (heard_.size() == kMostReportsHeard) heard_.clear();

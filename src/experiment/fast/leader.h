@@ -10,8 +10,8 @@
 namespace heliostat::fast {
 
 // The leading replica: the real table of rows, forecaster, committed state and rollout, with its planner and
-// executor, and delays in place of the log and the network. It has one thread, which messages and planning
-// keep busy for as long as [rehearsal] says.
+// executor, and delays in place of the log and the network. One thread reads reports, and another does the
+// rest. Messages and planning keep them busy for as long as [rehearsal] says.
 class Leader final : private Proposer {
  public:
   // The references outlive this.
@@ -50,6 +50,7 @@ class Leader final : private Proposer {
     return whole_tick(std::min(own_due(), std::max(free_at_, idle_turn_due_)));
   }
   [[nodiscard]] Time next_idle_turn(Time now) const;
+  [[nodiscard]] Time report_due() const;
   // All but the rollout's own timer.
   [[nodiscard]] Time input_due() const;
   // Whether a policy that plans in rounds has long had nothing to do, so that its rounds can be passed over.
@@ -57,6 +58,7 @@ class Leader final : private Proposer {
   void take_office(Time now);
   void deliver_reports(Time end);
   Result<> tick(Time now);
+  void expect_reports() const;
   void take_messages(Time now);
   Time watch_switches(Time now);
   void propose(const Entry& entry) override;
@@ -81,6 +83,7 @@ class Leader final : private Proposer {
   NoticeCalls notices_;
 
   std::deque<ReportOnItsWay> inbox_;
+  Time read_until_ = kLongAgo;
   std::vector<ReportOnItsWay> expected_;  // Since the last run.
   Collectors collectors_{site_};
   std::vector<ReportHeard> heard_;  // Since the last stage.

@@ -1,5 +1,6 @@
 #include "experiment/fast/switches.h"
 
+#include "base/prefetch.h"
 #include "protocol/report_routes.h"
 
 namespace heliostat::fast {
@@ -23,11 +24,21 @@ void Switches::start(Time serve_from, bool lists_ports) {
 
 void Switches::prepare(Time at, std::span<const Circuit> circuits) {
   begin_messages();
+  for (const auto& [spine, src, dst] : circuits) expect_move(spine, src, dst);
   for (const auto& [spine, src, dst] : circuits) {
     const Matching& committed = state(spine).committed;
     if (committed.dst_of(src) == dst) continue;
     recall(at, spine, src);
     recall(at, spine, committed.src_of(dst));
+  }
+}
+
+// A port has left the cache since its last move, and fetching it takes longer than the move.
+void Switches::expect_move(SpineId spine, TorId src, TorId dst) {
+  const Spine& all = state(spine);
+  for (const TorId tor :
+       {src, dst, all.committed.dst_of(src), dst == kNoTor ? kNoTor : all.committed.src_of(dst)}) {
+    if (tor != kNoTor) prefetch(std::span(&all.ports[tor], 1));
   }
 }
 
@@ -46,6 +57,7 @@ void Switches::rewire(Time at, Time prepared_at, SpineId spine, const SwitchComm
   Matching& committed = state(spine).committed;
   begin_messages();
   moving_.clear();
+  for (const Change& change : command.changes) expect_move(spine, change.src, change.dst);
   for (const Change& change : command.changes) {
     if (committed.dst_of(change.src) == change.dst) continue;
     vacate(at, spine, change.src);
@@ -235,7 +247,10 @@ Time Switches::next_due() const {
 }
 
 void Switches::step() {
-  for (const Timer& timer : timers_.take_due()) ring(timer);
+  const auto expect = [&](const Timer& timer) {
+    if (timer.src != kNoTor) prefetch(std::span(&state(timer.spine).ports[timer.src], 1));
+  };
+  for_each_ahead<8>(timers_.take_due(), expect, [&](const Timer& timer) { ring(timer); });
 }
 
 void Switches::ring(const Timer& timer) {

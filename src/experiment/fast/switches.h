@@ -4,6 +4,7 @@
 #include <deque>
 #include <queue>
 
+#include "base/prefetch.h"
 #include "base/random.h"
 #include "emulation/feeders/agenda.h"
 #include "experiment/fast/changes.h"
@@ -58,7 +59,7 @@ class Switches {
  private:
   enum class Grant : std::uint8_t { kNone, kAwaited, kHeld };
 
-  struct Port {
+  struct alignas(kCacheLineBytes) Port {
     Grant grant = Grant::kNone;
     std::optional<Time> fibre_from;  // When its fibre's last holder lets go. Empty if it has no fibre.
     Epoch epoch;
@@ -108,6 +109,7 @@ class Switches {
   }
   // How long a message of this turn takes to the ToR's host, behind those to other hosts.
   Duration way_to(TorId tor);
+  void expect_move(SpineId spine, TorId src, TorId dst);
   void recall(Time at, SpineId spine, TorId src);
   void vacate(Time at, SpineId spine, TorId src);
   void rewire(Time at, Time prepared_at, SpineId spine, const SwitchCommand& command);

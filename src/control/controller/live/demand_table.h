@@ -54,6 +54,8 @@ class DemandTable {
     Rate received;
   };
   [[nodiscard]] IdVector<TorId, TorTraffic> traffic() const;
+  // A hint that a row of the ToR is about to come.
+  void expect(TorId tor) const { rows_[tor].prefetch(); }
   // Its `src` is the ToR only if that has ever reported.
   [[nodiscard]] RowView row(TorId tor) const { return rows_[tor].row.view(); }
   [[nodiscard]] Rate rate(TorId src, TorId dst) const {
