@@ -72,10 +72,11 @@ def test_the_engines_agree_on_a_shape(heliostat, rehearse, shape, load, fabric):
 
 
 def test_the_engines_agree_on_most_random_mixes(binary):
-    """On one mix in five, the full engine misses its own figures if the trace begins a millisecond later."""
-    command = [sys.executable, SEARCH / "engines.py", "--binary", binary, *"--jobs 2 --first 1000 --seeds 20".split()]
+    """The full engine misses its own figures too if a trace begins a little later, so a miss is judged by means."""
+    command = [sys.executable, SEARCH / "engines.py", "--binary", binary,
+               *"--jobs 2 --first 1000 --seeds 20 --shifts 4".split()]
     printed = subprocess.run(command, capture_output=True, text=True).stdout
-    assert "failed" not in printed and int(re.search(r"(\d+) of 20 seeds agreed", printed)[1]) >= 14, printed
+    assert "failed" not in printed and int(re.search(r"(\d+) of 20 seeds agreed", printed)[1]) >= 17, printed
 
 
 def test_flows_that_end_within_a_read_get_no_circuits_in_either_engine(rehearse):

@@ -1,6 +1,8 @@
 #include "experiment/fast/leader.h"
 
 #include "base/check.h"
+#include "control/consensus/log.h"
+#include "control/controller/state/stored_form.h"
 
 namespace heliostat::fast {
 namespace {
@@ -13,6 +15,14 @@ constexpr Time kElectedAt = kTraceStart - 1055ms;
 constexpr Duration kUntilSwitchesServe = 1031ms;
 constexpr std::int64_t kIdleFlights = 32;
 constexpr Duration kTimeToSetState = 10min;
+
+Duration idle_turn_phase(const RehearsalSettings& costs) { return costs.message + costs.hop; }
+
+std::size_t fragments_of(const Entry& entry) {
+  const auto* staged = std::get_if<StageEntry>(&entry);
+  if (staged == nullptr || staged->stage.changes.size() * sizeof(Change) < kFragmentBytes) return 1;
+  return 1 + (encode_entry(entry).size() / kFragmentBytes);
+}
 
 }  // namespace
 
@@ -101,6 +111,7 @@ Result<> Leader::run_until(Time end) {
       HELIO_TRY(tick(now));
     }
   }
+  clock_ = end;
   return {};
 }
 
@@ -137,7 +148,19 @@ Time Leader::next_idle_turn(Time now) const {
   if (now < idle_turn_due_ && idle_turn_due_ != kNever) return idle_turn_due_;
   if (fabric.planner.plans_in_rounds() || now > active_at_ + kIdleFlights * fabric.flight_time())
     return kNever;
-  return next_multiple(now, fabric.control.report_period / 2, costs_.message + costs_.hop);
+  return next_multiple(now, fabric.control.report_period / 2, idle_turn_phase(costs_));
+}
+
+// Of the idle turns that are passed over, it takes the last, from which the planner counts its pauses.
+Time Leader::next_turn() const {
+  const Time due = own_due();
+  Time idle = std::max(free_at_, idle_turn_due_);
+  if (idle == kNever && due != kNever && !site_.fabric.planner.plans_in_rounds()) {
+    const Duration period = site_.fabric.control.report_period / 2;
+    const Time last = next_multiple(due, period, idle_turn_phase(costs_)) - period;
+    if (last > std::max(free_at_, clock_)) idle = last;
+  }
+  return whole_tick(std::min(due, idle));
 }
 
 // Other cores have written them, long ago.
@@ -198,9 +221,16 @@ void Leader::send_proposals(Time now) {
   active_at_ = now;
   const std::size_t followers = site_.fabric.consensus.replicas - 1;
   Time written_at = free_at_;
+  std::size_t messages = 1;
+  for (const Proposal& proposal : fresh) messages += fragments_of(proposal.entry) - 1;
   for (std::size_t follower = 1; follower <= followers; ++follower) {
-    const Time arrives = send();
-    if (follower == (followers + 1) / 2) written_at = arrives + costs_.message + costs_.hop;
+    for (std::size_t message = 1; message <= messages; ++message) {
+      const Time arrives = send();
+      if (follower != (followers + 1) / 2) continue;
+      written_at = arrives + costs_.message + costs_.hop;
+      // A large stage comes in fragments. The first starts a sync, and the rest wait for the next.
+      if (message < messages) disk_.write(written_at, appended_);
+    }
   }
   disk_.write(written_at, appended_ = applied_ + proposals_.size());
   for (Proposal& proposal : fresh) {

@@ -46,9 +46,7 @@ class Leader final : private Proposer {
   };
 
   [[nodiscard]] Time own_due() const { return std::min(input_due(), std::max(free_at_, plan_due_)); }
-  [[nodiscard]] Time next_turn() const {
-    return whole_tick(std::min(own_due(), std::max(free_at_, idle_turn_due_)));
-  }
+  [[nodiscard]] Time next_turn() const;
   [[nodiscard]] Time next_idle_turn(Time now) const;
   [[nodiscard]] Time report_due() const;
   // All but the rollout's own timer.
@@ -96,6 +94,7 @@ class Leader final : private Proposer {
   Time free_at_ = kLongAgo;
   Time plan_due_ = elected_at_;
   Time forecast_due_ = kNever;
+  Time clock_ = elected_at_;  // The last `end`.
   Time idle_turn_due_ = kNever;
   Time links_due_ = kNever;
   Time look_due_ = kNever;        // At the open requests.

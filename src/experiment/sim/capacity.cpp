@@ -1,6 +1,7 @@
 #include "experiment/sim/capacity.h"
 
 #include <atomic>
+#include <map>
 
 #include "base/check.h"
 #include "base/thread_pool.h"
@@ -108,9 +109,24 @@ class CandidateSearch {
   Result<> find_edge() {
     while (const std::optional<double> scale = next_scale(trials_, search_.limits, search_.load.scales)) {
       if (threads_() == 0) break;
-      HELIO_TRY(try_load(*scale));
+      if (!tried_ahead_.contains(*scale)) try_ahead(*scale);
+      HELIO_TRY(add(std::move(tried_ahead_.extract(*scale).mapped())));
     }
+    tried_ahead_.clear();
     return {};
+  }
+
+  // Spare cores try the loads that may come next. Only those that the search then asks for count, so the
+  // answer does not depend on the cores.
+  void try_ahead(double scale) {
+    constexpr std::size_t kLeastCoresForTrial = 2;
+    const std::size_t most = engine_ == Engine::kFast ? threads_() / kLeastCoresForTrial : 1;
+    std::vector<double> scales{scale};
+    for (const double next : likely_next_scales(trials_, scale, search_.limits, search_.load.scales)) {
+      if (scales.size() < most && !tried_ahead_.contains(next)) scales.push_back(next);
+    }
+    for (auto each = scales.begin(); Result<Trial> & trial : try_together(scales))
+      tried_ahead_.emplace(*each++, std::move(trial));
   }
 
   // A policy may light fewer circuits for lighter pairs, and so drop more. That cannot matter at loads which
@@ -177,24 +193,31 @@ class CandidateSearch {
     return scale;
   }
 
-  Result<> try_load(double scale) { return try_loads({scale}); }
-
   // The full engine takes too much memory for many rehearsals to run side by side. A few trials too many
   // share the cores, which is quicker than a round of their own.
   Result<> try_loads(const std::vector<double>& scales) {
     const std::size_t cores = std::max<std::size_t>(threads_(), 1);
     const std::size_t at_once = engine_ == Engine::kFast ? cores : 1;
     for (std::span left = scales; !left.empty() && threads_() > 0;) {
-      std::vector<Result<Trial>> batch(left.size() <= at_once * 3 / 2 ? left.size() : at_once);
-      ThreadPool(batch.size(), 0ns).run(batch.size(), [&](std::size_t index) {
-        batch[index] = try_scale(search_, candidate_, left[index], engine_, cores / batch.size());
-      });
+      const auto batch = left.first(left.size() <= at_once * 3 / 2 ? left.size() : at_once);
       left = left.subspan(batch.size());
-      for (Result<Trial>& trial : batch) {
-        trials_.all.push_back(HELIO_TRY(std::move(trial)));
-        search_.on_trial(candidate_, trials_);
-      }
+      for (Result<Trial>& trial : try_together(batch)) HELIO_TRY(add(std::move(trial)));
     }
+    return {};
+  }
+
+  [[nodiscard]] std::vector<Result<Trial>> try_together(std::span<const double> scales) const {
+    const std::size_t cores_each = threads_() / scales.size();
+    std::vector<Result<Trial>> batch(scales.size());
+    ThreadPool(batch.size(), 0ns).run(batch.size(), [&](std::size_t index) {
+      batch[index] = try_scale(search_, candidate_, scales[index], engine_, cores_each);
+    });
+    return batch;
+  }
+
+  Result<> add(Result<Trial> trial) {
+    trials_.all.push_back(HELIO_TRY(std::move(trial)));
+    search_.on_trial(candidate_, trials_);
     return {};
   }
 
@@ -203,6 +226,7 @@ class CandidateSearch {
   std::function<std::size_t()> threads_;
   Engine engine_;
   Trials trials_;
+  std::map<double, Result<Trial>> tried_ahead_;
 };
 
 }  // namespace

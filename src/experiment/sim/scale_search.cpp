@@ -56,6 +56,23 @@ std::optional<double> next_scale(const Trials& trials, const CapacityLimits& lim
   return lowest >= highest ? lowest : std::clamp(three_digits(wanted), lowest, highest);
 }
 
+std::vector<double> likely_next_scales(const Trials& trials, double scale, const CapacityLimits& limits,
+                                       ScaleRange range) {
+  // An estimate is often within 1%. Otherwise the next depends on times that are not known yet.
+  if (estimate(trials, limits))
+    return {three_digits(scale * kStep, std::floor), three_digits(scale / kStep, std::ceil)};
+  std::vector<double> scales;
+  // Until the answer has been passed, a guess could be a far heavier load than any that is needed.
+  if (trials.smallest_not_carried() == nullptr) return scales;
+  for (const Trial& outcome :
+       {Trial{.scale = scale}, Trial{.scale = scale, .verdict = Trial::Verdict::kDrops}}) {
+    Trials supposed = trials;
+    supposed.all.push_back(outcome);
+    if (const std::optional<double> next = next_scale(supposed, limits, range)) scales.push_back(*next);
+  }
+  return scales;
+}
+
 std::vector<double> lighter_scales(double answer, ScaleRange range) {
   std::vector<double> scales;
   for (int percent = 99; percent >= 12; --percent) {

@@ -14,6 +14,10 @@ struct ScaleRange {
 // one that was not, or the range has run out.
 std::optional<double> next_scale(const Trials& trials, const CapacityLimits& limits, ScaleRange range);
 
+// Scales that may well follow `scale`, the likeliest first.
+std::vector<double> likely_next_scales(const Trials& trials, double scale, const CapacityLimits& limits,
+                                       ScaleRange range);
+
 // The loads below an answer that have to be tried too, heaviest first: 1% of it apart, down to an eighth.
 std::vector<double> lighter_scales(double answer, ScaleRange range);
 
