@@ -417,3 +417,8 @@ kinds of `--with`, and for 32588 and 65002, which had failed before. On `f8e1f5e
 
 Once, at a load average of 90, the history of `test_history.py` ended because replica 1 was still missing 90 s after one of the first episodes. The other four were serving. The nodes' log was deleted with the test's folder before
 I read it. Four more recordings with the same episodes, and 85 further episodes of killed, paused and cut-off replicas under like load, did not repeat it. The test now prints that log when a recording fails.
+
+## A deadline that nobody had meant
+
+`rollouts_inherited` has no deadline, but a dead leader was restarted after two turns of the writer, which is 8 s. At a load of 140, one schedule waited 7 s for room for its traffic, and was done just after that restart.
+The old leader now stays out until the writer has nothing left to repeat, or for 90 s. The check is as it was.

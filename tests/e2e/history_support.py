@@ -17,6 +17,10 @@ MAINTENANCE_CHECKS = set(
     "drains_kept drained_stay_dark drained_never_held drained_carry_nothing settings_kept credentials_kept "
     "revoked_change_nothing audit_only_grows audit_complete wiring_comes_back restores_ask_first".split()
 )
+# And these only with `--with reservations`, in test_history_links.py.
+RESERVATION_CHECKS = set(
+    "reservations_kept reserved_circuits_stay reservations_only_granted reservations_end dry_runs_drain_nothing".split()
+)
 
 
 def tool(*words):

@@ -1,13 +1,15 @@
 """Records a real cluster under faults, checks the record, and shows that each check can fail."""
 
 import pytest
-from history_support import EXTRA_CHECKS, MAINTENANCE_CHECKS, judge, judge_forged, record, update, violations
+from history_support import (
+    EXTRA_CHECKS, MAINTENANCE_CHECKS, RESERVATION_CHECKS, judge, judge_forged, record, update, violations
+)
 
 EPISODES = (
     "leader_mid_rollout majority paused_leader lost_disks_behind_cut_off_leader "
     "spine host restart_all_replicas replace_replica full_disk majority_returns power_cut"
 ).split()
-ELSEWHERE = EXTRA_CHECKS | MAINTENANCE_CHECKS
+ELSEWHERE = EXTRA_CHECKS | MAINTENANCE_CHECKS | RESERVATION_CHECKS
 CIRCUIT_BYTES = 'delivered_bytes_total{path="circuit"}'
 
 

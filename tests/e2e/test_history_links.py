@@ -3,7 +3,8 @@
 import random
 import sys
 
-from history_support import ROOT, judge, record, violations
+import pytest
+from history_support import ROOT, judge, judge_forged, record, update, violations
 from live_support import kept_promises
 
 sys.path.insert(0, str(ROOT))
@@ -11,12 +12,38 @@ from tests.history.recorder import processes, traffic  # noqa: E402
 from tests.history.recorder.log import Log  # noqa: E402
 
 
-def test_bad_links_and_spares_break_no_promise(binary, tmp_path):
-    recorded = record(binary, tmp_path / "out", "--with", "links", "spares", "--round-seconds", 25)
+@pytest.fixture(scope="module")
+def recorded(binary, tmp_path_factory):
+    out = tmp_path_factory.mktemp("links") / "out"
+    return record(binary, out, "--with", "links", "spares", "reservations", "--round-seconds", 25)
+
+
+def test_bad_links_and_spares_break_no_promise(recorded):
     verdicts = judge(recorded, "--untimed")
     assert violations(verdicts) == {}
     assert verdicts["schedules_kept"]["cases"] and verdicts["membership_kept"]["cases"]
-    assert "takes the place of replica" in (tmp_path / "out/nodes.log").read_text()
+    assert "takes the place of replica" in recorded.with_name("nodes.log").read_text()
+
+
+def lose_reservations(forgery):
+    update(forgery.of("reserve"), reply={"outcome": "done"}, priority=0)
+    update(forgery.of("reservations"), standing=[])
+    update(forgery.spines("committed"), committed=[])
+
+
+def keep_everything(forgery):
+    update(forgery.of("reserve"), reply={"outcome": "done"})
+    update(forgery.of("reserve")[:1], reply={"outcome": "refused"})
+    update(forgery.of("reservations"), standing=[asked["job"] for asked in forgery.of("reserve")])
+    update(forgery.replies("status"), drains=[{"spine": 6, "tor": None, "done": False, "safe": False}])
+
+
+@pytest.mark.parametrize("forge, checks", [
+    (lose_reservations, {"reservations_kept", "reserved_circuits_stay"}),
+    (keep_everything, {"reservations_only_granted", "reservations_end", "dry_runs_drain_nothing"}),
+])
+def test_a_forged_history_of_reservations_is_caught(recorded, tmp_path, forge, checks):
+    assert checks <= set(violations(judge_forged(recorded, tmp_path, forge)))
 
 
 def test_ports_that_flap_or_lose_packets_break_no_promise(heliostat, tmp_path):

@@ -1,7 +1,7 @@
 """Runs every check on a history."""
 
 # Importing them registers their checks.
-from . import drivers, forced, hints, maintenance, majority, resources, schedules, traffic  # noqa: F401
+from . import drivers, forced, hints, maintenance, majority, reservations, resources, schedules, traffic  # noqa: F401
 from .check import CHECKS
 from .history import History
 

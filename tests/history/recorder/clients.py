@@ -10,6 +10,7 @@ from functools import partial
 
 from .cluster import PATIENCE_S, wait_until
 from .maintainers import CredentialWriter, DrainWriter, SettingsWriter, read_lists
+from .reservers import Reserver
 from .schedulers import Scheduler
 from .writers import PinWriter, ScheduleWriter
 
@@ -54,6 +55,10 @@ class Clients:
             "pin": PinWriter(cluster, log, self._rng("pin")),
         }
         self._locks = defaultdict(threading.Lock)
+        self._reserver = None
+
+    def add_reserver(self):
+        self._reserver = Reserver(self._cluster, self._log, self._rng("reserver"))
 
     def add_maintainers(self, folder):
         self._writers |= {
@@ -68,6 +73,10 @@ class Clients:
         if credentials := self._writers.get("credential"):
             self.repeat("token", partial(credentials.try_token, self._rng("token")), 0.3)
             self.repeat("lists", partial(read_lists, self._cluster, self._log), 0.5)
+        if self._reserver:
+            self.repeat("reserve", self._reserve, 0.2)
+            self.repeat("reservations", self._reserver.read, 0.3)
+            self.repeat("dry run", partial(self._reserver.try_dry_run, self._rng("dry run")), 1)
         for via in ("static", "rotor", "direct") if self._cluster.emulated else ():
             self.repeat(via, partial(self._probe, via, self._rng(via)), 0.3)
         for name in ("show", "show too"):
@@ -104,6 +113,15 @@ class Clients:
         """Returns when a request that this writer first sent after the call is done."""
         start = time.time()
         wait_until(lambda: self._writers[name].newest_done > start)
+
+    def await_settled(self, name):
+        """Returns when this writer has no request left to repeat."""
+
+        def settled():
+            with self._locks[name]:
+                return self._writers[name].settled()
+
+        wait_until(settled)
 
     def await_verdict(self, name):
         """Returns when a new request of this writer has been refused or done at its first attempt."""
@@ -204,6 +222,12 @@ class Clients:
     def _write(self, name):
         with self._locks[name]:
             self._writers[name].step()
+
+    def _reserve(self):
+        """Most would be refused if they did not wait for a gap between two schedules."""
+        with self._locks["schedule"]:
+            self._reserver.reserve()
+        self._reserver.reserve()
 
     def _settle(self, writer):
         wait_until(lambda: writer.settled() or writer.step())

@@ -13,6 +13,7 @@ EXTRAS = {
     "recovery": ("forced_resume_with_loss", "forced_resume", "damaged_disks"),
     "gnmi": ("device_reboot_without_majority", "switch_agent_restart", "device_faults"),
     "duplex": (),
+    "reservations": (),
     "outside": ("silent_agents",),
     "clocks": ("date_steps", "leases_run_out"),
     "gateways": ("gateway",),

@@ -251,8 +251,7 @@ class Nemesis:
     def _await_new_leader(self):
         self._clients.await_status(lambda s: s["accepting_schedules"] and self._leader(s) not in self._hit)
         self._clients.await_turns(WRITERS)
-        if self._cluster.duplex:  # Its schedules are three times as large, and can outlast those turns.
-            self._clients.await_done("schedule")
+        self._clients.await_settled("schedule")  # One that waits for traffic to move can outlast those turns.
 
     def _spares(self):
         return [name for name in self._cluster.named("controller") if name not in self._voters]

@@ -89,6 +89,8 @@ def record_local(options):
         clients = Clients(cluster, log, options.seed)
         if "maintenance" in extras:
             clients.add_maintainers(out / "tokens")
+        if "reservations" in extras:
+            clients.add_reserver()
         agents = None
         if "outside" in extras:
             agents = Agents(cluster, log, out, equipment_rng, clocks.draw_drift if clocks else lambda: 0)

@@ -1,0 +1,77 @@
+"""A job gets all of its circuits or none, and keeps them for its time. A dry run changes nothing."""
+
+import math
+
+from .check import check, expect
+from .history import outcome
+from .registers import may_have_effect, with_verb
+from .traffic import RECONNECT_S
+
+LINK_GBPS = 100
+# A new leader may add a second, and takes a while to be elected.
+LATE_END_S = 3
+
+
+def sure_spans(history):
+    """Each reservation that was done, and until when nothing can rightly have ended it."""
+    for asked in history["reserve"]:
+        if outcome(asked) == "done":
+            enders = [*history.forced(), *history["return"]]
+            enders += [release for release in history["release"] if release["job"] == asked["job"]]
+            enders += [other for other in history["reserve"] if displaces(other, asked)]
+            ends = [event["start"] for event in enders if event["end"] > asked["start"]]
+            yield asked, min([asked["start"] + asked["ttl_s"] * (1 - history.drift()), *ends])
+
+
+def displaces(other, asked):
+    shared = {tuple(pair[:2]) for pair in other["pairs"]} & {tuple(pair[:2]) for pair in asked["pairs"]}
+    return other["priority"] > asked["priority"] and shared and may_have_effect(other)
+
+
+@check("Jobs")
+def reservations_kept(history):
+    """A reservation that was done stands until its time is up, it is released, or a higher priority needs its ports."""
+    for asked, until in sure_spans(history):
+        for read in history.within("reservations", asked["end"], until):
+            yield expect(asked["job"] in read["standing"], read, f"{asked['job']} has ended early")
+
+
+@check("Jobs")
+def reserved_circuits_stay(history):
+    """For so long each of its pairs has enough circuits committed, unless a switch, a host or a drain interferes."""
+    for asked, until in [] if with_verb(history, "drain") else sure_spans(history):
+        hit = history.disturbed(asked["start"] - RECONNECT_S, until)
+        for show in history.within("show", asked["end"], until):
+            if (show["reply"] or {}).get("epoch") and not any(node.startswith(("switch", "tor")) for node in hit):
+                circuits = [pair for spine in show["reply"]["spines"] for pair in spine["committed"]]
+                short = [pair for pair in asked["pairs"] if circuits.count(pair[:2]) < math.ceil(pair[2] / LINK_GBPS)]
+                yield expect(not short, show, f"{asked['job']} lacks circuits for {short}")
+
+
+@check("Jobs")
+def reservations_only_granted(history):
+    """No job stands that was refused, or whose release is done."""
+    ended_at = {asked["job"]: 0 for asked in history["reserve"] if not may_have_effect(asked)}
+    ended_at |= {release["job"]: release["end"] for release in history["release"] if outcome(release) == "done"}
+    for read in history["reservations"]:
+        strays = [job for job in read["standing"] if ended_at.get(job, math.inf) < read["start"]]
+        yield expect(not strays, read, f"{strays} should not stand")
+
+
+@check("Jobs", timed=True)
+def reservations_end(history):
+    """While all is calm, a reservation ends by itself soon after its time."""
+    for start, end in history.calm():
+        for asked in history.within("reserve", start, end):
+            later = history.within("reservations", asked["end"] + asked["ttl_s"] + LATE_END_S, end)
+            if later and outcome(asked) == "done" and not history.within("return", start, end):
+                yield expect(asked["job"] not in later[0]["standing"], later[0], f"{asked['job']} still stands")
+
+
+@check("Jobs")
+def dry_runs_drain_nothing(history):
+    """Status shows no drain that only a dry run asked for."""
+    asked = [request["part"] for request, _ in with_verb(history, "drain")]
+    for status in history.answered("status") if history["dry run"] else []:
+        strays = [drain for drain in status["reply"]["drains"] or [] if [drain["spine"], drain["tor"]] not in asked]
+        yield expect(not strays, status, f"nobody asked for {strays}")
