@@ -32,6 +32,9 @@ def lose_reservations(forgery):
 
 
 def keep_everything(forgery):
+    # A calm is counted only from the end of some fault.
+    blink = {**forgery.of("setup")[0], "type": "fault", "nodes": ["collector:0"]}
+    forgery.events += [{**blink, "action": "pause"}, {**blink, "action": "resume"}]
     update(forgery.of("reserve"), reply={"outcome": "done"})
     update(forgery.of("reserve")[:1], reply={"outcome": "refused"})
     update(forgery.of("reservations"), standing=[asked["job"] for asked in forgery.of("reserve")])
