@@ -10,5 +10,6 @@ A writer with a timeout of 80 ms, which overlapped on purpose, had 28 answers of
 
 **Fix.** In the check. If a schedule ends as `replaced`, and another may have committed meanwhile, its block may hold any subset of its circuits laid over the earlier wiring.
 An old circuit may be missing only if a new one has its port. All 546 reads fit that, so the product had done as the manual says.
+The first fix listed every such wiring. With duplex blocks of 24 ToRs, that had not ended after seven minutes.
 
 **Test.** `test_only_a_cancelled_schedule_may_leave_part_of_a_step`, four of whose six cases must fail the check.

@@ -37,16 +37,18 @@ def block_readings(history, field, first_step_outcomes):
                 yield show, spines[number], block, writes
 
 
-def wirings_of(write):
-    """Each wiring that it can leave. An old circuit goes only if a new one takes one of its ports."""
+def leaves(write, seen, may_be_gone):
+    """Whether a write can leave just these circuits. Under a cancel, an old one goes only if a new one takes a port."""
     if not isinstance(write, Cancel):
-        return {write.value}
-    wirings = set().union(*map(wirings_of, write.before))
-    for src, dst in write.value:
-        link = write.value & {(src, dst), (dst, src)}
-        senders, receivers = zip(*link)
-        wirings |= {link | {(a, b) for a, b in old if a not in senders and b not in receivers} for old in wirings}
-    return wirings
+        return seen <= write.value and all(map(may_be_gone, write.value - seen))
+    made = {circuit for circuit in write.value if circuit in seen or may_be_gone(circuit)}
+    if any(circuit[::-1] in write.value - made for circuit in seen & write.value):
+        return False  # It would be half of a duplex link.
+
+    def displaced(old):
+        return may_be_gone(old) or any(old[0] == src or old[1] == dst for src, dst in made)
+
+    return any(leaves(earlier, seen - made, displaced) for earlier in write.before)
 
 
 def shows_whole(drains, show, number, seen, write):
@@ -57,7 +59,7 @@ def shows_whole(drains, show, number, seen, write):
         registers = (register for part, register in drains.items() if covers(part, number, circuit))
         return any(each.value for register in registers for each in register.candidates(since))
 
-    return any(seen <= whole and all(map(drained, whole - seen)) for whole in wirings_of(write))
+    return leaves(write, seen, drained)
 
 
 @check(2)
