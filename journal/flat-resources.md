@@ -42,3 +42,11 @@ more files open at rest, as it keeps its API's connections.
   10% and 2 MiB, so the run that kills nothing is the better evidence.
 - **The event log was all of a host's growth.** The steps showed only once it was gone. They follow the longest pause so
   far, so a run whose first third has no long pause of a host could still fail the check.
+
+## An hour with nothing killed
+
+A model that tested the core ran this on `c8d89285`, and [the manual](../docs/performance.md#memory) has the figures. It had 805,000 epochs and 83 terms. Open files stayed at 56 to 58 for a replica and 72 to 74 for a host.
+The data folders stayed at 62 MiB from minute 40, and `nodes.log` reached 358 kB. Three times filled to 16 MiB in another cluster, it moved each time, and the nodes went on in the new one.
+
+Replicas were not flat. In the last 20 minutes they grew by 2 to 17 MiB, and the history of circuits accounts for about 6. The rest came in steps, which are taken to be spells as leader.
+heaptrack could not confirm that, as it saw only 2 MB of the heap, mostly OpenSSL's.
