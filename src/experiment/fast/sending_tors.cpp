@@ -123,15 +123,18 @@ void SendingTors::change_rate(const TrafficChange& change) {
     }
   }
   const bool was_apart = is_apart(*pair);
+  const BitRate carried = carried_of(*pair);
+  const BitRate beyond = pair->rate - carried;
   pair->rate += change.rate;
   tor.offered += change.rate;
-  if (tor.stepped || !was_apart || !is_apart(*pair) || tor.pairs.size() == 1) {
+  if (!tor.stepped && was_apart && is_apart(*pair) && tor.pairs.size() > 1) {
+    change_on_circuits(change.at, tor, change.rate);
+    tally_on_circuits(change.at, change.src, *pair, pair->rate);
+    set_steady_sums(change.at, tor, tor.accepted.rate() + change.rate, tor.waiting);
+  } else if (!allot_alone(change.at, change.src, *pair, beyond, carried)) {
     changed_.add(change.src);
     return;
   }
-  change_on_circuits(change.at, tor, change.rate);
-  tally_on_circuits(change.at, change.src, *pair, pair->rate);
-  set_steady_sums(change.at, tor, tor.accepted.rate() + change.rate, tor.waiting);
   if (pair->rate == BitRate()) tor.pairs.erase(pair);
 }
 
@@ -142,8 +145,9 @@ void SendingTors::change_circuit(const CircuitChange& change) {
   Tor& tor = state(src);
   if (!tor.stepped) tor.changed_at = change.at;
   if (const auto pair = first_from(tor.pairs, dst, &Pair::dst); pair != tor.pairs.end() && pair->dst == dst) {
+    const BitRate carried = carried_of(*pair);
     change.up ? ++pair->circuits : --pair->circuits;
-    changed_.add(src);
+    if (!allot_alone(change.at, src, *pair, pair->rate - carried, carried)) changed_.add(src);
   }
   if (tor.stepped)
     senders_[index_of(src)].change_circuit(change.at, spine, tor.step->ports[port] = leads_to, GrantId());

@@ -78,6 +78,7 @@ class SendingTors final : public TorQueues {
     BitRate rate;
     BitRate tallied;  // What the tally takes it to send, or -1 if some of that is off its circuits.
     std::unique_ptr<SteadyTally> tally;
+    std::optional<Duration> relay_wait;  // Once it has used relays.
   };
   // What a pair of a steady ToR sends beyond its circuits.
   struct Overflow {
@@ -99,6 +100,8 @@ class SendingTors final : public TorQueues {
     std::vector<Overflow> overflows;  // Likewise.
     BitRate offered;
     BitRate on_circuits;  // While it is steady, and its receivers need not be told of that.
+    // What its rotors could take besides. Negative unless they take all that its circuits leave.
+    BitRate rotor_room{-1};
     bool stepped = false;
     bool has_had_flows = false;
     Time changed_at = kLongAgo;  // Its rates, its circuits or its state.
@@ -127,6 +130,13 @@ class SendingTors final : public TorQueues {
   // Returns whether the ToR can be steady. If so, keep_steady() may follow.
   bool allot_rates(Time at, TorId tor);
   void keep_steady(Time at, TorId tor);
+  // Deals out the rate of one pair that had so much beyond its circuits `before`, and so much `carried` on
+  // them. Returns false if that could affect the others.
+  bool allot_alone(Time at, TorId tor, Pair& pair, BitRate before, BitRate carried);
+  [[nodiscard]] Allotment allotment_of(const Pair& pair) const;
+  [[nodiscard]] BitRate carried_of(const Pair& pair) const {
+    return std::min(pair.rate, link_ * pair.circuits);
+  }
   void leave_steady(Time at, TorId tor);
   void tally(Time at, TorId tor, Pair& pair, const EnumArray<Path, Bytes>& sent, double waited_byte_nanos);
   void tally_on_circuits(Time at, TorId tor, Pair& pair, BitRate rate);

@@ -1,4 +1,5 @@
 // ToRs whose paths take all that they are offered.
+#include "base/search.h"
 #include "emulation/data_plane/uplink_use.h"
 #include "experiment/fast/sending_tors.h"
 
@@ -11,6 +12,15 @@ bool loses_at_relays(const Allotment& queue) {
 
 }  // namespace
 
+Allotment SendingTors::allotment_of(const Pair& pair) const {
+  return {.unserved = Bytes((pair.rate - carried_of(pair)).value),
+          .rotor_slots = pair.rotor_slots,
+          .spread = pair.dst == kAllTors,
+          .share = rates_->share_of(pair.dst),
+          .sent = {{Bytes(carried_of(pair).value)}},
+          .streams = Bytes(pair.rate.value)};
+}
+
 // A pair that its circuits carry whole affects no other, and gets no allotment.
 bool SendingTors::allot_rates(Time at, TorId tor) {
   const Fabric& fabric = site_.fabric;
@@ -19,17 +29,13 @@ bool SendingTors::allot_rates(Time at, TorId tor) {
   allotments_.clear();
   for (const Pair& pair : state(tor).pairs) {
     if (pair.tally && pair.tallied != pair.rate) prefetch(std::span(pair.tally.get(), 1));
-    const Bytes offered(pair.rate.value);
-    const Bytes on_circuits(link_.value * pair.circuits);
-    if (offered <= on_circuits) continue;
-    allotments_.push_back({.unserved = offered - on_circuits,
-                           .rotor_slots = pair.rotor_slots,
-                           .spread = pair.dst == kAllTors,
-                           .share = rates_->share_of(pair.dst),
-                           .sent = {{on_circuits}},
-                           .streams = offered});
+    if (pair.rate > carried_of(pair)) allotments_.push_back(allotment_of(pair));
   }
-  allot(allotments_, uplink_budget(fabric, paths_.uplinks(tor), *rates_, kBitRateSpan));
+  const UplinkBudget budget = uplink_budget(fabric, paths_.uplinks(tor), *rates_, kBitRateSpan);
+  BitRate& room = state(tor).rotor_room =
+      BitRate(circuits_fit_ && !budget.any_shares ? budget.rotor.value : -1);
+  for (const Allotment& queue : allotments_) room -= BitRate(queue.unserved.value);
+  allot(allotments_, budget);
   return std::ranges::none_of(
       allotments_, [](const Allotment& queue) { return queue.unserved > Bytes() || loses_at_relays(queue); });
 }
@@ -42,16 +48,15 @@ void SendingTors::keep_steady(Time at, TorId tor) {
   auto allotment = allotments_.begin();
   BitRate on_circuits;
   overflows_.clear();
-  for (const Pair& pair : steady.pairs) {
-    const BitRate carried = std::min(pair.rate, link_ * pair.circuits);
+  for (Pair& pair : steady.pairs) {
+    const BitRate carried = carried_of(pair);
     on_circuits += carried;
     if (is_apart(pair)) continue;
     EnumArray<Path, BitRate>& sent = overflows_.emplace_back(pair.dst).sent;
     if (pair.rate > carried) {
       for (const Path path : all_values<Path>()) sent[path] = BitRate(allotment->sent[path].value);
       direct += allotment->sent[Path::kRotorDirect];
-      std::optional<Duration> relay_wait;
-      waits.add(*allotment++, pair.dst, relay_wait);
+      waits.add(*allotment++, pair.dst, pair.relay_wait);
     }
     sent[Path::kCircuit] = circuits_fit_ ? BitRate() : carried;
   }
@@ -72,6 +77,56 @@ void SendingTors::keep_steady(Time at, TorId tor) {
       steady.pairs.empty() ? Bytes() : held_for_slots(site_, direct / kBitRateSpan + rates_->rotor_transit);
   if (std::exchange(steady_buffered_[index_of(tor)], buffered) != buffered) reallotted_.push_back(tor);
   steady.peak_buffer = std::max(steady.peak_buffer, buffered);
+}
+
+// While the rotors have room, a pair's paths depend only on the spread traffic. One that needs no relays
+// shares a queue's delay with the others that need none.
+bool SendingTors::allot_alone(Time at, TorId tor, Pair& pair, BitRate before, BitRate carried) {
+  Tor& steady = state(tor);
+  const BitRate room = steady.rotor_room + before - (pair.rate - carried_of(pair));
+  if (steady.stepped || std::min(room, steady.rotor_room) < BitRate() || pair.dst == kAllTors ||
+      steady.pairs.size() == 1 || changed_.contains(tor))
+    return false;
+  rates_ = links_.at(index_of(tor), at).rates;
+  const auto overflow = first_from(steady.overflows, pair.dst, &Overflow::dst);
+  Allotment old{.streams = Bytes((before + carried).value)};
+  for (const Path path : kOffCircuit)
+    old.sent[path] = Bytes(before > BitRate() ? overflow->sent[path].value : 0);
+  old.sent[Path::kCircuit] = Bytes(carried.value);
+  std::array fresh{allotment_of(pair), allotment_of(steady.pairs.back())};
+  const bool overflows = fresh[0].unserved > Bytes();
+  if (overflows)
+    allot(std::span(fresh).first(fresh[1].spread ? 2 : 1),
+          uplink_budget(site_.fabric, paths_.uplinks(tor), *rates_, kBitRateSpan));
+  if ((before > BitRate() && old.sent[Path::kRotorRelayed] == Bytes()) ||
+      (overflows && fresh[0].sent[Path::kRotorRelayed] == Bytes()))
+    return false;
+
+  const auto byte_nanos_of = [&](const Allotment& queue) {
+    Queueing queueing;
+    if (queue.sent[Path::kRotorRelayed] > Bytes())
+      SlotWaits(site_, paths_, tor, queueing).add(queue, pair.dst, pair.relay_wait);
+    return queueing.byte_nanos();
+  };
+  const double waited = byte_nanos_of(fresh[0]);
+  InflowChange change{at, pair.dst};
+  Overflow now{pair.dst};
+  for (const Path path : kOffCircuit) {
+    now.sent[path] = BitRate(fresh[0].sent[path].value);
+    change.by[path] = now.sent[path] - BitRate(old.sent[path].value);
+  }
+  if (std::exchange(steady.rotor_room, room) != room) outlet_.send(change);
+  if (before > BitRate()) {
+    overflows ? void(*overflow = now) : void(steady.overflows.erase(overflow));
+  } else if (overflows) {
+    steady.overflows.insert(overflow, now);
+  }
+  overflows&& site_.pairs != nullptr ? tally(at, tor, pair, fresh[0].sent, waited)
+                                     : tally_on_circuits(at, tor, pair, pair.rate);
+  change_on_circuits(at, steady, carried_of(pair) - carried);
+  set_steady_sums(at, steady, steady.offered,
+                  steady.waiting + ((waited - byte_nanos_of(old)) / kBitRateSpan.count()));
+  return true;
 }
 
 void SendingTors::leave_steady(Time at, TorId tor) {
