@@ -2,7 +2,6 @@
 
 #include <csignal>
 #include <random>
-#include <thread>
 
 #include "base/check.h"
 #include "runtime/system/log.h"
@@ -109,12 +108,9 @@ Result<> Runtime::run(Node& node, const std::function<bool()>& done) {
     if (due && done && done()) break;
     if (stop_by_ != kNever && (node.ready_to_stop() || now >= stop_by_)) stop();
     turns_.add(loop_.woke_at(), clock_now());
-    const bool polls = now < polls_until_;
-    if (polls && !due) std::this_thread::yield();
     has_pulse_ = self_.role == Role::kClient && tick_at_ != kNever;
     const Time pulse_at = has_pulse_ ? now + kClientPulse : kNever;
-    loop_.wait(polls || transport_->has_bulk() ? kAtOnce
-                                               : std::min({tick_at_, flush_at, stop_by_, pulse_at}));
+    loop_.wait(transport_->has_bulk() ? kAtOnce : std::min({tick_at_, flush_at, stop_by_, pulse_at}));
   }
   return {};
 }
@@ -152,7 +148,7 @@ BulkShare Runtime::bulk_share(Time now) const {
 // Waking a sleeping core costs its sender 15 to 50 microseconds in a virtual machine, and a burst would do
 // that a hundred times.
 void Runtime::stay_awake_for(const Message& message) {
-  if (cores_.at_home() && is_burst(message)) polls_until_ = clock_now() + kRestOfBurst;
+  if (cores_.at_home() && is_burst(message)) loop_.hurry_until(clock_now() + kRestOfBurst);
 }
 
 Result<> Runtime::tick(Time now) {

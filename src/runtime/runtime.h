@@ -120,7 +120,6 @@ class Runtime {
   Time looked_at_ = clock_now();  // For a hold-up.
   bool has_pulse_ = false;        // In the last wait.
   Duration listened_{};
-  Time polls_until_ = kLongAgo;
   Time stop_by_ = kNever;
   std::atomic<bool> stopped_ = false;
 };

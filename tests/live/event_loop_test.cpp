@@ -51,6 +51,17 @@ TEST_F(EventLoopTest, LooksOnceAPeriodWhileInputIsFrequentAndKeepsItsDeadlines) 
   EXPECT_EQ(calls_, 4);
 }
 
+TEST_F(EventLoopTest, InAHurryItLooksAgainWithoutBeingWoken) {
+  loop_.hurry_until(clock_now() + 1h);
+  const Time patience = clock_now() + 60s;
+  loop_.wait(patience);
+  EXPECT_LT(loop_.woke_at(), patience);
+  loop_.hurry_until(clock_now());
+  const Time due = clock_now() + 20ms;
+  loop_.wait(due);
+  EXPECT_GE(loop_.woke_at(), due);
+}
+
 TEST_F(EventLoopTest, SkipsAWatchThatWasDestroyedInTheSameTurn) {
   std::list<EventLoop::Watch> watches;
   for (int i = 0; i < 2; ++i) {

@@ -91,6 +91,7 @@ void EventLoop::control(int operation, const Descriptor& file, std::uint32_t eve
 }
 
 void EventLoop::wait(Time until) {
+  constexpr Duration kHurriedNap = 50us;
   const Time now = clock_now();
   for (Listener& listener : listeners_) {
     if (now >= listener.resume_at) {
@@ -99,7 +100,8 @@ void EventLoop::wait(Time until) {
     }
     until = std::min(until, listener.resume_at);
   }
-  if (now < naps_until_) nap(std::exchange(until, now), now);
+  if (now < std::max(naps_until_, hurries_until_))
+    nap(now < hurries_until_ ? kHurriedNap : nap_period_, std::exchange(until, now), now);
   const int count = look(until, now);
   start_turn();
   bool had_input = false;
@@ -164,8 +166,8 @@ void EventLoop::moderate(Duration period) {
 }
 
 // A nap is stretched a little to end at `until`, which saves waking twice.
-void EventLoop::nap(Time until, Time now) const {
-  const Time end = until < woke_at_ + nap_period_ * 5 / 4 ? until : woke_at_ + nap_period_;
+void EventLoop::nap(Duration period, Time until, Time now) const {
+  const Time end = until < woke_at_ + period * 5 / 4 ? until : woke_at_ + period;
   if (end > now) std::this_thread::sleep_for(end - now);
 }
 

@@ -63,6 +63,9 @@ class EventLoop {
   // as a network card moderates its interrupts. Waking a thread costs its sender ten times what the message
   // does. Only from the loop's own thread.
   void moderate(Duration period);
+  // Until then the loop looks for input every few tens of microseconds, and is not woken by it. It sleeps in
+  // between, since a thread that spins or yields loses its core to any busy program for milliseconds.
+  void hurry_until(Time end) { hurries_until_ = end; }
   void post(Callback work);
   // The page and the bell with which another process can open this loop's Doorbell.
   Result<std::pair<int, int>> doorbell();
@@ -92,7 +95,7 @@ class EventLoop {
   [[nodiscard]] bool has_polled_work() const;
   bool serve_polled();
   void ring_by(Time until, Time now);
-  void nap(Time until, Time now) const;
+  void nap(Duration period, Time until, Time now) const;
   void note_input();
   void run_posted();
   void read_signals();
@@ -107,6 +110,7 @@ class EventLoop {
   Time rings_at_ = kNever;
   Time woke_at_;
   Duration nap_period_{};
+  Time hurries_until_ = kLongAgo;
   Time input_at_ = kLongAgo;
   Time naps_until_ = kLongAgo;
   std::vector<epoll_event> ready_;

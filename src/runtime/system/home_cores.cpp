@@ -13,6 +13,8 @@ namespace heliostat {
 namespace {
 
 constexpr Duration kReviewEvery = 10ms;
+// A pool's own threads crowd it for a moment in each burst, and would then get in the way of urgent ones.
+constexpr Duration kReviewPoolEvery = 50ms;
 constexpr int kCrowdedPercent = 60;  // Of the time, spent waiting for a core.
 constexpr Duration kShortestAbsence = 400ms;
 constexpr Duration kLongestAbsence = 6400ms;
@@ -36,7 +38,8 @@ void HomeCores::decide(Time now) {
   const Duration waited = total_wait();
   const bool crowded = (waited - std::exchange(waited_before_, waited)) * 100 >
                        (now - std::exchange(watched_from_, now)) * kCrowdedPercent;
-  review_at_ = now + kReviewEvery;
+  const Duration period = cores_.home.size() > 1 ? kReviewPoolEvery : kReviewEvery;
+  review_at_ = now + period;
   if (std::exchange(away_, false)) {
     keep_to_cores(cores_.home);
   } else if (crowded) {
@@ -45,7 +48,7 @@ void HomeCores::decide(Time now) {
     absence_ = std::clamp(4 * absence_, kShortestAbsence, kLongestAbsence);
     review_at_ = now + absence_;
   } else {
-    absence_ -= std::min(absence_, kReviewEvery);
+    absence_ -= std::min(absence_, period);
   }
 }
 
