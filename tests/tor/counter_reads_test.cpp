@@ -191,6 +191,20 @@ TEST_P(CounterReads, InABurstToRsReportOnlyTheWholeRate) {
   EXPECT_EQ(urgent_rates, std::vector{gbps(380)});
 }
 
+TEST_P(CounterReads, EveryStepOfAClimbIsReportedWithinTwoReads) {
+  std::vector<TraceRow> rows;
+  for (int step = 0; step < 4; ++step)
+    rows.push_back(steady_row(0, 9, gbps(95), 1s, 50ms + step * 4ms + 1us * random_.between(0, 1000)));
+  WatchedHost host(site_, rows);
+  host.run_to(100ms);
+  Rate next_circuit_from = site_.fabric.planner.threshold(site_.fabric.link);
+  for (const TraceRow& row : rows) {
+    EXPECT_LE(host.first_report(row.start, [&](Rate told) { return told >= next_circuit_from; }),
+              2 * site_.fabric.data_plane.counter_period());
+    next_circuit_from += site_.fabric.link;
+  }
+}
+
 TEST_P(CounterReads, EdgesThatAreLostAreRestated) {
   const Duration step = 200ms + 1us * random_.between(0, 5000);
   WatchedHost host(site_, {steady_row(0, 9, gbps(80), 2s, 0s), steady_row(0, 9, gbps(160), 1s, step)});

@@ -13,12 +13,18 @@ inline constexpr Duration kLongestRateMemory = 20ms;
 struct MeterRules {
   explicit MeterRules(const Fabric& fabric)
       : link(fabric.link),
-        full_scale(std::min(link, fabric.planner.threshold(link) * 8)),
+        threshold(fabric.planner.threshold(link)),
+        full_scale(std::min(link, threshold * 8)),
         period(fabric.data_plane.counter_period()),
         memory(std::clamp<Duration>(fabric.demand_aware.reconfiguration, 1ms, kLongestRateMemory)),
         flight(fabric.flight_time()) {}
 
+  [[nodiscard]] int circuits_for(Rate rate) const {
+    return Demand{std::min(rate, kMaxDemand)}.circuits_wanted(link, threshold);
+  }
+
   Rate link;
+  Rate threshold;
   Rate full_scale;  // In place of the link, so that a change which can earn a circuit is always large.
   Duration period;  // Of the reads.
   Duration memory;  // As in RateEstimate.
@@ -37,8 +43,10 @@ class PairMeter {
     const bool follows_change = changed_at_ == start;
     if (settled_) end_sample(start, rules);
     count_until(start);
+    // The estimate believes a further step up at once, so one that calls for another circuit need not wait.
+    const bool climbs = estimate_.rising() && rules.circuits_for(rate) > rules.circuits_for(estimate_.rate());
     const bool large =
-        !follows_change && is_urgent_change(mean_, rate, start - changed_at_, rules.full_scale);
+        !follows_change && (climbs || is_urgent_change(mean_, rate, start - changed_at_, rules.full_scale));
     if (large) end_sample(start, rules);
     rate_ = rate;
     settled_ = false;

@@ -44,6 +44,8 @@ class RateEstimate {
   [[nodiscard]] bool stopped() const { return level_ == Rate(); }
   // Whether the rate has just fallen, and the next sample may show that it fell further.
   [[nodiscard]] bool falling() const { return partial_ && trend_ == Direction::kDown && !stopped(); }
+  // Whether every step since the rate was last steady has been up.
+  [[nodiscard]] bool rising() const { return trend_ == Direction::kUp; }
   // Whether more samples of this rate would change nothing.
   [[nodiscard]] bool settled_at(Rate rate) const { return mean_ == rate && !partial_; }
 
