@@ -2,7 +2,7 @@
 
 ## The problem
 
-Pairs that reach their rate in four steps, 5 ms apart, took 27 to 35 ms at p99 live, where `drift` takes 12. Wide pairs, and lasting pairs among short ones, took 12 too, so the planner was not the cause.
+Pairs that reach their rate in four steps, 5 ms apart, took 27 to 35 ms at p99 live, where `drift` takes 12. Wide pairs, and lasting pairs among short ones, took 12 too.
 Rehearsal showed 9 ms of `detect`. A meter takes a sample at once only for a large change, and within 20 ms of the last only if the rate doubles or halves. That keeps jitter cheap.
 But a climb's third step then waited for the next periodic sample, though the estimate would have believed it at once.
 
@@ -18,5 +18,7 @@ Rehearsed at 256 ToRs, one seed each: p99 in ms, and missed share.
 
 I tried the size of the step first. But the step that crosses the threshold can be of any size, and those of `ramps` are often small. Moves a need changed by 0.004 at most, and `drift` not at all.
 Jitter ends a climb with its first step down, so it costs few more samples.
+
+Live at 4,096 ToRs, p50 fell from 13.7 ms to 11.2, but p99 only to 25 to 29. What is left is in `report_and_plan`, at 14 to 19 ms.
 
 `CounterReads.EveryStepOfAClimbIsReportedWithinTwoReads` holds this.

@@ -67,6 +67,6 @@ Every row that polls has a run over 21 ms beside busy programs, and the two that
 
 ## What is left
 
-- **1.2 ms over the bare loop on `squeeze`.** A burst takes the planner 3 to 4 ms: about 0.5 for each thousand rows, and 1.1 for the swaps. The bare loop is told only which pairs began and ended.
+- **1.2 to 2.8 ms over the bare loop on `squeeze`.** A burst takes the planner 3 to 4 ms: about 0.5 for each thousand rows, and 1.1 for the swaps. The bare loop is told only which pairs began and ended.
 - **The planner's cost a need.** On `drift`, half of its instructions review and book whole rows, of which two or three pairs have changed. Halving it needs a board that takes changes. That was not built.
 - **Five cores.** If sleeping were free, 15 would remain. At 8,192 ToRs the emulators cannot keep up with `squeeze`, and with 16 hosts up to 83,000 needs went unmet on 28.5 cores.
