@@ -46,6 +46,18 @@ by as much as any one of its own records, the import stops, and names `--repeats
 None of 240,000 recordings is now wrong (seeds 1 to 120,000 and 200,001 to 260,000, and 1 to 60,000 on the edge; 80,000 of them were never tried before). 3.9% are asked for `%ra`, where 3.1% were.
 Not taken: asking that unnamed views be exactly equal, which would send back any file in which one exporter missed a packet.
 
+**Fifth fix.** A model that tested the fourth wrote its own generator, in which up to three unnamed exporters cut a flow at different instants. Two that each cut a brief flow in two, within one whole second, passed for one exporter, and counted twice.
+A near mix also won over a reading whose views agreed to the byte; that now stops the import, in each row below.
+
+| With starts in whole seconds, it also stops if | Wrong, of 3,000 | Worst | Asked |
+|---|---|---|---|
+| The fullest view's records could not have run in turn | 14 | 92% | 793 |
+| Views differ at all, or each has two records of one start | 2 | 0.17% | 900 |
+| **The fullest has two records of one start, and no other views equal it** | 4 | 0.30% | 897 |
+
+The second refused two files of the tests that are read rightly, and sent back 5.5% of the first generator's. The four that are left are within the margin of 1.25%. In the one that was traced, a last record of 29 ms went to the wrong view.
+`test_a_brief_last_record_counts_once_without_exporters` is expected to fail.
+
 **What no import can tell.** Two unnamed exporters that cut a flow at the same instants and count a little differently may have their records mixed. The test allows those 2%, and the manual lists the case.
 
 **Test.** `tests/trace/known_traffic_test.cpp`.

@@ -114,6 +114,17 @@ TEST_F(KnownTrafficTest, ACopyWhoseStartIsRoundedToTheNextSecondCountsOnce) {
   }
 }
 
+TEST_F(KnownTrafficTest, UnnamedExportersMayCutABriefFlowWithinOneSecond) {
+  std::string text = "ts,td,pr,sa,sp,da,dp,ibyt\n";
+  for (const int ms : {171, 618, 284, 505})
+    text += fmt::format("1700000000,0.{0},6,10.0.1.1,5,10.0.2.1,443,{0}000\n", ms);
+  options_ = {.map = map_};
+  EXPECT_THAT(refusal(try_import(ImportFormat::kNfdump, text)), testing::HasSubstr("names no exporter"));
+  options_.repeats = Repeats::kKeep;
+  import_rows(ImportFormat::kNfdump, text);
+  EXPECT_EQ(report_.kept.bytes, Bytes(1'578'000));
+}
+
 TEST_F(KnownTrafficTest, EqualSecondsOfAStreamAreNoCopies) {
   const auto expect_all_bytes = [&](double seconds, const std::vector<int>& counts, int copies) {
     std::string text = "ts,td,pr,sa,sp,da,dp,ibyt,ra\n";

@@ -217,13 +217,25 @@ bool ends_in_near_copies(std::span<const Sighting> view) {
   return near(0) && !near(1) && alike(last[0]->row.bytes, last[1]->row.bytes);
 }
 
+// Records that start within one second may have run side by side as well as in turn.
+bool shares_a_start(const Account& view) {
+  auto counted =
+      view.sightings | std::views::filter([](const Sighting& each) { return each.row.bytes > Bytes(0); });
+  return std::ranges::adjacent_find(counted, {}, [](const Sighting& each) { return each.row.start; }) !=
+         counted.end();
+}
+
 // Exporters that go unnamed are only inferred. If that was done rightly, each one's view is the whole flow.
 // Gives a record that shows otherwise.
 const Sighting* misfit_among_unnamed(std::span<Sighting> by_observer, bool rounded) {
   const Accounts views = accounts_of(by_observer);
   const bool agree = bytes_that_count(by_observer) == views.front().bytes &&
                      nearly_equal(views.front().bytes, views.back().bytes);
-  if (agree && !(rounded && views.size() == 1 && ends_in_near_copies(by_observer))) return nullptr;
+  const bool confirmed = views.size() > 1 && are_plainly_copies(views, false);
+  const bool blurred =
+      rounded && !confirmed &&
+      (shares_a_start(views.front()) || (views.size() == 1 && ends_in_near_copies(by_observer)));
+  if (agree && !blurred) return nullptr;
   return &views.back().sightings.back();
 }
 
@@ -350,7 +362,10 @@ Result<> DuplicateFilter::check_other_reading() {
   for_each_observer(other, [&](std::span<Sighting> records) {
     remove_overlaps(records, counters(), intake_.options(), ignored);
   });
-  if (nearly_equal(bytes_that_count(observed_), bytes_that_count(other))) return {};
+  // Views that agree to the byte are no mix, and leave no room for another count.
+  const Bytes own = bytes_that_count(observed_);
+  const Bytes others = bytes_that_count(other);
+  if (are_plainly_copies(accounts_of(other), false) ? own == others : nearly_equal(own, others)) return {};
   return stop_at({RecordInDoubt::Kind::kTangle, of_second->row});
 }
 
