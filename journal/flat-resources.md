@@ -50,3 +50,4 @@ The data folders stayed at 62 MiB from minute 40, and `nodes.log` reached 358 kB
 
 Replicas were not flat. In the last 20 minutes they grew by 2 to 17 MiB, and the history of circuits accounts for about 6. The rest came in steps, which are taken to be spells as leader.
 heaptrack could not confirm that, as it saw only 2 MB of the heap, mostly OpenSSL's.
+A second run, at 128 ToRs, filled the history. Its replicas had 109 to 129 MiB at minute 35, and 109 to 130 when it was stopped at minute 41.
