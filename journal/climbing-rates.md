@@ -20,5 +20,6 @@ I tried the size of the step first. But the step that crosses the threshold can 
 Jitter ends a climb with its first step down, so it costs few more samples.
 
 Live at 4,096 ToRs, p50 fell from 13.7 ms to 11.2, but p99 only to 25 to 29. What is left is in `report_and_plan`, at 14 to 19 ms.
+That is probably the start. All the first pairs climb together, so their needs fall after time zero and are timed. A rehearsal at that size gives 17.7 ms, and 11.3 without its first 100 ms. The live runs were not scored that way.
 
 `CounterReads.EveryStepOfAClimbIsReportedWithinTwoReads` holds this.

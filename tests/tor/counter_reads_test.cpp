@@ -193,6 +193,7 @@ TEST_P(CounterReads, InABurstToRsReportOnlyTheWholeRate) {
 
 TEST_P(CounterReads, EveryStepOfAClimbIsReportedWithinTwoReads) {
   std::vector<TraceRow> rows;
+  rows.reserve(4);
   for (int step = 0; step < 4; ++step)
     rows.push_back(steady_row(0, 9, gbps(95), 1s, 50ms + step * 4ms + 1us * random_.between(0, 1000)));
   WatchedHost host(site_, rows);
