@@ -5,3 +5,35 @@ the stall of [bug 75](bugs/075-faults-seen-once.md) come back? Does the layout f
 One machine of 32 cores has no network to cut, and too few cores for the last two. Sixteen of 8 cores are the fewest that keep replicas apart from hosts.
 
 **Sixteen were too few for the layout for 1,000.** Its 865 hosts and 45 gateways filled the 88 cores left to them with no traffic at all, and the cluster was not ready after 70 s. 0.5.0 had taken 135 cores in that layout, so that one run needs 32 machines.
+
+## Against 0.6.0
+
+The aim was half of 0.6.0's added delay at p99, and less than a bare loop's. **Both were missed.** Each cell has the medians of p50 / p99 in ms, and then each run's p99, in turn on the same traces. The code is that of `2ca73c36`.
+
+| | 0.6.0 | 0.7.0 | Bare loop |
+|---|---|---|---|
+| `drift` | 21.4 / 48: 34, 94, 46, 72, 48, 48 | 20.1 / 57: 27, 85, 58, 56, 106, 37 | 16.4 / 34: 29, 49, 29, 43, 36, 31 |
+| `squeeze` | 29.6 / 90: 51, 123, 82, 52, 216, 97 | 26.5 / 120: 65, never, never, 46, 154, 85 | 19.1 / 52: 42, 60, 44, 43, 83, 101 |
+| `shift` | 24.9 / 54: 50, 71, 37, 57, 63, 50 | 24.0 / 63: 40, 145, 47, 62, 70, 64 | 19.1 / 42: 36, 34, 41, 57, 50, 44 |
+
+The report's hop fell from about 4.6 ms to 2.3 at p50. At p99 all three medians are worse, and 0.7.0 won 8 pairs of 18, so no gain is shown and a loss is not ruled out.
+The tail follows the worst machine's stolen time. In the two runs marked never, one machine lost 74% and 58% of its time, and the leader went around its two switches, which leaves `squeeze` too few ports. In the first, that machine's host also did not take in all its traffic.
+I replaced it after three rounds, and its successor lost up to 58%.
+
+If 0.7.0 does lose, I would look first at the leader. It now runs at 22,000 packets a second, where its own restraint begins, against 15,000. On `squeeze` it also made 4,100 to 7,900 stages in the first three runs, against 2,700 to 3,400.
+
+## Faults
+
+[docs/scale.md](../docs/scale.md#failures) has the figures. The faults were scheduled beforehand, and eleven machines also sent each other a datagram every 10 ms, apart from Heliostat, to show stalls that are not ours.
+On 16 machines the lost hosts were cut off and their programs killed. On 32 they were cut off, and destroyed 4 s later, as in bug 75.
+
+- **Bug 75 did not come back.** With 86 of 865 hosts lost, the survivors' p50 stayed at 94 to 107 ms, through the timeouts and the destruction, with no election.
+- On the default fabric, 4,300 needs went unmet in the two seconds around the loss. That began before it: the datagrams of one machine were up to 130 ms apart, and the leader found that machine's switch stalled 26 times.
+- My first run was wasted. The faults came 5 s later than I had allowed for, and one feeder started too late.
+
+## The layout for 1,000, crowded
+
+With default periods it did not become ready on 32 machines either. On the machine that I looked at, the tunnel's thread was 86% busy with no traffic played, and the log grew to 83,000 lines in 80 s, the last of them all moves between gateways.
+Each move costs a handshake and new sessions, so I suspect that the moves keep the overload going. A host should move more seldom when moving has not helped. That is not built, and no test shows it.
+
+With periods five times as long and a budget of 6,000, it was ready in 2.9 s. That run found [bug 700](bugs/700-lead-passes-round-under-a-low-budget.md).

@@ -3,7 +3,7 @@
 ## The problem
 
 The aims were a p99 of 19, 23 and 23 ms for `drift`, `squeeze` and `shift` on about 100 quiet machines, 0.7 of 0.3.0's added delay on 250, and half of it on 1,000.
-**All were missed,** but for two single runs on 260 machines. This records how much is the network's, and what was tried. [docs/scale.md](../docs/scale.md) has the method.
+**All were missed,** but for two single runs on 260 machines. This records how much is the network's, and what was tried. [docs/scale.md](../docs/scale.md) has the method, and the figures of a later version.
 
 ## Against 0.3.0
 

@@ -10,6 +10,8 @@
 | Needs unmet beside free ports | Fixed, below |
 | A guess takes a busy pair's only circuit | Fixed, below |
 
+Nor did it come back when [86 of 865 hosts were cut off and destroyed](../faults-between-machines.md#faults) on 32 machines, with logs kept. It has not been tried on 260 again.
+
 No test shows the stall, as it cannot be made to happen on demand. The nearest is `tests/e2e/test_lost_hosts.py`, which passes: two of four hosts lose their link under traffic, the kernel times
 their connections out, and the others must go on moving circuits and receiving over them. It would show a stall that lasts, but not one of a few seconds, or one that needs hundreds of machines.
 

@@ -27,8 +27,9 @@ These are the packets of the busiest second, either way, for 192 emulated ToRs o
 |---|---|---|---|---|
 | 0.6.0 | 3,639 | 2,418 | 2,504 | 1,767 |
 | Fixed | 2,447 | 1,783 | 1,485 | 2,002 |
+| Again, at a load average of 140 | 2,274 | 1,929 | 1,907 | 2,211 |
 
-The collector's count is still 2% over. It includes its answers to the recorder, which are not paced; I did not count those apart. The first case, with outside ToRs, was not run again, as its budget is now refused.
+The collector's count was still 2% over in one run. It includes its answers to the recorder, which are not paced; I did not count those apart. The first case, with outside ToRs, was not run again, as its budget is now refused.
 
 **Tests.** `test_a_budget_is_refused_if_hosts_would_seem_stale_at_the_pace_that_keeps_it` and `test_the_budget_that_a_refusal_names_suits_every_role` in `tests/e2e/test_packet_budget.py`, and
 `PlacementTest.ALowBudgetHasRoomForABareAcknowledgementOfEachWrite`.

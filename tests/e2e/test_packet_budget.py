@@ -56,3 +56,13 @@ def test_split_points_out_a_budget_that_was_lowered_too_far(init, heliostat, tmp
     file = tmp_path / "c" / "cluster.toml"
     file.write_text(file.read_text().replace("packet_budget = 25000", "packet_budget = 4000"))
     assert "Set packet_budget" in heliostat("cluster", "split", "--cluster", "c").stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 700")
+def test_a_leader_does_not_take_its_own_pace_for_cut_links(heliostat, tmp_path):
+    control = "report_period_us = 50000\nstale_after_ms = 2000\nquiet_after_ms = 4000\nlease_ms = 9000\n"
+    rest = "stuck_after_ms = 900\n[consensus]\nelection_timeout_ms = 300\n[rehearsal]\npacket_budget = 120\n"
+    (tmp_path / "f.toml").write_text(f"tors = 64\n[control]\n{control}{rest}")
+    heliostat("trace", "generate", "drift", "--tors", 64, "--seconds", 0.2, "--out", "t.csv")
+    heliostat("rehearse", "--trace", "t.csv", "--fabric", "f.toml", "--out", "r")
+    assert "takes over" not in (tmp_path / "r" / "nodes.log").read_text()
