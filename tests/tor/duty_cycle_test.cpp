@@ -18,7 +18,9 @@ class DutyCycleTest : public testing::Test {
       run(gbps(200), burst);
     }
   }
-  [[nodiscard]] std::optional<Demand> demand() const { return duty_.demand(kFlight); }
+  [[nodiscard]] std::optional<Demand> demand(Rate ports = gbps(1600)) const {
+    return duty_.demand(kFlight, ports);
+  }
 
   DutyCycle duty_;
   Time now_ = Time(1s);
@@ -40,6 +42,20 @@ TEST_F(DutyCycleTest, LongPhasesAreFollowedAndKeepAPriceInAPause) {
 
 TEST_F(DutyCycleTest, StillLongerPhasesGiveUpTheirPortsInAPauseThatFitsAMove) {
   take_turns(90ms, 25ms, 3);
+  run(Rate(), 1ms);
+  EXPECT_EQ(demand(), std::nullopt);
+}
+
+TEST_F(DutyCycleTest, AShortStepOfManyIsFollowedUnlessThereArePortsForAll) {
+  take_turns(20ms, 60ms, 5);
+  EXPECT_EQ(demand(gbps(200)), std::nullopt);
+  run(Rate(), 1ms);
+  EXPECT_EQ(demand(gbps(200)), std::nullopt);
+  EXPECT_EQ(demand(gbps(800)), (Demand{gbps(200), 25}));
+}
+
+TEST_F(DutyCycleTest, SuchAStepHoldsNoPortsAfterOnlyOnePause) {
+  take_turns(15ms, 30ms, 2);
   run(Rate(), 1ms);
   EXPECT_EQ(demand(), std::nullopt);
 }

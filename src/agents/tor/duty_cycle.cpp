@@ -18,7 +18,10 @@ void DutyCycle::add(Rate sample, Time start, Time end, Duration flight) {
   const bool sending = sample * kPausedBelow > level_;
   if (sending != sending_ && !forgotten()) {
     Duration& usual = sending ? usual_pause_ : usual_burst_;
-    const bool as_before = !sending && std::chrono::abs(phase_ - usual) <= usual / 8;
+    // A pair that could be followed may be one step of many, whose pauses differ. If it held its ports on the
+    // word of one pause, it would shut out the other steps.
+    const bool could_follow = phase_ > flight && usual_pause_ > 2 * flight;
+    const bool as_before = !sending && !could_follow && std::chrono::abs(phase_ - usual) <= usual / 8;
     returns_ = std::min(returns_ + (as_before ? kReturnsOfPattern : int{sending}), kReturnsOfPattern);
     usual = blend(usual, phase_);
   }
@@ -35,12 +38,22 @@ void DutyCycle::add(Rate sample, Time start, Time end, Duration flight) {
   }
 }
 
-std::optional<Demand> DutyCycle::demand(Duration flight) const {
-  if (returns_ < kReturnsOfPattern) return std::nullopt;
+// Following a pair serves all of each burst but a flight time. If pairs like it fill its pauses and all hold
+// their circuits, each has its share of the time as its share of the ports. A close case is followed, since
+// pairs that hold ports shut out any that do not.
+bool DutyCycle::following_serves_more(Duration flight, Rate all_ports) const {
+  constexpr std::int64_t kWhole = 1024;
+  if (std::min(usual_burst_, usual_pause_) <= flight) return false;
+  const std::int64_t followed = kWhole * (usual_burst_ - flight) / usual_burst_;
+  const std::int64_t share = kWhole * usual_burst_ / (usual_burst_ + usual_pause_);
+  const Rate held = std::min(level_, std::max(level_, all_ports) * share / kWhole);
+  return level_ * followed / kWhole > held * 3 / 4;
+}
+
+std::optional<Demand> DutyCycle::demand(Duration flight, Rate all_ports) const {
+  if (returns_ < kReturnsOfPattern || following_serves_more(flight, all_ports)) return std::nullopt;
   const Duration there_and_back = 2 * flight;
   const bool followed = usual_burst_ > there_and_back;
-  // So long a burst repays a move, and its pause leaves time for one. Its ports may serve the next phase.
-  if (usual_burst_ > 2 * there_and_back && usual_pause_ > flight) return std::nullopt;
   const Duration usual = sending_ ? usual_burst_ : usual_pause_;
   if (phase_ > std::max(kOverdueFactor * usual, flight / 2)) return std::nullopt;
   if (sending_ && (followed || phase_ > there_and_back)) return std::nullopt;

@@ -13,6 +13,7 @@ inline constexpr Duration kLongestRateMemory = 20ms;
 struct MeterRules {
   explicit MeterRules(const Fabric& fabric)
       : link(fabric.link),
+        all_ports(link * static_cast<std::int64_t>(fabric.demand_aware.spines)),
         threshold(fabric.planner.threshold(link)),
         full_scale(std::min(link, threshold * 8)),
         period(fabric.data_plane.counter_period()),
@@ -24,6 +25,7 @@ struct MeterRules {
   }
 
   Rate link;
+  Rate all_ports;  // The demand-aware ones of a ToR.
   Rate threshold;
   Rate full_scale;  // In place of the link, so that a change which can earn a circuit is always large.
   Duration period;  // Of the reads.
@@ -65,7 +67,7 @@ class PairMeter {
     // Told half way, the end of a pair would leave a remnant that is no news, and keep its circuit in use.
     if (!was_falling && estimate_.falling()) return;
     needs.set_rate(end, estimate_.rate(), rules.link);
-    const std::optional<Demand> pattern = duty_.demand(rules.flight);
+    const std::optional<Demand> pattern = duty_.demand(rules.flight, rules.all_ports);
     demand_ = pattern.value_or(Demand{std::min(estimate_.rate(), kMaxDemand)});
     settled_ = !pattern && estimate_.settled_at(rate_);
   }
