@@ -139,6 +139,22 @@ TEST_F(StopAndGo, ItKeepsThemThroughAPauseButNotForEver) {
   EXPECT_EQ(rig_.circuits(0, 1), 1);
 }
 
+TEST(Pause, TheQueueThatAHeavyPairLeavesDoesNotGiveItsPortsToLightOnes) {
+  Rig rig(without_fillers(fabric_of(32, 2)), {{0, 0, 5}, {1, 0, 5}});
+  const auto report = [&](Rate heavy, bool congested, Duration span) {
+    DemandRow row{TorId(0), Rate(), mib(128), {{TorId(1), gbps(30)}}, congested};
+    if (heavy > Rate()) row.pairs.push_back({TorId(5), heavy});
+    rig.report(row);
+    rig.run(span);
+  };
+  report(gbps(900), true, 100ms);
+  report(Rate(), true, 10ms);
+  report(Rate(), false, 100ms);
+  EXPECT_EQ(rig.circuits(0, 5), 2);
+  report(Rate(), true, 30ms);
+  EXPECT_EQ(rig.circuits(0, 1), 1) << "a queue of their own does";
+}
+
 TEST(Share, ThreePairsThatTakeTurnsSplitThePorts) {
   Rig rig(fabric_of(kWorthTors, 16));
   rig.report(DemandRow{TorId(0),
