@@ -1,5 +1,6 @@
 """The default policy on traffic that is not a few hot pairs, against a fabric with rotors in place of circuits."""
 
+import csv
 import json
 import subprocess
 
@@ -59,3 +60,16 @@ def test_a_sender_with_more_peers_than_a_report_names_keeps_its_circuits(rehears
 
 def test_even_traffic_with_room_on_the_rotors_moves_nothing(rehearse):
     assert rehearse("uniform")["score"]["circuits"] == 0
+
+
+@pytest.mark.parametrize("step_us", [20_000, 25_000])
+def test_every_step_of_recursive_halving_has_its_circuits_after_one_dark_time(heliostat, tmp_path, step_us):
+    bits = [0, 1, 2, 3, 4, 5, 4, 3, 2, 1] * 2
+    rows = (f"{step * step_us},{tor},{tor ^ 1 << bit},{2400 * 125 * step_us},{step_us}\n"
+            for step, bit in enumerate(bits) for tor in range(TORS))
+    (tmp_path / "t.csv").write_text("start_us,src,dst,bytes,duration_us\n" + "".join(rows))
+    heliostat("rehearse", "--trace", "t.csv", "--tors", TORS, "--engine", "fast", "--out", "r")
+    with open(tmp_path / "r/circuits.csv") as circuits:
+        waits_us = [int(circuit["up_us"]) % step_us for circuit in csv.DictReader(circuits)]
+    assert len(waits_us) == len(bits) * TORS * 16
+    assert max(waits_us) < 14_000

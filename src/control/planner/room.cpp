@@ -115,12 +115,33 @@ bool Room::may_be_crowded() const {
   return (paths_.statics != Rate() && statics_.any(Rate())) || !busy_receivers().empty();
 }
 
+// One estimate follows some dozens of pairs, so a few are made, from the busiest receiver down. Once those
+// have their circuits, others are the busiest.
+Room::Survey Room::begin_survey() {
+  constexpr std::size_t kTorsInAllEstimates = 2048;
+  const std::size_t most = 1 + (kTorsInAllEstimates / std::max<std::size_t>(board_.fabric().tors, 128));
+  Survey survey{.receivers = busy_receivers()};
+  if (survey.receivers.size() > most)
+    survey.receivers.erase(survey.receivers.begin(),
+                           survey.receivers.end() - static_cast<std::ptrdiff_t>(most));
+  find_crowded_on_static_links(survey.crowded);
+  std::ranges::sort(survey.crowded);
+  return survey;
+}
+
+void Room::survey_next(Survey& survey) {
+  const std::vector<StaticLoads::Offer> all = offers({.once_lit = true});
+  const RotorLoads loads(pairs_, {kNoTor, survey.receivers.back()}, all, mean_spread(), {kCrowdedPercent});
+  survey.receivers.pop_back();
+  work_ += loads.slots_followed() + std::ssize(all);
+  loads.list_overfull(survey.crowded);
+  std::ranges::sort(survey.crowded);
+}
+
 std::vector<TorPair> Room::crowded_pairs() {
-  std::vector<TorPair> crowded;
-  find_crowded_on_static_links(crowded);
-  find_crowded_at_relays(crowded);
-  std::ranges::sort(crowded);
-  return crowded;
+  Survey survey = begin_survey();
+  while (!survey.receivers.empty()) survey_next(survey);
+  return std::move(survey.crowded);
 }
 
 void Room::find_crowded_on_static_links(std::vector<TorPair>& crowded) {
@@ -134,24 +155,6 @@ void Room::find_crowded_on_static_links(std::vector<TorPair>& crowded) {
           return loads.on(link) > board_.fabric().link * kCrowdedPercent / 100;
         }))
       crowded.push_back(pair);
-  }
-}
-
-// One estimate follows some dozens of pairs, so a few are made, from the busiest receiver down. Once those
-// have their circuits, others are the busiest.
-void Room::find_crowded_at_relays(std::vector<TorPair>& crowded) {
-  constexpr std::size_t kTorsInAllEstimates = 2048;
-  const std::size_t tors = board_.fabric().tors;
-  std::vector<TorId> busy = busy_receivers();
-  if (busy.empty()) return;
-  const std::vector<StaticLoads::Offer> all = offers({.once_lit = true});
-  for (std::size_t left = 1 + (kTorsInAllEstimates / std::max<std::size_t>(tors, 128));
-       left > 0 && !busy.empty(); --left) {
-    const TorId busiest = busy.back();
-    busy.pop_back();
-    const RotorLoads loads(pairs_, {kNoTor, busiest}, all, mean_spread(), {kCrowdedPercent});
-    work_ += loads.slots_followed() + std::ssize(all);
-    loads.list_overfull(crowded);
   }
 }
 

@@ -61,6 +61,13 @@ class Room {
   [[nodiscard]] bool may_be_crowded() const;
   // Those of the heaviest pairs without enough circuits whose routes meet a full link. Sorted, with repeats.
   [[nodiscard]] std::vector<TorPair> crowded_pairs();
+  // The same in steps, one for each receiver.
+  struct Survey {
+    std::vector<TorId> receivers;  // That are left.
+    std::vector<TorPair> crowded;
+  };
+  [[nodiscard]] Survey begin_survey();
+  void survey_next(Survey& survey);
   // Whether all that a ToR sends fits as things stand, or all of one pair's traffic. `crowded` is from
   // crowded_pairs().
   [[nodiscard]] bool carries(TorId src, std::span<const TorPair> crowded);
@@ -93,7 +100,6 @@ class Room {
   [[nodiscard]] Rate spare_on_rotors(TorId dst) const;
   [[nodiscard]] std::vector<TorId> busy_receivers() const;
   void find_crowded_on_static_links(std::vector<TorPair>& crowded);
-  void find_crowded_at_relays(std::vector<TorPair>& crowded);
   [[nodiscard]] bool doubts_relays(TorPair pair, const Case& terms);
   [[nodiscard]] bool doubts_rotors_left(TorPair pair, const Case& terms);
   [[nodiscard]] bool doubts_static_links(TorPair pair, const Case& terms);

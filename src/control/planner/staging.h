@@ -45,6 +45,8 @@ class Staging {
   bool loses_traffic(TorPair pair) { return room_.loses_traffic(pair); }
   [[nodiscard]] bool may_be_crowded() const { return room_.may_be_crowded(); }
   std::vector<TorPair> crowded_pairs() { return room_.crowded_pairs(); }
+  Room::Survey begin_survey() { return room_.begin_survey(); }
+  void survey_next(Room::Survey& survey) { room_.survey_next(survey); }
   // How many loaded circuits may be dark at once, in the whole fabric.
   [[nodiscard]] std::int64_t most_dark() const { return fabric_cap_; }
   std::int64_t take_work() { return room_.take_work(); }

@@ -13,26 +13,39 @@ class LinkWatch {
   LinkWatch(const Board& board, Ledger& ledger, Staging& staging)
       : board_(board), ledger_(ledger), staging_(staging) {}
 
-  [[nodiscard]] Time due() const { return ledger_.bookings() == bookings_seen_ ? kNever : rested_at_; }
+  [[nodiscard]] Time due() const {
+    return ledger_.bookings() == bookings_seen_ && survey_.receivers.empty() ? kNever : rested_at_;
+  }
+  // A whole look can take as long as a dark time, so each call does one step, and new needs go in between.
   void look(Effort& effort) {
     constexpr int kFlightsBetweenLooks = 4;
     // A look at a fabric that uses its static links reads every row, so it gets a small share of the time.
     constexpr Duration kRestPerWork = 64 * kTimePerWork;
-    // What a burst leaves for a moment is not worth holding up its needs for, so it takes two looks in a row.
-    const bool suspected_before = std::exchange(suspected_, staging_.may_be_crowded());
-    ledger_.set_crowded(suspected_ && suspected_before ? staging_.crowded_pairs() : std::vector<TorPair>());
+    survey_.receivers.empty() ? begin_look() : staging_.survey_next(survey_);
     const std::int64_t work = staging_.take_work();
     effort.work += work;
-    if (!suspected_ || suspected_before) bookings_seen_ = ledger_.bookings();
-    rested_at_ = effort.now + std::max(kFlightsBetweenLooks * board_.flight_time(), kRestPerWork * work);
+    work_ += work;
+    if (!survey_.receivers.empty()) return;
+    ledger_.set_crowded(std::exchange(survey_.crowded, {}));
+    rested_at_ = effort.now + std::max(kFlightsBetweenLooks * board_.flight_time(),
+                                       kRestPerWork * std::exchange(work_, 0));
   }
 
  private:
+  // What a burst leaves for a moment is not worth holding up its needs for, so it takes two looks in a row.
+  void begin_look() {
+    const bool suspected_before = std::exchange(suspected_, staging_.may_be_crowded());
+    if (suspected_ && suspected_before) survey_ = staging_.begin_survey();
+    if (!suspected_ || suspected_before) bookings_seen_ = ledger_.bookings();
+  }
+
   const Board& board_;
   Ledger& ledger_;
   Staging& staging_;
   std::uint64_t bookings_seen_ = 0;
   bool suspected_ = false;
+  Room::Survey survey_;
+  std::int64_t work_ = 0;  // Of the look in hand.
   Time rested_at_ = kLongAgo;
 };
 

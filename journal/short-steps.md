@@ -1,0 +1,32 @@
+# Following the short steps of a collective
+
+## The problem
+
+In recursive halving, a ToR has a new partner at each step, and meets each one again a few steps later. With steps of 20 ms, 0.6.0's planner dropped 20.7% where the stages of 0.3.0 dropped 4.4%.
+
+I expected the cause to be in the planner's margins, and first had a move wait until demand had lasted long enough to repay it. On 199 random mixes that changed mean drops by 0.005 points.
+The cause was in the ToR's meter. It reported any pair whose bursts recur and last under two flight times as steady demand, for a share of the time. So six partners shared the ports, and each had a sixth.
+Up to four flight times, a pair kept a price through its pause, which was enough to shut out the next.
+
+## The rule
+
+Following a pair serves (burst - flight) / burst of its traffic. Holding serves its share of the time, or more if it needs only some of the ToR's ports. The meter now compares the two.
+
+Halving is on 128 ToRs at 24 links a pair; a cell is the points dropped beyond 0.3.0's stages, replayed. The mixes are 110 of `bench/search` that have phases; a cell is mean drops against `greedy`'s, and how often `adaptive` is behind.
+The link model changed between the first two rows of halving and the others.
+
+| A pair is followed | Steps of 15 ms | 20 ms | 40 ms | Mixes |
+|---|---|---|---|---|
+| From four flight times, as before | +11.9 | +16.3 | +2.4 | -1.40, 6 |
+| If that beats its share of the time | +15.9 | +0.2 | 0.0 | -1.36, 7 |
+| If a burst outlasts one flight time, and a pause two | +1.1 | +0.1 | | -1.27, 10 |
+| If that beats its share of the ports | +19.7 | +0.1 | 0.0 | -1.41, 6 |
+| The same, and one pause is no pattern for such a pair | +1.1 | +0.1 | 0.0 | -1.37, 7 |
+| **The same, and a close case is followed** | +1.1 | +0.1 | 0.0 | -1.36, 7 |
+
+The worst outcome is a mixture: one pair that holds shuts out all that would be followed. In halving a pair's pauses differ, and the one that came back soonest took itself for a pattern. Hence the last two rows.
+The last also took halving in groups of 8, at 12 links, from +0.7 to 0.0. It is a trade: the random mixes drop 0.04 points more.
+
+## What is left
+
+Where each step is half as long as the last, the shortest still hold ports that the longer could use.
