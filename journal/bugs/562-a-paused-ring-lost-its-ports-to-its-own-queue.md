@@ -15,4 +15,6 @@
 
 The second would leave traffic that really drops waiting for 64 dark times. On 110 mixes with phases, the fix took `adaptive` from behind on 10 to 6.
 
+Doubting only the queues gave back half a point on seven of those seeds, since neighbours' rates are stale for a moment too. So rates are doubted for one period, and queues for two.
+
 **Test.** `Pause.TheQueueThatAHeavyPairLeavesDoesNotGiveItsPortsToLightOnes`.

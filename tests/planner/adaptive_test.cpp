@@ -211,15 +211,15 @@ TEST(Adaptive, LearnsNotToBreakABusyCircuitForBriefNeeds) {
 TEST(Adaptive, AFewDozenBriefNeedsTeachThatAtEveryToR) {
   Rig rig(fabric_of(8, 1), {{0, 0, 1}});
   rig.demand(0, 1, gbps(55));
-  const auto burst = [&](int src) {
-    rig.demand(src, 7, gbps(99));
+  const auto burst = [&](int src, int dst) {
+    rig.demand(src, dst, gbps(99));
     rig.run(3ms);
-    rig.demand(src, 7, Rate());
+    rig.demand(src, dst, Rate());
     rig.run(40ms);
   };
-  for (int need = 0; need < 24; ++need) burst(4);
+  for (int need = 0; need < 24; ++need) burst(4, 5 + (need % 3));
   const std::size_t before = rig.connections();
-  burst(0);
+  burst(0, 3);
   EXPECT_EQ(rig.connections(), before);
 }
 

@@ -34,7 +34,7 @@ TEST_F(DutyCycleTest, ShortPhasesAskForTheSameWhetherSendingOrNot) {
 }
 
 TEST_F(DutyCycleTest, LongPhasesAreFollowedAndKeepAPriceInAPause) {
-  take_turns(48ms, 48ms, 3);
+  take_turns(48ms, 48ms, 4);
   EXPECT_EQ(demand(), std::nullopt);
   run(Rate(), 1ms);
   EXPECT_EQ(demand(), (Demand{gbps(200), 25}));

@@ -46,12 +46,16 @@ std::int64_t Bars::fabric_fill(std::int64_t usable_percent) const {
   return fill_of(shared_.spread + shared_.named, rotor_hops_ * usable_percent / 100);
 }
 
-// Rows do not say where their remainders go, so a receiver is taken to get the mean.
 std::int64_t Bars::fill_at(Side side, const Loads& loads, std::int64_t usable_percent) const {
+  return sends(side) && loads.senders[tor_of(side)].congested ? kFull
+                                                              : fill_by_rates(side, loads, usable_percent);
+}
+
+// Rows do not say where their remainders go, so a receiver is taken to get the mean.
+std::int64_t Bars::fill_by_rates(Side side, const Loads& loads, std::int64_t usable_percent) const {
   const Rate named = loads.unplanned[side];
   Rate spread = shared_.spread;
   if (sends(side)) {
-    if (loads.senders[tor_of(side)].congested) return kFull;
     spread = shared_.relayed + loads.senders[tor_of(side)].remainder;
   } else {
     const Rate rotor_room = (paths_.rotors - spread) * usable_percent / 100;

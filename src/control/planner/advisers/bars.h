@@ -20,9 +20,10 @@ class Bars {
     const Worth least = (expecting_[pair.src] | expecting_[pair.dst]) != 0 ? beside_guesses_ : 0;
     return std::max(std::min(at(sender(pair.src)), at(receiver(pair.dst))), least);
   }
-  // Whether the pair's traffic queues for lack of a circuit.
+  // Whether the pair's traffic must queue for lack of a circuit, by the rates alone.
   [[nodiscard]] bool overloaded(TorPair pair, const Loads& loads) const {
-    return std::max(fill_at(sender(pair.src), loads, 100), fill_at(receiver(pair.dst), loads, 100)) == kFull;
+    return std::max(fill_by_rates(sender(pair.src), loads, 100),
+                    fill_by_rates(receiver(pair.dst), loads, 100)) == kFull;
   }
 
   // Whether the side's other paths are so full that it should have circuits to relay over.
@@ -61,6 +62,7 @@ class Bars {
 
   static std::int64_t fill_of(Rate load, Rate usable);
   [[nodiscard]] std::int64_t fill_at(Side side, const Loads& loads, std::int64_t usable_percent) const;
+  [[nodiscard]] std::int64_t fill_by_rates(Side side, const Loads& loads, std::int64_t usable_percent) const;
   [[nodiscard]] std::int64_t fabric_fill(std::int64_t usable_percent) const;
   [[nodiscard]] bool overfills_relays(const Loads::Sender& sender) const;
   [[nodiscard]] Worth bar_at_fill(std::int64_t fill) const;

@@ -20,7 +20,7 @@ Ledger::Ledger(Board& board)
       accounts_(board.fabric().tors),
       booked_(board.fabric().tors),
       waiters_(2 * board.fabric().tors),
-      doubted_until_(2 * board.fabric().tors, kLongAgo) {}
+      heavy_ended_at_(2 * board.fabric().tors, kLongAgo) {}
 
 Time Ledger::since(TorPair pair) const {
   const auto found =
@@ -91,8 +91,7 @@ inline void Ledger::book(TorId src, const PairEntry& entry, SpineSet spines, Acc
     account.returns = returns_.started(heard_at, pair);
   } else if (!heavy && account.heavy_since != kNever) {
     hold_down_.heavy_pair_ended(src, heard_at - std::exchange(account.heavy_since, kNever));
-    doubted_until_[sender(src)] = doubted_until_[receiver(pair.dst)] =
-        heard_at + 2 * board_.fabric().control.report_period;
+    heavy_ended_at_[sender(src)] = heavy_ended_at_[receiver(pair.dst)] = heard_at;
     returns_.ended(heard_at, pair, account.returns);
   }
 

@@ -99,8 +99,7 @@ class Ledger {
   IdVector<TorId, std::vector<Account>> accounts_;  // In rising order of `dst`.
   IdVector<TorId, std::uint8_t> booked_;            // Whether any demand of the sender has been.
   IdVector<Side, std::vector<Waiter>> waiters_;
-  // The overload that a heavy pair caused still shows in the first reports after it has ended.
-  IdVector<Side, Time> doubted_until_;
+  IdVector<Side, Time> heavy_ended_at_;
   std::vector<TorId> round_;
   std::int64_t new_needs_ = 0;
   std::uint64_t bookings_ = 0;
@@ -110,9 +109,15 @@ class Ledger {
 // saves a dark time if its heavy pair returns, and that is when the other spines will be full.
 inline bool Ledger::must_spare_idle(Need need) const {
   if (need.worth >= board_.threshold() || is_guess(need.worth)) return false;
-  const Time doubted_until =
-      std::max(doubted_until_[sender(need.pair.src)], doubted_until_[receiver(need.pair.dst)]);
-  if (board_.reviewed_at() >= doubted_until && bars_.overloaded(need.pair, loads_)) return false;
+  // The overload that a heavy pair caused outlasts it: in the rates until the rest of its job has reported,
+  // and in its sender's queues for a report more.
+  const auto [src, dst] = need.pair;
+  const Duration calm =
+      board_.reviewed_at() - std::max(heavy_ended_at_[sender(src)], heavy_ended_at_[receiver(dst)]);
+  const Duration period = board_.fabric().control.report_period;
+  if ((calm >= 2 * period && loads_.senders[src].congested) ||
+      (calm >= period && bars_.overloaded(need.pair, loads_)))
+    return false;
   const PortTable& ports = board_.ports();
   const auto idle = [&](Side side) { return ports.spare(side) & ~ports.cheaper_than(side, kIdle); };
   return (idle(sender(need.pair.src)) | idle(receiver(need.pair.dst))) != 0;
