@@ -1,7 +1,9 @@
 """The default policy on traffic that is not a few hot pairs, against a fabric with rotors in place of circuits."""
 
 import csv
+import itertools
 import json
+import random
 import subprocess
 
 import pytest
@@ -62,6 +64,11 @@ def test_even_traffic_with_room_on_the_rotors_moves_nothing(rehearse):
     assert rehearse("uniform")["score"]["circuits"] == 0
 
 
+def times_lit(results):
+    with open(results / "circuits.csv") as circuits:
+        return [int(circuit["up_us"]) for circuit in csv.DictReader(circuits)]
+
+
 @pytest.mark.parametrize("step_us", [20_000, 25_000])
 def test_every_step_of_recursive_halving_has_its_circuits_after_one_dark_time(heliostat, tmp_path, step_us):
     bits = [0, 1, 2, 3, 4, 5, 4, 3, 2, 1] * 2
@@ -69,7 +76,21 @@ def test_every_step_of_recursive_halving_has_its_circuits_after_one_dark_time(he
             for step, bit in enumerate(bits) for tor in range(TORS))
     (tmp_path / "t.csv").write_text("start_us,src,dst,bytes,duration_us\n" + "".join(rows))
     heliostat("rehearse", "--trace", "t.csv", "--tors", TORS, "--engine", "fast", "--out", "r")
-    with open(tmp_path / "r/circuits.csv") as circuits:
-        waits_us = [int(circuit["up_us"]) % step_us for circuit in csv.DictReader(circuits)]
+    waits_us = [up_us % step_us for up_us in times_lit(tmp_path / "r")]
     assert len(waits_us) == len(bits) * TORS * 16
     assert max(waits_us) < 14_000
+
+
+@pytest.mark.xfail(reason="bug 627: the planner is slow to learn that needs are brief", strict=True,
+                   raises=AssertionError)
+def test_slow_switches_soon_stop_moving_for_brief_pairs(heliostat, tmp_path):
+    (tmp_path / "f.toml").write_text("tors = 16\nservers_gbps = 6400\nstatic.spines = 4\nrotor.spines = 0\n"
+                                     "[demand_aware]\nspines = 60\nreconfiguration_us = 1000000\n")
+    pairs = list(itertools.permutations(range(16), 2))
+    rows = [(0, *pair, 100 * 125 * 6_000_000, 6_000_000) for pair in pairs]
+    hot = random.Random(1).sample(pairs, 45)
+    rows += [(1_500_000 + turn * 100_000, *pair, 900 * 125 * 100_000, 100_000) for turn, pair in enumerate(hot)]
+    with open(tmp_path / "t.csv", "w") as trace:
+        csv.writer(trace).writerows([("start_us", "src", "dst", "bytes", "duration_us"), *rows])
+    heliostat("rehearse", "--trace", "t.csv", "--fabric", "f.toml", "--engine", "fast", "--out", "r")
+    assert sum(up_us > 4_000_000 for up_us in times_lit(tmp_path / "r")) < 50

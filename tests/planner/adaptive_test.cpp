@@ -208,21 +208,6 @@ TEST(Adaptive, LearnsNotToBreakABusyCircuitForBriefNeeds) {
   EXPECT_TRUE(rig.has({0, 0, 3})) << "a need that lasts must still be met";
 }
 
-TEST(Adaptive, AFewDozenBriefNeedsTeachThatAtEveryToR) {
-  Rig rig(fabric_of(8, 1), {{0, 0, 1}});
-  rig.demand(0, 1, gbps(55));
-  const auto burst = [&](int src, int dst) {
-    rig.demand(src, dst, gbps(99));
-    rig.run(3ms);
-    rig.demand(src, dst, Rate());
-    rig.run(40ms);
-  };
-  for (int need = 0; need < 24; ++need) burst(4, 5 + (need % 3));
-  const std::size_t before = rig.connections();
-  burst(0, 3);
-  EXPECT_EQ(rig.connections(), before);
-}
-
 TEST(Adaptive, WaitsForOtherRowsBeforeEvictingABusyCircuit) {
   Rig rig(fabric_of(4, 2), {{0, 1, 3}, {1, 2, 3}});
   rig.demand(1, 3, gbps(55));

@@ -12,9 +12,8 @@ constexpr int kFabricMemory = 256;
 void HoldDown::need_ended(TorId src, Duration lasted) {
   const bool brief = lasted < flight_;
   const std::int64_t sample = brief ? kOne : 0;
-  brief_share_[src] = static_cast<std::int32_t>(own_share(src) + ((sample - own_share(src)) / kTorMemory));
-  needs_remembered_ = std::min(needs_remembered_ + 1, kFabricMemory);
-  fabric_brief_share_ += (sample - fabric_brief_share_) / needs_remembered_;
+  brief_share_[src] += static_cast<std::int32_t>((sample - brief_share_[src]) / kTorMemory);
+  fabric_brief_share_ += (sample - fabric_brief_share_) / kFabricMemory;
   if (brief) brief_length_ += (lasted - brief_length_) / kTorMemory;
   // Twice the mean outlasts most brief needs, and a longer wait would tell little more.
   longest_ = std::min(2 * brief_length_, flight_);

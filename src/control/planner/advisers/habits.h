@@ -16,7 +16,7 @@ namespace heliostat::planning {
 class HoldDown {
  public:
   explicit HoldDown(const Fabric& fabric)
-      : flight_(fabric.flight_time()), brief_share_(fabric.tors, kUnknown), usual_length_(fabric.tors) {}
+      : flight_(fabric.flight_time()), brief_share_(fabric.tors), usual_length_(fabric.tors) {}
 
   void need_ended(TorId src, Duration lasted);
   void heavy_pair_ended(TorId src, Duration lasted);
@@ -45,22 +45,17 @@ class HoldDown {
   // When traffic shifts everywhere at once, a need can come just before the row that frees its port.
   static constexpr Duration kWaitForNeighbours = 400us;
   static constexpr std::int64_t kOne = 1 << 16;
-  static constexpr std::int32_t kUnknown = -1;
   // A shorter wait would filter out nothing, and still cost the need its place in the stage.
   static constexpr Duration kShortestWait = 50us;
 
-  // A ToR at which no need has ended is taken to be like the others.
-  [[nodiscard]] std::int64_t own_share(TorId src) const {
-    return brief_share_[src] == kUnknown ? fabric_brief_share_ : brief_share_[src];
+  [[nodiscard]] std::int64_t share_at(TorId src) const {
+    return (brief_share_[src] + fabric_brief_share_) / 2;
   }
-  [[nodiscard]] std::int64_t share_at(TorId src) const { return (own_share(src) + fabric_brief_share_) / 2; }
 
   Duration flight_;
   // Moving averages. The shares are of recent needs that were brief, out of kOne.
   IdVector<TorId, std::int32_t> brief_share_;
   std::int64_t fabric_brief_share_ = 0;
-  int needs_remembered_ =
-      16;  // In that. It starts as if so many had lasted, so that one brief need is no habit.
   IdVector<TorId, Duration> usual_length_;  // Of heavy needs. Zero until one has ended.
   Duration brief_length_{};
   Duration longest_{};
