@@ -36,6 +36,14 @@ Rehearsed at 4,096 ToRs for 1 s, one seed, and scored from the circuits alone. N
 
 At 512 ToRs the two missed shares on `squeeze` are 0.362 and 0.291. So the advisers are probably short of time at 4,096, where some 20,000 pairs wait, and not short of better moves.
 
+That was only partly right. Under `spread`, a side with spare ports on spines that do not join the pair never looked full, so no trade was ever tried. Such a pair now has trades of its own, and two paid shifts where others wait.
+With that, the later work on the planner's speed, and traces of 2 s, two fresh seeds give 0.291 and 0.292 under `spread`, and 0.379 and 0.377 under duplex. Those changes were not measured apart. At 300 ports, `shift` takes 14.1 ms.
+
+## Slow devices
+
+With 40 to 65 ms a command, one at a time, 512 ToRs carry 85% of what 48 rotors do on two-way `drift`, and 89% on `training`, or 92% with notices. The aim was 100.
+At the rotors' limit, every drop of `drift` is in its first 200 ms, when the background starts before any circuit can be lit. `training` drops for its first second and a half, and hardly at all once it has been learned. Keeping every port lit did not help it.
+
 ## What a burst costs
 
 The first version rehearsed `shift` at 13.6 ms, better than the ideal fabric. That was false: a fit was charged one unit, and really took three times as long. Charged in full, it was 17.5 ms.
