@@ -14,7 +14,7 @@ a load of 100 to 160, on one thread unless stated, so core-seconds are rough and
 
 Hosts run side by side within a window and meet the leader between windows, so the result does not depend on the number of threads.
 
-## Agreement
+## Agreement, at first
 
 `bench/search/engines.py --first 2000 --seeds 200`: 174 of 200 agree in every figure. The full engine against itself 1.13 ms later
 (`--itself`) agrees on 158, so much of the gap is the phase of polling. On the other seeds that were examined, means over six shifts
@@ -50,17 +50,66 @@ charges for that. It halves one error and triples another, whose excess comes fr
 | `shift`, 0.5 ms dark | 4.28 | 3.76 | 4.02 |
 | `squeeze` | 14.05 | 14.37 | 15.24 |
 
-## Speed: no target is met
+## Agreement, with relays and fillers
 
-| Case | Full | Fast | Target |
+The mixes now include cabled, slow, pod and block fabrics, absent racks, drains and reservations. One that misses is judged by means over six starts.
+Each sweep used new seeds: 131 of 140 agreed before the changes below, 99 of 100 after the first two, 112 of 120 with all but the last, and 94 of 100 at the end.
+The first sweep's starts were 1.13 ms apart. The others' are 11.3, which also covers the planner's slower timers.
+
+| Difference | How it showed | After |
+|---|---|---|
+| A repeated row made the planner look at its links, so in the full engine those looks had a phase from before the trace | Fillers came 25 to 42 ms sooner: direct share 0.838 for 0.805 | Equal. Only a changed row now starts a look. That moved one mix's drops in the full engine from 0.10% to 0.13% |
+| Meters saw the queues one answer of the link model too soon | In single rows. It was the first guess for the line above, and changed no figure | Kept |
+| [Bug 580](bugs/580-fast-engine-chased-brief-flows.md) | 246 circuits for 46 | 89 |
+| [Bug 581](bugs/581-fast-engine-ignored-quotas.md) | No notice was ever lost | Equal |
+
+Bursts at 4,096 ToRs took three more changes. Each column adds one to the last.
+
+| p99 (ms) | Full | Before | Collectors keep repeated rows until their next update | The leader reads reports on a second thread | A stage over 32 KiB takes two syncs |
+|---|---|---|---|---|---|
+| `drift` | 12.65 | 13.59 | 13.55 | 12.64 | |
+| `squeeze` | 13.69 | 15.36 | 15.19 | 13.47 | 13.75 |
+| `shift` | 13.72 | 13.51 | 13.83 | 13.51 | 13.66 |
+| `shift`, 0.5 ms dark | 4.27 | 4.01 | 4.33 | 4.02 | 4.26 |
+
+The first made `shift` look right by two errors that cancelled. Logging when each row reached the planner, in both engines, found the second in minutes; comparing totals never did.
+
+Three gaps are systematic, and were not traced:
+
+| Case | Full | Fast | What is known |
 |---|---|---|---|
-| `drift`, core-seconds a second | 7 to 9 | 2.0 to 2.4 | 0.6 |
-| `squeeze`, core-seconds | 12.4 | 4.2 | |
-| `shift`, core-seconds | 3.9 | 1.4 | |
-| An hour of 2 million flow records | | 80 core-seconds, 95 s on 2 threads, 132 MB | 60 s on 16 cores |
-| Facebook's hour, core-seconds | 140 | 25 | 5 |
-| 100,000 random flows, seconds | 1.8 to 3.3 | 1.1 to 2.0 | An eleventh of the full engine's |
-| `capacity`, `squeeze`, 512 ToRs, core-seconds | 230 | 54, or 75 with confirmation | |
+| `flap` at 1.2, 160 ToRs: direct share | 0.757 | 0.793 | The planner gets nearly the same rows, and moves 63 circuits in one engine and 640 in the other |
+| Seed 3316, flapping under overload: direct share | 0.26 | 0.23 | The full engine has a small backlog sooner |
+| Seed 3542, a full receiver: flows' p99 (ms) | 191 to 421, by the start | 549 to 558 | The circuits are the same. Two flows get next to nothing while a backlog drains |
 
-The hour of records was not run on 16 cores. Ten minutes of `drift` on 32 cores and Facebook's capacity sweep were not measured.
-The profile is flat. Prefetching was expected to help, and gave little.
+`flap` at 1.6 was a case of the tests. Either engine drops 3.6 or 4.0 TB there, by the seed, so the case is now at 2.4, where three seeds agree.
+
+## Speed
+
+| Case | Full | Fast, at first | Now | Target | Limit |
+|---|---|---|---|---|---|
+| `drift`, core-seconds a second | 7 to 9 | 2.0 to 2.4 | 1.8 before `pairs.csv`, and 2.3 to 2.7 with it | 0.6 | 0.19 |
+| Ten minutes of `drift`, s | | | About 310, from 31 for one minute on 18 threads | 100 | 110 |
+| An hour of 2 million flow records, s | | 95, on 2 threads | 34, on 10 threads. A day was not run | 60 | 13 |
+| Facebook's hour, core-seconds | 140 | 25, and 31 with relays | 27 | 5 | 1.4 |
+| 100,000 random flows, s | 4.1 | 2.1 | 1.3, on 6 threads | 0.37 | 0.15 |
+| `capacity --sweep split=0,16` on Facebook's hour | | | 267 s at a load of 80 to 200, and 806 core-seconds | 30 s | 50 s, at this cost of a trial |
+
+Only the hour of records meets its target. Wall times are from one quiet minute before `pairs.csv`, and the last core-seconds from a load of 250, which inflates them.
+The limits are the planner's share of each profile.
+The rest is flat. On `drift`, meters take 13%, pairs' tallies and the unclassified rest 12%, sending 11%, the kernel and allocator 17%, planning 9% and scoring 8%, and no function over 6%.
+A dozen parts each keep their own state for a pair, and each misses the cache for it. Nearing the limit needs one record for all of them, and so a second meter and forwarding rule.
+
+| Change | Gain by itself |
+|---|---|
+| While the fabric is calm, the phases work on different batches at once | The hour of records: 95 s on 2 threads, and 34 on 10 |
+| Static routes are followed in one flat loop, once for all of a queue's turns | The first 250,000 of Facebook's flows: 13.8 to 11.4 core-seconds |
+| An eighth of a ToR's queues may run empty in one slice; a receiver joins changes within a part of its newest flow's age; flat containers | 11.4 to 8.5, measured together. With no circuits, 99% of flows end no more than 1.4% later |
+| That part as 1/64, with which the line above was measured | Rejected: an incast was 1.35% off its closed form. It is 1/128 |
+| A change at an uncrowded ToR deals out only its own pair | `drift`, 6 s: 15.2 to 13.5 core-seconds |
+| `capacity` skips the ten loads below an answer when no circuits move, and tries likely loads on spare cores | Not measured alone |
+| Flat containers for 100,000 lone flows | None: the misses moved from the allocator to their users |
+| Keeping a pair's wait at relays; more options for huge pages | None |
+| Fetching ports and reports ahead in the leader | 7.8% of `drift`'s profile to 6.1% |
+
+Not built: splitting a trace at its idle gaps for `capacity`. Flows' times depend on what the planner did before, so `rehearse` could not have repeated its verdicts.
