@@ -17,7 +17,7 @@ All sums across threads are of integers, so the file is the same on any number o
 The columns are then made to match the summary exactly. On 60 seeded mixes in both engines, without faults, that moved under 0.01% of the bytes. With a killed or paused process it moved up to 0.12%, as frames took other paths than their sources chose.
 Streams in flight at a fault have no known pair. Spreading them would name innocent pairs, so they get a row of their own. At first that row also had the spread traffic for a dead host, 18% of one trace, which the switches now report.
 
-The link model has relays' queues only as one sum. It goes to the bytes that were sent while their path was losing some, or that a receiver held back. So that part of a pair's delay is an estimate.
+The link model has relays' queues only as one sum. It goes to the bytes that were sent while their path was losing some, or that a receiver held back. So that part of a pair's delay is an estimate. Without faults the pairs' mean is the summary's within 1% or 0.15 µs. With a dead host it was up to 1.2 µs lower, probably as pairs that delivered nothing show no mean.
 
 Live runs have no such file: the tallies would sit on the hosts' loop, and their rows would compete with the records that the score needs.
 
@@ -30,5 +30,7 @@ Core-seconds on one thread of a busy machine, two runs each. `drift` is the wors
 | Without the file | 3.8, 4.1 | 14.6, 15.1 | 2.0, 2.2 |
 | First version (in another minute, against 4.1, 14.2 and 1.7) | 6.2, 6.4 | 16.3, 18.0 | 2.3, 2.5 |
 | Tallies of 2 or 3 cache lines, prefetched, and no hash table before the sorter | 5.1, 5.1 | 15.4, 16.0 | 2.2, 2.4 |
+
+Two million rows of other pairs, which pass the limit, took 19.5 core-seconds and 396 MB, against 16.0 and 203. With spare threads the file is written beside the scoring.
 
 We had guessed a few percent for the first version. It missed the cache on every pair of a ToR at each of that ToR's changes.

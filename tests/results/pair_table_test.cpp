@@ -18,7 +18,21 @@ TEST(PairTable, PastItsLimitItKeepsThePairsThatLostAndThenThoseThatSentMost) {
   table.balance(audit, 0);
   std::vector<std::pair<TorId, std::int64_t>> kept;
   for (const PairRow& row : table.rows()) kept.emplace_back(row.dst, row.offered.value);
-  EXPECT_EQ(kept, (decltype(kept){{TorId(2), 2007}, {TorId(98), 98'000}, {TorId(99), 99'000}, {kAllTors, 4'751'000}}));
+  EXPECT_EQ(kept, (decltype(kept){
+                      {TorId(2), 2007}, {TorId(98), 98'000}, {TorId(99), 99'000}, {kAllTors, 4'751'000}}));
+}
+
+TEST(PairTable, WhatADeadHostSentButNeverAcknowledgedIsNotDelivered) {
+  PairTable table(2);
+  table.add({{TorId(0), TorId(1), {{Bytes(900)}}}, Bytes(1000)});
+  ByteAudit audit;
+  audit.totals.delivered[Path::kCircuit] = Bytes(600);
+  audit.totals.dropped[DropCause::kTorDown] = Bytes(50);
+  table.balance(audit, 0);
+  PairRow sum;
+  for (const PairRow& row : table.rows()) sum.add(row);
+  EXPECT_EQ(sum.by_path[Path::kCircuit], Bytes(600));
+  EXPECT_EQ(sum.dropped, Bytes(50));
 }
 
 }  // namespace

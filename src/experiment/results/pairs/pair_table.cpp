@@ -122,11 +122,14 @@ void PairTable::place_missing(Bytes unsent, bool had_faults) {
 void PairTable::place_untraced(const ByteTotals& totals) {
   const Columns surplus = surplus_of(rows_, totals);
   PairRow untraced{{kAllTors, kAllTors}};
-  untraced.dropped = deal_by_weight(
-      std::views::iota(0UZ, kDropsColumn), Bytes() - surplus[kDropsColumn],
+  // A dead host may have sent bytes that count as refused, as it never acknowledged them.
+  const Bytes refused = std::reduce(surplus.begin(), surplus.end());
+  const Bytes undelivered = deal_by_weight(
+      std::views::iota(0UZ, kDropsColumn), refused + std::max(Bytes() - surplus[kDropsColumn], Bytes()),
       [&](std::size_t column) { return std::max(surplus[column], Bytes()); },
       [&](std::size_t column, Bytes part) { cell(untraced, column) -= part; });
-  if (untraced.dropped > Bytes()) rows_.push_back(untraced);
+  untraced.dropped = undelivered - refused;
+  if (undelivered != Bytes() || refused != Bytes()) rows_.push_back(untraced);
 }
 
 // A frame may arrive by another kind of path than its source chose, and shares of losses are rounded. Bytes
@@ -171,8 +174,7 @@ void PairTable::share_waits(double waited_byte_nanos) {
   if (rest <= 0 || weight_of(sum) <= Bytes()) return;
   const double each = rest / static_cast<double>(weight_of(sum).value);
   for (PairRow& row : rows_)
-    row.waited_byte_nanos +=
-        static_cast<PairBytes::Wide>(each * static_cast<double>(weight_of(row).value));
+    row.waited_byte_nanos += static_cast<PairBytes::Wide>(each * static_cast<double>(weight_of(row).value));
 }
 
 Result<> PairTable::write(const std::filesystem::path& path) const {
