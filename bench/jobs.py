@@ -72,8 +72,6 @@ MODELS = {
     "dense": Model(hidden=8192, layers=80, tokens=4096, microbatches=1, stages=1, tensor_ranks=8),
     "dense-piped": Model(hidden=12288, layers=96, tokens=2048, microbatches=8, stages=8, tensor_ranks=8),
     "experts": Model(hidden=7168, layers=12, tokens=4096, microbatches=1, stages=1, expert_ranks=64, experts=256),
-    "experts-piped": Model(hidden=7168, layers=32, tokens=4096, microbatches=4, stages=8, expert_ranks=64, experts=256),
-    "experts-wide": Model(hidden=7168, layers=1, tokens=4096, microbatches=1, stages=1, expert_ranks=512, experts=512),
 }
 ELECTRICAL = "static.spines = 0\nrotor.spines = 0\ndemand_aware.spines = 0\npacket.gbps = 6400\n"
 NETWORKS = {

@@ -6,6 +6,6 @@
 sent at full speed meanwhile, which suits a live host that is behind. So a part of every flow never loaded the relays. We had guessed that starting with
 stale rates would be the error, and that is small.
 
-**Fix.** When the model runs ahead, a late flow counts whole, from the model's clock. [jobs.md](../jobs.md) has the figures before and after.
+**Fix.** When the model runs ahead, a late flow counts whole, from the model's clock. [jobs.md](../jobs.md) has the error that remains.
 
 **Test.** `test_rows_that_start_while_the_link_model_is_busy_still_load_the_relays` in `tests/e2e/test_jobs.py`. At its 256 ToRs the error was 4%, and the other way.

@@ -14,7 +14,7 @@ constexpr std::size_t kMostOtherFlows = 16;  // At a ToR that is not crowded.
 constexpr std::int64_t kWaitOverSlack = 64;
 
 // A link model with much to do solves less often, which must still be this often within a typical flow's
-// least time. A solution's cost grows with the fabric. journal/jobs.md has the error of each choice.
+// least time. A solution's cost grows with the fabric. journal/jobs.md has the error that this leaves.
 std::int64_t solutions_in_flow(const Fabric& fabric) {
   return std::clamp<std::int64_t>(8192 / static_cast<std::int64_t>(fabric.tors), 2, 4);
 }
