@@ -33,3 +33,15 @@ of 50 to 60, two runs before and one after:
 
 **Tests.** `LinuxDriverTest.DrainsUntilACoreThatWasStoppedHasSentItsPacket`. `DriverAndDevice.ASetThatIsLaterThanTheTimeoutLeavesAnAdoptedCircuitLit` shows the late Set, and is
 expected to fail.
+
+## Making it cheap again
+
+A thread that sleeps on each core proves the same as the barrier once all have run, and the first proof to end counts. The lab's p99, in turn with 0.6.0, on 32 cores:
+
+| Runnable threads | 0.6.0 | With the threads |
+|---|---|---|
+| 30 to 140 | 56 and 60 ms, and a run with moves that were never met | 29, 35 and 40 ms |
+| 200 to 300 | 68, 72 and 76 ms; p50 32 to 37 | 57, 77 and 80 ms; p50 20 to 22 |
+
+The aim of 20 ms was missed. The medians alone were 17 ms, as every other process waits for a core too. Giving the threads real-time priority gained nothing that showed: 26, 60 and 66 ms against 33, 40 and 51.
+At the higher load, circuits added less throughput than in 0.6.0: 1.1 times against 1.3 to 1.6. That was not traced.

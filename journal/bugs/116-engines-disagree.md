@@ -86,3 +86,20 @@ the margins decide only for large traces, runs with faults, and `report`. There 
 Packets run on the circuits that the rehearsal lit. A planner that had seen the packets' queues might have lit others.
 
 **Tests.** `test_packets_settle_what_the_rate_model_has_in_the_wrong_order`, and the last three of `tests/results/ranking_test.cpp`.
+
+## Gaps that the model hides
+
+With relays, the margins left out the best candidate on 9 of 248 seeds. I had expected reversed gaps, but in six a slighter measure had decided, after the model had shown no clear gap in a graver one.
+Two more had a small buffer, and drops of 66% that packets put at 15%.
+
+| On those 248 | Wrong | Name a single candidate |
+|---|---|---|
+| As it was | 9 | 76 |
+| Nothing slighter decides while the winner drops anything | 8 | 62 |
+| The same, or has flows | 5 | 57 |
+| Between different static or rotor spines, all of the winner's graver figures must be next to nothing, and no buffer small | 1 | 53 |
+
+The last was chosen, with margins of 5 points for drops and 20% for completion. Policies on one fabric are ranked as before. On 400 fresh seeds, 3 verdicts were still wrong, where 11 had been, and 51 named a single candidate, where 123 had.
+
+Playing 100 million packets for each candidate took over a minute on one core, for a trace of 0.1 s. That is now the limit for all candidates together.
+[Relays](../relays-over-circuits.md#the-two-engines) have made the split between paths agree less often: on 17 of 100 fresh seeds, against 40 for 0.6.0.
