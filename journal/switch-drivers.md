@@ -198,7 +198,8 @@ Now the driver says when its Sets are answered only after their moves, and the a
 | Over gNMI, with one | 5 | 129 to 148 | 147 to 165 |
 | Emulated in the agent | 3 | 123 to 124 | 132 to 141 |
 
-So the target of 140 ms is still missed. By reading, a port that was lit turns with its light blocked, and is opened only by the next Set, so it waits for the slowest mirror of its batch and not for its own.
+At 128 ToRs, on devices of 72 ports, three fresh seeds over gNMI took 133, 134 and 138 ms, within the target of 140. Two runs with a busier machine took 147 and 156, where rehearsals took 128. At 64 ToRs and a load of 105, three took 155 to 330.
+The dark step was 127 to 131 ms in all eight, against 124 to 125 emulated. By reading, a port that was lit turns with its light blocked, and is opened only by the next Set, so it waits for the slowest mirror of its batch and not for its own.
 
 With 16 of the 64 devices killed for 1.5 s, no packet met a dark link. Those that died with no Set under way were in contact 0.1 s after their return. The others waited out `timeout_ms`, counted from their death. Needs that began 4 s after the return were all met, with the p99 of before.
 A device that has lost power cannot land a Set, but the agent cannot tell that from a cable that was pulled.
