@@ -27,7 +27,8 @@ class PairBook {
   // Streams that left their source at a nearly even rate between the two times.
   virtual void sent(const PairBytes& bytes, Time from, Time until) = 0;
   // Frames of streams name no source, so a loss on the way is known only by where its bytes were bound, and
-  // when they were sent. With no path, it hit all but the pairs' own circuits, or for kAllTors, the frames that are for no one ToR.
+  // when they were sent. With no path, it hit all but the pairs' own circuits, or for kAllTors, the frames
+  // that are for no one ToR.
   virtual void lost(TorId dst, std::optional<Path> path, Bytes bytes, Time from, Time until) = 0;
   // Flows, which their receiver counts.
   virtual void delivered(const PairBytes& bytes) = 0;

@@ -210,7 +210,8 @@ void Sender::send_frames(bool on_all_circuits) {
   on_all_circuits |= clock_ - circuit_frames_start_ + grain.frame() > grain.circuit_frame();
   const Bytes trickle = grain.trickle();
   const Time oldest_kept = clock_ + grain.frame() - grain.trickle_span();
-  if (on_all_circuits && context_.site.pairs != nullptr) std::ranges::for_each(queues_, &SendQueue::prefetch_tally);
+  if (on_all_circuits && context_.site.pairs != nullptr)
+    std::ranges::for_each(queues_, &SendQueue::prefetch_tally);
   bool any_done = false;
   for (SendQueue& queue : queues_) {
     const bool steady = queue.active && !queue.batch;

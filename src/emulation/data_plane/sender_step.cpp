@@ -300,7 +300,7 @@ void Sender::count_slot_waits(Duration span) {
   for (std::size_t index = 0; context_.site.pairs != nullptr && index < context_.open.size(); ++index) {
     SendQueue& queue = *context_.open[index];
     const double part = waits.byte_nanos_of(index) + byte_nanos_in(queue.queued, span);
- if (part > 0) tally_of(queue)->waited(part);
+    if (part > 0) tally_of(queue)->waited(part);
   }
 }
 

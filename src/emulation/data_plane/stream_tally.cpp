@@ -12,7 +12,7 @@ constexpr Duration kShortestStretch = 5ms;
 }  // namespace
 
 StreamTally::StreamTally(const Site& site, TorId src, TorId dst)
- : site_(site), src_(src), dst_(dst), circuits_can_lose_(!site.fabric.servers_keep_up()) {}
+    : site_(site), src_(src), dst_(dst), circuits_can_lose_(!site.fabric.servers_keep_up()) {}
 
 void StreamTally::on_circuits(Time from, Time until, Bytes bytes) {
   if (circuits_can_lose_) {
@@ -22,12 +22,14 @@ void StreamTally::on_circuits(Time from, Time until, Bytes bytes) {
   (circuits_can_lose_ ? circuits_->by_path_ : by_path_)[Path::kCircuit] += bytes;
 }
 
-void StreamTally::off_circuits(Time from, Time until, const EnumArray<Path, Bytes>& sent, const PairShare* share) {
+void StreamTally::off_circuits(Time from, Time until, const EnumArray<Path, Bytes>& sent,
+                               const PairShare* share) {
   extend(from, until, on_all_paths(sent) - sent[Path::kCircuit]);
   for (const Path path : kOffCircuit) by_path_[path] += sent[path];
   if (share == nullptr) return;
-  for (const auto& [path, lost] : {std::pair(Path::kRotorRelayed, share->relayed.lost_of(sent[Path::kRotorRelayed])),
-                                   {Path::kStatic, share->statics.lost_of(sent[Path::kStatic])}}) {
+  for (const auto& [path, lost] :
+       {std::pair(Path::kRotorRelayed, share->relayed.lost_of(sent[Path::kRotorRelayed])),
+        {Path::kStatic, share->statics.lost_of(sent[Path::kStatic])}}) {
     if (lost == Bytes()) continue;
     dropped_ += lost;
     by_path_[path] -= lost;
@@ -45,7 +47,9 @@ void StreamTally::extend(Time from, Time until, Bytes bytes) {
   if (bytes == Bytes()) return;
   if (in_stretch_ > Bytes() && until - from_ > kShortestStretch) {
     const double usual = byte_nanos_in(in_stretch_, until - until_);
-    if (from - until_ > kShortestStretch || 4 * std::abs(byte_nanos_in(bytes, until_ - from_) - usual) > usual) end_stretch();
+    if (from - until_ > kShortestStretch ||
+        4 * std::abs(byte_nanos_in(bytes, until_ - from_) - usual) > usual)
+      end_stretch();
   }
   if (in_stretch_ == Bytes()) from_ = from;
   until_ = until;
@@ -55,8 +59,10 @@ void StreamTally::extend(Time from, Time until, Bytes bytes) {
 void StreamTally::end_stretch() {
   if (on_all_paths(by_path_) + dropped_ == Bytes() && waited_byte_nanos_ == 0) return;
   in_stretch_ = Bytes();
-  site_.pairs->sent({src_, dst_, std::exchange(by_path_, {}), std::exchange(dropped_, {}), std::exchange(crowded_, {}),
-                     static_cast<PairBytes::Wide>(std::exchange(waited_byte_nanos_, 0))}, from_, until_);
+  site_.pairs->sent(
+      {src_, dst_, std::exchange(by_path_, {}), std::exchange(dropped_, {}), std::exchange(crowded_, {}),
+       static_cast<PairBytes::Wide>(std::exchange(waited_byte_nanos_, 0))},
+      from_, until_);
 }
 
 void book_loss(const Site& site, std::optional<Path> path, const Cargo& cargo, Bytes bytes,

@@ -18,7 +18,8 @@ class StreamTally {
 
   void on_circuits(Time from, Time until, Bytes bytes);
   // It leaves out the circuits' part, and takes out what the share says that relays lose.
-  void off_circuits(Time from, Time until, const EnumArray<Path, Bytes>& sent, const PairShare* share = nullptr);
+  void off_circuits(Time from, Time until, const EnumArray<Path, Bytes>& sent,
+                    const PairShare* share = nullptr);
   void dropped(Bytes bytes) { dropped_ += bytes; }
   void waited(double byte_nanos) { waited_byte_nanos_ += byte_nanos; }
   void flush();
@@ -39,7 +40,8 @@ class StreamTally {
   Bytes in_stretch_;
   Time from_;
   Time until_;
-  std::unique_ptr<StreamTally> circuits_;  // Only if they can lose bytes. Otherwise their times do not matter.
+  std::unique_ptr<StreamTally>
+      circuits_;  // Only if they can lose bytes. Otherwise their times do not matter.
 };
 
 // Tells the site's book, if it has one, that these bytes of a stream were dropped in round `now`.

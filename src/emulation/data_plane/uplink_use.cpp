@@ -61,7 +61,8 @@ void SlotWaits::add(const Allotment& allotment, TorId dst, std::optional<Duratio
 
 double SlotWaits::byte_nanos_of(std::size_t index) const {
   const Part& part = parts_[index];
-  return part.byte_nanos + byte_nanos_in(part.direct, direct_wait_) + byte_nanos_in(part.on_rotors, wait_behind_);
+  return part.byte_nanos + byte_nanos_in(part.direct, direct_wait_) +
+         byte_nanos_in(part.on_rotors, wait_behind_);
 }
 
 double SlotWaits::count(const Allotment& allotment, TorId dst, std::optional<Duration>& relay_wait) {

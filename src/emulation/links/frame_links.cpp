@@ -13,7 +13,8 @@ constexpr std::size_t kIncarnationsKept = 16;
 }  // namespace
 
 FrameLinks::FrameLinks(const Site& site, Role peer_role, Incarnation boot, Ledger& ledger)
-    : pairs_(site.pairs), control_(site.fabric.control),
+    : pairs_(site.pairs),
+      control_(site.fabric.control),
       peer_role_(peer_role),
       boot_(boot),
       ledger_(ledger),
@@ -148,7 +149,8 @@ void FrameLinks::set_leaving(DrainSet leaving) {
 
 void FrameLinks::drop_pending(Time now, Link& link) {
   if (pairs_ != nullptr && !calls()) {
-    for (const SpreadFrame& frame : link.pending.spread_frames) pairs_->lost(kAllTors, std::nullopt, frame.bytes, now, now);
+    for (const SpreadFrame& frame : link.pending.spread_frames)
+      pairs_->lost(kAllTors, std::nullopt, frame.bytes, now, now);
   }
   const DropCause cause = calls() ? DropCause::kLeaseExpired : DropCause::kTorDown;
   ledger_.dropped[cause] += std::exchange(link.pending, {}).bytes();

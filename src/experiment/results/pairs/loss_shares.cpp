@@ -96,7 +96,7 @@ void LossShares::settle() {
 
 // Losses are dated only roughly, so what a bin's traffic cannot explain passes to the next.
 void LossShares::settle(Passage::Way way, Bins& bins) {
- const double parts = way.first == kAllTors ? 1 : others_;
+  const double parts = way.first == kAllTors ? 1 : others_;
   double unexplained = 0;
   for (std::size_t bin = 0; bin < count_; ++bin) {
     const auto own = static_cast<double>(bins.lost[bin]);
