@@ -29,4 +29,5 @@ The last also took halving in groups of 8, at 12 links, from +0.7 to 0.0. It is 
 
 ## What is left
 
-Where each step is half as long as the last, the shortest still hold ports that the longer could use.
+Where each step is half as long as the last, the shortest still hold ports that the longer could use. Four such cases of 30 drop 1.7 to 6 points more than under 0.3.0, and two of those were better before this change.
+No other case drops half a point more, where 11 did.
