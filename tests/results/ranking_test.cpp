@@ -161,6 +161,12 @@ TEST(Ranking, BetweenDifferentSpinesEqualFiguresMayHideAGap) {
   EXPECT_EQ(rank_changed({dropping(0), dropping(0, other)}, TrafficModel::kRates).leaders.size(), 1);
 }
 
+TEST(Ranking, BetweenDifferentSpinesDropsMustDifferByMore) {
+  const std::string other = R"(, "setup": {"spines": {"rotor": 48}})";
+  EXPECT_EQ(rank_changed({dropping(0), dropping(0.002, other)}, TrafficModel::kRates).leaders.size(), 2);
+  EXPECT_EQ(rank_changed({dropping(0), dropping(0.01, other)}, TrafficModel::kRates).leaders.size(), 1);
+}
+
 TEST(Ranking, OnlyPacketsRankDifferentSpinesWithASmallBuffer) {
   const std::string other = dropping(0.66, R"(, "setup": {"small_buffer": true, "spines": {"rotor": 48}})");
   EXPECT_EQ(rank_changed({dropping(0.27), other}, TrafficModel::kRates).leaders.size(), 2);

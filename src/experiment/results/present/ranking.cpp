@@ -83,9 +83,10 @@ struct Doubt {
 struct ModelError {
   Doubt usual;
   Doubt with_small_buffer;
+  Doubt between_spines = usual;  // Of fabrics whose static or rotor spines differ.
 };
 constexpr ModelError kNoError;
-constexpr ModelError kDropsError{{0.001, 3, 0.05}, {0.001, 12, 0.25}};
+constexpr ModelError kDropsError{{0.001, 3, 0.05}, {0.001, 12, 0.25}, {0.005, 3, 0.25}};
 constexpr ModelError kCompletionError{{0, 0.2}, {0, 1}};
 constexpr ModelError kQueueingError{{20, 1.5}, {20, 1.5}};
 constexpr ModelError kBufferError{{0.15}, {0.15}};
@@ -164,9 +165,10 @@ bool is_behind(const Measure& measure, const Json& own, const Json& best) {
 // Results before 0.7.0 do not say.
 bool has_small_buffer(const Json& summary) { return summary.at("setup").value("small_buffer", false); }
 
-bool is_within_error(const Measure& measure, const Json& own, const Json& best) {
+bool is_within_error(const Measure& measure, const Json& own, const Json& best, bool errs_apart) {
   const bool small_buffer = has_small_buffer(own) || has_small_buffer(best);
-  const Doubt& doubt = small_buffer ? measure.error.with_small_buffer : measure.error.usual;
+  const Doubt& with_room = errs_apart ? measure.error.between_spines : measure.error.usual;
+  const Doubt& doubt = small_buffer ? measure.error.with_small_buffer : with_room;
   const double best_value = measure.value(best).value_or(0);
   return measure.value(own) <= best_value + doubt.above(best_value);
 }
@@ -220,7 +222,7 @@ class Contest {
       return is_behind(graver, winner, loser) ||
              (errs_apart && !graver.is_of_needs() && graver.value(winner) > graver.least_gap);
     };
-    return !is_within_error(measure, loser, winner) &&
+    return !is_within_error(measure, loser, winner, errs_apart) &&
            std::none_of(kMeasures.data(), &measure, may_favour_loser);
   }
 
