@@ -1,5 +1,7 @@
 # Finding a peer's Unix socket
 
+Local peers still find each other this way, but [rings](rings.md) have replaced the socket for their messages.
+
 ## The problem
 
 A process listened on an abstract Unix socket named after its address, and diallers tried that name before TCP. The

@@ -53,6 +53,7 @@ def assert_every_byte_is_accounted_for(summary):
     ("fanin", 2, ""),
     ("incast", 1, ""),
     ("flap", 1.4, "data_plane.relay_over_circuits = false"),
+    pytest.param("flap", 1.2, "", marks=pytest.mark.xfail(reason="bug 582", strict=True, raises=AssertionError)),
     ("alltoall", 1, "servers_gbps = 1200"),
     ("shift", 1, 'planner.policy = "helios"'),
     ("drift", 1, "demand_aware.overlapping_moves = false"),
