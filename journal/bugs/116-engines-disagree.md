@@ -100,7 +100,8 @@ Two more had a small buffer, and drops of 66% that packets put at 15%.
 | Between different static or rotor spines, all of the winner's graver figures must be next to nothing, and no buffer small | 1 | 53 |
 
 The last was chosen, with margins of 5 points for drops and 20% for completion. Policies on one fabric are ranked as before. On 400 fresh seeds, 3 verdicts were still wrong, where 11 had been, and 51 named a single candidate, where 123 had.
-All three were decided by drops, two of them by none against under 0.2%. So between different spines that margin is now 0.5 points, and at most 25. That mends them, and has not been tried on fresh seeds.
+All three were decided by drops, two of them by none against under 0.2%. So between different spines that margin is now 0.5 points, and at most 25. That mends two.
+On seed 1115, queueing then decides for a candidate that drops nothing in the model, and 3% in packets. No margin short of always tying covers that. Of 120 more fresh seeds none was wrong, but only 4 named a single candidate.
 
 Playing 100 million packets for each candidate took over a minute on one core, for a trace of 0.1 s. That is now the limit for all candidates together.
 [Relays](../relays-over-circuits.md#the-two-engines) have made the split between paths agree less often: on 17 of 100 fresh seeds, against 40 for 0.6.0.
