@@ -158,8 +158,8 @@ class Traffic {
 }
 
 // And apart from those, the ones that a burst's needs wait for.
-// NOLINTNEXTLINE(clang-diagnostic-unknown-attributes): g++ builds this, and must not merge the two.
-[[gnu::noipa]] void awaited_in_a_burst(const std::function<void()>& action) {
+[[gnu::noinline]] void awaited_in_a_burst(const std::function<void()>& action) {
+  benchmark::ClobberMemory();  // Or the compiler would merge the two.
   action();
   benchmark::ClobberMemory();
 }
