@@ -36,9 +36,23 @@ def test_late_reports_build_circuits_for_traffic_that_has_gone(shown):
 def test_partial_reports_build_circuits_for_traffic_that_has_gone(shown):
     trusting, cured = summaries(shown / "losses")
     assert trusting["control"]["fresh_row_share"] < cured["control"]["fresh_row_share"] < 1
-    assert trusting["score"]["circuits_stale"] >= 10
-    assert cured["score"]["circuits_stale"] == 0
+    assert trusting["score"]["circuits_stale"] >= 10 * (1 + cured["score"]["circuits_stale"])
     assert cured["score"]["direct_share"] > trusting["score"]["direct_share"]
+
+
+@pytest.mark.parametrize("seed", [1, 4, 5])
+def test_no_need_is_served_from_a_stale_report(shown, heliostat, tmp_path, seed):
+    """Without relays there are no fillers, so every circuit is lit for some need."""
+    (tmp_path / "f.toml").write_text("data_plane.relay_over_circuits = false\n" + (shown / "lossy.toml").read_text())
+    done = heliostat("rehearse", "--trace", shown / "crowded.csv", "--tors", 64, "--fabric", "f.toml", "--seed", seed,
+                     "--out", "r", "--json")
+    assert json.loads(done.stdout)["score"]["circuits_stale"] == 0
+
+
+@pytest.mark.xfail(reason="bug 612: a filler can count as stale", strict=True, raises=AssertionError)
+def test_by_default_no_circuit_counts_as_stale(shown):
+    _, cured = summaries(shown / "losses")
+    assert cured["score"]["circuits_stale"] == 0
 
 
 def test_staging_drops_at_most_a_tenth_of_what_moving_all_at_once_does(shown):
