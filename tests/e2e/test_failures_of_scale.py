@@ -41,9 +41,10 @@ def test_partial_reports_build_circuits_for_traffic_that_has_gone(shown):
 
 
 @pytest.mark.parametrize("seed", [1, 4, 5])
-def test_no_need_is_served_from_a_stale_report(shown, heliostat, tmp_path, seed):
-    """Without relays there are no fillers, so every circuit is lit for some need."""
-    (tmp_path / "f.toml").write_text("data_plane.relay_over_circuits = false\n" + (shown / "lossy.toml").read_text())
+@pytest.mark.parametrize("setting", ["data_plane.relay_over_circuits = false", "planner.fill_from_percent = 85"])
+def test_no_need_is_served_from_a_stale_report(shown, heliostat, tmp_path, seed, setting):
+    """Without fillers, every circuit is lit for some need."""
+    (tmp_path / "f.toml").write_text(setting + "\n" + (shown / "lossy.toml").read_text())
     done = heliostat("rehearse", "--trace", shown / "crowded.csv", "--tors", 64, "--fabric", "f.toml", "--seed", seed,
                      "--out", "r", "--json")
     assert json.loads(done.stdout)["score"]["circuits_stale"] == 0

@@ -52,6 +52,7 @@ def assert_every_byte_is_accounted_for(summary):
     ("uniform", 2, ""),
     ("fanin", 2, ""),
     ("incast", 1, ""),
+    ("flap", 1.6, ""),
     ("flap", 1.4, "data_plane.relay_over_circuits = false"),
     pytest.param("flap", 1.2, "", marks=pytest.mark.xfail(reason="bug 582", strict=True, raises=AssertionError)),
     ("alltoall", 1, "servers_gbps = 1200"),
@@ -83,9 +84,8 @@ def test_the_engines_relay_as_much_of_a_flapping_overload(heliostat, rehearse):
 
 
 def test_the_engines_agree_on_most_random_mixes(binary):
-    """The full engine misses its own figures too if a trace begins a little later, so a miss is judged by means."""
     command = [sys.executable, SEARCH / "engines.py", "--binary", binary,
-               *"--jobs 2 --first 1000 --seeds 20 --shifts 4".split()]
+               *"--jobs 2 --first 1000 --seeds 20".split()]
     printed = subprocess.run(command, capture_output=True, text=True).stdout
     assert "failed" not in printed and int(re.search(r"(\d+) of 20 seeds agreed", printed)[1]) >= 17, printed
 

@@ -39,6 +39,7 @@ TEST_F(AbsentTors, TheOthersRunWithoutThemAndTheyJoinWithNoRestart) {
   EXPECT_EQ(totals().dropped.value, 0);
   send({{13, 3, gbps(200)}}, 2s);  // More than the other spines take, until its circuits are lit.
   wait(100ms);
+  EXPECT_LT(totals().dropped, mib(20));  // Any rack loses 14 MB so.
   EXPECT_EQ(during(900ms).dropped.value, 0);
   EXPECT_THAT(lit(4), Contains(circuit(4, 13, 3)));
   EXPECT_THAT(leader().second.drains, SizeIs(0));
