@@ -13,3 +13,6 @@ An old circuit may be missing only if a new one has its port. All 546 reads fit 
 The first fix listed every such wiring. With duplex blocks of 24 ToRs, that had not ended after seven minutes.
 
 **Test.** `test_only_a_cancelled_schedule_may_leave_part_of_a_step`, four of whose six cases must fail the check.
+
+**Again, after a forced resume.** A resume lost the last schedule on a spine, as it may. The next one there was cancelled before its step came, so the spine kept the older wiring, and `schedules_kept` called that wrong.
+The checker laid a cancel over the operators' writes only, and not over what a resume had brought back. It now uses the same register for both.

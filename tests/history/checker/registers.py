@@ -4,7 +4,7 @@ import bisect
 import itertools
 import math
 from collections import defaultdict
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from .history import outcome
 
@@ -69,7 +69,7 @@ def register_of(history, writes):
     """A forced resume writes any value that the register has had since the last time that its survivors surely hold."""
     for forced in history.forced():
         doubtful = Register(writes).candidates({"start": history.held_until(forced), "end": forced["end"]})
-        writes = writes + [Write(write.value, forced["start"], forced["end"]) for write in doubtful]
+        writes = writes + [replace(write, start=forced["start"], end=forced["end"]) for write in doubtful]
     return Register(writes)
 
 
@@ -109,7 +109,8 @@ def block_registers(history, first_step_outcomes):
             block = frozenset(src for src, _ in circuits)
             earlier = writes[step["spine"], block]
             if cancelled:
-                before = Register(earlier).candidates({"start": attempts[0]["start"], "end": cancelled[1]})
+                running = {"start": attempts[0]["start"], "end": cancelled[1]}
+                before = register_of(history, earlier).candidates(running)
                 planned = any(write.value is ANYTHING for write in before)
                 earlier.append(Write(ANYTHING, *cancelled) if planned else Cancel(circuits, *cancelled, before))
             earlier.append(Write(circuits, *effect(history, attempts, sure)))
