@@ -1,7 +1,16 @@
 # 613. The lab lost a datagram after an MTU had shrunk
 
-Open, and not traced. In one of four runs of `scripts/lab --seconds 5` on a quiet machine, the case "A receiver's MTU is smaller" lost one datagram of 512, after a round in which all had arrived.
-The kernel counted no packet into a dark link.
+**How it showed.** In one of four runs of `scripts/lab --seconds 5`, the case "A receiver's MTU is smaller" lost one datagram of 512, after a round in which all had arrived.
 
-Two things are new since 0.6.0, and neither has been ruled out. A Linux ToR releases a circuit sooner. And the step for relays comes before this case, and leaves planning paused and one agent dead.
-The lab is its only test, and cannot be expected to fail.
+**Wrong guesses.** The faster release of circuits, and the lab's new step for relays. Neither had a part, and 0.6.0 has the same code.
+
+**Tracing it.** A loop of that case alone lost one datagram in 149 rounds. The interfaces' counters put it on the cable with the small MTU, so the sender had steered it there after the change was known.
+
+**Cause.** The switch takes the circuit back and grants it again with the new limit, and the clean round fell between the two. The sender then wrote the limit, a rule, and the circuit, an element of a map, in one nftables commit.
+A commit is not atomic for a packet that is already in the table: it keeps the rules that it began with, but finds the newest elements. That one packet met the new circuit under the old limit.
+The limits on IPv4 and IPv6 had the same gap, as did a reload of the table.
+
+**Fix.** Limits take a commit of their own, before any element. The second commit makes the kernel give the new rules to packets of either generation. Waiting for a grace period between the two
+would add milliseconds to each move between unlike receivers. The other changes that share a commit are safe in either order, as a packet that finds no element stays on its static path.
+
+**Test.** `ANewReceiversLimitsHoldForPacketsThatAreAlreadyPassingTheRules` floods the table during each move. It failed within eight moves in six runs of six, and now passed 6,000 moves.

@@ -12,6 +12,7 @@
 #include <sys/ioctl.h>
 
 #include <atomic>
+#include <latch>
 #include <numeric>
 #include <set>
 #include <thread>
@@ -558,6 +559,26 @@ TEST_F(LinuxDriverTest, KeepsPacketsThatAreTooLargeForEitherEndOffTheCircuit) {
   EXPECT_EQ(link_to("10.1.0.1", 1300 - kHeaders), "first");
   EXPECT_EQ(link_to("10.1.0.1", 1301 - kHeaders), "static");
   shell("nft list ruleset | nft -f -");
+}
+
+TEST_F(LinuxDriverTest, ANewReceiversLimitsHoldForPacketsThatAreAlreadyPassingTheRules) {
+  constexpr Circuit kUnlimited{kFirst.spine, TorId(0), TorId(2)};
+  for (int move = 0; move < 60; ++move) {
+    light(kUnlimited);
+    driver_->circuit_down(now_, kUnlimited);
+    std::latch sending(1);
+    const std::jthread flood([&](const std::stop_token& stop) {
+      const Descriptor sender(socket(AF_INET, SOCK_DGRAM, 0));
+      const sockaddr_in to{AF_INET, htons(9), {htonl(0x0a01'0001)}};
+      const std::array<char, 1400> payload{};
+      for (sending.count_down(); !stop.stop_requested();)
+        sendto(sender.get(), &payload, payload.size(), 0, reinterpret_cast<const sockaddr*>(&to), sizeof(to));
+    });
+    sending.wait();
+    light(kFirst, 1h, move % 2 == 0 ? Intake{.mtu = 1300} : Intake{.ipv4 = false});
+    driver_->circuit_down(now_, kFirst);
+    ASSERT_LT(recv(taps_[1].get(), nullptr, 0, MSG_TRUNC | MSG_DONTWAIT), 1400) << "in move " << move;
+  }
 }
 
 TEST_F(LinuxDriverTest, SaysWhatEachInterfaceCanReceiveAndWhy) {

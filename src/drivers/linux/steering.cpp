@@ -41,7 +41,7 @@ Result<Steering> Steering::create(const RealTors& tors, TorId self, TorClocks cl
 void Steering::aim(std::uint32_t uplink, TorId dst) {
   const TorId before = std::exchange(uplinks_[uplink].dst, dst);
   if (failure_) return;
-  limit();
+  if (const Result<> done = limit(); !done) return check(done);
   change_loan(uplink, {});
   steer(before);
   steer(dst);
@@ -98,7 +98,7 @@ void Steering::follow_links() {
   if (!links.same_interfaces(links_)) return reload();
   links_ = std::move(links);
   check_routes(*found);
-  limit();
+  if (const Result<> done = limit(); !done) return check(done);
   for (const Uplink& uplink : uplinks_) {
     steer(uplink.dst);
     check(table_.commit());
@@ -152,7 +152,7 @@ Result<> Steering::load() {
   loans_.assign(uplinks_.size(), {});
   limits_.assign(uplinks_.size(), {});
   counters_.assign(counters_.size(), {});
-  limit();
+  HELIO_TRY(limit());
   for (std::uint32_t uplink = 0; uplink < uplinks_.size(); ++uplink) {
     uplinks_[uplink].slots_end = 0;
     add_slots(uplink, {});
@@ -163,7 +163,11 @@ Result<> Steering::load() {
 }
 
 // An uplink keeps its limits between circuits, since the next receiver is mostly like the last.
-void Steering::limit() {
+//
+// New limits take a commit of their own. A packet follows the rules that were in force when it reached the
+// table, but finds the newest elements in its maps. So it could meet a new circuit under the old limits, if
+// one commit brought both.
+Result<> Steering::limit() {
   bool changed = false;
   for (std::uint32_t uplink = 0; uplink < uplinks_.size(); ++uplink) {
     if (uplinks_[uplink].dst == kNoTor) continue;
@@ -171,6 +175,7 @@ void Steering::limit() {
     changed |= std::exchange(limits_[uplink], sendable) != sendable;
   }
   if (changed) limit_uplinks(table_, limits_);
+  return table_.commit();
 }
 
 std::vector<std::uint32_t> Steering::uplinks_to(TorId dst) const {

@@ -86,7 +86,7 @@ class Steering {
   void check(const Result<>& outcome);
   // Those that work.
   [[nodiscard]] std::vector<std::uint32_t> uplinks_to(TorId dst) const;
-  void limit();
+  Result<> limit();
   void steer(TorId dst);
   void change_loan(std::uint32_t uplink, const Loan& loan);
   void add_slots(std::uint32_t uplink, Duration least_gain);
