@@ -1,5 +1,7 @@
 #include "runtime/threaded_forecasts.h"
 
+#include <pthread.h>
+
 #include <atomic>
 #include <condition_variable>
 #include <mutex>
@@ -72,6 +74,7 @@ class ThreadedForecasts final : public Forecasts {
   }
 
   void work(const std::stop_token& stop) {
+    pthread_setname_np(pthread_self(), "forecaster");
     set_urgency(Urgency::kBulk);
     DemandRows arrived;
     Time next = kNever;

@@ -1,5 +1,7 @@
 #include "runtime/threaded_planner.h"
 
+#include <pthread.h>
+
 #include <atomic>
 #include <condition_variable>
 #include <deque>
@@ -33,6 +35,7 @@ class ThreadedPlanner final : public Planner {
         wake_(std::move(wake)),
         first_wiring_(fabric),
         thread_([this, home = std::move(cores), build_after] {
+          pthread_setname_np(pthread_self(), "planner");
           keep_to_cores(home.all);  // Its home may be the leading replica's planner's too.
           prepared_ = prepare(fabric_, build_after);
           HomeCores kept_to(home);
