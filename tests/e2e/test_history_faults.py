@@ -12,7 +12,7 @@ from tests.history.checker.registers import effect  # noqa: E402
 from tests.history.checker.schedules import (  # noqa: E402
     acknowledged_finish, committed_epochs_rise, rollouts_inherited, schedules_kept
 )
-from tests.history.checker.traffic import explains_gap, only_committed_circuits  # noqa: E402
+from tests.history.checker.traffic import explains_gap, only_committed_circuits, spoilt_by_faults  # noqa: E402
 
 NODE = "controller:0"
 
@@ -108,17 +108,18 @@ def test_a_status_that_names_no_generation_is_still_judged(tmp_path):
     assert [bool(case) for case in committed_epochs_rise(history_of(tmp_path, "", *statuses))] == [False, True]
 
 
+# The survivor holds what had committed by second 2, and the resume is forced from second 4 to 5.
+FORCED_RESUME = [
+    {"type": "status", "start": 2, "end": 2,
+     "reply": {"accepting_schedules": True, "epoch": 1, "replicas": [{"id": 0, "epoch": 2}]}},
+    {"type": "voters", "start": 4, "end": 5, "voters": [NODE], "gone": ["controller:1"]},
+]
+
+
 def around_a_forced_resume(tmp_path, *attempts):
-    """The survivor holds what had committed by second 2, and the resume is forced from second 4 to 5."""
-    serving = {"accepting_schedules": True, "epoch": 1, "replicas": [{"id": 0, "epoch": 2}]}
     request = {"type": "request", "request": {"id": 1}, "error": None}
-    return history_of(
-        tmp_path,
-        "",
-        {"type": "status", "start": 2, "end": 2, "reply": serving},
-        {"type": "voters", "start": 4, "end": 5, "voters": [NODE], "gone": ["controller:1"]},
-        *({**request, "start": start, "end": end, "reply": {"outcome": said}} for start, end, said in attempts),
-    )
+    events = ({**request, "start": start, "end": end, "reply": {"outcome": said}} for start, end, said in attempts)
+    return history_of(tmp_path, "", *FORCED_RESUME, *events)
 
 
 @pytest.mark.parametrize(
@@ -189,26 +190,130 @@ def test_a_repeat_at_the_paused_leader_says_nothing_of_its_successor(tmp_path, t
     assert sum(map(bool, rollouts_inherited(history_of(tmp_path, "", *events)))) == violations
 
 
+def failed_replay(*gaps, broken=()):
+    reply = {
+        "complete": not gaps,
+        "warnings": [f"the record is incomplete: {gap}" for gap in gaps],
+        "broken_promises": [{"promise": promise} for promise in broken],
+    }
+    return {"start": 4, "end": 40, "code": 1, "reply": reply}
+
+
+@pytest.mark.parametrize("stood_ms, waited_s, excused", [(1100, 1.2, True), (1100, 1, False), (800, 1.2, False)])
+def test_a_starved_host_may_refuse_bytes_only_after_a_lease(tmp_path, stood_ms, waited_s, excused):
+    samples = [{"type": "usage", "start": at, "end": at, "nodes": {"tor:0": {"pid": 7, "starved_s": starved_s}}}
+               for at, starved_s in [(5, 0), (7, waited_s)]]
+    replay = failed_replay(f"tor:0 did not run for up to {stood_ms} ms", "the ToRs accepted 1 bytes")
+    assert spoilt_by_faults(history_of(tmp_path, "", *samples), replay) == excused
+
+
+@pytest.mark.parametrize(
+    "outages, promise, excused",
+    [
+        ({10: "switch:0 switch:1 switch:2 switch:3 switch:4"}, 3, True),
+        ({10: "switch:0 switch:3", 10.5: "tor:1"}, 3, True),
+        ({10: "switch:0 switch:1 switch:2 switch:3 switch:4"}, 1, False),
+        ({10: "switch:0 switch:1 switch:2 switch:3 switch:6 switch:7"}, 3, False),
+        ({10: "switch:0 switch:1 switch:2", 20: "switch:3 switch:4 switch:5"}, 3, False),
+        ({0: "switch:0 switch:1 switch:2 switch:3 switch:4"}, 3, False),
+        ({10: "tor:1"}, 3, False),
+        ({}, 3, False),
+    ],
+)
+def test_a_pair_may_have_no_path_only_while_each_kind_has_lost_two_nodes(tmp_path, outages, promise, excused):
+    faults = [
+        {"type": "fault", "action": action, "nodes": nodes.split(), "start": at + after, "end": at + after}
+        for at, nodes in outages.items() for action, after in [("kill", 0), ("restart", 1)]
+    ]
+    history = history_of(tmp_path, "", *faults)
+    history.setup["spines"] = {"static": [0, 1, 2], "rotor": [3, 4, 5]}
+    assert spoilt_by_faults(history, failed_replay(broken=[promise])) == excused
+
+
+def ring(*tors):
+    return [list(pair) for pair in zip(tors, tors[1:] + tors[:1])]
+
+
+OLDEST, OLD, NEW = ring(0, 3, 2, 1), ring(0, 1, 2, 3), ring(0, 2, 1, 3)
+PART_OVER_OLD, PART_OVER_OLDEST = [[0, 2], [2, 3], [3, 0]], [[0, 2], [2, 1], [1, 0]]
+
+
+def attempt_at(second, number, circuits, outcome, spine=6, at_us=0):
+    steps = [{"at_us": at_us, "spine": spine, "connect": circuits}]
+    return {"type": "request", "start": second, "end": second + 0.1, "reply": {"outcome": outcome}, "error": "",
+            "request": {"id": number, "verb": "schedule", "steps": steps}}
+
+
+def show_at(second, circuits):
+    spine = {"spine": 6, "committed": circuits, "target": []}
+    return {"type": "show", "start": second, "end": second + 0.1, "reply": {"spines": [spine]}}
+
+
+def reads_sound(tmp_path, *events):
+    pause = {**attempt_at(0, 0, [], "done"), "request": {"id": 0, "verb": "schedule pause"}}
+    return [not case for case in schedules_kept(history_of(tmp_path, "", pause, *events))]
+
+
+def cancelled_from(second, ending="replaced", rival="done", at_us=0):
+    """NEW commits then. A second later a schedule for another spine comes, and after one more NEW is asked about."""
+    return [attempt_at(second, 8, NEW, "committed", at_us=at_us), attempt_at(second + 1, 9, OLD, rival, spine=7),
+            attempt_at(second + 2, 8, NEW, ending, at_us=at_us)]
+
+
 @pytest.mark.parametrize(
     "seen, ending, rival, sound",
     [
-        ([[0, 2], [2, 3], [3, 0]], "replaced", "done", True),
-        ([[0, 1], [1, 2], [2, 3], [3, 0]], "replaced", "done", True),
+        (PART_OVER_OLD, "replaced", "done", True),
+        (OLD, "replaced", "done", True),
         ([[0, 2], [2, 3]], "replaced", "done", False),  # Nothing has taken a port of 3->0.
         ([[0, 3], [1, 2], [3, 0]], "replaced", "done", False),
-        ([[0, 2], [2, 3], [3, 0]], "done", "done", False),
-        ([[0, 2], [2, 3], [3, 0]], "replaced", "refused", False),
+        (PART_OVER_OLD, "done", "done", False),
+        (PART_OVER_OLD, "replaced", "refused", False),
     ],
 )
 def test_only_a_cancelled_schedule_may_leave_part_of_a_step(tmp_path, seen, ending, rival, sound):
-    def attempt(second, number, spine, ring, outcome):
-        steps = [{"at_us": 0, "spine": spine, "connect": list(zip(ring, ring[1:] + ring[:1]))}]
-        return {"type": "request", "start": second, "end": second + 0.5, "reply": {"outcome": outcome}, "error": "",
-                "request": {"id": number, "verb": "schedule", "steps": steps}}
+    events = attempt_at(1, 1, OLD, "done"), *cancelled_from(2, ending, rival), show_at(5, seen)
+    assert reads_sound(tmp_path, *events) == [sound]
 
-    old, new = [0, 1, 2, 3], [0, 2, 1, 3]
-    show = {"type": "show", "start": 5, "end": 6, "reply": {"spines": [{"spine": 6, "committed": seen, "target": []}]}}
-    pause = {**attempt(0, 0, 6, old, "done"), "request": {"id": 0, "verb": "schedule pause"}}
-    history = history_of(tmp_path, "", pause, attempt(1, 1, 6, old, "done"), attempt(2, 2, 6, new, "committed"),
-                         attempt(3, 3, 7, old, rival), attempt(4, 2, 6, new, ending), show)
-    assert [not case for case in schedules_kept(history)] == [sound]
+
+@pytest.mark.parametrize("at_us", [0, 400_000])
+@pytest.mark.parametrize("whole_at", [2.5, 4.5])
+@pytest.mark.parametrize("seen, sound", [(NEW, True), (OLD, False), (PART_OVER_OLD, False)])
+def test_a_cancel_takes_nothing_from_a_step_that_was_seen_whole(tmp_path, at_us, whole_at, seen, sound):
+    events = attempt_at(1, 1, OLD, "done"), *cancelled_from(2, at_us=at_us), show_at(whole_at, NEW), show_at(5, seen)
+    assert reads_sound(tmp_path, *events) == [True, sound]
+
+
+@pytest.mark.parametrize("seen, sound", [(OLDEST, True), (NEW, False), (OLD, False), (PART_OVER_OLDEST, False)])
+def test_a_cancelled_step_does_not_come_after_a_later_schedule(tmp_path, seen, sound):
+    events = attempt_at(1, 1, OLD, "done"), *cancelled_from(2, at_us=400_000), attempt_at(5, 2, OLDEST, "done")
+    assert reads_sound(tmp_path, *events, show_at(6, seen)) == [sound]
+
+
+def test_a_cancel_may_lie_over_a_schedule_that_was_first_sent_later(tmp_path):
+    events = attempt_at(1, 1, OLDEST, "done"), attempt_at(2, 8, NEW, "unknown"), attempt_at(3, 2, OLD, "done")
+    assert reads_sound(tmp_path, *events, *cancelled_from(4), show_at(7, PART_OVER_OLD)) == [True]
+
+
+@pytest.mark.parametrize("seen", [OLDEST, PART_OVER_OLDEST])
+@pytest.mark.parametrize("old_at, sound", [(3, True), (1.5, False), (5.5, False)])
+def test_a_cancel_uncovers_only_what_a_forced_resume_may_have_brought_back(tmp_path, old_at, seen, sound):
+    events = attempt_at(1, 1, OLDEST, "done"), attempt_at(old_at, 2, OLD, "done"), *FORCED_RESUME, *cancelled_from(6)
+    assert reads_sound(tmp_path, *events, show_at(9, seen)) == [sound]
+
+
+@pytest.mark.parametrize("seen, sound", [(PART_OVER_OLD, True), (PART_OVER_OLD[:2], False), (OLDEST, False)])
+def test_a_forced_resume_brings_a_cancel_back_as_a_cancel(tmp_path, seen, sound):
+    events = attempt_at(0.3, 1, OLDEST, "done"), attempt_at(0.6, 2, OLD, "done"), *cancelled_from(1), *FORCED_RESUME
+    assert reads_sound(tmp_path, *events, show_at(9, seen)) == [sound]
+
+
+@pytest.mark.parametrize("whole_at, sound", [(3, True), (1.5, False)])
+def test_a_step_seen_whole_may_be_cancelled_if_a_forced_resume_lost_its_stages(tmp_path, whole_at, sound):
+    events = attempt_at(0.5, 1, OLD, "done"), attempt_at(1, 8, NEW, "committed"), *FORCED_RESUME, *cancelled_from(6)
+    assert reads_sound(tmp_path, *events, show_at(whole_at, NEW), show_at(9, PART_OVER_OLD)) == [True, sound]
+
+
+def test_a_step_goes_on_if_a_forced_resume_lost_its_cancel(tmp_path):
+    events = attempt_at(0.5, 1, OLD, "done"), *cancelled_from(1.5, at_us=400_000), *FORCED_RESUME
+    assert reads_sound(tmp_path, *events, show_at(3.8, OLD), show_at(9, NEW)) == [True, True]

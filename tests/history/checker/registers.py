@@ -4,7 +4,7 @@ import bisect
 import itertools
 import math
 from collections import defaultdict
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 
 from .history import outcome
 
@@ -22,9 +22,22 @@ class Write:
 
 @dataclass
 class Cancel(Write):
-    """It leaves any part of the step `value` laid over one of the writes `before`."""
+    """It leaves any part of the step `value` laid over one of the writes `before`. Its copies share that list."""
 
-    before: list
+    before: list = field(compare=False, repr=False)
+
+
+def any_unknown(writes):
+    """Whether one of them is the planner's, or is a cancel that may lie over one that is."""
+    left, visited = list(writes), set()
+    while left:
+        write = left.pop()
+        if write.value is ANYTHING:
+            return True
+        if isinstance(write, Cancel) and write.value not in visited:
+            visited.add(write.value)
+            left += write.before
+    return False
 
 
 class Register:
@@ -96,25 +109,44 @@ def cancel_span(schedules, attempts):
     return (max(start, first), end) if first < end else None
 
 
+def seen_whole_at(history, step, since, cancelled):
+    """The end of the first read that showed all of a step committed, where no forced resume can have undone that."""
+    circuits = set(map(tuple, step["connect"]))
+    doubts = [(history.held_until(forced), forced["end"]) for forced in history.forced()]
+    # If it is the cancel that was lost, the step goes on afterwards.
+    doubts += [(end, math.inf) for start, end in doubts if start < cancelled[1] and cancelled[0] < end]
+    return min((
+        show["end"]
+        for show in history.within("show", since, math.inf)
+        for spine in (show["reply"] or {}).get("spines", [])
+        if spine["spine"] == step["spine"] and circuits.issubset(map(tuple, spine["committed"] or []))
+        and not any(start < show["end"] and show["start"] < end for start, end in doubts)
+    ), default=math.inf)
+
+
 def block_registers(history, first_step_outcomes):
-    """By spine and set of ToRs. A schedule's later steps are sure only once it is done."""
+    """By spine and set of ToRs. A schedule's later steps are sure only once it is done, or they have been seen."""
     returns = [Write(ANYTHING, event["start"], event["end"]) for event in history["return"]]
-    writes = defaultdict(lambda: planner_writes(history) + returns)
+    writes, cancels = defaultdict(lambda: planner_writes(history) + returns), []
     schedules = with_verb(history, "schedule")
     for request, attempts in schedules:
         cancelled = cancel_span(schedules, attempts) if "committed" in first_step_outcomes else None
         for step in request["steps"]:
             circuits = frozenset(map(tuple, step["connect"]))
-            sure = ("done",) if step["at_us"] else first_step_outcomes
-            block = frozenset(src for src, _ in circuits)
-            earlier = writes[step["spine"], block]
+            start, end = effect(history, attempts, ("done",) if step["at_us"] else first_step_outcomes)
+            key = step["spine"], frozenset(src for src, _ in circuits)
             if cancelled:
-                running = {"start": attempts[0]["start"], "end": cancelled[1]}
-                before = register_of(history, earlier).candidates(running)
-                planned = any(write.value is ANYTHING for write in before)
-                earlier.append(Write(ANYTHING, *cancelled) if planned else Cancel(circuits, *cancelled, before))
-            earlier.append(Write(circuits, *effect(history, attempts, sure)))
-    return {key: register_of(history, values) for key, values in writes.items()}
+                seen = seen_whole_at(history, step, start, cancelled)
+                end = min(end, seen, effect(history, attempts, ("replaced",))[1])
+                if seen == math.inf:
+                    writes[key].append(Cancel(circuits, *cancelled, before=[]))
+                    cancels.append((key, start, writes[key][-1]))
+            writes[key].append(Write(circuits, start, end))
+    registers = {key: register_of(history, values) for key, values in writes.items()}
+    # Only now, since a repeat may commit after a schedule that was first sent later.
+    for key, start, cancel in cancels:
+        cancel.before.extend(registers[key].candidates({"start": start, "end": cancel.end}))
+    return registers
 
 
 def pin_registers(history, sure):

@@ -8,7 +8,7 @@ from collections import defaultdict
 from .check import check, expect
 from .history import outcome
 from .registers import (
-    ANYTHING, Cancel, block_registers, covers, drain_registers, may_have_effect, pin_registers, span, with_verb
+    Cancel, any_unknown, block_registers, covers, drain_registers, may_have_effect, pin_registers, span, with_verb
 )
 
 
@@ -33,11 +33,11 @@ def block_readings(history, field, first_step_outcomes):
     for show, spines in readings(history, field):
         for (number, block), register in registers.items():
             writes = register.candidates(show)
-            if number in spines and all(write.value is not ANYTHING for write in writes):
+            if number in spines and not any_unknown(writes):
                 yield show, spines[number], block, writes
 
 
-def leaves(write, seen, may_be_gone):
+def leaves(write, seen, may_be_gone, later=frozenset()):
     """Whether a write can leave just these circuits. Under a cancel, an old one goes only if a new one takes a port."""
     if not isinstance(write, Cancel):
         return seen <= write.value and all(map(may_be_gone, write.value - seen))
@@ -48,7 +48,8 @@ def leaves(write, seen, may_be_gone):
     def displaced(old):
         return may_be_gone(old) or any(old[0] == src or old[1] == dst for src, dst in made)
 
-    return any(leaves(earlier, seen - made, displaced) for earlier in write.before)
+    later |= {write.value}  # No step lies under itself.
+    return any(leaves(under, seen - made, displaced, later) for under in write.before if under.value not in later)
 
 
 def shows_whole(drains, show, number, seen, write):

@@ -11,9 +11,11 @@ from .registers import drain_registers, may_have_effect
 # A node that has just been mended counts as out for this long: it has yet to reconnect.
 RECONNECT_S = 2
 PROBE_S = 2
+LEASE_MS = 1000
 # A running replica has reported a stage to the recorder within this time of applying it.
 REPORT_S = 1
 INCOMPLETE = "the record is incomplete: "
+ALWAYS_ON = ("static", "rotor")
 FAULT_CAUSES = ("lease_expired", "switch_down", "tor_down", "link_lost", "no_route")
 
 
@@ -146,19 +148,23 @@ def spares_its_ends(history, probe, out):
     return not out & {history.host_of(probe["src"]), history.host_of(probe["dst"])}
 
 
+def drained_during(history, drains, probe, kind):
+    """The hosts, and the spines of that kind, of which some part may have been drained."""
+    since = {"start": probe["start"] - RECONNECT_S, "end": probe["end"]}
+    return {
+        history.host_of(tor) if spine is None else f"switch:{spine}"
+        for (spine, tor), register in drains.items()
+        if spine in (None, *history.setup["spines"][kind]) and any(write.value for write in register.candidates(since))
+    }
+
+
 def owed_probes(history):
     """Static and rotor probes between live ToRs, while all that is out or drained of their kind is on one node."""
     drains = drain_registers(history)
     for probe in history["probe"]:
         if probe["via"] != "direct":
             out = out_during(history, probe, [probe["via"]])
-            since = {"start": probe["start"] - RECONNECT_S, "end": probe["end"]}
-            drained = {
-                history.host_of(tor) if spine is None else f"switch:{spine}"
-                for (spine, tor), register in drains.items()
-                if spine in (None, *history.setup["spines"][probe["via"]])
-                and any(write.value for write in register.candidates(since))
-            }
+            drained = drained_during(history, drains, probe, probe["via"])
             # Drains alone are refused if they strand a pair.
             if (len(out | drained) <= 1 or not out) and spares_its_ends(history, probe, out):
                 yield probe, out
@@ -176,7 +182,7 @@ def probes_arrive(history):
 def probes_get_around(history):
     """They get around one spine, host or gateway that is dead, paused or cut off. Beside a drain, one kind does."""
     for probe in history["second probe"]:
-        out = out_during(history, probe, ["static", "rotor"])
+        out = out_during(history, probe, ALWAYS_ON)
         if len(out) <= 1 and spares_its_ends(history, probe, out):
             yield expect(probe["code"] == 0, probe, f"neither kind arrived: {probe['error']}")
     for probe, out in owed_probes(history):
@@ -220,7 +226,9 @@ def explains_gap(history, replay, gap):
     span = replay["start"] - RECONNECT_S, replay["end"]
     hit = history.disturbed(*span)
     if gap.startswith("the ToRs accepted"):
-        return any(node.startswith("tor") for node in hit)
+        # A host that stood still for a lease was taken for down, so bytes were refused. That gap needs its own excuse.
+        stood_ms = re.findall(INCOMPLETE + r".* did not run for up to (\d+) ms", "\n".join(replay["reply"]["warnings"]))
+        return any(node.startswith("tor") for node in hit) or any(int(each) >= LEASE_MS for each in stood_ms)
     if gap.startswith("schedule.jsonl lacks"):
         return any(node.startswith("controller") for node in history.disturbed(*span, ["kill"]))
     if stood := re.search(r"for up to (\d+) ms", gap):
@@ -233,13 +241,30 @@ def explains_gap(history, replay, gap):
     return bool(named) and named <= hit
 
 
+def may_strand_a_pair(history, replay):
+    """Whether the static and the rotor paths had each lost two nodes at one time. Either kind survives one."""
+    drains = drain_registers(history)
+
+    def lost(moment, kind):
+        return out_during(history, moment, [kind]) | drained_during(history, drains, moment, kind)
+
+    times = [max(out.start, replay["start"]) for out in history.outages if out.start <= replay["end"]]
+    moments = ({"start": time, "end": time} for time in set(times))
+    return any(
+        out_during(history, moment, ALWAYS_ON) and all(len(lost(moment, kind)) > 1 for kind in ALWAYS_ON)
+        for moment in moments
+    )
+
+
 def spoilt_by_faults(history, replay):
-    """Whether it failed only for gaps in its record, each of which is explained."""
+    """Whether it failed only for gaps in its record, or for pairs with no path, and the faults explain each."""
     reply = replay["reply"]
-    if replay["code"] != 1 or not reply or reply["complete"] or reply["broken_promises"]:
+    if replay["code"] != 1 or not reply:
         return False
     gaps = [warning.removeprefix(INCOMPLETE) for warning in reply["warnings"] if warning.startswith(INCOMPLETE)]
-    return bool(gaps) and all(explains_gap(history, replay, gap) for gap in gaps)
+    excuses = [explains_gap(history, replay, gap) for gap in gaps]
+    excuses += [each.get("promise") == 3 and may_strand_a_pair(history, replay) for each in reply["broken_promises"]]
+    return reply["complete"] != bool(gaps) and bool(excuses) and all(excuses)
 
 
 @check(5)

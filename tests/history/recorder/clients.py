@@ -40,6 +40,7 @@ def in_step(status):
 class Clients:
     def __init__(self, cluster, log, seed):
         self.avoided = set()  # Nodes that the nemesis has hit. Probes from or to them would only wait.
+        self.overlapping = False  # Whether schedules are also sent before the last has ended, to cancel it.
         self._cluster = cluster
         self._log = log
         self._seed = seed
@@ -73,6 +74,8 @@ class Clients:
         if credentials := self._writers.get("credential"):
             self.repeat("token", partial(credentials.try_token, self._rng("token")), 0.3)
             self.repeat("lists", partial(read_lists, self._cluster, self._log), 0.5)
+        if self.overlapping:
+            self.repeat("overlap", self._overlap_schedules, 0.3)
         if self._reserver:
             self.repeat("reserve", self._reserve, 0.2)
             self.repeat("reservations", self._reserver.read, 0.3)
@@ -222,6 +225,11 @@ class Clients:
     def _write(self, name):
         with self._locks[name]:
             self._writers[name].step()
+
+    def _overlap_schedules(self):
+        with self._locks["schedule"]:
+            if self._writers["schedule"].settled():
+                self._writers["schedule"].send_in_haste()
 
     def _reserve(self):
         """Most would be refused if they did not wait for a gap between two schedules."""

@@ -14,6 +14,7 @@ EXTRAS = {
     "gnmi": ("device_reboot_without_majority", "switch_agent_restart", "device_faults"),
     "duplex": (),
     "reservations": (),
+    "cancels": (),
     "outside": ("silent_agents",),
     "clocks": ("date_steps", "leases_run_out"),
     "gateways": ("gateway",),

@@ -33,9 +33,9 @@ class DrainWriter(Writer):
         self._part = part
         self._send({"id": self._rng.randrange(1, 2**53), "verb": "drain", "part": part})
 
-    def _send(self, request, repeat=False, by_cli=False):
+    def _send(self, request, repeat=False, **options):
         """An undrain that is refused must be repeated, or drained parts would pile up."""
-        return super()._send(request, repeat or request["verb"] == "undrain", by_cli)
+        return super()._send(request, repeat or request["verb"] == "undrain", **options)
 
     def _next_request(self):
         if self._part:

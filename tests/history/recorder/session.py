@@ -87,6 +87,7 @@ def record_local(options):
         log = stack.enter_context(contextlib.closing(open_log(cluster, options, **equipment)))
         clocks = Clocks(log, out / "clocks", equipment_rng, options.drift_percent) if "clocks" in extras else None
         clients = Clients(cluster, log, options.seed)
+        clients.overlapping = "cancels" in extras
         if "maintenance" in extras:
             clients.add_maintainers(out / "tokens")
         if "reservations" in extras:

@@ -9,6 +9,7 @@ from ..checker.history import outcome as outcome_of
 from .traffic import BLOCK
 
 TIMEOUT_S = 2
+HASTY_TIMEOUTS_S = (0.01, 0.03, 0.08)
 STEP_GAP_US = 400_000
 SLOW_STEP_GAP_US = 2_000_000
 
@@ -44,18 +45,26 @@ class Writer:
             # A late duplicate, which must not undo what was written since.
             self._attempt(self._rng.choice(self._done[-30:]))
         else:
-            self._send({"id": self._rng.randrange(1, 2**53), **self._next_request()})
+            self._send(self._new_request())
 
     def send_new(self):
         """Sends a new request by command line, which finds a replica that runs. Returns its outcome."""
-        return self._send({"id": self._rng.randrange(1, 2**53), **self._next_request()}, by_cli=True)
+        return self._send(self._new_request(), by_cli=True)
 
     def settled(self):
         return not self._unsettled
 
-    def _send(self, request, repeat=False, by_cli=False):
+    def send_in_haste(self):
+        """Sends a new request and hardly waits, and then another, which may so find the first unfinished."""
+        for timeout_s in (self._rng.choice(HASTY_TIMEOUTS_S), TIMEOUT_S):
+            self._send(self._new_request(), timeout_s=timeout_s)
+
+    def _new_request(self):
+        return {"id": self._rng.randrange(1, 2**53), **self._next_request()}
+
+    def _send(self, request, repeat=False, by_cli=False, timeout_s=TIMEOUT_S):
         first_sent = self._first_sent.setdefault(request["id"], time.time())
-        outcome = self._attempt(request, by_cli)
+        outcome = self._attempt(request, by_cli, timeout_s)
         if outcome == "done":
             self.newest_done = max(self.newest_done, first_sent)
             self._done.append(request)
@@ -64,20 +73,20 @@ class Writer:
             self._unsettled.append(request)
         return outcome
 
-    def _attempt(self, request, by_cli=False):
+    def _attempt(self, request, by_cli=False, timeout_s=TIMEOUT_S):
         start = time.time()
         words, query, text = self._spell(request)
         if by_cli or self._rng.random() < self.cli_share:
-            options = ["--request-id", request["id"], "--timeout", TIMEOUT_S]
+            options = ["--request-id", request["id"], "--timeout", timeout_s]
             answer = self._cluster.run(*words, *options, text=text)
         else:
-            path = f"/v1/{request['verb']}?" + urlencode({**query, "request_id": request["id"], "timeout": TIMEOUT_S})
+            path = f"/v1/{request['verb']}?" + urlencode({**query, "request_id": request["id"], "timeout": timeout_s})
             replica = self._rng.choice(self._cluster.named("controller"))
             length_s = max((step["at_us"] for step in request.get("steps", [])), default=0) / 1e6
             answer = self._cluster.fetch(replica, "POST", path, text, limit_s=length_s + TIMEOUT_S + 1)
         self._log.add("request", start, request=request, **answer)
         if answer["error"] == "ConnectionRefusedError" and self.cli_share:
-            return self._attempt(request)
+            return self._attempt(request, timeout_s=timeout_s)
         # A replica that does not lead may know that a repeat has committed, but takes it no further.
         if (answer["reply"] or {}).get("text", "").startswith("no leader can say more"):
             return "refused"
