@@ -26,7 +26,8 @@ async function call(method, path, parameters = {}) {
   if (answer === null) throw new Error(changes ? "No answer came. It may have taken effect." : "No answer came.");
   if (answer.status < 300) return answer.body;
   const why = answer.body.error ?? answer.body.text;
-  if (answer.status === 403) throw new Error(`This needs an operator's token: ${why}.`);
+  if (answer.status === 403) throw new Error("This needs an operator's token. Choose “Use another token”, and paste one.");
+  if (method === "GET") throw new Error(`That cannot be shown: ${why}.`);
   throw new Error(answer.body.outcome === "unknown" ? `The outcome is unknown: ${why}.` : `Not done: ${why}.`);
 }
 
@@ -114,7 +115,8 @@ const button = (label, act) => Object.assign(element("button", "", label), { onc
 /** @type {(path: string, parameters: Record<string, string>, done: string) => Promise<void>} */
 const change = (path, parameters, done) => answerIn("outcome", async () => {
   const { outcome, text } = await call("POST", path, { ...parameters, timeout: `${REQUEST_SECONDS}` });
-  return [sentence(outcome === "done" ? done : `It is committed, but not done yet: ${text}.`)];
+  if (outcome !== "done") return [sentence(`It is committed, but not done yet: ${text}.`)];
+  return [sentence(done), ...(text ? [complaint(`Note: ${text}.`)] : [])];
 });
 
 /** @type {(header: string[], rows: Cell[][]) => Node[]} */
@@ -146,8 +148,8 @@ byId("drain").onsubmit = (event) => {
   answerIn("outcome", async () => {
     if (name === "") throw new Error("Name a spine, a ToR or both, or else a device.");
     if (event.submitter?.id === "undrain") {
-      return [sentence(`Traffic would use ${name} again.`),
-        confirmation(`Undrain ${name}`, () => change("undrain", part, `Back in use: ${name}.`))];
+      return [sentence(`Traffic would use ${name} again, unless another drain covers it.`),
+        confirmation(`Undrain ${name}`, () => change("undrain", part, `Undrained: ${name}.`))];
     }
     const run = /** @type {DryRun} */ (await call("POST", "drain", { ...part, dry_run: "true" }));
     return [
@@ -167,8 +169,6 @@ byId("resume").onclick = () => answerIn("outcome", async () => [
   sentence("Circuits would follow the traffic again. Only pinned ones are sure to stay."),
   confirmation("Resume planning", () => change("resume", {}, "Planning has resumed.")),
 ]);
-byId("sign-out").onclick = () => {
-  fill("outcome");
+byId("sign-out").onclick = () =>
   askForToken("Sign in", "Paste another token. An operator's is in the cluster's `credentials/operator.token`");
-};
 keepDrawingDemand();

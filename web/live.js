@@ -274,6 +274,7 @@ function askForToken(headline, advice = USUAL_ADVICE) {
   show("token-advice", ...withCode(advice));
   sessionStorage.removeItem("token");
   views = [];
+  fill("outcome"); // Whoever signs in next has not asked for what waits there to be confirmed.
   drawVerdict(headline, "failed");
   byId("cluster").hidden = true;
   show("age");

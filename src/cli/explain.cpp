@@ -12,7 +12,7 @@ class ExplainPair final : public OperatorCommand {
          .summary = "Say why a pair of ToRs has or lacks a circuit now, or what it had earlier",
          .options = {{"SRC", &src_, "Sending ToR", true},
                      {"DST", &dst_, "Receiving ToR", true},
-                     {"--at", &at_, "A time in the past: a span such as -90s, -10m or -2h, or Unix time"}},
+                     {"--at", &at_, "A time in the past: -90s, -2h, 2027-01-08T20:30:00Z, or Unix time"}},
          .examples = {"heliostat explain 3 17", "heliostat explain 3 17 --at -10m"}});
   }
 

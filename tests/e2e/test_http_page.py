@@ -375,3 +375,19 @@ def test_only_an_operator_changes_anything_and_only_what_was_shown(browser, rig,
         press(browser, f"{verb}…")
         press(browser, f"{verb} planning")
         rig.status_when(lambda status: status["planning_paused"] is paused)
+
+
+def test_an_undrain_says_what_is_still_drained_and_no_confirmation_outlasts_its_token(browser, rig, heliostat):
+    heliostat("drain", "--spine", 7)
+    heliostat("credential", "issue", "ana", "--out", "ana.token")
+    browser.get(rig.url())
+    sign_in(browser, (rig.folder.parent / "ana.token").read_text().strip())
+    shows(browser, "#headline", "^Healthy$")
+    press(browser, "Undrain…", drain_spine=7, drain_tor=3)
+    press(browser, "Undrain ToR 3 on spine 7")
+    shows(browser, "#outcome", "spine 7 is still drained")
+    press(browser, "Pause…")
+    shows(browser, "#outcome", "Pause planning")
+    heliostat("credential", "revoke", "ana")
+    shows(browser, "#headline", "revoked")
+    assert browser.find_elements(By.CSS_SELECTOR, "#outcome button") == []

@@ -6,6 +6,7 @@ import signal
 import subprocess
 import tomllib
 from contextlib import contextmanager
+from datetime import datetime, timedelta, timezone
 
 import pytest
 from live_support import SMALL_FABRIC, wait_until
@@ -130,7 +131,10 @@ def test_explain_gives_numbers_and_answers_of_the_past(rig, heliostat, tmp_path)
     circuits = rig.curl(f"/v1/explain?src=3&dst=4&at={lit_at}", holder="viewer").body["circuits"]
     assert [circuit["spine"] for circuit in circuits] == [6, 7] and circuits[0]["until"] > lit_at
     assert "goes back only to" in heliostat("explain", 3, 4, "--at", "-2h", status=2).stderr
-    for wrong in ["10m", "-10", "-nanm", "9e99", "-1e9d"]:
+    for hours in [0, -7]:
+        date = datetime.fromtimestamp(lit_at, timezone(timedelta(hours=hours))).isoformat().replace("+00:00", "Z")
+        assert [circuit["spine"] for circuit in rig.json("explain", 3, 4, "--at", date)["circuits"]] == [6, 7]
+    for wrong in ["10m", "-10", "-nanm", "9e99", "-1e9d", "2024-05-01 02:00:00", "2150-01-01T00:00:00Z"]:
         assert "`at` must be" in heliostat("explain", 3, 4, f"--at={wrong}", status=2).stderr
     assert rig.curl("/v1/demand?tor=16").code == rig.curl("/v1/demand?top=0").code == 400
 

@@ -2,11 +2,18 @@
 
 #include <charconv>
 
+#include "formats/text/timestamp.h"
+
 namespace heliostat {
 namespace {
 
-Result<Time> past_time(std::string_view text, Time now) {
-  using Seconds = std::chrono::duration<double>;
+using Seconds = std::chrono::duration<double>;
+
+Result<Seconds> time_since(std::string_view text, Time now) {
+  // The client, the replica and the operator may each be in another zone, so a date must name its own.
+  if (text.contains(':') && !may_be_local_time(text)) {
+    if (const Result<Duration> date = parse_timestamp(text)) return now.time_since_epoch() - *date;
+  }
   constexpr auto kUnits = std::to_array<std::pair<std::string_view, Duration>>(
       {{"ms", 1ms}, {"s", 1s}, {"m", 60s}, {"h", 1h}, {"d", 24h}});
   double number = 0;
@@ -16,9 +23,13 @@ Result<Time> past_time(std::string_view text, Time now) {
   const bool is_span = text.starts_with('-');
   if (error != std::errc() || !std::isfinite(number) || (is_span ? unit == kUnits.end() : !suffix.empty()))
     return bad_input(
-        "`at` must be a span before now, such as -500ms, -90s, -10m, -2h or -1d, or Unix time in seconds");
-  const Seconds ago =
-      is_span ? -number * Seconds(unit->second) : Seconds(now.time_since_epoch()) - Seconds(number);
+        "`at` must be a span before now, such as -500ms, -90s, -10m, -2h or -1d, a date with its zone, such "
+        "as 2027-01-08T20:30:00Z, or Unix time in seconds");
+  return is_span ? -number * Seconds(unit->second) : Seconds(now.time_since_epoch()) - Seconds(number);
+}
+
+Result<Time> past_time(std::string_view text, Time now) {
+  const Seconds ago = HELIO_TRY(time_since(text, now));
   if (ago < 0s || ago > now.time_since_epoch()) return bad_input("`at` must be a time between 1970 and now");
   return now - std::chrono::round<Duration>(ago);
 }

@@ -3,9 +3,9 @@
 
 #include "experiment/trace/import/flow_records.h"
 #include "experiment/trace/import/readers.h"
-#include "experiment/trace/import/timestamp.h"
 #include "formats/text/fields.h"
 #include "formats/text/json_line.h"
+#include "formats/text/timestamp.h"
 
 namespace heliostat {
 namespace {

@@ -5,8 +5,8 @@
 
 #include "experiment/trace/import/flow_records.h"
 #include "experiment/trace/import/readers.h"
-#include "experiment/trace/import/timestamp.h"
 #include "formats/text/csv_reader.h"
+#include "formats/text/timestamp.h"
 
 namespace heliostat {
 namespace nfdump {

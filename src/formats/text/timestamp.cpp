@@ -1,4 +1,4 @@
-#include "experiment/trace/import/timestamp.h"
+#include "formats/text/timestamp.h"
 
 #include <optional>
 #include <tuple>
