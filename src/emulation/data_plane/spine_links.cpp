@@ -77,14 +77,19 @@ void SpineLinks::announce_leaving(Time now) {
   links_.set_leaving(std::move(own));
 }
 
-// Like a drain, this yields to a pair that has no other path.
-void SpineLinks::avoid_leaving_parts() {
-  DrainSet avoided = outages_.drains;
+// Parts that are drained or leaving are used again while failures leave some pair no other path. Returns
+// whether outages() has changed.
+bool SpineLinks::choose_parts_to_avoid() {
+  const Outages failures = failures_of_fabric();
+  drains_ignored_ = drains_check_.ask(drain_use_.drains(), failures);
+  const DrainSet drained = drains_ignored_ ? DrainSet() : drain_use_.drains();
+  DrainSet avoided = drained;
   for (const SpineId spine : spines_.ids()) {
     if (!failures_.down(spine)) avoided.add(spines_[spine].leaving);
   }
-  if (avoided != outages_.drains && !cuts_pairs_off(avoided))
-    outages_ = failures_.with(site_.fabric, avoided);
+  if (leaving_check_.ask(avoided == drained ? DrainSet() : avoided, failures)) avoided = drained;
+  const Outages before = std::exchange(outages_, failures_.with(site_.fabric, avoided));
+  return outages_ != before;
 }
 
 bool SpineLinks::sweep(Time now) {
@@ -104,7 +109,8 @@ bool SpineLinks::sweep(Time now) {
   if (std::exchange(leaves_, false)) announce_leaving(now);
   if (stall == 0s) transit_.expire(now);
   const bool failures_changed = find_failures(now);
-  if (!std::exchange(recount_, false) && !failures_changed) return false;
+  if (!std::exchange(recount_, false) && !failures_changed)
+    return (drains_check_.pending() || leaving_check_.pending()) && choose_parts_to_avoid();
   silent_spines_.clear();
   std::ranges::copy_if(site_.switches(), std::back_inserter(silent_spines_),
                        [&](SpineId spine) { return failures_.down(spine); });
@@ -113,16 +119,12 @@ bool SpineLinks::sweep(Time now) {
     const TorId first = site_.layout.first_tor(host);
     if (failures_.down(first) && drain_use_.drains().has({.tor = first})) hosts_off_.push_back(host);
   }
-  // Drained parts are used again while failures leave some pair no other path.
-  const DrainSet& drains = drain_use_.drains();
-  drains_ignored_ = !drains.empty() && cuts_pairs_off(drains);
-  outages_ = drains_ignored_ ? failures_ : failures_.with(site_.fabric, drains);
-  avoid_leaving_parts();
+  choose_parts_to_avoid();
   return true;
 }
 
 // A spine that we do not hear, and another host does, has lost only its link to us.
-bool SpineLinks::cuts_pairs_off(const DrainSet& drains) const {
+Outages SpineLinks::failures_of_fabric() const {
   Outages failures = failures_;
   for (const SpineId silent : silent_spines_) {
     const auto knows_a_listener = [&](SpineId spine) {
@@ -132,8 +134,7 @@ bool SpineLinks::cuts_pairs_off(const DrainSet& drains) const {
     failures.spines[silent] = false;
     failures.links.add({silent, site_.layout.first_tor(host_), site_.layout.end_tor(host_)});
   }
-  const std::uint64_t cut_off = site_.pairs_cut_off_by(drains, failures);
-  return cut_off > 0 && cut_off > site_.topology.unreachable_pairs(failures);
+  return failures;
 }
 
 bool SpineLinks::find_failures(Time now) {

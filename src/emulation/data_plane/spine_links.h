@@ -1,5 +1,6 @@
 #pragma once
 
+#include "emulation/data_plane/cut_off_check.h"
 #include "emulation/data_plane/drain_use.h"
 #include "emulation/data_plane/uplink_ports.h"
 #include "emulation/links/clock_offset.h"
@@ -19,7 +20,7 @@ class SpineLinks final : public UplinkPorts {
   // Takes effect at the next sweep. Until the first call, the drains are those that the spines tell of.
   void follow(Time now, const HostOrders& orders);
   [[nodiscard]] std::uint64_t drains_in_use() const {
-    return drains_ignored_ ? kEveryDrain : drain_use_.in_use();
+    return drains_ignored_ || drains_check_.pending() ? kEveryDrain : drain_use_.in_use();
   }
   [[nodiscard]] const std::vector<HostId>& hosts_off() const { return hosts_off_; }  // As in OrderProgress.
   // Asks the other hosts to relay nothing more through this one, which is about to restart.
@@ -54,9 +55,9 @@ class SpineLinks final : public UplinkPorts {
   void set_drains(Time now, const DrainSet& drains);
   bool find_failures(Time now);
   bool find_broken_links();
-  [[nodiscard]] bool cuts_pairs_off(const DrainSet& drains) const;
+  [[nodiscard]] Outages failures_of_fabric() const;
   void announce_leaving(Time now);
-  void avoid_leaving_parts();
+  bool choose_parts_to_avoid();
 
   const Site& site_;
   HostId host_;
@@ -64,6 +65,8 @@ class SpineLinks final : public UplinkPorts {
   IdVector<SpineId, Spine> spines_;
   Outages failures_;
   Outages outages_;
+  CutOffCheck drains_check_{site_};
+  CutOffCheck leaving_check_{site_};
   DrainUse drain_use_;
   DrainUse transit_{site_};  // Through this host's ToRs, once it has said that it is leaving.
   bool leaves_ = false;      // It has yet to say so.
