@@ -75,7 +75,7 @@ class Build:
         command = self.run(["ninja", "-t", "commands", "-s", target]).strip()
         linker, *inputs = shlex.split(command.removeprefix(": && ").removesuffix(" && :"))
         inputs[inputs.index("-o") + 1] = str(mutated.with_name(target))
-        self.run([linker, str(mutated), *inputs])
+        self.run([linker, "-s", str(mutated), *inputs])
 
     def run(self, words: list[str]) -> str:
         done = subprocess.run(words, cwd=self.folder, capture_output=True, text=True)
@@ -91,7 +91,7 @@ class Build:
         compiler, *flags = shlex.split(self.compile_commands[unit])
         source = unit if mutant.unit else copy
         mutated, program = scratch / "mutated.o", scratch / "fault_sim"
-        flags = [f"-I{scratch}/src", *flags[: flags.index("-o")], "-w"]
+        flags = [f"-I{scratch}/src", *flags[: flags.index("-o")], "-w", "-g0"]
         self.run([compiler, *flags, "-o", str(mutated), "-c", str(source)])
         self.link("fault_sim", mutated)
         if mutant.live:
@@ -108,17 +108,20 @@ def failures(program: Path, first: int, seeds: int, jobs: int) -> list[tuple[int
 
 
 def catch(mutant: Mutant, program: Path, build: Build, seeds: int, jobs: int) -> str:
-    """Goes on past seeds that another check fails, as one bug can break several promises."""
+    """Goes on past seeds that another check fails, as one bug can break several promises.
+    Most bugs show within a few seeds, so a search takes more cores only as it grows long."""
     first = 1
     others: set[str] = set()
-    while found := failures(program, first, seeds + 1 - first, jobs):
+    while first <= seeds:
+        count = min(3 * first + 12, seeds + 1 - first)
+        found = failures(program, first, count, min(jobs, 1 + first // 8))
         for seed, check, text in found:
-            if failures(build.program, seed, 1, 1):
-                raise Escaped(f"seed {seed} fails without it too")
             if check == mutant.check:
+                if failures(build.program, seed, 1, 1):
+                    raise Escaped(f"seed {seed} fails without it too")
                 return f"seed {seed}: [{check}] {text}"
             others.add(check)
-        first = found[-1][0] + 1
+        first = found[-1][0] + 1 if found else first + count
     raise Escaped(f"[{mutant.check}] passed {seeds} seeds; other checks that failed: {sorted(others)}")
 
 
@@ -140,6 +143,15 @@ def catch_live(program: Path) -> str:
     return f"live: {dark} dark-link packets"
 
 
+def plant_and_catch(mutant: Mutant, build: Build, seeds: int, jobs: int) -> str:
+    with tempfile.TemporaryDirectory() as scratch:
+        program = build.mutate(mutant, Path(scratch))
+        verdict = catch(mutant, program, build, seeds, jobs)
+        if mutant.live:
+            verdict += "\n           " + catch_live(program.with_name("heliostat"))
+        return verdict
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("names", nargs="*", help="only the mutants whose name holds one of these")
@@ -154,17 +166,17 @@ def main() -> int:
         parser.error("no mutant has such a name")
     build = Build(args.build)
     caught = 0
-    with tempfile.TemporaryDirectory() as scratch, ThreadPoolExecutor(args.jobs) as pool:
-        programs = [pool.submit(build.mutate, each, Path(scratch, str(i))) for i, each in enumerate(mutants)]
-        for mutant, program in zip(mutants, programs):
-            try:
-                verdict = catch(mutant, program.result(), build, args.seeds, args.jobs)
-                if mutant.live:
-                    verdict += "\n           " + catch_live(program.result().with_name("heliostat"))
-                print(f"caught   {mutant.name}\n           {verdict}", flush=True)
-                caught += 1
-            except Escaped as reason:
-                print(f"ESCAPED  {mutant.name}\n           {reason}", flush=True)
+    # Live runs come last, when few searches compete with them.
+    for live in (False, True):
+        group = [each for each in mutants if each.live == live]
+        with ThreadPoolExecutor(args.jobs) as pool:
+            verdicts = [pool.submit(plant_and_catch, each, build, args.seeds, args.jobs) for each in group]
+            for mutant, verdict in zip(group, verdicts):
+                try:
+                    print(f"caught   {mutant.name}\n           {verdict.result()}", flush=True)
+                    caught += 1
+                except Escaped as reason:
+                    print(f"ESCAPED  {mutant.name}\n           {reason}", flush=True)
     print(f"{caught} of {len(mutants)} planted bugs were caught")
     return 0 if caught == len(mutants) else 1
 
