@@ -56,8 +56,20 @@ A near mix also won over a reading whose views agreed to the byte; that now stop
 | **The fullest has two records of one start, and no other views equal it** | 4 | 0.30% | 897 |
 
 The second refused two files of the tests that are read rightly, and sent back 5.5% of the first generator's. The four that are left are within the margin of 1.25%. In the one that was traced, a last record of 29 ms went to the wrong view.
-`test_a_brief_last_record_counts_once_without_exporters` is expected to fail.
 
-**What no import can tell.** Two unnamed exporters that cut a flow at the same instants and count a little differently may have their records mixed. The test allows those 2%, and the manual lists the case.
+**Sixth fix.** Every earlier fix kept a margin within which views could be mixed, and the test allowed 2% for it. With that allowance taken out, the test showed how common the wrong answers still were.
+Now there is no margin by default. Unnamed views that differ at all stop the import if a record of one begins within 2 s of where a record of another ends, or if they share their updates' times.
+`--fullest-view` gives the old estimate, for files that cannot be exported again.
+
+| Rule | First generator: wrong, of 60,000 | Asked for `%ra` | Exporters that cut at their own instants: wrong |
+|---|---|---|---|
+| Before | about 770, by up to 2% | 4.7% | 9 of 30,000 |
+| Stop if views differ at all | 7 of 1,500 or so | 12.6% | 0 of 3,000 |
+| Only if they could be mixed; also at two unlike copies of an increment | 36 | 12.9% | 1 of 120,000, doubled |
+| **Also at unlike copies of a total, and at three brief records of which one is the sum of the others** | 4, by 0.02% at most | 13.5% | 0 of 120,000 |
+
+The second row refused two files of the tests that have only one reading. It also missed most of the wrong answers, against my guess: two exporters that agree on a start are taken for one, and the larger of each pair of updates counted.
+The generator gives 30% of its recordings two unnamed exporters, so the share that is asked says little about real files. One of the last four is off by a byte. In the other three, two exporters update one start within
+milliseconds of each other with counts that one exporter could have sent. They were read, not traced. The manual lists that case among the records that look like others.
 
 **Test.** `tests/trace/known_traffic_test.cpp`.

@@ -93,6 +93,8 @@ class TraceImport final : public Command {
               "What to do with replies that always equal their requests",
               false,
               {repeats.begin(), repeats.end()}},
+             {"--fullest-view", &fullest_view_,
+              "Where unnamed exporters differ a little, count the one that seems to have seen most"},
              {"--utc", &utc_, "nfdump ran with TZ=UTC, so no hour comes twice"},
              {"--endless-bytes",
               &endless_bytes_,
@@ -135,6 +137,7 @@ class TraceImport final : public Command {
                           .hosts_per_tor = static_cast<std::size_t>(hosts_per_tor_),
                           .sampling_rate = sampling_rate_,
                           .utc = utc_,
+                          .fullest_view = fullest_view_,
                           .skip_malformed = skip_malformed_,
                           .matrix = matrix_,
                           .training = training_,
@@ -201,6 +204,7 @@ class TraceImport final : public Command {
   std::string repeats_;
   std::string replies_;
   bool utc_ = false;
+  bool fullest_view_ = false;
   std::optional<std::int64_t> endless_bytes_;
   std::string start_unit_;
   MatrixOptions matrix_;

@@ -101,13 +101,15 @@ def test_schedule_check_passes_a_sound_file_and_names_conflicts(heliostat, tmp_p
     assert "s.jsonl:3: spine 48: ToR 0 cannot send to 3, as line 2" in refusal
 
 
-@pytest.mark.xfail(strict=True, reason="bug 262")
-def test_a_brief_last_record_counts_once_without_exporters(heliostat, tmp_path):
+def test_a_brief_last_record_that_may_be_another_exporters_stops_the_import(heliostat, tmp_path):
     views = [[*((start, 1000) for start in range(4, 10_000, 1000)), (10_004, 29)],
              [(4, 5000), (5004, 5000), (10_004, 29)], [(8, 974), (983, 9055)]]
     records = [f"{1_700_000_000 + start / 1000:.3f},{ms / 1000},{ms * 1000}" for view in views for start, ms in view]
     (tmp_path / "f.csv").write_text(
         "ts,td,ibyt,pr,sa,sp,da,dp\n" + "".join(f"{record},6,10.0.0.1,5,10.0.1.1,443\n" for record in records))
     (tmp_path / "m.csv").write_text("prefix,tor\n10.0.0.0/24,0\n10.0.1.0/24,1\n")
-    rows = heliostat("trace", "import", "f.csv", "--format", "nfdump", "--map", "m.csv", "--out", "-").stdout
-    assert sum(int(row.split(",")[3]) for row in rows.splitlines()[1:]) == 10_029_000
+    command = ("trace", "import", "f.csv", "--format", "nfdump", "--map", "m.csv", "--out", "-")
+    refusal = heliostat(*command, status=2).stderr
+    assert "%ra" in refusal and "--fullest-view" in refusal
+    rows = heliostat(*command, "--fullest-view").stdout
+    assert sum(int(row.split(",")[3]) for row in rows.splitlines()[1:]) == pytest.approx(10_029_000, rel=0.02)

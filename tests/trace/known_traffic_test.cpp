@@ -44,9 +44,7 @@ class KnownTrafficTest : public ImportTest {
     if (seed % 2 == 0) answer("--counters", traffic);
     const Result<ImportReport> report = import_as_told(traffic);
     ASSERT_TRUE(report) << "seed " << seed << ": " << report.error().message;
-    EXPECT_LE(std::abs(report->kept.bytes.value - traffic.bytes()),
-              traffic.views_blend() ? traffic.bytes() / 50 : 0)
-        << "seed " << seed << " has " << traffic.bytes() << " bytes";
+    EXPECT_EQ(report->kept.bytes.value, traffic.bytes()) << "seed " << seed;
   }
 
   std::filesystem::path map_ = folder_.write("map.csv", "prefix,tor\n10.0.1.0/24,1\n10.0.2.0/24,2\n");
@@ -56,7 +54,7 @@ class KnownTrafficTest : public ImportTest {
 TEST_F(KnownTrafficTest, GivesTheTrueBytesOrNamesWhatSettlesThem) {
   constexpr int kSeeds = 1500;
   for (int seed = 1; seed <= kSeeds; ++seed) expect_true_bytes(seed);
-  EXPECT_LT(exported_again_, kSeeds / 20);
+  EXPECT_LT(exported_again_, kSeeds / 6);
 }
 
 TEST_F(KnownTrafficTest, TellsApartUnnamedExportersWhoseStartsAreRoundedToDifferentSeconds) {
@@ -85,6 +83,48 @@ TEST_F(KnownTrafficTest, StopsWhereInferredExportersDisagree) {
 TEST_F(KnownTrafficTest, StopsWhereARecordMayBelongToAnotherInferredExporter) {
   expect_true_bytes(79103);
   expect_true_bytes(15135, true);
+}
+
+TEST_F(KnownTrafficTest, TheFullestViewIsACloseEstimate) {
+  int estimates = 0;
+  for (int seed = 1; seed <= 500; ++seed) {
+    KnownTraffic traffic(seed);
+    if (!traffic.views_blend()) continue;
+    options_ = {.map = map_, .fullest_view = true};
+    const Result<ImportReport> report = import_as_told(traffic);
+    ASSERT_TRUE(report) << "seed " << seed;
+    EXPECT_LE(std::abs(report->kept.bytes.value - traffic.bytes()), traffic.bytes() / 50) << "seed " << seed;
+    estimates += traffic.named ? 0 : 1;
+  }
+  EXPECT_GT(estimates, 50);
+}
+
+TEST_F(KnownTrafficTest, UnnamedExportersThatCutAFlowAtTheirOwnInstantsCountOnceOrStop) {
+  constexpr int kSeeds = 1000;
+  int read = 0;
+  for (int seed = 1; seed <= kSeeds; ++seed) {
+    Random random(seed);
+    const std::int64_t length_ms = random.between(50, 12'000);
+    const std::int64_t first_ms = random.between(0, 999);
+    const std::int64_t grain_ms = random.chance(0.3) ? 1000 : 1;
+    std::string text = "ts,td,pr,sa,sp,da,dp,ibyt\n";
+    for (std::int64_t exporters = random.between(1, 3); exporters > 0; --exporters) {
+      const std::int64_t clock_ms = 4 * random.between(0, 2);
+      const std::int64_t period_ms = std::array{0, 1000, 5000}[random.below(3)];
+      for (std::int64_t at = 0, ms = 0; at < length_ms; at += ms) {
+        ms = std::min(length_ms - at, period_ms > 0 ? period_ms : random.between(200, 10'000));
+        const std::int64_t start = (first_ms + clock_ms + at) / grain_ms * grain_ms;
+        text += fmt::format("{}.{:03},{}.{:03},6,10.0.1.1,5,10.0.2.1,443,{}\n", 1'700'000'000 + start / 1000,
+                            start % 1000, ms / 1000, ms % 1000, ms * 1000);
+      }
+    }
+    options_ = {.map = map_};
+    if (const Result<ImportReport> report = try_import(ImportFormat::kNfdump, text)) {
+      EXPECT_EQ(report->kept.bytes.value, length_ms * 1000) << "seed " << seed << "\n" << text;
+      ++read;
+    }
+  }
+  EXPECT_GT(read, kSeeds * 4 / 5);
 }
 
 TEST_F(KnownTrafficTest, ACounterMayRestartInTheSecondOfItsLastUpdate) { expect_true_bytes(40580); }
@@ -123,6 +163,14 @@ TEST_F(KnownTrafficTest, UnnamedExportersMayCutABriefFlowWithinOneSecond) {
   options_.repeats = Repeats::kKeep;
   import_rows(ImportFormat::kNfdump, text);
   EXPECT_EQ(report_.kept.bytes, Bytes(1'578'000));
+}
+
+TEST_F(KnownTrafficTest, ABriefRecordMayBeTheNextTwoAsAnotherExporterSawThem) {
+  std::string text = "ts,td,pr,sa,sp,da,dp,ibyt\n";
+  for (int start = 1'700'000'000; const int ms : {1430, 1000, 430})
+    text += fmt::format("{},{},6,10.0.1.1,5,10.0.2.1,443,{}000\n", start++, ms / 1000.0, ms);
+  options_ = {.map = map_};
+  EXPECT_THAT(refusal(try_import(ImportFormat::kNfdump, text)), testing::HasSubstr("names no exporter"));
 }
 
 TEST_F(KnownTrafficTest, EqualSecondsOfAStreamAreNoCopies) {

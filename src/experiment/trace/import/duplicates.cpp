@@ -47,11 +47,14 @@ std::string_view question_about(RecordInDoubt::Kind kind) {
       return "another record has this one's addresses and time, but was taken at another interface or "
              "exporter. Give --repeats skip if both saw the same packets, or --repeats keep if the traffic "
              "was split between them";
+    case RecordInDoubt::Kind::kBlend:
+      return "several exporters seem to have counted this record's connection a little differently, and it "
+             "names none. Export the records with their exporters: nfdump prints them as %ra. Or give "
+             "--fullest-view for an estimate, which can be 2% too high";
     case RecordInDoubt::Kind::kTangle:
       return "this record disagrees with another of its connection, and names no exporter. Give --repeats "
-             "keep "
-             "if there is only one, or else export the records with their exporters: nfdump prints them as "
-             "%ra";
+             "keep if there is only one, or else export the records with their exporters: nfdump prints them "
+             "as %ra";
   }
   std::unreachable();
 }
@@ -217,6 +220,15 @@ bool ends_in_near_copies(std::span<const Sighting> view) {
   return near(0) && !near(1) && alike(last[0]->row.bytes, last[1]->row.bytes);
 }
 
+// Whether a view is three records, of which one may be the other two as another exporter saw them.
+bool is_a_whole_and_its_parts(const Account& view) {
+  return view.sightings.size() == 3 &&
+         view.sightings.back().row.start - view.sightings.front().row.start <= kClockSlack &&
+         std::ranges::any_of(view.sightings, [&](const Sighting& each) {
+           return each.row.bytes == view.bytes - each.row.bytes;
+         });
+}
+
 // Records that start within one second may have run side by side as well as in turn.
 bool shares_a_start(const Account& view) {
   auto counted =
@@ -234,7 +246,8 @@ const Sighting* misfit_among_unnamed(std::span<Sighting> by_observer, bool round
   const bool confirmed = views.size() > 1 && are_plainly_copies(views, false);
   const bool blurred =
       rounded && !confirmed &&
-      (shares_a_start(views.front()) || (views.size() == 1 && ends_in_near_copies(by_observer)));
+      (shares_a_start(views.front()) ||
+       (views.size() == 1 && (ends_in_near_copies(by_observer) || is_a_whole_and_its_parts(views.front()))));
   if (agree && !blurred) return nullptr;
   return &views.back().sightings.back();
 }
@@ -246,6 +259,22 @@ const Sighting* may_be_misplaced(std::span<Sighting> by_observer) {
     return each.row.bytes > Bytes(0) && each.row.bytes <= views.front().bytes - views.back().bytes;
   });
   return record == views.front().sightings.end() ? nullptr : &*record;
+}
+
+// A record that begins about where one of another view ends may as well belong to that view. That matters
+// unless all views count the same.
+const Sighting* may_be_mixed(std::span<Sighting> by_observer) {
+  const Accounts views = accounts_of(by_observer);
+  if (bytes_that_count(by_observer) == views.back().bytes) return nullptr;
+  const auto record = std::ranges::find_if(by_observer, [&](const Sighting& each) {
+    return std::ranges::any_of(views, [&](const Account& view) {
+      const auto before =
+          std::ranges::lower_bound(view.sightings, each.row.start - kClockSlack, {}, &Sighting::end);
+      return before != view.sightings.end() && before->observer != each.observer &&
+             before->end() <= each.row.start + kClockSlack;
+    });
+  });
+  return record == by_observer.end() ? nullptr : &*record;
 }
 
 }  // namespace
@@ -342,6 +371,8 @@ Result<bool> DuplicateFilter::settle_episode() {
     HELIO_TRY(stop_at({tangled ? RecordInDoubt::Kind::kTangle : RecordInDoubt::Kind::kRepeat, misfit->row}));
   }
   HELIO_TRY(join_parts(by_crossing));
+  if (const Sighting* mixed = unnamed && !intake_.options().fullest_view ? may_be_mixed(observed_) : nullptr)
+    HELIO_TRY(stop_at({RecordInDoubt::Kind::kBlend, mixed->row}));
   HELIO_TRY(keep_best_observers());
   return true;
 }

@@ -52,6 +52,7 @@ Result<> check_options(const ImportOptions& options) {
   for (const auto& [given, name] : {std::pair(options.counters.has_value(), "counters"),
                                     {options.falls.has_value(), "falls"},
                                     {options.repeats.has_value(), "repeats"},
+                                    {options.fullest_view, "fullest-view"},
                                     {options.replies.has_value(), "replies"}}) {
     if (given && !has_addresses)
       return bad_input("--{} does not apply: {} files hold no flow records", name, format);

@@ -85,6 +85,7 @@ struct ImportOptions {
   std::optional<Repeats> repeats;  // Of records that may be copies, or may be traffic of their own.
   std::optional<Repeats> replies;  // That always equal their requests.
   bool utc = false;                // Times with no zone are known not to be local ones.
+  bool fullest_view = false;       // Unnamed exporters may disagree a little.
   bool skip_malformed = false;
   // A record that lasts longer, or lies further from the recording, has a wrong time. A day unless given.
   std::optional<Duration> max_gap;

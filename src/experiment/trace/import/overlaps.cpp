@@ -205,6 +205,8 @@ class OverlapRemover {
       outcome_.counters_mattered = true;
     }
     if (twin ? is_twin(record, covered) : totals_ && !is_update && alike(stated, covered.stated)) {
+      // The larger of each two counts may come from either view.
+      if (!record.names_exporter() && !options_.fullest_view) doubt(kBlend, record);
       whole.stated = std::max(stated, covered.stated);
       whole.pieces = 1;
       return whole.stated - covered.stated;

@@ -51,6 +51,7 @@ struct RecordInDoubt {
     kFall,      // Its counter has wrapped or restarted.
     kRepeat,    // It may be a copy.
     kPart,      // It may be another view of the same packets, or of others that took another way.
+    kBlend,     // It is of one of several unnamed views, which differ a little and so may be mixed.
     kTangle     // If it is another exporter's, there is no telling which other records are.
   };
 
