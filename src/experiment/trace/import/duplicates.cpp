@@ -6,31 +6,14 @@
 #include <span>
 
 #include "experiment/trace/import/observers.h"
+#include "experiment/trace/import/unnamed_views.h"
 
 namespace heliostat {
 namespace {
 
 constexpr Duration kSampleSilence = 60s;  // A flow can live this long between two samples of it.
-constexpr std::int64_t kMostBlend = 80;   // Readings that differ by one part in this only mix like views.
 constexpr std::size_t kMostExportersOnPath = 64;
 constexpr std::size_t kMaxEpisodeSightings = std::size_t{1} << 20;
-
-// What one observer saw of an episode.
-struct Account {
-  std::span<const Sighting> sightings;
-  Bytes bytes;
-};
-
-using Accounts = boost::container::small_vector<Account, 4>;
-
-// Calls `take` with each observer's sightings, which must lie together.
-void for_each_observer(std::span<Sighting> all, auto&& take) {
-  for (auto first = all.begin(); first != all.end();) {
-    const auto end = std::ranges::upper_bound(first, all.end(), first->observer, {}, &Sighting::observer);
-    take(std::span(first, end));
-    first = end;
-  }
-}
 
 std::string_view question_about(RecordInDoubt::Kind kind) {
   switch (kind) {
@@ -57,96 +40,6 @@ std::string_view question_about(RecordInDoubt::Kind kind) {
              "as %ra";
   }
   std::unreachable();
-}
-
-// The fullest account first.
-Accounts accounts_of(std::span<Sighting> by_observer) {
-  Accounts accounts;
-  for_each_observer(by_observer, [&](std::span<const Sighting> sightings) {
-    Account& account = accounts.emplace_back(Account{.sightings = sightings});
-    for (const Sighting& sighting : sightings) account.bytes += sighting.row.bytes;
-  });
-  std::ranges::sort(accounts, [](const Account& a, const Account& b) {
-    return a.bytes != b.bytes ? a.bytes > b.bytes : InTimeOrder()(a.sightings[0].row, b.sightings[0].row);
-  });
-  return accounts;
-}
-
-// The times for which records of an episode have been kept.
-class CoveredTimes {
- public:
-  void add(std::span<const Sighting* const> kept) {
-    std::vector<Stretch> all = std::exchange(stretches_, {});
-    for (const Sighting* sighting : kept) all.push_back({sighting->row.start, sighting->end()});
-    std::ranges::sort(all, {}, &Stretch::from);
-    for (const Stretch& stretch : all) {
-      if (stretches_.empty() || stretch.from > stretches_.back().to + 2 * kClockSlack)
-        stretches_.push_back(stretch);
-      stretches_.back().to = std::max(stretches_.back().to, stretch.to);
-    }
-  }
-
-  // Pauses count as covered too.
-  [[nodiscard]] bool surround(Duration at) const {
-    return !stretches_.empty() && at >= stretches_.front().from - kClockSlack &&
-           at <= stretches_.back().to + kClockSlack;
-  }
-
-  [[nodiscard]] bool hold(Duration at) const {
-    const auto next = std::ranges::lower_bound(stretches_, at - kClockSlack, {}, &Stretch::to);
-    return next != stretches_.end() && at >= next->from - kClockSlack;
-  }
-
-  // Whether the record shares more with them than a difference of clocks explains.
-  [[nodiscard]] bool overlap(const Sighting& record) const {
-    const Duration start = record.row.start;
-    for (auto each = std::ranges::lower_bound(stretches_, start, {}, &Stretch::to);
-         each != stretches_.end() && each->from <= record.end(); ++each) {
-      const Duration shared = std::min(each->to, record.end()) - std::max(each->from, start);
-      if (shared > kClockSlack || 2 * shared >= each->to - each->from) return true;
-    }
-    return false;
-  }
-
- private:
-  struct Stretch {
-    Duration from{};
-    Duration to{};
-  };
-
-  std::vector<Stretch> stretches_;  // In order, with pauses between them.
-};
-
-// Calls `take(sighting, counts)` for each, until that fails.
-Result<> judge_sightings(std::span<Sighting> by_observer, auto&& take) {
-  CoveredTimes covered;
-  boost::container::small_vector<const Sighting*, 8> kept;
-  for (const Account& account : accounts_of(by_observer)) {
-    covered.add({kept.data(), kept.size()});
-    kept.clear();
-    // An exporter on the same path may bridge a pause with one record. One on another path fills it.
-    const bool on_other_path = std::ranges::all_of(account.sightings, [&](const Sighting& sighting) {
-      return sighting.names_exporter() && !covered.overlap(sighting);
-    });
-    for (const Sighting& sighting : account.sightings) {
-      const Duration middle = sighting.row.start + sighting.row.duration / 2;
-      const bool fills_pauses = on_other_path && sighting.row.duration > 0s;  // Samples always leave some.
-      const bool counts =
-          sighting.row.bytes > Bytes(0) && !(fills_pauses ? covered.hold(middle) : covered.surround(middle));
-      HELIO_TRY(take(sighting, counts));
-      if (counts) kept.push_back(&sighting);
-    }
-  }
-  return {};
-}
-
-Bytes bytes_that_count(std::span<Sighting> by_observer) {
-  Bytes sum;
-  std::ignore = judge_sightings(by_observer, [&](const Sighting& sighting, bool counts) -> Result<> {
-    if (counts) sum = std::min(sum + sighting.row.bytes, kMaxTraceBytes);
-    return {};
-  });
-  return sum;
 }
 
 // Whether one exporter has records of different crossings for the same time, by more than rounding explains.
@@ -178,20 +71,6 @@ void toggle_crossings(std::span<Sighting> records) {
   }
 }
 
-// Packets that enter or leave by one interface may have been sprayed evenly over the others.
-bool are_forked(const Account& one, const Account& other) {
-  const Crossing a = one.sightings.front().crossing;
-  const Crossing b = other.sightings.front().crossing;
-  return (a.in == b.in) != (a.out == b.out);
-}
-
-// Views that count exactly the same bytes saw the same packets, unless they fork.
-bool are_plainly_copies(const Accounts& accounts, bool by_crossing) {
-  return accounts.front().bytes == accounts.back().bytes &&
-         !(by_crossing &&
-           std::ranges::any_of(accounts, std::bind_front(are_forked, std::cref(accounts.front()))));
-}
-
 // The line cards of one switch export under domains of their own, but number its interfaces alike.
 bool line_cards_fork(std::span<const Account> accounts) {
   accounts = accounts.first(std::min(accounts.size(), kMostExportersOnPath));
@@ -201,80 +80,6 @@ bool line_cards_fork(std::span<const Account> accounts) {
              return other.sightings.front().chassis == own.chassis && are_forked(one, other);
            });
   });
-}
-
-bool nearly_equal(Bytes a, Bytes b) { return std::max(a, b) - std::min(a, b) <= a / kMostBlend; }
-
-bool is_rounded(const Sighting& record) { return record.row.start % 1s == 0s; }
-
-// Whether a view ends in two records that may be one, seen by exporters that rounded it to different seconds.
-// If a third is as near to them, they are a stream.
-bool ends_in_near_copies(std::span<const Sighting> view) {
-  boost::container::small_vector<const Sighting*, 3> last;  // The latest first.
-  for (const Sighting& each : view | std::views::reverse) {
-    if (each.row.bytes > Bytes(0) && last.size() < 3) last.push_back(&each);
-  }
-  const auto near = [&](std::size_t i) {
-    return i + 1 < last.size() && end_together(last[i]->end() - last[i + 1]->end() - 1s, 0s);
-  };
-  return near(0) && !near(1) && alike(last[0]->row.bytes, last[1]->row.bytes);
-}
-
-// Whether a view is three records, of which one may be the other two as another exporter saw them.
-bool is_a_whole_and_its_parts(const Account& view) {
-  return view.sightings.size() == 3 &&
-         view.sightings.back().row.start - view.sightings.front().row.start <= kClockSlack &&
-         std::ranges::any_of(view.sightings, [&](const Sighting& each) {
-           return each.row.bytes == view.bytes - each.row.bytes;
-         });
-}
-
-// Records that start within one second may have run side by side as well as in turn.
-bool shares_a_start(const Account& view) {
-  auto counted =
-      view.sightings | std::views::filter([](const Sighting& each) { return each.row.bytes > Bytes(0); });
-  return std::ranges::adjacent_find(counted, {}, [](const Sighting& each) { return each.row.start; }) !=
-         counted.end();
-}
-
-// Exporters that go unnamed are only inferred. If that was done rightly, each one's view is the whole flow.
-// Gives a record that shows otherwise.
-const Sighting* misfit_among_unnamed(std::span<Sighting> by_observer, bool rounded) {
-  const Accounts views = accounts_of(by_observer);
-  const bool agree = bytes_that_count(by_observer) == views.front().bytes &&
-                     nearly_equal(views.front().bytes, views.back().bytes);
-  const bool confirmed = views.size() > 1 && are_plainly_copies(views, false);
-  const bool blurred =
-      rounded && !confirmed &&
-      (shares_a_start(views.front()) ||
-       (views.size() == 1 && (ends_in_near_copies(by_observer) || is_a_whole_and_its_parts(views.front()))));
-  if (agree && !blurred) return nullptr;
-  return &views.back().sightings.back();
-}
-
-// A view that exceeds another by as much as one of its own records may have been given that record wrongly.
-const Sighting* may_be_misplaced(std::span<Sighting> by_observer) {
-  const Accounts views = accounts_of(by_observer);
-  const auto record = std::ranges::find_if(views.front().sightings, [&](const Sighting& each) {
-    return each.row.bytes > Bytes(0) && each.row.bytes <= views.front().bytes - views.back().bytes;
-  });
-  return record == views.front().sightings.end() ? nullptr : &*record;
-}
-
-// A record that begins about where one of another view ends may as well belong to that view. That matters
-// unless all views count the same.
-const Sighting* may_be_mixed(std::span<Sighting> by_observer) {
-  const Accounts views = accounts_of(by_observer);
-  if (bytes_that_count(by_observer) == views.back().bytes) return nullptr;
-  const auto record = std::ranges::find_if(by_observer, [&](const Sighting& each) {
-    return std::ranges::any_of(views, [&](const Account& view) {
-      const auto before =
-          std::ranges::lower_bound(view.sightings, each.row.start - kClockSlack, {}, &Sighting::end);
-      return before != view.sightings.end() && before->observer != each.observer &&
-             before->end() <= each.row.start + kClockSlack;
-    });
-  });
-  return record == by_observer.end() ? nullptr : &*record;
 }
 
 }  // namespace
