@@ -19,8 +19,11 @@ MAINTENANCE_CHECKS = set(
 )
 # And these only with `--with reservations`, in test_history_links.py.
 RESERVATION_CHECKS = set(
-    "reservations_kept reserved_circuits_stay reservations_only_granted reservations_end dry_runs_drain_nothing".split()
+    "reservations_kept reserved_circuits_stay reservations_whole reservations_only_granted reservations_end "
+    "dry_runs_drain_nothing dry_runs_name_the_dark".split()
 )
+# And these only with `--with overload`, in test_history_overload.py.
+OVERLOAD_CHECKS = {"overload_shown", "overload_passes", "overload_keeps_leader"}
 
 
 def tool(*words):
@@ -47,11 +50,12 @@ def violations(verdicts):
     return {name: verdict["violations"][:3] for name, verdict in verdicts.items() if verdict["violations"]}
 
 
-def judge_forged(recorded, folder, forge):
+def catches(recorded, folder, forge, *checks):
+    """Whether each of those checks fails on the forged history."""
     forgery = Forgery(recorded)
     forge(forgery)
     (folder / "forged.jsonl").write_text("".join(json.dumps(event) + "\n" for event in forgery.events))
-    return judge(folder / "forged.jsonl")
+    return set(violations(judge(folder / "forged.jsonl", "--only", *checks))) == set(checks)
 
 
 class Forgery:

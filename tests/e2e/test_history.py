@@ -2,14 +2,14 @@
 
 import pytest
 from history_support import (
-    EXTRA_CHECKS, MAINTENANCE_CHECKS, RESERVATION_CHECKS, judge, judge_forged, record, update, violations
+    EXTRA_CHECKS, MAINTENANCE_CHECKS, OVERLOAD_CHECKS, RESERVATION_CHECKS, catches, judge, record, update, violations
 )
 
 EPISODES = (
     "leader_mid_rollout majority paused_leader lost_disks_behind_cut_off_leader "
     "spine host restart_all_replicas replace_replica full_disk majority_returns power_cut"
 ).split()
-ELSEWHERE = EXTRA_CHECKS | MAINTENANCE_CHECKS | RESERVATION_CHECKS
+ELSEWHERE = EXTRA_CHECKS | MAINTENANCE_CHECKS | OVERLOAD_CHECKS | RESERVATION_CHECKS
 CIRCUIT_BYTES = 'delivered_bytes_total{path="circuit"}'
 
 
@@ -126,6 +126,9 @@ FORGERIES = [
     ("a switch set back", "switch_epochs_rise", lambda f: update(f.spines("lit")[-1:], applied_epoch=1)),
     ("a log set back", "committed_epochs_rise", lambda f: update(f.known_shows()[-1:], epoch=1)),
     ("a forked log", "one_wiring_an_epoch", lambda f: update(f.known_shows(), epoch=1)),
+    ("a port in two circuits", "wirings_possible", lambda f: update(f.spines("committed"), committed=[[0, 2], [1, 2]])),
+    ("half a duplex link", "wirings_possible", lambda f: update(f.of("setup"), duplex=True)),
+    ("lost pauses", "pauses_kept", lambda f: update(f.replies("status"), planning_paused=False)),
     ("two leaders", "one_leader_a_term", lambda f: update(f.replies("status"), term=1)),
     ("old tokens", "woken_leaders_yield", lambda f: count_up(f.replies("status"), "term", step=-1)),
     ("a forgotten member", "membership_kept", lambda f: f.replies("status")[-1]["replicas"].pop()),
@@ -164,7 +167,7 @@ FORGERIES = [
 
 @pytest.mark.parametrize("check, forge", [pytest.param(*entry, id=fault) for fault, *entry in FORGERIES])
 def test_a_forged_history_is_caught(recorded, tmp_path, check, forge):
-    assert judge_forged(recorded, tmp_path, forge)[check]["violations"]
+    assert catches(recorded, tmp_path, forge, check)
 
 
 def test_every_check_has_a_forgery(recorded):

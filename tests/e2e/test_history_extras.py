@@ -4,7 +4,7 @@ import os
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from history_support import EXTRA_CHECKS, judge, judge_forged, record, update, violations
+from history_support import EXTRA_CHECKS, catches, judge, record, update, violations
 
 # No episode begins in the last 8 s of a round, and only a replay makes a round run to its end.
 RECORDINGS = {
@@ -93,7 +93,7 @@ FORGERIES = [
 
 @pytest.mark.parametrize("check, name, forge", [pytest.param(*entry, id=fault) for fault, *entry in FORGERIES])
 def test_a_forged_history_is_caught(recorded, tmp_path, check, name, forge):
-    assert judge_forged(recorded[name], tmp_path, forge)[check]["violations"]
+    assert catches(recorded[name], tmp_path, forge, check)
 
 
 def test_every_extra_check_has_a_forgery():

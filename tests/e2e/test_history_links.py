@@ -4,7 +4,7 @@ import random
 import sys
 
 import pytest
-from history_support import ROOT, judge, judge_forged, record, update, violations
+from history_support import ROOT, catches, judge, record, update, violations
 from live_support import kept_promises
 
 sys.path.insert(0, str(ROOT))
@@ -41,12 +41,26 @@ def keep_everything(forgery):
     update(forgery.replies("status"), drains=[{"spine": 6, "tor": None, "done": False, "safe": False}])
 
 
+def short_change(forgery):
+    update(forgery.of("reservations"), pairs=[{"src": 0, "dst": 1, "gbps": 150, "spines": [6]}])
+
+
+def foresee_nothing(forgery):
+    """The wiring never changes, and every dry run wants a port of it."""
+    keep_everything(forgery)
+    update(forgery.known_shows(), epoch=1)
+    update(forgery.spines("committed"), committed=[[0, 1]], lit=[[0, 1]])
+    update(forgery.of("dry run"), reply={"would_end": "done", "dark": []})
+
+
 @pytest.mark.parametrize("forge, checks", [
+    (short_change, {"reservations_whole"}),
+    (foresee_nothing, {"dry_runs_name_the_dark"}),
     (lose_reservations, {"reservations_kept", "reserved_circuits_stay"}),
     (keep_everything, {"reservations_only_granted", "reservations_end", "dry_runs_drain_nothing"}),
 ])
 def test_a_forged_history_of_reservations_is_caught(recorded, tmp_path, forge, checks):
-    assert checks <= set(violations(judge_forged(recorded, tmp_path, forge)))
+    assert catches(recorded, tmp_path, forge, *checks)
 
 
 def test_ports_that_flap_or_lose_packets_break_no_promise(heliostat, tmp_path):

@@ -1,7 +1,7 @@
 """Records drains, settings, credentials, a rollback and a restore under faults. Shows that each check can fail."""
 
 import pytest
-from history_support import MAINTENANCE_CHECKS, judge, judge_forged, record, update, violations
+from history_support import MAINTENANCE_CHECKS, catches, judge, record, update, violations
 
 
 @pytest.fixture(scope="module")
@@ -115,7 +115,7 @@ FORGERIES = [
 
 @pytest.mark.parametrize("check, forge", [pytest.param(*entry, id=fault) for fault, *entry in FORGERIES])
 def test_a_forged_history_is_caught(recorded, tmp_path, check, forge):
-    assert judge_forged(recorded, tmp_path, forge)[check]["violations"]
+    assert catches(recorded, tmp_path, forge, check)
 
 
 def test_every_maintenance_check_has_a_forgery():

@@ -7,6 +7,7 @@ import os
 import sys
 from pathlib import Path
 
+from .checker.check import CHECKS
 from .checker.verdicts import judge, render
 from .recorder.extras import EXTRAS
 from .recorder.nemesis import EPISODES
@@ -33,6 +34,7 @@ def parse_arguments():
     check = commands.add_parser("check", help="judge a history; exit 1 if it breaks a promise")
     check.add_argument("files", nargs="+", type=Path, help="history.jsonl, and any files of further events")
     check.add_argument("--untimed", action="store_true", help="leave out the checks that have a deadline")
+    check.add_argument("--only", nargs="+", metavar="CHECK", choices=[each.__name__ for each, _, _ in CHECKS])
     check.add_argument("--json", action="store_true")
     options = parser.parse_args()
     if options.command == "record":
@@ -46,7 +48,7 @@ def parse_arguments():
 def main():
     options = parse_arguments()
     if options.command == "check":
-        verdicts = judge(options.files, timed=not options.untimed)
+        verdicts = judge(options.files, timed=not options.untimed, only=options.only)
         print(json.dumps(verdicts) if options.json else render(verdicts))
         return int(any(verdict["violations"] for verdict in verdicts.values()))
     options.out.mkdir(parents=True)

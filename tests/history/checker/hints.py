@@ -164,7 +164,8 @@ def guesses_spare_traffic(history):
 
         for stage, new, displaced in evictions(replay):
             at_us, at = stage["at_us"], replay["start"] + stage["at_us"] / 1e6
-            if not any(start < at_us < end for start, end in lies[new]) or may_be_real(new, at_us):
+            real = may_be_real(new, at_us) or (history.setup.get("duplex") and may_be_real(new[::-1], at_us))
+            if real or not any(start < at_us < end for start, end in lies[new]):
                 continue
             if all(node.startswith("controller") for node in history.disturbed(at - SPREAD_S, at)):
                 busy = [old for old in displaced if surely_needs(old, stage)]

@@ -121,6 +121,17 @@ def settings_kept(history):
         yield expect(explained(register, status, policy), status, f"the policy is {policy}")
 
 
+@check(2)
+def pauses_kept(history):
+    """Planning is paused as the last pause or resume asked, or one in flight. A dry run does not pause it."""
+    requests = with_verb(history, "schedule pause", "schedule resume")
+    writes = [Write("pause" in request["verb"], *effect(history, attempts, SURE)) for request, attempts in requests]
+    register = register_of(history, [Write(False, -math.inf, -math.inf), *writes])
+    for status in served(history):
+        paused = status["reply"]["planning_paused"]
+        yield expect(explained(register, status, paused), status, f"planning is {'paused' if paused else 'on'}")
+
+
 def credential_registers(history):
     """By name. The value is whether the credential is accepted."""
     writes = defaultdict(lambda: [Write(False, -math.inf, -math.inf)])

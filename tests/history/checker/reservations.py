@@ -38,14 +38,23 @@ def reservations_kept(history):
 
 @check("Jobs")
 def reserved_circuits_stay(history):
-    """For so long each of its pairs has enough circuits committed, unless a switch, a host or a drain interferes."""
-    for asked, until in [] if with_verb(history, "drain") else sure_spans(history):
+    """For so long each pair has enough circuits committed, also through drains, unless a switch or host is hit."""
+    for asked, until in sure_spans(history):
         hit = history.disturbed(asked["start"] - RECONNECT_S, until)
         for show in history.within("show", asked["end"], until):
             if (show["reply"] or {}).get("epoch") and not any(node.startswith(("switch", "tor")) for node in hit):
                 circuits = [pair for spine in show["reply"]["spines"] for pair in spine["committed"]]
                 short = [pair for pair in asked["pairs"] if circuits.count(pair[:2]) < math.ceil(pair[2] / LINK_GBPS)]
                 yield expect(not short, show, f"{asked['job']} lacks circuits for {short}")
+
+
+@check("Jobs")
+def reservations_whole(history):
+    """Each pair of a job that stands has whole circuits for its rate, which no other job shares."""
+    for read in (read for read in history["reservations"] if read["pairs"]):
+        ports = [(spine, pair["src"]) for pair in read["pairs"] for spine in pair["spines"]]
+        enough = all(len(pair["spines"]) * LINK_GBPS >= pair["gbps"] for pair in read["pairs"])
+        yield expect(enough and len(set(ports)) == len(ports), read, f"they have {read['pairs']}")
 
 
 @check("Jobs")
@@ -75,3 +84,28 @@ def dry_runs_drain_nothing(history):
     for status in history.answered("status") if history["dry run"] else []:
         strays = [drain for drain in status["reply"]["drains"] or [] if [drain["spine"], drain["tor"]] not in asked]
         yield expect(not strays, status, f"nobody asked for {strays}")
+
+
+def wiring_at_rest(history, event):
+    """The circuits, if the reads on either side of an event show one epoch, wholly lit, and nothing was hit."""
+    shows = [show for show in history.answered("show") if show["reply"]["epoch"]]
+    sides = [show for show in shows if show["end"] < event["start"]][-1:]
+    sides += [show for show in shows if event["end"] < show["start"]][:1]
+    if len(sides) < 2 or sides[0]["reply"]["epoch"] != sides[1]["reply"]["epoch"]:
+        return None
+    spines = [spine for show in sides for spine in show["reply"]["spines"]]
+    calm = any(start + RECONNECT_S < sides[0]["start"] and sides[1]["end"] < end for start, end in history.calm())
+    if calm and all(spine["lit"] == spine["committed"] for spine in spines):
+        return {(spine["spine"], *pair) for spine in spines for pair in spine["lit"]}
+    return None
+
+
+@check("Jobs", timed=True)
+def dry_runs_name_the_dark(history):
+    """A dry run lists every lit circuit that is in its way, and no circuit that is not lit."""
+    for run in history.answered("dry run"):
+        if run["reply"].get("would_end") == "done" and (lit := wiring_at_rest(history, run)):
+            dark = {(each["spine"], each["src"], each["dst"]) for each in run["reply"]["dark"]}
+            in_way = {(spine, src, dst) for spine, src, dst in lit if spine == run["spine"]
+                      and (not run["connect"] or (src == run["connect"][0]) != (dst == run["connect"][1]))}
+            yield expect(in_way <= dark <= lit, run, f"it omits {in_way - dark}, and makes up {dark - lit}")

@@ -234,6 +234,18 @@ def one_wiring_an_epoch(history):
             yield expect(circuits == spine["committed"], show, f"spine {number} differs from {witness['where']}")
 
 
+@check(2)
+def wirings_possible(history):
+    """No epoch has a port in two circuits, or half of a duplex link."""
+    for show, spines in readings(history, "committed"):
+        for number, spine in spines.items():
+            peers = dict(spine["committed"])
+            sound = len(set(peers.values())) == len(spine["committed"])
+            if history.setup.get("duplex"):
+                sound = sound and all(peers.get(dst) == src for src, dst in peers.items())
+            yield expect(sound, show, f"spine {number} has {spine['committed']}")
+
+
 def token(status):
     return status["reply"].get("generation") or 0, status["reply"]["term"] or 0
 

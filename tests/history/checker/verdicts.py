@@ -1,18 +1,20 @@
 """Runs every check on a history."""
 
 # Importing them registers their checks.
-from . import drivers, forced, hints, maintenance, majority, reservations, resources, schedules, traffic  # noqa: F401
+from . import (  # noqa: F401
+    drivers, forced, hints, maintenance, majority, overload, reservations, resources, schedules, traffic
+)
 from .check import CHECKS
 from .history import History
 
 SHOWN = 5
 
 
-def judge(paths, timed):
+def judge(paths, timed, only=None):
     history = History(paths)
     verdicts = {}
     for function, promise, has_deadline in sorted(CHECKS, key=lambda entry: str(entry[1])):
-        if timed or not has_deadline:
+        if (timed or not has_deadline) and (not only or function.__name__ in only):
             cases = list(function(history))
             verdicts[function.__name__] = {
                 "promise": promise,

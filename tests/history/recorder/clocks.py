@@ -6,8 +6,8 @@ import time
 from pathlib import Path
 
 # The 64-bit fields of a clock's file, as wrong_clock.c has them.
-ORIGIN_NS, DRIFT_PPM, UPTIME_NS, DATE_NS, WAS_READ = range(5)
-FILE_BYTES = 40
+ORIGIN_NS, DRIFT_PPM, UPTIME_NS, DATE_NS, WAS_READ, PLANNER_WAIT_US = range(6)
+FILE_BYTES = 48
 LONGEST_UPTIME_S = 400 * 86400
 
 
@@ -44,6 +44,10 @@ class Clocks:
         clock = self._clocks[name]
         clock[DATE_NS] = round(error_s * 10**9)
         self._log.add("clock", start, node=name, drift_ppm=clock[DRIFT_PPM], date_error_s=error_s)
+
+    def slow_planners(self, wait_s):
+        for clock in self._clocks.values():
+            clock[PLANNER_WAIT_US] = round(wait_s * 10**6)
 
     def require_use(self):
         if unread := [name for name, clock in self._clocks.items() if not clock[WAS_READ]]:

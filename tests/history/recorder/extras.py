@@ -19,15 +19,21 @@ EXTRAS = {
     "clocks": ("date_steps", "leases_run_out"),
     "gateways": ("gateway",),
     "links": ("slow_leader", "lossy_leader", "cut_leader", "flapping_leader", "distant_replicas"),
+    "overload": ("overload", "overloaded_leader_hit"),
     "spares": ("spare_takes_over",),
     "maintenance": ("drain_under_fault", "rollback", "restore"),
 }
 DATE_ERRORS_S = (0.05, 2, 90, 3000)
-RESTORE_LIMIT_S = 20
+REACTION_LIMIT_S = 20
+PLANNER_WAIT_S = 0.04
 
 
 def halted(status):
     return "halted" in status["refusal"]
+
+
+def overloaded(status):
+    return "overloaded" in status["trouble_kinds"]
 
 
 class ExtraNemesis(Nemesis):
@@ -73,6 +79,28 @@ class ExtraNemesis(Nemesis):
         self._processes.links.spoil([leader], peers, **harm)
         self._hold(WRITERS)
         self._processes.links.mend()
+
+    def overload(self):
+        with self._overloading():
+            self._hold(WRITERS)
+
+    def overloaded_leader_hit(self):
+        """Its successor is as slow."""
+        with self._overloading():
+            self._break(self._leader(), self._rng.choice(WAYS), leader=True)
+            self._hold(WRITERS)
+
+    @contextlib.contextmanager
+    def _overloading(self):
+        """Every replica plans more slowly than the traffic changes. Enters once status says so."""
+        with self._planning(paused=False):
+            start = time.time()
+            self._processes.clocks.slow_planners(PLANNER_WAIT_S)
+            self._clients.await_status(overloaded, REACTION_LIMIT_S)
+            yield
+            self._processes.clocks.slow_planners(0)
+            self._log.add("overload", start)
+            self._clients.await_status(lambda status: status["overloaded"] is False, REACTION_LIMIT_S)
 
     def spare_takes_over(self):
         """A voter dies, and a spare replaces it. Two others then lose power, and may return with old disks."""
@@ -124,7 +152,7 @@ class ExtraNemesis(Nemesis):
         self._break(name, "kill")
         wait_until(lambda: self._devices.lit[number(name)] is None)
         self._mend([name])
-        wait_until(lambda: all(pair in (self._devices.lit[number(name)] or []) for pair in before), RESTORE_LIMIT_S)
+        wait_until(lambda: all(pair in (self._devices.lit[number(name)] or []) for pair in before), REACTION_LIMIT_S)
 
     def switch_agent_restart(self):
         """Kills an agent, and sometimes its successor too, while the first one's leases still run."""
@@ -191,7 +219,7 @@ class ExtraNemesis(Nemesis):
 
     def rollback(self):
         """Goes back to before a schedule that another leader took."""
-        with self._planning_paused(), self._clients.holding_wiring(undrained=True) as rewire:
+        with self._planning(paused=True), self._clients.holding_wiring(undrained=True) as rewire:
             before = self._clients.wiring()
             rewire()
             self._go_back(before, "schedule", "rollback")
@@ -199,7 +227,7 @@ class ExtraNemesis(Nemesis):
     def restore(self):
         """Goes back to a backup, after which every writer has had more turns."""
         backup = self._cluster.folder.parent / "backup"
-        with self._planning_paused():
+        with self._planning(paused=True):
             with self._clients.holding_wiring(undrained=False):
                 before = self._clients.wiring()
                 wait_until(lambda: self._cluster.run("backup", backup)["code"] == 0)
@@ -210,12 +238,13 @@ class ExtraNemesis(Nemesis):
                 self._go_back(before, "restore", backup, "--undo-later")
 
     @contextlib.contextmanager
-    def _planning_paused(self):
-        paused = self._clients.await_status(in_step)["planning_paused"]
-        self._clients.insist("schedule", "pause")
+    def _planning(self, paused):
+        verbs = {True: "pause", False: "resume"}
+        was_paused = self._clients.await_status(in_step)["planning_paused"]
+        self._clients.insist("schedule", verbs[paused])
         yield
-        if not paused:
-            self._clients.insist("schedule", "resume")
+        if was_paused != paused:
+            self._clients.insist("schedule", verbs[was_paused])
 
     def _go_back(self, before, *words):
         """The leader is hit before the command, and every replica is killed after it."""

@@ -18,7 +18,9 @@ class Links:
         self.collectors = cluster.named("collector")
         pairs = [(one, other) for one in self.replicas for other in self.peers() if other != one]
         command = [sys.executable, Path(__file__).with_name("relay.py")]
-        self._relay = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+        self._relay = subprocess.Popen(
+            command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, start_new_session=True
+        )
         self._tell([[one, other, cluster.nodes[other]["host"], cluster.nodes[other]["port"]] for one, other in pairs])
         ports = dict(zip(pairs, json.loads(self._relay.stdout.readline())))
         for replica in self.replicas:

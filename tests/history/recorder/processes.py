@@ -80,7 +80,10 @@ class Processes:
     def start(self, name):
         # setpriv ends the process with this one, even if it is paused and this one is killed.
         command = ["setpriv", "--pdeathsig", "KILL", *self._command(name)]
-        self._running[name] = subprocess.Popen(command, stdout=self._output, stderr=self._output)
+        # Linux shares cores between sessions first. In ours, all the nodes would weigh as much as one busy program.
+        self._running[name] = subprocess.Popen(
+            command, stdout=self._output, stderr=self._output, start_new_session=True
+        )
 
     def pid(self, name):
         return self._running[name].pid

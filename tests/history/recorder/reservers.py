@@ -33,12 +33,13 @@ class Reserver:
     def read(self):
         start, answer = time.time(), self._cluster.run("reservation", "list")
         if answer["code"] == 0:
-            jobs = answer["reply"]["reservations"]
-            self._log.add("reservations", start, standing=[job["job"] for job in jobs if not job["ended"]])
+            pairs = {job["job"]: job["pairs"] for job in answer["reply"]["reservations"] if not job["ended"]}
+            self._log.add("reservations", start, standing=list(pairs), pairs=[*itertools.chain(*pairs.values())])
 
     def try_dry_run(self, rng):
         """If the schedule took effect, `schedules_kept` would see its circuit, which joins two blocks."""
         spine = rng.choice(self._cluster.spines["demand_aware"])
         text = f'{{"version": 1}}\n{json.dumps({"at_us": 0, "spine": spine, "connect": [[0, BLOCK]]})}\n'
         words = rng.choice([("schedule", "apply", "/dev/stdin"), ("drain", "--spine", spine)])
-        self._log.add("dry run", time.time(), **self._cluster.run(*words, "--dry-run", "--force", text=text))
+        start, answer = time.time(), self._cluster.run(*words, "--dry-run", "--force", text=text)
+        self._log.add("dry run", start, spine=spine, connect=[0, BLOCK] if "apply" in words else None, **answer)

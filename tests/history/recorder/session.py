@@ -85,7 +85,9 @@ def record_local(options):
     equipment = {"habits": devices.habits, "slowest_move_s": SLOWEST_MOVE_S} if devices else {}
     with contextlib.ExitStack() as stack:
         log = stack.enter_context(contextlib.closing(open_log(cluster, options, **equipment)))
-        clocks = Clocks(log, out / "clocks", equipment_rng, options.drift_percent) if "clocks" in extras else None
+        drift_percent = options.drift_percent * ("clocks" in extras)
+        preloaded = "clocks" in extras or "overload" in extras
+        clocks = Clocks(log, out / "clocks", equipment_rng, drift_percent) if preloaded else None
         clients = Clients(cluster, log, options.seed)
         clients.overlapping = "cancels" in extras
         if "maintenance" in extras:

@@ -4,7 +4,9 @@
 #include <fcntl.h>
 #include <stdint.h>
 #include <stdlib.h>
+#include <string.h>
 #include <sys/mman.h>
+#include <sys/prctl.h>
 #include <sys/time.h>
 #include <time.h>
 #include <unistd.h>
@@ -17,6 +19,7 @@ static volatile struct {
   int64_t uptime_ns;  // Added to CLOCK_BOOTTIME.
   int64_t date_ns;    // Added to CLOCK_REALTIME. It may change at any time.
   int64_t was_read;
+  int64_t planner_wait_us;  // How long each reading takes on the planner's thread. It may change at any time.
 }* wrong;
 
 static int (*true_gettime)(clockid_t, struct timespec*);
@@ -31,9 +34,17 @@ __attribute__((constructor)) static void attach(void) {
   close(file);
 }
 
+// The planner reads the clock before and after each plan, so this is as if its core were slow.
+static void hold_up_planner(void) {
+  const int64_t wait_us = wrong->planner_wait_us;
+  char thread[16];
+  if (wait_us > 0 && prctl(PR_GET_NAME, thread) == 0 && strcmp(thread, "planner") == 0) usleep(wait_us);
+}
+
 // CLOCK_MONOTONIC stays true, because libraries hand its readings to the kernel as deadlines.
 int clock_gettime(clockid_t clock, struct timespec* time) {
   attach();
+  if (clock == CLOCK_BOOTTIME) hold_up_planner();
   if (true_gettime(clock, time) != 0) return -1;
   int64_t ns = time->tv_sec * kSecond + time->tv_nsec;
   if (clock == CLOCK_BOOTTIME) {

@@ -1,0 +1,18 @@
+# 781. The tests of histories failed on a busy machine
+
+**Found by** a model that repeated them at load averages of 100 to 170.
+
+**How it showed.** `bytes_balance` failed, since hosts had not run for 1.2 to 5.5 s. They waited for a processor about 90% of the time, and the term changed every two seconds.
+
+**Cause.** The recorder ran all its nodes in one session. Linux shares cores between sessions first, so twenty nodes and all the clients weighed as much as one compiler. The product's own supervisor gives each node a session for that reason.
+
+**Wrong guesses.** That the overload episode caused the elections; they went on without it. That `nice -15` would help; it only counts within a session, and 33 terms ended in 75 s.
+
+**Fix.** Each node, and the relay, has its own session. The same recording then lost 5 terms at a load of 124, against 33 at 154, and no probe was late.
+
+The checker had two errors of its own. Each of its new excuses has records that must still fail, in `test_history_faults.py`.
+
+| It failed a replay because | Why that was wrong | It now needs |
+|---|---|---|
+| The ToRs accepted less than the trace, though no host was hit | A feeder refuses bytes once its host has been silent for a lease | A host that did not run for a second, and the kernel's word that it waited so long for a processor |
+| Pairs had no path | A `storm` can hit five of the six static and rotor spines, which promise 3 does not cover | Two nodes out of each kind of path at one time |

@@ -1,0 +1,36 @@
+"""Records a cluster whose leader cannot plan as fast as demand changes. Shows that each check of that can fail."""
+
+import pytest
+from history_support import OVERLOAD_CHECKS, catches, judge, record, update, violations
+
+
+@pytest.fixture(scope="module")
+def recorded(binary, tmp_path_factory):
+    out = tmp_path_factory.mktemp("overload") / "out"
+    return record(binary, out, "--with", "overload", "--episodes", "overload", "--round-seconds", 14)
+
+
+def test_overload_shows_in_status_and_breaks_no_promise(recorded):
+    assert violations(judge(recorded, "--untimed")) == {}
+
+
+def never_tell(forgery):
+    update(forgery.replies("status"), term=1, trouble_kinds=[])
+    update(forgery.of("overload"), start=0, end=forgery.events[-1]["end"])
+
+
+def always_tell(forgery):
+    update(forgery.replies("status"), healthy=False, trouble_kinds=["overloaded"])
+
+
+def keep_electing(forgery):
+    for term, status in enumerate(forgery.replies("status"), 1):
+        status["term"] = term
+
+
+FORGERIES = {"overload_shown": never_tell, "overload_passes": always_tell, "overload_keeps_leader": keep_electing}
+
+
+@pytest.mark.parametrize("check", sorted(OVERLOAD_CHECKS))
+def test_a_forged_history_is_caught(recorded, tmp_path, check):
+    assert catches(recorded, tmp_path, FORGERIES[check], check)

@@ -1,0 +1,46 @@
+"""A leader that cannot plan as fast as demand changes says so, and goes on leading."""
+
+import itertools
+
+from .check import check, expect
+
+# Status counts a second of overload before it says so, and up to a second more before it takes that back.
+NOTICE_S = 5
+
+
+def led(history, start, end):
+    return [status for status in history.within("status", start, end) if (status["reply"] or {}).get("term")]
+
+
+def troubled(status):
+    return "overloaded" in status["reply"]["trouble_kinds"] and not status["reply"]["healthy"]
+
+
+@check("Load")
+def overload_shown(history):
+    """Status names an overload as a trouble before one leader has had 5 s of it."""
+    for overload, replay in itertools.product(history["overload"], history["replay"]):
+        end = min(overload["end"], replay["start"] + replay["seconds"])
+        statuses = led(history, max(overload["start"], replay["start"]), end)
+        terms = [list(same) for _, same in itertools.groupby(statuses, lambda status: status["reply"]["term"])]
+        shown = any(map(troubled, statuses))
+        if shown or any(term[-1]["start"] - term[0]["end"] > NOTICE_S for term in terms):
+            yield expect(shown, overload, f"none of {len(statuses)} statuses names it")
+
+
+@check("Load", timed=True)
+def overload_passes(history):
+    """It stops doing so within 5 s of its end."""
+    for overload in history["overload"]:
+        statuses = led(history, overload["end"], overload["end"] + NOTICE_S)
+        yield expect(not all(map(troubled, statuses)), overload, "the trouble has stayed")
+
+
+@check("Load", timed=True)
+def overload_keeps_leader(history):
+    """Overload alone causes no election or hand-over."""
+    for overload in history["overload"]:
+        span = overload["start"], overload["end"]
+        if not history.disturbed(*span).intersection(history.voters_at(overload["start"])):
+            terms = {status["reply"]["term"] for status in led(history, *span)}
+            yield expect(len(terms) == 1, overload, f"it had terms {sorted(terms)}")
