@@ -30,7 +30,7 @@ def parse_arguments() -> argparse.Namespace:
         parser.add_argument("--" + name.replace("_", "-"), type=int, default=usual,
                             help=f"{text}, from {least} to {most} ({usual})")
     parser.add_argument("--cabled", action="store_true", help="make circuits duplex, and have each cross two devices")
-    parser.add_argument("--no-faults", action="store_true", help="only measure, and kill nothing")
+    parser.add_argument("--no-faults", action="store_true", help="only measure circuits and relays")
     options = parser.parse_args()
     for name, (_, least, most, _) in limits.items():
         if not least <= getattr(options, name) <= most:
@@ -140,8 +140,7 @@ class Lab:
         if faults:
             self.survive_faults()
         self.traffic.stop()
-        if faults:
-            self.measure_relays()
+        self.measure_relays()
         missing = self.count_losses_at_receivers() if faults else 0
 
         moves = self.stopwatch.retargets_ms(start, end)

@@ -6,4 +6,5 @@
 
 **Fix.** It only sends the signal, and waits when that device is next given power.
 
-**Test.** None fails without the fix, as the effect is only on time. `test_a_run_has_a_process_for_each_device_and_faults_reach_them` covers a kill, and a return straight after one.
+**Test.** `test_a_device_that_is_slow_to_end_holds_up_no_other_fault`. The effect seemed to be only on time, and so beyond a test. But a tracer can keep a parent from learning that its child has ended, for as long as it likes.
+`test_a_run_has_a_process_for_each_device_and_faults_reach_them` covers a kill, and a return straight after one.

@@ -6,4 +6,4 @@
 
 **Fix.** The hops take different spines.
 
-**Test.** `scripts/lab --cabled`. CI still runs it without faults, as they take 40 s.
+**Test.** `scripts/lab --cabled --no-faults`, which CI runs. It now measures relays too.

@@ -12,6 +12,11 @@ Result<> RecordingOption::load(std::string& trace, std::string& fabric) {
 
 void RecordingOption::start(Experiment& experiment) const {
   if (!recording_) return;
+  // The recorded drains say which of its racks were absent. A fabric file may still list those that have
+  // come.
+  const std::size_t recorded = recording_->fabric.tors;
+  std::erase_if(experiment.fabric.absent, [&](TorRange range) { return range.last.value < recorded; });
+  for (TorRange& range : experiment.fabric.absent) range.first = std::max(range.first, TorId(recorded));
   const FabricState& whole = recording_->state;
   const FabricState& kept = experiment.from.emplace(carry_over(whole, recording_->fabric, experiment.fabric));
   if (kept != whole) {

@@ -1,15 +1,18 @@
 """Spines of several devices, each of which is a gNMI target of its own."""
 
 import csv
+import ctypes
 import io
+import os
 import signal
 import subprocess
 from collections import defaultdict
+from contextlib import ExitStack
 
 import grpc
 import pytest
 from gnmi_support import AGENT, SPINE, Device, path, protoc, restart_agent, stop_agent
-from live_support import kept_promises, wait_until, write_inputs
+from live_support import alive, kept_promises, wait_until, write_inputs
 from operator_support import Rig
 
 
@@ -97,6 +100,26 @@ def test_a_run_has_a_process_for_each_device_and_faults_reach_them(heliostat, tm
     log = (tmp_path / "r" / "nodes.log").read_text()
     assert log.count("device: serving 8 by 8 ports") == 8 + 2
     assert log.count("its gNMI server has restarted") == 1
+
+
+def test_a_device_that_is_slow_to_end_holds_up_no_other_fault(binary, tmp_path):
+    """A parent learns that a traced child has ended only once the tracer has waited for it."""
+    def pid_of(device):
+        seed = ["pgrep", "--parent", str(run.pid), "--full", f"device .* --seed {SPINE + device} "]
+        return int(wait_until(lambda: subprocess.run(seed, capture_output=True).stdout))
+
+    write_cabled_inputs(tmp_path, 60)
+    (tmp_path / "faults.toml").write_text("".join(
+        f'[[fault]]\nat_ms = 100\naction = "kill"\ntarget = "device:{device}"\n' for device in [0, 1]))
+    command = [binary, "run", "--gnmi", "--trace", "t.csv", "--fabric", "f.toml", "--faults", "faults.toml", "--out=r"]
+    with subprocess.Popen(command, cwd=tmp_path) as run, ExitStack() as at_end:
+        at_end.callback(run.kill)
+        first, second = pid_of(0), pid_of(1)
+        ptrace_seize = 0x4206
+        if ctypes.CDLL(None).ptrace(ptrace_seize, first, None, None) != 0:
+            pytest.skip("ptrace is not allowed")
+        at_end.callback(os.waitpid, first, os.WNOHANG)
+        wait_until(lambda: not alive(second))
 
 
 def test_a_device_outlives_a_restart_of_its_server_during_a_slow_set(binary, tmp_path):

@@ -189,6 +189,23 @@ def test_another_fabric_starts_with_what_it_can_hold(heliostat, recording, tmp_p
     assert "starts with 16 circuits" in noted and summary(tmp_path / "r")["broken_promises"] == []
 
 
+def test_racks_that_were_brought_in_are_present_whatever_the_fabric_file_still_says(heliostat, recording, tmp_path):
+    (recording / "settings.toml").write_text("absent_tors = [[12, 15]]\n" + SMALL_FABRIC)
+    (recording / "trace.csv").write_text(ring(150, 0.1))
+    for engine in ["fast", "full"]:
+        heliostat("rehearse", "--from", "rec", "--engine", engine, "--out", "r")
+        assert direct_share(tmp_path / "r") == 1
+
+
+def test_results_name_only_the_first_few_drains(heliostat, recording, tmp_path):
+    (recording / "trace.csv").write_text(ring(1, 0.1))
+    (recording / "state.toml").write_text(
+        "version = 1\n" + "".join(f"[[drain]]\nspine = 0\ntor = {tor}\n" for tor in range(16)))
+    heliostat("rehearse", "--from", "rec", "--out", "r")
+    (warning,) = summary(tmp_path / "r")["warnings"]
+    assert warning.startswith("drained at the start") and warning.endswith(" and 8 more")
+
+
 def test_capacity_is_not_limited_by_a_dark_start(heliostat, recording, tmp_path):
     (recording / "settings.toml").write_text("buffer_mib = 16\n" + SMALL_FABRIC)
     (recording / "trace.csv").write_text(ring(200, 0.1))

@@ -165,9 +165,9 @@ std::vector<std::string> warnings(const Experiment& experiment, const Observatio
   std::ranges::copy(ending.warnings, std::back_inserter(all));
   if (const std::optional<std::string> held = observed.delays.warning()) all.push_back(*held);
   if (!ending.drained.empty())
-    all.push_back(fmt::format("drained at the start: {}", fmt::join(ending.drained, ", ")));
+    all.push_back(fmt::format("drained at the start: {}", name_some(ending.drained)));
   if (!ending.drained_later.empty())
-    all.push_back(fmt::format("drained during the run: {}", fmt::join(ending.drained_later, ", ")));
+    all.push_back(fmt::format("drained during the run: {}", name_some(ending.drained_later)));
   std::ranges::copy(findings.cautions, std::back_inserter(all));
   if (const EpochRanges& epochs = observed.stages.from_switches(); !epochs.empty()) {
     all.push_back(fmt::format("{} has {} from the switches alone", kScheduleFile, epochs.describe()));
