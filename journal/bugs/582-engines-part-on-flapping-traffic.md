@@ -1,6 +1,18 @@
 # 582. The two engines part on flapping or overloaded traffic
 
-Open. On `flap` at a load of 1.2 and 160 ToRs, the direct share is 0.757 in the full engine and 0.793 in the fast one, where they should agree within 0.005.
-The planner gets nearly the same rows from both, and moves ten times as many circuits in one. The cause has not been traced. [The fast engine](../fast-engine.md) lists two more cases.
+The fast engine differed from the full one by 0.04 in direct share, and up to eightfold in flows' p99. Each case was played at 6 to 24 start times, 11.3 ms apart.
+Where the two engines' ranges did not overlap, a trace of one ToR's slices, or of the leader's messages, showed the cause. There were four errors, and one case of chance.
 
-`test_the_engines_agree_on_a_shape` has this one as an expected failure. Its case at a load of 1.6 missed a path's share by a point for a while, and was replaced by a looser one. A model that reviewed that found it passing again, so it is back.
+| Case | Cause | Full | Fast, before | After |
+|---|---|---|---|---|
+| Seed 4042: flows' p99, ms | Spread traffic that is relayed over circuits went evenly to all receivers. The link model had made room for it only on its own routes, so some receivers had none left for their flows. It now follows those routes, and such a ToR is stepped | 694 | 599 | 691 |
+| Seed 3542: the same | The same | 64 to 497, by the start | 550 to 558 | 173 to 448 |
+| Seed 4028: the same | At a drain or its end, a real host restates its flows to the link model, whose own picture of them has run ahead. The fast one did not | 682 | 641 | 674 |
+| Seed 4081: direct share | The leader trades an echo with every switch, each 20 ms once its own long turns make answers late. With 248 switches that is 15% of its time | 0.654 | 0.683 | 0.654 |
+| A stream of 190 Gb/s beside flows that the servers hold back, in both engines | The link model left flows' circuits out of what their servers bring, and gave them turns at the uplinks that they could not use. The sender did not pass those on to the stream | A quarter or more dropped | The same | None |
+| `flap` at 1.2, 160 ToRs: direct share | Chance. Its period is a multiple of the forecaster's, and rows come within 0.1 ms of a pass. If they straddle it, a learner trusts one guess, which keeps fillers away for two seconds | 0.757 at 2 of 24 starts, and else 0.792 to 0.799 | 0.792 to 0.800 | |
+
+The test of that last case asserted one start, and now asserts the median of five.
+
+Wrong guesses: the wasted turns were taken for the cause of seed 3542, since they left a backlog three times as large in one engine. Curing that changed no flow's time.
+Seed 4081 was put down to the order of the leader's messages. They now leave as a real process sends them, the followers' first, which moved it by 0.001. Echoes each 60 ms, or 20 after a long turn, gave 0.663; the hurry had to last its real 500 ms.

@@ -5,6 +5,7 @@ import json
 import os
 import random
 import re
+import statistics
 import subprocess
 import sys
 from pathlib import Path
@@ -13,7 +14,7 @@ import pytest
 
 SEARCH = Path(__file__).resolve().parents[2] / "bench/search"
 sys.path.append(str(SEARCH))
-from engines import MEASURES, margins_between  # noqa: E402
+from engines import MEASURES, SHIFT_US, delay_rows, margins_between  # noqa: E402
 
 HEADER = "start_us,src,dst,bytes,duration_us\n"
 DAY_US = 86_400_000_000
@@ -54,7 +55,6 @@ def assert_every_byte_is_accounted_for(summary):
     ("incast", 1, ""),
     ("flap", 1.6, ""),
     ("flap", 1.4, "data_plane.relay_over_circuits = false"),
-    pytest.param("flap", 1.2, "", marks=pytest.mark.xfail(reason="bug 582", strict=True, raises=AssertionError)),
     ("alltoall", 1, "servers_gbps = 1200"),
     ("shift", 1, 'planner.policy = "helios"'),
     ("drift", 1, "demand_aware.overlapping_moves = false"),
@@ -81,6 +81,46 @@ def test_the_engines_relay_as_much_of_a_flapping_overload(heliostat, rehearse):
     by_full, by_fast = (run["bytes"]["delivered_by_path"]["circuit_relayed"] / full["bytes"]["delivered"]
                         for run in (full, fast))
     assert by_full > 0.03 and by_fast == pytest.approx(by_full, abs=0.01)
+
+
+def test_the_engines_agree_on_the_usual_outcome_of_flapping_traffic(heliostat, rehearse, tmp_path):
+    """Bug 582. At about one start in twelve, a learner trusts a guess, and the planner lights other circuits."""
+    heliostat("trace", "generate", "flap", "--tors", 160, "--seconds", 0.3, "--load", 1.2, "--out", "t.csv")
+    shares = []
+    for _ in range(5):
+        delay_rows(tmp_path / "t.csv", SHIFT_US)
+        shares.append([rehearse(engine, tors=160)["score"]["direct_share"] for engine in ("full", "fast")])
+    full, fast = map(statistics.median, zip(*shares))
+    assert fast == pytest.approx(full, abs=0.005), shares
+
+
+def wiring(tmp_path, circuits_by_spine):
+    steps = [{"at_us": 0, "spine": spine, "connect": circuits} for spine, circuits in enumerate(circuits_by_spine)]
+    (tmp_path / "s.jsonl").write_text("".join(f"{json.dumps(line)}\n" for line in [{"version": 1}, *steps]))
+    return ["--schedule", "s.jsonl"]
+
+
+POD = "link_gbps = 100\nstatic.spines = 0\nrotor.spines = 0\ndemand_aware.spines = 3\npacket.gbps = 200\n"
+
+
+@pytest.mark.parametrize("engine", ["full", "fast"])
+def test_a_stream_gets_the_uplinks_that_flows_cannot_fill(rehearse, tmp_path, engine):
+    """Bug 582. The servers leave 210 Gb/s for the flows, which their circuits carry. The stream needs 190."""
+    rows = [(20_000, 0, 4, 2_375_000_000, 100_000)] + [(20_000, 0, dst, 8 * 10**8, "") for dst in (1, 2, 3)]
+    summary = rehearse(engine, rows, fabric=POD + "servers_gbps = 400",
+                       options=wiring(tmp_path, [[[0, dst]] for dst in (1, 2, 3)]))
+    assert sum(summary["bytes"]["dropped"].values()) == 0
+    assert summary["flows"]["max_ms"] == pytest.approx(8 * 800 / 70, rel=0.02)
+
+
+@pytest.mark.parametrize("seed", [pytest.param(4028, id="a drain under flows"),
+                                  pytest.param(4042, id="spread traffic that is relayed over circuits")])
+def test_the_engines_agree_on_the_slowest_flows_of_an_overload(binary, seed):
+    """Bug 582."""
+    command = [sys.executable, SEARCH / "engines.py", "--binary", binary,
+               *f"--first {seed} --seeds 1 --shifts 4".split()]
+    printed = subprocess.run(command, capture_output=True, text=True).stdout
+    assert "flows' p99, ms: 0 of 1 missed" in printed, printed
 
 
 def test_the_engines_agree_on_most_random_mixes(binary):

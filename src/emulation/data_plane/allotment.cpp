@@ -136,6 +136,23 @@ void allot(std::span<Allotment> queues, const UplinkBudget& budget) {
           [&](const Allotment& /*queue*/) { return budget.packet; });
 }
 
+void allot_again_for_streams(std::span<Allotment> queues, const UplinkBudget& budget) {
+  const auto is_short = [](const Allotment& queue) {
+    return queue.streams > Bytes() && on_all_paths(queue.sent) < queue.streams;
+  };
+  if (std::ranges::none_of(queues, is_short)) return;
+  boost::container::small_vector<Bytes, 32> unserved_flows;
+  for (Allotment& queue : queues) {
+    const Bytes sent = on_all_paths(queue.sent);
+    const Bytes wanted = std::max(sent, queue.streams);
+    unserved_flows.push_back(queue.unserved - (wanted - sent));
+    queue.sent = {{queue.sent[Path::kCircuit]}};
+    queue.unserved = wanted - queue.sent[Path::kCircuit];
+  }
+  allot(queues, budget);
+  for (std::size_t index = 0; index < queues.size(); ++index) queues[index].unserved += unserved_flows[index];
+}
+
 Bytes fair_level(std::span<Bytes> amounts, Bytes pool, Bytes common, std::int64_t copies) {
   std::ranges::sort(amounts);
   std::int64_t sharing = std::ssize(amounts) + copies;

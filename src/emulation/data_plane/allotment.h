@@ -70,6 +70,9 @@ struct Allotment {
 // three are shared max-min fairly, once each pair has had what the link model assures it.
 void allot(std::span<Allotment> queues, const UplinkBudget& budget);
 
+// Call it when flows have given back some of what they were allotted. Streams that were left short get it.
+void allot_again_for_streams(std::span<Allotment> queues, const UplinkBudget& budget);
+
 // The highest level at which the amounts, each cut to it, fit into `pool`. Reorders them. Besides them
 // there are so many `copies` of a `common` amount.
 Bytes fair_level(std::span<Bytes> amounts, Bytes pool, Bytes common = {}, std::int64_t copies = 0);

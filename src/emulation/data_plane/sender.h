@@ -187,7 +187,7 @@ class alignas(64) Sender {
   [[nodiscard]] UplinkBudget budget(Duration span) const;
   void plan(const Slice& slice);
   [[nodiscard]] std::int64_t room_for_first_hops(const Slice& slice) const;
-  void limit_to_servers(const Slice& slice);
+  bool limit_to_servers(const Slice& slice);
   void bridge_dark_time(Duration span);
   Duration until_flows_end(const Slice& slice);
   [[nodiscard]] Time end_for(const SendQueue& queue, const Slice& slice) const {

@@ -136,11 +136,10 @@ void Sender::plan(const Slice& slice) {
   UplinkBudget links = budget(slice.span);
   if (!context_.rates->routes.empty()) links.lent_thousandths = room_for_first_hops(slice);
   allot(context_.allotments, links);
+  if (flows_ > 0 && limit_to_servers(slice)) allot_again_for_streams(context_.allotments, links);
   for (std::size_t index = 0; beyond_servers_ && index < queues_.size(); ++index)
     context_.allotments[index].unserved += waiting(queues_[index]) - context_.allotments[index].streams;
-  if (flows_ == 0) return;
-  limit_to_servers(slice);
-  bridge_dark_time(slice.span);
+  if (flows_ > 0) bridge_dark_time(slice.span);
 }
 
 // In thousandths of what the link model has placed. It knows only roughly when a pair's flows or backlog
@@ -163,8 +162,9 @@ std::int64_t Sender::room_for_first_hops(const Slice& slice) const {
   return room + (room / 100) >= placed ? 1000 : room * 1000 / placed;
 }
 
-// Flows get what the links from the servers have left after the traffic that cannot wait.
-void Sender::limit_to_servers(const Slice& slice) {
+// Flows get what the links from the servers have left after the traffic that cannot wait. Returns
+// whether that is less than their paths would take.
+bool Sender::limit_to_servers(const Slice& slice) {
   Bytes room = context_.site.fabric.servers * slice.span;
   Bytes pulled;
   const auto pull = [](const Allotment& each) {
@@ -176,12 +176,13 @@ void Sender::limit_to_servers(const Slice& slice) {
     room -= std::max(slice.part_of(queues_[index].incoming), std::min(sent, allotment.streams));
     pulled += pull(allotment);
   }
-  if (pulled <= room) return;
+  if (pulled <= room) return false;
   std::vector<Bytes> pulls(queues_.size());
   std::ranges::transform(context_.allotments, pulls.begin(), pull);
   const Bytes level = fair_level(pulls, std::max(room, Bytes()));
   for (Allotment& allotment : context_.allotments)
     take_dearest(allotment.sent, std::max(pull(allotment) - level, Bytes()));
+  return true;
 }
 
 // Flows that the rotors could carry in the mean still take the static spines while the rotors are dark, if

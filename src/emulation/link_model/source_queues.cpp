@@ -249,7 +249,7 @@ void SourceQueues::drop_empty_queues() {
   queues_.resize(kept);
 }
 
-// Flows get what the servers' links have left.
+// Flows get what the servers' links have left, and their circuits take that first.
 bool SourceQueues::offer_flows() {
   if (std::ranges::none_of(demands_, &PairRates::elastic)) return false;
   float room = in_mbps(fabric_.servers);
@@ -257,10 +257,15 @@ bool SourceQueues::offer_flows() {
     demands_[index].wanted = queues_[index].offered;
     room -= queues_[index].arriving;
   }
-  const auto of_flows = [](const PairRates& demand) { return demand.elastic ? demand.wanted : 0; };
+  const auto on_circuits = [&](const PairRates& demand) {
+    return queues_[&demand - demands_.data()].on_circuits;
+  };
+  const auto of_flows = [&](const PairRates& demand) {
+    return demand.elastic ? demand.wanted + on_circuits(demand) : 0;
+  };
   const float level = water_level(demands_, of_flows, std::max(room, 0.0F));
   for (PairRates& demand : demands_) {
-    if (demand.elastic) demand.wanted = std::min(demand.wanted, level);
+    if (demand.elastic) demand.wanted = std::min(demand.wanted, std::max(level - on_circuits(demand), 0.0F));
   }
   return true;
 }

@@ -99,6 +99,7 @@ Result<> Cluster::plan(Window& window) {
 
 void Cluster::solve_links(Window& window) {
   for (const HostId id : hosts_.ids()) {
+    if (const auto from = std::exchange(window.hosts[id].restated_from, {})) links_.silence(id, *from);
     if (!window.hosts[id].loads.empty()) links_.add(id, std::exchange(window.hosts[id].loads, {}));
   }
   for (const Orders& orders : window.orders) {

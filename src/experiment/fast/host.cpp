@@ -24,11 +24,20 @@ Result<> Host::meter(Window& window) {
 
 void Host::follow(Window& window) {
   Window::OfHost& own = window.hosts[id_];
-  for (const Orders& orders : window.orders) agent_.follow(orders);
+  bool restates = false;
+  for (const Orders& orders : window.orders) {
+    agent_.follow(orders);
+    restates |= std::exchange(drains_, orders.drains) != orders.drains;
+  }
+  // So does a real host. The link model then gives up its own picture of the flows for the senders'.
+  if (restates) {
+    loads_.restate(Outages().with(site_.fabric, drains_));
+    loads_.restate_flows(senders_.waiting_flows());
+  }
   if (own.circuits.size() > 1) std::ranges::stable_sort(own.circuits, {}, &CircuitChange::at);
   needs_.follow(own.needs, own.circuits, own.record.events);
   own.needs.clear();
-  if (own.circuits.empty() && own.traffic.empty()) return;
+  if (own.circuits.empty() && own.traffic.empty() && !restates) return;
   batch_.clear();
   for (const TrafficChange& change : own.traffic) {
     const Duration at = change.at - kTraceStart;
@@ -48,7 +57,9 @@ void Host::follow(Window& window) {
     agent_.follow(change);
   });
   // A real host keeps back the last read, of which it may have more to hear.
-  own.loads = loads_.report(window.end, window.end + site_.fabric.data_plane.counter_period(), false).changes;
+  LoadReport report = loads_.report(window.end, window.end + site_.fabric.data_plane.counter_period(), false);
+  own.loads = std::move(report.changes);
+  if (restates) own.restated_from = report.from;
 }
 
 void Host::send(Window& window) {

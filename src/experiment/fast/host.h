@@ -51,6 +51,7 @@ class Host {
   Agent agent_;
   NeedTimes needs_;
   LoadReporter loads_;
+  DrainSet drains_;                                 // As `loads_` has them.
   ArrivalBatch batch_{.trace_start = kTraceStart};  // Scratch.
 };
 

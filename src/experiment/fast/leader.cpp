@@ -1,6 +1,7 @@
 #include "experiment/fast/leader.h"
 
 #include "base/check.h"
+#include "base/sorting.h"
 #include "control/consensus/log.h"
 #include "control/controller/state/stored_form.h"
 
@@ -15,6 +16,11 @@ constexpr Time kElectedAt = kTraceStart - 1055ms;
 constexpr Duration kUntilSwitchesServe = 1031ms;
 constexpr std::int64_t kIdleFlights = 32;
 constexpr Duration kTimeToSetState = 10min;
+// As in Succession.
+constexpr Duration kLinksTriedEvery = 60ms;
+constexpr Duration kLateLinksTriedEvery = 20ms;
+constexpr Duration kLinkIsLateAfter = 3ms;
+constexpr Duration kHurryLasts = 500ms;
 
 Duration idle_turn_phase(const RehearsalSettings& costs) { return costs.message + costs.hop; }
 
@@ -117,7 +123,7 @@ Result<> Leader::run_until(Time end) {
 
 // In the order of a real controller's turn.
 Result<> Leader::tick(Time now) {
-  free_at_ = now;
+  const Time idle_since = std::exchange(free_at_, now);
   take_messages(now);
   for (const std::uint64_t committed = disk_.advance(now); applied_ < committed; ++applied_) {
     apply(now, std::move(proposals_.front()));
@@ -132,6 +138,8 @@ Result<> Leader::tick(Time now) {
   orders_.advance(now, drains_.advance(now));
   HELIO_TRY(requests_.advance(now));
   send_proposals(now);
+  send_to_switches();
+  try_links(now, idle_since);
   look_due_ = requests_.next_due();
   if (requests_.any_open() || orders_.any_in_use())
     look_due_ = std::min(look_due_, next_multiple(now, site_.fabric.control.report_period));
@@ -208,8 +216,22 @@ Time Leader::watch_switches(Time now) {
     out_.messages.clear();
   }
   const Time due = links_.advance(now, out_);
-  send_commands({});
+  queue_commands({});
   return due;
+}
+
+// A real leader trades an echo with each follower and switch in every round, and hurries when its own long
+// turns make the answers late. What fell into idle time has cost nothing.
+void Leader::try_links(Time now, Time idle_since) {
+  if (now < links_tried_next_) return;
+  const Time due = now - ((now - links_tried_next_) % kLinksTriedEvery);
+  const Time began = std::max(due, idle_since);
+  const Fabric& fabric = site_.fabric;
+  const Duration each_way =
+      costs_.message * static_cast<std::int64_t>(fabric.demand_aware.spines + fabric.consensus.replicas - 1);
+  if (free_at_ + each_way > now + kLinkIsLateAfter) hurries_until_ = now + kHurryLasts;
+  links_tried_next_ = began + (now < hurries_until_ ? kLateLinksTriedEvery : kLinksTriedEvery);
+  free_at_ += std::max<Duration>(began + 2 * each_way - now, 0s);
 }
 
 void Leader::propose(const Entry& entry) { proposals_.push_back({entry}); }
@@ -238,10 +260,8 @@ void Leader::send_proposals(Time now) {
     if (staged == nullptr) continue;
     proposal.reports = std::exchange(heard_, {});
     links_.proposed(now, staged->stage, out_);
-    for (const auto& [to, message] : out_.messages) {
-      proposal.prepares.emplace_back(SpineId(to.index), send());
-      switches_.prepare(proposal.prepares.back().second, std::get<SwitchPrepare>(message).circuits);
-    }
+    for (auto& [to, message] : out_.messages)
+      prepares_.push_back({SpineId(to.index), std::get<SwitchPrepare>(std::move(message)), &proposal});
     out_.messages.clear();
   }
 }
@@ -255,7 +275,7 @@ void Leader::apply(Time now, Proposal proposal) {
   StageCommitted event{state_.facts().epoch, now, now, now, {}, kTerm};
   if (auto* staged = std::get_if<StageEntry>(&proposal.entry)) {
     links_.committed(staged->stage, out_);
-    send_commands(proposal.prepares);
+    queue_commands(proposal.prepares);
     event.planned_at = staged->planned_at;
     event.proposed_at = staged->proposed_at;
     event.stage = std::move(staged->stage);
@@ -267,16 +287,35 @@ void Leader::apply(Time now, Proposal proposal) {
 }
 
 // Both the commands and the prepares are in order of spine.
-void Leader::send_commands(std::span<const std::pair<SpineId, Time>> prepares) {
-  for (const auto& [to, message] : out_.messages) {
+void Leader::queue_commands(std::span<const std::pair<SpineId, Time>> prepares) {
+  for (auto& [to, message] : out_.messages) {
     const SpineId spine(to.index);
     const bool prepared = !prepares.empty() && prepares.front().first == spine;
-    switches_.command(send(), prepared ? prepares.front().second : kNever, spine,
-                      std::get<SwitchCommand>(message));
+    commands_.push_back(
+        {spine, std::get<SwitchCommand>(std::move(message)), prepared ? prepares.front().second : kNever});
     if (prepared) prepares = prepares.subspan(1);
   }
   out_.messages.clear();
   out_.notes.clear();
+}
+
+// A process sends at the end of its turn, to one peer after another, and so to the followers first.
+void Leader::send_to_switches() {
+  sort_if_needed(commands_, &Command::spine);
+  sort_if_needed(prepares_, &Prepare::spine);
+  auto command = commands_.begin();
+  const auto send_commands_through = [&](SpineId last) {
+    for (; command != commands_.end() && command->spine <= last; ++command)
+      switches_.command(send(), command->prepared_at, command->spine, command->message);
+  };
+  for (const Prepare& prepare : prepares_) {
+    send_commands_through(prepare.spine);
+    switches_.prepare(prepare.of->prepares.emplace_back(prepare.spine, send()).second,
+                      prepare.message.circuits);
+  }
+  if (!commands_.empty()) send_commands_through(commands_.back().spine);
+  commands_.clear();
+  prepares_.clear();
 }
 
 Time Leader::send() { return (free_at_ += costs_.message) + costs_.hop; }

@@ -44,6 +44,16 @@ class Leader final : private Proposer {
     std::vector<ReportHeard> reports;
     std::vector<std::pair<SpineId, Time>> prepares;  // When each reached its switch.
   };
+  struct Command {
+    SpineId spine;
+    SwitchCommand message;
+    Time prepared_at;
+  };
+  struct Prepare {
+    SpineId spine;
+    SwitchPrepare message;
+    Proposal* of = nullptr;
+  };
 
   [[nodiscard]] Time own_due() const { return std::min(input_due(), std::max(free_at_, plan_due_)); }
   [[nodiscard]] Time next_turn() const;
@@ -59,10 +69,12 @@ class Leader final : private Proposer {
   void expect_reports() const;
   void take_messages(Time now);
   Time watch_switches(Time now);
+  void try_links(Time now, Time idle_since);
   void propose(const Entry& entry) override;
   void send_proposals(Time now);
   void apply(Time now, Proposal proposal);
-  void send_commands(std::span<const std::pair<SpineId, Time>> prepares);
+  void queue_commands(std::span<const std::pair<SpineId, Time>> prepares);
+  void send_to_switches();
   // Returns when the message arrives.
   Time send();
 
@@ -91,12 +103,17 @@ class Leader final : private Proposer {
   std::uint64_t applied_ = 0;
   LogDisk disk_;
   Outbox out_;
+  // For the switches, at the end of this turn.
+  std::vector<Command> commands_;
+  std::vector<Prepare> prepares_;
   Time free_at_ = kLongAgo;
   Time plan_due_ = elected_at_;
   Time forecast_due_ = kNever;
   Time clock_ = elected_at_;  // The last `end`.
   Time idle_turn_due_ = kNever;
   Time links_due_ = kNever;
+  Time links_tried_next_ = elected_at_;
+  Time hurries_until_ = kLongAgo;
   Time look_due_ = kNever;        // At the open requests.
   Time active_at_ = elected_at_;  // When it last had a message, or made a stage.
   Duration round_{};              // Between the planner's last two timers.

@@ -16,6 +16,16 @@ LastHops& Outlet::frames_for(TorId dst) {
 void Outlet::send(TorId src, Path path, Cargo cargo) {
   if (cargo.dst != kAllTors) return frames_for(cargo.dst).add(src, path, cargo);
   if (LastHops::spreads(path) && !cargo.lost) return spread_.add(src, path, cargo);
+  // The link model has chosen the receivers of these bytes, and has left room for them only there.
+  if (const auto routes = relays_.routes(src, kAllTors); path == Path::kCircuitRelayed && !routes.empty()) {
+    const Bytes all = cargo.bytes;
+    for (std::int64_t index = 0; const RelayPorts::Route& known : routes) {
+      cargo.bytes = (all + Bytes(index++)) / std::ssize(routes);
+      cargo.dst = known.route.receiver;
+      if (cargo.bytes > Bytes()) frames_for(cargo.dst).add(src, path, cargo);
+    }
+    return;
+  }
   for (Bytes left = cargo.bytes; left > Bytes(); left -= cargo.bytes) {
     cargo.bytes = std::min(left, grain_.piece());
     cargo.dst = paths_.any_tor_but(src);

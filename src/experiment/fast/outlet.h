@@ -3,6 +3,7 @@
 #include "emulation/data_plane/frame_outlet.h"
 #include "emulation/data_plane/grain.h"
 #include "emulation/data_plane/paths.h"
+#include "emulation/data_plane/relay_ports.h"
 #include "experiment/fast/changes.h"
 #include "experiment/fast/last_hops.h"
 
@@ -21,6 +22,7 @@ class Outlet final : public FrameOutlet {
   // The references outlive this.
   Outlet(const Site& site, HostId host, const Grain& grain, Paths& paths);
 
+  void hear(Time now, const TorRates& rates) { relays_.hear(now, rates); }
   void send(TorId src, Path path, Cargo cargo) override;
   void send(SpineId spine, const CircuitFrame& frame) override;
   void send(FlowNote note) override;
@@ -52,6 +54,7 @@ class Outlet final : public FrameOutlet {
   HostId host_;
   const Grain& grain_;
   Paths& paths_;
+  RelayPorts relays_{site_, host_};  // Only for their routes.
   IdVector<HostId, Delivery> deliveries_;
   LastHops spread_;                        // Since the last flush.
   EnumArray<Path, BitRate> spread_rates_;  // Of the steady ToRs.

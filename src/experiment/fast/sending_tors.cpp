@@ -35,8 +35,10 @@ void SendingTors::expect(std::span<const TrafficChange> traffic, std::span<const
 }
 
 void SendingTors::hear(Time now, LoadAnswer& answer) {
-  for (const TorRates& rates : answer.rates)
+  for (const TorRates& rates : answer.rates) {
     link_news_.push_back({std::max(rates.from, clock_) - kTraceStart, rates.tor});
+    outlet_.hear(now, rates);
+  }
   links_.hear(now, answer);
 }
 
@@ -174,6 +176,20 @@ void SendingTors::take_events(std::vector<Event>& events) {
     events.emplace_back(BytesMoved{counted_until_, clock_, bytes, {{delivered}}});
   counted_until_ = clock_;
   std::ranges::copy(accepted_in_steps_.take(), std::back_inserter(events));
+}
+
+std::vector<WaitingFlow> SendingTors::waiting_flows() const {
+  std::vector<WaitingFlow> flows;
+  for (const TorId src : id_range<TorId>(first_.value, first_.value + tors_.size())) {
+    const Tor& tor = tors_[index_of(src)];
+    if (!tor.stepped) continue;
+    senders_[index_of(src)].list_flows(flows);
+    for (const ArrivalFlow& flow : tor.step->flows)
+      flows.push_back({src, flow.dst, tor.step->start + flow.delay, flow.servers, flow.bytes});
+  }
+  for (const TrafficChange& flow : traffic_ | std::views::filter(&TrafficChange::is_flow))
+    flows.push_back({flow.src, flow.dst, flow.at, flow.servers, flow.flow});
+  return flows;
 }
 
 void SendingTors::count_held(ByteCounter& held) const {

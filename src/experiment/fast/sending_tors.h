@@ -65,6 +65,7 @@ class SendingTors final : public TorQueues {
   [[nodiscard]] const Volume& accepted_fraction() const { return steady_accepted_.fraction(); }
   [[nodiscard]] const Volume& delivered_fraction() const { return on_circuits_.fraction(); }
   [[nodiscard]] const Volume& left_out_of_steps() const { return left_out_of_steps_; }
+  [[nodiscard]] std::vector<WaitingFlow> waiting_flows() const;
   void count_held(ByteCounter& held) const;
   // Sets what concerns buffers, and with `details` the ToRs' totals.
   void describe(bool details, HostRecord& record) const;

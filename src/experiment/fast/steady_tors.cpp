@@ -10,6 +10,11 @@ bool loses_at_relays(const Allotment& queue) {
   return queue.share != nullptr && queue.share->relayed.loss + queue.share->statics.loss > 0;
 }
 
+// It goes to the receivers that the link model has chosen, and not evenly to all.
+bool spreads_over_circuits(const Allotment& queue) {
+  return queue.spread && queue.sent[Path::kCircuitRelayed] > Bytes();
+}
+
 }  // namespace
 
 Allotment SendingTors::allotment_of(const Pair& pair) const {
@@ -36,8 +41,9 @@ bool SendingTors::allot_rates(Time at, TorId tor) {
       BitRate(circuits_fit_ && !budget.any_shares ? budget.rotor.value : -1);
   for (const Allotment& queue : allotments_) room -= BitRate(queue.unserved.value);
   allot(allotments_, budget);
-  return std::ranges::none_of(
-      allotments_, [](const Allotment& queue) { return queue.unserved > Bytes() || loses_at_relays(queue); });
+  return std::ranges::none_of(allotments_, [](const Allotment& queue) {
+    return queue.unserved > Bytes() || loses_at_relays(queue) || spreads_over_circuits(queue);
+  });
 }
 
 void SendingTors::keep_steady(Time at, TorId tor) {

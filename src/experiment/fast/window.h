@@ -14,6 +14,7 @@ struct Window {
     std::vector<DemandMeter::NeedChange> needs;
     std::vector<CircuitChange> circuits;
     std::vector<LoadChange> loads;
+    std::optional<Time> restated_from;  // If the loads start from silence.
     LoadAnswer answer;
     IdVector<HostId, Delivery> sent;
     bool sent_any = false;
