@@ -200,9 +200,10 @@ Result<> write_charts(const std::filesystem::path& out, const Observations& obse
 }
 
 // Returns the report's part.
-Result<Json> write_pairs(const Experiment& experiment, const HostTally& hosts, const ByteAudit& audit) {
+Result<Json> write_pairs(const Experiment& experiment, const HostTally& hosts, const ByteAudit& audit,
+                         std::size_t threads) {
   PairTable table(experiment.fabric.tors);
-  HELIO_TRY(experiment.pairs->drain_into(table));
+  HELIO_TRY(experiment.pairs->drain_into(table, experiment.trace, threads));
   table.balance(audit, hosts.waited_byte_nanos());
   HELIO_TRY(table.write(experiment.out / kPairsFile));
   return table.worst();
@@ -221,12 +222,15 @@ Result<Json> write_results(const Experiment& experiment, Observations& observed,
   if (experiment.folder) HELIO_TRY(experiment.folder->clear());
   HELIO_TRY(observed.stages.commit(ending.end));
   JobLog jobs(experiment.trace);
-  const Json flows = HELIO_TRY(observed.flows.commit(experiment.trace, jobs, experiment.pairs.get()));
   const ByteAudit audit = observed.accounts.audit(ending.gone, ending.feeders);
-  std::future pairs = std::async(experiment.pairs && threads > 1 ? std::launch::async : std::launch::deferred,
-                                 [&] { return write_pairs(experiment, observed.hosts, audit); });
-  Score scored = HELIO_TRY(observed.circuits.commit_and_score(
-      experiment.fabric, experiment.trace, {.threads = threads, .skew = ending.clock_error}));
+  std::future scoring = std::async(threads > 1 ? std::launch::async : std::launch::deferred, [&] {
+    return observed.circuits.commit_and_score(experiment.fabric, experiment.trace,
+                                              {.threads = threads, .skew = ending.clock_error});
+  });
+  const Json flows = HELIO_TRY(observed.flows.commit(experiment.trace, jobs, experiment.pairs.get()));
+  Json pairs;
+  if (experiment.pairs) pairs = HELIO_TRY(write_pairs(experiment, observed.hosts, audit, threads));
+  Score scored = HELIO_TRY(scoring.get());
   const Completeness::Findings findings = judge_record(experiment, observed, audit, ending);
 
   Json summary = {{"version", kResultsVersion},
@@ -261,7 +265,7 @@ Result<Json> write_results(const Experiment& experiment, Observations& observed,
   if (extras.is_object()) summary.update(extras);
   if (experiment.out.empty()) return summary;
 
-  if (experiment.pairs) scored.charts["pairs"] = HELIO_TRY(pairs.get());
+  if (experiment.pairs) scored.charts["pairs"] = std::move(pairs);
   if (has_jobs) HELIO_TRY(jobs.write(experiment.out / kJobsFile));
   if (!ending.graph_digest.empty())
     HELIO_TRY(write_played_trace(experiment.trace, experiment.out / kPlayedTraceFile));

@@ -17,7 +17,7 @@ auto& cell(auto& row, std::size_t column) {
 }
 
 // What the rows have beyond the run's totals.
-Columns surplus_of(const std::deque<PairRow>& rows, const ByteTotals& totals) {
+Columns surplus_of(std::span<const PairRow> rows, const ByteTotals& totals) {
   PairRow sum;
   for (const PairRow& row : rows) sum.add(row);
   const PairBytes due{.by_path = totals.delivered, .dropped = totals.all_dropped()};
@@ -68,29 +68,41 @@ void PairRow::add(const PairRow& other) {
 
 PairTable::PairTable(std::size_t tors, std::size_t most_pairs) : most_pairs_(most_pairs), to_all_(tors) {
   for (const TorId src : to_all_.ids()) to_all_[src] = {{src, kAllTors}};
+  rows_.reserve(std::min(tors * tors, most_pairs + (most_pairs / 2)) + tors + 1);  // Growing would copy them.
 }
 
 void PairTable::add(const PairRow& row) {
   if (row.dst == kAllTors) return to_all_[row.src].add(row);
   if (!rows_.empty() && rows_.back().key() == row.key()) return rows_.back().add(row);
+  if (least_kept_ && rank_of(rows_.back()) < *least_kept_) {
+    to_all_[rows_.back().src].add(rows_.back());
+    rows_.pop_back();
+  }
   if (rows_.size() > most_pairs_ + most_pairs_ / 2) keep_most();
   rows_.push_back(row);
 }
 
+PairTable::Rank PairTable::rank_of(const PairRow& row) {
+  constexpr Bytes kRounding{1024};
+  return {row.unsent() > kRounding ? lost_by(row) : row.dropped, row.offered, row.key()};
+}
+
 void PairTable::keep_most() {
   if (rows_.size() <= most_pairs_) return;
-  constexpr Bytes kRounding{1024};
-  const auto end = rows_.begin() + static_cast<std::ptrdiff_t>(most_pairs_);
-  std::ranges::nth_element(rows_, end, std::greater(), [&](const PairRow& row) {
-    return std::tuple(row.unsent() > kRounding ? lost_by(row) : row.dropped, row.offered, row.key());
+  std::vector<Rank> ranks(rows_.size());
+  std::ranges::transform(rows_, ranks.begin(), rank_of);
+  const auto last = ranks.begin() + static_cast<std::ptrdiff_t>(most_pairs_ - 1);
+  std::ranges::nth_element(ranks, last, std::greater());
+  least_kept_ = *last;
+  std::erase_if(rows_, [&](const PairRow& row) {
+    const bool goes = rank_of(row) < *last;
+    if (goes) to_all_[row.src].add(row);
+    return goes;
   });
-  for (const PairRow& row : std::ranges::subrange(end, rows_.end())) to_all_[row.src].add(row);
-  rows_.erase(end, rows_.end());
 }
 
 void PairTable::balance(const ByteAudit& audit, double waited_byte_nanos) {
   keep_most();
-  if (!std::ranges::is_sorted(rows_, {}, &PairRow::key)) std::ranges::sort(rows_, {}, &PairRow::key);
   std::ranges::copy_if(to_all_, std::back_inserter(rows_),
                        [](const PairRow& row) { return row.offered > Bytes(); });
   const ByteTotals& totals = audit.totals;

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <deque>
 #include <numeric>
 
 #include "experiment/results/record/byte_accounts.h"
@@ -33,12 +32,15 @@ class PairTable {
   // Call it once, after all rows. Makes each column add up to the run's total.
   void balance(const ByteAudit& audit, double waited_byte_nanos);
 
-  [[nodiscard]] const std::deque<PairRow>& rows() const { return rows_; }
+  [[nodiscard]] std::span<const PairRow> rows() const { return rows_; }
   [[nodiscard]] Result<> write(const std::filesystem::path& path) const;
   // Those that lost most, or else waited most, for the report.
   [[nodiscard]] Json worst() const;
 
  private:
+  using Rank = std::tuple<Bytes, Bytes, std::uint32_t>;
+
+  static Rank rank_of(const PairRow& row);
   void keep_most();
   void place_missing(Bytes unsent, bool had_faults);
   void place_untraced(const ByteTotals& totals);
@@ -46,7 +48,8 @@ class PairTable {
   void share_waits(double waited_byte_nanos);
 
   std::size_t most_pairs_;
-  std::deque<PairRow> rows_;
+  std::vector<PairRow> rows_;        // In order of key.
+  std::optional<Rank> least_kept_;   // Once some rows have had to go.
   IdVector<TorId, PairRow> to_all_;  // Apart until balance().
 };
 

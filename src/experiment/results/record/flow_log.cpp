@@ -16,7 +16,6 @@ void FlowLog::finished(FlowId flow, Duration taken) {
 Result<Json> FlowLog::commit(const Trace& trace, JobLog& jobs, PairLog* pairs) {
   const auto rows = trace.rows(TorId(0), TorId(layout_.tors));
   while (const std::optional<TraceRow> row = rows->next()) {
-    if (row->duration > 0s && pairs != nullptr) pairs->offered(row->src, row->dst, row->bytes);
     if (row->duration == 0s)
       HELIO_TRY(entries_.add({row->line, true, row->start, row->bytes, row->src, row->dst, row->job}));
   }
