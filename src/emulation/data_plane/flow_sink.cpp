@@ -3,6 +3,8 @@
 
 #include <algorithm>
 
+#include "base/prefetch.h"
+#include "base/search.h"
 #include "emulation/data_plane/allotment.h"
 
 namespace heliostat {
@@ -24,8 +26,15 @@ FlowSink::FlowSink(const Site& site, TorId tor, Ledger& ledger, ByteTimeline& ti
       events_(events),
       queueing_(queueing) {}
 
+FlowSink::Pair& FlowSink::pair_of(Source src) {
+  auto found = first_from(pairs_, src.key(), [](const auto& entry) { return entry.first.key(); });
+  if (found == pairs_.end() || src < found->first)
+    found = pairs_.emplace_hint(found, src, std::make_unique<Pair>());
+  return *found->second;
+}
+
 FlowSink::Pair& FlowSink::pair_of(Time now, Source src, Duration skew, Time source_time) {
-  Pair& pair = pairs_[src];
+  Pair& pair = pair_of(src);
   pair.to_all = src.to_all;
   if (pair.rotor_slots == 0) pair.rotor_slots = std::ssize(site_.topology.rotor_links(src.tor, tor_));
   pair.heard_at = now;
@@ -71,7 +80,7 @@ void FlowSink::note(Time now, Duration skew, const CircuitNote& note) {
 }
 
 void FlowSink::hold(Time now, Source src, std::uint32_t batch, Path path, Bytes bytes) {
-  Pair& pair = pairs_[src];
+  Pair& pair = pair_of(src);
   pair.heard_at = now;
   if (pair.arrivals.held() < kMostWaitingFlowBytes) {
     pair.arrivals.take(now, batch, path, bytes);
@@ -84,7 +93,7 @@ void FlowSink::hold(Time now, Source src, std::uint32_t batch, Path path, Bytes 
 void FlowSink::note_streams(const CircuitFrame& frame) {
   const auto found = pairs_.find({frame.src});
   if (found == pairs_.end() || frame.bytes == frame.of_flows || frame.span == 0ns) return;
-  Pair& pair = found->second;
+  Pair& pair = *found->second;
   const Rate rate = (frame.bytes - frame.of_flows) / frame.span;
   const Time start = std::max(frame.start + pair.skew, clock_);
   pair.stream_changes[start] += rate;
@@ -94,8 +103,8 @@ void FlowSink::note_streams(const CircuitFrame& frame) {
 
 bool FlowSink::settle(Time now, Time until, UplinkPorts::Stall stall, const RoomAt& room_at) {
   now_ = now;
-  for (const Pair& pair : pairs_ | std::views::values) {
-    if (pair.continues && now - pair.heard_at < kLatestNote) until = std::min(until, pair.told_until);
+  for (const auto& [src, pair] : pairs_) {
+    if (pair->continues && now - pair->heard_at < kLatestNote) until = std::min(until, pair->told_until);
   }
   for (;;) {
     if (active_.empty()) {
@@ -112,8 +121,10 @@ bool FlowSink::settle(Time now, Time until, UplinkPorts::Stall stall, const Room
   }
 
   bool busy = !turns_.empty() || !active_.empty();
-  for (auto at = pairs_.begin(); at != pairs_.end();) {
-    Pair& pair = at->second;
+  auto kept = pairs_.begin();
+  for (auto at = pairs_.begin(); at != pairs_.end(); ++at) {
+    if (at + 1 != pairs_.end()) prefetch(std::span(at[1].second.get(), 1));
+    Pair& pair = *at->second;
     pair.arrivals.deliver(now, Rounds(fabric_).number_at(now), !pair.has_work(), timeline_, events_);
     if (site_.pairs != nullptr && pair.arrivals.held() == Bytes()) {
       const PairBytes bytes = pair.arrivals.take_delivered(at->first.tor, at->first.to_all ? kAllTors : tor_);
@@ -124,31 +135,32 @@ bool FlowSink::settle(Time now, Time until, UplinkPorts::Stall stall, const Room
     const bool done =
         pair.groups.empty() && pair.flows.empty() && pair.arrivals.empty() && pair.later_circuits.empty();
     const bool silent = now - pair.heard_at > kForgetSilentAfter && pair.arrivals.held() == Bytes();
-    at = !pair.active && (done || silent) ? pairs_.erase(at) : std::next(at);
+    if (pair.active || !(done || silent)) std::iter_swap(kept++, at);
   }
+  pairs_.erase(kept, pairs_.end());
   return busy;
 }
 
 Bytes FlowSink::held() const {
   ByteCounter total;
-  for (const Pair& pair : pairs_ | std::views::values) total += pair.arrivals.held();
+  for (const auto& [src, pair] : pairs_) total += pair->arrivals.held();
   return total - ByteCounter();
 }
 
 void FlowSink::list_unserved(std::vector<FlowLeft>& left) const {
-  for (const Pair& pair : pairs_ | std::views::values) {
+  for (const auto& [src, pair] : pairs_) {
     // A flow that begins or ends just now is in no group.
-    for (const FlowId& flow : pair.flows | std::views::keys) left.push_back({flow.line});
-    for (const auto& [servers, group] : pair.groups)
-      group.unserved().list(pair.to_all ? ServerEnds() : servers, left);
+    for (const FlowId& flow : pair->flows | std::views::keys) left.push_back({flow.line});
+    for (const auto& [servers, group] : pair->groups)
+      group.unserved().list(pair->to_all ? ServerEnds() : servers, left);
   }
 }
 
 void FlowSink::begin_slice() {
   for (; !turns_.empty() && turns_.top().first <= clock_; turns_.pop()) {
     const auto found = pairs_.find(turns_.top().second);
-    if (found != pairs_.end() && !std::exchange(found->second.active, true))
-      active_.push_back(&found->second);
+    if (found != pairs_.end() && !std::exchange(found->second->active, true))
+      active_.push_back(found->second.get());
   }
   std::erase_if(active_, [&](Pair* pair) {
     pair->follow_circuits(clock_);

@@ -6,6 +6,7 @@
 #include <optional>
 #include <queue>
 
+#include "base/recycled.h"
 #include "emulation/data_plane/flow_group.h"
 #include "emulation/data_plane/pair_arrivals.h"
 #include "emulation/data_plane/queueing.h"
@@ -40,7 +41,8 @@ class FlowSink {
     TorId tor;
     bool to_all = false;
 
-    friend auto operator<=>(const Source&, const Source&) = default;
+    [[nodiscard]] int key() const { return (2 * tor.value) + int{to_all}; }
+    friend auto operator<=>(Source a, Source b) { return a.key() <=> b.key(); }
   };
   using RoomAt = std::function<Room(Time)>;
 
@@ -77,7 +79,7 @@ class FlowSink {
     PortSet lit;  // Of those.
   };
   // Its times are by our clock.
-  struct Pair {
+  struct Pair final : Recycled<Pair> {
     Duration skew{};  // From its source's.
     Time heard_at;
     Time told_until = kLongAgo;
@@ -125,6 +127,7 @@ class FlowSink {
   };
   using Turn = std::pair<Time, Source>;
 
+  Pair& pair_of(Source src);
   Pair& pair_of(Time now, Source src, Duration skew, Time source_time);
   void begin_slice();
   void pass_marks(Pair& pair, FlowGroup& group, Time end);
@@ -146,7 +149,7 @@ class FlowSink {
   ByteTimeline& timeline_;
   EventLog& events_;
   Queueing& queueing_;
-  std::map<Source, Pair> pairs_;
+  boost::container::flat_map<Source, std::unique_ptr<Pair>> pairs_;
   std::priority_queue<Turn, std::vector<Turn>, std::greater<>> turns_;  // When a pair's rates may change.
   std::vector<Pair*> active_;
   Time clock_ = kLongAgo;

@@ -4,6 +4,7 @@
 #include <boost/container/small_vector.hpp>
 #include <vector>
 
+#include "base/recycled.h"
 #include "base/server_ends.h"
 #include "emulation/data_plane/flow_share.h"
 
@@ -25,7 +26,7 @@ inline TorId receiver_of_part(TorId src, std::size_t part, std::size_t tors) {
 
 // The flows that wait at one ToR's servers for one destination. All of a server's flows, to any destination,
 // share its link equally. Where the fabric takes less than the servers offer, each gives up the same part.
-class PairFlows {
+class PairFlows final : public Recycled<PairFlows> {
  public:
   // How many flows each server of the ToR has.
   using FlowCounts = std::vector<std::int64_t>;

@@ -20,7 +20,7 @@
 namespace heliostat {
 
 // What a pair has done with its flows since its last frames.
-struct FlowBatch {
+struct FlowBatch final : Recycled<FlowBatch> {
   FlowNote note;
   EnumArray<Path, Bytes> unframed;  // The circuits' part is in the queue's too.
 };

@@ -113,7 +113,11 @@ Duration LinkModel::shortest_stretch() const {
 // Solves the shortest stretch, unless the last solution will do, and carries on for as long as nothing
 // changes.
 void LinkModel::run_stretch(Duration shortest, Time horizon) {
-  averaged_.drain([&](TorId src) { note(src, sources_[src].end_averaging(*rotors_)); });
+  scratch_.clear();
+  averaged_.drain([&](TorId src) { scratch_.push_back(src); });
+  for_each_ahead<4>(
+      scratch_, [&](TorId src) { prefetch(std::span(&sources_[src], 1)); },
+      [&](TorId src) { note(src, sources_[src].end_averaging(*rotors_)); });
   const Time next_change = take_changes(shortest);
   Time end = averaged_.empty() ? std::min(next_change, horizon) : clock_;
   for (const TorId src : watched_.ids()) changed_ |= sources_[src].review(shortest, *rotors_, short_of_room_);

@@ -69,17 +69,22 @@ void SendingTors::set_outages(const Outages& outages) {
 }
 
 // A ToR's state has left the cache since its last change, and fetching it takes longer than the change.
-void SendingTors::prefetch_ahead(const auto& queue, auto&& tor_of) {
-  constexpr std::size_t kAhead = 3;
-  if (queue.size() <= 2 * kAhead) return;
-  const TorId later = tor_of(queue[2 * kAhead]);
+void SendingTors::prefetch_ahead(const auto& queue, auto&& pair_of) {
+  constexpr std::size_t kAhead = 2;
+  if (queue.size() <= 3 * kAhead) return;
+  const TorId later = pair_of(queue[3 * kAhead]).src;
   prefetch(std::span(&state(later), 1));
   prefetch(std::span(&paths_.uplinks(later), 1));
   prefetch(ports_of(later));
   links_.prefetch(index_of(later));
-  const Tor& sooner = state(tor_of(queue[kAhead]));
+  const Tor& sooner = state(pair_of(queue[2 * kAhead]).src);
   prefetch(std::span(sooner.pairs));
   prefetch(std::span(sooner.overflows));
+  const auto& next = pair_of(queue[kAhead]);
+  const std::vector<Pair>& pairs = state(next.src).pairs;
+  if (const auto pair = first_from(pairs, next.dst, &Pair::dst);
+      pair != pairs.end() && pair->dst == next.dst && pair->tally)
+    prefetch(std::span(pair->tally.get(), 1));
 }
 
 void SendingTors::play_instant(Time at) {
@@ -92,11 +97,11 @@ void SendingTors::play_instant(Time at) {
     if (!state(link_news_.front().tor).pairs.empty()) changed_.add(link_news_.front().tor);
   }
   for (; !circuits_.empty() && circuits_.front().at == at; circuits_.pop_front()) {
-    prefetch_ahead(circuits_, [](const CircuitChange& change) { return change.circuit.src; });
+    prefetch_ahead(circuits_, std::mem_fn(&CircuitChange::circuit));
     change_circuit(circuits_.front());
   }
   for (; !traffic_.empty() && traffic_.front().at == at; traffic_.pop_front()) {
-    prefetch_ahead(traffic_, [](const TrafficChange& change) { return change.src; });
+    prefetch_ahead(traffic_, std::identity());
     traffic_.front().is_flow() ? begin_flow(traffic_.front()) : change_rate(traffic_.front());
   }
   changed_.drain([&](TorId tor) {

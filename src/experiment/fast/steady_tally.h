@@ -1,12 +1,13 @@
 #pragma once
 
+#include "base/recycled.h"
 #include "emulation/data_plane/stream_tally.h"
 #include "experiment/fast/volume.h"
 
 namespace heliostat::fast {
 
 // Tallies a pair of a steady ToR, which has rates in place of bytes.
-class SteadyTally {
+class SteadyTally final : public Recycled<SteadyTally> {
  public:
   SteadyTally(const Site& site, TorId src, TorId dst) : tally_(site, src, dst) {}
 
