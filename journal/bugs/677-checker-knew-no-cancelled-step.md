@@ -17,12 +17,14 @@ The first fix listed every such wiring. With duplex blocks of 24 ToRs, that had 
 **Again, after a forced resume.** A resume lost the last schedule on a spine, as it may. The next one there was cancelled before its step came, so the spine kept the older wiring, and `schedules_kept` called that wrong.
 The checker laid a cancel over the operators' writes only, and not over what a resume had brought back. It now uses the same register for both.
 
-**Made exact.** Those fixes passed records that they should not, and still failed one that was right. Each row is now a test in `test_history_faults.py`.
+**Made exact.** Those fixes passed records that they should not, and still failed some that were right. Each row is now a test in `test_history_faults.py`.
 
 | Record | Before | Now |
 |---|---|---|
 | A step is seen whole, and after its schedule's cancel only in part, or not at all | Passed | Fails, unless a forced resume may have lost its stages |
 | A cancelled step shows after a later schedule for its block is done | Passed | Fails |
 | A repeat commits after a schedule that was first sent later, and is then cancelled | Failed | Passes |
+| A forced resume loses a cancel, so the schedule goes on and ends as `done`. This was then seen in a recording | Failed | Passes |
+| A forced resume loses the last stages of a schedule that was `done`, and the next one cancels them | Failed | Passes |
 
 `record --with cancels` overlaps schedules on purpose, so that this part of the checker no longer waits for a slow machine to be tried.

@@ -317,3 +317,18 @@ def test_a_step_seen_whole_may_be_cancelled_if_a_forced_resume_lost_its_stages(t
 def test_a_step_goes_on_if_a_forced_resume_lost_its_cancel(tmp_path):
     events = attempt_at(0.5, 1, OLD, "done"), *cancelled_from(1.5, at_us=400_000), *FORCED_RESUME
     assert reads_sound(tmp_path, *events, show_at(3.8, OLD), show_at(9, NEW)) == [True, True]
+
+
+@pytest.mark.parametrize("rival, sound", [("done", True), ("refused", False)])
+def test_a_schedule_whose_cancel_was_lost_may_end_as_done(tmp_path, rival, sound):
+    events = attempt_at(0.5, 1, OLD, "done"), *cancelled_from(1.5, rival=rival)[:2], attempt_at(6, 8, NEW, "done")
+    assert reads_sound(tmp_path, *events, *FORCED_RESUME, show_at(3, PART_OVER_OLD)) == [sound]
+
+
+@pytest.mark.parametrize(
+    "done_at, rival, read_at, sound",
+    [(3, "done", 7, True), (1, "done", 7, False), (3, "refused", 7, False), (3, "done", 3.5, False)],
+)
+def test_a_schedule_whose_last_stages_were_lost_may_yet_be_cancelled(tmp_path, done_at, rival, read_at, sound):
+    events = attempt_at(0.5, 1, OLD, "done"), attempt_at(done_at, 8, NEW, "done"), attempt_at(6, 9, OLD, rival, spine=7)
+    assert reads_sound(tmp_path, *events, *FORCED_RESUME, show_at(read_at, PART_OVER_OLD)) == [sound]

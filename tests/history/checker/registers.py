@@ -99,14 +99,19 @@ def planner_writes(history):
     ]
 
 
-def cancel_span(schedules, attempts):
-    """When another schedule may have cancelled this one, if this one ended as `replaced`."""
-    start, end = span(attempts, ("replaced",))
-    if end == math.inf or span(attempts, ("done",))[1] < math.inf:
-        return None
-    others = (span(other, ("done", "committed", "replaced")) for _, other in schedules if other is not attempts)
-    first = min((began for began, ended in others if ended > start), default=math.inf)
-    return (max(start, first), end) if first < end else None
+def cancel_span(history, schedules, attempts):
+    """When another schedule may have cancelled this one. Only a forced resume can keep it from ending as `replaced`."""
+    start, end = span(attempts, ("done", "replaced"))
+    others = [span(other, ("done", "committed", "replaced")) for _, other in schedules if other is not attempts]
+    first = max(start, min((began for began, ended in others if ended > start), default=math.inf))
+    for forced in history.forced():
+        if start < forced["end"] and end > history.held_until(forced):
+            # The survivors may lack its cancel. Or they may lack its last stages, which the next schedule then cancels.
+            next_by = min((ended for began, ended in others if began > forced["end"]), default=math.inf)
+            if first < end or next_by < math.inf:
+                return first if first < end else forced["end"], max(end, next_by)
+    replaced = end < math.inf and span(attempts, ("done",))[1] == math.inf
+    return (first, end) if replaced and first < end else None
 
 
 def seen_whole_at(history, step, since, cancelled):
@@ -130,7 +135,7 @@ def block_registers(history, first_step_outcomes):
     writes, cancels = defaultdict(lambda: planner_writes(history) + returns), []
     schedules = with_verb(history, "schedule")
     for request, attempts in schedules:
-        cancelled = cancel_span(schedules, attempts) if "committed" in first_step_outcomes else None
+        cancelled = cancel_span(history, schedules, attempts) if "committed" in first_step_outcomes else None
         for step in request["steps"]:
             circuits = frozenset(map(tuple, step["connect"]))
             start, end = effect(history, attempts, ("done",) if step["at_us"] else first_step_outcomes)
