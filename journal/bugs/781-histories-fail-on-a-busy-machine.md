@@ -15,4 +15,4 @@ The checker had two errors of its own. Each of its new excuses has records that 
 | It failed a replay because | Why that was wrong | It now needs |
 |---|---|---|
 | The ToRs accepted less than the trace, though no host was hit | A feeder refuses bytes once its host has been silent for a lease | A host that did not run for a second, and the kernel's word that it waited so long for a processor |
-| Pairs had no path | A `storm` can hit five of the six static and rotor spines, which promise 3 does not cover | Two nodes out of each kind of path at one time |
+| Pairs had no path | A `storm` can hit five of the six static and rotor spines, which promise 3 does not cover | Two nodes out of each kind of path at one time, a rotor among them. A review found that the first version excused two dead hosts |

@@ -216,7 +216,7 @@ def test_a_starved_host_may_refuse_bytes_only_after_a_lease(tmp_path, stood_ms, 
         ({10: "switch:0 switch:1 switch:2 switch:3 switch:6 switch:7"}, 3, False),
         ({10: "switch:0 switch:1 switch:2", 20: "switch:3 switch:4 switch:5"}, 3, False),
         ({0: "switch:0 switch:1 switch:2 switch:3 switch:4"}, 3, False),
-        ({10: "tor:1"}, 3, False),
+        ({10: "tor:1 tor:2"}, 3, False),
         ({}, 3, False),
     ],
 )

@@ -245,15 +245,15 @@ def may_strand_a_pair(history, replay):
     """Whether the static and the rotor paths had each lost two nodes at one time. Either kind survives one."""
     drains = drain_registers(history)
 
-    def lost(moment, kind):
-        return out_during(history, moment, [kind]) | drained_during(history, drains, moment, kind)
+    def strands(time):
+        moment = {"start": time, "end": time}
+        static, rotor = (
+            out_during(history, moment, [kind]) | drained_during(history, drains, moment, kind) for kind in ALWAYS_ON
+        )
+        needs_relays = any(node.startswith("switch") for node in rotor)  # Together, rotors join every pair directly.
+        return out_during(history, moment, ALWAYS_ON) and needs_relays and min(len(static), len(rotor)) > 1
 
-    times = [max(out.start, replay["start"]) for out in history.outages if out.start <= replay["end"]]
-    moments = ({"start": time, "end": time} for time in set(times))
-    return any(
-        out_during(history, moment, ALWAYS_ON) and all(len(lost(moment, kind)) > 1 for kind in ALWAYS_ON)
-        for moment in moments
-    )
+    return any(strands(max(out.start, replay["start"])) for out in history.outages if out.start <= replay["end"])
 
 
 def spoilt_by_faults(history, replay):
