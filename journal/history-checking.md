@@ -421,4 +421,4 @@ I read it. Four more recordings with the same episodes, and 85 further episodes 
 ## A deadline that nobody had meant
 
 `rollouts_inherited` has no deadline, but a dead leader was restarted after two turns of the writer, which is 8 s. At a load of 140, one schedule waited 7 s for room for its traffic, and was done just after that restart.
-The old leader now stays out until the writer has nothing left to repeat, or for 90 s. The check is as it was.
+The old leader now stays out until the writer has nothing left to repeat, or for 90 s. The check is as it was. `full_disk` had been left out of that, and failed in the same way once.

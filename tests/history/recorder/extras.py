@@ -88,7 +88,7 @@ class ExtraNemesis(Nemesis):
         """Its successor is as slow."""
         with self._overloading():
             self._break(self._leader(), self._rng.choice(WAYS), leader=True)
-            self._hold(WRITERS)
+            self._await_new_leader()
 
     @contextlib.contextmanager
     def _overloading(self):

@@ -194,6 +194,7 @@ class Nemesis:
         name = self._rng.choice([leader, self._rng.choice(self._voters)])
         self._processes.fill_disk(name, leader=name == leader)
         self._clients.await_turns(WRITERS)
+        self._clients.await_settled("schedule")
         self._processes.restart(name, self._rng.choice(("old", "empty")))
 
     def _break_one(self, role):
