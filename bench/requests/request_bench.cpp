@@ -47,8 +47,10 @@ std::vector<ReservedPair> pairs_of(const std::vector<Circuit>& circuits, Rate ea
 class FullFabric final : private Proposer {
  public:
   // Each circuit carries 80% of a link, and each ToR spreads this share of what it can send without circuits.
-  FullFabric(const Site& site, std::int64_t spread_percent) : site_(site) {
-    const std::vector<Circuit> circuits = draw(site.fabric.tors);
+  FullFabric(const Site& site, std::int64_t spread_percent, bool ring = false) : site_(site) {
+    std::vector<Circuit> circuits = draw(site.fabric.tors);
+    for (Circuit& circuit : circuits)
+      circuit.dst = ring ? TorId((circuit.src.value + 1U) % site.fabric.tors) : circuit.dst;
     std::ignore = state_.apply(Token(1), StageEntry{.stage = stage_of(circuits)});
     std::vector<DemandRow> rows(site.fabric.tors);
     for (const auto& [src, dst, rate] : pairs_of(circuits, site.fabric.link * 80 / 100))
@@ -108,9 +110,10 @@ class FullFabric final : private Proposer {
 
 void run(const Fabric& fabric) {
   const Site site(fabric, Layout::for_one_machine(fabric.tors));
-  for (const std::int64_t spread_percent : {10, 95}) {
-    fmt::print("Spread traffic takes {}% of the other spines.\n", spread_percent);
-    FullFabric full(site, spread_percent);
+  for (const auto& [spread_percent, ring] : {std::pair{10, false}, {10, true}, {50, false}, {95, false}}) {
+    fmt::print("{}, and spread traffic takes {}% of the other spines.\n", ring ? "One ring" : "Random pairs",
+               spread_percent);
+    FullFabric full(site, spread_percent, ring);
     const auto apply = [](const std::vector<Circuit>& circuits, bool staged = false) {
       return ApplySchedule{{staged, {{.stage = stage_of(circuits)}}}};
     };

@@ -103,5 +103,30 @@ TEST(UnheardSender, HoldsADrainOrATargetThatWouldPutTrafficBesideItsOwn) {
   }
 }
 
+TEST(ManyBlockedChanges, LeaveThePlannerMostlyIdleAndStillGoOnceTheyFit) {
+  constexpr int kTors = 512;
+  constexpr int kTurns = 10'000;
+  Fabric fabric = without_fillers(fabric_of(kTors, 1));
+  fabric.statics.spines = 0;
+  fabric.rotors.spines = 1;
+  fabric.planner.work_per_stage = 100;
+  std::vector<Rig::Link> links;
+  links.reserve(kTors);
+  for (int src = 0; src < kTors; ++src) links.push_back({0, src, (src + 1) % kTors});
+  Rig rig(fabric, links);
+  rig.planner().set_paused(true);
+  for (Rig::Link& link : links) rig.demand(link.src, std::exchange(link.dst, kNoTor.value), gbps(200));
+  rig.target(links);
+  rig.run(500ms);
+  const std::size_t plans = rig.plans();
+  rig.run(kTurns * 100us);
+  EXPECT_EQ(rig.planner().target_left(), kTors);
+  EXPECT_LT(rig.plans() - plans, kTurns / 3);
+
+  for (int src = 0; src < kTors; ++src) rig.demand(src, (src + 1) % kTors, Rate());
+  rig.run(300ms);
+  EXPECT_EQ(rig.planner().target_left(), 0);
+}
+
 }  // namespace
 }  // namespace heliostat

@@ -169,5 +169,28 @@ TEST_F(RestartingNearTheLimit, NoSwitchIsSpareIfARelayWouldOverflow) {
   }
 }
 
+Fabric with_twelve_steered() {
+  Fabric fabric = three_of_each_kind();
+  fabric.demand_aware.spines = 12;
+  return fabric;
+}
+
+class RestartingBesideRelays : public Restarting {
+ protected:
+  RestartingBesideRelays() : Restarting(with_twelve_steered()) {}
+};
+
+TEST_F(RestartingBesideRelays, EveryKindOfSwitchIsSpareIfTheCircuitsCanRelayItsPart) {
+  std::vector<Stream> streams(16, {0, -1, gbps(450)});
+  for (int src = 0; Stream & stream : streams) stream.src = src++;
+  send(streams);
+  wait(500ms);
+  const Drops before_restart = dropped();
+  for (const int id : {6, 3, 0}) {
+    restart_switch(id);
+    ASSERT_EQ(dropped(), before_restart) << "spine " << id;
+  }
+}
+
 }  // namespace
 }  // namespace heliostat::operating

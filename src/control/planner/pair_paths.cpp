@@ -21,6 +21,7 @@ void PairPaths::set_drained(const DrainSet& drains) {
   usual_ports_ = {};
   for (const SpineId spine : topology_.rotor_spines()) usual_ports_.rotors += in_service(spine) ? 1 : 0;
   for (const SpineId spine : topology_.static_spines()) usual_ports_.statics += in_service(spine) ? 1 : 0;
+  even_percent_ = find_even_percent();
   fewer_ports_.clear();
   for (const auto& [spine, tor, device] : drains.parts) {
     if (!spine || !tor || !in_service(*spine) || fabric_.kind_of(*spine) == SpineKind::kDemandAware) continue;
@@ -69,6 +70,19 @@ void PairPaths::rotor_peers(TorId src, std::size_t turn, std::vector<TorId>& pee
 bool PairPaths::has_drained_rotor_ports() const {
   return std::ranges::any_of(fewer_ports_ | std::views::values,
                              [&](const Ports& ports) { return ports.rotors < usual_ports_.rotors; });
+}
+
+// Slots that do not divide among the pairs go to only some of them, and the others can make up no more than a
+// part of that through relays. At worst, every byte takes two slots.
+std::int64_t PairPaths::find_even_percent() const {
+  constexpr std::int64_t kLeastWithRelays = 83;  // Measured: see journal/bugs/630-uneven-rotor-slots.md.
+  constexpr std::int64_t kAllRelayed = 50;
+  if (!topology_.rotors_generated()) return kAllRelayed;
+  const auto peers = static_cast<std::int64_t>(fabric_.tors) - 1;
+  const auto rotors = std::max<std::int64_t>(static_cast<std::int64_t>(fabric_.rotors.spines), 1);
+  const std::int64_t slots = (peers + rotors - 1) / rotors * rotors;
+  const std::int64_t of_all = std::max(100 * (slots - (slots % peers)) / slots, kLeastWithRelays);
+  return std::max(of_all * usual_ports_.rotors / rotors, kAllRelayed);
 }
 
 bool PairPaths::has_few_relays() const {

@@ -50,6 +50,8 @@ class PairPaths {
   void rotor_peers(TorId src, std::size_t turn, std::vector<TorId>& peers) const;
   // Whether the rotors in service are known to join every pair.
   [[nodiscard]] bool rotors_join_all() const { return topology_.rotors_generated() && !has_drained_rotors(); }
+  // The share of those that evenly spread traffic can fill.
+  [[nodiscard]] std::int64_t even_percent() const { return even_percent_; }
   // Whether a ToR has so few slots, and some pairs none, that their order matters.
   [[nodiscard]] bool has_few_relays() const;
   [[nodiscard]] std::size_t tors() const { return fabric_.tors; }
@@ -93,6 +95,7 @@ class PairPaths {
     return (dst < src ? fabric_.tors : 0) + dst.value - src.value;
   }
   [[nodiscard]] std::int64_t count_slots(TorId src, TorId dst, bool drained_ports) const;
+  [[nodiscard]] std::int64_t find_even_percent() const;
 
   const Fabric& fabric_;
   Topology topology_;
@@ -100,6 +103,7 @@ class PairPaths {
   Outages outages_;
   Rate rotor_link_;
   Ports usual_ports_;
+  std::int64_t even_percent_ = 0;
   std::int64_t fewest_rotors_ = 0;  // Of any ToR that has one.
   std::map<TorId, Ports> fewer_ports_;
   std::vector<TorId> short_of_rotor_ports_;

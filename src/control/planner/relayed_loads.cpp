@@ -3,8 +3,6 @@
 namespace heliostat::planning {
 namespace {
 
-// Each relayed byte takes a second hop, which finds room at only some of the far ends.
-constexpr std::int64_t kTimesOverForRelays = 3;
 constexpr std::int64_t kRelayedFromPercent = 90;
 
 // Dark, or emptied so lately that no filler has had its turn there.
@@ -14,16 +12,6 @@ bool has_moving_port(const Board& board, Side side) {
   for_each_spine(ports.cheaper_than(side, kLocked) & ~ports.empty(side),
                  [&](Spine spine) { moving = moving || !board.lit(*ports.holder(side, spine)); });
   return moving;
-}
-
-// The share of the rotors that evenly spread traffic can fill. Slots that do not divide among the pairs go to
-// only some of them, and the others can make up no more than a part of that through relays.
-std::int64_t even_percent(const Fabric& fabric) {
-  constexpr std::size_t kLeastWithRelays = 83;  // Measured: see journal/bugs/630-uneven-rotor-slots.md.
-  const std::size_t peers = fabric.tors - 1;
-  const std::size_t rotors = std::max<std::size_t>(fabric.rotors.spines, 1);
-  const std::size_t slots = (peers + rotors - 1) / rotors * rotors;
-  return static_cast<std::int64_t>(std::max(100 * (slots - (slots % peers)) / slots, kLeastWithRelays));
 }
 
 }  // namespace
@@ -37,24 +25,20 @@ void RelayedLoads::for_each_peer(Side side, const auto& visit) const {
   }
 }
 
-bool RelayedLoads::depend_on(CrossConnect circuit, bool fabric_fits) const {
-  if (!board_.fabric().relays_over_circuits()) return false;
-  const SpineSet others = board_.all_spines() & ~only(circuit.spine);
-  const Rate beside = room_of(circuit.pair(), others);
-  if (beside == room_of(circuit.pair(), board_.all_spines())) return false;
+bool RelayedLoads::may_use(CrossConnect circuit, bool fabric_fits) const {
+  const SpineSet all = board_.all_spines();
+  if (!board_.fabric().relays_over_circuits() ||
+      room_of(circuit.pair(), all & ~only(circuit.spine)) == room_of(circuit.pair(), all))
+    return false;
   return std::ranges::any_of(std::array{sender(circuit.src), receiver(circuit.dst)}, [&](Side side) {
-    Rate relayed = leads_on(sends(side) ? sender(circuit.dst) : receiver(circuit.src))
-                       ? most_at(side, fabric_fits)
-                       : Rate();
+    bool relays = leads_on(sends(side) ? sender(circuit.dst) : receiver(circuit.src)) &&
+                  may_overflow(side, fabric_fits);
     // It may also be the other hop of what crosses this ToR's circuits in the opposite direction.
     for_each_peer(opposite(side), [&](TorId peer) {
-      if (const Rate theirs = most_at(facing(opposite(side), peer), fabric_fits); theirs > Rate())
-        relayed += std::min(theirs, room_of(pair_of(opposite(side), peer), board_.all_spines()));
+      relays = relays || (may_overflow(facing(opposite(side), peer), fabric_fits) &&
+                          room_of(pair_of(opposite(side), peer), all) > Rate());
     });
-    if (relayed == Rate()) return false;
-    Rate left;
-    for_each_peer(side, [&](TorId peer) { left += room_of(pair_of(side, peer), others); });
-    return beside < board_.fabric().link || left < relayed * kTimesOverForRelays;
+    return relays;
   });
 }
 
@@ -63,7 +47,7 @@ bool RelayedLoads::leads_on(Side side) const {
   return pairs_.rotors_at(tor_of(side)) > Rate() || (board_.all_spines() & ~board_.ports().empty(side)) != 0;
 }
 
-Rate RelayedLoads::most_at(Side side, bool fabric_fits) const {
+bool RelayedLoads::may_overflow(Side side, bool fabric_fits) const {
   const TorId tor = tor_of(side);
   const Loads::Sender& state = loads_.senders[tor];
   const Rate spread =
@@ -72,15 +56,15 @@ Rate RelayedLoads::most_at(Side side, bool fabric_fits) const {
   // Static links are loaded unevenly, and a receiver's are used only by senders whose own rotors are full.
   const Rate statics = pairs_.statics_at(tor) / 2;
   const bool has_statics = sends(side) || rotors == Rate();
-  const Rate for_spread = rotors * (pairs_.rotors_join_all() ? even_percent(board_.fabric()) : 50) / 100 +
+  const Rate for_spread = rotors * (pairs_.rotors_join_all() ? pairs_.even_percent() : 50) / 100 +
                           paths_.core_share + statics * 100 / paths_.static_hops_percent;
   const Rate for_pairs =
       (rotors + paths_.network + (has_statics ? statics : Rate()) - spread) * kRelayedFromPercent / 100;
   const bool crowded = sends(side) ? state.crowded || state.congested
                                    : std::ranges::count(loads_.crowded, tor, &TorPair::dst) > 0;
   const Rate named = loads_.unplanned[side];
-  if (!fabric_fits) return spread + named;
-  return std::max(spread - for_spread, Rate()) + (crowded || named > for_pairs ? named : Rate());
+  if (!fabric_fits) return spread + named > Rate();
+  return spread > for_spread || (named > Rate() && (crowded || named > for_pairs));
 }
 
 // What the pair's own traffic leaves of its lit circuits on these spines.

@@ -8,10 +8,9 @@
 namespace heliostat::planning {
 
 // ToRs relay over circuits only what their other paths cannot take, and no report says how much that is or
-// which way it goes. So no move counts on relays for room. But where a side's traffic may not fit without
-// them, its circuits and the next ones are taken to carry all of it. Such a circuit may be the only way
-// between its two ToRs, so it goes only if others join them, and its sides keep room for that traffic several
-// times over.
+// which way it goes. So where a side's traffic may not fit without relays, any of its circuits and the next
+// ones may carry some. This is the quick look, and RelayRoom then finds whether the traffic can do without
+// one.
 class RelayedLoads {
  public:
   // The arguments outlive this, and allow for drains.
@@ -19,11 +18,11 @@ class RelayedLoads {
       : board_(board), loads_(loads), paths_(paths), pairs_(pairs) {}
 
   // `fabric_fits` if the always-on network as a whole has room for all traffic without circuits.
-  [[nodiscard]] bool depend_on(CrossConnect circuit, bool fabric_fits) const;
+  [[nodiscard]] bool may_use(CrossConnect circuit, bool fabric_fits) const;
 
  private:
   [[nodiscard]] bool leads_on(Side side) const;
-  [[nodiscard]] Rate most_at(Side side, bool fabric_fits) const;
+  [[nodiscard]] bool may_overflow(Side side, bool fabric_fits) const;
   [[nodiscard]] Rate room_of(TorPair pair, SpineSet spines) const;
   void for_each_peer(Side side, const auto& visit) const;
 

@@ -25,6 +25,8 @@ void Room::set_drained(const DrainSet& drains) {
   paths_.statics = left_of(whole.statics, SpineKind::kStatic);
   paths_.rotors = left_of(whole.rotors, SpineKind::kRotor);
   pairs_.set_drained(drains);
+  statics_.forget();
+  relays_.forget();
 }
 
 bool Room::admits(const Claim& claim) {
@@ -77,10 +79,10 @@ bool Room::carries(TorPair pair, std::span<const TorPair> crowded) {
            !overfull({.full_percent = kFullPercentBesideDrainedPorts, .rest_leaves = true})));
 }
 
-bool Room::is_needed_as_relay(CrossConnect circuit) const {
+bool Room::may_relay(CrossConnect circuit) const {
   work_ += board_.spines();
   return RelayedLoads(board_, loads_, paths_, pairs_)
-      .depend_on(circuit, fits_fabric({.once_lit = true, .percent = kFullPercent}));
+      .may_use(circuit, fits_fabric({.once_lit = true, .percent = kFullPercent}));
 }
 
 // The estimate takes the static links to be evenly loaded, so the sender's own queues are believed too.
@@ -161,9 +163,10 @@ void Room::find_crowded_on_static_links(std::vector<TorPair>& crowded) {
 // Whether the receiver takes so much that its relays must be followed one by one.
 bool Room::may_fill_relays(TorPair pair, const Case& terms) {
   const Rate usable = pairs_.fewest_rotors() * pairs_.relays(pair.src, pair.dst).usable_percent / 100;
-  return paths_.rotors != Rate() &&
-         (received_by(pair.dst, terms) + mean_spread()) * RotorLoads::worst_skew(board_.fabric().tors) >
-             usable;
+  if (paths_.rotors == Rate()) return false;
+  const Rate received = received_by(pair.dst, terms);
+  return (received + mean_spread()) * RotorLoads::worst_skew(board_.fabric().tors) > usable &&
+         !rotor_bound_.surely_fits(pair.dst, received, mean_spread());
 }
 
 // The loads are an estimate, and a poorer one beside drained ports. A move that gains nothing waits if in
@@ -191,8 +194,24 @@ bool Room::is_in_doubt(TorPair pair, const Case& terms) {
 bool Room::is_in_doubt(const Claim& claim) {
   if (!claim.ordered || claim.brief || claim.gainer) return false;
   return std::ranges::any_of(claim.victims, [&](const Victim& victim) {
-    return is_in_doubt(victim.circuit.pair(), {claim.victims});
+    const TorPair pair = victim.circuit.pair();
+    const Case terms{claim.victims};
+    const auto is_near_limit = [&](const PairEntry& entry) {
+      return uncarried({pair.src, entry.dst}, entry, terms) > Rate() &&
+             may_fill_relays({pair.src, entry.dst}, terms);
+    };
+    // The estimate of the rotors follows only some dozens of pairs. A coarser one of all must agree with it.
+    return is_in_doubt(pair, terms) ||
+           (claim.removes && std::ranges::any_of(board_.row(pair.src).pairs, is_near_limit) &&
+            !relays_.can_spare(victim.circuit));
   });
+}
+
+bool Room::admits_with_relays(const Claim& claim) {
+  return claim.removes && board_.fabric().relays_over_circuits() &&
+         std::ranges::all_of(claim.victims, [&](const Victim& victim) {
+           return relays_.can_spare(victim.circuit) && relays_.carries(victim.circuit.pair());
+         });
 }
 
 // A sender with fewer rotor ports loads its relays harder and in bursts. A receiver with fewer has fewer
@@ -269,7 +288,16 @@ bool Room::fits_static_links(const Claim& claim, std::int64_t percent) {
   Rate more;
   for (const Victim& victim : claim.victims) more += victim.load;
   if (!pairs_.has_drained_ports() && !statics_.any(more)) return true;
+  const Time now = board_.reviewed_at();
+  const auto surely_fits = [&](const Victim& victim) {
+    const TorPair pair = victim.circuit.pair();
+    const Rate most = std::min(board_.row(pair.src).find(pair.dst).demand().mean(), link);
+    return statics_.surely_fits(now, {pair, most}, link * percent / 100);
+  };
+  if (std::ranges::all_of(claim.victims, surely_fits)) return true;
   const StaticLoads::Result with = statics_.of(offers({claim.victims}));
+  if (board_.fabric().tors > RotorLoads::kTorsJudgedInFull && pairs_.all_tors_alike())
+    statics_.keep(with, now + board_.fabric().control.report_period);
   const auto ample = [&](const auto& each) { return with.everywhere + each.second <= link * percent / 100; };
   if (std::ranges::all_of(with.routed, ample)) return true;
   const StaticLoads::Result without = statics_.of(offers({}));

@@ -5,6 +5,8 @@
 
 #include "control/planner/advisers/ledger.h"
 #include "control/planner/packet_paths.h"
+#include "control/planner/relay_room.h"
+#include "control/planner/rotor_bound.h"
 #include "control/planner/rotor_loads.h"
 
 namespace heliostat::planning {
@@ -37,6 +39,7 @@ class Room {
     std::optional<TorPair> gainer;
     bool ordered = false;               // By an operator, or for the sake of a drain.
     bool gainer_loses_traffic = false;  // The caller has found so.
+    bool removes = false;               // It is ordered, and leaves the fabric a circuit fewer.
   };
 
   // The arguments outlive this.
@@ -45,15 +48,20 @@ class Room {
         loads_(loads),
         paths_(board.fabric()),
         pairs_(board.fabric()),
-        statics_(loads, pairs_) {}
+        statics_(loads, pairs_),
+        rotor_bound_(board, loads, pairs_),
+        relays_(board, pairs_) {}
 
   // Drained static and rotor parts have no room for anything.
   void set_drained(const DrainSet& drains);
   [[nodiscard]] bool admits(const Claim& claim);
   // Whether a move that gains nothing should wait even if it is admitted.
   [[nodiscard]] bool is_in_doubt(const Claim& claim);
-  // Whether other pairs' traffic, which it may be relaying, could not do without the circuit.
-  [[nodiscard]] bool is_needed_as_relay(CrossConnect circuit) const;
+  // Whether a removal's traffic fits if other circuits relay it.
+  [[nodiscard]] bool admits_with_relays(const Claim& claim);
+  // Whether other pairs' traffic may be crossing the circuit.
+  [[nodiscard]] bool may_relay(CrossConnect circuit) const;
+  RelayRoom& with_relays() { return relays_; }
   // Whether the pair has traffic beyond its circuits, lit or not, that meets a full link on any of its
   // routes.
   [[nodiscard]] bool loses_traffic(TorPair pair);
@@ -73,7 +81,9 @@ class Room {
   [[nodiscard]] bool carries(TorId src, std::span<const TorPair> crowded);
   [[nodiscard]] bool carries(TorPair pair, std::span<const TorPair> crowded);
   // Since the last call.
-  std::int64_t take_work() { return std::exchange(work_, 0) + pairs_.take_work(); }
+  std::int64_t take_work() {
+    return std::exchange(work_, 0) + pairs_.take_work() + rotor_bound_.take_work() + relays_.take_work();
+  }
 
  private:
   // One way to count the load and the room.
@@ -116,6 +126,8 @@ class Room {
   PacketPaths paths_;
   PairPaths pairs_;
   StaticLoads statics_;
+  RotorBound rotor_bound_;
+  RelayRoom relays_;
   mutable std::int64_t work_ = 0;
 };
 

@@ -8,9 +8,6 @@ namespace {
 constexpr std::size_t kMostOwnSenders = 32;
 constexpr std::size_t kMostOtherPairs = 32;
 constexpr std::int64_t kMostRotorRounds = 6;
-// Other receivers and further rounds are given up as the fabric grows. Its pairs have so many relays that
-// they move each other's bytes little.
-constexpr std::size_t kTorsJudgedInFull = 256;
 // For the error of the rates that ToRs report.
 constexpr std::int64_t kRateMarginPercent = 1;
 constexpr std::int64_t kTracesInSlot = 1000;

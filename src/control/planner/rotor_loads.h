@@ -13,6 +13,10 @@ namespace heliostat::planning {
 // cannot take. So each sender's transit moves the others' bytes, and the loads are found in rounds.
 class RotorLoads {
  public:
+  // Other receivers and further rounds are given up as the fabric grows. Its pairs have so many relays that
+  // they move each other's bytes little.
+  static constexpr std::size_t kTorsJudgedInFull = 256;
+
   struct Assumptions {
     std::int64_t full_percent =
         100;  // Beyond this, the links into a receiver of several senders count as overfull.

@@ -18,19 +18,37 @@ bool Staging::admit(Time now, std::span<const CrossConnect> move, Time since, Mo
   const auto replaces_drained = [&](CrossConnect each) {
     return each.dst != kNoTor && board_.on_drained_port(each.pair());
   };
-  if (mover != Mover::kOperator && std::ranges::any_of(move, replaces_drained) && !find_relays(move).empty())
+  if (mover != Mover::kOperator && std::ranges::any_of(move, replaces_drained) && takes_needed_relay(move))
     return refuse(Wait::kNoRoom);
   if (mover != Mover::kOperator || settings_.rollout != RolloutMode::kLoadAware)
     return admit_victims(now, move, since, mover);
-  const std::vector<Victim> relays = find_relays(move);
+  const bool removes = move.back().dst == kNoTor;
+  if (removes && takes_needed_relay(move)) return refuse(Wait::kNoRoom);
+  const std::vector<Victim> relays = removes ? std::vector<Victim>() : find_relays(move);
   if (!relays.empty()) {
-    if (move.back().dst == kNoTor) return refuse(Wait::kNoRoom);
     refill(now);
     if (!within_allowance(relays, settings_.dark_ports_per_tor)) return refuse(Wait::kDarkPorts);
   }
   if (!admit_victims(now, move, since, mover)) return false;
   hold_dark(now, move.back(), relays);
+  room_.with_relays().note(move);
   return true;
+}
+
+bool Staging::is_needed_as_relay(CrossConnect circuit, bool replaced) {
+  if (!room_.may_relay(circuit)) return false;
+  RelayRoom& relays = room_.with_relays();
+  return misses_demand() || !(replaced ? relays.can_spare(circuit) : relays.can_spare_with_others(circuit));
+}
+
+// Each is asked about, so that one estimate leaves out all of them.
+bool Staging::takes_needed_relay(std::span<const CrossConnect> move) {
+  bool needed = false;
+  for (const CrossConnect circuit : move) {
+    for (const CrossConnect old : board_.ports().at_ports_of(circuit))
+      needed |= !forced(old) && is_needed_as_relay(old, move.back().dst != kNoTor);
+  }
+  return needed;
 }
 
 std::vector<Victim> Staging::find_relays(std::span<const CrossConnect> move) const {
@@ -38,8 +56,7 @@ std::vector<Victim> Staging::find_relays(std::span<const CrossConnect> move) con
   for (const CrossConnect circuit : move) {
     for (const CrossConnect old : board_.ports().at_ports_of(circuit)) {
       // A loaded circuit counts toward the allowance already.
-      if ((move.back().dst == kNoTor || board_.load(old) == Rate()) && is_needed_as_relay(old))
-        relays.push_back({old});
+      if (board_.load(old) == Rate() && room_.may_relay(old)) relays.push_back({old});
     }
   }
   return relays;
@@ -70,6 +87,7 @@ HELIO_INNER_LOOP bool Staging::admit_victims(Time now, std::span<const CrossConn
   });
   Room::Claim claim{
       victims_, overdue, brief, gainer(move, mover), mover == Mover::kOperator, mover == Mover::kRelief};
+  claim.removes = claim.ordered && move.back().dst == kNoTor;
   const auto replaces_drained = [&](const CrossConnect& circuit) {
     return circuit.dst != kNoTor && board_.on_drained_port(circuit.pair()) && !is_victim(circuit.pair());
   };
@@ -78,7 +96,7 @@ HELIO_INNER_LOOP bool Staging::admit_victims(Time now, std::span<const CrossConn
     // Collectors keep small changes of rate back until they hear of the drain.
     if (now < drained_at_ + board_.fabric().control.report_period) return refuse(Wait::kTurn);
     claim.gainer.reset();  // The old circuit still carries its traffic.
-    claim.ordered = true;
+    claim.ordered = claim.removes = true;
   }
   if (!has_room(claim)) return false;
   if (counted) hold_dark(now, move.back(), victims_);
@@ -101,7 +119,7 @@ bool Staging::admit_drained(CrossConnect circuit) {
     if (half == circuit || board_.row(half.src).find(half.dst).demand().mean() > Rate())
       victims_.push_back({half});
   }
-  return has_room({.victims = victims_, .ordered = true});
+  return has_room({.victims = victims_, .ordered = true, .removes = true});
 }
 
 void Staging::set_forced(std::span<const CrossConnect> circuits) {
@@ -131,8 +149,9 @@ bool Staging::misses_demand() {
 // What an operator moves for good shares its links with every ToR's traffic, so all of that must be known.
 bool Staging::has_room(const Room::Claim& claim) {
   if (claim.ordered && !claim.brief && misses_demand()) return refuse(Wait::kUnheard);
-  if (!room_.admits(claim)) return refuse(Wait::kNoRoom);
-  return !room_.is_in_doubt(claim) || refuse(Wait::kRoomInDoubt);
+  const bool admitted = room_.admits(claim);
+  if (admitted && !room_.is_in_doubt(claim)) return true;
+  return room_.admits_with_relays(claim) || refuse(admitted ? Wait::kRoomInDoubt : Wait::kNoRoom);
 }
 
 bool Staging::serves(CrossConnect circuit, TorPair pair) const {

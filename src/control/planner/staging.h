@@ -24,10 +24,13 @@ class Staging {
   bool admit(Time now, std::span<const CrossConnect> move, Time since, Mover mover);
   // Whether a circuit on a drained port may go for good. The ledger already counts it as gone.
   bool admit_drained(CrossConnect circuit);
+  // Whether all that a ToR sends fits as things stand, or all of one pair's traffic.
   bool carries(TorId src, std::span<const TorPair> crowded) {
-    return !misses_demand() && room_.carries(src, crowded);
+    return !misses_demand() && (room_.carries(src, crowded) || room_.with_relays().carries(sender(src)));
   }
-  bool carries(TorPair pair, std::span<const TorPair> crowded) { return room_.carries(pair, crowded); }
+  bool carries(TorPair pair, std::span<const TorPair> crowded) {
+    return room_.carries(pair, crowded) || (!misses_demand() && room_.with_relays().carries(pair));
+  }
   void set_drained(Time now, const DrainSet& drains) {
     drained_at_ = now;
     room_.set_drained(drains);
@@ -39,9 +42,8 @@ class Staging {
   [[nodiscard]] bool forced(CrossConnect circuit) const {
     return std::ranges::binary_search(forced_, circuit);
   }
-  [[nodiscard]] bool is_needed_as_relay(CrossConnect circuit) const {
-    return room_.is_needed_as_relay(circuit);
-  }
+  // Whether other pairs' traffic, which it may be relaying, could not do without the circuit.
+  bool is_needed_as_relay(CrossConnect circuit, bool replaced = false);
   bool loses_traffic(TorPair pair) { return room_.loses_traffic(pair); }
   [[nodiscard]] bool may_be_crowded() const { return room_.may_be_crowded(); }
   std::vector<TorPair> crowded_pairs() { return room_.crowded_pairs(); }
@@ -65,6 +67,7 @@ class Staging {
   bool misses_demand();
   bool has_room(const Room::Claim& claim);
   void find_victims(std::span<const CrossConnect> move, Mover mover);
+  bool takes_needed_relay(std::span<const CrossConnect> move);
   [[nodiscard]] std::vector<Victim> find_relays(std::span<const CrossConnect> move) const;
   bool admit_victims(Time now, std::span<const CrossConnect> move, Time since, Mover mover);
   void hold_dark(Time now, CrossConnect last, std::span<const Victim> victims);

@@ -20,10 +20,37 @@ Rate StaticLoads::rotor_room(TorId src, Rate transit) const {
 
 bool StaticLoads::any(Rate more) const {
   const Rate transit = (loads_.total_unplanned + more) / std::ssize(loads_.senders);
+  if (paths_.rotors_join_all() && !paths_.has_drained_ports()) {
+    // The same test with no division, since a large schedule asks once for each change.
+    Rate most;
+    for (const TorId src : loads_.senders.ids())
+      most = std::max(most, loads_.unplanned[sender(src)] * 100 +
+                                Rate(loads_.senders[src].remainder) * kRotorsUsedPercent);
+    if (most + more * 100 <= (paths_.fewest_rotors() - transit) * kRotorsUsedPercent) return false;
+  }
   return std::ranges::any_of(loads_.senders.ids(), [&](TorId src) {
     return loads_.unplanned[sender(src)] + more >
            rotor_room(src, transit) / (paths_.rotors_join_all() ? 1 : kLightPairParts);
   });
+}
+
+void StaticLoads::keep(Result result, Time until) {
+  kept_ = std::move(result);
+  kept_until_ = until;
+  busiest_ = added_ = Rate();
+  for (const Rate load : kept_.routed | std::views::values) busiest_ = std::max(busiest_, load);
+}
+
+// What the rotors do take becomes transit at every ToR, and may push as much of its own onto static links.
+bool StaticLoads::surely_fits(Time now, Offer offer, Rate most) {
+  if (now >= kept_until_) return false;
+  const PairPaths::Routes& routes = paths_.static_routes(offer.pair.src, offer.pair.dst);
+  for (const PairPaths::Link link : routes.links)
+    busiest_ = std::max(busiest_, kept_.routed[link] += offer.rate / routes.count);
+  added_ += offer.rate;
+  const Rate pushed = paths_.on_each_static_link(added_) +
+                      added_ / std::ssize(loads_.senders) / std::max<std::int64_t>(routes.count, 1);
+  return kept_.everywhere + busiest_ + pushed <= most;
 }
 
 // Each ToR relays as much as the mean ToR sends to relays, which in turn depends on the room that this

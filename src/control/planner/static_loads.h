@@ -35,6 +35,11 @@ class StaticLoads {
   [[nodiscard]] bool any(Rate more) const;
   // `offers` are grouped by sender.
   Result of(std::vector<Offer> offers);
+  // In a large fabric, a result may stand in for the next ones while a row may be as old. This adds a pair's
+  // traffic to it, as if the rotors took none, and returns whether every link stays within `most`.
+  bool surely_fits(Time now, Offer offer, Rate most);
+  void keep(Result result, Time until);
+  void forget() { kept_until_ = kLongAgo; }
 
  private:
   [[nodiscard]] Rate rotor_room(TorId src, Rate transit) const;
@@ -43,6 +48,10 @@ class StaticLoads {
 
   const Loads& loads_;
   PairPaths& paths_;
+  Result kept_;
+  Time kept_until_ = kLongAgo;
+  Rate busiest_;  // Of its links.
+  Rate added_;
 };
 
 }  // namespace heliostat::planning

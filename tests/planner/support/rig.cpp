@@ -91,6 +91,7 @@ void Rig::step() {
   }
   if (now_ < next_plan_) return;
   Plan plan = planner_->plan(now_);
+  ++plans_;
   next_plan_ = plan.next;
   if (plan.stage.changes.empty()) return;
   for (const Change& change : plan.stage.changes) {

@@ -53,6 +53,7 @@ class Rig {
   [[nodiscard]] const Wiring& wiring() const { return wiring_; }
   [[nodiscard]] const std::vector<TimedStage>& stages() const { return stages_; }
   [[nodiscard]] std::size_t changes() const;
+  [[nodiscard]] std::size_t plans() const { return plans_; }
   // The changes that are not disconnections.
   [[nodiscard]] std::size_t connections() const { return connections_; }
   [[nodiscard]] SpineId spine(int index) const;
@@ -78,6 +79,7 @@ class Rig {
   std::unique_ptr<Planner> planner_;
   std::vector<TimedStage> stages_;
   std::size_t connections_ = 0;
+  std::size_t plans_ = 0;
   std::deque<std::pair<Time, Circuit>> lighting_;
 };
 

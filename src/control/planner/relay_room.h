@@ -1,0 +1,50 @@
+// Whether the traffic fits on what an operator leaves, if the other circuits relay.
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "control/planner/board.h"
+#include "control/planner/shortfall.h"
+
+namespace heliostat::planning {
+
+// An estimate reads the whole fabric, so it serves many questions. For that, it counts on no circuit that may
+// go before the next one: none that is dark, drained or on a switch that restarts, and none that was lately
+// asked about. The answer about any other is no, until an estimate has left that out too.
+class RelayRoom {
+ public:
+  // The arguments outlive this, and allow for drains.
+  RelayRoom(const Board& board, PairPaths& paths) : board_(board), paths_(paths) {}
+
+  // Whether all traffic that could cross the circuit fits without it.
+  bool can_spare(CrossConnect circuit);
+  // The same, and for every other circuit that is to go. Routes that shift can tip a side that is full, so
+  // it is better to take none than only some.
+  bool can_spare_with_others(CrossConnect circuit) { return can_spare(circuit) && all_spare_; }
+  // Whether all of the fabric's traffic fits, and leaves room to relay more at this side, or at both.
+  bool carries(Side side);
+  bool carries(TorPair pair) { return carries(sender(pair.src)) && carries(receiver(pair.dst)); }
+  // Call before an operator's move is made, as the last estimate may have counted on what it displaces.
+  void note(std::span<const CrossConnect> move);
+  void forget() { estimate_.reset(); }
+  std::int64_t take_work() { return std::exchange(work_, 0); }
+
+ private:
+  // Null if there is none, and it is too early for another.
+  const Shortfall* estimate();
+  [[nodiscard]] bool serves_short_side(CrossConnect circuit) const;
+  [[nodiscard]] bool spares_all() const;
+  [[nodiscard]] SpineSet staying(TorId src) const;
+
+  const Board& board_;
+  PairPaths& paths_;
+  std::map<CrossConnect, Time> asked_at_;
+  std::unique_ptr<Shortfall> estimate_;
+  IdVector<TorId, SpineSet> counted_on_;  // By the estimate, for each sender.
+  bool all_spare_ = false;
+  Time renew_at_ = kLongAgo;
+  std::int64_t work_ = 0;
+};
+
+}  // namespace heliostat::planning
