@@ -25,6 +25,7 @@ DRAIN_MS = 300
 END_MS = 700
 WATCHED_MS = 100
 TRACE_OF_DROPS = 1e-5  # Of the traffic.
+KINDS = ["spread", "spread", "hot spread", "fan in", "fan out", "rings", "pairs"]
 Stream = tuple[int, int | str, float]  # With its rate in Gb/s.
 
 
@@ -38,7 +39,7 @@ def draw_fabric(rng: random.Random) -> dict[str, int]:
 
 def draw_streams(rng: random.Random, tors: int, gbps: float) -> list[Stream]:
     streams: list[Stream] = []
-    for kind in rng.sample(["spread", "spread", "hot spread", "fan in", "fan out", "rings", "pairs"], rng.randint(1, 2)):
+    for kind in rng.sample(KINDS, rng.randint(1, 2)):
         rate = gbps * rng.uniform(0.3, 1)
         hot, *others = rng.sample(range(tors), rng.randint(4, min(tors, 40)))
         if kind == "spread":
@@ -57,9 +58,9 @@ def draw_streams(rng: random.Random, tors: int, gbps: float) -> list[Stream]:
 
 
 class Case:
-    def __init__(self, program: Path, folder: Path, seed: int):
+    def __init__(self, program: Path, folder: Path, seed: int, tors: int | None):
         self.program, self.folder, self.rng = program, folder, random.Random(seed)
-        self.fabric = draw_fabric(self.rng)
+        self.fabric = draw_fabric(self.rng) | ({"tors": tors} if tors else {})
         self.always_on = self.fabric["static.spines"] + self.fabric["rotor.spines"]
         self.steered = self.fabric["demand_aware.spines"]
         uplinks_gbps = 100 * (self.always_on + self.steered) + self.fabric["packet.gbps"]
@@ -112,9 +113,9 @@ class Case:
         return "drops" if dropped > TRACE_OF_DROPS else end, text
 
 
-def try_seed(program: Path, keep: Path | None, seed: int) -> tuple[str, str]:
+def try_seed(options: argparse.Namespace, seed: int) -> tuple[str, str]:
     with tempfile.TemporaryDirectory() as scratch:
-        return Case(program, (keep or Path(scratch)) / str(seed), seed).drain()
+        return Case(options.program.resolve(), (options.keep or Path(scratch)) / str(seed), seed, options.tors).drain()
 
 
 def main() -> int:
@@ -122,12 +123,13 @@ def main() -> int:
     parser.add_argument("--program", type=Path, default=Path(__file__).parents[2] / "build" / "heliostat")
     parser.add_argument("--first", type=int, default=0)
     parser.add_argument("--seeds", type=int, default=100)
+    parser.add_argument("--tors", type=int, help="in place of a drawn number")
     parser.add_argument("--keep", type=Path)
     options = parser.parse_args()
     seeds = range(options.first, options.first + options.seeds)
     ends: Counter[str] = Counter()
     with ProcessPoolExecutor(len(os.sched_getaffinity(0))) as pool:
-        results = pool.map(functools.partial(try_seed, options.program.resolve(), options.keep), seeds)
+        results = pool.map(functools.partial(try_seed, options), seeds)
         for seed, (end, text) in zip(seeds, results):
             print(f"{seed} {end}: {text}", flush=True)
             ends[end] += 1
