@@ -5,6 +5,7 @@
 #include <atomic>
 #include <condition_variable>
 #include <deque>
+#include <future>
 #include <mutex>
 #include <thread>
 
@@ -28,9 +29,11 @@ constexpr Duration kLinger = 1ms;
 // Building the next planner would get in the way of the one that has just started.
 constexpr Duration kNextBuiltAfter = 200ms;
 
-class ThreadedPlanner final : public Planner {
+// A planner, its thread, and what passes between that and the caller's. Calls that Planner has too mean the
+// same.
+class PlannerThread {
  public:
-  ThreadedPlanner(const Fabric& fabric, std::function<void()> wake, CoreChoice cores, Duration build_after)
+  PlannerThread(const Fabric& fabric, std::function<void()> wake, CoreChoice cores, Duration build_after)
       : fabric_(fabric),
         wake_(std::move(wake)),
         first_wiring_(fabric),
@@ -54,7 +57,7 @@ class ThreadedPlanner final : public Planner {
     changed_.notify_all();
   }
 
-  ~ThreadedPlanner() override {
+  ~PlannerThread() {
     {
       const std::lock_guard lock(mutex_);
       stopping_ = true;
@@ -62,74 +65,40 @@ class ThreadedPlanner final : public Planner {
     changed_.notify_all();
   }
 
-  void set_demand(Time now, std::span<const RowView> rows) override {
-    add_news([&] { news_.add(now, rows); });
-  }
-  void set_expected(Time now, std::span<const Expectation> guesses) override {
-    add_input(&Planner::set_expected, now, std::vector(guesses.begin(), guesses.end()));
-  }
-  void lit(std::span<const Circuit> circuits) override {
-    if (!circuits.empty()) add_input(&Planner::lit, std::vector(circuits.begin(), circuits.end()));
-  }
-  void set_stale(TorId tor, bool stale) override { add_input(&Planner::set_stale, tor, stale); }
-  void set_gone(Time now, TorId tor) override { add_input(&Planner::set_gone, now, tor); }
-  void set_usable(SpineId spine, bool usable) override { add_input(&Planner::set_usable, spine, usable); }
-  void recall_tor(TorId tor, Time stale_at) override { add_input(&Planner::recall_tor, tor, stale_at); }
-  void recall_spine(SpineId spine, Time since) override { add_input(&Planner::recall_spine, spine, since); }
-  void set_unreached(SpineId spine, std::vector<TorId> tors) override {
-    add_input(&Planner::set_unreached, spine, std::move(tors));
-  }
-  void set_stalled(SpineId spine, bool stalled) override { add_input(&Planner::set_stalled, spine, stalled); }
-  void set_stuck(Time now, const Circuit& circuit, bool stuck) override {
-    add_input(&Planner::set_stuck, now, circuit, stuck);
-  }
-  void set_failed(SpineId spine, SwitchPort port, bool failed) override {
-    add_input(&Planner::set_failed, spine, port, failed);
-  }
-  void set_failed_fibres(BundleId bundle, std::size_t fibres) override {
-    add_input(&Planner::set_failed_fibres, bundle, fibres);
+  // Some come when the machine is in trouble. Waiting for the planner then would cost the leader its term.
+  void add_input(auto set, auto... arguments) {
+    add_news([&] {
+      news_.add([set, ... kept = std::move(arguments)](Planner& planner) { (planner.*set)(kept...); });
+    });
   }
 
-  void set_paused(bool paused) override {
-    if (std::exchange(paused_, paused) != paused) add_orders(1, &Planner::set_paused, paused);
+  // Each counts as left until the planner has read it, and can tell.
+  void add_orders(std::size_t count, auto set, auto... arguments) {
+    add_news([&] {
+      unread_orders_ += count;
+      news_.add([this, count, set, ... kept = std::move(arguments)](Planner& planner) {
+        (planner.*set)(kept...);
+        read_orders_ += count;
+      });
+    });
   }
-  void set_pins(Time now, std::span<const Circuit> pins) override {
-    add_orders(pins.size(), &Planner::set_pins, now, std::vector(pins.begin(), pins.end()));
+
+  void set_demand(Time now, std::span<const RowView> rows) {
+    add_news([&] { news_.add(now, rows); });
   }
-  void set_drained(Time now, const DrainSet& drains) override {
-    add_orders(1, &Planner::set_drained, now, drains);
-  }
-  void set_restarting(Time now, std::optional<SpineId> spine) override {
-    add_input(&Planner::set_restarting, now, spine);
-  }
-  [[nodiscard]] Sparing sparing() const override {
+  [[nodiscard]] Sparing sparing() const {
     const std::lock_guard lock(mutex_);
     return sparing_;
   }
-  void add_target(Time now, std::span<const Change> changes) override {
-    add_orders(changes.size(), &Planner::add_target, now, std::vector(changes.begin(), changes.end()));
-  }
-  void begin_targets(std::span<const Circuit> earlier) override {
-    add_input(&Planner::begin_targets, std::vector(earlier.begin(), earlier.end()));
-  }
-  void withdraw_target(std::span<const Change> changes) override {
-    add_orders(1, &Planner::withdraw_target, std::vector(changes.begin(), changes.end()));
-  }
-  void force(std::span<const Circuit> circuits) override {
-    add_input(&Planner::force, std::vector(circuits.begin(), circuits.end()));
-  }
-  [[nodiscard]] HeldChanges held() const override {
+  [[nodiscard]] HeldChanges held() const {
     const std::lock_guard lock(mutex_);
     return held_;
   }
-  void follow(Time now, std::span<const Change> changes) override {
-    add_input(&Planner::follow, now, std::vector(changes.begin(), changes.end()));
-  }
-  [[nodiscard]] Explanation explain(Time now, TorId src, TorId dst) override {
+  [[nodiscard]] Explanation explain(Time now, TorId src, TorId dst) {
     if (!has_answer(src, dst)) return Interruption(*this)->explain(now, src, dst);
     return std::exchange(question_, nullptr)->answer;
   }
-  bool can_explain(Time now, TorId src, TorId dst) override {
+  bool can_explain(Time now, TorId src, TorId dst) {
     if (question_ && question_->src == src && question_->dst == dst) return question_->answered;
     question_ = std::make_shared<Question>(src, dst);
     add_news([&] {
@@ -144,16 +113,16 @@ class ThreadedPlanner final : public Planner {
     return false;
   }
 
-  [[nodiscard]] std::size_t target_left() const override {
+  [[nodiscard]] std::size_t target_left() const {
     const std::lock_guard lock(mutex_);
     return unread_orders_ + target_left_ + stages_for_targets_;
   }
-  [[nodiscard]] bool holds_earlier_moves() const override {
+  [[nodiscard]] bool holds_earlier_moves() const {
     const std::lock_guard lock(mutex_);
     return earlier_moves_ || unread_orders_ + stages_for_targets_ > 0;
   }
 
-  Plan plan(Time now) override {
+  Plan plan(Time now) {
     std::unique_lock lock(mutex_);
     Plan plan{.began = now,
               .next = asked_ || busy_ ? kNever : next_,
@@ -192,7 +161,7 @@ class ThreadedPlanner final : public Planner {
   // Lends the planner to the caller's thread, with all news taken in. Waits for one stage at most.
   class Interruption {
    public:
-    explicit Interruption(ThreadedPlanner& owner) : owner_(owner), lock_(owner.mutex_) {
+    explicit Interruption(PlannerThread& owner) : owner_(owner), lock_(owner.mutex_) {
       owner.interrupted_ = true;
       owner.changed_.wait(lock_, [&] { return !owner.busy_; });
       owner.taken_.move_into(*owner.planner_);
@@ -210,27 +179,9 @@ class ThreadedPlanner final : public Planner {
     Planner* operator->() const { return owner_.planner_.get(); }
 
    private:
-    ThreadedPlanner& owner_;
+    PlannerThread& owner_;
     std::unique_lock<std::mutex> lock_;
   };
-
-  // Some come when the machine is in trouble. Waiting for the planner then would cost the leader its term.
-  void add_input(auto set, auto... arguments) {
-    add_news([&] {
-      news_.add([set, ... kept = std::move(arguments)](Planner& planner) { (planner.*set)(kept...); });
-    });
-  }
-
-  // Each counts as left until the planner has read it, and can tell.
-  void add_orders(std::size_t count, auto set, auto... arguments) {
-    add_news([&] {
-      unread_orders_ += count;
-      news_.add([this, count, set, ... kept = std::move(arguments)](Planner& planner) {
-        (planner.*set)(kept...);
-        read_orders_ += count;
-      });
-    });
-  }
 
   void add_news(const auto& add) {
     std::unique_lock lock(mutex_);
@@ -328,8 +279,7 @@ class ThreadedPlanner final : public Planner {
   std::unique_ptr<Planner> planner_;    // The other thread's while `busy_`, and else guarded as below.
   std::size_t read_orders_ = 0;         // Likewise.
   PlannerNews taken_;                   // Likewise.
-  bool paused_ = false;                 // The caller's thread only.
-  std::shared_ptr<Question> question_;  // Likewise.
+  std::shared_ptr<Question> question_;  // The caller's thread only.
 
   mutable std::mutex mutex_;  // Guards what follows.
   std::condition_variable changed_;
@@ -353,21 +303,129 @@ class ThreadedPlanner final : public Planner {
   std::jthread thread_;
 };
 
+// A thread ends only after its plan, and a leader that waited for a slow one would lose its term. So each is
+// awaited by yet another thread, and only this object's own end waits for those.
+class RetiredThreads {
+ public:
+  explicit RetiredThreads(std::vector<int> cores) : cores_(std::move(cores)) {}
+
+  void add(std::unique_ptr<PlannerThread> thread) {
+    std::erase_if(ending_,
+                  [](const std::future<void>& end) { return end.wait_for(0s) == std::future_status::ready; });
+    ending_.push_back(std::async(std::launch::async, [this, thread = std::move(thread)]() mutable {
+      keep_to_cores(cores_);
+      thread.reset();
+    }));
+  }
+
+ private:
+  const std::vector<int> cores_;
+  std::vector<std::future<void>> ending_;
+};
+
+class ThreadedPlanner final : public Planner {
+ public:
+  ThreadedPlanner(std::unique_ptr<PlannerThread> thread, std::shared_ptr<RetiredThreads> retired)
+      : thread_(std::move(thread)), retired_(std::move(retired)) {}
+  ~ThreadedPlanner() override { retired_->add(std::move(thread_)); }
+
+  void set_demand(Time now, std::span<const RowView> rows) override { thread_->set_demand(now, rows); }
+  void set_expected(Time now, std::span<const Expectation> guesses) override {
+    thread_->add_input(&Planner::set_expected, now, std::vector(guesses.begin(), guesses.end()));
+  }
+  void lit(std::span<const Circuit> circuits) override {
+    if (!circuits.empty()) thread_->add_input(&Planner::lit, std::vector(circuits.begin(), circuits.end()));
+  }
+  void set_stale(TorId tor, bool stale) override { thread_->add_input(&Planner::set_stale, tor, stale); }
+  void set_gone(Time now, TorId tor) override { thread_->add_input(&Planner::set_gone, now, tor); }
+  void set_usable(SpineId spine, bool usable) override {
+    thread_->add_input(&Planner::set_usable, spine, usable);
+  }
+  void recall_tor(TorId tor, Time stale_at) override {
+    thread_->add_input(&Planner::recall_tor, tor, stale_at);
+  }
+  void recall_spine(SpineId spine, Time since) override {
+    thread_->add_input(&Planner::recall_spine, spine, since);
+  }
+  void set_unreached(SpineId spine, std::vector<TorId> tors) override {
+    thread_->add_input(&Planner::set_unreached, spine, std::move(tors));
+  }
+  void set_stalled(SpineId spine, bool stalled) override {
+    thread_->add_input(&Planner::set_stalled, spine, stalled);
+  }
+  void set_stuck(Time now, const Circuit& circuit, bool stuck) override {
+    thread_->add_input(&Planner::set_stuck, now, circuit, stuck);
+  }
+  void set_failed(SpineId spine, SwitchPort port, bool failed) override {
+    thread_->add_input(&Planner::set_failed, spine, port, failed);
+  }
+  void set_failed_fibres(BundleId bundle, std::size_t fibres) override {
+    thread_->add_input(&Planner::set_failed_fibres, bundle, fibres);
+  }
+
+  void set_paused(bool paused) override {
+    if (std::exchange(paused_, paused) != paused) thread_->add_orders(1, &Planner::set_paused, paused);
+  }
+  void set_pins(Time now, std::span<const Circuit> pins) override {
+    thread_->add_orders(pins.size(), &Planner::set_pins, now, std::vector(pins.begin(), pins.end()));
+  }
+  void set_drained(Time now, const DrainSet& drains) override {
+    thread_->add_orders(1, &Planner::set_drained, now, drains);
+  }
+  void set_restarting(Time now, std::optional<SpineId> spine) override {
+    thread_->add_input(&Planner::set_restarting, now, spine);
+  }
+  void add_target(Time now, std::span<const Change> changes) override {
+    thread_->add_orders(changes.size(), &Planner::add_target, now,
+                        std::vector(changes.begin(), changes.end()));
+  }
+  void begin_targets(std::span<const Circuit> earlier) override {
+    thread_->add_input(&Planner::begin_targets, std::vector(earlier.begin(), earlier.end()));
+  }
+  void withdraw_target(std::span<const Change> changes) override {
+    thread_->add_orders(1, &Planner::withdraw_target, std::vector(changes.begin(), changes.end()));
+  }
+  void force(std::span<const Circuit> circuits) override {
+    thread_->add_input(&Planner::force, std::vector(circuits.begin(), circuits.end()));
+  }
+  void follow(Time now, std::span<const Change> changes) override {
+    thread_->add_input(&Planner::follow, now, std::vector(changes.begin(), changes.end()));
+  }
+
+  [[nodiscard]] Sparing sparing() const override { return thread_->sparing(); }
+  [[nodiscard]] HeldChanges held() const override { return thread_->held(); }
+  [[nodiscard]] Explanation explain(Time now, TorId src, TorId dst) override {
+    return thread_->explain(now, src, dst);
+  }
+  bool can_explain(Time now, TorId src, TorId dst) override { return thread_->can_explain(now, src, dst); }
+  [[nodiscard]] std::size_t target_left() const override { return thread_->target_left(); }
+  [[nodiscard]] bool holds_earlier_moves() const override { return thread_->holds_earlier_moves(); }
+  Plan plan(Time now) override { return thread_->plan(now); }
+
+ private:
+  std::unique_ptr<PlannerThread> thread_;
+  const std::shared_ptr<RetiredThreads> retired_;
+  bool paused_ = false;
+};
+
 }  // namespace
 
 PlannerMaker planners_on_own_threads(const Fabric& fabric, std::function<void()> wake, CoreChoice cores) {
+  const auto retired = std::make_shared<RetiredThreads>(cores.all);
   const auto prepare = [wake = std::move(wake), cores = std::move(cores)](const Fabric& settings,
                                                                           Duration after) {
-    return std::make_unique<ThreadedPlanner>(settings, wake, cores, after);
+    return std::make_unique<PlannerThread>(settings, wake, cores, after);
   };
-  const auto next = std::make_shared<std::unique_ptr<ThreadedPlanner>>(prepare(fabric, 0s));
-  return [prepare, next](const Fabric& current, const Wiring& wiring, Time now) -> std::unique_ptr<Planner> {
+  const auto next = std::make_shared<std::unique_ptr<PlannerThread>>(prepare(fabric, 0s));
+  return [prepare, next, retired](const Fabric& current, const Wiring& wiring,
+                                  Time now) -> std::unique_ptr<Planner> {
     const Fabric& prepared = (*next)->fabric();
     if (prepared.planner != current.planner ||
         prepared.relays_over_circuits() != current.relays_over_circuits())
-      *next = prepare(current, 0s);
+      retired->add(std::exchange(*next, prepare(current, 0s)));
     (*next)->start(wiring, now);
-    return std::exchange(*next, prepare(current, kNextBuiltAfter));
+    return std::make_unique<ThreadedPlanner>(std::exchange(*next, prepare(current, kNextBuiltAfter)),
+                                             retired);
   };
 }
 

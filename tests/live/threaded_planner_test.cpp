@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include <future>
 #include <semaphore>
 #include <thread>
 
@@ -65,6 +66,25 @@ TEST_F(ThreadedPlannerTest, ReturnsEveryStageInOrderAsDemandMoves) {
   }
   EXPECT_THAT(planner_->explain(clock_now(), TorId(0), TorId(20)).text,
               testing::HasSubstr("earns 2 circuits"));
+}
+
+// Bug 780.
+TEST(BusyThreadedPlanner, IsDroppedWithoutWaitingForItsThread) {
+  std::promise<void> held_up;
+  std::promise<void> dropped;
+  std::once_flag first_wake;
+  Fabric fabric;
+  fabric.tors = kTors;
+  const PlannerMaker planners = planners_on_own_threads(fabric, [&] {
+    std::call_once(first_wake, [&] {
+      held_up.set_value();
+      EXPECT_EQ(dropped.get_future().wait_for(30s), std::future_status::ready);
+    });
+  });
+  std::unique_ptr<Planner> planner = planners(fabric, Wiring(fabric), clock_now());
+  held_up.get_future().wait();
+  planner.reset();
+  dropped.set_value();
 }
 
 TEST_F(ThreadedPlannerTest, ATargetIsLeftUntilTheStageThatCarriesItHasBeenReturned) {
