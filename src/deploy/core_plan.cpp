@@ -36,8 +36,8 @@ Layout live_layout(std::size_t tors) {
 }
 
 // In order: a pool for what no retarget waits for; one for the logs; a core for each replica; one for the
-// leader's planner; and the rest for the agents. Each ToR host's has a core to itself, if that leaves a third
-// of those for switches.
+// leader's planner; and the rest for the agents. Each ToR host's has a core, and the switches have the others
+// if those are a third of them.
 CoreShare cores_for(const Cluster& cluster, NodeId node, std::span<const int> cores) {
   const Fabric& fabric = cluster.site->fabric;
   const std::size_t hosts = cluster.site->layout.hosts;
@@ -69,6 +69,8 @@ CoreShare cores_for(const Cluster& cluster, NodeId node, std::span<const int> co
     const std::size_t there_and_back = 2 * (agents - taken);
     const std::size_t place = rank % there_and_back;
     share.loop = range(first_agent + taken + std::min(place, there_and_back - 1 - place));
+    // In a burst the switches are busiest once the hosts have reported, so each may use a host's core too.
+    if (taken > 0) share.loop.push_back(cores[first_agent + (rank % hosts)]);
     if (devices) {
       // Speaking gNMI triples a spine's work, so each gets a core.
       share.loop = share.bulk = range(first_agent + ((hosts + rank) % agents));

@@ -38,10 +38,10 @@ TEST(CorePlan, GivesReplicasAndThePlannerACoreEachAndAgentsTheRest) {
   EXPECT_THAT(plan(4096, 32, node_of(ReplicaId(6))).helpers, ElementsAre(110, 111));
   EXPECT_THAT(plan(4096, 32, node_of(ReplicaId(4))).planner, ElementsAre(117));
   EXPECT_THAT(plan(4096, 32, node_of(HostId(0))).loop, ElementsAre(118));
-  EXPECT_THAT(plan(4096, 32, node_of(SpineId(48))).loop, ElementsAre(126));
+  EXPECT_THAT(plan(4096, 32, node_of(SpineId(48))).loop, ElementsAre(126, 118));
   EXPECT_THAT(plan(16384, 32, node_of(SpineId(48))).loop, ElementsAre(118));
-  EXPECT_THAT(plan(4096, 32, node_of(SpineId(53))).loop, ElementsAre(131));
-  EXPECT_THAT(plan(4096, 32, node_of(SpineId(59))).loop, ElementsAre(126));
+  EXPECT_THAT(plan(4096, 32, node_of(SpineId(53))).loop, ElementsAre(131, 123));
+  EXPECT_THAT(plan(4096, 32, node_of(SpineId(59))).loop, ElementsAre(126, 121));
 }
 
 using CorePlanWithDevices = FolderTest;
