@@ -4,6 +4,7 @@
 #include "control/operator/drain_view.h"
 #include "control/operator/health.h"
 #include "control/operator/operator_call.h"
+#include "deploy/bulk_client.h"
 #include "experiment/recording/demand_follower.h"
 #include "experiment/recording/live_state.h"
 #include "experiment/recording/recording.h"
@@ -95,6 +96,7 @@ class RecordCommand final : public OperatorCommand {
     const auto caught_up = [&] { return follower.caught_up(); };
 
     const std::unique_ptr<Runtime> runtime = HELIO_TRY(Runtime::create(cluster, Permission::kView));
+    keep_to_bulk_cores(cluster, *runtime);
     for (const int signal : {SIGINT, SIGTERM, SIGHUP})
       runtime->on_signal(signal, [&] { follower.end_at(clock_now()); });
     HELIO_TRY(runtime->run(follower, caught_up));

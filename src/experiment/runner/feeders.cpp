@@ -1,8 +1,7 @@
 #include "experiment/runner/feeders.h"
 
 #include "base/check.h"
-#include "deploy/core_plan.h"
-#include "runtime/system/process.h"
+#include "deploy/bulk_client.h"
 
 namespace heliostat {
 namespace {
@@ -55,9 +54,7 @@ void Feeders::feed(const Cluster& cluster, const Trace& trace, Time trace_start,
     auto rows = trace.rows(site.layout.first_tor(host), site.layout.end_tor(host));
     node.feeders.emplace_back(site, host, std::move(rows), trace_start, fresh_incarnation().value);
   }
-  set_urgency(Urgency::kBulk);
-  const std::vector<int> cores = allowed_cores();
-  runtime.keep_to({cores_for(cluster, {Role::kClient}, cores).loop, cores});
+  keep_to_bulk_cores(cluster, runtime);
   const Result<> ran = runtime.run(node, [&] {
     const std::lock_guard lock(team.mutex);
     std::ranges::transform(node.feeders, team.totals.begin(), &Feeder::totals);
