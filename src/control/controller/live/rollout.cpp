@@ -144,6 +144,7 @@ void Rollout::drain_earlier_moves() {
 
 Time Rollout::advance(Time now) {
   const CommittedFacts& facts = state_.facts();
+  staged_.count_some();
   const bool by_script = scripted(now);
   choose_planner(now, by_script);
   // A new leader's planner takes in the rows while the switches answer.

@@ -12,8 +12,14 @@ StagedSteps::StagedSteps(const Site& site, const CommittedState& state, const De
     first_port_[spine] = state.wiring()[spine].dst_of(TorId(0));
 }
 
+void StagedSteps::count(std::size_t most) const {
+  for (; ahead_ && most > 0 && !uncounted_.empty(); --most, uncounted_.pop_front())
+    ahead_->add(std::span(&uncounted_.front(), 1));
+}
+
 void StagedSteps::proposed(const Stage& stage) {
-  if (ahead_) ahead_->add(stage.changes);
+  if (uncounted_.size() > site_.fabric.tors * site_.fabric.demand_aware.spines) count(stage.changes.size());
+  if (ahead_) uncounted_.insert(uncounted_.end(), stage.changes.begin(), stage.changes.end());
   for (const auto& [spine, src, dst] : stage.changes) {
     if (src == TorId(0) || dst == first_port_[spine]) first_port_[spine] = src == TorId(0) ? dst : kNoTor;
   }
@@ -38,6 +44,7 @@ std::expected<Stage, Change> StagedSteps::stage_of(const ScheduleStep& step, boo
 // A step may have given the port another circuit since the planner chose to disconnect it, or have taken the
 // fibre that the planner found for a pin. No step touches the ports of a pin.
 std::optional<Stage> StagedSteps::beside_steps(Stage stage, bool evicts) const {
+  count(uncounted_.size());
   stage.blackout = false;
   std::erase_if(stage.changes, [&](const Change& change) {
     if (change.dst != kNoTor) return !state_.is_locked({change.spine, change.src, change.dst});
@@ -64,6 +71,7 @@ std::optional<Circuit> StagedSteps::drained_circuit_at(const Change& change) con
 
 std::expected<Stage, Change> StagedSteps::fitted(Stage stage, bool evicts) const {
   if (!ahead_) return stage;
+  count(uncounted_.size());
   if (!site_.cabling.plain()) {
     FibreCount after = *ahead_;
     FibreCount own(site_);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <set>
 
 #include "control/controller/live/demand_table.h"
@@ -21,6 +22,8 @@ class StagedSteps {
   // Call the first for every stage, whoever made it.
   void proposed(const Stage& stage);
   void all_committed() { displaced_.clear(); }
+  // Call in each turn. Counting a burst's fibres at once would hold up its stages by milliseconds.
+  void count_some() const { count(kChangesPerTurn); }
 
   // Fails with a change for which no fibre is left. If `evicts`, that is only when every fibre is held by the
   // schedule's committed steps or by a pin; else the lightest of the other circuits go.
@@ -32,6 +35,9 @@ class StagedSteps {
   [[nodiscard]] std::vector<Circuit> in_way_of(std::vector<Change> changes) const;
 
  private:
+  static constexpr std::size_t kChangesPerTurn = 256;
+
+  void count(std::size_t most) const;
   [[nodiscard]] std::optional<Circuit> drained_circuit_at(const Change& change) const;
   [[nodiscard]] std::expected<Stage, Change> fitted(Stage stage, bool evicts) const;
   [[nodiscard]] std::optional<Circuit> lightest_in(BundleId bundle, const Wiring& after,
@@ -41,7 +47,9 @@ class StagedSteps {
   const CommittedState& state_;
   const DemandTable& demand_;
   IdVector<SpineId, TorId> first_port_;  // Where ToR 0 sends, once all that has been proposed has committed.
-  std::optional<FibreCount> ahead_;      // The same for every port, unless the equipment limits nothing.
+  // The same for every port, unless the equipment limits nothing. It lacks `uncounted_` until it is read.
+  mutable std::optional<FibreCount> ahead_;
+  mutable std::deque<Change> uncounted_;
   std::set<Circuit> displaced_;  // Circuits on drained ports, by stages that may not have committed yet.
 };
 
