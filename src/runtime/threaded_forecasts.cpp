@@ -3,10 +3,12 @@
 #include <pthread.h>
 
 #include <atomic>
+#include <boost/container/static_vector.hpp>
 #include <condition_variable>
 #include <mutex>
 #include <thread>
 
+#include "base/prefetch.h"
 #include "base/work_list.h"
 #include "runtime/system/clock.h"
 #include "runtime/system/process.h"
@@ -16,6 +18,7 @@ namespace {
 
 // A burst's rows are copied over several turns of the loop, which has commits to send meanwhile.
 constexpr std::size_t kRowsPerTurn = 256;
+constexpr std::size_t kRowsAhead = 8;
 
 class ThreadedForecasts final : public Forecasts {
  public:
@@ -45,8 +48,10 @@ class ThreadedForecasts final : public Forecasts {
     if (!hands_over && !was_held) return slice;
     // A thread that is behind gets only the newest rows, once it has caught up.
     if (left_ == 0 && inbox_.empty()) left_ = changed_.size();
-    for (std::size_t turn = kRowsPerTurn; turn > 0 && left_ > 0; --turn, --left_)
-      inbox_.add(rows(changed_.pop()));
+    boost::container::static_vector<RowView, kRowsPerTurn> views;
+    for (; views.size() < kRowsPerTurn && left_ > 0; --left_) views.push_back(rows(changed_.pop()));
+    for_each_ahead<kRowsAhead>(
+        views, [](const RowView& row) { prefetch(row.pairs); }, [&](const RowView& row) { inbox_.add(row); });
     slice.next = due_ = left_ > 0 ? now : changed_.empty() ? kNever : now + period_;
     if (left_ > 0 && !was_held) return slice;
     asked_ = true;
@@ -96,7 +101,10 @@ class ThreadedForecasts final : public Forecasts {
 
   // Empties `arrived`.
   Forecaster::Slice run_slice(DemandRows& arrived) {
-    for (const RowView row : arrived.views()) rows_[row.src].assign(row);
+    const auto load = [&](const RowView& row) {
+      prefetch(std::as_bytes(std::span(&rows_[row.src], 1)).first<4 * kCacheLineBytes>());
+    };
+    for_each_ahead<kRowsAhead>(arrived, load, [&](const RowView& row) { rows_[row.src].assign(row); });
     wanted_.wait(true);
     const std::lock_guard lock(working_);
     for (const DemandRows::Head& head : arrived.heads) forecaster().heard(head.src);
