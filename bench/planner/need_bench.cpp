@@ -27,13 +27,23 @@ struct Shape {
   Policy policy = Policy::kAdaptive;
   std::size_t ports = 0;     // If not 0, spines are of two stages.
   bool duplex = ports != 0;  // Each hot pair then sends as much back.
+  bool foreseen = false;     // Each hot pair is guessed before it starts, as when traffic repeats.
 };
 
 using PairKey = std::pair<TorId, TorId>;
 
 constexpr Duration kTick = 500us;
 constexpr int kTicksOfLife = 600;
+constexpr std::size_t kTicksOfLead = 100;    // Of a guess.
 constexpr std::size_t kRowsPerStage = 1024;  // As the planner's thread takes them.
+
+// What changes in one tick.
+struct News {
+  DemandRows rows;
+  std::vector<Expectation> started;
+  std::int64_t needs = 0;
+  std::set<PairKey> burst;
+};
 
 class Traffic {
  public:
@@ -55,39 +65,25 @@ class Traffic {
     changed_.assign(changed_.size(), true);
   }
 
-  // Both return the new needs.
-  std::int64_t drift() {
+  News drift() {
     std::int64_t needs = 0;
     for (std::size_t ends = 0; ends < apart_.size() / kTicksOfLife; ++ends) {
       Pair& pair = apart_[random_.below(apart_.size())];
       end(pair);
       needs += needs_of((pair = start(pair.width)).width);
     }
-    return needs;
+    return take_news(needs);
   }
-  std::int64_t shift() {
+  News shift() {
     std::int64_t needs = 0;
     for (const Pair& pair : together_) end(pair);
     for (Pair& pair : together_) needs += needs_of((pair = start(pair.width)).width);
-    return needs;
-  }
-
-  [[nodiscard]] std::set<PairKey> pairs_of_burst() const {
-    std::set<PairKey> pairs;
+    News news = take_news(needs);
     for (const Pair& pair : together_) {
-      pairs.emplace(pair.src, pair.dst);
-      if (two_way()) pairs.emplace(pair.dst, pair.src);
+      news.burst.emplace(pair.src, pair.dst);
+      if (two_way()) news.burst.emplace(pair.dst, pair.src);
     }
-    return pairs;
-  }
-
-  DemandRows take_changed() {
-    DemandRows rows;
-    for (const DemandRow& row : rows_) {
-      if (changed_[row.src.value]) rows.add(row.view());
-    }
-    changed_.assign(changed_.size(), false);
-    return rows;
+    return news;
   }
 
  private:
@@ -96,6 +92,15 @@ class Traffic {
     TorId dst;
     int width = 0;
   };
+
+  News take_news(std::int64_t needs) {
+    News news{.started = std::exchange(started_, {}), .needs = needs};
+    for (const DemandRow& row : rows_) {
+      if (changed_[row.src.value]) news.rows.add(row.view());
+    }
+    changed_.assign(changed_.size(), false);
+    return news;
+  }
 
   // Low numbers are more popular, and are scattered by an odd multiplier.
   TorId any_tor() {
@@ -126,6 +131,7 @@ class Traffic {
       const Rate rate = gbps(100) * width - Rate(random_.between(2'000, 35'000));
       if (!add(pair.src, pair.dst, rate)) continue;
       if (two_way()) add(pair.dst, pair.src, rate);
+      started_.push_back({pair.src, pair.dst, static_cast<std::uint8_t>(width), 100});
       used(pair.src, false) += width;
       used(pair.dst, true) += width;
       return pair;
@@ -147,6 +153,7 @@ class Traffic {
   std::vector<DemandRow> rows_;
   std::vector<int> used_;
   std::vector<bool> changed_;
+  std::vector<Expectation> started_;
   std::vector<Pair> apart_;
   std::vector<Pair> together_;
 };
@@ -178,12 +185,32 @@ std::vector<RowView> in_order_of_arrival(const DemandRows& rows) {
 // A planner whose switches light every circuit a dark time after its stage.
 class TimedPlanner {
  public:
-  explicit TimedPlanner(const Fabric& fabric) : planner_(make_planner(fabric, Wiring(fabric), now_)) {}
+  TimedPlanner(const Fabric& fabric, bool foresees)
+      : planner_(make_planner(fabric, Wiring(fabric), now_)), foresees_(foresees) {}
 
-  // Returns how long it took to stage `awaited` circuits for pairs that the rows are the first to name.
-  Duration tick(const DemandRows& rows, std::int64_t awaited = 0, const std::set<PairKey>& fresh = {}) {
+  void take(News news) {
+    if (!foresees_) return tick(news);
+    timed([&] { planner_->set_expected(now_, news.started); });
+    ahead_.push_back(std::move(news));
+    tick(ahead_.front());
+    for (Expectation& guess : ahead_.front().started) guess.circuits = 0;
+    timed([&] { planner_->set_expected(now_, ahead_.front().started); });
+    ahead_.pop_front();
+  }
+
+  bool counting = false;
+  Duration busy{};
+  std::uint64_t work = 0;
+  std::int64_t needs = 0;
+  std::int64_t moves = 0;
+  std::vector<Duration> bursts;
+
+ private:
+  void tick(const News& news) {
     now_ += kTick;
-    const std::vector<RowView> views = in_order_of_arrival(rows);
+    needs += news.needs;
+    std::int64_t awaited = news.burst.empty() ? 0 : news.needs * 97 / 100;
+    const std::vector<RowView> views = in_order_of_arrival(news.rows);
     const Duration before = busy;
     Duration until_staged{};
     timed([&] {
@@ -206,19 +233,13 @@ class TimedPlanner {
       if (awaited > 0) until_staged = busy - before;
       for (const auto [spine, src, dst] : plan.stage.changes) {
         if (dst != kNoTor) circuits.push_back({spine, src, dst});
-        awaited -= fresh.contains({src, dst}) ? 1 : 0;
+        awaited -= news.burst.contains({src, dst}) ? 1 : 0;
       }
       moves += std::ssize(circuits);
     }
-    return until_staged;
+    if (!news.burst.empty()) bursts.push_back(until_staged);
   }
 
-  bool counting = false;
-  Duration busy{};
-  std::uint64_t work = 0;
-  std::int64_t moves = 0;
-
- private:
   void timed(const std::function<void()>& action) {
     const Clock::time_point start = Clock::now();
     counting ? counted_by_callgrind(action) : action();
@@ -227,6 +248,8 @@ class TimedPlanner {
 
   Time now_{1000s};
   std::unique_ptr<Planner> planner_;
+  bool foresees_;
+  std::deque<News> ahead_{kTicksOfLead};
   std::deque<std::pair<Time, std::vector<Circuit>>> lighting_;
 };
 
@@ -237,32 +260,25 @@ void needs(benchmark::State& state, Shape shape) {
   fabric.demand_aware.ports = shape.ports;
   fabric.demand_aware.duplex = shape.duplex;
   Traffic traffic(fabric.tors, shape);
-  TimedPlanner planner(fabric);
+  TimedPlanner planner(fabric, shape.foreseen);
   for (int tick = 0; tick < kTicksOfLife; ++tick) {
     if (tick == kTicksOfLife / 6) traffic.start_background();
-    traffic.drift();
-    planner.tick(traffic.take_changed());
+    planner.take(traffic.drift());
   }
   planner.counting = true;
   planner.busy = {};
   planner.work = 0;
-  planner.moves = 0;
-  std::int64_t needs = 0;
-  std::vector<Duration> bursts;
+  planner.needs = planner.moves = 0;
   std::vector<char> other_data(4 << 20);
   while (state.KeepRunning()) {
-    const std::int64_t burst = traffic.shift();
-    const DemandRows rows = traffic.take_changed();
-    const std::set<PairKey> fresh = traffic.pairs_of_burst();
-    std::ranges::fill(other_data, static_cast<char>(burst));
+    News burst = traffic.shift();
+    std::ranges::fill(other_data, static_cast<char>(burst.needs));
     benchmark::DoNotOptimize(other_data);
-    bursts.push_back(planner.tick(rows, burst * 97 / 100, fresh));
-    needs += burst;
-    for (int tick = 0; tick < kTicksOfLife; ++tick) {
-      needs += traffic.drift();
-      planner.tick(traffic.take_changed());
-    }
+    planner.take(std::move(burst));
+    for (int tick = 0; tick < kTicksOfLife; ++tick) planner.take(traffic.drift());
   }
+  const std::int64_t needs = planner.needs;
+  std::vector<Duration>& bursts = planner.bursts;
   std::ranges::sort(bursts);
   const auto per = [](auto total, auto count) {
     return static_cast<double>(total) / static_cast<double>(count);
@@ -271,10 +287,15 @@ void needs(benchmark::State& state, Shape shape) {
   state.counters["units"] = static_cast<double>(planner.work);
   state.counters["ns_a_need"] = per(planner.busy.count(), needs);
   state.counters["ns_a_unit"] = per(planner.busy.count(), planner.work);
-  state.counters["burst_ms"] = in_ms(bursts[bursts.size() / 2]);
+  state.counters["burst_ms"] = bursts.empty() ? 0 : in_ms(bursts[bursts.size() / 2]);
   state.counters["moves_a_need"] = per(planner.moves, needs);
 }
 
+constexpr Shape kForeseen{
+    .mean_ports = 11, .most_ports = 14, .together = 0.2, .background_gbps = 2100, .foreseen = true};
+
+BENCHMARK_CAPTURE(needs, foreseen, kForeseen)->Arg(4096)->Iterations(7);
+BENCHMARK_CAPTURE(needs, counted_foreseen, kForeseen)->Arg(1024)->Iterations(2);
 BENCHMARK_CAPTURE(needs, drift, Shape{6, 12, 0})->Arg(4096)->Arg(16384)->Iterations(7);
 BENCHMARK_CAPTURE(needs, squeeze, Shape{11, 14, 0.2, 2100})->Arg(4096)->Arg(16384)->Iterations(7);
 BENCHMARK_CAPTURE(needs, shift, Shape{6, 12, 1})->Arg(4096)->Arg(16384)->Iterations(7);

@@ -10,7 +10,7 @@ import pytest
 # Each limit is about a tenth above the count. When the planner gets faster, lower it.
 # The second keeps the planner's own units honest: work that it does not count is work that no rehearsal shows.
 LIMITS = {"drift": (6400, 190), "squeeze": (11300, 190), "shift": (2250, 330), "cabled": (2600, 330),
-          "duplex": (14400, 235), "fillers": (30000, 185)}
+          "duplex": (14400, 235), "fillers": (30000, 185), "foreseen": (22500, 200)}
 # In millions. The slowest needs are the last of a burst, and a mean over all needs hides what they wait for.
 BURST_LIMITS = {"squeeze": 7.3, "shift": 4.7, "duplex": 9.6}
 

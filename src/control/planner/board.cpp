@@ -45,9 +45,9 @@ Rate Board::load(CrossConnect circuit) const {
 
 void Board::assign_row(Time now, const RowView& row) {
   Row& known = rows_[row.src];
-  for (const PairEntry& entry : known.pairs) bound_for_[entry.dst] -= entry.demand().mean();
+  for (const PairEntry& entry : known.pairs) bound_for_[entry.dst] -= entry.mean();
   known.assign(now, row);
-  for (const PairEntry& entry : known.pairs) bound_for_[entry.dst] += entry.demand().mean();
+  for (const PairEntry& entry : known.pairs) bound_for_[entry.dst] += entry.mean();
 }
 
 void Board::set_rows(Time now, std::span<const RowView> rows) {
@@ -68,8 +68,10 @@ void Board::admit_rows(std::size_t most) {
 }
 
 void Board::set_guess(const Expectation& guess) {
-  rows_[guess.src].set_guess(guess);
-  mark(guess.src);
+  const PairEntry entry = rows_[guess.src].set_guess(guess);
+  // A guess prices only the circuits that its pair's traffic does not use, and mostly there are none.
+  if (count(ports_.spines_of({guess.src, guess.dst})) > scale_.claim(entry).in_use()) return mark(guess.src);
+  if (guess.circuits > 0 || watched_[sender(guess.src)] != 0) findings_.changed.add(guess.src);
 }
 
 void Board::confirm(CrossConnect lit) {

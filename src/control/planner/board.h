@@ -313,6 +313,7 @@ inline void Board::clear(Side side, Spine spine, Worth was) {
   if (!is_spare(was)) {
     if (!conditions_.usable(spine) || conditions_.barred(side, spine)) cost = kLocked;
     wake(side);
+    if (is_guess(was) && sends(side)) findings_.changed.add(tor_of(side));  // So that the guess waits again.
   }
   ports_.set(side, spine, kNoTor, cost);
   findings_.emptied.push_back({side, spine});

@@ -44,6 +44,7 @@ class Bundles {
   // Those that have been overfull, and may still be.
   [[nodiscard]] std::set<BundleId>& overfull() { return overfull_; }
   void prefetch(TorId tor) const { heliostat::prefetch(std::span(&ends(tor, 0), spines_)); }
+  void prefetch(TorId tor, Spine spine) const { prefetch_line(ends(tor, spine)); }
 
   void add(CrossConnect circuit) {
     if (--flip(circuit).free < 0) [[unlikely]]

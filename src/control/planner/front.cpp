@@ -18,11 +18,25 @@ inline void Front::prefetch_ports(TorPair pair) const {
   board_.draft().prefetch(pair.dst);
 }
 
+// Under a cabling, an idle circuit that goes must give its fibre back, which reads about its far end.
+inline void Front::prefetch_displaced(TorPair pair) const {
+  const PortTable& ports = board_.ports();
+  const Spine spine = ports.likely_cheapest(pair);
+  for (const Side side : {sender(pair.src), receiver(pair.dst)}) {
+    const TorId peer = ports.peer(side, spine);
+    if (peer == kNoTor) continue;
+    ports.prefetch(sender(peer));
+    ports.prefetch(receiver(peer));
+    ports.bundles()->prefetch(peer, spine);
+    board_.draft().prefetch(peer);
+  }
+}
+
 inline void Front::prefetch_blockers(TorPair pair) const {
   const PortTable& ports = board_.ports();
   for (const auto& [staying, shifting] :
        {std::pair{sender(pair.src), receiver(pair.dst)}, {receiver(pair.dst), sender(pair.src)}}) {
-    for_each_spine(ports.spare(staying) & ~ports.empty(shifting), [&](Spine spine) {
+    for_each_spine(ports.unused(staying) & ~ports.empty(shifting), [&](Spine spine) {
       const TorId peer = ports.peer(shifting, spine);
       ports.prefetch(facing(shifting, peer));
       board_.draft().prefetch(pair_of(shifting, peer).src, spine);
@@ -44,43 +58,65 @@ inline bool Front::still_lacks(Need need) {
 
 // The cheapest spine is one whose ports are empty, if there is one. Among equals the lowest is taken, which
 // keeps the high ones free at both sides of later pairs.
-inline bool Front::fit(Need need) {
+inline bool Front::fit(Need need, Worth most_cost) {
   const auto [spine, cost] = board_.ports().cheapest(need.pair);
-  if (!is_spare(cost)) return false;
+  if (cost > most_cost) return false;
   board_.take_spare_ports({spine, need.pair.src, need.pair.dst}, need.worth);
   return true;
 }
 
-inline void Front::find_swap(Time now, Side staying, Side shifting, Swap& best) const {
+// Returns how many fit. The others are blocked.
+inline std::int64_t Front::fit_all(Time now, std::span<const Need> needs) {
+  constexpr std::size_t kLater = 8;
+  constexpr std::size_t kSoon = 4;
+  const bool cabled = board_.ports().bundles() != nullptr;
+  std::int64_t met = 0;
+  std::size_t soon = kSoon;
+  for_each_ahead<kLater>(
+      needs, [&](Need need) { prefetch_ports(need.pair); },
+      [&](Need need) {
+        if (cabled && soon < needs.size()) prefetch_displaced(needs[soon++].pair);
+        if (!still_lacks(need)) return;
+        if (fit(need, kMostSpare)) {
+          ++met;
+        } else if (board_.ports().unused(sender(need.pair.src)) != 0) {
+          blocked_.emplace_back(need, now);
+        }
+      });
+  return met;
+}
+
+inline void Front::find_swap(Time now, Side staying, Side shifting, Worth most_cost, Swap& best) const {
   const PortTable& ports = board_.ports();
   // A circuit that carries too little to be wanted is not worth moving. An adviser evicts it.
   const Worth bar = std::max(ledger_.bars().at(shifting), kLeastTraffic + 1);
   const SpineSet movable = ports.cheaper_than(shifting, kLocked) & ~ports.cheaper_than(shifting, bar);
-  const SpineSet others = ports.spare(shifting);
+  const auto cheap = [&](Side side) { return ports.cheaper_than(side, most_cost + 1); };
+  const SpineSet others = cheap(shifting);
   const TorPair needy = pair_of(staying, tor_of(shifting));
-  for_each_spine(ports.joining(needy, ports.spare(staying) & movable), [&](Spine spine) {
+  for_each_spine(ports.joining(needy, cheap(staying) & movable), [&](Spine spine) {
     const TorPair pair = pair_of(shifting, ports.peer(shifting, spine));
-    if ((ports.spare(facing(shifting, ports.peer(shifting, spine))) & others) == 0 ||
+    if ((cheap(facing(shifting, ports.peer(shifting, spine))) & others) == 0 ||
         board_.conditions().stale(pair))
       return;
     const auto [other, cost] = ports.cheapest(pair);
-    if (!is_spare(cost)) return;
+    if (cost > most_cost) return;
     const CrossConnect blocker{spine, pair.src, pair.dst};
     const Worth total =
         cost + ports.cost(staying, spine) +
         ledger_.margins().shift_charge(ports.cost(shifting, spine), board_.draft().age(now, blocker));
-    if (total < best.cost && is_spare(ports.fibres_for({spine, needy.src, needy.dst}).cost))
+    if (total < best.cost && ports.fibres_for({spine, needy.src, needy.dst}).cost <= most_cost)
       best = {blocker, other, total};
   });
 }
 
-inline bool Front::fit_by_swap(Time now, Need need) {
+inline bool Front::fit_by_swap(Time now, Need need, Worth most_cost) {
   const auto [src, dst] = need.pair;
   const Worth budget = std::min(ledger_.margins().budget(board_.with_reverse(need.pair, need.worth)),
                                 board_.ports().cheapest_cost(need.pair));
   Swap best{.cost = budget};
-  find_swap(now, sender(src), receiver(dst), best);
-  if (!is_spare(best.cost)) find_swap(now, receiver(dst), sender(src), best);
+  find_swap(now, sender(src), receiver(dst), most_cost, best);
+  if (!is_spare(best.cost)) find_swap(now, receiver(dst), sender(src), most_cost, best);
   if (best.cost == budget) return false;
   const std::array move{CrossConnect{best.blocker.spine, src, dst},
                         CrossConnect{best.spine, best.blocker.src, best.blocker.dst}};
@@ -91,6 +127,22 @@ inline bool Front::fit_by_swap(Time now, Need need) {
   board_.take_ports(move[0], need.worth);
   board_.take_ports(move[1], shifted);
   return true;
+}
+
+// For a blocked need. Guesses yield only here, since a later slice of a burst may bring their traffic.
+inline bool Front::place(Effort& effort, Need need, Time since) {
+  effort.work += kWorkPerSwap;
+  if (fit(need, kMostSpare)) return true;
+  const auto has_guess = [&](Side side) { return board_.ports().unused(side) != board_.ports().spare(side); };
+  Worth most_cost = kMostSpare;
+  if (has_guess(sender(need.pair.src)) || has_guess(receiver(need.pair.dst))) {
+    if (const Time proven = since + ledger_.wait_to_take_guess(need.pair); effort.now < proven) {
+      guesses_yield_at_ = std::min(guesses_yield_at_, proven);
+      return false;
+    }
+    most_cost = kLeastTraffic - 1;
+  }
+  return fit_by_swap(effort.now, need, most_cost) || (!is_spare(most_cost) && fit(need, most_cost));
 }
 
 // Tries the blocked needs from `from` on, and keeps those that another ToR's row may yet help.
@@ -106,16 +158,14 @@ inline std::int64_t Front::unblock(Effort& effort, std::size_t from) {
     if (at + kSoon < blocked_.size()) prefetch_blockers(blocked_[at + kSoon].first.pair);
     const auto [need, since] = blocked_[at];
     ++effort.work;
-    if (std::max(since, burst_at_) < too_old || !still_lacks(need) || ports.spare(sender(need.pair.src)) == 0)
+    if (std::max(since, burst_at_) < too_old || !still_lacks(need) ||
+        ports.unused(sender(need.pair.src)) == 0)
       continue;
-    if (ports.spare(receiver(need.pair.dst)) != 0) {
-      effort.work += kWorkPerSwap;
-      if (fit(need) || fit_by_swap(effort.now, need)) {
-        ++met;
-        continue;
-      }
+    if (ports.unused(receiver(need.pair.dst)) != 0 && place(effort, need, since)) {
+      ++met;
+    } else {
+      blocked_[kept++] = blocked_[at];
     }
-    blocked_[kept++] = blocked_[at];
   }
   blocked_.resize(kept);
   effort.work += staging_.take_work();
@@ -123,7 +173,6 @@ inline std::int64_t Front::unblock(Effort& effort, std::size_t from) {
 }
 
 HELIO_INNER_LOOP std::int64_t Front::advance(Effort& effort) {
-  constexpr std::size_t kAhead = 8;
   // Swaps go in batches, so that their cache misses overlap, but before much lighter needs take their ports.
   constexpr std::size_t kMostFitsBeforeSwaps = 256;
   const std::size_t fits_before_swaps =
@@ -154,9 +203,10 @@ HELIO_INNER_LOOP std::int64_t Front::advance(Effort& effort) {
   const bool holds_swaps = burst && rows_of_burst_ < board_.fabric().tors &&
                            effort.now < std::min(held_at, effort.now) + blocked_for();
   if (!holds_swaps &&
-      (held_at != kNever || freed_ >= blocked_.size() ||
+      (held_at != kNever || guesses_yield_at_ <= effort.now || freed_ >= blocked_.size() ||
        (freed_ * kMostRetriesACircuit >= blocked_.size() && effort.now < burst_at_ + blocked_for()))) {
     freed_ = 0;
+    guesses_yield_at_ = kNever;
     met = unblock(effort, 0);
   }
   while (!queue_.empty() && !effort.spent()) {
@@ -164,21 +214,13 @@ HELIO_INNER_LOOP std::int64_t Front::advance(Effort& effort) {
     boost::container::static_vector<Need, kMostFitsBeforeSwaps> batch;
     while (batch.size() < fits_before_swaps && !queue_.empty()) batch.push_back(queue_.pop());
     effort.work += work_per_fit * std::ssize(batch);
-    for_each_ahead<kAhead>(
-        batch, [&](Need need) { prefetch_ports(need.pair); },
-        [&](Need need) {
-          if (!still_lacks(need)) return;
-          if (fit(need)) {
-            ++met;
-          } else if (board_.ports().spare(sender(need.pair.src)) != 0) {
-            blocked_.emplace_back(need, effort.now);
-          }
-        });
+    met += fit_all(effort.now, {batch.data(), batch.size()});
     if (!holds_swaps) met += unblock(effort, tried);
   }
   if (holds_swaps && !blocked_.empty()) swaps_held_at_ = std::min(held_at, effort.now);
   // So many are blocked only where ports are short, and more rows will not help.
   if (blocked_.size() > kMostBlockedPerTor * board_.fabric().tors) blocked_.clear();
+  effort.resume_at(guesses_yield_at_);
   effort.needs_wait = !queue_.empty();
   backlog_.sift(board_, queue_, effort);
   return met;

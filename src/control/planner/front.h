@@ -1,4 +1,4 @@
-// Places the needs that cannot wait: first fit, and else one swap.
+// Places the needs that cannot wait: first fit, and else one swap or the ports of a guess.
 #pragma once
 
 #include "control/planner/backlog.h"
@@ -29,10 +29,14 @@ class Front {
 
   [[nodiscard]] Duration blocked_for() const { return board_.flight_time() / 4; }
   bool still_lacks(Need need);
-  bool fit(Need need);
-  bool fit_by_swap(Time now, Need need);
-  void find_swap(Time now, Side staying, Side shifting, Swap& best) const;
+  // These take ports that cost `most_cost` at most.
+  bool fit(Need need, Worth most_cost);
+  bool fit_by_swap(Time now, Need need, Worth most_cost);
+  void find_swap(Time now, Side staying, Side shifting, Worth most_cost, Swap& best) const;
+  std::int64_t fit_all(Time now, std::span<const Need> needs);
+  bool place(Effort& effort, Need need, Time since);
   void prefetch_ports(TorPair pair) const;
+  void prefetch_displaced(TorPair pair) const;
   void prefetch_blockers(TorPair pair) const;
   std::int64_t unblock(Effort& effort, std::size_t from);
 
@@ -46,7 +50,8 @@ class Front {
   std::size_t freed_ = 0;
   std::size_t rows_of_burst_ = 0;
   Time swaps_held_at_ = kNever;
-  Time burst_at_ = kLongAgo;  // Through a burst none is given up, and each row may be the last.
+  Time guesses_yield_at_ = kNever;  // To some blocked need.
+  Time burst_at_ = kLongAgo;        // Through a burst none is given up, and each row may be the last.
 };
 
 }  // namespace heliostat::planning

@@ -53,11 +53,15 @@ class StagedPlanner final : public Planner {
   }
   void set_expected(Time /*now*/, std::span<const Expectation> guesses) override {
     if (fabric_.planner.policy != Policy::kAdaptive) return;
-    for (const Expectation& guess : guesses) {
-      if (guess.src == guess.dst) continue;
+    const auto load = [&](const Expectation& guess) {
+      board_.row(guess.src).prefetch();
+      board_.ports().prefetch(sender(guess.src));
+    };
+    for_each_ahead<6>(guesses, load, [&](const Expectation& guess) {
+      if (guess.src == guess.dst) return;
       board_.set_guess(guess);
       ledger_.bars().expect_traffic({guess.src, guess.dst});
-    }
+    });
     items_ += kItemsPerWork * std::ssize(guesses);
   }
   void set_stale(TorId tor, bool stale) override {

@@ -111,6 +111,8 @@ class PortTable {
   // The ports of a side that hold no circuit.
   [[nodiscard]] SpineSet empty(Side side) const { return spines_to(side, kNoTor); }
   [[nodiscard]] SpineSet spare(Side side) const { return cheaper_than(side, kMostSpare + 1); }
+  // Those, and the ones that only a guess holds.
+  [[nodiscard]] SpineSet unused(Side side) const { return cheaper_than(side, kLeastTraffic); }
   [[nodiscard]] Worth cheapest_cost(TorPair pair) const {
     if (!plain_) return cheapest_on_equipment(pair).cost;
     return least([=, this](Spine spine) { return own_costs(pair, spine); });
@@ -120,6 +122,12 @@ class PortTable {
     if (!plain_) return cheapest_on_equipment(pair);
     const Worth cost = cheapest_cost(pair);
     return {first(select([=, this](Spine spine) { return own_costs(pair, spine).equal_to(cost); })), cost};
+  }
+
+  // Good enough to prefetch by.
+  [[nodiscard]] Spine likely_cheapest(TorPair pair) const {
+    const Sixteen sums = own_costs(pair, 0);
+    return first(sums.equal_to(sums.least()));
   }
 
   // Those of `spines` that the cabling lets join the pair.

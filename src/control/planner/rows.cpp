@@ -28,12 +28,14 @@ void Row::assign(Time now, const RowView& row) {
   }
 }
 
-void Row::set_guess(const Expectation& guess) {
+PairEntry Row::set_guess(const Expectation& guess) {
   PairEntry& entry = entry_for(pairs, guess.dst);
   entry.guessed = guess.circuits;
   entry.guess_worth = static_cast<std::uint8_t>(worth_of_guess(std::min<int>(guess.confidence, 100)));
   guessed = true;
+  const PairEntry result = entry;
   if (entry.guessed == 0 && entry.rate == ShortRate()) pairs.erase(pairs.begin() + (&entry - pairs.data()));
+  return result;
 }
 
 }  // namespace heliostat::planning

@@ -17,6 +17,11 @@ struct PairEntry {
   std::uint8_t guess_worth = 0;
 
   [[nodiscard]] Demand demand() const { return {rate, share}; }
+  [[nodiscard]] Rate mean() const {
+    if (share == kAlways) [[likely]]
+      return rate;
+    return demand().mean();
+  }
   friend bool operator==(const PairEntry&, const PairEntry&) = default;
 };
 
@@ -76,7 +81,8 @@ struct alignas(kCacheLineBytes) Row {
 
   // Keeps the guesses.
   void assign(Time now, const RowView& row);
-  void set_guess(const Expectation& guess);
+  // Returns the pair's entry.
+  PairEntry set_guess(const Expectation& guess);
   // Zeros for a pair that has no entry.
   [[nodiscard]] PairEntry find(TorId dst) const {
     const auto found = std::ranges::find(pairs, dst, &PairEntry::dst);
@@ -89,7 +95,7 @@ struct alignas(kCacheLineBytes) Row {
     return sum;
   }
   void prefetch() const {
-    heliostat::prefetch(std::as_bytes(std::span(this, 1)).first<3 * kCacheLineBytes>());
+    heliostat::prefetch(std::as_bytes(std::span(this, 1)).first<4 * kCacheLineBytes>());
   }
 
   Time heard_at;

@@ -18,6 +18,7 @@ Auction::Auction(Board& board, Ledger& ledger, Staging& staging, Repacker& repac
       repacker_(repacker),
       search_(board, ledger),
       trades_(board, ledger, search_),
+      guessing_(board.fabric().tors),
       roomy_(2 * board.fabric().tors) {}
 
 inline bool Auction::hopeful(Need need) const {
@@ -38,6 +39,7 @@ inline void Auction::offer(Need need) {
   const Worth direct = board_.ports().cheapest_cost(need.pair);
   need.review = is_spare(direct) ? kFits : 0;
   if (is_spare(direct) && is_guess(need.worth)) return guesses_.push(need, need.worth);
+  if (is_guess(need.worth)) return guessing_.add(need.pair.src);
   if (direct >= ledger_.margins().budget(need.worth) && !repays_search(need)) return repacker_.add(need);
   const Worth by_shift = board_.floor(need.pair) + ledger_.margins().shift_charge(need.worth);
   queue_.push(need, need.worth - (is_spare(direct) ? 0 : std::min(direct, by_shift)));
@@ -179,7 +181,16 @@ bool Auction::frees_wanted_port(CrossConnect circuit) const {
   });
 }
 
+void Auction::serve_guesses(TorId src, Effort& effort) {
+  for (const Waiter waiter : ledger_.waiters(sender(src))) {
+    ++effort.work;
+    const Need need{{src, waiter.peer}, waiter.worth};
+    if (is_guess(need.worth) && hopeful(need)) serve(need, effort);
+  }
+}
+
 void Auction::trade_next(Effort& effort) {
+  if (roomy_.empty()) return serve_guesses(guessing_.pop(), effort);
   const Side side = roomy_.pop();
   ++effort.work;
   if (!is_spare(board_.floor(side))) return;

@@ -23,7 +23,7 @@ class Auction {
   void take_offers(Effort& effort);
   [[nodiscard]] bool has_needs() const { return !queue_.empty() || !guesses_.empty(); }
   void serve_next(Effort& effort);
-  [[nodiscard]] bool has_trades() const { return !roomy_.empty(); }
+  [[nodiscard]] bool has_trades() const { return !roomy_.empty() || !guessing_.empty(); }
   void trade_next(Effort& effort);
 
   [[nodiscard]] Time next_timer() const { return timers_.next(); }
@@ -43,6 +43,7 @@ class Auction {
   [[nodiscard]] Time proven_at(Time now, const Proposal& proposal, Need need, Time since) const;
   bool make(const Proposal& proposal, Need need, Time since, Effort& effort);
   void look_again(Time when, TorPair pair);
+  void serve_guesses(TorId src, Effort& effort);
   void turn_away(Need need);
 
   Board& board_;
@@ -53,6 +54,8 @@ class Auction {
   TradeSearch trades_;
   NeedQueue queue_;
   NeedQueue guesses_;  // That found spare ports. They go first, as they yield those to any traffic.
+  WorkList<TorId>
+      guessing_;  // Senders of other guesses. Like trades, those wait until all traffic is served.
   PairTimers timers_;
   WorkList<Side> roomy_;  // Sides with a port to spare, where a pair waits because its other side has none.
 };

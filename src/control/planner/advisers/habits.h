@@ -22,6 +22,7 @@ class HoldDown {
   void heavy_pair_ended(TorId src, Duration lasted);
   // The wait before a move for `src` that takes only spare ports.
   [[nodiscard]] Duration to_connect(TorId src) const {
+    if (longest_ == 0s) return 0s;
     const std::int64_t share = share_at(src);
     const Duration wait = longest_ * (share * share / kOne) / (4 * kOne);
     return wait < kShortestWait ? 0s : wait;
@@ -40,6 +41,10 @@ class HoldDown {
   // undoes when that comes back. Where needs are usually shorter, this is the wait until one has outlasted
   // them.
   [[nodiscard]] Duration to_repay(TorId src, Worth worth, Worth cost) const;
+  void prefetch(TorId src) const {
+    prefetch_line(brief_share_[src]);
+    prefetch_line(usual_length_[src]);
+  }
 
  private:
   // When traffic shifts everywhere at once, a need can come just before the row that frees its port.
@@ -128,7 +133,10 @@ class Returns {
   // The same, if it had come back so often in a row.
   [[nodiscard]] Time ended_at(TorPair pair, int least_returns) const;
   [[nodiscard]] Duration memory() const { return memory_; }
-  void prefetch(TorId src) const { prefetch_line(senders_[src]); }
+  void prefetch(TorId src) const {
+    prefetch_line(senders_[src]);
+    prefetch_line(next_[src]);
+  }
 
  private:
   static constexpr std::size_t kRemembered = std::size_t{2} * Sixteen::kSize;

@@ -99,13 +99,16 @@ void IdleCircuits::expire(Queue<CrossConnect>& queue, Effort& effort) {
 
 // A switch turns a mirror ahead of its stage only on a port that is empty in the committed wiring.
 void IdleCircuits::age_emptied(Effort& effort) {
+  constexpr std::size_t kAhead = 16;
   for (const Port port : board_.findings().emptied) emptied_.emplace_back(effort.now, port);
   board_.findings().emptied.clear();
   const Duration committed_after = board_.flight_time() / 2;
   std::int64_t aged = 0;
   for (; !emptied_.empty() && emptied_.front().first + committed_after <= effort.now;
-       emptied_.pop_front(), ++aged)
+       emptied_.pop_front(), ++aged) {
+    if (emptied_.size() > kAhead) board_.ports().prefetch(emptied_[kAhead].second.side);
     board_.age_emptied(emptied_.front().second);
+  }
   effort.work += aged / (2 * kItemsPerWork);
   if (!emptied_.empty())
     effort.resume_at(next_multiple(emptied_.front().first + committed_after, kIdleSweepPeriod));

@@ -65,6 +65,7 @@ void Ledger::begin_round() {
 
 inline void Ledger::book(TorId src, const PairEntry& entry, SpineSet spines, Account& account) {
   ++bookings_;
+  prefetch_line(loads_.unplanned[receiver(entry.dst)]);
   const TorPair pair{src, entry.dst};
   const Time heard_at = board_.row(src).heard_at;
   const Claim claim = board_.scale().claim(entry);
@@ -72,7 +73,7 @@ inline void Ledger::book(TorId src, const PairEntry& entry, SpineSet spines, Acc
   const Worth bar = bars_.of(pair);
   const int wanted = claim.wanted(bar);
 
-  const Rate mean = entry.demand().mean();
+  const Rate mean = entry.mean();
   const bool falls = mean * kFallSteps < Rate(account.mean) * (kFallSteps - 1);
   if (falls || mean > Rate(account.mean)) account.mean = mean;
   margins_.count(wanted - account.wanted, falls ? account.wanted : 0);
@@ -175,6 +176,9 @@ HELIO_INNER_LOOP void Ledger::book(Effort& effort) {
       prefetch(std::span(accounts_[later]));
       board_.draft().prefetch(later);
       returns_.prefetch(later);
+      hold_down_.prefetch(later);
+      prefetch_line(loads_.senders[later]);
+      prefetch_line(loads_.unplanned[sender(later)]);
     }
     const TorId src = round_.back();
     book(src);

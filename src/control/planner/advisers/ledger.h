@@ -43,6 +43,12 @@ class Ledger {
     // The first is never zero, so the front leaves such a move to staging.
     return board_.on_drained_port(pair) ? hold_down_.to_break(pair.src, 0) : hold_down_.to_swap(pair.src, 0);
   }
+  // The wait before a move that takes a guess's port. A pair that was guessed itself may start a phase, and
+  // the next rows then bring the other guess's traffic.
+  [[nodiscard]] Duration wait_to_take_guess(TorPair pair) const {
+    const Row& row = board_.row(pair.src);
+    return row.guessed && row.find(pair.dst).guessed > 0 ? hold_down_.to_break(pair.src, 0) : 0s;
+  }
   // When the pair last came to want more circuits.
   [[nodiscard]] Time since(TorPair pair) const;
   [[nodiscard]] std::span<const Waiter> waiters(Side side) const { return waiters_[side]; }
