@@ -3,6 +3,7 @@
 
 #include <boost/range/algorithm_ext/erase.hpp>
 #include <numeric>
+#include <set>
 
 #include "planner/support/exact_bound.h"
 #include "planner/support/random_demand.h"
@@ -217,6 +218,89 @@ TEST(Duplex, SmallCasesComeCloseToTheBestWiring) {
     best += best_of_all_wirings(rig);
   }
   EXPECT_GE(got * 1000 / best, 970);
+}
+
+// The most that any wiring within the cabling carries, by trying each pair that has traffic on each spine.
+Rate best_of_all_cabled_wirings(const Rig& rig) {
+  const bool duplex = rig.fabric().demand_aware.duplex;
+  std::set<Circuit> useful;
+  for (const DemandRow& row : rig.rows()) {
+    for (const PairDemand& pair : row.pairs) {
+      for (const SpineId spine : rig.fabric().spines(SpineKind::kDemandAware))
+        useful.insert(duplex && pair.dst < row.src ? Circuit{spine, pair.dst, row.src}
+                                                   : Circuit{spine, row.src, pair.dst});
+    }
+  }
+  Wiring wiring(rig.fabric());
+  IdVector<BundleId, std::size_t> used(rig.cabling().bundle_count());
+  const auto choose = [&](const auto& self, std::set<Circuit>::iterator next) -> Rate {
+    if (next == useful.end()) return carried(rig.fabric(), rig.rows(), wiring);
+    const auto [spine, src, dst] = *next;
+    const Rate without = self(self, ++next);
+    if (wiring[spine].dst_of(src) != kNoTor || wiring[spine].src_of(dst) != kNoTor) return without;
+    const std::array both{Circuit{spine, src, dst}, Circuit{spine, dst, src}};
+    const auto halves = std::span(both).first(duplex ? 2 : 1);
+    bool has_fibres = true;
+    for (const Circuit half : halves) {
+      const BundleId bundle = rig.cabling().bundle(half);
+      has_fibres &= ++used[bundle] <= rig.cabling().capacity(bundle);
+      wiring.apply({half.spine, half.src, half.dst});
+    }
+    const Rate with = has_fibres ? self(self, next) : Rate();
+    for (const Circuit half : halves) {
+      --used[rig.cabling().bundle(half)];
+      wiring.apply({half.spine, half.src, kNoTor});
+    }
+    return std::max(with, without);
+  };
+  return choose(choose, useful.begin());
+}
+
+TEST(Cabled, SmallCasesComeCloseToTheBestWiring) {
+  for (const CablingPattern pattern : {CablingPattern::kTwoStage, CablingPattern::kSpread}) {
+    for (const bool duplex : {false, true}) {
+      Rate got;
+      Rate best;
+      for (std::uint64_t seed = 0; seed < 24; ++seed) {
+        Random random(seed);
+        Rig rig(cabled(duplex ? duplex_of(8, 2) : fabric_of(8, 2), pattern, 4));
+        add_random_demand(rig, random, 16, gbps(50), gbps(100));
+        rig.run(1s);
+        got += carried(rig.fabric(), rig.rows(), rig.wiring());
+        best += best_of_all_cabled_wirings(rig);
+      }
+      EXPECT_THAT(got * 1000 / best, testing::AllOf(testing::Ge(940), testing::Le(1000)))
+          << name_of(pattern) << duplex;
+    }
+  }
+}
+
+Fabric with_slow_devices(Fabric fabric) {
+  fabric.demand_aware.reconfiguration = 40ms;
+  fabric.demand_aware.overlapping_moves = false;
+  return fabric;
+}
+
+TEST(OneCommandAtATime, TheRowsOfABurstShareOneStageButCannotKeepItOpen) {
+  Rig rig(with_slow_devices(fabric_of(32, 2)));
+  for (int src = 0; src < 24; ++src) {
+    rig.demand(src, src + 1, gbps(90));
+    rig.run(400us);
+  }
+  rig.run(200us);
+  EXPECT_EQ(rig.connections(), 24);
+  ASSERT_EQ(rig.stages().size(), 2);
+  EXPECT_EQ(rig.stages().front().at, Rig::kStart + 5ms);
+}
+
+TEST(OneCommandAtATime, APauseLeavesNoMoveBehind) {
+  Rig rig(with_slow_devices(fabric_of(8, 2)));
+  rig.demand(0, 1, gbps(90));
+  rig.run(100us);
+  rig.planner().set_paused(true);
+  rig.run(100us);
+  EXPECT_FALSE(rig.planner().holds_earlier_moves());
+  EXPECT_EQ(rig.connections(), 1);
 }
 
 // Sixteen ToRs on one spine, in four groups with one fibre from each to each.

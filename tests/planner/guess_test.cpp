@@ -37,6 +37,26 @@ TEST(Guess, WaitsForEvenTheLightestTrafficToEnd) {
   EXPECT_TRUE(rig.has({0, 0, 1}));
 }
 
+TEST(Guess, PairsShareScarcePortsSoThatEachLacksAsMuch) {
+  Rig rig(fabric_of(8, 8));
+  for (const int dst : {1, 2, 3}) expect(rig, 0, dst, dst == 2 ? 6 : 4);
+  rig.run(20ms);
+  EXPECT_THAT((std::array{rig.circuits(0, 1), rig.circuits(0, 2), rig.circuits(0, 3)}),
+              testing::ElementsAre(2, 4, 2));
+}
+
+TEST(Guess, TheFirstRowOfAPhaseLeavesTheOtherGuessesOfThatPhaseAlone) {
+  Rig rig(fabric_of(8, 2));
+  for (const int src : {1, 2}) expect(rig, src, 0, 2);
+  rig.run(20ms);
+  for (const int src : {1, 2}) {
+    rig.demand(src, 0, gbps(200));
+    rig.run(300us);
+  }
+  rig.run(50ms);
+  EXPECT_EQ(rig.changes(), 2);
+}
+
 TEST(Guess, ShiftsNoBusyCircuit) {
   Rig rig(fabric_of(8, 2));
   rig.target({{0, 0, 1}, {1, 2, 3}});

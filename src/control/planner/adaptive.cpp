@@ -22,10 +22,11 @@ bool Adaptive::draft(Effort& effort) {
   if (ledger_.margins().update(effort.now)) board_.wake_all();
   idle_.advance(effort);
   advise(effort);
-  effort.resume_at(effort.spent() || front_.behind()
-                       ? effort.now
-                       : std::min({auction_.next_timer(), repacker_.next_timer(), links_.due(),
-                                   fillers_.due(), ledger_.bars_due(), ledger_.margins().next_update()}));
+  effort.resume_at(
+      effort.spent() || front_.behind()
+          ? effort.now
+          : std::min({auction_.next_timer(), repacker_.next_timer(), balancer_.due(), links_.due(),
+                      fillers_.due(), ledger_.bars_due(), ledger_.margins().next_update()}));
   idle_.count_needs(effort.now, ledger_.take_new_needs());
   idle_.advance(effort);
   return false;
@@ -43,7 +44,8 @@ void Adaptive::advise(Effort& effort) {
   for (Task task = most_pressing(effort.now); task != kTasks && !effort.spent();
        task = most_pressing(effort.now))
     step(task, effort);
-  for (const Task task : {kBook, kPriceIdle, kOffer, kServe, kBars, kTrade, kWatch, kRepack, kFill}) {
+  for (const Task task :
+       {kBook, kPriceIdle, kOffer, kServe, kBars, kTrade, kBalance, kWatch, kRepack, kFill}) {
     const Duration patience = board_.flight_time() / (task < kBars ? 12 : 2);
     due_[task] = has_work(task, effort.now) ? std::min(due_[task], effort.now + patience) : kNever;
   }
@@ -69,6 +71,8 @@ bool Adaptive::has_work(Task task, Time now) const {
       return ledger_.bars_due() <= now;
     case kTrade:
       return auction_.has_trades();
+    case kBalance:
+      return balancer_.due() <= now;
     case kWatch:
       return links_.due() <= now;
     case kFill:
@@ -81,7 +85,8 @@ bool Adaptive::has_work(Task task, Time now) const {
 // The tasks after kBook wait until the ledger has booked the auction's moves.
 Adaptive::Task Adaptive::most_pressing(Time now) const {
   if (ledger_.in_round()) return kBook;
-  for (const Task task : {kPriceIdle, kOffer, kServe, kBook, kBars, kTrade, kWatch, kRepack, kFill}) {
+  for (const Task task :
+       {kPriceIdle, kOffer, kServe, kBook, kBars, kTrade, kBalance, kWatch, kRepack, kFill}) {
     if (has_work(task, now)) return task;
   }
   return kTasks;
@@ -110,6 +115,8 @@ void Adaptive::step(Task task, Effort& effort) {
       return ledger_.update_bars(effort);
     case kTrade:
       return auction_.trade_next(effort);
+    case kBalance:
+      return balancer_.step(effort);
     case kWatch:
       return links_.look(effort);
     case kFill:

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "control/planner/advisers/auction.h"
+#include "control/planner/advisers/balancer.h"
 #include "control/planner/advisers/fillers.h"
 #include "control/planner/advisers/idle_circuits.h"
 #include "control/planner/advisers/link_watch.h"
@@ -21,6 +22,7 @@ class Adaptive final : public Strategy {
         links_(board, ledger, staging),
         repacker_(board, ledger, staging),
         auction_(board, ledger, staging, repacker_),
+        balancer_(board, ledger, staging),
         idle_(board, ledger),
         fillers_(board, ledger) {
     due_.fill(kNever);
@@ -39,6 +41,7 @@ class Adaptive final : public Strategy {
     kServe,
     kBars,
     kTrade,
+    kBalance,
     kWatch,
     kRepack,
     kFill,
@@ -58,6 +61,7 @@ class Adaptive final : public Strategy {
   LinkWatch links_;
   Repacker repacker_;
   Auction auction_;
+  Balancer balancer_;
   IdleCircuits idle_;
   Fillers fillers_;
   Time put_off_at_ = kNever;  // When the advisers first gave way to a burst.

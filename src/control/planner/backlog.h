@@ -14,12 +14,14 @@ class Backlog {
   // Call after each of the front's turns.
   void sift(Board& board, NeedQueue& queue, Effort& effort);
 
-  [[nodiscard]] Worth priority(Need need) const {
-    return !lasting_.empty() && std::ranges::binary_search(lasting_, need.pair) ? kFirst : need.worth;
+  [[nodiscard]] Worth priority(Need need, int more) const {
+    return !lasting_.empty() && std::ranges::binary_search(lasting_, need.pair)
+               ? kFirst
+               : priority_of(need.worth, more);
   }
 
  private:
-  static constexpr Worth kFirst = kFullLink * 9 / 8;
+  static constexpr Worth kFirst = priority_of(kFullLink * 9 / 8, kSpinesInSet);
 
   std::vector<TorPair> passed_over_;  // Sorted.
   std::vector<TorPair> lasting_;      // Likewise.

@@ -43,6 +43,17 @@ Rate Board::load(CrossConnect circuit) const {
   return scale_.rate_of(claim.worth(std::max(std::min(circuits(circuit.pair()), claim.in_use()), 1)));
 }
 
+Rate Board::most_left_by(std::span<const CrossConnect> move) const {
+  Rate most;
+  for (const CrossConnect circuit : move) {
+    for (const CrossConnect old : ports_.at_ports_of(circuit)) {
+      if (const Worth lost = ports_.own_cost(sender(old.src), old.spine); !is_guess(lost))
+        most = std::max(most, unserved(old.pair()) + scale_.rate_of(lost));
+    }
+  }
+  return most;
+}
+
 void Board::assign_row(Time now, const RowView& row) {
   Row& known = rows_[row.src];
   for (const PairEntry& entry : known.pairs) bound_for_[entry.dst] -= entry.mean();

@@ -104,6 +104,12 @@ class Board {
   }
   // The traffic that would have to go another way if a circuit went dark.
   [[nodiscard]] Rate load(CrossConnect circuit) const;
+  // A pair's traffic beyond all its circuits, lit or not.
+  [[nodiscard]] Rate unserved(TorPair pair) const {
+    return rows_[pair.src].find(pair.dst).demand().beyond(fabric_.link, circuits(pair));
+  }
+  // The most of that which any pair would have while the move keeps one of its circuits dark.
+  [[nodiscard]] Rate most_left_by(std::span<const CrossConnect> move) const;
   // Whether nothing has changed about the need's sender since it was found.
   [[nodiscard]] bool stands(Need need) const { return need.review == reviews_[need.pair.src]; }
 

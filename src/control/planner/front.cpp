@@ -187,8 +187,11 @@ HELIO_INNER_LOOP std::int64_t Front::advance(Effort& effort) {
   board_.review(effort);
   freed_ += board_.findings().idled.size() - idled_before;
   std::vector<Need>& found = board_.findings().needs;
-  for (const Need need : found) {
-    if (ledger_.wait_to_connect(need.pair) == 0s) queue_.push(need, backlog_.priority(need));
+  // A review lists the needs of one pair together.
+  for (auto need = found.begin(), end = need; need != found.end(); ++need) {
+    while (end != found.end() && end->pair == need->pair) ++end;
+    if (ledger_.wait_to_connect(need->pair) == 0s)
+      queue_.push(*need, backlog_.priority(*need, static_cast<int>(end - need - 1)));
   }
   // Where ports are short, each review finds the same needs again. That is no burst, so few circuits fall
   // idle.

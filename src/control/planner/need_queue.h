@@ -11,6 +11,13 @@
 
 namespace heliostat::planning {
 
+// Of pairs whose next circuits gain alike, the one that lacks `more` after that goes first. So pairs take
+// turns at scarce ports, and none is left with so much that it overflows its own routes, or holds up its job.
+constexpr Worth priority_of(Worth gain, int more) {
+  constexpr int kMostCounted = 48;  // Keeps a duplex link within the queue's buckets.
+  return gain + (gain * std::clamp(more, 0, kMostCounted) / kPriceSteps);
+}
+
 // Gives the pair of highest priority first, to within about 5%, in constant time. Pairs of like priority keep
 // the order of their rows, which is kind to the caches. A pair may be in it more than once, and with a worth
 // that is out of date.

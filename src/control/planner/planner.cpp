@@ -154,6 +154,7 @@ class StagedPlanner final : public Planner {
     targets_.advance(effort, paused_);
     drained_.advance(effort);
     restart_.advance(effort);
+    const bool ordered = effort.urgent;
     effort.limit += effort.allowed / 2;
     Plan plan{.stage = std::exchange(unreturned_, {}), .began = now};
     if (plans) {
@@ -164,7 +165,7 @@ class StagedPlanner final : public Planner {
       board_.drop_findings();
     }
     const SpineSet spines =
-        fabric_.planner.by_whole_spines() ? whole_spines_.due(effort) : spines_due(effort);
+        fabric_.planner.by_whole_spines() ? whole_spines_.due(effort) : spines_due(effort, ordered);
     // An operator's change may be what has freed the port.
     if (spines != 0 && targets_.left() == 0) board_.take_back_from_guesses(effort);
     if (spines != 0) board_.flush(now, spines, plan.stage);
@@ -224,9 +225,26 @@ class StagedPlanner final : public Planner {
     held_ = std::make_shared<const std::vector<HeldChange>>(std::move(held));
   }
 
+  // On a device that takes one command at a time, the first move of a burst would keep all the others waiting
+  // for a whole dark time. So there a stage stays open, briefly, for as long as needs keep coming.
+  bool gathers(Effort& effort) {
+    constexpr int kLongestPartOfDarkTime = 8;
+    const DemandAwareSpines& optics = fabric_.demand_aware;
+    if (optics.overlapping_moves) return false;
+    if (effort.urgent) {
+      gathered_since_ = std::min(gathered_since_, effort.now);
+      gathers_until_ = std::min(effort.now + fabric_.control.batch,
+                                gathered_since_ + optics.reconfiguration / kLongestPartOfDarkTime);
+    }
+    if (effort.now < gathers_until_) effort.resume_at(gathers_until_);
+    return effort.now < gathers_until_;
+  }
+
   // While the advisers have work left, their moves wait for a batch. That makes fewer stages, and until then
   // they can be changed for nothing.
-  SpineSet spines_due(const Effort& effort) {
+  SpineSet spines_due(Effort& effort, bool ordered) {
+    if (!ordered && gathers(effort)) return 0;
+    gathered_since_ = kNever;
     const SpineSet touched = board_.draft().touched_spines();
     held_since_ = std::min(held_since_, effort.now);
     const bool held = fabric_.planner.policy == Policy::kAdaptive && touched != 0 && !effort.urgent &&
@@ -289,6 +307,8 @@ class StagedPlanner final : public Planner {
   bool paused_ = false;
   bool earlier_moves_ = false;
   Time held_since_ = kNever;
+  Time gathered_since_ = kNever;
+  Time gathers_until_ = kLongAgo;
   HeldChanges held_ = std::make_shared<const std::vector<HeldChange>>();
   Time held_due_ = kLongAgo;
 };

@@ -2,22 +2,6 @@
 #include "control/planner/board.h"
 
 namespace heliostat::planning {
-namespace {
-
-// For a sender that wants more circuits than it has ports. Of needs of like worth the last is served first,
-// so this puts them in order of how many their pairs still lack. Otherwise one pair would have its fill
-// before the next had any, and a job waits for its slowest.
-[[gnu::noinline]] void take_turns(std::span<Need> needs) {
-  std::vector<std::pair<int, Need>> ranked(needs.size());
-  for (std::size_t at = needs.size(); at-- > 0;) {
-    const bool more = at + 1 < needs.size() && needs[at + 1].pair == needs[at].pair;
-    ranked[at] = {more ? ranked[at + 1].first + 1 : 0, needs[at]};
-  }
-  std::ranges::stable_sort(ranked, {}, &std::pair<int, Need>::first);
-  std::ranges::copy(ranked | std::views::values, needs.begin());
-}
-
-}  // namespace
 
 // Up to `most` of a sender's circuits: lit ones before dark ones, then old before new, and low before high. A
 // sender that is held up may not be using a new circuit yet, though its switch has lit it.
@@ -112,7 +96,6 @@ template <std::size_t kMostBlocks>
     set_costs({src, dst}, spines, costs.cost(first(changed)));
     changed &= ~spines;
   }
-  const std::size_t first_need = findings_.needs.size();
   for (const auto [entry, circuits] : std::span(lacking_.data(), lacks)) {
     const Claim claim = scale.claim(*entry);
     int wanted = circuits;
@@ -122,8 +105,6 @@ template <std::size_t kMostBlocks>
       findings_.needs.push_back({{src, entry->dst}, worth, reviews_[src], static_cast<SpineCount>(wanted)});
     }
   }
-  if (findings_.needs.size() - first_need > spines_) [[unlikely]]
-    take_turns(std::span(findings_.needs).subspan(first_need));
   for (SpineSet left = idle; left != 0; left = but_first(left)) {
     const Spine spine = first(left);
     const TorId dst = ports_.peer(from, spine);

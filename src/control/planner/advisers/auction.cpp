@@ -32,17 +32,28 @@ inline bool Auction::repays_search(Need need) const {
          board_.draft().mostly_drafted(need.pair.src);
 }
 
+// The circuits that the pair will still lack. One that is not full is its last, and needs no look at its row.
+inline int Auction::lacks_after(Need need) const {
+  if (!is_guess(need.worth) && need.worth < kFullLink) return 0;
+  const PairEntry entry = board_.row(need.pair.src).find(need.pair.dst);
+  const int wanted =
+      is_guess(need.worth) ? entry.guessed : board_.scale().claim(entry).wanted(board_.threshold());
+  return wanted - count(board_.ports().spines_of(need.pair)) - 1;
+}
+
 // Pairs compete for a port by what they would gain, so one that needs no shift beats a slightly heavier one.
 inline void Auction::offer(Need need) {
   if (need.worth == 0) return ledger_.offer_again(need.pair);
   if (!hopeful(need)) return turn_away(need);
   const Worth direct = board_.ports().cheapest_cost(need.pair);
   need.review = is_spare(direct) ? kFits : 0;
-  if (is_spare(direct) && is_guess(need.worth)) return guesses_.push(need, need.worth);
+  if (is_spare(direct) && is_guess(need.worth))
+    return guesses_.push(need, priority_of(need.worth, lacks_after(need)));
   if (is_guess(need.worth)) return guessing_.add(need.pair.src);
   if (direct >= ledger_.margins().budget(need.worth) && !repays_search(need)) return repacker_.add(need);
   const Worth by_shift = board_.floor(need.pair) + ledger_.margins().shift_charge(need.worth);
-  queue_.push(need, need.worth - (is_spare(direct) ? 0 : std::min(direct, by_shift)));
+  queue_.push(
+      need, priority_of(need.worth, lacks_after(need)) - (is_spare(direct) ? 0 : std::min(direct, by_shift)));
 }
 
 // The pair waits for a cheaper port, or for a trade at a side that has one to spare.
@@ -207,23 +218,37 @@ void Auction::trade_next(Effort& effort) {
   }
 }
 
+// A pair that lacks whole links is the first to overflow its routes, so what a move takes dark of its traffic
+// is likely to be dropped. Only a pair that is worse off makes up for that soon.
+bool Auction::hurts_needier(const Proposal& proposal, Need need) const {
+  return !ledger_.margins().smallest() && board_.most_left_by({proposal.move.data(), proposal.move.size()}) >
+                                              std::max(board_.unserved(need.pair), board_.fabric().link * 2);
+}
+
 // Undoing a circuit of the stage in hand costs nothing, so it is held down no longer than a spare port is. A
 // small gain pays only over a long time, so for that a need must first show itself as steady as what it
 // undoes.
 Time Auction::proven_at(Time now, const Proposal& proposal, Need need, Time since) const {
   constexpr int kSteadyFlights = 16;
   Duration oldest{};
+  bool takes_guess = false;
   const auto undo = [&](Side side, Spine spine) {
-    if (is_guess(board_.ports().cost(side, spine))) return;
+    const Worth cost = board_.ports().cost(side, spine);
+    takes_guess = takes_guess || (is_guess(cost) && !is_spare(cost));
+    if (is_guess(cost)) return;
     oldest = std::max(oldest, board_.draft().age(now, *board_.ports().holder(side, spine)));
   };
   for (const CrossConnect circuit : proposal.move) {
     undo(sender(circuit.src), circuit.spine);
     if (circuit.dst != kNoTor) undo(receiver(circuit.dst), circuit.spine);
   }
-  if (oldest == 0s) return since + ledger_.wait_to_connect(need.pair);
+  if (oldest == 0s) {
+    return since + std::max(ledger_.wait_to_connect(need.pair),
+                            takes_guess ? ledger_.wait_to_take_guess(need.pair) : 0s);
+  }
   const HoldDown& hold_down = ledger_.hold_down();
-  const Duration wait = hold_down.to_break(need.pair.src, proposal.cost);
+  Duration wait = hold_down.to_break(need.pair.src, proposal.cost);
+  if (hurts_needier(proposal, need)) wait = std::max(wait, kSteadyFlights * board_.flight_time());
   if (const bool trade = proposal.move.front().dst == kNoTor; trade || since == kLongAgo) return since + wait;
   const Duration head_start = Margins::clear_gain(need.worth, proposal.cost) ? 0s : oldest - (now - since);
   return since + std::max({wait, hold_down.to_repay(need.pair.src, need.worth, proposal.cost),

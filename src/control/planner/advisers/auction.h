@@ -33,6 +33,7 @@ class Auction {
   [[nodiscard]] bool heavy(Need need) const { return need.worth >= board_.threshold(); }
   [[nodiscard]] bool hopeful(Need need) const;
   [[nodiscard]] bool repays_search(Need need) const;
+  [[nodiscard]] int lacks_after(Need need) const;
   void wake(Side side, Effort& effort);
   void offer(Need need);
   bool fit(Need need, Effort& effort);
@@ -40,6 +41,7 @@ class Auction {
   [[nodiscard]] Time next_search(Time now, Need need, Time since) const;
   [[nodiscard]] std::optional<Proposal> propose(Time now, Need need, Time since) const;
   [[nodiscard]] bool frees_wanted_port(CrossConnect circuit) const;
+  [[nodiscard]] bool hurts_needier(const Proposal& proposal, Need need) const;
   [[nodiscard]] Time proven_at(Time now, const Proposal& proposal, Need need, Time since) const;
   bool make(const Proposal& proposal, Need need, Time since, Effort& effort);
   void look_again(Time when, TorPair pair);

@@ -27,7 +27,8 @@ Bars::Bars(const Fabric& fabric)
       seconds_short_(static_cast<std::uint8_t>(
           std::min<std::int64_t>(2 + (16 * fabric.flight_time() / 1s), kStillShort - 1))),
       short_for_(2 * fabric.tors),
-      turned_(2 * fabric.tors) {
+      turned_(2 * fabric.tors),
+      overfull_(2 * fabric.tors) {
   if (fabric.relays_over_circuits()) short_from_percent_ = fabric.planner.fill_from_percent;
   if (short_from_percent_ != 0) return;
   for (const Side side : short_for_.ids()) set_short(side, kStillShort);
@@ -52,7 +53,7 @@ std::int64_t Bars::fill_at(Side side, const Loads& loads, std::int64_t usable_pe
 }
 
 // Rows do not say where their remainders go, so a receiver is taken to get the mean.
-std::int64_t Bars::fill_by_rates(Side side, const Loads& loads, std::int64_t usable_percent) const {
+std::int64_t Bars::own_fill(Side side, const Loads& loads, std::int64_t usable_percent) const {
   const Rate named = loads.unplanned[side];
   Rate spread = shared_.spread;
   if (sends(side)) {
@@ -62,9 +63,15 @@ std::int64_t Bars::fill_by_rates(Side side, const Loads& loads, std::int64_t usa
     if (paths_.rotors > Rate() && PacketPaths::rotor_overflow(named, shared_.named, rotor_room) >= link_)
       return kFull;
   }
-  return std::max(
-      fill_of(spread + named, (paths_.rotors + paths_.statics + paths_.network) * usable_percent / 100),
-      fabric_fill(usable_percent));
+  return fill_of(spread + named, (paths_.rotors + paths_.statics + paths_.network) * usable_percent / 100);
+}
+
+bool Bars::is_overfull(Side side, const Loads& loads) const {
+  return own_fill(side, loads, kUsablePercent) == kFull;
+}
+
+std::int64_t Bars::fill_by_rates(Side side, const Loads& loads, std::int64_t usable_percent) const {
+  return std::max(own_fill(side, loads, usable_percent), fabric_fill(usable_percent));
 }
 
 // Relays have next to no buffer, so they can drop what neither the mean load nor the sender's queues show.
@@ -140,6 +147,7 @@ void Bars::update(Effort& effort, Loads& loads, WorkList<TorId>& to_book) {
   loads.changed.drain([&](Side side) {
     const bool crowded = sends(side) && overfills_relays(loads.senders[tor_of(side)]);
     const std::int64_t fill = crowded ? kFull : fill_at(side, loads, kUsablePercent);
+    if (fill == kFull && is_overfull(side, loads)) overfull_.add(side);
     const std::int64_t change = std::abs(fill - fills_[side]);
     if (change == 0 || (change < kFull / kFillSteps && std::max<std::int64_t>(fill, fills_[side]) != kFull))
       return;

@@ -25,6 +25,10 @@ class Bars {
     return std::max(fill_by_rates(sender(pair.src), loads, 100),
                     fill_by_rates(receiver(pair.dst), loads, 100)) == kFull;
   }
+  // Whether the side's own traffic fills its other paths, however much room the fabric has.
+  [[nodiscard]] bool is_overfull(Side side, const Loads& loads) const;
+  // Such sides whose load may have changed. The reader removes them.
+  [[nodiscard]] WorkList<Side>& overfull() { return overfull_; }
 
   // Whether the side's other paths are so full that it should have circuits to relay over.
   [[nodiscard]] bool is_short(Side side) const { return any_short() && short_for_[side] != 0; }
@@ -63,6 +67,7 @@ class Bars {
   static std::int64_t fill_of(Rate load, Rate usable);
   [[nodiscard]] std::int64_t fill_at(Side side, const Loads& loads, std::int64_t usable_percent) const;
   [[nodiscard]] std::int64_t fill_by_rates(Side side, const Loads& loads, std::int64_t usable_percent) const;
+  [[nodiscard]] std::int64_t own_fill(Side side, const Loads& loads, std::int64_t usable_percent) const;
   [[nodiscard]] std::int64_t fabric_fill(std::int64_t usable_percent) const;
   [[nodiscard]] bool overfills_relays(const Loads::Sender& sender) const;
   [[nodiscard]] Worth bar_at_fill(std::int64_t fill) const;
@@ -92,6 +97,7 @@ class Bars {
   IdVector<Side, std::uint8_t> short_for_;  // So many more seconds, or kStillShort.
   std::int64_t short_sides_ = 0;
   WorkList<Side> turned_;
+  WorkList<Side> overfull_;
 };
 
 }  // namespace heliostat::planning

@@ -87,6 +87,8 @@ class Margins {
   [[nodiscard]] int gain_percent() const { return kGainPercent / divisor_; }
   // Whether a move pays even at the full margin.
   static bool clear_gain(Worth worth, Worth cost) { return cost * (100 + kGainPercent) < worth * 100; }
+  // What a need must be worth to evict so much, even at the smallest margin.
+  static Worth least_to_evict(Worth cost) { return cost * (100 + kGainPercent / kLargestDivisor) / 100; }
   // The most that a move which adds `worth` may cost.
   [[nodiscard]] Worth budget(Worth worth) const { return (worth * budget_scale_) >> kScaleBits; }
   // For moving a circuit to another spine: one that has long been lit, and one staged `age` ago.
