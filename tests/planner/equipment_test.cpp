@@ -269,7 +269,7 @@ TEST(Cabled, SmallCasesComeCloseToTheBestWiring) {
         got += carried(rig.fabric(), rig.rows(), rig.wiring());
         best += best_of_all_cabled_wirings(rig);
       }
-      EXPECT_THAT(got * 1000 / best, testing::AllOf(testing::Ge(940), testing::Le(1000)))
+      EXPECT_THAT(got * 1000 / best, testing::AllOf(testing::Ge(970), testing::Le(1000)))
           << name_of(pattern) << duplex;
     }
   }

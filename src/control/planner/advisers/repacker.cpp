@@ -62,9 +62,13 @@ bool Repacker::repack(Need need, Time since, Effort& effort) {
   const std::int64_t work_before = effort.work;
   board_.review(effort);
   const bool loses_traffic = staging_.loses_traffic(need.pair);
-  const std::optional<Move> move = search_.find(need.pair, limits(need, effort.now - since, loses_traffic));
+  std::optional<Move> move = search_.find(need.pair, limits(need, effort.now - since, loses_traffic));
+  if (!move && board_.ports().bundles() != nullptr && ledger_.margins().smallest() &&
+      need.worth >= board_.threshold())
+    move = exchanges_.find(need);
   if (move) make(*move, need, since, loses_traffic ? Mover::kRelief : Mover::kPolicy, effort);
-  effort.work += (kWorkPerSearchStep * search_.take_steps()) + staging_.take_work();
+  effort.work +=
+      (kWorkPerSearchStep * (search_.take_steps() + exchanges_.take_steps())) + staging_.take_work();
   rested_at_ = std::max(rested_at_, effort.now) + kRestPerWork * (effort.work - work_before);
   return move.has_value();
 }

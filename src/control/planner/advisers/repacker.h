@@ -3,6 +3,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include "control/planner/advisers/exchange_search.h"
 #include "control/planner/advisers/path_search.h"
 #include "control/planner/need_queue.h"
 #include "control/planner/staging.h"
@@ -37,6 +38,7 @@ class Repacker {
   Ledger& ledger_;
   Staging& staging_;
   PathSearch search_;
+  ExchangeSearch exchanges_{board_, ledger_};
   boost::unordered_flat_map<TorPair, Time> waiting_;  // Since when. Each has one timer.
   PairTimers timers_;
   Time rested_at_ = kLongAgo;
