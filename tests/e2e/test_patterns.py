@@ -81,8 +81,6 @@ def test_every_step_of_recursive_halving_has_its_circuits_after_one_dark_time(he
     assert max(waits_us) < 14_000
 
 
-@pytest.mark.xfail(reason="bug 627: the planner is slow to learn that needs are brief", strict=True,
-                   raises=AssertionError)
 def test_slow_switches_soon_stop_moving_for_brief_pairs(heliostat, tmp_path):
     (tmp_path / "f.toml").write_text("tors = 16\nservers_gbps = 6400\nstatic.spines = 4\nrotor.spines = 0\n"
                                      "[demand_aware]\nspines = 60\nreconfiguration_us = 1000000\n")

@@ -9,7 +9,26 @@ constexpr int kFabricMemory = 256;
 
 }  // namespace
 
-void HoldDown::need_ended(TorId src, Duration lasted) {
+void HoldDown::need_began(Time now) {
+  if (now >= cohorts_[0].from + flight_) cohorts_ = {Cohort{.from = now}, cohorts_[0]};
+  ++cohorts_[0].needs;
+  if (least_brief_share_ > 0) update_least_share();
+}
+
+void HoldDown::update_least_share() {
+  constexpr std::int64_t kTakenForLasting = 2;  // So that one fleeting need is no habit.
+  const std::int64_t needs = cohorts_[0].needs + cohorts_[1].needs + kTakenForLasting;
+  const std::int64_t fleeting = cohorts_[0].fleeting + cohorts_[1].fleeting;
+  least_brief_share_ = 2 * fleeting > needs ? kOne * fleeting / needs : 0;
+}
+
+void HoldDown::need_ended(TorId src, Time began, Time now) {
+  const Duration lasted = now - began;
+  if (4 * lasted < flight_) {
+    Cohort& cohort = cohorts_[began >= cohorts_[0].from ? 0 : 1];
+    cohort.fleeting = std::min(cohort.fleeting + 1, cohort.needs);  // A need may end in several steps.
+    update_least_share();
+  }
   const bool brief = lasted < flight_;
   const std::int64_t sample = brief ? kOne : 0;
   brief_share_[src] += static_cast<std::int32_t>((sample - brief_share_[src]) / kTorMemory);

@@ -18,7 +18,8 @@ class HoldDown {
   explicit HoldDown(const Fabric& fabric)
       : flight_(fabric.flight_time()), brief_share_(fabric.tors), usual_length_(fabric.tors) {}
 
-  void need_ended(TorId src, Duration lasted);
+  void need_began(Time now);
+  void need_ended(TorId src, Time began, Time now);
   void heavy_pair_ended(TorId src, Duration lasted);
   // The wait before a move for `src` that takes only spare ports.
   [[nodiscard]] Duration to_connect(TorId src) const {
@@ -53,9 +54,17 @@ class HoldDown {
   // A shorter wait would filter out nothing, and still cost the need its place in the stage.
   static constexpr Duration kShortestWait = 50us;
 
+  // The needs that began in about one flight time.
+  struct Cohort {
+    Time from = kLongAgo;
+    std::int64_t needs = 0;
+    std::int64_t fleeting = 0;  // Those that were over within a quarter of a flight time.
+  };
+
   [[nodiscard]] std::int64_t share_at(TorId src) const {
-    return (brief_share_[src] + fabric_brief_share_) / 2;
+    return std::max((brief_share_[src] + fabric_brief_share_) / 2, least_brief_share_);
   }
+  void update_least_share();
 
   Duration flight_;
   // Moving averages. The shares are of recent needs that were brief, out of kOne.
@@ -64,6 +73,10 @@ class HoldDown {
   IdVector<TorId, Duration> usual_length_;  // Of heavy needs. Zero until one has ended.
   Duration brief_length_{};
   Duration longest_{};
+  // The averages take hundreds of needs to learn, and cannot go faster, since brief needs are the first to
+  // end. This share takes each need for lasting until it has ended, so it can be trusted after a few.
+  std::int64_t least_brief_share_ = 0;
+  std::array<Cohort, 2> cohorts_;  // The newest first.
 };
 
 // A move pays if its gain outlasts its dark time. So the longer demand holds, the smaller the gain that is

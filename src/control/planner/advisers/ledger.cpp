@@ -81,9 +81,10 @@ inline void Ledger::book(TorId src, const PairEntry& entry, SpineSet spines, Acc
   if (wanted > account.wanted) {
     const int lit = count(spines & board_.draft().lit(src));
     account.since = lit < wanted ? heard_at : kLongAgo;
+    if (lit < wanted) hold_down_.need_began(heard_at);
     new_needs_ += std::max(claim.wanted(board_.threshold()) - std::max<int>(account.wanted, lit), 0);
   }
-  if (wanted < account.wanted && falls) hold_down_.need_ended(src, heard_at - account.since);
+  if (wanted < account.wanted && falls) hold_down_.need_ended(src, account.since, heard_at);
   account.wanted = static_cast<SpineCount>(wanted);
   if (const bool heavy = claim.worth(1) >= board_.threshold(); heavy && account.heavy_since == kNever) {
     // A pair that an earlier planner served may be of any age, so its end does not show that needs are short.
