@@ -1,6 +1,14 @@
 #include "experiment/results/conduct/state_setter.h"
 
 namespace heliostat {
+namespace {
+
+bool continues(const SetDrained& run, const Drain& part) {
+  const std::optional<TorId> last = run.last_tor ? run.last_tor : run.part.tor;
+  return last && part == Drain{run.part.spine, last->next()};
+}
+
+}  // namespace
 
 std::vector<OperatorRequest> requests_that_set(const FabricState& state) {
   std::vector<OperatorRequest> requests;
@@ -10,7 +18,16 @@ std::vector<OperatorRequest> requests_that_set(const FabricState& state) {
   for (const auto [spine, src, dst] : state.circuits) step.stage.changes.push_back({spine, src, dst});
   if (!state.circuits.empty()) add(ApplySchedule{.schedule = {.staged = true, .steps = {std::move(step)}}});
   if (!state.pins.empty()) add(SetPins{.pin = state.pins});
-  for (const Drain& part : state.drains.parts) add(SetDrained{part, true});
+  // Each request takes a round of every host, so neighbouring ToRs, as absent racks are, share one.
+  std::vector<SetDrained> runs;
+  for (const Drain& part : state.drains.parts) {
+    if (!runs.empty() && continues(runs.back(), part)) {
+      runs.back().last_tor = part.tor;
+    } else {
+      runs.push_back({part, true});
+    }
+  }
+  std::ranges::for_each(runs, add);
   return requests;
 }
 
