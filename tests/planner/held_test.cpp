@@ -103,6 +103,22 @@ TEST(UnheardSender, HoldsADrainOrATargetThatWouldPutTrafficBesideItsOwn) {
   }
 }
 
+// The rig's time passes with the planner's counted work.
+TEST(ManyLoadedCircuits, GoWithoutAnEstimateOfTheWholeFabricForEach) {
+  constexpr int kTors = 1024;
+  constexpr int kSpines = 10;
+  std::vector<Rig::Link> links;
+  links.reserve(std::size_t{kTors} * kSpines);
+  for (int port = 0; port < kTors * kSpines; ++port)
+    links.push_back({port / kTors, port % kTors, (port + 7 + (port / kTors * 31)) % kTors});
+  Rig rig(without_fillers(fabric_of(kTors, kSpines)), links);
+  rig.planner().set_paused(true);
+  for (Rig::Link& link : links) rig.demand(link.src, std::exchange(link.dst, kNoTor.value), gbps(80));
+  rig.target(links);
+  rig.run(200ms);
+  EXPECT_EQ(rig.planner().target_left(), 0);
+}
+
 TEST(ManyBlockedChanges, LeaveThePlannerMostlyIdleAndStillGoOnceTheyFit) {
   constexpr int kTors = 512;
   constexpr int kTurns = 10'000;

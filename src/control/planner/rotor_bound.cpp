@@ -15,7 +15,8 @@ bool RotorBound::surely_fits(TorId dst, Rate received, Rate spread) {
   const std::int64_t spare_slots = slots % (tors - 1);
   // All rates are as if every relay were like the one in question.
   const Rate usual = paths_.rotors_at(dst) * (slots - spare_slots) / slots;
-  const Rate transit = (loads_.total_unplanned + fabric.link * board_.draft().awaited() + received) / tors;
+  const Rate named = (loads_.total_unplanned + fabric.link * board_.draft().awaited() + received) / tors;
+  const Rate transit = std::min(named, (usual - spread) / 2);  // Each byte of it has had a first hop too.
   const Rate mean_room = usual - spread - transit;
   if (mean_room <= Rate()) return false;
   const Rate most_room = usual - spread - std::min(least_transit_, transit);
@@ -25,9 +26,10 @@ bool RotorBound::surely_fits(TorId dst, Rate received, Rate spread) {
   const auto scaled = [&](Rate rate, Rate room) {
     return Rate(mul_div(rate.value, room.value, mean_room.value));
   };
-  // Transit goes first, so the few relays with spare slots pass their spread traffic to all the others.
   const Rate even = scaled(received, most_room) + scaled(received, usual) * spare_slots / slots;
-  return even + std::max(spread, scaled(by_spare_slots, usual)) <= usual * kFullestPercent / 100;
+  // Transit goes first, and the spread traffic that it displaces becomes transit at other relays.
+  const Rate displaced = std::max(even + spread - usual, Rate());
+  return even + displaced + scaled(by_spare_slots, usual) <= usual * kFullestPercent / 100;
 }
 
 void RotorBound::survey() {

@@ -1,5 +1,7 @@
 #include "control/planner/shortfall.h"
 
+#include <boost/unordered/unordered_flat_map.hpp>
+
 namespace heliostat::planning {
 namespace {
 
@@ -230,7 +232,7 @@ Shortfall::ByTor Shortfall::lost_on_static_links(std::vector<Carried> carried, R
   constexpr std::size_t kMostPairsFollowed = 512;
   std::ranges::stable_sort(carried, std::greater(), &Carried::rate);
   for (; carried.size() > kMostPairsFollowed; carried.pop_back()) spread += carried.back().rate;
-  std::map<PairPaths::Link, Rate> loads;
+  boost::unordered_flat_map<PairPaths::Link, Rate> loads;
   const Rate everywhere = carried.empty() ? Rate() : paths_.on_each_static_link(spread);
   for (const auto& [src, dst, rate] : carried) {
     const PairPaths::Routes& routes = paths_.static_routes(src, dst);
@@ -242,10 +244,10 @@ Shortfall::ByTor Shortfall::lost_on_static_links(std::vector<Carried> carried, R
     const PairPaths::Routes& routes = paths_.static_routes(src, dst);
     Rate worst;
     for (const auto link : routes.links) {
-      const Rate own = rate * std::ranges::count(routes.links, link) / routes.count;
-      if (loads[link] > fabric_.link)
-        worst =
-            std::max(worst, Rate(mul_div(own.value, (loads[link] - fabric_.link).value, loads[link].value)));
+      const Rate load = loads[link];
+      if (load <= fabric_.link) continue;
+      const Rate own = rate * std::ssize(std::ranges::equal_range(routes.links, link)) / routes.count;
+      worst = std::max(worst, Rate(mul_div(own.value, (load - fabric_.link).value, load.value)));
     }
     lost[dst] += worst;
   }
