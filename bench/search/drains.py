@@ -24,6 +24,7 @@ from pathlib import Path
 DRAIN_MS = 300
 END_MS = 700
 WATCHED_MS = 100
+DONE_BY_MS = END_MS + 200  # A drain is called done 300 ms after its last circuit has gone.
 TRACE_OF_DROPS = 1e-5  # Of the traffic.
 KINDS = ["spread", "spread", "hot spread", "fan in", "fan out", "rings", "pairs"]
 Stream = tuple[int, int | str, float]  # With its rate in Gb/s.
@@ -105,7 +106,7 @@ class Case:
             f"spine = {self.always_on + spine}\n" for index, spine in enumerate(spines)))
         self.rehearse(self.most_load() * part_of_most, END_MS, "--faults", "faults.toml")
         drains = json.loads((self.folder / "result" / "summary.json").read_text())["drains"]
-        end = "done" if all((drain["done_ms"] or END_MS) < END_MS for drain in drains) else "waits"
+        end = "done" if all((drain["done_ms"] or DONE_BY_MS) < DONE_BY_MS for drain in drains) else "waits"
         dropped, relayed = self.shares(END_MS)
         dropped -= self.shares(DRAIN_MS)[0]
         text = (f"{end}, {len(spines)} drained at {part_of_most:.0%}, {relayed:.1%} relayed, {dropped:.3%} dropped: "

@@ -16,10 +16,10 @@ Shortfall::Margins margins_for(const PairPaths& paths) {
 
 }  // namespace
 
-bool RelayRoom::can_spare(CrossConnect circuit) {
+bool RelayRoom::fits_without(CrossConnect circuit, TorPair pair) {
   asked_at_[circuit] = board_.reviewed_at();
   return estimate() != nullptr && !holds(counted_on_[circuit.src], circuit.spine) &&
-         !serves_short_side(circuit);
+         !estimate_->is_short(sender(pair.src)) && !estimate_->is_short(receiver(pair.dst));
 }
 
 // A circuit may also be the other hop of what crosses its ToRs' circuits in the opposite direction.

@@ -17,8 +17,12 @@ class RelayRoom {
   // The arguments outlive this, and allow for drains.
   RelayRoom(const Board& board, PairPaths& paths) : board_(board), paths_(paths) {}
 
+  // Whether all traffic at the pair's two sides fits without the circuit.
+  bool fits_without(CrossConnect circuit, TorPair pair);
   // Whether all traffic that could cross the circuit fits without it.
-  bool can_spare(CrossConnect circuit);
+  bool can_spare(CrossConnect circuit) {
+    return fits_without(circuit, circuit.pair()) && !serves_short_side(circuit);
+  }
   // The same, and for every other circuit that is to go. Routes that shift can tip a side that is full, so
   // it is better to take none than only some.
   bool can_spare_with_others(CrossConnect circuit) { return can_spare(circuit) && all_spare_; }

@@ -194,16 +194,18 @@ bool Room::is_in_doubt(TorPair pair, const Case& terms) {
 bool Room::is_in_doubt(const Claim& claim) {
   if (!claim.ordered || claim.brief || claim.gainer) return false;
   return std::ranges::any_of(claim.victims, [&](const Victim& victim) {
-    const TorPair pair = victim.circuit.pair();
-    const Case terms{claim.victims};
-    const auto is_near_limit = [&](const PairEntry& entry) {
-      return uncarried({pair.src, entry.dst}, entry, terms) > Rate() &&
-             may_fill_relays({pair.src, entry.dst}, terms);
-    };
-    // The estimate of the rotors follows only some dozens of pairs. A coarser one of all must agree with it.
-    return is_in_doubt(pair, terms) ||
-           (claim.removes && std::ranges::any_of(board_.row(pair.src).pairs, is_near_limit) &&
-            !relays_.can_spare(victim.circuit));
+    return is_in_doubt(victim.circuit.pair(), {claim.victims}) ||
+           (claim.removes && doubts_other_pairs(victim.circuit, {claim.victims}));
+  });
+}
+
+// The estimate of the rotors follows only some dozens of pairs. So if any of the sender's receivers may fill
+// its relays, the coarser estimate of all pairs must find room too.
+bool Room::doubts_other_pairs(CrossConnect circuit, const Case& terms) {
+  return std::ranges::any_of(board_.row(circuit.src).pairs, [&](const PairEntry& entry) {
+    const TorPair pair{circuit.src, entry.dst};
+    return uncarried(pair, entry, terms) > Rate() && may_fill_relays(pair, terms) &&
+           !relays_.fits_without(circuit, pair);
   });
 }
 

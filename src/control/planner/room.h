@@ -110,6 +110,7 @@ class Room {
   [[nodiscard]] Rate spare_on_rotors(TorId dst) const;
   [[nodiscard]] std::vector<TorId> busy_receivers() const;
   void find_crowded_on_static_links(std::vector<TorPair>& crowded);
+  [[nodiscard]] bool doubts_other_pairs(CrossConnect circuit, const Case& terms);
   [[nodiscard]] bool doubts_relays(TorPair pair, const Case& terms);
   [[nodiscard]] bool doubts_rotors_left(TorPair pair, const Case& terms);
   [[nodiscard]] bool doubts_static_links(TorPair pair, const Case& terms);
