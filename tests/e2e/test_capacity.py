@@ -130,6 +130,14 @@ def test_flows_never_drop_so_their_completion_is_the_limit(heliostat, tmp_path, 
     assert rehearsed_at(heliostat, only["scale"] * 1.0101, "--policy", "none")["flows"]["max_ms"] > limit
 
 
+def test_the_loads_tried_for_flows_do_not_depend_on_threads(heliostat, tmp_path):
+    (tmp_path / "t.csv").write_text(RING.replace(",200000", ","))
+    alone, together = (found(heliostat, "--policy", "adaptive", "--engine", "fast", "--max-completion-ms", 80,
+                             "--threads", threads)["candidates"][0] for threads in (1, 16))
+    assert alone == together
+    assert sum(0.89 < trial["scale"] / alone["scale"] < 1 for trial in alone["trials"]) >= 9
+
+
 def test_flows_left_far_behind_by_a_load_that_drops_nothing_are_a_warning(heliostat, tmp_path):
     (tmp_path / "t.csv").write_text(RING + "0,0,5,1000000000000,\n")
     result = found(heliostat, "--policy", "none")

@@ -68,6 +68,19 @@ TEST(ScaleSearch, FlowsThatTakeAsLongAsTheyAreLargeNeedFewTrials) {
   EXPECT_LE(trials.all.size(), 5);
 }
 
+TEST(ScaleSearch, LoadsTriedBelowARoughAnswerServeTheFinalOne) {
+  const ScaleRange range{0.001, 1000};
+  Trials trials;
+  double above = 3.03;
+  for (const double scale : untried_scales_below(above, {}, range)) {
+    EXPECT_LT(std::exchange(above, scale) / scale, 1.015);
+    trials.all.push_back({.scale = scale});
+  }
+  EXPECT_LT(above, 3.03 * 0.91);
+  EXPECT_LE(untried_scales_below(3, trials, range).size(), 1);
+  EXPECT_TRUE(untried_scales_below(0, trials, range).empty());
+}
+
 TEST(ScaleSearch, StopsAtEitherEndOfItsRange) {
   const Trials never = search_curve([](double scale) { return dropping(scale, 0.5); });
   EXPECT_EQ(never.scale(), 0);

@@ -94,8 +94,10 @@ class CandidateSearch {
       HELIO_TRY(find_edge());
     }
     if (!search_.engine && candidate_.experiment.trace.graph() == nullptr &&
-        candidate_.experiment.trace.length() <= kLongestConfirmed)
+        candidate_.experiment.trace.length() <= kLongestConfirmed) {
       engine_ = Engine::kFull;
+      tried_ahead_.clear();
+    }
     HELIO_TRY(confirm_edge());
     return std::move(trials_);
   }
@@ -110,23 +112,28 @@ class CandidateSearch {
     while (const std::optional<double> scale = next_scale(trials_, search_.limits, search_.load.scales)) {
       if (threads_() == 0) break;
       if (!tried_ahead_.contains(*scale)) try_ahead(*scale);
-      HELIO_TRY(add(std::move(tried_ahead_.extract(*scale).mapped())));
+      HELIO_TRY(add(*scale));
     }
-    tried_ahead_.clear();
     return {};
   }
 
   // Spare cores try the loads that may come next. Only those that the search then asks for count, so the
   // answer does not depend on the cores.
   void try_ahead(double scale) {
-    constexpr std::size_t kLeastCoresForTrial = 2;
-    const std::size_t most = engine_ == Engine::kFast ? threads_() / kLeastCoresForTrial : 1;
-    std::vector<double> scales{scale};
-    for (const double next : likely_next_scales(trials_, scale, search_.limits, search_.load.scales)) {
-      if (scales.size() < most && !tried_ahead_.contains(next)) scales.push_back(next);
+    const bool is_near = is_ragged() && closes_in(trials_, scale);
+    // A trial gains a little from a second core, but less than a round of trials that is saved.
+    const std::size_t most = engine_ == Engine::kFast ? threads_() / (is_near ? 1 : 2) : 1;
+    std::vector<double> likely = likely_next_scales(trials_, scale, search_.limits, search_.load.scales);
+    if (is_near) {
+      const std::vector<double> below = untried_scales_below(scale, trials_, search_.load.scales);
+      likely.insert(likely.begin() + std::min(std::ssize(likely), 2Z), below.begin(), below.end());
     }
-    for (auto each = scales.begin(); Result<Trial> & trial : try_together(scales))
-      tried_ahead_.emplace(*each++, std::move(trial));
+    std::vector<double> scales{scale};
+    for (const double next : likely) {
+      if (scales.size() < most && !tried_ahead_.contains(next) && std::ranges::count(scales, next) == 0)
+        scales.push_back(next);
+    }
+    try_together(scales);
   }
 
   // A policy may light fewer circuits for lighter pairs, and so drop more. That cannot matter at loads which
@@ -158,12 +165,9 @@ class CandidateSearch {
 
   // Those that are still to try if each is carried. The full engine takes one at a time anyway.
   [[nodiscard]] std::vector<double> untried_near_answer() const {
-    std::vector<double> scales;
-    if (!is_ragged()) return scales;
-    for (Trials hoped = trials_; const auto scale = untried_scale_near_answer(hoped, search_.load.scales);) {
-      hoped.all.push_back({.scale = scales.emplace_back(*scale)});
-      if (engine_ == Engine::kFull) break;
-    }
+    if (!is_ragged()) return {};
+    std::vector<double> scales = untried_scales_below(trials_.scale(), trials_, search_.load.scales);
+    if (engine_ == Engine::kFull && !scales.empty()) scales.resize(1);
     return scales;
   }
 
@@ -198,24 +202,32 @@ class CandidateSearch {
   Result<> try_loads(const std::vector<double>& scales) {
     const std::size_t cores = std::max<std::size_t>(threads_(), 1);
     const std::size_t at_once = engine_ == Engine::kFast ? cores : 1;
-    for (std::span left = scales; !left.empty() && threads_() > 0;) {
-      const auto batch = left.first(left.size() <= at_once * 3 / 2 ? left.size() : at_once);
-      left = left.subspan(batch.size());
-      for (Result<Trial>& trial : try_together(batch)) HELIO_TRY(add(std::move(trial)));
+    for (std::span left = scales; !left.empty() && threads_() > 0; left = left.subspan(1)) {
+      if (!tried_ahead_.contains(left.front())) {
+        std::vector<double> batch;
+        std::ranges::copy_if(left, std::back_inserter(batch),
+                             [&](double scale) { return !tried_ahead_.contains(scale); });
+        if (batch.size() > at_once * 3 / 2) batch.resize(at_once);
+        try_together(batch);
+      }
+      HELIO_TRY(add(left.front()));
     }
     return {};
   }
 
-  [[nodiscard]] std::vector<Result<Trial>> try_together(std::span<const double> scales) const {
+  void try_together(std::span<const double> scales) {
     const std::size_t cores_each = threads_() / scales.size();
     std::vector<Result<Trial>> batch(scales.size());
     ThreadPool(batch.size(), 0ns).run(batch.size(), [&](std::size_t index) {
       batch[index] = try_scale(search_, candidate_, scales[index], engine_, cores_each);
     });
-    return batch;
+    for (std::size_t index = 0; index < batch.size(); ++index)
+      tried_ahead_.emplace(scales[index], std::move(batch[index]));
   }
 
-  Result<> add(Result<Trial> trial) {
+  // Counts a trial that has been made.
+  Result<> add(double scale) {
+    Result<Trial> trial = std::move(tried_ahead_.extract(scale).mapped());
     trials_.all.push_back(HELIO_TRY(std::move(trial)));
     search_.on_trial(candidate_, trials_);
     return {};

@@ -56,12 +56,23 @@ std::optional<double> next_scale(const Trials& trials, const CapacityLimits& lim
   return lowest >= highest ? lowest : std::clamp(three_digits(wanted), lowest, highest);
 }
 
+bool closes_in(const Trials& trials, double scale) {
+  return std::ranges::any_of(trials.all,
+                             [&](const Trial& trial) { return std::abs(trial.scale - scale) < scale / 10; });
+}
+
 std::vector<double> likely_next_scales(const Trials& trials, double scale, const CapacityLimits& limits,
                                        ScaleRange range) {
   // An estimate is often within 1%. Otherwise the next depends on times that are not known yet.
-  if (estimate(trials, limits))
-    return {three_digits(scale * kStep, std::floor), three_digits(scale / kStep, std::ceil)};
   std::vector<double> scales;
+  if (estimate(trials, limits)) {
+    for (const double step : {kStep, 1.007, 1.004}) {
+      scales.push_back(three_digits(scale * step, std::floor));
+      scales.push_back(three_digits(scale / step, std::ceil));
+      if (!closes_in(trials, scale)) break;
+    }
+    return scales;
+  }
   // Until the answer has been passed, a guess could be a far heavier load than any that is needed.
   if (trials.smallest_not_carried() == nullptr) return scales;
   for (const Trial& outcome :
@@ -82,14 +93,18 @@ std::vector<double> lighter_scales(double answer, ScaleRange range) {
   return scales;
 }
 
-std::optional<double> untried_scale_near_answer(const Trials& trials, ScaleRange range) {
-  for (int percent = 99; percent >= kLightestPercentNearAnswer; --percent) {
-    if (trials.scale() * percent / 100 <= range.least) break;
-    const double scale = three_digits(trials.scale() * percent / 100);
+std::vector<double> untried_scales_below(double answer, const Trials& trials, ScaleRange range) {
+  std::vector<double> scales;
+  const double lightest = std::max(answer * kLightestPercentNearAnswer / 100, range.least);
+  if (answer <= lightest) return scales;
+  for (auto power = static_cast<int>(std::floor(std::log(answer) / std::log(kStep)));
+       std::pow(kStep, power) > lightest; --power) {
+    const double scale = three_digits(std::pow(kStep, power));
     const auto is_near = [&](const Trial& trial) { return std::abs(trial.scale - scale) < scale / 200; };
-    if (std::ranges::none_of(trials.all, is_near)) return scale;
+    if (std::ranges::none_of(trials.all, is_near) && std::ranges::count(scales, scale) == 0)
+      scales.push_back(scale);
   }
-  return std::nullopt;
+  return scales;
 }
 
 }  // namespace heliostat

@@ -14,6 +14,9 @@ struct ScaleRange {
 // one that was not, or the range has run out.
 std::optional<double> next_scale(const Trials& trials, const CapacityLimits& limits, ScaleRange range);
 
+// Whether the next scale is so near an earlier one that the answer will be near too.
+bool closes_in(const Trials& trials, double scale);
+
 // Scales that may well follow `scale`, the likeliest first.
 std::vector<double> likely_next_scales(const Trials& trials, double scale, const CapacityLimits& limits,
                                        ScaleRange range);
@@ -22,7 +25,8 @@ std::vector<double> likely_next_scales(const Trials& trials, double scale, const
 std::vector<double> lighter_scales(double answer, ScaleRange range);
 
 inline constexpr int kLightestPercentNearAnswer = 90;
-// The heaviest load near the answer that lies 1% from those tried, if there is one.
-std::optional<double> untried_scale_near_answer(const Trials& trials, ScaleRange range);
+// The loads near an answer that have yet to be tried, 1% apart and heaviest first. They are the same for all
+// answers, so they can be tried while it is known only roughly.
+std::vector<double> untried_scales_below(double answer, const Trials& trials, ScaleRange range);
 
 }  // namespace heliostat
