@@ -43,8 +43,10 @@ def make_trace(options: argparse.Namespace, case: str) -> Path:
         words = ["import", options.coflows or sys.exit(f"{case} needs --coflows"), "--format", "coflow"]
     else:
         hours = RECORD_HOURS.get(case)
-        # A record has 1 to 200 Gb/s for 30 s, and a flow 100 kB to 100 MB.
-        rows = (random_rows(hours * 2_000_000, hours * 3600 * 10**6, TORS[case], (3.75e9, 7.5e11), 30_000_000)
+        # A record has 1 to 200 Gb/s for 30 s, and a flow 100 kB to 100 MB. A day's records have up to 100 Gb/s, as a
+        # trace holds at most 2^62 bytes.
+        sizes = (3.75e9, 7.5e11 if hours == 1 else 3.75e11)
+        rows = (random_rows(hours * 2_000_000, hours * 3600 * 10**6, TORS[case], sizes, 30_000_000)
                 if hours else random_rows(100_000, 10**6, TORS[case], (1e5, 1e8), 0))
         with open(trace, "w") as file:
             file.write(HEADER)

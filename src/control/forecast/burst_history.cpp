@@ -7,6 +7,13 @@ namespace {
 
 constexpr std::size_t kForgottenAtOnce = 64;
 constexpr std::size_t kRecentBursts = 10;
+constexpr std::ptrdiff_t kSearchedAtOnce = 16;
+
+// Drops the pairs before `dst` from a list in rising order, and returns its own, or null.
+const PairCircuits* skip_to(std::span<const PairCircuits>& pairs, TorId dst) {
+  while (!pairs.empty() && pairs.front().dst < dst) pairs = pairs.subspan(1);
+  return !pairs.empty() && pairs.front().dst == dst ? pairs.data() : nullptr;
+}
 
 }  // namespace
 
@@ -41,13 +48,16 @@ bool BurstHistory::take(const Fabric& fabric, Time now, const RowView& row, Pair
     to_be_job_ = std::max<Duration>(to_be_job_ - unchanged * pair.circuits, 0s);
 
   bool changed = false;
-  for (const PairCircuits& before : sending_) {
-    if (std::ranges::find(sending, before.dst, &PairCircuits::dst) != sending.end()) continue;
+  for (std::span<const PairCircuits> rest(sending.data(), sending.size());
+       const PairCircuits& before : sending_) {
+    if (skip_to(rest, before.dst) != nullptr) continue;
     if (Burst* burst = latest(before.dst)) burst->end = now;
     changed = true;
   }
-  for (const PairCircuits& pair : sending) {
-    if (pair.circuits <= circuits(pair.dst)) continue;
+  for (std::span<const PairCircuits> rest(sending_.data(), sending_.size());
+       const PairCircuits& pair : sending) {
+    const PairCircuits* before = skip_to(rest, pair.dst);
+    if (pair.circuits <= (before != nullptr ? before->circuits : 0)) continue;
     rise(now, pair, fabric.flight_time());
     rises.push_back(pair);
     changed = true;
@@ -104,6 +114,14 @@ Burst* BurstHistory::latest(TorId dst) {
 }
 
 std::ptrdiff_t BurstHistory::last_before(std::ptrdiff_t index, TorId dst) const {
+  // Most searches find nothing. The compiler makes a few vector instructions of each of these counts.
+  for (; index >= kSearchedAtOnce; index -= kSearchedAtOnce) {
+    const TorId* block = receivers_.data() + index - kSearchedAtOnce;
+    std::uint16_t found = 0;
+    for (std::ptrdiff_t each = 0; each < kSearchedAtOnce; ++each)
+      found += block[each].value == dst.value ? 1 : 0;
+    if (found != 0) break;
+  }
   const auto earlier = std::views::reverse(receivers().first(static_cast<std::size_t>(index)));
   return earlier.end() - std::find(earlier.begin(), earlier.end(), dst) - 1;
 }

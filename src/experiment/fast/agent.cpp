@@ -243,11 +243,14 @@ void Agent::report(Time now, TorId tor) {
 
 void Agent::report_periodic(Time now, std::vector<ReportOnItsWay>& sent) {
   while (next_visit() <= now) {
-    for (const Visit& visit : visits_.take_due()) {
-      if (state(visit.tor).report_at != kTraceStart + visit.at) continue;
+    const auto expect_visit = [&](const Visit& visit) {
+      if (meter_.has_news(now, visit.tor)) expect_row(visit.tor);
+    };
+    for_each_ahead<kRowsAhead>(visits_.take_due(), expect_visit, [&](const Visit& visit) {
+      if (state(visit.tor).report_at != kTraceStart + visit.at) return;
       state(visit.tor).report_at = kNever;
       report(now, visit.tor);
-    }
+    });
   }
   repeats_due_ = kNever;
   const std::int64_t repeats = std::exchange(repeats_, 0);

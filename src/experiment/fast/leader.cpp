@@ -198,6 +198,7 @@ void Leader::take_messages(Time now) {
   for (auto& statuses = switches_.statuses(); !statuses.empty() && statuses.front().arrives <= now;
        statuses.pop_front()) {
     free_at_ += costs_.message;
+    links_have_news_ = true;
     links_.take(now, statuses.front().spine, statuses.front().status);
   }
 }
@@ -206,6 +207,7 @@ void Leader::take_messages(Time now) {
 // been silent for that reason is heard again before anything could take it for dead.
 Time Leader::watch_switches(Time now) {
   if (now > elected_at_ + kUntilSwitchesServe && !switches_.busy() && !requests_.any_open()) return kNever;
+  if (links_due_ != kNever && now < links_due_ && !std::exchange(links_have_news_, false)) return links_due_;
   if (links_due_ == kNever) {
     for (const SpineId spine : state_.wiring().spines()) {
       if (switches_.reported_at(spine) < now - site_.fabric.control.heartbeat())
@@ -270,6 +272,7 @@ void Leader::apply(Time now, Proposal proposal) {
   const Epoch before = state_.facts().epoch;
   if (!state_.admits(proposal.entry)) return;
   HELIO_CHECK(state_.apply(kTerm, proposal.entry));
+  links_have_news_ = true;
   rollout_.committed(now, proposal.entry);
   if (state_.facts().epoch == before) return;
   StageCommitted event{state_.facts().epoch, now, now, now, {}, kTerm};

@@ -112,6 +112,7 @@ class Leader final : private Proposer {
   Time clock_ = elected_at_;  // The last `end`.
   Time idle_turn_due_ = kNever;
   Time links_due_ = kNever;
+  bool links_have_news_ = false;
   Time links_tried_next_ = elected_at_;
   Time hurries_until_ = kLongAgo;
   Time look_due_ = kNever;        // At the open requests.
