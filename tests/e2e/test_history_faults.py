@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from tests.history.checker.forced import given_up_take_no_writes  # noqa: E402
 from tests.history.checker.history import History  # noqa: E402
 from tests.history.checker.registers import effect  # noqa: E402
 from tests.history.checker.schedules import (  # noqa: E402
@@ -136,6 +137,16 @@ def test_a_forced_resume_excuses_only_what_may_have_committed_just_before_it(tmp
 def test_a_call_that_spans_a_forced_resume_can_take_effect_again(tmp_path, repeats, sure_by):
     history = around_a_forced_resume(tmp_path, (3, 6, "committed"), *repeats)
     assert effect(history, history["request"], ("done", "committed")) == (3, sure_by)
+
+
+@pytest.mark.parametrize(
+    "first, through, sound", [("unknown", NODE, True), ("refused", NODE, False), ("unknown", "controller:1", False)]
+)
+def test_only_a_survivor_may_know_that_a_repeat_has_committed(tmp_path, first, through, sound):
+    attempts = attempt_at(5.5, 1, OLD, first), {**attempt_at(7, 1, OLD, "committed"), "through": through}
+    cut = {"type": "fault", "action": "isolate", "nodes": [NODE], "start": 6, "end": 6}
+    cases = given_up_take_no_writes(history_of(tmp_path, "", *FORCED_RESUME, cut, *attempts))
+    assert [not case for case in cases] == [sound]
 
 
 @pytest.mark.parametrize(

@@ -120,7 +120,7 @@ def lit_circuits_usable(history):
             if not seen or f"switch:{spine}" in hit or not admitted(history, spine, start):
                 continue
             for src, dst in set.intersection(*(set(map(tuple, look["lit"])) for look in seen)):
-                if history.host_of(src) not in hit:
+                if not hit.intersection(map(history.host_of, (src, dst))):  # A dead receiver takes nothing.
                     sound = any(use["start"] < end and start < use["end"] for use in used[spine, src, dst])
                     yield expect(sound, seen[0], f"{src}->{dst} on spine {spine} is lit and idle for {USABLE_S} s")
 

@@ -6,7 +6,7 @@ from .check import check, expect
 from .history import outcome
 from .maintenance import REVOKE
 from .majority import ACKNOWLEDGED, landed, new_requests, unchanged
-from .registers import span, with_verb
+from .registers import may_have_effect, span, with_verb
 
 
 def halted(history, start, end):
@@ -47,9 +47,12 @@ def given_up_take_no_writes(history):
         until = until_next_change(history, forced)
         alone = [(start, end) for start, end in history.without_majority() if forced["end"] < start < until]
         for (start, end), attempts in itertools.product(alone, history.requests()):
-            if not any(outcome(each) in ACKNOWLEDGED for each in attempts if each["start"] < start):
+            earlier = [each for each in attempts if each["start"] < start and may_have_effect(each)]
+            if not any(outcome(each) in ACKNOWLEDGED for each in earlier):
                 for attempt in (each for each in attempts if start <= each["start"] and each["end"] <= end):
-                    yield expect(outcome(attempt) not in ACKNOWLEDGED, attempt, f"it was {outcome(attempt)}")
+                    # A survivor that is cut off still answers HTTP, and may know that an earlier attempt committed.
+                    sound = outcome(attempt) not in ACKNOWLEDGED or (earlier and attempt["through"] in forced["voters"])
+                    yield expect(sound, attempt, f"it was {outcome(attempt)}")
 
 
 @check(2)
