@@ -81,6 +81,16 @@ def test_every_step_of_recursive_halving_has_its_circuits_after_one_dark_time(he
     assert max(waits_us) < 14_000
 
 
+def test_the_short_steps_of_recursive_halving_do_not_hold_up_the_long_ones(heliostat, tmp_path):
+    bits = [0, 1, 2, 3, 3, 2, 1, 0] * 3
+    starts = list(itertools.accumulate((40_000 >> bit for bit in bits), initial=0))
+    rows = (f"{start},{tor},{tor ^ 1 << bit},{2400 * 125 * (40_000 >> bit)},{40_000 >> bit}\n"
+            for start, bit in zip(starts, bits) for tor in range(TORS))
+    (tmp_path / "t.csv").write_text("start_us,src,dst,bytes,duration_us\n" + "".join(rows))
+    done = heliostat("rehearse", "--trace", "t.csv", "--tors", TORS, "--engine", "fast", "--out", "r", "--json")
+    assert json.loads(done.stdout)["score"]["direct_share"] > 0.29  # It was 0.26, of at most 0.35.
+
+
 def test_slow_switches_soon_stop_moving_for_brief_pairs(heliostat, tmp_path):
     (tmp_path / "f.toml").write_text("tors = 16\nservers_gbps = 6400\nstatic.spines = 4\nrotor.spines = 0\n"
                                      "[demand_aware]\nspines = 60\nreconfiguration_us = 1000000\n")

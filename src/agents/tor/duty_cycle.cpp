@@ -9,6 +9,9 @@ constexpr int kPausedBelow = 4;    // A pair has paused once its rate has fallen
 constexpr int kOverdueFactor = 3;  // A phase so much longer than usual has broken the pattern.
 // Any pair may come back by chance. It takes this many returns, or two bursts of one length, to be expected.
 constexpr int kReturnsOfPattern = 3;
+// Until a pattern has foretold a return, it ends as soon as one is late. Two short steps of a collective can
+// look like one, and would otherwise hold their ports through the longer steps that follow.
+constexpr int kReturnsOfProof = kReturnsOfPattern + 1;
 
 Duration blend(Duration usual, Duration latest) { return usual == 0s ? latest : (3 * usual + latest) / 4; }
 
@@ -22,7 +25,7 @@ void DutyCycle::add(Rate sample, Time start, Time end, Duration flight) {
     // word of one pause, it would shut out the other steps.
     const bool could_follow = phase_ > flight && usual_pause_ > 2 * flight;
     const bool as_before = !sending && !could_follow && std::chrono::abs(phase_ - usual) <= usual / 8;
-    returns_ = std::min(returns_ + (as_before ? kReturnsOfPattern : int{sending}), kReturnsOfPattern);
+    returns_ = std::min(returns_ + (as_before ? kReturnsOfPattern - 1 : int{sending}), kReturnsOfProof);
     usual = blend(usual, phase_);
   }
   if (std::exchange(sending_, sending) != sending) phase_ = 0s;
@@ -55,7 +58,8 @@ std::optional<Demand> DutyCycle::demand(Duration flight, Rate all_ports) const {
   const Duration there_and_back = 2 * flight;
   const bool followed = usual_burst_ > there_and_back;
   const Duration usual = sending_ ? usual_burst_ : usual_pause_;
-  if (phase_ > std::max(kOverdueFactor * usual, flight / 2)) return std::nullopt;
+  const Duration overdue = returns_ == kReturnsOfProof ? kOverdueFactor * usual : usual * 5 / 4;
+  if (phase_ > std::max(overdue, flight / 2)) return std::nullopt;
   if (sending_ && (followed || phase_ > there_and_back)) return std::nullopt;
 
   std::int64_t share = kAlways * usual_burst_ / (usual_burst_ + usual_pause_);
