@@ -73,14 +73,19 @@ def test_the_engines_agree_on_a_shape(heliostat, rehearse, shape, load, fabric):
 
 
 def test_the_engines_relay_as_much_of_a_flapping_overload(heliostat, rehearse):
-    """Its other paths' shares move by over 2% with the trace's seed, in either engine."""
-    heliostat("trace", "generate", "flap", "--tors", 160, "--seconds", 0.3, "--load", 2.4, "--out", "t.csv")
-    full, fast = (rehearse(engine, tors=160) for engine in ("full", "fast"))
-    assert_every_byte_is_accounted_for(fast)
-    assert not misses(full, fast)
-    by_full, by_fast = (run["bytes"]["delivered_by_path"]["circuit_relayed"] / full["bytes"]["delivered"]
-                        for run in (full, fast))
-    assert by_full > 0.03 and by_fast == pytest.approx(by_full, abs=0.01)
+    """In either engine, the planner's luck moves the relayed share by up to 1%, and the others' by over 2%."""
+    gaps = []
+    for seed in 1, 2, 3:
+        heliostat("trace", "generate", "flap", "--tors", 160, "--seconds", 0.3, "--load", 2.4, "--seed", seed,
+                  "--out", "t.csv")
+        full, fast = (rehearse(engine, tors=160) for engine in ("full", "fast"))
+        assert_every_byte_is_accounted_for(fast)
+        assert not misses(full, fast)
+        by_full, by_fast = (run["bytes"]["delivered_by_path"]["circuit_relayed"] / full["bytes"]["delivered"]
+                            for run in (full, fast))
+        assert by_full > 0.03
+        gaps.append(abs(by_fast - by_full))
+    assert sum(gaps) / len(gaps) <= 0.008
 
 
 def test_the_engines_agree_on_the_usual_outcome_of_flapping_traffic(heliostat, rehearse, tmp_path):
