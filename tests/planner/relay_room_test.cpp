@@ -68,13 +68,13 @@ TEST_F(FourRelays, ForceTakesOneThatIsNeeded) {
   EXPECT_FALSE(rig_.has({0, 0, 2}));
 }
 
-TEST_F(FourRelays, ALoadedCircuitIsDrainedOnceTheyCanTakeItsTraffic) {
+TEST_F(FourRelays, ALoadedCircuitsOwnTrafficMustFitWithoutThem) {
   rig_.target({{4, 0, 1}});
-  offer(gbps(650));
+  offer(gbps(350));
   rig_.planner().set_drained(rig_.now(), {{{.spine = rig_.spine(4)}}});
   rig_.run(200ms);
   EXPECT_TRUE(rig_.has({4, 0, 1}));
-  offer(gbps(350));
+  offer(gbps(100));
   EXPECT_FALSE(rig_.has({4, 0, 1}));
 }
 

@@ -10,7 +10,7 @@ constexpr std::int64_t kRestPerEstimate = 8;  // Times its own work.
 Shortfall::Margins margins_for(const PairPaths& paths) {
   return {.traffic_percent = 103,
           .spare_percent = 85,
-          .static_hops_percent = 120,
+          .static_percent = 70,
           .even_percent = paths.even_percent()};
 }
 
@@ -51,10 +51,10 @@ bool RelayRoom::spares_all() const {
   return spare;
 }
 
-bool RelayRoom::carries(Side side) {
+bool RelayRoom::carries(TorId src) {
   if (!board_.fabric().relays_over_circuits() || !paths_.all_tors_alike()) return false;
   const Shortfall* found = estimate();
-  return found != nullptr && found->total() == Rate() && found->spare_at(side) >= board_.fabric().link;
+  return found != nullptr && found->total() == Rate() && found->spare_at(sender(src)) >= board_.fabric().link;
 }
 
 void RelayRoom::note(std::span<const CrossConnect> move) {

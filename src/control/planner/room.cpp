@@ -209,13 +209,6 @@ bool Room::doubts_other_pairs(CrossConnect circuit, const Case& terms) {
   });
 }
 
-bool Room::admits_with_relays(const Claim& claim) {
-  return claim.removes && board_.fabric().relays_over_circuits() &&
-         std::ranges::all_of(claim.victims, [&](const Victim& victim) {
-           return relays_.can_spare(victim.circuit) && relays_.carries(victim.circuit.pair());
-         });
-}
-
 // A sender with fewer rotor ports loads its relays harder and in bursts. A receiver with fewer has fewer
 // relays, and so has every receiver while another ToR is drained, or has lost such a port.
 bool Room::doubts_relays(TorPair pair, const Case& terms) {

@@ -57,8 +57,6 @@ class Room {
   [[nodiscard]] bool admits(const Claim& claim);
   // Whether a move that gains nothing should wait even if it is admitted.
   [[nodiscard]] bool is_in_doubt(const Claim& claim);
-  // Whether a removal's traffic fits if other circuits relay it.
-  [[nodiscard]] bool admits_with_relays(const Claim& claim);
   // Whether other pairs' traffic may be crossing the circuit.
   [[nodiscard]] bool may_relay(CrossConnect circuit) const;
   RelayRoom& with_relays() { return relays_; }

@@ -23,7 +23,12 @@ Rate transit_for(const IdVector<TorId, Rate>& wanted, const IdVector<TorId, Rate
 }  // namespace
 
 Shortfall::Shortfall(const Fabric& fabric, PairPaths& paths, Margins margins)
-    : fabric_(fabric), paths_(paths), whole_(fabric), margins_(margins), spare_(fabric.tors) {
+    : fabric_(fabric),
+      paths_(paths),
+      whole_(fabric),
+      margins_(margins),
+      spare_(fabric.tors),
+      named_(fabric.tors) {
   unused_ = rotors_out_ = rotors_in_ = unsent_ = filling_ = too_much_for_ = lost_on_way_ = ByTor(fabric.tors);
 }
 
@@ -56,6 +61,7 @@ void Shortfall::place() {
       std::max(std::ranges::max(unsent_), std::ranges::max(too_much_for_)) > Rate()) {
     spare_.index();
     relay_over_two_circuits();
+    relay_spread();
     relay_with_rotors();
   }
   for (const TorId tor : unsent_.ids()) {
@@ -65,10 +71,10 @@ void Shortfall::place() {
 }
 
 // A pair also takes two circuits for the sake of others, which then get its share of a full sender's or
-// receiver's links. If the sender has room left, it is their own routes that are full, and that is no help.
+// receiver's links.
 void Shortfall::relay_over_two_circuits() {
   const auto named = [](const Overflow& overflow) { return overflow.pair.dst != kAllTors; };
-  for (auto& [pair, unsent, sent] : overflows_ | std::views::filter(named)) {
+  for (auto& [pair, unsent, sent, direct] : overflows_ | std::views::filter(named)) {
     const Rate for_receiver = spare_.take_two_hops(pair, std::min(sent, too_much_for_[pair.dst]));
     too_much_for_[pair.dst] -= for_receiver;
     sent -= for_receiver;
@@ -76,45 +82,38 @@ void Shortfall::relay_over_two_circuits() {
     unsent -= own;
     unsent_[pair.src] -= own;
   }
-  const Rate trace = fabric_.link / 100;
-  const auto movable = [&](const Overflow& overflow) {
-    const TorId src = overflow.pair.src;
-    return std::min(unsent_[src],
-                    overflow.unsent + (filling_[src] + trace > Rate() ? overflow.sent : Rate()));
-  };
   for (const Overflow& overflow : overflows_ | std::views::filter(named))
     unsent_[overflow.pair.src] -= spare_.take_two_hops(overflow.pair, movable(overflow));
-  std::vector<Spread> spreads;
-  for (const Overflow& overflow : overflows_) {
-    if (!named(overflow) && movable(overflow) > Rate())
-      spreads.push_back(spread_of(overflow, movable(overflow)));
-  }
-  relay_spreads(spreads);
 }
 
-// Two circuits reach only some ToRs. What those are sent beyond their own rotor slots is gained in full. More
-// only frees their slots for the others, whose bytes then take two each, and so gains half.
-Shortfall::Spread Shortfall::spread_of(const Overflow& overflow, Rate gain) {
-  const TorId src = overflow.pair.src;
-  const std::int64_t reach = spare_.reach_percent(src);
-  const Rate direct = std::min(overflow.sent, paths_.rotors_at(src));
-  const Rate in_full = std::min(gain, (overflow.sent + overflow.unsent - direct) * reach / 100);
-  return {src, in_full, in_full + std::min((gain - in_full) * 2, direct * reach / 100)};
+// If the sender has room left, it is its pairs' own routes that are full, and moving another is no help.
+Rate Shortfall::movable(const Overflow& overflow) const {
+  const bool full = filling_[overflow.pair.src] + fabric_.link / 100 > Rate();
+  return std::min(unsent_[overflow.pair.src], overflow.unsent + (full ? overflow.sent : Rate()));
 }
 
-// In parts, or the first senders' second hops would leave the last ones no room for their first.
-void Shortfall::relay_spreads(std::span<Spread> spreads) {
+// Two circuits reach only some ToRs. It goes in parts, or the first senders' second hops would leave the last
+// ones no room for their first.
+void Shortfall::relay_spread() {
   constexpr std::int64_t kParts = 4;
-  for (std::int64_t parts = kParts; parts > 0; --parts) {
-    for (Spread& spread : spreads)
-      spread.taken += spare_.take_two_hops_to_all(spread.src, (spread.wanted - spread.taken) / parts);
+  ByTor wanted(fabric_.tors);
+  for (const Overflow& overflow : overflows_) {
+    const auto [src, dst] = overflow.pair;
+    if (dst != kAllTors || movable(overflow) == Rate()) continue;
+    wanted[src] =
+        std::min(movable(overflow), (overflow.sent + overflow.unsent) * spare_.reach_percent(src) / 100);
   }
-  for (const Spread& spread : spreads)
-    unsent_[spread.src] -= (spread.taken + std::min(spread.taken, spread.in_full)) / 2;
+  for (std::int64_t parts = kParts; parts > 0; --parts) {
+    for (const TorId src : wanted.ids()) {
+      const Rate taken = spare_.take_two_hops_to_all(src, wanted[src] / parts);
+      wanted[src] -= taken;
+      unsent_[src] -= taken;
+    }
+  }
 }
 
 void Shortfall::relay_with_rotors() {
-  for (const auto& [pair, unsent, sent] : overflows_) {
+  for (const auto& [pair, unsent, sent, direct] : overflows_) {
     const Rate taken =
         spare_.take_one_hop(sender(pair.src), std::min(unsent, unsent_[pair.src]), rotors_out_);
     unsent_[pair.src] -= taken;
@@ -128,7 +127,8 @@ void Shortfall::relay_with_rotors() {
 
 Rate Shortfall::room_at(SpineKind kind, TorId tor) const {
   if (kind == SpineKind::kPacket) return whole_.network;
-  return kind == SpineKind::kRotor ? paths_.rotors_at(tor) : paths_.statics_at(tor);
+  return kind == SpineKind::kRotor ? paths_.rotors_at(tor)
+                                   : paths_.statics_at(tor) * margins_.static_percent / 100;
 }
 
 // A pair's own routes may hold less than its ToRs' links. Searching for them is dear, and any one holds a
@@ -142,6 +142,22 @@ Rate Shortfall::most_of(SpineKind kind, const Overflow& overflow) {
   return std::min(rate, room_at(kind, src) * paths_.relays(src, dst).usable_percent / 100);
 }
 
+// What takes one rotor hop goes ahead of what needs two. A row's remainder may be for only those ToRs that it
+// does not name, and then has only their slots.
+void Shortfall::take_own_slots(ByTor& room, ByTor& received, Rate& spread) {
+  const auto peers = static_cast<std::int64_t>(fabric_.tors) - 1;
+  for (auto& [pair, unsent, sent, direct] : overflows_) {
+    const Rate rotors = paths_.rotors_at(pair.src) * margins_.even_percent / 100;
+    direct = std::min({unsent, room[pair.src],
+                       pair.dst == kAllTors
+                           ? rotors * (peers - named_[pair.src]) / peers
+                           : paths_.rotor_link() * paths_.slots(pair.src, pair.dst) / paths_.turns()});
+    unsent -= direct;
+    room[pair.src] -= pair.dst == kAllTors ? direct * 100 / margins_.even_percent : direct;
+    (pair.dst == kAllTors ? spread : received[pair.dst]) += direct;
+  }
+}
+
 void Shortfall::carry(SpineKind kind) {
   const auto tors = static_cast<std::int64_t>(fabric_.tors);
   ByTor room(fabric_.tors);
@@ -150,19 +166,9 @@ void Shortfall::carry(SpineKind kind) {
   ByTor received(fabric_.tors);
   std::vector<Carried> carried;
   Rate spread;
-  for (Overflow& overflow : overflows_) {
-    // Evenly spread traffic takes one rotor hop, and goes ahead of what needs two.
-    if (kind == SpineKind::kRotor && overflow.pair.dst == kAllTors) {
-      const Rate sent = std::min(overflow.unsent, room[overflow.pair.src] * margins_.even_percent / 100);
-      overflow.unsent -= sent;
-      overflow.sent += sent;
-      room[overflow.pair.src] -= sent * 100 / margins_.even_percent;
-      spread += sent;
-    }
-    wanted[overflow.pair.src] += most_of(kind, overflow);
-  }
-  const EnumArray<SpineKind, std::int64_t> hops_percent{
-      {whole_.static_hops_percent * margins_.static_hops_percent / 100, 200, 100, 100}};
+  if (kind == SpineKind::kRotor) take_own_slots(room, received, spread);
+  for (const Overflow& overflow : overflows_) wanted[overflow.pair.src] += most_of(kind, overflow);
+  const EnumArray<SpineKind, std::int64_t> hops_percent{{whole_.static_hops_percent, 200, 100, 100}};
   const Rate transit = transit_for(wanted, room, hops_percent[kind]);
   Rate all_sent;
   for (const TorId tor : room.ids()) {
@@ -181,7 +187,8 @@ void Shortfall::carry(SpineKind kind) {
     overflow.sent += sent;
     (overflow.pair.dst == kAllTors ? spread : received[overflow.pair.dst]) += sent;
     if (overflow.pair.dst != kAllTors && sent > Rate())
-      carried.push_back({overflow.pair.src, overflow.pair.dst, sent});
+      carried.push_back({overflow.pair.src, overflow.pair.dst,
+                         sent + (kind == SpineKind::kRotor ? overflow.direct : Rate())});
   }
   ByTor lost_on_way(fabric_.tors);
   if (kind == SpineKind::kRotor) lost_on_way = lost_at_relays(carried, spread / tors);

@@ -18,10 +18,10 @@ class Shortfall {
  public:
   // The defaults give the best guess. Others make sure that what fits here also fits in the fabric.
   struct Margins {
-    std::int64_t traffic_percent = 100;      // Of that which has no circuit.
-    std::int64_t spare_percent = 100;        // Of the room on circuits.
-    std::int64_t static_hops_percent = 100;  // Of their mean, since static links are loaded unevenly.
-    std::int64_t even_percent = 100;         // Of the rotors, for evenly spread traffic.
+    std::int64_t traffic_percent = 100;  // Of that which has no circuit.
+    std::int64_t spare_percent = 100;    // Of the room on circuits.
+    std::int64_t static_percent = 100;   // Of the static links, which are loaded unevenly.
+    std::int64_t even_percent = 100;     // Of the rotors, for evenly spread traffic.
   };
 
   // The references outlive this, and `paths` allows for drains.
@@ -30,6 +30,7 @@ class Shortfall {
   // `peers` has the receiver of each of the sender's circuits that carry traffic.
   void add(TorId src, const auto& row, std::span<const TorId> peers) {
     for (const TorId dst : peers) unused_[dst] += fabric_.link;
+    named_[src] = std::ssize(row.pairs);
     add_overflow({src, kAllTors}, row.remainder);
     for (const auto& pair : row.pairs) add_pair({src, pair.dst}, pair.demand());
     add_spare(src, peers);
@@ -53,14 +54,8 @@ class Shortfall {
   struct Overflow {
     TorPair pair;  // Its receiver may be kAllTors.
     Rate unsent;
-    Rate sent;  // On the rotors, static spines and packet network.
-  };
-  // What a sender's evenly spread traffic asks of two circuits.
-  struct Spread {
-    TorId src;
-    Rate in_full;
-    Rate wanted;
-    Rate taken;
+    Rate sent;    // On the always-on paths, but for `direct`.
+    Rate direct;  // On its own rotor slots, where it stays.
   };
   struct Carried {
     TorId src;
@@ -71,6 +66,7 @@ class Shortfall {
   void add_pair(TorPair pair, Demand demand);
   void add_overflow(TorPair pair, Rate rate);
   void add_spare(TorId src, std::span<const TorId> peers);
+  void take_own_slots(ByTor& room, ByTor& received, Rate& spread);
   void carry(SpineKind kind);
   [[nodiscard]] Rate room_at(SpineKind kind, TorId tor) const;
   [[nodiscard]] Rate most_of(SpineKind kind, const Overflow& overflow);
@@ -78,8 +74,8 @@ class Shortfall {
   [[nodiscard]] ByTor lost_at_relays(std::vector<Carried>& carried, Rate spread_to_each);
   [[nodiscard]] ByTor lost_on_static_links(std::vector<Carried> carried, Rate spread);
   void relay_over_two_circuits();
-  Spread spread_of(const Overflow& overflow, Rate gain);
-  void relay_spreads(std::span<Spread> spreads);
+  [[nodiscard]] Rate movable(const Overflow& overflow) const;
+  void relay_spread();
   void relay_with_rotors();
 
   const Fabric& fabric_;
@@ -91,6 +87,7 @@ class Shortfall {
   ByTor unused_;                     // By receiver, of the circuits of the sender that is being added.
   ByTor rotors_out_;                 // These two are what a ToR's rotors can add to a circuit's hop.
   ByTor rotors_in_;
+  IdVector<TorId, std::int64_t> named_;  // Pairs, by sender.
   ByTor unsent_;
   ByTor filling_;
   ByTor too_much_for_;  // Each receiver's links.

@@ -149,9 +149,8 @@ bool Staging::misses_demand() {
 // What an operator moves for good shares its links with every ToR's traffic, so all of that must be known.
 bool Staging::has_room(const Room::Claim& claim) {
   if (claim.ordered && !claim.brief && misses_demand()) return refuse(Wait::kUnheard);
-  const bool admitted = room_.admits(claim);
-  if (admitted && !room_.is_in_doubt(claim)) return true;
-  return room_.admits_with_relays(claim) || refuse(admitted ? Wait::kRoomInDoubt : Wait::kNoRoom);
+  if (!room_.admits(claim)) return refuse(Wait::kNoRoom);
+  return !room_.is_in_doubt(claim) || refuse(Wait::kRoomInDoubt);
 }
 
 bool Staging::serves(CrossConnect circuit, TorPair pair) const {

@@ -26,11 +26,9 @@ class Staging {
   bool admit_drained(CrossConnect circuit);
   // Whether all that a ToR sends fits as things stand, or all of one pair's traffic.
   bool carries(TorId src, std::span<const TorPair> crowded) {
-    return !misses_demand() && (room_.carries(src, crowded) || room_.with_relays().carries(sender(src)));
+    return !misses_demand() && (room_.carries(src, crowded) || room_.with_relays().carries(src));
   }
-  bool carries(TorPair pair, std::span<const TorPair> crowded) {
-    return room_.carries(pair, crowded) || (!misses_demand() && room_.with_relays().carries(pair));
-  }
+  bool carries(TorPair pair, std::span<const TorPair> crowded) { return room_.carries(pair, crowded); }
   void set_drained(Time now, const DrainSet& drains) {
     drained_at_ = now;
     room_.set_drained(drains);
