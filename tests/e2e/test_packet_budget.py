@@ -58,7 +58,6 @@ def test_split_points_out_a_budget_that_was_lowered_too_far(init, heliostat, tmp
     assert "Set packet_budget" in heliostat("cluster", "split", "--cluster", "c").stderr
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 700")
 def test_a_leader_does_not_take_its_own_pace_for_cut_links(heliostat, tmp_path):
     control = "report_period_us = 50000\nstale_after_ms = 2000\nquiet_after_ms = 4000\nlease_ms = 9000\n"
     rest = "stuck_after_ms = 900\n[consensus]\nelection_timeout_ms = 300\n[rehearsal]\npacket_budget = 120\n"

@@ -40,6 +40,15 @@ class BadLinks : public Carrying {
       for (const auto& peers : {switches(), collectors(), hosts()}) slow(id, peers, each_way);
     }
   }
+  // Asks again if the lead moves meanwhile.
+  NodeId next_leader() {
+    try {
+      return leader().first;
+    } catch (const std::runtime_error&) {
+      wait(10ms);
+      return leader().first;
+    }
+  }
   std::uint64_t term() { return term_count(leader().second.term); }
 
   // From the start of a new heavy pair until its switch has lit its circuit.
@@ -151,6 +160,26 @@ TEST_F(BadLinks, ADelayThatComesWithTheLeadMovesItOnce) {
     slow(leader().first, switches(), 15ms);
   }
   EXPECT_EQ(term(), first_term_ + 1);
+}
+
+TEST_F(BadLinks, ASilenceThatComesWithTheLeadMovesItOnceInASecond) {
+  for (const Time end = simulator_.now() + 1s; simulator_.now() < end; wait(20ms)) {
+    const NodeId leading = next_leader();
+    conditions_.cut.clear();
+    cut_from(leading, switches());
+  }
+  conditions_.cut.clear();
+  wait(2s);
+  EXPECT_EQ(term(), first_term_ + 1);
+}
+
+TEST_F(BadLinks, ASuccessorThatIsReallyCutOffStillHandsOn) {
+  cut_from(first_, switches());
+  while (next_leader() == first_) wait(5ms);
+  cut_from(leader().first, switches());
+  wait(1300ms);
+  EXPECT_LT(retarget_time(), 20ms);
+  EXPECT_EQ(term(), first_term_ + 2);
 }
 
 TEST_F(BadLinks, WithNoBetterReplicaTheLeadStaysAndStatusSaysThatItIsSlow) {

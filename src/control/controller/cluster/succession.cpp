@@ -5,9 +5,11 @@
 namespace heliostat {
 namespace {
 
-constexpr Duration kUsualRound = 60ms;
-constexpr Duration kQuickRound = 20ms;  // For a while after some link has turned late.
-constexpr Duration kQuickRoundsLast = 500ms;
+constexpr Duration kLeastRound = 20ms;
+// In rounds: the time between two while no link is late, and for how long they then follow each other at
+// once.
+constexpr int kUsualPause = 3;
+constexpr int kHurriedRounds = 25;
 constexpr Duration kMemory = 1s;
 constexpr Duration kSlowFor = 2s;
 constexpr Duration kLeastMargin = 3ms;
@@ -22,6 +24,10 @@ auto rank_of(Reach reach, std::size_t switches) {
                     reach.switches, reach.collectors);
 }
 
+PacketBudget budget_of(const Site& site) {
+  return {site.packet_budget, site.layout.hosts, site.layout.collectors};
+}
+
 bool is_cut_off(Reach one, Reach compared_to) {
   return 2 * one.switches < compared_to.switches || (one.collectors == 0 && compared_to.collectors > 0);
 }
@@ -31,8 +37,9 @@ bool is_cut_off(Reach one, Reach compared_to) {
 // A packet budget holds back a leader's busy connections, and not a follower's idle ones.
 Succession::Succession(const Site& site, ReplicaId self)
     : switches_(site.fabric.demand_aware.spines),
-      margin_(kLeastMargin + 2 * write_gap({site.packet_budget, site.layout.hosts, site.layout.collectors},
-                                           site.fabric, Role::kController)),
+      round_(std::max(kLeastRound,
+                      Pace(budget_of(site), site.fabric, Role::kController, Role::kSwitch).longest_gap())),
+      margin_(kLeastMargin + 2 * write_gap(budget_of(site), site.fabric, Role::kController)),
       too_slow_(std::max<Duration>({20ms, site.fabric.control.stuck_after / 2, 2 * margin_})),
       gauge_(site, self) {}
 
@@ -46,7 +53,7 @@ void Succession::take(Time now, NodeId from, const Echo& echo, Raft& raft, Outbo
   Echo answer = echo.answer();
   if (echo.reach && from_replica && raft.leader() == ReplicaId(from.index)) {
     leader_asked_at_ = now;
-    leaders_delay_ = echo.reach->delay;
+    leaders_reach_ = *echo.reach;
     try_links_for_leader(now, raft, out);
     answer.reach = worst();
   }
@@ -55,8 +62,8 @@ void Succession::take(Time now, NodeId from, const Echo& echo, Raft& raft, Outbo
 
 // The leader's questions set the pace, but may come in a bunch after a loss.
 void Succession::try_links_for_leader(Time now, const Raft& raft, Outbox& out) {
-  if (now < gauge_.asked_at() + kQuickRound * 3 / 4) return;
-  if (now > gauge_.asked_at() + kQuickRoundsLast) gauge_.forget();
+  if (now < gauge_.asked_at() + round_ * 3 / 4) return;
+  if (now > gauge_.asked_at() + kHurriedRounds * round_) gauge_.forget();
   if (gauge_.rounds() >= kVotersPatience) note(now, gauge_.reach(now, kVotersPatience));
   gauge_.ask(now, raft.latest_members().voters, std::nullopt, out);
 }
@@ -78,22 +85,26 @@ std::optional<Reach> Succession::worst() const {
 
 void Succession::take_office(Time now, Token term) {
   term_ = term;
+  const bool takes_over = now < leader_asked_at_ + kMemory;
+  const bool after_cut = takes_over && is_cut_off(leaders_reach_, worst().value_or(Reach()));
+  // Its own load may have cut the last leader off, and would do the same to each in turn.
+  stays_until_ = after_cut ? now + kMemory : kLongAgo;
   gauge_.forget();
   own_ = {};
   judged_ = true;
   compare_until_ = hurry_until_ = kLongAgo;
   asked_.clear();
   better_since_.clear();
-  inherited_ = now < leader_asked_at_ + kMemory ? leaders_delay_ : 0s;
+  inherited_ = takes_over ? leaders_reach_.delay : 0s;
   did_no_better_at_ = now;
   slow_since_ = kNever;
 }
 
 Time Succession::advance(Time now, const Raft& raft, Outbox& out) {
   if (raft.term() != term_) take_office(now, raft.term());
-  if (now < gauge_.asked_at() + kQuickRound) return gauge_.asked_at() + kQuickRound;
+  if (now < gauge_.asked_at() + round_) return gauge_.asked_at() + round_;
   if (!std::exchange(judged_, true)) judge_round(now);
-  const Time due = now < hurry_until_ ? now : gauge_.asked_at() + kUsualRound;
+  const Time due = now < hurry_until_ ? now : gauge_.asked_at() + kUsualPause * round_;
   if (now < due) return due;
   const bool compares = now < compare_until_;
   if (compares) asked_.emplace_back(now, own_);
@@ -101,15 +112,15 @@ Time Succession::advance(Time now, const Raft& raft, Outbox& out) {
   if (!compares) better_since_.clear();
   gauge_.ask(now, raft.latest_members().voters, compares ? std::optional(own_) : std::nullopt, out);
   judged_ = false;
-  return now + kQuickRound;
+  return now + round_;
 }
 
 void Succession::judge_round(Time now) {
-  const Duration overslept = std::min(now - gauge_.asked_at() - kQuickRound, kQuickRound);
+  const Duration overslept = std::min(now - gauge_.asked_at() - round_, round_);
   own_lag_ += (overslept - own_lag_) / LinkGauge::kRounds;
   const LinkGauge::Lateness late = gauge_.lateness(margin_);
   if (late.any) compare_until_ = now + kMemory;
-  if (late.news) hurry_until_ = now + kQuickRoundsLast;
+  if (late.news) hurry_until_ = now + kHurriedRounds * round_;
   own_ = gauge_.reach(now, LinkGauge::kRounds);
   note(now, own_);
   distance_ = gauge_.distance_to_switches();
@@ -118,8 +129,8 @@ void Succession::judge_round(Time now) {
   if (now >= did_no_better_at_ + kMemory) inherited_ = 0s;
 }
 
-// If the last hand-over has brought nothing, the delay comes with the lead, and another would not help
-// either.
+// If the last hand-over has brought nothing, the delay comes with the lead, and another would not
+// help either.
 std::optional<Duration> Succession::proof_needed(Reach own, Reach rival) const {
   const auto slower = [&](Duration one, Duration other) { return one > 2 * (other + own_lag_) + margin_; };
   const bool reaches_more = rank_of(rival, switches_) > rank_of(own, switches_);
@@ -128,7 +139,7 @@ std::optional<Duration> Succession::proof_needed(Reach own, Reach rival) const {
   // By then no round is left that the voter did not see too.
   if (slower(own.delay, std::max(rival.delay, inherited_)) && !is_cut_off(rival, own) &&
       serves(rival) >= serves(own))
-    return (LinkGauge::kRounds - 1) * kQuickRound;
+    return (LinkGauge::kRounds - 1) * round_;
   // A node with a lossy link of its own is silent now to one replica, and now to another.
   if (reaches_more && (serves(rival) > serves(own) || !slower(rival.delay, own.delay))) return kMemory;
   return std::nullopt;
@@ -139,7 +150,7 @@ std::optional<Duration> Succession::proof_needed(Reach own, Reach rival) const {
 void Succession::weigh(Time now, ReplicaId rival, const Echo& answer, Raft& raft) {
   const auto question =
       std::ranges::find(asked_, answer.asked_at, [](const auto& each) { return each.first; });
-  if (!answer.reach || question == asked_.end()) return;
+  if (!answer.reach || question == asked_.end() || now < stays_until_) return;
   const Reach then = question->second;
   const Reach own{std::max(then.switches, own_.switches), std::max(then.collectors, own_.collectors),
                   std::min(then.delay, own_.delay)};

@@ -41,12 +41,13 @@ class Succession {
   void weigh(Time now, ReplicaId rival, const Echo& answer, Raft& raft);
 
   std::size_t switches_;
+  Duration round_;     // While some link has lately turned late.
   Duration margin_;    // A smaller gain is noise.
   Duration too_slow_;  // For lasting_delay().
   LinkGauge gauge_;
   std::deque<std::pair<Time, Reach>> recent_;  // Its own, of the last second.
   Time leader_asked_at_ = kLongAgo;
-  Duration leaders_delay_{};  // In that question.
+  Reach leaders_reach_;  // In that question.
 
   // The rest is for a leader.
   Token term_;
@@ -57,6 +58,7 @@ class Succession {
   std::deque<std::pair<Time, Reach>> asked_;  // Its own, when it asked each of the last questions.
   std::map<ReplicaId, Time> better_since_;
   Duration inherited_{};  // The delay for which the last leader left, until this one has done better.
+  Time stays_until_ = kLongAgo;
   Time did_no_better_at_;
   Time slow_since_ = kNever;
   Duration distance_{};
