@@ -17,7 +17,10 @@ void ReportPacker::pack(const Reports& reports, std::string& out) {
   encode_message(Reports{stamp, told_others, urgent, copied, {}, progress, dated}, out);
   length = static_cast<std::uint32_t>(out.size() - start - sizeof length);
   std::memcpy(out.data() + start, &length, sizeof length);
-  for (const RowView& row : rows.views()) {
+  for (RowView row : rows.views()) {
+    // Rounded down by under 2%, which only makes the planner more careful.
+    if (row.free_buffer.value >= 64 * kBufferGrain)
+      row.free_buffer.value -= row.free_buffer.value % kBufferGrain;
     StampedRow& last = sent_[row.src];
     last.stamp.sequence > 0 && last.stamp.sequence < stamp.sequence
         ? put_row_change(last.row.view(), last.stamp.sequence, row, stamp.sequence, out)

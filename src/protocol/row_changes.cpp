@@ -11,6 +11,9 @@ namespace {
 
 constexpr std::size_t kMostNumberBytes = 10;
 
+// In the two low bits of the remainder's step.
+constexpr std::uint64_t kCongested = 1;
+constexpr std::uint64_t kInGrains = 2;
 // In the two low bits of the distance from the last pair's receiver.
 enum PairEdit : std::uint8_t { kEnds, kSendsSteadily, kSendsWithPauses };
 
@@ -25,8 +28,9 @@ std::uint64_t step_between(std::int64_t from, std::int64_t to) {
   const std::uint64_t step = static_cast<std::uint64_t>(to) - static_cast<std::uint64_t>(from);
   return (step << 1) ^ (0 - (step >> 63));
 }
-std::int64_t after_step(std::int64_t from, std::uint64_t step) {
-  return static_cast<std::int64_t>(static_cast<std::uint64_t>(from) + ((step >> 1) ^ (0 - (step & 1))));
+std::int64_t after_step(std::int64_t from, std::uint64_t step, std::uint64_t unit = 1) {
+  return static_cast<std::int64_t>(static_cast<std::uint64_t>(from) +
+                                   (unit * ((step >> 1) ^ (0 - (step & 1)))));
 }
 
 // After a failure it is empty, and reads zeros.
@@ -78,9 +82,11 @@ void put_row_change(const RowView& before, std::uint64_t earlier, const RowView&
   HELIO_CHECK(std::max(before.pairs.size(), after.pairs.size()) <= kMaxRowEntries);
   // One number for each old pair, and three for each new one.
   std::array<char, (2 + 4 * kMaxRowEntries) * kMostNumberBytes> body;  // NOLINT(*-member-init): too large.
-  char* end = put_number(body.data(), (step_between(before.remainder.value, after.remainder.value) << 1) |
-                                          (after.congested ? 1 : 0));
-  end = put_number(end, step_between(before.free_buffer.value, after.free_buffer.value));
+  const bool in_grains = (before.free_buffer.value | after.free_buffer.value) % kBufferGrain == 0;
+  const auto counted = [&](Bytes free) { return in_grains ? free.value / kBufferGrain : free.value; };
+  char* end = put_number(body.data(), (step_between(before.remainder.value, after.remainder.value) << 2) |
+                                          (in_grains ? kInGrains : 0) | (after.congested ? kCongested : 0));
+  end = put_number(end, step_between(counted(before.free_buffer), counted(after.free_buffer)));
   end = put_pair_edits(end, before.pairs, after.pairs);
   const auto length = static_cast<std::uint64_t>(end - body.data());
 
@@ -122,9 +128,10 @@ bool apply_row_change(const RowPatch& change, const RowView& before, std::size_t
   NumberReader in{change.body};
   const std::uint64_t first = in.next();
   after.src = change.src;
-  after.congested = (first & 1) != 0;
-  after.remainder = Rate(after_step(start.remainder.value, first >> 1));
-  after.free_buffer = Bytes(after_step(start.free_buffer.value, in.next()));
+  after.congested = (first & kCongested) != 0;
+  after.remainder = Rate(after_step(start.remainder.value, first >> 2));
+  after.free_buffer =
+      Bytes(after_step(start.free_buffer.value, in.next(), (first & kInGrains) != 0 ? kBufferGrain : 1));
   after.pairs.clear();
   auto old = start.pairs.begin();
   for (std::uint64_t dst = 0; !in.left.empty();) {

@@ -24,6 +24,9 @@ struct RowPatch {
   [[nodiscard]] bool whole() const { return since == 0; }
 };
 
+// A step in the free buffer takes about two bytes fewer if it is a multiple of this.
+inline constexpr std::int64_t kBufferGrain = 64 << 10;
+
 // Both append one change to `out`.
 void put_row_change(const RowView& before, std::uint64_t earlier, const RowView& after,
                     std::uint64_t sequence, std::string& out);
