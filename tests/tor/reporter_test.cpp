@@ -17,7 +17,7 @@ constexpr std::size_t kHostTors = 32;
 // A host at which the first ToRs have just come to need circuits to half of the other host's ToRs.
 class BusyHost {
  public:
-  explicit BusyHost(std::int64_t packet_budget, std::size_t senders = kHostTors)
+  explicit BusyHost(std::int64_t packet_budget, std::size_t senders = kHostTors, Duration since = 10ms)
       : site_(fabric_with(packet_budget), {2 * kHostTors, 2, 2}) {
     driver.deliver(kOwnCollector, ReportsHeard{kLeading});
     driver.deliver(kFeeder, IngressRequest{IngressHello{.feed = 1, .asked_at = kStart}});
@@ -30,7 +30,7 @@ class BusyHost {
         batch.edges.push_back({src, dst, 0s, gbps(60)});
     }
     driver.deliver(kFeeder, IngressRequest{std::move(batch)});
-    driver.wait(10ms);
+    driver.wait(since);
   }
 
  private:
@@ -99,6 +99,33 @@ TEST(Reporter, CopiesPeriodicReportsOnlyWhileItsCollectorIsSilent) {
   EXPECT_EQ(periodic_copies(), 0);
   host.driver.wait(50ms);
   EXPECT_GE(periodic_copies(), 3);
+}
+
+TEST(Reporter, HasItsCollectorPassOnAtOnceWhatTheLeaderMayHaveMissed) {
+  BusyHost host(25'000, 1, 2ms);
+  ASSERT_TRUE(take_sent<Reports>(host.driver.out, node_of(kLeading)).at(0).urgent);
+  host.driver.out.messages.clear();
+  host.driver.disconnect(node_of(kLeading));
+  const Reports again = take_sent<Reports>(host.driver.out, kOwnCollector).at(0);
+  EXPECT_TRUE(again.urgent);
+  EXPECT_FALSE(again.copied);
+}
+
+TEST(Reporter, DoesNotGoRoundCollectorsThatAreAllSlow) {
+  Fabric fabric = tiny_fabric();
+  fabric.control.stale_after = 100ms;
+  const Site site(fabric, {8, 2, 8});
+  Driver host(make_tor_host(site, HostId(0), {kStart, Incarnation(1)}));
+  std::set<NodeId> called;
+  for (int answer = 0; answer < 50; ++answer) {
+    host.wait(50ms);
+    for (const Envelope& sent : std::exchange(host.out.messages, {})) {
+      if (sent.peer.role != Role::kCollector) continue;
+      called.insert(sent.peer);
+      if (sent.peer != kOwnCollector) host.deliver(sent.peer, ReportsHeard{kLeading});
+    }
+  }
+  EXPECT_EQ(called.size(), 2);
 }
 
 TEST(Reporter, MakesANewCollectorPassOnEveryRow) {

@@ -4,11 +4,18 @@ namespace heliostat {
 namespace {
 
 constexpr Duration kProbeEvery = 1s;
-constexpr Duration kMostExtraPatience = 1s;
+constexpr Duration kCalmAfter = 5s;
 
 // How long a collector may take over its first answer, for which a connection may have to be opened.
 Duration patience(const ControlSettings& control) {
   return std::max(longest_silence(control), control.stale_after * 3 / 4);
+}
+
+// Between two calls to other collectors. Each may cost a handshake, and all hosts may be calling at once.
+Duration longest_pause(const Layout& layout) {
+  constexpr std::size_t kHandshakesPerSecond = 8;  // At each collector.
+  return 1s * std::max<std::int64_t>(
+                  1, static_cast<std::int64_t>(layout.hosts / layout.collectors / kHandshakesPerSecond));
 }
 
 }  // namespace
@@ -78,22 +85,28 @@ void Reporter::search(Time now, Outbox& out) {
   if (!search_ || search_->found || now < search_->ask_at || collectors == 1) return;
   const std::size_t nth = (host_.value / collectors) + search_->asked++;
   send({}, static_cast<std::uint32_t>((collector_ + 1 + (nth % (collectors - 1))) % collectors), out);
-  search_->pause = std::min(search_->pause + patience(control_), kProbeEvery);
+  search_->pause = std::min(search_->pause + patience(control_), longest_pause(site_.layout));
   search_->ask_at = now + search_->pause;
 }
 
-void Reporter::disconnected(Time now, std::uint32_t collector) {
-  if (collector == collector_ && connected_) give_up_at_ = now;
+void Reporter::disconnected(Time now, NodeId peer) {
+  if (peer == NodeId{Role::kCollector, collector_} && connected_) give_up_at_ = now;
+  if (!leader_ || peer != node_of(*leader_)) return;
+  // Until the collector next names a leader, it has to pass on our reports, and those that may be lost.
+  leader_.reset();
+  for (Reports& reports : held_) reports.copied = false;
 }
 
 void Reporter::move_to(Time now, std::uint32_t collector) {
   if (collector_ == home_) probe_at_ = now;
   collector_ = collector;
+  moved_at_ = now;
   held_.clear();
   search_.reset();
   told_others_ = ++stamp_.sequence;  // A number that no collector has heard.
   // Each move may cost a handshake, so a host that no collector answers slows down.
-  extra_patience_ = connected_ ? 0s : std::min(2 * extra_patience_ + patience(control_), kMostExtraPatience);
+  extra_patience_ =
+      connected_ ? 0s : std::min(2 * extra_patience_ + patience(control_), longest_pause(site_.layout));
   connected_ = false;
   unanswered_ = {};
   give_up_at_ = now + patience(control_) + extra_patience_;
@@ -123,6 +136,7 @@ Time Reporter::advance(Time now, Outbox& out) {
   if (now >= give_up_at_) move_to(now, next_collector());
   probe(now, out);
   search(now, out);
+  if (!held_.empty() && !held_.front().copied) send_held(out);
   const bool has_changes = control_.urgent_reports && !in_rounds_ && !meter_.changed().empty();
   if (has_changes && (now >= changes_due_ || meter_.in_burst())) {
     report_changes(now, out);
@@ -161,7 +175,9 @@ void Reporter::report_periodic(Time now, Outbox& out) {
   send(std::move(reports), collector_, out);
   // Counted in reports sent, so that a host that was itself held up does not blame its collector.
   unanswered_ += interval;
-  if (connected_ && unanswered_ >= longest_silence(control_)) give_up_at_ = now;
+  // If the last move did not help, all collectors are probably slow, and handshakes would slow them more.
+  const Duration borne = now < moved_at_ + kCalmAfter ? patience(control_) : longest_silence(control_);
+  if (connected_ && unanswered_ >= borne) give_up_at_ = now;
   slice_due_ = slices_.next_after(now);
 }
 
@@ -185,9 +201,13 @@ void Reporter::send(Reports reports, std::uint32_t collector, Outbox& out) {
     told_others_ = stamp_.sequence;
     if (reports.urgent && connected_) return held_.push_back(std::move(reports));
   }
+  send_held(out);
+  out.send({Role::kCollector, collector}, std::move(reports));
+}
+
+void Reporter::send_held(Outbox& out) {
   for (Reports& earlier : std::exchange(held_, {}))
     out.send({Role::kCollector, collector_}, std::move(earlier));
-  out.send({Role::kCollector, collector}, std::move(reports));
 }
 
 }  // namespace heliostat

@@ -18,7 +18,7 @@ class Reporter {
 
   void heard_by(Time now, std::uint32_t collector, const ReportsHeard& heard);
   void follow(const HostOrders& orders);
-  void disconnected(Time now, std::uint32_t collector);
+  void disconnected(Time now, NodeId peer);
   Time advance(Time now, Outbox& out);
 
   [[nodiscard]] bool connected() const { return connected_; }
@@ -42,6 +42,7 @@ class Reporter {
   void report_periodic(Time now, Outbox& out);
   void report_changes(Time now, Outbox& out);
   std::optional<OrderProgress> progress();
+  void send_held(Outbox& out);
   void send(Reports reports, std::uint32_t collector, Outbox& out);
 
   const Site& site_;
@@ -66,6 +67,7 @@ class Reporter {
   Time slice_due_;
   Time changes_due_ = kLongAgo;
   Time give_up_at_;
+  Time moved_at_ = kLongAgo;
   Duration extra_patience_{};
   Duration unanswered_{};  // The time that the periodic reports since the last answer stand for.
   Time probe_at_;

@@ -56,7 +56,7 @@ void TorAgent::receive(Time now, NodeId from, Message message, Outbox& out) {
 void TorAgent::disconnected(Time now, NodeId peer) {
   sessions_.expire(now);
   if (is_demand_aware_switch(peer)) sessions_.disconnected(now, SpineId(peer.index));
-  if (peer.role == Role::kCollector) reporter_.disconnected(now, peer.index);
+  reporter_.disconnected(now, peer);
 }
 
 Time TorAgent::tick(Time now, Outbox& out) {
