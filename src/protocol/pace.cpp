@@ -77,9 +77,15 @@ Pace::Pace(const PacketBudget& budget, const Fabric& fabric, Role one, Role othe
                           share_of_hosts(budget.per_second));
   most_slack_ = kMostSlackInGaps * gap_;
   most_restraint_ = most_restraint(fabric, gap_);
+  if (joins(Role::kCollector)) {
+    harmless_trip_ = 2 * fabric.control.report_period;
+    most_for_trips_ = fabric.control.stale_after / 3;
+  }
+  if (gap_ == 0s && !joins(Role::kGateway)) return;
   // A little under the period, so that a sender who keeps to the period is not held.
-  if (gap_ > 0s || one == Role::kGateway || other == Role::kGateway)
-    hold_ = fabric.data_plane.frame_period * 9 / 10;
+  hold_ = least_hold_ = fabric.data_plane.frame_period * 9 / 10;
+  // A heartbeat that is held on both sides of a gateway must still come well within `quiet_after`.
+  most_hold_ = std::max(least_hold_, fabric.control.heartbeat() * 3 / 4);
 }
 
 }  // namespace heliostat

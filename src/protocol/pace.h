@@ -39,7 +39,14 @@ class Pace {
   [[nodiscard]] Duration longest_gap() const { return gap_ + std::max(most_slack_, most_restraint_); }
   // Widens the gap by the time for which packets queue on the way. Waiting here instead lets them merge.
   void yield_to(Duration queueing) { for_queues_ = std::min(queueing, most_slack_); }
-  // Widens it for a process at either end that is short of budget. At 100 the pace is its slowest.
+  // What is sent by the clock waits for about a round trip after a write, once that is longer than its
+  // period. So a network or a peer that cannot keep up gets fewer and fuller packets until it can, even if it
+  // was never seen with empty queues.
+  void await_trips_of(Duration trip) {
+    hold_ = std::clamp(trip, least_hold_, most_hold_);
+    for_trips_ = std::clamp<Duration>(trip - harmless_trip_, 0s, most_for_trips_);
+  }
+  // Widens the gap for a process at either end that is short of budget. At 100 the pace is its slowest.
   void restrain(std::int64_t percent) { for_budget_ = most_restraint_ * percent / 100; }
 
   [[nodiscard]] Time due(bool urgent) const {
@@ -50,18 +57,23 @@ class Pace {
   void wrote(Time now, std::int64_t packets = 1) {
     last_write_ = now;
     paid_until_ = std::max(paid_until_, now) + gap_ +
-                  std::max(std::min(for_queues_ + (packets - 1) * gap_, most_slack_), for_budget_);
+                  std::max(std::min(for_queues_ + (packets - 1) * gap_, most_slack_), slack());
   }
 
  private:
-  [[nodiscard]] Duration slack() const { return std::max(for_queues_, for_budget_); }
+  [[nodiscard]] Duration slack() const { return std::max({for_queues_, for_budget_, for_trips_}); }
 
   Duration gap_{};
   Duration for_queues_{};
   Duration for_budget_{};
+  Duration for_trips_{};  // These three are only for reports.
+  Duration harmless_trip_{};
+  Duration most_for_trips_{};
   Duration most_slack_{};
   Duration most_restraint_{};
   Duration hold_{};  // After a write, for frames that are not urgent.
+  Duration least_hold_{};
+  Duration most_hold_{};
   Time last_write_;
   Time paid_until_;  // Each packet costs one gap.
 };

@@ -60,6 +60,46 @@ TEST(GatewayChoice, ReturnsHomeAfterProbation) {
   EXPECT_EQ(choice.current(), gateway(0));
 }
 
+// In 40 s in which the gateway in use fails to vouch for the switch for 0.4 s of each second, and any other
+// does so at once.
+int forced_moves_under_overload(GatewayChoice& choice, bool says_it_lacks) {
+  int moves = 0;
+  for (int check = 0; check < 640; ++check) {
+    choice.check();
+    if (check % 16 >= 6) choice.heard(choice.current());
+    if (check % 16 < 2 && says_it_lacks) choice.lacks(choice.current());
+    if (const std::optional<NodeId> other = choice.candidate()) {
+      choice.heard(*other);
+      ++moves;
+    }
+  }
+  return moves;
+}
+
+TEST(GatewayChoice, StopsMovingWhenEveryGatewayIsSlow) {
+  for (const bool says_it_lacks : {false, true}) {
+    GatewayChoice choice = at_home();
+    EXPECT_LE(forced_moves_under_overload(choice, says_it_lacks), 5);
+  }
+}
+
+TEST(GatewayChoice, AfterOverloadStillLeavesADeadGatewayAtOnceAndLaterASilentOne) {
+  GatewayChoice choice = at_home();
+  forced_moves_under_overload(choice, false);
+  choice.lost(choice.current());
+  choice.heard(choice.candidate().value());
+  check_times(choice, 2 * GatewayChoice::kChecksOfCalm, choice.current());
+  check_times(choice, GatewayChoice::kSilentChecks);
+  EXPECT_NE(choice.candidate(), std::nullopt);
+}
+
+TEST(GatewayChoice, AsksSeldomWhileGatewaysAreTooBusyToAnswer) {
+  GatewayChoice choice(HostId(0), 45);
+  std::set<std::optional<NodeId>> asked;
+  for (int check = 0; check < 320; ++check, choice.check()) asked.insert(choice.candidate());
+  EXPECT_LE(asked.size(), 12);
+}
+
 TEST(GatewayChoice, WaitsForAnOnlyGateway) {
   GatewayChoice choice(HostId(3), 1);
   check_times(choice, 200);

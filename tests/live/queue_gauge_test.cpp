@@ -49,6 +49,24 @@ TEST(QueueGauge, APaceThatYieldsKeepsASlowMachinesQueueShort) {
   EXPECT_LT(standing_queue(125us, true), 8ms);
 }
 
+TEST(QueueGauge, FramesThatCanWaitDoSoLongerOnAConnectionThatWasAlwaysSlow) {
+  const Fabric fabric;
+  Pace pace({25'000, 865, 21, 45}, fabric, Role::kGateway, Role::kSwitch);
+  QueueGauge gauge;
+  Time now(100s);
+  const auto hold_after_trips_of = [&](Duration trip) {
+    for (int sample = 0; sample < 20; ++sample, now += 1s) gauge.take(now, {.echo = now - trip});
+    pace.await_trips_of(gauge.trip());
+    pace.wrote(now);
+    EXPECT_LE(pace.due(true), now);
+    return pace.due(false) - now;
+  };
+  const Duration slow = hold_after_trips_of(300ms);
+  EXPECT_GT(slow, 4 * fabric.data_plane.frame_period);
+  EXPECT_LT(slow, fabric.control.heartbeat());
+  EXPECT_LT(hold_after_trips_of(2ms), fabric.data_plane.frame_period);
+}
+
 TEST(ResendFloor, OutlastsTheSilencesOfAConnectionWhoseBurstsNeedItsWindow) {
   const Fabric fabric{.consensus = {.election_timeout = 70ms}};
   EXPECT_GT(resend_floor(fabric, Role::kController, Role::kController, true), 70ms / 3);

@@ -65,6 +65,22 @@ TEST_F(StaticSpine, NamesAHostThatHasGoneInEveryMessage) {
   EXPECT_THAT(told, testing::Each(testing::Field(&Frames::quiet_hosts, testing::ElementsAre(HostId(1)))));
 }
 
+TEST(SpineOfManyHosts, SendsLittleMoreThanItsHeartbeatsWhileOneComesAndGoes) {
+  constexpr std::size_t kHosts = 800;
+  Fabric fabric = tiny_fabric();
+  fabric.tors = kHosts;
+  const Site site(fabric, {kHosts, kHosts, 2});
+  Driver spine(make_switch(site, kStaticSpine, {kStart, kSpineBoot}));
+  for (std::uint64_t sequence = 1; sequence <= 40; ++sequence) {
+    for (const int host : {0, 1})
+      spine.deliver(node_of(HostId(host)), Frames{Incarnation(1), kSpineBoot, sequence});
+    spine.wait(15ms);
+    spine.disconnect(node_of(HostId(1)));
+    spine.wait(10ms);
+  }
+  EXPECT_LE(take_sent<Frames>(spine.out, node_of(HostId(0))).size(), 2s / fabric.control.heartbeat());
+}
+
 TEST_F(StaticSpine, TellsAHostWhatItHasPassedOnAndNoMore) {
   forwarded();
   send(frames(2, 0));

@@ -42,7 +42,8 @@ bool SpineLinks::admit(Time now, SpineId spine, Frames& frames) {
   known.misses_us = std::ranges::count(known.quiet_hosts, host_) > 0;
   if (!known.misses_us && !relay.awaits(spine.value))
     known.usable_until = now + site_.fabric.control.quiet_after;
-  if (reach_changed_ || failures_.down(spine)) next_sweep_ = kLongAgo;
+  if (reach_changed_) next_sweep_ = std::min(next_sweep_, reach_due_);
+  if (failures_.down(spine)) next_sweep_ = kLongAgo;
   return true;
 }
 
@@ -146,8 +147,21 @@ bool SpineLinks::find_failures(Time now) {
     changed |= down != failures_.down(spine);
     failures_.spines[spine] = down;
   }
-  if (!std::exchange(reach_changed_, false) && !changed) return false;
-  return find_broken_links() || changed;
+  reach_changed_ |= changed;
+  if (!reach_changed_) return false;
+  if (now < reach_due_) {
+    next_sweep_ = std::min(next_sweep_, reach_due_);
+    return changed;
+  }
+  reach_changed_ = false;
+  changed |= find_broken_links();
+  // Routing around broken links takes time for each. Overload breaks and mends thousands, and hosts that
+  // followed every change would keep it going.
+  constexpr Duration kPausePerRun = 50us;
+  std::int64_t runs = 0;
+  for (const SpineId spine : spines_.ids()) runs += std::ssize(failures_.links.on(spine));
+  reach_due_ = now + std::min(kPausePerRun * runs, site_.fabric.control.quiet_after);
+  return changed;
 }
 
 // Each spine is believed about its own links. A host is down once none of our usable spines reaches it.

@@ -75,6 +75,7 @@ class SpineLinks final : public UplinkPorts {
   bool recount_ = false;                // The drains have changed, or what the other hosts hear.
   bool drains_ignored_ = false;
   bool reach_changed_ = true;
+  Time reach_due_ = kLongAgo;  // When that may next be acted on.
   Time next_sweep_ = kLongAgo;
   Time periodic_sweep_ = kLongAgo;
   Time woke_at_ = kLongAgo;

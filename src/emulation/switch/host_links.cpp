@@ -5,6 +5,9 @@ namespace {
 
 // Hosts that start together are announced together.
 constexpr Duration kWaitForMoreHosts = 10ms;
+// Between two announcements. Each goes to every host, so under overload they would make more hosts fall
+// silent. Meanwhile the news rides on heartbeats.
+constexpr Duration kPausePerHost = 500us;
 
 }  // namespace
 
@@ -61,8 +64,13 @@ void HostLinks::sweep(Time now) {
     if (deaf_[host] || links_.is_quiet(now, FrameLinks::Peer(host.value))) quiet.push_back(host);
   }
   silent_to_all_ = silent_to_all_but(quiet);
-  if (!std::exchange(quiet_changed_, false) && quiet == quiet_) return;
+  quiet_changed_ |= quiet != quiet_;
   quiet_ = std::move(quiet);
+  if (!quiet_changed_) return;
+  const Time due = told_at_ + kPausePerHost * static_cast<std::int64_t>(layout_.hosts);
+  if (now < due) return void(next_sweep_ = std::min(next_sweep_, due));
+  quiet_changed_ = false;
+  told_at_ = now;
   for (const HostId host : layout_.all_hosts()) traffic_for(host);
 }
 

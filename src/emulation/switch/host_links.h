@@ -54,6 +54,7 @@ class HostLinks final : public DownlinkPorts {
   std::vector<SpineId> silent_to_all_;
   std::vector<HostId> quiet_;
   bool quiet_changed_ = false;  // Since all hosts were told.
+  Time told_at_ = kLongAgo;
   Time next_sweep_ = kLongAgo;
   Time periodic_sweep_ = kLongAgo;
 };

@@ -77,6 +77,11 @@ bool Mesh::connected(NodeId id) const {
   return found != peers_.end() && found->second->established;
 }
 
+Duration Mesh::trip(NodeId id) const {
+  const auto found = peers_.find(id);
+  return found != peers_.end() && found->second->established ? found->second->gauge.trip() : 0s;
+}
+
 std::vector<NodeId> Mesh::connected_processes() const {
   std::vector<NodeId> ids;
   for (const auto& [id, peer] : peers_) {
@@ -351,6 +356,7 @@ void Mesh::take_stamp(Peer& peer, std::string_view bytes) {
   peer.gauge.take(clock_now(), stamp.times);
   peer.restraint_percent = std::clamp<std::int64_t>(stamp.restraint_percent, 0, 100);
   peer.pace.yield_to(peer.gauge.queueing());
+  peer.pace.await_trips_of(peer.gauge.trip());
 }
 
 void Mesh::reset(Peer& peer) {

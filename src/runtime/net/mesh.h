@@ -64,6 +64,8 @@ class Mesh {
   void write_urgent(Time now);
 
   [[nodiscard]] bool connected(NodeId id) const;
+  // What round trips have lately taken, queues at both ends included. Zero without a packet budget.
+  [[nodiscard]] Duration trip(NodeId id) const;
   [[nodiscard]] std::vector<NodeId> connected_processes() const;
   [[nodiscard]] std::optional<ClientProof> client(NodeId id) const;
   // Whether the peer is a client whose credential allows it.

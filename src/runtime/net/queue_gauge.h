@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <optional>
 
@@ -23,6 +24,9 @@ class QueueGauge {
   void take(Time now, const Stamp& stamp);
   // Each way: half of what round trips have lately taken beyond the quickest.
   [[nodiscard]] Duration queueing() const { return excess_ / 2; }
+
+  // What round trips have lately taken in all.
+  [[nodiscard]] Duration trip() const { return samples_ > 0 ? std::ranges::min(quickest_) + excess_ : 0s; }
 
  private:
   Time stamped_at_ = kLongAgo;

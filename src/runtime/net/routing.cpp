@@ -178,7 +178,7 @@ class SwitchRouting : public Routing {
     if (from.role != Role::kGateway || !is_host(host)) return false;
     if (is_relayed(frame)) return routes_[host.index].take(from, frame);
     if (frame.header.kind == FrameKind::kPeerGone) forget(host, from);
-    if (frame.header.kind == FrameKind::kHeartbeat) ports_.mesh.send(from, {.kind = FrameKind::kHeartbeat});
+    if (frame.header.kind == FrameKind::kHeartbeat) ports_.mesh.send(from, notice(FrameKind::kHeartbeat));
     return true;
   }
 
@@ -248,7 +248,7 @@ class GatewayRouting : public Routing {
     for (const SpineId spine : site_.switches()) {
       const int silence = silent_beats_[spine.value];
       if (silence > 0 && mesh_.connected(node_of(spine)))
-        mesh_.send(node_of(spine), {.kind = FrameKind::kHeartbeat});
+        mesh_.send(node_of(spine), notice(FrameKind::kHeartbeat));
       set_silence(spine.value, std::min(silence + 1, kSilentBeats));
     }
     tell_hosts(notice(FrameKind::kHeartbeat), hears_);

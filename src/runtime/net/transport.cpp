@@ -3,6 +3,7 @@
 #include <map>
 
 #include "protocol/report_stream.h"
+#include "runtime/net/heartbeat_filter.h"
 #include "runtime/net/permissions.h"
 #include "runtime/net/routing.h"
 #include "runtime/system/clock.h"
@@ -31,7 +32,9 @@ class MeshTransport final : public Transport, private Mesh::Listener {
   Result<> listen(const Address& address) { return mesh_.listen(address); }
 
   void send(NodeId to, const Message& message) override {
-    if (const auto* reports = std::get_if<Reports>(&message); reports != nullptr && packs_reports(*site_)) {
+    const auto* reports = std::get_if<Reports>(&message);
+    if (reports != nullptr && to.role == Role::kController && !mesh_.connected(to)) unreached_leader_ = to;
+    if (reports != nullptr && packs_reports(*site_)) {
       return mesh_.send(to, {.kind = FrameKind::kPackedReports},
                         [&](std::string& out) { packers_[to].pack(*reports, out); });
     }
@@ -47,6 +50,8 @@ class MeshTransport final : public Transport, private Mesh::Listener {
 
   void route(NodeId to, const Message& message) {
     const NodeId hop = routing_->next_hop(to);
+    const auto* frames = site_->packet_budget > 0 ? std::get_if<Frames>(&message) : nullptr;
+    if (frames != nullptr && !heartbeats_.passes(clock_now(), to, *frames, mesh_.trip(hop))) return;
     FrameHeader header{.urgent = is_urgent(message)};
     if (hop != to) {
       header.kind = FrameKind::kRelayed;
@@ -70,6 +75,8 @@ class MeshTransport final : public Transport, private Mesh::Listener {
 
   Time flush(Time now) override {
     if (std::exchange(restore_answered_, false)) drop_revoked();
+    if (const std::optional<NodeId> leader = std::exchange(unreached_leader_, std::nullopt))
+      report_loss(*leader);
     const Time routing_due = routing_->tick(now);
     return std::min(routing_due, mesh_.flush(now));
   }
@@ -224,6 +231,9 @@ class MeshTransport final : public Transport, private Mesh::Listener {
   BulkQueue bulk_;
   Mesh mesh_;
   std::unique_ptr<Routing> routing_;
+  HeartbeatFilter heartbeats_{site_->fabric.control.heartbeat()};
+  // Its reports can go by a collector, so a host need not wait for a dial that a firewall may never answer.
+  std::optional<NodeId> unreached_leader_;
   std::map<NodeId, ReportPacker> packers_;
   std::map<NodeId, ReportUnpacker> unpackers_;
   // Clients whose restore is open. It may revoke the credential that asked for it, and they still need the
