@@ -168,8 +168,6 @@ TEST_F(BadLinks, ASilenceThatComesWithTheLeadMovesItOnceInASecond) {
     conditions_.cut.clear();
     cut_from(leading, switches());
   }
-  conditions_.cut.clear();
-  wait(2s);
   EXPECT_EQ(term(), first_term_ + 1);
 }
 
