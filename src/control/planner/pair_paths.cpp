@@ -39,6 +39,8 @@ void PairPaths::set_drained(const DrainSet& drains) {
   for (const Drain& part : drains.parts) {
     if (part.tor && !part.spine) drained_tors_.push_back(*part.tor);
   }
+  is_drained_ = IdVector<TorId, bool>(fabric_.tors, false);
+  for (const TorId tor : drained_tors_) is_drained_[tor] = true;
   if (!topology_.rotors_generated()) return;
   std::vector<std::int32_t> slots(fabric_.tors);
   for (const TorId dst : id_range<TorId>(0, fabric_.tors))

@@ -43,7 +43,7 @@ class PairPaths {
   [[nodiscard]] Rate rotor_link() const { return rotor_link_; }
   // Those on which a ToR may pass on what others send.
   [[nodiscard]] std::int64_t onward_slots(TorId relay, TorId dst) const {
-    return relay == dst || outages_.drains.has({.tor = relay}) ? 0 : slots(relay, dst);
+    return relay == dst || is_drained_[relay] ? 0 : slots(relay, dst);
   }
   [[nodiscard]] std::int64_t turns() const { return static_cast<std::int64_t>(topology_.rotor_slots()); }
   // Sets `peers` to where the ToR's rotor ports lead in one turn of the cycle.
@@ -101,6 +101,7 @@ class PairPaths {
   Topology topology_;
   StaticRouter router_;
   Outages outages_;
+  IdVector<TorId, bool> is_drained_;  // Every relay of a check is looked up, and thousands may be absent.
   Rate rotor_link_;
   Ports usual_ports_;
   std::int64_t even_percent_ = 0;
