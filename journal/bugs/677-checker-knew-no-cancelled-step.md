@@ -25,6 +25,7 @@ The checker laid a cancel over the operators' writes only, and not over what a r
 | A cancelled step shows after a later schedule for its block is done | Passed | Fails |
 | A repeat commits after a schedule that was first sent later, and is then cancelled | Failed | Passes |
 | A forced resume loses a cancel, so the schedule goes on and ends as `done`. This was then seen in a recording | Failed | Passes |
+| A forced resume loses a schedule, whose repeat then cancels another. Also seen in a recording | Failed | Passes |
 | A forced resume loses the last stages of a schedule that was `done`, and the next one cancels them | Failed | Passes |
 
 `record --with cancels` overlaps schedules on purpose, so that this part of the checker no longer waits for a slow machine to be tried.

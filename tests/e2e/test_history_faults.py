@@ -343,3 +343,9 @@ def test_a_schedule_whose_cancel_was_lost_may_end_as_done(tmp_path, rival, sound
 def test_a_schedule_whose_last_stages_were_lost_may_yet_be_cancelled(tmp_path, done_at, rival, read_at, sound):
     events = attempt_at(0.5, 1, OLD, "done"), attempt_at(done_at, 8, NEW, "done"), attempt_at(6, 9, OLD, rival, spine=7)
     assert reads_sound(tmp_path, *events, *FORCED_RESUME, show_at(read_at, PART_OVER_OLD)) == [sound]
+
+
+@pytest.mark.parametrize("first_at, sound", [(3, True), (1, False)])
+def test_a_repeat_cancels_only_if_a_forced_resume_may_have_lost_its_request(tmp_path, first_at, sound):
+    events = attempt_at(0.5, 1, OLD, "done"), attempt_at(first_at, 9, OLD, "done", spine=7), *cancelled_from(6)
+    assert reads_sound(tmp_path, *events, *FORCED_RESUME, show_at(9, PART_OVER_OLD)) == [sound]

@@ -7,16 +7,21 @@ from history_support import OVERLOAD_CHECKS, catches, judge, record, update, vio
 @pytest.fixture(scope="module")
 def recorded(binary, tmp_path_factory):
     out = tmp_path_factory.mktemp("overload") / "out"
-    return record(binary, out, "--with", "overload", "--episodes", "overload", "--round-seconds", 14)
+    return record(binary, out, "--with", "overload", "--episodes", "overload", "--round-seconds", 18)
 
 
 def test_overload_shows_in_status_and_breaks_no_promise(recorded):
     assert violations(judge(recorded, "--untimed")) == {}
 
 
+def overload_throughout(forgery):
+    end = forgery.events[-1]["end"]
+    update(forgery.of("overload") + forgery.of("replay"), start=0, end=end, seconds=end)
+
+
 def never_tell(forgery):
+    overload_throughout(forgery)
     update(forgery.replies("status"), term=1, trouble_kinds=[])
-    update(forgery.of("overload"), start=0, end=forgery.events[-1]["end"])
 
 
 def always_tell(forgery):
@@ -24,6 +29,7 @@ def always_tell(forgery):
 
 
 def keep_electing(forgery):
+    overload_throughout(forgery)
     for term, status in enumerate(forgery.replies("status"), 1):
         status["term"] = term
 

@@ -3,9 +3,9 @@
 import itertools
 
 from .check import check, expect
-from .history import outcome
+from .history import ACKNOWLEDGED, outcome
 from .maintenance import REVOKE
-from .majority import ACKNOWLEDGED, landed, new_requests, unchanged
+from .majority import landed, new_requests, unchanged
 from .registers import may_have_effect, span, with_verb
 
 

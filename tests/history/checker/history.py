@@ -6,6 +6,7 @@ from collections import defaultdict
 from dataclasses import dataclass
 
 VERSION = 1
+ACKNOWLEDGED = ("done", "committed", "replaced")
 BREAKS = ("kill", "pause", "isolate")
 # The breaks that each action ends. A pause dies with its process, but a partition outlasts it.
 ENDS = {

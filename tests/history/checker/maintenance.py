@@ -4,8 +4,7 @@ import math
 from collections import Counter, defaultdict
 
 from .check import check, expect
-from .history import outcome
-from .majority import ACKNOWLEDGED
+from .history import ACKNOWLEDGED, outcome
 from .registers import Write, covers, drain_registers, effect, may_have_effect, register_of, span, with_verb
 from .traffic import RECONNECT_S
 

@@ -1,7 +1,7 @@
 """Promise 4: without a majority nothing changes and nothing stops, and service returns with the replicas."""
 
 from .check import check, expect
-from .history import outcome
+from .history import ACKNOWLEDGED, outcome
 from .schedules import applied_epochs
 
 # A stage that committed just before the majority went may take this long to reach a switch and light.
@@ -10,7 +10,6 @@ REFUSAL_S = 1
 RESUME_S = 5
 # A restarted switch or host, or one that was cut off, has its circuits back within this time.
 CIRCUITS_BACK_S = 3
-ACKNOWLEDGED = ("done", "committed", "replaced")
 
 
 def landed(history, stretches):

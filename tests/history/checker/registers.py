@@ -6,7 +6,7 @@ import math
 from collections import defaultdict
 from dataclasses import dataclass, field, replace
 
-from .history import outcome
+from .history import ACKNOWLEDGED, outcome
 
 ANYTHING = "whatever the planner chose"
 
@@ -102,7 +102,7 @@ def planner_writes(history):
 def cancel_span(history, schedules, attempts):
     """When another schedule may have cancelled this one. Only a forced resume can keep it from ending as `replaced`."""
     start, end = span(attempts, ("done", "replaced"))
-    others = [span(other, ("done", "committed", "replaced")) for _, other in schedules if other is not attempts]
+    others = [effect(history, other, ACKNOWLEDGED) for _, other in schedules if other is not attempts]
     first = max(start, min((began for began, ended in others if ended > start), default=math.inf))
     for forced in history.forced():
         if start < forced["end"] and end > history.held_until(forced):
@@ -169,7 +169,7 @@ def drain_registers(history):
     """By part, which is a spine and a ToR, of which one may be None. The value is whether it is drained."""
     writes = defaultdict(lambda: [Write(False, -math.inf, -math.inf)])
     for request, attempts in with_verb(history, "drain", "undrain"):
-        when = effect(history, attempts, ("done", "committed", "replaced"))
+        when = effect(history, attempts, ACKNOWLEDGED)
         writes[tuple(request["part"])].append(Write(request["verb"] == "drain", *when))
     return {key: register_of(history, values) for key, values in writes.items()}
 
