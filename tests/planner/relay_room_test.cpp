@@ -78,5 +78,21 @@ TEST_F(FourRelays, ALoadedCircuitsOwnTrafficMustFitWithoutThem) {
   EXPECT_FALSE(rig_.has({4, 0, 1}));
 }
 
+// On average the static links have room for the excess, but transit fills some ToRs' whole.
+TEST(FullStaticLinks, AreNoReasonToTakeTheLastRelays) {
+  Fabric fabric = beside_packets(24, 1);
+  fabric.statics.spines = 2;
+  Rig rig(fabric);
+  std::vector<DemandRow> rows = rig.rows();
+  for (DemandRow& row : rows) row.remainder = gbps(row.src == TorId(0) ? 225 : 35);
+  rig.report(rows);
+  rig.planner().set_paused(true);
+  rig.target({{0, 0, 1}, {0, 1, 2}});
+  rig.run(100ms);
+  rig.planner().set_drained(rig.now(), {{{.spine = rig.spine(0)}}});
+  rig.run(100ms);
+  EXPECT_TRUE(rig.has({0, 0, 1}));
+}
+
 }  // namespace
 }  // namespace heliostat

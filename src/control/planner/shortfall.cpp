@@ -127,8 +127,7 @@ void Shortfall::relay_with_rotors() {
 
 Rate Shortfall::room_at(SpineKind kind, TorId tor) const {
   if (kind == SpineKind::kPacket) return whole_.network;
-  return kind == SpineKind::kRotor ? paths_.rotors_at(tor)
-                                   : paths_.statics_at(tor) * margins_.static_percent / 100;
+  return kind == SpineKind::kRotor ? paths_.rotors_at(tor) : paths_.statics_at(tor);
 }
 
 // A pair's own routes may hold less than its ToRs' links. Searching for them is dear, and any one holds a
@@ -170,9 +169,11 @@ void Shortfall::carry(SpineKind kind) {
   for (const Overflow& overflow : overflows_) wanted[overflow.pair.src] += most_of(kind, overflow);
   const EnumArray<SpineKind, std::int64_t> hops_percent{{whole_.static_hops_percent, 200, 100, 100}};
   const Rate transit = transit_for(wanted, room, hops_percent[kind]);
+  // The other ToRs keep no margin, so their transit may leave nothing of this share.
+  const std::int64_t usable_percent = kind == SpineKind::kStatic ? margins_.static_percent : 100;
   Rate all_sent;
   for (const TorId tor : room.ids()) {
-    room[tor] = above_zero(room[tor] - transit);
+    room[tor] = above_zero(room[tor] * usable_percent / 100 - transit);
     all_sent += std::min(room[tor], wanted[tor]);
     filling_[tor] -= above_zero(room[tor] - wanted[tor]);
   }
@@ -194,7 +195,7 @@ void Shortfall::carry(SpineKind kind) {
   if (kind == SpineKind::kRotor) lost_on_way = lost_at_relays(carried, spread / tors);
   if (kind == SpineKind::kStatic) lost_on_way = lost_on_static_links(std::move(carried), spread);
   for (const TorId tor : room.ids()) {
-    const Rate excess = received[tor] + spread / tors - room_at(kind, tor);
+    const Rate excess = received[tor] + spread / tors - room_at(kind, tor) * usable_percent / 100;
     too_much_for_[tor] += above_zero(excess);
     lost_on_way_[tor] += above_zero(lost_on_way[tor] - above_zero(excess));
     if (kind != SpineKind::kRotor) continue;
