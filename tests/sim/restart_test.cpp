@@ -178,18 +178,29 @@ Fabric with_twelve_steered() {
 class RestartingBesideRelays : public Restarting {
  protected:
   RestartingBesideRelays() : Restarting(with_twelve_steered()) {}
+
+  void spread_from_all(Rate rate) {
+    std::vector<Stream> streams(16, {0, -1, rate});
+    for (int src = 0; Stream & stream : streams) stream.src = src++;
+    send(streams);
+    wait(500ms);
+  }
 };
 
 TEST_F(RestartingBesideRelays, EveryKindOfSwitchIsSpareIfTheCircuitsCanRelayItsPart) {
-  std::vector<Stream> streams(16, {0, -1, gbps(450)});
-  for (int src = 0; Stream & stream : streams) stream.src = src++;
-  send(streams);
-  wait(500ms);
+  spread_from_all(gbps(450));
   const Drops before_restart = dropped();
   for (const int id : {6, 3, 0}) {
     restart_switch(id);
     ASSERT_EQ(dropped(), before_restart) << "spine " << id;
   }
+}
+
+TEST_F(RestartingBesideRelays, AStaticSwitchIsNotSpareIfOnlyTheMeanOfTheOthersHasRoom) {
+  spread_from_all(gbps(314));
+  const Drops before_restart = dropped();
+  if (ask_to_spare(0).is_spare()) restart(spine(0));
+  EXPECT_EQ(dropped(), before_restart);
 }
 
 }  // namespace

@@ -57,7 +57,9 @@ bool Room::carries(TorId src, std::span<const TorPair> crowded) {
   work_ += 1 + std::ssize(row.pairs);
   const Rate spread = row.remainder;
   if (spread == Rate() && sent_by(src, terms) == Rate()) return true;
-  if (!fits_fabric(terms) || spread > pairs_.rotors_at(src) + pairs_.statics_at(src)) return false;
+  // Spread traffic beyond the rotors loads the static links unevenly, which the sums here do not show.
+  const bool beyond_rotors = spread > pairs_.rotors_at(src) * pairs_.even_percent() / 100;
+  if (!fits_fabric(terms) || (beyond_rotors && !relays_.fits(src))) return false;
   return std::ranges::all_of(
       row.pairs, [&](const PairEntry& entry) { return carries(TorPair{src, entry.dst}, crowded); });
 }
