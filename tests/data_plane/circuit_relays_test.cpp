@@ -91,6 +91,19 @@ TEST(CircuitRelays, FirstHopsAddASourcesCircuitsToItsUplinks) {
   }
 }
 
+TEST(CircuitRelays, AddNoDropsWhereMostTorsAreOverloaded) {
+  constexpr int kBusy = 19;
+  Relaying test(24, 4, 6, 2);
+  test.mesh();
+  for (int src = 0; src < kBusy; ++src)
+    test.rows.push_back(stream(src, (src + 8) % kBusy, kRelayLink * 6, kRelaySpan));
+  const Bytes by_rates = test.run()->dropped();
+  const Bytes by_packets = packet::total(test.in_packets().dropped);
+  test.fabric.data_plane.relay_over_circuits = false;
+  EXPECT_LT(ratio(by_rates, test.run()->dropped()), 1.01);
+  EXPECT_LT(ratio(by_packets, packet::total(test.in_packets().dropped)), 1.01);
+}
+
 TEST(CircuitRelays, LastHopsAddAReceiversCircuitsToItsDownlinks) {
   for (const int tors : {25, 133}) {
     SCOPED_TRACE(tors);

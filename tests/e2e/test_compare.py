@@ -113,7 +113,7 @@ def test_results_never_replace_an_input(heliostat, tmp_path):
 
 
 def test_packets_settle_what_the_rate_model_has_in_the_wrong_order(heliostat, tmp_path):
-    options = runpy.run_path(Path(__file__).parents[2] / "bench/model_error.py")["write_case"](304, tmp_path)
+    options = runpy.run_path(Path(__file__).parents[2] / "bench/model_error.py")["write_case"](2018, tmp_path)
     found = json.loads(heliostat("compare", "--trace", "t.csv", "--out", "c", "--json", *options[:4]).stdout)
     drops = {}
     for each in found["candidates"]:

@@ -14,6 +14,8 @@ constexpr Duration kLeastSliceForGroup = 250ns;
 // Where there are many groups, so are changes within this part of the age of the newest flow.
 constexpr std::size_t kManyGroups = 16;
 constexpr std::int64_t kSlicesInAge = 128;
+// A source that is no further ahead of its receiver has chosen the paths that it would have had to.
+constexpr Duration kSlightLag = 500us;
 
 struct Claim {
   Bytes* bytes = nullptr;
@@ -187,7 +189,9 @@ void FlowSink::carry_out(const PairPart& share, Duration planned, Duration span,
            keeps_up ? kLongAgo : clock_ + std::min(time_for(so_far, part.given, planned), span)});
     };
     served += part.group->serve(keeps_up ? part.group->backlog() : scaled(part.given, span, planned), done);
-    behind |= !keeps_up;
+    const bool in_step = !downlinks_full_ && part.sent > Bytes() && part.sent < part.given * 5 / 4 &&
+                         part.group->backlog() <= scaled(part.given, kSlightLag, planned);
+    behind |= !keeps_up && !in_step;
   }
   const Bytes on_circuits(
       mul_div(served.value, share.on_circuits.value, std::max<std::int64_t>(share.given.value, 1)));

@@ -130,9 +130,15 @@ void PairArrivals::enter(const Served& part, ByteTimeline& timeline) {
   const Bytes recounted(mul_div(rest.value, late.value, std::max({late + on_time_, rest, Bytes(1)}).value));
   on_time_ -= std::min(on_time_, rest - recounted);
   EnumArray<Path, Bytes> parts = take_parts(late_, recounted);
-  parts[Path::kCircuit] += on_circuits;
   const EnumArray<Path, Bytes> as_sent = take_off_circuits(rest - recounted);
-  take_off_circuits(recounted + on_circuits - as_sent_on_circuits);
+  // The ToR can tell that it needed last hops, but not that the source needed first hops.
+  const Bytes relayed = take_off_circuits(recounted)[Path::kCircuitRelayed];
+  take_off_circuits(on_circuits - as_sent_on_circuits);
+  if (relayed > parts[Path::kCircuitRelayed]) {
+    take_parts(parts, relayed - std::exchange(parts[Path::kCircuitRelayed], Bytes()));
+    parts[Path::kCircuitRelayed] = relayed;
+  }
+  parts[Path::kCircuit] += on_circuits;
   for (const Path path : all_values<Path>()) {
     timeline.deliver(part.round, path, parts[path] + as_sent[path]);
     delivered_[path] += parts[path] + as_sent[path];

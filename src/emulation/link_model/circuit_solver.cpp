@@ -9,6 +9,7 @@ constexpr float kMarginOfRound = 0.005F;
 // Of a ToR's rotors, the share up to which it is sent what circuits relay. Uneven slots fill before that.
 constexpr float kFullestDownlinks = 0.9F;
 constexpr float kStaticHops = 3;
+constexpr float kLeastSpare = 0.02F;  // Rotors with a smaller share to spare count as full.
 
 // A stream that loses bytes on static spines must leave them, as it would take back any room that it made.
 float lacking(const PairRates& demand) {
@@ -98,12 +99,25 @@ bool CircuitSolver::divert(int round) {
   return edits_.size() > edits || detailed_.ids().size() > solved;
 }
 
+// A way with rotors becomes transit at every ToR, which a full one sends in place of its own traffic. If most
+// are full, such ways therefore carry less than they push out.
+bool CircuitSolver::most_are_full() const {
+  const auto is_short = [](const PairRates& demand) { return lacking(demand) > demand.beyond_receiver; };
+  const auto full = std::ranges::count_if(detailed_.ids(), [&](TorId tor) {
+    return rotors_.spare()[tor] <= rotor_links_ * kLeastSpare && std::ranges::any_of(demands_[tor], is_short);
+  });
+  return std::cmp_greater(2 * full, fabric_.tors);
+}
+
 // What a relay sends on takes the rotors of another relay too, so only half of the spare room is lent. Static
 // links are loaded unevenly, so they are lent only until transit takes half of them.
 void CircuitSolver::find_rotor_room() {
   // With half of the rotors out, two ToRs may have no relay between them, which sums for each do not show.
   const float all_rotors = in_mbps(fabric_.rotor_link() * static_cast<std::int64_t>(fabric_.rotors.spines));
-  if (!rotors_.exact() && 2 * rotor_links_ <= all_rotors) return;
+  if (most_are_full() || (!rotors_.exact() && 2 * rotor_links_ <= all_rotors)) {
+    for (const TorId tor : sums_.ids()) room_.set_rotor_room(tor, 0, 0);
+    return;
+  }
   std::ranges::fill(sums_, rotors_.spread_to_each());
   for (const TorId src : detailed_.ids()) {
     for (const PairRates& demand : demands_[src]) {
@@ -112,8 +126,10 @@ void CircuitSolver::find_rotor_room() {
     }
   }
   for (const TorId tor : sums_.ids()) {
-    const float on_statics =
-        std::max((static_uplinks(fabric_) / 2) - static_transit_[tor], 0.0F) / kStaticHops;
+    float idle = static_uplinks(fabric_) - static_transit_[tor];
+    for (const PairRates& demand : demands_[tor]) idle -= demand.statics.sent;
+    const float for_transit = ((static_uplinks(fabric_) / 2) - static_transit_[tor]) / kStaticHops;
+    const float on_statics = std::max(std::min(for_transit, idle), 0.0F);
     room_.set_rotor_room(tor, on_statics + (std::min(rotors_.spare()[tor], rotor_links_) / 2),
                          (rotor_links_ * kFullestDownlinks) - rotors_.streams_to(tor) - sums_[tor]);
   }

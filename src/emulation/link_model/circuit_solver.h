@@ -60,6 +60,7 @@ class CircuitSolver {
     float wanted = 0;
   };
 
+  [[nodiscard]] bool most_are_full() const;
   void find_rotor_room();
   void relieve_receivers(float margin);
   void relieve_sources(bool elastic, float margin);

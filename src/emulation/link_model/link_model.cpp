@@ -11,6 +11,7 @@ namespace {
 
 constexpr std::int64_t kStretchesInRead = 8;
 constexpr Duration kLongestStretch = 20ms;
+constexpr Duration kMoment = 250us;
 constexpr Duration kFarthestBehind = 200ms;  // No host waits for so long.
 constexpr int kMostAttempts = 3;
 constexpr int kMostDiversions = 3;
@@ -24,6 +25,9 @@ constexpr float kLossSlack = 0.02F;
 constexpr std::int64_t kNanosForEachUnit = 16;
 constexpr Duration kBurst = 400ms;
 constexpr std::size_t kWorkInSlice = 1'000'000;
+// Relays may multiply that work by so much before stretches grow for their sake. Longer stretches would drop
+// more than the relays save, as senders would go by rates that are out of date.
+constexpr std::size_t kMostWorkWithCircuits = kMostDiversions + 2;
 
 constexpr float kNearlyFull = 0.98F;
 
@@ -92,7 +96,7 @@ bool LinkModel::run_until(Time horizon) {
       continue;
     }
     if (shortest > std::max(horizon - clock_, load_report_period(site_))) break;
-    run_stretch(std::min(shortest, horizon - clock_), horizon);
+    run_stretch(until_many_change(std::min(shortest, horizon - clock_)), horizon);
   }
   return true;
 }
@@ -108,6 +112,32 @@ Duration LinkModel::shortest_stretch() const {
   return std::clamp(
       std::min(std::max(paid_until_, clock_) - clock_, longest_stretch_.value_or(kLongestStretch)),
       site_.fabric.data_plane.counter_period() / kStretchesInRead, kLongestStretch);
+}
+
+// A stretch is solved for its mean rates, which suit neither side of a moment when most ToRs change at once:
+// senders would drop what fits. So it ends there. Only every other one may, which bounds the work.
+Duration LinkModel::until_many_change(Duration span) {
+  if (std::exchange(ended_early_, false) || span <= kMoment) return span;
+  struct Moment {
+    std::size_t changes = 0;
+    Time first = kNever;
+  };
+  std::vector<Moment> moments((span / kMoment) + 1);
+  std::size_t all = 0;
+  for (const Changes& host : changes_) {
+    for (std::size_t taken = host.taken; const std::vector<LoadChange>& report : host.reports) {
+      for (const LoadChange& change : std::span(report).subspan(std::exchange(taken, 0))) {
+        if (change.at >= clock_ + span) break;
+        if (change.at < clock_ + kMoment) continue;
+        Moment& moment = moments[(change.at - clock_) / kMoment];
+        moment = {moment.changes + 1, std::min(moment.first, change.at)};
+        ++all;
+      }
+    }
+  }
+  const Moment busiest = std::ranges::max(moments, {}, &Moment::changes);
+  ended_early_ = busiest.changes > (all / moments.size()) + (site_.fabric.tors / 2);
+  return ended_early_ ? busiest.first - clock_ : span;
 }
 
 // Solves the shortest stretch, unless the last solution will do, and carries on for as long as nothing
@@ -188,7 +218,7 @@ void LinkModel::solve(Duration span) {
   for (const TorId src : detailed_.ids()) any_flows_ |= sources_[src].offer_flows();
   if (any_flows_) limit_flows_to_receivers();
   const std::size_t work =
-      site_.fabric.relays_over_circuits() ? solve_with_circuits(span) : solve_always_on(span);
+      site_.fabric.relays_over_circuits() ? solve_with_circuits(span) : solve_within_servers(span);
   if (any_flows_) hold_back_flows();
   flows_queued_ = any_flows_ ? find_flows_queued() : 0;
   uncrowded_ = flows_queued_ == 0;
@@ -220,12 +250,21 @@ std::size_t LinkModel::solve_always_on(Duration span) {
   return work;
 }
 
+std::size_t LinkModel::solve_within_servers(Duration span) {
+  const std::size_t work = solve_always_on(span);
+  if (!any_flows_ || site_.fabric.servers_keep_up()) return work;
+  bool any_cut = false;
+  for (const TorId src : detailed_.ids()) any_cut |= sources_[src].fit_flows_to_servers();
+  return work + (any_cut ? solve_always_on(span) : 0);
+}
+
 // Circuits take what the other paths would lose once their relays' queues were full. Going by what those lose
 // in this stretch would keep them full.
 std::size_t LinkModel::solve_with_circuits(Duration span) {
   Duration ahead = circuits_.involved().empty() ? span : kUntilQueuesAreFull;
   circuits_.forget();
-  std::size_t work = solve_always_on(ahead);
+  std::size_t work = solve_within_servers(ahead);
+  const std::size_t first = work;
   const bool needed = circuits_.needed();
   short_of_room_ = needed || losses_change_within(kUntilQueuesAreFull);
   const bool relays = short_of_room_ && circuits_.gather();
@@ -236,7 +275,10 @@ std::size_t LinkModel::solve_with_circuits(Duration span) {
   }
   if (ahead != span && (rotors_->queues().change_within(span, 0) || statics_.queues().change_within(span, 0)))
     work += solve_always_on(span);
-  return work + (relays ? circuits_.finish() : 0);
+  work += (relays ? circuits_.finish() : 0);
+  const std::size_t charged = std::max(first, work / kMostWorkWithCircuits);
+  work_in_slice_ += work - charged;
+  return charged;
 }
 
 void LinkModel::spend(std::size_t work) {
@@ -301,9 +343,10 @@ void LinkModel::limit_flows_to_receivers() {
   for (auto first = flows.begin(); first != flows.end();) {
     const TorId dst = (*first)->dst;
     const std::span together(first, std::ranges::upper_bound(flows, dst, {}, &PairRates::dst));
+    const float streams = std::min(rotors_->streams_to(dst), in_mbps(downlinks));
     const auto level_within = [&](Rate links) {
       return water_level(together, &PairRates::wanted,
-                         std::max(in_mbps(links) - rotors_->streams_to(dst), in_mbps(fabric.link)));
+                         std::max(in_mbps(links) - streams, in_mbps(fabric.link)));
     };
     const float level = level_within(std::min(downlinks, fabric.servers));
     room_for_flows_[dst] = in_mbps(std::min(downlinks, fabric.servers)) - rotors_->streams_to(dst);

@@ -55,14 +55,16 @@ class LinkModel {
   };
 
   [[nodiscard]] Duration shortest_stretch() const;
+  Duration until_many_change(Duration span);
   void run_stretch(Duration shortest, Time horizon);
   // Returns the time of the first that is left.
   Time take_changes(Duration span);
   void note(TorId src, SourceQueues::Effect effect);
   void pass(Duration span);
   void solve(Duration span);
-  // Both return a measure of the work.
+  // These return a measure of the work.
   std::size_t solve_always_on(Duration span);
+  std::size_t solve_within_servers(Duration span);
   std::size_t solve_with_circuits(Duration span);
   bool losses_change_within(Duration span);
   bool redivide(bool first);
@@ -98,6 +100,7 @@ class LinkModel {
   double flows_queued_ = 0;     // In bits, at relays, in the last solution.
   bool any_flows_ = false;      // In the last solution.
   bool short_of_room_ = false;  // In it, circuits relayed, or would have if they had had room.
+  bool ended_early_ = false;    // The last stretch.
   bool changed_ = false;        // Since the last solution.
   bool uncrowded_ = false;      // In it, the rotors carried everything.
 };

@@ -40,6 +40,7 @@ struct PairRates {
   float static_room = 1;   // The share of what it would rather not keep waiting that static spines can take.
   float static_turns = 0;  // The share of its excess that they take while its ToR is behind.
   float beyond_receiver = 0;  // What flows would want besides, if their receiver's downlinks had room.
+  float on_own_circuits = 0;  // What flows send there.
 
   float direct = 0;
   RelayedRates relayed;
@@ -49,6 +50,10 @@ struct PairRates {
   bool has_path = false;
 
   [[nodiscard]] float sent() const { return direct + relayed.sent + statics.sent + packet.sent; }
+  // What flows take from their servers, for all paths.
+  [[nodiscard]] float pulled() const {
+    return elastic ? on_own_circuits + sent() - statics.lost + over_circuits : 0;
+  }
 };
 
 // By source.

@@ -25,7 +25,9 @@ void ExactRotors::fit_flows_to_relays() {
 }
 
 // A receiver shares out its downlinks by itself. So if they are too few in all, each counts for as much more.
+// The static ones count for a little less than they carry, as equal flows seldom fill all their routes.
 bool ExactRotors::find_room_for_flows() {
+  const float on_statics = 0.9F * statics_;
   for_flows_.resize(links_.size());
   bool any = false;
   for (const TorId dst : lossy_.ids()) {
@@ -37,7 +39,8 @@ bool ExactRotors::find_room_for_flows() {
     const float all_room = flows > 0 ? sum_of(tors_, room) : 0;
     for (std::size_t relay = 0; relay < tors_; ++relay) {
       const std::size_t link = first + relay;
-      for_flows_[link] = all_room > 0 ? room(relay) * std::max(flows / all_room, 1.0F) : elastic_[link];
+      for_flows_[link] =
+          all_room > 0 ? room(relay) * std::max((flows - on_statics) / all_room, 1.0F) : elastic_[link];
       any |= elastic_[link] > for_flows_[link] * (1 + kRounding);
     }
   }

@@ -249,25 +249,41 @@ void SourceQueues::drop_empty_queues() {
   queues_.resize(kept);
 }
 
-// Flows get what the servers' links have left, and their circuits take that first.
+// Streams on circuits count only where circuits relay, since only there is their rate reported.
+float SourceQueues::room_for_flows() const {
+  float room = in_mbps(fabric_.servers);
+  for (const Queue& queue : queues_) room -= queue.arriving;
+  if (!fabric_.relays_over_circuits()) return std::max(room, 0.0F);
+  for (const Circuits& lit : circuits_) room -= in_mbps(fabric_.link * lit.count) - spare_on(lit);
+  return std::max(room, 0.0F);
+}
+
+// What they send on their own circuits does not count yet. An equal share that counted it would leave the
+// servers' links idle wherever some flows have too few paths to use theirs.
 bool SourceQueues::offer_flows() {
   if (std::ranges::none_of(demands_, &PairRates::elastic)) return false;
-  float room = in_mbps(fabric_.servers);
   for (std::size_t index = 0; index < queues_.size(); ++index) {
     demands_[index].wanted = queues_[index].offered;
-    room -= queues_[index].arriving;
+    demands_[index].on_own_circuits = queues_[index].on_circuits;
   }
-  const auto on_circuits = [&](const PairRates& demand) {
-    return queues_[&demand - demands_.data()].on_circuits;
-  };
-  const auto of_flows = [&](const PairRates& demand) {
-    return demand.elastic ? demand.wanted + on_circuits(demand) : 0;
-  };
-  const float level = water_level(demands_, of_flows, std::max(room, 0.0F));
+  const auto of_flows = [](const PairRates& demand) { return demand.elastic ? demand.wanted : 0; };
+  const float level = water_level(demands_, of_flows, room_for_flows());
   for (PairRates& demand : demands_) {
-    if (demand.elastic) demand.wanted = std::min(demand.wanted, std::max(level - on_circuits(demand), 0.0F));
+    if (demand.elastic) demand.wanted = std::min(demand.wanted, level);
   }
   return true;
+}
+
+bool SourceQueues::fit_flows_to_servers() {
+  const float level = water_level(demands_, &PairRates::pulled, room_for_flows());
+  bool any = false;
+  for (PairRates& demand : demands_) {
+    if (demand.pulled() <= level * (1 + kRounding)) continue;
+    any |= demand.wanted > 0;
+    demand.wanted = std::max(level - demand.on_own_circuits, 0.0F);
+    demand.beyond_receiver = 0;
+  }
+  return any;
 }
 
 // A short flow would be gone before the next solution could let it speed up, so it is left to its receiver.

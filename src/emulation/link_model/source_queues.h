@@ -49,13 +49,14 @@ class alignas(kCacheLineBytes) SourceQueues {
   // Calls `visit(dst, spare, taken)` with what each pair's arrivals leave of its circuits, and what its
   // backlog takes of that.
   void for_each_circuit(auto&& visit) const {
-    const float part = in_mbps(fabric_.link) / LoadChange::kPartsOfLink;
     for (const Circuits& lit : circuits_)
-      visit(lit.dst, part * static_cast<float>(lit.spare), crowded_ ? backlog_on_circuits(lit.dst) : 0);
+      visit(lit.dst, spare_on(lit), crowded_ ? backlog_on_circuits(lit.dst) : 0);
   }
 
   // Sets what its flows want, for a solver. Returns whether it has any.
   bool offer_flows();
+  // After a solution, cuts the fastest flows to what the servers can bring. Returns whether it has cut any.
+  bool fit_flows_to_servers();
   // After a solution. A long flow that its receiver holds back may send more only by `unused`, which is what
   // the solution leaves of each receiver's room.
   void hold_back_flows(const IdVector<TorId, float>& unused);
@@ -103,6 +104,11 @@ class alignas(kCacheLineBytes) SourceQueues {
     std::uint16_t spare = 0;  // As in a LoadChange.
   };
 
+  [[nodiscard]] float spare_on(const Circuits& lit) const {
+    return in_mbps(fabric_.link) / LoadChange::kPartsOfLink * static_cast<float>(lit.spare);
+  }
+  // What streams leave of the links from the servers.
+  [[nodiscard]] float room_for_flows() const;
   void set_circuits(const LoadChange& change);
   [[nodiscard]] float backlog_on_circuits(TorId dst) const;
   bool take_flow(const LoadChange& flow, Time start);

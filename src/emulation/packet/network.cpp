@@ -17,7 +17,8 @@ Network::Network(const Fabric& fabric, EventQueue& events, PacketListener& liste
       downlinks_queue_(!fabric.servers_keep_up()) {
   stations_.reserve(fabric.tors);
   for (const TorId id : id_range<TorId>(0, fabric.tors)) {
-    Station& station = stations_.emplace_back(Tor(fabric, topology_, id), Standings(fabric, topology_));
+    Station& station = stations_.emplace_back(Tor(fabric, topology_, id), Standings(fabric, topology_),
+                                              DownlinkMeter(fabric));
     station.uplinks.resize(fabric.spine_count());
     station.direct.resize(fabric.tors);
     for (const TorId dst : station.direct.ids()) station.direct[dst].rotors = topology_.rotor_links(id, dst);
@@ -57,10 +58,15 @@ bool Network::wants_first_hop(TorId src, TorId dst) const {
 }
 
 bool Network::wants_last_hop(TorId dst) const {
-  RoundRobin::Cursor any = 0;
   return relays_ && stations_[dst].crowded_until > events_.now() &&
-         stations_[dst].circuit_sources.offer(
-             any, [&](std::size_t src) { return stations_[TorId(src)].tor.offers_last_hop(dst); });
+         stations_[dst].circuit_sources.any_of(
+             [&](std::size_t last) { return stations_[TorId(last)].tor.offers_last_hop(dst); });
+}
+
+bool Network::downlinks_full(TorId id) const { return stations_[id].rotor_downlinks.full(events_.now()); }
+
+bool Network::takes_last_hop_from_rotors(TorId last, TorId dst) const {
+  return stations_[last].tor.offers_last_hop(dst) && !downlinks_full(last);
 }
 
 std::int64_t Network::last_hops_into(TorId dst) const {
@@ -97,7 +103,11 @@ void Network::uplink_done(std::size_t subject) {
   const TorId id(subject / kMaxSpines);
   const SpineId spine(subject % kMaxSpines);
   Station& station = stations_[id];
-  arrive(station.uplinks[spine].peer, station.uplinks[spine].packet);
+  const Uplink& uplink = station.uplinks[spine];
+  if (fabric_.kind_of(spine) == SpineKind::kRotor &&
+      (uplink.packet.dst == uplink.peer || uplink.packet.last_hop))
+    stations_[uplink.peer].rotor_downlinks.count(events_.now(), uplink.packet.bytes());
+  arrive(uplink.peer, uplink.packet);
   station.idle[fabric_.kind_of(spine)].set(spine.value, true);
   wake(id, spine);
 }
@@ -113,6 +123,11 @@ void Network::slot_lit() {
   slot_in_cycle_ = static_cast<std::size_t>(slot_) % topology_.rotor_slots();
   slots_running_ = false;
   if (packets_inside_ > 0) schedule_slot(slot_ + 1);
+  std::size_t full = 0;
+  for (Station& station : stations_) {
+    if (!std::exchange(station.rotor_idled, false) && !station.tor.rotors_have_room()) ++full;
+  }
+  most_are_full_ = 2 * full > fabric_.tors;
   for (const TorId id : stations_.ids()) point_rotors(id);
   const std::size_t first = static_cast<std::size_t>(slot_) / topology_.rotor_slots();
   for (std::size_t turn = 0; turn < fabric_.tors; ++turn) {
@@ -185,6 +200,7 @@ bool Network::wake(TorId id, SpineId spine) {
     return false;
   }
   const std::optional<Packet> packet = next_packet(id, spine);
+  stations_[id].rotor_idled |= !packet && fabric_.kind_of(spine) == SpineKind::kRotor;
   if (!packet) return false;
   idle.set(spine.value, false);
   uplink.packet = *packet;
@@ -245,7 +261,9 @@ std::optional<Packet> Network::next_packet(TorId id, SpineId spine) {
 
 // Two circuits take no room on the rotors, so a packet that the far end has a circuit for goes first.
 std::optional<Packet> Network::next_for_circuit(TorId id, Uplink& uplink) {
-  std::optional<Packet> packet = tor(id).next_for_circuit(uplink.peer, way_into(id, uplink.peer));
+  std::optional<Packet> packet = tor(id).next_for_circuit(
+      uplink.peer,
+      tor(uplink.peer).for_servers().queued < fabric_.buffer / 4 ? Way::kOpen : way_into(id, uplink.peer));
   if (packet || !relays_) return packet;
   const Tor& relay = tor(uplink.peer);
   packet = tor(id).next_for_first_hop(relay.circuit_peers(), uplink.cursor, [&](TorId dst) {
@@ -253,11 +271,14 @@ std::optional<Packet> Network::next_for_circuit(TorId id, Uplink& uplink) {
     return open ? way_into(id, dst) : Way::kNone;
   });
   if (packet) packet->last_hop = true;
-  if (packet || !relay.rotors_have_room()) return packet;
+  if (packet || most_are_full_ || !relay.rotors_have_room()) return packet;
   return tor(id).next_for_first_hop(tor(id).wanting_relays(), uplink.cursor, [&](TorId dst) {
+    if (dst == uplink.peer || !wants_first_hop(id, dst)) return Way::kNone;
     // Another ToR's rotors are no help if they lead to the same full downlinks.
-    const bool helps = stations_[dst].crowded_until <= events_.now() || wants_last_hop(dst);
-    return dst != uplink.peer && helps && wants_first_hop(id, dst) ? way_into(id, dst) : Way::kNone;
+    const auto is_last_hop = [&](std::size_t last) { return takes_last_hop_from_rotors(TorId(last), dst); };
+    if (stations_[dst].circuit_sources.any_of(is_last_hop)) return way_into(id, dst);
+    if (stations_[dst].crowded_until > events_.now()) return Way::kNone;
+    return downlinks_full(dst) ? Way::kStreamsOnly : way_into(id, dst);
   });
 }
 
@@ -266,7 +287,8 @@ std::optional<Packet> Network::next_for_rotor(TorId id, Uplink& uplink) {
   const Station& relay = stations_[uplink.peer];
   return tor(id).next_for_relay(uplink.cursor, [&](TorId dst) {
     if (relay.direct[dst].rotors.empty()) return Way::kNone;
-    const bool open = has_room(id, dst, relay.tor.for_rotor(dst)) || find_last_hop(uplink.peer, dst);
+    const bool open = has_room(id, dst, relay.tor.for_rotor(dst)) ||
+                      (downlinks_full(dst) && find_last_hop(uplink.peer, dst));
     return open ? way_into(id, dst) : Way::kStreamsOnly;
   });
 }
@@ -317,14 +339,16 @@ void Network::arrive(TorId id, Packet packet) {
   }
 }
 
-// A relay whose queue for the receiver is nearly full, or would make a flow yield, looks for a last hop.
+// A relay looks for a last hop if its queue for the receiver is nearly full, or would make a flow yield that
+// has no better relay. A packet that has had a first hop always looks, so that others keep their plain paths.
 void Network::relay_from_rotor(TorId id, Packet packet) {
   const Tor::Crowd crowd = tor(id).for_rotor(packet.dst);
   TorId next = packet.dst;
-  if (packet.of_flow() ? crowd.queued >= crowd.limit : tor(id).nearly_full(crowd)) {
-    stations_[packet.dst].crowded_until = events_.now() + cycle_;
-    if (!packet.missed_last_hop) next = find_last_hop(id, packet.dst).value_or(next);
-  }
+  const bool full = packet.of_flow() ? crowd.queued >= crowd.limit && downlinks_full(packet.dst)
+                                     : tor(id).nearly_full(crowd);
+  if (full) stations_[packet.dst].crowded_until = events_.now() + cycle_;
+  if ((full || packet.crossed) && !packet.missed_last_hop)
+    next = find_last_hop(id, packet.dst).value_or(next);
   packet.last_hop = next != packet.dst;
   if (next == id) return take_crossed(id, packet);
   if (!tor(id).add_relayed(next, packet)) return drop(packet);
@@ -343,14 +367,14 @@ std::optional<TorId> Network::find_last_hop(TorId relay, TorId dst) {
   const auto waiting = [&](TorId last) {
     return last == relay ? Bytes() : tor(relay).for_rotor(last).queued;
   };
-  if (!relays_) return best;
+  if (!relays_ || most_are_full_) return best;
   stations_[dst].circuit_sources.for_each(
       [&](std::size_t index) {
         const TorId last(index);
-        const bool reached = last == relay || !stations_[relay].direct[last].rotors.empty();
-        if (reached && tor(last).offers_last_hop(dst) &&
-            waiting(last) < (best ? waiting(*best) : tor(relay).for_rotor(last).limit))
-          best = last;
+        const bool open = last == relay ? tor(last).offers_last_hop(dst)
+                                        : !stations_[relay].direct[last].rotors.empty() &&
+                                              takes_last_hop_from_rotors(last, dst);
+        if (open && waiting(last) < (best ? waiting(*best) : tor(relay).for_rotor(last).limit)) best = last;
       },
       static_cast<RoundRobin::Cursor>(relay.value));
   return best;

@@ -3,6 +3,7 @@
 
 #include <boost/container/small_vector.hpp>
 
+#include "emulation/packet/downlink_meter.h"
 #include "emulation/packet/engine.h"
 #include "emulation/packet/event_queue.h"
 #include "emulation/packet/packet_core.h"
@@ -61,13 +62,15 @@ class Network {
   struct Station {
     Tor tor;
     Standings senders;
+    DownlinkMeter rotor_downlinks;
     IdVector<SpineId, Uplink> uplinks;
     IdVector<TorId, Direct> direct;
     EnumArray<SpineKind, RoundRobinBelow<kMaxSpines>> idle;  // Uplinks that are lit and free.
     EnumArray<SpineKind, RoundRobin::Cursor> idle_cursor;
     std::optional<Packet> downlink;  // The packet on its way to the servers.
     RoundRobin circuit_sources;
-    Picos crowded_until{};  // A relay's queue for it, or the packet network's, has lately been nearly full.
+    Picos crowded_until{};    // A relay's queue for it, or the packet network's, has lately been nearly full.
+    bool rotor_idled = true;  // One has found nothing to send in this slot.
   };
 
   void admitted(TorId id);
@@ -84,6 +87,8 @@ class Network {
   std::optional<Packet> next_for_circuit(TorId id, Uplink& uplink);
   [[nodiscard]] bool wants_first_hop(TorId src, TorId dst) const;
   [[nodiscard]] bool wants_last_hop(TorId dst) const;
+  [[nodiscard]] bool downlinks_full(TorId id) const;
+  [[nodiscard]] bool takes_last_hop_from_rotors(TorId last, TorId dst) const;
   std::optional<Packet> next_for_rotor(TorId id, Uplink& uplink);
   std::optional<Packet> next_for_static(TorId id, SpineId spine);
   [[nodiscard]] bool has_room(TorId src, TorId dst, Tor::Crowd crowd) const;
@@ -113,6 +118,7 @@ class Network {
 
   std::int64_t slot_ = 0;  // Counted from the start of the trace.
   std::size_t slot_in_cycle_ = 0;
+  bool most_are_full_ = false;  // Their rotors, which are then not lent to ways over circuits.
   bool slots_running_ = false;  // They stop while the fabric is empty.
   std::uint64_t packets_inside_ = 0;
   Bytes peak_buffer_;

@@ -51,6 +51,11 @@ class RoundRobinBelow {
     return false;
   }
 
+  [[nodiscard]] bool any_of(auto&& holds) const {
+    Cursor from = 0;
+    return offer(from, holds);
+  }
+
   void for_each(auto&& visit, Cursor from = 0) const {
     offer(from, [&](std::size_t number) {
       visit(number);

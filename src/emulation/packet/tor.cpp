@@ -5,6 +5,8 @@ namespace {
 
 constexpr Bytes kFlowBytesPerPair = mib(1);
 constexpr std::int64_t kTransitSlots = 4;
+constexpr std::int64_t kPacketsForCircuit = 4;       // So many keep it busy.
+constexpr std::int64_t kPacketsOfFullCircuit = 128;  // A pair that sends so many with no gap leaves no room.
 
 std::optional<Packet> on_path(std::optional<Packet> packet, Path path) {
   if (packet) packet->path = path;
@@ -52,12 +54,33 @@ void Tor::add_crossed(const Packet& packet) {
 }
 
 // Flows at the servers may be waiting for their receiver or their servers' links, where a relay gains
-// nothing. They wait for uplinks only if their packets pile up here.
+// nothing. They wait for uplinks only if their own packets pile up here.
 bool Tor::all_behind(TorId dst) const {
-  const Bytes in_slot = rotors_in_slot_ + statics_in_slot_ + core_in_slot_;
-  const bool piles_up = held() > std::min(in_slot, buffer_size_ * 3 / 8) ||
-                        pairs_[dst].flows.bytes() > kFlowBytesPerPair * 3 / 4;
-  return (excess_ > in_slot && piles_up) || held() > buffer_size_ * 3 / 4 || !far_behind_.empty();
+  return own_flows_ > buffer_size_ * 3 / 8 || pairs_[dst].flows.bytes() > kFlowBytesPerPair * 3 / 4 ||
+         stream_excess_ > rotors_in_slot_ + statics_in_slot_ + core_in_slot_ || buffer_nearly_full() ||
+         !far_behind_.empty();
+}
+
+bool Tor::leaves_room(const Pair& pair) const {
+  return pair.own_in_a_row < kPacketsOfFullCircuit && pair.backlog() < link_in_slot_ * pair.circuits;
+}
+
+Bytes Tor::kept_for_circuits(const Pair& pair) const {
+  return std::min(link_in_slot_ * pair.circuits, buffer_size_ / 16);
+}
+
+Bytes Tor::kept_for_own_slots(const Pair& pair) const {
+  return std::max(rotor_in_slot_ * pair.rotor_slots - pair.relayed.bytes() - pair.passed_over, Bytes());
+}
+
+// Flows that are held to a pace would otherwise take whichever uplink was free as each packet came, and
+// leave better paths idle.
+Bytes Tor::flows_kept_from(Path path, const Pair& pair) const {
+  if (path == Path::kCircuit) return {};
+  const Bytes for_circuits = packet_ * kPacketsForCircuit * pair.circuits;
+  const bool servers_are_behind = pair.granted > kFlowBytesPerPair / 4;
+  if (path == Path::kRotorDirect || !servers_are_behind || own_flows_ > buffer_size_ / 4) return for_circuits;
+  return for_circuits + std::min(kept_for_own_slots(pair), kFlowBytesPerPair * 5 / 8);
 }
 
 bool Tor::nearly_full(Crowd transit) const { return transit.queued > rotor_in_slot_ * (kTransitSlots - 1); }
@@ -124,13 +147,22 @@ bool Tor::grant(TorId dst) {
   return true;
 }
 
+// Pairs that wait for uplinks can fill the flows' half of the buffer. Circuits must not run dry for that.
 std::optional<TorId> Tor::next_flow_to_pull() {
   std::optional<TorId> found;
-  if (own_flows_ >= buffer_size_ / 2) return found;
-  want_pull_.offer(pull_cursor_, [&](std::size_t dst) {
-    found = TorId(dst);
-    return true;
-  });
+  if (own_flows_ < buffer_size_ / 2) {
+    want_pull_.offer(pull_cursor_, [&](std::size_t dst) {
+      found = TorId(dst);
+      return true;
+    });
+  } else if (own_flows_ < buffer_size_ * 5 / 8) {
+    circuit_peers_.offer(circuit_cursor_, [&](std::size_t dst) {
+      const Pair& pair = pairs_[TorId(dst)];
+      if (want_pull_.contains(dst) && pair.flows.bytes() < flows_kept_from(Path::kRotorDirect, pair))
+        found = TorId(dst);
+      return found.has_value();
+    });
+  }
   return found;
 }
 
@@ -138,8 +170,10 @@ std::optional<TorId> Tor::next_flow_to_pull() {
 // wait for ever.
 std::optional<Packet> Tor::next_for_circuit(TorId dst, Way way) {
   Pair& pair = pairs_[dst];
-  if (pair.last_hops.empty() || pair.backlog() < link_in_slot_ * pair.circuits) {
-    if (std::optional<Packet> packet = take_own(dst, way, Path::kCircuit)) return packet;
+  if (pair.last_hops.empty() || leaves_room(pair)) {
+    const std::optional<Packet> packet = take_own(dst, way, Path::kCircuit);
+    pair.own_in_a_row = packet ? pair.own_in_a_row + 1 : 0;
+    if (packet) return packet;
   }
   const std::optional<Packet> packet = take(pair.last_hops.empty() ? pair.crossed : pair.last_hops);
   if (packet) review(dst);
@@ -155,7 +189,7 @@ std::optional<Packet> Tor::next_for_rotor_peer(TorId peer, Way way) {
   }
   pair.passed_over = Bytes();
   if (!pair.spread.empty()) return take_spread(peer, Path::kRotorDirect);
-  if (pair.backlog() <= link_in_slot_ * pair.circuits) return std::nullopt;
+  if (pair.backlog() <= kept_for_circuits(pair)) return std::nullopt;
   return take_named(peer, way, Path::kRotorDirect);
 }
 
@@ -189,7 +223,8 @@ std::optional<Packet> Tor::take_named(TorId dst, Way way, Path path) {
 // A pair's flows get what its streams leave.
 std::optional<Packet> Tor::take_own(TorId dst, Way way, Path path) {
   Pair& pair = pairs_[dst];
-  const bool flow = way == Way::kOpen && pair.streams.empty();
+  const bool flow =
+      way == Way::kOpen && pair.streams.empty() && pair.flows.bytes() > flows_kept_from(path, pair);
   const std::optional<Packet> packet = take(flow ? pair.flows : pair.streams);
   if (!packet) return std::nullopt;
   if (flow) own_flows_ -= packet->bytes();
@@ -200,12 +235,12 @@ std::optional<Packet> Tor::take_own(TorId dst, Way way, Path path) {
 void Tor::review(TorId dst) {
   Pair& pair = pairs_[dst];
   if (!has_flows(dst)) pair.passed_over = Bytes();
-  const Bytes transit = pair.relayed.bytes() + pair.passed_over;
-  const Bytes own_slots = std::max(rotor_in_slot_ * pair.rotor_slots - transit, Bytes());
-  const Bytes direct = link_in_cycle_ * pair.circuits + own_slots;
+  const Bytes direct = kept_for_circuits(pair) + kept_for_own_slots(pair);
   const Bytes excess = std::max(pair.backlog() - direct, Bytes());
   excess_ += excess - pair.excess;
   pair.excess = excess;
+  const Bytes of_streams = std::max(pair.streams.bytes() - direct, Bytes());
+  stream_excess_ += of_streams - std::exchange(pair.stream_excess, of_streams);
   const bool overflows = excess > Bytes();
   want_relays_.set(dst.value, overflows || spread_overflows(pair));
   want_static_.set(dst.value,

@@ -66,8 +66,7 @@ class Tor {
   }
   [[nodiscard]] bool offers_last_hop(TorId dst) const {
     const Pair& pair = pairs_[dst];
-    return pair.backlog() < link_in_slot_ * pair.circuits &&
-           pair.last_hops.bytes() < link_in_cycle_ * pair.circuits * 2;
+    return leaves_room(pair) && pair.last_hops.bytes() < link_in_cycle_ * pair.circuits * 2;
   }
   [[nodiscard]] const RoundRobin& circuit_peers() const { return circuit_peers_; }
   [[nodiscard]] const RoundRobin& wanting_relays() const { return want_relays_; }
@@ -96,21 +95,31 @@ class Tor {
     Bytes at_servers;
     Bytes granted;  // Of those.
     std::int64_t circuits = 0;
-    std::int64_t rotor_slots = 0;  // In a cycle.
-    Bytes passed_over;  // The transit that has taken those since it last had one, while its flows waited.
-    Bytes excess;       // Of its backlog, over what its direct paths carry in a cycle.
+    std::int64_t own_in_a_row = 0;  // The packets that those have found waiting since they last found none.
+    std::int64_t rotor_slots = 0;   // In a cycle.
+    Bytes passed_over;    // The transit that has taken those since it last had one, while its flows waited.
+    Bytes excess;         // Of its backlog, over what is kept for its direct paths.
+    Bytes stream_excess;  // The same of its own streams alone.
 
     [[nodiscard]] Bytes backlog() const {
       return streams.bytes() + crossed.bytes() + flows.bytes() + at_servers;
     }
   };
 
-  [[nodiscard]] bool rotors_behind() const { return excess_ > rotors_in_slot_; }
+  [[nodiscard]] bool rotors_behind() const {
+    return excess_ > std::min(rotors_in_slot_, buffer_size_ / 8) || buffer_nearly_full();
+  }
+  [[nodiscard]] bool buffer_nearly_full() const { return held() > buffer_size_ * 3 / 4; }
   // A queue that its slots keep up with peaks at one cycle's worth.
   [[nodiscard]] Bytes spread_room(const Pair& pair) const { return rotor_in_slot_ * pair.rotor_slots * 2; }
   [[nodiscard]] bool spread_overflows(const Pair& pair) const {
     return pair.spread.bytes() > spread_room(pair);
   }
+  [[nodiscard]] bool leaves_room(const Pair& pair) const;
+  // What waits for those paths, as they will soon carry it.
+  [[nodiscard]] Bytes kept_for_circuits(const Pair& pair) const;
+  [[nodiscard]] Bytes kept_for_own_slots(const Pair& pair) const;
+  [[nodiscard]] Bytes flows_kept_from(Path path, const Pair& pair) const;
   bool add_transit(PacketQueue& queue, const Packet& packet);
   void add_droppable(PacketQueue& queue, const Packet& packet);
   PacketQueue& find_longest();
@@ -140,6 +149,7 @@ class Tor {
   PacketQueue* longest_ = nullptr;
   Bytes own_flows_;  // The part of the buffer that cannot be pushed out.
   Bytes excess_;     // Of all pairs.
+  Bytes stream_excess_;
 
   // Sets of destinations, which review() keeps current.
   RoundRobin want_relays_;
@@ -148,6 +158,7 @@ class Tor {
   RoundRobin circuit_peers_;
   RoundRobin want_pull_;
   RoundRobin::Cursor pull_cursor_ = 0;
+  RoundRobin::Cursor circuit_cursor_ = 0;
 };
 
 std::optional<Packet> Tor::next_for_relay(RoundRobin::Cursor& cursor, auto&& way) {
