@@ -8,7 +8,10 @@ constexpr std::int64_t kRestPerEstimate = 8;  // Times its own work.
 
 // Each is measured in journal/room-beside-relays.md.
 Shortfall::Margins margins_for(const PairPaths& paths) {
-  return {.traffic_percent = 103,
+  // The estimate shares transit among all ToRs, but a drained one takes none.
+  const auto tors = static_cast<std::int64_t>(paths.tors());
+  const std::int64_t relays = std::max<std::int64_t>(tors - std::ssize(paths.drained_tors()), 1);
+  return {.traffic_percent = 103 * tors / relays,
           .spare_percent = 85,
           .static_percent = 70,
           .even_percent = paths.even_percent()};
