@@ -63,6 +63,8 @@ def drain_all(heliostat, tmp_path, tors, statics, rotors, pairs, spread_gbps, po
     pytest.param(150, 4, 3, [(55, 120, 175), (120, 42, 173)], 0, [(4, 120)], 150, id="a lone sender at each end"),
     pytest.param(200, 3, 6, [(86, 124, 197), (89, 124, 80), (100, 124, 183)], 7, [(8, 100)], 150,
                  id="another sender with a drained port"),
+    pytest.param(24, 4, 8, [(0, dst, 60) for dst in range(1, 15)], 0, [(None, tor) for tor in range(15, 24)], 450,
+                 id="a sender whose links lead to drained ToRs"),
 ])
 def test_a_drain_drops_nothing_for_good(heliostat, tmp_path, tors, statics, rotors, pairs, spread_gbps, ports, at_ms):
     late = drain_all(heliostat, tmp_path, tors, statics, rotors, pairs, spread_gbps, ports, at_ms)

@@ -80,6 +80,11 @@ class PairPaths {
   [[nodiscard]] const std::vector<TorId>& drained_tors() const { return drained_tors_; }
   // No ToR, and no static or rotor port, has a drain of its own.
   [[nodiscard]] bool all_tors_alike() const { return fewer_ports_.empty() && drained_tors_.empty(); }
+  // The part of some room on static and rotor links that leads to ToRs which may relay. A lack stays whole.
+  [[nodiscard]] Rate to_tors_in_service(Rate room) const {
+    if (drained_tors_.empty() || room <= Rate()) return room;
+    return room - room / static_cast<std::int64_t>(fabric_.tors) * std::ssize(drained_tors_);
+  }
 
  private:
   struct Ports {

@@ -373,7 +373,8 @@ Rate Room::spare_beside(TorId tor, Rate spread, const Case& terms) const {
       total / static_cast<std::int64_t>(fabric.tors) * (paths_.static_hops_percent - 100) / 100;
   const Rate optical = pairs_.rotors_at(tor) + pairs_.statics_at(tor) - spread;
   const Rate electrical = paths_.network + std::min(optical, Rate());
-  return (std::max(optical - relayed, Rate()) + std::max(electrical, Rate())) * terms.percent / 100;
+  return (std::max(pairs_.to_tors_in_service(optical) - relayed, Rate()) + std::max(electrical, Rate())) *
+         terms.percent / 100;
 }
 
 bool Room::absorbs(TorId tor, Rate excess, const Case& terms) const {
@@ -388,8 +389,10 @@ bool Room::fits_fabric(const Case& terms) const {
   Rate total = loads_.total_unplanned + fabric.link * (terms.once_lit ? 0 : board_.draft().awaited());
   for (const Victim& victim : terms.victims) total += victim.load;
   const Rate rotor_left = paths_.rotors * tors - loads_.total_remainder;
-  const Rate spare = (rotor_left > Rate() ? rotor_left / kRotorHops : rotor_left) +
-                     paths_.statics * tors * 100 / paths_.static_hops_percent + paths_.core_share * tors;
+  const Rate optical = (rotor_left > Rate() ? rotor_left / kRotorHops : rotor_left) +
+                       paths_.statics * tors * 100 / paths_.static_hops_percent;
+  // A hop needs a ToR in service at each end.
+  const Rate spare = pairs_.to_tors_in_service(pairs_.to_tors_in_service(optical)) + paths_.core_share * tors;
   return total <= spare * terms.percent / 100;
 }
 
