@@ -34,7 +34,8 @@ def rehearse(request, heliostat, tmp_path):
 
 @pytest.mark.parametrize("nodes, setting, at_least_ms", [
     (["collector:0"], "", 0),  # Urgent reports that go straight to the leader need not meet the stall.
-    (["collector:0"], "packet_budget = 25000\ntor_hosts = 34", 25),  # From so many hosts they do.
+    (["collector:0"], "packet_budget = 25000\ntor_hosts = 34", 0),  # Nor those that go both ways.
+    (["collector:0"], "packet_budget = 12000\ntor_hosts = 34", 25),  # With so few packets they go only by collectors.
     (["switch:48"], "", 25),
     (["collector:1", "switch:49"], "", 25),
 ])
@@ -42,12 +43,16 @@ def rehearse(request, heliostat, tmp_path):
 def test_needs_go_around_a_stalled_machine_within_60_ms(heliostat, rehearse, tmp_path, nodes, setting, at_least_ms,
                                                         action, mend):
     heliostat("trace", "generate", "drift", "--tors", 64, "--seconds", 0.8, "--out", "t.csv")
-    faults = [*((301, action, node) for node in nodes), *((551, mend, node) for node in nodes)]
-    score = rehearse(64, *faults, rehearsal=setting)
-    assert score["never_met"] == 0
-    assert at_least_ms < score["max_ms"] <= 60, "some need met the stall, and none waited it out"
-    blamed = re.findall(r"(\S+) has stalled", (tmp_path / "r" / "nodes.log").read_text())
-    assert blamed == [node for node in nodes if node.startswith("switch")]
+    # A move that no need waits for may find the stall first. Then a later stall is tried too.
+    for at_ms in range(301, 401, 20):
+        faults = [*((at_ms, action, node) for node in nodes), *((at_ms + 250, mend, node) for node in nodes)]
+        score = rehearse(64, *faults, rehearsal=setting)
+        assert score["never_met"] == 0 and score["max_ms"] <= 60
+        blamed = re.findall(r"(\S+) has stalled", (tmp_path / "r" / "nodes.log").read_text())
+        assert blamed == [node for node in nodes if node.startswith("switch")]
+        if score["max_ms"] > at_least_ms:
+            return
+    pytest.fail("no need met the stall")
 
 
 @pytest.mark.parametrize("also", [[], [(700, "kill", "leader")]])
