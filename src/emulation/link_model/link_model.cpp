@@ -12,6 +12,7 @@ namespace {
 constexpr std::int64_t kStretchesInRead = 8;
 constexpr Duration kLongestStretch = 20ms;
 constexpr Duration kMoment = 250us;
+constexpr Duration kBetweenEarlyEnds = 5ms;  // In the mean, beyond a burst.
 constexpr Duration kFarthestBehind = 200ms;  // No host waits for so long.
 constexpr int kMostAttempts = 3;
 constexpr int kMostDiversions = 3;
@@ -115,9 +116,9 @@ Duration LinkModel::shortest_stretch() const {
 }
 
 // A stretch is solved for its mean rates, which suit neither side of a moment when most ToRs change at once:
-// senders would drop what fits. So it ends there. Only every other one may, which bounds the work.
+// senders would drop what fits. So it ends there. A limit on how often bounds the work.
 Duration LinkModel::until_many_change(Duration span) {
-  if (std::exchange(ended_early_, false) || span <= kMoment) return span;
+  if (clock_ < next_early_end_ || span <= kMoment) return span;
   struct Moment {
     std::size_t changes = 0;
     Time first = kNever;
@@ -135,9 +136,11 @@ Duration LinkModel::until_many_change(Duration span) {
       }
     }
   }
-  const Moment busiest = std::ranges::max(moments, {}, &Moment::changes);
-  ended_early_ = busiest.changes > (all / moments.size()) + (site_.fabric.tors / 2);
-  return ended_early_ ? busiest.first - clock_ : span;
+  const std::size_t many = (all / moments.size()) + (site_.fabric.tors / 2);
+  const auto busy = std::ranges::find_if(moments, [&](const Moment& each) { return each.changes > many; });
+  if (busy == moments.end()) return span;
+  next_early_end_ = std::max(next_early_end_, clock_ - (2 * kLongestStretch)) + kBetweenEarlyEnds;
+  return busy->first - clock_;
 }
 
 // Solves the shortest stretch, unless the last solution will do, and carries on for as long as nothing

@@ -94,15 +94,16 @@ class LinkModel {
   Time clock_ = kLongAgo;
   Time horizon_ = kLongAgo;
   Time solved_at_ = kLongAgo;
+  Time next_early_end_ = kLongAgo;
   Time paid_until_ = kLongAgo;  // The work so far, at the pace that is allowed.
   std::size_t work_in_slice_ = 0;
   double relay_waiting_ = 0;    // In bits times microseconds.
   double flows_queued_ = 0;     // In bits, at relays, in the last solution.
   bool any_flows_ = false;      // In the last solution.
   bool short_of_room_ = false;  // In it, circuits relayed, or would have if they had had room.
-  bool ended_early_ = false;    // The last stretch.
-  bool changed_ = false;        // Since the last solution.
-  bool uncrowded_ = false;      // In it, the rotors carried everything.
+
+  bool changed_ = false;    // Since the last solution.
+  bool uncrowded_ = false;  // In it, the rotors carried everything.
 };
 
 }  // namespace heliostat

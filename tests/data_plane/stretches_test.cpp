@@ -1,0 +1,45 @@
+// Where the link model ends its stretches when it has too much work for short ones.
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "data_plane/rig.h"
+#include "emulation/link_model/link_model.h"
+
+namespace heliostat {
+namespace {
+
+// The times of the solutions over a second in which an overloaded ring gets new partners each `period`.
+std::set<Duration> solutions_for_changing_ring(Duration period) {
+  constexpr int kRing = 24;
+  constexpr Time kFirst = Time() + 1h;
+  const Site site{fabric_of(kRing, 4, 6), Layout{.tors = kRing, .hosts = 1, .collectors = 1}};
+  LinkModel model(site);
+  std::vector<LoadChange> changes;
+  for (int step = 0; period * step < 1s; ++step) {
+    for (int src = 0; src < kRing; ++src) {
+      for (int shift = 1; shift < kRing; ++shift) {
+        changes.push_back({TorId(src), TorId((src + shift) % kRing), kFirst + (period * step),
+                           (src + shift + step) % 3 == 0 ? gbps(200) : Rate()});
+      }
+    }
+  }
+  model.add(HostId(0), std::move(changes));
+  for (Time horizon = kFirst; horizon < kFirst + 1s; horizon += 1ms) {
+    while (!model.run_until(horizon)) continue;
+  }
+  std::set<Duration> times;
+  for (const TorRates& rates : model.take_news(HostId(0)).rates) times.insert(rates.from - kFirst);
+  return times;
+}
+
+TEST(Stretches, EndWhereMostTorsChangeAtOnce) {
+  const std::set<Duration> solved = solutions_for_changing_ring(7ms);
+  for (Duration change = 0s; change < 950ms; change += 7ms)
+    ASSERT_TRUE(solved.contains(change)) << in_ms(change);
+}
+
+TEST(Stretches, StayLongIfThatHappensAllTheTime) { EXPECT_LT(solutions_for_changing_ring(1ms).size(), 500); }
+
+}  // namespace
+}  // namespace heliostat
