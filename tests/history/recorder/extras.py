@@ -40,6 +40,7 @@ class ExtraNemesis(Nemesis):
     def __init__(self, cluster, processes, clients, log, rng, devices):
         super().__init__(cluster, processes, clients, log, rng)
         self._devices = devices
+        self._replaced = set()  # Voters that were dead when a spare took their place.
 
     def gateway(self):
         """Its hosts move to the other gateway, and return once it is back."""
@@ -109,6 +110,7 @@ class ExtraNemesis(Nemesis):
         self._clients.avoided.add(silent)
         self._processes.inject("kill", silent)
         self._voters = [spare, *(name for name in self._voters if name != silent)]
+        self._replaced.add(silent)
         wanted = sorted(map(number, self._voters))
         self._clients.await_status(
             lambda status: status["accepting_schedules"] and [each["id"] for each in status["replicas"]] == wanted)
@@ -120,6 +122,15 @@ class ExtraNemesis(Nemesis):
         self._mend()
         self._await_new_leader()
         self._back_up()
+
+    def _add(self, name, back_up=True):
+        """As the manual says, voters that missed a change run until the addition has succeeded."""
+        unaware = self._replaced - {name, *self._voters}
+        for other in unaware:
+            self._processes.restart(other, "empty")
+        super()._add(name, back_up)
+        for other in unaware:
+            self._processes.inject("kill", other)
 
     def forced_resume(self):
         """Gives up three replicas, which may have committed a little more than the other two hold."""
