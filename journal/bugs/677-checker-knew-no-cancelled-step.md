@@ -29,3 +29,4 @@ The checker laid a cancel over the operators' writes only, and not over what a r
 | A forced resume loses the last stages of a schedule that was `done`, and the next one cancels them | Failed | Passes |
 
 `record --with cancels` overlaps schedules on purpose, so that this part of the checker no longer waits for a slow machine to be tried.
+At first any read counted as a sight of the whole step. In one recording the next schedule for that block happened to make the two missing circuits, so only reads before the answer `replaced` count.

@@ -288,7 +288,7 @@ def test_only_a_cancelled_schedule_may_leave_part_of_a_step(tmp_path, seen, endi
 
 
 @pytest.mark.parametrize("at_us", [0, 400_000])
-@pytest.mark.parametrize("whole_at", [2.5, 4.5])
+@pytest.mark.parametrize("whole_at", [2.5, 3.5])
 @pytest.mark.parametrize("seen, sound", [(NEW, True), (OLD, False), (PART_OVER_OLD, False)])
 def test_a_cancel_takes_nothing_from_a_step_that_was_seen_whole(tmp_path, at_us, whole_at, seen, sound):
     events = attempt_at(1, 1, OLD, "done"), *cancelled_from(2, at_us=at_us), show_at(whole_at, NEW), show_at(5, seen)
@@ -349,3 +349,8 @@ def test_a_schedule_whose_last_stages_were_lost_may_yet_be_cancelled(tmp_path, d
 def test_a_repeat_cancels_only_if_a_forced_resume_may_have_lost_its_request(tmp_path, first_at, sound):
     events = attempt_at(0.5, 1, OLD, "done"), attempt_at(first_at, 9, OLD, "done", spine=7), *cancelled_from(6)
     assert reads_sound(tmp_path, *events, *FORCED_RESUME, show_at(9, PART_OVER_OLD)) == [sound]
+
+
+def test_a_later_schedule_may_complete_a_cancelled_step(tmp_path):
+    events = attempt_at(1, 1, OLD, "done"), *cancelled_from(2), show_at(5, PART_OVER_OLD), attempt_at(6, 2, NEW, "done")
+    assert reads_sound(tmp_path, *events, show_at(7, NEW)) == [True, True]

@@ -122,7 +122,7 @@ def seen_whole_at(history, step, since, cancelled):
     doubts += [(end, math.inf) for start, end in doubts if start < cancelled[1] and cancelled[0] < end]
     return min((
         show["end"]
-        for show in history.within("show", since, math.inf)
+        for show in history.within("show", since, cancelled[1])  # Later, others may complete it by chance.
         for spine in (show["reply"] or {}).get("spines", [])
         if spine["spine"] == step["spine"] and circuits.issubset(map(tuple, spine["committed"] or []))
         and not any(start < show["end"] and show["start"] < end for start, end in doubts)
