@@ -140,10 +140,12 @@ def test_a_call_that_spans_a_forced_resume_can_take_effect_again(tmp_path, repea
 
 
 @pytest.mark.parametrize(
-    "first, through, sound", [("unknown", NODE, True), ("refused", NODE, False), ("unknown", "controller:1", False)]
+    "first, through, said, sound",
+    [("unknown", NODE, "committed", True), ("unknown", NODE, "done", False), ("refused", NODE, "committed", False),
+     ("unknown", "controller:1", "committed", False)],
 )
-def test_only_a_survivor_may_know_that_a_repeat_has_committed(tmp_path, first, through, sound):
-    attempts = attempt_at(5.5, 1, OLD, first), {**attempt_at(7, 1, OLD, "committed"), "through": through}
+def test_only_a_survivor_may_know_that_a_repeat_has_committed(tmp_path, first, through, said, sound):
+    attempts = attempt_at(5.5, 1, OLD, first), {**attempt_at(7, 1, OLD, said), "through": through}
     cut = {"type": "fault", "action": "isolate", "nodes": [NODE], "start": 6, "end": 6}
     cases = given_up_take_no_writes(history_of(tmp_path, "", *FORCED_RESUME, cut, *attempts))
     assert [not case for case in cases] == [sound]

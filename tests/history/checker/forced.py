@@ -51,8 +51,8 @@ def given_up_take_no_writes(history):
             if not any(outcome(each) in ACKNOWLEDGED for each in earlier):
                 for attempt in (each for each in attempts if start <= each["start"] and each["end"] <= end):
                     # A survivor that is cut off still answers HTTP, and may know that an earlier attempt committed.
-                    sound = outcome(attempt) not in ACKNOWLEDGED or (earlier and attempt["through"] in forced["voters"])
-                    yield expect(sound, attempt, f"it was {outcome(attempt)}")
+                    known = earlier and attempt["through"] in forced["voters"] and outcome(attempt) == "committed"
+                    yield expect(known or outcome(attempt) not in ACKNOWLEDGED, attempt, f"it was {outcome(attempt)}")
 
 
 @check(2)
