@@ -1,0 +1,79 @@
+# The check of the promises of 0.7.0
+
+A model that wrote none of the product listed what the brief and the manual promise, and judged [recorded histories](../tests/history/README.md) against each.
+[How such histories are checked](history-checking.md) has the method. All runs shared 32 cores with builds, at load averages of 55 to 170 unless one is given.
+
+## The list
+
+Checks in bold were missing, and were added.
+
+| Promise | Where | Checks |
+|---|---|---|
+| No ToR sends on a circuit that its switch has not confirmed | Brief | `no_dark_packets`, `ports_never_shared`, `only_committed_circuits`, `agents_never_share_ports` |
+| The same through several devices, and both ways on a duplex link | equipment.md | `sent_only_on_light`, `dead_devices_recalled`, `devices_converge` |
+| A duplex link is made and removed whole | requests.md | **`wirings_possible`** |
+| Epochs rise, and stale tokens are refused | Brief | `switch_epochs_rise`, `committed_epochs_rise`, `one_leader_a_term`, `woken_leaders_yield`, `given_up_take_no_writes` |
+| What is committed survives a minority, also with old or empty disks | Brief | `schedules_kept`, `pins_kept`, `drains_kept`, `settings_kept`, `credentials_kept`, **`pauses_kept`**, `rollouts_inherited` |
+| A refused request has no effect, and a repeat none of its own | operating.md | `refused_never_applied`, and the same |
+| A new schedule cancels only what the old one has yet to do | operating.md | `schedules_kept`, with **`--with cancels`** |
+| Every pair stays reachable | Brief | `probes_arrive`, `probes_get_around`, `probes_intact` |
+| Without a majority, matchings stay and schedules are refused within a second | Brief | `nothing_acknowledged`, `refused_within_a_second`, `matchings_frozen`, `circuits_carry`, `service_resumes` |
+| Every byte is delivered or dropped with a cause, also where circuits relay | Brief | `bytes_balance`, `deaths_charged`, `drops_have_cause`. Circuits relayed 2 to 17% of the bytes |
+| Replay is exact | Brief | `rehearsals_repeat` |
+| A part that is called safe carries nothing | maintenance.md | `drained_stay_dark`, `drained_never_held`, `drained_carry_nothing` |
+| A job gets whole circuits of its own, or none | reservations.md | **`reservations_whole`**, `reservations_only_granted` |
+| It keeps them for its time, and a drain moves them first | reservations.md | `reservations_kept`, `reservations_end`, `reserved_circuits_stay`, **now also beside drains** |
+| A dry run changes nothing | requests.md | `dry_runs_drain_nothing`, `schedules_kept`, **`pauses_kept`** |
+| It lists each circuit that would go dark | requests.md | **`dry_runs_name_the_dark`** |
+| Overload causes no election, and `status` names it | operating.md | **`overload_keeps_leader`**, **`overload_shown`**, **`overload_passes`** |
+| A drain or a restart waits until its traffic fits elsewhere | maintenance.md | None, since a history's traffic overflows anyway. Steady traffic was searched instead, as below |
+
+## What the product got wrong
+
+| Finding | How | Afterwards |
+|---|---|---|
+| Bug 780: new settings cost a slow leader its term | `overload_keeps_leader`; 4 of 11 changes of policy in the repeat | None in the same recording |
+| Bug 783: a drain beside relays was done, and then up to 4.5% of the bytes dropped for good | 5 of 1,230 rehearsals of random steady fabrics, and one removal in 616 | 2 of 1,350 fresh ones, by 0.01% and 0.04%. The second dropped before drains counted on relays too |
+| Bug 784: a static switch's restart dropped 1 to 2 GB, as it did in 0.6.0 | 1 of 21 attempts on real processes | None of 21. Nine went ahead |
+| `status` is slow to name a mild overload | See below | |
+
+The other failures were the checker's or the recorder's. Bugs [677](bugs/677-checker-knew-no-cancelled-step.md) and [781](bugs/781-histories-fail-on-a-busy-machine.md) have most of them. A second model reviewed the changes, and found two of them too wide.
+
+| Check | Why it was wrong |
+|---|---|
+| `lit_circuits_usable` | A circuit is not confirmed while its receiver is dead |
+| `given_up_take_no_writes` | A survivor that is cut off still answers HTTP, and rightly says that a repeat has committed |
+| `guesses_spare_traffic` | A duplex link was built for real traffic in the direction opposite to the false notice |
+| `converges` | `replica add` waited for a voter that a spare had replaced. The recorder now starts it, as the manual says |
+
+## Overload on real processes
+
+Real demand does not overload the leader here before the feeders, so the planner's thread was slowed instead.
+
+| Way | For | Against |
+|---|---|---|
+| **Each reading of the clock on that thread sleeps** | It takes no processor, and never sleeps under a lock. The histories use it | A plan takes as long whatever its size |
+| A timer stops the thread after every 25 us | Time grows with work, as on a slow core | It also stops under the lock that the leader's loop needs. On a busy machine each stop lasts longer than asked |
+
+With the first, `status` named the trouble after 2 to 7 s, and dropped it within 2 s of its end. At the default election timeout of 30 ms, a busy machine alone causes elections.
+To tell the two apart, a reading took 700 ms and the timeout was 200 ms. The term then never changed in five episodes, beside schedules, pins, reservations and dry runs.
+
+With the second, at about a seventh of full speed, this is [that trace](overload.md) at 256 ToRs. Each is one run of 5 s at a load of 135, with an election timeout of 400 ms. None had an election; at 30 ms, three of five had.
+
+| Needs offered a second | 18,000 | 35,000 | 70,000 | 104,000 |
+|---|---|---|---|---|
+| Useful circuits a second | 4,200 | 5,200 | 6,400 | 7,400 |
+| The same at full speed | 11,100 | 25,100 | | 34,100 |
+| Lasting pairs served | 100% | 100% | 98% | 96% |
+| Statuses that said `overloaded` | 0 of 5 | 0 of 5 | 4 of 5 | 5 of 5 |
+
+At 35,000 a turn of the planner took 9 ms, but only a quarter of the turns left rows waiting, so the count never reached a second.
+
+## Other checks
+
+| Question | Runs | Result |
+|---|---|---|
+| Bug 408: is a low packet budget kept? | Its first case: 32 outside ToRs at the least budget that `cluster init` takes, 3,049, over TCP with an MTU of 1,500 | By the kernel, over 10 s: collector 2,765 a second, leader 1,836, switch 1,755. No trouble in `status` |
+| Bug 633: does `pairs.csv` add up after a host dies? | 88 random rehearsals with up to four faults and a drain | Each column equals the summary's, to the byte |
+| Do circuits stop moving under steady overload? | 126 rehearsals, on simplex, duplex, cabled and one-command equipment | None moved in the fifth second |
+| Is a pause exact while a stage gathers a burst? | 20 pauses, 5 pins and 5 drains at 256 ToRs, on real processes | No stage came after `done` |
