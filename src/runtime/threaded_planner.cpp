@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "runtime/planner_news.h"
+#include "runtime/system/huge_pages.h"
 #include "runtime/system/linger.h"
 #include "runtime/system/process.h"
 
@@ -26,6 +27,8 @@ constexpr std::size_t kMostNews = 1 << 16;
 constexpr std::size_t kMostStagesAhead = 8;
 // After a stage, the thread keeps its core for about two batches.
 constexpr Duration kLinger = 1ms;
+// About what a planner's tables take. It reads them at random, so huge pages save a tenth of its time.
+constexpr std::size_t kBytesATor = 3072;
 // Building the next planner would get in the way of the one that has just started.
 constexpr Duration kNextBuiltAfter = 200ms;
 
@@ -210,7 +213,9 @@ class PlannerThread {
     std::unique_lock lock(mutex_);
     changed_.wait_for(lock, after, [&] { return started_or_stopping(); });
     if (stopping_) return {};
+    const bool has_time = started_at_ == kNever;
     lock.unlock();
+    if (has_time) prepare_huge_pages(kBytesATor * fabric.tors);
     PreparedPlanner prepared = prepare_planner(fabric);
     PlannerNews news;
     news.make_room(2 * fabric.tors);
