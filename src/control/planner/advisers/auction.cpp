@@ -98,6 +98,12 @@ HELIO_INNER_LOOP void Auction::serve_next(Effort& effort) {
     board_.ports().prefetch(sender(later->pair.src));
     board_.ports().prefetch(receiver(later->pair.dst));
     if (later->worth >= queue.peek(0)->worth / 2) board_.row(later->pair.src).prefetch();
+    if (is_guess(later->worth)) {
+      board_.draft().prefetch(later->pair.src);
+      board_.draft().prefetch_receiver(later->pair.dst);
+      ledger_.prefetch_places(later->pair.src);
+      ledger_.prefetch_lists(queue.peek(kNeedsAhead / 2)->pair.src);
+    }
   }
   const Need need = queue.pop();
   ++effort.work;
@@ -193,6 +199,13 @@ bool Auction::frees_wanted_port(CrossConnect circuit) const {
 }
 
 void Auction::serve_guesses(TorId src, Effort& effort) {
+  if (const auto next = guessing_.ids() | std::views::reverse; next.size() >= 2) {
+    ledger_.prefetch_places(next[1]);
+    ledger_.prefetch_lists(next[0]);
+    board_.row(next[0]).prefetch();
+    board_.ports().prefetch(sender(next[0]));
+  }
+  for (const Waiter waiter : ledger_.waiters(sender(src))) board_.ports().prefetch(receiver(waiter.peer));
   for (const Waiter waiter : ledger_.waiters(sender(src))) {
     ++effort.work;
     const Need need{{src, waiter.peer}, waiter.worth};

@@ -169,12 +169,12 @@ inline void Ledger::book(TorId src) {
 HELIO_INNER_LOOP void Ledger::book(Effort& effort) {
   constexpr std::size_t kAhead = 3;
   for (; !round_.empty() && !effort.spent(); round_.pop_back()) {
-    if (round_.size() > 2 * kAhead) prefetch_line(accounts_[round_[round_.size() - 1 - (2 * kAhead)]]);
+    if (round_.size() > 2 * kAhead) prefetch_places(round_[round_.size() - 1 - (2 * kAhead)]);
     if (round_.size() > kAhead) {
       const TorId later = round_[round_.size() - 1 - kAhead];
       board_.row(later).prefetch();
       board_.ports().prefetch(sender(later));
-      prefetch(std::span(accounts_[later]));
+      prefetch_lists(later);
       board_.draft().prefetch(later);
       returns_.prefetch(later);
       hold_down_.prefetch(later);

@@ -52,6 +52,15 @@ class Ledger {
   // When the pair last came to want more circuits.
   [[nodiscard]] Time since(TorPair pair) const;
   [[nodiscard]] std::span<const Waiter> waiters(Side side) const { return waiters_[side]; }
+  // Start to load where a sender's accounts and waiters are, and a little later the lists themselves.
+  void prefetch_places(TorId src) const {
+    prefetch_line(accounts_[src]);
+    prefetch_line(waiters_[sender(src)]);
+  }
+  void prefetch_lists(TorId src) const {
+    prefetch(std::span(accounts_[src]));
+    prefetch(waiters(sender(src)));
+  }
 
   // Circuits over the threshold that pairs have come to want and did not find lit, since the last call.
   std::int64_t take_new_needs() { return std::exchange(new_needs_, 0); }
