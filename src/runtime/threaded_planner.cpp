@@ -27,7 +27,7 @@ constexpr std::size_t kMostNews = 1 << 16;
 constexpr std::size_t kMostStagesAhead = 8;
 // After a stage, the thread keeps its core for about two batches.
 constexpr Duration kLinger = 1ms;
-// About what a planner's tables take. It reads them at random, so huge pages save a tenth of its time.
+// About what a planner's tables take. It reads them at random, so huge pages save 5 to 15% of its time.
 constexpr std::size_t kBytesATor = 3072;
 // Building the next planner would get in the way of the one that has just started.
 constexpr Duration kNextBuiltAfter = 200ms;
