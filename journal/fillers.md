@@ -15,7 +15,26 @@ A filler is an idle circuit that was lit on purpose, at the lowest price. Nothin
 | **And wherever a dark time's traffic would overfill those paths** | A fabric without rotors has its mesh with its first circuits. The price is 2.2 moves a need for two seconds after a start at full load |
 | **But not where guesses will take the ports** | See [bug 561](bugs/561-fillers-kept-notices-from-being-lit-ahead.md) |
 
-Not tried: keeping fillers for as long as no heavy pair has been seen. That should give those four traces the first row's figures, and cost hot spots only their first commit.
+## Resting on fillers
+
+The aim for those four traces was 80, 95, 95 and 95% with default settings. So [a patch](paths/resting-fillers.patch) lights every free port until a new need comes, and again once none has for a second.
+The needs that follow sweep those fillers like any idle circuit, so hot spots pay only at their start. At 512 ToRs, by the fast engine:
+
+| | As it is | Resting | Always lit |
+|---|---|---|---|
+| Dropped at the aim, %: `uniform`, `fanin`, `fanout` | 0.32, 1.1, 0.40 | 0, 0, 0 | |
+| `alltoall`, at 93% of the rotors' load | 0.32 | 0.012 | |
+| p99 of 1 s of `drift`, ms | 11.24 | 11.74 | 12.89 |
+| Of 3 s | 11.24 | 11.55 | |
+| Moves a need within 1 s of it | 1.06 | 1.05 | 1.83 |
+| In 3 s, with the circuits lit before the trace | 1.02 | 1.28 | |
+
+It meets three of the four aims, and I did not take it. It passes both limits that it had to keep, 0.3 ms and 1.2 moves a need. Worse, a new cluster with no traffic lights every port at once.
+An operator's first pin or schedule then meets a full wiring, and a port that she clears is lit again. That failed 9 of the 19 operator tests, and would fail programs written for 0.6.0 alike.
+
+No cleverer rule gets round this. Those traces go from silence to full load in an instant, and a ToR with dark ports has 76% of the uplinks that it would have with 48 rotors. A buffer holds a millisecond of the difference, and `capacity` forgives 50 µs of the traffic.
+So the circuits must be lit during the silence, and a rule either leaves a silent fabric dark or meets the aim. `fill_from_percent = 0` is that choice, and is the operator's to make.
+Steering onto a receiver's idle static downlinks would by the same sum take `fanin` to 76% at most.
 
 ## Taking a circuit that relays
 

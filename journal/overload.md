@@ -27,6 +27,24 @@ At 70,000, the heaviest quarter of the rates have 40% of their bytes on circuits
 **The aim is missed.** With more ToRs in place of more pairs a ToR, the peak is 38,800 at 44,000 offered, and twice that gives 25,700, or 66%. With more pairs it is 55%. Before, it was 51% of a peak of 14,500.
 By arithmetic, a quarter of the time then goes on storing rows, most of which are replaced before their turn. The leader's table could hold those back. And a sender whose turn comes only every 20 ms shows mostly pairs that are about to end.
 
+## A second attempt
+
+Each alone unless it says so, on a new draw of the trace, in thousands of useful circuits a second. None reaches the aim, and each that was run near the peak lowered it, so none was kept.
+
+| | 53 offered | 104 offered |
+|---|---|---|
+| As it is | 42.0 | 20.3 |
+| Three quarters of the rows are taken newest first | | 22.0 |
+| Half of the senders go first, by turns of eight flight times; a third | | 23.8; 22.8 |
+| Plans of half a dark time; of an eighth | | 14.3; 22.5 |
+| The front gets a third; a twelfth | | 21.0; 17.0 |
+| Rows get a quarter; three quarters | | 24.8; 16.4 |
+| The advisers give way for eight times as long | | 20.3 |
+| Plans of an eighth, and a quarter for rows | 39.9 | 25.8 |
+| The same, and half of the senders first | 30.3 | 28.1 |
+
+The last row keeps 93% of its own figure at 53, but only by giving up a quarter of the peak. What bounds them all is that a row does not say how old a pair is, so a late review cannot tell which pairs are about to end.
+
 ## Choices inside it
 
 - **The caller says how long a plan took.** The time between calls would need no new input, but it includes waits for the log, and smaller plans would only make those worse.

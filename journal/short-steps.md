@@ -27,7 +27,24 @@ The link model changed between the first two rows of halving and the others.
 The worst outcome is a mixture: one pair that holds shuts out all that would be followed. In halving a pair's pauses differ, and the one that came back soonest took itself for a pattern. Hence the last two rows.
 The last also took halving in groups of 8, at 12 links, from +0.7 to 0.0. It is a trade: the random mixes drop 0.04 points more.
 
-## What is left
+## Steps of unequal length
 
 Where each step is half as long as the last, the shortest still hold ports that the longer could use. Four such cases of 30 drop 1.7 to 6 points more than under 0.3.0, and two of those were better before this change.
 No other case drops half a point more, where 11 did.
+
+In one ToR's circuits, each long step began with 31 ms in which a short step's partner still held the ports. That is the length of `stage_deadline_ms`, which was my first guess, and a coincidence.
+On its way down and up, halving meets a partner twice in quick succession, with bursts of one length. The meter took that for a pattern, and believed it for three times the one pause that it had seen.
+
+Drops in percent, at 128 ToRs and 24 links a pair, by the longest step and the number of levels:
+
+| | 80 ms, 6 | 40 ms, 5 | 60 ms, 4 |
+|---|---|---|---|
+| `greedy` | 17.9 | 30.5 | 17.4 |
+| Before | 16.1 | 25.9 | 12.7 |
+| No stage deadline | 16.1 | 25.9 | 12.7 |
+| No wait for a move to repay itself | 16.0 | 25.7 | |
+| No wait before a pair that mostly pauses is evicted | 16.1 | 25.9 | |
+| No learning | 16.1 | 25.0 | 12.5 |
+| **Until a pattern has foretold a return, it ends when one is a quarter late** | 12.3 | 20.2 | 10.3 |
+
+The mean drops of 239 random mixes moved by 0.002 points, and no mix by more than 0.73.

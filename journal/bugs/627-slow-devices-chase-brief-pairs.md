@@ -1,6 +1,6 @@
-# 627. The planner chases pairs that are ten times briefer than a move
+# 627. The planner chased pairs that were ten times briefer than a move
 
-**Open.** It wastes moves, and drops nothing.
+It wasted moves, and dropped nothing.
 
 **Found by** a model that tested equipment.
 
@@ -18,4 +18,7 @@
 I took the last, and then took it out. The first needs to end are always the brief ones, so every fabric began by believing that all are. A need of `drift` then cost 14% more instructions.
 The second left `adaptive` behind `greedy` on 14 of 110 mixes, against 10. A fix has to count a need as lasting when it has lasted, and not when it ends.
 
-**Test.** `test_slow_switches_soon_stop_moving_for_brief_pairs` is expected to fail.
+**Fix.** Beside the averages, the planner counts the needs that began in the last two flight times, and how many of them were over within a quarter of one. Any that has not ended counts as lasting,
+so the share errs low, and a start does not mislead it. It is used once it passes a half. Circuits lit from the fourth second went from 2,860 to 586, and from the fifth from 1,964 to 226. I did not trace the rest.
+
+**Test.** `test_slow_switches_soon_stop_moving_for_brief_pairs`.

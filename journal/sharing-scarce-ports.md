@@ -1,0 +1,67 @@
+# Which pairs get the ports when there are too few
+
+## The problem
+
+`drift` and `training` carried 128% of what 48 rotors do, against aims of 131 and 136. Duplex `drift` had 116 for 120, and slow devices 85 for 100. The planner made direct traffic as large as it could, and the figure that counts is drops.
+
+## Where the bytes were dropped
+
+My first guess was at the fullest ToRs. One duplex receiver had 2,000 Gb/s without a circuit, while its ports carried its lighter way out. But moving ports to the fullest sides gained next to nothing.
+`pairs.csv` showed why. A hundred pairs had 70% of the drops, and none of them queued. A pair's traffic takes one route from each static uplink, and those routes meet. So what one pair has left over overflows long before the same amount from several.
+
+Drops in thousandths of a percent, where `capacity` allows 10. They are from the fast engine at 512 ToRs, on one seed. Halving them is worth about three points of load.
+
+| | `drift` at 2.42 | `training` with notices at 2.3 | Duplex `drift` at 2.2 |
+|---|---|---|---|
+| Before | 19.9 | 34.9 | 23.9 |
+| Not kept: swaps that relieve the fullest side | 19.2 | | 23.1 |
+| A. A phase's first rows wait before they evict its other guesses | | 29.4 | |
+| A and B. Of like gains, the pair that lacks most goes first | 16.5 | 27.8 | 21.3 |
+| The same, for guesses too | | 13.6 | |
+
+Each of these is added to the last row alone:
+
+| | `drift` | `training` | Duplex `drift` |
+|---|---|---|---|
+| Shifts cost 50% of a circuit, not 20; 8% | 8.6; 24.7 | 16.7; 13.2 | 29.1 |
+| Shifts cost more for a pair that lacks circuits | 16.0 | 14.3 | |
+| No repacking; no swaps of such pairs at the front | 18.2; 16.3 | | |
+| No trades of one circuit for two | 8.3 | | |
+| No pair goes dark but for one that lacks more. Not kept: the p99 of `squeeze` at 1.4 went from 45 ms to 273 | 8.5 | | 15.1 |
+| **C. That rule, only for a pair that lacks a whole link, and until demand is steady** | 11.4 | 12.4 | 17.9 |
+| D. Pairs of an overfull side hand circuits to those that lack more | 16.1 | 10.8 | |
+| **C and D, as they are now** | 7.4 | 12.6 | 13.1 |
+| Not kept: guesses shift each other for nothing, in ten times the steps. The planner has no such time at 4,096 ToRs | | 9.0 | |
+
+B replaced a sort of each sender's needs, which shared a sender's ports but not a receiver's. On 211 random mixes, all four together lowered mean drops by 0.01 points: most of those drop far more than any sharing can save. Single mixes moved by up to 2 points either way.
+
+## What they do not help
+
+- **`squeeze`** drops in the one dark time after a fifth of its pairs move. Its worst ToRs then have 1,400 Gb/s of new pairs, and nearly all of their circuits 12 ms later. Without relays it drops twice as much.
+- **Duplex `training`** went from 232 to 103 at a load of 2.02. A ring sends as much as it receives, so a ToR has 800 Gb/s of circuits each way, and the worst have 700 to 900 of their 2,150 on them. Fillers beside guesses gave 106.
+
+## Devices that take one command at a time
+
+All drops of two-way `drift` came in the first 140 ms. The first stage held a sixth of the circuits, and the rest, 0.5 ms behind it, waited out that whole command. Drops at a load of 1.85, where 48 rotors have 10.6:
+
+| | |
+|---|---|
+| Before; with every port lit beforehand | 200; 198 |
+| Every stage waits 1.5 ms; 4 ms | 6.8; 31.5 |
+| **A stage stays open until no need has come for 0.5 ms, and for an eighth of a move at most** | 12.6 |
+| The same with 1 ms | 29.0 |
+
+A fixed wait would suit only one size of fabric. What is left falls between 50 ms, when the background begins, and 65, when the slowest device has finished its first command, so it turns on fractions of a millisecond.
+
+`training` gains nothing. Its phases last 60 to 120 ms and a move up to 130, so circuits help only once the phases have been learned. At the rotors' load, 99% of its drops are in the first 1.2 s.
+
+## Small cabled cases
+
+The aim is 97% of the exact optimum, found by trying every wiring. Each figure is the sum of 24 cases of 8 ToRs and 2 spines, which are those of the test.
+
+| | Two stages | Duplex | Spread | Duplex |
+|---|---|---|---|---|
+| Shifts, trades and repacking | 96.8 | 94.3 | 96.3 | 95.8 |
+| **And under steady demand, a pair evicts what it must, and the freed ports are offered round** | 97.5 | 97.0 | 99.9 | 99.6 |
+
+Two stages gain less, probably because a freed fibre is offered only to pairs at the evicted circuit's ends.
