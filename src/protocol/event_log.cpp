@@ -17,6 +17,8 @@ constexpr Duration kReaderGoneAfter = 10s;
 
 std::size_t weight(const Event& event) {
   const auto weigh = [](const auto& any) -> std::size_t {
+    if constexpr (requires { any.unneeded; })
+      return 1 + ((any.stage.changes.size() + any.unneeded.size()) / 10);
     if constexpr (requires { any.stage; }) return 1 + (any.stage.changes.size() / 10);
     return 1;
   };

@@ -49,6 +49,7 @@ struct StageCommitted {
   Duration sync{};
   std::vector<ReportHeard> reports;
   std::vector<std::uint32_t> guesses;  // From a leader: which of the changes are for traffic yet to come.
+  std::vector<Circuit> unneeded;       // Likewise, those that meet no reported need, such as fillers.
 };
 // From a demand-aware switch: its own part of a stage.
 struct StageApplied {

@@ -41,19 +41,24 @@ def test_partial_reports_build_circuits_for_traffic_that_has_gone(shown):
 
 
 @pytest.mark.parametrize("seed", [1, 4, 5])
-@pytest.mark.parametrize("setting", ["data_plane.relay_over_circuits = false", "planner.fill_from_percent = 85"])
+@pytest.mark.parametrize("setting", ["data_plane.relay_over_circuits = false", "planner.fill_from_percent = 0"])
 def test_no_need_is_served_from_a_stale_report(shown, heliostat, tmp_path, seed, setting):
-    """Without fillers, every circuit is lit for some need."""
+    """Bug 612. Fillers often join a pair that once had a need."""
     (tmp_path / "f.toml").write_text(setting + "\n" + (shown / "lossy.toml").read_text())
     done = heliostat("rehearse", "--trace", shown / "crowded.csv", "--tors", 64, "--fabric", "f.toml", "--seed", seed,
                      "--out", "r", "--json")
     assert json.loads(done.stdout)["score"]["circuits_stale"] == 0
 
 
-@pytest.mark.xfail(reason="bug 612: a filler can count as stale", strict=True, raises=AssertionError)
 def test_by_default_no_circuit_counts_as_stale(shown):
     _, cured = summaries(shown / "losses")
     assert cured["score"]["circuits_stale"] == 0
+
+
+def test_the_circuits_file_alone_cannot_tell_stale_circuits_from_fillers(shown, heliostat):
+    trusting = shown / "losses" / "1"
+    done = heliostat("score", shown / "crowded.csv", trusting / "circuits.csv", "--fabric", trusting / "settings.toml")
+    assert json.loads(done.stdout)["circuits_stale"] is None
 
 
 def test_staging_drops_at_most_a_tenth_of_what_moving_all_at_once_does(shown):

@@ -88,8 +88,14 @@ TEST_F(ScorerTest, ACircuitInVainIsStaleIfItsPairHasNotBeenDueOneForATenthOfASec
   light(299, 400, 2, 0, 1);
   light(300, 400, 2, 2, 3);
   light(300, 400, 2, 4, 5);
-  const Json measures = scored().measures;
-  EXPECT_EQ(measures["circuits_in_vain"], 2);
+  add({.up_us = 300'000,
+       .down_us = 400'000,
+       .spine = SpineId(3),
+       .src = TorId(2),
+       .dst = TorId(3),
+       .unneeded = true});
+  const Json measures = scored({.knows_unneeded = true}).measures;
+  EXPECT_EQ(measures["circuits_in_vain"], 3);
   EXPECT_EQ(measures["circuits_stale"], 1);
 }
 

@@ -315,6 +315,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
       if (proposed_here) {
         times_.committed(event);
         event.guesses = demand_.count_lit(event.stage);
+        if (leader_) event.unneeded = leader_->rollout.take_unneeded(event.planned_at);
       }
       history_.add(event.proposed_at + to_date, event.stage);
       events_.add(std::move(event));

@@ -219,7 +219,9 @@ class Board {
     if (ports_.peer(port.side, port.spine) == kNoTor && ports_.own_cost(port.side, port.spine) == kFreed)
       ports_.set(port.side, port.spine, kNoTor, kEmpty);
   }
-  void flush(Time now, SpineSet spines, Stage& stage) { draft_.flush(now, spines, ports_, stage.changes); }
+  void flush(Time now, SpineSet spines, Plan& plan) {
+    draft_.flush(now, spines, ports_, plan.stage.changes, plan.unneeded);
+  }
 
  private:
   struct Sender {

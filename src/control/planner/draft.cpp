@@ -32,7 +32,7 @@ std::vector<CrossConnect> Draft::going() const {
 }
 
 HELIO_INNER_LOOP void Draft::flush(Time now, SpineSet spines, const PortTable& ports,
-                                   std::vector<Change>& changes) {
+                                   std::vector<Change>& changes, std::vector<Circuit>& unneeded) {
   const auto load = [&](TorId src) {
     prefetch(src, 0);
     prefetch(src, static_cast<Spine>(spines_ - 1));
@@ -54,8 +54,11 @@ HELIO_INNER_LOOP void Draft::flush(Time now, SpineSet spines, const PortTable& p
       }
       staged = {dst, now};
     });
-    const SpineSet for_traffic =
-        changed & ~ports.own_cheaper_than(sender(src), kLeastTraffic) & ~ports.empty(sender(src));
+    const SpineSet made = changed & ~ports.empty(sender(src));
+    const SpineSet for_traffic = made & ~ports.own_cheaper_than(sender(src), kLeastTraffic);
+    for_each_spine(made & ports.own_cheaper_than(sender(src), kFullLink / 2), [&](Spine spine) {
+      unneeded.push_back({id_of(spine), src, ports.peer(sender(src), spine)});
+    });
     awaited_ += count(for_traffic) - count(state.awaited & changed);
     state = {state.drafted & ~changed, state.confirmed & ~changed, (state.awaited & ~changed) | for_traffic};
   });

@@ -38,7 +38,9 @@ class Draft {
   // Returns whether the circuit had been staged, and was not known to be lit.
   bool confirm(CrossConnect circuit);
   // Fills `changes` with those that bring these spines up to the draft: by spine, and disconnects first.
-  void flush(Time now, SpineSet spines, const PortTable& ports, std::vector<Change>& changes);
+  // Adds the circuits among them that would carry under half a link to `unneeded`.
+  void flush(Time now, SpineSet spines, const PortTable& ports, std::vector<Change>& changes,
+             std::vector<Circuit>& unneeded);
 
   // The lit circuits that the next flush would remove. May name one twice.
   [[nodiscard]] std::vector<CrossConnect> going() const;

@@ -137,7 +137,7 @@ class StagedPlanner final : public Planner {
   void follow(Time now, std::span<const Change> changes) override {
     board_.flush(now, board_.all_spines(), unreturned_);
     for (const CrossConnect& circuit : cross_connects(changes)) board_.connect(circuit);
-    Stage committed;
+    Plan committed;
     board_.flush(now, board_.all_spines(), committed);
     items_ += std::ssize(changes);
   }
@@ -156,7 +156,8 @@ class StagedPlanner final : public Planner {
     restart_.advance(effort);
     const bool ordered = effort.urgent;
     effort.limit += effort.allowed / 2;
-    Plan plan{.stage = std::exchange(unreturned_, {}), .began = now};
+    Plan plan = std::exchange(unreturned_, {});
+    plan.began = now;
     if (plans) {
       plan.stage.blackout = strategy_->draft(effort);
       board_.clear_overfull_bundles(effort);
@@ -168,7 +169,7 @@ class StagedPlanner final : public Planner {
         fabric_.planner.by_whole_spines() ? whole_spines_.due(effort) : spines_due(effort, ordered);
     // An operator's change may be what has freed the port.
     if (spines != 0 && targets_.left() == 0) board_.take_back_from_guesses(effort);
-    if (spines != 0) board_.flush(now, spines, plan.stage);
+    if (spines != 0) board_.flush(now, spines, plan);
     targets_.flushed(spines);
     list_held(effort);
     plan.stage.blackout =
@@ -302,7 +303,7 @@ class StagedPlanner final : public Planner {
   WholeSpines whole_spines_;
   Pace pace_{fabric_};
   std::int64_t last_work_ = 0;
-  Stage unreturned_;        // What was drafted when follow() was called.
+  Plan unreturned_;         // What was drafted when follow() was called.
   std::int64_t items_ = 0;  // Of input since the last plan.
   bool paused_ = false;
   bool earlier_moves_ = false;

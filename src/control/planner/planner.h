@@ -38,6 +38,8 @@ struct Plan {
   Time next = kNever;       // When to plan again even if nothing is heard.
   bool overloaded = false;  // Rows or needs were left for lack of time.
   bool more_ready = false;  // The next call will return a stage that has been planned already.
+  // The stage's circuits that no pair's reported traffic needs: fillers, guesses and those of light pairs.
+  std::vector<Circuit> unneeded;
 };
 
 // A guess that a pair will soon need so many circuits in all. It stands until the next one for the pair.

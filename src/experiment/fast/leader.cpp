@@ -285,6 +285,7 @@ void Leader::apply(Time now, Proposal proposal) {
     event.sync = costs_.disk_sync;
     event.reports = std::move(proposal.reports);
     event.guesses = demand_.count_lit(event.stage);
+    event.unneeded = rollout_.take_unneeded(event.planned_at);
   }
   events_.emplace_back(std::move(event));
 }

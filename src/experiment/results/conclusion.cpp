@@ -224,8 +224,9 @@ Result<Json> write_results(const Experiment& experiment, Observations& observed,
   JobLog jobs(experiment.trace);
   const ByteAudit audit = observed.accounts.audit(ending.gone, ending.feeders);
   std::future scoring = std::async(threads > 1 ? std::launch::async : std::launch::deferred, [&] {
-    return observed.circuits.commit_and_score(experiment.fabric, experiment.trace,
-                                              {.threads = threads, .skew = ending.clock_error});
+    return observed.circuits.commit_and_score(
+        experiment.fabric, experiment.trace,
+        {.threads = threads, .skew = ending.clock_error, .knows_unneeded = !experiment.schedule});
   });
   const Json flows = HELIO_TRY(observed.flows.commit(experiment.trace, jobs, experiment.pairs.get()));
   Json pairs;

@@ -252,6 +252,7 @@ Time Rollout::plan(Time now) {
     next = plan.next;
     behind_ = next <= now;
     more_ready_ = plan.more_ready;
+    if (!plan.unneeded.empty()) unneeded_[plan.began] = std::move(plan.unneeded);
     if (!plan.stage.changes.empty())
       being_planned_ = {.planned_at = plan.began,
                         .stage = in_recorded_order(site_.fabric, std::move(plan.stage))};
@@ -292,6 +293,13 @@ Time Rollout::plan(Time now) {
     propose(TargetReachedEntry{});
   }
   return next;
+}
+
+// Stages commit in order, so those that were planned before this one never will.
+std::vector<Circuit> Rollout::take_unneeded(Time planned_at) {
+  unneeded_.erase(unneeded_.begin(), unneeded_.lower_bound(planned_at));
+  auto listed = unneeded_.extract(planned_at);
+  return listed ? std::move(listed.mapped()) : std::vector<Circuit>();
 }
 
 // The planner counts waiting pins too, which are no part of the target. It must have nothing else left: the

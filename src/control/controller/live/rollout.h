@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "control/controller/live/demand_table.h"
@@ -29,6 +30,8 @@ class Rollout {
   void drop_misfits(Time now, Outbox& out);
   // Call right after the state has applied an entry of this term.
   void committed(Time now, const Entry& entry);
+  // Plan::unneeded, once, for a stage that has committed.
+  std::vector<Circuit> take_unneeded(Time planned_at);
   Time advance(Time now);
   // Starts no step until the state has left this revision. So none follows the entry that replaces its
   // schedule into the log.
@@ -89,7 +92,8 @@ class Rollout {
   Fabric planned_with_;  // Changes only while there is no planner.
   std::unique_ptr<Planner> planner_;
   bool following_ = false;  // A staged schedule sets the wiring, and the planner only serves drains and pins.
-  std::optional<StageEntry> being_planned_;  // In virtual time, until its cost has passed.
+  std::optional<StageEntry> being_planned_;        // In virtual time, until its cost has passed.
+  std::map<Time, std::vector<Circuit>> unneeded_;  // By when their stages were planned.
   bool behind_ = false;  // The last plan left work in hand, so the next does not wait for a batch.
   bool more_ready_ = false;
   bool knows_switches_ = false;  // The planner does.

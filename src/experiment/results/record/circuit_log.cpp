@@ -2,18 +2,22 @@
 
 #include <fmt/compile.h>
 
-#include <boost/unordered/unordered_flat_set.hpp>
-
 namespace heliostat {
 namespace {
 
 constexpr std::size_t kRowsPerSortedRun = 1 << 15;  // Few, as a live runner polls nobody while it sorts them.
+constexpr std::int64_t kLongestWaitForStageUs = 1'000'000;
 
 }  // namespace
 
 CircuitLog::CircuitLog(const std::filesystem::path& path, const Layout& layout, const IdleCuts& cuts)
     : cuts_(cuts), hosts_(layout.hosts), file_(path), rows_(kRowsPerSortedRun) {
   file_.write(kCircuitsHeader);
+}
+
+void CircuitLog::add(const StageCommitted& stage) {
+  newest_stage_ = std::max(newest_stage_, stage.epoch);
+  for (const Circuit& circuit : stage.unneeded) unneeded_.emplace(stage.epoch, port_of(circuit));
 }
 
 void CircuitLog::up(HostId host, const CircuitUp& event) {
@@ -96,6 +100,7 @@ Result<Score> CircuitLog::commit_and_score(const Fabric& fabric, const Trace& tr
       file_.write({line.data(), end});
     }
   };
+  sort_rows(Distribution::kInfinite);
   Score scored = HELIO_TRY(score(fabric, trace, rows_, options, write));
   HELIO_TRY(file_.commit());
   return scored;
@@ -108,7 +113,17 @@ void CircuitLog::add_row(Time origin, const CircuitUp& event, Time down_at) {
   const auto trace_us = [&](Time at) { return whole_us(cuts_.traced(at - origin)); };
   CircuitRow row{trace_us(event.at), trace_us(down_at), spine, src, dst, event.epoch};
   if (event.needed_at != kNever) row.needed_us = trace_us(event.needed_at);
-  file_.fail_if(rows_.add(row));
+  unsorted_.push_back(row);
+  sort_rows(row.down_us - kLongestWaitForStageUs);
+}
+
+void CircuitLog::sort_rows(std::int64_t give_up_before_us) {
+  for (; !unsorted_.empty(); unsorted_.pop_front()) {
+    CircuitRow& row = unsorted_.front();
+    if (row.epoch > newest_stage_ && row.down_us >= give_up_before_us) return;
+    row.unneeded = unneeded_.erase({row.epoch, {row.spine, row.src}}) > 0;
+    file_.fail_if(rows_.add(row));
+  }
 }
 
 }  // namespace heliostat

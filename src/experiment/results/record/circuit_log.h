@@ -1,6 +1,8 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
+#include <deque>
 #include <span>
 
 #include "experiment/results/idle_cuts.h"
@@ -19,6 +21,8 @@ class CircuitLog {
   // Rows count from here. Until it is set, and before it, circuits that end are passed over.
   void set_origin(HostId host, Time trace_start) { hosts_[host].origin = trace_start; }
 
+  // From the leader that proposed it, before or after its circuits' own events.
+  void add(const StageCommitted& stage);
   void up(HostId host, const CircuitUp& event);
   void down(HostId host, const CircuitDown& event);
   // Takes on those of the circuits now lit whose events were never seen.
@@ -47,10 +51,15 @@ class CircuitLog {
   static Port port_of(const Circuit& circuit) { return {circuit.spine, circuit.src}; }
   void note_early(Time origin, CircuitUp event);
   void add_row(Time origin, const CircuitUp& event, Time down_at);
+  // Passes on the rows whose stages are known, or that ended before `give_up_before_us`.
+  void sort_rows(std::int64_t give_up_before_us);
 
   const IdleCuts& cuts_;
   IdVector<HostId, Host> hosts_;
   std::optional<std::vector<CircuitUp>> early_{std::in_place};  // In order on each port. Until inherited().
+  boost::unordered_flat_set<std::pair<Epoch, Port>> unneeded_;
+  Epoch newest_stage_;
+  std::deque<CircuitRow> unsorted_;
   ResultFile file_;
   CircuitSorter rows_;
 };

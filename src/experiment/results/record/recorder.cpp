@@ -209,6 +209,7 @@ void Recorder::take_stages(Time now, NodeId node, const Arrival& arrival, Record
     if (is_replica) observed_.stages.clocks().note_replica(ahead, leads);
     const Overloaded take_event{[&](StageCommitted& committed) {
                                   if (leads) observed_.steps.add(committed);
+                                  if (leads || !committed.unneeded.empty()) observed_.circuits.add(committed);
                                   if (leads || !committed.guesses.empty()) observed_.guessed.add(committed);
                                   observed_.stages.add(now, ahead, std::move(committed));
                                 },

@@ -21,6 +21,7 @@ struct CircuitRow {
   TorId dst;
   Epoch epoch;
   std::int64_t needed_us = kUnknown;  // When the ToR saw the need. Not in circuits.csv.
+  bool unneeded = false;              // The leader knew that it met no need. Not there either.
 
   friend auto operator<=>(const CircuitRow&, const CircuitRow&) = default;
 };

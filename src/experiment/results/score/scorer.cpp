@@ -21,6 +21,7 @@ class Scorer {
       : shards_(Layout::for_one_machine(fabric.tors)),
         threads_(std::min(options.threads, shards_.hosts + kWholeBatchJobs), 0ns),
         dark_us_(whole_us(fabric.demand_aware.shortest_dark())),
+        may_hide_fillers_(!options.knows_unneeded && fabric.relays_over_circuits()),
         see_(see),
         ports_(fabric, options.skew),
         tally_(fabric.tors, trace.length()) {
@@ -122,7 +123,13 @@ class Scorer {
             {"circuits", tally_.circuits},
             // The trace does not say when a flow with no duration uses a circuit.
             {"circuits_in_vain", tally_.flows > 0 ? Json() : Json(tally_.circuits_in_vain)},
-            {"circuits_stale", tally_.flows > 0 ? Json() : Json(tally_.circuits_stale)}};
+            {"circuits_stale", stale_circuits()}};
+  }
+
+  // From the outside, a filler that happens to join a pair which once had a need looks like a stale circuit.
+  [[nodiscard]] Json stale_circuits() const {
+    const bool in_doubt = tally_.flows > 0 || (may_hide_fillers_ && tally_.circuits_stale > 0);
+    return in_doubt ? Json() : Json(tally_.circuits_stale);
   }
 
   [[nodiscard]] Json charts() const {
@@ -137,6 +144,7 @@ class Scorer {
   Layout shards_;
   ThreadPool threads_;
   std::int64_t dark_us_;
+  bool may_hide_fillers_;
   const SeeRows& see_;
   PortCheck ports_;
   std::vector<Sweep> sweeps_;

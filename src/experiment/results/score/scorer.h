@@ -24,6 +24,7 @@ struct ScoreOptions {
   // Pairs that touch a ToR from `excluded_first` to `excluded_last` are left out.
   TorId excluded_first{1};
   TorId excluded_last{0};
+  bool knows_unneeded = false;  // The rows say which circuits are.
 };
 
 struct SlowNeed {

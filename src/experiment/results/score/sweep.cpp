@@ -34,13 +34,13 @@ void Sweep::add(std::span<const CircuitRow> rows) {
     ++timeline.lit;
     tally_.circuits += row.up_us >= 0 ? 1 : 0;
     timeline.last_needed_us = row.needed_us;
-    endings_.push(
-        {.at = key_of(row.down_us),
-         .amount = timeline.carried_each,
-         .pair = pair,
-         .is_circuit = true,
-         .is_inherited = row.up_us < 0,
-         .was_stale = timeline.due(link_) == 0 && was_due_[index_of(pair)] && !lately_due(pair, row.up_us)});
+    endings_.push({.at = key_of(row.down_us),
+                   .amount = timeline.carried_each,
+                   .pair = pair,
+                   .is_circuit = true,
+                   .is_inherited = row.up_us < 0,
+                   .was_stale = !row.unneeded && timeline.due(link_) == 0 && was_due_[index_of(pair)] &&
+                                !lately_due(pair, row.up_us)});
   }
 }
 
