@@ -85,7 +85,7 @@ def test_the_engines_relay_as_much_of_a_flapping_overload(heliostat, rehearse):
                             for run in (full, fast))
         assert by_full > 0.03
         gaps.append(abs(by_fast - by_full))
-    assert sum(gaps) / len(gaps) <= 0.008
+    assert sum(gaps) / len(gaps) <= 0.008 and max(gaps) <= 0.012
 
 
 def test_the_engines_agree_on_the_usual_outcome_of_flapping_traffic(heliostat, rehearse, tmp_path):
