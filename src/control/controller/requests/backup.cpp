@@ -9,11 +9,8 @@ namespace {
 
 // 0.5.0 forgot all but its newest ids. A log that had the backup's requests has since numbered every other
 // one that it remembers. A log that was only sent some of them again has too few numbers for that.
-bool has_forgotten_the_rest(const Backup& later, const Backup& earlier) {
+bool has_forgotten_the_rest(const Backup& later, const Backup& earlier, std::size_t shared) {
   if (earlier.origin || later.find_request(earlier.requests.back().id) == nullptr) return false;
-  const std::size_t shared = std::ranges::count_if(earlier.requests, [&](const RememberedRequest& request) {
-    return later.find_request(request.id) != nullptr;
-  });
   const std::size_t others = later.requests.size() + later.older_requests.size() - shared;
   return earlier.history.back().number + others <= later.history.back().number;
 }
@@ -67,15 +64,16 @@ Backup back_up(const CommittedState& state, const BackupOrigin& origin) {
 bool follows(const Backup& later, const Backup& earlier) {
   if (earlier.requests.empty()) return true;
   // Clients may repeat some of them in a log that never had the rest.
-  const bool remembered = std::ranges::all_of(earlier.requests, [&](const RememberedRequest& request) {
+  const std::size_t shared = std::ranges::count_if(earlier.requests, [&](const RememberedRequest& request) {
     return later.find_request(request.id) != nullptr;
   });
-  if (earlier.history.empty()) return remembered;  // The log of 0.4.0 had none.
+  if (earlier.history.empty()) return shared == earlier.requests.size();  // The log of 0.4.0 had none.
   const StoredRequest& last = earlier.history.back();
   if (later.lists(last)) return true;
   // A full history drops its oldest records, and has no room for those of a restore.
   if (later.history.size() < RequestHistory::kMostRecords) return false;
-  return remembered || has_forgotten_the_rest(later, earlier) || has_outgrown(later, earlier);
+  return shared == earlier.requests.size() || has_forgotten_the_rest(later, earlier, shared) ||
+         has_outgrown(later, earlier);
 }
 
 bool has_lost_steps(const Backup& later, const Backup& earlier) {

@@ -112,12 +112,10 @@ bool Executor::is_forced(const HeldChange& held) const {
   // A job that has been granted its circuits must get them all, so other traffic holds none of them up for
   // long.
   if (state_.reservations().holder_of({spine, src, dst}) != nullptr) return true;
-  const auto is_among = [](const std::vector<Circuit>& pins, const Circuit& circuit) {
-    return std::ranges::count(pins, circuit) > 0;
-  };
   if (!state_.is_pinned({spine, src, dst})) return forced_.schedule;
-  return is_among(forced_.pins, {spine, src, dst}) ||
-         (state_.fabric().demand_aware.duplex && is_among(forced_.pins, {spine, dst, src}));
+  return std::ranges::count(forced_.pins, Circuit{spine, src, dst}) > 0 ||
+         (state_.fabric().demand_aware.duplex &&
+          std::ranges::count(forced_.pins, Circuit{spine, dst, src}) > 0);
 }
 
 // Only what is blocked is forced, so a request that can go through without loss still does.

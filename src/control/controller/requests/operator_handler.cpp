@@ -124,9 +124,10 @@ std::optional<OperatorReply> OperatorHandler::progress(Time now, OpenRequest& op
   if (open.phase == Phase::kConfirming) {
     if (asks_for<ShowSituation>(open.request) && !rollout_.await_exact_rates(now)) return std::nullopt;
     if (open.counting && !count_paths(now)) return std::nullopt;
-    const auto passed = pass_fence(now, open, state_.remembers(open.request.id));
+    const bool repeat = state_.remembers(open.request.id);
+    const auto passed = confirm_leader(now, raft_, switches_, quorum_, open, repeat);
     if (!passed) return std::nullopt;
-    if (!*passed) return passed->error();
+    if (!*passed) return fenced_reply(passed->error(), repeat);
     open.counting = false;
     if (auto reply = begin(now, open, out); reply || open.counting) return reply;
     open.phase = Phase::kCommitting;
@@ -155,15 +156,11 @@ std::optional<OperatorReply> OperatorHandler::await_reservation(Time now, OpenRe
                                  : reservations_.outcome(now, open.request, open.awaited.cursor);
 }
 
-std::optional<std::expected<void, OperatorReply>> OperatorHandler::pass_fence(Time now, OpenRequest& open,
-                                                                              bool repeat) {
-  const std::optional<Result<>> confirmed = confirm_leader(now, raft_, switches_, quorum_, open, repeat);
-  if (!confirmed) return std::nullopt;
-  if (*confirmed) return std::expected<void, OperatorReply>();
-  return std::unexpected(OperatorReply{.outcome = repeat ? Outcome::kUnknown : Outcome::kRefused,
-                                       .text = confirmed->error().message,
-                                       .fenced = true,
-                                       .log_in_doubt = quorum_.outranked_by() != Token()});
+OperatorReply OperatorHandler::fenced_reply(const Error& why, bool repeat) const {
+  return {.outcome = repeat ? Outcome::kUnknown : Outcome::kRefused,
+          .text = why.message,
+          .fenced = true,
+          .log_in_doubt = quorum_.outranked_by() != Token()};
 }
 
 // A part has no effect by itself, so it waits for nobody's confirmation. Its refusal does: a later leader may
@@ -172,14 +169,14 @@ std::optional<OperatorReply> OperatorHandler::log_part(Time now, OpenRequest& op
                                                        const SchedulePart& part) {
   if (in_flight(open)) return std::nullopt;
   const std::uint64_t held = state_.steps_held(part.of);
-  if (state_.find_request(part.of) != nullptr) return OperatorReply{.steps_held = kMaxScheduleChanges};
+  if (state_.remembers(part.of)) return OperatorReply{.steps_held = kMaxScheduleChanges};
   if (open.phase == Phase::kCommitting || held != part.steps_ahead || part.schedule.steps.empty())
     return OperatorReply{.steps_held = held};
   const auto refuse = [&](const Rejection& error) -> std::optional<OperatorReply> {
     open.refusal = error;
-    const auto passed = pass_fence(now, open, false);
+    const auto passed = confirm_leader(now, raft_, switches_, quorum_, open, false);
     if (!passed) return std::nullopt;
-    return *passed ? refusal_for(error) : passed->error();
+    return *passed ? refusal_for(error) : fenced_reply(passed->error(), false);
   };
   if (open.refusal) return refuse(Rejection(*open.refusal));
   if (held == 0 && !state_.facts().partial.steps.empty() && now < part_logged_at_ + kPartsAbandonedAfter)

@@ -34,8 +34,6 @@ class OperatorHandler {
   std::optional<OperatorReply> progress(Time now, OpenRequest& open, Outbox& out);
   std::optional<OperatorReply> log_part(Time now, OpenRequest& open, const SchedulePart& part);
   std::optional<OperatorReply> await_reservation(Time now, OpenRequest& open) const;
-  // Nothing until this leader has been confirmed, or a reply that says why it may not serve.
-  std::optional<std::expected<void, OperatorReply>> pass_fence(Time now, OpenRequest& open, bool repeat);
   std::optional<OperatorReply> begin(Time now, OpenRequest& open, Outbox& out);
   // Returns whether the count is whole.
   bool count_paths(Time now);
@@ -45,7 +43,7 @@ class OperatorHandler {
   Checked<> submit(Time now, OpenRequest& open, Checked<Entry> checked);
   Checked<Entry> checked_entry(Time now, OpenRequest& open);
   [[nodiscard]] std::optional<OperatorReply> answer_if_read(Time now, const OperatorRequest& request) const;
-
+  [[nodiscard]] OperatorReply fenced_reply(const Error& why, bool repeat) const;
   [[nodiscard]] WiringView wiring_view() const;
 
   const Site& site_;

@@ -44,8 +44,7 @@ Checked<> check_change(const CommittedState& state, const Wiring& pinned, const 
 }
 
 // Unpinning a circuit that is not pinned is a harmless repeat, unless one of its ports stays pinned.
-Checked<> check_unpins(const CommittedState& state, const SetPins& request) {
-  const Wiring staying = wiring_of(state, pins_after(state.facts().pins, {.unpin = request.unpin}));
+Checked<> check_unpins(const CommittedState& state, const Wiring& staying, const SetPins& request) {
   for (const Circuit& named : request.unpin) {
     if (!state.steers(named.spine)) continue;
     const std::optional<Circuit> pin = in_way_of(staying, {named.spine, named.src, named.dst});
@@ -96,8 +95,8 @@ Checked<> check_pins(const CommittedState& state, const SetPins& request) {
         Reason::kScheduleRunning,
         bad_input("a schedule is running, and could displace the pin; wait for it, or apply an empty one"));
   }
-  HELIO_TRY(check_unpins(state, request));
   Wiring pinned = wiring_of(state, pins_after(state.facts().pins, {.unpin = request.unpin}));
+  HELIO_TRY(check_unpins(state, pinned, request));
   for (const auto& [spine, src, dst] : state.reservations().wiring().circuits())
     pinned.apply({spine, src, dst});
   Wiring asked(state.fabric());

@@ -13,15 +13,6 @@
 namespace heliostat {
 namespace {
 
-Result<> check_fit(const FabricShape& saved, const FabricShape& ours) {
-  if (saved.tors <= ours.tors && saved.first_spine == ours.first_spine && saved.spines == ours.spines)
-    return {};
-  return bad_input(
-      "the backup is for {} ToRs and {} demand-aware spines from number {}, but the fabric has {} and {} "
-      "from number {}",
-      saved.tors, saved.spines, saved.first_spine, ours.tors, ours.spines, ours.first_spine);
-}
-
 bool same_wiring(const Backup& one, const Backup& other, const Fabric& fabric) {
   return schedule_for(one.ports, fabric).steps.front().stage.changes ==
          schedule_for(other.ports, fabric).steps.front().stage.changes;
@@ -130,15 +121,13 @@ Result<SavedOrders> merged_orders(const Site& site, PathCounts& counts, const Co
                          : " and the cluster's own",
                      pairs);
   }
-  if (const Result<> fits = check_hosts_fit_growths(site, facts, orders.drains); !fits)
-    return bad_input("the backup's drains do not fit a growth: {}", fits.error().message);
   const auto added = std::ranges::find_if(orders.drains.parts, [&](const Drain& part) {
     return !facts.drains.has(part) && takes_paths(site.fabric, part);
   });
-  if (added == orders.drains.parts.end()) return orders;
-  if (const Result<> fits = check_growths_allow(site, counts, facts, orders.drains, *added); !fits) {
-    return bad_input("the backup's drains do not fit a growth: {}", fits.error().message);
-  }
+  Result<> fits = check_hosts_fit_growths(site, facts, orders.drains);
+  if (fits && added != orders.drains.parts.end())
+    fits = check_growths_allow(site, counts, facts, orders.drains, *added);
+  if (!fits) return bad_input("the backup's drains do not fit a growth: {}", fits.error().message);
   return orders;
 }
 
@@ -231,7 +220,7 @@ Result<RestorePlan> plan_restore(const Site& site, PathCounts& counts, const Com
                                  const BackupOrigin& here, Time now, RequestId id, const Restore& request) {
   const Backup backup = HELIO_TRY(decode_backup(request.backup));
   const Backup present = back_up(state, here);
-  HELIO_TRY(check_fit(backup.shape, present.shape));
+  HELIO_TRY(check_shape("backup", backup.shape, present.shape));
   // The log has had all of it, and may have changed it since. That goes for a clone's log too.
   const bool earlier = !backup.requests.empty() && follows(present, backup);
   const bool foreign = request.other_cluster || (backup.origin && backup.origin->cluster != here.cluster);

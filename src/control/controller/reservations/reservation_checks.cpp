@@ -13,7 +13,7 @@ Placement::Link link_of(const Fabric& fabric, TorId src, TorId dst) {
   return fabric.demand_aware.duplex && dst < src ? std::pair(dst, src) : std::pair(src, dst);
 }
 
-Links links_of(const Fabric& fabric, std::span<const Circuit> circuits) {
+Links links_of(const Fabric& fabric, const auto& circuits) {
   Links links;
   for (const auto& [spine, src, dst] : circuits) {
     if (link_of(fabric, src, dst).first == src) links.emplace_back(src, dst);
@@ -199,14 +199,9 @@ Checked<ReservationBook> moved_off(const LeaderView& view, const DrainSet& drain
   std::optional<Placement> placement;
   for (const Reservation& each : view.state.reservations().standing()) {
     Relocation move;
-    Links links;
-    for (const Circuit& circuit : each.circuits) {
-      if (link_of(view.site.fabric, circuit.src, circuit.dst).first != circuit.src ||
-          !is_drained(each, circuit))
-        continue;
-      move.from.insert(circuit);
-      links.emplace_back(circuit.src, circuit.dst);
-    }
+    std::ranges::copy_if(each.circuits, std::inserter(move.from, move.from.end()),
+                         std::bind_front(is_drained, std::cref(each)));
+    const Links links = links_of(view.site.fabric, move.from);
     if (links.empty()) continue;
     if (!placement) {
       std::vector<Circuit> all = view.state.reservations().wiring().circuits();

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "base/overloaded.h"
-
 namespace heliostat {
 namespace {
 
@@ -61,7 +59,7 @@ Result<> CommittedState::take(Token term, const StageEntry& entry) {
 }
 
 Result<> CommittedState::take(Token term, const AdmitEntry& entry) {
-  HELIO_TRY(check_shape(entry.shape));
+  HELIO_TRY(check_shape("log", entry.shape, facts_.shape));
   HELIO_TRY(check_spine(entry.spine));
   facts_.tors_admitted = entry.shape.tors;
   next_epoch(term);
@@ -75,27 +73,23 @@ Result<> CommittedState::take(Token term, const AdmitEntry& entry) {
 
 Result<> CommittedState::take(Token /*term*/, const SettingEntry& entry) {
   remember(entry.request);
-  if (const auto* pins = std::get_if<SetPins>(&entry.change)) {
-    std::vector<Change> ports;
-    for (const Circuit& pin : pins->pin) {
-      HELIO_TRY(check_spine(pin.spine));
-      ports.push_back({pin.spine, pin.src, pin.dst});
-      // In earlier formats, every pin and drain drops the parts.
-      if (!entry.checked_at || partial_ports_.displaces(pin)) drop_partial();
-    }
-    if (entry.checked_at && !ports.empty())
-      await_holding({entry.request, UnheldRequest::Kind::kPins, std::move(ports)});
+  if (const auto* pause = std::get_if<SetPaused>(&entry.change)) {
+    facts_.paused = pause->paused;
+    if (entry.checked_at && pause->paused) await_holding({entry.request, UnheldRequest::Kind::kPause});
+    return {};
   }
-  std::visit(Overloaded{[&](const SetPins& change) {
-                          facts_.pins = pins_after(facts_.pins, change);
-                          renew_locked();
-                        },
-                        [&](const SetPaused& change) {
-                          facts_.paused = change.paused;
-                          if (entry.checked_at && change.paused)
-                            await_holding({entry.request, UnheldRequest::Kind::kPause});
-                        }},
-             entry.change);
+  const auto& pins = std::get<SetPins>(entry.change);
+  std::vector<Change> ports;
+  for (const Circuit& pin : pins.pin) {
+    HELIO_TRY(check_spine(pin.spine));
+    ports.push_back({pin.spine, pin.src, pin.dst});
+    // In earlier formats, every pin and drain drops the parts.
+    if (!entry.checked_at || partial_ports_.displaces(pin)) drop_partial();
+  }
+  if (entry.checked_at && !ports.empty())
+    await_holding({entry.request, UnheldRequest::Kind::kPins, std::move(ports)});
+  facts_.pins = pins_after(facts_.pins, pins);
+  renew_locked();
   return {};
 }
 
@@ -249,7 +243,7 @@ Result<> CommittedState::restore(CommittedFacts facts, std::span<const Circuit> 
                                  CommittedTail tail) {
   // A replica that was started with too many ToRs by mistake may have written it.
   if (facts.tors_admitted != 0) facts.shape.tors = facts.tors_admitted;
-  HELIO_TRY(check_shape(facts.shape));
+  HELIO_TRY(check_shape("log", facts.shape, facts_.shape));
   if (facts.shape.tors != fabric_.tors) facts.tors_admitted = facts.shape.tors;
   if (facts.spines.size() != facts.shape.spines) return failed("the stored state does not cover every spine");
   fabric_ = HELIO_TRY(with_settings(file_, facts.settings));
@@ -305,15 +299,14 @@ bool CommittedState::contains(EpochStamp stamp) const {
   return after == facts_.term_starts.begin() || std::prev(after)->term == stamp.term;
 }
 
-Result<> CommittedState::check_shape(const FabricShape& stored) const {
-  const FabricShape& ours = facts_.shape;
+Result<> check_shape(std::string_view what, const FabricShape& stored, const FabricShape& ours) {
   // A fabric may grow: the ToRs that it had keep their numbers.
   if (stored.tors <= ours.tors && stored.first_spine == ours.first_spine && stored.spines == ours.spines)
     return {};
   return bad_input(
-      "the log is for {} ToRs and {} demand-aware spines from number {}, but the fabric has {} and {} from "
+      "the {} is for {} ToRs and {} demand-aware spines from number {}, but the fabric has {} and {} from "
       "number {}",
-      stored.tors, stored.spines, stored.first_spine, ours.tors, ours.spines, ours.first_spine);
+      what, stored.tors, stored.spines, stored.first_spine, ours.tors, ours.spines, ours.first_spine);
 }
 
 Result<> CommittedState::check_growth() const {

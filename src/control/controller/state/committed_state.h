@@ -206,7 +206,6 @@ class CommittedState {
   void close(RequestId id, RequestEnd end);
   void remember(RequestId id, RequestEnd end = RequestEnd::kDone);
   Result<> restore_tail(CommittedTail tail);
-  [[nodiscard]] Result<> check_shape(const FabricShape& stored) const;
   [[nodiscard]] Result<> check_spine(SpineId id) const;
 
   const Fabric& file_;
@@ -228,6 +227,8 @@ class CommittedState {
   std::pair<RequestId, RequestId> moves_noted_;
   std::vector<StepList> to_free_;  // A part with each entry.
 };
+
+Result<> check_shape(std::string_view what, const FabricShape& stored, const FabricShape& ours);
 
 // What an operator is told while the controller is halted for `reason`.
 std::string halt_refusal(const std::string& reason);
