@@ -206,11 +206,31 @@ void Shortfall::carry(SpineKind kind) {
   work_ += std::ssize(overflows_) + (3 * tors);
 }
 
+// Every pair then has the same number of slots, or one more. That bounds the load on a receiver's relays.
+void Shortfall::keep_crowded(std::vector<Carried>& carried, Rate spread_to_each) const {
+  const auto tors = static_cast<std::int64_t>(fabric_.tors);
+  const std::int64_t slots = paths_.turns() * static_cast<std::int64_t>(fabric_.rotors.spines);
+  const std::int64_t usual = slots / (tors - 1);
+  const std::int64_t with_more = (slots % (tors - 1)) + 1;
+  ByTor received(fabric_.tors);
+  ByTor heaviest(fabric_.tors);
+  for (const auto& [src, dst, rate] : carried) {
+    received[dst] += rate;
+    heaviest[dst] = std::max(heaviest[dst], rate);
+  }
+  const Rate room = paths_.rotor_link() * usual / paths_.turns() - spread_to_each / tors;
+  std::erase_if(carried, [&](const Carried& pair) {
+    const Rate all = received[pair.dst];
+    return (all * usual + std::min(all, heaviest[pair.dst] * with_more)) / slots < room;
+  });
+}
+
 // A sender fills its slots evenly, whatever room each relay has onward. In a large fabric that evens out.
 Shortfall::ByTor Shortfall::lost_at_relays(std::vector<Carried>& carried, Rate spread_to_each) {
   constexpr std::size_t kMostTorsFollowed = 256;
   ByTor lost(fabric_.tors);
   if (fabric_.tors > kMostTorsFollowed) return lost;
+  if (paths_.rotors_join_all() && paths_.all_tors_alike()) keep_crowded(carried, spread_to_each);
   work_ += std::ssize(carried) * std::ssize(lost);
   std::ranges::sort(carried, {}, &Carried::dst);
   ByTor onward(fabric_.tors);

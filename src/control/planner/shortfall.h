@@ -70,6 +70,7 @@ class Shortfall {
   void carry(SpineKind kind);
   [[nodiscard]] Rate room_at(SpineKind kind, TorId tor) const;
   [[nodiscard]] Rate most_of(SpineKind kind, const Overflow& overflow);
+  void keep_crowded(std::vector<Carried>& carried, Rate spread_to_each) const;
   // Both are by receiver.
   [[nodiscard]] ByTor lost_at_relays(std::vector<Carried>& carried, Rate spread_to_each);
   [[nodiscard]] ByTor lost_on_static_links(std::vector<Carried> carried, Rate spread);
