@@ -97,7 +97,7 @@ On an overloaded exchange among 19 of 24 ToRs (`bench/search/search.py --first 5
 | No second solution for full queues where the first already shows a need. The extra work had stretched solutions to 19 ms, across changes of partner | 31.1% |
 | A relay's transit may take static spines. The solvers had put it there, and the result was then thrown away | 30.0% |
 
-The rest is probably the same staleness: five solutions for one leave stretches of 10 ms.
+The rest had two causes, [730](bugs/730-relays-pushed-out-more-than-they-carried.md) and [731](bugs/731-stretches-averaged-across-a-change.md).
 
 ## More room for a full source
 
@@ -110,6 +110,8 @@ A hot ToR's spread traffic has the first claim on its rotors, so it never lacked
 | The same, and a first hop with rotors. Not kept | 0.077 | 0.014 | 0.030 |
 | Both, and far ends lend 6% of their static uplinks. Not kept | 0.032 | 0.010 | 0.047 |
 | **The first, and far ends lend static uplinks until transit has half of them** | 0.043 | 0.010 | 0.030 |
+
+Listing more of a relay's circuits where each has little room did not help: `uniform` at 2.5 dropped 0.18% for 0.14%.
 
 ## What limits the hot spots
 

@@ -105,3 +105,34 @@ On seed 1115, queueing then decides for a candidate that drops nothing in the mo
 
 Playing 100 million packets for each candidate took over a minute on one core, for a trace of 0.1 s. That is now the limit for all candidates together.
 [Relays](../relays-over-circuits.md#the-two-engines) have made the split between paths agree less often: on 17 of 100 fresh seeds, against 40 for 0.6.0.
+
+## Fifth design: the same rules for relays
+
+Both engines' rates were listed for each pair and millisecond, with the link model's own answer beside the final count. I had expected the model to lend too little, as it offers half of a ToR's spare rotors in each of three rounds.
+Six rounds, or four fifths, changed nothing. Most faults were in the packet engine, which did not keep to the order of paths in the manual.
+
+These are the 130 seeds from 2000. The gap is the sum of all paths' and drops' differences, in percent of the bytes, averaged by square roots. Each row includes those above it.
+
+| Change | Agree | In delivered bytes, drops and completion | Gap |
+|---|---|---|---|
+| None, on the first 100 seeds | 15 | 70 | |
+| Packets: one that took a first hop takes a last one too. Before, two packets took one hop each, and both counted as relayed. A meter of a receiver's downlinks says when they are full. Model: a receiver that lags no longer recounts first hops as rotor bytes. Both: [730](730-relays-pushed-out-more-than-they-carried.md) | 32 | 92 | 6.7 |
+| Model: flows that fill a receiver's rotors go on to its static downlinks | 34 | 92 | 6.1 |
+| Packets wait a slot for their circuits, not a cycle. With a small buffer they had dropped 49% beside idle uplinks, where the model dropped 26% | 36 | 100 | 5.5 |
+| Packets of flows that servers hold back fill their circuits first, and last hops no longer push a pair off its own | 38 | 102 | 4.0 |
+| Such flows keep their own slots too. The model shares a source's servers by what each flow's paths carry | 39 | 97 | 3.7 |
+
+**What failed.**
+
+- An equal share of the servers, counting circuits, left them idle where some flows had no path for theirs. Flows ended up to 32% later than packets.
+- Counting all of the static downlinks as usable made a large incast 1.3% slower than its closed form. Nine tenths does not.
+- Never recounting a held-back flow's paths took an incast's circuits from 48% to 22%. Holding back flows of 2 ms at their sources gained nothing.
+- Neither did counting circuits against a receiver's servers, or refusing first hops toward slow servers.
+
+**Result.** On 100 fresh seeds, from 3000, 30 agree, against 42 for 0.6.0. In delivered bytes, drops and completion 75 do, against 73, and the gap is 4.1 against 4.8.
+So the engines are closer than they were, and still agree less often: relayed bytes miss on 43 seeds. They are what every other path leaves, mostly 1 to 8% of all, and must be within 5% of themselves.
+The misses that were traced each had another cause, such as a flow that ends 2 ms sooner and frees its circuit.
+
+The widest gaps have small buffers and long rotor cycles. The model caps a source's rotors by its own buffer, though relayed bytes wait in other ToRs'. Completion was then off by up to 127%, and by 139% in 0.6.0.
+
+**Tests.** `OrderOfPaths.*` and `CircuitRelays.AFlowTakesWhatOthersLeaveOfItsServers`.

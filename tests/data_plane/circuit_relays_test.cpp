@@ -104,6 +104,31 @@ TEST(CircuitRelays, AddNoDropsWhereMostTorsAreOverloaded) {
   EXPECT_LT(ratio(by_packets, packet::total(test.in_packets().dropped)), 1.01);
 }
 
+TEST(OrderOfPaths, PacketsThatOverflowTheirCircuitsTakeOtherPathsBeforeASmallBufferFills) {
+  Relaying test(97, 2, 2);
+  for (int index = 0; index < 4; ++index) test.lit.push_back({index, 0, 1});
+  test.rows = {stream(0, 1, kRelayLink * 5, kRelaySpan)};
+  EXPECT_EQ(packet::total(test.in_packets().dropped), Bytes());
+}
+
+TEST(OrderOfPaths, PacketsFromSlowServersFillTheirCircuitsFirst) {
+  Relaying test(25, 2, 2);
+  test.fabric.servers = kRelayLink * 3 / 2;
+  test.lit = {{0, 0, 1}};
+  test.rows = {flow(0, 1, mib(30))};
+  EXPECT_NEAR(ratio(test.in_packets().delivered[Path::kCircuit], mib(30)), 2.0 / 3, 0.01);
+}
+
+// The circuits alone carry more than an equal share of the servers, which the other flows cannot use.
+TEST(CircuitRelays, AFlowTakesWhatOthersLeaveOfItsServers) {
+  Relaying test(25, 0, 1);
+  test.fabric.servers = kRelayLink * 19 / 4;
+  test.lit = {{0, 0, 1}, {1, 0, 1}, {2, 0, 20}, {3, 20, 1}};
+  test.rows = {flow(0, 1, kRelayLink * 3 * kRelaySpan)};
+  for (int dst = 2; dst < 8; ++dst) test.rows.push_back(flow(0, dst, kRelayLink * kRelaySpan));
+  EXPECT_LT(test.run()->finish_times().at(1), kRelaySpan * 6 / 5);
+}
+
 TEST(CircuitRelays, LastHopsAddAReceiversCircuitsToItsDownlinks) {
   for (const int tors : {25, 133}) {
     SCOPED_TRACE(tors);

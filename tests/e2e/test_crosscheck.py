@@ -162,7 +162,7 @@ def test_a_packet_must_fit_in_a_rotor_slot(heliostat, tmp_path):
     assert "a packet of 9000 bytes takes 7200 ns at 10 Gb/s, but a rotor slot is lit for only 4500 ns" in refusal
 
 
-@pytest.mark.xfail(reason="bug 116: the model gives flows their circuits before any other path", strict=True)
+@pytest.mark.xfail(reason="bug 116: the model puts more of such flows on static spines than packets do", strict=True)
 def test_flows_from_slow_servers_leave_as_much_to_circuits_in_both_engines(heliostat, tmp_path):
     (tmp_path / "f.toml").write_text("servers_gbps = 400\n")
     rehearse(heliostat, tmp_path, [flow(0, 0, dst, 1000) for dst in (1, 2, 3)], "--fabric", "f.toml")
