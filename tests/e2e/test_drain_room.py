@@ -65,6 +65,8 @@ def drain_all(heliostat, tmp_path, tors, statics, rotors, pairs, spread_gbps, po
                  id="another sender with a drained port"),
     pytest.param(24, 4, 8, [(0, dst, 60) for dst in range(1, 15)], 0, [(None, tor) for tor in range(15, 24)], 450,
                  id="a sender whose links lead to drained ToRs"),
+    pytest.param(40, 16, 32, [(src, (src + shift) % 40, 311) for src in range(40) for shift in (1, 5, 6, 10)], 0, [],
+                 150, id="many pairs' transit"),
 ])
 def test_a_drain_drops_nothing_for_good(heliostat, tmp_path, tors, statics, rotors, pairs, spread_gbps, ports, at_ms):
     late = drain_all(heliostat, tmp_path, tors, statics, rotors, pairs, spread_gbps, ports, at_ms)

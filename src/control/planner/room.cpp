@@ -10,6 +10,8 @@ constexpr std::int64_t kBufferPercent = 25;
 constexpr std::int64_t kFullPercentBesideDrainedPorts = 95;  // Of a relay's link.
 // Senders do not spray quite evenly, so a link drops a little before the estimate says that it is full.
 constexpr std::int64_t kCrowdedPercent = 85;
+// Below this, an estimate that follows only a few pairs is good enough.
+constexpr std::int64_t kAmplePercent = 75;
 constexpr std::int64_t kTimesOverInDoubt = 3;
 
 }  // namespace
@@ -179,9 +181,10 @@ bool Room::fits_relays(const Claim& claim) {
     if (!may_fill_relays(pair, {claim.victims})) return true;
     if (claim.gainer) return fits_relays_if(pair, claim, {});
     const std::int64_t full = pairs_.has_drained_rotor_ports() ? kFullPercentBesideDrainedPorts : 100;
-    return fits_relays_if(pair, claim, {full}) &&
+    const bool small = board_.fabric().tors <= RotorLoads::kTorsJudgedInFull;
+    return fits_relays_if(pair, claim, {.full_percent = full, .follows_more = small}) &&
            (paths_.statics == Rate() || !pairs_.has_few_relays() ||
-            fits_relays_if(pair, claim, {.full_percent = full, .rest_leaves = true}));
+            fits_relays_if(pair, claim, {.full_percent = full, .rest_leaves = true, .follows_more = small}));
   });
 }
 
@@ -251,6 +254,8 @@ bool Room::doubts_static_links(TorPair pair, const Case& terms) {
 }
 
 bool Room::fits_relays_if(TorPair pair, const Claim& claim, RotorLoads::Assumptions assumed) {
+  const RotorLoads::Assumptions rough{.full_percent = kAmplePercent, .rest_leaves = assumed.rest_leaves};
+  if (assumed.follows_more && !rotor_loads(pair, {claim.victims}, rough).any_overfull()) return true;
   const RotorLoads with = rotor_loads(pair, {claim.victims}, assumed);
   if (!with.any_overfull()) return true;
   if (with.overfull_for_pair() && !claim.gainer) return false;

@@ -7,6 +7,7 @@ namespace {
 
 constexpr std::size_t kMostOwnSenders = 32;
 constexpr std::size_t kMostOtherPairs = 32;
+constexpr std::size_t kMostPairsTimesTors = 65'536;
 constexpr std::int64_t kMostRotorRounds = 6;
 // For the error of the rates that ToRs report.
 constexpr std::int64_t kRateMarginPercent = 1;
@@ -50,8 +51,10 @@ void RotorLoads::choose(std::vector<StaticLoads::Offer> offers) {
   };
   const auto others =
       std::ranges::partition(offers, [&](const auto& offer) { return offer.pair.dst == pair_.dst; });
+  const std::size_t more = assumed_.follows_more ? kMostPairsTimesTors / paths_.tors() : 0;
   take_heaviest({offers.begin(), others.begin()}, kMostOwnSenders);
-  take_heaviest(others, std::min(kMostOtherPairs, kMostOtherPairs * kTorsJudgedInFull / paths_.tors()));
+  take_heaviest(others,
+                std::min(kMostOtherPairs, kMostOtherPairs * kTorsJudgedInFull / paths_.tors()) + more);
   for (const auto& [pair, rate] : followed) {
     const auto [found, is_new] = receivers_.try_emplace(pair.dst);
     Receiver& receiver = found->second;
