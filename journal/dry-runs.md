@@ -40,18 +40,31 @@ The comparison also found [550](bugs/550-force-took-a-fibre-from-its-own-schedul
 
 At 4,096 ToRs with 49,000 loaded circuits, a schedule that replaces all 65,536 was followed for only half of its changes, in 6 core-seconds on a busy machine. The budget of work was then cut by a quarter.
 The real request is as slow, and had 19,000 changes left after 7 s. Once receivers are crowded, each change needs an estimate of the relays' loads, which reads every pair: 68% of the time.
-Keeping that estimate between changes would cure both. It was not tried, since an estimate that is out of date lets a needed circuit go.
+Keeping that estimate between changes was not tried, since one that is out of date lets a needed circuit go. Two upper bounds now say yes in its place, and only above 256 ToRs.
+These are the circuits that were followed, of a schedule that moves all 65,536. Each row includes those above it, and each column gives the share of the other spines that spread traffic takes.
+
+| | Random pairs, 10% | One ring, 10% | Random pairs, 50% |
+|---|---|---|---|
+| Before | 13,600 | | |
+| `RotorBound`, with transit and spread traffic within each relay's link | All | 49,900 | 3,400 |
+| The static links' loads are kept for a report period, and each change is added whole. A relay with a spare slot may displace spread traffic | All | All | 17,000 |
+| So may every relay, as transit goes first | All | All | All |
+
+The first bound was much stricter than the estimate that it stood for: at 50%, even the drain of one spine was too long.
+Neither holds beside a drained or absent ToR, or a drained always-on port, nor the first beside a drained rotor. Such a dry run can still be too long.
 
 ## Time
 
 Processor time by `request_bench`, at 4,096 ToRs with every port loaded, on a busy machine:
 
-| | Other spines 10% full | 95% full |
-|---|---|---|
-| Drain a spine | 0.2 s | 0.7 s |
-| Move 64 circuits | 0.02 s | 0.03 s |
-| Move all 65,536, staged | 0.2 s | 0.2 s |
-| Move all 65,536 | 2.8 s, and `too_long` after 13,600 | 1.8 s, all blocked; 3.4 s if forced |
+| Spread traffic | 10% | 10%, one ring | 50% | 95% |
+|---|---|---|---|---|
+| Drain a spine | 0.14 s | 0.03 s | 0.11 s | 0.3 s |
+| Move 64 circuits | 0.03 s | 0.02 s | 0.03 s | 0.06 s |
+| Move all 65,536, staged | 0.2 s | 0.2 s | 0.2 s | 0.2 s |
+| Move all 65,536, and the same forced | 1.7, 1.7 s | 4.0, 3.4 s | 1.9, 1.9 s | 1.8, 2.2 s |
+
+Earlier runs on the same busy machine took up to twice as long, and 6.5 s for the ring. Most of what is left goes to passes over changes that wait for dark ports.
 
 The last cell was 5.8 s both ways. A pass over so many blocked changes took far longer than the fixed pause after it, so the planner did nothing else, in a real leader too.
-A pass that lets nothing go is now followed by a pause three times as long, up to 200 ms.
+A pass that lets nothing go is now followed by a pause three times as long, up to 200 ms. In `ManyBlockedChanges`, the planner is busy in 86% of its turns without that, and under a third with it.

@@ -20,6 +20,8 @@ Streams in flight at a fault have no known pair. Spreading them would name innoc
 The link model has relays' queues only as one sum. It goes to the bytes that were sent while their path was losing some, or that a receiver held back. So that part of a pair's delay is an estimate. Without faults the pairs' mean is the summary's within 1% or 0.15 µs. With a dead host it was up to 1.2 µs lower, probably as pairs that delivered nothing show no mean.
 
 Live runs have no such file: the tallies would sit on the hosts' loop, and their rows would compete with the records that the score needs.
+That was weighed again, and it is not free. By the table below they take 5 to 6% of the full engine's time, all of it in the code that a live host runs between a change of demand and its report.
+Working the file out afterwards, from the trace and circuits.csv, would cost the loop nothing, but would pass a model's drops off as measured. Rehearsing the run's `schedule.jsonl` gives just that, under its own name.
 
 ## Cost
 

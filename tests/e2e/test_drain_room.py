@@ -97,3 +97,22 @@ def test_a_drain_ends_if_the_relays_have_room(heliostat, tmp_path, tors, statics
         assert not float(row["dropped_buffer_overflow_gbps"])
         if any(float(value) for name, value in row.items() if "circuit" in name and "gbps" in name):
             raise HoldsACircuit(row)
+
+
+@pytest.mark.parametrize("action", [
+    '"drain"\nspine = 1',
+    pytest.param('"kill"\ntarget = "switch:1"',
+                 marks=pytest.mark.xfail(strict=True, raises=DropsForGood, reason="bug 771"))], ids=["drained", "dead"])
+def test_a_drain_leaves_the_relays_that_stand_in_for_a_rotor(heliostat, tmp_path, action):
+    (tmp_path / "f.toml").write_text(
+        "tors = 17\nstatic.spines = 0\nrotor.spines = 4\ndemand_aware.spines = 8\nplanner.fill_from_percent = 0\n")
+    (tmp_path / "t.csv").write_text("start_us,src,dst,bytes,duration_us\n" + "".join(
+        f"0,{src},*,{290 * 125_000 * 500},500000\n" for src in range(17)))
+    (tmp_path / "faults.toml").write_text(f"[[fault]]\nat_ms = 20\naction = {action}\n" + "".join(
+        f'[[fault]]\nat_ms = 200\naction = "drain"\nspine = {spine}\n' for spine in range(4, 12)))
+    heliostat("rehearse", "--trace", "t.csv", "--fabric", "f.toml", "--faults", "faults.toml", "--out", "r")
+    with open(tmp_path / "r" / "timeseries.csv") as file:
+        dropped = {float(row["time_ms"]): float(row["dropped_buffer_overflow_gbps"]) for row in csv.DictReader(file)}
+    assert dropped[180] == 0
+    if dropped[480] > 0:
+        raise DropsForGood(dropped[480])
