@@ -38,4 +38,4 @@ It also lists what is blocked, and forces it, which they did not. And records in
 
 ## What would be enough
 
-Only taking behaviour away. Readers of earlier formats are 521 lines, notices 858, and reservations 826. Without all three it would still be about 1,000 lines over.
+Only taking behaviour away. Readers of earlier formats are 521 lines, notices 846, and reservations 826. Without all three it would still be about 1,000 lines over.
