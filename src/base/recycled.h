@@ -9,7 +9,7 @@ namespace heliostat {
 // A base for a final class whose objects come and go by the million. A new one gets the memory of the last
 // that its thread deleted, which is still in the cache. The allocator's next block has long left it.
 template <class T>
-class Recycled {
+class Recycled {  // NOLINT(bugprone-crtp-constructor-accessibility): aggregates could not call a private one.
  public:
 #ifndef __SANITIZE_ADDRESS__
   static void* operator new(std::size_t bytes) {
