@@ -90,6 +90,9 @@ std::size_t StaticRoutes::lay_out(std::span<const TorId> tors, const Excesses& e
   }
   usable_.resize(routes_.size());
   std::ranges::transform(routes_, usable_.begin(), [](Route route) { return route.exists() ? 1.0F : 0; });
+  relays_.resize(routes_.size());
+  std::ranges::transform(routes_, relays_.begin(),
+                         [](Route route) { return static_cast<std::uint16_t>(std::max(route.relays, 0)); });
   relays_of_routed_ = routes > 0 ? static_cast<float>(hops_.size()) / routes : -1;
   for (const Link link : kept) number(link);
   return search_work_ + (4 * (routes_.size() + hops_.size()));

@@ -56,6 +56,10 @@ class StaticRoutes {
   [[nodiscard]] std::span<const float> usable(std::size_t queue) const {
     return std::span(usable_).subspan(queue * spines_, spines_);
   }
+  // For each uplink, how many its route has.
+  [[nodiscard]] std::span<const std::uint16_t> relays(std::size_t queue) const {
+    return std::span(relays_).subspan(queue * spines_, spines_);
+  }
   // Those after the uplink.
   [[nodiscard]] std::span<const Hop> hops_of(Route route) const {
     return std::span(hops_).subspan(route.place, std::max(route.relays, 0));
@@ -94,6 +98,7 @@ class StaticRoutes {
   std::vector<bool> routed_;
   std::vector<Route> routes_;
   std::vector<float> usable_;
+  std::vector<std::uint16_t> relays_;
   std::vector<Hop> hops_;
   std::vector<Route> unrouted_;  // Those of any queue of the source in hand that is not routed.
   std::vector<Link> in_fabric_;

@@ -45,7 +45,8 @@ std::size_t StaticSolver::solve(std::span<const TorId> tors, const Excesses& exc
     scale_to_fullest_link();
     relay_queues_.forget_loads();
   } else if (fill_queues(span)) {
-    send_all();
+    send_all(true);
+    tell_demands();
   }
   sum_up();
   return layout_work + work_;
@@ -56,12 +57,16 @@ bool StaticSolver::search_transit() {
   do {
     send_all();
   } while (search.improve(transit_, arriving_, errors_, kLinkTolerance * link_, work_));
+  tell_demands();
   return search.settled();
 }
 
 void StaticSolver::start_from_last_solution() {
   links_ = routes_.in_fabric().size() + 1;
   for (auto* links : {&transit_, &arriving_, &errors_, &passing_, &kept_}) links->assign(2 * links_, 0);
+  found_.clear();
+  for (const Excess& queue : routes_.queues())
+    found_.push_back({.hops = routes_.hops_of(found_.size()), .elastic = queue.demand->elastic});
   if (routes_.sources().empty()) return;
   for (std::size_t kind = 0; kind < 2; ++kind) {
     for (std::size_t link = 0; link + 1 < links_; ++link) {
@@ -97,13 +102,13 @@ void StaticSolver::sum_up() {
 
 // Elastic demands yield to streams.
 void StaticSolver::share_links(std::span<const float> waiting) {
-  const auto share = [&](float room, float wanted) {
-    return wanted <= room + (link_ * kRounding) ? 1 : room / wanted;
+  const float speed = link_;  // The loops could change a member, for all that the compiler knows.
+  const auto share = [speed](float room, float wanted) {
+    return wanted <= room + (speed * kRounding) ? 1 : room / wanted;
   };
-  for (std::size_t link = 0; link < links_; ++link) {
-    passing_[link] = share(link_, waiting[link]);
-    passing_[links_ + link] = share(std::max(link_ - waiting[link], 0.0F), waiting[links_ + link]);
-  }
+  for (std::size_t link = 0; link < links_; ++link) passing_[link] = share(speed, waiting[link]);
+  for (std::size_t link = 0; link < links_; ++link)
+    passing_[links_ + link] = share(std::max(speed - waiting[link], 0.0F), waiting[links_ + link]);
   const float all = std::max(routes_.working_links(), static_cast<float>(links_ - 1));
   for (std::size_t kind = 0; kind < 2; ++kind) {
     const std::span passing = std::span(passing_).subspan(kind * links_, links_);
@@ -133,28 +138,28 @@ void StaticSolver::fill_uplinks(std::size_t source, bool follows_routes) {
   const auto leads = [&](const Excess& queue) { return turns_of(number(queue)); };
   work_ += turns_.share(free_, queues, leads, [&](const Excess& queue, std::span<const float> rates) {
     const std::span sent = std::span(sent_).subspan((number(queue) - first) * spines_, spines_);
+    const std::span relays = routes_.relays(number(queue));
     std::int32_t hops = 0;
     for (std::size_t spine = 0; spine < sent.size(); ++spine) {
       sent[spine] += rates[spine];
-      hops += routes_.route(number(queue), spine).relays * std::int32_t{rates[spine] > 0};
+      hops += relays[spine] * std::int32_t{rates[spine] > 0};
     }
     work_ += (4 * spines_) + (follows_routes ? 2 * hops : 0);
   });
 }
 
-void StaticSolver::send_all() {
+void StaticSolver::send_all(bool queues_fill) {
   share_links(transit_);
   queues_ = routes_.queues();
-  for (const Excess& queue : queues_) queue.demand->statics = {};
   for (std::size_t index = 0; index < routes_.sources().size(); ++index) {
     const StaticRoutes::Source& source = routes_.sources()[index];
     fill_uplinks(index, true);
     for (std::size_t queue = source.first; queue < source.first + source.count; ++queue) {
       const std::span rates = std::span(sent_).subspan((queue - source.first) * spines_, spines_);
       const float all = sum_of(spines_, [&](std::size_t spine) { return rates[spine]; });
+      found_[queue].rates = {.sent = all};
       if (all == 0) continue;
-      queues_[queue].demand->statics.sent += all;
-      routes_.routed(queue) ? send_routed(queue, rates) : send_unrouted(queue, all);
+      routes_.routed(queue) ? send_routed(queue, rates, queues_fill) : send_unrouted(queue, all);
     }
     note_spare_room(source);
   }
@@ -163,18 +168,30 @@ void StaticSolver::send_all() {
 }
 
 // Routes differ in length at random, so one loop over all their hops is far quicker than one for each.
-void StaticSolver::send_routed(std::size_t queue, std::span<float> rates) {
-  PairRates& demand = *queues_[queue].demand;
-  const std::size_t kind = demand.elastic ? links_ : 0;
+void StaticSolver::send_routed(std::size_t queue, std::span<float> rates, bool queues_fill) {
+  const std::size_t kind = found_[queue].elastic ? links_ : 0;
   float lost = 0;
-  for (const auto [link, uplink] : routes_.hops_of(queue)) {
+  for (const auto [link, uplink] : found_[queue].hops) {
     const float left = rates[uplink];
     const float passing = passing_[kind + link];
-    lost += left * (1 - passing) * (1 - kept_[kind + link]);
+    const float refused = left * (1 - passing);
+    lost += queues_fill ? refused * (1 - kept_[kind + link]) : refused;
     arriving_[kind + link] += left;
     rates[uplink] = left * passing;
   }
-  demand.statics.lost += lost;
+  found_[queue].rates.lost = lost;
+}
+
+void StaticSolver::tell_demands() {
+  for (const Excess& queue : queues_) queue.demand->statics = {};
+  for (std::size_t queue = 0; queue < queues_.size(); ++queue) {
+    PairRates& demand = *queues_[queue].demand;
+    const RelayedRates& rates = found_[queue].rates;
+    demand.statics = {demand.statics.sent + rates.sent, demand.statics.lost + rates.lost,
+                      std::max(demand.statics.spare, rates.spare)};
+    demand.has_path = demand.has_path ||
+                      std::ranges::any_of(routes_.usable(queue), [](float usable) { return usable > 0; });
+  }
 }
 
 // Flows leave their turns at an uplink to other queues while a relay on its route is full.
@@ -199,8 +216,8 @@ bool StaticSolver::yield_turns() {
 
 // Each relay passes on the mean share of what it gets.
 void StaticSolver::send_unrouted(std::size_t queue, float rate) {
-  PairRates& demand = *routes_.queues()[queue].demand;
-  const float passing = mean_passing_[demand.elastic];
+  Found& found = found_[queue];
+  const float passing = mean_passing_[found.elastic];
   const float relays = routes_.mean_relays(queue);
   float through = 1;
   float factor = passing;
@@ -208,8 +225,8 @@ void StaticSolver::send_unrouted(std::size_t queue, float rate) {
     through *= whole % 2 == 1 ? factor : 1;
   through *= 1 - ((relays - std::floor(relays)) * (1 - passing));
   const float hops = relays * (1 - passing) > kRounding ? (1 - through) / (1 - passing) : relays;
-  on_each_link_[demand.elastic] += rate * hops / std::max(routes_.working_links(), 1.0F);
-  demand.statics.lost += rate * (1 - through);
+  on_each_link_[found.elastic] += rate * hops / std::max(routes_.working_links(), 1.0F);
+  found.rates.lost = rate * (1 - through);
 }
 
 bool StaticSolver::fill_queues(Duration span) {
@@ -230,13 +247,9 @@ bool StaticSolver::fill_queues(Duration span) {
 
 void StaticSolver::note_spare_room(const StaticRoutes::Source& source) {
   for (std::size_t queue = source.first; queue < source.first + source.count; ++queue) {
-    PairRates& demand = *queues_[queue].demand;
     const std::span<const float> turns = turns_of(queue);
-    const float spare =
+    found_[queue].rates.spare =
         sum_of(spines_, [&](std::size_t spine) { return free_[spine] * (turns[spine] == 1 ? 1.0F : 0); });
-    demand.has_path = demand.has_path ||
-                      std::ranges::any_of(routes_.usable(queue), [](float usable) { return usable > 0; });
-    demand.statics.spare = std::max(demand.statics.spare, spare);
   }
 }
 
@@ -295,6 +308,7 @@ bool StaticSolver::average_over_time() {
 void StaticSolver::scale_to_fullest_link() {
   std::ranges::fill(transit_, 0.0F);
   send_all();
+  tell_demands();
   const float most_transit =
       -least_of(links_, [&](std::size_t link) { return -arriving_[link] - arriving_[links_ + link]; });
   const float part = link_ / (link_ + most_transit);

@@ -33,6 +33,12 @@ class StaticSolver {
   [[nodiscard]] const IdVector<TorId, float>& queued() const { return tor_queued_; }
 
  private:
+  // What the last round of the search gave a queue. The demands lie too far apart to visit in every round.
+  struct Found {
+    std::span<const StaticRoutes::Hop> hops;
+    bool elastic = false;
+    RelayedRates rates;
+  };
   // What waits at each relay of one route, in a hop's time at these rates.
   struct Pipe {
     PairRates* demand = nullptr;
@@ -46,13 +52,15 @@ class StaticSolver {
   [[nodiscard]] std::span<const float> turns_of(std::size_t queue) const;
   // Sets `sent_` for the source's queues.
   void fill_uplinks(std::size_t source, bool follows_routes);
-  void send_all();
+  // Sets `found_`. Unless `queues_fill`, relays keep nothing of what they cannot pass on.
+  void send_all(bool queues_fill = false);
+  void tell_demands();
   // Returns whether it found rates that are steady.
   bool search_transit();
   // Returns whether any flow has.
   bool yield_turns();
   // Leaves in `rates`, which are by uplink, what gets through.
-  void send_routed(std::size_t queue, std::span<float> rates);
+  void send_routed(std::size_t queue, std::span<float> rates, bool queues_fill);
   void send_unrouted(std::size_t queue, float rate);
   // Returns whether a queue takes in what its link cannot pass on.
   bool fill_queues(Duration span);
@@ -86,6 +94,7 @@ class StaticSolver {
   std::array<float, 2> mean_passing_{};
 
   std::vector<Excess> queues_;
+  std::vector<Found> found_;        // For each of those.
   std::vector<float> turns_taken_;  // By queue, then uplink, the share. Empty while no flow has yielded.
   std::vector<float> sent_;         // By queue of one source, then uplink.
   std::vector<float> free_;
