@@ -123,7 +123,7 @@ def test_a_stream_gets_the_uplinks_that_flows_cannot_fill(rehearse, tmp_path, en
 def test_the_engines_agree_on_the_slowest_flows_of_an_overload(binary, seed):
     """Bug 582."""
     command = [sys.executable, SEARCH / "engines.py", "--binary", binary,
-               *f"--first {seed} --seeds 1 --shifts 4".split()]
+               *f"--first {seed} --seeds 1 --shifts 8".split()]
     printed = subprocess.run(command, capture_output=True, text=True).stdout
     assert "flows' p99, ms: 0 of 1 missed" in printed, printed
 
