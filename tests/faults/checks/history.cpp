@@ -128,7 +128,7 @@ void History::commit(Token term, std::string_view payload) {
 }
 
 Schedule History::whole_schedule(RequestId id, const Schedule& last_steps) const {
-  Schedule whole;
+  Schedule whole{.staged = last_steps.staged};
   if (const auto parts = parts_.find(id); parts != parts_.end()) {
     for (const Schedule& part : parts->second | std::views::values)
       std::ranges::copy(part.steps, std::back_inserter(whole.steps));
