@@ -37,3 +37,6 @@ With default periods it did not become ready on 32 machines either. On the machi
 Each move costs a handshake and new sessions, so I suspect that the moves keep the overload going. A host should move more seldom when moving has not helped. That is not built, and no test shows it.
 
 With periods five times as long and a budget of 6,000, it was ready in 2.9 s. That run found [bug 700](bugs/700-lead-passes-round-under-a-low-budget.md).
+
+**The questions for the last run.** Do these results hold for the final code? Does the layout for 1,000 become ready each time, and survive the faults with default settings? What does a real cut between the leader and the fabric cost,
+and do reports by both routes keep the leader within its budget? It takes the same 16 machines.
