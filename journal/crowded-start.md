@@ -1,7 +1,59 @@
 # A cluster that its network or processors cannot carry
 
-**The question for a machine of its own.** Does the layout for 1,000 machines become ready as processes on 32 cores, and what does each remedy gain?
+## The problem
+
+The layout for 1,000 machines, run as processes on [16 or 32](faults-between-machines.md#the-layout-for-1000-crowded), never became ready (bug 760). At rest, a host and its share of the other processes take
+about 65 ms of a core and 950 packets each second, nearly all for heartbeats of emulated links and empty reports. With less than that, queues grew until leases ran out, and then the load grew too.
+On a network limited to 100,000 packets a second, 190 hosts sent up to 970 MB a second, four times what they send at rest.
+
+`bench/crowded-start` reproduces it, with a token bucket on a loopback of its own.
+
+## What I thought, and what it was
+
+I blamed the moves between gateways. But with them damped, the network stayed full. Most of my first runs say nothing of readiness: I reused a cluster's folder without its data, so that no replica could lead.
+Reading the code and counting each kind of connection's packets gave these.
+
+| | What slowness did | Now |
+|---|---|---|
+| 1 | A host left a gateway after 250 ms of silence, at the cost of a handshake and its sessions | Each silence doubles its patience, up to 1 s, and calm halves it |
+| 2 | Every spine told every host at once of each host that came or went: 110,000 messages for one move among 865 hosts | A spine waits 0.5 ms for each host between two announcements |
+| 3 | Frames left every 9 ms, since pacing yields only to about 7, and only to queues longer than the shortest that it has seen | They wait for a whole round trip, up to 47 ms. So do reports, up to a third of `stale_after_ms` |
+| 4 | Heartbeats piled up before a gateway that had fallen behind | Half are left out while a round trip outlasts their period |
+| 5 | Hosts went round the collectors, which fell behind with 6,700 handshakes | A host that has just moved waits longer, and calls more seldom the more hosts there are |
+| 6 | Each host routed around thousands of broken links at each piece of news: a sixth of all processor time | It pauses for 50 µs for each run of broken links |
+
+None of these acts while round trips are short and nothing has lately failed. The cost is that a second silent gateway, or collector, is left later than the first.
+
+## On one machine
+
+**The question for a machine of its own.** Does the layout become ready as processes on 32 cores, and what does each remedy gain?
 The usual machine is shared with builds, and stops processes for a second at a time, which hides every other effect.
 
-**The questions for 16 machines.** On 32 cores, 570 hosts became ready and the full 865 did not. Do they on more cores, behind a real network? And do reports that go straight to the leader raise p99?
+One run each, with parts 1 to 4 and without the wait of reports.
+
+| | Before | After |
+|---|---|---|
+| 190 hosts, 100,000 packets a second | Not ready in 20 s; 14,843 moves | Ready in 4.2 s; 151 moves, and then none |
+| The same without 1; without 2 | | 4.3 s; 4.2 s |
+| Without 3; without 4 | | 6.3 s; 4.9 s, and 70% more bytes |
+| 190 hosts, 70,000 packets | | Moves stop, but not ready in 20 s |
+| 570 hosts on 32 cores | Not ready in 30 s; 1,700 MB a second | Ready in 11.9 s; 520 MB a second |
+| 865 hosts on 32 cores | Not ready in 30 s | Not ready in 45 s |
+
+No single part is needed at 190 hosts, so they overlap. I did not run each alone. Parts 5 and 6, and the wait of reports, came from the counts and the profile of the two runs that still failed, and were measured only together.
+
+## On 16 machines
+
+**The questions for 16 machines.** Do the full 865 hosts become ready on more cores, behind a real network? And do reports that go straight to the leader [raise p99](demand-as-changes.md#does-the-straight-route-stay)?
 One machine has no hop to save, and 16 are the fewest that keep replicas apart from hosts.
+
+| Default settings, 76 processes on each machine of 8 cores | Before | After |
+|---|---|---|
+| Ready | Not in 30 s | In 5.1 s |
+| Moves logged on one machine in the last 10 s | About 10,000 | 15 to 31 |
+| Its processors are busy | 93% | 69% |
+
+## Not built
+
+- **Longer periods from `cluster init`.** It cannot know how fast the machines are, and a network can slow down later.
+- **One heartbeat for a host, which its gateway copies to each spine.** That would remove most of the load at rest. But gateways would have to decode frames, and the fault simulation to model them.

@@ -57,3 +57,23 @@ With 11 hosts on real machines the leader's busiest second went from at most 18,
 A host with gateways had one thread for its agent and its emulator, since both use the gateway's one connection. A second connection would have doubled a gateway's peers, and halved the pace of each.
 So the agent's thread owns the connection and passes frames on, as it already did for demand-aware switches. Like any host, it takes a second thread only with 16 ToRs and two cores, so the layout for 1,000 machines,
 with five ToRs to a host, gains nothing.
+
+## Does the straight route stay?
+
+On [16 machines](faults-between-machines.md#against-060), p99 had looked worse than 0.6.0's, and the leader's extra packets were the suspect. So I timed one build with the route on and off, in turn, on six fresh seeds.
+Each cell has the medians of p50 / p99 in ms, and each run's p99. The worst machine lost 16 to 55% of its time.
+
+| | Straight | By collectors |
+|---|---|---|
+| `drift` | 18.4 / 33: 28, 56, 32, 32, 34, never | 21.0 / 42: 31, 75, 32, 43, 41, 74 |
+| `squeeze` | 22.6 / 50: 52, 80, 42, 51, 48, 42 | 24.0 / 51: 52, 119, 45, 50, 43, 63 |
+| `shift` | 19.9 / 42: 58, 62, 37, 32, 47, 37 | 22.8 / 56: 58, 53, 37, 41, 63, 95 |
+| The leader's packets a second on `drift` | 22,000 | 15,400 |
+
+It stays. I did not trace the run that left 3% of its needs unmet; one machine lost 54% of its time in it.
+
+The route had also cost an upgrade step, since a host behind a firewall sent its urgent reports into a dial that never ended. Now the transport says at once that there is no connection, and the report goes by the collector in the next turn.
+
+## The last two bytes
+
+Collectors sent 20.8 MB a second on `squeeze`, against a target of 20. A row's free buffer changes every time, and took up to four bytes. Hosts now round it down to 64 KiB as they pack it, if 4 MiB are free. The same six runs had 19.1.

@@ -52,3 +52,26 @@ It takes the 16 machines on which 0.6.0 was timed, since fewer would put replica
 
 Stolen time changed from run to run by more than these variants do, so only the last column is clear. The straight route was kept. Coarser frames would change what is emulated, and Reno shows nothing.
 The switches of these runs are in [paths/report-route-switches.patch](paths/report-route-switches.patch).
+
+## What makes the rehearsed tail
+
+`drift` with the fabric for many machines, which has 48 hosts. Each row changes one thing, and gives the median p50 and each p99 of four seeds, in ms.
+
+| | p50 | p99 |
+|---|---|---|
+| As it was | 22.1 | 53, 54, 54, 55 |
+| Every write is late by the mean jitter | 21.2 | 23, 24, 24, 24 |
+| That only for reports | 21.2 | 39, 43, 46, 49 |
+| All jitter belongs to the sending machine | 21.6 | 42, 46, 57, 58 |
+| Urgent reports half as often | 22.2 | 51, 54, 55, 60 |
+| A switch counts as stalled after 6 ms, not 15 | 22.2 | 47, 53, 53, 57 |
+| Not even bursts go straight to the leader | 22.2 | 48, 48, 56, 64 |
+| Every urgent report goes straight, a write in 7.5 ms | 22.8 | 40, 43, 43, 46 |
+| **That, and by the collector too** | 21.6 | 37, 40, 45, 45 |
+
+So the product's own waits give 24 ms, and the rest is the network. One write in 400 is over 10 ms late, and holds up all that follow it on its connection. Half of the slowest needs' time went on the two hops of the report.
+
+The last row was built, for clusters whose hosts may write to the leader every 4 to 8 ms. It keeps to the hosts' third of the budget. On `squeeze` and `shift` it changed nothing: 56 to 54, and 43 to 41.
+Unlike a copy between two machines, it goes around a machine, which is where real delays arise.
+
+What is left is the prepare, the command and the confirmation, each on the only connection between its two machines. With perfect reports p99 is still 44, so 30 needs the copies that real machines do not reward.

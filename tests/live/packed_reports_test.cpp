@@ -78,6 +78,29 @@ TEST_F(PackedReports, StartAfreshForACollectorThatHasRestarted) {
   report_until_heard(host, start(kCollector), 3);
 }
 
+TEST_F(PackedReports, UnderstateAFreeBufferOnlySlightly) {
+  Endpoint& collector = start(kCollector);
+  Endpoint& host = start(kHost);
+  for (const std::int64_t free : {100'000'000, 4'259'839, 12'345, 0, 99'999'999}) {
+    Reports reports{.stamp = next_reports().stamp};
+    reports.rows.add({.src = TorId(0), .free_buffer = Bytes(free)});
+    host.transport->send(kCollector, reports);
+    ASSERT_TRUE(eventually([&] { return !collector.heard.empty(); }));
+    const Bytes heard = std::get<Reports>(collector.heard.front().message).rows.views().front().free_buffer;
+    EXPECT_THAT(heard.value, testing::AllOf(testing::Le(free), testing::Ge(free - (free / 50))));
+    collector.heard.clear();
+  }
+}
+
+TEST_F(PackedReports, ForALeaderThatDoesNotAnswerAreKnownToBeLostInTheSameTurn) {
+  constexpr NodeId kSilent{Role::kController, 0};
+  start(kSilent).paused = true;
+  Endpoint& host = start(kHost);
+  host.transport->send(kSilent, next_reports());
+  host.step();
+  EXPECT_THAT(host.lost, testing::ElementsAre(kSilent));
+}
+
 TEST_F(PackedReports, OfAnotherHostsToRsAreRefused) {
   Endpoint& collector = start(kCollector);
   start(kOtherHost).transport->send(kCollector, next_reports());

@@ -1,0 +1,12 @@
+# 760. A crowded cluster never became ready
+
+**Found by** starting the layout for 1,000 machines as processes on 16 and 32.
+
+**How it showed.** With no traffic, hosts changed gateways without end, and `cluster wait` gave up.
+
+**Cause.** Nothing that is sent by the clock slowed down for a slow network, and each sign of slowness made more work.
+
+**Fix.** [crowded-start.md](../crowded-start.md) has the six parts, and their figures.
+
+**Tests.** `GatewayChoice.StopsMovingWhenEveryGatewayIsSlow` and the two after it, `HeartbeatFilter`, `QueueGauge.FramesThatCanWaitDoSoLongerOnAConnectionThatWasAlwaysSlow`,
+`SpineOfManyHosts` and `Reporter.DoesNotGoRoundCollectorsThatAreAllSlow`. `bench/crowded-start` tests the whole. It needs quiet cores, so CI does not run it.
