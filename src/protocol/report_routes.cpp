@@ -6,18 +6,6 @@ namespace heliostat {
 namespace {
 
 constexpr std::size_t kRowsPerSlice = 64;
-// A host that wrote more seldom would wait longer for its turn than the hop through a collector takes.
-constexpr Duration kLongestGap = 4ms;
-
-bool leader_has_room(const Site& site, Duration gap) {
-  // From each ToR in each period, which is twice what the heaviest generated traffic brings.
-  constexpr std::int64_t kChangeBytes = 20;
-  const std::int64_t for_writes = static_cast<std::int64_t>(site.layout.hosts) * (1s / gap);
-  const std::int64_t for_bytes = static_cast<std::int64_t>(site.fabric.tors) * kChangeBytes * Duration(1s) /
-                                 site.fabric.control.report_period / kOrdinaryPacketBytes;
-  return hosts_reach_leader(site) &&
-         (site.packet_budget == 0 || std::max(for_writes, for_bytes) <= share_of_hosts(site.packet_budget));
-}
 
 }  // namespace
 
@@ -26,10 +14,16 @@ bool hosts_reach_leader(const Site& site) {
   return site.layout.hosts <= kMostHosts;
 }
 
-bool reports_to_leader(const Site& site) { return leader_has_room(site, kLongestGap); }
-
-bool reports_both_ways(const Site& site) {
-  return !reports_to_leader(site) && leader_has_room(site, 2 * kLongestGap);
+bool reports_to_leader(const Site& site) {
+  // A host that wrote more seldom would wait longer for its turn than the hop through a collector takes.
+  constexpr Duration kLongestGap = 4ms;
+  // From each ToR in each period, which is twice what the heaviest generated traffic brings.
+  constexpr std::int64_t kChangeBytes = 20;
+  const std::int64_t for_writes = static_cast<std::int64_t>(site.layout.hosts) * (1s / kLongestGap);
+  const std::int64_t for_bytes = static_cast<std::int64_t>(site.fabric.tors) * kChangeBytes * Duration(1s) /
+                                 site.fabric.control.report_period / kOrdinaryPacketBytes;
+  return hosts_reach_leader(site) &&
+         (site.packet_budget == 0 || std::max(for_writes, for_bytes) <= share_of_hosts(site.packet_budget));
 }
 
 Duration urgent_report_gap(const Site& site) {

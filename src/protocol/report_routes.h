@@ -1,4 +1,4 @@
-// How a new need reaches the leader.
+// How a new need reaches the leader. Each report takes one route.
 #pragma once
 
 #include "protocol/node.h"
@@ -11,9 +11,6 @@ bool hosts_reach_leader(const Site& site);
 // Whether the leader has packets enough for every urgent report to go that way. Otherwise the collectors
 // gather those that are of no burst.
 bool reports_to_leader(const Site& site);
-// Whether it has half as many. Such a report then goes both ways: a collector usually brings it sooner, and
-// the host's own write, which waits longer for its turn, does when the collector is held up.
-bool reports_both_ways(const Site& site);
 // How long a collector may stay silent. It answers once a period; `stale_after` is raised for a slow network.
 inline Duration longest_silence(const ControlSettings& control) {
   return std::max(3 * control.report_period, control.stale_after / 4);

@@ -34,8 +34,7 @@ def rehearse(request, heliostat, tmp_path):
 
 @pytest.mark.parametrize("nodes, setting, at_least_ms", [
     (["collector:0"], "", 0),  # Urgent reports that go straight to the leader need not meet the stall.
-    (["collector:0"], "packet_budget = 25000\ntor_hosts = 34", 0),  # Nor those that go both ways.
-    (["collector:0"], "packet_budget = 12000\ntor_hosts = 34", 25),  # With so few packets they go only by collectors.
+    (["collector:0"], "packet_budget = 25000\ntor_hosts = 34", 25),  # From so many hosts they do.
     (["switch:48"], "", 25),
     (["collector:1", "switch:49"], "", 25),
 ])

@@ -57,16 +57,8 @@ TEST(Reporter, TellsTheLeaderOfABurstUnderAnyBudget) {
   EXPECT_TRUE(take_sent<Reports>(host.driver.out, node_of(kLeading)).at(0).urgent);
 }
 
-TEST(Reporter, TellsBothAtOnceIfItMayWriteToTheLeaderOnlySeldom) {
-  BusyHost host(1'000, 1, 2ms);
-  const Reports direct = take_sent<Reports>(host.driver.out, node_of(kLeading)).at(0);
-  const Reports gathered = take_sent<Reports>(host.driver.out, kOwnCollector).at(0);
-  EXPECT_EQ(direct.stamp.sequence, gathered.stamp.sequence);
-  EXPECT_FALSE(gathered.copied);
-}
-
 TEST(Reporter, TellsOnlyItsCollectorUnderATightPacketBudget) {
-  BusyHost host(700, 1);
+  BusyHost host(1'000, 1);
   EXPECT_THAT(take_sent<Reports>(host.driver.out, node_of(kLeading)), IsEmpty());
   EXPECT_TRUE(take_sent<Reports>(host.driver.out, kOwnCollector).at(0).urgent);
 }

@@ -26,7 +26,6 @@ Reporter::Reporter(const Site& site, HostId host, const Boot& boot, DemandMeter&
       control_(site.fabric.control),
       host_(host),
       always_to_leader_(reports_to_leader(site)),
-      both_ways_(reports_both_ways(site)),
       meter_(meter),
       queues_(queues),
       drains_(drains),
@@ -197,10 +196,10 @@ void Reporter::send(Reports reports, std::uint32_t collector, Outbox& out) {
   reports.dated = clocks_[collector].at(stamp_.sent_at);
   reports.told_others = told_others_;
   if (!reports.urgent) reports.progress = progress();
-  if (reports.copied || (reports.urgent && both_ways_ && leader_)) {
+  if (reports.copied) {
     out.send(node_of(*leader_), reports);
     told_others_ = stamp_.sequence;
-    if (reports.copied && reports.urgent && connected_) return held_.push_back(std::move(reports));
+    if (reports.urgent && connected_) return held_.push_back(std::move(reports));
   }
   send_held(out);
   out.send({Role::kCollector, collector}, std::move(reports));

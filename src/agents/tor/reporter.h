@@ -49,7 +49,6 @@ class Reporter {
   const ControlSettings& control_;
   HostId host_;
   bool always_to_leader_;  // Not only in a burst.
-  bool both_ways_;
   DemandMeter& meter_;
   const TorDriver& queues_;
   DrainGuard& drains_;

@@ -6,7 +6,6 @@
 #include "control/collector/row_change.h"
 #include "control/collector/unsent_rows.h"
 #include "control/collector/update_pace.h"
-#include "protocol/report_routes.h"
 
 namespace heliostat {
 namespace {
@@ -149,8 +148,7 @@ class Collector final : public Node {
     row.heard_at = std::max(row.heard_at, measured_at);
     ++taken_;
     // A row that the leader has had from its host is what the next change must start from.
-    const bool leader_has_it = reports.copied || (reports.urgent && both_ways_);
-    if (replicas_have_it && !leader_has_it && !is_news(now, report)) return;
+    if (replicas_have_it && !reports.copied && !is_news(now, report)) return;
     row.minor_change_at = now + kPeriodsPerMinorChange * control_.report_period;
     StampedRow& last = passed_on_[tor];
     change_.clear();
@@ -283,7 +281,6 @@ class Collector final : public Node {
   const Site& site_;
   const ControlSettings& control_;
   Duration pause_;  // Between two updates to the leader.
-  bool both_ways_ = reports_both_ways(site_);
   Incarnation boot_;
   Distance distance_{control_.quiet_after};
   IdVector<TorId, Row> rows_;
