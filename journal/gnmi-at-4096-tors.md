@@ -1,0 +1,27 @@
+# 256 gNMI devices on one machine
+
+**Problem.** `run --gnmi` on duplex switches of 576 ports had been shown only at 1,024 ToRs. At 4,096 it starts 256 device processes, beside the cluster's 79.
+
+**Method.** Two-way `drift`, 3 s, 257,000 needs, on a virtual machine of 32 cores that was shared with compilers. One run each.
+
+| Devices | Load average | Retarget p50, p99, ms | Missed share | Cores of the 16 agents | Dark-link packets |
+|---|---|---|---|---|---|
+| 10 ms | 45 to 107 | Never, never | 77% | 6.2 | 0 |
+| 40 to 65 ms, one command at a time | 107 to 148 | No score: two feeds stalled | | 4.9 | 0 |
+
+**What it costs.** The agents took 42 µs for each circuit that they lit, so the 170,000 a second that two moves a need would come to take 7 cores, before the emulated devices take theirs.
+A profile at 1,024 ToRs is flat: a quarter in the kernel, a quarter in our program, a fifth in gRPC and protobuf, and under 1% in any one function of ours. So nothing was changed.
+
+## A quarter of the devices lose power
+
+The same traffic was slowed tenfold, so that the machine could follow it. At a load of 128, 64 random devices were killed at 2 s, and started at 4 s.
+
+| | |
+|---|---|
+| Dark-link packets | 0 |
+| The last circuit through a dead device went out of use after | 40 to 161 ms |
+| Other circuits that ended within 300 ms | 20%, against 12% in an earlier 300 ms |
+| 30 devices carried traffic again, after their return, in | 0.24 to 0.93 s |
+| The other 34 | 3.1 to 3.3 s |
+
+The second group was back `timeout_ms` after the kill, which is what an agent waits when a Set was under way. The target was a second plus `timeout_ms`, or 6 s.
