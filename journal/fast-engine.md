@@ -74,7 +74,7 @@ Bursts at 4,096 ToRs took three more changes. Each column adds one to the last.
 
 The first made `shift` look right by two errors that cancelled. Logging when each row reached the planner, in both engines, found the second in minutes; comparing totals never did.
 
-Three gaps are systematic, and were not traced:
+Three gaps seemed systematic. [Bug 582](bugs/582-engines-part-on-flapping-traffic.md) has what was later found:
 
 | Case | Full | Fast | What is known |
 |---|---|---|---|
@@ -113,3 +113,39 @@ A dozen parts each keep their own state for a pair, and each misses the cache fo
 | Fetching ports and reports ahead in the leader | 7.8% of `drift`'s profile to 6.1% |
 
 Not built: splitting a trace at its idle gaps for `capacity`. Flows' times depend on what the planner did before, so `rehearse` could not have repeated its verdicts.
+
+## Speed, second attempt
+
+No missed target was reached. The manual has the final figures. The day of records was stopped at 13.8 hours, after 850 s, which makes about 25 minutes for all of it.
+Its records have up to 100 Gb/s, as a day of the hour's 200 would pass a trace's limit of 2^62 bytes.
+
+| Case | Target | Alone on the machine, before the changes below | After the first two | At the end, beside the day |
+|---|---|---|---|---|
+| `drift`, core-seconds a second | 0.6 | 2.07 | 1.80 | 1.86 |
+| `drift` on many threads, s | 100 for ten minutes | 36 for one | 30 for one | 265 for ten |
+| The hour of records, s | 60 | | | 69. The 34 above was alone, and had no `pairs.csv` |
+| Facebook's hour, core-seconds | 5 | 20.7 | 21.4 | 29.7, with a later planner and link model |
+| 100,000 flows on one thread, s | 0.37 | 2.05 | 1.43 | 1.55 |
+| `capacity` on 16 cores, s | 30 | | Stopped at 130, in its last round | 102 |
+
+Each change leaves results identical, but for the loads that `capacity` tries. On a busy machine, two runs of one binary differed by 8 to 40%. Two that share one core at the same time differ far less, which the later rows use.
+
+| Change | Gain by itself |
+|---|---|
+| Pairs' parts are packed, kept by source and summed in a table on several threads, in place of sorting rows of 112 bytes. Rows below the last cut never enter the table | `drift` 5%, flows 7% |
+| Tallies and flows' pairs reuse the memory that was freed last; tallies are fetched ahead; a receiver's pairs are in a flat map | `drift` 5%, flows 4% |
+| The static solver keeps its rounds' rates in an array, and visits the demands once | The experts' job: the solver from 41 to 19 core-seconds, and all from 81 to 52. Coflows: none |
+| `capacity`'s loads below an answer lie on fixed steps, so spare cores try them early | It can save the last round of trials. Not timed alone |
+| The leader passes over its switches while they have no news; the forecaster merges its lists and searches 16 at a time; rows are fetched ahead | At most 2% of `drift` and 4% of the records, measured together with the next row |
+| [A cache of freed blocks for each thread](paths/thread-cache.patch), for all objects | Rejected: 7% of `drift` alone, but under 2% beyond the four classes above, and it replaces `operator new`. With classes of 16 bytes it crashed, probably on blocks from `nothrow` new |
+| The data plane as one unit at `-O3` | Rejected: 1% of coflows |
+| Counting a queue's hops by subtracting its unused routes | Rejected: the branches made that function 40% slower |
+
+What bounds each now:
+
+| Case | Bound |
+|---|---|
+| `drift`'s time | The leader's thread is busy for 0.41 s a second, and each host's for 0.07. About a third of it is the planner, a fifth the forecaster and a sixth the switches. The forecaster cannot lag without changing results, since the planner needs its guesses at once |
+| `drift`'s work | The planner alone takes 0.14 core-seconds a second, the meters 0.27, the link model and its reports 0.17, and results 0.2. Those that the full engine shares already pass the target |
+| Coflows and flows | The shared senders and receivers take 44% of coflows, the link model 25%, the planner 7% and the meters 6%. No function has 4%. The target needs a coarser model of flows, which would not agree within 5% |
+| `capacity` | Sixteen trials count, and thirteen of them move circuits, at 20 core-seconds or more each. Four depend on each other |

@@ -9,10 +9,15 @@ Where the two engines' ranges did not overlap, a trace of one ToR's slices, or o
 | Seed 3542: the same | The same | 64 to 497, by the start | 550 to 558 | 173 to 448 |
 | Seed 4028: the same | At a drain or its end, a real host restates its flows to the link model, whose own picture of them has run ahead. The fast one did not | 682 | 641 | 674 |
 | Seed 4081: direct share | The leader trades an echo with every switch, each 20 ms once its own long turns make answers late. With 248 switches that is 15% of its time | 0.654 | 0.683 | 0.654 |
-| A stream of 190 Gb/s beside flows that the servers hold back, in both engines | The link model left flows' circuits out of what their servers bring, and gave them turns at the uplinks that they could not use. The sender did not pass those on to the stream | A quarter or more dropped | The same | None |
+| A stream of 190 Gb/s beside flows that the servers hold back, in both engines | The link model left flows' circuits out of what their servers bring, and gave them turns at the uplinks that they could not use. The sender did not pass those on to the stream | Half of it dropped | The same | None |
 | `flap` at 1.2, 160 ToRs: direct share | Chance. Its period is a multiple of the forecaster's, and rows come within 0.1 ms of a pass. If they straddle it, a learner trusts one guess, which keeps fillers away for two seconds | 0.757 at 2 of 24 starts, and else 0.792 to 0.799 | 0.792 to 0.800 | |
 
 The test of that last case asserted one start, and now asserts the median of five.
+
+Afterwards, 96 of 100 fresh mixes agreed from seed 5000, and 96 from seed 6000. Seeds from 4000 had given 96 just before, too, so that count cannot show the gain: the full engine agrees with itself on 95.
+Five of the eight new misses were played at eight starts, and in each the engines' ranges overlap. Seed 6043's p99 may still be 5% low in the fast engine. Seeds 5010, 5022 and 5060, off by 0.006 to 0.009 in direct share, were not examined.
+
+The first cure in the link model held each flow to an equal share of the servers, even where others could not use theirs. Flows then ended up to 30% later than in the packet engine. The unit tests passed; a search against packets found it.
 
 Wrong guesses: the wasted turns were taken for the cause of seed 3542, since they left a backlog three times as large in one engine. Curing that changed no flow's time.
 Seed 4081 was put down to the order of the leader's messages. They now leave as a real process sends them, the followers' first, which moved it by 0.001. Echoes each 60 ms, or 20 after a long turn, gave 0.663; the hurry had to last its real 500 ms.
