@@ -8,6 +8,8 @@ import sys
 from collections import Counter
 from pathlib import Path
 
+import pytest
+
 FOLDER = Path(__file__).resolve().parents[2] / "bench/search"
 sys.path.append(str(FOLDER))
 from fixed_wiring import Circuit, Matching, assign_spines  # noqa: E402
@@ -79,3 +81,11 @@ def test_the_default_policy_is_not_behind_the_policies_that_see_only_the_past(bi
 def test_greedy_finishes_when_a_pair_wants_a_second_circuit_beside_a_cheap_one_of_its_own(binary):
     done = search(binary, "--policy", "greedy", "--rivals", "greedy", "--first", 70060, "--seeds", 1)
     assert done.returncode == 0, done.stdout + done.stderr
+
+
+@pytest.mark.parametrize("relays", ["false", pytest.param("true", marks=pytest.mark.xfail(
+    reason="bug 732: streams beside flows can drop with relays on", raises=AssertionError, strict=True))])
+def test_a_background_that_fits_beside_a_collective_drops_nothing(binary, tmp_path, relays):
+    search(binary, "--first", 7058, "--seeds", 1, "--rivals", "none", "--keep", tmp_path,
+           "--set", f"data_plane.relay_over_circuits={relays}")
+    assert not any(json.loads((tmp_path / "7058/adaptive/summary.json").read_text())["bytes"]["dropped"].values())
