@@ -34,7 +34,7 @@ Checks in bold were missing, and were added.
 |---|---|---|
 | Bug 780: new settings cost a slow leader its term | `overload_keeps_leader`; 4 of 11 changes of policy in the repeat | None in the same recording |
 | Bug 783: a drain beside relays was done, and then up to 4.5% of the bytes dropped for good | 5 of 1,230 rehearsals of random steady fabrics, and one removal in 616 | 2 of 1,350 fresh ones, by 0.01% and 0.04%. The second dropped before drains counted on relays too |
-| Bug 784: a static switch's restart dropped 1 to 2 GB, as it did in 0.6.0 | 1 of 21 attempts on real processes | None of 21. Nine went ahead |
+| Bug 784: a static switch's restart dropped 1 to 2 GB, as it did in 0.6.0 | 1 of 21 attempts on real processes | None of 21. Eleven went ahead |
 | `status` is slow to name a mild overload | See below | |
 
 The other failures were the checker's or the recorder's. Bugs [677](bugs/677-checker-knew-no-cancelled-step.md) and [781](bugs/781-histories-fail-on-a-busy-machine.md) have most of them. A second model reviewed the changes, and found two of them too wide.
