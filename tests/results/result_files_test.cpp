@@ -4,6 +4,7 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <mutex>
 #include <set>
 
 #include "results/scripted_cluster.h"
@@ -30,6 +31,8 @@ std::map<fs::path, std::vector<std::set<std::string>>>& synced_states() {
 extern "C" int fsync(int fd) {
   const fs::path path = fs::read_symlink(fmt::format("/proc/self/fd/{}", fd));
   if (fs::is_directory(path)) {
+    static std::mutex mutex;  // Results are written on several threads.
+    const std::scoped_lock lock(mutex);
     std::set<std::string>& entries = durable_entries()[path] = {};
     for (const fs::path& entry : fs::directory_iterator(path)) entries.insert(entry.filename());
     synced_states()[path].push_back(entries);
