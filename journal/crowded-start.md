@@ -53,6 +53,18 @@ One machine has no hop to save, and 16 are the fewest that keep replicas apart f
 | Moves logged on one machine in the last 10 s | About 10,000 | 15 to 31 |
 | Its processors are busy | 93% | 69% |
 
+That first start flattered it. On another 16 machines, two starts were not ready in 15 s beside a machine that lost 45% of its time. With that replaced, three took 5.5 to 5.6 s. A last one, after another replacement, was not ready in 25 s.
+Under traffic these machines are still overwhelmed ([bug 761](bugs/761-an-overwhelmed-emulation.md)).
+
+`bench/crowded-start` with 57 hosts on 8 cores shows how far the remedies reach. At rest those would send 54,000 packets a second. Each cell is one run.
+
+| Packets a second | 52,000 | 45,000 | 38,000 | 31,000 | 24,000 |
+|---|---|---|---|---|---|
+| Ready before, s | 4.6 | 6.0 | 23.3 | Not in 30 | Not in 30 |
+| After | 2.3 | 3.5 | 6.1 | Not in 30 | Not in 30 |
+
+With its processes under 16 supervisors, it was not ready at 34,000 or fewer either, though moves fell from 116 to 833 a run to 22 or fewer.
+
 ## Not built
 
 - **Longer periods from `cluster init`.** It cannot know how fast the machines are, and a network can slow down later.

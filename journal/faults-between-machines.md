@@ -24,7 +24,7 @@ If 0.7.0 does lose, I would look first at the leader. It now runs at 22,000 pack
 
 ## Faults
 
-[docs/scale.md](../docs/scale.md#failures) has the figures. The faults were scheduled beforehand, and eleven machines also sent each other a datagram every 10 ms, apart from Heliostat, to show stalls that are not ours.
+The faults were scheduled beforehand, and eleven machines also sent each other a datagram every 10 ms, apart from Heliostat, to show stalls that are not ours.
 On 16 machines the lost hosts were cut off and their programs killed. On 32 they were cut off, and destroyed 4 s later, as in bug 75.
 
 - **Bug 75 did not come back.** With 86 of 865 hosts lost, the survivors' p50 stayed at 94 to 107 ms, through the timeouts and the destruction, with no election.
@@ -34,9 +34,25 @@ On 16 machines the lost hosts were cut off and their programs killed. On 32 they
 ## The layout for 1,000, crowded
 
 With default periods it did not become ready on 32 machines either. On the machine that I looked at, the tunnel's thread was 86% busy with no traffic played, and the log grew to 83,000 lines in 80 s, the last of them all moves between gateways.
-Each move costs a handshake and new sessions, so I suspect that the moves keep the overload going. A host should move more seldom when moving has not helped. That is not built, and no test shows it.
+Each move costs a handshake and new sessions, so I suspect that the moves keep the overload going. [crowded-start.md](crowded-start.md) has what came of that.
 
 With periods five times as long and a budget of 6,000, it was ready in 2.9 s. That run found [bug 700](bugs/700-lead-passes-round-under-a-low-budget.md).
 
-**The questions for the last run.** Do these results hold for the final code? Does the layout for 1,000 become ready each time, and survive the faults with default settings? What does a real cut between the leader and the fabric cost,
+## The last run
+
+**The questions for it.** Do these results hold for the final code? Does the layout for 1,000 become ready each time, and survive the faults with default settings? What does a real cut between the leader and the fabric cost,
 and do reports by both routes keep the leader within its budget? It takes the same 16 machines.
+
+The code was `302ae4f7`, and [docs/scale.md](../docs/scale.md) has its figures. Cells are as above.
+
+| | 0.6.0 | 0.7.0 | Bare loop |
+|---|---|---|---|
+| `drift` | 24.8 / 63: 65, 79, 36, 63, 50 | 22.2 / 55: 55, 45, 85, 60, 54 | 16.7 / 41: 49, 41, 38 |
+| `squeeze` | 34.6 / 99: 129, 111, 99, 61, 74 | 25.8 / 64: 79, 64, 64, 87, 53 | 19.1 / 48: 53, 48, 45 |
+| `shift` | 21.2 / 38: 33, 56, 55, 38, 37 | 20.1 / 39: 36, 58, 41, 39, 33 | 17.2 / 36: 36, 32, 44 |
+
+So the suspected loss did not show again, and both aims are still missed.
+
+- On the default fabric there was one more election, 0.3 s after the replica that had lost power came back. I did not trace it.
+- 16,384 ToRs did much worse than in the earlier run, which left 3.5% of `drift` unmet and gave `shift` 46 / 92. Traffic reached the hosts over a second late. I did not run the older code on these machines, so a loss is not ruled out.
+- The first two runs of that size, and the layout for 1,000 under all of `drift`, were stopped before their recorder had written anything. In that last one, hosts were still changing gateways 20 s after the trace had ended.

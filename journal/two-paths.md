@@ -67,11 +67,20 @@ The switches of these runs are in [paths/report-route-switches.patch](paths/repo
 | A switch counts as stalled after 6 ms, not 15 | 22.2 | 47, 53, 53, 57 |
 | Not even bursts go straight to the leader | 22.2 | 48, 48, 56, 64 |
 | Every urgent report goes straight, a write in 7.5 ms | 22.8 | 40, 43, 43, 46 |
-| **That, and by the collector too** | 21.6 | 37, 40, 45, 45 |
+| That, and by the collector too | 21.6 | 37, 40, 45, 45 |
 
 So the product's own waits give 24 ms, and the rest is the network. One write in 400 is over 10 ms late, and holds up all that follow it on its connection. Half of the slowest needs' time went on the two hops of the report.
 
-The last row was built, for clusters whose hosts may write to the leader every 4 to 8 ms. It keeps to the hosts' third of the budget. On `squeeze` and `shift` it changed nothing: 56 to 54, and 43 to 41.
-Unlike a copy between two machines, it goes around a machine, which is where real delays arise.
+I built the last row, since it goes around a machine, which is where real delays arise. On five fresh seeds, the median p99 of `drift`, `squeeze` and `shift` went from 48, 53 and 42 to 43, 52 and 41.
+
+**Real machines refused it.** These are three runs each, in turn, with 44 hosts and 6 gateways on 16 machines.
+
+| | One route | Both |
+|---|---|---|
+| `drift`, p99 | 60, 81, 63 | 66, 72, 66 |
+| `squeeze`, p50 | 42, 39, 55 | 89, 48, 65 |
+| `squeeze`, needs never met | 1,827; 860; 12,596 | 73,005; 16,699; 46,868 |
+
+I suppose that the leader's loop, which then reads each row twice, falls behind. The code is in [paths/reports-both-ways.patch](paths/reports-both-ways.patch), and the rehearsed p99 stays at 48, 53 and 42.
 
 What is left is the prepare, the command and the confirmation, each on the only connection between its two machines. With perfect reports p99 is still 44, so 30 needs the copies that real machines do not reward.

@@ -6,7 +6,7 @@
 
 **Cause.** Nothing that is sent by the clock slowed down for a slow network, and each sign of slowness made more work.
 
-**Fix.** [crowded-start.md](../crowded-start.md) has the six parts, and their figures.
+**Fix.** [crowded-start.md](../crowded-start.md) has the six parts, and their figures. What is left is [bug 761](761-an-overwhelmed-emulation.md).
 
 **Tests.** `GatewayChoice.StopsMovingWhenEveryGatewayIsSlow` and the two after it, `HeartbeatFilter`, `QueueGauge.FramesThatCanWaitDoSoLongerOnAConnectionThatWasAlwaysSlow`,
 `SpineOfManyHosts` and `Reporter.DoesNotGoRoundCollectorsThatAreAllSlow`. `bench/crowded-start` tests the whole. It needs quiet cores, so CI does not run it.
