@@ -27,6 +27,7 @@ An emulated flow reaches the counters only once its host has settled the step, a
 | A higher priority for the cluster, in case the busy machine was the cause | 0.11; 0.24, as before |
 | Flows four times as long | 0.20; 0.31 |
 | 24 ToRs, which cost the emulator a seventh as much | 0.25; 0.29 |
+| 16 hosts for 4, on one burst, with over 100 runnable threads on 32 cores. The first circuits lit at 44 and 32 ms, against 44 twice | 0.14 and 0.18, from 0.12 and 0.11; 0.24 |
 
 All 4,032 flows at once cost 5.4 core-seconds a second, on five threads, so the emulator also falls behind. A real ToR's counters have neither delay.
 

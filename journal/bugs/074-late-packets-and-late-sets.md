@@ -45,3 +45,17 @@ A thread that sleeps on each core proves the same as the barrier once all have r
 
 The aim of 20 ms was missed. The medians alone were 17 ms, as every other process waits for a core too. Giving the threads real-time priority gained nothing that showed: 26, 60 and 66 ms against 33, 40 and 51.
 At the higher load, circuits added less throughput than in 0.6.0: 1.1 times against 1.3 to 1.6. That was not traced.
+
+## What else was tried
+
+`scripts/lab --no-faults --seconds 8`, with 55 to 130 runnable threads on 32 cores. The load changed between runs, so only large gains would show.
+
+| | p99, ms | Throughput with circuits, times |
+|---|---|---|
+| As it is | 48, 47 and 28 | 1.3, 1.3 and 3.2 |
+| Real-time priority for the ToR agents | 45 and 33 | 1.7 and 2.2 |
+| The same for every node and device | 66 and 41 | 1.5 and 1.4 |
+| Each iperf3 in a session of its own, as Linux shares busy cores out by session | 40, 40 and 37 | 4.4, 4.5 and 4.4 |
+| Both of the last two | 30 and 32 | 4.5 and 4.4 |
+
+None was kept. The low throughput is the senders' lack of cores. Even with no node waiting for a core, p99 stays over 20 ms, so how the nodes are scheduled is not the whole cause. The rest was not traced.

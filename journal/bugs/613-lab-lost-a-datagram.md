@@ -13,4 +13,4 @@ The limits on IPv4 and IPv6 had the same gap, as did a reload of the table.
 **Fix.** Limits take a commit of their own, before any element. The second commit makes the kernel give the new rules to packets of either generation. Waiting for a grace period between the two
 would add milliseconds to each move between unlike receivers. The other changes that share a commit are safe in either order, as a packet that finds no element stays on its static path.
 
-**Test.** `ANewReceiversLimitsHoldForPacketsThatAreAlreadyPassingTheRules` floods the table during each move. It failed within eight moves in six runs of six, and now passed 6,000 moves.
+**Test.** `ANewReceiversLimitsHoldForPacketsThatAreAlreadyPassingTheRules` floods the table during each move. It failed within eight moves in six runs of six, and now passed 6,000 moves. The loop lost nothing in 539 rounds.
