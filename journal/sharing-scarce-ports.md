@@ -35,6 +35,16 @@ Each of these is added to the last row alone:
 
 B replaced a sort of each sender's needs, which shared a sender's ports but not a receiver's. On 211 random mixes, all four together lowered mean drops by 0.01 points: most of those drop far more than any sharing can save. Single mixes moved by up to 2 points either way.
 
+## On fresh seeds
+
+The load carried, in percent of that with 48 rotors. The link model changed meanwhile: it no longer averages over a dark time. That alone took `shift` from 106 to 91, and `overload` from 115 to 102. So these do not compare exactly with the figures at the top.
+
+| | `drift` | `squeeze` | `training` with notices | Slow devices, two-way `drift` |
+|---|---|---|---|---|
+| Aim; duplex | 131; 120 | 125; 110 | 136; 118 | 100 |
+| Seed 7301; duplex | 128; 119 | 118; 108 | 140; 114 | 93 |
+| Seed 7302 | 131 | | 137 | 95 |
+
 ## What they do not help
 
 - **`squeeze`** drops in the one dark time after a fifth of its pairs move. Its worst ToRs then have 1,400 Gb/s of new pairs, and nearly all of their circuits 12 ms later. Without relays it drops twice as much.
