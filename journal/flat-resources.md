@@ -51,3 +51,16 @@ The data folders stayed at 62 MiB from minute 40, and `nodes.log` reached 358 kB
 Replicas were not flat. In the last 20 minutes they grew by 2 to 17 MiB, and the history of circuits accounts for about 6. The rest came in steps, which are taken to be spells as leader.
 heaptrack could not confirm that, as it saw only 2 MB of the heap, mostly OpenSSL's.
 A second run, at 128 ToRs, filled the history. Its replicas had 109 to 129 MiB at minute 35, and 109 to 130 when it was stopped at minute 41.
+
+## Past a full history
+
+Two runs replayed eight shapes of traffic on fresh seeds, with pins and questions between them, and paused the leader after every third. The figures are the five replicas' MiB.
+
+| Minutes | 10 | 20 | 30 | 38 to 40 | 50 | 66 |
+|---|---|---|---|---|---|---|
+| `98e33f46`, 128 ToRs, 1.6 million epochs and 129 terms: resident | 81 to 99 | 94 to 111 | 95 to 111 | 96 to 113 | 96 to 114 | 96 to 114 |
+| About `91ef0df5`, 256 ToRs, 182 terms, with the C library's allocator: resident | 82 to 94 | 83 to 101 | 88 to 104 | 88 to 105 | | |
+| The same: allocated, by `mallinfo2` | 59 to 68 | 60 to 72 | 61 to 68 | 61 to 75 | | |
+
+What is allocated swings by several MiB from minute to minute, and is highest in the leader. Once the history is full it hardly rises, so the later steps are the allocator keeping its peaks. I changed nothing.
+These runs could not show a leak of a few MiB an hour.
