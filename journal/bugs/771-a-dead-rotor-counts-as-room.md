@@ -1,12 +1,19 @@
-# 771. A drain counts on a static or rotor switch that is dead (open)
+# 771. A drain counted on a static or rotor switch that is dead
 
 **Found by** a model that tested drains beside faults, as a loss of 0.01%. A case made for it loses 18%: one of four rotors is dead, fillers relay its part, and all of them are drained.
 
 **Cause.** The leader talks only to demand-aware switches, and hosts report only those as lost. So its check of room knows of drained static and rotor spines, but not of dead ones. By reading, every release has this.
 
-**What to do.** Drain the dead spine first. The same case then waits, and loses nothing.
+**Fix.** Emulated hosts add such spines to `lost_spines`. One that most reporting hosts have lost is dead. The planner closes it like a drained one, and a dry run's copy does too. The fast engine plays no failures.
 
-**The fix, not built.** Hosts would add such spines to `lost_spines`, and the planner would close them as it does a switch that restarts. The fast engine and a dry run's situation need the same word.
-A sender's standing queue is no substitute, as it has none while the fillers relay.
+| Option | Outcome |
+|---|---|
+| Go by a sender's standing queue | It has none while the fillers relay |
+| Believe any one host | Not taken: a host that is cut off from every spine would block every drain |
+| Close dead spines for the policy's own moves too | Not taken, and not timed: starved hosts lose and find spines often, and each change finds every route anew |
+| **Only while a drain, a schedule, a pin or a restart waits** | Chosen |
 
-**Test.** `test_a_drain_leaves_the_relays_that_stand_in_for_a_rotor`, whose case `dead` is expected to fail.
+**Limits.** One host's broken link to a spine still counts as room, as does a spine in the few milliseconds before its death is reported. Real ToRs say nothing of the always-on network.
+
+**Test.** The case `dead` of `test_a_drain_leaves_the_relays_that_stand_in_for_a_rotor`, which lost 18%.
+`DeadSpinesHaveNoRoomUntilTheyReturn` covers schedules and dry runs.

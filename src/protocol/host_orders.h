@@ -48,8 +48,8 @@ struct OrderProgress {
   bool circuits_only = false;       // The host has no static or rotor links, and so no `hosts_off`.
   std::uint32_t waiting = 0;        // How many its orders have.
   bool unwritten = false;           // Its disk lacks a drain that it follows, which so counts as in use.
-  // The demand-aware spines that the host does not hear. A leader that does not hear one either needs this
-  // word to tell a dead switch from a broken link of its own.
+  // The spines that the host does not hear. The leader needs this word to tell a dead demand-aware switch
+  // from a broken link of its own, and has no other of static and rotor ones.
   std::vector<SpineId> lost_spines;
 
   friend bool operator==(const OrderProgress&, const OrderProgress&) = default;

@@ -266,6 +266,7 @@ struct Situation {
   std::vector<HostId> stale_hosts;     // Sorted.
   std::vector<HostId> gone_hosts;      // Likewise.
   std::vector<SwitchStatus> switches;  // Of each demand-aware spine. One that is not heard does not serve.
+  std::vector<SpineId> dead_spines;    // Static and rotor ones. Sorted.
 };
 
 struct PairCircuit {

@@ -99,10 +99,7 @@ def test_a_drain_ends_if_the_relays_have_room(heliostat, tmp_path, tors, statics
             raise HoldsACircuit(row)
 
 
-@pytest.mark.parametrize("action", [
-    '"drain"\nspine = 1',
-    pytest.param('"kill"\ntarget = "switch:1"',
-                 marks=pytest.mark.xfail(strict=True, raises=DropsForGood, reason="bug 771"))], ids=["drained", "dead"])
+@pytest.mark.parametrize("action", ['"drain"\nspine = 1', '"kill"\ntarget = "switch:1"'], ids=["drained", "dead"])
 def test_a_drain_leaves_the_relays_that_stand_in_for_a_rotor(heliostat, tmp_path, action):
     (tmp_path / "f.toml").write_text(
         "tors = 17\nstatic.spines = 0\nrotor.spines = 4\ndemand_aware.spines = 8\nplanner.fill_from_percent = 0\n")
@@ -113,9 +110,7 @@ def test_a_drain_leaves_the_relays_that_stand_in_for_a_rotor(heliostat, tmp_path
     heliostat("rehearse", "--trace", "t.csv", "--fabric", "f.toml", "--faults", "faults.toml", "--out", "r")
     with open(tmp_path / "r" / "timeseries.csv") as file:
         dropped = {float(row["time_ms"]): float(row["dropped_buffer_overflow_gbps"]) for row in csv.DictReader(file)}
-    assert dropped[180] == 0
-    if dropped[480] > 0:
-        raise DropsForGood(dropped[480])
+    assert dropped[180] == dropped[480] == 0
 
 
 @pytest.mark.xfail(strict=True, raises=DropsForGood, reason="bug 816")

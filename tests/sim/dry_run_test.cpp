@@ -77,6 +77,20 @@ TEST_F(DryRuns, ItKnowsWhichSwitchesAndHostsAreAway) {
               HasSubstr("does not report"));
 }
 
+TEST_F(DryRuns, DeadSpinesHaveNoRoomUntilTheyReturn) {
+  load_two_circuits(gbps(180));
+  const ApplySchedule apply = connect(circuit(4, 0, 2));
+  EXPECT_EQ(foresee({.body = apply}).value().end, DryRun::End::kDone);
+  for (const int id : {0, 1, 2}) simulator_.kill(spine(id));
+  wait(500ms);
+  EXPECT_EQ(foresee({.body = apply}).value().end, DryRun::End::kBlocked);
+  const OperatorCall& call = begin(apply);
+  wait(500ms);
+  EXPECT_THAT(committed(), testing::Contains(circuit(4, 0, 5)));
+  for (const int id : {0, 1, 2}) simulator_.restart(spine(id));
+  EXPECT_EQ(end(call).outcome, Outcome::kDone);
+}
+
 Fabric rotorless_fabric() {
   Fabric fabric = two_of_each_kind();
   fabric.statics.spines = 4;

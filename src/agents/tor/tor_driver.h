@@ -91,6 +91,7 @@ class TorDriver : public TorQueues {
   [[nodiscard]] virtual std::optional<std::uint64_t> drains_in_use() const { return 0; }
   // Likewise. Empty if the driver sends on nothing but circuits.
   [[nodiscard]] virtual std::optional<std::vector<HostId>> hosts_off() const { return std::nullopt; }
+  [[nodiscard]] virtual std::vector<SpineId> lost_spines() const { return {}; }  // Static and rotor ones.
 
   // What the ToRs can take from the spine's circuits now.
   [[nodiscard]] virtual Intake intake(SpineId /*spine*/) const { return {}; }

@@ -26,7 +26,9 @@ LossEstimate::LossEstimate(const CommittedState& state, const DemandTable& deman
 }
 
 std::int64_t LossEstimate::renew() {
-  if (drains_ != state_.facts().drains) paths_.set_drained(drains_ = state_.facts().drains);
+  DrainSet closed = state_.facts().drains;
+  for (const SpineId spine : demand_.dead_spines()) closed.set({.spine = spine}, true);
+  if (drains_ != closed) paths_.set_drained(drains_ = std::move(closed));
   planning::Shortfall shortfall(fabric_, paths_, {});
   std::vector<TorId> peers;
   for (const TorId src : filling_.ids()) {

@@ -79,7 +79,8 @@ class Planner {
   // The ToR's lease has run out. Until the next set_stale(), its demand is forgotten, and all its circuits
   // yield to any need.
   virtual void set_gone(Time since, TorId tor) = 0;
-  // The circuits of an unusable spine carry nothing, and no new one is put there.
+  // The circuits of an unusable spine carry nothing, and no new one is put there. A static or rotor one has
+  // no room for the traffic that an operator's change displaces.
   virtual void set_usable(SpineId spine, bool usable) = 0;
   // For a new planner, after the calls above: when the ToR was last stale, and since when the spine has been
   // usable or not. So a wait for a fault to end, or to last, goes on where an earlier planner left it.

@@ -96,6 +96,7 @@ bool SpineLinks::choose_parts_to_avoid() {
 bool SpineLinks::sweep(Time now) {
   const Time ran_at = std::exchange(ran_at_, now);
   if (now < next_sweep_) return false;
+  started_at_ = std::min(started_at_, now);
   const Duration period = links_.sweep_period();
   const Duration stall = links_.excuse_stall(now, periodic_sweep_);
   if (stall > 0s) woke_at_ = now;
@@ -122,6 +123,13 @@ bool SpineLinks::sweep(Time now) {
   }
   choose_parts_to_avoid();
   return true;
+}
+
+std::vector<SpineId> SpineLinks::lost_spines(Time now) const {
+  if (now - site_.fabric.control.quiet_after < started_at_) return {};
+  return {
+      silent_spines_.begin(),
+      std::ranges::lower_bound(silent_spines_, SpineId(site_.fabric.first_spine(SpineKind::kDemandAware)))};
 }
 
 // A spine that we do not hear, and another host does, has lost only its link to us.

@@ -23,6 +23,7 @@ class SpineLinks final : public UplinkPorts {
     return drains_ignored_ || drains_check_.pending() ? kEveryDrain : drain_use_.in_use();
   }
   [[nodiscard]] const std::vector<HostId>& hosts_off() const { return hosts_off_; }  // As in OrderProgress.
+  [[nodiscard]] std::vector<SpineId> lost_spines(Time now) const;                    // Static and rotor ones.
   // Asks the other hosts to relay nothing more through this one, which is about to restart.
   void leave();
   // Whether no transit has come for a while since. True if it is not leaving.
@@ -78,6 +79,7 @@ class SpineLinks final : public UplinkPorts {
   Time reach_due_ = kLongAgo;  // When that may next be acted on.
   Time next_sweep_ = kLongAgo;
   Time periodic_sweep_ = kLongAgo;
+  Time started_at_ = kNever;
   Time woke_at_ = kLongAgo;
   Time ran_at_ = kLongAgo;
   Stall last_stall_;

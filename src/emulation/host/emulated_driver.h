@@ -33,6 +33,7 @@ class EmulatedDriver final : public TorDriver {
     return progress_.orders == orders_ ? std::optional(progress_.drains_in_use) : std::nullopt;
   }
   [[nodiscard]] std::optional<std::vector<HostId>> hosts_off() const override { return progress_.hosts_off; }
+  [[nodiscard]] std::vector<SpineId> lost_spines() const override { return progress_.lost_spines; }
 
   Time advance(Time now, Outbox& /*out*/) override {
     channel_.circuits.put_all(changes_);

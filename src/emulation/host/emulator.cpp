@@ -123,6 +123,7 @@ void Emulator::follow_orders(Time now) {
   }
   progress_.drains_in_use = links_.drains_in_use();
   progress_.hosts_off = links_.hosts_off();
+  progress_.lost_spines = links_.lost_spines(now);
   if (progress_ != before) channel_.progress.put(progress_);
 }
 

@@ -165,6 +165,7 @@ Time DemandTable::advance(Time now, bool leading, Outbox& out, const SwitchesOn&
   if (now < next_sweep_ && !role_changed) return next_sweep_;
   next_sweep_ = next_multiple(now, control_.report_period);
   find_stale(now, switches);
+  find_dead_spines();
   for (std::uint32_t index = 0; index < collectors_.size(); ++index) {
     Source& source = collectors_[index];
     const bool silent = !hears(now, index);
@@ -235,6 +236,32 @@ void DemandTable::find_stale(Time now, const SwitchesOn& switches) {
   }
 }
 
+void DemandTable::find_dead_spines() {
+  IdVector<SpineId, std::size_t> lost_by(site_.fabric.first_spine(SpineKind::kDemandAware), 0);
+  std::size_t reporting = 0;
+  for (const Host& host : hosts_) {
+    if (host.stale) continue;
+    ++reporting;
+    for (const SpineId spine : host.progress.lost_spines) {
+      if (spine.value < lost_by.size()) ++lost_by[spine];
+    }
+  }
+  if (reporting == 0) return;
+  std::vector<SpineId> dead;
+  std::ranges::copy_if(lost_by.ids(), std::back_inserter(dead),
+                       [&](SpineId spine) { return 2 * lost_by[spine] > reporting; });
+  set_dead_spines(std::move(dead));
+}
+
+void DemandTable::set_dead_spines(std::vector<SpineId> dead) {
+  std::vector<SpineId> changed;
+  std::ranges::set_symmetric_difference(dead, dead_spines_, std::back_inserter(changed));
+  dead_spines_ = std::move(dead);
+  if (planner_ == nullptr) return;
+  for (const SpineId spine : changed)
+    planner_->set_usable(spine, !std::ranges::binary_search(dead_spines_, spine));
+}
+
 void DemandTable::set_stale(Time now, HostId host, bool stale) {
   if (hosts_[host].stale) hosts_[host].stale_at = now;
   if (!stale) hosts_[host].gone = false;
@@ -265,6 +292,7 @@ void DemandTable::tell_freshness(HostId id) {
 void DemandTable::feed(Time now, Planner* planner) {
   planner_ = planner;
   if (planner == nullptr) return;
+  for (const SpineId spine : dead_spines_) planner->set_usable(spine, false);
   for (const TorId tor : rows_.ids()) {
     const Host& host = hosts_[site_.layout.host_of(tor)];
     if (host.stale) planner->set_stale(tor, true);

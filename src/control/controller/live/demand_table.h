@@ -68,6 +68,9 @@ class DemandTable {
   [[nodiscard]] bool has_lost(HostId host, SpineId spine) const {
     return !stale(host) && std::ranges::count(progress_of(host).lost_spines, spine) > 0;
   }
+  // The static and rotor spines that most of the hosts that report have lost. Sorted.
+  [[nodiscard]] const std::vector<SpineId>& dead_spines() const { return dead_spines_; }
+  void set_dead_spines(std::vector<SpineId> dead);
   // Whether the collector's updates come soon enough to keep a host fresh.
   [[nodiscard]] bool hears(Time now, std::uint32_t collector) const {
     return collector < collectors_.size() && now <= collectors_[collector].heard_at + stale_after();
@@ -118,6 +121,7 @@ class DemandTable {
   void set_gone(Time now, HostId host, bool gone);
   void tell_freshness(HostId host);
   bool is_gone(Time now, HostId host, const SwitchesOn& switches);
+  void find_dead_spines();
   void find_stale(Time now, const SwitchesOn& switches);
 
   const Site& site_;
@@ -133,6 +137,7 @@ class DemandTable {
   Planner* planner_ = nullptr;
   std::vector<RowView> news_;                   // Rows of the message in hand that the planner is to get.
   WorkList<TorId> changed_{site_.fabric.tors};  // Scratch.
+  std::vector<SpineId> dead_spines_;
   bool leading_ = false;
   HostOrders orders_;
   bool orders_withheld_ = false;
