@@ -356,3 +356,11 @@ def test_a_repeat_cancels_only_if_a_forced_resume_may_have_lost_its_request(tmp_
 def test_a_later_schedule_may_complete_a_cancelled_step(tmp_path):
     events = attempt_at(1, 1, OLD, "done"), *cancelled_from(2), show_at(5, PART_OVER_OLD), attempt_at(6, 2, NEW, "done")
     assert reads_sound(tmp_path, *events, show_at(7, NEW)) == [True, True]
+
+
+@pytest.mark.parametrize("drained_at, sound", [(1.3, True), (0.3, False)])
+def test_a_cancel_leaves_out_what_a_drain_took_from_the_earlier_wiring(tmp_path, drained_at, sound):
+    drains = [{**attempt_at(drained_at + after, 0, [], "done"), "request": {"id": verb, "verb": verb, "part": [6, 0]}}
+              for after, verb in [(0, "drain"), (0.2, "undrain")]]
+    events = attempt_at(1, 1, OLD, "done"), *drains, *cancelled_from(2), show_at(5, [[1, 2], [2, 3]])
+    assert reads_sound(tmp_path, *events) == [sound]

@@ -27,7 +27,7 @@ def between(looks, start, end):
 def uses(history):
     """Each stretch in which a ToR could send on a circuit. An emulated ToR gives them by its own clock."""
     yield from history["use"]
-    for replay in [] if history["clock"] else history.answered("replay"):
+    for replay in [] if history.drift() else history.answered("replay"):
         error_us = replay["reply"]["clock_error_us"]
         for row in replay["circuits"]:
             edges_us = max(0, row["up_us"]) + error_us, min(row["down_us"], replay["seconds"] * 10**6) - error_us

@@ -40,13 +40,13 @@ def block_readings(history, field, first_step_outcomes):
 def leaves(write, seen, may_be_gone, later=frozenset()):
     """Whether a write can leave just these circuits. Under a cancel, an old one goes only if a new one takes a port."""
     if not isinstance(write, Cancel):
-        return seen <= write.value and all(map(may_be_gone, write.value - seen))
-    made = {circuit for circuit in write.value if circuit in seen or may_be_gone(circuit)}
+        return seen <= write.value and all(may_be_gone(circuit, write.start) for circuit in write.value - seen)
+    made = {circuit for circuit in write.value if circuit in seen or may_be_gone(circuit, write.start)}
     if any(circuit[::-1] in write.value - made for circuit in seen & write.value):
         return False  # It would be half of a duplex link.
 
-    def displaced(old):
-        return may_be_gone(old) or any(old[0] == src or old[1] == dst for src, dst in made)
+    def displaced(old, made_at):
+        return may_be_gone(old, made_at) or any(old[0] == src or old[1] == dst for src, dst in made)
 
     later |= {write.value}  # No step lies under itself.
     return any(leaves(under, seen - made, displaced, later) for under in write.before if under.value not in later)
@@ -54,9 +54,9 @@ def leaves(write, seen, may_be_gone, later=frozenset()):
 
 def shows_whole(drains, show, number, seen, write):
     """Whether these are the circuits of a write, less any on a part that may have been drained since it began."""
-    since = {"start": write.start, "end": show["end"]}
 
-    def drained(circuit):
+    def drained(circuit, made_at):
+        since = {"start": made_at, "end": show["end"]}
         registers = (register for part, register in drains.items() if covers(part, number, circuit))
         return any(each.value for register in registers for each in register.candidates(since))
 
