@@ -26,7 +26,7 @@ p99 in ms at 4,096 ToRs, on 32 cores that ran nothing else: the median and range
 
 The last took the `command` hop of duplex `shift` from 2.1 ms to 0.8. I had expected most from the third row, as that thread takes half a core and wakes wherever it likes. It gained nothing, and was left out.
 
-`heliostat record` is such a thread too, and a busier one, so it now keeps to the pool. Its three runs fell on a host that withheld cores: 17.2, 21.3 and 35.5 ms with it running, and 16.5, 18.6 and 34.8 without. That settles nothing.
+`heliostat record` is such a thread too, and a busier one, so it now keeps to the pool. Its three runs fell on a host that withheld cores: 17.2, 21.3 and 35.5 ms with it running, and 16.5, 18.6 and 34.8 without. That settled nothing. On a quiet one it was 16.5, 15.9 and 16.1 with it, against 15.7, 15.9 and 16.2.
 
 ## The planner again
 
@@ -44,6 +44,19 @@ A profile by source line has no line over 2% of the whole, and nearly all of the
 
 The last two are in [paths/fetching-ahead.patch](paths/fetching-ahead.patch). Huge pages had been tried three times for whole processes, where a fresh one stalls a loop. A planner is built before its election, so its thread can touch them first.
 The first version marked blocks of 1 MiB and got none, probably since the allocator had already written to the start of each. Only `AnonHugePages` showed that.
+
+## All together
+
+Three runs on fresh seeds, in turn with 0.6.0. In the first, the hypervisor withheld 40 core-seconds from 0.6.0's turn and 70 from the new build's.
+
+| p99, ms | `drift` | `squeeze` | `shift` | `squeeze` beside six busy programs |
+|---|---|---|---|---|
+| 0.6.0 | 14.0, 13.0, 12.2 | 29.1, 25.0, 24.2 | 20.9, 18.1, 16.9 | 239 with 3,027 unmet, 44.0, 36.3 |
+| Now | 15.8, 12.0, 11.9 | 24.2, 16.4, 16.6 | 26.4, 17.7, 18.0 | 44.1, 18.0, 22.4 |
+| The bare loop beside it | 13.7, 12.1, 12.1 | 17.2, 14.3, 14.5 | 17.2, 16.5, 17.3 | |
+
+**Duplex `shift` did not keep its 19.7.** It took 23.8, 19.1 and 24.0, though its p50 stayed at 15.1, from 17.2. The switches' hops were short in all three. In the two slow runs the planner's hop was 11 ms, against 5.6.
+Earlier builds showed the same jump now and then. It looks as if just over 1% of the needs are left to the advisers, who first book the whole burst. That is the next thing to trace.
 
 ## What bounds it
 

@@ -26,7 +26,8 @@ Fetching a guess's accounts ahead later took another 19% off `need_bench`'s `for
 **Live,** before that last change, four runs in turn with the old build: 20.1 to 22.5 ms, and 0, 0, 0 and 2 needs unmet. That counts the start of each round, when 41,000 needs come at once.
 On a host that withheld cores, it was 23 to 44 ms and up to 38 unmet, against over 100 ms and 2,500 to 30,000.
 
-**What is left.** A need that is foreseen still takes twice the instructions, so at 4,096 ToRs repeated `squeeze` nearly fills the planner's core.
+**What is left.** In three last runs no need was unmet. Without their starts, the five rounds took 15.8, 17.1, 17.8, 23.1 and 18.4 ms at p99 of all needs, as medians. The fourth is the worst in rehearsal too, and I did not find why.
+A need that is foreseen still takes twice the instructions, so at 4,096 ToRs repeated `squeeze` nearly fills the planner's core.
 My first suspect, the forecaster, was not the cause, though it does grow: each replica's went from 0.25 of a core to 0.6 by the fourth round, and no further in the fifth.
 Serving traffic before the guesses that fit, live, gave nothing that could be told from the noise.
 
