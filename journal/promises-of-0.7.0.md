@@ -28,14 +28,32 @@ Checks in bold were missing, and were added.
 | Overload causes no election, and `status` names it | operating.md | **`overload_keeps_leader`**, **`overload_shown`**, **`overload_passes`** |
 | A drain or a restart waits until its traffic fits elsewhere | maintenance.md | None, since a history's traffic overflows anyway. Steady traffic was searched instead, as below |
 
-## What the product got wrong
+## The check after the last fixes
+
+Timed checks are included. `resources_flat` needs ten minutes, so it had no case. The second row had no outside agents or power cuts.
+
+| Code | Seeds | Episodes | Killed, paused, cut off | Checks with cases | Cases | Failed |
+|---|---|---|---|---|---|---|
+| `5f2159c1` | 80101 to 80106 | 76 | 162, 52, 45 | 74 of 75 | 507,985 | 1, and 38 more before the checker was mended |
+| `aef086fe`, the last | 80111 to 80113 | 29 | 59, 23, 14 | 69 | 169,954 | 5 |
+
+None of the five promises was broken. Circuits relayed 12% and 19% of the bytes.
+
+| Seed | Check | What happened |
+|---|---|---|
+| 80101 | `schedules_kept`, 38 cases | The checker was wrong, and is mended. A cancelled step lay over a wiring from which a drain had rightly taken a link |
+| 80113 | `reservations_only_granted`, 5 | The checker is wrong, and is not mended. A forced resume lost a release, as it may, so the job stood again |
+| 80106 | `guesses_spare_traffic`, 1 of 155 | **Open bug 786.** To give a false notice two circuits, one stage moved the only circuit of a pair that had sent 85 Gb/s for 100 ms to another spine. It was dark for 21 ms. The cause is not traced |
+| 80105 | None | **Open bug 787.** With planning on, a schedule that had no changes left was answered `committed` for over 100 s, and `done` only after a pause. One device had SONiC's habits, and its `settled_epoch` trailed by some 600 epochs, or 7 s. Each repeat waited 2 s, and may have begun the wait anew; that is not confirmed |
+
+## What the product got wrong earlier
 
 | Finding | How | Afterwards |
 |---|---|---|
 | Bug 780: new settings cost a slow leader its term | `overload_keeps_leader`; 4 of 11 changes of policy in the repeat | None in the same recording |
 | Bug 783: a drain beside relays was done, and then up to 4.5% of the bytes dropped for good | 5 of 1,230 rehearsals of random steady fabrics, and one removal in 616 | 2 of 1,350 fresh ones, by 0.01% and 0.04%. The second dropped before drains counted on relays too |
 | Bug 784: a static switch's restart dropped 1 to 2 GB, as it did in 0.6.0 | 1 of 21 attempts on real processes | None of 21. Eleven went ahead |
-| `status` is slow to name a mild overload | See below | |
+| `status` is slow to name a mild overload | See below | Not mended |
 
 The other failures were the checker's or the recorder's. Bugs [677](bugs/677-checker-knew-no-cancelled-step.md) and [781](bugs/781-histories-fail-on-a-busy-machine.md) have most of them. A second model reviewed the changes, and found two of them too wide.
 
