@@ -49,6 +49,8 @@ The load carried, in percent of that with 48 rotors. The link model changed mean
 
 - **`squeeze`** drops in the one dark time after a fifth of its pairs move. Its worst ToRs then have 1,400 Gb/s of new pairs, and nearly all of their circuits 12 ms later. Without relays it drops twice as much.
 - **Duplex `training`** went from 232 to 103 at a load of 2.02. A ring sends as much as it receives, so a ToR has 800 Gb/s of circuits each way, and the worst have 700 to 900 of their 2,150 on them. Fillers beside guesses gave 106.
+- **The mixes on which `greedy` is ahead.** That is 25 of 500 fresh ones (`bench/search/search.py --first 730001`), against an aim of 5, though `adaptive` drops 1.8 points less on average. Under the earlier link model, 18 of those 25 were behind before these changes, and 17 after.
+  Eight are behind only in the time that flows take. In three, an incast drops more beside many more circuits than `greedy` lights, so relays may be doing harm there. I did not trace that.
 
 ## Devices that take one command at a time
 
