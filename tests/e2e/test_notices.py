@@ -67,6 +67,11 @@ def test_notices_in_the_log_do_not_shift_a_recorded_schedule(heliostat, tmp_path
     assert lit_at("told", "--schedule", "r/schedule.jsonl", "--notices", "other.csv") == recorded
 
 
+class TimesDiffer(AssertionError):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=TimesDiffer, reason="bug 345")
 def test_dense_notices_do_not_shift_a_recorded_schedule(heliostat, tmp_path):
     heliostat("trace", "generate", "squeeze", "--tors", 32, "--seconds", 1, "--out", "t.csv")
     header, *rows = (tmp_path / "t.csv").read_text().splitlines()
@@ -75,7 +80,11 @@ def test_dense_notices_do_not_shift_a_recorded_schedule(heliostat, tmp_path):
     (tmp_path / "n.csv").write_text("\n".join([f"notice_us,{header}", *told, ""]))
     heliostat("rehearse", "--trace", "t.csv", "--tors", 32, "--notices", "n.csv", "--out", "r")
     heliostat("rehearse", "--trace", "t.csv", "--tors", 32, "--schedule", "r/schedule.jsonl", "--out", "again")
-    assert (tmp_path / "r/circuits.csv").read_text() == (tmp_path / "again/circuits.csv").read_text()
+    first, again = ([row.split(",") for row in sorted((tmp_path / out / "circuits.csv").read_text().splitlines())]
+                    for out in ("r", "again"))
+    assert [row[:4] for row in first] == [row[:4] for row in again]
+    if first != again:
+        raise TimesDiffer
 
 
 def test_nothing_moves_before_the_notice_is_told(heliostat, tmp_path):

@@ -272,11 +272,13 @@ def woken_leaders_yield(history):
     """A leader that was replaced while it was paused is not believed again under its old token."""
     led = [status for status in history.answered("status") if status["reply"]["leader"] is not None]
     for outage in (outage for outage in history.outages if outage.leader and outage.action == "pause"):
-        meanwhile = [token(status) for status in led if outage.hit < status["start"] < outage.mending]
+        meanwhile = [status for status in led if outage.hit < status["start"] < outage.mending]
         for status in led:
-            if meanwhile and outage.mending < status["start"] < outage.end + 5:
+            # Of two calls that overlap, either may have the later answer.
+            known = [token(earlier) for earlier in meanwhile if earlier["end"] < status["start"]]
+            if known and outage.mending < status["start"] < outage.end + 5:
                 term = token(status)
-                yield expect(term >= meanwhile[0], status, f"term {term} leads after term {meanwhile[0]}")
+                yield expect(term >= known[0], status, f"term {term} leads after term {known[0]}")
 
 
 @check(2)
