@@ -9,6 +9,15 @@
 | 10 ms | 45 to 107 | Never, never | 77% | 6.2 | 0 |
 | 40 to 65 ms, one command at a time | 107 to 148 | No score: two feeds stalled | | 4.9 | 0 |
 
+We took the other programs for the cause, wrongly. Three runs of 2 s on a machine that ran nothing else did not keep up either. Every promise held.
+
+| Devices | p50, ms | Needs never met | Missed share |
+|---|---|---|---|
+| 10 ms | 55, 55, 97 | 1.2, 2.0, 6.6% | 21, 21, 35% |
+| 40 to 65 ms | 174, 200, 213 | 3, 10, 17% | 52, 60, 64% |
+
+Whether the agents or the emulated devices are the limit is not known.
+
 **What it costs.** The agents took 42 µs for each circuit that they lit, so the 170,000 a second that two moves a need would come to take 7 cores, before the emulated devices take theirs.
 A profile at 1,024 ToRs is flat: a quarter in the kernel, a quarter in our program, a fifth in gRPC and protobuf, and under 1% in any one function of ours. So nothing was changed.
 

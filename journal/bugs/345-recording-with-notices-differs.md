@@ -16,6 +16,6 @@ It costs a stage that wait only if it follows a lone write of notices at once, a
 My first fix waited only in virtual time. But a rehearsal is worth something only while no role can tell that it is in one.
 
 **That fix was not whole.** Its test has one seed, and passed by chance until a change to the planner moved the stages. On seeds 1 to 12, nine recordings still differed before that change, and five do now, in 1 to 8 of about 1,100 circuits.
-On the test's seed each is 6 µs off, which is one message. With no notices, none of the twelve differs. I suspect the messages with which a leader has the switches confirm it before it writes notices, but have not traced it.
+On the test's seed each is 6 µs off, which is one message. With no notices, none of the twelve differs. I suspected the messages with which a leader has the switches confirm it, but a model that reviewed this found that rehearsed notices ask for none. Its guess, also untraced, is a follower that is still syncing notices that were written beside a stage, which the wait above leaves out.
 
 **Test.** `test_dense_notices_do_not_shift_a_recorded_schedule` in `tests/e2e/test_notices.py` requires the same circuits and epochs, and is expected to fail on their times.

@@ -1,4 +1,4 @@
-# 615. A check put two overlapping calls of `status` in order
+# 615. A check put two overlapping calls of `status` in order (partly open)
 
 **Found by** `test_history_maintenance.py`, once, at a load of over 100: "term (0, 4) leads after term (0, 5)". The record was not kept, so the cause is by reading only.
 
@@ -6,3 +6,5 @@
 `status` passes over a leader if another replica shows that it was deposed. So the other way to this message is a call that only the woken leader answered. I have not ruled that out, and the check still fails on it.
 
 **Fix.** Only calls that have ended count as earlier.
+
+**What is left.** A model that reviewed this confirmed, by reading, that a replica calls itself leader in `status` without asking the others. `status` should name a leader only if a majority has answered. There is no test of that yet.

@@ -15,5 +15,11 @@
 
 **Limits.** One host's broken link to a spine still counts as room, as does a spine in the few milliseconds before its death is reported. Real ToRs say nothing of the always-on network.
 
+A model that reviewed the fix found three gaps by reading. None has been reproduced or mended:
+
+- A restart can be approved by a finding from just before the spine died.
+- Each change of the dead spines puts a drain's next pass off by a flight time, so a spine that flaps faster than that holds up even a forced drain.
+- If only one host reports, its word decides.
+
 **Test.** The case `dead` of `test_a_drain_leaves_the_relays_that_stand_in_for_a_rotor`, which lost 18%.
 `DeadSpinesHaveNoRoomUntilTheyReturn` covers schedules and dry runs.

@@ -94,7 +94,9 @@ def test_the_engines_agree_on_the_usual_outcome_of_flapping_traffic(heliostat, r
     shares = []
     for _ in range(5):
         delay_rows(tmp_path / "t.csv", SHIFT_US)
-        shares.append([rehearse(engine, tors=160)["score"]["direct_share"] for engine in ("full", "fast")])
+        runs = [rehearse(engine, tors=160) for engine in ("full", "fast")]
+        assert_every_byte_is_accounted_for(runs[1])
+        shares.append([run["score"]["direct_share"] for run in runs])
     full, fast = map(statistics.median, zip(*shares))
     assert fast == pytest.approx(full, abs=0.005), shares
 

@@ -80,9 +80,10 @@ def test_dense_notices_do_not_shift_a_recorded_schedule(heliostat, tmp_path):
     (tmp_path / "n.csv").write_text("\n".join([f"notice_us,{header}", *told, ""]))
     heliostat("rehearse", "--trace", "t.csv", "--tors", 32, "--notices", "n.csv", "--out", "r")
     heliostat("rehearse", "--trace", "t.csv", "--tors", 32, "--schedule", "r/schedule.jsonl", "--out", "again")
-    first, again = ([row.split(",") for row in sorted((tmp_path / out / "circuits.csv").read_text().splitlines())]
+    first, again = ([row.split(",") for row in sorted((tmp_path / out / "circuits.csv").read_text().splitlines()[1:])]
                     for out in ("r", "again"))
     assert [row[:4] for row in first] == [row[:4] for row in again]
+    assert all(abs(int(a) - int(b)) <= 6 for one, other in zip(first, again) for a, b in zip(one[4:], other[4:]))
     if first != again:
         raise TimesDiffer
 
