@@ -1,4 +1,4 @@
-# 345. The recording of a rehearsal with dense notices rehearses to times that are microseconds off (open)
+# 345. The recording of a rehearsal with dense notices rehearses to times that are microseconds off
 
 **Found by** a model that tested rehearsals and reports.
 
@@ -18,4 +18,8 @@ My first fix waited only in virtual time. But a rehearsal is worth something onl
 **That fix was not whole.** Its test has one seed, and passed by chance until a change to the planner moved the stages. On seeds 1 to 12, nine recordings still differed before that change, and five do now, in 1 to 8 of about 1,100 circuits.
 On the test's seed each is 6 µs off, which is one message. With no notices, none of the twelve differs. I suspected the messages with which a leader has the switches confirm it, but a model that reviewed this found that rehearsed notices ask for none. Its guess, also untraced, is a follower that is still syncing notices that were written beside a stage, which the wait above leaves out.
 
-**Test.** `test_dense_notices_do_not_shift_a_recorded_schedule` in `tests/e2e/test_notices.py` requires the same circuits and epochs, and is expected to fail on their times.
+**The rest.** That guess was wrong too. I printed every message and disk write of seed 2, in both runs. The late disk was the leader's own. Its write of notices had just missed a sync, and waited for the next.
+Three followers committed the notices without it, and the wait above asked only about followers. So the next stage queued behind that sync, and needed a third follower for its majority, one message later.
+The wait now includes the leader. With that one condition, none of 150 seeds differs. Two guesses by reading had missed what one trace showed.
+
+**Test.** `test_dense_notices_do_not_shift_a_recorded_schedule` in `tests/e2e/test_notices.py` has ten seeds, of which five failed.

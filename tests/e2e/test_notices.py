@@ -67,25 +67,18 @@ def test_notices_in_the_log_do_not_shift_a_recorded_schedule(heliostat, tmp_path
     assert lit_at("told", "--schedule", "r/schedule.jsonl", "--notices", "other.csv") == recorded
 
 
-class TimesDiffer(AssertionError):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=TimesDiffer, reason="bug 345")
-def test_dense_notices_do_not_shift_a_recorded_schedule(heliostat, tmp_path):
-    heliostat("trace", "generate", "squeeze", "--tors", 32, "--seconds", 1, "--out", "t.csv")
+@pytest.mark.parametrize("seed", range(1, 11))
+def test_dense_notices_do_not_shift_a_recorded_schedule(heliostat, tmp_path, seed):
+    """Bug 345."""
+    heliostat("trace", "generate", "squeeze", "--tors", 32, "--seconds", 1, "--seed", seed, "--out", "t.csv")
     header, *rows = (tmp_path / "t.csv").read_text().splitlines()
     told = [f"{int(row.split(',')[0]) - 60_000},{row}" for row in rows[1::2]
             if int(row.split(",")[0]) > 60_000 and "*" not in row]
     (tmp_path / "n.csv").write_text("\n".join([f"notice_us,{header}", *told, ""]))
     heliostat("rehearse", "--trace", "t.csv", "--tors", 32, "--notices", "n.csv", "--out", "r")
     heliostat("rehearse", "--trace", "t.csv", "--tors", 32, "--schedule", "r/schedule.jsonl", "--out", "again")
-    first, again = ([row.split(",") for row in sorted((tmp_path / out / "circuits.csv").read_text().splitlines()[1:])]
-                    for out in ("r", "again"))
-    assert [row[:4] for row in first] == [row[:4] for row in again]
-    assert all(abs(int(a) - int(b)) <= 6 for one, other in zip(first, again) for a, b in zip(one[4:], other[4:]))
-    if first != again:
-        raise TimesDiffer
+    first, again = (sorted((tmp_path / out / "circuits.csv").read_text().splitlines()) for out in ("r", "again"))
+    assert first == again
 
 
 def test_nothing_moves_before_the_notice_is_told(heliostat, tmp_path):

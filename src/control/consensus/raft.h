@@ -113,7 +113,7 @@ class Raft {
   [[nodiscard]] bool confirmed(Ticket ticket) const;
   // The same, by every member. A forced resume keeps at least one of them, unless it gives up the whole log.
   [[nodiscard]] bool confirmed_by_all(Ticket ticket) const;
-  // For a leader: whether every follower that it has lately heard has stored this entry.
+  // For a leader: whether it and every follower that it has lately heard have stored this entry.
   [[nodiscard]] bool held_by_all(LogIndex index) const;
 
   // Takes note of a fencing token met elsewhere. If it is higher, steps down and later campaigns above it.

@@ -151,7 +151,7 @@ bool Raft::confirmed(Ticket ticket) const {
 }
 
 bool Raft::held_by_all(LogIndex index) const {
-  return leader_state_ &&
+  return leader_state_ && storage_.durable_index() >= index &&
          (leader_state_->sound(pacer_.recently()) - leader_state_->holders(index, index)).empty();
 }
 

@@ -22,7 +22,7 @@ class NoticeHandler {
   // Call it after the rollout's turn, with whether that proposed a stage and when it wants the next. Notices
   // share a stage's write to the log, or have one of their own at a time, clear of a staged schedule's steps.
   void propose(Time now, bool beside_stage, Time rollout_at, bool planner_busy);
-  // Whether such a write of their own has yet to commit. It lasts a little longer if a follower has yet to
+  // Whether such a write of their own has yet to commit. It lasts a little longer if a replica has yet to
   // sync it, since that one would answer the next stage at a time that no recording shows.
   [[nodiscard]] bool writing(Time now) const;
   // Call it for each NoticeEntry of this term that has a part.
