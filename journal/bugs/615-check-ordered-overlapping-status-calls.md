@@ -1,4 +1,4 @@
-# 615. A check put two overlapping calls of `status` in order (partly open)
+# 615. `status` could name a deposed leader, and a check put two overlapping calls of it in order
 
 **Found by** `test_history_maintenance.py`, once, at a load of over 100: "term (0, 4) leads after term (0, 5)". The record was not kept, so the cause is by reading only.
 
@@ -7,4 +7,9 @@
 
 **Fix.** Only calls that have ended count as earlier.
 
-**What is left.** A model that reviewed this confirmed, by reading, that a replica calls itself leader in `status` without asking the others. `status` should name a leader only if a majority has answered. There is no test of that yet.
+**The product's part.** A model that reviewed this confirmed, by reading, that a replica calls itself leader in `status` without asking the others.
+The client now names it only if the voters that are not seen in its term are too few to have elected another. A voter in an earlier term counts as not seen, as it may have lost its disk since it voted.
+The leader could have confirmed itself before each answer instead. But `status` is most needed when that would hang, and the client has asked every replica anyway.
+The cost is that a client which reaches only the leader shows none, and says why.
+
+**Test.** `StatusViewTest.ALeaderIsBelievedOnlyIfThoseWhoAreSilentCouldNotHaveElectedAnother`.

@@ -80,6 +80,19 @@ TEST_F(StatusViewTest, ALeaderIsNotBelievedIfAMemberIsInALaterTerm) {
   EXPECT_EQ(status()["epoch"], nullptr);
 }
 
+// Bug 615.
+TEST_F(StatusViewTest, ALeaderIsBelievedOnlyIfThoseWhoAreSilentCouldNotHaveElectedAnother) {
+  ControllerStatus woken{.term = Token(3), .leading = true, .epoch = Epoch(10)};
+  for (const ReplicaId id : id_range<ReplicaId>(0, 3)) woken.replicas.push_back({id, true, true, true});
+  replica_says(0, woken);
+  EXPECT_EQ(status()["leader"], nullptr);
+  EXPECT_EQ(status()["epoch"], nullptr);
+  EXPECT_EQ(status()["accepting_schedules"], false);
+  EXPECT_THAT(status()["refusal"].dump(), testing::HasSubstr("replica 0 says that it leads"));
+  replica_says(1, {.term = Token(3)});
+  EXPECT_EQ(status()["leader"], 0);
+}
+
 // Bug 610.
 TEST_F(StatusViewTest, AReplicaThatHasJustRebootedIsCatchingUpThoughTheLeaderLastHeardItTrusted) {
   replica_says(0, {.leading = true});

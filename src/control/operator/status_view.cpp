@@ -177,6 +177,21 @@ Json other_version_json(const OtherVersion& other) {
   return {{"release", other.release}, {"nodes", std::move(names)}};
 }
 
+// A leader may have slept through an election, if enough voters to hold one are not seen to be in its term.
+ControllerStatus as_confirmed(ControllerStatus status, const Survey& survey) {
+  const auto in_doubt = [&](const ReplicaView& member) {
+    const ControllerStatus* own = status_of(survey, node_of(member.id));
+    return member.voter && (own == nullptr || own->term != status.term);
+  };
+  const auto voters = std::ranges::count_if(status.replicas, &ReplicaView::voter);
+  if (!status.leading || 2 * std::ranges::count_if(status.replicas, in_doubt) <= voters) return status;
+  status.leading = false;
+  for (DrainView& drain : status.drains) drain.waits = "only a leader can tell";
+  status.refusal = fmt::format("replica {} says that it leads, but no majority of the voters confirms that",
+                               status.replica);
+  return status;
+}
+
 // Why nothing is known, with the transport's reason for the first replica that has one.
 std::string why_nobody_answers(std::span<const NodeId> replicas, const Survey& survey) {
   for (const NodeId replica : replicas) {
@@ -240,7 +255,7 @@ Json status_json(const Site& site, std::span<const NodeId> nodes, const Survey& 
   std::erase_if(replicas, [](NodeId node) { return node.role != Role::kController; });
   const ControllerStatus nobody{.refusal = why_nobody_answers(replicas, survey)};
   const ControllerStatus* found = best_status(site, replicas, survey);
-  const ControllerStatus& best = found != nullptr ? *found : nobody;
+  const ControllerStatus best = found != nullptr ? as_confirmed(*found, survey) : nobody;
   const std::string refusal = best.leading || !best.refusal.empty()
                                   ? with_warnings(best.refusal, site, replicas, survey)
                                   : "the leader does not answer this client";
