@@ -130,7 +130,7 @@ struct Site {
   const Layout layout;
   const Topology topology;
   const Cabling cabling;
-  class PairBook* pairs = nullptr;  // Only in a rehearsal that writes results. It outlives the nodes.
+  class PairBook* pairs = nullptr;  // Null in a rehearsal that writes no results. It outlives the nodes.
   // Packets a second, each way, that no process should pass. 0 means any. Live, the cluster file sets it.
   std::int64_t packet_budget = fabric.rehearsal.packet_budget;
   bool real_tors = !layout.emulated();  // Also beside emulated spines, if the cluster has a ToRs file.

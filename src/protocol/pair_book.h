@@ -1,4 +1,4 @@
-// What the emulated ToRs of a rehearsal tell of each pair's bytes. Live hosts have no time for it.
+// What emulated ToRs tell of each pair's bytes.
 #pragma once
 
 #include <optional>
@@ -6,6 +6,9 @@
 #include "protocol/ledger.h"
 
 namespace heliostat {
+
+struct Record;
+struct RecordRequest;
 
 // Some of one pair's bytes. A row to all ToRs is the pair whose `dst` is kAllTors.
 struct PairBytes {
@@ -31,7 +34,10 @@ class PairBook {
   // that are for no one ToR.
   virtual void lost(TorId dst, std::optional<Path> path, Bytes bytes, Time from, Time until) = 0;
   // Flows, which their receiver counts.
-  virtual void delivered(const PairBytes& bytes) = 0;
+  virtual void delivered(const PairBytes& bytes, Time at) = 0;
+  // A node calls this for each record that it sends. Only a book in another process than the observer's has
+  // anything to add.
+  virtual void answer(NodeId /*observer*/, const RecordRequest& /*request*/, Record& /*record*/) {}
 };
 
 }  // namespace heliostat

@@ -14,6 +14,7 @@
 #include "protocol/ledger.h"
 #include "protocol/link.h"
 #include "protocol/membership.h"
+#include "protocol/pair_notes.h"
 #include "protocol/retarget_histogram.h"
 #include "protocol/switch_control.h"
 
@@ -165,6 +166,7 @@ struct RecordRequest {
   // If it names any, the runtime answers in place of the node, with nothing but Record::later_logs.
   ReplicaSet logs_of;
   LogPosition logs_after;
+  std::optional<std::uint64_t> next_pair_note;  // As `next_event`, if the observer wants Record::pairs.
 };
 
 // One consistent snapshot.
@@ -201,6 +203,7 @@ struct Record {
   Origin origin;                 // From a demand-aware switch: that of its leader.
   ReplicaSet later_logs;         // Those found beside this node's folder. There may be others on its machine.
   std::vector<Credential> ignored_token_files;  // Its runtime sets this: see TokenFileWatch.
+  std::optional<PairNotes> pairs;               // From a live host or switch that emulates traffic.
 };
 
 }  // namespace heliostat

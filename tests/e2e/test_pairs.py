@@ -7,32 +7,15 @@ import pytest
 from selenium.webdriver.common.by import By
 
 from jobs_support import rows_of
+from pairs_support import pairs_that_add_up, stream, write_trace
 
-GBIT_MS = 125_000  # The bytes of 1 Gb/s in a millisecond.
 both_engines = pytest.mark.parametrize("engine", ["full", "fast"])
-
-
-def stream(src, dst, gbps, start_ms=0, ms=100):
-    return start_ms * 1000, src, dst, gbps * ms * GBIT_MS, ms * 1000
 
 
 def checked_pairs(results, trace):
     summary = json.loads((results / "summary.json").read_text())
     counts = summary["bytes"]
-    pairs = {(row.pop("src"), row.pop("dst")): {name.removesuffix("_bytes"): json.loads(text or "null")
-                                                for name, text in row.items()}
-             for row in rows_of(results / "pairs.csv")}
-    offered = Counter()
-    for row in trace:
-        offered[row["src"], row["dst"]] += int(row["bytes"]) * (row["src"] != row["dst"])
-    assert +Counter({pair: row["offered"] for pair, row in pairs.items()}) == +offered
-    totals = counts["delivered_by_path"] | {"delivered": counts["delivered"],
-                                            "dropped": sum(counts["dropped"].values())}
-    assert {name: sum(row[name] for row in pairs.values()) for name in totals} == totals
-    for pair, row in pairs.items():
-        assert sum(row[path] for path in counts["delivered_by_path"]) == row["delivered"]
-        assert row["delivered"] + row["dropped"] <= row["offered"]
-        assert pair == ("*", "*") or min(row[name] for name in totals) >= 0, (pair, row)
+    pairs = pairs_that_add_up(results, trace)
     waited = sum(row["delivered"] * (row["mean_queueing_us"] or 0) for row in pairs.values())
     assert waited / max(counts["delivered"], 1) == pytest.approx(summary["mean_queueing_us"] or 0, rel=0.01, abs=0.15)
     return pairs
@@ -42,8 +25,7 @@ def checked_pairs(results, trace):
 def rehearse(heliostat, tmp_path):
     def run(engine, rows=None, tors=16, fabric="", options=(), status=0):
         if rows is not None:
-            lines = ["start_us,src,dst,bytes,duration_us", *(",".join(map(str, row)) for row in rows)]
-            (tmp_path / "t.csv").write_text("\n".join(lines) + "\n")
+            write_trace(tmp_path, rows)
         (tmp_path / "f.toml").write_text(fabric)
         heliostat("rehearse", "--trace", "t.csv", "--fabric", "f.toml", "--tors", tors, "--engine", engine,
                   "--out", "r", *options, status=status)

@@ -272,6 +272,8 @@ std::optional<FeedRecord> DataPlane::feed(std::uint64_t id) const { return parts
 void DataPlane::describe(const RecordRequest& request, HostRecord& record) const {
   record.feed = feed(request.feed);
   describe(request.details, record);
+  // A process that is killed takes its tallies with it, so they are handed over about once a second.
+  if (request.details && request.next_pair_note) std::ranges::for_each(parts_->senders, &Sender::book_pairs);
 }
 
 void DataPlane::describe(bool details, HostRecord& record) const {

@@ -128,7 +128,7 @@ bool FlowSink::settle(Time now, Time until, UplinkPorts::Stall stall, const Room
     pair.arrivals.deliver(now, Rounds(fabric_).number_at(now), !pair.has_work(), timeline_, events_);
     if (site_.pairs != nullptr && pair.arrivals.held() == Bytes()) {
       const PairBytes bytes = pair.arrivals.take_delivered(at->first.tor, at->first.to_all ? kAllTors : tor_);
-      if (on_all_paths(bytes.by_path) > Bytes()) site_.pairs->delivered(bytes);
+      if (on_all_paths(bytes.by_path) > Bytes()) site_.pairs->delivered(bytes, now);
     }
     if (pair.groups.empty()) pair.follow_circuits(until);
     busy |= pair.arrivals.held() > Bytes();

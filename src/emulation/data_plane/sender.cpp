@@ -90,6 +90,12 @@ void Sender::book_backlogged_pairs() const {
   }
 }
 
+void Sender::book_pairs() const {
+  for (const SendQueue& queue : queues_) {
+    if (queue.tally) queue.tally->flush();
+  }
+}
+
 void Sender::count_held(ByteCounter& held) const {
   for (const SendQueue& queue : queues_) {
     held += queue.incoming + queue.queued + queue.lost;

@@ -124,6 +124,7 @@ class alignas(64) Sender {
   [[nodiscard]] const Queueing& queueing() const { return queueing_; }
   // A queue tells the PairBook the last of its bytes when it ends, which one with a backlog may never do.
   void book_backlogged_pairs() const;
+  void book_pairs() const;
   void count_held(ByteCounter& held) const;
   void list_flows(std::vector<WaitingFlow>& flows) const;
   void list_unsent(std::vector<FlowLeft>& left) const;

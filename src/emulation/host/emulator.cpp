@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "base/overloaded.h"
+#include "protocol/pair_book.h"
 
 namespace heliostat {
 
@@ -147,6 +148,7 @@ void Emulator::answer(Time now, NodeId observer, const RecordRequest& request, O
   record.held = plane_.held();
   links_.describe(record);
   plane_.describe(request, *record.host);
+  if (site_.pairs != nullptr) site_.pairs->answer(observer, request, record);
   out.send(observer, std::move(record));
 }
 

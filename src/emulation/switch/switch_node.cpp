@@ -8,6 +8,7 @@
 #include "emulation/switch/host_links.h"
 #include "emulation/switch/optics.h"
 #include "emulation/switch/reported_light.h"
+#include "protocol/pair_book.h"
 
 namespace heliostat {
 namespace {
@@ -89,8 +90,11 @@ class SwitchNode final : public Node {
     links_.pass_on(crossbar_.passed_until(now));
     const Time links_due = links_.flush(now, out);
     // After the flush, when no bytes are between the crossbar and the link accounts.
-    for (const auto& [observer, request] : std::exchange(observers_, {}))
-      out.send(observer, record(now, request));
+    for (const auto& [observer, request] : std::exchange(observers_, {})) {
+      Record answer = record(now, request);
+      if (site_.pairs != nullptr) site_.pairs->answer(observer, request, answer);
+      out.send(observer, std::move(answer));
+    }
     return std::min({agent_due, frames_due, links_due});
   }
 

@@ -163,6 +163,10 @@ std::vector<std::string> warnings(const Experiment& experiment, const Observatio
   all.reserve(findings.gaps.size());
   for (const std::string& gap : findings.gaps) all.push_back(fmt::format("{}{}", kIncomplete, gap));
   std::ranges::copy(ending.warnings, std::back_inserter(all));
+  if (!observed.lost_pair_notes.empty()) {
+    all.push_back(fmt::format("there is no {}, as not all that {} counted could be read in time", kPairsFile,
+                              observed.lost_pair_notes.begin()->name()));
+  }
   if (const std::optional<std::string> held = observed.delays.warning()) all.push_back(*held);
   if (!ending.drained.empty())
     all.push_back(fmt::format("drained at the start: {}", name_some(ending.drained)));
@@ -230,7 +234,8 @@ Result<Json> write_results(const Experiment& experiment, Observations& observed,
   });
   const Json flows = HELIO_TRY(observed.flows.commit(experiment.trace, jobs, experiment.pairs.get()));
   Json pairs;
-  if (experiment.pairs) pairs = HELIO_TRY(write_pairs(experiment, observed.hosts, audit, threads));
+  if (experiment.pairs && observed.lost_pair_notes.empty())
+    pairs = HELIO_TRY(write_pairs(experiment, observed.hosts, audit, threads));
   Score scored = HELIO_TRY(scoring.get());
   const Completeness::Findings findings = judge_record(experiment, observed, audit, ending);
 
@@ -266,7 +271,7 @@ Result<Json> write_results(const Experiment& experiment, Observations& observed,
   if (extras.is_object()) summary.update(extras);
   if (experiment.out.empty()) return summary;
 
-  if (experiment.pairs) scored.charts["pairs"] = std::move(pairs);
+  if (!pairs.is_null()) scored.charts["pairs"] = std::move(pairs);
   if (has_jobs) HELIO_TRY(jobs.write(experiment.out / kJobsFile));
   if (!ending.graph_digest.empty())
     HELIO_TRY(write_played_trace(experiment.trace, experiment.out / kPlayedTraceFile));

@@ -42,7 +42,9 @@ class PollingRunner final : public ExperimentRunner {
         outages_(site),
         settings_(experiment.fabric),
         created_at_(now),
-        next_review_(now) {}
+        next_review_(now) {
+    if (experiment.pairs && !site.virtual_time) poller_.ask_for_pairs();
+  }
 
   void receive(Time now, NodeId from, Message message, Outbox& out) override {
     if (const auto* reply = std::get_if<OperatorReply>(&message)) {

@@ -1,12 +1,15 @@
 #include "experiment/runner/live_backend.h"
 
 #include "experiment/results/notice_summary.h"
+#include "experiment/results/pairs/pair_log.h"
 #include "runtime/system/process.h"
 
 namespace heliostat {
 
-LiveBackend::LiveBackend(const Cluster& cluster, const Experiment& experiment, std::vector<HostId> fed_hosts)
-    : cluster_(cluster), experiment_(experiment), fed_hosts_(std::move(fed_hosts)) {}
+LiveBackend::LiveBackend(const Cluster& cluster, Experiment experiment, std::vector<HostId> fed_hosts)
+    : cluster_(cluster), experiment_(std::move(experiment)), fed_hosts_(std::move(fed_hosts)) {
+  if (!experiment_.out.empty()) experiment_.pairs = std::make_shared<PairLog>(experiment_.fabric);
+}
 
 Result<Json> LiveBackend::perform() {
   feeders_.emplace(HELIO_TRY(Feeders::create(cluster_, experiment_.trace, fed_hosts_)));

@@ -10,8 +10,8 @@ namespace heliostat {
 // Serves a runner on a running cluster: feeds the trace, shows progress and measures what each role costs.
 class LiveBackend : public Backend {
  public:
-  // Feeds the given hosts, which are all or none. The first two arguments outlive the stage.
-  LiveBackend(const Cluster& cluster, const Experiment& experiment, std::vector<HostId> fed_hosts);
+  // Feeds the given hosts, which are all or none. The cluster outlives this.
+  LiveBackend(const Cluster& cluster, Experiment experiment, std::vector<HostId> fed_hosts);
 
   // Runs the experiment, writes its results and returns the summary. Call it once.
   Result<Json> perform();
@@ -35,7 +35,7 @@ class LiveBackend : public Backend {
   Result<> direct(ExperimentRunner& runner);
 
   const Cluster& cluster_;
-  const Experiment& experiment_;
+  Experiment experiment_;
   std::vector<HostId> fed_hosts_;
   std::optional<Feeders> feeders_;
   std::unique_ptr<NoticeFeed> notices_;

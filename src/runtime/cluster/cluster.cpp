@@ -6,6 +6,7 @@
 
 #include "fabric/fabric_file.h"
 #include "fabric/toml_file.h"
+#include "protocol/pair_spool.h"
 #include "runtime/cluster/credentials.h"
 #include "runtime/cluster/equipment_files.h"
 #include "runtime/system/files.h"
@@ -230,7 +231,12 @@ Result<Cluster> load_cluster(const fs::path& path) {
   check_counts(cluster, fabric, root["nodes"]);
   HELIO_TRY(file.finish());
   const Layout layout = layout_of(cluster, fabric);
-  auto site = std::make_shared<Site>(std::move(fabric), layout);
+  struct LiveSite : Site {
+    using Site::Site;
+    PairSpool spool;
+  };
+  auto site = std::make_shared<LiveSite>(std::move(fabric), layout);
+  site->pairs = &site->spool;
   site->packet_budget = cluster.packet_budget;
   std::error_code ignored;
   site->real_tors |= fs::exists(cluster.folder / kTorsFileName, ignored);

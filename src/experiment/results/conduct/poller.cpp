@@ -35,6 +35,15 @@ ByteCounter bytes_moved(const Record& record) {
   return moved;
 }
 
+// The items are numbered from `first`. Moves `next` past them, and returns how many it has had to skip.
+std::uint64_t keep_unseen(std::uint64_t first, auto& items, std::uint64_t& next) {
+  const std::uint64_t wanted = std::exchange(next, std::max(next, first + items.size()));
+  if (first > wanted) return first - wanted;
+  const auto seen = static_cast<std::ptrdiff_t>(std::min(wanted - first, items.size()));
+  items.erase(items.begin(), items.begin() + seen);
+  return 0;
+}
+
 }  // namespace
 
 Poller::Poller(const Site& site, std::span<const NodeId> controllers, Time now)
@@ -102,6 +111,7 @@ void Poller::ask(Time now, Target& target, Outbox& out) {
                         .skip_history = !heard && !start_,
                         .feed = start_ ? feed_starting_at(*start_) : 0,
                         .short_reply = !may_rest_ && target.round_trip < kNearRoundTrip};
+  if (!is_probe && wants_pairs_) request.next_pair_note = target.next_pair_note;
   if (!is_probe) target.asked_for_circuits = request.details && request.circuits;
   if (target.id.role == Role::kSwitch || (target.id.role == Role::kController && !target.leading))
     request.known = stages_.known(now, !closely_);
@@ -138,7 +148,7 @@ std::optional<Arrival> Poller::receive(Time now, NodeId from, Record& record) {
                   .first_of_incarnation = record.incarnation != target->incarnation};
   if (arrival.first_of_incarnation) {
     target->retired.push_back(std::exchange(target->incarnation, record.incarnation));
-    target->next_event = 0;
+    target->next_event = target->next_pair_note = 0;
     // A process takes the date when it starts.
     ended_clocks_.include(*target);
     target->round_trip = Duration::max();
@@ -146,15 +156,10 @@ std::optional<Arrival> Poller::receive(Time now, NodeId from, Record& record) {
     return std::nullopt;
   }
 
-  const std::uint64_t end = record.first_event + record.events.size();
-  if (end < target->next_event) return std::nullopt;
-  if (record.first_event > target->next_event) {
-    arrival.events_lost = record.first_event - target->next_event;
-  } else {
-    const auto seen = static_cast<std::ptrdiff_t>(target->next_event - record.first_event);
-    record.events.erase(record.events.begin(), record.events.begin() + seen);
-  }
-  target->next_event = end;
+  if (record.first_event + record.events.size() < target->next_event) return std::nullopt;
+  arrival.events_lost = keep_unseen(record.first_event, record.events, target->next_event);
+  if (std::optional<PairNotes>& pairs = record.pairs)
+    arrival.pair_notes_lost = keep_unseen(pairs->first, pairs->notes, target->next_pair_note) > 0;
 
   note_reply(now, *target, record);
   if (target->silent_until == kNever) {

@@ -20,6 +20,7 @@ struct Arrival {
   // The same for whichever host or switch fell silent last, unless it has died, or has long been back. It is
   // set only if the record shows new drops.
   std::optional<Time> any_silent_from;
+  bool pair_notes_lost = false;
 };
 
 // Asks every node for its record, over and over, and turns replies that may be lost, repeated or late into
@@ -49,6 +50,7 @@ class Poller {
     std::vector<Incarnation> retired;
     Time as_of;
     std::uint64_t next_event = 0;
+    std::uint64_t next_pair_note = 0;
     ByteCounter moved;  // Changes whenever the node handles traffic.
     ByteCounter moved_at_details;
     ByteCounter dropped;
@@ -77,6 +79,7 @@ class Poller {
 
   // Hosts are asked about the replay that begins at `start`, and keep its events until they are read.
   void follow(Time start);
+  void ask_for_pairs() { wants_pairs_ = true; }
   // Polls out of turn, for details too, and forgets that the node was silent.
   void ask_now(NodeId node);
   // A fault has taken a host or a switch down, or has ended. It counts as a silence, since a node that is cut
@@ -124,6 +127,7 @@ class Poller {
   StageWatch stages_;
   bool may_rest_;
   bool closely_ = false;
+  bool wants_pairs_ = false;
   Time drops_expected_until_ = kLongAgo;
   Time next_silence_check_ = kLongAgo;
   Time fault_from_ = kLongAgo;   // Of the last to begin.

@@ -58,7 +58,7 @@ void PairLog::lost(TorId dst, std::optional<Path> path, Bytes bytes, Time from, 
   if (shard.recent_losses.size() >= kMostRecent) shard.flush_losses();
 }
 
-void PairLog::delivered(const PairBytes& bytes) {
+void PairLog::delivered(const PairBytes& bytes, Time /*at*/) {
   Shard& shard = shard_of(bytes.src);
   const std::scoped_lock lock(shard.mutex);
   shard.add(PairRow{bytes});

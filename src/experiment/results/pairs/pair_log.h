@@ -10,7 +10,7 @@
 
 namespace heliostat {
 
-// Keeps what a rehearsal tells of its pairs in scratch files, so that memory does not follow the trace's
+// Keeps what a run tells of its pairs in scratch files, so that memory does not follow the trace's
 // length, and sums it by pair at the end.
 class PairLog final : public PairBook {
  public:
@@ -18,7 +18,7 @@ class PairLog final : public PairBook {
 
   void sent(const PairBytes& bytes, Time from, Time until) override;
   void lost(TorId dst, std::optional<Path> path, Bytes bytes, Time from, Time until) override;
-  void delivered(const PairBytes& bytes) override;
+  void delivered(const PairBytes& bytes, Time at) override;
 
   // These are for one thread, once the fabric has stopped.
   void offered(TorId src, TorId dst, Bytes bytes, std::int64_t completion_us = PairRow::kNoFlow);

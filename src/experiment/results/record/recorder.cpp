@@ -1,6 +1,8 @@
 #include "experiment/results/record/recorder.h"
 
 #include "base/overloaded.h"
+#include "experiment/results/pairs/pair_log.h"
+#include "protocol/pair_spool.h"
 
 namespace heliostat {
 namespace {
@@ -55,6 +57,7 @@ void Recorder::take(Time now, NodeId node, const Arrival& arrival, Record record
   if (record.host && !record.events.empty()) active_at_ = now;
   if (node.role == Role::kTor && record.host)
     take_host(HostId(node.index), process, arrival, is_baseline, record);
+  if (record.pairs && experiment_.pairs && !is_baseline) take_pairs(node, arrival, *record.pairs);
   const Record counters{.as_of = record.as_of,
                         .ledger = record.ledger,
                         .reports_taken = record.reports_taken,
@@ -151,6 +154,12 @@ void Recorder::take_host(HostId host, Process& process, const Arrival& arrival, 
     if (!is_baseline) take_bytes_moved(origin, events);
     observed_.circuits.adopt(host, lit);
   });
+}
+
+void Recorder::take_pairs(NodeId node, const Arrival& arrival, const PairNotes& pairs) {
+  bool whole = !arrival.pair_notes_lost;
+  for (const PairNote& note : pairs.notes) whole &= enter(note, arrival.clock_ahead, *experiment_.pairs);
+  if (!whole) observed_.lost_pair_notes.insert(node);
 }
 
 void Recorder::take_host_events(HostId host, Time origin, const std::vector<Event>& events) {

@@ -34,6 +34,7 @@ struct Observations {
   HostTally hosts;
   TimeSeries series;
   Completeness completeness;
+  std::set<NodeId> lost_pair_notes;
 };
 
 // Hands each part of a record to whatever keeps track of it.
@@ -80,6 +81,7 @@ class Recorder {
                     const Ledger& ledger);
   void count_dark_time(const CircuitUp& up, Time origin);
   void take_host(HostId host, Process& process, const Arrival& arrival, bool is_baseline, Record& record);
+  void take_pairs(NodeId node, const Arrival& arrival, const PairNotes& pairs);
   void take_host_events(HostId host, Time origin, const std::vector<Event>& events);
   void take_bytes_moved(Time origin, const std::vector<Event>& events);
 
