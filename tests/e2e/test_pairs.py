@@ -1,7 +1,6 @@
 """pairs.csv says whose traffic suffered, and adds up to the summary."""
 
 import json
-from collections import Counter
 
 import pytest
 from selenium.webdriver.common.by import By

@@ -55,12 +55,6 @@ TEST_F(BusySwitch, ADisconnectIsDoneOnceItsOwnCircuitHasGone) {
   EXPECT_THAT(lit(2), IsEmpty());
 }
 
-TEST_F(BusySwitch, ADrainIsDoneOnceItsOwnCircuitHasGone) {
-  move_another_port();
-  EXPECT_EQ(outcome_of(SetDrained{{.spine = SpineId(2), .tor = TorId(1)}, true}), Outcome::kDone);
-  EXPECT_THAT(lit(2), IsEmpty());
-}
-
 TEST_F(BusySwitch, ACancelThatKeepsPlanningIsDone) {
   move_another_port();
   EXPECT_EQ(outcome_of(ApplySchedule{.pause_planning = false}), Outcome::kDone);

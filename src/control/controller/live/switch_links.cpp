@@ -420,6 +420,10 @@ bool SwitchLinks::finished(SpineId spine, Epoch epoch) const {
   return links_[spine].usable && links_[spine].status.settled >= epoch;
 }
 
+const std::vector<TorId>* SwitchLinks::uncleared(SpineId spine, Epoch epoch) const {
+  return acts_on(spine, kLongAgo, epoch) ? &links_[spine].status.uncleared : nullptr;
+}
+
 bool SwitchLinks::acts_on(SpineId spine, Time since, Epoch epoch) const {
   const Link& link = links_[spine];
   return link.usable && !link.status.device_silent && !stalls_.stalled(spine) && link.heard_at >= since &&

@@ -58,6 +58,8 @@ class SwitchLinks {
   [[nodiscard]] bool failed(const Circuit& circuit) const;
   // Whether the switch has no move left to make for `epoch`. It makes none on a failed port.
   [[nodiscard]] bool finished(SpineId spine, Epoch epoch) const;
+  // The senders that may still have an earlier circuit. Null unless it serves, and has taken that epoch.
+  [[nodiscard]] const std::vector<TorId>* uncleared(SpineId spine, Epoch epoch) const;
   // Whether it has lost its device, knows the committed wiring, and says that no ToR can send on a circuit.
   [[nodiscard]] bool stopped(SpineId spine) const;
   // Whether it has been silent for `quiet_after`, or has stopped. A broken connection may be back sooner.

@@ -99,9 +99,9 @@ bool DrainWatch::find_vacated() {
   const std::size_t before = awaited_.size();
   for (const Drain& part : waiting().parts) {
     if (state_.circuits_on(part) > 0) continue;
-    std::map<SpineId, Epoch>& epochs = awaited_[part];
+    std::map<SpineId, AwaitedMoves>& moves = awaited_[part];
     for (const SpineId spine : state_.wiring().spines()) {
-      if (part.spine.value_or(spine) == spine) epochs[spine] = state_.spine(spine).last.epoch;
+      if (part.spine.value_or(spine) == spine) moves.try_emplace(spine, state_, spine);
     }
   }
   return awaited_.size() > before;
@@ -171,13 +171,14 @@ std::string DrainWatch::wait_for_circuits(Time now, const Drain& part) {
     if (circuits > 0) return fmt::format("circuits whose traffic has no other way yet: {}", circuits);
     return "earlier moves have yet to commit";
   }
-  std::map<SpineId, Epoch>& epochs = awaited_[part];
-  std::erase_if(epochs, [&](const auto& entry) {
-    const auto [spine, epoch] = entry;
-    return switches_.finished(spine, epoch) || switches_.stopped(spine) ||
-           facts.emptied.has({.spine = spine});
-  });
-  for (const auto& [spine, epoch] : epochs) {
+  std::map<SpineId, AwaitedMoves>& moves = awaited_[part];
+  for (auto each = moves.begin(); each != moves.end();) {
+    const SpineId spine = each->first;
+    const bool over = each->second.are_over(state_, switches_, [](TorId /*src*/) { return true; }) ||
+                      switches_.stopped(spine) || facts.emptied.has({.spine = spine});
+    each = over ? moves.erase(each) : std::next(each);
+  }
+  for (const SpineId spine : moves | std::views::keys) {
     if (std::string waits = wait_for_switch(now, part, spine); !waits.empty()) return waits;
   }
   if (proposed_.insert(part).second) proposer_.propose(EmptiedEntry{part, facts.orders_count});

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "control/controller/live/rollout.h"
+#include "control/controller/requests/awaited_moves.h"
 
 namespace heliostat {
 
@@ -70,7 +71,7 @@ class DrainWatch {
   const Rollout& rollout_;
   Proposer& proposer_;
   // For each part whose circuits have all left the log: the epochs that its switches have yet to hold.
-  std::map<Drain, std::map<SpineId, Epoch>> awaited_;
+  std::map<Drain, std::map<SpineId, AwaitedMoves>> awaited_;
   std::set<Drain> proposed_;                                  // As emptied, under the present orders.
   std::map<Drain, bool> clearances_;                          // The last proposed, likewise.
   std::deque<std::pair<RequestId, DrainSet>> recent_orders_;  // Newest first.

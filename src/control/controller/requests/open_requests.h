@@ -6,14 +6,14 @@
 
 #include "control/consensus/raft.h"
 #include "control/controller/cluster/switch_quorum.h"
-#include "control/controller/state/committed_state.h"
+#include "control/controller/requests/awaited_moves.h"
 
 namespace heliostat {
 
 // What the switches must show before a request is done.
 struct AwaitedWiring {
   std::vector<Change> ports;              // As the request leaves them.
-  std::map<SpineId, Epoch> moves;         // Those that the switches were given up to its last stage.
+  std::map<SpineId, AwaitedMoves> moves;  // Those that the switches were given up to its last stage.
   bool restated = false;                  // The ports are those of CommittedFacts::restated.
   std::size_t cursor = 0;                 // The port that was last waited for.
   std::optional<std::uint64_t> revision;  // At which all the ports were last looked at.

@@ -21,6 +21,11 @@ bool ends_earlier_moves(const OperatorRequest& request) {
   return apply != nullptr && apply->pause_planning;
 }
 
+bool concerns_every_port(const OpenRequest& open) {
+  const bool cancels = asks_for<ApplySchedule>(open.request) && open.awaited.ports.empty();
+  return cancels || restates_wiring(open.request) || ends_earlier_moves(open.request);
+}
+
 std::vector<Change> connections_in(const PortTable& ports, const Fabric& fabric) {
   std::vector<Change> changes = std::move(schedule_for(ports, fabric).steps.front().stage.changes);
   std::erase_if(changes, [](const Change& change) { return change.dst == kNoTor; });
@@ -138,7 +143,12 @@ std::optional<OperatorReply> RequestWatch::await_wiring(Time now, OpenRequest& o
   const PortCounts ports = count_ports(open);
   if (ports.undone > 0) return undone(request.id);
   std::optional<std::vector<std::string>> notes = ports.waiting > 0 ? std::nullopt : await_moves(now, open);
-  if (!notes) return std::nullopt;
+  // The log says when a request for ports has been held, and its repeat need not see that happen again.
+  // But a backup calls all of its requests held, which they are only once its restore is.
+  const bool was_held =
+      !state_.is_open(request.id) && !open.awaited.ports.empty() &&
+      std::ranges::count(state_.followed(), UnheldRequest::Kind::kEarlierWiring, &UnheldRequest::kind) == 0;
+  if (!notes) return was_held ? std::optional(OperatorReply()) : std::nullopt;
   if (ports.moved > 0 && !restates_wiring(request))
     notes->push_back(fmt::format("planning has already moved {} of its circuits", ports.moved));
   return OperatorReply{.text = fmt::to_string(fmt::join(*notes, "; "))};
@@ -162,12 +172,10 @@ void RequestWatch::note_moves(OpenRequest& open) const {
   if (state_.fabric().demand_aware.duplex && !restates_wiring(open.request) &&
       followed != state_.followed().end())
     awaited.ports = followed->ports;
-  const auto* apply = std::get_if<ApplySchedule>(&open.request.body);
-  const bool cancels = apply != nullptr && awaited.ports.empty();
   for (const SpineId spine : state_.wiring().spines()) {
-    if (restates_wiring(open.request) || ends_earlier_moves(open.request) || cancels ||
-        (apply != nullptr && std::ranges::binary_search(awaited.ports, spine, {}, &Change::spine)))
-      awaited.moves[spine] = state_.spine(spine).last.epoch;
+    if (concerns_every_port(open) ||
+        (is_schedule(open.request) && std::ranges::binary_search(awaited.ports, spine, {}, &Change::spine)))
+      awaited.moves.try_emplace(spine, state_, spine);
   }
 }
 
@@ -210,18 +218,23 @@ bool RequestWatch::planner_may_move(const OpenRequest& open, const Change& port)
          !pinned(port.src, matching.dst_of(port.src)) && !pinned(matching.src_of(port.dst), port.dst);
 }
 
-std::optional<std::vector<std::string>> RequestWatch::await_moves(Time now, const OpenRequest& open) const {
+std::optional<std::vector<std::string>> RequestWatch::await_moves(Time now, OpenRequest& open) const {
   std::vector<SpineId> emptied;
   std::vector<SpineId> behind;
   for (const SwitchView& view : switches_.views()) {
     const auto moves = open.awaited.moves.find(view.spine);
-    if (moves == open.awaited.moves.end() || switches_.finished(view.spine, moves->second) ||
+    const auto matters = [&](TorId src) {
+      const auto port_of = [](const Change& port) { return std::pair(port.spine, port.src); };
+      return concerns_every_port(open) ||
+             std::ranges::binary_search(open.awaited.ports, std::pair(view.spine, src), {}, port_of);
+    };
+    if (moves == open.awaited.moves.end() || moves->second.are_over(state_, switches_, matters) ||
         state_.facts().emptied.has({.spine = view.spine}))
       continue;
     const bool named = restates_wiring(open.request) ||
                        std::ranges::binary_search(open.awaited.ports, view.spine, {}, &Change::spine);
     if (!switches_.down(now, view.spine) && (named || view.serving)) return std::nullopt;
-    const bool has_moves = view.settled < moves->second;
+    const bool has_moves = view.settled < moves->second.epoch();
     // Stillness is all that a pause asks for, so it cannot do without such a switch.
     if (has_moves && switches_.frozen(now, view.spine) && asks_for<SetPaused>(open.request))
       return std::nullopt;

@@ -39,7 +39,7 @@ class RequestWatch {
   [[nodiscard]] PortState state_of(const OpenRequest& open, const Change& port) const;
   [[nodiscard]] bool planner_may_move(const OpenRequest& open, const Change& port) const;
   // Nothing while a switch that can make its moves has some left. Then what to say of those that cannot.
-  [[nodiscard]] std::optional<std::vector<std::string>> await_moves(Time now, const OpenRequest& open) const;
+  [[nodiscard]] std::optional<std::vector<std::string>> await_moves(Time now, OpenRequest& open) const;
   [[nodiscard]] OperatorReply undone(RequestId id) const;
 
   const CommittedState& state_;
