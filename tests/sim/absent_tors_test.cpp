@@ -45,6 +45,14 @@ TEST_F(AbsentTors, TheOthersRunWithoutThemAndTheyJoinWithNoRestart) {
   EXPECT_THAT(leader().second.drains, SizeIs(0));
 }
 
+TEST_F(AbsentTors, AReservationAndAnExplanationNameTheRackThatIsMissing) {
+  const OperatorReply refusal = end(begin(Reserve{"job", {{TorId(0), TorId(13), gbps(100)}}}));
+  EXPECT_EQ(refusal.outcome, Outcome::kRefused);
+  EXPECT_EQ(refusal.reason, Reason::kDrained);
+  for (const std::string& text : {refusal.text, end(begin(Explain{TorId(0), TorId(13)})).text})
+    EXPECT_THAT(text, testing::HasSubstr("ToR 13 is drained or absent"));
+}
+
 TEST_F(AbsentTors, ARangeIsDrainedWholeOrNotAtAll) {
   ASSERT_EQ(outcome_of(SetPins{.pin = {circuit(4, 0, 6)}}), Outcome::kDone);
   ASSERT_EQ(outcome_of(connect(circuit(4, 5, 1))), Outcome::kDone);

@@ -55,6 +55,17 @@ TEST_F(BusySwitch, ADisconnectIsDoneOnceItsOwnCircuitHasGone) {
   EXPECT_THAT(lit(2), IsEmpty());
 }
 
+// A drain first gives the policy the time of one move to replace the circuit, and looks again after half of
+// one.
+TEST_F(BusySwitch, ADrainIsDoneOnceItsOwnCircuitHasGone) {
+  const SetDrained drain{{.spine = SpineId(2), .tor = TorId(1)}, true};
+  begin(drain);
+  wait(3 * kPatience - 1s);
+  move_another_port();
+  EXPECT_EQ(outcome_of(drain), Outcome::kDone);
+  EXPECT_THAT(lit(2), IsEmpty());
+}
+
 TEST_F(BusySwitch, ACancelThatKeepsPlanningIsDone) {
   move_another_port();
   EXPECT_EQ(outcome_of(ApplySchedule{.pause_planning = false}), Outcome::kDone);

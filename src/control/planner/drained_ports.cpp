@@ -21,6 +21,7 @@ void DrainedPorts::set(Time now, const DrainSet& drains, std::optional<SpineId> 
   }
   std::map<CrossConnect, Leaving> known;
   for (const Leaving& leaving : std::exchange(leaving_, {})) known[leaving.circuit] = leaving;
+  const std::size_t known_before = known.size();
   for (const TorId src : id_range<TorId>(0, tors)) {
     for_each_spine(board_.all_spines() & ~board_.ports().empty(sender(src)), [&](Spine spine) {
       const TorId dst = board_.ports().peer(sender(src), spine);
@@ -41,7 +42,8 @@ void DrainedPorts::set(Time now, const DrainSet& drains, std::optional<SpineId> 
   if (leaving_.empty()) board_.drained_ports_emptied();
   staging_.set_drained(now, closed);
   next_ = 0;
-  next_pass_ = now + board_.flight_time();  // The policy has the first turn.
+  // The policy has the first turn, but only once, or a drain that is repeated often would never end.
+  if (known.size() > known_before) next_pass_ = now + board_.flight_time();
 }
 
 void DrainedPorts::remove_circuits(Effort& effort) {

@@ -366,6 +366,10 @@ void Rollout::explain(Time now, TorId src, TorId dst, OperatorReply& reply) cons
   if (planner_ && !following_) {
     const Explanation found = planner_->explain(now, src, dst);
     reply.text = found.text + demand_.forecasts().forecaster().explain(src, dst);
+    for (const TorId tor : {src, dst}) {
+      if (state_.facts().drains.has({.tor = tor}))
+        reply.text += fmt::format(" ToR {} is drained or absent, so it is given no circuits.", tor);
+    }
     facts = {.demand = found.demand, .threshold = found.threshold};
     if (found.demand) facts.circuits_wanted = found.circuits_wanted;
     for (const auto [spine, lit, pinned] : found.circuits) facts.circuits.push_back({spine, lit, pinned});

@@ -107,6 +107,12 @@ std::vector<Reservation> displaced_by(const LeaderView& view, const Reservation&
 
 Checked<> find_circuits(const LeaderView& view, Reservation& made, std::vector<Reservation>& ended) {
   const Links links = HELIO_TRY(links_for(view.site.fabric, made.pairs));
+  for (const auto& [src, dst] : links) {
+    for (const TorId tor : {src, dst}) {
+      if (view.state.facts().drains.has({.tor = tor}))
+        return because(Reason::kDrained, failed("ToR {} is drained or absent; undrain it first", tor));
+    }
+  }
   if (view.state.schedule_runs())
     return because(Reason::kScheduleRunning,
                    failed("a schedule is running, and could displace its circuits"));
