@@ -19,9 +19,27 @@ Streams in flight at a fault have no known pair. Spreading them would name innoc
 
 The link model has relays' queues only as one sum. It goes to the bytes that were sent while their path was losing some, or that a receiver held back. So that part of a pair's delay is an estimate. Without faults the pairs' mean is the summary's within 1% or 0.15 µs. With a dead host it was up to 1.2 µs lower, probably as pairs that delivered nothing show no mean.
 
-Live runs have no such file: the tallies would sit on the hosts' loop, and their rows would compete with the records that the score needs.
-That was weighed again, and it is not free. By the table below they take 5 to 6% of the full engine's time, all of it in the code that a live host runs between a change of demand and its report.
-Working the file out afterwards, from the trace and circuits.csv, would cost the loop nothing, but would pass a model's drops off as measured. Rehearsing the run's `schedule.jsonl` gives just that, under its own name.
+## Live runs
+
+They had no such file at first, as we feared for the hosts' loop. But an agent takes its turn before its emulator, or has a thread of its own.
+
+| Option | Verdict |
+|---|---|
+| Work it out from the trace and circuits.csv | Not built. It would pass a model's drops off as measured |
+| Send the tallies as events | Not built. Events pass through the agent's thread, and would queue ahead of those that the score needs |
+| Keep them at the host until the run ends | Not built. A host that dies would take all of its pairs with it |
+| Queue them, and hand over up to 2,048 beside each record | Chosen. The observer sums them with the rehearsal's code |
+
+A host hands over its open stretches once a second. It queues at most 524,288 notes. If the observer misses any, a warning replaces the file, since matching the summary would hide the gap.
+
+`heliostat run` on 3 s of `drift` at 1,024 ToRs, with 170,592 pairs, ran twice each way, in turn, on a busy machine. The later build has other changes too.
+
+| | Core-seconds of all processes | p99, ms |
+|---|---|---|
+| Without the file | 34.0, 39.1 | 28.8, 13.7 |
+| With it | 35.9, 39.9 | 19.8, 13.2 |
+
+So any cost in latency is below this noise. Larger fabrics and several machines were not measured. Hosts keep their tallies even when nobody records.
 
 ## Cost
 
