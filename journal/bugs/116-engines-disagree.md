@@ -136,3 +136,25 @@ The misses that were traced each had another cause, such as a flow that ends 2 m
 The widest gaps have small buffers and long rotor cycles. The model caps a source's rotors by its own buffer, though relayed bytes wait in other ToRs'. Completion was then off by up to 127%, and by 139% in 0.6.0.
 
 **Tests.** `OrderOfPaths.*` and `CircuitRelays.AFlowTakesWhatOthersLeaveOfItsServers`.
+
+## Sixth attempt: rule by rule, and not kept
+
+[The patch](../paths/closer-engines.patch) has each trial behind the variable in brackets. These are the 150 seeds from 3000, whose misses suggested the trials, so none is fresh. 0.6.0's 42% would be 63.
+
+| | Change | On top of | Agree | In delivered bytes, drops and completion |
+|---|---|---|---|---|
+| 0 | None | | 46 | 111 |
+| 1 | A backlog gets only what its pair's streams leave of its circuits, not all of them (`A`). With a first fix of bug 732 | 0 | 49 | 114 |
+| | Rotors that refused flows leave idle count as spare (`B=1`) | 1 | 49 | 114 |
+| | A receiver is sent relayed bytes until it is full, not nine tenths (`FD=1`) | 1 | 47 | 112 |
+| | Far ends lend all their spare rotors (`LEND=1`) | 1 | 49 | 113 |
+| | They lend three times as much of their static uplinks (`SH=1`) | 1 | 48 | 112 |
+| 2 | A backlog that is leaving anyway takes first hops too (`C=1`) | 1 | 50 | 114 |
+| 3 | Flows that servers hold back are allotted their paths again (`E`). Packets wait for servers in a queue for each destination | 2 | 51 | 114 |
+| | A small buffer does not cap the rotors (`BC=100`) | 3 | 52 | 115 |
+| | Packets of flows take no first hop while a rotor is idle (`PC=1`) | 3 | 51 | 114 |
+| | Flows that a receiver holds back keep their own slots, in both engines (`PB=1`) | 3 | 51 | 114 |
+| | Flows' first hops may displace their own rotor bytes, at a receiver under nine tenths full (`G=1`) | 3 | 54 | 115 |
+
+The model mostly relays less than packets, so I expected lending more to help. It did not. On seed 3073 packets relay five times as much and deliver no more: a first hop takes the place of the same pair's rotor bytes.
+The last row copies that, and gains most. The best is 36%, and none of it was checked on fresh seeds or against the manual's gains, so it stays a patch.
