@@ -45,6 +45,61 @@ Each alone unless it says so, on a new draw of the trace, in thousands of useful
 
 The last row keeps 93% of its own figure at 53, but only by giving up a quarter of the peak. What bounds them all is that a row does not say how old a pair is, so a late review cannot tell which pairs are about to end.
 
+## Where the time goes
+
+Thousands of units of work in 1.2 s of the same rehearsal, counted by kind. The planner has time for 400, and does a little more after the trace.
+
+| Needs offered, thousands a second | 18 | 35 | 53 | 104 |
+|---|---|---|---|---|
+| Storing rows | 30 | 53 | 74 | 136 |
+| Reviewing rows | 131 | 231 | 174 | 116 |
+| Placing needs, with swaps and staging | 22 | 41 | 67 | 101 |
+| Pricing idle circuits | 22 | 42 | 46 | 45 |
+| Writing stages, and hearing of light | 31 | 41 | 61 | 43 |
+| The ledger | 95 | 9 | 7 | 6 |
+| Circuits lit, thousands a second | 18.1 | 34.1 | 50.6 | 35.5 |
+| Needs that had a useful one | 18.3 | 35.2 | 41.1 | 18.7 |
+
+At 104, rows take 55% of the time, and about half of the circuits come too late. Storing grows with what is offered, whatever the planner then does.
+By arithmetic, that alone keeps any order of work inside the planner to about 83% at twice the limit. So demand has to be shed ahead of it.
+
+## Admission by weight and age
+
+This is **not in the product**. It is [a patch](paths/admission.patch). The leader's table gives the planner only the heaviest share of new pairs, and that share follows how long rows wait.
+The others count in their row's remainder until they have outlived most pairs. Nothing is held back while an operator's change is open.
+
+Rehearsed, in thousands of useful circuits a second. One run each, on the traces that it was tuned to.
+
+| Offered | 44 | 53 | 87 | 104 |
+|---|---|---|---|---|
+| The product | | 41.1 | | 18.7 |
+| Admission that aims at a wait of 4 ms | 39.3 | 37.3 | 33.2 | 31.7 |
+| The same, but 2 ms | 35.0 | | 29.5 | |
+| The same, but 6 ms | 39.7 | | 35.7 | |
+| 4 ms, remainders renewed a quarter as often | 39.3 | | 33.1 | |
+| 4 ms, lasting pairs wait nine times as long | 39.3 | | 34.1 | |
+| 4 ms, three eighths of the gain | 39.5 | | 33.4 | |
+| The patch: 6 ms, or a sixth of a pair's mean life | 39.7 | 40.7 | 35.8 | 34.1 |
+
+That is 88% of the peak at 87, and 84% at 104, where the product has 45%. At 104, heavy pairs have a circuit for 37% of their time, light ones 6% and lasting ones 85%, against 17, 5 and 78%.
+A rehearsal charges nothing for the sifting, which runs on the leader's loop.
+
+**Live it did not gain.** A preloaded library held the planner's thread for 600 µs after each 25, at 256 ToRs with 87,000 offered. One run each, on a shared machine:
+
+| | Useful, thousands a second | Statuses that showed overload |
+|---|---|---|
+| The product, not slowed | 76.3 | 0 of 7 |
+| The product | 18.5 | 1 of 8 |
+| Admission by the wait in the planner's line, at 4 ms; late rows count as overload | 15.6 | 5 of 8 |
+| The patch, in which the length of the thread's turn counts as a wait too | 7.8 | 7 of 7 |
+
+The loss was not traced. My guess is that stalls keep turns long however little is admitted, so that the share falls too far.
+
+A log of the third run's plans points at the cause of bug 782. A short plan that falls between two stalls runs at full speed, so `Pace` lifts its limit. The next plans then finish all their work, up to 112 ms after its rows came, and leave nothing that counts as overload.
+The patch's fix counts late rows, in `threaded_planner.cpp` and `planner_news.cpp`, and does not need admission. It has not been checked for false alarms.
+
+Also left to do: its test `PairsOfOneRateAreShedInPart` fails (959 of 1,000 admitted; it was written for the wait of 4 ms), it has had only 60 fault seeds, and no test makes an operator's change while it sheds.
+
 ## Choices inside it
 
 - **The caller says how long a plan took.** The time between calls would need no new input, but it includes waits for the log, and smaller plans would only make those worse.
