@@ -113,7 +113,6 @@ def test_a_drain_leaves_the_relays_that_stand_in_for_a_rotor(heliostat, tmp_path
     assert dropped[180] == dropped[480] == 0
 
 
-@pytest.mark.xfail(strict=True, raises=DropsForGood, reason="bug 816")
 def test_a_drain_overfills_no_relay_of_a_large_fabric(heliostat, tmp_path):
     ring = [(src, (src + 198) % 300, 1109) for src in range(300)]
     late = drain_all(heliostat, tmp_path, 300, 16, 32, ring, 0, [], 150, steered=8)

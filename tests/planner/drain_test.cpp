@@ -142,11 +142,30 @@ TEST(DrainedPorts, PairsShareTheRelaysToTheirReceiver) {
               testing::ElementsAre(Wait::kRoomInDoubt, Wait::kRoomInDoubt));
 }
 
-TEST(DrainedPorts, DrainedRelaysPutTheRoomInDoubt) {
-  const std::vector<DemandRow> rows{sending(1, 4, gbps(140))};
+TEST(DrainedPorts, DrainedRelaysPutOnlyTheLastOfTheRoomInDoubt) {
+  const std::vector<Drain> relays{{.tor = TorId(3)}, {.tor = TorId(9)}};
+  const std::vector<DemandRow> rows{sending(1, 4, gbps(285))};
   EXPECT_THAT(waits_of(fabric_with(13, 2, 4), rows, {}), testing::IsEmpty());
-  EXPECT_THAT(waits_of(fabric_with(13, 2, 4), rows, {{.tor = TorId(3)}, {.tor = TorId(9)}}),
-              testing::ElementsAre(Wait::kRoomInDoubt));
+  EXPECT_THAT(waits_of(fabric_with(13, 2, 4), rows, relays), testing::ElementsAre(Wait::kRoomInDoubt));
+  EXPECT_THAT(waits_of(fabric_with(13, 2, 4), {sending(1, 4, gbps(140))}, relays), testing::IsEmpty());
+}
+
+TEST(DrainedPorts, AbsentRacksTakeTheirShareOfTheRelaysAndNoMore) {
+  const std::vector<DemandRow> rows{sending(0, 100, gbps(1200))};
+  std::vector<Drain> absent{{.tor = TorId(200)}};
+  EXPECT_EQ(circuits_kept(fabric_of(300, 1), rows, absent), 0);
+  for (const TorId tor : id_range<TorId>(201, 300)) absent.push_back({.tor = tor});
+  EXPECT_EQ(circuits_kept(fabric_of(300, 1), rows, absent), 1);
+}
+
+// Each of the light pairs fits by itself. But their transit would tilt the heavy pair's bytes onto its spare
+// slots.
+TEST(DrainedPorts, LightPairsWaitIfTheirTransitWouldOverfillAnotherReceiversRelays) {
+  std::vector<DemandRow> rows;
+  for (int src = 2; src < 300; ++src) rows.push_back(sending(src, src ^ 1, gbps(300)));
+  EXPECT_EQ(circuits_kept(fabric_of(300, 1), rows), 0);
+  rows.push_back(sending(1, 0, gbps(1500)));
+  EXPECT_GT(circuits_kept(fabric_of(300, 1), rows), 100);
 }
 
 TEST(DrainedPorts, OneDrainedRotorPortOfManyHoldsNoOrdinaryCircuit) {

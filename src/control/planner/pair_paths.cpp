@@ -3,6 +3,11 @@
 #include <algorithm>
 
 namespace heliostat::planning {
+namespace {
+
+constexpr std::size_t kRelaysSampled = 64;
+
+}  // namespace
 
 PairPaths::PairPaths(const Fabric& fabric)
     : fabric_(fabric), topology_(fabric), router_(topology_), rotor_link_(fabric.rotor_link()) {
@@ -98,19 +103,22 @@ bool PairPaths::has_few_relays() const {
 }
 
 // Adding one number to every ToR maps generated rotors onto themselves, and the sampled relays with them. So
-// unless a drain sets some ToR apart, all pairs at one distance have the same answer.
+// unless a drain sets some ToR apart, all pairs at one distance have the same answer. Drained ToRs take the
+// same share of every pair's relays if all ToRs could be those, and that is truer than a sample.
 PairPaths::Relays PairPaths::relays(TorId src, TorId dst) {
-  if (!all_tors_alike() || !topology_.rotors_generated()) return sample_relays(src, dst);
+  const bool by_share = rotors_join_all() && !has_drained_ports() && fabric_.tors > kRelaysSampled;
+  if (!by_share && !(all_tors_alike() && topology_.rotors_generated())) return sample_relays(src, dst);
   std::optional<Relays>& known = by_distance_[distance(src, dst)];
-  if (!known) known = sample_relays(src, dst);
-  return *known;
+  if (!known) known = sample_relays(src, dst, true);
+  if (drained_tors_.empty()) return *known;
+  return {100 * (std::ssize(is_drained_) - std::ssize(drained_tors_)) / std::ssize(is_drained_),
+          known->skew_percent};
 }
 
 // A large fabric is sampled. Generated rotors give their spare slots to the ToRs just after the sender.
-PairPaths::Relays PairPaths::sample_relays(TorId src, TorId dst) {
+PairPaths::Relays PairPaths::sample_relays(TorId src, TorId dst, bool drained_tors) {
   constexpr std::int64_t kWorkPerRelay = 1;
-  constexpr std::size_t kSamples = 64;
-  const std::size_t step = (fabric_.tors + kSamples - 1) / kSamples;
+  const std::size_t step = (fabric_.tors + kRelaysSampled - 1) / kRelaysSampled;
   Relays found;
   std::int64_t all = 0;
   std::int64_t usable = 0;
@@ -118,7 +126,8 @@ PairPaths::Relays PairPaths::sample_relays(TorId src, TorId dst) {
     work_ += kWorkPerRelay;
     const TorId relay((src.value + offset) % fabric_.tors);
     const std::int64_t first = slots(src, relay);
-    const std::int64_t onward = relay == dst ? first : onward_slots(relay, dst);
+    const std::int64_t second = drained_tors ? slots(relay, dst) : onward_slots(relay, dst);
+    const std::int64_t onward = relay == dst ? first : second;
     all += has_drained_ports() ? slots(src, relay, true) : first;
     if (onward == 0) continue;
     usable += first;
@@ -173,7 +182,10 @@ Rate PairPaths::on_each_static_link(Rate spread) {
     }
     mean_hops_percent_ = 100 * hops / std::max<std::int64_t>(count, 1);
   }
-  return spread * *mean_hops_percent_ / 100 / (static_cast<std::int64_t>(tors) * usual_ports_.statics);
+  // A link needs a ToR in service at each end.
+  const std::int64_t left = std::ssize(is_drained_) - std::ssize(drained_tors_);
+  const std::int64_t links = left * left * usual_ports_.statics / std::ssize(is_drained_);
+  return spread * *mean_hops_percent_ / 100 / std::max<std::int64_t>(links, 1);
 }
 
 }  // namespace heliostat::planning

@@ -34,8 +34,8 @@ class PairPaths {
 
   void set_drained(const DrainSet& drains);
   [[nodiscard]] Relays relays(TorId src, TorId dst);
-  // The same, without what is known of other pairs.
-  [[nodiscard]] Relays sample_relays(TorId src, TorId dst);
+  // The same, without what is known of other pairs. With `drained_tors`, as if those relayed too.
+  [[nodiscard]] Relays sample_relays(TorId src, TorId dst, bool drained_tors = false);
   // Of sampling relays and searching for routes, since the last call.
   std::int64_t take_work() { return std::exchange(work_, 0); }
   // The rotor slots of a cycle that join two ToRs, and the rate during each.
@@ -48,6 +48,7 @@ class PairPaths {
   [[nodiscard]] std::int64_t turns() const { return static_cast<std::int64_t>(topology_.rotor_slots()); }
   // Sets `peers` to where the ToR's rotor ports lead in one turn of the cycle.
   void rotor_peers(TorId src, std::size_t turn, std::vector<TorId>& peers) const;
+  [[nodiscard]] bool rotors_generated() const { return topology_.rotors_generated(); }
   // Whether the rotors in service are known to join every pair.
   [[nodiscard]] bool rotors_join_all() const { return topology_.rotors_generated() && !has_drained_rotors(); }
   // The share of those that evenly spread traffic can fill.
@@ -78,6 +79,7 @@ class PairPaths {
   // The ToRs that have lost some of their ports on the rotors that are in service, but not all.
   [[nodiscard]] const std::vector<TorId>& short_of_rotor_ports() const { return short_of_rotor_ports_; }
   [[nodiscard]] const std::vector<TorId>& drained_tors() const { return drained_tors_; }
+  [[nodiscard]] bool is_drained(TorId tor) const { return is_drained_[tor]; }
   // No ToR, and no static or rotor port, has a drain of its own.
   [[nodiscard]] bool all_tors_alike() const { return fewer_ports_.empty() && drained_tors_.empty(); }
   // The part of some room on static and rotor links that leads to ToRs which may relay. A lack stays whole.

@@ -12,6 +12,7 @@ constexpr std::int64_t kFullPercentBesideDrainedPorts = 95;  // Of a relay's lin
 constexpr std::int64_t kCrowdedPercent = 85;
 // Below this, an estimate that follows only a few pairs is good enough.
 constexpr std::int64_t kAmplePercent = 75;
+constexpr std::size_t kFewTors = 128;
 constexpr std::int64_t kTimesOverInDoubt = 3;
 
 }  // namespace
@@ -28,6 +29,7 @@ void Room::set_drained(const DrainSet& drains) {
   paths_.rotors = left_of(whole.rotors, SpineKind::kRotor);
   pairs_.set_drained(drains);
   statics_.forget();
+  rotor_bound_.forget();
   relays_.forget();
 }
 
@@ -164,36 +166,65 @@ void Room::find_crowded_on_static_links(std::vector<TorPair>& crowded) {
   }
 }
 
+// Null where it does not apply.
+const RotorBound* Room::rotor_bound() {
+  if (!rotor_bound_.applies()) return nullptr;
+  if (rotor_bound_.needs_survey(board_.reviewed_at())) rotor_bound_.survey(board_.reviewed_at(), offers({}));
+  return &rotor_bound_;
+}
+
+bool Room::is_busy(TorPair pair, Rate received) {
+  const Rate usable = pairs_.fewest_rotors() * pairs_.relays(pair.src, pair.dst).usable_percent / 100;
+  return (received + mean_spread()) * RotorLoads::worst_skew(board_.fabric().tors) > usable;
+}
+
 // Whether the receiver takes so much that its relays must be followed one by one.
 bool Room::may_fill_relays(TorPair pair, const Case& terms) {
-  const Rate usable = pairs_.fewest_rotors() * pairs_.relays(pair.src, pair.dst).usable_percent / 100;
   if (paths_.rotors == Rate()) return false;
   const Rate received = received_by(pair.dst, terms);
-  return (received + mean_spread()) * RotorLoads::worst_skew(board_.fabric().tors) > usable &&
-         !rotor_bound_.surely_fits(pair.dst, received, mean_spread());
+  if (!is_busy(pair, received)) return false;
+  const RotorBound* bound = rotor_bound();
+  return bound == nullptr || !bound->fits(pair, received);
 }
 
-// The loads are an estimate, and a poorer one beside drained ports. A move that gains nothing waits if in
-// doubt.
 bool Room::fits_relays(const Claim& claim) {
-  return std::ranges::all_of(claim.victims, [&](const Victim& victim) {
-    const TorPair pair = victim.circuit.pair();
-    if (!may_fill_relays(pair, {claim.victims})) return true;
-    if (claim.gainer) return fits_relays_if(pair, claim, {});
-    const std::int64_t full = pairs_.has_drained_rotor_ports() ? kFullPercentBesideDrainedPorts : 100;
-    const bool small = board_.fabric().tors <= RotorLoads::kTorsJudgedInFull;
-    return fits_relays_if(pair, claim, {.full_percent = full, .follows_more = small}) &&
-           (paths_.statics == Rate() || !pairs_.has_few_relays() ||
-            fits_relays_if(pair, claim, {.full_percent = full, .rest_leaves = true, .follows_more = small}));
-  });
+  return paths_.rotors == Rate() || std::ranges::all_of(claim.victims, [&](const Victim& victim) {
+           const TorPair pair = victim.circuit.pair();
+           const bool fits = claim.gainer
+                                 ? !may_fill_relays(pair, {claim.victims}) || fits_relays_if(pair, claim, {})
+                                 : surely_fits_relays(pair, claim);
+           if (fits)
+             rotor_bound_.use_up(std::min(board_.row(pair.src).find(pair.dst).mean(), board_.fabric().link));
+           return fits;
+         });
 }
 
-// The estimates take all ToRs to be alike. Where drains have set some apart, no estimate has followed the
-// loads closely enough, so there must be room several times over.
+// A move that gains nothing is in no hurry, and is not undone if a relay drops. So the cautious estimate of
+// all pairs decides. Only where ToRs are too few for its means may the slots be followed one by one instead.
+bool Room::surely_fits_relays(TorPair pair, const Claim& claim) {
+  const Case with{claim.victims};
+  if (uncarried(pair, board_.row(pair.src).find(pair.dst), with) == Rate()) return true;
+  const Rate received = received_by(pair.dst, with);
+  if (const RotorBound* bound = rotor_bound()) {
+    if (bound->fits(pair, received) && !bound->transit_overfills()) return true;
+    if (board_.fabric().tors > kFewTors) return false;
+  }
+  if (!is_busy(pair, received)) return true;
+  const std::int64_t full = pairs_.has_drained_rotor_ports() ? kFullPercentBesideDrainedPorts : 100;
+  return fits_relays_if(pair, claim, {.full_percent = full, .follows_more = true}) &&
+         (paths_.statics == Rate() || !pairs_.has_few_relays() ||
+          fits_relays_if(pair, claim, {.full_percent = full, .rest_leaves = true, .follows_more = true}));
+}
+
+// Only the cautious estimate allows for drained ToRs, and none has followed the loads beside drained ports
+// closely enough. Without its word there must be room several times over.
 bool Room::is_in_doubt(TorPair pair, const Case& terms) {
   if (uncarried(pair, board_.row(pair.src).find(pair.dst), terms) == Rate()) return false;
-  return doubts_rotors_left(pair, terms) ||
-         (!pairs_.all_tors_alike() && (doubts_relays(pair, terms) || doubts_static_links(pair, terms)));
+  if (doubts_rotors_left(pair, terms)) return true;
+  if (pairs_.all_tors_alike()) return false;
+  const RotorBound* bound = pairs_.has_drained_ports() ? nullptr : rotor_bound();
+  const bool vouched = bound != nullptr && bound->fits(pair, received_by(pair.dst, terms));
+  return (!vouched && doubts_relays(pair, terms)) || doubts_static_links(pair, terms);
 }
 
 bool Room::is_in_doubt(const Claim& claim) {
@@ -242,9 +273,10 @@ bool Room::doubts_rotors_left(TorPair pair, const Case& terms) {
          (std::max(usable, Rate()) + beside) * paths_.rotors.value / all_rotors.value;
 }
 
-// Spread traffic crowds onto the links that lead round a drained port or ToR.
+// Spread traffic crowds onto the links that lead round a drained port or ToR. A pair with room on its rotors
+// takes none of them.
 bool Room::doubts_static_links(TorPair pair, const Case& terms) {
-  if (paths_.statics == Rate() || !statics_.any(board_.fabric().link)) return false;
+  if (paths_.statics == Rate() || !statics_.may_overflow(pair.src, board_.fabric().link)) return false;
   const StaticLoads::Result loads = statics_.of(offers(terms));
   return std::ranges::count(loads.pairs, pair) > 0 &&
          std::ranges::any_of(pairs_.static_routes(pair.src, pair.dst).links, [&](PairPaths::Link link) {
@@ -298,7 +330,7 @@ bool Room::fits_static_links(const Claim& claim, std::int64_t percent) {
   };
   if (std::ranges::all_of(claim.victims, surely_fits)) return true;
   const StaticLoads::Result with = statics_.of(offers({claim.victims}));
-  if (board_.fabric().tors > RotorLoads::kTorsJudgedInFull && pairs_.all_tors_alike())
+  if (board_.fabric().tors > RotorLoads::kTorsJudgedInFull && !pairs_.has_drained_ports())
     statics_.keep(with, now + board_.fabric().control.report_period);
   const auto ample = [&](const auto& each) { return with.everywhere + each.second <= link * percent / 100; };
   if (std::ranges::all_of(with.routed, ample)) return true;

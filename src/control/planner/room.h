@@ -49,7 +49,7 @@ class Room {
         paths_(board.fabric()),
         pairs_(board.fabric()),
         statics_(loads, pairs_),
-        rotor_bound_(board, loads, pairs_),
+        rotor_bound_(board.fabric(), loads, pairs_),
         relays_(board, pairs_) {}
 
   // Drained static and rotor parts have no room for anything.
@@ -113,10 +113,13 @@ class Room {
   [[nodiscard]] bool doubts_rotors_left(TorPair pair, const Case& terms);
   [[nodiscard]] bool doubts_static_links(TorPair pair, const Case& terms);
   [[nodiscard]] bool overflows(TorPair pair);
+  [[nodiscard]] const RotorBound* rotor_bound();
+  [[nodiscard]] bool is_busy(TorPair pair, Rate received);
   [[nodiscard]] bool may_fill_relays(TorPair pair, const Case& terms);
   [[nodiscard]] std::vector<StaticLoads::Offer> offers(const Case& terms);
   [[nodiscard]] RotorLoads rotor_loads(TorPair pair, const Case& terms, RotorLoads::Assumptions assumed);
   [[nodiscard]] bool fits_relays_if(TorPair pair, const Claim& claim, RotorLoads::Assumptions assumed);
+  [[nodiscard]] bool surely_fits_relays(TorPair pair, const Claim& claim);
   [[nodiscard]] bool fits_relays(const Claim& claim);
   [[nodiscard]] bool fits_static_links(const Claim& claim, std::int64_t percent);
 

@@ -23,8 +23,8 @@ class RotorLoads {
     // What a turn's slots do not take leaves by static spines, and so competes for no later slot. One queue
     // may then have a whole slot that it would otherwise share.
     bool rest_leaves = false;
-    // A move that gains nothing is in no hurry, and is not undone if a relay drops. So in a fabric that is
-    // judged in full, it is worth following hundreds of other pairs, whose transit crowds this one's bytes.
+    // A move that gains nothing is in no hurry, and is not undone if a relay drops. So it is worth following
+    // up to hundreds of other pairs, whose transit crowds this one's bytes.
     bool follows_more = false;
   };
 

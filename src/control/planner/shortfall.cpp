@@ -46,8 +46,7 @@ void Shortfall::add_overflow(TorPair pair, Rate rate) {
 void Shortfall::add_spare(TorId src, std::span<const TorId> peers) {
   for (const TorId dst : peers) {
     const Rate room = std::exchange(unused_[dst], Rate()) * margins_.spare_percent / 100;
-    if (std::ranges::none_of(paths_.drained_tors(), [&](TorId tor) { return tor == src || tor == dst; }))
-      spare_.add({src, dst}, room);
+    if (!paths_.is_drained(src) && !paths_.is_drained(dst)) spare_.add({src, dst}, room);
   }
   work_ += std::ssize(peers);
 }

@@ -34,6 +34,12 @@ bool StaticLoads::any(Rate more) const {
   });
 }
 
+bool StaticLoads::may_overflow(TorId src, Rate more) const {
+  if (!paths_.rotors_join_all() || paths_.has_drained_ports()) return any(more);
+  const Rate transit = (loads_.total_unplanned + more) / std::ssize(loads_.senders);
+  return loads_.unplanned[sender(src)] + more > paths_.to_tors_in_service(rotor_room(src, transit));
+}
+
 void StaticLoads::keep(Result result, Time until) {
   kept_ = std::move(result);
   kept_until_ = until;

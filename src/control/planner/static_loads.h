@@ -33,6 +33,8 @@ class StaticLoads {
 
   // Quickly, by the ledger, with `more` traffic at any one sender: whether a sender overflows its rotors.
   [[nodiscard]] bool any(Rate more) const;
+  // The same for one sender. Beside drained ports that depends on its receivers, so any sender counts.
+  [[nodiscard]] bool may_overflow(TorId src, Rate more) const;
   // `offers` are grouped by sender.
   Result of(std::vector<Offer> offers);
   // In a large fabric, a result may stand in for the next ones while a row may be as old. This adds a pair's
