@@ -2,6 +2,7 @@
 #include <ctime>
 #include <numeric>
 
+#include "base/check.h"
 #include "control/controller/live/rollout.h"
 #include "control/controller/reservations/reservation_checks.h"
 #include "control/dry_run/dry_run_view.h"
@@ -48,9 +49,15 @@ class FullFabric final : private Proposer {
  public:
   // Each circuit carries 80% of a link, and each ToR spreads this share of what it can send without circuits.
   FullFabric(const Site& site, std::int64_t spread_percent, bool ring = false) : site_(site) {
-    std::vector<Circuit> circuits = draw(site.fabric.tors);
+    for (const auto& [first, last] : site.fabric.absent) {
+      const DrainEntry drain{.change = {{.tor = first}, true, last}, .checked_at = state_.facts().revision};
+      std::ignore = state_.apply(Token(1), drain);
+      present_ = std::min<std::size_t>(present_, first.value);
+    }
+    HELIO_CHECK(site.fabric.absent.empty() == state_.facts().drains.empty());
+    std::vector<Circuit> circuits = draw(present_);
     for (Circuit& circuit : circuits)
-      circuit.dst = ring ? TorId((circuit.src.value + 1U) % site.fabric.tors) : circuit.dst;
+      circuit.dst = ring ? TorId((circuit.src.value + 1U) % present_) : circuit.dst;
     std::ignore = state_.apply(Token(1), StageEntry{.stage = stage_of(circuits)});
     std::vector<DemandRow> rows(site.fabric.tors);
     for (const auto& [src, dst, rate] : pairs_of(circuits, site.fabric.link * 80 / 100))
@@ -58,8 +65,9 @@ class FullFabric final : private Proposer {
     for (const HostId host : site.layout.all_hosts()) {
       Reports reports{.stamp = {Incarnation(1), 1, kNow}};
       for (const TorId tor : site.layout.tors_of(host))
-        reports.rows.add({tor, site.fabric.fallback_rate() * spread_percent / 100, site.fabric.buffer,
-                          rows[tor.value].view().pairs});
+        reports.rows.add({tor,
+                          tor.value < present_ ? site.fabric.fallback_rate() * spread_percent / 100 : Rate(),
+                          site.fabric.buffer, rows[tor.value].view().pairs});
       demand_.take(kNow, host, reports);
     }
     for (const SpineId spine : state_.wiring().spines())
@@ -67,7 +75,7 @@ class FullFabric final : private Proposer {
   }
 
   std::vector<Circuit> draw(std::size_t tors, std::size_t spines = kMaxSpines) {
-    return draw_wiring(site_, random_, tors, spines);
+    return draw_wiring(site_, random_, std::min(tors, present_), spines);
   }
 
   void time_dry_run(std::string_view name, OperatorRequest request) {
@@ -102,6 +110,7 @@ class FullFabric final : private Proposer {
   void propose(const Entry& /*entry*/) override {}
 
   const Site& site_;
+  std::size_t present_ = site_.fabric.tors;  // Only the ToRs before the first absent one are used.
   Random random_{1};
   CommittedState state_{site_.fabric};
   DemandTable demand_{site_};
