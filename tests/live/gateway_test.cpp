@@ -60,37 +60,22 @@ TEST(GatewayChoice, ReturnsHomeAfterProbation) {
   EXPECT_EQ(choice.current(), gateway(0));
 }
 
-// In 40 s in which the gateway in use fails to vouch for the switch for 0.4 s of each second, and any other
-// does so at once.
-int forced_moves_under_overload(GatewayChoice& choice, bool says_it_lacks) {
-  int moves = 0;
-  for (int check = 0; check < 640; ++check) {
-    choice.check();
-    if (check % 16 >= 6) choice.heard(choice.current());
-    if (check % 16 < 2 && says_it_lacks) choice.lacks(choice.current());
-    if (const std::optional<NodeId> other = choice.candidate()) {
-      choice.heard(*other);
-      ++moves;
-    }
-  }
-  return moves;
-}
-
-TEST(GatewayChoice, StopsMovingWhenEveryGatewayIsSlow) {
-  for (const bool says_it_lacks : {false, true}) {
-    GatewayChoice choice = at_home();
-    EXPECT_LE(forced_moves_under_overload(choice, says_it_lacks), 5);
-  }
-}
-
-TEST(GatewayChoice, AfterOverloadStillLeavesADeadGatewayAtOnceAndLaterASilentOne) {
+TEST(GatewayChoice, LeavesEachSilentGatewayAsSoonAsTheFirst) {
   GatewayChoice choice = at_home();
-  forced_moves_under_overload(choice, false);
-  choice.lost(choice.current());
-  choice.heard(choice.candidate().value());
-  check_times(choice, 2 * GatewayChoice::kChecksOfCalm, choice.current());
-  check_times(choice, GatewayChoice::kSilentChecks);
-  EXPECT_NE(choice.candidate(), std::nullopt);
+  for (int silences = 0; silences < 5; ++silences) {
+    check_times(choice, GatewayChoice::kSilentChecks);
+    ASSERT_NE(choice.candidate(), std::nullopt) << silences;
+    choice.heard(choice.candidate().value());
+  }
+}
+
+TEST(GatewayChoice, LeavesEachGatewayThatLosesTheSwitchAsSoonAsTheFirst) {
+  GatewayChoice choice = at_home();
+  for (int losses = 0; losses < 5; ++losses) {
+    choice.lacks(choice.current());
+    ASSERT_NE(choice.candidate(), std::nullopt) << losses;
+    choice.heard(choice.candidate().value());
+  }
 }
 
 TEST(GatewayChoice, AsksSeldomWhileGatewaysAreTooBusyToAnswer) {

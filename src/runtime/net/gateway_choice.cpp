@@ -28,8 +28,7 @@ void GatewayChoice::heard(NodeId gateway) {
 void GatewayChoice::lacks(NodeId gateway) {
   if (gateway == home()) home_well_checks_ = 0;
   if (gateway == candidate()) candidate_lacks_ = true;
-  // The gateway has itself waited for the least patience before it says so.
-  if (ever_heard_ && gateway == current() && !candidate() && checks_left_ <= kSilentChecks) lose_patience();
+  if (ever_heard_ && gateway == current() && !candidate()) try_next();
 }
 
 void GatewayChoice::lacks_all(NodeId gateway) {
@@ -47,20 +46,8 @@ void GatewayChoice::check() {
   home_silent_checks_ = std::min(home_silent_checks_ + 1, kSilentChecks);
   home_well_checks_ =
       home_silent_checks_ < kSilentChecks ? std::min(home_well_checks_ + 1, kChecksOfProbation) : 0;
-  if (++calm_checks_ == kChecksOfCalm) {
-    calm_checks_ = 0;
-    patience_ = std::max(patience_ / 2, kSilentChecks);
-  }
   if (--checks_left_ > 0) return;
-  // A refusal shows that the network works, except that all gateways refuse while a cluster starts.
-  if (ever_heard_ && candidate_lacks_) return try_next();
-  lose_patience();
-}
-
-void GatewayChoice::lose_patience() {
-  patience_ = std::min(2 * patience_, kMostSilentChecks);
-  calm_checks_ = 0;
-  if (candidate()) trial_ = std::max(trial_, 2 * patience_);
+  if (!ever_heard_ && candidate()) trial_ = std::max(trial_, kChecksPerTrialAtStart);
   try_next();
 }
 
@@ -80,7 +67,7 @@ void GatewayChoice::try_next() {
 
 void GatewayChoice::settle_on(std::size_t preference) {
   current_ = candidate_ = preference;
-  checks_left_ = patience_;
+  checks_left_ = kSilentChecks;
   trial_ = kChecksPerTrial;
   refusals_ = 0;
   candidate_lacks_ = false;

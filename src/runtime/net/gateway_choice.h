@@ -12,16 +12,10 @@ NodeId gateway_of(HostId host, std::size_t preference, std::size_t gateways);
 // Which gateway a host uses for one switch. A forced move costs the host its session, so it leaves a gateway
 // only for one that has said that it hears the switch. It returns home once home has said so for a while,
 // which keeps the load even.
-//
-// Under overload every gateway seems silent now and then, and searches and moves add to the load. So each
-// search doubles the silence that the host bears before the next, and calm brings that down again. A broken
-// connection is never borne.
 class GatewayChoice {
  public:
   // Silence is counted in checks, not in time, so that a host which stalls does not blame its gateway.
   static constexpr int kSilentChecks = 4;
-  static constexpr int kMostSilentChecks = 16;  // By default a lease, after which the session is lost anyway.
-  static constexpr int kChecksOfCalm = 128;
   static constexpr int kChecksPerTrial = 8;
   static constexpr int kMostChecksPerTrial = 512;
   static constexpr int kChecksOfProbation = 16;
@@ -29,6 +23,8 @@ class GatewayChoice {
   // this long a host tries only the next few.
   static constexpr int kChecksAtStart = 48;
   static constexpr std::size_t kTriedAtStart = 2;
+  // Gateways that do not answer a new host are most likely busy with handshakes, and each trial adds one.
+  static constexpr int kChecksPerTrialAtStart = 32;
 
   GatewayChoice(HostId host, std::size_t gateways) : host_(host), gateways_(gateways) {}
 
@@ -49,7 +45,6 @@ class GatewayChoice {
   [[nodiscard]] bool forced() const { return forced_; }
 
  private:
-  void lose_patience();
   void try_next();
   void settle_on(std::size_t preference);
   [[nodiscard]] bool asked_all() const { return refusals_ + 1 >= gateways_; }
@@ -60,8 +55,6 @@ class GatewayChoice {
   std::size_t candidate_ = 0;
   std::size_t refusals_ = 0;           // Trials of this search whose candidate lacked the switch.
   int checks_left_ = kChecksPerTrial;  // Until the next candidate is tried.
-  int patience_ = kSilentChecks;
-  int calm_checks_ = 0;
   int trial_ = kChecksPerTrial;
   int checks_of_start_ = kChecksAtStart;
   int home_silent_checks_ = 0;

@@ -118,6 +118,8 @@ class HostRouting : public Routing {
   }
 
  private:
+  static constexpr int kMostIdleChecks = 128;
+
   struct Way {
     GatewayChoice choice;
     GatewayRoute route;
@@ -136,14 +138,18 @@ class HostRouting : public Routing {
     return true;
   }
 
-  // Not at once, as the last frames of a handover may be under way.
+  // Not at once, as the last frames of a handover may be under way. And later each time: under overload the
+  // same gateways are asked again and again, and a handshake for each question would add to the load.
   void hang_up_on_idle() {
     for (auto entry = idle_checks_.begin(); entry != idle_checks_.end();) {
       auto& [gateway, checks] = *entry;
       const auto uses = [&](const auto& way) { return way.second.route.uses(entry->first); };
       checks = std::ranges::any_of(ways_, uses) ? 0 : checks + 1;
-      const bool idle = checks > GatewayChoice::kChecksPerTrial;
-      if (idle) ports_.mesh.hang_up(gateway);
+      const bool idle = checks > most_idle_checks_;
+      if (idle) {
+        ports_.mesh.hang_up(gateway);
+        most_idle_checks_ = std::min(4 * most_idle_checks_, kMostIdleChecks);
+      }
       entry = idle ? idle_checks_.erase(entry) : std::next(entry);
     }
   }
@@ -155,6 +161,7 @@ class HostRouting : public Routing {
   boost::container::flat_map<NodeId, Way> ways_;  // By switch.
   std::set<NodeId> asked_;                        // The candidates of the last tick.
   std::map<NodeId, int> idle_checks_;             // Of each other gateway that we have called.
+  int most_idle_checks_ = GatewayChoice::kChecksPerTrial;
   bool news_ = false;
 };
 
