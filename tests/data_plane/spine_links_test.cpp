@@ -66,5 +66,28 @@ TEST(SpineLinks, CallsNoDrainUnusedUntilItKnowsThatNoPairNeedsIt) {
   EXPECT_EQ(host.links.drains_in_use(), 0);
 }
 
+TEST(SpineLinks, OneStallOfItsOwnIsNoSpinesSilence) {
+  HostAmongFewRotors host(17);
+  for (int stalls = 0; stalls < 10; ++stalls) {
+    host.sweep();
+    host.links.sweep(host.now += 10s);
+    EXPECT_FALSE(host.links.failures().down(SpineId(0)));
+  }
+}
+
+TEST(SpineLinks, AHostThatSeldomRunsGivesUpOnASilentSpineInFiveTurns) {
+  for (const Duration stall : {60ms, 115ms, 240ms, 1700ms}) {
+    HostAmongFewRotors host(17);
+    host.sweep();
+    --host.rotors;
+    for (int turns = 0; turns < 5; ++turns) {
+      host.now += stall;
+      host.sweep();
+    }
+    EXPECT_TRUE(host.links.failures().down(SpineId(16))) << stall / 1ms;
+    EXPECT_FALSE(host.links.failures().down(SpineId(15)));
+  }
+}
+
 }  // namespace
 }  // namespace heliostat

@@ -296,3 +296,13 @@ def test_needs_are_found_by_reads_of_the_counters(rehearse, notice_us):
     read_ms = notice_us / 2000
     assert 0.9 * read_ms < detect["p50_ms"] < 1.4 * read_ms
     assert 1.5 * read_ms < detect["p99_ms"] <= 2.2 * read_ms
+
+
+@pytest.mark.parametrize("period_ms, runs_ms", [(63, 2), (250, 12)])
+def test_a_starved_host_gives_up_on_a_silent_switch(heliostat, rehearse, period_ms, runs_ms):
+    heliostat("trace", "generate", "drift", "--tors", TORS, "--seconds", 3.5, "--out", "drift.csv")
+    faults = [(200, "pause", "switch:42")]
+    for at in range(210, 3000, period_ms):
+        faults += [(at, "pause", "tor:0"), (at + period_ms - runs_ms, "resume", "tor:0")]
+    (death,) = rehearse("r", faults=faults)["bytes"]["died_with"]
+    assert 0 < death["bytes"] <= death["bound"]

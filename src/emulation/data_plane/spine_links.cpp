@@ -101,9 +101,11 @@ bool SpineLinks::sweep(Time now) {
   const Duration stall = links_.excuse_stall(now, periodic_sweep_);
   if (stall > 0s) woke_at_ = now;
   if (stall >= site_.fabric.control.quiet_after) last_stall_ = {ran_at, now};
-  for (Spine& spine : spines_) {
-    if (stall > 0s && spine.usable_until > periodic_sweep_ - period)
-      spine.usable_until = std::min(spine.usable_until + stall, now + site_.fabric.control.quiet_after);
+  for (const SpineId spine : spines_.ids()) {
+    Time& until = spines_[spine].usable_until;
+    if (stall == 0s || until <= periodic_sweep_ - period) continue;
+    until = std::min(until + links_.excused(FrameLinks::Peer(spine.value)),
+                     now + site_.fabric.control.quiet_after);
   }
   next_sweep_ = periodic_sweep_ = next_multiple(now, period, site_.layout.stagger(host_, period));
   for (const SpineId spine : site_.switches()) links_.sweep(now, FrameLinks::Peer(spine.value));

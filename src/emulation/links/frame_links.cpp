@@ -63,6 +63,7 @@ bool FrameLinks::admit(Time now, Peer peer, Frames& frames) {
   sender.last_sequence = frames.sequence;
   links_[peer].peer = frames.sender;
   links_[peer].heard_at = now;
+  links_[peer].excused.reset();
   links_[peer].lag = now - frames.sent_at;
   return true;
 }
@@ -134,7 +135,9 @@ void FrameLinks::sweep(Time now, Peer peer) {
 Duration FrameLinks::excuse_stall(Time now, Time due) {
   if (due == kLongAgo || now < due + sweep_period()) return {};
   for (Link& link : links_) {
-    if (link.heard_at != kLongAgo) link.heard_at = std::min(now, link.heard_at + (now - due));
+    const Duration counted = link.excused ? std::min(now - due, control_.heartbeat()) : 0s;
+    const Duration excused = link.excused.emplace(now - due - counted);
+    if (link.heard_at != kLongAgo) link.heard_at = std::min(now, link.heard_at + excused);
   }
   return now - due;
 }

@@ -36,8 +36,11 @@ class FrameLinks {
   // Closes the link if it has been silent for a lease, and queues a heartbeat if one is due.
   void sweep(Time now, Peer peer);
   // Call before a sweep that was due at `due`. Time in which this node did not run is no peer's silence.
-  // Returns how long that was.
+  // But each further stall in one silence counts for up to a heartbeat, or a node that seldom runs would go
+  // on sending to a dead peer for seconds. Returns how long the stall was.
   Duration excuse_stall(Time now, Time due);
+  // How much of the last stall was not counted against the peer.
+  [[nodiscard]] Duration excused(Peer peer) const { return links_[peer].excused.value_or(0s); }
   // The time between two sweeps.
   [[nodiscard]] Duration sweep_period() const { return control_.heartbeat() / 2; }
 
@@ -85,6 +88,7 @@ class FrameLinks {
     Time sent_at = kLongAgo;
     Time woke_at = kLongAgo;  // When we last ended a silence of a lease or more.
     Duration lag{};  // Of the last message: from when it was sent, by the peer's clock, until it came.
+    std::optional<Duration> excused;  // Of our last stall, unless the peer has been heard since.
     Traffic pending;
     std::vector<Account> accounts;  // Newest boot last.
   };
