@@ -65,6 +65,11 @@ Under traffic these machines are still overwhelmed ([bug 761](bugs/761-an-overwh
 
 With its processes under 16 supervisors, it was not ready at 34,000 or fewer either, though moves fell from 116 to 833 a run to 22 or fewer.
 
+## Part 1 was replaced
+
+Growing patience weakened promise 3, and the start of 190 hosts was as quick without it. A host again leaves every silent gateway after `quiet_after_ms`. To spare handshakes, it keeps idle connections to other gateways
+for longer each time, up to 8 s, and one that has yet to hear any gateway still asks only every 2 s. **All figures above are from before this change,** and no crowded start has been measured since.
+
 ## Not built
 
 - **Longer periods from `cluster init`.** It cannot know how fast the machines are, and a network can slow down later.

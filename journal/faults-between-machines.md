@@ -55,4 +55,5 @@ So the suspected loss did not show again, and both aims are still missed.
 
 - On the default fabric there was one more election, 0.3 s after the replica that had lost power came back. I did not trace it.
 - 16,384 ToRs did much worse than in the earlier run, which left 3.5% of `drift` unmet and gave `shift` 46 / 92. Traffic reached the hosts over a second late. I did not run the older code on these machines, so a loss is not ruled out.
+  Its logs show that the leader's machine lost 40% of its time to the hypervisor, and that the two hosts' machines that I looked at were only 42% busy.
 - The first two runs of that size, and the layout for 1,000 under all of `drift`, were stopped before their recorder had written anything. In that last one, hosts were still changing gateways 20 s after the trace had ended.

@@ -8,5 +8,5 @@
 
 **Fix.** [crowded-start.md](../crowded-start.md) has the six parts, and their figures. What is left is [bug 761](761-an-overwhelmed-emulation.md).
 
-**Tests.** `GatewayChoice.StopsMovingWhenEveryGatewayIsSlow` and the two after it, `HeartbeatFilter`, `QueueGauge.FramesThatCanWaitDoSoLongerOnAConnectionThatWasAlwaysSlow`,
+**Tests.** `GatewayChoice.AsksSeldomWhileGatewaysAreTooBusyToAnswer`, `HeartbeatFilter`, `QueueGauge.FramesThatCanWaitDoSoLongerOnAConnectionThatWasAlwaysSlow`,
 `SpineOfManyHosts` and `Reporter.DoesNotGoRoundCollectorsThatAreAllSlow`. `bench/crowded-start` tests the whole. It needs quiet cores, so CI does not run it.

@@ -8,9 +8,20 @@ No packet entered a dark link, and no circuit was impossible. But the recorder r
     promise 3 was broken: 620523 pairs of ToRs had no static or rotor path
     promise 5 was broken: 12748387651272 bytes vanished with switch:42, which could have had only 12733682639584
 
-**Cause,** by reading only. Links whose heartbeats come late count as broken, which explains the first. The bound in the second assumes that every host gives a dead switch up within a lease and `quiet_after_ms`.
-A host that stalls for longer, or still hears the switch's old frames from a gateway's queue, sends later than that. I have not ruled out that [the remedies for bug 760](../crowded-start.md) add to it, as they delay some news by up to 250 ms.
+**Promise 5: fixed.** I first blamed the audit's window of a lease and `quiet_after_ms`. But that allows 64 TB. The excess was 15 GB that hosts sent after they should have given the switch up.
+A node took each stall of its own off its peers' silence, so one that seldom ran counted under 31 ms a turn. Now only the first stall in a silence is excused whole, and each later one counts for up to a heartbeat. The audit is unchanged.
+
+I rehearsed 64 ToRs with a frozen rotor switch, and a host that ran for 2 or 12 ms in every 63 to 500. The large run was not repeated, so it may have had a second cause, such as old heartbeats in a gateway's queue.
+
+| 14 rehearsals | Before | After |
+|---|---|---|
+| Reported promise 5 broken | 2 | 0 |
+| GB lost with the switch | 40 to 362 | 22 to 89 |
+
+**Promise 3: open.** By reading only, the report is true. An emulated link that is silent for `quiet_after_ms` is broken, and enough of them cut pairs off: 28% of the drops were `no_route`.
+The cure is less load at rest, such as [one heartbeat for a host](../crowded-start.md#not-built). The starts that fail are open too.
 
 With periods five times as long, on twice the machines, the same layout had kept every promise.
 
-**Test.** None. `bench/crowded-start build/heliostat 57 24000` shows a cluster that does not become ready.
+**Tests.** `test_a_starved_host_gives_up_on_a_silent_switch` and `SpineLinks.AHostThatSeldomRunsGivesUpOnASilentSpineInFiveTurns`.
+The open part has none: `bench/crowded-start build/heliostat 57 24000` shows a cluster that does not become ready.
