@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "base/sorting.h"
 #include "control/consensus/log.h"
+#include "control/controller/cluster/link_rounds.h"
 #include "control/controller/state/stored_form.h"
 
 namespace heliostat::fast {
@@ -16,11 +17,8 @@ constexpr Time kElectedAt = kTraceStart - 1055ms;
 constexpr Duration kUntilSwitchesServe = 1031ms;
 constexpr std::int64_t kIdleFlights = 32;
 constexpr Duration kTimeToSetState = 10min;
-// As in Succession.
-constexpr Duration kLinksTriedEvery = 60ms;
-constexpr Duration kLateLinksTriedEvery = 20ms;
-constexpr Duration kLinkIsLateAfter = 3ms;
-constexpr Duration kHurryLasts = 500ms;
+constexpr Duration kLinksTriedEvery = link_rounds::kUsualPause * link_rounds::kLeastRound;
+constexpr Duration kHurryLasts = link_rounds::kHurriedRounds * link_rounds::kLeastRound;
 
 Duration idle_turn_phase(const RehearsalSettings& costs) { return costs.message + costs.hop; }
 
@@ -231,8 +229,8 @@ void Leader::try_links(Time now, Time idle_since) {
   const Fabric& fabric = site_.fabric;
   const Duration each_way =
       costs_.message * static_cast<std::int64_t>(fabric.demand_aware.spines + fabric.consensus.replicas - 1);
-  if (free_at_ + each_way > now + kLinkIsLateAfter) hurries_until_ = now + kHurryLasts;
-  links_tried_next_ = began + (now < hurries_until_ ? kLateLinksTriedEvery : kLinksTriedEvery);
+  if (free_at_ + each_way > now + link_rounds::kLeastMargin) hurries_until_ = now + kHurryLasts;
+  links_tried_next_ = began + (now < hurries_until_ ? link_rounds::kLeastRound : kLinksTriedEvery);
   free_at_ += std::max<Duration>(began + 2 * each_way - now, 0s);
 }
 

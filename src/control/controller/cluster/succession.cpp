@@ -1,18 +1,13 @@
 #include "control/controller/cluster/succession.h"
 
+#include "control/controller/cluster/link_rounds.h"
 #include "protocol/pace.h"
 
 namespace heliostat {
 namespace {
 
-constexpr Duration kLeastRound = 20ms;
-// In rounds: the time between two while no link is late, and for how long they then follow each other at
-// once.
-constexpr int kUsualPause = 3;
-constexpr int kHurriedRounds = 25;
 constexpr Duration kMemory = 1s;
 constexpr Duration kSlowFor = 2s;
-constexpr Duration kLeastMargin = 3ms;
 // A voter starts a round after its leader. It gives a node up sooner, so that it never counts one that died
 // for both while the leader no longer does.
 constexpr int kVotersPatience = LinkGauge::kRounds - 2;
@@ -37,9 +32,9 @@ bool is_cut_off(Reach one, Reach compared_to) {
 // A packet budget holds back a leader's busy connections, and not a follower's idle ones.
 Succession::Succession(const Site& site, ReplicaId self)
     : switches_(site.fabric.demand_aware.spines),
-      round_(std::max(kLeastRound,
+      round_(std::max(link_rounds::kLeastRound,
                       Pace(budget_of(site), site.fabric, Role::kController, Role::kSwitch).longest_gap())),
-      margin_(kLeastMargin + 2 * write_gap(budget_of(site), site.fabric, Role::kController)),
+      margin_(link_rounds::kLeastMargin + 2 * write_gap(budget_of(site), site.fabric, Role::kController)),
       too_slow_(std::max<Duration>({20ms, site.fabric.control.stuck_after / 2, 2 * margin_})),
       gauge_(site, self) {}
 
@@ -63,7 +58,7 @@ void Succession::take(Time now, NodeId from, const Echo& echo, Raft& raft, Outbo
 // The leader's questions set the pace, but may come in a bunch after a loss.
 void Succession::try_links_for_leader(Time now, const Raft& raft, Outbox& out) {
   if (now < gauge_.asked_at() + round_ * 3 / 4) return;
-  if (now > gauge_.asked_at() + kHurriedRounds * round_) gauge_.forget();
+  if (now > gauge_.asked_at() + link_rounds::kHurriedRounds * round_) gauge_.forget();
   if (gauge_.rounds() >= kVotersPatience) note(now, gauge_.reach(now, kVotersPatience));
   gauge_.ask(now, raft.latest_members().voters, std::nullopt, out);
 }
@@ -104,7 +99,7 @@ Time Succession::advance(Time now, const Raft& raft, Outbox& out) {
   if (raft.term() != term_) take_office(now, raft.term());
   if (now < gauge_.asked_at() + round_) return gauge_.asked_at() + round_;
   if (!std::exchange(judged_, true)) judge_round(now);
-  const Time due = now < hurry_until_ ? now : gauge_.asked_at() + kUsualPause * round_;
+  const Time due = now < hurry_until_ ? now : gauge_.asked_at() + link_rounds::kUsualPause * round_;
   if (now < due) return due;
   const bool compares = now < compare_until_;
   if (compares) asked_.emplace_back(now, own_);
@@ -120,7 +115,7 @@ void Succession::judge_round(Time now) {
   own_lag_ += (overslept - own_lag_) / LinkGauge::kRounds;
   const LinkGauge::Lateness late = gauge_.lateness(margin_);
   if (late.any) compare_until_ = now + kMemory;
-  if (late.news) hurry_until_ = now + kHurriedRounds * round_;
+  if (late.news) hurry_until_ = now + link_rounds::kHurriedRounds * round_;
   own_ = gauge_.reach(now, LinkGauge::kRounds);
   note(now, own_);
   distance_ = gauge_.distance_to_switches();
