@@ -23,7 +23,9 @@ RESERVATION_CHECKS = set(
     "dry_runs_drain_nothing dry_runs_name_the_dark".split()
 )
 # And these only with `--with overload`, in test_history_overload.py.
-OVERLOAD_CHECKS = {"overload_shown", "overload_passes", "overload_keeps_leader"}
+OVERLOAD_CHECKS = {"overload_shown", "overload_shown_soon", "overload_passes", "overload_keeps_leader"}
+# And these only with bad links or ports, in test_history_links.py and test_history_ports.py.
+LINK_CHECKS = {"badly_linked_leaders_yield", "distant_replicas_serve", "bad_ports_set_aside", "bad_ports_named"}
 
 
 def tool(*words):

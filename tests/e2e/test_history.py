@@ -2,14 +2,15 @@
 
 import pytest
 from history_support import (
-    EXTRA_CHECKS, MAINTENANCE_CHECKS, OVERLOAD_CHECKS, RESERVATION_CHECKS, catches, judge, record, update, violations
+    EXTRA_CHECKS, LINK_CHECKS, MAINTENANCE_CHECKS, OVERLOAD_CHECKS, RESERVATION_CHECKS,
+    catches, judge, record, update, violations
 )
 
 EPISODES = (
     "leader_mid_rollout majority paused_leader lost_disks_behind_cut_off_leader "
     "spine host restart_all_replicas replace_replica full_disk majority_returns power_cut"
 ).split()
-ELSEWHERE = EXTRA_CHECKS | MAINTENANCE_CHECKS | OVERLOAD_CHECKS | RESERVATION_CHECKS
+ELSEWHERE = EXTRA_CHECKS | LINK_CHECKS | MAINTENANCE_CHECKS | OVERLOAD_CHECKS | RESERVATION_CHECKS
 CIRCUIT_BYTES = 'delivered_bytes_total{path="circuit"}'
 
 

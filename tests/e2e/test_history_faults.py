@@ -10,6 +10,9 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
 from tests.history.checker.forced import given_up_take_no_writes  # noqa: E402
 from tests.history.checker.history import History  # noqa: E402
 from tests.history.checker.registers import effect  # noqa: E402
+from tests.history.checker.reservations import (  # noqa: E402
+    reservations_kept, reservations_only_granted, reservations_whole
+)
 from tests.history.checker.schedules import (  # noqa: E402
     acknowledged_finish, committed_epochs_rise, rollouts_inherited, schedules_kept
 )
@@ -364,3 +367,36 @@ def test_a_cancel_leaves_out_what_a_drain_took_from_the_earlier_wiring(tmp_path,
               for after, verb in [(0, "drain"), (0.2, "undrain")]]
     events = attempt_at(1, 1, OLD, "done"), *drains, *cancelled_from(2), show_at(5, [[1, 2], [2, 3]])
     assert reads_sound(tmp_path, *events) == [sound]
+
+
+def job_at(second, kind):
+    return {"type": kind, "start": second, "end": second + 0.1, "reply": {"outcome": "done"}, "error": "",
+            "job": "a", "priority": 0, "ttl_s": 60, "pairs": [[0, 1, 60], [1, 2, 60]]}
+
+
+def list_at(second, standing, pairs=()):
+    return {"type": "reservations", "start": second, "end": second + 0.1, "standing": standing, "pairs": pairs}
+
+
+ROLLBACK = {"type": "return", "start": 4, "end": 5}
+
+
+@pytest.mark.parametrize("undoing", [FORCED_RESUME, [{**ROLLBACK, "backed_up": 2}], [ROLLBACK]])
+@pytest.mark.parametrize("called_at, read_at, in_doubt", [(3, 7, True), (1, 7, False), (6, 7, False), (3, 3.5, False)])
+def test_a_reservation_or_release_is_undone_only_if_it_may_be_lost(tmp_path, undoing, called_at, read_at, in_doubt):
+    sound = [in_doubt and undoing != [ROLLBACK]]
+    gone = history_of(tmp_path, "", *undoing, job_at(called_at, "reserve"), list_at(read_at, []))
+    assert (not any(reservations_kept(gone))) == sound[0]
+    events = job_at(0, "reserve"), job_at(called_at, "release"), list_at(read_at, ["a"])
+    assert [not case for case in reservations_only_granted(history_of(tmp_path, "", *undoing, *events))] == sound
+
+
+def test_no_job_stands_before_it_asks(tmp_path):
+    assert any(reservations_only_granted(history_of(tmp_path, "", list_at(1, ["a"]), job_at(2, "reserve"))))
+
+
+@pytest.mark.parametrize("count", [0, 1, 2])
+def test_a_job_has_all_of_its_pairs(tmp_path, count):
+    pairs = [{"src": src, "dst": src + 1, "gbps": 60, "spines": [6]} for src in range(count)]
+    history = history_of(tmp_path, "", job_at(1, "reserve"), list_at(2, ["a"], pairs))
+    assert any(reservations_whole(history)) == (count < 2)

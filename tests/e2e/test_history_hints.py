@@ -51,3 +51,15 @@ def test_a_guess_is_judged_by_the_senders_clock(tmp_path, drift_ppm, hot_from_us
     lie = {**call("send", START + 19.95), "end": START + 19.96, "rows": [[60_000, 0, 2, 1, 1]]}
     clock = {"type": "clock", "start": 0, "end": 0, "node": "tor:0", "drift_ppm": drift_ppm}
     assert verdicts(tmp_path, guesses_spare_traffic, [clock, replay, lie]) == [sound]
+
+
+@pytest.mark.parametrize("busy", [(0, 1), (1, 0)])
+def test_a_guess_spares_both_directions_of_a_duplex_link(tmp_path, monkeypatch, busy):
+    monkeypatch.setitem(SETUP, "duplex", True)
+    replay = {"type": "replay", "start": START, "end": START + 30, "seconds": 25,
+              "reply": {"clock_error_us": 0}, "hot": [[19_800_000, *busy, 1, 300_000]],
+              "circuits": [{"spine": 0, "src": busy[0], "dst": busy[1], "up_us": 0, "down_us": 20_001_000}],
+              "stages": [{"at_us": 0, "spine": 0, "connect": [[0, 1], [1, 0]]},
+                         {"at_us": 20_000_000, "spine": 0, "connect": [[0, 2], [2, 0]]}]}
+    lie = {**call("send", START + 19.95), "rows": [[60_000, 0, 2, 1, 1]]}
+    assert not all(verdicts(tmp_path, guesses_spare_traffic, [replay, lie]))

@@ -53,13 +53,20 @@ def foresee_nothing(forgery):
     update(forgery.of("dry run"), reply={"would_end": "done", "dark": []})
 
 
+def never_hand_over(forgery):
+    update(forgery.of("links"), replicas=["controller:0"], end=0)
+    update(forgery.replies("status"), leader=0)
+
+
 @pytest.mark.parametrize("forge, checks", [
+    (never_hand_over, {"badly_linked_leaders_yield"}),
+    (lambda forgery: update(forgery.replies("status"), trouble_kinds=[]), {"distant_replicas_serve"}),
     (short_change, {"reservations_whole"}),
     (foresee_nothing, {"dry_runs_name_the_dark"}),
     (lose_reservations, {"reservations_kept", "reserved_circuits_stay"}),
     (keep_everything, {"reservations_only_granted", "reservations_end", "dry_runs_drain_nothing"}),
 ])
-def test_a_forged_history_of_reservations_is_caught(recorded, tmp_path, forge, checks):
+def test_a_forged_history_is_caught(recorded, tmp_path, forge, checks):
     assert catches(recorded, tmp_path, forge, *checks)
 
 

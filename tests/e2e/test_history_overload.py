@@ -24,6 +24,11 @@ def never_tell(forgery):
     update(forgery.replies("status"), term=1, trouble_kinds=[])
 
 
+def tell_at_last(forgery):
+    never_tell(forgery)
+    update(forgery.replies("status")[-1:], healthy=False, trouble_kinds=["overloaded"])
+
+
 def always_tell(forgery):
     update(forgery.replies("status"), healthy=False, trouble_kinds=["overloaded"])
 
@@ -34,7 +39,8 @@ def keep_electing(forgery):
         status["term"] = term
 
 
-FORGERIES = {"overload_shown": never_tell, "overload_passes": always_tell, "overload_keeps_leader": keep_electing}
+FORGERIES = {"overload_shown": never_tell, "overload_shown_soon": tell_at_last,
+             "overload_passes": always_tell, "overload_keeps_leader": keep_electing}
 
 
 @pytest.mark.parametrize("check", sorted(OVERLOAD_CHECKS))

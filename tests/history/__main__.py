@@ -11,7 +11,7 @@ from .checker.check import CHECKS
 from .checker.verdicts import judge, render
 from .recorder.extras import EXTRAS
 from .recorder.nemesis import EPISODES
-from .recorder.session import record_local, watch
+from .recorder.session import record_local, record_ports, watch
 
 
 def parse_arguments():
@@ -22,14 +22,17 @@ def parse_arguments():
                        help="outside and duplex imply gnmi")
     local.add_argument("--episodes", nargs="+", choices=[*EPISODES, *itertools.chain(*EXTRAS.values())])
     local.add_argument("--drift-percent", type=float, default=0.99, help="how fast or slow wrong clocks run")
-    local.add_argument("--tors", type=int, default=32, help="a multiple of 16; from 256, hosts have an agent thread")
+    ports = commands.add_parser("ports", help="record two rounds in which ports flap and lose packets")
+    for own in (local, ports):
+        own.add_argument("--tors", type=int, default=32, help="a multiple of 16; from 256, hosts have an agent thread")
     remote = commands.add_parser("watch", help="record a running cluster, while you inject the faults")
     remote.add_argument("--cluster", type=Path, required=True, help="the cluster's folder")
     for recording in (local, remote):
+        recording.add_argument("--seconds", type=float, default=0, help="go on for at least this long")
+    for recording in (local, ports, remote):
         recording.add_argument("--out", type=Path, required=True, help="a new folder for history.jsonl and logs")
         recording.add_argument("--binary", type=Path, default=os.environ.get("HELIOSTAT", "build/heliostat"))
         recording.add_argument("--seed", type=int, default=1)
-        recording.add_argument("--seconds", type=float, default=0, help="go on for at least this long")
         recording.add_argument("--round-seconds", type=int, default=30, help="the length of each replayed trace")
     check = commands.add_parser("check", help="judge a history; exit 1 if it breaks a promise")
     check.add_argument("files", nargs="+", type=Path, help="history.jsonl, and any files of further events")
@@ -52,7 +55,7 @@ def main():
         print(json.dumps(verdicts) if options.json else render(verdicts))
         return int(any(verdict["violations"] for verdict in verdicts.values()))
     options.out.mkdir(parents=True)
-    (record_local if options.command == "record" else watch)(options)
+    {"record": record_local, "ports": record_ports, "watch": watch}[options.command](options)
     return 0
 
 

@@ -164,8 +164,9 @@ def guesses_spare_traffic(history):
 
         for stage, new, displaced in evictions(replay):
             at_us, at = stage["at_us"], replay["start"] + stage["at_us"] / 1e6
-            real = may_be_real(new, at_us) or (history.setup.get("duplex") and may_be_real(new[::-1], at_us))
-            if real or not any(start < at_us < end for start, end in lies[new]):
+            ways = [new, new[::-1]] if history.setup.get("duplex") else [new]
+            guessed = any(start < at_us < end for way in ways for start, end in lies[way])
+            if not guessed or any(may_be_real(way, at_us) for way in ways):
                 continue
             if all(node.startswith("controller") for node in history.disturbed(at - SPREAD_S, at)):
                 busy = [old for old in displaced if surely_needs(old, stage)]

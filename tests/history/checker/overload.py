@@ -16,16 +16,34 @@ def troubled(status):
     return "overloaded" in status["reply"]["trouble_kinds"] and not status["reply"]["healthy"]
 
 
-@check("Load")
-def overload_shown(history):
-    """Status names an overload as a trouble before one leader has had 5 s of it."""
+def overloads(history):
+    """Each overload, with the statuses of each part of it that had traffic."""
     for overload, replay in itertools.product(history["overload"], history["replay"]):
         end = min(overload["end"], replay["start"] + replay["seconds"])
-        statuses = led(history, max(overload["start"], replay["start"]), end)
-        terms = [list(same) for _, same in itertools.groupby(statuses, lambda status: status["reply"]["term"])]
+        if statuses := led(history, max(overload["start"], replay["start"]), end):
+            yield overload, statuses
+
+
+def longest_term_s(statuses):
+    terms = [list(same) for _, same in itertools.groupby(statuses, lambda status: status["reply"]["term"])]
+    return max((term[-1]["start"] - term[0]["end"] for term in terms), default=0)
+
+
+@check("Load")
+def overload_shown(history):
+    """Status names an overload as a trouble at some time, if one leader has had 5 s of it."""
+    for overload, statuses in overloads(history):
         shown = any(map(troubled, statuses))
-        if shown or any(term[-1]["start"] - term[0]["end"] > NOTICE_S for term in terms):
+        if shown or longest_term_s(statuses) > NOTICE_S:
             yield expect(shown, overload, f"none of {len(statuses)} statuses names it")
+
+
+@check("Load", timed=True)
+def overload_shown_soon(history):
+    """It does so before one leader has had 5 s of it."""
+    for overload, statuses in overloads(history):
+        silent_s = longest_term_s(itertools.takewhile(lambda status: not troubled(status), statuses))
+        yield expect(silent_s <= NOTICE_S, overload, f"no status names it for {silent_s:.1f} s")
 
 
 @check("Load", timed=True)

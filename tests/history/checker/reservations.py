@@ -12,11 +12,18 @@ LINK_GBPS = 100
 LATE_END_S = 3
 
 
+def undoings(history, call):
+    """The forced resumes that may have lost a call, and the restores of backups that may be older than it."""
+    kept_until = [(forced, history.held_until(forced)) for forced in history.forced()]
+    kept_until += [(event, event["backed_up"]) for event in history["return"] if "backed_up" in event]
+    return [event for event, until in kept_until if until < call["end"] and call["start"] < event["end"]]
+
+
 def sure_spans(history):
     """Each reservation that was done, and until when nothing can rightly have ended it."""
     for asked in history["reserve"]:
         if outcome(asked) == "done":
-            enders = [*history.forced(), *history["return"]]
+            enders = undoings(history, asked)
             enders += [release for release in history["release"] if release["job"] == asked["job"]]
             enders += [other for other in history["reserve"] if displaces(other, asked)]
             ends = [event["start"] for event in enders if event["end"] > asked["start"]]
@@ -50,8 +57,12 @@ def reserved_circuits_stay(history):
 
 @check("Jobs")
 def reservations_whole(history):
-    """Each pair of a job that stands has whole circuits for its rate, which no other job shares."""
-    for read in (read for read in history["reservations"] if read["pairs"]):
+    """A job that stands has every pair that it asked for, with whole circuits for its rate that no other job shares."""
+    asked = {each["job"]: each["pairs"] for each in history["reserve"]}
+    for read in (read for read in history["reservations"] if read["pairs"] or read["standing"]):
+        wanted = sorted(pair for job in read["standing"] for pair in asked.get(job, []))
+        listed = sorted([pair["src"], pair["dst"], pair["gbps"]] for pair in read["pairs"])
+        yield expect(listed == wanted, read, f"they asked for {wanted}, and have {listed}")
         ports = [(spine, pair["src"]) for pair in read["pairs"] for spine in pair["spines"]]
         enough = all(len(pair["spines"]) * LINK_GBPS >= pair["gbps"] for pair in read["pairs"])
         yield expect(enough and len(set(ports)) == len(ports), read, f"they have {read['pairs']}")
@@ -59,11 +70,19 @@ def reservations_whole(history):
 
 @check("Jobs")
 def reservations_only_granted(history):
-    """No job stands that was refused, or whose release is done."""
-    ended_at = {asked["job"]: 0 for asked in history["reserve"] if not may_have_effect(asked)}
-    ended_at |= {release["job"]: release["end"] for release in history["release"] if outcome(release) == "done"}
+    """A job stands only if it asked and was not refused, and after its release only if that may have been undone."""
+    asked_at = {asked["job"]: asked["start"] for asked in history["reserve"] if may_have_effect(asked)}
+    released = {
+        release["job"]: (release["end"], min((each["start"] for each in undoings(history, release)), default=math.inf))
+        for release in history["release"] if outcome(release) == "done"
+    }
+
+    def may_stand(job, read):
+        since, until = released.get(job, (math.inf, math.inf))
+        return asked_at.get(job, math.inf) < read["end"] and not (since < read["start"] and read["end"] < until)
+
     for read in history["reservations"]:
-        strays = [job for job in read["standing"] if ended_at.get(job, math.inf) < read["start"]]
+        strays = [job for job in read["standing"] if not may_stand(job, read)]
         yield expect(not strays, read, f"{strays} should not stand")
 
 

@@ -7,6 +7,7 @@ from collections import defaultdict
 
 from .check import check, expect
 from .history import outcome
+from .ports import may_be_set_aside
 from .registers import (
     Cancel, any_unknown, block_registers, covers, drain_registers, may_have_effect, pin_registers, span, with_verb
 )
@@ -109,13 +110,16 @@ def pins_kept(history):
 
 @check(2)
 def optics_follow(history):
-    """The optics hold only circuits of current schedules, and all those of one that is done."""
+    """The optics hold only circuits of current schedules, and all those of one that is done, but for bad ports."""
     drains = drain_registers(history)
     for show, spine, block, writes in block_readings(history, "lit", ("done",)):
         seen = {(src, dst) for src, dst in spine["lit"] if src in block}
         sound = seen <= set().union(*(write.value for write in writes))
-        if sound and len(writes) == 1 and not shows_whole(drains, show, spine["spine"], seen, writes[0]):
-            sound = f"switch:{spine['spine']}" in history.disturbed(writes[0].start, show["end"])
+        if sound and len(writes) == 1:
+            dark = writes[0].value - seen
+            bad = {each for each in dark if may_be_set_aside(history, spine["spine"], each, show["end"])}
+            if not shows_whole(drains, show, spine["spine"], seen | bad, writes[0]):
+                sound = f"switch:{spine['spine']}" in history.disturbed(writes[0].start, show["end"])
         yield expect(sound, show, f"spine {spine['spine']} has {sorted(seen)} lit, unlike the current schedules")
 
 

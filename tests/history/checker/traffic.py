@@ -17,6 +17,7 @@ REPORT_S = 1
 INCOMPLETE = "the record is incomplete: "
 ALWAYS_ON = ("static", "rotor")
 FAULT_CAUSES = ("lease_expired", "switch_down", "tor_down", "link_lost", "no_route")
+PORT_CAUSES = {"flapping": "switch_down", "losing packets": "link_lost"}
 
 
 @check(1)
@@ -291,12 +292,14 @@ def deaths_charged(history):
 
 @check(5, timed=True)
 def drops_have_cause(history):
-    """While no switch or host is hit, all bytes are accepted and only full buffers drop any."""
+    """While no switch or host is hit, all bytes are accepted and only full buffers and bad ports drop any."""
     for replay in history.answered("replay"):
         disturbed = history.disturbed(replay["start"] - RECONNECT_S, replay["end"])
         if not any(node.startswith(("tor", "switch", "gateway")) for node in disturbed):
             counts = replay["reply"]["bytes"]
-            sound = counts["refused"] == 0 and not any(counts["dropped"][cause] for cause in FAULT_CAUSES)
+            ports = [port for port in history["bad port"] if port["start"] < replay["end"]]
+            causes = set(FAULT_CAUSES) - {PORT_CAUSES[port["way"]] for port in ports if replay["start"] < port["end"]}
+            sound = counts["refused"] == 0 and not any(counts["dropped"][cause] for cause in causes)
             yield expect(sound, replay, f"refused {counts['refused']}, dropped {counts['dropped']}")
 
 

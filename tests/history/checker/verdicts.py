@@ -2,7 +2,7 @@
 
 # Importing them registers their checks.
 from . import (  # noqa: F401
-    drivers, forced, hints, maintenance, majority, overload, reservations, resources, schedules, traffic
+    drivers, forced, hints, links, maintenance, majority, overload, ports, reservations, resources, schedules, traffic
 )
 from .check import CHECKS
 from .history import History

@@ -174,6 +174,7 @@ class Clients:
         for writer in self._writers.values():
             self._settle(writer)
         self.await_service()
+        self.await_status(lambda status: in_step(status) and "failed_ports" not in status["trouble_kinds"])
         self.scrape()
         time.sleep(linger_s)
         self.wiring()

@@ -70,10 +70,11 @@ class ExtraNemesis(Nemesis):
         """A round trip to the fabric takes longer than `stale_after_ms`."""
         links = self._processes.links
         delay_s = self._cluster.fabric["control"]["stale_after_ms"] * 0.0006
-        links.spoil(links.replicas, [*links.switches, *links.collectors], delay_s=delay_s)
-        self._clients.await_status(lambda status: "slow_links" in status["trouble_kinds"] and not status["stale"])
-        self._clients.await_turns(WRITERS)
-        links.mend()
+        with self._planning(paused=False):
+            links.spoil(links.replicas, [*links.switches, *links.collectors], delay_s=delay_s)
+            self._clients.await_status(lambda status: "slow_links" in status["trouble_kinds"] and not status["stale"])
+            self._hold(WRITERS)
+            links.mend()
 
     def _spoil_leader(self, peers, **harm):
         leader = self._leader()
@@ -240,13 +241,13 @@ class ExtraNemesis(Nemesis):
         backup = self._cluster.folder.parent / "backup"
         with self._planning(paused=True):
             with self._clients.holding_wiring(undrained=False):
-                before = self._clients.wiring()
+                before, backed_up = self._clients.wiring(), time.time()
                 wait_until(lambda: self._cluster.run("backup", backup)["code"] == 0)
             self._clients.await_done("pin")
             self._clients.await_turns(("drain", "credential"))
             with self._clients.holding_wiring(undrained=False):
                 self._log.add("unasked restore", time.time(), **self._cluster.run("restore", backup))
-                self._go_back(before, "restore", backup, "--undo-later")
+                self._go_back(before, "restore", backup, "--undo-later", backed_up=backed_up)
 
     @contextlib.contextmanager
     def _planning(self, paused):
@@ -257,13 +258,13 @@ class ExtraNemesis(Nemesis):
         if was_paused != paused:
             self._clients.insist("schedule", verbs[was_paused])
 
-    def _go_back(self, before, *words):
+    def _go_back(self, before, *words, **notes):
         """The leader is hit before the command, and every replica is killed after it."""
         self._break(self._leader(), self._rng.choice(WAYS), leader=True)
         start = time.time()
         self._clients.insist(*words)
         drains = self._crash_replicas()["drains"]
-        self._log.add("return", start, before=before, after=self._clients.wiring(), drains=drains)
+        self._log.add("return", start, before=before, after=self._clients.wiring(), drains=drains, **notes)
 
     def _crash_replicas(self):
         """Mends everything first, so that no more than two disks are lost. Returns the first status in step."""

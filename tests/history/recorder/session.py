@@ -17,10 +17,14 @@ from .extras import EXTRAS, ExtraNemesis
 from .links import Links
 from .log import VERSION, Log
 from .nemesis import EPISODES
+from .ports import cluster_with, draw_ports
 from .processes import Processes, create_folder
 
 # No episode begins with less of the trace left than this, so that its faults fall under traffic.
 EPISODE_S = 8
+BETWEEN_ROUNDS_S = 2.5
+# A run may list its nodes this long after the clock of its faults has begun.
+START_ERROR_S = 0.5
 # Looking this often takes about a core, which a small machine needs for the cluster.
 LOOK_REST_S = 0.01 if len(os.sched_getaffinity(0)) >= 8 else 0.15
 
@@ -126,6 +130,19 @@ def record_local(options):
             return bool(due) or time.time() < end
 
         run_rounds(cluster, log, clients, options, play, SLOWEST_MOVE_S if devices else 0)
+
+
+def record_ports(options):
+    """Two ports go bad in the first round, under schedules and pins, and two in the second, under the planner too."""
+    round_s = options.round_seconds + BETWEEN_ROUNDS_S
+    spans_s = [((count + 0.45) * round_s, (count + 0.95) * round_s) for count in range(2)]
+    ports = draw_ports(random.Random(f"{options.seed} faults"), options.tors, spans_s)
+    with cluster_with(ports, options.binary, options.out, options.tors) as (cluster, began):
+        with contextlib.closing(open_log(cluster, options)) as log:
+            for (start_s, end_s), port in ports:
+                log.add("bad port", began + start_s - START_ERROR_S, began + end_s, **port)
+            more = iter([True, False])
+            run_rounds(cluster, log, Clients(cluster, log, options.seed), options, lambda _: next(more), linger_s=1)
 
 
 def watch(options):
