@@ -36,6 +36,21 @@ No cleverer rule gets round this. Those traces go from silence to full load in a
 So the circuits must be lit during the silence, and a rule either leaves a silent fabric dark or meets the aim. `fill_from_percent = 0` is that choice, and is the operator's to make.
 Steering onto a receiver's idle static downlinks would by the same sum take `fanin` to 76% at most.
 
+### A reserve of dark ports
+
+Leaving the lowest spines dark while resting does not give both. These are by the fast engine at 512 ToRs, on seed 7301, where `capacity` allows drops of 0.01%.
+
+| Dark spines of 16 | Dropped at the aim, %: `uniform` | `fanin` | `fanout` | `alltoall` | p99 of 1 s of `drift`, ms |
+|---|---|---|---|---|---|
+| 0 | 0 | 0 | 0 | 0.013 | 11.74 |
+| 2 | 0 | 0 | 0 | 0.014 | 11.73 |
+| 4 | 0.041 | 0 | 0 | 0.057 | 11.71 |
+| 8 | 0.079 | 0.35 | 0.089 | 0.23 | 11.67 |
+| **16, as it is** | 0.35 | 1.09 | 0.39 | 0.48 | 11.25 |
+
+The half millisecond is about one commit, and p99 has it once 1% of needs take a filler. Disconnecting all resting fillers at the first need might keep that share lower, and was not tried.
+It would still light a new cluster's ports under the operator, which is why the default stays.
+
 ## Taking a circuit that relays
 
 ToRs do not report what they relay, so the planner bounds it from the rows. The first guard asked only for spare room on the other circuits at both sides. In a sparse mesh those lead elsewhere, and a drain took a relayed pair's only way.
