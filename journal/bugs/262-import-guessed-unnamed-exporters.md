@@ -73,3 +73,5 @@ The generator gives 30% of its recordings two unnamed exporters, so the share th
 milliseconds of each other with counts that one exporter could have sent. They were read, not traced. The manual lists that case among the records that look like others.
 
 **Test.** `tests/trace/known_traffic_test.cpp`.
+
+[A patch](../paths/counters-that-restart-apart.patch) stops an import where unnamed counters restart apart. It has not had the whole suite, and is not applied.

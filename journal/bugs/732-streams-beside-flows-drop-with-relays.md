@@ -15,3 +15,5 @@ So part of it is that the planner lights other circuits. The rest is not traced.
 **A wrong guess** was that flows' ways over rotors push streams out. Forbidding those changed nothing.
 
 **Test.** `test_a_background_that_fits_beside_a_collective_drops_nothing` is expected to fail with relays.
+
+[A partial fix](../paths/rotor-turns-of-streams.patch) keeps a ToR's flows from taking its streams' rotor turns, and leaves 2 of 80 mixes. It has had no live or fault tests, and is not applied. It also has a failing test of bug 920.

@@ -23,3 +23,5 @@ A model that reviewed the fix found three gaps by reading. None has been reprodu
 
 **Test.** The case `dead` of `test_a_drain_leaves_the_relays_that_stand_in_for_a_rotor`, which lost 18%.
 `DeadSpinesHaveNoRoomUntilTheyReturn` covers schedules and dry runs.
+
+[A patch](../paths/dead-spines-gaps.patch) for the three gaps is not applied, as its test of a sole reporting host fails.

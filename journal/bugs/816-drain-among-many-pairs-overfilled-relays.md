@@ -22,8 +22,10 @@ Always following more pairs slowed retargets during an easy drain: p99 went from
 **Cost.** A drain that waits near the limit takes more of the planner's time. With 12 of 16 spines draining under `drift --load 1.6` at 256 ToRs, the missed share rose from 55.3 to 56.8%.
 A steady case at 130 ToRs took 12 core-seconds to rehearse, where it took 1.1.
 
-**What is left.** In the one case, 34 ToRs send to one, and 0.02% is dropped. Following more than 32 of its senders changed nothing. Fabrics of over 256 ToRs keep the small estimate, so **the bug is open** there.
+**What that left.** In the one case, 34 ToRs send to one, and 0.02% is dropped. Following more than 32 of its senders changed nothing. Fabrics of over 256 ToRs kept the small estimate.
 Of 242 overloads at 300 and 400 ToRs, 11 dropped 0.01% or more in the fast engine, and the worst 0.56%. The full engine confirmed the worst two. One of those has only 22 pairs, all of which are followed, so following more is not the whole cure.
 Counting those fabrics' links as full at 75% cured only four of the eleven, and not the worst.
 
-**Test.** The case "many pairs' transit" in `tests/e2e/test_drain_room.py`. `test_a_drain_overfills_no_relay_of_a_large_fabric` is expected to fail.
+**Test.** The case "many pairs' transit" in `tests/e2e/test_drain_room.py`. `test_a_drain_overfills_no_relay_of_a_large_fabric` failed until the fix below.
+
+**Fix.** [One cautious estimate of all pairs](../room-at-every-size.md) replaced both. In a sweep of 398 cases, 12 dropped before, and none does now.
