@@ -105,5 +105,3 @@ Also left to do: its test `PairsOfOneRateAreShedInPart` fails (959 of 1,000 admi
 - **The caller says how long a plan took.** The time between calls would need no new input, but it includes waits for the log, and smaller plans would only make those worse.
 - **A row is stored at once, and only its review waits.** So staging and drains go on judging by the newest rates.
 - **The planner's thread takes in all rows once three for each ToR wait.** It used to plan through as many as 65,536 in order, and past that the leader's own loop did the work.
-
-[A further design](paths/admission-under-overload.patch) gives an overloaded planner only the heaviest new pairs, and shows late rows as overload (bug 782). It is not applied, as its test `PairsOfOneRateAreShedInPart` fails.
