@@ -42,9 +42,25 @@ None of the five promises was broken. Circuits relayed 12% and 19% of the bytes.
 | Seed | Check | What happened |
 |---|---|---|
 | 80101 | `schedules_kept`, 38 cases | The checker was wrong, and is mended. A cancelled step lay over a wiring from which a drain had rightly taken a link |
-| 80113 | `reservations_only_granted`, 5 | The checker is wrong, and is not mended. A forced resume lost a release, as it may, so the job stood again |
+| 80113 | `reservations_only_granted`, 5 | The checker was wrong, and is mended. A forced resume lost a release, as it may, so the job stood again |
 | 80106 | `guesses_spare_traffic`, 1 of 155 | **Open bug 786.** To give a false notice two circuits, one stage moved the only circuit of a pair that had sent 85 Gb/s for 100 ms to another spine. It was dark for 21 ms. The cause is not traced |
 | 80105 | None | **Open bug 787.** With planning on, a schedule that had no changes left was answered `committed` for over 100 s, and `done` only after a pause. One device had SONiC's habits, and its `settled_epoch` trailed by some 600 epochs, or 7 s. Each repeat waited 2 s, and may have begun the wait anew; that is not confirmed |
+
+## The repeat on `ba490515`
+
+Timed checks are included, and none failed. In 36 episodes, nodes were killed 79 times, paused 31 times and cut off 20 times. Clients asked for 378 reservations and 221 dry runs. Circuits relayed 4 to 28% of the bytes.
+Changes after that commit are not covered.
+
+| Seed | `--with` | Checks with cases, of 80 | Cases |
+|---|---|---|---|
+| 97101 | `duplex reservations maintenance cancels recovery` | 62 | 50,146 |
+| 97102 | `reservations gateways` | 47 | 72,232 |
+| 97103 | `outside duplex clocks` | 28 | 24,245 |
+| 97104 | `overload reservations` | 37 | 16,511 |
+
+Together they exercise 75 checks. On that code, six recordings of bad links and six of bad ports passed the untimed checks. Their four timed checks were judged once, on `17e0d767`, and one found [bug 970](bugs/970-a-lossy-leader-handed-over-late.md). `resources_flat` had no case.
+
+A standing cluster cannot be given a bad port. So `ports` starts `heliostat run` with a faults file and an idle trace, and points its own replays and clients at that cluster.
 
 ## What the product got wrong earlier
 

@@ -245,3 +245,22 @@ A model that wrote none of it read the lines that were removed or changed from `
 
 Since then, bug 480's mark names its exception, and both promises are reworded as the review says. Pauses and staged schedules are back wherever no fibre
 joins two devices. A later seed showed a second way not to converge, [bug 481](bugs/481-no-policy-kept-a-fibre.md); whether the six untraced trials were that is not known.
+
+## The histories, from `0e67523e` to `17e0d767`
+
+A model that wrote none of these changes read them. "Forged" means that a written-out record was misjudged before the mend, and is judged rightly now. No second model has read the mends.
+
+| Check | Verdict | Why |
+|---|---|---|
+| `reservations_only_granted` | **Wrong both ways; mended** | Forged: it failed when a forced resume or a restore rightly undid a release. It passed a job that had not asked |
+| `reservations_kept` | **Loose; tightened** | Forged: any rollback, restore or forced resume excused a loss. Now only one that may lack the reservation does. A higher priority on the same pair still excuses one, even if both would fit |
+| `reservations_whole` | **Loose; tightened** | Forged: a job passed with one or none of its two pairs |
+| `guesses_spare_traffic` | **Loose on duplex links; tightened** | Forged: a busy pair in the other direction could lose its link. One-way circuits are judged as before |
+| `overload_shown` | **Looser than its claim** | It claimed 5 s, and took any time. The timed `overload_shown_soon` now holds the 5 s |
+| Episodes of bad links | **Judged for safety only** | No check read them, and planning could be paused for distant replicas. Two timed checks are new, and one found [bug 970](bugs/970-a-lossy-leader-handed-over-late.md) |
+| `schedules_kept` | Looser, with reason | Part of a step passes only after a rival schedule, and not once a read has shown it whole, unless a forced resume may have lost that |
+| `woken_leaders_yield` | Looser, with reason | Calls that overlap have no order |
+| `drained_stay_dark` | Looser, with reason | A device has 5 s more after a kill, for which its agent waits. Commits and ToRs are judged as before |
+| `majority.py`, `verdicts.py` | As strict | A constant moved, and `--only` is new |
+| The recorder's wait for a new leader | **Looser in time; not mended** | The old leader stays out until the schedule ends, so `rollouts_inherited` allows up to 90 s |
+| The recorder's looks at devices | As strict with one device | With two, the survivor is not seen while the other is dead |
