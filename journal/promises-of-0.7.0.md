@@ -43,7 +43,7 @@ None of the five promises was broken. Circuits relayed 12% and 19% of the bytes.
 |---|---|---|
 | 80101 | `schedules_kept`, 38 cases | The checker was wrong, and is mended. A cancelled step lay over a wiring from which a drain had rightly taken a link |
 | 80113 | `reservations_only_granted`, 5 | The checker was wrong, and is mended. A forced resume lost a release, as it may, so the job stood again |
-| 80106 | `guesses_spare_traffic`, 1 of 155 | **Open bug 786.** To give a false notice two circuits, one stage moved the only circuit of a pair that had sent 85 Gb/s for 100 ms to another spine. It was dark for 21 ms. The cause is not traced |
+| 80106 | `guesses_spare_traffic`, 1 of 155 | [Bug 786](bugs/786-a-waiting-schedule-let-guesses-move-busy-circuits.md), since fixed. To give a false notice two circuits, one stage moved the only circuit of a pair that had sent 85 Gb/s for 100 ms to another spine. It was dark for 21 ms. |
 | 80105 | None | **Open bug 787.** With planning on, a schedule that had no changes left was answered `committed` for over 100 s, and `done` only after a pause. One device had SONiC's habits, and its `settled_epoch` trailed by some 600 epochs, or 7 s. Each repeat waited 2 s, and may have begun the wait anew; that is not confirmed |
 
 ## The repeat on `ba490515`

@@ -182,10 +182,11 @@ class GuessWatch {
   int thefts_ = 0;
 };
 
-int thefts_under_random_traffic(std::uint64_t seed) {
+int thefts_under_random_traffic(std::uint64_t seed, void (*prepare)(Rig&) = [](Rig&) {}) {
   Random random(seed);
   const std::size_t tors = 8 + random.below(8);
   Rig rig(fabric_of(tors, 3 + random.below(4)));
+  prepare(rig);
   GuessWatch watch(rig);
   const auto any_rate = [&] { return gbps(random.chance(0.6) ? 90 : 190); };
   for (int turn = 0; turn < 500; ++turn) {
@@ -211,6 +212,16 @@ int thefts_under_random_traffic(std::uint64_t seed) {
 
 TEST(Guess, NeverDarkensABusyPairUnderRandomTraffic) {
   for (std::uint64_t seed = 0; seed < 100; ++seed) EXPECT_EQ(thefts_under_random_traffic(seed), 0) << seed;
+}
+
+// Bug 786. The schedule's one change waits for a spine that is down.
+TEST(Guess, NeverDarkensABusyPairWhileAScheduleWaits) {
+  const auto hold_a_change = [](Rig& rig) {
+    rig.planner().set_usable(rig.spine(0), false);
+    rig.target({{0, 0, 1}});
+  };
+  for (std::uint64_t seed = 0; seed < 100; ++seed)
+    EXPECT_EQ(thefts_under_random_traffic(seed, hold_a_change), 0) << seed;
 }
 
 // A sender that is held up uses a circuit only long after its switch has lit it.

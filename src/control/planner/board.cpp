@@ -247,9 +247,10 @@ void Board::hold_surplus_of_half(CrossConnect going) {
   mark(going.src);
 }
 
-void Board::take_back_from_guesses(Effort& effort) {
+void Board::take_back_from_guesses(Effort& effort, SpineSet spines) {
   if (!std::exchange(guess_drafted_, false)) return;
   for (const CrossConnect& old : draft_.going()) {
+    if (!holds(spines, old.spine)) continue;
     const Worth dearer =
         std::max(ports_.cost(sender(old.src), old.spine), ports_.cost(receiver(old.dst), old.spine));
     if (is_spare(dearer) || !is_guess(dearer)) continue;

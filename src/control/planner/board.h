@@ -202,8 +202,8 @@ class Board {
     if (ports_.duplex()) hold_surplus_of_half(going.reversed());
   }
   // Where the draft gives a guess the port of a lit circuit, and later moves have left that circuit's pair in
-  // need of it, puts the circuit back.
-  void take_back_from_guesses(Effort& effort);
+  // need of it, puts the circuit back if it is on one of `spines`.
+  void take_back_from_guesses(Effort& effort, SpineSet spines);
   // For an idle circuit, whose sender need not be marked.
   void disconnect(CrossConnect circuit) {
     disconnect_half(circuit);

@@ -171,7 +171,7 @@ class StagedPlanner final : public Planner {
     const SpineSet spines =
         fabric_.planner.by_whole_spines() ? whole_spines_.due(effort) : spines_due(effort, ordered);
     // An operator's change may be what has freed the port.
-    if (spines != 0 && targets_.left() == 0) board_.take_back_from_guesses(effort);
+    if (spines != 0) board_.take_back_from_guesses(effort, ~targets_.drafted_spines());
     if (spines != 0) board_.flush(now, spines, plan);
     targets_.flushed(spines);
     list_held(effort);

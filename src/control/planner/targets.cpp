@@ -129,6 +129,13 @@ void Targets::flushed(SpineSet spines) {
 
 std::size_t Targets::left() const { return std::reduce(drafted_.begin(), drafted_.end(), pending_.size()); }
 
+SpineSet Targets::drafted_spines() const {
+  SpineSet spines = 0;
+  for_each_spine(board_.draft().touched_spines(),
+                 [&](Spine spine) { assign(spines, spine, drafted_[spine] > 0); });
+  return spines;
+}
+
 bool Targets::awaits(TorPair pair) const {
   return std::ranges::any_of(std::views::iota(Spine{0}, board_.spines()), [&](Spine spine) {
     const auto found = pending_.find(Port{sender(pair.src), spine});

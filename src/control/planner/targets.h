@@ -35,6 +35,8 @@ class Targets {
 
   // Changes that no stage has carried yet.
   [[nodiscard]] std::size_t left() const;
+  // Those on which the draft holds such a change.
+  [[nodiscard]] SpineSet drafted_spines() const;
   [[nodiscard]] bool awaits(TorPair pair) const;
   [[nodiscard]] bool waits() const { return !pending_.empty(); }
   void list(std::vector<HeldChange>& held) const;
