@@ -15,13 +15,16 @@
 
 **Limits.** One host's broken link to a spine still counts as room, as does a spine in the few milliseconds before its death is reported. Real ToRs say nothing of the always-on network.
 
-A model that reviewed the fix found three gaps by reading. None has been reproduced or mended:
+A model that reviewed the fix found three gaps by reading. Each was then given a test.
 
-- A restart can be approved by a finding from just before the spine died.
-- Each change of the dead spines puts a drain's next pass off by a flight time, so a spine that flaps faster than that holds up even a forced drain.
-- If only one host reports, its word decides.
+| Gap | Real | What was done |
+|---|---|---|
+| A restart can be approved by a finding from just before the spine died, or was drained | Yes | The finding is forgotten whenever a part closes. `IsFoundAnewOnceRotorsHaveDiedOrBeenDrained` |
+| A spine that flaps faster than a flight time holds up even a forced drain | No longer: the fix of bug 787 ended that wait | `ARotorThatFlapsHoldsUpNoDrain` |
+| If only one host reports, its word decides | Only if a host has just started. It then calls no spine lost for `quiet_after_ms`, which revived a dead one | Such a host has no vote. `AHostThatHasJustStartedRevivesNoSpine` |
+
+**A wrong fix.** The first patch for the last gap kept the old finding while a sole host reported. So a spine that died meanwhile counted as room, which is this bug again.
+A sole host that wrongly calls a spine dead only makes a drain wait. `ASpineThatDiesWhileOneHostReportsIsDead` holds that.
 
 **Test.** The case `dead` of `test_a_drain_leaves_the_relays_that_stand_in_for_a_rotor`, which lost 18%.
 `DeadSpinesHaveNoRoomUntilTheyReturn` covers schedules and dry runs.
-
-[A patch](../paths/dead-spines-gaps.patch) for the three gaps is not applied, as its test of a sole reporting host fails.

@@ -47,6 +47,22 @@ class DemandTableTest : public testing::Test {
     table_.advance(now_, true, out_, [&](HostId) { return reached_; });
   }
 
+  // The first so many hosts report for `span` that they have lost these spines.
+  std::vector<SpineId> dead_after(Duration span, const std::vector<std::vector<SpineId>>& lost_by_host) {
+    for (const Time end = now_ + span; now_ < end; wait(site_.fabric.control.report_period)) {
+      DemandUpdate update{.collector = Incarnation(1), .sequence = ++sequences_[0], .whole = true};
+      for (const HostId host : id_range<HostId>(0, lost_by_host.size())) {
+        Reports reports{.stamp = {kNewBoot, update.sequence, now_}};
+        for (const TorId tor : site_.layout.tors_of(host)) reports.rows.add(DemandRow{.src = tor}.view());
+        table_.take(now_, host, reports);
+        const OrderProgress progress{.lost_spines = lost_by_host[host.value]};
+        update.ages.push_back({.host = host, .stamp = reports.stamp, .progress = progress});
+      }
+      table_.take(now_, 0, update);
+    }
+    return table_.dead_spines();
+  }
+
   // What a new leader would make of the table.
   std::string explanation() {
     Wiring wiring(site_.fabric);
@@ -73,6 +89,19 @@ class DemandTableTest : public testing::Test {
   std::optional<bool> reached_ = false;  // By the switches.
   std::array<std::uint64_t, 2> sequences_{};
 };
+
+TEST_F(DemandTableTest, ASpineThatDiesWhileOneHostReportsIsDead) {
+  const std::vector spine{SpineId(1)};
+  EXPECT_THAT(dead_after(1s, {spine, {}}), IsEmpty());
+  EXPECT_EQ(dead_after(1s, {spine}), spine);
+}
+
+TEST_F(DemandTableTest, AHostThatHasJustStartedRevivesNoSpine) {
+  const std::vector spine{SpineId(1)};
+  EXPECT_EQ(dead_after(1s, {spine}), spine);
+  EXPECT_EQ(dead_after(site_.fabric.control.quiet_after, {spine, {}}), spine);
+  EXPECT_THAT(dead_after(1s, {spine, {}}), IsEmpty());
+}
 
 TEST_F(DemandTableTest, AChangeMayStartFromARowThatCameAnotherWay) {
   update(0, {kNewBoot, 1}, 73);

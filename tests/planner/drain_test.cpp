@@ -168,6 +168,38 @@ TEST(DrainedPorts, LightPairsWaitIfTheirTransitWouldOverfillAnotherReceiversRela
   EXPECT_GT(circuits_kept(fabric_of(300, 1), rows), 100);
 }
 
+TEST(DrainedPorts, ARotorThatFlapsHoldsUpNoDrain) {
+  Rig rig(fabric_with(17, 2, 4), {{0, 0, 9}});
+  rig.demand(0, 9, gbps(20));
+  drain(rig, {{.spine = rig.spine(0)}});
+  for (int flap = 0; flap < 50; ++flap) {
+    rig.planner().set_usable(SpineId(2), flap % 2 == 1);
+    rig.run(rig.fabric().flight_time() / 3);
+  }
+  EXPECT_EQ(rig.circuits(0, 9), 0);
+}
+
+TEST(RestartRoom, IsFoundAnewOnceRotorsHaveDiedOrBeenDrained) {
+  for (const bool dies : {true, false}) {
+    Rig rig(fabric_with(17, 0, 4), {{0, 0, 9}});
+    rig.demand(0, 9, gbps(150));
+    const Time asked_at = rig.now();
+    const auto approved = [&] {
+      return rig.planner().sparing().asked_at == asked_at && rig.planner().sparing().senders == 0;
+    };
+    rig.planner().set_restarting(asked_at, rig.spine(0));
+    rig.run(300ms);
+    ASSERT_TRUE(approved());
+    for (const int spine : {0, 1}) rig.planner().set_usable(SpineId(spine), !dies);
+    if (!dies) drain(rig, {{.spine = SpineId(0)}, {.spine = SpineId(1)}});
+    for (int look = 0; look < 100; ++look, rig.run(1ms)) ASSERT_FALSE(approved()) << dies << look;
+    for (const int spine : {0, 1}) rig.planner().set_usable(SpineId(spine), true);
+    drain(rig, {});
+    rig.run(100ms);
+    EXPECT_TRUE(approved());
+  }
+}
+
 TEST(DrainedPorts, OneDrainedRotorPortOfManyHoldsNoOrdinaryCircuit) {
   DemandRow row = sending(0, 9, gbps(390));
   row.remainder = gbps(1000);

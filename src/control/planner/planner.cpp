@@ -69,6 +69,9 @@ class StagedPlanner final : public Planner {
   }
   void set_gone(Time now, TorId tor) override { board_.set_freshness(now, tor, Freshness::kGone); }
   void set_usable(SpineId spine, bool usable) override {
+    const bool was_usable =
+        steered(spine) ? !holds(board_.conditions().down, index_of(spine)) : !dead_.has({.spine = spine});
+    if (was_usable && !usable && spine != restart_.spine()) restart_.forget();
     if (steered(spine)) return board_.set_usable(index_of(spine), usable);
     if (spine.value < fabric_.spine_count()) dead_.set({.spine = spine}, !usable);
   }
@@ -117,6 +120,7 @@ class StagedPlanner final : public Planner {
     earlier_moves_ = true;
   }
   void set_drained(Time now, const DrainSet& drains) override {
+    if (!drains.without(drains_).empty()) restart_.forget();
     drains_ = drains;
     close_parts(now);
     earlier_moves_ = true;

@@ -4,13 +4,18 @@ namespace heliostat::planning {
 
 void RestartRoom::set(Time now, std::optional<SpineId> spine) {
   spine_ = spine;
-  found_ = {};
-  counting_ = {.asked_at = now};
-  next_ = 0;
-  clear_before_ = false;
+  counting_.asked_at = now;
+  forget();
   // The policy has the first turn, and the circuits of a switch that has just come back have time to light.
   // The collectors also take a few periods to pass on the changes that they had held back.
   next_pass_ = now + 2 * board_.flight_time() + 3 * board_.fabric().control.report_period;
+}
+
+void RestartRoom::forget() {
+  found_ = {};
+  counting_ = {.asked_at = counting_.asked_at};
+  next_ = 0;
+  clear_before_ = false;
 }
 
 void RestartRoom::look(Effort& effort) {

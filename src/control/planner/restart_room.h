@@ -16,6 +16,8 @@ class RestartRoom {
       : board_(board), ledger_(ledger), staging_(staging), drained_(drained) {}
 
   void set(Time now, std::optional<SpineId> spine);
+  // Call when a part closes, as the passes so far may have counted on it.
+  void forget();
   [[nodiscard]] std::optional<SpineId> spine() const { return spine_; }
   void advance(Effort& effort) {
     if (spine_) look(effort);

@@ -165,7 +165,7 @@ Time DemandTable::advance(Time now, bool leading, Outbox& out, const SwitchesOn&
   if (now < next_sweep_ && !role_changed) return next_sweep_;
   next_sweep_ = next_multiple(now, control_.report_period);
   find_stale(now, switches);
-  find_dead_spines();
+  find_dead_spines(now);
   for (std::uint32_t index = 0; index < collectors_.size(); ++index) {
     Source& source = collectors_[index];
     const bool silent = !hears(now, index);
@@ -236,11 +236,13 @@ void DemandTable::find_stale(Time now, const SwitchesOn& switches) {
   }
 }
 
-void DemandTable::find_dead_spines() {
+void DemandTable::find_dead_spines(Time now) {
   IdVector<SpineId, std::size_t> lost_by(site_.fabric.first_spine(SpineKind::kDemandAware), 0);
   std::size_t reporting = 0;
   for (const Host& host : hosts_) {
-    if (host.stale) continue;
+    // A host that has just started calls no spine lost, as it has not yet listened for long enough.
+    const bool unsure = host.progress.lost_spines.empty() && now < host.stale_at + (2 * control_.quiet_after);
+    if (host.stale || unsure) continue;
     ++reporting;
     for (const SpineId spine : host.progress.lost_spines) {
       if (spine.value < lost_by.size()) ++lost_by[spine];

@@ -121,7 +121,7 @@ class DemandTable {
   void set_gone(Time now, HostId host, bool gone);
   void tell_freshness(HostId host);
   bool is_gone(Time now, HostId host, const SwitchesOn& switches);
-  void find_dead_spines();
+  void find_dead_spines(Time now);
   void find_stale(Time now, const SwitchesOn& switches);
 
   const Site& site_;
