@@ -1,8 +1,10 @@
 """How the checker of histories reads faults, and what it excuses because of them."""
 
 import json
+import random
 import sys
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 
@@ -17,6 +19,7 @@ from tests.history.checker.schedules import (  # noqa: E402
     acknowledged_finish, committed_epochs_rise, rollouts_inherited, schedules_kept
 )
 from tests.history.checker.traffic import explains_gap, only_committed_circuits, spoilt_by_faults  # noqa: E402
+from tests.history.recorder.maintainers import CredentialWriter  # noqa: E402
 
 NODE = "controller:0"
 
@@ -400,3 +403,13 @@ def test_a_job_has_all_of_its_pairs(tmp_path, count):
     pairs = [{"src": src, "dst": src + 1, "gbps": 60, "spines": [6]} for src in range(count)]
     history = history_of(tmp_path, "", job_at(1, "reserve"), list_at(2, ["a"], pairs))
     assert any(reservations_whole(history)) == (count < 2)
+
+
+def test_the_credential_writer_outlasts_an_outage_in_which_it_has_nothing_left_to_revoke(tmp_path):
+    cluster = Mock()
+    writer = CredentialWriter(cluster, Mock(), random.Random(1), tmp_path / "tokens")
+    writer.cli_share = 1
+    for outcome in ["done", "done", "unknown", *["refused"] * 8]:
+        cluster.run.return_value = {"code": int(outcome != "done"), "reply": {"outcome": outcome}, "error": ""}
+        writer.step()
+    assert not writer.settled()

@@ -81,6 +81,11 @@ class CredentialWriter(Writer):
         self._issued = []
         self._unrevoked = []
 
+    @property
+    def interleaves(self):
+        """In a long outage it runs out of credentials to revoke."""
+        return bool(self._unrevoked)
+
     def step(self):
         if len(self._unrevoked) > 1 or not self.settled():
             return super().step()
