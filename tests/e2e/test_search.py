@@ -83,8 +83,7 @@ def test_greedy_finishes_when_a_pair_wants_a_second_circuit_beside_a_cheap_one_o
     assert done.returncode == 0, done.stdout + done.stderr
 
 
-@pytest.mark.parametrize("relays", ["false", pytest.param("true", marks=pytest.mark.xfail(
-    reason="bug 732: streams beside flows can drop with relays on", raises=AssertionError, strict=True))])
+@pytest.mark.parametrize("relays", ["false", "true"])
 def test_a_background_that_fits_beside_a_collective_drops_nothing(binary, tmp_path, relays):
     search(binary, "--first", 7058, "--seeds", 1, "--rivals", "none", "--keep", tmp_path,
            "--set", f"data_plane.relay_over_circuits={relays}")

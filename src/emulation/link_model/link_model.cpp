@@ -309,19 +309,25 @@ bool LinkModel::redivide(bool first) {
     float rotor_room = 0;
     float idle = static_room;
     float light = 0;
+    float longest_turn = 0;
     for (const PairRates& demand : demands_[src]) {
       rotor_room += demand.relayed.sent;
       idle -= demand.statics.sent;
+      if (demand.elastic && demand.dst != kAllTors)
+        longest_turn = std::max(longest_turn, demand.relayed.sent);
       light += behind(demand) || demand.statics.sent > 0 ? 0 : demand.relayed.sent;
     }
     for (PairRates& demand : demands_[src]) {
       const float excess = demand.wanted - demand.direct;
+      // A stream that the static spines have failed gets its full turn at the rotors, even if flows have
+      // taken all that it left of them.
+      const float owed = demand.elastic ? 0 : longest_turn - demand.relayed.sent;
       if (!behind(demand)) {
         if (!first || demand.relayed.sent == 0 || demand.statics.sent > 0) continue;
         demand.static_turns = std::clamp(idle / light, static_room / (static_room + rotor_room), 1.0F);
       } else if (demand.static_turns > 0) {
         demand.static_turns = std::min(demand.static_turns, demand.statics.sent / excess);
-      } else if (demand.relayed.spare > demand.wanted * kRounding && demand.static_room > 0) {
+      } else if (std::max(demand.relayed.spare, owed) > demand.wanted * kRounding && demand.static_room > 0) {
         demand.static_room = first ? demand.statics.sent / (excess - demand.relayed.sent) : 0;
       } else {
         continue;
