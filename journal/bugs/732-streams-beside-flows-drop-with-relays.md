@@ -10,10 +10,21 @@ Relays lowered the mean dropped share from 4.5% to 3.8%. But three mixes dropped
 | 7030 | 0.50% | 0.69% | 0.72% |
 | 7071 | 5.38% | 5.87% | 5.63% |
 
-So part of it is that the planner lights other circuits. The rest is not traced. On 7058 a source's buffer is full for 100 ms, near the collective's end.
+So part of it is that the planner lights other circuits. On 7058 a source's buffer is full for 100 ms, near the collective's end.
 
 **A wrong guess** was that flows' ways over rotors push streams out. Forbidding those changed nothing.
 
-**Test.** `test_a_background_that_fits_beside_a_collective_drops_nothing` is expected to fail with relays.
+**One cause was in the rate model.** On 7058 at a fortieth of the speed, it dropped 11.8 MB, and packets none. The model gives a part of spread traffic to static uplinks beforehand, and took that back only if rotors were idle.
+Beside a flow they never are: a flow had 110 Gb/s of them, and each dropping stream about 4. Such a stream now gets its full turn. Giving it that against other streams too delivered 5% more than packets on one fabric.
 
-[A partial fix](../paths/rotor-turns-of-streams.patch) keeps a ToR's flows from taking its streams' rotor turns, and leaves 2 of 80 mixes. It has had no live or fault tests, and is not applied. It also has a failing test of bug 920.
+| Relays off; on | Before | After |
+|---|---|---|
+| 7058 | 0; 0.061% | 0; 0 |
+| 7000 | 0.13%; 0.33% | 0.044%; 0.028% |
+| 9042, fresh | 0.89%; 0.41% | 0.22%; 0.098% |
+
+Of 80 fresh mixes from 9000, ten have streams beside flows. None drops over 0.1 points more with relays, before or after.
+
+**What is left.** 7030 and 7071 are unchanged. On 7030 the planner's other circuits explain all of it. Scaled down, packets drop 443 MB with relays and 434 without. 7071 is overloaded, and is not traced.
+
+**Test.** `test_a_background_that_fits_beside_a_collective_drops_nothing`.

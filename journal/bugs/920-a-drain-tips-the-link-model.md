@@ -9,3 +9,5 @@ Counting all of such a queue's relayed bytes as lacking, as for static spines, c
 
 **A solution depends on those before it.** Of 48 ToRs with 4 static spines and no rotors, one has 3,737 Mb/s for each peer, and gets 3,754. Each solution after the drains gives it less: 3,722, 3,677, 3,649 and then 3,640,
 as its static transit climbs from 255 to 258 Gb/s. The search starts from the last solution, so the first had probably not settled, and the traffic never fitted.
+
+**Test.** `test_drains_beside_full_rotors_drop_nothing` is expected to fail.

@@ -18,3 +18,16 @@ def test_a_pair_that_drops_takes_the_ports_of_light_ones(heliostat, tmp_path, to
     (tmp_path / "t.csv").write_text("start_us,src,dst,bytes,duration_us\n" + "".join(rows) + row(400_000, 0, 20, 1600))
     heliostat("rehearse", "--trace", "t.csv", "--tors", tors, "--out", "r")
     assert json.loads((tmp_path / "r/summary.json").read_text())["score"]["never_met"] == 0
+
+
+@pytest.mark.xfail(reason="bug 920: spread traffic that relays lose is not moved", raises=AssertionError, strict=True)
+def test_drains_beside_full_rotors_drop_nothing(heliostat, tmp_path):
+    (tmp_path / "f.toml").write_text("tors = 8\nstatic.spines = 0\nrotor.spines = 4\ndemand_aware.spines = 8\n")
+    rows = (f"0,{src},*,48794068325,1200000\n" for src in range(8))
+    (tmp_path / "t.csv").write_text("start_us,src,dst,bytes,duration_us\n" + "".join(rows))
+    drains = [(60, "spine = 1\ntor = 0")]
+    drains += [(400 + 30 * turn, f"spine = {spine}") for turn, spine in enumerate([10, 6, 11, 9, 5])]
+    faults = (f'[[fault]]\nat_ms = {at}\naction = "drain"\n{part}\n' for at, part in drains)
+    (tmp_path / "x.toml").write_text("".join(faults))
+    done = heliostat("rehearse", "--trace", "t.csv", "--fabric", "f.toml", "--faults", "x.toml", "--out", "r", "--json")
+    assert not any(json.loads(done.stdout)["bytes"]["dropped"].values())
