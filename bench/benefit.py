@@ -87,7 +87,8 @@ def measure(options: argparse.Namespace, case: str, folder: Path) -> list[str]:
         (folder / f"{name}.toml").write_text("".join(lines))
 
     both = ["--trace", trace, *notices, "--json", "--fabric", *(folder / f"{name}.toml" for name in SPLITS),
-            *(["--threads", options.threads] if options.threads else [])]
+            *(["--threads", options.threads] if options.threads else []),
+            *(["--engine", options.engine] if options.engine else [])]
     carried = json.loads(heliostat(options, "capacity", *both, *limit))
     runs = [each["summary"] for each in json.loads(heliostat(options, "compare", *both, "--out", folder))["candidates"]]
     ours, rotors_only = (each["scale"] for each in carried["candidates"])
@@ -105,6 +106,7 @@ def main() -> None:
     parser.add_argument("--seconds", type=float, default=1, help="of generated traffic")
     parser.add_argument("--seed", type=int, default=1, help="of generated traffic")
     parser.add_argument("--threads", type=int)
+    parser.add_argument("--engine", choices=["full", "fast"])
     parser.add_argument("--binary", type=Path, default=Path(__file__).resolve().parents[1] / "build/heliostat")
     options = parser.parse_args()
     print("| " + " | ".join(HEADER) + " |\n" + "|---" * len(HEADER) + "|")
