@@ -58,6 +58,8 @@ def drain_all(heliostat, tmp_path, tors, statics, rotors, pairs, spread_gbps, po
     pytest.param(16, 2, 0, [(4, 7, 28), (4, 15, 48), (7, 0, 55)], 10, [(0, 6)], 150, id="a drained static port"),
     pytest.param(12, 2, 4, [(1, 4, 118), (10, 2, 146), (2, 8, 27), (10, 8, 85), (2, 4, 26)], 0,
                  [(None, 11), (None, 9), (None, 3)], 150, id="drained relays"),
+    *(pytest.param(13, 2, 4, [(1, 4, gbps)], 0, [(None, 3), (None, 9)], 450, id=f"{gbps} Gb/s beside drained relays")
+      for gbps in (140, 240, 285, 370)),
     pytest.param(150, 4, 2, [(115, 117, 112), (73, 68, 65), (143, 68, 70), (68, 117, 116), (130, 132, 126)], 3,
                  [(4, 28)], 150, id="a relay with a drained port"),
     pytest.param(150, 4, 3, [(55, 120, 175), (120, 42, 173)], 0, [(4, 120)], 150, id="a lone sender at each end"),
@@ -111,6 +113,17 @@ def test_a_drain_leaves_the_relays_that_stand_in_for_a_rotor(heliostat, tmp_path
     with open(tmp_path / "r" / "timeseries.csv") as file:
         dropped = {float(row["time_ms"]): float(row["dropped_buffer_overflow_gbps"]) for row in csv.DictReader(file)}
     assert dropped[180] == dropped[480] == 0
+
+
+@pytest.mark.parametrize("tors, shift, gbps, steered", [
+    (100, 78, 1214, 4), (70, 57, 1184, 4), (48, 1, 1451, 8), (170, 2, 1250, 8),
+    pytest.param(170, 1, 1150, 8, marks=pytest.mark.xfail(strict=True, raises=DropsForGood, reason="bug 971")),
+])
+def test_a_drain_overfills_no_relay_under_a_ring(heliostat, tmp_path, tors, shift, gbps, steered):
+    ring = [(src, (src + shift) % tors, gbps) for src in range(tors)]
+    late = drain_all(heliostat, tmp_path, tors, 16, 32, ring, 0, [], 300, steered)
+    if any(float(row["dropped_buffer_overflow_gbps"]) for row in late):
+        raise DropsForGood(late[-1])
 
 
 def test_a_drain_overfills_no_relay_of_a_large_fabric(heliostat, tmp_path):

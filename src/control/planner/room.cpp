@@ -13,6 +13,7 @@ constexpr std::int64_t kCrowdedPercent = 85;
 // Below this, an estimate that follows only a few pairs is good enough.
 constexpr std::int64_t kAmplePercent = 75;
 constexpr std::size_t kFewTors = 128;
+constexpr std::size_t kFewPairs = 16;
 constexpr std::int64_t kTimesOverInDoubt = 3;
 
 }  // namespace
@@ -200,14 +201,15 @@ bool Room::fits_relays(const Claim& claim) {
 }
 
 // A move that gains nothing is in no hurry, and is not undone if a relay drops. So the cautious estimate of
-// all pairs decides. Only where ToRs are too few for its means may the slots be followed one by one instead.
+// all pairs decides. Only where ToRs and pairs are too few for its means may the slots be followed one by one
+// instead. With many pairs that comes out too low (bug 971).
 bool Room::surely_fits_relays(TorPair pair, const Claim& claim) {
   const Case with{claim.victims};
   if (uncarried(pair, board_.row(pair.src).find(pair.dst), with) == Rate()) return true;
   const Rate received = received_by(pair.dst, with);
   if (const RotorBound* bound = rotor_bound()) {
     if (bound->fits(pair, received) && !bound->transit_overfills()) return true;
-    if (board_.fabric().tors > kFewTors) return false;
+    if (board_.fabric().tors > kFewTors || offers(with).size() > kFewPairs) return false;
   }
   if (!is_busy(pair, received)) return true;
   const std::int64_t full = pairs_.has_drained_rotor_ports() ? kFullPercentBesideDrainedPorts : 100;

@@ -136,9 +136,12 @@ RotorBound::Senders RotorBound::find_senders(const ByTor& sent, const ByTor& tra
     const Rate all = on_all_links(mean);
     // The least loaded relay may be favoured on a wide link by as large a factor as on the others.
     const Rate favoured(mul_div(room(1, mean).value, on_all_links(least).value, all.value + 1));
+    // And a wide link may carry no transit at all, as when every ToR sends the same distance ahead: what it
+    // would pass on comes by a narrow link, which other transit has filled.
+    const Rate widest = std::max(room(1, Rate()), favoured);
     senders[src] = {.room = all * (links_.peers - (2 * links_.missing)) / (links_.peers * paths_.turns()),
                     .narrow = room(0, least),
-                    .wide = links_.wide > 0 ? std::max(room(1, least), favoured) - room(0, least) : Rate()};
+                    .wide = links_.wide > 0 ? widest - room(0, least) : Rate()};
   }
   return senders;
 }
