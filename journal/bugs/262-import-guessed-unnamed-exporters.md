@@ -72,6 +72,26 @@ The second row refused two files of the tests that have only one reading. It als
 The generator gives 30% of its recordings two unnamed exporters, so the share that is asked says little about real files. One of the last four is off by a byte. In the other three, two exporters update one start within
 milliseconds of each other with counts that one exporter could have sent. They were read, not traced. The manual lists that case among the records that look like others.
 
+**Seventh fix.** A model that tested the sixth traced those four. In three, two unnamed exporters' totals passed for one exporter's, which is harmless until the counters restart, each from its own last count.
+A restart right after two updates that end together now stops the import. In the fourth, the first of two views of a brief flow counted, where the fuller should. The second now adds what the first missed.
+
+| Recordings | Wrong | Asked for `%ra` |
+|---|---|---|
+| Seeds 1 to 40,000, which held the four | 0 | 13.3% |
+| 40,000 fresh ones, from 500,001 | 0 | 13.4% |
+| The same with `--fullest-view` | 516, from 0.5% too low to 0.9% too high | 4.8% |
+| 40,000 fresh ones, from 540,001, whose connections all start in the last millisecond of a second | 3 | 13.8% |
+
+So `--fullest-view` can be too low as well, which its message now says.
+
+**Still open.** Those three have starts in whole seconds. They were read, and no fix was tried.
+
+| Seed | Error | What the records show |
+|---|---|---|
+| 549631 | 7.0% too low | Two successive records of a named exporter have the same count and length, and start a second apart. Other records of the file do have copies, so `--repeats skip` is given |
+| 554332 | 2.7% too high | Two unnamed exporters take turns to update one start, a case that the manual lists |
+| 573220 | 0.5% too high | Two unnamed exporters each give a flow of a second twice, rounded to different seconds |
+
 **Test.** `tests/trace/known_traffic_test.cpp`.
 
 [A patch](../paths/counters-that-restart-apart.patch) stops an import where unnamed counters restart apart. It has not had the whole suite, and is not applied.

@@ -1,6 +1,8 @@
 // However known traffic is exported, an import gives its bytes, or stops and says what settles the matter.
 #include "trace/known_traffic.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "trace/import_fixture.h"
 
 namespace heliostat {
@@ -83,6 +85,18 @@ TEST_F(KnownTrafficTest, StopsWhereInferredExportersDisagree) {
 TEST_F(KnownTrafficTest, StopsWhereARecordMayBelongToAnotherInferredExporter) {
   expect_true_bytes(79103);
   expect_true_bytes(15135, true);
+}
+
+TEST_F(KnownTrafficTest, StopsWhereTheCountersOfUnnamedExportersRestartApart) {
+  for (const int seed : {18703, 33223, 36954}) expect_true_bytes(seed);
+}
+
+TEST_F(KnownTrafficTest, TheFullerOfTwoUnnamedInstantsCounts) { expect_true_bytes(38608); }
+
+// Expected to fail: what is left of bug 262.
+TEST_F(KnownTrafficTest, SomeStartsThatAreRoundedAsASecondEndsAreStillMisread) {
+  for (const int seed : {549631, 554332, 573220})
+    EXPECT_NONFATAL_FAILURE(expect_true_bytes(seed, true), "traffic.bytes()");
 }
 
 TEST_F(KnownTrafficTest, TheFullestViewIsACloseEstimate) {

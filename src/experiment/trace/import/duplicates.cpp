@@ -33,7 +33,7 @@ std::string_view question_about(RecordInDoubt::Kind kind) {
     case RecordInDoubt::Kind::kBlend:
       return "several exporters seem to have counted this record's connection a little differently, and it "
              "names none. Export the records with their exporters: nfdump prints them as %ra. Or give "
-             "--fullest-view for an estimate, which can be 2% too high";
+             "--fullest-view for an estimate, which can be 2% off";
     case RecordInDoubt::Kind::kTangle:
       return "this record disagrees with another of its connection, and names no exporter. Give --repeats "
              "keep if there is only one, or else export the records with their exporters: nfdump prints them "
@@ -116,7 +116,17 @@ Result<bool> DuplicateFilter::repeats_instant(const Sighting& sighting) {
   while (earlier != end && row.start - earlier->second > kClockSlack) earlier = instants_.erase(earlier);
   if (earlier == end) return false;
   if (!intake_.options().repeats) HELIO_TRY(stop_at({RecordInDoubt::Kind::kRepeat, row}));
-  intake_.skip(SkipCause::kDuplicate, row.bytes);
+  if (row.bytes <= earlier->first) {
+    intake_.skip(SkipCause::kDuplicate, row.bytes);
+    return true;
+  }
+  // The fuller view counts, so this one adds what the earlier one missed.
+  TraceRow missed = row;
+  missed.bytes -= earlier->first;
+  intake_.report().skipped[SkipCause::kDuplicate].bytes += earlier->first;
+  instants_[row.bytes] = earlier->second;
+  instants_.erase(earlier);
+  HELIO_TRY(intake_.keep(missed));
   return true;
 }
 

@@ -16,6 +16,7 @@ struct Counted {
   int falls = 0;           // Of its count, other than wraps.
   bool just_fell = false;
   bool side_by_side = false;  // Its last record only seemed to overlap the others.
+  bool came_early = false;    // Its last update ended together with the one before.
 };
 
 // A total that counts more than the records before it.
@@ -206,7 +207,7 @@ class OverlapRemover {
     }
     if (twin ? is_twin(record, covered) : totals_ && !is_update && alike(stated, covered.stated)) {
       // The larger of each two counts may come from either view.
-      if (!record.names_exporter() && !options_.fullest_view) doubt(kBlend, record);
+      doubt_blend(record);
       whole.stated = std::max(stated, covered.stated);
       whole.pieces = 1;
       return whole.stated - covered.stated;
@@ -214,7 +215,11 @@ class OverlapRemover {
     whole.side_by_side = false;
     if (is_update) weigh(record, covered, whole);
     if (totals_ && !options_.falls && may_have_wrapped(record, covered)) doubt(kFall, record);
+    // Two views of one total rise together, but each restarts from its own last count.
+    if (totals_ && covered.came_early && stated < covered.stated && !wraps(record, covered))
+      doubt_blend(record);
     whole.span = record.end() - covered.end;
+    whole.came_early = end_together(whole.span, covered.span);
     whole.end = record.end();
     whole.stated = stated;
     whole.pieces = 1;
@@ -265,6 +270,10 @@ class OverlapRemover {
 
   void doubt(RecordInDoubt::Kind kind, const Sighting& record) {
     if (!outcome_.doubt) outcome_.doubt = {kind, record.row};
+  }
+
+  void doubt_blend(const Sighting& record) {
+    if (!record.names_exporter() && !options_.fullest_view) doubt(kBlend, record);
   }
 
   std::span<const Sighting> records_;
