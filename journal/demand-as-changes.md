@@ -73,6 +73,8 @@ Each cell has the medians of p50 / p99 in ms, and each run's p99. The worst mach
 It stays. I did not trace the run that left 3% of its needs unmet; one machine lost 54% of its time in it.
 
 The route had also cost an upgrade step, since a host behind a firewall sent its urgent reports into a dial that never ended. Now the transport says at once that there is no connection, and the report goes by the collector in the next turn.
+A model that tested this put 128 ToRs' hosts in network namespaces whose firewalls dropped all packets to the controllers. All 6,279 needs were met, with p50 12.7 ms and p99 19.5.
+None went unmet when the firewall rose midway, or rejected. But those runs repeated a trace that had been learned, so they show less.
 
 ## The last two bytes
 

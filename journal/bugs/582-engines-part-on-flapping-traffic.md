@@ -21,3 +21,13 @@ The first cure in the link model held each flow to an equal share of the servers
 
 Wrong guesses: the wasted turns were taken for the cause of seed 3542, since they left a backlog three times as large in one engine. Curing that changed no flow's time.
 Seed 4081 was put down to the order of the leader's messages. They now leave as a real process sends them, the followers' first, which moved it by 0.001. Echoes each 60 ms, or 20 after a long turn, gave 0.663; the hurry had to last its real 500 ms.
+
+## Three tests are still looser
+
+A model that wrote none of them measured these on `17e0d767`, and changed none.
+
+| Test | Today | What would make it as strict |
+|---|---|---|
+| `flap` at 1.2, by the median of five starts | The first two of eight starts miss: direct share 0.757 in the full engine, against 0.792 to 0.794 | An expected failure for the first start |
+| `flap` at 2.4, by the relayed share of three seeds | The gap is at most 0.0019 on six seeds, and no path's is over 0.0098 | Its place among the shapes again, where seed 1 has 0.009 of the 0.01 allowed |
+| Seed 4042, over eight starts | Flows' p99 is 693 against 660 ms over four starts, just within 5%, and 667 against 654 over eight | Four starts again |
