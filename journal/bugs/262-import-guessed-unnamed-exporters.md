@@ -84,14 +84,23 @@ A restart right after two updates that end together now stops the import. In the
 
 So `--fullest-view` can be too low as well, which its message now says.
 
-**Still open.** Those three have starts in whole seconds. They were read, and no fix was tried.
+**Eighth fix.** Those three, and 17 of 360,000 further recordings, had these causes. One more came from the next 200,000.
 
-| Seed | Error | What the records show |
-|---|---|---|
-| 549631 | 7.0% too low | Two successive records of a named exporter have the same count and length, and start a second apart. Other records of the file do have copies, so `--repeats skip` is given |
-| 554332 | 2.7% too high | Two unnamed exporters take turns to update one start, a case that the manual lists |
-| 573220 | 0.5% too high | Two unnamed exporters each give a flow of a second twice, rounded to different seconds |
+| Seeds | Error | The records | Now |
+|---|---|---|---|
+| 554332 | 2.7% | Two unnamed exporters take turns to update one start | The seventh rule is general: after an early update, any count that would be added whole stops the import |
+| 573220 | 0.5% | Each of two unnamed views ends in the same near copies | Views that agree no longer waive that check |
+| 1018653, 1088117 | Up to 21% | One unnamed exporter's counter restarts in the second of its last update | `--repeats keep` gets a named exporter's order |
+| 1071713 | A trace | A last record may be part of the total before it | Asks for `--repeats` |
+| 1055478 and two more | Up to 17% | Each record's copy is rounded to the next second, so a stream seems a second longer | Asks for `--repeats` |
+| 2019016 and five more | Down to -5.3% | Two unnamed views agree only because each lost as much to the other | Asks for `%ra` |
+| 549631 and six more | Down to -7.0% | Two equal records on successive seconds, among exact copies of others | Unchanged: the import stops there, and `--repeats keep` gives the true bytes |
+
+The last row is the test's user, who answers `skip` whenever the file has any copy. Nothing in the records settles it. Exact copies count once under either answer, which the manual now says.
+
+Of 100,000 recordings that were never tried before (from 4,000,000, three quarters on the edge of a second), none is wrong, and 13.6% are asked for `%ra`. Every earlier sweep found a new case, so rarer ones are likely.
+
+Not taken: stopping whenever unnamed records with whole starts share a start and differ. It is simpler, but refused three files of the tests that are read rightly, asked 17.3% for `%ra`, and does nothing for named exporters or exact starts.
+A wrong guess: seed 1055478 was twice mended as a case of unnamed exporters, though it went wrong only after they had been named.
 
 **Test.** `tests/trace/known_traffic_test.cpp`.
-
-[A patch](../paths/counters-that-restart-apart.patch) stops an import where unnamed counters restart apart. It has not had the whole suite, and is not applied.

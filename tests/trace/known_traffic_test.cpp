@@ -1,8 +1,6 @@
 // However known traffic is exported, an import gives its bytes, or stops and says what settles the matter.
 #include "trace/known_traffic.h"
 
-#include <gtest/gtest-spi.h>
-
 #include "trace/import_fixture.h"
 
 namespace heliostat {
@@ -93,10 +91,33 @@ TEST_F(KnownTrafficTest, StopsWhereTheCountersOfUnnamedExportersRestartApart) {
 
 TEST_F(KnownTrafficTest, TheFullerOfTwoUnnamedInstantsCounts) { expect_true_bytes(38608); }
 
-// Expected to fail: what is left of bug 262.
-TEST_F(KnownTrafficTest, SomeStartsThatAreRoundedAsASecondEndsAreStillMisread) {
-  for (const int seed : {549631, 554332, 573220})
-    EXPECT_NONFATAL_FAILURE(expect_true_bytes(seed, true), "traffic.bytes()");
+TEST_F(KnownTrafficTest, StopsWhereUnnamedExportersTakeTurnsToUpdateOneStart) {
+  expect_true_bytes(554332, true);
+}
+
+TEST_F(KnownTrafficTest, StopsWhereEveryUnnamedViewEndsInNearCopies) { expect_true_bytes(573220, true); }
+
+TEST_F(KnownTrafficTest, AsksWhetherALastRecordIsPartOfATotal) { expect_true_bytes(1071713, true); }
+
+TEST_F(KnownTrafficTest, AsksWhetherRoundedCopiesLengthenAStream) {
+  for (const int seed : {1055478, 2034302, 2156988}) expect_true_bytes(seed, true);
+}
+
+TEST_F(KnownTrafficTest, StopsWhereUnnamedViewsAreMixedEvenly) {
+  for (const int seed : {2019016, 2105718}) expect_true_bytes(seed);
+  for (const int seed : {2040207, 2158898, 2250446, 3057390}) expect_true_bytes(seed, true);
+}
+
+// Two of its records look like one that was rounded both ways, and only the user can say that they are not.
+TEST_F(KnownTrafficTest, EqualRecordsMayFollowOneAnotherAmongExactCopies) {
+  KnownTraffic traffic(549631, true);
+  traffic.named = true;
+  options_ = {.map = map_};
+  EXPECT_THAT(refusal(try_import(ImportFormat::kNfdump, traffic.text())),
+              testing::HasSubstr("--repeats keep"));
+  options_.repeats = Repeats::kKeep;
+  import_rows(ImportFormat::kNfdump, traffic.text());
+  EXPECT_EQ(report_.kept.bytes.value, traffic.bytes());
 }
 
 TEST_F(KnownTrafficTest, TheFullestViewIsACloseEstimate) {
@@ -141,7 +162,10 @@ TEST_F(KnownTrafficTest, UnnamedExportersThatCutAFlowAtTheirOwnInstantsCountOnce
   EXPECT_GT(read, kSeeds * 4 / 5);
 }
 
-TEST_F(KnownTrafficTest, ACounterMayRestartInTheSecondOfItsLastUpdate) { expect_true_bytes(40580); }
+TEST_F(KnownTrafficTest, ACounterMayRestartInTheSecondOfItsLastUpdate) {
+  for (const int seed : {40580, 1018653}) expect_true_bytes(seed);
+  expect_true_bytes(1088117, true);
+}
 
 TEST_F(KnownTrafficTest, AStartMayFallOnAWholeSecondWithoutRounding) {
   for (const int seed : {93754, 103934}) expect_true_bytes(seed);

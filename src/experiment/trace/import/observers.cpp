@@ -32,6 +32,17 @@ void for_each_row_of_equals(std::span<Sighting> in_order, auto&& take) {
   }
 }
 
+// If the copies of each record of a stream are rounded to different seconds, the stream seems a second
+// longer, and its first and last seconds share one record's copies. Gives those of the last second then.
+std::span<Sighting> copies_past_the_end(std::span<Sighting> stream) {
+  const auto on = [&](Duration start) -> std::span<Sighting> {
+    return std::ranges::equal_range(stream, start, {}, start_of);
+  };
+  const Duration first = stream.front().row.start;
+  const std::span<Sighting> last = on(stream.back().row.start);
+  return on(first).size() + last.size() == on(first + 1s).size() ? last : std::span<Sighting>();
+}
+
 // The two starts of a record that was exported twice may be rounded to different seconds. Takes the records
 // of one exporter, and returns one that may as well follow the one before it.
 const Sighting* align_rounded_copies(std::span<Sighting> records, std::optional<Repeats> repeats) {
@@ -44,7 +55,14 @@ const Sighting* align_rounded_copies(std::span<Sighting> records, std::optional<
     const std::int64_t steps = seconds_between_starts(row);
     const bool may_follow = row.front().row.duration < (steps > 1 ? 1500ms : 2000ms);
     const bool is_stream = steps > 1 || (copies > 0 && std::ssize(row) >= 2 * copies);
-    if (steps == 0 || (may_follow && (is_stream || repeats == Repeats::kKeep))) return;
+    if (steps == 0 || (may_follow && repeats == Repeats::kKeep)) return;
+    if (may_follow && is_stream) {
+      for (Sighting& copy : copies_past_the_end(row)) {
+        if (!repeats) in_doubt = &copy;
+        copy.row.start -= 1s;
+      }
+      return;
+    }
     if (may_follow && !repeats) in_doubt = &row.back();
     const Duration from = row.front().row.start;
     for (Sighting& each : row) each.row.start -= (each.row.start - from) % 2s;

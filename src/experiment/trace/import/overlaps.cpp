@@ -70,6 +70,12 @@ bool may_have_wrapped(const Sighting& record, const Counted& covered) {
   return covered.stated < range && covered.stated - record.row.bytes >= range / 16;
 }
 
+// Whether the records that are read with this one are known to be of one exporter, and not only inferred to
+// be.
+bool is_of_one_exporter(const Sighting& record, const ImportOptions& options) {
+  return record.names_exporter() || options.repeats == Repeats::kKeep;
+}
+
 class OverlapRemover {
  public:
   OverlapRemover(std::span<const Sighting> records, Counters counters, const ImportOptions& options,
@@ -177,7 +183,12 @@ class OverlapRemover {
   bool is_in_total(const Sighting& record) {
     if (!total_ || record.row.start <= total_->start || record.end() >= total_->end + 1s) return false;
     if (total_->last_part == std::pair(record.row.start, record.row.bytes)) return true;
-    if (total_->of_several ? record.row.bytes > total_->rest : record.row.bytes != total_->rest) return false;
+    if (record.row.bytes > total_->rest) return false;
+    if (!total_->of_several && record.row.bytes != total_->rest) {
+      // It may as well have come just after the total.
+      if (!options_.repeats) doubt(kRepeat, record);
+      if (options_.repeats != Repeats::kSkip) return false;
+    }
     total_->rest -= record.row.bytes;
     total_->last_part = {record.row.start, record.row.bytes};
     return true;
@@ -207,7 +218,7 @@ class OverlapRemover {
     }
     if (twin ? is_twin(record, covered) : totals_ && !is_update && alike(stated, covered.stated)) {
       // The larger of each two counts may come from either view.
-      doubt_blend(record);
+      if (!record.names_exporter() && !options_.fullest_view) doubt(kBlend, record);
       whole.stated = std::max(stated, covered.stated);
       whole.pieces = 1;
       return whole.stated - covered.stated;
@@ -215,9 +226,10 @@ class OverlapRemover {
     whole.side_by_side = false;
     if (is_update) weigh(record, covered, whole);
     if (totals_ && !options_.falls && may_have_wrapped(record, covered)) doubt(kFall, record);
-    // Two views of one total rise together, but each restarts from its own last count.
-    if (totals_ && covered.came_early && stated < covered.stated && !wraps(record, covered))
-      doubt_blend(record);
+    // An exporter updates by a timer, so an early update that is not the last may be another's. That is
+    // harmless while totals rise, but a count that is added whole would hold the other's bytes again.
+    const bool added_whole = as_update(record, covered) == stated;
+    if (covered.came_early && added_whole && !is_of_one_exporter(record, options_)) doubt(kTangle, record);
     whole.span = record.end() - covered.end;
     whole.came_early = end_together(whole.span, covered.span);
     whole.end = record.end();
@@ -272,10 +284,6 @@ class OverlapRemover {
     if (!outcome_.doubt) outcome_.doubt = {kind, record.row};
   }
 
-  void doubt_blend(const Sighting& record) {
-    if (!record.names_exporter() && !options_.fullest_view) doubt(kBlend, record);
-  }
-
   std::span<const Sighting> records_;
   bool totals_;
   const ImportOptions& options_;
@@ -307,7 +315,8 @@ OverlapOutcome remove_overlaps(std::span<Sighting> records, Counters counters, c
   // Two samples of a flow, or two connections whose ports are not given, can be alike by chance.
   const auto lasts = [](const Sighting& record) { return record.row.duration > 0s; };
   if (!records.front().has_ports() || std::ranges::none_of(records, lasts)) return {};
-  if (options.counters == Counters::kTotals && records.front().names_exporter()) put_falls_last(records);
+  if (options.counters == Counters::kTotals && is_of_one_exporter(records.front(), options))
+    put_falls_last(records);
   OverlapRemover remover(records, counters, options, found);
   for (Sighting& record : records) lasts(record) ? remover.add(record) : remover.add_instant(record);
   return remover.outcome();

@@ -35,6 +35,35 @@ bool shares_a_start(const Account& view) {
          counted.end();
 }
 
+// Whether a record of the other view lies in a pause of this one, by more than their clocks can differ. Two
+// exporters' records may be identical by chance, and one view then has both.
+bool has_a_hole(const Account& view, const Account& other) {
+  return std::ranges::any_of(other.sightings, [&](const Sighting& each) {
+    const Duration middle = each.row.start + each.row.duration / 2;
+    const auto next = std::ranges::lower_bound(view.sightings, middle, {}, &Sighting::end);
+    return each.row.bytes > Bytes(0) && next != view.sightings.begin() && next != view.sightings.end() &&
+           !end_together(std::min(middle - std::prev(next)->end(), next->row.start - middle), 0s);
+  });
+}
+
+std::vector<Bytes> counts_of(const Account& view) {
+  std::vector<Bytes> counts;
+  for (const Sighting& each : view.sightings) {
+    if (each.row.bytes > Bytes(0)) counts.push_back(each.row.bytes);
+  }
+  return counts;
+}
+
+// Two views of a steady flow also add up alike if each was given half of the other's records.
+bool hold_the_same_counts_in_another_order(const Account& one, const Account& other) {
+  std::vector<Bytes> own = counts_of(one);
+  std::vector<Bytes> others = counts_of(other);
+  if (own == others) return false;
+  std::ranges::sort(own);
+  std::ranges::sort(others);
+  return own == others && alike(own.front(), own.back());
+}
+
 }  // namespace
 
 bool is_rounded(const Sighting& record) { return record.row.start % 1s == 0s; }
@@ -44,10 +73,10 @@ const Sighting* misfit_among_unnamed(std::span<Sighting> by_observer, bool round
   const bool agree = bytes_that_count(by_observer) == views.front().bytes &&
                      nearly_equal(views.front().bytes, views.back().bytes);
   const bool confirmed = views.size() > 1 && are_plainly_copies(views, false);
-  const bool blurred =
-      rounded && !confirmed &&
-      (shares_a_start(views.front()) ||
-       (views.size() == 1 && (ends_in_near_copies(by_observer) || is_a_whole_and_its_parts(views.front()))));
+  // Views that agree do not rule out near copies, as each may hold the same ones.
+  const bool blurred = rounded && (ends_in_near_copies(views.front().sightings) ||
+                                   (!confirmed && shares_a_start(views.front())) ||
+                                   (views.size() == 1 && is_a_whole_and_its_parts(views.front())));
   if (agree && !blurred) return nullptr;
   return &views.back().sightings.back();
 }
@@ -62,7 +91,11 @@ const Sighting* may_be_misplaced(std::span<Sighting> by_observer) {
 
 const Sighting* may_be_mixed(std::span<Sighting> by_observer) {
   const Accounts views = accounts_of(by_observer);
-  if (bytes_that_count(by_observer) == views.back().bytes) return nullptr;
+  if (views.size() == 1) return nullptr;
+  if (bytes_that_count(by_observer) == views.back().bytes &&
+      !hold_the_same_counts_in_another_order(views.front(), views.back()) &&
+      (is_rounded(by_observer.front()) || !has_a_hole(views.front(), views.back())))
+    return nullptr;
   const auto record = std::ranges::find_if(by_observer, [&](const Sighting& each) {
     return std::ranges::any_of(views, [&](const Account& view) {
       const auto before =

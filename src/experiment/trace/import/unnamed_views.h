@@ -15,7 +15,7 @@ const Sighting* misfit_among_unnamed(std::span<Sighting> by_observer, bool round
 const Sighting* may_be_misplaced(std::span<Sighting> by_observer);
 
 // A record that begins about where one of another view ends may as well belong to that view. That matters
-// unless all views count the same.
+// unless all views count the same, and not just because each has lost as much to the other.
 const Sighting* may_be_mixed(std::span<Sighting> by_observer);
 
 }  // namespace heliostat
