@@ -32,11 +32,12 @@ void NoticeSender::submit(Time now, NoticeCall call, Done done) {
 }
 
 void NoticeSender::receive(Time now, NodeId from, Message message, Outbox& out) {
-  auto* reply = std::get_if<OperatorReply>(&message);
+  const auto* reply = std::get_if<OperatorReply>(&message);
   if (reply == nullptr || !replicas_.contains(from)) return;
-  if (reply->receipt) note_clock(now, from, *reply, out);
   // After a lost message, the wait for its answer runs out and all that followed it is sent again.
-  if (!in_flight_.empty() && in_flight_.front().id == reply->id) take_answer(now, std::move(*reply));
+  if (!in_flight_.empty() && in_flight_.front().id == reply->id) take_answer(now, *reply);
+  // This comes second, as a receipt that names no term makes us forget what is in flight.
+  if (reply->receipt) note_clock(now, from, *reply, out);
 }
 
 void NoticeSender::note_clock(Time now, NodeId from, const OperatorReply& reply, Outbox& out) {
