@@ -11,6 +11,7 @@ import pytest
 sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
 from tests.history.checker.forced import given_up_take_no_writes  # noqa: E402
 from tests.history.checker.history import History  # noqa: E402
+from tests.history.checker.maintenance import safe_stretches  # noqa: E402
 from tests.history.checker.registers import effect  # noqa: E402
 from tests.history.checker.reservations import (  # noqa: E402
     reservations_kept, reservations_only_granted, reservations_whole
@@ -403,6 +404,20 @@ def test_a_job_has_all_of_its_pairs(tmp_path, count):
     pairs = [{"src": src, "dst": src + 1, "gbps": 60, "spines": [6]} for src in range(count)]
     history = history_of(tmp_path, "", job_at(1, "reserve"), list_at(2, ["a"], pairs))
     assert any(reservations_whole(history)) == (count < 2)
+
+
+@pytest.mark.parametrize("first_sent, safe_until", [(1, 8), (5, 10)])
+def test_a_repeated_undrain_ends_a_parts_safety_only_if_a_forced_resume_may_have_lost_it(
+        tmp_path, first_sent, safe_until):
+    def done(number, verb, at):
+        return {"type": "request", "request": {"id": number, "verb": verb, "part": [5, None]},
+                "reply": {"outcome": "done"}, "error": "", "start": at, "end": at + 0.5}
+
+    resume = {"type": "voters", "voters": [NODE], "gone": [], "start": 3, "end": 4}
+    requests = done(1, "undrain", first_sent), done(2, "drain", 6), done(1, "undrain", 8)
+    history = history_of(tmp_path, "", resume, *requests)
+    history.held_until = lambda _: 0
+    assert safe_stretches(history) == [((5, None), 6.5, safe_until)]
 
 
 def test_the_credential_writer_outlasts_an_outage_in_which_it_has_nothing_left_to_revoke(tmp_path):

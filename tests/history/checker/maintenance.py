@@ -34,13 +34,24 @@ def drains_kept(history):
         yield expect(not wrong, status, f"it lists {listed}, which is wrong about {wrong}")
 
 
+def undrains(history):
+    """The part and span of each undrain, and of each repeat of one that a forced resume may have lost."""
+    for request, attempts in with_verb(history, "undrain"):
+        yield request["part"], *span(attempts, SURE)
+        sure_by = effect(history, attempts, SURE)[1]
+        resumes = [forced["start"] for forced in history.forced() if attempts[0]["start"] < forced["end"]]
+        for repeat in filter(may_have_effect, attempts):
+            if min(resumes, default=math.inf) < repeat["end"] and repeat["start"] < sure_by:
+                yield request["part"], repeat["start"], sure_by
+
+
 def safe_stretches(history):
     """Each part, from when a drain or a status first called it safe until anything could have undone that."""
     claims = [(request["part"], *span(attempts, ("done",))) for request, attempts in with_verb(history, "drain")]
     for status in served(history) if claims else []:
         safe = [drain for drain in status["reply"]["drains"] if drain["safe"]]
         claims += [([drain["spine"], drain["tor"]], status["start"], status["end"]) for drain in safe]
-    undoings = [(request["part"], *span(attempts, SURE)) for request, attempts in with_verb(history, "undrain")]
+    undoings = list(undrains(history))
     undoings += [(None, forced["start"], forced["end"]) for forced in history.forced()]
     stretches = {}
     for part, asked, told in claims:
