@@ -2,16 +2,16 @@
 
 `single` is a cluster of one replica with two pins. `grown` is the same one after 0.3.0 had added two replicas and a
 third pin, and paused planning. `three` is from 0.4.0: two pins, one that was set as request 77 and then freed, and a
-schedule with a step to come. The archives hold no keys, so each test issues its own.
+schedule with a step to come. Those archives hold no keys, so each test issues its own. `with-keys` is a whole folder
+with two pins and a schedule. Its keys were made for these tests, and guard nothing else. Neither release had backups.
 """
 
 import shutil
-import tarfile
-from pathlib import Path
 
 import pytest
 from live_support import wait_until, write_inputs
 from operator_support import Rig, delete_memos
+from stored_support import extract
 
 PINS = {(6, 0, 1), (7, 2, 3)}
 
@@ -41,8 +41,7 @@ def unpack(heliostat, tmp_path):
     def run(name, version="0.3.0"):
         shutil.rmtree(folder / "data")
         delete_memos(folder / "data")
-        with tarfile.open(Path(__file__).parent / f"stored_by_{version}" / f"{name}.tar.gz") as archive:
-            archive.extractall(folder)
+        extract(version, f"{name}.tar.gz", folder)
         return folder
 
     return run
@@ -58,6 +57,22 @@ def test_a_cluster_of_0_4_0_opens_whole_and_again_after_a_restart(heliostat, unp
         assert rig.circuits("pins") == PINS
         wait_until(lambda: rig.circuits("lit") >= PINS | {(7, 10, 11)})
         assert status["schedule_steps_left"] == 1 or wait_until(lambda: (7, 12, 13) in rig.circuits("lit"))
+        heliostat("down")
+
+
+@pytest.mark.parametrize("version", ["0.3.0", "0.4.0"])
+def test_a_whole_folder_opens_with_its_own_keys_and_its_tokens_keep_their_rights(heliostat, start, tmp_path, version):
+    extract(version, "with-keys.tar.xz", tmp_path)
+    delete_memos(tmp_path / "heliostat-cluster" / "data")
+    credentials = {path: path.read_bytes() for path in tmp_path.glob("heliostat-cluster/credentials/*")}
+    for _ in range(2):
+        rig = start()
+        assert rig.healthy()["planning_paused"] and rig.circuits("pins") == PINS
+        wait_until(lambda: rig.circuits("lit") == PINS | {(7, 10, 11)})
+        assert all(path.read_bytes() == content for path, content in credentials.items())
+        assert rig.curl("/v1/status", holder="viewer").code == 200
+        for holder in (path.stem for path in credentials if path.suffix == ".token"):
+            assert rig.post("/v1/pause", holder=holder).code == (200 if holder == "operator" else 403)
         heliostat("down")
 
 
@@ -83,8 +98,7 @@ def test_a_folder_of_an_earlier_cluster_does_not_replace_this_ones_pins(heliosta
     rig.cut_power(*controllers)
     data = rig.folder / "data" / "controller-0"
     shutil.rmtree(data)
-    with tarfile.open(Path(__file__).parent / "stored_by_0.4.0" / "three.tar.gz") as archive:
-        archive.extractall(tmp_path / "old")
+    extract("0.4.0", "three.tar.gz", tmp_path / "old")
     shutil.move(tmp_path / "old" / "data" / "controller-0", data)
     for name in controllers:
         rig.start(name)

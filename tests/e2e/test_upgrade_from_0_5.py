@@ -9,13 +9,12 @@ archive has its keys, which were made for these tests and guard nothing else.
 import json
 import shutil
 import subprocess
-import tarfile
 import time
-from pathlib import Path
 
 import pytest
 from live_support import wait_until
 from operator_support import Rig, delete_memos
+from stored_support import extract
 
 PINS = {(6, 0, 1), (7, 2, 3)}
 WIRING = PINS | {(6, 4, 5), (6, 8, 10), (7, 4, 5), (7, 10, 11), (7, 12, 13)}
@@ -25,8 +24,7 @@ NAMES = ["viewer", "feeder", "scheduler", "operator", "ana", "jobs"]
 
 @pytest.fixture
 def stored(heliostat, binary, tmp_path):
-    with tarfile.open(Path(__file__).parent / "stored_by_0.5.0" / "three.tar.gz") as archive:
-        archive.extractall(tmp_path)
+    extract("0.5.0", "three.tar.gz", tmp_path)
     folder = tmp_path / "heliostat-cluster"
     delete_memos(folder / "data")
     rigs = []
@@ -133,8 +131,7 @@ def test_its_backup_brings_no_token_into_a_clone_that_lost_its_disks(heliostat, 
 
 def test_a_backup_whose_oldest_request_ids_are_forgotten_undoes_no_undrain(heliostat, tmp_path):
     """That archive's log has a drain, 1,000 requests, the backup, the undrain, and 600 more requests."""
-    with tarfile.open(Path(__file__).parent / "stored_by_0.5.0" / "long.tar.xz") as archive:
-        archive.extractall(tmp_path)
+    extract("0.5.0", "long.tar.xz", tmp_path)
     try:
         heliostat("up")
         heliostat("restore", "drained.backup", "--undo-later")
@@ -172,8 +169,7 @@ def test_a_second_upgrade_serves_though_the_switches_kept_their_folders(heliosta
     delete_memos(rig.folder / "data")
     for folder in rig.folder.glob("data/controller-*"):
         shutil.rmtree(folder)
-    with tarfile.open(Path(__file__).parent / "stored_by_0.5.0" / "ran-again.tar.xz") as archive:
-        archive.extractall(tmp_path)
+    extract("0.5.0", "ran-again.tar.xz", tmp_path)
     done = subprocess.run([binary, "up", "--no-restart"], cwd=tmp_path, capture_output=True, text=True)
     if "The switches have obeyed another log" in done.stderr:
         raise SwitchesRefuseError

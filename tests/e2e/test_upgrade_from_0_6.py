@@ -8,13 +8,12 @@ for these tests, and guard nothing else.
 
 import json
 import shutil
-import tarfile
 import time
-from pathlib import Path
 
 import pytest
 from live_support import wait_until
 from operator_support import Rig, delete_memos
+from stored_support import extract
 
 PINS = {(6, 0, 1), (7, 2, 3)}
 BEFORE_SCHEDULES = PINS | {(6, 4, 5)}
@@ -25,8 +24,7 @@ AFTER_LAST_STEP = WIRING - {(7, 12, 13)} | {(7, 6, 7)}
 
 @pytest.fixture(params=["in-log", "in-snapshot"])
 def stored(request, heliostat, binary, tmp_path):
-    with tarfile.open(Path(__file__).parent / "stored_by_0.6.0" / f"{request.param}.tar.xz") as archive:
-        archive.extractall(tmp_path)
+    extract("0.6.0", f"{request.param}.tar.xz", tmp_path)
     folder = tmp_path / "heliostat-cluster"
     delete_memos(folder / "data")
 

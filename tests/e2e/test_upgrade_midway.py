@@ -7,20 +7,18 @@ requests. `history.json` lists them all. The archive has the cluster's keys, whi
 
 import json
 import shutil
-import tarfile
-from pathlib import Path
 
 import pytest
 from live_support import wait_until
 from operator_support import Rig, delete_memos
+from stored_support import extract
 
 PIN, GOOD, BAD, MOVED = (6, 0, 1), (6, 4, 5), (6, 4, 6), (7, 4, 6)
 
 
 @pytest.fixture
 def stored(heliostat, binary, tmp_path):
-    with tarfile.open(Path(__file__).parent / "stored_by_0.6.0" / "midway.tar.xz") as archive:
-        archive.extractall(tmp_path)
+    extract("0.6.0", "midway.tar.xz", tmp_path)
     folder = tmp_path / "heliostat-cluster"
     delete_memos(folder / "data")
     rigs = []
