@@ -29,3 +29,8 @@ out of the installed files. The examples of three more pages run as tests.
 One figure was dropped as out of date: with 0.4.0, `drift` on 512 ToRs with pairs drawn from ProjecToR's weights (Microsoft's
 measurements, published by Simon Kassing, Asaf Valadarsky and Ankit Singla in ndal-eth/netbench) carried the same load with the
 demand-aware spines as without.
+
+## The last 200 words
+
+A further reading of twelve pages found no sentence that was said twice. So the three experiments that turn a default off went from the page on rehearsal to
+`docs/internals`: they explain the design, and are no operator's task. That moves about 290 words out of the user's pages, and shortens nothing.
