@@ -1,4 +1,4 @@
-"""The three failures that docs/rehearsal.md shows and cures, judged on what its own commands write."""
+"""The three failures that the manual shows and cures, judged on what its own commands write."""
 
 import csv
 import json
@@ -14,7 +14,8 @@ DARK_US = 10_000
 @pytest.fixture(scope="module")
 def shown(binary, tmp_path_factory):
     folder = tmp_path_factory.mktemp("shown")
-    run_examples("docs/rehearsal.md", binary, folder)
+    for page in ["docs/rehearsal.md", "docs/internals/failures-of-scale.md"]:
+        run_examples(page, binary, folder)
     return folder
 
 
