@@ -220,8 +220,8 @@ def test_a_folder_that_adopts_its_log_back_has_its_revocations_and_its_tokens(
 
 
 def test_a_forced_resume_passes_over_the_revoked_key_of_a_removed_replica(rig):
-    file = rig.folder / "cluster.toml"
-    listed = file.read_text()
+    # The commands below are not run in this copy. In the supervisor's folder, the old marks would start spare 3 again.
+    earlier = shutil.copytree(rig.folder, rig.folder.parent / "earlier", ignore=shutil.ignore_patterns("data"))
     rig.start("controller:3")
     wait_until(lambda: rig.metric("controller:3", "") is not None)
     rig.heliostat("replica", "add", 3)
@@ -229,9 +229,8 @@ def test_a_forced_resume_passes_over_the_revoked_key_of_a_removed_replica(rig):
     rig.heliostat("credential", "revoke", "controller:0")
     rig.heliostat("credential", "issue", "later", "--out", rig.folder / "credentials" / "later.token")
     await_code(rig, "later", 200, ["controller:1"])
-    file.write_text(listed)  # As in a folder that those commands were not run in.
     rig.kill("controller:0", "controller:2", "controller:3")
-    rig.heliostat("replica", "force-resume", 0, 2, 3)
+    rig.heliostat("replica", "force-resume", 0, 2, 3, "--cluster", earlier)
     rig.status_when(lambda status: status["accepting_schedules"])
 
 
