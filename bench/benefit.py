@@ -4,7 +4,8 @@
 A case is TRAFFIC[,KEY=VALUE...]. TRAFFIC is a shape of `heliostat trace generate`, or the path of a trace.
 A key that starts with -- goes to the generator, and `max-completion-ms` to `heliostat capacity`. `notices` is the path
 of a trace's notices, or `on` for those that the generator writes. With `ramp-ms`, the streams of time 0 first
-rise to their rates over that time, so the first dark time is not the limit. Any other key is a fabric setting.
+rise to their rates over that time, so the first dark time is not the limit. With `reverse-share`, that share
+of each pair's bytes goes the other way. Any other key is a fabric setting.
 With no cases it runs the built-in ones; `all` stands for those among others.
 
     bench/benefit.py --tors 512
@@ -64,6 +65,19 @@ def add_ramp(trace: Path, ramp_ms: float, out: Path) -> Path:
     return out
 
 
+def add_reverse(trace: Path, share: float, out: Path) -> Path:
+    rows = list(csv.DictReader(trace.read_text().splitlines()))
+    with out.open("w") as file:
+        writer = csv.DictWriter(file, list(rows[0]))
+        writer.writeheader()
+        for row in rows:
+            back = 0 if row["dst"] == "*" else int(int(row["bytes"]) * share)
+            writer.writerow({**row, "bytes": int(row["bytes"]) - back})
+            if back:
+                writer.writerow({**row, "src": row["dst"], "dst": row["src"], "bytes": back})
+    return out
+
+
 def measure(options: argparse.Namespace, case: str, folder: Path) -> list[str]:
     traffic, *pairs = case.split(",")
     settings = dict(pair.split("=", 1) for pair in pairs if not pair.startswith("--"))
@@ -79,6 +93,8 @@ def measure(options: argparse.Namespace, case: str, folder: Path) -> list[str]:
         heliostat(options, "trace", "generate", traffic, "--tors", settings.setdefault("tors", options.tors),
                   "--seconds", options.seconds, "--seed", options.seed, "--out", trace, *notices,
                   *(pair for pair in pairs if pair.startswith("--")))
+    if "reverse-share" in settings:
+        trace = add_reverse(trace, float(settings.pop("reverse-share")), folder / "two-way.csv")
     if "ramp-ms" in settings:
         trace = add_ramp(trace, float(settings.pop("ramp-ms")), folder / "ramped.csv")
     for name, (rotors, demand_aware) in SPLITS.items():
