@@ -119,3 +119,17 @@ Listing more of a relay's circuits where each has little room did not help: `uni
   Steering onto them for a receiver's sake is the next thing to try. It would help 48 rotors too.
 - **`squeeze`** drops when a quarter of all circuits move at once.
 - **Duplex:** the busiest ToRs have 2,200 Gb/s without a circuit, and 1,500 to spare on the reverse halves of links into them. First hops then need their far ends' rotors, which the background has filled.
+
+## Static routes that keep apart
+
+A pair has one shortest route from each static uplink, and those meet. [A patch](paths/static-routes-apart.patch) has each avoid the links of the pair's shorter ones. Scales carried at 512 ToRs on seed 9201, with the spines; and with 48 rotors:
+
+| | `drift` | `squeeze` | `shift` |
+|---|---|---|---|
+| As it is | 2.35; 1.83 | 1.28; 1.12 | 1.48; 1.65 |
+| Apart, if no longer | 2.43; 1.89 | 1.30; 1.14 | 1.51; 1.66 |
+| Or a hop longer | 2.43; 1.89 | 1.30; 1.14 | 1.51; 1.66 |
+
+Both fabrics carry up to 3% more, so the gain moves by a point at most. It was not kept: one route then takes 32 searches or a cache, and hosts and the planner ask for routes singly.
+
+No rule of forwarding can bring `fanin`, `fanout` or `alltoall` near the rotors. [Their first dark time](fillers.md#resting-on-fillers) sets their limit, and in it a ToR has 76% of the other fabric's links.

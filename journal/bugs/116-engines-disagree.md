@@ -157,4 +157,18 @@ The widest gaps have small buffers and long rotor cycles. The model caps a sourc
 | | Flows' first hops may displace their own rotor bytes, at a receiver under nine tenths full (`G=1`) | 3 | 54 | 115 |
 
 The model mostly relays less than packets, so I expected lending more to help. It did not. On seed 3073 packets relay five times as much and deliver no more: a first hop takes the place of the same pair's rotor bytes.
-The last row copies that, and gains most. The best is 36%, and none of it was checked on fresh seeds or against the manual's gains, so it stays a patch.
+The last row copies that, and gains most. The best is 36%, and none of it was checked on fresh seeds or against the manual's gains, so it stayed a patch.
+
+## Seventh attempt: the same on fresh seeds
+
+| The 200 seeds from 5000 | Agree | In delivered bytes, drops and completion |
+|---|---|---|
+| 0.6.0 | 79 | 140 |
+| Before | 58 | 146 |
+| Rows 1 to 3 | 64 | 149 |
+| And the last row | 58 | 151 |
+
+So the row that gained most was fitted to its seeds. Row 3 is now in, and row 1 for flows. For streams, rows 1 and 2 each raised the drops of `drift` beside a packet network by 3 to 6% on one seed, and were left out.
+
+Relayed bytes miss on 91 of those seeds, and are the only miss on 20. That path did not exist in 0.6.0, and without its margin 84 would agree. They are too low twice as often as too high.
+No other path errs mostly one way, for streams, flows or both, in incasts, fan-outs or groups.

@@ -25,6 +25,19 @@ Beside a flow they never are: a flow had 110 Gb/s of them, and each dropping str
 
 Of 80 fresh mixes from 9000, ten have streams beside flows. None drops over 0.1 points more with relays, before or after.
 
-**What is left.** 7030 and 7071 are unchanged. On 7030 the planner's other circuits explain all of it. Scaled down, packets drop 443 MB with relays and 434 without. 7071 is overloaded, and is not traced.
+**What is left.** Each of the other two was rehearsed with five dark times, from 90 to 110% of its own. Drops in percent:
 
-**Test.** `test_a_background_that_fits_beside_a_collective_drops_nothing`.
+| Seed | Relays off | On |
+|---|---|---|
+| 7030 | 0.50 to 0.72 | 0.59 to 0.60 |
+| 7071 | 5.06 to 5.25 | 5.18 to 5.88 |
+
+On 7030 the gap is within what such a change does, and it goes if no fillers are lit. On 7071, whose dark time is 133 ms, it is real, and has two causes.
+
+- At a side that is short of room, a need waits as if it took a circuit that relays, even for empty ports (`Ledger::wait_to_connect`). Circuits then carry 4% less. Without that wait, a third of the gap went.
+- Flows do not wait for a long stretch, so their rates follow up to 20 ms late, and the setting moves the stretches' ends. With no circuits at all, 9.6% dropped with it on and 7.8% with it off. If flows wait, both drop 10.3%, but a ToR's agent would then see its flows that late.
+  With sixteen times the work, and circuits, the drops are 6.99% and 6.93%.
+
+More work is no cure in general. On 7030 without circuits, unlimited work took drops from 11% to 4%, and packets drop 14%. Keeping turns for streams that the model has not yet heard of changed nothing.
+
+**Tests.** `test_a_background_that_fits_beside_a_collective_drops_nothing`. `test_relays_add_no_drops_to_an_overload_on_slow_switches` is expected to fail.

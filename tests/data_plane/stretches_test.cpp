@@ -34,12 +34,14 @@ std::set<Duration> solutions_for_changing_ring(Duration period) {
 }
 
 TEST(Stretches, EndWhereMostTorsChangeAtOnce) {
-  const std::set<Duration> solved = solutions_for_changing_ring(7ms);
-  for (Duration change = 0s; change < 950ms; change += 7ms)
+  const std::set<Duration> solved = solutions_for_changing_ring(2ms);
+  for (Duration change = 0s; change < 950ms; change += 2ms)
     ASSERT_TRUE(solved.contains(change)) << in_ms(change);
 }
 
-TEST(Stretches, StayLongIfThatHappensAllTheTime) { EXPECT_LT(solutions_for_changing_ring(1ms).size(), 500); }
+TEST(Stretches, StayLongIfThatHappensAllTheTime) {
+  EXPECT_LT(solutions_for_changing_ring(500us).size(), 1500);
+}
 
 }  // namespace
 }  // namespace heliostat

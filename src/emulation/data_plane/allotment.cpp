@@ -38,9 +38,9 @@ Bytes send_direct(std::span<Allotment> queues, const UplinkBudget& budget) {
   return left;
 }
 
-const PathShare& share_of(const Allotment& queue, Path path) {
-  if (path == Path::kPacket) return queue.share->packet;
-  return path == Path::kStatic ? queue.share->statics : queue.share->relayed;
+const PathShare& share_of(const PairShare& pair, Path path) {
+  if (path == Path::kPacket) return pair.packet;
+  return path == Path::kStatic ? pair.statics : pair.relayed;
 }
 
 // The link model keeps its own picture of a ToR's flows, in which some end sooner than they do here. What it
@@ -64,19 +64,36 @@ Bytes send_assured(std::span<Allotment> queues, Path path, Bytes pool, Duration 
   pool -= kept;
   for (Allotment& queue : queues) {
     if (queue.share != nullptr)
-      pool -= queue.send(path, std::min(Rate(share_of(queue, path).assured) * span, pool));
+      pool -= queue.send(path, std::min(Rate(share_of(*queue.share, path).assured) * span, pool));
   }
   return pool + kept;
 }
 
+// The link model may have solved for mean rates, over a stretch in which the ToR's streams took turns. So
+// those that send now may have what it has assured the others.
+Bytes unused_by_streams(std::span<const Allotment> queues, Path path, const UplinkBudget& budget) {
+  Rate assured;
+  for (const PairShare& pair : budget.shares)
+    assured += pair.elastic ? Rate() : Rate(share_of(pair, path).assured);
+  if (assured == Rate()) return {};
+  Bytes unused = assured * budget.span;
+  for (const Allotment& queue : queues) {
+    if (queue.share != nullptr && !queue.share->elastic) unused -= queue.sent[path];
+  }
+  return std::max(unused, Bytes());
+}
+
 // Returns whether every queue has been served in full.
-bool share(std::span<Allotment> queues, Path path, Bytes pool, Duration span, const auto& most_for_pair) {
+bool share(std::span<Allotment> queues, Path path, Bytes pool, const UplinkBudget& budget,
+           const auto& most_for_pair) {
+  const Bytes unused = unused_by_streams(queues, path, budget);
   const auto want = [&](const Allotment& queue) {
     if (queue.unserved == Bytes()) return Bytes();
     if (queue.share == nullptr)
       return queue.spread || path != Path::kStatic ? queue.unserved
                                                    : std::min(queue.unserved, most_for_pair(queue));
-    Bytes most = Rate(share_of(queue, path).most) * span;
+    Bytes most = Rate(share_of(*queue.share, path).most) * budget.span;
+    if (!queue.share->elastic) most += std::clamp(most_for_pair(queue) - most, Bytes(), unused);
     if (!queue.spread && (queue.share->elastic || queue.sent[path] == Bytes()))
       most = std::min(most, most_for_pair(queue));
     return std::clamp(most - queue.sent[path], Bytes(), queue.unserved);
@@ -112,7 +129,7 @@ EnumArray<Path, Bytes> take_dearest(EnumArray<Path, Bytes>& parts, Bytes bytes) 
 
 void allot(std::span<Allotment> queues, const UplinkBudget& budget) {
   if (queues.empty()) return;
-  for (Allotment& queue : budget.any_shares ? queues : std::span<Allotment>()) {
+  for (Allotment& queue : budget.shares.empty() ? std::span<Allotment>() : queues) {
     if (queue.share != nullptr && queue.share->over_circuits.value > 0)
       queue.send(Path::kCircuitRelayed,
                  part_of(Rate(queue.share->over_circuits) * budget.span, budget.lent_thousandths, 1000));
@@ -121,26 +138,21 @@ void allot(std::span<Allotment> queues, const UplinkBudget& budget) {
   if (budget.relayed_thousandths < 1000) rotors = part_of(rotors, budget.relayed_thousandths, 1000);
   Bytes statics = budget.statics;
   Bytes packet = budget.packet;
-  if (budget.any_shares) {
+  if (!budget.shares.empty()) {
     rotors = send_assured(queues, Path::kRotorRelayed, rotors, budget.span);
     statics = send_assured(queues, Path::kStatic, statics, budget.span);
     if (packet > Bytes()) packet = send_assured(queues, Path::kPacket, packet, budget.span);
   }
   const auto most = [&](const Allotment& /*queue*/) { return budget.pair_relayed; };
-  if (budget.other_tors > 1 && share(queues, Path::kRotorRelayed, rotors, budget.span, most)) return;
-  share(queues, Path::kStatic, statics, budget.span, [&](const Allotment& queue) {
+  if (budget.other_tors > 1 && share(queues, Path::kRotorRelayed, rotors, budget, most)) return;
+  share(queues, Path::kStatic, statics, budget, [&](const Allotment& queue) {
     return queue.static_links > 0 ? budget.static_link * queue.static_links : budget.pair_statics;
   });
   if (packet > Bytes())
-    share(queues, Path::kPacket, packet, budget.span,
-          [&](const Allotment& /*queue*/) { return budget.packet; });
+    share(queues, Path::kPacket, packet, budget, [&](const Allotment& /*queue*/) { return budget.packet; });
 }
 
 void allot_again_for_streams(std::span<Allotment> queues, const UplinkBudget& budget) {
-  const auto is_short = [](const Allotment& queue) {
-    return queue.streams > Bytes() && on_all_paths(queue.sent) < queue.streams;
-  };
-  if (std::ranges::none_of(queues, is_short)) return;
   boost::container::small_vector<Bytes, 32> unserved_flows;
   for (Allotment& queue : queues) {
     const Bytes sent = on_all_paths(queue.sent);

@@ -42,7 +42,7 @@ struct UplinkBudget {
   RotorReach reach;
   std::int64_t other_tors = 1;
   Duration span{};
-  bool any_shares = false;
+  std::span<const PairShare> shares;        // All of the ToR's, also those of pairs that have no queue now.
   std::int64_t relayed_thousandths = 1000;  // The part that first hops may take of what direct bytes leave.
   std::int64_t lent_thousandths = 1000;     // The part of the rates over circuits that those have room for.
 };
@@ -70,7 +70,8 @@ struct Allotment {
 // three are shared max-min fairly, once each pair has had what the link model assures it.
 void allot(std::span<Allotment> queues, const UplinkBudget& budget);
 
-// Call it when flows have given back some of what they were allotted. Streams that were left short get it.
+// Call it when flows have given back some of what they were allotted. Streams that were left short get it,
+// and what flows keep takes the best paths again.
 void allot_again_for_streams(std::span<Allotment> queues, const UplinkBudget& budget);
 
 // The highest level at which the amounts, each cut to it, fit into `pool`. Reorders them. Besides them

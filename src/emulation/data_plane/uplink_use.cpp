@@ -35,7 +35,7 @@ UplinkBudget uplink_budget(const Fabric& fabric, const Paths::Uplinks& uplinks, 
           .reach = uplinks.reach,
           .other_tors = static_cast<std::int64_t>(fabric.tors) - 1,
           .span = span,
-          .any_shares = !rates.shares.empty()};
+          .shares = rates.shares};
 }
 
 // They wait half a cycle in the mean.

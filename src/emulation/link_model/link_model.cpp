@@ -12,7 +12,7 @@ namespace {
 constexpr std::int64_t kStretchesInRead = 8;
 constexpr Duration kLongestStretch = 20ms;
 constexpr Duration kMoment = 250us;
-constexpr Duration kBetweenEarlyEnds = 5ms;  // In the mean, beyond a burst.
+constexpr Duration kBetweenEarlyEnds = 1ms;  // In the mean, beyond a burst.
 constexpr Duration kFarthestBehind = 200ms;  // No host waits for so long.
 constexpr int kMostAttempts = 3;
 constexpr int kMostDiversions = 3;
@@ -275,6 +275,8 @@ std::size_t LinkModel::solve_with_circuits(Duration span) {
     if (!needed && ahead == span) work += solve_always_on(ahead = kUntilQueuesAreFull);
     for (int round = 0; round < kMostDiversions && circuits_.divert(round); ++round)
       work += solve_always_on(ahead = kUntilQueuesAreFull);
+    for (const TorId src : rotors_->exact() ? std::span(detailed_.ids()) : std::span<const TorId>())
+      sources_[src].note_losses_ahead();
   }
   if (ahead != span && (rotors_->queues().change_within(span, 0) || statics_.queues().change_within(span, 0)))
     work += solve_always_on(span);

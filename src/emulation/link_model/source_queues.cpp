@@ -185,7 +185,7 @@ bool SourceQueues::review(Duration span, RotorSolver& rotors, bool lends_circuit
     queue.arriving = std::max(queue.rate - std::exchange(queue.late, 0), 0.0F);
     if (queue.arriving > 0 && demands_[index].dst != kAllTors) demands_[index].spread = 0;
   }
-  spread_parted_ &= crowded_;
+  spread_parted_ &= crowded_ || spread_overflows_;
   if (spread_parted_) part_spread();
   if (crowded_) share_servers();
   bool changed = false;
@@ -232,8 +232,11 @@ float SourceQueues::find_offer(std::size_t index, Duration span) {
   const bool has_streams = index > 0 && demands_[index - 1].dst == demands_[index].dst;
   const bool full = queue.arriving > 0 || (has_streams && !queues_[index - 1].empty());
   const auto lit = std::ranges::find(circuits_, demands_[index].dst, &Circuits::dst);
-  const std::int64_t circuits = full || lit == circuits_.end() ? 0 : lit->count;
-  queue.on_circuits = std::min(drain, in_mbps(fabric_.link * circuits));
+  if (full || lit == circuits_.end()) return queue.arriving + drain;
+  // Flows get what lesser streams leave of them, which is reported only where circuits relay.
+  const bool after_streams = demands_[index].elastic && fabric_.relays_over_circuits();
+  const float room = after_streams ? spare_on(*lit) : in_mbps(fabric_.link * lit->count);
+  queue.on_circuits = std::min(drain, room);
   return queue.arriving + drain - queue.on_circuits;
 }
 
@@ -298,6 +301,18 @@ void SourceQueues::hold_back_flows(const IdVector<TorId, float>& unused) {
     for (RelayedRates* path : {&demand.relayed, &demand.statics, &demand.packet})
       path->spare = std::min(path->spare, more);
   }
+}
+
+// Circuits relieve only the receivers that demands name. So spread traffic that rotor relays would lose is
+// parted in the next stretch, though it has no backlog here. Whatever parted it, it stays so while circuits
+// take some of it: as one queue it would be dealt other relays, and traffic that fitted might no longer.
+void SourceQueues::note_losses_ahead() {
+  if (fabric_.tors > RotorLinks::kMostTorsWithAllPairs) return;
+  spread_overflows_ = std::ranges::any_of(demands_, [&](const PairRates& demand) {
+    const bool loses = demand.relayed.lost > demand.relayed.sent * kRounding;
+    return demand.spread > 0 && !demand.elastic && (loses || (spread_parted_ && demand.over_circuits > 0));
+  });
+  if (spread_overflows_ && !std::exchange(spread_parted_, true)) crowded_ = averaged_ = true;
 }
 
 bool SourceQueues::solved(bool exactly) {

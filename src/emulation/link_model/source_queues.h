@@ -60,6 +60,8 @@ class alignas(kCacheLineBytes) SourceQueues {
   // After a solution. A long flow that its receiver holds back may send more only by `unused`, which is what
   // the solution leaves of each receiver's room.
   void hold_back_flows(const IdVector<TorId, float>& unused);
+  // After an exact solution for the time when relays' queues are full, with all that circuits can relay.
+  void note_losses_ahead();
   // The demands have been solved. Returns whether each got what it offered, on the rotors alone.
   bool solved(bool exactly);
   // Without `all`, only those that its sender would not find by taking turns.
@@ -122,8 +124,9 @@ class alignas(kCacheLineBytes) SourceQueues {
 
   bool folded_;
   bool crowded_ = false;
-  bool averaged_ = false;       // A change fell inside this stretch, so the next will differ.
-  bool spread_parted_ = false;  // It has backed up, and so is kept with each destination's own bytes.
+  bool averaged_ = false;          // A change fell inside this stretch, so the next will differ.
+  bool spread_parted_ = false;     // It has backed up, and so is kept with each destination's own bytes.
+  bool spread_overflows_ = false;  // Rotor relays would lose some, or circuits take it.
   TorId tor_;
   boost::container::small_vector<Circuits, 16> circuits_;
   boost::container::small_vector<FoldedPair, 16> pairs_;  // In order of destination.

@@ -35,6 +35,11 @@ float ExactRotors::spray_where_links_lead(TorId src, std::span<Excess> queues) {
     const std::span<const float> relays = leads(queue);
     const float spare = sum_of(free_.size(), [&](std::size_t index) { return free_[index] * relays[index]; });
     queue.demand->relayed.spare = std::max(queue.demand->relayed.spare, spare);
+    // Relays that are too full to take anything are still a path, so the queue counts as short of room.
+    const auto onward = [&](std::size_t index) {
+      return capacity_[links_.link(links_.uplinks(src)[index])] * relays[index];
+    };
+    queue.demand->has_path = queue.demand->has_path || sum_of(free_.size(), onward) > 0;
   }
   return by_slot_ ? 0 : sum_of(free_.size(), [&](std::size_t index) { return free_[index]; }) / 4;
 }
@@ -140,7 +145,6 @@ void ExactRotors::overflow_to_statics(TorId src, std::span<Excess> waiting) cons
 
 void ExactRotors::send_by(TorId src, const Excess& queue, std::span<const float> rates) {
   const float sent = sum_of(rates.size(), [&](std::size_t relay) { return rates[relay]; });
-  queue.demand->has_path |= sent > 0;
   queue.demand->relayed.sent += sent;
   if (links_.all_pairs()) return add_transit(queue, rates, 1);
   const auto pass_on = [&](std::size_t link, float rate) {

@@ -8,8 +8,9 @@ using std::chrono::round;
 
 Servers::Servers(const Fabric& fabric, EventQueue& events)
     : fabric_(fabric), events_(events), network_(fabric, events, *this) {
-  racks_.resize(fabric.tors,
-                {.unsent = IdVector<TorId, std::deque<Unsent>>(fabric.tors), .grants = Grants(fabric)});
+  racks_.resize(fabric.tors, {.unsent = IdVector<TorId, std::deque<Unsent>>(fabric.tors),
+                              .streams = WaitingStreams(fabric),
+                              .grants = Grants(fabric)});
 }
 
 Outcome Servers::outcome() && {
@@ -62,15 +63,11 @@ void Servers::send_stream_packet(std::size_t subject) {
   }
 }
 
-// Streams that are too much for the servers' links wait for them, a buffer's worth at most. As at a relay,
-// the limit wanders, or the same stream would take every place that falls free.
 void Servers::send_up(TorId src, const Packet& packet, bool spread) {
   if (fabric_.servers_keep_up()) return network_.accept(src, packet, spread);
-  Rack& rack = racks_[src];
-  if (rack.stream_bytes > fabric_.buffer - Bytes(random_.below(fabric_.buffer.value / 64)))
-    return dropped(packet);
-  rack.stream_bytes += packet.bytes();
-  rack.streams.emplace_back(packet, spread);
+  WaitingStreams& streams = racks_[src].streams;
+  streams.add({packet, spread});
+  while (const std::optional<Packet> pushed_out = streams.shed()) dropped(*pushed_out);
   pull_flows(src);
 }
 
@@ -134,10 +131,8 @@ void Servers::pull_flows(TorId src) {
 }
 
 void Servers::send_server_packet(TorId src) {
-  if (Rack& rack = racks_[src]; !rack.streams.empty()) {
-    const auto [packet, spread] = rack.streams.front();
-    rack.streams.pop_front();
-    rack.stream_bytes -= packet.bytes();
+  if (const auto waiting = racks_[src].streams.next()) {
+    const auto [packet, spread] = *waiting;
     events_.add(events_.now() + time_to_send(packet.bytes(), fabric_.servers), EventKind::kServersReady,
                 src.value);
     return network_.accept(src, packet, spread);
@@ -172,6 +167,7 @@ void Servers::delivered(const Packet& packet) {
   const Picos delay = events_.now() - packet.accepted;
   ++outcome_.packets;
   outcome_.delivered[packet.crossed ? Path::kCircuitRelayed : packet.path] += packet.bytes();
+
   outcome_.longest_delay = std::max(outcome_.longest_delay, round<Duration>(delay));
   byte_picos_ += static_cast<__int128>(delay.count()) * packet.size;
   if (!packet.of_flow()) return racks_[packet.dst].grants.charge(packet);

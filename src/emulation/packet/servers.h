@@ -6,6 +6,7 @@
 
 #include "emulation/packet/grants.h"
 #include "emulation/packet/network.h"
+#include "emulation/packet/waiting_streams.h"
 
 namespace heliostat::packet {
 
@@ -44,9 +45,8 @@ class Servers final : private PacketListener {
     Bytes bytes;
   };
   struct Rack {
-    IdVector<TorId, std::deque<Unsent>> unsent;   // The flows of a pair take turns.
-    std::deque<std::pair<Packet, bool>> streams;  // That wait for its links, each with whether it is spread.
-    Bytes stream_bytes;
+    IdVector<TorId, std::deque<Unsent>> unsent;  // The flows of a pair take turns.
+    WaitingStreams streams;
     bool sending = false;
     Grants grants;
     bool granting = false;
