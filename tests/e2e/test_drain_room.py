@@ -69,6 +69,9 @@ def drain_all(heliostat, tmp_path, tors, statics, rotors, pairs, spread_gbps, po
                  id="a sender whose links lead to drained ToRs"),
     pytest.param(40, 16, 32, [(src, (src + shift) % 40, 311) for src in range(40) for shift in (1, 5, 6, 10)], 0, [],
                  150, id="many pairs' transit"),
+    pytest.param(33, 2, 4, [(5, 25, 15), (5, 32, 18), (5, 23, 32), (5, 17, 32), (5, 31, 24), (5, 7, 38), (5, 11, 45),
+                            (5, 13, 39)], 0, [(None, tor) for tor in range(0, 33, 3)], 450,
+                 id="static routes that drained ToRs have cut"),
 ])
 def test_a_drain_drops_nothing_for_good(heliostat, tmp_path, tors, statics, rotors, pairs, spread_gbps, ports, at_ms):
     late = drain_all(heliostat, tmp_path, tors, statics, rotors, pairs, spread_gbps, ports, at_ms)
@@ -122,6 +125,24 @@ def test_a_drain_leaves_the_relays_that_stand_in_for_a_rotor(heliostat, tmp_path
 def test_a_drain_overfills_no_relay_under_a_ring(heliostat, tmp_path, tors, shift, gbps, steered):
     ring = [(src, (src + shift) % tors, gbps) for src in range(tors)]
     late = drain_all(heliostat, tmp_path, tors, 16, 32, ring, 0, [], 300, steered)
+    if any(float(row["dropped_buffer_overflow_gbps"]) for row in late):
+        raise DropsForGood(late[-1])
+
+
+@pytest.mark.parametrize("tors, statics, rotors, steered, pairs, drained", [
+    pytest.param(12, 16, 32, 2, [(2, 4, 962)] + [(src, "*", 962) for src in range(6)], range(6, 12), id="few relays"),
+    pytest.param(12, 2, 4, 2, [(11, "*", 344), (7, "*", 344), (6, 11, 172)], [0, 4, 8], id="no static routes"),
+    pytest.param(20, 8, 16, 8, [(src, "*", 587 if src in (2, 4) else 234) for src in range(6)] + [
+        (2, 3, 234), (3, 2, 177)], range(6, 20), id="most are drained",
+        marks=pytest.mark.xfail(raises=DropsForGood, reason="bug 901")),
+    pytest.param(48, 8, 16, 2, [(25, 42, 469), (25, 26, 663), (25, 0, 402), (25, 47, 498)],
+                 [3, 12, 27, 28, 29, 30, 31, 33, 34, 37, 38, 46], id="a move under way",
+                 marks=pytest.mark.xfail(raises=DropsForGood, reason="bug 903")),
+])
+def test_a_drain_drops_nothing_beside_drained_tors(
+        heliostat, tmp_path, tors, statics, rotors, steered, pairs, drained):
+    parts = [(None, tor) for tor in drained]
+    late = drain_all(heliostat, tmp_path, tors, statics, rotors, pairs, 0, parts, 450, steered)
     if any(float(row["dropped_buffer_overflow_gbps"]) for row in late):
         raise DropsForGood(late[-1])
 

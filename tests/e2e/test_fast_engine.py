@@ -53,6 +53,7 @@ def assert_every_byte_is_accounted_for(summary):
     ("uniform", 2, ""),
     ("fanin", 2, ""),
     ("incast", 1, ""),
+    pytest.param("flap", 1.2, "", marks=pytest.mark.xfail(raises=AssertionError, reason="bug 582")),
     ("flap", 1.6, ""),
     ("flap", 1.4, "data_plane.relay_over_circuits = false"),
     ("alltoall", 1, "servers_gbps = 1200"),

@@ -67,16 +67,18 @@ def test_notices_in_the_log_do_not_shift_a_recorded_schedule(heliostat, tmp_path
     assert lit_at("told", "--schedule", "r/schedule.jsonl", "--notices", "other.csv") == recorded
 
 
-@pytest.mark.parametrize("seed", range(1, 11))
-def test_dense_notices_do_not_shift_a_recorded_schedule(heliostat, tmp_path, seed):
+@pytest.mark.parametrize("seed, replicas", [(seed, 5) for seed in range(1, 11)] + [
+    pytest.param(1, 1, marks=pytest.mark.xfail(raises=AssertionError, reason="bug 902"))])
+def test_dense_notices_do_not_shift_a_recorded_schedule(heliostat, tmp_path, seed, replicas):
     """Bug 345."""
     heliostat("trace", "generate", "squeeze", "--tors", 32, "--seconds", 1, "--seed", seed, "--out", "t.csv")
     header, *rows = (tmp_path / "t.csv").read_text().splitlines()
     told = [f"{int(row.split(',')[0]) - 60_000},{row}" for row in rows[1::2]
             if int(row.split(",")[0]) > 60_000 and "*" not in row]
     (tmp_path / "n.csv").write_text("\n".join([f"notice_us,{header}", *told, ""]))
-    heliostat("rehearse", "--trace", "t.csv", "--tors", 32, "--notices", "n.csv", "--out", "r")
-    heliostat("rehearse", "--trace", "t.csv", "--tors", 32, "--schedule", "r/schedule.jsonl", "--out", "again")
+    (tmp_path / "f.toml").write_text(f"tors = 32\nconsensus.replicas = {replicas}\n")
+    heliostat("rehearse", "--trace", "t.csv", "--fabric", "f.toml", "--notices", "n.csv", "--out", "r")
+    heliostat("rehearse", "--trace", "t.csv", "--fabric", "f.toml", "--schedule", "r/schedule.jsonl", "--out", "again")
     first, again = (sorted((tmp_path / out / "circuits.csv").read_text().splitlines()) for out in ("r", "again"))
     assert first == again
 

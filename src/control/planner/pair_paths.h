@@ -87,6 +87,12 @@ class PairPaths {
     if (drained_tors_.empty() || room <= Rate()) return room;
     return room - room / static_cast<std::int64_t>(fabric_.tors) * std::ssize(drained_tors_);
   }
+  // How much of its static links a ToR can count on. A route has several hops, and where rotors keep all
+  // pairs reachable, a quarter of the ToRs may cut nearly every route when they are drained.
+  [[nodiscard]] std::int64_t sure_static_percent() const {
+    const std::int64_t cut = 400 * std::ssize(drained_tors_) / std::ssize(is_drained_);
+    return usual_ports_.rotors == 0 ? 100 : std::max<std::int64_t>(100 - cut, 0);
+  }
 
  private:
   struct Ports {

@@ -13,7 +13,7 @@ Shortfall::Margins margins_for(const PairPaths& paths) {
   const std::int64_t relays = std::max<std::int64_t>(tors - std::ssize(paths.drained_tors()), 1);
   return {.traffic_percent = 103 * tors / relays,
           .spare_percent = 85,
-          .static_percent = 70,
+          .static_percent = 70 * paths.sure_static_percent() / 100,
           .even_percent = paths.even_percent()};
 }
 

@@ -54,7 +54,7 @@ bool RelayedLoads::may_overflow(Side side, bool fabric_fits) const {
       sends(side) ? Rate(state.remainder) : loads_.total_remainder / std::ssize(loads_.senders);
   const Rate rotors = pairs_.rotors_at(tor);
   // Static links are loaded unevenly, and a receiver's are used only by senders whose own rotors are full.
-  const Rate statics = pairs_.statics_at(tor) / 2;
+  const Rate statics = pairs_.statics_at(tor) / 2 * pairs_.sure_static_percent() / 100;
   const bool has_statics = sends(side) || rotors == Rate();
   const Rate for_spread = rotors * (pairs_.rotors_join_all() ? pairs_.even_percent() : 50) / 100 +
                           paths_.core_share + statics * 100 / paths_.static_hops_percent;

@@ -226,7 +226,22 @@ bool Room::is_in_doubt(TorPair pair, const Case& terms) {
   if (pairs_.all_tors_alike()) return false;
   const RotorBound* bound = pairs_.has_drained_ports() ? nullptr : rotor_bound();
   const bool vouched = bound != nullptr && bound->fits(pair, received_by(pair.dst, terms));
-  return (!vouched && doubts_relays(pair, terms)) || doubts_static_links(pair, terms);
+  return (!vouched && doubts_relays(pair, terms)) || doubts_uplinks(pair, terms) ||
+         doubts_static_links(pair, terms);
+}
+
+// Drained ToRs cut static routes, so a sender may have far less of its static uplinks than the share of ToRs
+// in service. Its pairs compete for those that are left, so what its rotors cannot take must fit on the
+// routes of each.
+bool Room::doubts_uplinks(TorPair pair, const Case& terms) {
+  const Row& row = board_.row(pair.src);
+  const Rate rotors = std::max(pairs_.rotors_at(pair.src) - Rate(row.remainder) * 100 / kFullPercent, Rate());
+  const Rate rest =
+      sent_by(pair.src, terms) * 100 / kFullPercent - pairs_.to_tors_in_service(rotors) - paths_.network;
+  return rest > Rate() && std::ranges::any_of(row.pairs, [&](const PairEntry& entry) {
+           return uncarried({pair.src, entry.dst}, entry, terms) > Rate() &&
+                  rest > pairs_.static_rate(pair.src, entry.dst);
+         });
 }
 
 bool Room::is_in_doubt(const Claim& claim) {

@@ -110,6 +110,7 @@ class Room {
   void find_crowded_on_static_links(std::vector<TorPair>& crowded);
   [[nodiscard]] bool doubts_other_pairs(CrossConnect circuit, const Case& terms);
   [[nodiscard]] bool doubts_relays(TorPair pair, const Case& terms);
+  [[nodiscard]] bool doubts_uplinks(TorPair pair, const Case& terms);
   [[nodiscard]] bool doubts_rotors_left(TorPair pair, const Case& terms);
   [[nodiscard]] bool doubts_static_links(TorPair pair, const Case& terms);
   [[nodiscard]] bool overflows(TorPair pair);

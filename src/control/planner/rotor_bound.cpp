@@ -182,7 +182,9 @@ bool RotorBound::fits(TorPair pair, Rate received) const {
                 .narrow = receiver.narrow + from.on(from.narrow, more),
                 .wide = receiver.wide + from.on(from.wide, more)};
   }
-  return fits(receiver, kFullestOwnPercent);
+  // The fewer the relays, the less even their loads, so the margin grows with the share that is drained.
+  const std::int64_t drained_percent = 100 * std::ssize(paths_.drained_tors()) / std::ssize(senders_);
+  return fits(receiver, kFullestOwnPercent - (drained_percent * 3 / 5));
 }
 
 bool RotorBound::fits(const Receiver& receiver, std::int64_t percent) const {
