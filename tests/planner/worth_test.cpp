@@ -148,7 +148,8 @@ TEST(Pause, TheQueueThatAHeavyPairLeavesDoesNotGiveItsPortsToLightOnes) {
     rig.run(span);
   };
   report(gbps(900), true, 100ms);
-  report(Rate(), true, 10ms);
+  report(Rate(), true, 21ms);
+  report(Rate(), true, 4ms);
   report(Rate(), false, 100ms);
   EXPECT_EQ(rig.circuits(0, 5), 2);
   report(Rate(), true, 30ms);
@@ -240,6 +241,33 @@ TEST(Steadiness, APairThatEndsSoonAfterAFailoverIsNotTakenForAShortOne) {
 TEST(Steadiness, ASmallGainIsWorthAMoveOnlyWhileDemandHolds) {
   EXPECT_TRUE(takes_port_for_a_small_gain(false));
   EXPECT_FALSE(takes_port_for_a_small_gain(true));
+}
+
+// All ToRs from 3 up want twice the ports that they have, for new partners every two flight times.
+void change_partners(Rig& rig, int first_turn, int turns) {
+  const int others = static_cast<int>(rig.fabric().tors) - 3;
+  for (int turn = first_turn; turn < first_turn + turns; ++turn) {
+    std::vector<DemandRow> rows;
+    for (int tor = 0; tor < others; ++tor) {
+      DemandRow& row = rows.emplace_back(DemandRow{TorId(3 + tor), Rate(), mib(128)});
+      for (const int shift : {(2 * turn) + 1, (2 * turn) + 2})
+        row.pairs.push_back({TorId(3 + ((tor + shift) % others)), gbps(98)});
+      std::ranges::sort(row.pairs, {}, &PairDemand::dst);
+    }
+    rig.report(rows);
+    rig.run(2 * rig.fabric().flight_time());
+  }
+}
+
+TEST(Steadiness, AmongBriefNeedsOnlyOneThatLastsEvictsABusyCircuit) {
+  Rig rig(without_fillers(fabric_of(64, 1)));
+  rig.demand(0, 1, gbps(55));
+  change_partners(rig, 0, 10);
+  rig.demand(0, 2, gbps(98));
+  change_partners(rig, 10, 1);
+  EXPECT_TRUE(rig.has({0, 0, 1}));
+  change_partners(rig, 11, 3);
+  EXPECT_TRUE(rig.has({0, 0, 2}));
 }
 
 }  // namespace

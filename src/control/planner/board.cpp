@@ -218,6 +218,7 @@ void Board::drop_findings() {
   findings_.emptied.clear();
   findings_.needs.clear();
   findings_.waiting.clear();
+  findings_.guessed.clear();
   findings_.idled.clear();
 }
 

@@ -29,6 +29,7 @@ class Board {
   struct Findings {
     std::vector<Need> needs;    // Each circuit that a pair lacks and that would be worth the threshold.
     std::vector<Need> waiting;  // From the ledger: pairs that have begun to wait, or have a better case.
+    std::vector<Need> guessed;  // The same for guesses, which would be buried where ports are short.
     std::vector<Idled> idled;
     std::vector<Port> emptied;
     WorkList<TorId> changed;  // Senders whose row or circuits have changed.

@@ -72,20 +72,26 @@ inline void Auction::wake(Side side, Effort& effort) {
       [&](Waiter waiter) { offer({pair_of(side, waiter.peer), waiter.worth}); });
 }
 
+inline void Auction::offer_last(std::vector<Need>& needs, Effort& effort) {
+  if (needs.size() > kNeedsAhead)
+    board_.ports().prefetch(receiver(needs[needs.size() - 1 - kNeedsAhead].pair.dst));
+  offer(needs.back());
+  needs.pop_back();
+  effort.work += std::ssize(needs) % kItemsPerWork;
+}
+
 HELIO_INNER_LOOP void Auction::take_offers(Effort& effort) {
   // Looking at each pair once is less work than looking at most of them from both sides.
   if (board_.findings().to_wake.size() > board_.fabric().tors * 5 / 4) board_.wake_all();
   while (!effort.spent() && has_offers(effort.now)) {
-    if (timers_.next() <= effort.now) {
+    if (!board_.findings().guessed.empty()) {
+      offer_last(board_.findings().guessed, effort);
+    } else if (timers_.next() <= effort.now) {
       const TorPair pair = timers_.pop();
       offer(need_of(pair, ledger_.lack(pair)));
       effort.work += kWorkPerNeed;
-    } else if (std::vector<Need>& waiting = board_.findings().waiting; !waiting.empty()) {
-      if (waiting.size() > kNeedsAhead)
-        board_.ports().prefetch(receiver(waiting[waiting.size() - 1 - kNeedsAhead].pair.dst));
-      offer(waiting.back());
-      waiting.pop_back();
-      effort.work += std::ssize(waiting) % kItemsPerWork;
+    } else if (!board_.findings().waiting.empty()) {
+      offer_last(board_.findings().waiting, effort);
     } else {
       wake(board_.findings().to_wake.pop(), effort);
     }
@@ -146,6 +152,9 @@ inline bool Auction::fit(Need need, Effort& effort) {
     return offer(need_of(need.pair, ledger_.lack(need.pair)));
   }
   repacker_.add(need);
+  if (const Time lasts = ledger_.margins().lasting_at(since);
+      effort.now < lasts && board_.floor(need.pair) < ledger_.margins().lasting_budget(need.worth))
+    look_again(lasts, need.pair);
   if (const Time proven = since + ledger_.hold_down().to_break(need.pair.src, 1); effort.now < proven) {
     look_again(proven, need.pair);
   } else if (ledger_.must_spare_idle(need)) {
@@ -173,7 +182,9 @@ std::optional<Proposal> Auction::propose(Time now, Need need, Time since) const 
     while (free != 0 && ports.fibres_for({first(free), src, dst}).cost >= kIdle) free &= ~only(first(free));
     return free == 0 ? std::nullopt : std::optional(Proposal{{{first(free), src, dst}}, kEmpty});
   }
-  const Worth budget = ledger_.margins().budget(need.worth);
+  const Margins& margins = ledger_.margins();
+  const Worth budget =
+      now < margins.lasting_at(since) ? margins.budget(need.worth) : margins.lasting_budget(need.worth);
   const auto [spine, cost] = ports.cheapest(need.pair);
   const Proposal direct{{{spine, src, dst}}, cost};
   if (is_spare(cost) || !repays_search(need)) return cost < budget ? std::optional(direct) : std::nullopt;
@@ -182,8 +193,8 @@ std::optional<Proposal> Auction::propose(Time now, Need need, Time since) const 
     return search_.place_among_drafts(now, need.pair, budget);
   std::optional<Proposal> found = search_.place(now, need.pair, budget);
   // The pairs that take the ports which this move frees bear half of its cost.
-  if (!(found && Margins::clear_gain(need.worth, found->cost)) && heavy(need) && cost < need.worth &&
-      frees_wanted_port(direct.move[0]))
+  if (!(found && Margins::clear_gain(need.worth, found->cost)) && heavy(need) &&
+      cost < std::min<Worth>(need.worth, 2 * budget) && frees_wanted_port(direct.move[0]))
     found = {direct.move, cost / 2};
   return found;
 }

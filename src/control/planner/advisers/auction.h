@@ -18,7 +18,8 @@ class Auction {
 
   // Each of these does one step, if the test before it holds. Offers put waiting pairs in order, for serving.
   [[nodiscard]] bool has_offers(Time now) const {
-    return timers_.next() <= now || !board_.findings().waiting.empty() || !board_.findings().to_wake.empty();
+    return timers_.next() <= now || !board_.findings().waiting.empty() ||
+           !board_.findings().guessed.empty() || !board_.findings().to_wake.empty();
   }
   void take_offers(Effort& effort);
   [[nodiscard]] bool has_needs() const { return !queue_.empty() || !guesses_.empty(); }
@@ -36,6 +37,7 @@ class Auction {
   [[nodiscard]] int lacks_after(Need need) const;
   void wake(Side side, Effort& effort);
   void offer(Need need);
+  void offer_last(std::vector<Need>& needs, Effort& effort);
   bool fit(Need need, Effort& effort);
   void serve(Need need, Effort& effort);
   [[nodiscard]] Time next_search(Time now, Need need, Time since) const;

@@ -45,6 +45,9 @@ void HoldDown::heavy_pair_ended(TorId src, Duration lasted) {
   usual = usual == 0s ? lasted : usual + ((lasted - usual) / kPairsRemembered);
 }
 
+// A filler carries less than the need would, so waiting pays only if that is more likely brief than not.
+Duration HoldDown::to_take_filler(TorId src) const { return 2 * share_at(src) > kOne ? to_swap(src, 0) : 0s; }
+
 Duration HoldDown::to_repay(TorId src, Worth worth, Worth cost) const {
   const Duration usual = usual_length_[src];
   const Duration needed = flight_ * (worth + cost) / std::max(worth - cost, 1);
@@ -53,14 +56,35 @@ Duration HoldDown::to_repay(TorId src, Worth worth, Worth cost) const {
 
 void Margins::scale(int divisor) {
   divisor_ = divisor;
-  budget_scale_ = (100 << kScaleBits) / (100 + gain_percent());
-  charge_percent_ = kChargePercent / divisor;
+  set(kGainPercent / divisor, kChargePercent / divisor);
+}
+
+void Margins::set(int gain_percent, int charge_percent) {
+  gain_percent_ = gain_percent;
+  budget_scale_ = (100 << kScaleBits) / (100 + gain_percent);
+  charge_percent_ = charge_percent;
+}
+
+// A new circuit has what is left after its flight time to repay the dark times that it causes.
+void Margins::widen_for(Duration holds) {
+  // These hold if one flight time is left, or less, and fall in proportion as more is.
+  constexpr int kMostGainPercent = 500;
+  constexpr int kMostChargePercent = 300;
+  const Duration left = std::max(holds - flight_, flight_);
+  set(std::max(static_cast<int>(kMostGainPercent * flight_ / left), gain_percent_),
+      std::clamp(static_cast<int>(kMostChargePercent * flight_ / left), charge_percent_, 100));
+}
+
+void Margins::heavy_pair_ended(Duration lasted) {
+  constexpr int kPairsRemembered = 32;
+  usual_length_ += (std::min(lasted, kUsualFlights * flight_) - usual_length_) / kPairsRemembered;
 }
 
 bool Margins::update(Time now) {
   constexpr std::int64_t kOne = 1 << 16;
   constexpr int kMemoryFlights = 8;
-  constexpr std::int64_t kUsualFlights = 25;  // The full margins suit demand that holds for about this long.
+  constexpr int kScarceAtOneIn = 8;
+  constexpr int kScarceChargePercent = 30;
   if (now < due_) return false;
   due_ = now + flight_ / 4;
   const Duration span = std::min(now - std::exchange(counted_until_, now), kMemoryFlights * flight_);
@@ -72,10 +96,21 @@ bool Margins::update(Time now) {
     held_ /= 2;
     falls_ /= 2;
   }
-  const std::int64_t flights = held_ / (falls_ + (kOne / kUsualFlights));
-  const int before = divisor_;
+  const std::int64_t tenths = 10 * held_ / (falls_ + (kOne / kUsualFlights));
+  const std::int64_t flights = tenths / 10;
   scale(flights < 2 * kUsualFlights ? 1 : flights < 4 * kUsualFlights ? 2 : kLargestDivisor);
-  return divisor_ > before;
+  const bool scarce = lacking_ * kScarceAtOneIn > wanted_;
+  // The other paths are then full of the pairs that wait, so what a shift takes dark is likely to be dropped.
+  if (scarce && divisor_ == 1) charge_percent_ = kScarceChargePercent;
+  // Lasting pairs that end together make demand look brief for a while, but their own lengths do not.
+  if (falls_ > 0 && flights < kUsualFlights && scarce)
+    widen_for(std::max(flight_ * tenths / 10, usual_length_));
+  // Wide margins shrink a little at a time, which is worth telling once it has added up.
+  widest_percent_ = std::max(widest_percent_, gain_percent_);
+  const bool shrunk =
+      gain_percent_ < widest_percent_ && gain_percent_ <= std::max(widest_percent_ * 3 / 4, kGainPercent);
+  if (shrunk) widest_percent_ = gain_percent_;
+  return shrunk;
 }
 
 // Shifting a circuit that is not lit yet loses only the time it has waited so far. But from part of the way

@@ -28,6 +28,7 @@ class HoldDown {
     const Duration wait = longest_ * (share * share / kOne) / (4 * kOne);
     return wait < kShortestWait ? 0s : wait;
   }
+  [[nodiscard]] Duration to_take_filler(TorId src) const;
   // The wait before the front's swap, which shifts a busy circuit at this cost.
   [[nodiscard]] Duration to_swap(TorId src, Worth cost) const {
     const Duration wait =
@@ -81,29 +82,46 @@ class HoldDown {
 
 // A move pays if its gain outlasts its dark time. So the longer demand holds, the smaller the gain that is
 // worth a move. This estimates how long it holds by Little's law, which is not misled by short needs ending
-// first.
+// first. Where demand is brief and ports are scarce, a port soon comes free for some pair that waits, so the
+// margins grow until hardly any busy circuit moves. See journal/brief-demand.md.
 class Margins {
  public:
   explicit Margins(const Fabric& fabric) : flight_(fabric.flight_time()) { scale(1); }
 
-  // Circuits that are wanted, and those whose demand has just fallen.
-  void count(std::int64_t more_wanted, std::int64_t fallen) {
+  // Circuits that are wanted, those of them that are lacking, and those whose demand has just fallen.
+  void count(std::int64_t more_wanted, std::int64_t more_lacking, std::int64_t fallen) {
     wanted_ += more_wanted;
+    lacking_ += more_lacking;
     new_falls_ += fallen;
   }
+  void heavy_pair_ended(Duration lasted);
   // Returns whether the margins have shrunk.
   bool update(Time now);
   // When they might, even if nothing is heard.
   [[nodiscard]] Time next_update() const { return !smallest() && wanted_ > 0 ? due_ : kNever; }
 
   [[nodiscard]] bool smallest() const { return divisor_ == kLargestDivisor; }
-  [[nodiscard]] int gain_percent() const { return kGainPercent / divisor_; }
+  [[nodiscard]] int gain_percent() const { return gain_percent_; }
   // Whether a move pays even at the full margin.
   static bool clear_gain(Worth worth, Worth cost) { return cost * (100 + kGainPercent) < worth * 100; }
   // What a need must be worth to evict so much, even at the smallest margin.
   static Worth least_to_evict(Worth cost) { return cost * (100 + kGainPercent / kLargestDivisor) / 100; }
-  // The most that a move which adds `worth` may cost.
-  [[nodiscard]] Worth budget(Worth worth) const { return (worth * budget_scale_) >> kScaleBits; }
+  // The most that a move which adds `worth` may cost. Wider margins than the usual protect only traffic.
+  [[nodiscard]] Worth budget(Worth worth) const {
+    const Worth budget = (worth * budget_scale_) >> kScaleBits;
+    if (gain_percent_ <= kGainPercent) [[likely]]
+      return budget;
+    return std::max(budget, std::min(usual_budget(worth), kLeastTraffic));
+  }
+  // By then a need is none of the brief ones, and the usual margin holds for it. The usual length keeps
+  // changing, so this is rounded: each look at a pair would otherwise leave it one more timer.
+  [[nodiscard]] Time lasting_at(Time since) const {
+    if (gain_percent_ <= kGainPercent || since == kLongAgo) return kLongAgo;
+    return next_multiple(since + 2 * usual_length_, flight_);
+  }
+  [[nodiscard]] Worth lasting_budget(Worth worth) const {
+    return gain_percent_ > kGainPercent ? usual_budget(worth) : budget(worth);
+  }
   // For moving a circuit to another spine: one that has long been lit, and one staged `age` ago.
   [[nodiscard]] Worth shift_charge(Worth worth) const { return 1 + (worth * charge_percent_ / 100); }
   [[nodiscard]] Worth shift_charge(Worth worth, Duration age) const;
@@ -113,18 +131,27 @@ class Margins {
   static constexpr int kGainPercent = 40;
   static constexpr int kChargePercent = 20;
   static constexpr int kLargestDivisor = 4;
+  // Those margins suit demand that holds for about this long.
+  static constexpr std::int64_t kUsualFlights = 25;
 
+  static Worth usual_budget(Worth worth) { return worth * 100 / (100 + kGainPercent); }
   void scale(int divisor);
+  void set(int gain_percent, int charge_percent);
+  void widen_for(Duration holds);
 
   Duration flight_;
   int divisor_ = 1;
+  int gain_percent_ = 0;
+  int widest_percent_ = kGainPercent;  // Of that, since the margins were last said to have shrunk.
   int budget_scale_ = 0;
   int charge_percent_ = 0;
   Time due_ = kLongAgo;
   Time counted_until_ = kLongAgo;
   std::int64_t wanted_ = 0;
   std::int64_t wanted_before_ = 0;
+  std::int64_t lacking_ = 0;
   std::int64_t new_falls_ = 0;
+  Duration usual_length_{};  // Of the heavy pairs that have ended.
   Duration remembered_{};
   // Over about that time, in fixed point.
   std::int64_t held_ = 0;  // Circuits times flight times.

@@ -76,7 +76,8 @@ inline void Ledger::book(TorId src, const PairEntry& entry, SpineSet spines, Acc
   const Rate mean = entry.mean();
   const bool falls = mean * kFallSteps < Rate(account.mean) * (kFallSteps - 1);
   if (falls || mean > Rate(account.mean)) account.mean = mean;
-  margins_.count(wanted - account.wanted, falls ? account.wanted : 0);
+  const int more_lacking = std::max(wanted - circuits, 0) - std::max(account.wanted - account.circuits, 0);
+  margins_.count(wanted - account.wanted, more_lacking, falls ? account.wanted : 0);
   // A need that finds its circuit lit calls for no move, and says nothing of how long needs last.
   if (wanted > account.wanted) {
     const int lit = count(spines & board_.draft().lit(src));
@@ -92,7 +93,9 @@ inline void Ledger::book(TorId src, const PairEntry& entry, SpineSet spines, Acc
     account.heavy_since = inherited ? kLongAgo : heard_at;
     account.returns = returns_.started(heard_at, pair);
   } else if (!heavy && account.heavy_since != kNever) {
-    hold_down_.heavy_pair_ended(src, heard_at - std::exchange(account.heavy_since, kNever));
+    const Duration lasted = heard_at - std::exchange(account.heavy_since, kNever);
+    hold_down_.heavy_pair_ended(src, lasted);
+    margins_.heavy_pair_ended(lasted);
     heavy_ended_at_[sender(src)] = heavy_ended_at_[receiver(pair.dst)] = heard_at;
     returns_.ended(heard_at, pair, account.returns);
   }
@@ -122,7 +125,8 @@ inline void Ledger::book(TorId src, const PairEntry& entry, SpineSet spines, Acc
     set_waiting(pair, std::exchange(account.waiting, static_cast<std::int16_t>(waiting)), waiting);
   }
   if (!std::exchange(account.offered, waiting != 0) && waiting != 0)
-    board_.findings().waiting.push_back(need_of(pair, waiting));
+    (is_guess(waiting) ? board_.findings().guessed : board_.findings().waiting)
+        .push_back(need_of(pair, waiting));
 }
 
 inline void Ledger::book(TorId src) {

@@ -41,7 +41,8 @@ class Ledger {
   [[nodiscard]] Duration wait_to_connect(TorPair pair) const {
     if (!bars_.is_short(pair)) return hold_down_.to_connect(pair.src);
     // The first is never zero, so the front leaves such a move to staging.
-    return board_.on_drained_port(pair) ? hold_down_.to_break(pair.src, 0) : hold_down_.to_swap(pair.src, 0);
+    return board_.on_drained_port(pair) ? hold_down_.to_break(pair.src, 0)
+                                        : hold_down_.to_take_filler(pair.src);
   }
   // The wait before a move that takes a guess's port. A pair that was guessed itself may start a phase, and
   // the next rows then bring the other guess's traffic.
@@ -125,12 +126,12 @@ class Ledger {
 inline bool Ledger::must_spare_idle(Need need) const {
   if (need.worth >= board_.threshold() || is_guess(need.worth)) return false;
   // The overload that a heavy pair caused outlasts it: in the rates until the rest of its job has reported,
-  // and in its sender's queues for a report more.
+  // and in its sender's queues until they have drained and a further report has said so.
   const auto [src, dst] = need.pair;
   const Duration calm =
       board_.reviewed_at() - std::max(heavy_ended_at_[sender(src)], heavy_ended_at_[receiver(dst)]);
   const Duration period = board_.fabric().control.report_period;
-  if ((calm >= 2 * period && loads_.senders[src].congested) ||
+  if ((calm >= 3 * period && loads_.senders[src].congested) ||
       (calm >= period && bars_.overloaded(need.pair, loads_)))
     return false;
   const PortTable& ports = board_.ports();
