@@ -48,16 +48,31 @@ std::vector<ReservedPair> pairs_of(const std::vector<Circuit>& circuits, Rate ea
 class FullFabric final : private Proposer {
  public:
   // Each circuit carries 80% of a link, and each ToR spreads this share of what it can send without circuits.
-  FullFabric(const Site& site, std::int64_t spread_percent, bool ring = false) : site_(site) {
+  FullFabric(const Site& site, std::int64_t spread_percent, bool ring = false,
+             std::optional<Drain> drained = {})
+      : site_(site) {
     for (const auto& [first, last] : site.fabric.absent) {
       const DrainEntry drain{.change = {{.tor = first}, true, last}, .checked_at = state_.facts().revision};
       std::ignore = state_.apply(Token(1), drain);
       present_ = std::min<std::size_t>(present_, first.value);
     }
     HELIO_CHECK(site.fabric.absent.empty() == state_.facts().drains.empty());
+    if (drained)
+      std::ignore = state_.apply(
+          Token(1), DrainEntry{.change = {*drained, true}, .checked_at = state_.facts().revision});
     std::vector<Circuit> circuits = draw(present_);
-    for (Circuit& circuit : circuits)
-      circuit.dst = ring ? TorId((circuit.src.value + 1U) % present_) : circuit.dst;
+    if (ring) {
+      // Duplex links hold only rings of two.
+      const auto next = [&](TorId tor) {
+        return TorId(site.fabric.demand_aware.duplex ? tor.value ^ 1U : (tor.value + 1U) % present_);
+      };
+      FibreCount wiring(site);
+      for (const auto& [spine, src, dst] : circuits) {
+        if (next(src).value < present_ && wiring.has_room_for({spine, src, next(src)}))
+          wiring.apply({spine, src, next(src)});
+      }
+      circuits = wiring.wiring().circuits();
+    }
     std::ignore = state_.apply(Token(1), StageEntry{.stage = stage_of(circuits)});
     std::vector<DemandRow> rows(site.fabric.tors);
     for (const auto& [src, dst, rate] : pairs_of(circuits, site.fabric.link * 80 / 100))
@@ -117,12 +132,12 @@ class FullFabric final : private Proposer {
   SwitchLinks switches_{site_, kNow, Token(1), state_, *this};
 };
 
-void run(const Fabric& fabric) {
+void run(const Fabric& fabric, std::optional<Drain> drained) {
   const Site site(fabric, Layout::for_one_machine(fabric.tors));
   for (const auto& [spread_percent, ring] : {std::pair{10, false}, {10, true}, {50, false}, {95, false}}) {
     fmt::print("{}, and spread traffic takes {}% of the other spines.\n", ring ? "One ring" : "Random pairs",
                spread_percent);
-    FullFabric full(site, spread_percent, ring);
+    FullFabric full(site, spread_percent, ring, drained);
     const auto apply = [](const std::vector<Circuit>& circuits, bool staged = false) {
       return ApplySchedule{{staged, {{.stage = stage_of(circuits)}}}};
     };
@@ -146,9 +161,11 @@ void run(const Fabric& fabric) {
 }  // namespace
 }  // namespace heliostat
 
-// The argument is a fabric file. Without it, the default fabric.
+// The arguments are a fabric file, and a static or rotor spine that is drained. Both may be left out.
 int main(int argc, char** argv) try {
-  heliostat::run(heliostat::load_fabric(argc > 1 ? argv[1] : "").value());
+  std::optional<heliostat::Drain> drained;
+  if (argc > 2) drained = {.spine = heliostat::SpineId(std::stoul(argv[2]))};
+  heliostat::run(heliostat::load_fabric(argc > 1 ? argv[1] : "").value(), drained);
 } catch (const std::exception& error) {
   std::puts(error.what());
   return 1;

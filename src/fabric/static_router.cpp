@@ -22,6 +22,12 @@ class StaticRouter::Search {
         if (!outages.down(spine)) spines_.push_back(spine);
       }
     }
+    const auto has_drained_port = [&](SpineId spine) { return outages.drains.has_any_port(spine); };
+    ports_out_ = !outages.links.empty() || std::ranges::any_of(spines_, has_drained_port);
+    drained_ = IdVector<TorId, std::uint8_t>(marks_.size(), 0);
+    for (const Drain& part : outages.drains.parts) {
+      if (part.tor && !part.spine) drained_[*part.tor] = 1;
+    }
     clear_marks();
   }
 
@@ -35,7 +41,7 @@ class StaticRouter::Search {
     const TorId next = topology_.static_dst(first, src);
     if (next == kNoTor || src == dst || outages_.down(first)) return {};
     if (outages_.down(src) || outages_.down(next) || outages_.down(dst)) return {};
-    if (outages_.bars(first, src, next) || (next != dst && outages_.drains.has({.tor = next}))) return {};
+    if (outages_.bars(first, src, next) || (next != dst && drained_[next] != 0)) return {};
     StaticRoute route = {first};
     if (next != dst && !extend(src, next, dst, route)) return {};
     return route;
@@ -88,7 +94,7 @@ class StaticRouter::Search {
     const Stamp own = kForward ? stamp_ : stamp_ + 1;
     const Stamp other = kForward ? stamp_ + 1 : stamp_;
     const bool drains = !outages_.drains.empty();
-    const bool ports_out = drains || !outages_.links.empty();
+    const bool ports_out = ports_out_;
     next_.clear();
     for (const TorId tor : frontier) {
       const std::span<const TorId> ends = kForward ? topology_.static_dsts(tor) : topology_.static_srcs(tor);
@@ -97,7 +103,7 @@ class StaticRouter::Search {
         if (end == kNoTor || (ports_out && outages_.bars(spine, tor, end))) continue;
         Mark& mark = marks_[end];
         if (mark.stamp == other) return Hop{kForward ? tor : end, spine};
-        if (mark.stamp >= stamp_ || (drains && outages_.drains.has({.tor = end}))) continue;
+        if (mark.stamp >= stamp_ || (drains && drained_[end] != 0)) continue;
         mark = {own, spine};
         next_.push_back(end);
       }
@@ -130,6 +136,9 @@ class StaticRouter::Search {
   const Topology& topology_;
   Outages outages_;
   std::vector<SpineId> spines_;  // Those that work, twice over.
+  // These two spare each hop a search of the drains, of which absent racks make thousands.
+  bool ports_out_ = false;
+  IdVector<TorId, std::uint8_t> drained_;
   IdVector<TorId, Mark> marks_;
   Stamp stamp_ = 0;
   std::uint32_t salt_ = 0;

@@ -144,5 +144,36 @@ TEST(ManyBlockedChanges, LeaveThePlannerMostlyIdleAndStillGoOnceTheyFit) {
   EXPECT_EQ(rig.planner().target_left(), 0);
 }
 
+TEST(ManyChanges, TakeAboutAsMuchWorkBesideAnAbsentRack) {
+  constexpr int kTors = 1023;
+  constexpr int kSpines = 16;
+  const auto plans_for_moves = [](const DrainSet& absent) {
+    Fabric fabric = without_fillers(fabric_of(kTors + 1, kSpines));
+    fabric.planner.work_per_stage = 1000;
+    std::vector<Rig::Link> links;
+    for (int spine = 0; spine < kSpines; ++spine) {
+      for (int src = 0; src < kTors; ++src) links.push_back({spine, src, (src + 1 + (61 * spine)) % kTors});
+    }
+    Rig rig(fabric, links);
+    rig.planner().set_paused(true);
+    rig.planner().set_drained(rig.now(), absent);
+    std::vector<DemandRow> rows(kTors,
+                                {.remainder = fabric.fallback_rate() / 2, .free_buffer = fabric.buffer});
+    for (Rig::Link& link : links) {
+      rows[link.src].src = TorId(link.src);
+      rows[link.src].pairs.push_back({TorId(std::exchange(link.dst, (link.dst + 7) % kTors)), gbps(80)});
+    }
+    for (DemandRow& row : rows) std::ranges::sort(row.pairs, {}, &PairDemand::dst);
+    rig.report(rows);
+    rig.run(20ms);
+    rig.target(links);
+    const std::size_t before = rig.plans();
+    for (int turn = 0; turn < 1000 && rig.connections() < std::size_t{3} * kTors; ++turn) rig.run(10ms);
+    EXPECT_GE(rig.connections(), 3 * kTors);
+    return rig.plans() - before;
+  };
+  EXPECT_LT(plans_for_moves({{{.tor = TorId(kTors)}}}), 3 * plans_for_moves({}));
+}
+
 }  // namespace
 }  // namespace heliostat

@@ -70,10 +70,8 @@ bool RelayedLoads::may_overflow(Side side, bool fabric_fits) const {
 // What the pair's own traffic leaves of its lit circuits on these spines.
 Rate RelayedLoads::room_of(TorPair pair, SpineSet spines) const {
   const Conditions& conditions = board_.conditions();
-  const auto is_end = [&](TorId tor) { return tor == pair.src || tor == pair.dst; };
-  if (conditions.gone(pair.src) || conditions.gone(pair.dst) ||
-      std::ranges::any_of(pairs_.drained_tors(), is_end))
-    return {};
+  const auto is_out = [&](TorId tor) { return conditions.gone(tor) || pairs_.is_drained(tor); };
+  if (is_out(pair.src) || is_out(pair.dst)) return {};
   spines &= board_.ports().spines_of(pair) & board_.draft().lit(pair.src) & ~conditions.down &
             ~conditions.failed[sender(pair.src)] & ~conditions.failed[receiver(pair.dst)];
   return std::max(board_.fabric().link * count(spines) - board_.row(pair.src).find(pair.dst).demand().mean(),

@@ -294,11 +294,18 @@ bool Room::doubts_rotors_left(TorPair pair, const Case& terms) {
 // takes none of them.
 bool Room::doubts_static_links(TorPair pair, const Case& terms) {
   if (paths_.statics == Rate() || !statics_.may_overflow(pair.src, board_.fabric().link)) return false;
+  // The estimate reads every row, which a large schedule cannot afford for each of its changes.
+  std::vector<StaticLoads::Offer> own;
+  add_offers(pair.src, terms, own);
+  const std::int64_t dark = std::ssize(terms.victims) + board_.draft().awaited();
+  if (!statics_.may_overflow(pair, own, board_.fabric().link * dark)) return false;
+  const Rate full = board_.fabric().link * kFullPercent / 100;
+  const StaticLoads::Offer beyond_rotors = *std::ranges::find(own, pair, &StaticLoads::Offer::pair);
+  if (statics_.surely_fits(board_.reviewed_at(), beyond_rotors, full, kTimesOverInDoubt)) return false;
   const StaticLoads::Result loads = statics_.of(offers(terms));
   return std::ranges::count(loads.pairs, pair) > 0 &&
          std::ranges::any_of(pairs_.static_routes(pair.src, pair.dst).links, [&](PairPaths::Link link) {
-           return loads.on(link) + loads.everywhere * (kTimesOverInDoubt - 1) >
-                  board_.fabric().link * kFullPercent / 100;
+           return loads.on(link) + loads.everywhere * (kTimesOverInDoubt - 1) > full;
          });
 }
 
@@ -319,15 +326,17 @@ RotorLoads Room::rotor_loads(TorPair pair, const Case& terms, RotorLoads::Assump
   return rotors;
 }
 
+void Room::add_offers(TorId src, const Case& terms, std::vector<StaticLoads::Offer>& offers) {
+  for (const PairEntry& entry : board_.row(src).pairs) {
+    const TorPair pair{src, entry.dst};
+    if (const Rate rate = uncarried(pair, entry, terms); rate > Rate()) offers.push_back({pair, rate});
+  }
+  work_ += 1 + std::ssize(board_.row(src).pairs);
+}
+
 std::vector<StaticLoads::Offer> Room::offers(const Case& terms) {
   std::vector<StaticLoads::Offer> all;
-  for (const TorId src : loads_.senders.ids()) {
-    for (const PairEntry& entry : board_.row(src).pairs) {
-      const TorPair pair{src, entry.dst};
-      if (const Rate rate = uncarried(pair, entry, terms); rate > Rate()) all.push_back({pair, rate});
-    }
-    work_ += 1 + std::ssize(board_.row(src).pairs);
-  }
+  for (const TorId src : loads_.senders.ids()) add_offers(src, terms, all);
   return all;
 }
 

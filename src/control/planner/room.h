@@ -117,6 +117,7 @@ class Room {
   [[nodiscard]] const RotorBound* rotor_bound();
   [[nodiscard]] bool is_busy(TorPair pair, Rate received);
   [[nodiscard]] bool may_fill_relays(TorPair pair, const Case& terms);
+  void add_offers(TorId src, const Case& terms, std::vector<StaticLoads::Offer>& offers);
   [[nodiscard]] std::vector<StaticLoads::Offer> offers(const Case& terms);
   [[nodiscard]] RotorLoads rotor_loads(TorPair pair, const Case& terms, RotorLoads::Assumptions assumed);
   [[nodiscard]] bool fits_relays_if(TorPair pair, const Claim& claim, RotorLoads::Assumptions assumed);

@@ -40,6 +40,11 @@ bool StaticLoads::may_overflow(TorId src, Rate more) const {
   return loads_.unplanned[sender(src)] + more > paths_.to_tors_in_service(rotor_room(src, transit));
 }
 
+bool StaticLoads::may_overflow(TorPair pair, std::span<Offer> of_sender, Rate more) const {
+  take_off_rotors(of_sender, (loads_.total_unplanned + more) / std::ssize(loads_.senders));
+  return std::ranges::find(of_sender, pair, &Offer::pair)->rate > Rate();
+}
+
 void StaticLoads::keep(Result result, Time until) {
   kept_ = std::move(result);
   kept_until_ = until;
@@ -48,7 +53,7 @@ void StaticLoads::keep(Result result, Time until) {
 }
 
 // What the rotors do take becomes transit at every ToR, and may push as much of its own onto static links.
-bool StaticLoads::surely_fits(Time now, Offer offer, Rate most) {
+bool StaticLoads::surely_fits(Time now, Offer offer, Rate most, std::int64_t spread_times) {
   if (now >= kept_until_) return false;
   const PairPaths::Routes& routes = paths_.static_routes(offer.pair.src, offer.pair.dst);
   for (const PairPaths::Link link : routes.links)
@@ -56,7 +61,7 @@ bool StaticLoads::surely_fits(Time now, Offer offer, Rate most) {
   added_ += offer.rate;
   const Rate pushed = paths_.on_each_static_link(added_) +
                       added_ / std::ssize(loads_.senders) / std::max<std::int64_t>(routes.count, 1);
-  return kept_.everywhere + busiest_ + pushed <= most;
+  return (kept_.everywhere + pushed) * spread_times + busiest_ <= most;
 }
 
 // Each ToR relays as much as the mean ToR sends to relays, which in turn depends on the room that this

@@ -35,11 +35,15 @@ class StaticLoads {
   [[nodiscard]] bool any(Rate more) const;
   // The same for one sender. Beside drained ports that depends on its receivers, so any sender counts.
   [[nodiscard]] bool may_overflow(TorId src, Rate more) const;
+  // The same for one of a sender's offers, as if the rotors relayed all that any sender offers. Each is left
+  // with what its rotors do not take.
+  [[nodiscard]] bool may_overflow(TorPair pair, std::span<Offer> of_sender, Rate more) const;
   // `offers` are grouped by sender.
   Result of(std::vector<Offer> offers);
   // In a large fabric, a result may stand in for the next ones while a row may be as old. This adds a pair's
-  // traffic to it, as if the rotors took none, and returns whether every link stays within `most`.
-  bool surely_fits(Time now, Offer offer, Rate most);
+  // traffic to it, as if the rotors took none, and returns whether every link stays within `most`. What
+  // loads all links alike counts `spread_times`.
+  bool surely_fits(Time now, Offer offer, Rate most, std::int64_t spread_times = 1);
   void keep(Result result, Time until);
   void forget() { kept_until_ = kLongAgo; }
 
