@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "control/controller/requests/awaited_moves.h"
 #include "support/driver.h"
 
 namespace heliostat {
@@ -157,14 +158,17 @@ TEST_F(Evidence, AStatusSaysNothingOfPortsThatHaveChangedSince) {
   say({});
   commit_stage(2, 3);
   EXPECT_TRUE(links_.lit(kCircuit));
+  const auto gone = [&] {
+    return AwaitedMoves(state_, kCircuit.spine).are_over(state_, links_, [](TorId /*src*/) { return true; });
+  };
   commit_stage(4, 1);
-  EXPECT_FALSE(links_.gone(kCircuit));
+  EXPECT_FALSE(gone());
   say({.uncleared = {kCircuit.src}});
-  EXPECT_FALSE(links_.gone(kCircuit));
+  EXPECT_FALSE(gone());
   say({});
-  EXPECT_TRUE(links_.gone(kCircuit));
+  EXPECT_TRUE(gone());
   commit_stage(0, 1);
-  EXPECT_FALSE(links_.gone(kCircuit));
+  EXPECT_FALSE(gone());
   EXPECT_FALSE(links_.lit(kCircuit));
 }
 

@@ -376,13 +376,9 @@ bool SwitchLinks::speaks_of(const Circuit& circuit) const {
   return link.status.applied.epoch >= link.changed.of(state_.spine(circuit.spine), circuit);
 }
 
-bool SwitchLinks::covers(const Circuit& circuit) const {
-  return links_[circuit.spine].usable && speaks_of(circuit);
-}
-
 bool SwitchLinks::lit(const Circuit& circuit) const {
   const Link& link = links_[circuit.spine];
-  if (!covers(circuit) || !state_.wiring().has(circuit) ||
+  if (!link.usable || !speaks_of(circuit) || !state_.wiring().has(circuit) ||
       std::ranges::binary_search(link.status.dark, circuit.src))
     return false;
   return !std::ranges::binary_search(link.status.unusable, circuit.src) || cut_.excuses(circuit, link.status);
@@ -399,11 +395,6 @@ std::vector<TorId> SwitchLinks::doubtful_senders(SpineId spine) const {
   senders = link.status.dark;
   std::ranges::copy(link.status.unusable, std::back_inserter(senders));
   return senders;
-}
-
-bool SwitchLinks::gone(const Circuit& circuit) const {
-  return covers(circuit) && state_.wiring()[circuit.spine].dst_of(circuit.src) != circuit.dst &&
-         !std::ranges::binary_search(links_[circuit.spine].status.uncleared, circuit.src);
 }
 
 bool SwitchLinks::failed(const Circuit& circuit) const {

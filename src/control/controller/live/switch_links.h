@@ -51,8 +51,6 @@ class SwitchLinks {
   [[nodiscard]] bool lit(const Circuit& circuit) const;
   // Includes the sender of every circuit that has been lit(), has not been moved since, and is not lit() now.
   [[nodiscard]] std::vector<TorId> doubtful_senders(SpineId spine) const;
-  // Whether it is not in that wiring, no ToR can send on it, and the device has shown it removed.
-  [[nodiscard]] bool gone(const Circuit& circuit) const;
   // Whether one of its ports or devices has failed, no fibre is left for it, or it is of a ToR that waiting
   // will not help.
   [[nodiscard]] bool failed(const Circuit& circuit) const;
@@ -119,8 +117,6 @@ class SwitchLinks {
   void end_stall(SpineId spine);
   // Whether the newest status says how the circuit's ports stand.
   [[nodiscard]] bool speaks_of(const Circuit& circuit) const;
-  // And the spine is usable.
-  [[nodiscard]] bool covers(const Circuit& circuit) const;
   [[nodiscard]] SpineEnds ends_at(SpineId spine) const;
   [[nodiscard]] bool commandable(SpineId spine) const;
   [[nodiscard]] SwitchCommand command_for(SpineId spine) const;

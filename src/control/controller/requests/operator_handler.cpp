@@ -6,12 +6,14 @@
 #include "base/overloaded.h"
 #include "control/controller/cluster/credential_requests.h"
 #include "control/controller/cluster/member_requests.h"
+#include "control/controller/requests/backup_format.h"
 #include "control/controller/requests/equipment.h"
 #include "control/controller/requests/fabric_requests.h"
 #include "control/controller/requests/long_jobs.h"
 #include "control/controller/requests/request_checks.h"
 #include "control/controller/requests/request_fence.h"
 #include "control/controller/requests/request_text.h"
+#include "control/controller/requests/restore_plan.h"
 #include "control/controller/state/stored_form.h"
 #include "protocol/request_kinds.h"
 
@@ -30,6 +32,10 @@ bool is_long_drain(const Site& site, const OperatorRequest& request) {
   return site.fabric.tors >= kManyTors && asks_for<SetDrained>(request);
 }
 
+BackupOrigin backup_origin(const Raft& raft) {
+  return {raft.cluster(), raft.log_id(), generation_of(raft.term())};
+}
+
 }  // namespace
 
 OperatorHandler::OperatorHandler(const LeaderView& view, Raft& raft, SwitchQuorum& quorum, Rollout& rollout,
@@ -44,7 +50,6 @@ OperatorHandler::OperatorHandler(const LeaderView& view, Raft& raft, SwitchQuoru
       reservations_(reservations),
       proposer_(proposer),
       date_(date),
-      backups_(site_, raft, state_),
       counts_(site_),
       watch_(state_, switches_, rollout, drains, proposer),
       open_(inherited_requests(state_)) {}
@@ -55,7 +60,7 @@ void OperatorHandler::take(NodeId client, OperatorRequest request, Outbox& out) 
   if (!open) return;
   const OperatorRequest& taken = open->request;
   if (!open->refusal && (is_long_job(state_, taken) || weighs_growth(site_, state_.facts(), taken) ||
-                         backups_.takes_long(taken) || is_long_drain(site_, taken)))
+                         is_long_drain(site_, taken)))
     raft_.expect_pause(kLongJobPause);  // Travels with the confirmation round.
   open->ticket = raft_.request_confirmation();
   open_.push_back(*std::move(open));
@@ -198,8 +203,14 @@ std::optional<OperatorReply> OperatorHandler::answer_if_read(Time now, const Ope
   if (asks_for<ShowSituation>(request)) return OperatorReply{.situation = rollout_.situation()};
   if (asks_for<ShowReservations>(request))
     return OperatorReply{.reservations = reservations_.views(now, true)};
-  if (asks_for<TakeBackup>(request)) return backups_.take_backup();
-  return std::nullopt;
+  if (!asks_for<TakeBackup>(request)) return std::nullopt;
+  if (const std::string& halted = state_.facts().halted; !halted.empty()) {
+    return OperatorReply{.outcome = Outcome::kRefused,
+                         .text = "a backup would lack what the log has lost: " + halt_refusal(halted)};
+  }
+  const Backup backup = back_up(state_, backup_origin(raft_));
+  return OperatorReply{.text = std::string(backup.running != RequestId() ? kLacksSteps : ""),
+                       .backup = encode_backup(backup)};
 }
 
 std::optional<OperatorReply> OperatorHandler::begin(Time now, OpenRequest& open, Outbox& out) {
@@ -269,25 +280,29 @@ Checked<Entry> OperatorHandler::checked_entry(Time now, OpenRequest& open) {
   if (!halted.empty() && steers_circuits(request))
     return because(Reason::kHalted, failed("{}", halt_refusal(halted)));
   const RequestId id = request.id;
-  return std::visit(
-      Overloaded{
-          [&](RollBack& back) { return backups_.entry_for(now, id, back, open.note); },
-          [&](Restore& restore) { return backups_.entry_for(now, id, restore, counts_, open.note); },
-          [&](ChangeCredential& change) -> Checked<Entry> {
-            return entry_for(raft_, state_, id, change, open.note);
-          },
-          [&](Reserve&) { return reservations_.entry_for(now, request); },
-          [&](ClearHalt&) -> Checked<Entry> {
-            if (halted.empty()) return bad_input("the controller is not halted");
-            return ClearHaltEntry{id, switches_.highest_epoch()};
-          },
-          [&](ChangeMembers& change) -> Checked<Entry> {
-            complete_opposites(raft_, state_, proposer_, change);
-            return begin_change(raft_, state_.facts().keyring, id, change);
-          },
-          [&](auto&) { return steering_entry(site_, counts_, state_, now, request); },
-      },
-      request.body);
+  return std::visit(Overloaded{
+                        [&](RollBack& back) { return rollback_entry(state_, now, id, back, open.note); },
+                        [&](Restore& restore) -> Checked<Entry> {
+                          RestorePlan plan = HELIO_TRY(
+                              plan_restore(site_, counts_, state_, backup_origin(raft_), now, id, restore));
+                          open.note = fmt::to_string(fmt::join(plan.notes, "; "));
+                          return std::move(plan.entry);
+                        },
+                        [&](ChangeCredential& change) -> Checked<Entry> {
+                          return entry_for(raft_, state_, id, change, open.note);
+                        },
+                        [&](Reserve&) { return reservations_.entry_for(now, request); },
+                        [&](ClearHalt&) -> Checked<Entry> {
+                          if (halted.empty()) return bad_input("the controller is not halted");
+                          return ClearHaltEntry{id, switches_.highest_epoch()};
+                        },
+                        [&](ChangeMembers& change) -> Checked<Entry> {
+                          complete_opposites(raft_, state_, proposer_, change);
+                          return begin_change(raft_, state_.facts().keyring, id, change);
+                        },
+                        [&](auto&) { return steering_entry(site_, counts_, state_, now, request); },
+                    },
+                    request.body);
 }
 
 WiringView OperatorHandler::wiring_view() const {

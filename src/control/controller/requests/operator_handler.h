@@ -1,7 +1,7 @@
 #pragma once
 
-#include "control/controller/requests/backup_requests.h"
 #include "control/controller/requests/open_requests.h"
+#include "control/controller/requests/path_counts.h"
 #include "control/controller/requests/request_watch.h"
 #include "control/controller/reservations/reservation_keeper.h"
 
@@ -55,7 +55,6 @@ class OperatorHandler {
   ReservationKeeper& reservations_;
   Proposer& proposer_;
   const DateReader& date_;
-  BackupRequests backups_;
   PathCounts counts_;
   Time next_slice_ = kLongAgo;
   RequestWatch watch_;

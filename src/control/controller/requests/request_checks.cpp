@@ -159,6 +159,25 @@ Checked<ScheduleEntry> schedule_entry(const CommittedState& state, Time now, Req
                        .starts_by_date = request.start && !request.by_leaders_clock};
 }
 
+Checked<Entry> rollback_entry(const CommittedState& state, Time now, RequestId id, const RollBack& back,
+                              std::string& note) {
+  const CommittedFacts& facts = state.facts();
+  const RequestHistory& history = facts.history;
+  if (const StoredRequest* earlier = back.before ? nullptr : history.rollback_since_last_schedule()) {
+    // A repeat must not be done before the rollback that it repeats is, so it takes that one's place.
+    if (facts.restated && history.is_rollback(facts.last_schedule))
+      return schedule_entry(state, now, id, {schedule_for(facts.restated->table(), state.fabric())});
+    note = fmt::format("nothing was changed, as request {} was a rollback, and no schedule has run since",
+                       earlier->number);
+    // The log must still remember it, or a late repeat would undo a schedule that came after it.
+    return SettingEntry{id, SetPins{}};
+  }
+  const RollbackPoint* point = HELIO_TRY(history.point_before(back.before));
+  const bool not_begun = state.schedule_waits() && point == &history.points.back();
+  const PortTable ports = not_begun ? port_table(state.wiring()) : point->ports.table();
+  return schedule_entry(state, now, id, {schedule_for(ports, state.fabric())});
+}
+
 Checked<PartEntry> part_entry(const CommittedState& state, const SchedulePart& request) {
   HELIO_TRY(check_steps(state, request.schedule, request.steps_ahead));
   return PartEntry{request.of, request.steps_ahead, request.schedule};
