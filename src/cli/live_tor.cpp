@@ -35,7 +35,7 @@ class TorsWithNoTraffic final : public TorDriver {
 Result<std::unique_ptr<Node>> make_live_tor(const Cluster& cluster, HostId host, const Boot& boot) {
   const Site& site = *cluster.site;
   const RealTors tors = HELIO_TRY(load_tors(cluster.folder / kTorsFileName, site));
-  if (tors.empty() && site.layout.emulated()) return make_tor_host(site, host, boot);
+  if (tors.empty() && site.layout.emulated()) return make_tor_host(site, host, boot, Timing::kReal);
   if (tors.empty()) {
     return std::make_unique<TorAgent>(site, host, boot, [&](const TorAgentParts& /*agent*/) {
       return std::make_unique<TorsWithNoTraffic>(site.fabric.buffer);

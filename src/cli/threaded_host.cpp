@@ -73,7 +73,7 @@ class EmulatorThreadNode final : public ThreadedHost, private AgentAccess {
       : fabric_(cluster.site->fabric),
         has_gateways_(cluster.count(Role::kGateway) > 0),
         channel_(*cluster.site, host),
-        emulator_(*cluster.site, host, boot, channel_, *this, kEmulatorLag),
+        emulator_(*cluster.site, host, boot, channel_, *this, kEmulatorLag, Timing::kReal),
         agent_(*cluster.site, host, boot, channel_, relay_, runtime),
         agent_transport_(agent_runtime->transport()),
         thread_(std::move(agent_runtime)) {

@@ -9,7 +9,7 @@
 namespace heliostat {
 
 Emulator::Emulator(const Site& site, HostId host, const Boot& boot, HostChannel& channel, AgentAccess& agent,
-                   Duration lag)
+                   Duration lag, Timing timing)
     : site_(site),
       host_(host),
       channel_(channel),
@@ -17,7 +17,9 @@ Emulator::Emulator(const Site& site, HostId host, const Boot& boot, HostChannel&
       lag_(lag),
       links_(site, host, boot.incarnation, ledger_),
       flows_(site, host, *this),
-      plane_(site, host, boot, links_, flows_, ledger_, events_),
+      outlook_(timing == Timing::kReal ? std::make_unique<FlowOutlook>(site, host, flows_) : nullptr),
+      plane_(site, host, boot, links_, outlook_ ? static_cast<ArrivalListener&>(*outlook_) : flows_, ledger_,
+             events_),
       tap_(site.fabric, boot.incarnation, *this),
       early_(site, host, boot.incarnation, tap_) {}
 
@@ -62,10 +64,18 @@ Time Emulator::tick(Time now, Outbox& out) {
   const Time horizon = std::min(now, follow_agent());
   while (std::optional<EarlyBatches::Due> due = early_.take(horizon)) {
     tap_.note_flows(due->batch);
+    if (outlook_ && !due->batch.flows.empty()) outlook_->flows_began(now);
     plane_.serve(due->at, due->client, IngressRequest{std::move(due->batch)}, out);
   }
   tap_.forget_old(now);
   Time next = std::min(plane_.advance(now, horizon), early_.expire(now));
+  if (outlook_) {
+    // As far as a host that is not behind has settled.
+    const DataPlaneSettings& settings = site_.fabric.data_plane;
+    const Time until = std::min(horizon - settings.counter_period(), now - (3 * settings.arrival_notice));
+    if (outlook_->due() <= now) outlook_->show(now, until, plane_.waiting_flows());
+    next = std::min(next, outlook_->due());
+  }
   if (const Time due = early_.next_due(); due != kNever) next = std::min(next, std::max(due, now) + lag_);
   next = std::min(next, links_.flush(now, out));
   std::vector<Event> events = events_.drain();
@@ -111,6 +121,7 @@ Time Emulator::follow_agent() {
   Time newest = horizon;
   for (const auto& [at, circuit, grant] : channel_.circuits.take()) {
     grant ? plane_.circuit_up(at, circuit, *grant) : plane_.circuit_down(at, circuit);
+    if (outlook_) outlook_->change_circuit(at, circuit, grant.has_value());
     newest = std::max(newest, at);
   }
   return newest;

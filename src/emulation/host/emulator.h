@@ -5,7 +5,9 @@
 #include "emulation/data_plane/data_plane.h"
 #include "emulation/data_plane/spine_links.h"
 #include "emulation/host/early_batches.h"
+#include "emulation/host/flow_outlook.h"
 #include "emulation/host/host_channel.h"
+#include "emulation/host/tor_host.h"
 
 namespace heliostat {
 
@@ -21,13 +23,13 @@ class AgentAccess {
 };
 
 // The traffic of one emulated host: its feeds, queues and links. It follows what the agent has done to the
-// circuits, and may fall behind, which ages only the queue depths and the flows that the agent sees. It
+// circuits, and may fall behind, which ages only the queue depths that the agent sees. It
 // answers observers for both.
 class Emulator final : public Node, private CounterListener {
  public:
   // The references outlive this. It aims to stay `lag` behind the agent.
   Emulator(const Site& site, HostId host, const Boot& boot, HostChannel& channel, AgentAccess& agent,
-           Duration lag);
+           Duration lag, Timing timing);
 
   static bool handles(const Message& message);
 
@@ -56,7 +58,8 @@ class Emulator final : public Node, private CounterListener {
   Ledger ledger_;
   EventLog events_{EventLog::kMostUnread};
   SpineLinks links_;
-  StepRates flows_;  // What flows bring is known only once they are served.
+  StepRates flows_;
+  std::unique_ptr<FlowOutlook> outlook_;  // Null in virtual time.
   DataPlane plane_;
   CounterTap tap_;  // The agent's would count what a flow offers, again and again, and not what it sends.
   EarlyBatches early_;

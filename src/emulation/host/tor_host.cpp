@@ -8,10 +8,10 @@ namespace {
 
 class EmulatedHost final : public Node, private AgentAccess {
  public:
-  EmulatedHost(const Site& site, HostId host, const Boot& boot)
+  EmulatedHost(const Site& site, HostId host, const Boot& boot, Timing timing)
       : channel_(site, host),
         agent_(make_emulated_agent(site, host, boot, channel_)),
-        emulator_(site, host, boot, channel_, *this, 0s) {}
+        emulator_(site, host, boot, channel_, *this, 0s, timing) {}
 
   void receive(Time now, NodeId from, Message message, Outbox& out) override {
     if (!Emulator::handles(message)) return agent_.receive(now, from, std::move(message), out);
@@ -50,8 +50,8 @@ class EmulatedHost final : public Node, private AgentAccess {
 
 }  // namespace
 
-std::unique_ptr<Node> make_tor_host(const Site& site, HostId host, const Boot& boot) {
-  return std::make_unique<EmulatedHost>(site, host, boot);
+std::unique_ptr<Node> make_tor_host(const Site& site, HostId host, const Boot& boot, Timing timing) {
+  return std::make_unique<EmulatedHost>(site, host, boot, timing);
 }
 
 }  // namespace heliostat
