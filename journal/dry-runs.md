@@ -51,7 +51,7 @@ These are the circuits that were followed, of a schedule that moves all 65,536. 
 | So may every relay, as transit goes first | All | All | All |
 
 The first bound was much stricter than the estimate that it stood for: at 50%, even the drain of one spine was too long.
-Neither holds beside a drained or absent ToR, or a drained always-on port, nor the first beside a drained rotor. Such a dry run can still be too long.
+At first neither held beside a drained or absent ToR: see [below](#beside-absent-racks).
 
 ## Time
 
@@ -68,3 +68,21 @@ Earlier runs on the same busy machine took up to twice as long, and 6.5 s for th
 
 The last cell was 5.8 s both ways. A pass over so many blocked changes took far longer than the fixed pause after it, so the planner did nothing else, in a real leader too.
 A pass that lets nothing go is now followed by a pause three times as long, up to 200 ms. In `ManyBlockedChanges`, the planner is busy in 86% of its turns without that, and under a third with it.
+
+## Beside absent racks
+
+`request_bench` makes 28 dry runs of a fabric. With [the estimate of all pairs](room-at-every-size.md), on ideal and duplex switches with 1, 512 or 2,048 racks absent, six of 140 were `too_long`, and three others took 5.6 to 7.9 s.
+These are processor seconds on a busy machine, and each row includes those above it.
+
+| | Ideal, 1 absent, 50%: move all | Duplex, 2,048 absent, 50%: move all | The same, 95%: drain a spine |
+|---|---|---|---|
+| Before | `too_long` | `too_long` | 7.9 |
+| The doubt about static links first looks at the sender's own row, and not at all rows. A table says whether a circuit's end is drained, where a list was read | 3.6 | 6.4 | 2.4 |
+| That doubt also uses the kept loads of the static links. The static router has a table of drained ToRs | Under 2 | 3.0 | Under 2 |
+
+The guess had been that the new estimate was the slow part. It is in none of the profiles.
+
+**A short list.** With half of the racks absent at 95%, a dry run called 645 of 32,750 changes blocked, and none dark. Each refusal for full static links takes two whole estimates, so the rest had not had their first turn when its patience ended.
+It now waits for that turn, and so that case ends as `too_long`. Refusing from the kept loads would be quicker, but would also slow real drains whose changes fit.
+
+**A false alarm.** The benchmark crashed the planner on duplex fabrics. It had committed a one-way ring, which such switches cannot hold.

@@ -19,7 +19,7 @@ Each row is one replay of 5 s at 64 ToRs on a busy machine, recorded whole. "Byt
 | Dropped | 0 | 0 | 0 | 0 | 0 |
 | Direct share: live; rehearsed | 0.3176; 0.3179 | 0.3134; 0.3141 | 0.0001; 0.0001 | 0.011; 0.007 | **0.117; 0.250** |
 
-`collective` misses the aim, but not for the recording's sake: its own trace rehearses to 0.243. The live side is the one that is off.
+`collective` missed the aim until [the fix below](#flows-that-showed-late), but not for the recording's sake: its own trace rehearses to 0.243. The live side is the one that is off.
 An emulated flow reaches the counters only once its host has settled the step, and the host waits for the link model to do that. Its first circuits lit at 25 to 45 ms, where they take 13 in rehearsal, and each later move was as late.
 
 | Tried | Direct share: live; rehearsed |
@@ -36,6 +36,38 @@ That tap also needed rules for hosts that move between collectors, and recorded 
 
 **A wrong guess.** The doubled bytes of flows were put down to the meter, which believes a burst at once and reports its end only with the next period. That is why the tap moved to the counters, and the bytes stayed doubled.
 An emulated flow shows its ToR's counters what it *offers* in each step, so that it can earn a circuit, and offers again what was not sent. So an emulator has its own tap, ahead of that. It also keeps the work off the agent's thread.
+
+## Flows that showed late
+
+This is bug 1520. Timing each solution of the link model found the cause. It may spend 25 ms on a burst before its stretches grow, which costs a rehearsal nothing.
+Live, its first solution of 4,032 flows took 20 ms, and the lighting of their circuits 22 more. Even 448 flows kept it busy for 34 ms. Hosts waited, and so did their agents.
+
+| Option | Verdict |
+|---|---|
+| A faster model | Not tried. No function has over 3% of the profile, and with flows of 35 ms each millisecond costs 0.017 |
+| Hosts settle by their own guess sooner | Not tried. It would make the bytes wrong to get the circuits right |
+| Record the lag, and rehearse with it | Not tried. The two would agree on a delay that no real ToR has |
+| **Show the agent an estimate for the time that is not settled** | Built: `FlowOutlook`. The bytes are settled as before, and rehearsals do not change |
+
+The cells are the circuits' share of delivered bytes, live and then rehearsed from the recording. Each is one run.
+
+| Traffic | Before, on a busy machine | After, as busy | After, on a quiet one |
+|---|---|---|---|
+| `collective`, 64 ToRs | 0.154; 0.245 | 0.218; 0.240 | 0.240; 0.245 |
+| The same, duplex | | 0.192; 0.244 | 0.242; 0.244 |
+| In groups of 8 | 0.046; 0.216 | 0.158; 0.218 | 0.202; 0.213 |
+| In groups of 16, duplex | 0.205; 0.296 | 0.148; 0.306 | 0.291; 0.285 |
+| 24 ToRs | 0.174; 0.204 | 0.193; 0.207 | 0.199; 0.203 |
+| 32 ToRs, duplex | 0.180; 0.203 | | 0.218; 0.215 |
+| `incast`, duplex | 0.021; 0.015 | 0.032; 0.028 | 0.047; 0.022 |
+| `flows` | 0.001; 0.004 | 0.002; 0.006 | 0.002; 0.009 |
+| `training`, duplex | 0.253; 0.258 | | 0.257; 0.258 |
+| `drift`, duplex | 0.307; 0.311 | | 0.310; 0.311 |
+
+No run dropped anything. Four recordings of the one `incast` rehearsed to 0.015 to 0.044, though they differ only in when they start, so 0.01 is within its noise.
+Where other programs take the cores, the controller itself is late, which no recording holds.
+
+**A wrong guess.** A new pair was first given an even share of half its ToR's links. With 63 peers that is under the threshold, so the largest case did not gain at all. Most of its bytes take one rotor hop.
 
 ## From counters to rows
 

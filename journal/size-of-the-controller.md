@@ -34,7 +34,7 @@ It also lists what is blocked, and forces it, which they did not. And records in
 | Logic said twice, or in a roundabout way | Reading most of `requests`, `state`, `earlier` and `reservations` | 32 lines, with that check |
 | Code for old programs | The same reading | None. What is left opens old logs, snapshots and backups, or knows a request by the id under which 0.5.0 stored it |
 | Dead functions, again | The symbols that no other object file needs | `SwitchLinks::gone`. The search by name had missed it, as other classes have a `gone` |
-| Layers that only pass calls on | A second reading | `BackupRequests`. With the row above, 69 lines. [The patch](paths/controller-cuts.patch) passes the controller's and the simulator's tests, but came too late for 0.7.0 |
+| Layers that only pass calls on | A second reading | `BackupRequests`. With the row above, 69 lines. Both are gone |
 | Pending state that the log has too | The same reading | None. A leader's list of a request's ports looks needless, but the log follows only the last 64 requests |
 
 `live`, `cluster` and `notices` had only the searches for dead and repeated code.

@@ -1,6 +1,6 @@
 # 814. One absent rack holds back drains and schedules that would fit
 
-The margin below has been replaced by [an estimate of all pairs](../room-at-every-size.md). The large dry run has not been timed with it.
+The margin below has been replaced by [an estimate of all pairs](../room-at-every-size.md). The large dry run had [other causes](../dry-runs.md#beside-absent-racks) too.
 
 **Found by** a model that tried a large schedule beside absent racks. On duplex switches at 4,096 ToRs, its dry run was done in 68 ms with every rack present. With one absent, changes were blocked,
 and the dry run ended as `too_long` after 4.8 core-seconds. At 1,024 ToRs, a drain that needed 42% of a ToR's rotors waited for good.
