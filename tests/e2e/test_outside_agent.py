@@ -15,9 +15,10 @@ from operator_support import connect, schedule
 
 
 @pytest.fixture
-def start_agent(heliostat, tmp_path):
+def start_agent(heliostat, tmp_path, request):
     subprocess.run(["protoc", "-I", ROOT / "api", f"--python_out={tmp_path}", "tor.proto"], check=True)
-    (tmp_path / "f.toml").write_text(SMALL_FABRIC.replace("tors = 16", "tors = 5").replace("spines = 2", "spines = 1"))
+    fabric = SMALL_FABRIC.replace("tors = 16", "tors = 5").replace("spines = 2", "spines = 1")
+    (tmp_path / "f.toml").write_text(getattr(request, "param", "") + fabric)
     heliostat("up", "--fabric", "f.toml", "--tor-hosts", 5)
     agents = []
 
@@ -57,6 +58,14 @@ def test_circuits_follow_the_reference_agents_demand(start_agent):
 
     agent, printed = start_agent(1, "--to", 9)
     assert agent.wait(60) == 1 and printed().startswith("heliostat-cluster/1.sock: ")
+
+
+@pytest.mark.parametrize("start_agent", ["absent_tors = [[4, 4]]\n"], indirect=True, ids=["absent"])
+def test_a_rack_is_brought_in_with_no_restart(start_agent, heliostat):
+    _, printed = start_agent(4, "--to", 1)
+    assert "ToR 4 is drained or absent" in heliostat("explain", 4, 1).stdout
+    heliostat("undrain", "--tor", 4)
+    wait_until(lambda: "port 0 sends to ToR 1" in printed())
 
 
 def test_its_traffic_is_recorded_and_rehearsed(start_agent, heliostat, tmp_path):
