@@ -202,7 +202,9 @@ class DryLeader final : private Proposer {
     const Duration patience = kBlockedAfter +
                               2 * (site_.fabric.control.stuck_after + site_.fabric.flight_time()) +
                               (steps_left() > 0 ? longest_wait() : 0s);
-    if (now_ >= progress_at_ + patience && !blocked().empty()) return DryRun::End::kBlocked;
+    // One pass over a large schedule can outlast that, and the list would then be short.
+    if (now_ >= progress_at_ + patience && rollout_.executor().has_judged_all() && !blocked().empty())
+      return DryRun::End::kBlocked;
     return work_ < kMostWork ? std::nullopt : std::optional(DryRun::End::kTooLong);
   }
 

@@ -156,6 +156,11 @@ std::string Executor::why_withheld() const {
       dark->spine);
 }
 
+bool Executor::has_judged_all() const {
+  const auto judged = [](const HeldChange& held) { return held.for_drain || held.wait != Wait::kTurn; };
+  return planner_ == nullptr || std::ranges::all_of(*planner_->held(), judged);
+}
+
 void Executor::list_blocked(Time now, bool of_drains, BlockedChanges& blocked) const {
   if (const RemovalGate::Obstacle& obstacle = gate_.withheld_for();
       !of_drains && obstacle.circuit && obstacle.blocks(now)) {

@@ -52,6 +52,7 @@ class Executor {
   [[nodiscard]] RemovalGate& gate() { return gate_; }
   // Whether the planner has had every open intent.
   [[nodiscard]] bool has_offered_all() const { return offered_ && withheld_.empty(); }
+  [[nodiscard]] bool has_judged_all() const;  // Of those that it has.
   // The changes of schedules and pins that no stage has carried.
   [[nodiscard]] std::size_t left() const;
   // Adds those of them that are blocked, or else the circuits that drains cannot remove.
