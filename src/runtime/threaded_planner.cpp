@@ -127,9 +127,10 @@ class PlannerThread {
 
   Plan plan(Time now) {
     std::unique_lock lock(mutex_);
-    Plan plan{.began = now,
-              .next = asked_ || busy_ ? kNever : next_,
-              .overloaded = overloaded_ && (asked_ || busy_)};
+    Plan plan{
+        .began = now,
+        .next = asked_ || busy_ ? kNever : next_,
+        .overloaded = (overloaded_ && (asked_ || busy_ || news_.rows() > 0)) || keeps_rows_waiting(now)};
     const bool first = !std::exchange(informed_, true);
     if (!stages_.empty()) {
       plan = std::move(stages_.front());
@@ -159,6 +160,12 @@ class PlannerThread {
 
   [[nodiscard]] bool has_answer(TorId src, TorId dst) const {
     return question_ && question_->src == src && question_->dst == dst && question_->answered;
+  }
+
+  // A slow thread may finish all that it is given, and yet too late. Only the length of a turn counts: on a
+  // busy machine, one with little to do may wait as long for a core before it starts.
+  [[nodiscard]] bool keeps_rows_waiting(Time now) const {
+    return news_.rows() > 0 && turn_began_.load() < now - rows_are_late_after(fabric_);
   }
 
   // Lends the planner to the caller's thread, with all news taken in. Waits for one stage at most.
@@ -253,18 +260,22 @@ class PlannerThread {
       busy_ = true;
       lock.unlock();
 
+      turn_began_ = clock_now();
       taken_.move_into(*planner_, most_rows);
       const Time now = clock_now();
       Plan plan = informed ? planner_->plan(now) : Plan();
-      if (informed) planner_->plan_took(clock_now() - now);
+      const Time ended = clock_now();
+      if (informed) planner_->plan_took(ended - now);
       plan.work = 0;  // It has taken its time already.
       const bool active = !plan.stage.changes.empty();
 
       lock.lock();
       busy_ = false;
       sparing_ = planner_->sparing();
-      overloaded_ = plan.overloaded || taken_.rows() > 0 || stages_.size() + 1 >= kMostStagesAhead;
+      overloaded_ = plan.overloaded || keeps_rows_waiting(ended) || taken_.rows() > 0 ||
+                    stages_.size() + 1 >= kMostStagesAhead;
       plan.overloaded = overloaded_;
+      turn_began_ = kNever;
       const Time next = next_ = plan.next;
       if (next <= now || taken_.size() > 0 || news_.rows() >= kRowsOfBurst) asked_ = true;
       if (active) stages_.push_back(std::move(plan));
@@ -281,10 +292,11 @@ class PlannerThread {
   const Fabric fabric_;
   const std::function<void()> wake_;
   PreparedPlanner prepared_;  // Not freed by the other thread, whose core a successor needs just then.
-  std::unique_ptr<Planner> planner_;    // The other thread's while `busy_`, and else guarded as below.
-  std::size_t read_orders_ = 0;         // Likewise.
-  PlannerNews taken_;                   // Likewise.
-  std::shared_ptr<Question> question_;  // The caller's thread only.
+  std::unique_ptr<Planner> planner_;       // The other thread's while `busy_`, and else guarded as below.
+  std::size_t read_orders_ = 0;            // Likewise.
+  PlannerNews taken_;                      // Likewise.
+  std::shared_ptr<Question> question_;     // The caller's thread only.
+  std::atomic<Time> turn_began_ = kNever;  // While the other thread takes in news and plans.
 
   mutable std::mutex mutex_;  // Guards what follows.
   std::condition_variable changed_;

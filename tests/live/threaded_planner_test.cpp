@@ -87,6 +87,50 @@ TEST(BusyThreadedPlanner, IsDroppedWithoutWaitingForItsThread) {
   dropped.set_value();
 }
 
+// A planner whose thread stands still from the second time that it wakes the caller. The first is at its
+// start.
+class HeldThreadedPlanner : public testing::Test {
+ protected:
+  void TearDown() override { ended_.set_value(); }
+
+  void await_hold() { ASSERT_EQ(held_.get_future().wait_for(30s), std::future_status::ready); }
+  void add_row() {
+    const DemandRow row{TorId(0), Rate(), fabric_.buffer, {{TorId(1), gbps(90)}}};
+    planner_->set_demand(clock_now(), std::array{row.view()});
+  }
+  bool is_overloaded_a_dark_time_later() {
+    return planner_->plan(clock_now() + fabric_.flight_time()).overloaded;
+  }
+
+  const Fabric fabric_;
+  std::promise<void> held_;
+  std::promise<void> ended_;
+  int wakes_ = 0;
+  const PlannerMaker planners_ = planners_on_own_threads(fabric_, [this] {
+    if (++wakes_ != 2) return;
+    held_.set_value();
+    ended_.get_future().wait();
+  });
+  std::unique_ptr<Planner> planner_ = planners_(fabric_, Wiring(fabric_), clock_now());
+};
+
+// Bug 782.
+TEST_F(HeldThreadedPlanner, IsOverloadedWhileALongTurnKeepsARowWaiting) {
+  planner_->can_explain(clock_now(), TorId(0), TorId(1));  // It answers in the middle of a turn.
+  await_hold();
+  EXPECT_FALSE(is_overloaded_a_dark_time_later());
+  add_row();
+  EXPECT_TRUE(is_overloaded_a_dark_time_later());
+}
+
+TEST_F(HeldThreadedPlanner, IsNotOverloadedWhileItOnlyWaitsForACore) {
+  planner_->plan(clock_now());
+  await_hold();
+  add_row();
+  EXPECT_FALSE(is_overloaded_a_dark_time_later());
+  EXPECT_FALSE(is_overloaded_a_dark_time_later());  // By now it has been asked to plan.
+}
+
 TEST_F(ThreadedPlannerTest, ATargetIsLeftUntilTheStageThatCarriesItHasBeenReturned) {
   const SpineId spine(fabric_.spine_count() - 1);
   for (std::size_t step = 1; step <= 20; ++step) {

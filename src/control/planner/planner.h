@@ -42,6 +42,11 @@ struct Plan {
   std::vector<Circuit> unneeded;
 };
 
+// Half a dark time, but with fast optics no less than a thread may well wait for a core.
+inline Duration rows_are_late_after(const Fabric& fabric) {
+  return std::max<Duration>(fabric.flight_time() / 2, 5ms);
+}
+
 // A guess that a pair will soon need so many circuits in all. It stands until the next one for the pair.
 struct Expectation {
   TorId src;
