@@ -12,8 +12,9 @@ struct Reach {
   std::uint32_t switches = 0;    // The demand-aware switches that answer it,
   std::uint32_t collectors = 0;  // and the collectors.
   Duration delay{};  // What those links, and the ones to a majority of the voters, would add to a retarget.
+  std::uint8_t straggling_percent = 0;  // Of their answers, those that came late as if sent a second time.
 
-  [[nodiscard]] bool well_formed() const { return delay >= 0s && delay <= 24h; }
+  [[nodiscard]] bool well_formed() const { return delay >= 0s && delay <= 24h && straggling_percent <= 100; }
 };
 
 // A replica's question to a switch, a collector or another replica, which sends it straight back.

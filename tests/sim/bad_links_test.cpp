@@ -23,6 +23,7 @@ class BadLinks : public Carrying {
 
   static std::vector<NodeId> switches() { return {spine(4), spine(5)}; }
   static std::vector<NodeId> collectors() { return {{Role::kCollector, 0}, {Role::kCollector, 1}}; }
+  static std::vector<NodeId> timed_nodes() { return {spine(4), spine(5), collectors()[0], collectors()[1]}; }
   static std::vector<NodeId> hosts() { return {host(0), host(1), host(2), host(3)}; }
   [[nodiscard]] std::vector<std::vector<NodeId>> everyone() const {
     return {switches(), collectors(), hosts(), replicas_};
@@ -38,6 +39,19 @@ class BadLinks : public Carrying {
   void move_every_replica_away(Duration each_way) {
     for (const NodeId id : replicas_) {
       for (const auto& peers : {switches(), collectors(), hosts()}) slow(id, peers, each_way);
+    }
+  }
+  // As TCP makes a loss look: a fifth of what passes between `nodes` and `peers` waits to be sent again.
+  // Every replica is 2 ms from the fabric besides.
+  void resend_for(Duration span, const std::vector<NodeId>& nodes, const std::vector<NodeId>& peers) {
+    for (const Time end = simulator_.now() + span; simulator_.now() < end; wait(5ms)) {
+      move_every_replica_away(2ms);
+      for (const NodeId node : nodes) {
+        for (const NodeId peer : peers) {
+          if (resent_.chance(0.2)) conditions_.slow[{node, peer}] += 12ms;
+          if (resent_.chance(0.2)) conditions_.slow[{peer, node}] += 12ms;
+        }
+      }
     }
   }
   // Asks again if the lead moves meanwhile.
@@ -76,6 +90,7 @@ class BadLinks : public Carrying {
   NodeId first_;
   std::uint64_t first_term_ = 0;
   int next_pair_ = 0;
+  Random resent_{1};
 };
 
 TEST_F(BadLinks, ALeaderWhoseLinksAreAllSlowHandsOver) {
@@ -93,7 +108,38 @@ TEST_F(BadLinks, SoDoesOneThatLosesAFifthOfItsMessages) {
   expect_one_hand_over_within(500ms);
 }
 
+// Bug 970. On average, its links are less than twice as slow as any other's.
+TEST_F(BadLinks, SoDoesEachWhoseLostPacketsAreSentAgain) {
+  for (std::uint64_t turn = 1; turn <= 10; ++turn) {
+    resend_for(500ms, {leader().first}, timed_nodes());
+    move_every_replica_away(2ms);
+    next_leader();
+    ASSERT_EQ(term(), first_term_ + turn);
+    wait(2s);
+  }
+}
+
+TEST_F(BadLinks, LossesThatEveryReplicaHasMoveNothing) {
+  resend_for(10s, replicas_, {spine(4)});
+  resend_for(10s, replicas_, switches());
+  resend_for(10s, replicas_, timed_nodes());
+  EXPECT_EQ(term(), first_term_);
+}
+
+TEST_F(BadLinks, LossesThatComeWithTheLeadMoveItOnce) {
+  for (int look = 0; look < 200; ++look) resend_for(20ms, {next_leader()}, timed_nodes());
+  EXPECT_EQ(term(), first_term_ + 1);
+}
+
 TEST_F(BadLinks, SoDoesOneThatIsCutFromTheSwitches) {
+  cut_from(first_, switches());
+  expect_one_hand_over_within(300ms);
+}
+
+// Bug 970. Its answers were late even before.
+TEST_F(BadLinks, SoDoesOneThatIsCutFromSwitchesThatWereNeverNear) {
+  move_every_replica_away(2ms);
+  wait(2s);
   cut_from(first_, switches());
   expect_one_hand_over_within(300ms);
 }

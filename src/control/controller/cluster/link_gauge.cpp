@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <utility>
 
 namespace heliostat {
 
@@ -50,7 +51,7 @@ std::optional<Duration> LinkGauge::quickest(std::size_t link) const {
   return least != kOpen ? least : links_[link].last_took;
 }
 
-Reach LinkGauge::reach(Time now, int patience) const {
+Reach LinkGauge::reach(Time now, int patience, Duration tolerance) const {
   Reach reach;
   // Of each link that is in reach. One that has yet to answer has taken at least as long as the last round.
   std::vector<std::optional<Duration>> bases(links_.size());
@@ -68,19 +69,56 @@ Reach LinkGauge::reach(Time now, int patience) const {
   // One bad round may be a hiccup of this replica's, in the middle of the answers.
   const Duration sum = std::reduce(delays.begin(), delays.end()) - std::ranges::max(delays);
   reach.delay = to_majority() + sum / (rounds() - 1);
+  reach.straggling_percent = straggling_percent(now, bases, tolerance);
   return reach;
 }
 
-// A retarget comes in from a collector and goes out to a switch, which is half of a round trip to each.
-Duration LinkGauge::to_fabric(Time now, const Round& round,
-                              std::span<const std::optional<Duration>> bases) const {
-  const auto excess = [&](std::size_t link, Duration base) {
-    return std::clamp<Duration>(std::min(round.took[link], now - round.at) - base, 0s, 1min);
-  };
+Duration LinkGauge::Round::excess(Time now, std::size_t link, Duration base) const {
+  return std::clamp<Duration>(std::min(took[link], now - at) - base, 0s, 1min);
+}
+
+Duration LinkGauge::Round::common_excess(Time now, Bases bases) const {
   Duration common = kOpen;
   for (std::size_t link = 0; link < bases.size(); ++link) {
-    if (const std::optional<Duration> base = bases[link]) common = std::min(common, excess(link, *base));
+    if (const std::optional<Duration> base = bases[link]) common = std::min(common, excess(now, link, *base));
   }
+  return common;
+}
+
+// Losses at this replica's end show on all its links, so the worst is left out. So are long waits: they add
+// to the delay, and one silence would count in every round. Late answers count once a prompt one follows, as
+// the link may have turned slow for good.
+std::uint8_t LinkGauge::straggling_percent(Time now, Bases bases, Duration tolerance) const {
+  constexpr int kLongestInTolerances = 6;
+  std::vector<Duration> common;
+  common.reserve(rounds_.size());
+  for (const Round& round : rounds_) common.push_back(round.common_excess(now, bases));
+  int links = 0;
+  int all = 0;
+  int most = 0;
+  for (std::size_t link = 0; link < bases.size(); ++link) {
+    const std::optional<Duration> base = bases[link];
+    if (!base || links_[link].node.role == Role::kController) continue;
+    int stragglers = 0;
+    int in_a_row = 0;
+    for (std::size_t index = 0; index < rounds_.size(); ++index) {
+      const Duration late = rounds_[index].took[link] - *base - common[index];
+      if (late <= tolerance) {
+        stragglers += std::exchange(in_a_row, 0);
+      } else if (late <= kLongestInTolerances * tolerance) {
+        ++in_a_row;
+      }
+    }
+    ++links;
+    all += stragglers;
+    most = std::max(most, stragglers);
+  }
+  return static_cast<std::uint8_t>(links < 2 ? 0 : 100 * (all - most) / ((links - 1) * rounds()));
+}
+
+// A retarget comes in from a collector and goes out to a switch, which is half of a round trip to each.
+Duration LinkGauge::to_fabric(Time now, const Round& round, Bases bases) const {
+  const Duration common = round.common_excess(now, bases);
   Duration delay{};
   for (const Role role : {Role::kSwitch, Role::kCollector}) {
     Duration sum{};
@@ -88,7 +126,7 @@ Duration LinkGauge::to_fabric(Time now, const Round& round,
     for (std::size_t link = 0; link < bases.size(); ++link) {
       const std::optional<Duration> base = bases[link];
       if (!base || links_[link].node.role != role) continue;
-      sum += *base + excess(link, *base) - common;
+      sum += *base + round.excess(now, link, *base) - common;
       ++count;
     }
     if (count > 0) delay += sum / (2 * count);
@@ -108,12 +146,13 @@ Duration LinkGauge::to_majority() const {
   return trips[std::min(voters_.majority(), trips.size()) - 1];
 }
 
-LinkGauge::Lateness LinkGauge::lateness(Duration limit) const {
+LinkGauge::Lateness LinkGauge::lateness(Time now, Duration limit) const {
   Lateness late;
   for (std::size_t link = 0; link < links_.size() && !rounds_.empty(); ++link) {
     if (!links_[link].asked || rounds_.back().took[link] <= limit) continue;
     late.any = true;
-    late.news = late.news || rounds() == 1 || rounds_[rounds_.size() - 2].took[link] <= limit;
+    const Duration before = rounds() == 1 ? 0s : rounds_[rounds_.size() - 2].took[link];
+    late.news = late.news || before <= limit || rounds_.back().excess(now, link, before) > limit;
   }
   return late;
 }

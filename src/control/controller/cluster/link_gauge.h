@@ -25,20 +25,24 @@ class LinkGauge {
 
   [[nodiscard]] int rounds() const { return static_cast<int>(rounds_.size()); }
   [[nodiscard]] Time asked_at() const { return rounds_.empty() ? kLongAgo : rounds_.back().at; }
-  // The switches and collectors that have been silent for `patience` rounds count as out of reach.
-  [[nodiscard]] Reach reach(Time now, int patience) const;
+  // The switches and collectors that have been silent for `patience` rounds count as out of reach. An answer
+  // straggles if it is later than usual by over `tolerance`.
+  [[nodiscard]] Reach reach(Time now, int patience, Duration tolerance) const;
   // Whether some answer of the last round has taken longer than `limit`, and whether that node's had not
-  // before.
+  // before, or had been quicker by that much.
   struct Lateness {
     bool any = false;
     bool news = false;
   };
-  [[nodiscard]] Lateness lateness(Duration limit) const;
+  [[nodiscard]] Lateness lateness(Time now, Duration limit) const;
   // The median of the switches' quickest round trips.
   [[nodiscard]] Duration distance_to_switches() const;
 
  private:
   static constexpr Duration kOpen = Duration::max();
+
+  // The quickest round trip of each link that is in reach.
+  using Bases = std::span<const std::optional<Duration>>;
 
   struct Link {
     NodeId node;
@@ -49,13 +53,16 @@ class LinkGauge {
   struct Round {
     Time at;
     std::vector<Duration> took;  // By link.
+
+    [[nodiscard]] Duration excess(Time now, std::size_t link, Duration base) const;
+    [[nodiscard]] Duration common_excess(Time now, Bases bases) const;
   };
 
   // Empty if it has never answered.
   [[nodiscard]] std::optional<Duration> quickest(std::size_t link) const;
   [[nodiscard]] Duration to_majority() const;
-  [[nodiscard]] Duration to_fabric(Time now, const Round& round,
-                                   std::span<const std::optional<Duration>> bases) const;
+  [[nodiscard]] Duration to_fabric(Time now, const Round& round, Bases bases) const;
+  [[nodiscard]] std::uint8_t straggling_percent(Time now, Bases bases, Duration tolerance) const;
 
   NodeId self_;
   std::vector<Link> links_;  // Sorted.

@@ -35,6 +35,7 @@ Succession::Succession(const Site& site, ReplicaId self)
       round_(std::max(link_rounds::kLeastRound,
                       Pace(budget_of(site), site.fabric, Role::kController, Role::kSwitch).longest_gap())),
       margin_(link_rounds::kLeastMargin + 2 * write_gap(budget_of(site), site.fabric, Role::kController)),
+      tolerance_(margin_ + link_rounds::kLeastMargin),
       too_slow_(std::max<Duration>({20ms, site.fabric.control.stuck_after / 2, 2 * margin_})),
       gauge_(site, self) {}
 
@@ -59,7 +60,7 @@ void Succession::take(Time now, NodeId from, const Echo& echo, Raft& raft, Outbo
 void Succession::try_links_for_leader(Time now, const Raft& raft, Outbox& out) {
   if (now < gauge_.asked_at() + round_ * 3 / 4) return;
   if (now > gauge_.asked_at() + link_rounds::kHurriedRounds * round_) gauge_.forget();
-  if (gauge_.rounds() >= kVotersPatience) note(now, gauge_.reach(now, kVotersPatience));
+  if (gauge_.rounds() >= kVotersPatience) note(now, gauge_.reach(now, kVotersPatience, tolerance_));
   gauge_.ask(now, raft.latest_members().voters, std::nullopt, out);
 }
 
@@ -73,7 +74,8 @@ std::optional<Reach> Succession::worst() const {
   Reach worst = recent_.front().second;
   for (const Reach& reach : recent_ | std::views::values) {
     worst = {std::min(worst.switches, reach.switches), std::min(worst.collectors, reach.collectors),
-             std::max(worst.delay, reach.delay)};
+             std::max(worst.delay, reach.delay),
+             std::max(worst.straggling_percent, reach.straggling_percent)};
   }
   return worst;
 }
@@ -90,8 +92,10 @@ void Succession::take_office(Time now, Token term) {
   compare_until_ = hurry_until_ = kLongAgo;
   asked_.clear();
   better_since_.clear();
-  inherited_ = takes_over ? leaders_reach_.delay : 0s;
-  did_no_better_at_ = now;
+  more_straggling_.clear();
+  const Reach left_for = takes_over ? leaders_reach_ : Reach();
+  inherited_delay_ = {left_for.delay, now};
+  inherited_straggling_ = {left_for.straggling_percent, now};
   slow_since_ = kNever;
 }
 
@@ -104,40 +108,66 @@ Time Succession::advance(Time now, const Raft& raft, Outbox& out) {
   const bool compares = now < compare_until_;
   if (compares) asked_.emplace_back(now, own_);
   if (asked_.size() > kQuestionsKept) asked_.pop_front();
-  if (!compares) better_since_.clear();
+  if (!compares) {
+    better_since_.clear();
+    more_straggling_.clear();
+  }
   gauge_.ask(now, raft.latest_members().voters, compares ? std::optional(own_) : std::nullopt, out);
   judged_ = false;
   return now + round_;
 }
 
+template <typename Figure>
+void Succession::Inherited<Figure>::compare(Time now, Figure own) {
+  if (2 * own > figure) did_no_better_at = now;
+  if (now >= did_no_better_at + kMemory) figure = {};
+}
+
 void Succession::judge_round(Time now) {
   const Duration overslept = std::min(now - gauge_.asked_at() - round_, round_);
   own_lag_ += (overslept - own_lag_) / LinkGauge::kRounds;
-  const LinkGauge::Lateness late = gauge_.lateness(margin_);
+  const LinkGauge::Lateness late = gauge_.lateness(now, margin_);
   if (late.any) compare_until_ = now + kMemory;
   if (late.news) hurry_until_ = now + link_rounds::kHurriedRounds * round_;
-  own_ = gauge_.reach(now, LinkGauge::kRounds);
+  own_ = gauge_.reach(now, LinkGauge::kRounds, tolerance_ + 2 * own_lag_);
   note(now, own_);
   distance_ = gauge_.distance_to_switches();
   slow_since_ = own_.delay > too_slow_ ? std::min(slow_since_, now) : kNever;
-  if (2 * own_.delay > inherited_) did_no_better_at_ = now;
-  if (now >= did_no_better_at_ + kMemory) inherited_ = 0s;
+  inherited_delay_.compare(now, own_.delay);
+  inherited_straggling_.compare(now, own_.straggling_percent);
+}
+
+bool Succession::is_slower(Duration one, Duration other) const {
+  return one > 2 * (other + own_lag_) + margin_;
 }
 
 // If the last hand-over has brought nothing, the delay comes with the lead, and another would not
 // help either.
 std::optional<Duration> Succession::proof_needed(Reach own, Reach rival) const {
-  const auto slower = [&](Duration one, Duration other) { return one > 2 * (other + own_lag_) + margin_; };
   const bool reaches_more = rank_of(rival, switches_) > rank_of(own, switches_);
   if (reaches_more && is_cut_off(own, rival)) return 0s;
   const auto serves = [&](Reach reach) { return std::get<0>(rank_of(reach, switches_)); };
   // By then no round is left that the voter did not see too.
-  if (slower(own.delay, std::max(rival.delay, inherited_)) && !is_cut_off(rival, own) &&
+  if (is_slower(own.delay, std::max(rival.delay, inherited_delay_.figure)) && !is_cut_off(rival, own) &&
       serves(rival) >= serves(own))
     return (LinkGauge::kRounds - 1) * round_;
   // A node with a lossy link of its own is silent now to one replica, and now to another.
-  if (reaches_more && (serves(rival) > serves(own) || !slower(rival.delay, own.delay))) return kMemory;
+  if (reaches_more && (serves(rival) > serves(own) || !is_slower(rival.delay, own.delay))) return kMemory;
   return std::nullopt;
+}
+
+// Losses hold up most retargets, as each takes several trips, and yet may not double the mean trip. They come
+// by chance, so the evidence is summed, and one good round does not undo it.
+bool Succession::proves_less_lossy(ReplicaId id, Reach own, Reach rival) {
+  constexpr int kNoisePercent = 5;
+  constexpr int kProofPercent = 100;
+  const int excused =
+      std::max<int>(rival.straggling_percent, 2 * inherited_straggling_.figure) + kNoisePercent;
+  int& sum = more_straggling_[id];
+  sum = std::clamp(sum + own.straggling_percent - excused, 0, kProofPercent);
+  const bool comes_with_lead = is_slower(inherited_delay_.figure, rival.delay);
+  return sum == kProofPercent && rank_of(rival, switches_) >= rank_of(own, switches_) &&
+         !is_slower(rival.delay, own.delay) && !comes_with_lead;
 }
 
 // The voter's figures are later than those with which the leader asked, so they miss no fault that both
@@ -148,14 +178,15 @@ void Succession::weigh(Time now, ReplicaId rival, const Echo& answer, Raft& raft
   if (!answer.reach || question == asked_.end() || now < stays_until_) return;
   const Reach then = question->second;
   const Reach own{std::max(then.switches, own_.switches), std::max(then.collectors, own_.collectors),
-                  std::min(then.delay, own_.delay)};
+                  std::min(then.delay, own_.delay), then.straggling_percent};
   const std::optional<Duration> proof = proof_needed(own, *answer.reach);
-  if (!proof) return void(better_since_.erase(rival));
-  if (now < better_since_.try_emplace(rival, now).first->second + *proof) return;
-  raft.step_aside_for(rival,
-                      fmt::format("this replica reaches {} demand-aware switches and {} collectors, over "
-                                  "links that add {:.1f} ms",
-                                  own_.switches, own_.collectors, in_ms(own_.delay)));
+  if (!proof) better_since_.erase(rival);
+  const bool proven = proof && now >= better_since_.try_emplace(rival, now).first->second + *proof;
+  if (!proven && !proves_less_lossy(rival, own, *answer.reach)) return;
+  raft.step_aside_for(
+      rival, fmt::format("this replica reaches {} demand-aware switches and {} collectors, over "
+                         "links that add {:.1f} ms and hold up {}% of the answers",
+                         own_.switches, own_.collectors, in_ms(own_.delay), own_.straggling_percent));
 }
 
 std::optional<Duration> Succession::lasting_delay(Time now) const {

@@ -10,7 +10,8 @@ namespace heliostat {
 
 // A leader cannot tell a slow or dead node from a bad link of its own. So it times its links, and while any
 // is late it has every voter do the same. The rule: it hands over to a voter whose worst of the last second
-// is clearly better than what the leader has now.
+// is clearly better than what the leader has now: it reaches more nodes, or much sooner, or fewer of its
+// answers straggle.
 //
 // A node that is itself slow or down is so for every replica, and moves nothing. A replica that has given up
 // the lead takes its bad figures with it, so two never alternate. Only liveness rests on any of this, as a
@@ -31,6 +32,15 @@ class Succession {
   [[nodiscard]] Duration distance_to_switches() const { return distance_; }
 
  private:
+  // A figure for which the last leader left. It stands until this one has done twice as well for a second.
+  template <typename Figure>
+  struct Inherited {
+    Figure figure{};
+    Time did_no_better_at;
+
+    void compare(Time now, Figure own);
+  };
+
   void take_office(Time now, Token term);
   void judge_round(Time now);
   void try_links_for_leader(Time now, const Raft& raft, Outbox& out);
@@ -38,12 +48,15 @@ class Succession {
   [[nodiscard]] std::optional<Reach> worst() const;
   // For how long the rival must stay so much better. Empty if it is not better.
   [[nodiscard]] std::optional<Duration> proof_needed(Reach own, Reach rival) const;
+  bool proves_less_lossy(ReplicaId id, Reach own, Reach rival);
+  [[nodiscard]] bool is_slower(Duration one, Duration other) const;
   void weigh(Time now, ReplicaId rival, const Echo& answer, Raft& raft);
 
   std::size_t switches_;
-  Duration round_;     // While some link has lately turned late.
-  Duration margin_;    // A smaller gain is noise.
-  Duration too_slow_;  // For lasting_delay().
+  Duration round_;      // While some link has lately turned late.
+  Duration margin_;     // A smaller gain is noise.
+  Duration tolerance_;  // An answer that is later than that may have been sent twice.
+  Duration too_slow_;   // For lasting_delay().
   LinkGauge gauge_;
   std::deque<std::pair<Time, Reach>> recent_;  // Its own, of the last second.
   Time leader_asked_at_ = kLongAgo;
@@ -57,9 +70,11 @@ class Succession {
   Time hurry_until_ = kLongAgo;
   std::deque<std::pair<Time, Reach>> asked_;  // Its own, when it asked each of the last questions.
   std::map<ReplicaId, Time> better_since_;
-  Duration inherited_{};  // The delay for which the last leader left, until this one has done better.
+  std::map<ReplicaId, int>
+      more_straggling_;  // By how many percent it was worse than each, summed over rounds.
+  Inherited<Duration> inherited_delay_;
+  Inherited<int> inherited_straggling_;
   Time stays_until_ = kLongAgo;
-  Time did_no_better_at_;
   Time slow_since_ = kNever;
   Duration distance_{};
   Duration own_lag_{};  // How late its turns have lately been, which delays answers as a link would.
