@@ -80,6 +80,17 @@ These are processor seconds on a busy machine, and each row includes those above
 | The doubt about static links first looks at the sender's own row, and not at all rows. A table says whether a circuit's end is drained, where a list was read | 3.6 | 6.4 | 2.4 |
 | That doubt also uses the kept loads of the static links. The static router has a table of drained ToRs | Under 2 | 3.0 | Under 2 |
 
+Afterwards, with two to four runnable threads for each core:
+
+| Fabrics | Dry runs | `too_long` | Slowest, in processor seconds |
+|---|---|---|---|
+| Ideal, with 0, 1, 512 or 2,048 absent | 112 | 1 | Under 3 |
+| Duplex, the same | 112 | 1 | 5.2. Three were over 5, and each moves every circuit at 95% |
+| Ideal, with a rotor drained | 28 | 0 | 3.8 |
+| Duplex, with a rotor drained and a rack absent | 28 | 6, among them the drain of a spine. Not profiled | 4.9 |
+
+`TakeAboutAsMuchWorkBesideAnAbsentRack` passes without these changes too, so only the benchmark holds their gain.
+
 The guess had been that the new estimate was the slow part. It is in none of the profiles.
 
 **A short list.** With half of the racks absent at 95%, a dry run called 645 of 32,750 changes blocked, and none dark. Each refusal for full static links takes two whole estimates, so the rest had not had their first turn when its patience ended.

@@ -1,6 +1,6 @@
 # Why `control/controller` did not get shorter
 
-The [table of intents](intents.md) was meant to leave that folder shorter than the 9,748 lines of 0.6.0. It has 13,043, so the target is missed by a third. The next table was made when it had 12,940.
+The [table of intents](intents.md) was meant to leave that folder shorter than the 9,748 lines of 0.6.0. It has 13,085, so the target is missed by a third. The next table was made when it had 12,940.
 
 ## Where the 3,192 lines are
 
@@ -36,8 +36,10 @@ It also lists what is blocked, and forces it, which they did not. And records in
 | Dead functions, again | The symbols that no other object file needs | `SwitchLinks::gone`. The search by name had missed it, as other classes have a `gone` |
 | Layers that only pass calls on | A second reading | `BackupRequests`. With the row above, 69 lines. Both are gone |
 | Pending state that the log has too | The same reading | None. A leader's list of a request's ports looks needless, but the log follows only the last 64 requests |
+| Repeated code, again | Runs of five lines. All ten are declarations, constants or frozen formats | None |
+| Logic said twice, again | Reading the rollout, the notices and `controller.cpp` | None |
 
-`live`, `cluster` and `notices` had only the searches for dead and repeated code.
+`cluster` and the rest of `live` had only the searches for dead and repeated code.
 
 ## What would be enough
 
