@@ -16,3 +16,6 @@ The checker had two errors of its own. Each of its new excuses has records that 
 |---|---|---|
 | The ToRs accepted less than the trace, though no host was hit | A feeder refuses bytes once its host has been silent for a lease | A host that did not run for a second, and the kernel's word that it waited so long for a processor |
 | Pairs had no path | A `storm` can hit five of the six static and rotor spines, which promise 3 does not cover | Two nodes out of each kind of path at one time, a rotor among them. A review found that the first version excused two dead hosts |
+
+**Still seen.** At a load average near 100, `test_history_gateways.py` failed 1 of 9 runs: 6 pairs had no path. Its record was not kept, so the cause is not known. My guess is that a host's
+links came back over more than a heartbeat after it changed gateway, which is all that the judge of promise 3 allows.
