@@ -264,3 +264,23 @@ A model that wrote none of these changes read them. "Forged" means that a writte
 | `majority.py`, `verdicts.py` | As strict | A constant moved, and `--only` is new |
 | The recorder's wait for a new leader | **Looser in time; not mended** | The old leader stays out until the schedule ends, so `rollouts_inherited` allows up to 90 s |
 | The recorder's looks at devices | As strict with one device | With two, the survivor is not seen while the other is dead |
+
+## From `17e0d767` to `7eb4748b`
+
+Another model, which wrote none of these changes, read every removed or changed line. That includes the mends above. No Spin model changed.
+
+| Check | Verdict | Why |
+|---|---|---|
+| The two `GatewayChoice` tests, and promise 3 | Stricter on the promise; **one limit is gone** | They demand that every silent gateway is left as soon as the first. The old ones limited moves under overload by the very patience that weakened the promise. No test holds its replacement, the longer life of idle connections |
+| The mends of `reservations_*` and `guesses_spare_traffic`; `overload_shown_soon` | Stricter, and right | The one new excuse is a release that a forced resume or a restore may have undone |
+| `optics_follow`, `drops_have_cause` | Looser only beside bad ports | No earlier history had any. A bad port's excuse in the first has no end, and in the second it covers any amount |
+| `DrainedRelaysPutOnlyTheLastOfTheRoomInDoubt` | **Looser, with reason; tightened** | A drain at 140 Gb/s now ends, by design. Nothing showed that it drops nothing, so four rehearsals from 140 to 370 Gb/s now do. Run: they pass |
+| `PairPaths.WhatItKeepsByDistance...` | Changed with the product | Beside a drained ToR it expects a share, 99%, in place of a sample |
+| The mark of bug 816, taken off | As strict | But its one ring did not stand for all: [bug 971](bugs/971-drain-under-a-ring-dropped.md) |
+| `test_dense_notices_do_not_shift_a_recorded_schedule` | Stricter | Ten seeds, and no tolerance |
+| The marks of bugs 732 and 920, taken off | As strict | The inputs and assertions are the same |
+| The engines beside a packet network | **Its load was changed; restored** | It went from 1 to 1.1 because the drops were near the margin. Both now run. Run: they pass |
+| `Stretches.*` | One stricter, one changed with the product | Changes every 2 ms must each be solved, where it was 7. So the limit on work rose from 500 solutions a second to 1,500 |
+| `Evidence.AStatusSaysNothing...` | As strict | It asks the code that requests use, in place of a dead function |
+| `TheQueueThatAHeavyPairLeaves...` | Stricter | The queue lasts 25 ms, where it lasted 10 |
+| `test_a_forced_resume_passes_over_the_revoked_key...` | The test was wrong; as strict | The command still reads the old `cluster.toml`, and the supervisor no longer does. Run: it passes |

@@ -62,6 +62,7 @@ def assert_every_byte_is_accounted_for(summary):
     ("drift", 1, "demand_aware.reconfiguration_us = 200\nrehearsal.hop_us = 300"),
     ("drift", 1, "demand_aware.reconfiguration_us = 200\nconsensus.replicas = 1"),
     ("drift", 1, "demand_aware.duplex = true\ndemand_aware.ports = 80"),
+    ("drift", 1, "static.spines = 0\nrotor.spines = 0\npacket.gbps = 1000"),
     ("drift", 1.1, "static.spines = 0\nrotor.spines = 0\npacket.gbps = 1000"),
 ])
 def test_the_engines_agree_on_a_shape(heliostat, rehearse, shape, load, fabric):
