@@ -19,7 +19,10 @@ The last two are margins found by trial, and no bounds.
 
 The rest of those 172 wait for `--force`.
 
-**Open.** The full engine confirms the four. One is [903](903-a-drain-cancels-a-move-under-way.md). The others lose 1.5, 0.18 and 0.05%, with 70, 50 and 38% of the ToRs out of service, and were not traced.
+**Open.** The full engine confirms the four. One was [903](903-a-drain-cancels-a-move-under-way.md), since fixed. The others lose 1.5, 0.18 and 0.05%, with 70, 50 and 38% of the ToRs out of service, and were not traced.
 An earlier sweep lost 0.28% with 2 of 24 absent and nine senders' rotors full of spread traffic. A fabric that drops already can also drop a little more.
+
+Of 441 further cases, some with no ToR or one out of service, one dropped only with the drain. It was a fan-in of 27 light pairs with 70% of the ToRs absent, which lost 10% before the drain too.
+The planner had lit nothing for it in 450 ms, so the drain took no circuit, but kept later ones from being built.
 
 **Tests.** `test_a_drain_drops_nothing_beside_drained_tors`, and the case "static routes that drained ToRs have cut".

@@ -136,8 +136,7 @@ def test_a_drain_overfills_no_relay_under_a_ring(heliostat, tmp_path, tors, shif
         (2, 3, 234), (3, 2, 177)], range(6, 20), id="most are drained",
         marks=pytest.mark.xfail(raises=DropsForGood, reason="bug 901")),
     pytest.param(48, 8, 16, 2, [(25, 42, 469), (25, 26, 663), (25, 0, 402), (25, 47, 498)],
-                 [3, 12, 27, 28, 29, 30, 31, 33, 34, 37, 38, 46], id="a move under way",
-                 marks=pytest.mark.xfail(raises=DropsForGood, reason="bug 903")),
+                 [3, 12, 27, 28, 29, 30, 31, 33, 34, 37, 38, 46], id="a move under way"),
 ])
 def test_a_drain_drops_nothing_beside_drained_tors(
         heliostat, tmp_path, tors, statics, rotors, steered, pairs, drained):

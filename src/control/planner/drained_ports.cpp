@@ -3,6 +3,11 @@
 #include <map>
 
 namespace heliostat::planning {
+namespace {
+
+constexpr int kFlightsToLight = 3;  // A circuit that takes longer is stuck, and no drain waits for it.
+
+}  // namespace
 
 void DrainedPorts::set(Time now, const DrainSet& drains, std::optional<SpineId> restarting) {
   const std::size_t tors = board_.fabric().tors;
@@ -28,9 +33,11 @@ void DrainedPorts::set(Time now, const DrainSet& drains, std::optional<SpineId> 
       const CrossConnect circuit{spine, src, dst};
       if (!holds(drained[sender(src)] | drained[receiver(dst)], spine)) return;
       // One that is still dark carries nothing, and nothing new is built on a drained port.
-      if (!board_.lit(circuit)) return board_.connect({spine, src, kNoTor});
+      const bool dark = !board_.lit(circuit);
+      if (dark && !is_counted_on(now, circuit)) return board_.connect({spine, src, kNoTor});
       if (board_.ports().duplex() && dst < src) return;  // The other half stands for the link.
       leaving_.push_back(known.try_emplace(circuit, circuit, now).first->second);
+      if (dark) leaving_.back().lights_by = now + kFlightsToLight * board_.flight_time();
     });
   }
   DrainSet closed = drains;
@@ -44,6 +51,17 @@ void DrainedPorts::set(Time now, const DrainSet& drains, std::optional<SpineId> 
   next_ = 0;
   // The policy has the first turn, but only once, or a drain that is repeated often would never end.
   if (known.size() > known_before) next_pass_ = now + board_.flight_time();
+}
+
+// A move takes a loaded circuit dark because another will light in its place. So if the traffic of a circuit
+// that is on its way has no other room, it is left to light, and then goes by the same rule as the rest.
+bool DrainedPorts::is_counted_on(Time now, CrossConnect circuit) {
+  if (holds(board_.conditions().down, circuit.spine) ||
+      board_.draft().age(now, circuit) >= kFlightsToLight * board_.flight_time())
+    return false;
+  return std::ranges::any_of(board_.ports().halves(circuit), [&](CrossConnect half) {
+    return board_.row(half.src).find(half.dst).demand().mean() > Rate() && !staging_.admit_drained(half);
+  });
 }
 
 void DrainedPorts::remove_circuits(Effort& effort) {
@@ -71,7 +89,8 @@ void DrainedPorts::remove_circuits(Effort& effort) {
 bool DrainedPorts::may_go(Effort& effort, Leaving& leaving) {
   const ControlSettings& control = board_.fabric().control;
   const Time now = effort.now;
-  if (staging_.forced(leaving.circuit)) return true;
+  if (board_.lit(leaving.circuit)) leaving.lights_by = kNever;
+  if (staging_.forced(leaving.circuit) || now >= leaving.lights_by) return true;
   const auto has_lasted = [now](Time& since, bool holds, Duration span) {
     since = holds ? std::min(since, now) : kNever;
     return holds && now >= since + span;

@@ -42,9 +42,11 @@ class DrainedPorts {
     Time broken_since = kNever;
     Time spare_since = kNever;  // These two by every look since.
     Time stale_at = kLongAgo;   // When its sender last was.
+    Time lights_by = kNever;    // If it has been dark since the drain began.
   };
 
   void remove_circuits(Effort& effort);
+  bool is_counted_on(Time now, CrossConnect circuit);
   bool may_go(Effort& effort, Leaving& leaving);
   [[nodiscard]] bool is_broken(CrossConnect circuit) const;
   bool is_spare(Effort& effort, Leaving& leaving);
