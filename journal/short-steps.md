@@ -48,3 +48,34 @@ Drops in percent, at 128 ToRs and 24 links a pair, by the longest step and the n
 | **Until a pattern has foretold a return, it ends when one is a quarter late** | 12.3 | 20.2 | 10.3 |
 
 The mean drops of 239 random mixes moved by 0.002 points, and no mix by more than 0.73.
+
+## Against the 0.3.0 program
+
+`bench/search/steps.py` has 90 cases: three orders of partners, 32 to 256 ToRs, 18 or 28 links a pair, and steps of 6 to 22 ms, or halving from 24 to 88. None was used for tuning.
+
+| Steps | Cases | Half a point more dropped than 0.3.0 | The worst, points |
+|---|---|---|---|
+| Equal | 60 | 4 | 3.6 |
+| Each half as long as the last | 30 | 8 | 4.7 |
+
+It is ahead by as much in 34, and mean drops are 10.5% against 11.7. So the aim of no more drops is met on average, and missed in 12 cases.
+
+0.3.0's stages are replayed on today's links, as its own figures cannot be compared. With steps of 40 ms both planners drop 5.7% here, and 0.3.0 says 3.2% of itself.
+
+I first took steps of 15 ms for a fault of the planner, at 25.8% against 20.3. Both lit the same 41,984 circuits, and ours came 0.3 ms later. Under 0.3.0's links that cost 0.6 points.
+The link model was [averaging across steps](bugs/731-stretches-averaged-across-a-change.md), and before that was fixed 19 of the 90 were behind.
+
+These are on 21 other cases at 24 links, under that faulty model. The replay drops 18.0% on average.
+
+| Change | Mean drops, % | Behind |
+|---|---|---|
+| Before | 13.8 | 7 |
+| **[Wider margins](brief-demand.md)**, which each row below has too | 13.1 | 5 |
+| No wait before taking spare ports; no wait for a move to repay itself | 13.2; 13.0 | 5; 5 |
+| Circuits that are not lit yet are never called off; no fillers | 13.1; 13.1 | 5; 5 |
+| The balancer evicts two circuits for a pair that pauses | 12.9 | 5 |
+| [For any pair that lacks three times as much, without a wait](paths/balance-by-two-evictions.patch) | 12.5 | 4 |
+
+Where four partners take turns of 5 ms, the first keeps all 16 ports, as no single swap pays. The last row takes that from 15.6% to 9.9, but adds 3.7 points to another case. It was not run on the mixes or for capacity, and is not in the product.
+
+In one halving case, the partner of a 10 ms step got its circuits after that step had ended, and the next step had none. The meter averages the end of so short a burst, which is the likely cause. No change to it was tried.
