@@ -33,8 +33,9 @@ class Case(NamedTuple):
 
     def rows(self) -> Iterator[str]:
         down = list(range(self.levels))
+        orders = {"round": down, "back": down + down[-2:0:-1], "halve": down + down[::-1]}
         start = 0
-        for level in itertools.cycle(down + {"round": [], "back": down[-2:0:-1], "halve": down[::-1]}[self.order]):
+        for level in itertools.cycle(orders[self.order]):
             if start >= LENGTH_US:
                 return
             step = self.longest_step_ms * 1000 >> (level if self.order == "halve" else 0)
