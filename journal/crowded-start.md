@@ -68,7 +68,18 @@ With its processes under 16 supervisors, it was not ready at 34,000 or fewer eit
 ## Part 1 was replaced
 
 Growing patience weakened promise 3, and the start of 190 hosts was as quick without it. A host again leaves every silent gateway after `quiet_after_ms`. To spare handshakes, it keeps idle connections to other gateways
-for longer each time, up to 8 s, and one that has yet to hear any gateway still asks only every 2 s. **All figures above are from before this change,** and no crowded start has been measured since.
+for longer each time, up to 8 s, and one that has yet to hear any gateway still asks only every 2 s. **All figures above are from before this change.** These are three runs of `bench/crowded-start` after it, on 32 cores of their own.
+
+| Hosts | Packets a second | Ready after, s | Moves | Before the change |
+|---|---|---|---|---|
+| 57 | 52,000 | 1.6 to 1.9 | 17 to 41 | 2.3 s |
+| 57 | 38,000 | 5.4 to 6.3 | 37 to 87 | 6.1 s |
+| 57 | 31,000 | Not in 30 | 15 to 87 | Not in 30 |
+| 190 | 100,000 | **Not in 30** | **69,000 to 87,000** | 4.2 s; 151 moves |
+
+**So the start of 190 hosts has regressed,** and the moves are [back on 16 machines](faults-between-machines.md#after-the-gateways-patience-was-removed) too. The claim that it was as quick without part 1 rested on one run.
+The likely causes are this change (`35de1ece`) and the counting of stalls (`f65d2908`). Neither was tried alone, and undoing either would weaken a promise again.
+Next I would try a handover, which keeps the sessions, whenever the old gateway is only slow: each forced move now ends up to 64 of them, which makes more load.
 
 ## Not built
 

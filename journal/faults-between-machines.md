@@ -57,3 +57,58 @@ So the suspected loss did not show again, and both aims are still missed.
 - 16,384 ToRs did much worse than in the earlier run, which left 3.5% of `drift` unmet and gave `shift` 46 / 92. Traffic reached the hosts over a second late. I did not run the older code on these machines, so a loss is not ruled out.
   Its logs show that the leader's machine lost 40% of its time to the hypervisor, and that the two hosts' machines that I looked at were only 42% busy.
 - The first two runs of that size, and the layout for 1,000 under all of `drift`, were stopped before their recorder had written anything. In that last one, hosts were still changing gateways 20 s after the trace had ended.
+
+## After the gateways' patience was removed
+
+**The questions.** Does the layout for 1,000 become ready on 16 machines, and keep promises 3 and 5 under the same faults, on the default fabric and the duplex one?
+Was the 28% of `drift` that went unmet at 16,384 ToRs a regression, or the machines? One machine has too few cores for either.
+
+The code was `96fdf7f6`, on 16 machines of 8 cores, for 12 core-hours.
+
+### The layout for 1,000
+
+A quarter of one-way `drift`, for 8 s. The faults were signals, so no power or cable was cut: the leader was isolated for 2 s, a replica and a switch were killed, and one machine's 90 processes were frozen and then killed.
+
+| | Ready after | Bytes dropped | Needs never met | Moves between gateways on one machine, in 68 s |
+|---|---|---|---|---|
+| Default | 7.8 s | 85% | All but 37 | 50,000 to 60,000 |
+| Duplex | 7.5 s | 73% | 97% | 28,000 to 56,000 |
+
+That is worse than the 57% of the run before. Neither cluster was still ready when its trace began. On the machine that I looked at, moves rose from tens a second to hundreds once the cluster was ready, and to 1,000 while the recorder, the feeders and five `status` commands connected.
+Both runs reported promise 3 broken, and not 5. But I stopped each cluster 30 s after its trace, while the recorder still waited. That alone may explain the count of pairs, which was all of them, and it leaves promise 5 little to check.
+Over a fifth of the drops were `no_route`, so paths were missing anyway.
+
+`bench/crowded-faults` ran the same kind of faults as processes on one machine of 32 cores, with 4,096 ToRs. Every run filled the machine, and none reported a broken promise, though every record was incomplete.
+
+| Hosts | Share of `drift` | Ready after, s: default, duplex | Bytes dropped |
+|---|---|---|---|
+| 100 | All | 1.3, 2.1 | 43%, 40% |
+| 260 | A quarter | 4.9, 3.7 | 71%, 71% |
+| 865, with periods five times as long | A quarter | 8.4, 7.4 | 23%, 17% |
+
+Nearly all needs went unmet even before the faults, so these runs could not have shown the stall of bug 75.
+
+### 16,384 ToRs
+
+3 s of `drift`, with both versions in turn. Cells give the needs never met in each run.
+
+| | 0.6.0 | 0.7.0 |
+|---|---|---|
+| 16 machines | 32%, 26% | 40%, 36% |
+| One machine of 32 cores | 97%, 79%, no result in 70 s | 64%, 69%, 57% |
+
+So 0.6.0 is no nearer the 3.5% of the first run, and most of the rise is the machines'. But 0.7.0 lost both pairs there, and a smaller loss is not ruled out. In all four runs traffic reached the hosts 1.6 to 2.7 s late, and three ended before all of it was accepted.
+The clocks were not set, and their error was 15 to 18 ms. I gave `score` a skew of 9, so it complained of ports reused too soon in both versions. The recorder found none.
+
+### 4,096 ToRs on one machine
+
+Live runs now always tally `pairs.csv`, which had not been timed at this size. Cells give each run's p99 in ms, in turn on the same traces.
+
+| | 0.6.0 | 0.7.0 | Its median before the tally, on another machine |
+|---|---|---|---|
+| `drift` | 12.8, 12.5, 12.6 | 12.2, 13.1, 12.3 | 12.0 |
+| `squeeze` | 24.1, 24.4, 25.4 | 16.6, 19.7, 17.7 | 16.6 |
+| `shift` | 19.1, 21.1, 19.1 | 17.3, 18.0, 18.0 | 18.0 |
+| `squeeze` beside six busy programs | 41.5, 27.4, 42.4 | 18.1, 19.2, 18.4 | 22.4 |
+
+The three rounds of 0.7.0 waited 1.5, 10 and 3 s for the hypervisor, and `squeeze` follows that order. No cost of the tally shows at p99. The processes took up to two cores more than before.

@@ -9,4 +9,4 @@
 **Fix.** [crowded-start.md](../crowded-start.md) has the six parts, and their figures. What is left is [bug 761](761-an-overwhelmed-emulation.md).
 
 **Tests.** `GatewayChoice.AsksSeldomWhileGatewaysAreTooBusyToAnswer`, `HeartbeatFilter`, `QueueGauge.FramesThatCanWaitDoSoLongerOnAConnectionThatWasAlwaysSlow`,
-`SpineOfManyHosts` and `Reporter.DoesNotGoRoundCollectorsThatAreAllSlow`. `bench/crowded-start` tests the whole. It needs quiet cores, so CI does not run it.
+`SpineOfManyHosts` and `Reporter.DoesNotGoRoundCollectorsThatAreAllSlow`. `bench/crowded-start` tests the whole. It needs quiet cores, so CI runs only a case that is expected to fail. Since part 1 was replaced, the moves are back at 190 hosts, which counts as bug 761.

@@ -11,7 +11,7 @@ No packet entered a dark link, and no circuit was impossible. But the recorder r
 **Promise 5: fixed.** I first blamed the audit's window of a lease and `quiet_after_ms`. But that allows 64 TB. The excess was 15 GB that hosts sent after they should have given the switch up.
 A node took each stall of its own off its peers' silence, so one that seldom ran counted under 31 ms a turn. Now only the first stall in a silence is excused whole, and each later one counts for up to a heartbeat. The audit is unchanged.
 
-I rehearsed 64 ToRs with a frozen rotor switch, and a host that ran for 2 or 12 ms in every 63 to 500. The large run was not repeated, so it may have had a second cause, such as old heartbeats in a gateway's queue.
+I rehearsed 64 ToRs with a frozen rotor switch, and a host that ran for 2 or 12 ms in every 63 to 500. Two later large runs did not report it, but their records were cut short. So it may have had a second cause, such as old heartbeats in a gateway's queue.
 
 | 14 rehearsals | Before | After |
 |---|---|---|
@@ -19,9 +19,10 @@ I rehearsed 64 ToRs with a frozen rotor switch, and a host that ran for 2 or 12 
 | GB lost with the switch | 40 to 362 | 22 to 89 |
 
 **Promise 3: open.** By reading only, the report is true. An emulated link that is silent for `quiet_after_ms` is broken, and enough of them cut pairs off: 28% of the drops were `no_route`.
-The cure is less load at rest, such as [one heartbeat for a host](../crowded-start.md#not-built). The starts that fail are open too.
+The cure is less load at rest, such as [one heartbeat for a host](../crowded-start.md#not-built). The starts that fail are open too, and [have got worse](../crowded-start.md#part-1-was-replaced).
+Those [later runs](../faults-between-machines.md#after-the-gateways-patience-was-removed) dropped 73 and 85%.
 
 With periods five times as long, on twice the machines, the same layout had kept every promise.
 
 **Tests.** `test_a_starved_host_gives_up_on_a_silent_switch` and `SpineLinks.AHostThatSeldomRunsGivesUpOnASilentSpineInFiveTurns`.
-The open part has none: `bench/crowded-start build/heliostat 57 24000` shows a cluster that does not become ready.
+`tests/e2e/test_crowded_start.py` is expected to fail: its cluster does not become ready. No test shows the broken promise, but `bench/crowded-faults` did with 20 hosts, on 32 cores at a load of 110.
