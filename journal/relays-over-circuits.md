@@ -133,3 +133,16 @@ A pair has one shortest route from each static uplink, and those meet. [A patch]
 Both fabrics carry up to 3% more, so the gain moves by a point at most. It was not kept: one route then takes 32 searches or a cache, and hosts and the planner ask for routes singly.
 
 No rule of forwarding can bring `fanin`, `fanout` or `alltoall` near the rotors. [Their first dark time](fillers.md#resting-on-fillers) sets their limit, and in it a ToR has 76% of the other fabric's links.
+
+## Against the aims
+
+In percent of 48 rotors, by the fast engine, on seed 9201, which 0.6.0's manual used. `squeeze` is four points lower on it than on 7301.
+
+| | `uniform` | `fanin` | `fanout` | `alltoall` | `shift` | `drift` | `squeeze` | `training` with notices |
+|---|---|---|---|---|---|---|---|---|
+| Aim; duplex | 80 | 95 | 95 | 95 | 95 | 131; 120 | 125; 110 | 136; 118 |
+| 512 ToRs; duplex | 71 | 69 | 77 | 75 | 90 | 130; 119 | 114; 104 | 137; 116 |
+| 4,096 ToRs | 70 | 75 | 77 | 73 | 83 | 128 | 112 | Did not finish |
+
+Most figures are from `2e258ac3`. After the planner's change in `608500ae`, `drift`, `squeeze`, `shift`, `fanin`, `fanout` and `training` with notices were repeated at 512 ToRs, and none moved.
+The search for the coflows did not finish either, so the manual keeps their earlier gain in load, and those of `flows` and Opera's trace.
