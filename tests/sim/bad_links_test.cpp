@@ -119,6 +119,15 @@ TEST_F(BadLinks, SoDoesEachWhoseLostPacketsAreSentAgain) {
   }
 }
 
+TEST_F(BadLinks, BriefLossesMoveNothing) {
+  for (int spell = 0; spell < 20; ++spell) {
+    resend_for(120ms, {first_}, timed_nodes());
+    move_every_replica_away(2ms);
+    wait(700ms);
+  }
+  EXPECT_EQ(term(), first_term_);
+}
+
 TEST_F(BadLinks, LossesThatEveryReplicaHasMoveNothing) {
   resend_for(10s, replicas_, {spine(4)});
   resend_for(10s, replicas_, switches());

@@ -160,11 +160,13 @@ std::optional<Duration> Succession::proof_needed(Reach own, Reach rival) const {
 // by chance, so the evidence is summed, and one good round does not undo it.
 bool Succession::proves_less_lossy(ReplicaId id, Reach own, Reach rival) {
   constexpr int kNoisePercent = 5;
-  constexpr int kProofPercent = 100;
+  // A hiccup of the machine stays in the gauge for all its rounds, so a proof takes longer than that.
+  constexpr int kMostPercentARound = 16;
+  constexpr int kProofPercent = (LinkGauge::kRounds + 1) * kMostPercentARound;
   const int excused =
       std::max<int>(rival.straggling_percent, 2 * inherited_straggling_.figure) + kNoisePercent;
   int& sum = more_straggling_[id];
-  sum = std::clamp(sum + own.straggling_percent - excused, 0, kProofPercent);
+  sum = std::clamp(sum + std::min(own.straggling_percent - excused, kMostPercentARound), 0, kProofPercent);
   const bool comes_with_lead = is_slower(inherited_delay_.figure, rival.delay);
   return sum == kProofPercent && rank_of(rival, switches_) >= rank_of(own, switches_) &&
          !is_slower(rival.delay, own.delay) && !comes_with_lead;
