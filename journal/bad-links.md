@@ -58,7 +58,7 @@ A model that tested the core timed these with `tests/history/recovery.py`. The m
 - At a load of 100 on 32 cores, the relay that spoils the links starved. p50 was 45 ms with no fault, and one cut brought five elections. Those runs say nothing of the product.
 - The two runs that missed 300 ms had no need wait over 167 ms. Stray late needs kept them from ten good ones in a row. Three clusters or more shared the machine, each behind a relay in Python.
 - A loss was first imitated by holding a fifth of the data for 12 ms. p50 went from 13 to 24 ms, and the lead moved in one run of three. The gauge leaves out the worst round and the links to followers, and the relay's own delay is in the margin.
-  With the kernel dropping packets and no relay, it moved once in each of ten runs. The rule was left alone, as a lower margin had brought needless hand-overs.
+  With the kernel dropping packets and no relay, it moved once in each of ten runs. The rule was left alone, as a lower margin had brought needless hand-overs. That was wrong: see [bug 970](bugs/970-a-lossy-leader-handed-over-late.md).
 
 Nine more runs, at a load of 125 to 155, each had one hand-over, and no need waited over 186 ms. One, with a flapping link, counted as recovered only after 405 ms; a fifth of its needs were late throughout.
 Four [real cuts between machines](../docs/scale.md#failures) each cost under 250 ms. So I did not shorten the rounds, which would bring more of [bug 700](bugs/700-lead-passes-round-under-a-low-budget.md).

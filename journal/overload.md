@@ -93,12 +93,36 @@ A rehearsal charges nothing for the sifting, which runs on the leader's loop.
 | Admission by the wait in the planner's line, at 4 ms; late rows count as overload | 15.6 | 5 of 8 |
 | The patch, in which the length of the thread's turn counts as a wait too | 7.8 | 7 of 7 |
 
-The loss was not traced. My guess is that stalls keep turns long however little is admitted, so that the share falls too far.
+## Why admission lost live
 
-A log of the third run's plans points at the cause of bug 782. A short plan that falls between two stalls runs at full speed, so `Pace` lifts its limit. The next plans then finish all their work, up to 112 ms after its rows came, and leave nothing that counts as overload.
-The patch's fix counts late rows, in `threaded_planner.cpp` and `planner_news.cpp`, and does not need admission. It has not been checked for false alarms.
+`bench/overload/overload.py` now draws such traces and scores them. On a fresh seed, rehearsed, in thousands of useful circuits a second:
 
-Also left to do: its test `PairsOfOneRateAreShedInPart` fails (959 of 1,000 admitted; it was written for the wait of 4 ms), it has had only 60 fault seeds, and no test makes an operator's change while it sheds.
+| Offered | 36 | 43 | 51 | 86 | 101 |
+|---|---|---|---|---|---|
+| The product | 35.4 | 38.2 | 39.0 | 17.5 | 13.0 |
+| Admission | | 38.2 | 39.0 | 35.2 | 34.8 |
+
+So the product keeps 33 to 45% of its peak, and admission 89 to 90%.
+
+With the stalls of 600 µs again, a log showed the admitted share at its floor of 6% throughout, while rows still waited 9 to 150 ms. **Shedding did not end the wait that steers it.**
+
+- About 15,000 rows a second still came. By arithmetic, renewing each ToR's remainder every 20 ms makes up to 12,800 of them, whatever the share.
+- Plans had shrunk to 150 to 500 units of work, and storing rows took about as long as planning. `Pace` counts that work but not its time. A rehearsal charges both.
+
+That planner was far beyond twice its limit: the product lit 3.8 thousand useful circuits, and admission 4.5. With a thread that is evenly 25 times as slow, at a load average of 30, one run each:
+
+| Offered | 21 | 41 | 81 |
+|---|---|---|---|
+| The product | 16.3 | 26.2 | 26.7 |
+| Admission, with a turn's length as a wait | 18.6 | 33.4 | 26.0 |
+
+None had an election, and at 81 every status showed overload. The differences are within the noise. There the share swung between 31 and 91%.
+A unit of work took ten times as long in one turn as in another, so after a quick plan the advisers got a long one, which counted as a wait. In a rehearsal every unit costs the same.
+
+[The patch](paths/admission.patch) now sizes plans by the mean speed, and steers only by the planner's line. On a quiet machine, 30 times as slow, it gave 15.1 and 23.8 at 16 and 31 offered. The mean speed alone gave 15.0 and 25.3, and the product 15.7 and 25.7.
+Higher rates were run only at a load average of 140, where all three lit 2 to 5 thousand and had elections. **No gain has been shown live, so it stays out.**
+
+Left to do: measure it on a quiet machine beyond the limit, and renew remainders in step with the share. Its test `PairsOfOneRateAreShedInPart` fails, it has had only 60 fault seeds, and no test makes an operator's change while it sheds.
 
 ## Choices inside it
 

@@ -1,9 +1,28 @@
-# 970. A leader with lossy links handed over late (open)
+# 970. A leader with lossy links handed over late
 
-A model that tested the promises found it, once the histories judged hand-overs.
+**Found by** a model that recorded clients' requests while a fifth of the leader's data waited 12 ms. The leader handed over after 3.1 s, where the aim is 0.5 s.
 
-Under clients' load, a fifth of the data on the leader's links waited 12 ms. It handed over after 3.1 s, against a target of 0.5 s, and logged that its links added 15.9 ms.
-A leader whose links were 25 ms slower took 0.3 s in the same recording. No answer was wrong.
+It was no rare case. In 18 more spells of 1.7 to 6.3 s, it handed over in 4, after 0.9 to 4.2 s. Meanwhile p50 was 27 to 30 ms, against 16 to 18 before.
 
-That is one recording. The cause is not traced, no fix was tried, and no test is expected to fail, since the fault is one of time.
-To look for it, record `--with links reservations`, and read `badly_linked_leaders_yield`.
+## Causes
+
+1. The leader's mean round trip had to be twice a voter's worst, and 3 ms more. Under load every trip took 4 ms, and the losses made that 10. But a retarget takes several trips, so most were held up.
+2. The leader hurried its rounds only when an answer went from under 3 ms to over. Links that always took 4 ms were timed every 60 ms whatever happened, so seven rounds of silence took 420 ms.
+   That may be the cut that was once mended only after 405 ms. Now any answer that turns 3 ms slower hurries them.
+
+## Options
+
+A lost packet shows as an answer that straggles behind the others of its round: 39% of a lossy leader's did by 8 ms, and none of a healthy one's. Rules were tried on the logged round trips of real clusters, some of them starved.
+
+| Rule | Result |
+|---|---|
+| Stragglers by 3 to 4 ms, summed against the voter's latest figure | Up to 8 needless hand-overs in 20 s on four cores |
+| The same, with the links to followers | Up to 20 in a minute |
+| Stragglers by 6 to 7 ms, without the worst link, against the voter's latest | Up to 10 in a minute |
+| Against its worst of a second | None in those logs, and 0.2 s to hand over. But live, at a load average of 110, 12 runs had 10 hand-overs with no link cut |
+| Against twice its worst, or the mean of all voters | Hardly safer, or up to four times as slow on a starved machine |
+| **Against its worst, for more rounds than the gauge keeps** | Built. Ten rounds in place of eight missed 500 ms in the simulation |
+
+A link that turns slow for good first looked like stragglers too. So late answers count only once a prompt one follows, and not after a hand-over for delay that brought nothing.
+
+**Tests.** `BadLinks.SoDoesEachWhoseLostPacketsAreSentAgain` and `SoDoesOneThatIsCutFromSwitchesThatWereNeverNear` failed first. Three more hold that other losses move nothing, or move the lead once.
