@@ -64,3 +64,10 @@ Two runs replayed eight shapes of traffic on fresh seeds, with pins and question
 
 What is allocated swings by several MiB from minute to minute, and is highest in the leader. Once the history is full it hardly rises, so the later steps are the allocator keeping its peaks. I changed nothing.
 These runs could not show a leak of a few MiB an hour.
+
+## On a crowded machine
+
+A run of 38 minutes had 64 ToRs, 2,000 brief needs a second, a million epochs and 23 terms, at load averages of 50 to 250. From minute 8, the largest collector, switch and host stayed at 19, 23 and 56 to 57 MiB. `nodes.log` reached 17 kB.
+
+**The replicas were not flat.** The largest had 96 MiB at minute 15, 107 at 25 and 129 at 38. Most of the last step came within one term. The two that never led ended at 98.
+The cause was not traced. Buffers that keep the size of the longest stall are a guess.

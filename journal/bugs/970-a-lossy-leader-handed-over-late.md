@@ -1,4 +1,4 @@
-# 970. A leader with lossy links handed over late
+# 970. A leader with lossy links handed over late (partly fixed)
 
 **Found by** a model that recorded clients' requests while a fifth of the leader's data waited 12 ms. The leader handed over after 3.1 s, where the aim is 0.5 s.
 
@@ -26,3 +26,18 @@ A lost packet shows as an answer that straggles behind the others of its round: 
 A link that turns slow for good first looked like stragglers too. So late answers count only once a prompt one follows, and not after a hand-over for delay that brought nothing.
 
 **Tests.** `BadLinks.SoDoesEachWhoseLostPacketsAreSentAgain` and `SoDoesOneThatIsCutFromSwitchesThatWereNeverNear` failed first. Three more hold that other losses move nothing, or move the lead once.
+
+## Still open on a crowded machine
+
+The final rule was timed only on a machine of 32 cores that other work crowded. These are fresh seeds of `record --with links reservations --episodes lossy_leader`, whose spells last 2 to 6 s.
+
+| Load average | Milliseconds to the hand-over | Spells with none |
+|---|---|---|
+| 50 to 90 | 227, 229, 255, 267, 268, 342, 354, 389, 2,088, 2,567 | 0 |
+| 100 to 150 | 306 | 6 |
+| 50 to 250 | 494, 842, 1,020, 1,204, 4,255 | 3 |
+
+Logged rounds from a load average of about 20 gave at most 373 ms in 13 spells, under rules on either side of this one. They are among those that it was tuned on.
+The misses were not traced. Either the voters' own answers straggle as much, or noise keeps a successor from ever doing twice as well as the leader that left.
+
+Twelve cuts and flaps, at 94 to 150, were mended after 8 to 228 ms in ten runs, and after 369 and 382 in two. No need waited over 204 ms. Three hand-overs in ten of those runs had no fault behind them.
