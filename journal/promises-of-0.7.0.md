@@ -62,6 +62,36 @@ Together they exercise 75 checks. On that code, six recordings of bad links and 
 
 A standing cluster cannot be given a bad port. So `ports` starts `heliostat run` with a faults file and an idle trace, and points its own replays and clients at that cluster.
 
+## The last repeat, on `f59c2395`
+
+Another model made these. It had written one change to the product, the fix of [bug 971](bugs/971-drain-under-a-ring-dropped.md). A full set is eight recordings: the plain one, `ports`, and `--with` each of
+`duplex reservations maintenance cancels`, `recovery maintenance reservations`, `outside duplex clocks`, `links spares reservations`, `gateways reservations cancels` and `overload reservations`. Timed checks are included.
+
+| Code | Seeds | Load | Episodes | Killed, paused, cut off | Checks with cases, of 80 | Cases | What failed |
+|---|---|---|---|---|---|---|---|
+| `5575f1c4` | 971100 to 971107 | 43 to 97 | 53 | 121, 35, 19 | 79 | 339,194 | Bugs 786 and 970, and the recorder: [972](bugs/972-recorder-ran-out-of-credentials.md) |
+| `50436f4d` | 971200 to 971203 | 94 to 166 | 21 | 51, 10, 6 | 68 | 194,886 | Bug 970, and the checker: [973](bugs/973-checker-missed-a-repeated-undrain.md) |
+| `7eb4748b` | 971300, 971301 | 140 | 8 | 3, 1, 0 | 40 | 44,718 | Nothing |
+| `f59c2395` | 971400 to 971407 | 129 to 306 | 51 | 113, 34, 21 | 79 | 369,036 | The timed `lit_circuits_usable`, in 9 of one recording's 2,428 cases |
+
+None of the five promises was broken. In each of those nine cases the starved recorder had looked at the devices only once in the 2 s, so the record does not show that the circuit stayed lit. The check is unchanged.
+`resources_flat` had no case. In the last set, clients asked for 452 reservations and 407 dry runs.
+
+| Rehearsals | Runs | Result |
+|---|---|---|
+| Random equipment and faults, with drains and reservations | 362 | No dark packet or shared port. Bytes and `pairs.csv` add up, and a repeat with `--threads 3` writes the same files |
+| The same, with a starved host or switch beside a silent one | 58 | The same. One had a pair with no path, with two of its four rotors out and no static spines, which promise 3 does not cover |
+| Drains under steady traffic that had dropped nothing | 1,574 | 19 dropped for good: bug 971. On `7eb4748b`, none of 621 fresh ones did |
+
+## What earlier releases stored and promised
+
+| Question | Result |
+|---|---|
+| Do tests open their folders, backups and tokens? | For 0.5.0 and 0.6.0, yes. The tests of 0.3.0 and 0.4.0 used new keys, so whole folders from those programs were added, and they open. Neither had backups |
+| Are those tests steady? | They were not: each archive named ports that an outgoing connection could be holding. They now get free ones |
+| Does 0.6.0's manual still work? | Its `test_docs.py` and `test_http_api.py` pass on this program, as do 705 of 715 tests that ran in 37 of its files. Three fail as they were expected to, four were expected to fail and now pass, and two find names that the old manual lacks. One meets a gNMI agent's wait for `timeout_ms`, which is an upgrade step; the rest of its file was cut short |
+| Is any name gone? | None of 462 commands and options, nor of 1,609 JSON fields, metrics and columns that a small cluster showed. No key of the fabric file lost its default or range |
+
 ## What the product got wrong earlier
 
 | Finding | How | Afterwards |
