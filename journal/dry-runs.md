@@ -97,3 +97,6 @@ The guess had been that the new estimate was the slow part. It is in none of the
 It now waits for that turn, and so that case ends as `too_long`. Refusing from the kept loads would be quicker, but would also slow real drains whose changes fit.
 
 **A false alarm.** The benchmark crashed the planner on duplex fabrics. It had committed a one-way ring, which such switches cannot hold.
+
+**On real processes.** A cluster of 4,096 ToRs with one absent had 49,140 loaded circuits, on a busy machine. In three runs, a drain's dry run took at most 0.5 s, and that of moving every circuit 1.0 to 2.9 s.
+A drain and a small schedule then took exactly the 4,095 and 126 circuits that had been listed.

@@ -65,7 +65,7 @@ The cells are the circuits' share of delivered bytes, live and then rehearsed fr
 | `drift`, duplex | 0.307; 0.311 | | 0.310; 0.311 |
 
 No run dropped anything. Four recordings of the one `incast` rehearsed to 0.015 to 0.044, though they differ only in when they start, so 0.01 is within its noise.
-These are the cases that the fix was developed on. Fresh ones ran only with about two runnable threads for each core. Four collectives then missed by 0.06 to 0.13, and the streams of `training` by 0.018, or 0.06 in direct share.
+These are the cases that the fix was developed on. Fresh ones ran only on a busy machine. Four collectives were off by 0.009 to 0.054 with about one runnable thread for each core. With two, they missed by 0.06 to 0.13, and the streams of `training` by 0.018, or 0.06 in direct share.
 `incast` and `flows` were within 0.005. Probably every process is then late, which no recording holds.
 
 **A wrong guess.** A new pair was first given an even share of half its ToR's links. With 63 peers that is under the threshold, so the largest case did not gain at all. Most of its bytes take one rotor hop.
