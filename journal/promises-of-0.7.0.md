@@ -62,7 +62,7 @@ Together they exercise 75 checks. On that code, six recordings of bad links and 
 
 A standing cluster cannot be given a bad port. So `ports` starts `heliostat run` with a faults file and an idle trace, and points its own replays and clients at that cluster.
 
-## The last repeat, on `f59c2395`
+## The last repeats
 
 Another model made these. It had written one change to the product, the fix of [bug 971](bugs/971-drain-under-a-ring-dropped.md). A full set is eight recordings: the plain one, `ports`, and `--with` each of
 `duplex reservations maintenance cancels`, `recovery maintenance reservations`, `outside duplex clocks`, `links spares reservations`, `gateways reservations cancels` and `overload reservations`. Timed checks are included.
@@ -73,9 +73,10 @@ Another model made these. It had written one change to the product, the fix of [
 | `50436f4d` | 971200 to 971203 | 94 to 166 | 21 | 51, 10, 6 | 68 | 194,886 | Bug 970, and the checker: [973](bugs/973-checker-missed-a-repeated-undrain.md) |
 | `7eb4748b` | 971300, 971301 | 140 | 8 | 3, 1, 0 | 40 | 44,718 | Nothing |
 | `f59c2395` | 971400 to 971407 | 129 to 306 | 51 | 113, 34, 21 | 79 | 369,036 | The timed `lit_circuits_usable`, in 9 of one recording's 2,428 cases |
+| `3166e104`, with a last change to hand-overs | 971500 to 971502 | 37 to 79 | 31 | 56, 28, 16 | 57 | 169,206 | Nothing, in the plain recording, `links` and `outside` |
 
 None of the five promises was broken. In each of those nine cases the starved recorder had looked at the devices only once in the 2 s, so the record does not show that the circuit stayed lit. The check is unchanged.
-`resources_flat` had no case. In the last set, clients asked for 452 reservations and 407 dry runs.
+`resources_flat` had no case. In the last full set, clients asked for 452 reservations and 407 dry runs.
 
 | Rehearsals | Runs | Result |
 |---|---|---|
