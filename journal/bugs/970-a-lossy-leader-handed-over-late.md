@@ -41,3 +41,5 @@ Logged rounds from a load average of about 20 gave at most 373 ms in 13 spells, 
 The misses were not traced. Either the voters' own answers straggle as much, or noise keeps a successor from ever doing twice as well as the leader that left.
 
 Twelve cuts and flaps, at 94 to 150, were mended after 8 to 228 ms in ten runs, and after 369 and 382 in two. No need waited over 204 ms. Three hand-overs in ten of those runs had no fault behind them.
+
+`BadLinks.SoShouldOneWhoseLossesHideAmongEveryonesStalls` is expected to fail. In it half of every replica's questions are 10 ms late, and the lossy leader stays past 500 ms, so the first guess is enough to cause a miss.

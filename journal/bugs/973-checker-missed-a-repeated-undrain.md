@@ -8,3 +8,5 @@ All seven probes came after it. `drains_kept` knew that such a repeat can act, b
 **Fix.** Such a repeat ends a part's safety from when it is sent. The time between the resume and the repeat is still judged, and any other duplicate still excuses nothing. The same record now passes.
 
 **Test.** `test_a_repeated_undrain_ends_a_parts_safety_only_if_a_forced_resume_may_have_lost_it`.
+
+**Review.** A model that did not write the change read it, and found the excuse no wider than the promise.

@@ -1,4 +1,6 @@
 // Retargeting while a leader's links, or those of every replica, are slow, lossy, cut or flapping.
+#include <gtest/gtest-spi.h>
+
 #include "sim/carrying.h"
 
 namespace heliostat::operating {
@@ -117,6 +119,22 @@ TEST_F(BadLinks, SoDoesEachWhoseLostPacketsAreSentAgain) {
     ASSERT_EQ(term(), first_term_ + turn);
     wait(2s);
   }
+}
+
+// Bug 970 is open. On a crowded machine, every replica's answers often wait for a processor.
+TEST_F(BadLinks, SoShouldOneWhoseLossesHideAmongEveryonesStalls) {
+  for (const Time end = simulator_.now() + 500ms; simulator_.now() < end; wait(5ms)) {
+    for (const NodeId id : replicas_) {
+      for (const NodeId peer : timed_nodes()) {
+        const auto resend = [&] { return id == first_ && resent_.chance(0.2) ? 12ms : 0ms; };
+        conditions_.slow[{id, peer}] = resent_.chance(0.5) ? 10ms : 0ms;
+        conditions_.slow[{id, peer}] += resend();
+        conditions_.slow[{peer, id}] = resend();
+      }
+    }
+  }
+  conditions_.slow.clear();
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(next_leader(), first_), "next_leader");
 }
 
 TEST_F(BadLinks, BriefLossesMoveNothing) {
