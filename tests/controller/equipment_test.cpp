@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "control/controller/requests/fibre_count.h"
 #include "fabric/fabric_file.h"
 
 namespace heliostat {
@@ -119,6 +120,29 @@ TEST(Equipment, IntentsAndStagedStepsGetWholeLinks) {
     EXPECT_TRUE(misfits_in(duplex.site, wiring).empty());
   }
   EXPECT_THAT(wiring.circuits(), ElementsAre(on(1, 2), on(2, 1), on(7, 8), on(8, 7)));
+}
+
+TEST(Equipment, AChangeDisplacesWholeLinksAndTheCheapestHolderOfAWorkingFibre) {
+  const Equipment duplex("duplex = true");
+  FibreCount links(duplex.site);
+  links.apply(to(0, 1));
+  EXPECT_THAT(links.make(std::array{to(2, 1)}, {}).value(), ElementsAre(on(0, 1), on(1, 0)));
+
+  const Equipment scarce("ports = 6");
+  const std::vector<Change> rivals = scarce.too_many();
+  ASSERT_EQ(rivals.size(), 3);
+  const auto circuit = [&](int rival) { return on(rivals[rival].src.value, rivals[rival].dst.value); };
+  const FibrePrice price = [&](const Circuit& old) { return gbps(old == circuit(0) ? 9 : 1); };
+  FibreCount count(scarce.site);
+  EXPECT_THAT(count.make(std::span(rivals).first(2), price).value(), ElementsAre());
+  const Wiring before = count.wiring();
+  const auto last = std::span(rivals).last(1);
+  EXPECT_THAT(count.displaced_by(last, price).value(), ElementsAre(circuit(1)));
+  EXPECT_EQ(count.make(last, [](const Circuit&) { return std::nullopt; }).error(), rivals[2]);
+  EXPECT_EQ(count.wiring(), before);
+  count.set_failed(std::array{FailedFibres{scarce.site.cabling.bundle(circuit(0)), 1}});
+  EXPECT_THAT(count.make(last, price).value(), ElementsAre(circuit(0), circuit(1)));
+  EXPECT_THAT(count.wiring().circuits(), ElementsAre(circuit(2)));
 }
 
 TEST(Equipment, WhatWasCommittedForOtherEquipmentIsFound) {
