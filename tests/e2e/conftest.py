@@ -1,8 +1,10 @@
 """Fixtures for tests that drive the built program as a user would."""
 
+import contextlib
 import os
 import shutil
 import subprocess
+import tempfile
 from pathlib import Path
 
 import pytest
@@ -13,6 +15,7 @@ from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
 
 ROOT = Path(__file__).resolve().parents[2]
+FAILED_TESTS = ROOT / "build" / "failed-tests"
 BROWSER_FLAGS = [
     "--headless",
     "--disable-gpu",
@@ -23,6 +26,26 @@ BROWSER_FLAGS = [
     "--disable-sync",
     "--window-size=1320,900",
 ]
+
+
+def keep_files_of(item):
+    """Copies the folders that a test was given, as pytest deletes them a few runs later."""
+    base = item.config._tmp_path_factory.getbasetemp()
+    given = [value for value in item.funcargs.values() if isinstance(value, Path) and base in value.parents]
+    FAILED_TESTS.mkdir(parents=True, exist_ok=True)
+    kept = Path(tempfile.mkdtemp(prefix=f"{item.originalname}-", dir=FAILED_TESTS))
+    for folder in {path.relative_to(base).parts[0] for path in given}:
+        # Sockets cannot be copied, and a cluster that still runs may delete a file.
+        with contextlib.suppress(shutil.Error):
+            shutil.copytree(base / folder, kept / folder, symlinks=True)
+    return kept
+
+
+@pytest.hookimpl(hookwrapper=True, tryfirst=True)
+def pytest_runtest_makereport(item):
+    report = (yield).get_result()
+    if report.failed and item.funcargs:
+        report.sections.append(("Its records and logs are kept in", str(keep_files_of(item))))
 
 
 @pytest.fixture(scope="session")

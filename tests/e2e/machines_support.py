@@ -15,13 +15,13 @@ OBEY_MODES = ["setpriv", "--bounding-set=-dac_override", "--inh-caps=-dac_overri
 
 
 class Machines:
-    def __init__(self, heliostat, binary, root, count=5):
+    def __init__(self, heliostat, binary, root, count=5, fabric=SMALL_FABRIC):
         self.heliostat, self.binary, self.root = heliostat, binary, root
         self.folder = root / "heliostat-cluster"
         self.hosts = [f"127.{150 + os.getpid() // 256 % 50}.{os.getpid() % 256}.{n + 1}" for n in range(count)]
         self.running = {}
         (root / "hosts").write_text("\n".join(self.hosts))
-        (root / "f.toml").write_text(SMALL_FABRIC)
+        (root / "f.toml").write_text(fabric)
         heliostat("cluster", "init", "hosts", "--fabric", "f.toml", "--first-port", 23800)
         self.copy_shares()
 
@@ -30,6 +30,9 @@ class Machines:
 
     def data(self, host):
         return self.root / host / "var"
+
+    def output(self, host):
+        return self.root / f"{host}.log"
 
     def host_of(self, name):
         nodes = tomllib.loads((self.folder / "cluster.toml").read_text())["nodes"]
@@ -45,7 +48,8 @@ class Machines:
     def start(self, *hosts):
         for host in hosts or self.hosts:
             serve = [self.binary, "cluster", "serve", "--cluster", self.share(host), "--data", self.data(host)]
-            self.running[host] = subprocess.Popen([*OBEY_MODES, *serve])
+            with self.output(host).open("a") as output:
+                self.running[host] = subprocess.Popen([*OBEY_MODES, *serve], stderr=output)
 
     def stop(self, *hosts):
         """As after a power cut, the replicas cannot vouch for their disks."""
