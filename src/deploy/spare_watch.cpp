@@ -1,39 +1,90 @@
 #include "deploy/spare_watch.h"
 
+#include <condition_variable>
+
 #include "deploy/spare_questions.h"
 #include "runtime/clients/operator_client.h"
+#include "runtime/cluster/credentials.h"
 #include "runtime/net/tls.h"
+#include "runtime/runtime.h"
+#include "runtime/system/clock.h"
+#include "runtime/system/files.h"
+#include "runtime/system/log.h"
 
 namespace heliostat {
 namespace {
 
-// Once an operator has taken the mark away, it is for them to start it.
-bool is_still_spare(const Cluster& cluster, NodeId spare) {
-  const Result<Cluster> present = load_cluster(cluster.folder);
-  const Member* member = present ? present->find(spare) : cluster.find(spare);
-  return member != nullptr && member->spare;
-}
+struct SpareWatcher {
+  std::filesystem::path folder;
+  NodeId spare;
+  std::optional<std::string> host;
+  bool was_called;
+  std::function<void(bool needed)> on_verdict;
+
+  void operator()(const std::stop_token& stop) {
+    std::string last_error;
+    std::mutex unshared;
+    std::unique_lock lock(unshared);
+    while (!stop.stop_requested()) {
+      const Result<> asked = ask_until_files_change(stop);
+      const std::string error = asked ? "" : asked.error().message;
+      if (std::exchange(last_error, error) != error && !asked) {
+        log_line("supervisor",
+                 fmt::format("the spare {} cannot be started when it is needed: {}", spare.name(), error));
+      }
+      std::condition_variable_any().wait_for(lock, stop, SpareQuestions::kRound, [] { return false; });
+    }
+  }
+
+  // A copy may keep a file's size and date, so only its text tells whether it has changed.
+  [[nodiscard]] std::string text_of_files(const Cluster& cluster) const {
+    std::string text;
+    for (const auto& file :
+         {folder / Cluster::kFileName, folder / Cluster::kFabricFileName,
+          authority_file(cluster.credentials()), identity_file(cluster.credentials(), spare)})
+      text += read_whole_file(file).value_or("");
+    return text;
+  }
+
+  Result<> ask_until_files_change(const std::stop_token& stop) {
+    Cluster cluster;
+    cluster.folder = folder;
+    const std::string text = text_of_files(cluster);
+    const Roster roster = HELIO_TRY(load_roster(folder));
+    if (!roster.places(spare, host)) {
+      if (std::exchange(was_called, false)) on_verdict(false);
+      return {};
+    }
+    // Once an operator has taken the mark away, it is for them to start it.
+    if (!roster.find(spare)->spare) return {};
+
+    cluster = HELIO_TRY(load_cluster(folder));
+    cluster.serving = spare;
+    const std::unique_ptr<Runtime> runtime = HELIO_TRY(Runtime::create(cluster));
+    const std::stop_callback on_stop(stop, [&] { runtime->stop(); });
+    const std::vector<NodeId> replicas = replicas_of(cluster);
+    const auto is_revoked_at = [&](NodeId id) { return runtime->transport().trouble(id) == kRevoked; };
+    SpareQuestions questions(cluster.site->fabric, replicas, spare, was_called);
+    Time read_at = kLongAgo;
+    std::ignore = runtime->run(questions, [&] {
+      const std::optional<bool> needed = questions.take_verdict();
+      if (!needed && clock_now() < read_at) return false;
+      read_at = clock_now() + SpareQuestions::kRound;
+      if (text_of_files(cluster) != text) return true;
+      if (needed && std::ranges::none_of(replicas, is_revoked_at)) {
+        was_called = *needed;
+        on_verdict(*needed);
+      }
+      return false;
+    });
+    return {};
+  }
+};
 
 }  // namespace
 
-Result<std::unique_ptr<SpareWatch>> SpareWatch::start(const Cluster& cluster, NodeId spare, bool was_called,
-                                                      std::function<void(bool needed)> on_verdict) {
-  std::unique_ptr<SpareWatch> watch(new SpareWatch(cluster));
-  const Cluster& own = watch->cluster_;
-  watch->cluster_.serving = spare;
-  watch->thread_.emplace(HELIO_TRY(Runtime::create(own)))
-      .start([&own, spare, was_called, on_verdict = std::move(on_verdict)](Runtime& runtime) {
-        const std::vector<NodeId> replicas = replicas_of(own);
-        const auto is_revoked_at = [&](NodeId id) { return runtime.transport().trouble(id) == kRevoked; };
-        SpareQuestions questions(own.site->fabric, replicas, spare, was_called);
-        std::ignore = runtime.run(questions, [&] {
-          const std::optional<bool> needed = questions.take_verdict();
-          if (needed && is_still_spare(own, spare) && std::ranges::none_of(replicas, is_revoked_at))
-            on_verdict(*needed);
-          return false;
-        });
-      });
-  return watch;
-}
+SpareWatch::SpareWatch(std::filesystem::path folder, NodeId spare, std::optional<std::string> host,
+                       bool was_called, std::function<void(bool needed)> on_verdict)
+    : thread_(SpareWatcher{std::move(folder), spare, std::move(host), was_called, std::move(on_verdict)}) {}
 
 }  // namespace heliostat

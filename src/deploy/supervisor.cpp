@@ -79,7 +79,7 @@ class Supervisor {
     watches_.clear();
     std::vector<NodeId> nodes = cluster_.working_nodes(options_.host);
     for (const Member& member : cluster_.members) {
-      if (!member.spare || (options_.host && member.address.host != *options_.host)) continue;
+      if (!member.spare || !cluster_.places(member.id, options_.host)) continue;
       if (called_.contains(member.id)) nodes.push_back(member.id);
       watch_spare(member.id);
     }
@@ -107,7 +107,7 @@ class Supervisor {
   void dismiss_spare(NodeId id) {
     unlink(call_mark(id).c_str());
     if (called_.erase(id) == 0) return;
-    say(fmt::format("stopping the spare {}, which the replicas no longer need", id.name()));
+    say(fmt::format("stopping the spare {}, which the replicas no longer need here", id.name()));
     pool_.stop(id);
     slots_.erase(id);
     changed_ = true;
@@ -115,14 +115,10 @@ class Supervisor {
 
   void watch_spare(NodeId id) {
     std::error_code ignored;
-    Result<std::unique_ptr<SpareWatch>> watch = SpareWatch::start(
-        cluster_, id, called_.contains(id) || exists(call_mark(id), ignored), [this, id](bool needed) {
-          loop_.post([this, id, needed] { needed ? call_spare(id) : dismiss_spare(id); });
-        });
-    if (!watch)
-      return say(fmt::format("the spare {} cannot be started when it is needed: {}", id.name(),
-                             watch.error().message));
-    watches_.push_back(*std::move(watch));
+    watches_.emplace_back(cluster_.folder, id, options_.host,
+                          called_.contains(id) || exists(call_mark(id), ignored), [this, id](bool needed) {
+                            loop_.post([this, id, needed] { needed ? call_spare(id) : dismiss_spare(id); });
+                          });
   }
 
   void want(const std::vector<NodeId>& nodes) {
@@ -184,10 +180,27 @@ class Supervisor {
     slot.start_at = now + slot.pause;
   }
 
+  // A node reads the files as they are when it starts. If they have given it to another machine since the
+  // last reload, it would run on both.
+  void give_up_moved(Time now) {
+    const auto is_due = [&](const auto& slot) { return slot.second.start_at <= now; };
+    if (!options_.host || std::ranges::none_of(slots_, is_due)) return;
+    const Result<Roster> present = load_roster(cluster_.folder);
+    std::erase_if(slots_, [&](const auto& slot) {
+      const NodeId id = slot.first;
+      if (!is_due(slot) || !present || present->places(id, options_.host)) return false;
+      say(fmt::format("not starting {}, which the cluster file no longer gives to this machine", id.name()));
+      called_.erase(id);
+      return true;
+    });
+  }
+
   Time start_due() {
     Time next = kNever;
+    const Time now = clock_now();
+    give_up_moved(now);
     for (auto& [id, slot] : slots_) {
-      if (slot.start_at <= clock_now()) start(id, slot);
+      if (slot.start_at <= now) start(id, slot);
       next = std::min(next, slot.start_at);
     }
     if (std::exchange(changed_, false)) {
@@ -215,8 +228,8 @@ class Supervisor {
   std::map<NodeId, Slot> slots_;
   bool changed_ = false;  // Since nodes.json was written.
   bool stopping_ = false;
-  std::set<NodeId> called_;                           // The spares that it runs.
-  std::vector<std::unique_ptr<SpareWatch>> watches_;  // Of all its spares. Last, as they post to the loop.
+  std::set<NodeId> called_;          // The spares that it runs.
+  std::vector<SpareWatch> watches_;  // Of all its spares. Last, as they post to the loop.
 };
 
 }  // namespace

@@ -189,6 +189,11 @@ ReplicaSet Roster::started_controllers() const {
   return set;
 }
 
+bool Roster::places(NodeId id, const std::optional<std::string>& host) const {
+  const Member* member = find(id);
+  return member != nullptr && (!host || boost::iequals(member->address.host, *host));
+}
+
 std::vector<std::string> Roster::replica_machines() const {
   std::vector<std::string> machines;
   for (const Member& member : members) {
@@ -204,6 +209,11 @@ Address Cluster::present_address(NodeId id) const {
 Result<> Roster::check_if_process(std::string_view name) const {
   const std::optional<NodeId> id = parse_node_name(name);
   return id && find(*id) == nullptr ? bad_input("the cluster file has no {}", name) : Result<>();
+}
+
+Result<Roster> load_roster(const fs::path& path) {
+  const std::string text = HELIO_TRY(read_whole_file(file_of(path)));
+  return parse_roster(text, file_of(path).string());
 }
 
 bool cluster_exists(const fs::path& path) {

@@ -37,6 +37,8 @@ struct Roster {
   [[nodiscard]] Address listen_address(const Member& member) const;
   // The members' host that has this name, in any letter case, or that has it before its first dot.
   [[nodiscard]] Result<std::string> machine_named(std::string_view name) const;
+  // Whether it has this member, and on `host` if one is given.
+  [[nodiscard]] bool places(NodeId id, const std::optional<std::string>& host) const;
   // All but the spares; or only those on one host.
   [[nodiscard]] std::vector<NodeId> working_nodes(std::optional<std::string_view> host = {}) const;
   // The controllers that are not spare.
@@ -72,6 +74,7 @@ inline std::string file_stem(NodeId id) { return fmt::format("{}-{}", name_of(id
 Result<Cluster> load_cluster(const std::filesystem::path& path);
 // The text of a cluster file, not checked against any fabric. `name` stands for the file in errors.
 Result<Roster> parse_roster(std::string_view text, std::string name);
+Result<Roster> load_roster(const std::filesystem::path& path);
 bool cluster_exists(const std::filesystem::path& path);
 Result<std::filesystem::path> find_cluster_folder(const std::filesystem::path& path);
 
