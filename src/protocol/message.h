@@ -27,7 +27,7 @@ using Message =
                  ReadOptics, OpticsView, RecordRequest, Record, SwitchPrepare, NoticeSync, Frames,
                  DeviceFault, PortFault, Echo, ReadDemand, DemandView, ReadCounters, CounterLog>;
 
-inline constexpr std::uint32_t kWireVersion = 9;
+inline constexpr std::uint32_t kWireVersion = 10;
 inline constexpr std::size_t kMaxMessageBytes = 128 << 20;
 
 // Appends to `out`.
