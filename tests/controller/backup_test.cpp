@@ -2,12 +2,8 @@
 #include <gmock/gmock.h>
 
 #include "base/codec.h"
-#include "control/controller/requests/backup_format.h"
 #include "control/controller/requests/fabric_requests.h"
-#include "control/controller/requests/request_text.h"
-#include "control/controller/requests/restore_plan.h"
-#include "control/controller/state/stored_form.h"
-#include "support/driver.h"
+#include "controller/saved_log.h"
 
 namespace heliostat {
 namespace {
@@ -17,78 +13,8 @@ using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
 
-constexpr Circuit kPin{SpineId(2), TorId(0), TorId(1)};
-
 Drain port_of(int tor) { return {SpineId(3), TorId(tor)}; }
 std::string error_of(const auto& result) { return result ? "" : result.error().message; }
-
-class SavedLog {
- public:
-  explicit SavedLog(int log, int cluster = 1)
-      : origin_{ClusterId(cluster), LogId(log), Generation()}, requests_(log * std::uint64_t{10'000'000}) {
-    commit(KeyringEntry{.start = Keyring{.cluster = origin_.cluster}});
-  }
-
-  [[nodiscard]] const CommittedState& state() const { return state_; }
-  [[nodiscard]] const CommittedFacts& facts() const { return state_.facts(); }
-  [[nodiscard]] Backup backup() const {
-    return decode_backup(encode_backup(back_up(state_, origin_))).value();
-  }
-
-  void commit(const Entry& entry) {
-    ASSERT_TRUE(state_.apply(Token(1), decode_entry(encode_entry(entry), site_.id_limits()).value()));
-  }
-  RequestId announce(decltype(OperatorRequest::body) body, RequestId id = {}) {
-    ++requests_;
-    if (id == RequestId()) id = RequestId(requests_);
-    commit(RecordEntry{record_of({id, std::move(body)}, Time(requests_ * 1ms), "")});
-    return id;
-  }
-
-  RequestId pause(RequestId id = {}) {
-    id = announce(SetPaused{true}, id);
-    commit(SettingEntry{id, SetPaused{true}});
-    return id;
-  }
-  void pin() { commit(SettingEntry{announce(SetPins{{kPin}}), SetPins{{kPin}}}); }
-  void drain(const Drain& part, bool drained = true) {
-    commit(DrainEntry{announce(SetDrained{part, drained}), {part, drained}});
-  }
-  void set_policy(const std::string& policy) {
-    commit(FabricEntry{announce(ApplyFabric{}), {{"planner.policy", policy}}, site_.fabric.tors});
-  }
-  void change(ChangeCredential::Action action, const std::string& name, std::uint8_t key = 0) {
-    const ChangeCredential request{action, name, Credential::kOperator, {key}};
-    commit(CredentialEntry{announce(request), request});
-  }
-  // It waits until finish().
-  RequestId schedule(int dst, decltype(OperatorRequest::body) as = ApplySchedule{{.steps = {{}}}}) {
-    const RequestId id = announce(std::move(as));
-    const Schedule steps{.steps = {{.stage = {{{SpineId(2), TorId(4), TorId(dst)}}}}}};
-    commit(ScheduleEntry{.request = id, .pause_planning = true, .schedule = steps});
-    return id;
-  }
-  void finish() {
-    commit(StageEntry{.stage = facts().schedule.value().schedule.steps[0].stage,
-                      .step = StepOf{facts().last_schedule, 0}});
-  }
-
-  Result<std::vector<std::string>> restore(const Backup& backup, bool undo_later = true) {
-    const Restore request{encode_backup(backup), undo_later};
-    PathCounts counts(site_);
-    const RestorePlan plan =
-        HELIO_TRY(plan_restore(site_, counts, state_, origin_, Time(), announce(request), request));
-    commit(plan.entry);
-    finish();
-    return plan.notes;
-  }
-
- private:
-  Site site_{tiny_fabric(), kTinyLayout};
-  CommittedState state_{site_.fabric};
-  BackupOrigin origin_;
-  std::uint64_t requests_;
-};
 
 Backup as_of_0_5(Backup backup) {
   backup.origin.reset();
@@ -134,7 +60,8 @@ TEST(Backups, AGrowthComesBackOrItsRepeatSaysThatItHasNot) {
   Backup without = lost.backup();
   without.growths.clear();
   std::string version3 = encode_backup(without);
-  version3.resize(version3.size() - encode(without.growths).size() - encode(ReservationBook()).size());
+  version3.resize(version3.size() - encode(without.growths).size() - encode(ReservationBook()).size() -
+                  encode(without.scheduled).size());
   version3[0] = 3;
   SavedLog other(3);
   ASSERT_TRUE(other.restore(decode_backup(version3).value()));
@@ -283,7 +210,13 @@ TEST(Backups, TwoGiveTheDrainsAndSettingsOfTheLaterInEitherOrder) {
   for (const bool forward : {true, false}) {
     SavedLog next(2);
     ASSERT_TRUE(next.restore(forward ? monday : tuesday));
-    EXPECT_EQ(next.restore(forward ? tuesday : monday).value().size(), forward ? 0 : 2);
+    const std::vector<std::string> notes = next.restore(forward ? tuesday : monday).value();
+    if (forward) {
+      EXPECT_THAT(notes, ElementsAre(HasSubstr("come back: the port of ToR 3"),
+                                     HasSubstr("end: the port of ToR 2"), HasSubstr("settings replace")));
+    } else {
+      EXPECT_THAT(notes, ElementsAre(HasSubstr("drains stay"), HasSubstr("applied later stay")));
+    }
     EXPECT_THAT(next.facts().drains.parts, ElementsAre(port_of(1), port_of(3)));
     EXPECT_EQ(next.state().fabric().planner.policy, Policy::kNone);
   }
@@ -303,8 +236,9 @@ TEST(Backups, ASecondUndoesNoChangeToDrainsAndSettingsThatTheFirstBrought) {
     ASSERT_TRUE(next.restore(monday));
     for (const int tor : {1, 2}) next.drain(port_of(tor), false);
     next.set_policy("none");
-    EXPECT_THAT(next.restore(lost.backup()).value(),
-                ElementsAre(HasSubstr("drains stay"), HasSubstr("applied later stay")));
+    EXPECT_THAT(
+        next.restore(lost.backup()).value(),
+        ElementsAre(HasSubstr("come back"), HasSubstr("drains stay"), HasSubstr("applied later stay")));
     EXPECT_THAT(next.facts().drains.parts, ElementsAre(port_of(2)));
     EXPECT_EQ(next.state().fabric().planner.policy, Policy::kNone);
     lost.set_policy("greedy");
@@ -402,7 +336,8 @@ TEST(Backups, ANewLogKeepsItsOwnDrainsBesideTheBackups) {
   next.drain({.spine = SpineId(1)});
   EXPECT_THAT(error_of(next.restore(lost.backup())), HasSubstr("no static or rotor path"));
   next.drain({.spine = SpineId(1)}, false);
-  EXPECT_THAT(next.restore(lost.backup()).value(), ElementsAre(HasSubstr("drains stay")));
+  EXPECT_THAT(next.restore(lost.backup()).value(),
+              ElementsAre(HasSubstr("come back"), HasSubstr("drains stay"), HasSubstr("settings replace")));
   EXPECT_THAT(next.facts().drains.parts, ElementsAre(Drain{.spine = SpineId(0)}, port_of(1), port_of(2)));
   EXPECT_EQ(next.state().fabric().planner.policy, Policy::kNone);
 }

@@ -120,13 +120,14 @@ Result<StoredState> decode_earlier_snapshot(std::string_view bytes, const IdLimi
 }
 
 Result<Backup> decode_earlier_backup(std::string_view bytes) {
-  constexpr char kWithRecordsInWords = 4;
-  constexpr char kWithoutGrowths = 3;
-  if (bytes.starts_with(kWithRecordsInWords))
-    return decode<Backup>(std::string(bytes.substr(1)) + encode(ReservationBook()));
-  if (bytes.starts_with(kWithoutGrowths))
-    return decode<Backup>(std::string(bytes.substr(1)) + encode(std::vector<Growth>()) +
-                          encode(ReservationBook()));
+  // Each of these versions ends one field before the next.
+  std::string missing;
+  for (const auto& [version, field] :
+       {std::pair('\5', encode(std::vector<Circuit>())), std::pair('\4', encode(ReservationBook())),
+        std::pair('\3', encode(std::vector<Growth>()))}) {
+    missing.insert(0, field);
+    if (bytes.starts_with(version)) return decode<Backup>(std::string(bytes.substr(1)) + missing);
+  }
   if (bytes.starts_with(version2::kVersion))
     return widened<Backup>(HELIO_TRY(decode<BackupVersion2>(bytes.substr(1))));
   return bad_input("this version does not know its format");

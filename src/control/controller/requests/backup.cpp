@@ -31,12 +31,20 @@ Backup back_up(const CommittedState& state, const BackupOrigin& origin) {
   const CommittedFacts& facts = state.facts();
   Wiring wanted = state.wiring();
   bool lacks_steps = facts.schedule.has_value();
+  std::vector<Circuit> scheduled;
+  const auto make = [&](const Change& change) {
+    const std::optional<Change> other = other_half(wanted[change.spine], change);
+    wanted.apply(change);
+    if (other && state.fabric().demand_aware.duplex) wanted.apply(*other);
+  };
   for (const auto& [change, step, progress] : state.intents().open()) {
     // A restore would make the removal whether or not the circuits that it counts on are lit.
     const bool may_be_withheld =
         state.intents().has_circuits_before(step) && removes_a_circuit(state.wiring(), change);
-    if (!may_be_withheld) wanted.apply(change);
     lacks_steps |= may_be_withheld;
+    if (may_be_withheld) continue;
+    make(change);
+    if (change.dst != kNoTor) scheduled.push_back({change.spine, change.src, change.dst});
   }
   for (const Circuit& pin : state.locked()) wanted.apply({pin.spine, pin.src, pin.dst});
   Backup backup{.shape = facts.shape,
@@ -51,7 +59,9 @@ Backup back_up(const CommittedState& state, const BackupOrigin& origin) {
                 .running = lacks_steps ? facts.last_schedule : RequestId(),
                 .older_requests = facts.older_requests,
                 .growths = growths_ahead(facts),
-                .reservations = state.reservations().book()};
+                .reservations = state.reservations().book(),
+                .scheduled = std::move(scheduled),
+                .trail = state.trail()};
   // Wherever this is restored, that schedule has been cut short, and what the others ask for is in the
   // wiring.
   for (auto& [id, end] : backup.requests) {
@@ -62,6 +72,8 @@ Backup back_up(const CommittedState& state, const BackupOrigin& origin) {
 }
 
 bool follows(const Backup& later, const Backup& earlier) {
+  if (const RequestRun* last = earlier.trail.last_with_requests()) return later.trail.has_had(*last);
+  // Its requests are from before there were trails, so only their ids and records can tell.
   if (earlier.requests.empty()) return true;
   // Clients may repeat some of them in a log that never had the rest.
   const std::size_t shared = std::ranges::count_if(earlier.requests, [&](const RememberedRequest& request) {
@@ -69,7 +81,10 @@ bool follows(const Backup& later, const Backup& earlier) {
   });
   if (earlier.history.empty()) return shared == earlier.requests.size();  // The log of 0.4.0 had none.
   const StoredRequest& last = earlier.history.back();
-  if (later.lists(last)) return true;
+  // Renewals have no record, so the history does not vouch for those after the last.
+  if (later.lists(last))
+    return later.find_request(earlier.requests.back().id) != nullptr ||
+           later.older_requests.size() >= RequestArchive::kLeastKept;
   // A full history drops its oldest records, and has no room for those of a restore.
   if (later.history.size() < RequestHistory::kMostRecords) return false;
   return shared == earlier.requests.size() || has_forgotten_the_rest(later, earlier, shared) ||

@@ -8,7 +8,7 @@
 
 namespace heliostat {
 
-// The log that a backup was taken from. The last number in its history is its place there.
+// The log that a backup was taken from.
 struct BackupOrigin {
   ClusterId cluster;
   LogId log;
@@ -32,9 +32,13 @@ struct Backup {
   RequestArchive older_requests;
   std::vector<Growth> growths;  // Those that were still ahead.
   ReservationBook reservations;
+  // What the open steps of a schedule ask for. If `ports` has more than the fibres carry, these come first.
+  std::vector<Circuit> scheduled;
+  RequestTrail trail;
 
   [[nodiscard]] const RememberedRequest* find_request(RequestId id) const {
-    return find_remembered(requests, older_requests, id);
+    const RememberedRequest* known = find_remembered(requests, older_requests, id);
+    return known != nullptr ? known : trail.renewals.find(id);
   }
   // Whether the request with this record had committed when it was taken, as far as its history goes back.
   [[nodiscard]] bool lists(const StoredRequest& record) const;

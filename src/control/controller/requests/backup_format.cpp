@@ -9,7 +9,7 @@
 namespace heliostat {
 namespace {
 
-constexpr char kBackupVersion = 5;
+constexpr char kBackupVersion = 6;
 // Leaves every count that a restore takes over room to rise.
 constexpr std::uint64_t kHighestCount = std::uint64_t{1} << 52;
 
@@ -97,6 +97,8 @@ Result<> check_saved_requests(const Backup& backup) {
   return {};
 }
 
+}  // namespace
+
 Result<> check_contents(const Backup& backup) {
   HELIO_TRY(check_saved_ports(backup));
   HELIO_TRY(check_saved_pins(backup));
@@ -105,8 +107,6 @@ Result<> check_contents(const Backup& backup) {
     return bad_input("it lists a drain twice");
   return check_saved_requests(backup);
 }
-
-}  // namespace
 
 std::string encode_backup(const Backup& backup) { return kBackupVersion + encode(backup); }
 

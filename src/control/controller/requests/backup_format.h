@@ -11,5 +11,7 @@ namespace heliostat {
 std::string encode_backup(const Backup& backup);
 // Refuses one whose contents contradict each other. It is not checked against any fabric.
 Result<Backup> decode_backup(std::string_view bytes);
+// The part of decoding that fails if a backup contradicts itself.
+Result<> check_contents(const Backup& backup);
 
 }  // namespace heliostat

@@ -13,7 +13,8 @@ inline constexpr std::size_t kManyChanges = 100'000;
 inline bool is_long_job(const CommittedState& state, const OperatorRequest& request) {
   if (restates_wiring(request)) return state.facts().shape.tors * state.facts().shape.spines > kManyChanges;
   constexpr std::size_t kManyRequests = 32'768;
-  if (asks_for<TakeBackup>(request)) return state.facts().older_requests.size() > kManyRequests;
+  if (asks_for<TakeBackup>(request))
+    return state.facts().older_requests.size() + state.trail().renewals.size() > kManyRequests;
   constexpr std::size_t kManyPairs = 16;  // The search for their spines may be long.
   if (const auto* asked = std::get_if<Reserve>(&request.body)) return asked->pairs.size() > kManyPairs;
   if (const auto* part = std::get_if<SchedulePart>(&request.body))

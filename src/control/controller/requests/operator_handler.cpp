@@ -209,6 +209,10 @@ std::optional<OperatorReply> OperatorHandler::answer_if_read(Time now, const Ope
                          .text = "a backup would lack what the log has lost: " + halt_refusal(halted)};
   }
   const Backup backup = back_up(state_, backup_origin(raft_));
+  if (const Result<> sound = check_contents(backup); !sound) {
+    return OperatorReply{.outcome = Outcome::kRefused,
+                         .text = "the backup could not be restored, as " + sound.error().message};
+  }
   return OperatorReply{.text = std::string(backup.running != RequestId() ? kLacksSteps : ""),
                        .backup = encode_backup(backup)};
 }
@@ -248,6 +252,7 @@ bool OperatorHandler::count_paths(Time now) {
 Checked<> OperatorHandler::record_and_submit(Time now, OpenRequest& open,
                                              std::optional<Checked<Entry>> checked, Outbox& out) {
   const OperatorRequest& request = open.request;
+  if (!std::exchange(run_begun_, true)) proposer_.propose(RunEntry{request.id, date_(now)});
   // Schedulers renew often, and would soon leave the history with nothing else.
   if (const auto* asked = std::get_if<Reserve>(&request.body);
       asked != nullptr && state_.reservations().is_renewed_by(*asked))

@@ -60,6 +60,7 @@ class OperatorHandler {
   RequestWatch watch_;
   OpenRequests open_;
   Time part_logged_at_ = kLongAgo;
+  bool run_begun_ = false;
 };
 
 }  // namespace heliostat

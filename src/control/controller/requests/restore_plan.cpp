@@ -9,6 +9,7 @@
 
 #include "control/controller/requests/backup_format.h"
 #include "control/controller/requests/fabric_requests.h"
+#include "control/controller/requests/restore_circuits.h"
 
 namespace heliostat {
 namespace {
@@ -24,6 +25,11 @@ Result<> check_nothing_later(const CommittedState& state, const Backup& present,
   std::set<RequestId> later;
   for (const RememberedRequest& request : present.requests) {
     if (backup.find_request(request.id) == nullptr) later.insert(request.id);
+  }
+  // The newest batch of renewals is enough to tell whether there are later ones.
+  for (const RememberedRequest& renewal :
+       present.trail.renewals.batches | std::views::reverse | std::views::take(1) | std::views::join) {
+    if (backup.find_request(renewal.id) == nullptr) later.insert(renewal.id);
   }
   // 0.5.0 did not say whether a schedule was running. While planning is paused, nothing else moves circuits.
   const bool ran_since = backup.origin ? backup.running == facts.last_schedule
@@ -73,16 +79,31 @@ bool has_changed_since(const Backup& one, const Backup& other, const RequestFilt
          });
 }
 
+bool has_whole_history(const Backup& log) { return log.history.empty() || log.history.front().number == 1; }
+
+// Whether `side` has the part drained only as a ToR that was absent at its start, and `other`, which has not,
+// has brought it in. No request made such a drain, so it is the same one in every log of the cluster.
+bool has_brought_in(const Backup& other, const Backup& side, const Drain& part) {
+  const auto has_asked = [&](const Backup& log, bool drained) {
+    return std::ranges::any_of(log.history, same_as({.body = SetDrained{part, drained}}),
+                               &StoredRequest::asked);
+  };
+  if (!part.tor || part.spine || !has_whole_history(side) || has_asked(side, true)) return false;
+  if (!side.origin || !other.origin || side.origin->cluster != other.origin->cluster) return false;
+  return has_asked(other, false) || (!has_whole_history(other) && part.tor->value < other.shape.tors);
+}
+
 // A drained part may be switched off by now. So a drain of either side stays, unless the other side has had
 // that very drain, and ended it.
 DrainSet merged_drains(const Backup& present, const Backup& backup) {
   DrainSet drains;
   for (const auto& [side, other] : {std::pair(&present, &backup), std::pair(&backup, &present)}) {
     for (const Drain& part : side->orders.drains.parts) {
-      if (other->orders.drains.has(part) ||
-          !has_changed_since(*other, *side, same_as({.body = SetDrained{part, true}}),
-                             same_as({.body = SetDrained{part, false}})))
-        drains.set(part, true);
+      const bool ended = !other->orders.drains.has(part) &&
+                         (has_brought_in(*other, *side, part) ||
+                          has_changed_since(*other, *side, same_as({.body = SetDrained{part, true}}),
+                                            same_as({.body = SetDrained{part, false}})));
+      if (!ended) drains.set(part, true);
     }
   }
   return drains;
@@ -135,24 +156,19 @@ bool same_settings(const std::vector<Setting>& one, const std::vector<Setting>& 
   return one.size() == other.size() && settings_unlike(one, other).empty();
 }
 
-// A backup that was taken in the middle of a drain has circuits on the drained part too.
-Result<> keep_clear_of(const Cabling& cabling, const DrainSet& drains, RestoreEntry& entry) {
-  for (const Circuit& pin : entry.pins) {
-    if (const std::optional<Drain> part = drains.covering(cabling, pin))
-      return bad_input("the backup pins a circuit on {}, which is drained; undrain it first", part->name());
-  }
-  std::erase_if(entry.reservations.standing, [&](const Reservation& each) {
-    const bool ends = std::ranges::any_of(
-        each.circuits, [&](const Circuit& own) { return drains.covering(cabling, own).has_value(); });
-    if (ends)
-      entry.reservations.ended.push_back(each.ending("the backup has it on a part that is drained now"));
-    return ends;
-  });
-  for (Change& change : entry.wiring.schedule.steps.front().stage.changes) {
-    if (change.dst != kNoTor && drains.covering(cabling, {change.spine, change.src, change.dst}))
-      change.dst = kNoTor;
-  }
-  return {};
+void note_orders(const SavedOrders& present, const SavedOrders& saved, const SavedOrders& merged,
+                 RestorePlan& plan) {
+  plan.note("the backup's drains come back", merged.drains.without(present.drains).parts, &Drain::name);
+  plan.note("drains that had ended before the backup end", present.drains.without(merged.drains).parts,
+            &Drain::name);
+  std::vector<Drain> differing;
+  std::ranges::set_symmetric_difference(merged.drains.parts, saved.drains.parts,
+                                        std::back_inserter(differing));
+  plan.note("later changes of drains stay", differing, &Drain::name);
+  if (!same_settings(merged.settings, saved.settings))
+    plan.notes.emplace_back("the settings that were applied later stay");
+  if (!same_settings(merged.settings, present.settings))
+    plan.notes.emplace_back("the backup's settings replace the cluster's");
 }
 
 // A backup of 0.5.0 names no cluster. It is taken for ours unless a later release made this cluster, or this
@@ -230,11 +246,11 @@ Result<RestorePlan> plan_restore(const Site& site, PathCounts& counts, const Com
   }
   if (!request.undo_later) HELIO_TRY(check_nothing_later(state, present, backup));
 
-  RestorePlan plan{{.wiring = {id, now, backup.paused, schedule_for(backup.ports, state.fabric()), now},
-                    .pins = backup.pins,
-                    .keyring = present.keyring,
-                    .history = backup.history,
-                    .reservations = backup.reservations}};
+  RestorePlan plan{
+      {.wiring = {.request = id, .start = now, .pause_planning = backup.paused, .proposed_at = now},
+       .keyring = present.keyring,
+       .history = backup.history}};
+  if (!earlier) plan.entry.trail = backup.trail;
   if (!earlier || has_lost_steps(present, backup)) {
     plan.entry.requests = backup.older_requests;
     for (const RememberedRequest& each : backup.requests) plan.entry.requests.add(each);
@@ -249,11 +265,8 @@ Result<RestorePlan> plan_restore(const Site& site, PathCounts& counts, const Com
       earlier ? present.orders : HELIO_TRY(merged_orders(site, counts, state.facts(), present, backup));
   if (orders.drains != present.orders.drains || !same_settings(orders.settings, present.orders.settings))
     plan.entry.orders = orders;
-  HELIO_TRY(keep_clear_of(site.cabling, orders.drains, plan.entry));
-  if (orders.drains != backup.orders.drains)
-    plan.notes.emplace_back("later changes of drains stay, and no circuit is restored on a drained part");
-  if (!same_settings(orders.settings, backup.orders.settings))
-    plan.notes.emplace_back("the settings that were applied later stay");
+  note_orders(present.orders, backup.orders, orders, plan);
+  HELIO_TRY(restore_circuits(site, present, backup, orders.drains, plan));
   RestoredGrowths growths = restore_growths(site, counts, state.facts(), orders.drains, backup.growths);
   plan.entry.growths = std::move(growths.added);
   for (const std::uint64_t tors : growths.left_out) {

@@ -2,6 +2,11 @@
 // settings only go forward, since they stand for facts outside the cluster.
 #pragma once
 
+#include <fmt/format.h>
+
+#include <functional>
+#include <ranges>
+
 #include "control/controller/requests/backup.h"
 #include "control/controller/requests/path_counts.h"
 #include "protocol/node.h"
@@ -10,7 +15,19 @@ namespace heliostat {
 
 struct RestorePlan {
   RestoreEntry entry;
-  std::vector<std::string> notes;  // For the operator: where the cluster will differ from the backup.
+  // For the operator: where the cluster will differ from the backup, and what else than its wiring changes.
+  std::vector<std::string> notes;
+
+  // Adds one that names the first few of `items`, if there are any.
+  template <class Item, class Name = std::identity>
+  void note(std::string_view what, const std::vector<Item>& items, Name name = {}) {
+    constexpr std::size_t kMostNamed = 16;
+    if (items.empty()) return;
+    std::vector<std::string> names;
+    for (const Item& item : items | std::views::take(kMostNamed)) names.push_back(std::invoke(name, item));
+    if (items.size() > kMostNamed) names.push_back(fmt::format("and {} more", items.size() - kMostNamed));
+    notes.push_back(fmt::format("{}: {}", what, fmt::join(names, ", ")));
+  }
 };
 
 // Fails if the backup does not fit the fabric, or unless the request allows it, if it is another cluster's or

@@ -10,8 +10,14 @@ constexpr std::size_t kRecentRequests = 1024;
 
 }  // namespace
 
+Result<> CommittedState::take(Token /*term*/, const RunEntry& entry) {
+  trail_.begin_run(entry.first, entry.at);
+  return {};
+}
+
 // The last schedule stays among the recent ones, as its client may wait for as long as it runs.
 void CommittedState::remember(RequestId id, RequestEnd end) {
+  if (!trail_.runs.empty() && facts_.history.announces(id)) ++trail_.runs.back().committed;
   facts_.history.committed(id, facts_.epoch);
   std::vector<RememberedRequest>& requests = facts_.requests;
   std::erase_if(requests, [&](const RememberedRequest& known) { return known.id == id; });
@@ -21,6 +27,14 @@ void CommittedState::remember(RequestId id, RequestEnd end) {
     requests.erase(oldest);
   }
   requests.push_back({id, end});
+}
+
+// Only a renewal has no record. Those from before the first run stay with the other requests, where the
+// snapshots and backups of that time have them.
+void CommittedState::remember_reserving(RequestId id) {
+  if (trail_.runs.empty() || facts_.history.announces(id)) return remember(id);
+  ++trail_.runs.back().committed;
+  trail_.renewals.add({id});
 }
 
 void CommittedState::await_holding(UnheldRequest request) {
@@ -36,7 +50,8 @@ void CommittedState::close(RequestId id, RequestEnd end) {
 }
 
 const RememberedRequest* CommittedState::find_request(RequestId id) const {
-  return find_remembered(facts_.requests, facts_.older_requests, id);
+  const RememberedRequest* known = find_remembered(facts_.requests, facts_.older_requests, id);
+  return known != nullptr ? known : trail_.renewals.find(id);
 }
 
 }  // namespace heliostat

@@ -7,6 +7,7 @@ Result<> CommittedState::take(Token term, const RestoreEntry& entry) {
   entry.apply_to(facts_.keyring, term);
   facts_.history.recover(entry.history);
   facts_.older_requests.add(entry.requests);
+  trail_.add(entry.trail);
   facts_.growths.insert(facts_.growths.end(), entry.growths.begin(), entry.growths.end());
   facts_.pins = entry.pins;
   HELIO_TRY(replace_reservations(entry.reservations));

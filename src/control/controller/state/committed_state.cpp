@@ -94,7 +94,7 @@ Result<> CommittedState::take(Token /*term*/, const SettingEntry& entry) {
 }
 
 Result<> CommittedState::take(Token /*term*/, const ReservationEntry& entry) {
-  if (entry.request != RequestId()) remember(entry.request);
+  if (entry.request != RequestId()) remember_reserving(entry.request);
   for (const Reservation& made : entry.change.standing) {
     for (const Circuit& circuit : made.circuits) {
       HELIO_TRY(check_spine(circuit.spine));
@@ -270,6 +270,7 @@ Result<> CommittedState::restore_tail(CommittedTail tail) {
   for (const UnheldRequest& request : tail.followed) {
     for (const Change& port : request.ports) HELIO_TRY(check_spine(port.spine));
   }
+  trail_ = std::move(tail.trail);
   followed_ = std::move(tail.followed);
   member_changes_ = std::move(tail.member_changes);
   faults_.clear();

@@ -87,6 +87,7 @@ struct CommittedTail {
   std::vector<UnheldRequest> followed;
   std::vector<StoredRequest> member_changes;
   ReservationBook reservations;
+  RequestTrail trail;
 };
 
 // What the committed entries add up to. The same on every replica.
@@ -122,6 +123,7 @@ class CommittedState {
   [[nodiscard]] const Intents& intents() const { return intents_; }
   // The last of each spine that has any.
   [[nodiscard]] const std::vector<FaultsEntry>& faults() const { return faults_; }
+  [[nodiscard]] const RequestTrail& trail() const { return trail_; }
   [[nodiscard]] const NoticeLedger& notices() const { return notices_; }
   // The last of CommittedFacts::unheld, oldest first.
   [[nodiscard]] const std::vector<UnheldRequest>& followed() const { return followed_; }
@@ -185,6 +187,7 @@ class CommittedState {
   Result<> take(Token term, const KeyringEntry& entry);
   Result<> take(Token term, const FaultsEntry& entry);
   Result<> take(Token term, const ReservationEntry& entry);
+  Result<> take(Token term, const RunEntry& entry);
 
   Result<> begin_schedule(const ScheduleEntry& entry, bool restores);
   Result<> await_schedule(const ScheduleEntry& entry, bool restates);
@@ -205,6 +208,7 @@ class CommittedState {
   void await_holding(UnheldRequest request);
   void close(RequestId id, RequestEnd end);
   void remember(RequestId id, RequestEnd end = RequestEnd::kDone);
+  void remember_reserving(RequestId id);
   Result<> restore_tail(CommittedTail tail);
   [[nodiscard]] Result<> check_spine(SpineId id) const;
 
@@ -212,6 +216,7 @@ class CommittedState {
   const Cabling cabling_{file_};
   Fabric fabric_;
   CommittedFacts facts_;
+  RequestTrail trail_;
   NoticeLedger notices_;
   Wiring wiring_;
   Intents intents_;

@@ -9,7 +9,7 @@
 
 #include "base/result.h"
 #include "control/controller/reservations/reservations.h"
-#include "control/controller/state/request_archive.h"
+#include "control/controller/state/request_trail.h"
 #include "control/controller/state/stored_request.h"
 #include "protocol/operator.h"
 
@@ -144,6 +144,7 @@ struct RestoreEntry {
   bool keyring_is_later = false;  // The backup was taken after every change of credentials in this log.
   std::vector<Growth> growths;    // The backup's that this log lacks.
   ReservationBook reservations;
+  RequestTrail trail;
 
   void apply_to(Keyring& own, Token term) const {
     // Then none of its credentials can be one that `own` has revoked and left off its list.
@@ -235,11 +236,17 @@ struct ReservationEntry {
   CheckedAt checked_at;
 };
 
+// Goes ahead of a leader's first request, and begins its RequestRun.
+struct RunEntry {
+  RequestId first;
+  Time at;
+};
+
 using Entry =
     std::variant<StageEntry, AdmitEntry, TargetEntry, TargetReachedEntry, ScheduleEntry, SettingEntry,
                  HaltEntry, ClearHaltEntry, ProgressEntry, MembersEntry, PartEntry, RecordEntry,
                  CredentialEntry, RestoreEntry, DrainEntry, FabricEntry, EmptiedEntry, KeyringEntry,
-                 NoticeEntry, HeldEntry, ClearedEntry, UndoneEntry, FaultsEntry, ReservationEntry>;
+                 NoticeEntry, HeldEntry, ClearedEntry, UndoneEntry, FaultsEntry, ReservationEntry, RunEntry>;
 
 // Null for an entry that rests on no such check.
 auto* checked_at_of(std::convertible_to<const Entry&> auto& entry) {

@@ -34,6 +34,7 @@ struct RequestArchive {
   // It holds at least the last kLeastKept, and forgets older ones a batch at a time.
   static constexpr std::size_t kLeastKept = 250'000;
   static constexpr std::size_t kBatch = 4096;
+  static constexpr bool kStoredByPosition = true;  // For tagged_codec.h.
 
   std::vector<std::vector<RememberedRequest>> batches;  // Oldest first. Each is sorted by id.
 

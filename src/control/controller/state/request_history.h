@@ -52,6 +52,7 @@ struct RequestHistory {
   std::vector<StoredRequest> records;
   std::vector<RollbackPoint> points;
 
+  [[nodiscard]] bool announces(RequestId request) const { return announced && announced->request == request; }
   void committed(RequestId request, Epoch epoch);
   // Does nothing unless this is the last request recorded.
   void keep_wiring_before(RequestId request, const Wiring& wiring, bool last_has_begun, bool pauses_planning);

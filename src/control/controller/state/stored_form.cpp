@@ -47,6 +47,13 @@ void serialize(Decoder& in, StoredState& state) {
 void serialize(Encoder& out, ReservationBook& book) { tagged::save_message(out, book); }
 void serialize(Decoder& in, ReservationBook& book) { tagged::load_message(in, book); }
 
+void serialize(Encoder& out, RequestTrail& trail) {
+  if (!trail.runs.empty()) tagged::save_message(out, trail);
+}
+void serialize(Decoder& in, RequestTrail& trail) {
+  if (in.left() > 0) tagged::load_message(in, trail);
+}
+
 namespace {
 
 constexpr char kVersion = 4;
@@ -93,8 +100,8 @@ std::size_t snapshot_bytes_of(const CommittedState& state) {
              sizeof(TorId) +
          state.notices().held() * sizeof(Notice) +
          state.notices().stored().calls.size() * sizeof(StoredNotices::Call) +
-         facts.older_requests.size() * sizeof(RequestId) + bytes_of(facts.partial.steps) +
-         (facts.schedule ? bytes_of(facts.schedule->schedule.steps) : 0);
+         (facts.older_requests.size() + state.trail().renewals.size()) * sizeof(RequestId) +
+         bytes_of(facts.partial.steps) + (facts.schedule ? bytes_of(facts.schedule->schedule.steps) : 0);
 }
 
 FrozenState freeze(const CommittedState& state) {
@@ -102,7 +109,7 @@ FrozenState freeze(const CommittedState& state) {
       StoredState{.facts = state.facts(),
                   .notices = state.notices().stored(),
                   .tail = {state.intents().all(), state.faults(), state.followed(), state.member_changes(),
-                           state.reservations().book()}},
+                           state.reservations().book(), state.trail()}},
       state.wiring());
   return {snapshot_bytes_of(state), [copy] {
             StoredState whole = copy->first;

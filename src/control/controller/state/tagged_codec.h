@@ -3,7 +3,8 @@
 // A field's number is its position, from 1. A reader passes over fields that it does not know, and a field
 // that is absent keeps its default. So a struct may grow at its end with no new format and no frozen copy of
 // itself, but a field must never move or go. Signed numbers and times are `sint64`, other numbers, ids and
-// enums `uint64`, a vector is a repeated field, and a struct is a message.
+// enums `uint64`, a vector is a repeated field, and a struct is a message. One that has `kStoredByPosition`
+// is `bytes`, as base/codec.h writes it.
 //
 // Like base/codec.h, whose checks it makes, this is slow to compile.
 #pragma once
@@ -24,6 +25,8 @@ template <class T>
 void write(protozero::pbf_writer& out, protozero::pbf_tag_type tag, const T& value) {
   if constexpr (std::is_same_v<T, std::string>) {
     out.add_bytes(tag, value);
+  } else if constexpr (requires { T::kStoredByPosition; }) {
+    out.add_bytes(tag, heliostat::encode(value));
   } else if constexpr (requires { value.has_value(); }) {
     if (value) write(out, tag, *value);
   } else if constexpr (requires { value.begin(); }) {
@@ -59,6 +62,10 @@ template <class T>
 void read(protozero::pbf_reader& in, const IdLimits& limits, T& value) {
   if constexpr (std::is_same_v<T, std::string>) {
     value = read_bytes(in);
+  } else if constexpr (requires { T::kStoredByPosition; }) {
+    Result<T> whole = heliostat::decode<T>(read_bytes(in), limits);
+    Decoder::require(whole.has_value(), "a field is malformed");
+    value = *std::move(whole);
   } else if constexpr (requires { value.has_value(); }) {
     read(in, limits, value.emplace());
   } else if constexpr (requires { value.begin(); }) {
