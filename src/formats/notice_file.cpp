@@ -19,7 +19,8 @@ constexpr Duration kLeastHorizon = 500ms;
 constexpr std::int64_t kFlightsInHorizon = 8;
 
 Result<CsvReader> open_notices(LineReader lines, bool timed) {
-  return open_trace_rows(std::move(lines), {{{"notice_us"}, timed}, {{"job"}, false}, {{"after"}, false}});
+  return open_trace_rows(std::move(lines),
+                         {{{"notice_us"}, timed}, {{"job"}, false, true}, {{"after"}, false, true}});
 }
 
 // Empty for a row that names no circuit.

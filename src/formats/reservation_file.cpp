@@ -16,8 +16,8 @@ Result<std::vector<ReservedPair>> read_reserved_pairs(LineReader lines, std::siz
   while (HELIO_TRY(csv.next())) {
     const TorId src = HELIO_TRY(csv.parse(0, parse_tor, tors));
     const TorId dst = HELIO_TRY(csv.parse(1, parse_tor, tors));
-    const double rate =
-        HELIO_TRY(csv.parse(2, parse_decimal, static_cast<double>(kMaxDemand.value) / in_one_gbps));
+    const double rate = HELIO_TRY(
+        csv.parse(2, parse_unambiguous_decimal, static_cast<double>(kMaxDemand.value) / in_one_gbps));
     if (src == dst) return csv.lines().error("ToR {} needs no circuit to itself", src);
     if (rate == 0) return csv.lines().error("gbps: a rate must be above 0");
     if (!named.emplace(src, dst).second)

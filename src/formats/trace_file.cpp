@@ -168,7 +168,9 @@ Result<TraceRow> parse_trace_row(const CsvReader& csv, std::size_t tors) {
 Result<> read_trace_file(const std::filesystem::path& path, std::size_t tors, const JobRowSink& sink) {
   LineReader lines = HELIO_TRY(LineReader::open(path));
   std::vector<CsvColumn> job_columns;
-  for (const char* name : {"job", "id", "after", "delay_us", "collective", "tors", "announce"})
+  for (const char* name : {"job", "id", "after"})
+    job_columns.push_back({.names = {name}, .required = false, .holds_names = true});
+  for (const char* name : {"delay_us", "collective", "tors", "announce"})
     job_columns.push_back({{name}, false});
   CsvReader csv = HELIO_TRY(open_trace_rows(std::move(lines), job_columns));
   HELIO_TRY(check_no_misnamed_waits(csv));

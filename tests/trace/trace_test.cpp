@@ -1,4 +1,5 @@
 #include "base/random.h"
+#include "formats/reservation_file.h"
 #include "formats/store/external_sorter.h"
 #include "formats/store/slab_store.h"
 #include "trace/file_fixture.h"
@@ -50,6 +51,27 @@ TEST_F(TraceTest, ReadsFilesAsPeopleSaveThem) {
     for (TraceRow& row : rows) row.line = 0;
     EXPECT_THAT(rows, ElementsAre(TraceRow{7us, 0us, Bytes(1500), 0, TorId(1), TorId(2)})) << text;
   }
+}
+
+TEST_F(TraceTest, ARowThatMayBeginWithANameIsNotTakenForAComment) {
+  for (const std::string first : {"job", "ticket"}) {
+    const std::string header = first + ",start_us,src,dst,bytes\n";
+    EXPECT_THAT(refusal(load(header + "#4711,0,1,2,5\n")), HasSubstr("t.csv:2: \"#4711\" may be a name"));
+  }
+  for (const char* text :
+       {"ticket,start_us,src,dst,bytes\n\"#4711\",0,1,2,5\n# 4712,0,1,2,9\n#a, b, c, d, e\n",
+        "#ticket,start_us,src,dst,bytes\n1,0,1,2,5\n#ticket,start_us,src,dst,bytes\n",
+        "start_us,src,dst,bytes\n0,1,2,5\n#0,1,2,9\n"})
+    EXPECT_EQ(must(load(text)).bytes(), Bytes(5)) << text;
+}
+
+TEST_F(TraceTest, AReservedRateThatMayGroupThousandsIsRefused) {
+  const auto read = [&](const std::string& rate) {
+    return read_reserved_pairs(must(LineReader::open(folder_.write("p.csv", "src;dst;gbps\n0;1;" + rate))),
+                               8);
+  };
+  EXPECT_THAT(refusal(read("1.200")), HasSubstr("Write 1200 or 1.2000"));
+  for (const char* rate : {"1200", "1.2", "1.2000", "0.125"}) EXPECT_TRUE(read(rate)) << rate;
 }
 
 TEST_F(TraceTest, NamesLineAndCauseOfABadRow) {

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <cctype>
+#include <cfloat>
 
 namespace heliostat {
 namespace {
@@ -75,6 +76,9 @@ Result<CsvReader> CsvReader::open(const std::filesystem::path& path, std::span<c
 Result<CsvReader> CsvReader::open(LineReader lines, std::span<const CsvColumn> columns) {
   CsvReader reader(std::move(lines));
   HELIO_TRY(reader.find_header(columns));
+  const auto first = std::ranges::find(reader.positions_, 0U);
+  reader.starts_with_names_ =
+      first == reader.positions_.end() || columns[first - reader.positions_.begin()].holds_names;
   return reader;
 }
 
@@ -84,6 +88,7 @@ CsvReader CsvReader::reader_of(LineReader chunk) const {
   reader.header_ = header_;
   reader.positions_ = positions_;
   reader.least_fields_ = least_fields_;
+  reader.starts_with_names_ = starts_with_names_;
   return reader;
 }
 
@@ -169,7 +174,10 @@ Result<bool> CsvReader::next() {
 
 Result<bool> CsvReader::next_of_any_width() {
   while (const auto line = HELIO_TRY(lines_.next())) {
-    if (is_comment(*line)) continue;
+    if (is_comment(*line)) {
+      HELIO_TRY(check_is_no_row(*line));
+      continue;
+    }
     if (line->contains('"')) {
       HELIO_TRY(split_quoted(*line, true));
     } else {
@@ -179,6 +187,20 @@ Result<bool> CsvReader::next_of_any_width() {
     if (!repeats_header && !std::ranges::all_of(fields_, is_empty)) return true;
   }
   return false;
+}
+
+// Nothing tells a job named #4711 from a row of job 4711 that someone has commented out. Every kind of row
+// has a number in some column that is asked for, which remarks and headers lack.
+Result<> CsvReader::check_is_no_row(std::string_view comment) {
+  const bool is_remark = comment.size() > 1 && is_blank(comment[1]);
+  if (!starts_with_names_ || is_remark || !split_quoted(comment, false) || !check_width()) return {};
+  const auto has_number = [&](std::size_t at) {
+    return at < fields_.size() && parse_decimal(trim(fields_[at]), DBL_MAX).has_value();
+  };
+  if (std::ranges::none_of(positions_, has_number)) return {};
+  return lines_.error(
+      "{} may be a name or begin a comment. Put a name in quotes, or a space after a comment's #",
+      in_quotes(fields_.front()));
 }
 
 // Extra fields would mean that an unquoted "1,500" has shifted the rest of the row.

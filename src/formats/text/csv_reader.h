@@ -12,6 +12,7 @@ namespace heliostat {
 struct CsvColumn {
   std::vector<std::string_view> names;  // Any of them will do. Letter case and punctuation do not count.
   bool required = true;
+  bool holds_names = false;  // Such a cell may begin with '#'.
 };
 
 // A column's name in lower case, without punctuation.
@@ -19,7 +20,8 @@ std::string plain_name(std::string_view name);
 
 // The header is the first line that names every required column, and it settles the separator: a comma,
 // semicolon, tab or bar. Titles may stand above it. Below it, rows of empty fields, lines that start with
-// '#' and repeats of the header are passed over. Not thread-safe.
+// '#' and repeats of the header are passed over. But such a line is an error if it may be a row whose first
+// cell is a name. Not thread-safe.
 class CsvReader {
  public:
   static Result<CsvReader> open(const std::filesystem::path& path, std::span<const CsvColumn> columns);
@@ -59,6 +61,7 @@ class CsvReader {
   Result<> prefer_plain_header(std::span<const CsvColumn> columns);
   std::size_t match_header(std::span<const CsvColumn> columns);
   [[nodiscard]] Result<> check_unambiguous(std::span<const CsvColumn> columns) const;
+  Result<> check_is_no_row(std::string_view comment);
   void split_plain(std::string_view line);
   Result<> split_quoted(std::string_view line, bool may_continue);
 
@@ -67,6 +70,7 @@ class CsvReader {
   std::vector<std::string> header_;
   std::vector<std::size_t> positions_;  // Of each column asked for, among the fields.
   std::size_t least_fields_ = 0;
+  bool starts_with_names_ = false;  // Or with a column that nobody asked for, which may hold anything.
   std::vector<std::string_view> fields_;
   std::deque<std::string> unquoted_;  // What `fields_` points into, for a row with quotes.
 };

@@ -75,4 +75,11 @@ Result<double> parse_decimal(std::string_view text, double highest) {
   return number;
 }
 
+Result<double> parse_unambiguous_decimal(std::string_view text, double highest) {
+  const double number = HELIO_TRY(parse_decimal(text, highest));
+  if (number < 1 || !may_group_thousands(text)) return number;
+  return bad_input("{} is ambiguous, as the point may group thousands. Write {:.0f} or {}0", in_quotes(text),
+                   1000 * number, text);
+}
+
 }  // namespace heliostat

@@ -32,5 +32,7 @@ Result<std::int64_t> parse_whole(std::string_view text, std::int64_t highest);
 
 // From 0 to `highest`, with a decimal point if any.
 Result<double> parse_decimal(std::string_view text, double highest);
+// The same for a file that a spreadsheet may have saved, so it refuses "1.200".
+Result<double> parse_unambiguous_decimal(std::string_view text, double highest);
 
 }  // namespace heliostat

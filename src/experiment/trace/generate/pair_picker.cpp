@@ -45,7 +45,7 @@ Result<PairPicker> PairPicker::from_file(const std::filesystem::path& path, std:
   while (HELIO_TRY(csv.next())) {
     const TorId src = HELIO_TRY(csv.parse(kSrc, parse_tor, tors));
     const TorId dst = HELIO_TRY(csv.parse(kDst, parse_tor, tors));
-    const double weight = HELIO_TRY(csv.parse(kWeight, parse_decimal, kMaxWeight));
+    const double weight = HELIO_TRY(csv.parse(kWeight, parse_unambiguous_decimal, kMaxWeight));
     picker.tors_per_copy_ = std::max<std::size_t>(picker.tors_per_copy_, std::max(src, dst).value + 1);
     if (src == dst || weight == 0) continue;
     if (picker.entries_.size() == kMaxWeightedPairs)
