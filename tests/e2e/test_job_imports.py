@@ -177,6 +177,31 @@ def test_a_receive_waits_for_the_send_of_its_tag(imported, schema, tmp_path):
 SUM = {"comm_type": ALL_REDUCE, "comm_size": 8}
 
 
+def test_a_stream_runs_its_kernels_and_collectives_in_turn(imported, schema, tmp_path):
+    graph = [node(1, COMPUTE, us=9000, is_cpu_op=True, stream=7), node(2, COMPUTE, us=9000, stream=8),
+             node(3, COMPUTE, us=4000, stream=7), node(4, COLLECTIVE, stream=7, comm_type=ALL_REDUCE, comm_size=MB),
+             node(5, COMPUTE, us=6000, stream=7)]
+    ranks(schema, tmp_path, graph, graph)
+    assert imported("j", "chakra", "--ranks-per-tor", 1).ms["j"] == approx(11, abs=0.01)
+
+
+def test_a_cycle_of_control_parents_frees_only_its_own_nodes(imported, schema, tmp_path):
+    graph = [node(1, COMPUTE, us=4000), {**node(2, COMPUTE, us=4000), "control_parents": [1]},
+             node(3, COLLECTIVE, [2], **SUM), node(4, COMPUTE, [5]), {**node(5, COMPUTE), "control_parents": [4]}]
+    ranks(schema, tmp_path, graph, graph)
+    assert imported("j", "chakra", "--ranks-per-tor", 1).ms["j"] == approx(8, abs=0.1)
+
+
+def test_given_groups_are_used_or_refused(heliostat, imported, schema, tmp_path):
+    (tmp_path / "g.json").write_text(json.dumps({"1": [0, 1], "2": [2, 3]}))
+    options = ("--ranks-per-tor", 1, "--comm-groups", "g.json")
+    ranks(schema, tmp_path, *([node(1, COLLECTIVE, comm_group=1 + rank // 2, **SUM)] for rank in range(4)))
+    assert set(imported("j", "chakra", *options).mb) == {(0, 1), (1, 0), (2, 3), (3, 2)}
+    ranks(schema, tmp_path, *[[node(1, COLLECTIVE, **SUM)]] * 4)
+    done = heliostat("trace", "import", "j", "--format", "chakra", "--out", "u.csv", *options, status=2)
+    assert "--comm-groups has no effect" in done.stderr
+
+
 @pytest.mark.parametrize("first, second, message", [
     ([node(1, COLLECTIVE, **SUM)], [], 'j.0.et: node 1 "op": rank 1 of its group never makes this call'),
     ([node(1, COLLECTIVE, **SUM)], [node(5, COLLECTIVE, comm_type=0, comm_size=9)], "is not that of node 1 of rank 0"),
@@ -187,6 +212,7 @@ SUM = {"comm_type": ALL_REDUCE, "comm_size": 8}
     ([node(1, SEND, comm_size=8)], [], "it has no comm_dst"),
     ([node(1, SEND, comm_size=8, comm_dst=2)], [], "only ranks 0 to 1 have a file"),
     ([node(1, SEND, comm_size=8, comm_dst=1)], [], "no send or receive to match it"),
+    ([node(1, METADATA, inputs='[{"pg_name": "0", "ranks": [], "group_size": 4}]')], [], "there are files for 2"),
     ([node(1, 40)], [], "node 1: unknown type 40"),
     ([node(1, COMPUTE), node(1, COMPUTE)], [], "two nodes have the id 1"),
     ([node(1, COMPUTE, [7])], [], "node 1 waits for node 7"),

@@ -30,6 +30,9 @@ class ChakraReader {
     }
     start_ = HELIO_TRY(job_.begin_job(chakra_job_name(files_.front()), {}));
     for (rank_ = 0; rank_ < std::ssize(files_); ++rank_) HELIO_TRY(read_rank());
+    if (!given_groups_.empty() && !uses_given_group_)
+      return bad_input(
+          "--comm-groups has no effect, as no collective names one of its groups by pg_name or comm_group");
     HELIO_TRY(job_.simplify(end_, 0));
     for (const auto& [key, calls] : meetings_) {
       for (const Meeting& meeting : calls)
@@ -138,8 +141,16 @@ class ChakraReader {
     const std::size_t first = node.inputs.find("[{");
     if (first == std::string::npos || !node.inputs.contains("pg_name")) return {};
     const std::string text = node.inputs.substr(first, node.inputs.rfind("}]") + 2 - first);
-    for (const simdjson::dom::element group : simdjson::dom::array(json_.parse(text)))
-      own_groups_[std::string(std::string_view(group["pg_name"]))] = HELIO_TRY(list_in(group["ranks"]));
+    for (const simdjson::dom::element group : simdjson::dom::array(json_.parse(text))) {
+      const std::string name(std::string_view{group["pg_name"]});
+      const std::size_t list = HELIO_TRY(list_in(group["ranks"]));
+      own_groups_[name] = list;
+      // The default group lists no ranks, so only its size shows that files are missing.
+      if (std::uint64_t size = 0;
+          group["group_size"].get(size) == simdjson::SUCCESS && size != lists_[list].size())
+        return bad_input("its group {} has {} ranks, but there are files for {}", in_quotes(name), size,
+                         lists_[list].size());
+    }
     return {};
   } catch (const simdjson::simdjson_error& error) {
     return bad_input("its process groups cannot be read: {}", error.what());
@@ -211,6 +222,7 @@ class ChakraReader {
 
   Result<GroupKey> group_of(const ChakraNode& node) {
     const std::string name = node.pg_name.empty() ? "0" : node.pg_name;
+    uses_given_group_ |= given_groups_.contains(node.pg_name);
     for (const auto* groups : {&given_groups_, &own_groups_}) {
       if (!node.pg_name.empty() && groups->contains(name)) return GroupKey{groups->at(name), name};
     }
@@ -332,6 +344,7 @@ class ChakraReader {
   std::map<Channel, std::vector<Message>> messages_;
   std::int64_t untimed_ = 0;
   std::int64_t storing_ = 0;
+  bool uses_given_group_ = false;
   bool computes_ = false;
   bool computing_waits_ = false;  // For the network.
 

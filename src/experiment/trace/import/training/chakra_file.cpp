@@ -1,5 +1,7 @@
 #include "experiment/trace/import/training/chakra_file.h"
 
+#include <boost/graph/adjacency_list.hpp>
+#include <boost/graph/strong_components.hpp>
 #include <cmath>
 #include <map>
 #include <protozero/pbf_reader.hpp>
@@ -96,7 +98,8 @@ Result<> take_attribute(pbf_reader attribute, ChakraNode& node) {
   static const std::map<std::string_view, std::optional<std::int64_t> ChakraNode::*> kNumbers = {
       {"comm_type", &ChakraNode::comm_type}, {"comm_size", &ChakraNode::comm_size},
       {"comm_src", &ChakraNode::comm_src},   {"comm_dst", &ChakraNode::comm_dst},
-      {"comm_tag", &ChakraNode::comm_tag},   {"is_cpu_op", &ChakraNode::is_cpu_op}};
+      {"comm_tag", &ChakraNode::comm_tag},   {"is_cpu_op", &ChakraNode::is_cpu_op},
+      {"stream", &ChakraNode::stream}};
   std::string_view name;
   pbf_reader value;
   while (attribute.next()) {
@@ -107,12 +110,13 @@ Result<> take_attribute(pbf_reader attribute, ChakraNode& node) {
       attribute.skip();
   }
   const auto field = kNumbers.find(name);
-  if (name == "pg_name" && value.tag() == kString) {
+  const bool names_group = name == "pg_name" || (name == "comm_group" && node.pg_name.empty());
+  if (names_group && value.tag() == kString) {
     node.pg_name = text_in(value);
-  } else if (name == "pg_name" || field != kNumbers.end()) {
+  } else if (names_group || field != kNumbers.end()) {
     const std::optional<std::int64_t> number = number_in(value);
     if (!number) return bad_input("node {}: its {} is not a whole number", node.id, name);
-    if (name == "pg_name")
+    if (names_group)
       node.pg_name = std::to_string(*number);
     else
       node.*field->second = number;
@@ -251,31 +255,54 @@ std::expected<std::vector<std::size_t>, std::uint64_t> running_order(std::span<c
   return std::unexpected(nodes[stuck - unmet.begin()].id);
 }
 
+// Gives the nodes numbers that are equal only where they wait for each other, by either kind of parent.
+std::vector<std::size_t> number_cycles(std::span<const ChakraNode> nodes) {
+  boost::adjacency_list<> waits(nodes.size());
+  for (std::size_t index = 0; index < nodes.size(); ++index) {
+    for (const auto* parents : {&nodes[index].data_parents, &nodes[index].control_parents}) {
+      for (const std::uint64_t parent : *parents)
+        add_edge(index, place_of(nodes, parent).value_or(index), waits);
+    }
+  }
+  std::vector<std::size_t> cycles(nodes.size());
+  boost::strong_components(waits, cycles.data());
+  return cycles;
+}
+
+// A GPU runs what is launched on one stream in turn, but the converter from PyTorch ties a kernel only to the
+// call that launched it.
+void wait_for_stream(ChakraNode& node, std::map<std::int64_t, std::uint64_t>& last_on_stream) {
+  if (!node.stream || node.is_cpu_op.value_or(0) != 0) return;
+  if (const auto [last, is_first] = last_on_stream.try_emplace(*node.stream, node.id); !is_first)
+    node.data_parents.push_back(std::exchange(last->second, node.id));
+}
+
 // Generators use control parents for order. The converter from PyTorch puts an operator's caller there, which
 // may be missing from the file, or may itself wait for what it calls.
 Result<std::vector<ChakraNode>> in_running_order(std::vector<ChakraNode> nodes) {
   std::ranges::sort(nodes, {}, &ChakraNode::id);
   if (const auto twice = std::ranges::adjacent_find(nodes, {}, &ChakraNode::id); twice != nodes.end())
     return bad_input("two nodes have the id {}", twice->id);
-  for (ChakraNode& node : nodes) {
+  for (const ChakraNode& node : nodes) {
     for (const std::uint64_t parent : node.data_parents) {
       if (!place_of(nodes, parent))
         return bad_input("node {} waits for node {}, which the file lacks", node.id, parent);
     }
-    std::erase_if(node.control_parents,
-                  [&](std::uint64_t parent) { return parent == node.id || !place_of(nodes, parent); });
-    std::ranges::copy(node.control_parents, std::back_inserter(node.data_parents));
   }
-  auto order = running_order(nodes);
-  if (!order) {
-    for (ChakraNode& node : nodes)
-      node.data_parents.resize(node.data_parents.size() - node.control_parents.size());
-    order = running_order(nodes);
+  const std::vector<std::size_t> cycles = number_cycles(nodes);
+  for (std::size_t index = 0; index < nodes.size(); ++index) {
+    for (const std::uint64_t parent : nodes[index].control_parents) {
+      if (cycles[place_of(nodes, parent).value_or(index)] != cycles[index])
+        nodes[index].data_parents.push_back(parent);
+    }
   }
+  const auto order = running_order(nodes);
   if (!order) return bad_input("node {} is in a cycle, or waits for one", order.error());
   std::vector<ChakraNode> ordered;
   ordered.reserve(nodes.size());
-  for (const std::size_t index : *order) ordered.push_back(std::move(nodes[index]));
+  std::map<std::int64_t, std::uint64_t> last_on_stream;
+  for (const std::size_t index : *order)
+    wait_for_stream(ordered.emplace_back(std::move(nodes[index])), last_on_stream);
   return ordered;
 }
 

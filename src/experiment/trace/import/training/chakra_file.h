@@ -38,9 +38,10 @@ struct ChakraNode {
   std::optional<std::int64_t> comm_dst;
   std::optional<std::int64_t> comm_tag;
   std::optional<std::int64_t> is_cpu_op;
+  std::optional<std::int64_t> stream;
   bool has_num_ops = false;
   bool leaves_out_dimension = false;
-  std::string pg_name;
+  std::string pg_name;  // Or its comm_group.
 };
 
 // The files of ranks 0 and up. `input` is one of them, their folder, or their names' common start.
@@ -48,7 +49,8 @@ Result<std::vector<std::filesystem::path>> find_chakra_files(const std::filesyst
 // What their names share.
 std::string chakra_job_name(const std::filesystem::path& file);
 
-// Each node comes after its parents, and otherwise in order of id. All its parents are in `data_parents`.
+// Each node comes after its parents, and otherwise in order of id. All its parents are in `data_parents`,
+// with the node before it on its GPU's stream.
 Result<std::vector<ChakraNode>> read_chakra_file(const std::filesystem::path& path);
 
 }  // namespace heliostat
