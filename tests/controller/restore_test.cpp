@@ -144,6 +144,31 @@ TEST(Restores, RacksThatWereBroughtInStayIn) {
   EXPECT_THAT(SavedLog(3).restore(first).value(), Contains(HasSubstr("come back: ToR 6, ToR 7")));
 }
 
+TEST(Restores, AMuchLaterBackupEndsADrainAndContinuesTheHistory) {
+  for (const int requests_before : {0, 600}) {
+    for (const bool asked_since : {false, true}) {
+      SCOPED_TRACE(fmt::format("{} {}", requests_before, asked_since));
+      SavedLog lost(1);
+      SavedLog put_back(1);
+      for (SavedLog* log : {&lost, &put_back}) {
+        log->lead();
+        if (!asked_since) log->drain(kSpine3);
+        for (int request = 0; request < requests_before; ++request) log->pause();
+        if (asked_since) log->drain(kSpine3);
+      }
+      lost.drain(kSpine3, false);
+      RequestId last;
+      for (int request = 0; request < 600; ++request) last = lost.pause();
+      put_back.lead();
+      if (asked_since) put_back.pause(RequestId(1));
+      ASSERT_TRUE(put_back.restore(lost.backup()));
+      EXPECT_THAT(put_back.facts().drains.parts, IsEmpty());
+      const std::vector<StoredRequest>& history = put_back.facts().history.records;
+      EXPECT_EQ(history[history.size() - (asked_since ? 3 : 2)].request, last);
+    }
+  }
+}
+
 TEST(Restores, RenewalsPushOutNeitherOtherIdsNorWhatALogHasHad) {
   for (const bool upgraded_since : {false, true}) {
     SavedLog log(1);

@@ -39,7 +39,11 @@ class SavedLog {
     return id;
   }
 
-  void lead() { commit(RunEntry{RequestId(requests_ + 1), Time(requests_ * 1ms)}); }
+  // Some time later, so that a copy of this log gives none of the same ids or dates.
+  void lead() {
+    requests_ += 1'000'000;
+    commit(RunEntry{RequestId(requests_ + 1), Time(requests_ * 1ms)});
+  }
   RequestId renew() {
     const RequestId id(++requests_);
     EXPECT_TRUE(state_.apply(Token(1), ReservationEntry{id}));

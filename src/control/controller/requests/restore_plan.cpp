@@ -53,6 +53,8 @@ bool shares_a_request(const Backup& backup, const Backup& present) {
                              [&](const StoredRequest& record) { return backup.lists(record); });
 }
 
+bool has_whole_history(const Backup& log) { return log.history.empty() || log.history.front().number == 1; }
+
 using RequestFilter = std::function<bool(const Asked&)>;
 
 RequestFilter same_as(const OperatorRequest& request) {
@@ -71,15 +73,25 @@ bool has_seen(const Backup& one, const Backup& other, const RequestFilter& match
   return shares_a_request(one, other);  // It is older than all that the history still has.
 }
 
+// Whether `one` had the last request of `other` that `matches`, so long ago that its history has dropped it.
+bool has_seen_long_ago(const Backup& one, const Backup& other, const RequestFilter& matches) {
+  if (has_whole_history(one)) return false;
+  for (const StoredRequest& record : other.history | std::views::reverse) {
+    if (matches(record.asked))
+      return record.at < one.history.front().at && one.find_request(record.request) != nullptr;
+  }
+  return false;
+}
+
 // Whether `one` has had the last request of `other` that `made` something, and then one that `changed` it.
 bool has_changed_since(const Backup& one, const Backup& other, const RequestFilter& made,
                        const RequestFilter& changed) {
+  // The change may have been dropped too. Either way, what `one` holds now is the later word.
+  if (has_seen_long_ago(one, other, made)) return true;
   return has_seen(one, other, made) && std::ranges::any_of(one.history, [&](const StoredRequest& record) {
            return changed(record.asked) && !other.lists(record);
          });
 }
-
-bool has_whole_history(const Backup& log) { return log.history.empty() || log.history.front().number == 1; }
 
 // Whether `side` has the part drained only as a ToR that was absent at its start, and `other`, which has not,
 // has brought it in. No request made such a drain, so it is the same one in every log of the cluster.
@@ -128,7 +140,9 @@ Result<SavedOrders> merged_orders(const Site& site, PathCounts& counts, const Co
       !std::ranges::all_of(saved.settings, changes_live, &Setting::name))
     return bad_input("the backup's drains or settings do not fit this fabric");
   HELIO_TRY(with_settings(site.fabric, saved.settings));
-  SavedOrders orders{merged_drains(present, backup), merged_settings(present, backup)};
+  const bool is_later = !present.requests.empty() && follows(backup, present);
+  SavedOrders orders =
+      is_later ? saved : SavedOrders{merged_drains(present, backup), merged_settings(present, backup)};
   if (orders.drains.parts.size() > kMostDrains)
     return bad_input("with the backup's drains, more than {} parts would be drained", kMostDrains);
   // Drains that a cluster has held on this fabric come back as they were, even if edited matchings have made

@@ -2,9 +2,24 @@
 #include "control/controller/state/committed_state.h"
 
 namespace heliostat {
+namespace {
+
+// Drops the records that a later backup has too, or that are older than all which it has kept. What is left
+// belongs after the backup's.
+void make_way_for_later(std::vector<StoredRequest>& own, const std::vector<StoredRequest>& saved) {
+  if (saved.empty() || is_among(own, saved.back())) return;
+  std::erase_if(own, [&](const StoredRequest& record) {
+    return is_among(saved, record) || (saved.front().number > 1 && record.at < saved.front().at);
+  });
+}
+
+}  // namespace
 
 Result<> CommittedState::take(Token term, const RestoreEntry& entry) {
   entry.apply_to(facts_.keyring, term);
+  // A restore from before the first run must give the history that it gave when it was logged.
+  if (!trail_.runs.empty() && !entry.requests.batches.empty())
+    make_way_for_later(facts_.history.records, entry.history);
   facts_.history.recover(entry.history);
   facts_.older_requests.add(entry.requests);
   trail_.add(entry.trail);
