@@ -822,5 +822,29 @@ TEST(OcsConfig, ASetThatFailsChangesNothing) {
   }
 }
 
+TEST_F(DriverAndDevice, AnOutputThatSomeoneBlocksStopsItsCircuitAndIsOpenedByTheNextMove) {
+  power_on();
+  const auto driver = claim_and_light(kOld);
+  forwarded();
+  GnmiSet block{.updates = {{for_port(settings_.model.block_path, "2B"), settings_.model.block_value}}};
+  block.election = {mishaps_.election_high, mishaps_.election_low};
+  ASSERT_TRUE(device_->set(block, {}));
+  EXPECT_THAT(await(*driver, has_reports).ports, ElementsAre(PortReport{kCircuit.src, false}));
+  EXPECT_THAT(forwarded(), ElementsAre(Path{kCircuit.src, kNoTor}));
+  expect_to_light(*driver, kCircuit);
+  EXPECT_THAT(forwarded(), ElementsAre(Path{kCircuit.src, kCircuit.dst}));
+}
+
+TEST_F(DriverAndDevice, ADeviceThatAnswersNothingIsUnheardLongBeforeItsTimeout) {
+  power_on();
+  const auto driver = claim_and_light(kOld);
+  mishaps_.frozen = true;
+  const auto unheard = [](const DeviceNews& news) { return news.lost || news.unheard_since != kNever; };
+  EXPECT_FALSE(await(*driver, unheard).lost);
+  // A last word that comes after the question does not answer it for good.
+  expect_to_light(*driver, kMoved);
+  EXPECT_FALSE(await(*driver, unheard).lost);
+}
+
 }  // namespace
 }  // namespace heliostat

@@ -476,5 +476,71 @@ TEST_F(Session, ADeviceThatAlwaysTakesASecondIsNotSilent) {
   }
 }
 
+class SessionWithOutputs : public Session {
+ protected:
+  static constexpr SwitchPort kOutput{TorId(1), true};
+
+  SessionWithOutputs() { settings_.outputs_show_light = true; }
+  std::vector<PortReport> output_says(PortStatus status, int source = kNone) {
+    EXPECT_TRUE(
+        session_->take(now_, {.statuses = {{kOutput, status}}, .sources = {{kOutput.tor, tor(source)}}}));
+    return poll().ports;
+  }
+};
+
+TEST_F(SessionWithOutputs, ACircuitIsLitOnlyWhileBothOfItsPortsSaySo) {
+  start();
+  set(1);
+  EXPECT_THAT(say(kTuned, 1), IsEmpty());
+  EXPECT_THAT(output_says(kTuned, 3), IsEmpty()) << "that is of an earlier circuit";
+  EXPECT_THAT(output_says(kTuning, 0), IsEmpty());
+  EXPECT_THAT(output_says(kTuned, 0), ElementsAre(kLit));
+  EXPECT_THAT(output_says(kDark, 0), ElementsAre(kLost));
+}
+
+TEST_F(SessionWithOutputs, AnOutputThatStaysDarkCountsAsFailedForAWhile) {
+  start();
+  set(1);
+  say(kTuned, 1);
+  ASSERT_TRUE(session_->take(now_ += settings_.patience, {}));
+  EXPECT_THAT(poll().failed, testing::Optional(ElementsAre(kOutput)));
+  ASSERT_TRUE(session_->take(now_ += settings_.patience, {}));
+  EXPECT_THAT(poll().failed, testing::Optional(IsEmpty()));
+}
+
+TEST_F(SessionWithOutputs, ACircuitIsAdoptedOnlyIfItsOutputIsOpenAndLit) {
+  config_[kSrc] = {{kOutput.tor}, false};
+  state_[kSrc] = {{kOutput.tor}, kTuned, kDark};
+  for (const PortStatus status : {kDark, kTuning, kTuned}) {
+    for (const bool blocked : {false, true}) {
+      state_[kOutput.tor].receive_status = status;
+      config_[kOutput.tor].output_blocked = blocked;
+      EXPECT_THAT(*start().contents,
+                  ElementsAre(PortSetting{kSrc, kOutput.tor, blocked || status != kTuned}));
+    }
+  }
+}
+
+TEST_F(SessionWithOutputs, AnotherModelsOutputsCountOnceOneHasShownLight) {
+  settings_.outputs_show_light = false;
+  start_lit_to(1);
+  EXPECT_THAT(output_says(kDark), IsEmpty());
+  EXPECT_THAT(output_says(kTuned), IsEmpty());
+  EXPECT_THAT(output_says(kDark), ElementsAre(kLost));
+}
+
+TEST_F(Session, AnOutputThatIsRefusedWithASecondInputIsBlamedInPlaceOfBoth) {
+  start();
+  for (const TorId src : {TorId(2), TorId(3)}) {
+    EXPECT_EQ(set(1, false, src), fmt::format("+{}>1", src));
+    fail(0s);
+    read_config();
+    set(kNone, false, src);
+  }
+  EXPECT_THAT(poll().failed, testing::Optional(ElementsAre(SwitchPort{TorId(1), true})));
+  EXPECT_EQ(set(0, false, TorId(2)), "+2>0");
+  EXPECT_EQ(set(1, false, TorId(3)), "");
+}
+
 }  // namespace
 }  // namespace heliostat

@@ -1,4 +1,5 @@
 // The agent against optics that are slow, fail, reboot, and outlive it.
+#include "agents/switch/device_view.h"
 #include "agents/switch/flap_watch.h"
 #include "switch/with_device.h"
 
@@ -313,6 +314,41 @@ TEST_F(WithSlowDevice, EachCircuitOfABatchIsConfirmedAsSoonAsItCarriesTraffic) {
   EXPECT_GT(first, 15ms);
   EXPECT_LE(first, 19ms);
   EXPECT_GT(last, 25ms);  // It was made twice.
+}
+
+// It holds a circuit from port 0 to port 1.
+struct DeviceThatFallsSilent final : SwitchDriver {
+  void apply(Time /*now*/, Authority /*authority*/, std::span<const PortSetting> /*batch*/) override {}
+  Time poll(Time /*now*/, DeviceNews& news) override {
+    if (!std::exchange(read, true)) news.contents = {{TorId(0), TorId(1)}};
+    news.silent_since = news.unheard_since = since;
+    return kNever;
+  }
+
+  bool read = false;
+  Time since = kNever;
+};
+
+TEST(DeviceView, VouchesForNoCircuitWhileItsDeviceGivesNoSignOfLife) {
+  const Fabric fabric = tiny_fabric();
+  DeviceThatFallsSilent device;
+  WorkList<TorId> changed(fabric.tors);
+  DeviceView view(fabric, fabric.tors, device, changed);
+  const auto lit_at = [&](Time now) {
+    changed.drain([](TorId /*src*/) {});
+    view.poll(now);
+    return view.lit(now, TorId(0));
+  };
+  lit_at(kStart);
+  device.since = kStart + 1s;
+  const Time limit = device.since + fabric.control.quiet_after;
+  EXPECT_TRUE(lit_at(limit - 1ms));
+  EXPECT_EQ(view.due(), limit);
+  EXPECT_FALSE(lit_at(limit));
+  EXPECT_TRUE(changed.contains(TorId(0)));
+  device.since = kNever;
+  EXPECT_TRUE(lit_at(limit + 1s));
+  EXPECT_TRUE(changed.contains(TorId(0)));
 }
 
 }  // namespace

@@ -102,6 +102,16 @@ void DeviceView::lose_contact() {
   for (const TorId src : ports_.ids()) darken(src);
 }
 
+Time DeviceView::watch_for_life(Time now) {
+  const bool waits = in_contact_ && news_.unheard_since != kNever;
+  const Time limit = waits ? news_.unheard_since + fabric_.control.quiet_after : kNever;
+  const bool was_unheard = std::exchange(unheard_, now >= limit);
+  if (unheard_ != was_unheard) {
+    for (const TorId src : ports_.ids()) changed_.add(src);
+  }
+  return unheard_ ? kNever : limit;
+}
+
 void DeviceView::poll(Time now) {
   const Time next = driver_.poll(now, news_);
   if (std::exchange(news_.lost, false)) lose_contact();
@@ -118,8 +128,8 @@ void DeviceView::poll(Time now) {
   news_.ports.clear();
   find_cleared();
   locking_.take_due(now, [](TorId /*src*/) {}, [&](Time /*at*/, TorId src) { changed_.add(src); });
-  poll_due_ =
-      std::min({next, flaps_.next_review(), locking_.next([](Time /*at*/, TorId /*src*/) { return true; })});
+  poll_due_ = std::min({next, watch_for_life(now), flaps_.next_review(),
+                        locking_.next([](Time /*at*/, TorId /*src*/) { return true; })});
 }
 
 // An earlier agent may have confirmed any circuit that is tuned, so those stay. Nobody can be using the

@@ -37,7 +37,9 @@ class DeviceView final : public SpineView {
   [[nodiscard]] bool blocked(TorId src) const override {
     return matching_.dst_of(src) != kNoTor && ports_[src].blocked;
   }
-  [[nodiscard]] bool lit(Time now, TorId src) const override { return now >= ports_[src].lit_at; }
+  [[nodiscard]] bool lit(Time now, TorId src) const override {
+    return now >= ports_[src].lit_at && !unheard_;
+  }
   [[nodiscard]] bool can_light(TorId src) const override;
   [[nodiscard]] bool on_failed_fibre(TorId /*src*/) const override { return false; }
   [[nodiscard]] bool clearing(TorId src) const override { return ports_[src].clearing; }
@@ -71,6 +73,8 @@ class DeviceView final : public SpineView {
   bool busy(Time now);
   void start_moves(Time now);
   void lose_contact();
+  // Returns when to call it again.
+  Time watch_for_life(Time now);
   void take_contents(Time now, std::span<const PortSetting> contents);
   void take_failed(std::vector<SwitchPort> failed);
   [[nodiscard]] std::string port_name(SwitchPort port) const;
@@ -98,6 +102,7 @@ class DeviceView final : public SpineView {
   std::vector<TorId> under_way_;
   Time busy_until_ = kLongAgo;
   bool in_contact_ = false;
+  bool unheard_ = false;  // For `quiet_after`, so it may have lost its power and its light.
   bool adopted_ = false;
   bool failures_changed_ = false;
   std::uint64_t repeated_moves_ = 0;

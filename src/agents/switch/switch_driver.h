@@ -55,6 +55,9 @@ struct DeviceNews {
   // Since when the device has owed an answer, if that is longer than it should take. It stands until it is
   // set again.
   Time silent_since = kNever;
+  // Likewise, if it has given no sign of life at all. A device that is only slow with a move still gives
+  // some.
+  Time unheard_since = kNever;
   // The driver holds settings back until the device has made its last moves, so the caller need not. It
   // stands likewise.
   bool gathers = false;

@@ -50,7 +50,8 @@ class GnmiDriver final : public SwitchDriver {
                   .most_in_set = codec_->most_ports_in_set(),
                   .queueing = fabric.demand_aware.overlapping_moves ? 0s : longest_move(fabric),
                   .shortest_move = fabric.demand_aware.reconfiguration,
-                  .numbering = device_.numbering},
+                  .numbering = device_.numbering,
+                  .outputs_show_light = device_.model.is_sonic()},
         connect_(std::move(connect)),
         wake_(std::move(wake)),
         stops_(std::move(stops)),
@@ -84,9 +85,12 @@ class GnmiDriver final : public SwitchDriver {
     // The device's state of a port that is not ours is never read, so it looks absent.
     if (news.failed)
       std::erase_if(*news.failed, [&](SwitchPort port) { return device_.name_of(port).empty(); });
-    if (probe_sent_at_ == kNever || heard_at_ >= probe_sent_at_) return next_poll_;
-    const Time late_at = probe_sent_at_ + probe_pace_.limit(settings_.grace);
-    if (now >= late_at) news.silent_since = std::min(news.silent_since, probe_sent_at_);
+    news.unheard_since = kNever;
+    if (probe_owed_since_ == kNever) return next_poll_;
+    const Time since = std::max(probe_owed_since_, heard_at_);
+    const Time late_at = since + probe_pace_.limit(settings_.grace);
+    if (now >= late_at) news.unheard_since = since;
+    news.silent_since = std::min(news.silent_since, news.unheard_since);
     return next_poll_ = std::min(next_poll_, now < late_at ? late_at : kNever);
   }
 
@@ -210,6 +214,7 @@ class GnmiDriver final : public SwitchDriver {
     const Lock lock(mutex_);
     if (contact_.stop_requested()) return;
     target_ = &target;
+    probe_owed_since_ = kNever;
     wording_.begin(scope);
     trouble_.clear();
     session_ = std::make_unique<OcsSession>(settings_, config, state, std::exchange(first_set_, SIZE_MAX));
@@ -325,7 +330,8 @@ class GnmiDriver final : public SwitchDriver {
   void keep_probing(GnmiTarget& target) {
     for (int refusals = 0; pause(contact_.get_token(), kProbePeriod);) {
       Lock lock(mutex_);
-      const Time sent_at = probe_sent_at_ = clock_now();
+      const Time sent_at = clock_now();
+      probe_owed_since_ = std::min(probe_owed_since_, sent_at);
       GnmiResult<GnmiCapabilities> answer;
       unlocked(lock, [&] {
         wake_();
@@ -335,7 +341,6 @@ class GnmiDriver final : public SwitchDriver {
         refusals = !answer ? refusals + 1 : 0;
         if (refusals > 0 && refusals % 2 == 0) target.knock(patience);
       });
-      probe_sent_at_ = kNever;
       if (!session_) return;
       take_probe(clock_now() - sent_at, heard_at_ >= sent_at, answer);
       unlocked(lock, wake_);
@@ -344,7 +349,13 @@ class GnmiDriver final : public SwitchDriver {
 
   void take_probe(Duration taken, bool heard_meanwhile, const GnmiResult<GnmiCapabilities>& answer) {
     using enum GnmiError::Code;
-    probe_pace_.learn(taken, settings_.grace);
+    // A call that hangs and then fails was ended by its deadline or its connection, and not by the device.
+    const bool hung = !answer && taken >= probe_pace_.limit(settings_.grace) &&
+                      (answer.error().code == kUnavailable || answer.error().code == kDeadlineExceeded);
+    if (!hung) {
+      probe_owed_since_ = kNever;
+      probe_pace_.learn(taken, settings_.grace);
+    }
     // gRPC keeps its deadlines by a clock of its own, which may be a little ahead.
     if (!answer && taken >= device_.timeout * 9 / 10 && !heard_meanwhile)
       return end_contact(failed("it has not answered in {} ms", device_.timeout / 1ms).error());
@@ -469,7 +480,7 @@ class GnmiDriver final : public SwitchDriver {
   int sets_unfinished_ = 0;
   bool starting_set_ = false;
   bool claim_wanted_ = false;
-  Time probe_sent_at_ = kNever;
+  Time probe_owed_since_ = kNever;
   DevicePace probe_pace_;
   Time heard_at_ = kLongAgo;  // Of anything but a probe's answer.
   Time next_poll_ = kNever;

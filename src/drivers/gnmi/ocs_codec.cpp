@@ -132,7 +132,11 @@ class Codec final : public OcsCodec {
     StateChanges changes;
     const LeafFinder::Found take_peer = [&](std::string_view name, std::string_view peer) {
       const bool cabled = for_ports_named(name, [&](SwitchPort port) {
-        if (!port.receives) changes.peers.emplace_back(port.tor, peer_named(peer));
+        if (port.receives) {
+          changes.sources.emplace_back(port.tor, input_named(peer));
+        } else {
+          changes.peers.emplace_back(port.tor, peer_named(peer));
+        }
       });
       if (const auto fed = cabled ? std::nullopt : port_named(peer); fed && fed->receives)
         changes.feeders.emplace_back(fed->tor, connection_path_.fill(name, peer));
@@ -202,8 +206,12 @@ class Codec final : public OcsCodec {
     return find_in_answer(LeafFinder(model_.block_path, "{port}"), answer, blocks_branch(),
                           [&](std::string_view name, std::string_view text) {
                             const std::optional<SwitchPort> port = port_named(name);
-                            if (port && !port->receives && (says(text, blocked) || says(text, open)))
+                            if (!port || (!says(text, blocked) && !says(text, open))) return;
+                            if (port->receives) {
+                              config[port->tor].output_blocked = says(text, blocked);
+                            } else {
                               config[port->tor].blocked = says(text, blocked);
+                            }
                           });
   }
 
@@ -218,6 +226,8 @@ class Codec final : public OcsCodec {
     }
     for (const auto& [src, blocked] : changes.block)
       set.updates.push_back({block_path_.fill(cabling_[src].a), blocked ? block_value_ : unblock_value_});
+    for (const TorId dst : changes.open_outputs)
+      set.updates.push_back({block_path_.fill(cabling_[dst].b), unblock_value_});
     for (const auto& [src, dst] : changes.connect) {
       set.updates.push_back({connection_path_.fill(cabling_[src].a, cabling_[dst].b),
                              connection_value_.fill(cabling_[src].a, cabling_[dst].b)});
@@ -246,6 +256,10 @@ class Codec final : public OcsCodec {
   [[nodiscard]] std::optional<SwitchPort> port_named(std::string_view name) const {
     const auto found = by_name_.find(name);
     return found == by_name_.end() ? std::nullopt : std::optional(found->second);
+  }
+  [[nodiscard]] TorId input_named(std::string_view name) const {
+    const std::optional<SwitchPort> port = port_named(name);
+    return port && !port->receives ? port->tor : kNoTor;
   }
   [[nodiscard]] Cable first_names() const {
     Cable first;

@@ -38,6 +38,8 @@ struct OcsModel {
   static constexpr const char* kYangPeerPath =
       "/sonic-ocs:sonic-ocs/OCS_PORT_TABLE/OCS_PORT_LIST[simplex_port_id={port}]/target_simplex_port_id";
 
+  [[nodiscard]] bool is_sonic() const { return status_path.contains("/OCS_PORT"); }
+
   // Calls `key` with each name, its field, and what the field must contain.
   static void keys(auto& self, auto&& key) {
     key("connection_id", self.connection_id, "{a}");

@@ -17,6 +17,7 @@ OcsSession::OcsSession(const SessionSettings& settings, const DeviceConfig& conf
       ports_(state_.size()),
       sender_to_(state_.size(), kNoTor),
       fed_by_(state_.size()),
+      outputs_(state_.size()),
       contents_(std::in_place),
       to_send_(state_.size()),
       held_(state_.size()),
@@ -24,15 +25,19 @@ OcsSession::OcsSession(const SessionSettings& settings, const DeviceConfig& conf
       to_report_(state_.size()),
       clearing_(state_.size()),
       most_in_set_(std::min({state_.size(), settings.most_in_set, first_set})) {
+  settings_.outputs_show_light |=
+      std::ranges::count(state_, PortStatus::kTuned, &PortState::receive_status) > 0;
   for (const TorId src : ports_.ids()) {
     Port& port = ports_[src];
     port.config = config[src];
     fed_by_[src] = std::exchange(port.config.fed_by, {});
+    outputs_[src].blocked = std::exchange(port.config.output_blocked, false);
     port.shown = state_[src].peer == port.config.peer;
     const TorId dst = port.config.peer.tor;
     const bool says_tuned = state_[src].status == PortStatus::kTuned;
     const bool loops_back = dst == src && settings_.numbering.by_tor;
-    const bool tuned = port.shown && says_tuned && port.open() && dst != kNoTor && !loops_back;
+    const bool tuned = port.shown && says_tuned && port.open() && dst != kNoTor && !loops_back &&
+                       output_lit(src) && !config[dst].output_blocked;
     if (port.open()) port.light = Light::kAsked;
     if (state_[src].status == PortStatus::kTuning) port.light = Light::kTuning;
     if (says_tuned) port.light = Light::kOn;
@@ -69,24 +74,44 @@ void OcsSession::absorb(Time now, const StateChanges& changes) {
   for (const auto& [port, status] : changes.statuses) {
     const PortStatus before = port.receives ? state_[port.tor].receive_status : state_[port.tor].status;
     if (is_broken(before) != is_broken(status)) failures_changed_ = true;
-    if (!port.receives) to_observe_.add(port.tor);
+    port.receives ? observe_output(port.tor) : to_observe_.add(port.tor);
+    if (port.receives && status == PortStatus::kTuned && !std::exchange(settings_.outputs_show_light, true)) {
+      for (const TorId dst : outputs_.ids()) observe_output(dst);
+    }
   }
+  for (const auto& [dst, source] : changes.sources) observe_output(dst);
   update_state(state_, changes);
   to_observe_.drain([&](TorId src) { observe(now, src); });
 }
 
 void OcsSession::end_refusals(Time now) {
-  std::erase_if(refused_, [&](TorId src) {
-    if (now < ports_[src].refused_until) return false;
-    ports_[src].refused_until = kLongAgo;
-    to_send_.add(src);
+  const std::size_t ended = std::erase_if(refused_, [&](SwitchPort port) {
+    Time& until = port.receives ? outputs_[port.tor].refused_until : ports_[port.tor].refused_until;
+    if (now < until) return false;
+    until = kLongAgo;
+    if (!port.receives) to_send_.add(port.tor);
     return failures_changed_ = true;
   });
+  if (ended > 0) held_.drain([&](TorId src) { to_send_.add(src); });
+}
+
+// An output's status may be left from its last circuit, which shows in the input that it names.
+bool OcsSession::output_lit(TorId src) const {
+  const TorId dst = ports_[src].config.peer.tor;
+  if (dst == kNoTor) return false;
+  const PortState& output = state_[dst];
+  if (!settings_.outputs_show_light) return output.receive_status == PortStatus::kDark;
+  return output.receive_status == PortStatus::kTuned && (output.source == kNoTor || output.source == src);
+}
+
+void OcsSession::observe_output(TorId dst) {
+  if (sender_to_[dst] != kNoTor) to_observe_.add(sender_to_[dst]);
 }
 
 void OcsSession::observe(Time now, TorId src) {
   Port& port = ports_[src];
-  const auto& [peer, status, receive_status] = state_[src];
+  const Peer& peer = state_[src].peer;
+  const PortStatus status = state_[src].status;
   const bool was_unanswered = port.unanswered();
   const bool was_clearing = clearing(port);
   port.shown = port.shown || peer == port.config.peer;
@@ -97,7 +122,10 @@ void OcsSession::observe(Time now, TorId src) {
   } else if (is_broken(status) || port.light != Light::kAsked) {
     port.light = Light::kOff;
   }
-  const bool tuned = port.light == Light::kOn && peer == port.config.peer;
+  const bool input_tuned = port.light == Light::kOn && peer == port.config.peer;
+  const bool tuned = input_tuned && output_lit(src);
+  // Someone may have blocked the output, which the move that follows would have to undo.
+  if (port.progress == Progress::kTuned && input_tuned && !tuned) check_port(now, src, false);
   if (port.progress == Progress::kAwaited && tuned) report(src, Progress::kTuned);
   if (port.progress == Progress::kTuned ? !tuned
                                         : port.progress == Progress::kAwaited && port.light == Light::kOff)
@@ -114,9 +142,12 @@ void OcsSession::give_up_on_overdue(Time now) {
   while (oldest(sent_) <= std::min(now, set_sent_at_) - settings_.patience) {
     const TorId src = sent_.front().second;
     Port& port = ports_[src];
-    if (port.light == Light::kOn) {
+    if (port.light == Light::kOn && port.shown && port.progress == Progress::kAwaited) {
+      refuse(now, {port.config.peer.tor, true});
+      check_port(now, src, false);
+    } else if (port.light == Light::kOn) {
       port.sent_at = kLongAgo;
-      refuse(now, src);
+      refuse(now, {src, false});
       check_port(now, src, true);
     } else {
       port.shown = true;
@@ -178,7 +209,8 @@ Time OcsSession::poll(Time now, DeviceNews& news) {
     for (const TorId tor : state_.ids()) {
       if (is_broken(state_[tor].status) || ports_[tor].refused_until != kLongAgo)
         news.failed->push_back({tor, false});
-      if (is_broken(state_[tor].receive_status)) news.failed->push_back({tor, true});
+      if (is_broken(state_[tor].receive_status) || outputs_[tor].refused_until != kLongAgo)
+        news.failed->push_back({tor, true});
     }
     std::ranges::sort(*news.failed);
   }
@@ -242,8 +274,11 @@ void OcsSession::set_done(Time now) {
   for (const auto& [src, before] : before_set_) {
     const TorId dst = ports_[src].config.peer.tor;
     if (dst != kNoTor) fed_by_[dst].clear();
-    if (dst != kNoTor && dst != before.config.peer.tor)
+    if (dst != kNoTor && dst != before.config.peer.tor) {
       answers_once_moved_ = taken >= settings_.shortest_move;
+      outputs_[dst].blocked = false;
+      blame_.connected(src, dst);
+    }
     ports_[src].alone = false;
   }
   if (!before_set_.empty()) most_in_set_ = std::min({2 * most_in_set_, ports_.size(), settings_.most_in_set});
@@ -327,7 +362,8 @@ void OcsSession::set_port(Time now, TorId src, ConfigChanges& changes) {
   const bool blocked = port.wanted.blocked || port.light != Light::kOff;
   // A device takes a transaction that deletes and adds the same connection for no change.
   const bool ready = connects
-                         ? (port.shown || left != kAllTors) && left != dst && sender_to_[dst] == kNoTor
+                         ? (port.shown || left != kAllTors) && left != dst && sender_to_[dst] == kNoTor &&
+                               outputs_[dst].refused_until == kLongAgo
                          : dst != kNoTor && port.config.peer.tor == dst && port.config.blocked == !blocked &&
                                blocked == port.wanted.blocked && (port.may_change() || !blocked);
   const bool rests = port.doubted || heard_at_ < port.rests_until;
@@ -337,6 +373,7 @@ void OcsSession::set_port(Time now, TorId src, ConfigChanges& changes) {
     changes.block.emplace_back(src, blocked);
   if (connects) {
     if (!fed_by_[dst].empty()) changes.evict.push_back(fed_by_[dst]);
+    if (outputs_[dst].blocked) changes.open_outputs.push_back(dst);
     changes.connect.emplace_back(src, dst);
     port.config.peer = {dst};
     port.shown = false;

@@ -8,6 +8,7 @@
 #include "base/result.h"
 #include "base/work_list.h"
 #include "drivers/gnmi/ocs_terms.h"
+#include "drivers/gnmi/refusal_blame.h"
 
 namespace heliostat {
 
@@ -20,6 +21,9 @@ struct SessionSettings {
   Duration queueing{};                 // The longest that a move should wait for an earlier one to end.
   Duration shortest_move{};
   PortNumbering numbering;
+  // An output says that it is tuned when light leaves by it, as in SONiC's model. If not, the session takes
+  // that to hold from when any output says so.
+  bool outputs_show_light = false;
 };
 
 // How long a device usually takes. After the first, one long wait teaches it little.
@@ -42,6 +46,9 @@ struct DevicePace {
 // shown the last change, and is opened only once its last light has been shown to end. "Tuned" can then mean
 // only one thing. A move that is overdue may yet be reported, and that would pass for the next one's result.
 // So its port is disconnected, and rests until the device has had time to act on that and to report it.
+//
+// Each port has a status of its own, and a circuit is lit only while both of its ports say so. An output that
+// stays dark behind a tuned input counts as failed for a while.
 //
 // A Set that fails may have done all of its work, or some, or none, and may even do it later. Only its own
 // ports are in doubt. They wait until it can land no more, and a reading of the configuration then decides.
@@ -111,6 +118,7 @@ class OcsSession {
     Time sent_at = kLongAgo;
     Time rests_until = kLongAgo;
     Time refused_until = kLongAgo;  // Set back to this when it is over.
+    TorId refused_with = kNoTor;    // The output of the cross-connect that it was last blamed for.
     Progress progress = Progress::kIdle;
     Light light = Light::kOff;
     bool shown = true;     // The device has shown that peer.
@@ -124,7 +132,8 @@ class OcsSession {
     [[nodiscard]] bool open() const { return !config.peer.none() && config.blocked != true; }
     [[nodiscard]] bool may_change() const { return shown && light != Light::kAsked; }
     [[nodiscard]] bool unanswered() const {
-      return !shown || (light != Light::kOff && (light != Light::kOn || !open()));
+      return !shown || progress == Progress::kAwaited ||
+             (light != Light::kOff && (light != Light::kOn || !open()));
     }
   };
 
@@ -134,6 +143,12 @@ class OcsSession {
     Time failed_at;
     Time lands_by;
     bool blames = true;
+    SwitchPort culprit;  // If the Set had one port.
+  };
+  // A port that light leaves by.
+  struct Output {
+    bool blocked = false;           // By the last reading of the configuration.
+    Time refused_until = kLongAgo;  // Set back to this when it is over.
   };
   // A port that awaits a reading for a reason of its own.
   struct PortCheck {
@@ -143,6 +158,8 @@ class OcsSession {
   };
   using SentPorts = std::deque<std::pair<Time, TorId>>;
 
+  [[nodiscard]] bool output_lit(TorId src) const;
+  void observe_output(TorId dst);
   void observe(Time now, TorId src);
   void give_up_on_overdue(Time now);
   void report(TorId src, Progress progress);
@@ -160,7 +177,7 @@ class OcsSession {
   bool take_names(TorId src, const DeviceConfig& config);
   void check_port(Time now, TorId src, bool stuck);
   Result<> take_check(Time now, const PortCheck& check, const DeviceConfig& config);
-  void refuse(Time now, TorId src);
+  void refuse(Time now, SwitchPort port);
   // Moves the ports of the next Set from `to_send_` to `before_set_`.
   void choose_senders(Time now);
   // Whether the port may be in the Set in the making. It may have to await a reading instead.
@@ -177,6 +194,7 @@ class OcsSession {
   IdVector<TorId, Port> ports_;
   IdVector<TorId, TorId> sender_to_;     // By the configuration.
   IdVector<TorId, std::string> fed_by_;  // Likewise.
+  IdVector<TorId, Output> outputs_;
   std::optional<std::vector<PortSetting>> contents_;
   WorkList<TorId> to_send_;
   WorkList<TorId> held_;
@@ -188,7 +206,8 @@ class OcsSession {
   std::size_t most_in_set_;
   std::vector<PortCheck> checks_;
   Time reading_due_ = kNever;
-  std::vector<TorId> refused_;
+  std::vector<SwitchPort> refused_;
+  RefusalBlame blame_;
   SentPorts sent_;
   SentPorts sent_unblocked_;
   DevicePace set_pace_;

@@ -17,7 +17,14 @@ bool agrees(const PortConfig& found, const PortConfig& expected) {
 }  // namespace
 
 std::optional<TorId> OcsSession::set_failed(Time now, Time lands_by, bool blames) {
-  const FailedSet& set = failed_sets_.emplace_back(std::exchange(before_set_, {}), now, lands_by, blames);
+  FailedSet& set = failed_sets_.emplace_back(std::exchange(before_set_, {}), now, lands_by, blames);
+  if (blames && set.before.size() == 1) {
+    const auto& [src, before] = set.before.front();
+    const TorId dst = ports_[src].config.peer.tor;
+    const bool connects = dst != kNoTor && dst != before.config.peer.tor;
+    set.culprit = connects ? blame_.refused(src, dst) : SwitchPort{src, false};
+    ports_[src].refused_with = connects ? dst : kNoTor;
+  }
   for (const auto& [src, before] : set.before) {
     ports_[src].awaits_reading = true;
     ports_[src].sent_at = kLongAgo;  // The device owes no report on it, and is not silent for lack of one.
@@ -30,6 +37,7 @@ std::optional<TorId> OcsSession::set_failed(Time now, Time lands_by, bool blames
 }
 
 Result<> OcsSession::take_config(Time now, const ConfigReading& reading) {
+  for (const TorId dst : outputs_.ids()) outputs_[dst].blocked = reading.ports[dst].output_blocked;
   std::erase_if(failed_sets_, [&](const FailedSet& set) { return judge(now, set, reading); });
   for (const PortCheck& check : std::exchange(checks_, {})) {
     if (reading.began >= check.since) {
@@ -87,7 +95,7 @@ bool OcsSession::judge(Time now, const FailedSet& set, const ConfigReading& read
   const bool one_port = set.before.size() == 1;
   // A Set that has landed whole cannot land again.
   if (reading.as_of < set.lands_by && !std::ranges::all_of(set.before, landed)) {
-    if (one_port && set.blames) refuse(now, set.before.front().first);
+    if (one_port && set.blames) refuse(now, set.culprit);
     return false;
   }
   for (const auto& [src, before] : set.before) {
@@ -108,7 +116,7 @@ bool OcsSession::judge(Time now, const FailedSet& set, const ConfigReading& read
     }
     port.awaits_reading = false;
     if (port.progress == Progress::kQueued && port.alone && !port.just_read) {
-      refuse(now, src);
+      refuse(now, set.culprit);
     } else if (port.refused_until != kLongAgo) {
       port.refused_until = now;
     }
@@ -131,7 +139,10 @@ bool OcsSession::has_landed(TorId src, const Port& before, const PortConfig& fou
 
 void OcsSession::keep_change(Time now, TorId src, const Port& before) {
   Port& port = ports_[src];
-  if (port.config.peer.tor != kNoTor) fed_by_[port.config.peer.tor].clear();
+  if (const TorId dst = port.config.peer.tor; dst != kNoTor) {
+    fed_by_[dst].clear();
+    blame_.connected(src, dst);
+  }
   if (port.rests_until != before.rests_until) port.rests_until = rests_until_ = now + settings_.patience;
   port.alone = false;
 }
@@ -142,6 +153,7 @@ bool OcsSession::undo_change(Time now, TorId src, const Port& before, const Devi
   const Port asked = std::exchange(port, before);
   port.wanted = asked.wanted;
   port.refused_until = asked.refused_until;
+  port.refused_with = asked.refused_with;
   port.reportable = false;
   queue(src);
   observe(now, src);
@@ -169,10 +181,16 @@ bool OcsSession::take_names(TorId src, const DeviceConfig& config) {
   return (dst != kNoTor && std::exchange(fed_by_[dst], config[dst].fed_by) != config[dst].fed_by) || renamed;
 }
 
-void OcsSession::refuse(Time now, TorId src) {
-  if (ports_[src].refused_until != kLongAgo) return;
-  ports_[src].refused_until = now + settings_.patience - sampling_lag_;
-  refused_.push_back(src);
+void OcsSession::refuse(Time now, SwitchPort port) {
+  Time& until = port.receives ? outputs_[port.tor].refused_until : ports_[port.tor].refused_until;
+  if (until != kLongAgo) return;
+  until = now + settings_.patience - sampling_lag_;
+  // The inputs that were blamed for this output's fault work after all.
+  for (const SwitchPort other : refused_) {
+    if (port.receives && !other.receives && ports_[other.tor].refused_with == port.tor)
+      ports_[other.tor].refused_until = now;
+  }
+  refused_.push_back(port);
   failures_changed_ = true;
 }
 

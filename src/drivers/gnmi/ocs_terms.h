@@ -44,6 +44,7 @@ inline bool is_broken(PortStatus status) {
 struct StateChanges {
   std::vector<std::pair<TorId, Peer>> peers;
   std::vector<std::pair<SwitchPort, PortStatus>> statuses;
+  std::vector<std::pair<TorId, TorId>> sources;        // Each is an output and its `source`.
   std::vector<std::pair<TorId, std::string>> feeders;  // Each is a ToR and its `fed_by`.
   bool all_gone = false;  // The state of every port has been deleted, and none has taken its place.
 };
@@ -53,6 +54,7 @@ struct PortState {
   Peer peer;
   PortStatus status = PortStatus::kAbsent;
   PortStatus receive_status = PortStatus::kAbsent;
+  TorId source = kNoTor;  // The input that the output names as its peer. Not every device says.
 
   friend bool operator==(const PortState&, const PortState&) = default;
 };
@@ -60,6 +62,7 @@ using DeviceState = IdVector<TorId, PortState>;
 
 inline void update_state(DeviceState& state, const StateChanges& changes) {
   for (const auto& [src, peer] : changes.peers) state[src].peer = peer;
+  for (const auto& [dst, source] : changes.sources) state[dst].source = source;
   for (const auto& [port, status] : changes.statuses)
     (port.receives ? state[port.tor].receive_status : state[port.tor].status) = status;
 }
@@ -71,6 +74,7 @@ struct PortConfig {
   std::string path;  // Of the cross-connect to `peer`, if whoever made it has named it otherwise than we do.
   // The path of a cross-connect from a port that is not cabled, to the one that the ToR receives from.
   std::string fed_by;
+  bool output_blocked = false;  // The port that the ToR receives from. Only someone else blocks that.
 
   friend bool operator==(const PortConfig&, const PortConfig&) = default;
 };
@@ -88,7 +92,8 @@ struct ConfigChanges {
   std::vector<std::pair<TorId, Peer>> disconnect;
   std::vector<std::pair<TorId, bool>> block;
   std::vector<std::pair<TorId, TorId>> connect;
-  std::vector<std::string> evict;  // Comes first. Each is a `path` or a `fed_by`.
+  std::vector<std::string> evict;   // Comes first. Each is a `path` or a `fed_by`.
+  std::vector<TorId> open_outputs;  // Each goes with an entry of `connect`.
 
   [[nodiscard]] bool empty() const {
     return disconnect.empty() && block.empty() && connect.empty() && evict.empty();

@@ -18,6 +18,7 @@
 namespace heliostat {
 namespace {
 
+constexpr std::string_view kBlockedStatus = "blocked";
 constexpr Duration kLateActing = 50ms;
 constexpr Duration kSlowSet = 50ms;
 constexpr Duration kLateSet = 500ms;
@@ -71,7 +72,8 @@ class GnmiDevice final : public GnmiTarget {
         optics_(fabric.demand_aware, names_.count, options.seed),
         ports_(names_.count),
         to_forward_(names_.count),
-        to_publish_(names_.count) {
+        to_publish_(names_.count),
+        outputs_to_publish_(names_.count) {
     for (const SwitchPort port : options.failed) optics_.set_failed(port, true);
     optics_.apply(steady_now(), {}, {});
     for (const TorId tor : ports_.ids()) to_publish_.add(tor);
@@ -150,16 +152,28 @@ class GnmiDevice final : public GnmiTarget {
     std::optional<GnmiResult<GnmiTime>> answer;  // It has landed, and waits for its mirrors.
   };
 
-  // Of one ToR. The state of a circuit shows on side A; side B is "blocked" unless it has failed.
+  struct Order {
+    Time at;
+    std::vector<PortSetting> settings;
+    std::vector<std::pair<TorId, bool>> output_blocks;
+  };
+
+  struct Published {
+    TorId peer = kNoTor;
+    std::string_view status;
+  };
+
+  // Of one ToR. As in SONiC's model, each side has its own block, peer and status. So an input says that it
+  // is connected even if its output is blocked.
   struct Ports {
     PortSetting ordered{kNoTor, kNoTor};  // What the hardware has been told.
     bool gave_up = false;
     TorId lit = kNoTor;  // Light passes to this port,
     Time locks_at = kNever;
     TorId forwarded = kNoTor;  // and frames do from then on.
-    TorId peer = kNoTor;       // These three are as published.
-    std::string_view status;
-    std::string_view receive_status;
+    bool output_blocked = false;
+    Published input;
+    Published output;
   };
 
   GnmiResult<> admit(const GnmiSet& set) {
@@ -207,12 +221,13 @@ class GnmiDevice final : public GnmiTarget {
   }
 
   GnmiResult<GnmiTime> land(Time now, const GnmiSet& request) {
-    auto [changes, error] = config_.apply(request);
+    auto [changes, error, output_blocks] = config_.apply(request);
     if (habits_.peer_first) {
       for (const PortSetting& change : changes) to_publish_.add(change.src);
       publish(now);
     }
-    orders_.emplace_back(now + (habits_.acts_late ? kLateActing : 0s), std::move(changes));
+    orders_.emplace_back(now + (habits_.acts_late ? kLateActing : 0s), std::move(changes),
+                         std::move(output_blocks));
     carry_out_orders(now);
     forward(now);
     if (error && habits_.errors_unknown) error->code = GnmiError::Code::kUnknown;
@@ -222,11 +237,17 @@ class GnmiDevice final : public GnmiTarget {
   }
 
   void carry_out_orders(Time now) {
-    for (; !orders_.empty() && orders_.front().first <= now; orders_.pop_front()) {
-      optics_.apply(now, {}, orders_.front().second);
-      for (const PortSetting& order : orders_.front().second) {
-        ports_[order.src].ordered = order;
+    for (; !orders_.empty() && orders_.front().at <= now; orders_.pop_front()) {
+      optics_.apply(now, {}, orders_.front().settings);
+      for (const PortSetting& order : orders_.front().settings) {
+        const TorId left = std::exchange(ports_[order.src].ordered, order).dst;
+        if (left != kNoTor) outputs_to_publish_.add(left);
         touch(order.src, false);
+      }
+      for (const auto& [dst, blocked] : orders_.front().output_blocks) {
+        ports_[dst].output_blocked = blocked;
+        to_publish_.add(dst);
+        if (const TorId src = optics_.src_of(dst); src != kNoTor) to_forward_.add(src);
       }
     }
   }
@@ -248,7 +269,7 @@ class GnmiDevice final : public GnmiTarget {
       publish(now);
     if (!waiting_sets_.empty()) due_ = std::min(due_, waiting_sets_.begin()->first);
     if (!locking_.empty()) due_ = std::min(due_, locking_.front().first);
-    if (!orders_.empty()) due_ = std::min(due_, orders_.front().first);
+    if (!orders_.empty()) due_ = std::min(due_, orders_.front().at);
     if (!to_publish_.empty() && publish_at_ != kLongAgo) due_ = std::min(due_, publish_at_);
     if (!habits_.samples) return;
     if (now >= sample_at_) tell_subscribers(all_rows());
@@ -278,7 +299,8 @@ class GnmiDevice final : public GnmiTarget {
       to_forward_.add(locking_.front().second);
     std::vector<Forwarder::Path> paths;
     to_forward_.drain([&](TorId src) {
-      const TorId lit = optics_.tuned(src) ? optics_.matching().dst_of(src) : kNoTor;
+      const TorId dst = optics_.dst_of(src);
+      const TorId lit = optics_.tuned(src) && !ports_[dst].output_blocked ? dst : kNoTor;
       Ports& ports = ports_[src];
       if (std::exchange(ports.lit, lit) != lit) {
         ports.locks_at = now + lock_;
@@ -301,7 +323,12 @@ class GnmiDevice final : public GnmiTarget {
     }
     unpublished_since_ = kNever;
     std::vector<PortRow> rows;
-    to_publish_.drain([&](TorId tor) { update_rows(tor, rows); });
+    to_publish_.drain([&](TorId tor) {
+      update_input(tor, rows);
+      outputs_to_publish_.add(tor);
+      if (const TorId dst = optics_.dst_of(tor); dst != kNoTor) outputs_to_publish_.add(dst);
+    });
+    outputs_to_publish_.drain([&](TorId tor) { update_output(tor, rows); });
     if (!habits_.samples) tell_subscribers(rows);
   }
 
@@ -309,31 +336,39 @@ class GnmiDevice final : public GnmiTarget {
     for (const Subscriber& subscriber : subscribers_) subscriber.tell(stamp(), rows, habits_);
   }
 
-  void update_rows(TorId tor, std::vector<PortRow>& rows) {
-    Ports& ports = ports_[tor];
-    const TorId peer = (habits_.peer_first ? config_.setting(tor) : ports.ordered).dst;
-    std::string_view status = model_.tuning;
-    if (ports.ordered.dst == kNoTor || ports.ordered.blocked || ports.gave_up) status = "blocked";
-    if (optics_.tuned(tor)) status = model_.tuned;
-    if (optics_.has_failed({tor, false})) status = model_.failed;
-    const PortRow row{{tor, false},
-                      peer,
-                      status,
-                      std::exchange(ports.peer, peer) != peer,
-                      std::exchange(ports.status, status) != status};
+  // What the input's mirror is doing.
+  [[nodiscard]] std::string_view mirror_status(TorId src) const {
+    if (optics_.tuned(src)) return model_.tuned;
+    const Ports& ports = ports_[src];
+    const bool rests = ports.ordered.dst == kNoTor || ports.ordered.blocked || ports.gave_up;
+    return rests ? kBlockedStatus : std::string_view(model_.tuning);
+  }
+
+  void update_input(TorId src, std::vector<PortRow>& rows) {
+    const TorId peer = (habits_.peer_first ? config_.setting(src) : ports_[src].ordered).dst;
+    update_row({{src, false}, peer, mirror_status(src)}, ports_[src].input, rows);
+  }
+
+  void update_output(TorId dst, std::vector<PortRow>& rows) {
+    const TorId src = optics_.src_of(dst);
+    const bool dark = src == kNoTor || ports_[dst].output_blocked;
+    update_row({{dst, true}, src, dark ? kBlockedStatus : mirror_status(src)}, ports_[dst].output, rows);
+  }
+
+  void update_row(PortRow row, Published& published, std::vector<PortRow>& rows) const {
+    if (optics_.has_failed(row.port)) row.status = model_.failed;
+    row.new_peer = std::exchange(published.peer, row.peer) != row.peer;
+    row.new_status = std::exchange(published.status, row.status) != row.status;
     if (row.new_peer || row.new_status)
-      rows.push_back(habits_.atomic ? PortRow{row.port, peer, status} : row);
-    status = optics_.has_failed({tor, true}) ? std::string_view(model_.failed) : "blocked";
-    if (std::exchange(ports.receive_status, status) != status)
-      rows.push_back({{tor, true}, kNoTor, status, false});
+      rows.push_back(habits_.atomic ? PortRow{row.port, row.peer, row.status} : row);
   }
 
   [[nodiscard]] std::vector<PortRow> all_rows() const {
     std::vector<PortRow> rows;
     rows.reserve(2 * ports_.size());
     for (const TorId tor : ports_.ids()) {
-      rows.push_back({{tor, false}, ports_[tor].peer, ports_[tor].status});
-      rows.push_back({{tor, true}, kNoTor, ports_[tor].receive_status});
+      rows.push_back({{tor, false}, ports_[tor].input.peer, ports_[tor].input.status});
+      rows.push_back({{tor, true}, ports_[tor].output.peer, ports_[tor].output.status});
     }
     return rows;
   }
@@ -358,13 +393,14 @@ class GnmiDevice final : public GnmiTarget {
   OcsConfig config_;
   std::multimap<Time, WaitingSet> waiting_sets_;  // Past the check of their ids.
   Time write_lock_free_at_ = kLongAgo;
-  std::deque<std::pair<Time, std::vector<PortSetting>>> orders_;  // On their way to the hardware.
+  std::deque<Order> orders_;  // On their way to the hardware.
   Optics optics_;
   IdVector<TorId, Ports> ports_;
   std::vector<SwitchPort> failed_;
   std::deque<std::pair<Time, TorId>> locking_;
   WorkList<TorId> to_forward_;
   WorkList<TorId> to_publish_;
+  WorkList<TorId> outputs_to_publish_;  // With the next of those.
   std::list<Subscriber> subscribers_;
   Time publish_at_ = kLongAgo;
   Time unpublished_since_ = kNever;

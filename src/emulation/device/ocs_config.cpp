@@ -46,6 +46,7 @@ OcsConfig::OcsConfig(PortNames ports, const Habits& habits, std::vector<SwitchPo
       refused_(std::move(refused)),
       matching_(ports.count),
       blocked_(ports.count, false),
+      output_blocked_(ports.count, false),
       touched_(ports.count, false) {}
 
 GnmiResult<> OcsConfig::admit(const GnmiSet& set) {
@@ -75,7 +76,9 @@ OcsConfig::Outcome OcsConfig::apply(const GnmiSet& set) {
       matching_.connect(src, dst);
       blocked_[src] = blocked;
     }
+    output_blocks_.clear();
   }
+  for (const auto& [dst, blocked] : output_blocks_) output_blocked_[dst] = blocked;
   std::vector<PortSetting> changed;
   for (const PortSetting& old : before_) {
     const TorId src = old.src;
@@ -85,7 +88,8 @@ OcsConfig::Outcome OcsConfig::apply(const GnmiSet& set) {
     const TorId src = old.src;
     if (matching_.dst_of(src) != kNoTor && old != setting(src)) changed.push_back(setting(src));
   }
-  return {std::move(changed), done ? std::nullopt : std::optional(done.error())};
+  return {std::move(changed), done ? std::nullopt : std::optional(done.error()),
+          std::exchange(output_blocks_, {})};
 }
 
 GnmiResult<> OcsConfig::remove(const std::string& path) {
@@ -111,11 +115,15 @@ GnmiResult<> OcsConfig::update(const GnmiUpdate& change) {
   const std::string plain = without_modules(change.path);
   if (const auto id = connection_path_.match(plain)) return connect(*id, change);
   const std::optional<SwitchPort> port = port_in(block_path_, plain);
-  if (!port || port->receives) return no_such_path(change.path);
+  if (!port) return no_such_path(change.path);
   const simdjson::dom::element value = HELIO_TRY(unwrap(change, "config_status"));
   std::string_view word;
   if (value.get(word) != simdjson::SUCCESS || (word != "force_blocked" && word != "normal"))
     return invalid(fmt::format("{} must be {} or {}", change.path, model_.block_value, model_.unblock_value));
+  if (port->receives) {
+    output_blocks_.emplace_back(port->tor, word != "normal");
+    return {};
+  }
   remember(port->tor);
   blocked_[port->tor] = word != "normal";
   return {};
@@ -149,8 +157,12 @@ GnmiResult<GnmiUpdate> OcsConfig::get(const std::string& path) const {
   for (const TorId src : matching_.tors()) {
     const std::string a = names_.name({src, false});
     if (!connections) {
-      entries.push_back(fmt::format(R"({{"simplex_port_id":"{}","config_status":{}}})", a,
-                                    blocked_[src] ? model_.block_value : model_.unblock_value));
+      for (const bool output : {false, true}) {
+        const bool blocked = output ? output_blocked_[src] : blocked_[src];
+        entries.push_back(fmt::format(R"({{"simplex_port_id":"{}","config_status":{}}})",
+                                      names_.name({src, output}),
+                                      blocked ? model_.block_value : model_.unblock_value));
+      }
     } else if (const TorId dst = matching_.dst_of(src); dst != kNoTor) {
       entries.push_back(fmt::format(R"({{"cross_connect_id":"{0}-{1}","a_side":"{0}","b_side":"{1}"}})", a,
                                     names_.name({dst, true})));

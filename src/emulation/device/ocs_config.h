@@ -25,6 +25,7 @@ class OcsConfig {
   struct Outcome {
     std::vector<PortSetting> changed;  // With the disconnections first.
     std::optional<GnmiError> error;
+    std::vector<std::pair<TorId, bool>> output_blocks;  // Those that it has set.
   };
   // All or nothing, unless its habit is to keep what came before the entry that fails.
   Outcome apply(const GnmiSet& set);
@@ -51,6 +52,8 @@ class OcsConfig {
   simdjson::dom::parser parser_;
   Matching matching_;
   IdVector<TorId, bool> blocked_;
+  IdVector<TorId, bool> output_blocked_;
+  std::vector<std::pair<TorId, bool>> output_blocks_;  // That this transaction asks for.
   std::optional<ElectionId> master_;
   std::vector<PortSetting> before_;  // Of the ports that this transaction has touched.
   IdVector<TorId, bool> touched_;

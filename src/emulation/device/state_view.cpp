@@ -13,7 +13,7 @@ namespace {
 constexpr std::string_view kStateTable = "/OCS_PORT_TABLE";
 
 std::string peer_name(const PortNames& names, const PortRow& row) {
-  return row.peer == kNoTor ? "" : names.name({row.peer, true});
+  return row.peer == kNoTor ? "" : names.name({row.peer, !row.port.receives});
 }
 
 void append_row(const PortNames& names, const PortRow& row, std::string& text) {
