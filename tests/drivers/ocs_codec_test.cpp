@@ -192,5 +192,15 @@ TEST_F(OcsCodecTest, RefusesAValueThatIsNotJson) {
   EXPECT_FALSE(codec()->read_state({.updates = {{"/OCS_PORT_TABLE", "{"}}}));
 }
 
+TEST_F(OcsCodecTest, ReadsAPathThatHasItsKeysAsElements) {
+  use_numbers();
+  const StateChanges changes = read({.deletes = {"/ports/port/optical/2/state/peer"}});
+  EXPECT_THAT(changes.peers, ElementsAre(Pair(TorId(1), Peer())));
+  EXPECT_TRUE(changes.statuses.empty() && !changes.all_gone);
+  EXPECT_THAT(read({.deletes = {"/ports/port/copper/2/state/peer"}}).peers, testing::IsEmpty());
+  EXPECT_THAT(read({.deletes = {"/ports/port/optical/1"}}).statuses,
+              ElementsAre(Pair(kPort, PortStatus::kAbsent)));
+}
+
 }  // namespace
 }  // namespace heliostat
