@@ -71,5 +71,21 @@ TEST(DevicesFile, WhatDoesNotFitTheCablingIsRefused) {
   EXPECT_THAT(refusal("device = 1", "cabling = [{ tor = 0, a = '1A', b = '1B' }]"), HasSubstr("as `port`"));
 }
 
+TEST(DevicesFile, OneDeviceUnderTwoNamesIsRefused) {
+  const auto load = [](const char* first, const char* second) {
+    return load_devices_from(fmt::format("device = [{{ spine = 4, address = '{}', plaintext = true }}, {{ "
+                                         "spine = 5, address = '{}', plaintext = true }}]",
+                                         first, second),
+                             0);
+  };
+  for (const char* same : {"localhost:1", "127.0.0.1:01", "[::ffff:127.0.0.1]:1"}) {
+    const auto devices = load("127.0.0.1:1", same);
+    ASSERT_FALSE(devices) << same;
+    EXPECT_THAT(devices.error().message, HasSubstr("one address, and this is that of 127.0.0.1:1"));
+  }
+  EXPECT_FALSE(load("[::1]:1", "[0::0:1]:1"));
+  EXPECT_TRUE(load("127.0.0.1:1", "localhost:2"));
+}
+
 }  // namespace
 }  // namespace heliostat

@@ -7,6 +7,7 @@
 
 #include "agents/switch/spine_cabling.h"
 #include "base/files.h"
+#include "drivers/host_names.h"
 #include "fabric/toml_file.h"
 
 namespace heliostat {
@@ -41,6 +42,22 @@ void read_model(const TomlValue& table, OcsModel& model) {
     if (key.ends_with("_path") && !field.empty() && !field.starts_with('/'))
       table[key].reject("must start with /");
   });
+}
+
+// One device may have several names, and an address several spellings.
+void refuse_shared_addresses(const TomlValue& list, std::span<const Address> addresses) {
+const NumericHosts numeric = look_up_hosts(addresses);
+std::map<Address, std::size_t> first_with;
+for (std::size_t index = 0; const TomlValue& entry : list.items()) {
+const auto& [host, port] = addresses[index];
+std::vector<std::string> names = numeric.at(host);
+names.push_back(host);
+for (const std::string& name : names) {
+if (const std::size_t first = first_with.try_emplace({name, port}, index).first->second; first != index)
+return entry["address"].reject(fmt::format("two devices cannot have one address, and this is that of {}", addresses[first].text()));
+}
+++index;
+}
 }
 
 // Port 1 is 1A and 1B, and so on.
@@ -181,7 +198,7 @@ Result<std::map<DeviceId, DeviceSettings>> load_devices(const fs::path& path, co
   read_model(root["model"], shared_model);
 
   std::map<SpineId, SpineCabling> spines;
-  std::set<std::string> addresses;
+  std::vector<Address> addresses;
   for (const TomlValue& entry : root["device"].required().items()) {
     const std::optional<DeviceId> id = read_identity(entry, fabric, cabling);
     DeviceSettings device{.model = shared_model, .numbering = {.by_tor = cabling.plain()}};
@@ -194,14 +211,14 @@ Result<std::map<DeviceId, DeviceSettings>> load_devices(const fs::path& path, co
     }
     rename_ports(root["cabling"], device);
     rename_ports(entry["cabling"], device);
-    if (!addresses.insert(device.address).second)
-      entry["address"].reject("two devices cannot have one address");
+    addresses.push_back(split_address(device.address));
     if (id && !devices.emplace(*id, std::move(device)).second) {
       const char* key = entry["device"].present() ? "device" : "spine";
       entry[key].reject(fmt::format("this {} is listed twice", key));
     }
   }
-  HELIO_TRY(file.finish());
+  refuse_shared_addresses(root["device"], addresses);
+HELIO_TRY(file.finish());
   return devices;
 }
 
