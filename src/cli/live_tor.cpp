@@ -1,6 +1,7 @@
 #include "cli/live_tor.h"
 
 #include "agents/tor/tor_agent.h"
+#include "drivers/cluster_endpoints.h"
 #include "drivers/linux/linux_driver.h"
 #include "drivers/outside/outside_driver.h"
 #include "emulation/host/tor_host.h"
@@ -34,7 +35,7 @@ class TorsWithNoTraffic final : public TorDriver {
 
 Result<std::unique_ptr<Node>> make_live_tor(const Cluster& cluster, HostId host, const Boot& boot) {
   const Site& site = *cluster.site;
-  const RealTors tors = HELIO_TRY(load_tors(cluster.folder / kTorsFileName, site));
+  RealTors tors = HELIO_TRY(load_tors(cluster.folder / kTorsFileName, site));
   if (tors.empty() && site.layout.emulated()) return make_tor_host(site, host, boot, Timing::kReal);
   if (tors.empty()) {
     return std::make_unique<TorAgent>(site, host, boot, [&](const TorAgentParts& /*agent*/) {
@@ -48,6 +49,7 @@ Result<std::unique_ptr<Node>> make_live_tor(const Cluster& cluster, HostId host,
       return make_outside_driver(site, self, std::move(socket), agent.arrivals, boot);
     });
   }
+  tors[self].cluster_endpoints = find_cluster_endpoints(cluster);
   const StartLinuxDriver start = HELIO_TRY(open_linux_driver(site, tors, self, {clock_now}));
   return make_tor_agent(site, host, boot, [&](const TorAgentParts& agent) { return start(agent.arrivals); });
 }

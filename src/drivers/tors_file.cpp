@@ -64,6 +64,8 @@ void read_links(const TomlValue& table, RealTor& tor) {
   read_interfaces(table["circuit_interfaces"], tor.circuit_interfaces);
   table["drain_us"].read(tor.drain, 100us, 10ms);
   table["relay"].read(tor.relay);
+  table["bypass_tunnels"].read(tor.bypass_tunnels);
+  table["bypass_filters"].read(tor.bypass_filters);
 }
 
 void check_links(const TomlValue& entry, const RealTor& tor, std::size_t spines) {

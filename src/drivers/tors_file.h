@@ -2,10 +2,12 @@
 #pragma once
 
 #include <filesystem>
+#include <set>
 
 #include "base/result.h"
 #include "protocol/node.h"
 #include "runtime/cluster/equipment_files.h"
+#include "runtime/system/address.h"
 
 namespace heliostat {
 
@@ -19,6 +21,15 @@ struct RealTor {
   // then gets several times as much. It is off because a firewall that drops transit would lose packets
   // unseen. Turn it on once the ToR may forward between racks. See journal/relays-over-circuits.md.
   bool relay = false;
+  // Circuits may take packets out of a tunnel, or past filters that the steering rules cannot follow. Without
+  // them, such an interface's traffic gets no circuits. They are off because the packets would lose their
+  // encryption or escape a firewall. Turn each on if that protection is not wanted on circuits. See
+  // journal/what-a-linux-tor-diverts.md.
+  bool bypass_tunnels = false;
+  bool bypass_filters = false;
+  // Not from the file. TCP to or from these stays off circuits, so that news of a failed circuit is not sent
+  // into it. An empty host stands for any.
+  std::set<Address> cluster_endpoints;
 };
 using RealTors = IdVector<TorId, RealTor>;
 

@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "base/enum_names.h"
+#include "base/ids.h"
 
 namespace heliostat {
 
@@ -23,6 +24,11 @@ struct Intake {
   bool ipv6 = true;
   InterfaceState interface = InterfaceState::kUp;  // One that is down cannot send either.
   bool transit = false;  // A real ToR also takes packets for other ToRs, and sends them on.
+  // The ToRs that it has no working route to. ToRs share these bits, so that the size of a message stays
+  // fixed.
+  std::uint64_t unrouted = 0;
+
+  static constexpr std::uint64_t bit_of(TorId tor) { return std::uint64_t{1} << (tor.value % 64U); }
 
   static constexpr Intake nothing(InterfaceState interface = InterfaceState::kDown) {
     return {0, false, false, interface};

@@ -68,5 +68,19 @@ TEST_F(FirstHopsTest, HelpsAPairThatOverfillsItsOwnCircuit) {
   EXPECT_EQ(loans_[1].buckets.count(), 28);
 }
 
+TEST_F(FirstHopsTest, KeepsFlowsFromARelayThatSentThemBackForAMinute) {
+  uplinks_[1].may_lend = false;
+  pass(500ms);
+  hops_.take_returns(now_, {TorId(7)});
+  pass(10ms);
+  hops_.take_returns(now_, {});
+  uplinks_[1].may_lend = true;
+  pass(59s);
+  EXPECT_EQ(loans_[0], Loan());
+  EXPECT_EQ(loans_[1].dst, TorId(7));
+  pass(2s);
+  EXPECT_EQ(loans_[0].dst, TorId(7));
+}
+
 }  // namespace
 }  // namespace heliostat

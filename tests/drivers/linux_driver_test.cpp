@@ -48,17 +48,18 @@ class LinuxDriverTest : public testing::Test, public ArrivalListener {
   }
   void add_link(const std::string& link) {
     shell(
-        fmt::format("ip link add name {0} type veth peer name {0}-far && for end in {0} {0}-far; do "
+        fmt::format("ip link add name {0} address 02:00:00:00:00:00 type veth peer name {0}-far && for end "
+                    "in {0} {0}-far; do "
                     "ip link set $end arp off addrgenmode none && ip link set $end up; done",
                     link));
     listen(link, link + "-far");
   }
   // Replaces the link with one that has no Ethernet header, as WireGuard, IPIP and GRE have none.
-  void make_tunnel(const std::string& link) {
+  void make_tunnel(const std::string& link, int kind = IFF_TUN) {
     shell(fmt::format("ip link delete {}", link));
     tunnel_ = open_file("/dev/net/tun", O_RDWR).value();
     ifreq request{};
-    request.ifr_flags = IFF_TUN | IFF_NO_PI;
+    request.ifr_flags = static_cast<std::int16_t>(kind | IFF_NO_PI);
     link.copy(request.ifr_name, link.size());
     ASSERT_EQ(ioctl(tunnel_.get(), TUNSETIFF, &request), 0);
     shell(fmt::format("ip link set {0} addrgenmode none && ip link set {0} up", link));
@@ -151,18 +152,60 @@ class LinuxDriverTest : public testing::Test, public ArrivalListener {
     for (int flow = 0; flow < 50; ++flow) send(address);
     return used_links();
   }
-  // The link by which a packet from ToR 5 leaves, that came by the first circuit interface.
-  std::string link_of_transit(std::uint16_t dst) {
-    std::array<std::uint16_t, (kPayload / 2) + 10> words{
-        0x4500, kPayload + 20, 0, 0, 0x40fd, 0, 0x0a05, 1, static_cast<std::uint16_t>(0x0a00 + dst), 1};
+  // The link by which a packet from ToR 5 leaves, that came by the first circuit interface unless `by` says
+  // otherwise.
+  std::string link_of_transit(std::uint16_t dst, const std::string& by = "first", std::uint16_t src = 5) {
+    std::array<std::uint16_t, (kPayload / 2) + 10> words{0x4500,
+                                                         kPayload + 20,
+                                                         0,
+                                                         0,
+                                                         0x40fd,
+                                                         0,
+                                                         static_cast<std::uint16_t>(0x0a00 + src),
+                                                         2,
+                                                         static_cast<std::uint16_t>(0x0a00 + dst),
+                                                         1};
     words[5] = static_cast<std::uint16_t>(~std::reduce(words.begin(), words.end()));  // The checksum.
     std::ranges::transform(words, words.begin(), [](std::uint16_t word) { return htons(word); });
     const sockaddr_ll to{
-        AF_PACKET, htons(0x0800), static_cast<int>(interface_index("first-far").value()), 0, 0, 6};
-    EXPECT_GT(sendto(taps_[1].get(), words.data(), sizeof(words), 0, reinterpret_cast<const sockaddr*>(&to),
-                     sizeof(to)),
-              0);
+        AF_PACKET, htons(0x0800), static_cast<int>(interface_index(by + "-far").value()), 0, 0, 6, {2}};
+    const Descriptor& tap = taps_.at(std::ranges::find(kLinks, by) - kLinks.begin());
+    EXPECT_GT(
+        sendto(tap.get(), words.data(), sizeof(words), 0, reinterpret_cast<const sockaddr*>(&to), sizeof(to)),
+        0);
     return next_link();
+  }
+
+  // Keeps a queue for ToR 2 on the static link for long enough that all its flows go to any relay.
+  void crowd_static_link() {
+    shell("tc qdisc add dev static root tbf rate 8bit burst 1100 limit 10000000");
+    for (int window = 0; window < 12; ++window) {
+      send("10.2.0.1");
+      pass(50ms);
+    }
+    shell("tc qdisc delete dev static root");
+  }
+  void start_relaying() {
+    tors_[TorId(0)].relay = true;
+    shell("sysctl -qw net.ipv4.conf.all.forwarding=1 net.ipv6.conf.all.forwarding=1");
+    restart();
+    pass(1ms);
+  }
+  // On the link's way out.
+  static void add_firewall(std::string_view link, std::string_view rule, int priority = 0) {
+    shell(
+        fmt::format("echo 'table netdev firewall {{ chain out {{ type filter hook egress device \"{}\" "
+                    "priority {}; {}; }}; }}' | nft -f -",
+                    link, priority, rule));
+  }
+  // Routes by a bridge that has the static link and one more as its ports, and knows no address.
+  static void bridge_static_link() {
+    shell(
+        "ip address flush dev static && ip link add more up type veth peer name more-far && ip link set "
+        "more-far up && ip link add over up arp off type bridge && ip link set static master over && ip link "
+        "set more master over");
+    add_addresses("over");
+    shell("ip neighbour add 10.1.0.1 lladdr 02:00:00:00:00:09 dev over");
   }
 
   void arrived(TorId /*src*/, Time /*start*/, Time /*end*/, std::span<const ArrivalRun> runs) override {
@@ -483,13 +526,8 @@ TEST_F(LinuxDriverTest, RelaysByTheDestinationsOwnCircuitOrTheStaticPathAndCount
   EXPECT_THAT(counted_, testing::IsEmpty());
 
   // Its own packets for that ToR now all take a first hop, but transit gets no second.
-  shell("tc qdisc add dev static root tbf rate 8bit burst 1100 limit 10000000");
   light({kFirst.spine, TorId(0), TorId(3)}, 1h, {.transit = true});
-  for (int window = 0; window < 12; ++window) {
-    send("10.2.0.1");
-    pass(50ms);
-  }
-  shell("tc qdisc delete dev static root");
+  crowd_static_link();
   EXPECT_THAT(links_of_burst("10.2.0.1"), testing::ElementsAre("first"));
   EXPECT_EQ(link_of_transit(2), "static");
 }
@@ -607,7 +645,9 @@ TEST_F(LinuxDriverTest, SaysWhatEachInterfaceCanReceiveAndWhy) {
   EXPECT_EQ(driver_->intake(kSecond.spine), Intake{.mtu = 1500});
 }
 
-TEST_F(LinuxDriverTest, SteersFromATunnelAsFromEthernet) {
+TEST_F(LinuxDriverTest, SteersFromATunnelAsFromEthernetIfItMay) {
+  tors_[TorId(0)].bypass_tunnels = true;
+  restart();
   make_tunnel("static");
   add_addresses("static");
   pass(1ms);
@@ -633,6 +673,8 @@ TEST_F(LinuxDriverTest, SteersFromATunnelAsFromEthernet) {
 
 // The kernel takes one from the hop limit as it adds the header.
 TEST_F(LinuxDriverTest, LeavesInATunnelThePacketsThatCannotSpareAHop) {
+  tors_[TorId(0)].bypass_tunnels = true;
+  restart();
   make_tunnel("static");
   add_addresses("static");
   pass(1ms);
@@ -704,6 +746,223 @@ TEST_F(LinuxDriverTest, RefusesAFamilyThatItWouldDiscardEvenIfItHasNoPrefixOfIt)
   restart();
   EXPECT_EQ(driver_->intake(kSecond.spine), (Intake{.mtu = 1500, .ipv4 = false}));
   EXPECT_THAT(driver_->limits(), testing::ElementsAre(testing::EndsWith("has IPv6 off")));
+}
+
+TEST_F(LinuxDriverTest, LeavesATunnelsPacketsInItAndSaysWhy) {
+  light(kFirst);
+  for (const int kind : {IFF_TUN, IFF_TAP}) {
+    make_tunnel("static", kind);
+    add_addresses("static");
+    shell("ip link set static arp off");
+    pass(1ms);
+    EXPECT_EQ(link_to("10.1.0.1"), "static");
+    EXPECT_EQ(link_to("fd00:1::1"), "static");
+    EXPECT_THAT(driver_->limits(), testing::ElementsAre(testing::HasSubstr("bypass the tunnel static")));
+  }
+  pass(10ms);
+  EXPECT_THAT(counted_, testing::IsEmpty());
+}
+
+TEST_F(LinuxDriverTest, NeitherCountsNorDivertsWhatTheHostsFirewallDrops) {
+  for (const int priority : {0, 1000}) {
+    add_firewall("static", "ip daddr 10.1.0.9 drop", priority);
+    restart();
+    light(kFirst);
+    pass(10ms);
+    send("10.1.0.9");
+    pass(10ms);
+    EXPECT_THAT(counted_, testing::IsEmpty());
+    EXPECT_LT(recv(taps_[1].get(), nullptr, 0, MSG_DONTWAIT), 0);
+    EXPECT_EQ(link_to("10.1.0.1"), "first");
+    shell("nft delete table netdev firewall");
+  }
+}
+
+TEST_F(LinuxDriverTest, DivertsNothingPastATcFilterUnlessItMay) {
+  light(kFirst);
+  const auto link_after = [&](const std::string& command) {
+    shell(command);
+    pass(1ms);
+    return link_to("10.1.0.1");
+  };
+  const std::string filter = " protocol ip u32 match ip dport 7 0xffff flowid 1:1";
+  EXPECT_EQ(link_after("tc qdisc add dev static clsact && tc filter add dev static ingress" + filter),
+            "first");
+  EXPECT_EQ(link_after("tc filter add dev static egress" + filter), "static");
+  EXPECT_THAT(driver_->limits(), testing::ElementsAre(testing::HasSubstr("bypass a tc filter on static")));
+  EXPECT_EQ(link_after("tc filter delete dev static egress"), "first");
+  tors_[TorId(0)].bypass_filters = true;
+  restart();
+  light(kFirst);
+  EXPECT_EQ(link_after("tc filter add dev static egress" + filter), "first");
+}
+
+TEST_F(LinuxDriverTest, DivertsNothingPastWhatLiesBeneathAStaticInterface) {
+  bridge_static_link();
+  tors_[TorId(0)].static_interfaces = {"over"};
+  restart();
+  light(kFirst);
+  const auto expect_kept_off_until = [&](const char* why, const char* undoing) {
+    pass(100ms);
+    EXPECT_EQ(link_to("10.1.0.1"), "static") << why;
+    EXPECT_THAT(driver_->limits(), testing::ElementsAre(testing::HasSubstr(why)));
+    shell(undoing);
+    pass(100ms);
+    EXPECT_EQ(link_to("10.1.0.1"), "first") << why;
+  };
+  add_firewall("more", "udp dport 7 drop");
+  expect_kept_off_until("table firewall on more", "nft delete table netdev firewall");
+  shell("echo 'table bridge walls { chain out { type filter hook output priority 0; }; }' | nft -f -");
+  expect_kept_off_until("table walls on over", "nft delete table bridge walls");
+  shell("ip tuntap add dev secret mode tap && ip link set secret master over");
+  expect_kept_off_until("the tunnel secret", "ip link delete secret");
+}
+
+TEST_F(LinuxDriverTest, CountsAndDivertsOnceWhatABridgeWouldFlood) {
+  bridge_static_link();
+  tors_[TorId(0)].static_interfaces = {"static", "more"};
+  restart();
+  light(kFirst);
+  pass(10ms);
+  EXPECT_EQ(link_to("10.1.0.1"), "first");
+  EXPECT_LT(recv(taps_[1].get(), nullptr, 0, MSG_DONTWAIT), 0);
+  pass(10ms);
+  EXPECT_EQ(counted_[TorId(1)], Bytes(kPayload + 42));
+}
+
+TEST_F(LinuxDriverTest, LeavesEveryPacketsMarkAlone) {
+  shell(
+      "echo 'table inet marks { chain out { type filter hook postrouting priority 0; meta mark set 77; }; }' "
+      "| nft -f -");
+  light(kFirst);
+  for (const auto& [address, link] : {std::pair("10.1.0.1", "first"), {"10.2.0.1", "static"}}) {
+    shell(
+        fmt::format("echo 'table netdev far {{ chain in {{ type filter hook ingress device \"{}-far\" "
+                    "priority 0; meta mark 77 counter; }}; }}' | nft -f -",
+                    link));
+    EXPECT_EQ(link_to(address), link);
+    shell("nft list table netdev far | grep -q 'packets [1-9]' && nft delete table netdev far");
+  }
+}
+
+TEST_F(LinuxDriverTest, NeitherCountsNorDivertsWhatItOnlyPassesAlongTheStaticNetwork) {
+  shell(
+      "sysctl -qw net.ipv4.conf.all.forwarding=1 net.ipv4.conf.all.send_redirects=0 "
+      "net.ipv4.conf.static.send_redirects=0");
+  light(kFirst);
+  pass(10ms);
+  EXPECT_EQ(link_of_transit(1, "static"), "static");
+  EXPECT_EQ(link_of_transit(1, "static", 99), "static") << "from beyond the racks";
+  pass(10ms);
+  EXPECT_THAT(counted_, testing::IsEmpty());
+  EXPECT_EQ(link_of_transit(1, "static", 0), "first") << "from a server of its own on that link";
+}
+
+TEST_F(LinuxDriverTest, StopsLendingToARelayThatSendsItsPacketsBack) {
+  start_relaying();
+  light(kFirst, 1h, {.transit = true});
+  crowd_static_link();
+  EXPECT_THAT(links_of_burst("10.2.0.1"), testing::ElementsAre("first"));
+  EXPECT_EQ(link_of_transit(2, "static", 0), "static");
+  shell("nft list ruleset | nft -f -");
+}
+
+TEST_F(LinuxDriverTest, ARelaySaysWhichRacksItHasNoRouteToAndIsLentNothingForThose) {
+  start_relaying();
+  EXPECT_EQ(driver_->intake(kFirst.spine).unrouted, 0);
+  shell("ip route add unreachable 10.2.0.0/16");
+  pass(1ms);
+  const Intake relay = driver_->intake(kFirst.spine);
+  EXPECT_EQ(relay.unrouted, Intake::bit_of(TorId(2)));
+  shell("ip route delete 10.2.0.0/16");
+  light(kFirst, 1h, relay);
+  crowd_static_link();
+  EXPECT_THAT(links_of_burst("10.2.0.1"), testing::ElementsAre("static"));
+  EXPECT_EQ(driver_->intake(kFirst.spine).unrouted, 0);
+}
+
+TEST_F(LinuxDriverTest, KeepsTheClustersOwnConnectionsOffCircuits) {
+  tors_[TorId(0)].cluster_endpoints = {{"10.1.0.9", 9339}, {"10.0.0.1", 7400}, {"", 7401}};
+  restart();
+  light(kFirst);
+  const auto takes_circuit = [&](std::uint16_t from, std::uint32_t host, std::uint16_t port) {
+    const Descriptor sender(socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK, 0));
+    const sockaddr_in near{AF_INET, htons(from)};
+    const sockaddr_in far{AF_INET, htons(port), {htonl(0x0a01'0000 + host)}};
+    EXPECT_EQ(bind(sender.get(), reinterpret_cast<const sockaddr*>(&near), sizeof(near)), 0);
+    std::ignore = connect(sender.get(), reinterpret_cast<const sockaddr*>(&far), sizeof(far));
+    std::array<pollfd, 2> taps{{{taps_[0].get(), POLLIN}, {taps_[1].get(), POLLIN}}};
+    EXPECT_GT(poll(taps.data(), taps.size(), 10'000), 0);
+    std::ignore = recv(taps[0].fd, nullptr, 0, MSG_DONTWAIT);
+    return recv(taps[1].fd, nullptr, 0, MSG_DONTWAIT) == 0;
+  };
+  EXPECT_FALSE(takes_circuit(0, 9, 9339));
+  EXPECT_FALSE(takes_circuit(7400, 8, 80));
+  EXPECT_FALSE(takes_circuit(0, 8, 7401));
+  EXPECT_TRUE(takes_circuit(0, 8, 9339));
+  EXPECT_TRUE(takes_circuit(0, 9, 80));
+}
+
+TEST_F(LinuxDriverTest, NamesAStaticLinkThatIsBrokenAndCountsItsSpinesAsLost) {
+  EXPECT_THAT(driver_->lost_spines(), testing::IsEmpty());
+  shell("ip link set static-far down");
+  pass(100ms);
+  EXPECT_THAT(faults(), testing::ElementsAre("static interface static of ToR 0 has no carrier"));
+  EXPECT_THAT(driver_->lost_spines(), testing::ElementsAre(SpineId(0), SpineId(1)));
+}
+
+TEST_F(LinuxDriverTest, NamesADeadNextHopToACircuitsEnd) {
+  shell("ip link set static arp on && ip route add 10.1.0.0/16 via 10.200.0.1");
+  light(kFirst);
+  send("10.1.0.1");
+  pass(1s);
+  EXPECT_THAT(faults(), testing::ElementsAre(testing::HasSubstr("next hop on static to 10.1.0.0/16")));
+  shell("ip neighbour replace 10.200.0.1 lladdr 02:00:00:00:00:09 dev static");
+  pass(100ms);
+  EXPECT_THAT(faults(), testing::IsEmpty());
+}
+
+TEST_F(LinuxDriverTest, AsksTheBridgeOfAStaticPortWhetherTheToRForwards) {
+  bridge_static_link();
+  shell("sysctl -qw net.ipv4.conf.all.forwarding=0 net.ipv4.conf.over.forwarding=1");
+  pass(100ms);
+  EXPECT_FALSE(driver_->intake(kFirst.spine).ipv4);
+}
+
+TEST_F(LinuxDriverTest, RefusesIpv6ThatOnlyItsStaticInterfaceWouldForward) {
+  if (!std::filesystem::exists("/proc/sys/net/ipv6/conf/all/force_forwarding"))
+    GTEST_SKIP() << "Linux forwards IPv6 by interface only since 6.17";
+  shell("sysctl -qw net.ipv6.conf.static.force_forwarding=1 net.ipv6.conf.second.force_forwarding=1");
+  pass(100ms);
+  EXPECT_FALSE(driver_->intake(kFirst.spine).ipv6);
+  EXPECT_TRUE(driver_->intake(kSecond.spine).ipv6);
+  EXPECT_THAT(driver_->limits(), testing::ElementsAre(testing::EndsWith("does not forward IPv6")));
+}
+
+TEST_F(LinuxDriverTest, TakesInWhatCircuitsBringBeforeItsTableHasLoadedAgain) {
+  shell("sysctl -qw net.ipv4.conf.all.forwarding=1 && nft flush ruleset");
+  const std::string path = std::getenv("PATH");  // NOLINT(concurrency-mt-unsafe)
+  setenv("PATH", "/nowhere", 1);                 // NOLINT(concurrency-mt-unsafe)
+  pass(1ms);
+  setenv("PATH", path.c_str(), 1);  // NOLINT(concurrency-mt-unsafe)
+  EXPECT_EQ(link_of_transit(2), "static");
+}
+
+TEST_F(LinuxDriverTest, TellsALargeChangeToAnotherTableFromOneThatHidesAChangeToItsOwn) {
+  const auto reloads_after = [&](std::string_view last_line) {
+    shell(
+        fmt::format("(echo 'table inet other {{ set many {{ type mark; }}; }}; flush set inet other many'; "
+                    "echo add element inet other many {{ $(seq -s, 5000) }}; echo {}) | nft -f -",
+                    last_line));
+    Outbox out;
+    driver_->advance(now_ += 1ms, out);
+    return !out.notes.empty();
+  };
+  light(kFirst);
+  EXPECT_FALSE(reloads_after(""));
+  EXPECT_TRUE(reloads_after("flush map netdev heliostat_tor0 circuits"));
+  EXPECT_TRUE(reloads_after("flush chain netdev heliostat_tor0 send_0"));
+  EXPECT_EQ(link_to("10.1.0.1"), "first");
 }
 
 }  // namespace

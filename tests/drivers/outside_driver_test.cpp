@@ -225,25 +225,25 @@ TEST_F(OutsideDriverTest, VouchesForNoDrainUntilAnEarlierProcessesLeasesHaveEnde
 }
 
 TEST_F(OutsideDriverTest, OutwaitsALongerLeaseThatAnEarlierProcessGranted) {
-const auto restart_with = [&](const std::string& record) {
-Boot boot{now_};
-boot.kept[KeptPart::kOutsideAgent] = {record};
-driver_ = make_outside_driver(site_, kCircuit.src, AgentSocket::listen(path_).value(), *this, boot);
-};
-restart_with("connected");  // As 0.7.0 left it.
-EXPECT_THAT(driver_->faults(), ElementsAre(HasSubstr("has gone")));
-driver_->extend_lease(kCircuit.spine, now_ + 10s, 10s);
-pass(0s);
-for (int restarts = 0; restarts < 2; ++restarts) {
-restart_with(out_.keep[KeptPart::kOutsideAgent].value());
-pass(10s);
-EXPECT_FALSE(driver_->drains_in_use());
-}
-pass(2s);
-EXPECT_EQ(driver_->drains_in_use(), 0);
-restart_with(out_.keep[KeptPart::kOutsideAgent].value());
-pass(2 * site_.fabric.control.lease);
-EXPECT_EQ(driver_->drains_in_use(), 0) << "that lease is over, and is forgotten";
+  const auto restart_with = [&](const std::string& record) {
+    Boot boot{now_};
+    boot.kept[KeptPart::kOutsideAgent] = {record};
+    driver_ = make_outside_driver(site_, kCircuit.src, AgentSocket::listen(path_).value(), *this, boot);
+  };
+  restart_with("connected");  // As 0.7.0 left it.
+  EXPECT_THAT(driver_->faults(), ElementsAre(HasSubstr("has gone")));
+  driver_->extend_lease(kCircuit.spine, now_ + 10s, 10s);
+  pass(0s);
+  for (int restarts = 0; restarts < 2; ++restarts) {
+    restart_with(out_.keep[KeptPart::kOutsideAgent].value());
+    pass(10s);
+    EXPECT_FALSE(driver_->drains_in_use());
+  }
+  pass(2s);
+  EXPECT_EQ(driver_->drains_in_use(), 0);
+  restart_with(out_.keep[KeptPart::kOutsideAgent].value());
+  pass(2 * site_.fabric.control.lease);
+  EXPECT_EQ(driver_->drains_in_use(), 0) << "that lease is over, and is forgotten";
 }
 
 TEST_F(OutsideDriverTest, SkipsWhatALaterRevisionAdds) {

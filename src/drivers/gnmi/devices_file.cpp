@@ -46,18 +46,19 @@ void read_model(const TomlValue& table, OcsModel& model) {
 
 // One device may have several names, and an address several spellings.
 void refuse_shared_addresses(const TomlValue& list, std::span<const Address> addresses) {
-const NumericHosts numeric = look_up_hosts(addresses);
-std::map<Address, std::size_t> first_with;
-for (std::size_t index = 0; const TomlValue& entry : list.items()) {
-const auto& [host, port] = addresses[index];
-std::vector<std::string> names = numeric.at(host);
-names.push_back(host);
-for (const std::string& name : names) {
-if (const std::size_t first = first_with.try_emplace({name, port}, index).first->second; first != index)
-return entry["address"].reject(fmt::format("two devices cannot have one address, and this is that of {}", addresses[first].text()));
-}
-++index;
-}
+  const NumericHosts numeric = look_up_hosts(addresses);
+  std::map<Address, std::size_t> first_with;
+  for (std::size_t index = 0; const TomlValue& entry : list.items()) {
+    const auto& [host, port] = addresses[index];
+    std::vector<std::string> names = numeric.at(host);
+    names.push_back(host);
+    for (const std::string& name : names) {
+      if (const std::size_t first = first_with.try_emplace({name, port}, index).first->second; first != index)
+        return entry["address"].reject(fmt::format(
+            "two devices cannot have one address, and this is that of {}", addresses[first].text()));
+    }
+    ++index;
+  }
 }
 
 // Port 1 is 1A and 1B, and so on.
@@ -218,7 +219,7 @@ Result<std::map<DeviceId, DeviceSettings>> load_devices(const fs::path& path, co
     }
   }
   refuse_shared_addresses(root["device"], addresses);
-HELIO_TRY(file.finish());
+  HELIO_TRY(file.finish());
   return devices;
 }
 

@@ -118,7 +118,7 @@ LeafFinder::LeafFinder(std::string_view pattern, std::string_view placeholder) {
     Step step{.name = std::string(local_name(name)), .entry = Affixes::around(placeholder, name)};
     take_keys(pattern, [&](std::string_view key, const std::string& value) {
       step.key_names.emplace(key);
-if (value.contains(placeholder)) {
+      if (value.contains(placeholder)) {
         step.key = key;
         step.entry = Affixes::around(placeholder, value);
       } else {
@@ -130,11 +130,11 @@ if (value.contains(placeholder)) {
 }
 
 bool LeafFinder::has_bare_keys(std::string_view rest, std::size_t depth) const {
-if (!steps_[depth].is_list() || !take_letter(rest, '/') || rest.empty()) return false;
-if (depth + 1 == steps_.size()) return true;
-const Step& next = steps_[depth + 1];
-const bool takes_any_name = next.entry && next.key.empty();
-return !takes_any_name && local_name(take_word(rest, '/', '[')) != next.name;
+  if (!steps_[depth].is_list() || !take_letter(rest, '/') || rest.empty()) return false;
+  if (depth + 1 == steps_.size()) return true;
+  const Step& next = steps_[depth + 1];
+  const bool takes_any_name = next.entry && next.key.empty();
+  return !takes_any_name && local_name(take_word(rest, '/', '[')) != next.name;
 }
 
 std::optional<LeafFinder::Place> LeafFinder::follow(std::string_view path) const {
@@ -155,17 +155,19 @@ std::optional<LeafFinder::Place> LeafFinder::follow(std::string_view path) const
       return std::nullopt;
     }
     place.whole_list = step.is_list();
-    const auto take_key = [&](std::string_view key, const std::string& value) { place.whole_list = place.whole_list && value == "*";
+    const auto take_key = [&](std::string_view key, const std::string& value) {
+      place.whole_list = place.whole_list && value == "*";
       if (key == step.key) take_entry_name(value);
       for (const auto& [fixed, wanted] : step.fixed_keys)
-        fits = fits && (key != fixed || wanted == "*" || same_key(value, wanted)); };
-if (has_bare_keys(path, place.depth)) {
-for (const std::string& key : step.key_names) {
-if (take_letter(path, '/')) take_key(key, take_word(path, '/', '/'));
-}
-}
-take_keys(path, take_key);
-if (!fits) return std::nullopt;
+        fits = fits && (key != fixed || wanted == "*" || same_key(value, wanted));
+    };
+    if (has_bare_keys(path, place.depth)) {
+      for (const std::string& key : step.key_names) {
+        if (take_letter(path, '/')) take_key(key, take_word(path, '/', '/'));
+      }
+    }
+    take_keys(path, take_key);
+    if (!fits) return std::nullopt;
   }
   return place;
 }

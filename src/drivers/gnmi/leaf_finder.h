@@ -45,8 +45,9 @@ struct Affixes {
 // that the driver knows of a device is read through these.
 //
 // A server may send the leaf, or any branch above it, or delete either. It may put a module before any name,
-// leave a list's keys out of a path or give their values as elements, and wrap a value in its own name. It may write a list as an array, or as
-// an object with a member for each entry. Keys and leaves may be text, numbers or truth values.
+// leave a list's keys out of a path or give their values as elements, and wrap a value in its own name. It
+// may write a list as an array, or as an object with a member for each entry. Keys and leaves may be text,
+// numbers or truth values.
 class LeafFinder {
  public:
   // An empty entry stands for all of them, and an empty value for a leaf that is gone.
@@ -67,7 +68,7 @@ class LeafFinder {
     std::vector<std::pair<std::string, std::string>> fixed_keys;  // With their values.
     std::optional<Affixes> entry;                                 // If the placeholder is here:
     std::string key;                                              // in this key, or else in the name.
-std::set<std::string> key_names;
+    std::set<std::string> key_names;
 
     [[nodiscard]] bool is_list() const { return !key.empty() || !fixed_keys.empty(); }
   };
@@ -79,9 +80,10 @@ std::set<std::string> key_names;
     bool whole_list = false;  // It ends at a list, and names no entry of it.
   };
 
-  // Whether the rest of a path, after the name of the element at `depth`, begins with the values of that list's keys. Paths in gNMI's older `element` field have them so, in the order of the keys' names.
-[[nodiscard]] bool has_bare_keys(std::string_view rest, std::size_t depth) const;
-[[nodiscard]] std::optional<Place> follow(std::string_view path) const;
+  // Whether the rest of a path, after the name of the element at `depth`, begins with the values of that
+  // list's keys. Paths in gNMI's older `element` field have them so, in the order of the keys' names.
+  [[nodiscard]] bool has_bare_keys(std::string_view rest, std::size_t depth) const;
+  [[nodiscard]] std::optional<Place> follow(std::string_view path) const;
   // `value` is that of the element before `depth`.
   void descend(simdjson::dom::element value, std::size_t depth, std::string_view entry,
                const Found& found) const;

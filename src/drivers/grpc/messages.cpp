@@ -131,8 +131,12 @@ std::string decode(std::string_view prefix, const gnmi::Path& path) {
   for (const std::string& element : path.element()) {
     // The first versions wrote the root as one element that is empty, or a slash.
     if (element.empty() || element == "/") continue;
-// An element that is a key's value may have a slash in it.
-if (element.contains('[') || element.contains('\\')) {text.append("/").append(element);} else {append_word(element, '/', '[', text += '/');}
+    // An element that is a key's value may have a slash in it.
+    if (element.contains('[') || element.contains('\\')) {
+      text.append("/").append(element);
+    } else {
+      append_word(element, '/', '[', text += '/');
+    }
   }
   return text;
 }

@@ -6,6 +6,8 @@ namespace {
 // Longer than a circuit takes to come, and than TCP takes to fill a link that it has just been given.
 constexpr Duration kLendingWindow = 50ms;
 constexpr std::int64_t kMostBucketsAtOnce = 8;
+// Routes change, so a relay that has sent packets back is tried again after this long.
+constexpr Duration kBarAfterReturn = 60s;
 
 // Takes back the buckets beyond the first `count`.
 void keep_buckets(Loan& loan, std::int64_t count) {
@@ -17,7 +19,26 @@ void keep_buckets(Loan& loan, std::int64_t count) {
 
 }  // namespace
 
+void FirstHops::take_returns(Time now, std::vector<TorId> returned) {
+  returned_ = std::move(returned);
+  for (const Loan& loan : loans_) {
+    if (std::ranges::count(returned_, loan.dst) > 0)
+      barred_until_[{loan.relay, loan.dst}] = now + kBarAfterReturn;
+  }
+}
+
+bool FirstHops::wants_returns() const {
+  return !returned_.empty() ||
+         std::ranges::any_of(loans_, [](const Loan& loan) { return loan.dst != kNoTor; });
+}
+
+bool FirstHops::leads_on(const Uplink& uplink, TorId dst) const {
+  return dst != uplink.dst && (uplink.unrouted & Intake::bit_of(dst)) == 0 &&
+         std::ranges::count(returned_, dst) == 0 && !barred_until_.contains({uplink.dst, dst});
+}
+
 std::span<const Loan> FirstHops::review(Time now, std::span<const Uplink> uplinks, bool statics_queued) {
+  std::erase_if(barred_until_, [&](const auto& bar) { return bar.second <= now; });
   stood_.back() = stood_.back() && statics_queued;
   const Duration span = std::max<Duration>(now - since_, 1ms);
   // A sender that backs off would never show how much it wants, so any real use of a full link counts.
@@ -27,7 +48,8 @@ std::span<const Loan> FirstHops::review(Time now, std::span<const Uplink> uplink
   for (std::size_t index = 0; index < uplinks.size(); ++index) {
     const Uplink& uplink = uplinks[index];
     stood_[index] = stood_[index] && uplink.queued;
-    if (!is_free(uplink) || uplink.dst != loans_[index].relay) loans_[index] = {};
+    if (!is_free(uplink) || uplink.dst != loans_[index].relay || !leads_on(uplink, loans_[index].dst))
+      loans_[index] = {};
   }
   if (span < kLendingWindow) return loans_;
   for (std::size_t index = 0; index < uplinks.size(); ++index) {
@@ -41,7 +63,7 @@ std::span<const Loan> FirstHops::review(Time now, std::span<const Uplink> uplink
 
 void FirstHops::adjust(std::size_t index, std::span<const Uplink> uplinks, Duration span) {
   Loan& loan = loans_[index];
-  const TorId dst = loan.dst != kNoTor ? loan.dst : neediest(uplinks[index].dst, uplinks);
+  const TorId dst = loan.dst != kNoTor ? loan.dst : neediest(uplinks[index], uplinks);
   if (!sent_.contains(dst)) return keep_buckets(loan, 0);
   const auto held = static_cast<std::int64_t>(loan.buckets.count());
   const std::int64_t fitting = ((link_ * 7 / 8) - rate_to(uplinks[index].dst, span)) * kFlowBuckets /
@@ -78,10 +100,10 @@ FlowBuckets FirstHops::lent_to(TorId dst) const {
   return buckets;
 }
 
-TorId FirstHops::neediest(TorId far_end, std::span<const Uplink> uplinks) const {
+TorId FirstHops::neediest(const Uplink& uplink, std::span<const Uplink> uplinks) const {
   std::pair<Bytes, TorId> most{Bytes(), kNoTor};
   for (const auto& [dst, bytes] : sent_) {
-    if (dst != kAllTors && dst != far_end && is_short(dst, uplinks))
+    if (dst != kAllTors && leads_on(uplink, dst) && is_short(dst, uplinks))
       most = std::max(most, {bytes * static_cast<std::int64_t>((~lent_to(dst)).count()), dst});
   }
   return most.second;

@@ -65,6 +65,14 @@ class LinuxDriver final : public TorDriver {
 
   void follow(const HostOrders& orders) override { drained_ = orders.drains; }
 
+  [[nodiscard]] std::vector<SpineId> lost_spines() const override {
+    std::vector<SpineId> lost;
+    if (steering_.links().any_static_works()) return lost;
+    for (const SpineKind kind : {SpineKind::kStatic, SpineKind::kRotor, SpineKind::kPacket})
+      std::ranges::copy(fabric_.spines(kind), std::back_inserter(lost));
+    return lost;
+  }
+
   Time advance(Time now, Outbox& out) override {
     steering_.mend();
     if (now >= counters_due()) read_counters();
@@ -99,7 +107,12 @@ class LinuxDriver final : public TorDriver {
     return bytes;
   }
 
-  [[nodiscard]] std::vector<std::string> faults() const override { return steering_.faults(); }
+  [[nodiscard]] std::vector<std::string> faults() const override {
+    std::vector<std::string> found = steering_.faults();
+    if (!dead_statics_excused())
+      std::ranges::copy(steering_.links().dead_statics(), std::back_inserter(found));
+    return found;
+  }
   [[nodiscard]] std::vector<UplinkFault> uplink_faults() const override {
     std::vector<UplinkFault> found;
     for (const SpineId spine : fabric_.spines(SpineKind::kDemandAware)) {
@@ -109,7 +122,12 @@ class LinuxDriver final : public TorDriver {
     return found;
   }
   [[nodiscard]] Intake intake(SpineId spine) const override { return steering_.intake(uplink_of(spine)); }
-  [[nodiscard]] std::vector<std::string> limits() const override { return steering_.limits(); }
+  [[nodiscard]] std::vector<std::string> limits() const override {
+    std::vector<std::string> found = steering_.limits();
+    if (dead_statics_excused())
+      std::ranges::copy(steering_.links().dead_statics(), std::back_inserter(found));
+    return found;
+  }
 
  private:
   struct Stopping {
@@ -117,6 +135,11 @@ class LinuxDriver final : public TorDriver {
     std::shared_future<void> grace;
     Time in_card_at = kNever;  // By then, the last packet had reached the card.
   };
+
+  // Nothing says where a static interface leads, so it may be to a drained part that has been switched off.
+  [[nodiscard]] bool dead_statics_excused() const {
+    return !drained_.empty() && steering_.links().any_static_works();
+  }
 
   // Out of range for a spine of another kind.
   [[nodiscard]] std::uint32_t uplink_of(SpineId spine) const {
@@ -175,8 +198,10 @@ class LinuxDriver final : public TorDriver {
     for (std::uint32_t index = 0; index < uplinks.size(); ++index) {
       const TorId dst = steering_.far_end(index);
       uplinks[index] = {dst, steering_.leads_to_relay(index) && !drained_.has({.tor = dst}),
-                        queued(steering_.links().uplink(index).index) > Bytes()};
+                        queued(steering_.links().uplink(index).index) > Bytes(),
+                        steering_.unrouted_beyond(index)};
     }
+    if (first_hops_->wants_returns()) first_hops_->take_returns(now, steering_.read_returned());
     steering_.lend(first_hops_->review(now, uplinks, static_queued() > Bytes()));
   }
 

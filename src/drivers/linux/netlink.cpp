@@ -12,6 +12,7 @@
 #include <algorithm>
 #include <array>
 #include <cstring>
+#include <optional>
 
 #include "base/files.h"
 
@@ -34,20 +35,38 @@ auto of_type(int type) {
   return [type](const nlattr* attribute) { return mnl_attr_get_type(attribute) == type; };
 }
 
-std::uint32_t number_in(const nlattr* attribute) {
-  return attribute == nullptr ? 0 : mnl_attr_get_u32(attribute);
+std::string bytes_in(const nlattr* attribute) {
+  if (attribute == nullptr) return {};
+  return {static_cast<const char*>(mnl_attr_get_payload(attribute)), mnl_attr_get_payload_len(attribute)};
 }
 
-bool has_ipv6(const nlmsghdr& link) {
-  constexpr std::size_t kDisableIpv6 =
-      26;  // DEVCONF_DISABLE_IPV6, whose header clashes with the C library's.
+std::string kind_of_link(const nlmsghdr& link) {
+  const nlattr* info = find_attribute(link, sizeof(ifinfomsg), IFLA_LINKINFO);
+  return info == nullptr ? "" : text_in(find_attribute(*info, {IFLA_INFO_KIND}));
+}
+
+// The same attribute names the far end of a pair, and its index may be of another namespace.
+unsigned lower_link(const nlmsghdr& link) {
+  const std::string kind = kind_of_link(link);
+  if (kind == "veth" || kind == "netkit" ||
+      find_attribute(link, sizeof(ifinfomsg), IFLA_LINK_NETNSID) != nullptr)
+    return 0;
+  return number_in(find_attribute(link, sizeof(ifinfomsg), IFLA_LINK));
+}
+
+// These are DEVCONF_DISABLE_IPV6 and DEVCONF_FORCE_FORWARDING, whose header clashes with the C library's.
+constexpr std::size_t kDisableIpv6 = 26;
+constexpr std::size_t kForceForwarding = 59;
+
+// Empty if the interface has no IPv6, or the kernel no such setting.
+std::optional<bool> ipv6_setting(const nlmsghdr& link, std::size_t index) {
   const nlattr* families = find_attribute(link, sizeof(ifinfomsg), IFLA_AF_SPEC);
-  const nlattr* found =
-      families == nullptr ? nullptr : find_attribute(*families, {AF_INET6, IFLA_INET6_CONF});
-  std::array<std::int32_t, kDisableIpv6 + 1> settings{};
-  if (found == nullptr || mnl_attr_get_payload_len(found) < sizeof(settings)) return false;
-  std::memcpy(settings.data(), mnl_attr_get_payload(found), sizeof(settings));
-  return settings[kDisableIpv6] == 0;
+  const std::string settings =
+      families == nullptr ? "" : bytes_in(find_attribute(*families, {AF_INET6, IFLA_INET6_CONF}));
+  std::int32_t value = 0;
+  if (settings.size() < (index + 1) * sizeof(value)) return std::nullopt;
+  std::memcpy(&value, &settings[index * sizeof(value)], sizeof(value));
+  return value != 0;
 }
 
 // The count of all errors would also have packets that were only too long, or found the card busy.
@@ -84,29 +103,31 @@ Result<std::map<unsigned, FamilySettings>> read_family_settings(Netlink& route, 
   return by_index;
 }
 
-Result<> read_ip_settings(Netlink& route, std::map<std::string, LinkState>& links) {
+Result<> read_ip_settings(Netlink& route, LinkStates& links) {
   constexpr auto kAll = static_cast<unsigned>(NETCONFA_IFINDEX_ALL);
   std::map<unsigned, FamilySettings> ipv4 = HELIO_TRY(read_family_settings(route, AF_INET));
   std::map<unsigned, FamilySettings> ipv6 = HELIO_TRY(read_family_settings(route, AF_INET6));
   for (auto& [name, link] : links) {
     link.rp_filter = ipv4[kAll].rp_filter || ipv4[link.index].rp_filter;
     link.forwards_ipv4 = ipv4[link.index].forwards;
-    link.forwards_ipv6 = ipv6[kAll].forwards;
+    link.forwards_ipv6 = link.forwards_ipv6 || ipv6[kAll].forwards;
   }
   return {};
 }
 
 }  // namespace
 
-Result<Netlink> Netlink::open(int bus, int group) {
+Result<Netlink> Netlink::open(int bus, std::initializer_list<int> groups) {
   mnl_socket* socket = mnl_socket_open2(bus, SOCK_CLOEXEC);
   if (socket == nullptr) return system_failure("open", "a netlink socket");
   Netlink link;
   link.socket_.reset(socket, mnl_socket_close);
   link.answer_.resize(kLargestNetlinkAnswer);
   if (mnl_socket_bind(socket, 0, MNL_SOCKET_AUTOPID) != 0) return system_failure("bind", "a netlink socket");
-  if (group != 0 && mnl_socket_setsockopt(socket, NETLINK_ADD_MEMBERSHIP, &group, sizeof(group)) != 0)
-    return system_failure("listen to", "the kernel");
+  for (int group : groups) {
+    if (mnl_socket_setsockopt(socket, NETLINK_ADD_MEMBERSHIP, &group, sizeof(group)) != 0)
+      return system_failure("listen to", "the kernel");
+  }
   return link;
 }
 
@@ -133,6 +154,11 @@ bool Netlink::take_events(const std::function<void(const nlmsghdr&)>& each) {
          message = mnl_nlmsg_next(message, &left))
       each(*message);
   }
+}
+
+bool Netlink::take_any_events() {
+  bool any = false;
+  return !take_events([&](const nlmsghdr& /*event*/) { any = true; }) || any;
 }
 
 Result<> Netlink::tell(std::span<const char> messages) {
@@ -182,6 +208,23 @@ const nlattr* find_attribute(const nlattr& nest, std::initializer_list<int> path
   return found;
 }
 
+void for_each_attribute(const nlattr* nest, const std::function<void(const nlattr*)>& each) {
+  if (nest == nullptr) return;
+  find_among(mnl_attr_get_payload(nest), mnl_attr_get_payload_len(nest), [&](const nlattr* inner) {
+    each(inner);
+    return false;
+  });
+}
+
+std::uint32_t number_in(const nlattr* attribute) {
+  return attribute == nullptr ? 0 : mnl_attr_get_u32(attribute);
+}
+
+std::string text_in(const nlattr* attribute) {
+  const std::string bytes = bytes_in(attribute);
+  return bytes.substr(0, bytes.find('\0'));
+}
+
 Result<std::map<unsigned, QueueState>> read_queue_states(Netlink& route) {
   struct Request {
     nlmsghdr header{sizeof(Request), RTM_GETQDISC, NLM_F_REQUEST | NLM_F_DUMP};
@@ -202,14 +245,14 @@ Result<std::map<unsigned, QueueState>> read_queue_states(Netlink& route) {
   return states;
 }
 
-Result<std::map<std::string, LinkState>> read_links(Netlink& route) {
+Result<LinkStates> read_links(Netlink& route) {
   constexpr unsigned kCarrier = 1 << 16;  // IFF_LOWER_UP, whose header clashes with the C library's.
   struct Request {
     nlmsghdr header{sizeof(Request), RTM_GETLINK, NLM_F_REQUEST | NLM_F_DUMP};
     ifinfomsg filter{};
   };
   const Request request;
-  std::map<std::string, LinkState> links;
+  LinkStates links;
   HELIO_TRY(route.dump(request.header, [&](const nlmsghdr& message) {
     const auto* link = static_cast<const ifinfomsg*>(mnl_nlmsg_get_payload(&message));
     const nlattr* name = find_attribute(message, sizeof(ifinfomsg), IFLA_IFNAME);
@@ -218,24 +261,29 @@ Result<std::map<std::string, LinkState>> read_links(Netlink& route) {
                           .up = (link->ifi_flags & IFF_UP) != 0,
                           .carrier = (link->ifi_flags & kCarrier) != 0,
                           .mtu = number_in(find_attribute(message, sizeof(ifinfomsg), IFLA_MTU)),
-                          .ipv6 = has_ipv6(message),
+                          .ipv6 = ipv6_setting(message, kDisableIpv6) == false,
+                          .forwards_ipv6 = ipv6_setting(message, kForceForwarding) == true,
                           .ethernet = link->ifi_type == ARPHRD_ETHER,
                           .master = number_in(find_attribute(message, sizeof(ifinfomsg), IFLA_MASTER)),
+                          .lower = lower_link(message),
+                          .kind = kind_of_link(message),
                           .name = mnl_attr_get_str(name),
                           .bad_packets = checksum_errors(message)};
     links[state.name] = state;
-    const nlattr* others = find_attribute(message, sizeof(ifinfomsg), IFLA_PROP_LIST);
-    if (others == nullptr) return;
-    find_among(mnl_attr_get_payload(others), mnl_attr_get_payload_len(others), [&](const nlattr* other) {
-      if (mnl_attr_get_type(other) == IFLA_ALT_IFNAME) links[mnl_attr_get_str(other)] = state;
-      return false;
+    for_each_attribute(find_attribute(message, sizeof(ifinfomsg), IFLA_PROP_LIST), [&](const nlattr* other) {
+      if (mnl_attr_get_type(other) == IFLA_ALT_IFNAME) links[text_in(other)] = state;
     });
   }));
   HELIO_TRY(read_ip_settings(route, links));
   return links;
 }
 
-unsigned routed_interface(Netlink& route, const std::string& prefix) {
+const LinkState* find_link(const LinkStates& links, unsigned index) {
+  const auto found = std::ranges::find(links, index, [](const auto& link) { return link.second.index; });
+  return found == links.end() ? nullptr : &found->second;
+}
+
+KernelRoute find_route(Netlink& route, const std::string& prefix) {
   const bool six = prefix.contains(':');
   const std::uint8_t family = six ? AF_INET6 : AF_INET;
   in6_addr address{};
@@ -246,11 +294,37 @@ unsigned routed_interface(Netlink& route, const std::string& prefix) {
   request->nlmsg_flags = NLM_F_REQUEST | NLM_F_ACK;
   static_cast<rtmsg*>(mnl_nlmsg_put_extra_header(request, sizeof(rtmsg)))->rtm_family = family;
   mnl_attr_put(request, RTA_DST, six ? sizeof(in6_addr) : sizeof(in_addr), &address);
-  unsigned index = 0;
+  KernelRoute way;
   const Result<> found = route.dump(*request, [&](const nlmsghdr& message) {
-    index = number_in(find_attribute(message, sizeof(rtmsg), RTA_OIF));
+    way.interface = number_in(find_attribute(message, sizeof(rtmsg), RTA_OIF));
+    // A gateway of the other family comes with that family's number first.
+    const std::string via = bytes_in(find_attribute(message, sizeof(rtmsg), RTA_VIA));
+    way.gateway = via.empty() ? bytes_in(find_attribute(message, sizeof(rtmsg), RTA_GATEWAY))
+                              : via.substr(sizeof(sa_family_t));
   });
-  return found ? index : 0;
+  return found ? way : KernelRoute();
+}
+
+bool retry_unresolved_gateway(Netlink& route, const KernelRoute& way) {
+  if (way.gateway.empty()) return false;
+  unsigned state = NUD_NONE;
+  const auto ask = [&](std::uint16_t type, std::uint8_t flags) {
+    alignas(nlmsghdr) std::array<char, 64> bytes{};
+    nlmsghdr* request = mnl_nlmsg_put_header(bytes.data());
+    request->nlmsg_type = type;
+    request->nlmsg_flags = NLM_F_REQUEST | NLM_F_ACK;
+    const std::uint8_t family = way.gateway.size() == sizeof(in_addr) ? AF_INET : AF_INET6;
+    *static_cast<ndmsg*>(mnl_nlmsg_put_extra_header(request, sizeof(ndmsg))) = {
+        .ndm_family = family, .ndm_ifindex = static_cast<int>(way.interface), .ndm_flags = flags};
+    mnl_attr_put(request, NDA_DST, way.gateway.size(), way.gateway.data());
+    // It fails for a neighbour that the kernel has never asked for.
+    std::ignore = route.dump(*request, [&](const nlmsghdr& message) {
+      state = static_cast<const ndmsg*>(mnl_nlmsg_get_payload(&message))->ndm_state;
+    });
+  };
+  ask(RTM_GETNEIGH, 0);
+  if (state == NUD_FAILED) ask(RTM_NEWNEIGH, NTF_USE);
+  return state == NUD_FAILED || state == NUD_INCOMPLETE;
 }
 
 bool is_interface_name(std::string_view name) {

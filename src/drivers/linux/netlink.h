@@ -18,13 +18,16 @@ namespace heliostat {
 // A netlink socket, in the network namespace of the thread that opened it. One thread at a time.
 class Netlink {
  public:
-  // With a `group`, the socket is for take_events() only.
-  static Result<Netlink> open(int bus, int group = 0);
+  // With `groups`, the socket is for take_events() only.
+  static Result<Netlink> open(int bus, std::initializer_list<int> groups = {});
 
   // Has the kernel drop the events that `other` causes.
   Result<> ignore(const Netlink& other);
   // Passes on the events that wait. Returns false if some were lost.
   bool take_events(const std::function<void(const nlmsghdr&)>& each);
+
+  // Discards the events that wait, and returns whether there were any.
+  bool take_any_events();
 
   // Sends messages that ask for no answer. The kernel has acted on them when this returns.
   Result<> tell(std::span<const char> messages);
@@ -39,6 +42,10 @@ class Netlink {
 // Both return null if there is none. `header_bytes` is the size of the bus's own header.
 const nlattr* find_attribute(const nlmsghdr& message, std::size_t header_bytes, int type);
 const nlattr* find_attribute(const nlattr& nest, std::initializer_list<int> path);
+// These three take null for an attribute with nothing in it.
+void for_each_attribute(const nlattr* nest, const std::function<void(const nlattr*)>& each);
+std::uint32_t number_in(const nlattr* attribute);
+std::string text_in(const nlattr* attribute);
 
 struct QueueState {
   Bytes waiting;
@@ -60,15 +67,28 @@ struct LinkState {
   bool forwards_ipv6 = false;
   bool ethernet = false;
   unsigned master = 0;            // The index of the bond or bridge that it is a port of.
+  unsigned lower = 0;             // The index of the interface that it sends through, as a VLAN does.
+  std::string kind;               // Such as "bridge". A card has none.
   std::string name;               // Its first, which is the one that rules must use.
   std::uint64_t bad_packets = 0;  // All that it has received with a wrong checksum.
 };
-// By each of its names. `route` is on NETLINK_ROUTE.
-Result<std::map<std::string, LinkState>> read_links(Netlink& route);
+using LinkStates = std::map<std::string, LinkState>;  // By each of its names.
+// `route` is on NETLINK_ROUTE.
+Result<LinkStates> read_links(Netlink& route);
+// Null if there is none.
+const LinkState* find_link(const LinkStates& links, unsigned index);
 
-// The index of the interface by which the ToR would send to the first address of a network, such as
-// 10.1.0.0/16. 0 if it has no route.
-unsigned routed_interface(Netlink& route, const std::string& prefix);
+struct KernelRoute {
+  unsigned interface = 0;  // 0 if there is no route.
+  std::string gateway;     // The bytes of its address, if the route has one.
+
+  friend auto operator<=>(const KernelRoute&, const KernelRoute&) = default;
+};
+// How the ToR would send to the first address of a network, such as 10.1.0.0/16.
+KernelRoute find_route(Netlink& route, const std::string& prefix);
+// Returns whether the kernel has asked for the gateway's link address, and had no answer. If it has given up,
+// it is made to ask again, since it would otherwise notice a repair only when traffic comes.
+bool retry_unresolved_gateway(Netlink& route, const KernelRoute& way);
 
 // Whether Linux would take the name, and it needs no escaping in a rule.
 bool is_interface_name(std::string_view name);

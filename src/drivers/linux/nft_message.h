@@ -18,11 +18,12 @@ inline constexpr std::uint8_t kNetdevFamily =
 // One message to nftables. Names are short, so it always fits.
 class NftMessage {
  public:
-  NftMessage(int type, int flags) : header_(mnl_nlmsg_put_header(bytes_.data())) {
+  NftMessage(int type, int flags, std::uint8_t family = kNetdevFamily)
+      : header_(mnl_nlmsg_put_header(bytes_.data())) {
     header_->nlmsg_type = static_cast<std::uint16_t>(type);
     header_->nlmsg_flags = static_cast<std::uint16_t>(NLM_F_REQUEST | flags);
     *static_cast<nfgenmsg*>(mnl_nlmsg_put_extra_header(header_, sizeof(nfgenmsg))) = {
-        kNetdevFamily, NFNETLINK_V0, htobe16(NFNL_SUBSYS_NFTABLES)};
+        family, NFNETLINK_V0, htobe16(NFNL_SUBSYS_NFTABLES)};
   }
   NftMessage(const NftMessage&) = delete;
   NftMessage& operator=(const NftMessage&) = delete;

@@ -57,6 +57,10 @@ Result<NftTable> NftTable::create(std::string name, std::string_view body) {
   HELIO_TRY(check_kernel(system.release));
   HELIO_TRY(run_nft(
       fmt::format("table netdev {0}\ndelete table netdev {0}\ntable netdev {0} {{\n{1}}}\n", name, body)));
+  return extend(std::move(name));
+}
+
+Result<NftTable> NftTable::extend(std::string name) {
   NftTable table;
   table.name_ = std::move(name);
   table.link_ = HELIO_TRY(Netlink::open(NETLINK_NETFILTER));
@@ -68,13 +72,15 @@ void NftTable::add(const char* map, const Element& element) { change(NFT_MSG_NEW
 
 void NftTable::change(int type, const char* map, const Element& element) {
   const bool adds = type == NFT_MSG_NEWSETELEM;
+  if (const auto count = expected_.elements.find(map); count != expected_.elements.end())
+    adds ? ++count->second : --count->second;
   NftMessage message(nft_message_type(type), adds ? NLM_F_CREATE : 0);
   message.put_name(NFTA_SET_ELEM_LIST_TABLE, name_.c_str());
   message.put_name(NFTA_SET_ELEM_LIST_SET, map);
   message.nest(NFTA_SET_ELEM_LIST_ELEMENTS, [&] {
     message.nest(NFTA_LIST_ELEM, [&] {
       message.put_data(NFTA_SET_ELEM_KEY, element.key);
-      if (adds && element.value) message.put_data(NFTA_SET_ELEM_DATA, std::array{*element.value});
+      if (adds && !element.value.empty()) message.put_data(NFTA_SET_ELEM_DATA, element.value);
       if (element.timeout == Duration()) return;
       const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(element.timeout);
       mnl_attr_put_u64(message.get(), NFTA_SET_ELEM_TIMEOUT, htobe64(timeout.count()));
@@ -84,6 +90,7 @@ void NftTable::change(int type, const char* map, const Element& element) {
 }
 
 void NftTable::add_rule(const char* chain, const std::function<void(NftMessage&)>& put_expressions) {
+  ++expected_.rules[chain];
   NftMessage message(nft_message_type(NFT_MSG_NEWRULE), NLM_F_CREATE | NLM_F_APPEND);
   message.put_name(NFTA_RULE_TABLE, name_.c_str());
   message.put_name(NFTA_RULE_CHAIN, chain);
@@ -92,9 +99,25 @@ void NftTable::add_rule(const char* chain, const std::function<void(NftMessage&)
 }
 
 void NftTable::remove_rules(const char* chain) {
+  expected_.rules.erase(chain);
   NftMessage message(nft_message_type(NFT_MSG_DELRULE), 0);
   message.put_name(NFTA_RULE_TABLE, name_.c_str());
   message.put_name(NFTA_RULE_CHAIN, chain);
+  queue(message);
+}
+
+void NftTable::add_ingress_chain(const char* chain, const char* interface) {
+  NftMessage table(nft_message_type(NFT_MSG_NEWTABLE), NLM_F_CREATE);
+  table.put_name(NFTA_TABLE_NAME, name_.c_str());
+  queue(table);
+  NftMessage message(nft_message_type(NFT_MSG_NEWCHAIN), NLM_F_CREATE);
+  message.put_name(NFTA_CHAIN_TABLE, name_.c_str());
+  message.put_name(NFTA_CHAIN_NAME, chain);
+  message.nest(NFTA_CHAIN_HOOK, [&] {
+    message.put_number(NFTA_HOOK_HOOKNUM, 0);  // NF_NETDEV_INGRESS
+    message.put_number(NFTA_HOOK_PRIORITY, 0);
+    message.put_name(NFTA_HOOK_DEV, interface);
+  });
   queue(message);
 }
 
@@ -111,9 +134,41 @@ Result<> NftTable::commit() {
   return {};
 }
 
-Result<> NftTable::watch() {
-  events_ = HELIO_TRY(Netlink::open(NETLINK_NETFILTER, NFNLGRP_NFTABLES));
-  return events_->ignore(link_);
+Result<> NftTable::watch(std::vector<std::string> sets) {
+  events_ = HELIO_TRY(Netlink::open(NETLINK_NETFILTER, {NFNLGRP_NFTABLES}));
+  HELIO_TRY(events_->ignore(link_));
+  for (std::string& set : sets) expected_.elements.emplace(std::move(set), 0);
+  expected_ = HELIO_TRY(take_census());
+  return {};
+}
+
+Result<NftTable::Census> NftTable::take_census() {
+  const auto attribute = [](const nlmsghdr& message, int type) {
+    return find_attribute(message, sizeof(nfgenmsg), type);
+  };
+  const auto list = [&](int type, const std::string& set, const auto& each) {
+    NftMessage request(nft_message_type(type), NLM_F_DUMP);
+    request.put_name(NFTA_TABLE_NAME, name_.c_str());
+    if (!set.empty()) request.put_name(NFTA_SET_ELEM_LIST_SET, set.c_str());
+    return link_.dump(*request.get(), [&](const nlmsghdr& message) {
+      if (text_in(attribute(message, NFTA_TABLE_NAME)) == name_) each(message);
+    });
+  };
+  Census census;
+  HELIO_TRY(list(NFT_MSG_GETTABLE, "", [&](const nlmsghdr& table) {
+    census.handle = mnl_attr_get_u64(attribute(table, NFTA_TABLE_HANDLE));
+    census.flags = number_in(attribute(table, NFTA_TABLE_FLAGS));
+  }));
+  HELIO_TRY(list(NFT_MSG_GETRULE, "",
+                 [&](const nlmsghdr& rule) { ++census.rules[text_in(attribute(rule, NFTA_RULE_CHAIN))]; }));
+  for (const auto& [set, expected] : expected_.elements) {
+    std::size_t& count = census.elements[set];
+    HELIO_TRY(list(NFT_MSG_GETSETELEM, set, [&](const nlmsghdr& part) {
+      for_each_attribute(attribute(part, NFTA_SET_ELEM_LIST_ELEMENTS),
+                         [&](const nlattr* /*element*/) { ++count; });
+    }));
+  }
+  return census;
 }
 
 // Every kind of object has its table's name as its first attribute. A generation has a number there.
@@ -123,7 +178,7 @@ bool NftTable::disturbed() {
     const nlattr* table = find_attribute(event, sizeof(nfgenmsg), NFTA_TABLE_NAME);
     if (table != nullptr && name_ == mnl_attr_get_str(table)) disturbed_ = true;
   });
-  return disturbed_ = disturbed_ || !whole;
+  return disturbed_ = disturbed_ || (!whole && take_census() != expected_);
 }
 
 Result<> NftTable::read_counters(const char* set,

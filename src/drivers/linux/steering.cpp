@@ -29,8 +29,10 @@ Steering::Steering(const RealTors& tors, TorId self, TorClocks clocks, CounterRu
 Result<Steering> Steering::create(const RealTors& tors, TorId self, TorClocks clocks, CounterRule counting) {
   Steering steering(tors, self, std::move(clocks), counting);
   steering.route_ = HELIO_TRY(Netlink::open(NETLINK_ROUTE));
-  steering.link_events_ = HELIO_TRY(Netlink::open(NETLINK_ROUTE, RTNLGRP_LINK));
-  const TorLinks links(tors[self], self, HELIO_TRY(read_links(steering.route_)));
+  steering.link_events_ = HELIO_TRY(Netlink::open(NETLINK_ROUTE, {RTNLGRP_LINK, RTNLGRP_TC}));
+  steering.filters_ = HELIO_TRY(EgressFilters::open());
+  steering.routes_ = HELIO_TRY(RouteWatch::open(self, tors[self].relay));
+  const TorLinks links(tors[self], self, HELIO_TRY(read_links(steering.route_)), {});
   if (std::ranges::max(links.indexes()) == 0)
     HELIO_TRY(interface_index(tors[self].static_interfaces.front()));
   steering.reload();
@@ -83,21 +85,19 @@ void Steering::lease(std::uint32_t uplink, Time end, Duration least_gain) {
 void Steering::mend() {
   if (clocks_.agent() >= reload_at_) reload();
   if (failure_) return;
-  bool links_changed = clocks_.agent() >= links_due_;
-  if (!link_events_.take_events([&](const nlmsghdr&) { links_changed = true; }) || links_changed)
-    follow_links();
+  if (link_events_.take_any_events() || clocks_.agent() >= links_due_) follow_links();
+  if (tors_[self_].relay) routes_.advance(clocks_.agent(), tors_, links_);
   if (!failure_ && table_.disturbed()) check(failed("another program has changed its nftables table"));
 }
 
 // The table names interfaces by their indexes, so one that is made anew needs a new table.
 void Steering::follow_links() {
   links_due_ = clocks_.agent() + kLinksPeriod;
-  const Result<std::map<std::string, LinkState>> found = read_links(route_);
-  if (!found) return check(std::unexpected(found.error()));
-  TorLinks links(tors_[self_], self_, *found);
-  if (!links.same_interfaces(links_)) return reload();
-  links_ = std::move(links);
-  check_routes(*found);
+  Result<TorLinks> links = read_tor_links();
+  if (!links) return check(std::unexpected(links.error()));
+  if (!links->same_interfaces(links_)) return reload();
+  links_ = *std::move(links);
+  check_routes();
   if (const Result<> done = limit(); !done) return check(done);
   for (const Uplink& uplink : uplinks_) {
     steer(uplink.dst);
@@ -106,25 +106,22 @@ void Steering::follow_links() {
   }
 }
 
-// The rules see only what leaves by a static interface. A lookup knows nothing of policies that go by the
-// packet, so a destination whose packets have been counted is taken to be routed well.
-void Steering::check_routes(const std::map<std::string, LinkState>& links) {
-  misrouted_.clear();
+Result<TorLinks> Steering::read_tor_links() {
+  LinkStates found = HELIO_TRY(read_links(route_));
+  Result<StaticExits> exits = choose_exits(tors_[self_], self_, found, filters_);
+  if (!exits)
+    return failed("cannot list the host's filters, which needs CAP_NET_ADMIN: {}", exits.error().message);
+  return TorLinks(tors_[self_], self_, std::move(found), *std::move(exits));
+}
+
+void Steering::check_routes() {
+  const Time now = clocks_.agent();
+  std::vector<RouteWatch::CircuitEnd> ends;
   for (const Uplink& uplink : uplinks_) {
-    if (uplink.dst == kNoTor || counters_[uplink.dst].changed_at > clocks_.agent() - kTrustInCount) continue;
-    const std::vector<std::string>& prefixes = tors_[uplink.dst].prefixes;
-    const auto routed_well = [&](const std::string& prefix) {
-      return links_.leads_to_static(routed_interface(route_, prefix));
-    };
-    if (prefixes.empty() || std::ranges::any_of(prefixes, routed_well)) continue;
-    const std::string network = fmt::format("{}, of ToR {}", prefixes.front(), uplink.dst);
-    const unsigned index = routed_interface(route_, prefixes.front());
-    const auto by = std::ranges::find(links, index, [](const auto& link) { return link.second.index; });
-    misrouted_[uplink.dst] =
-        by == links.end() ? fmt::format("ToR {} has no route to {}", self_, network)
-                          : fmt::format("ToR {} routes {}, by {}, which is not among its static interfaces",
-                                        self_, network, by->second.name);
+    if (uplink.dst != kNoTor)
+      ends.push_back({uplink.dst, counters_[uplink.dst].changed_at > now - kTrustInCount});
   }
+  routes_.check_ends(now, tors_, links_, ends);
 }
 
 void Steering::check(const Result<>& outcome) {
@@ -145,9 +142,10 @@ void Steering::reload() {
 }
 
 Result<> Steering::load() {
-  const std::map<std::string, LinkState> found = HELIO_TRY(read_links(route_));
-  links_ = TorLinks(tors_[self_], self_, found);
-  table_ = HELIO_TRY(load_steering_rules(tors_, self_, found, counting_));
+  links_ = HELIO_TRY(read_tor_links());
+  // Senders go on while the table loads. If this fails, the load that follows says why.
+  std::ignore = load_receiving_rules(self_, links_);
+  table_ = HELIO_TRY(load_steering_rules(tors_, self_, links_, counting_));
   steered_.clear();
   loans_.assign(uplinks_.size(), {});
   limits_.assign(uplinks_.size(), {});
@@ -168,14 +166,14 @@ Result<> Steering::load() {
 // table, but finds the newest elements in its maps. So it could meet a new circuit under the old limits, if
 // one commit brought both.
 Result<> Steering::limit() {
-  bool changed = false;
   for (std::uint32_t uplink = 0; uplink < uplinks_.size(); ++uplink) {
     if (uplinks_[uplink].dst == kNoTor) continue;
     const Intake sendable = links_.sendable(uplink, uplinks_[uplink].receiver);
-    changed |= std::exchange(limits_[uplink], sendable) != sendable;
+    if (std::exchange(limits_[uplink], sendable) == sendable) continue;
+    limit_uplink(table_, tors_[self_], links_, uplink, sendable);
+    HELIO_TRY(table_.commit());
   }
-  if (changed) limit_uplinks(table_, limits_);
-  return table_.commit();
+  return {};
 }
 
 std::vector<std::uint32_t> Steering::uplinks_to(TorId dst) const {
@@ -240,14 +238,30 @@ void Steering::read_counters(const std::function<void(TorId, Bytes)>& each) {
   check(read);
 }
 
+std::vector<TorId> Steering::read_returned() {
+  std::vector<TorId> found;
+  if (failure_) return found;
+  check(table_.read_counters(kReturnedSet, [&](std::uint32_t dst, ByteCounter /*bytes*/) {
+    if (dst < tors_.size()) found.emplace_back(dst);
+  }));
+  return found;
+}
+
+Intake Steering::intake(std::uint32_t uplink) const {
+  Intake intake = failure_ ? Intake::nothing() : links_.intake(uplink);
+  if (intake.transit) intake.unrouted = routes_.unrouted(intake);
+  return intake;
+}
+
 std::vector<std::string> Steering::limits() const {
   std::vector<std::string> found = links_.limits();
-  std::ranges::copy(misrouted_ | std::views::values, std::back_inserter(found));
+  std::ranges::copy(routes_.limits(), std::back_inserter(found));
   return found;
 }
 
 std::vector<std::string> Steering::faults() const {
   std::vector<std::string> found = links_.missing_statics();
+  std::ranges::copy(routes_.faults(), std::back_inserter(found));
   if (failure_) found.push_back(fmt::format("ToR {} cannot load its rules: {}", self_, failure_->message));
   return found;
 }

@@ -1,8 +1,8 @@
 #pragma once
 
 #include "drivers/linux/grace_period.h"
+#include "drivers/linux/route_watch.h"
 #include "drivers/linux/steering_rules.h"
-#include "drivers/linux/tor_links.h"
 
 namespace heliostat {
 
@@ -37,6 +37,11 @@ class Steering {
   [[nodiscard]] bool leads_to_relay(std::uint32_t uplink) const {
     return far_end(uplink) != kNoTor && uplinks_[uplink].receiver.transit;
   }
+  [[nodiscard]] std::uint64_t unrouted_beyond(std::uint32_t uplink) const {
+    return uplinks_[uplink].receiver.unrouted;
+  }
+  // The ToRs for which the rack's own packets have come back to it within the last second.
+  std::vector<TorId> read_returned();
   // The kernel diverts nothing to the uplink after `end`. It is told only when that gains `least_gain`.
   void lease(std::uint32_t uplink, Time end, Duration least_gain);
   // Follows what has happened to the table and the interfaces. It mostly costs two system calls if nothing
@@ -52,9 +57,7 @@ class Steering {
   [[nodiscard]] bool out_of_hand(std::uint32_t uplink) const {
     return failure_ && clocks_.agent() < uplinks_[uplink].written_end;
   }
-  [[nodiscard]] Intake intake(std::uint32_t uplink) const {
-    return failure_ ? Intake::nothing() : links_.intake(uplink);
-  }
+  [[nodiscard]] Intake intake(std::uint32_t uplink) const;
   [[nodiscard]] const TorLinks& links() const { return links_; }
   [[nodiscard]] std::vector<std::string> faults() const;
   // Why some traffic stays off the circuits, a clause each.
@@ -80,7 +83,8 @@ class Steering {
 
   Steering(const RealTors& tors, TorId self, TorClocks clocks, CounterRule counting);
   void follow_links();
-  void check_routes(const std::map<std::string, LinkState>& links);
+  Result<TorLinks> read_tor_links();
+  void check_routes();
   Result<> load();
   void reload();
   void check(const Result<>& outcome);
@@ -98,18 +102,20 @@ class Steering {
   NftTable table_;
   Netlink route_;
   Netlink link_events_;
+  EgressFilters filters_;
+  RouteWatch routes_;
   TorLinks links_;
   Time links_due_ = kLongAgo;
   std::optional<Error> failure_;  // Of the last load. The rules are then unknown.
   Time loaded_at_;
   Time reload_at_ = kNever;
   std::vector<Uplink> uplinks_;
-  std::vector<Intake> limits_;                           // As the kernel has them.
+  std::vector<std::optional<Intake>> limits_;            // As the kernel has them.
   std::map<TorId, std::vector<std::uint32_t>> steered_;  // As the kernel has it.
   std::vector<Loan> loans_;                              // Likewise.
   IdVector<TorId, Counter> counters_;                    // The last is the shared one.
   std::uint64_t reads_ = 0;
-  std::map<TorId, std::string> misrouted_;  // Clauses about the ends of circuits.
+
   std::vector<std::string> notes_;
 };
 

@@ -1,7 +1,11 @@
-// The nftables table of one Linux ToR. It counts each packet that is routed to a static interface, and
-// diverts it to a circuit's interface if its destination has a circuit whose lease covers the present moment.
-// Some of its own packets may take another pair's circuit first. One that came by a circuit takes only that
-// to its destination, so none loops, and is not counted, as it is another ToR's demand.
+// The nftables table of one Linux ToR. It counts each of the rack's packets as it leaves by a static exit,
+// after the host's own chains there have passed it. It diverts the packet to a circuit's interface if its
+// destination has a circuit whose lease covers the present moment. Some may take another pair's circuit
+// first.
+//
+// Other racks' packets are not counted. One that came by a circuit takes only that to its destination, and
+// one that came by a static interface takes none. Nor do the cluster's own connections. A packet that is not
+// diverted is not changed in any way.
 //
 // Circuits and leases have a date in their keys, with its last digits set. nft lists dates in whole seconds,
 // so rules that were saved and are loaded again, as by a firewall, divert nothing.
@@ -10,8 +14,7 @@
 #include <bitset>
 
 #include "drivers/linux/nft_table.h"
-#include "drivers/tors_file.h"
-#include "protocol/intake.h"
+#include "drivers/linux/tor_links.h"
 
 namespace heliostat {
 
@@ -45,17 +48,22 @@ struct CounterRule {
 inline constexpr const char* kCircuitsMap = "circuits";
 inline constexpr const char* kLeasesSet = "leases";
 inline constexpr const char* kCountersSet = "sent";  // By ToR.
+// The ToRs for which the rack's own packets have just come back to it. The kernel lends no flows to those.
+inline constexpr const char* kReturnedSet = "returned";
 
 // Uplinks are numbered as in RealTor::circuit_interfaces.
 NftTable::Element circuit_element(TorId dst, std::uint32_t bucket, std::uint32_t uplink);
 // `slot` is a Unix time divided by kLeaseSlot.
 NftTable::Element lease_element(std::int64_t slot, std::uint32_t uplink, Duration timeout);
 
-// From the next commit on, each uplink carries only such packets. The others stay on their static interface.
-void limit_uplinks(NftTable& table, std::span<const Intake> limits);
+// From the next commit on, the uplink carries only such packets. The others stay on their static interface.
+void limit_uplink(NftTable& table, const RealTor& tor, const TorLinks& links, std::uint32_t uplink,
+                  Intake limit);
 
-// With no circuits or limits, and without the interfaces that `links` lacks.
-Result<NftTable> load_steering_rules(const RealTors& tors, TorId self,
-                                     const std::map<std::string, LinkState>& links, CounterRule counting);
+// Adds only what the ToR needs to take in what circuits bring. That takes far less time than the whole table.
+Result<> load_receiving_rules(TorId self, const TorLinks& links);
+// With no circuits. No uplink carries anything until it has been given its limit.
+Result<NftTable> load_steering_rules(const RealTors& tors, TorId self, const TorLinks& links,
+                                     CounterRule counting);
 
 }  // namespace heliostat

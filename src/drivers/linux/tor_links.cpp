@@ -4,22 +4,35 @@
 
 namespace heliostat {
 
-TorLinks::TorLinks(const RealTor& tor, TorId self, const std::map<std::string, LinkState>& links) {
-  const auto find = [&](std::string_view kind, const std::string& name) {
-    const LinkState state = links.contains(name) ? links.at(name) : LinkState();
+TorLinks::TorLinks(const RealTor& tor, TorId self, LinkStates links, StaticExits exits)
+    : links_(std::move(links)), hooks_{.exits = std::move(exits.names)}, limits_(std::move(exits.limits)) {
+  const auto take = [&](std::string_view kind, const std::string& name, std::vector<std::string>& hooked) {
+    const LinkState state = links_.contains(name) ? links_.at(name) : LinkState();
     indexes_.push_back(state.index);
-    names_.push_back(state.name);
+    if (state.index != 0) hooked.push_back(state.name);
     return Link{fmt::format("{} interface {} of ToR {}", kind, name, self), state, Intake::nothing()};
   };
   for (const std::string& name : tor.static_interfaces) {
-    const Link link = find("static", name);
-    over_statics_.insert(over_statics_.end(), {link.state.index, link.state.master});
+    const Link link = take("static", name, hooks_.entrances);
+    // A port's packets are routed by its bond or bridge, whose settings are the ones that count.
+    const LinkState* routed = &link.state;
+    over_statics_.push_back(routed->index);
+    while (const LinkState* master = find(routed->master)) {
+      if (master->kind == "vrf") break;
+      routed = master;
+      over_statics_.push_back(routed->index);
+    }
     static_mtu_ = std::max(static_mtu_, link.state.mtu);
-    forwards_ipv4_ = forwards_ipv4_ || link.state.forwards_ipv4;
-    if (link.state.index == 0) missing_statics_.push_back(link.title + " is missing");
+    forwards_ipv4_ = forwards_ipv4_ || routed->forwards_ipv4;
+    forwards_ipv6_ = forwards_ipv6_ || routed->forwards_ipv6;
+    if (link.state.index == 0) {
+      missing_statics_.push_back(link.title + " is missing");
+    } else if (!link.state.carrier) {
+      dead_statics_.push_back(link.title + (link.state.up ? " has no carrier" : " is down"));
+    }
   }
   for (const std::string& name : tor.circuit_interfaces) {
-    Link& link = uplinks_.emplace_back(find("circuit", name));
+    Link& link = uplinks_.emplace_back(take("circuit", name, hooks_.circuits));
     if (link.state.up && link.state.ethernet) link.intake = judge(tor, link);
     if (link.intake.any() && !link.state.carrier) link.intake = Intake::nothing(InterfaceState::kNoCarrier);
   }
@@ -40,7 +53,8 @@ Intake TorLinks::judge(const RealTor& tor, const Link& link) {
   Intake intake{.mtu = static_cast<std::uint16_t>(std::min<std::uint32_t>(state.mtu, Intake::kAnySize)),
                 .ipv4 = !limited(state.rp_filter, has_ipv4, "has rp_filter on") &&
                         !limited(forwards_ipv4_ && !state.forwards_ipv4, has_ipv4, "does not forward IPv4"),
-                .ipv6 = !limited(!state.ipv6, has_ipv6, "has IPv6 off")};
+                .ipv6 = !limited(!state.ipv6, has_ipv6, "has IPv6 off") &&
+                        !limited(forwards_ipv6_ && !state.forwards_ipv6, has_ipv6, "does not forward IPv6")};
   intake.transit =
       tor.relay &&
       !limited(intake.ipv4 && !state.forwards_ipv4, true, "relays nothing, as it does not forward IPv4") &&
@@ -53,9 +67,9 @@ Intake TorLinks::sendable(std::uint32_t index, Intake receiver) const {
   const std::uint32_t mtu = std::min<std::uint32_t>(receiver.mtu, uplink(index).mtu);
   // Below this size Linux forgets IPv6 on an interface, and so could not address a tunnel's packets to it.
   constexpr std::uint32_t kLeastIpv6Mtu = 1280;
-  receiver.ipv6 = receiver.ipv6 && uplink(index).mtu >= kLeastIpv6Mtu;
-  receiver.mtu = mtu < static_mtu_ ? static_cast<std::uint16_t>(mtu) : Intake::kAnySize;
-  return receiver;
+  return {.mtu = mtu < static_mtu_ ? static_cast<std::uint16_t>(mtu) : Intake::kAnySize,
+          .ipv4 = receiver.ipv4,
+          .ipv6 = receiver.ipv6 && uplink(index).mtu >= kLeastIpv6Mtu};
 }
 
 std::optional<std::string> TorLinks::fault(std::uint32_t index, bool has_circuit) const {

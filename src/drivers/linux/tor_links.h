@@ -2,8 +2,7 @@
 
 #include <algorithm>
 
-#include "drivers/linux/netlink.h"
-#include "drivers/tors_file.h"
+#include "drivers/linux/static_exits.h"
 #include "protocol/intake.h"
 
 namespace heliostat {
@@ -12,16 +11,29 @@ namespace heliostat {
 // RealTor::circuit_interfaces.
 class TorLinks {
  public:
+  // The names of the interfaces that have rules.
+  struct Hooks {
+    std::vector<std::string> circuits;
+    std::vector<std::string> entrances;  // The static interfaces.
+    std::vector<std::string> exits;
+
+    friend bool operator==(const Hooks&, const Hooks&) = default;
+  };
+
   TorLinks() = default;
   // An interface that `links` lacks is missing.
-  TorLinks(const RealTor& tor, TorId self, const std::map<std::string, LinkState>& links);
+  TorLinks(const RealTor& tor, TorId self, LinkStates links, StaticExits exits);
+
+  [[nodiscard]] const Hooks& hooks() const { return hooks_; }
+  // Any interface of the machine, or null.
+  [[nodiscard]] const LinkState* find(unsigned index) const { return find_link(links_, index); }
 
   [[nodiscard]] const LinkState& uplink(std::uint32_t index) const { return uplinks_[index].state; }
   // The indexes of the static interfaces, and then those of the uplinks. 0 stands for a missing one.
   [[nodiscard]] const std::vector<unsigned>& indexes() const { return indexes_; }
   // Whether the same rules serve both.
   [[nodiscard]] bool same_interfaces(const TorLinks& other) const {
-    return indexes_ == other.indexes_ && names_ == other.names_;
+    return indexes_ == other.indexes_ && hooks_ == other.hooks_;
   }
   [[nodiscard]] std::span<const unsigned> static_indexes() const {
     return std::span(indexes_).first(indexes_.size() - uplinks_.size());
@@ -42,6 +54,10 @@ class TorLinks {
   // These are clauses for `status`. A port with no circuit may well have no carrier.
   [[nodiscard]] const std::vector<std::string>& limits() const { return limits_; }
   [[nodiscard]] const std::vector<std::string>& missing_statics() const { return missing_statics_; }
+  [[nodiscard]] const std::vector<std::string>& dead_statics() const { return dead_statics_; }
+  [[nodiscard]] bool any_static_works() const {
+    return missing_statics_.size() + dead_statics_.size() < static_indexes().size();
+  }
   [[nodiscard]] std::optional<std::string> fault(std::uint32_t index, bool has_circuit) const;
 
  private:
@@ -53,12 +69,16 @@ class TorLinks {
 
   Intake judge(const RealTor& tor, const Link& link);
 
+  LinkStates links_;
+  Hooks hooks_;
   std::vector<Link> uplinks_;
   std::vector<unsigned> indexes_;
-  std::vector<std::string> names_;
+
   std::vector<unsigned> over_statics_;  // The static interfaces, and the bonds and bridges that they are in.
   std::uint32_t static_mtu_ = 0;        // The largest.
-  bool forwards_ipv4_ = false;          // From some static interface.
+  bool forwards_ipv4_ = false;          // These two are from some static interface.
+  bool forwards_ipv6_ = false;
+  std::vector<std::string> dead_statics_;
   std::vector<std::string> missing_statics_;
   std::vector<std::string> limits_;
 };

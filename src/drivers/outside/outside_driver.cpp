@@ -17,13 +17,16 @@ constexpr int kMostPacketsAtOnce = 64;
 constexpr std::uint64_t kFirstCircuitLimit = std::uint64_t{1} << 52;
 constexpr Duration kLongestSilence = 5s;  // Or a lease, if that is longer.
 
-// The record says "connected", and then the longest lease in milliseconds that the agent may still hold. Releases up to 0.7.0 wrote only the word.
-std::string agent_record(Duration lease) { return fmt::format("connected {}", std::chrono::ceil<std::chrono::milliseconds>(lease).count()); }
+// The record says "connected", and then the longest lease in milliseconds that the agent may still hold.
+// Releases up to 0.7.0 wrote only the word.
+std::string agent_record(Duration lease) {
+  return fmt::format("connected {}", std::chrono::ceil<std::chrono::milliseconds>(lease).count());
+}
 
 Duration recorded_lease(std::string_view record) {
-std::uint32_t ms = 0;
-std::from_chars(record.begin() + (record.find(' ') + 1), record.end(), ms);
-return ms * 1ms;
+  std::uint32_t ms = 0;
+  std::from_chars(record.begin() + (record.find(' ') + 1), record.end(), ms);
+  return ms * 1ms;
 }
 
 class OutsideDriver final : public TorDriver {
@@ -37,7 +40,7 @@ class OutsideDriver final : public TorDriver {
         started_at_(boot.now),
         longest_lease_(fabric_.control.lease),
         inherited_lease_(recorded_lease(boot.kept[KeptPart::kOutsideAgent].bytes)),
-last_circuit_(boot.incarnation.value % kFirstCircuitLimit),
+        last_circuit_(boot.incarnation.value % kFirstCircuitLimit),
         had_agent_(!boot.kept[KeptPart::kOutsideAgent].bytes.empty() ||
                    boot.kept[KeptPart::kOutsideAgent].damaged) {}
 
@@ -76,8 +79,8 @@ last_circuit_(boot.incarnation.value % kFirstCircuitLimit),
 
   Time advance(Time now, Outbox& out) override {
     now_ = now;
-record_agent(out);
-if (std::exchange(asked_, false) && agent_clock_) grant_leases(*agent_clock_);
+    record_agent(out);
+    if (std::exchange(asked_, false) && agent_clock_) grant_leases(*agent_clock_);
     socket_.tidy(now);
     if (!socket_.connected()) {
       if (greeted_) out.notes.emplace_back("the outside agent has gone");
@@ -96,7 +99,7 @@ if (std::exchange(asked_, false) && agent_clock_) grant_leases(*agent_clock_);
       heard_at_ = now;
       if (const Result<> outcome = take(*packet); !outcome) refuse(outcome.error().message, out);
       had_agent_ = had_agent_ || greeted_;
-record_agent(out);
+      record_agent(out);
     }
     return now;
   }
@@ -105,7 +108,8 @@ record_agent(out);
 
   // The ToR may still send on the leases of an earlier process, and this one cannot ask for them back.
   [[nodiscard]] std::optional<std::uint64_t> drains_in_use() const override {
-    if (now_ < started_at_ + ControlSettings::honoured(std::max(longest_lease_, inherited_lease_))) return std::nullopt;
+    if (now_ < started_at_ + ControlSettings::honoured(std::max(longest_lease_, inherited_lease_)))
+      return std::nullopt;
     return 0;
   }
 
@@ -152,13 +156,14 @@ record_agent(out);
   }
 
   // The next process may have a shorter lease in its settings, and must still outwait this one's.
-void record_agent(Outbox& out) {
-const bool inherits = now_ < started_at_ + ControlSettings::honoured(inherited_lease_);
-const Duration lease = std::max(longest_lease_, inherits ? inherited_lease_ : Duration());
-if (had_agent_ && std::exchange(recorded_lease_, lease) != lease) out.keep[KeptPart::kOutsideAgent] = agent_record(lease);
-}
+  void record_agent(Outbox& out) {
+    const bool inherits = now_ < started_at_ + ControlSettings::honoured(inherited_lease_);
+    const Duration lease = std::max(longest_lease_, inherits ? inherited_lease_ : Duration());
+    if (had_agent_ && std::exchange(recorded_lease_, lease) != lease)
+      out.keep[KeptPart::kOutsideAgent] = agent_record(lease);
+  }
 
-void refuse(const std::string& reason, Outbox& out) {
+  void refuse(const std::string& reason, Outbox& out) {
     out.notes.push_back("refused the outside agent: " + reason);
     socket_.hang_up_with(now_, tor_api::encode_refusal(reason));
   }
@@ -167,9 +172,9 @@ void refuse(const std::string& reason, Outbox& out) {
     const Port& port = ports_[index];
     if (!greeted_ || port.dst == kNoTor) return;
     const Intake& takes = port.receiver;
-    socket_.send(
-        encode(ToAgent::kConfirmation, {index, port.dst.value, port.circuit,
-                                        takes.mtu == Intake::kAnySize ? 0U : takes.mtu, takes.ipv4 ? 0U : 1U, takes.ipv6 ? 0U : 1U}));
+    socket_.send(encode(ToAgent::kConfirmation,
+                        {index, port.dst.value, port.circuit, takes.mtu == Intake::kAnySize ? 0U : takes.mtu,
+                         takes.ipv4 ? 0U : 1U, takes.ipv6 ? 0U : 1U}));
   }
 
   void forget_agent() {
@@ -254,8 +259,8 @@ void refuse(const std::string& reason, Outbox& out) {
   std::vector<Port> ports_;
   Time started_at_;
   Duration longest_lease_;
-Duration inherited_lease_;  // The longest that earlier processes granted.
-Duration recorded_lease_ = inherited_lease_;
+  Duration inherited_lease_;  // The longest that earlier processes granted.
+  Duration recorded_lease_ = inherited_lease_;
   std::uint64_t last_circuit_;
   bool had_agent_;  // In this boot or an earlier one.
   Time now_ = kLongAgo;

@@ -26,7 +26,7 @@ class KernelForwarder final : public Forwarder {
     for (const Path& path : changes) {
       if (lit_[path.a]) table_.remove("paths", {{inputs_[path.a]}});
       lit_[path.a] = path.b != kNoTor && inputs_[path.a] != 0 && outputs_[path.b] != 0;
-      if (lit_[path.a]) table_.add("paths", {{inputs_[path.a]}, outputs_[path.b]});
+      if (lit_[path.a]) table_.add("paths", {{inputs_[path.a]}, {outputs_[path.b]}});
       if (const Result<> done = table_.commit(); !done) {
         fmt::print(stderr, "heliostat: {}\n", done.error().message);
         std::_Exit(EXIT_FAILURE);  // The device would otherwise report circuits that it does not have.

@@ -1,0 +1,18 @@
+// Chooses where a Linux ToR's packets are counted and diverted. Each packet must pass just one such place,
+// and nothing that protects it may come after that: no tunnel, which may encipher it, and no filter.
+#pragma once
+
+#include "drivers/linux/egress_filters.h"
+#include "drivers/tors_file.h"
+
+namespace heliostat {
+
+struct StaticExits {
+  std::vector<std::string> names;   // Of interfaces.
+  std::vector<std::string> limits;  // A clause for each static interface that is left alone.
+};
+
+Result<StaticExits> choose_exits(const RealTor& tor, TorId self, const LinkStates& links,
+                                 EgressFilters& filters);
+
+}  // namespace heliostat
