@@ -8,6 +8,7 @@
 
 #include "base/enum_names.h"
 #include "fabric/drain.h"
+#include "fabric/link_fault.h"
 #include "fabric/reservation.h"
 #include "fabric/schedule.h"
 #include "fabric/setting_list.h"
@@ -266,7 +267,7 @@ struct Situation {
   std::vector<HostId> stale_hosts;     // Sorted.
   std::vector<HostId> gone_hosts;      // Likewise.
   std::vector<SwitchStatus> switches;  // Of each demand-aware spine. One that is not heard does not serve.
-  std::vector<SpineId> dead_spines;    // Static and rotor ones. Sorted.
+  LinkFaults faults;
 };
 
 struct PairCircuit {

@@ -358,6 +358,7 @@ class ThreadedPlanner final : public Planner {
   void set_usable(SpineId spine, bool usable) override {
     thread_->add_input(&Planner::set_usable, spine, usable);
   }
+  void set_faults(const LinkFaults& faults) override { thread_->add_input(&Planner::set_faults, faults); }
   void recall_tor(TorId tor, Time stale_at) override {
     thread_->add_input(&Planner::recall_tor, tor, stale_at);
   }

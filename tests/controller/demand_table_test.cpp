@@ -60,7 +60,11 @@ class DemandTableTest : public testing::Test {
       }
       table_.take(now_, 0, update);
     }
-    return table_.dead_spines();
+    std::vector<SpineId> dead;
+    for (const auto& [spine, first, last] : table_.faults()) {
+      if (spine && first == TorId(0) && last == TorId(site_.fabric.tors - 1)) dead.push_back(*spine);
+    }
+    return dead;
   }
 
   // What a new leader would make of the table.

@@ -173,7 +173,7 @@ TEST(DrainedPorts, ARotorThatFlapsHoldsUpNoDrain) {
   rig.demand(0, 9, gbps(20));
   drain(rig, {{.spine = rig.spine(0)}});
   for (int flap = 0; flap < 50; ++flap) {
-    rig.planner().set_usable(SpineId(2), flap % 2 == 1);
+    rig.planner().set_faults(flap % 2 == 1 ? LinkFaults() : rig.dead_spines({2}));
     rig.run(rig.fabric().flight_time() / 3);
   }
   EXPECT_EQ(rig.circuits(0, 9), 0);
@@ -190,10 +190,10 @@ TEST(RestartRoom, IsFoundAnewOnceRotorsHaveDiedOrBeenDrained) {
     rig.planner().set_restarting(asked_at, rig.spine(0));
     rig.run(300ms);
     ASSERT_TRUE(approved());
-    for (const int spine : {0, 1}) rig.planner().set_usable(SpineId(spine), !dies);
+    if (dies) rig.planner().set_faults(rig.dead_spines({0, 1}));
     if (!dies) drain(rig, {{.spine = SpineId(0)}, {.spine = SpineId(1)}});
     for (int look = 0; look < 100; ++look, rig.run(1ms)) ASSERT_FALSE(approved()) << dies << look;
-    for (const int spine : {0, 1}) rig.planner().set_usable(SpineId(spine), true);
+    rig.planner().set_faults({});
     drain(rig, {});
     rig.run(100ms);
     EXPECT_TRUE(approved());

@@ -20,9 +20,11 @@ TEST(PairPaths, WhatItKeepsByDistanceIsWhatEachPairWouldGetByItself) {
     fabric.statics.spines = 2;
     fabric.rotors.spines = 4;
     const Topology topology(fabric);
-    PairPaths paths(fabric);
+    WorkingFabric working(fabric);
+    PairPaths paths(topology, working);
     for (const DrainSet& drained : drains) {
-      paths.set_drained(drained);
+      working.set({}, drained);
+      paths.refresh();
       // Where only some relays are sampled, a drained ToR counts by its share of all.
       const bool by_share = tors == 100 && !paths.drained_tors().empty();
       for (const TorId src : id_range<TorId>(0, tors)) {

@@ -35,7 +35,7 @@ DemandTable& filled(DemandTable& demand, const Site& site, const Situation& situ
     reports[host].urgent = std::ranges::binary_search(situation.stale_hosts, host);
     if (is_reached(host)) demand.take(kDryStart, host, reports[host]);
   }
-  demand.set_dead_spines(situation.dead_spines);
+  demand.set_faults(situation.faults);
   return demand;
 }
 

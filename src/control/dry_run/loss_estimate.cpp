@@ -16,7 +16,6 @@ LossEstimate::LossEstimate(const CommittedState& state, const DemandTable& deman
       fabric_(state.fabric()),
       demand_(demand),
       switches_(switches),
-      paths_(fabric_),
       filling_(fabric_.tors),
       buffered_bytes_(fabric_.tors) {
   renew();
@@ -26,9 +25,8 @@ LossEstimate::LossEstimate(const CommittedState& state, const DemandTable& deman
 }
 
 std::int64_t LossEstimate::renew() {
-  DrainSet closed = state_.facts().drains;
-  for (const SpineId spine : demand_.dead_spines()) closed.set({.spine = spine}, true);
-  if (drains_ != closed) paths_.set_drained(drains_ = std::move(closed));
+  working_.set(demand_.faults(), state_.facts().drains);
+  paths_.refresh();
   planning::Shortfall shortfall(fabric_, paths_, {});
   std::vector<TorId> peers;
   for (const TorId src : filling_.ids()) {

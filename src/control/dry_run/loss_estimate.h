@@ -26,8 +26,9 @@ class LossEstimate {
   const Fabric& fabric_;
   const DemandTable& demand_;
   const IdealSwitches& switches_;
-  planning::PairPaths paths_;
-  DrainSet drains_;
+  Topology topology_{fabric_};
+  WorkingFabric working_{fabric_};
+  planning::PairPaths paths_{topology_, working_};
   IdVector<TorId, Rate> filling_;  // Of each sender's buffer. Below zero, it empties.
   IdVector<TorId, double> buffered_bytes_;
   double dropped_bytes_ = 0;

@@ -11,6 +11,7 @@
 #include "control/planner/draft.h"
 #include "control/planner/effort.h"
 #include "control/planner/rows.h"
+#include "control/planner/working_parts.h"
 
 namespace heliostat::planning {
 
@@ -55,9 +56,12 @@ class Board {
   // Every plan begins with a review, so this is the time of the one in hand.
   [[nodiscard]] Time reviewed_at() const { return reviewed_at_; }
   [[nodiscard]] const Row& row(TorId src) const { return rows_[src]; }
-  // What all rows have for a ToR, on average.
-  [[nodiscard]] Rate bound_for(TorId dst) const { return bound_for_[dst]; }
+  [[nodiscard]] const IdVector<TorId, Row>& rows() const { return rows_; }
+  // What all rows have for each ToR, on average.
+  [[nodiscard]] const IdVector<TorId, Rate>& bound_for() const { return bound_for_; }
   [[nodiscard]] const Conditions& conditions() const { return conditions_; }
+  [[nodiscard]] const WorkingParts& parts() const { return parts_; }
+  [[nodiscard]] WorkingParts& parts() { return parts_; }
   [[nodiscard]] const Draft& draft() const { return draft_; }
   [[nodiscard]] const PortTable& ports() const { return ports_; }
   [[nodiscard]] PortTable& ports_for_trial() { return ports_; }
@@ -274,6 +278,7 @@ class Board {
   PortTable ports_;
   Draft draft_;
   Conditions conditions_;
+  WorkingParts parts_{fabric_};
   IdVector<TorId, Row> rows_;
   IdVector<TorId, Rate> bound_for_;
   IdVector<TorId, Sender> senders_;

@@ -47,7 +47,8 @@ void DrainedPorts::set(Time now, const DrainSet& drains, std::optional<SpineId> 
   for (SpineSet& spines : drained) spines |= board_.conditions().restarting;
   board_.set_drained(std::move(drained));
   if (leaving_.empty()) board_.drained_ports_emptied();
-  staging_.set_drained(now, closed);
+  board_.parts().set_closed(std::move(closed));
+  staging_.note_drain(now);
   next_ = 0;
   // The policy has the first turn, but only once, or a drain that is repeated often would never end.
   if (known.size() > known_before) next_pass_ = now + board_.flight_time();

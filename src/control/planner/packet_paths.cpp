@@ -17,13 +17,12 @@ std::int64_t mean_hops_percent(std::int64_t tors, std::int64_t degree) {
 }  // namespace
 
 // Traffic is sprayed over all static uplinks, and takes a shortest path from there.
-PacketPaths::PacketPaths(const Fabric& fabric)
-    : rotors(fabric.rotor_link() * static_cast<std::int64_t>(fabric.rotors.spines)),
-      statics(fabric.link * static_cast<std::int64_t>(fabric.statics.spines)),
-      network(fabric.packet.speed),
-      core_share(fabric.packet.core_share()),
-      direct(rotors / static_cast<std::int64_t>(fabric.tors - 1)),
-      static_hops_percent(100 + mean_hops_percent(static_cast<std::int64_t>(fabric.tors),
-                                                  static_cast<std::int64_t>(fabric.statics.spines))) {}
+PacketPaths::PacketPaths(const WorkingFabric& working)
+    : rotors(working.rate(SpineKind::kRotor)),
+      statics(working.rate(SpineKind::kStatic)),
+      core_share(working.fabric().packet.core_share() * working.spines(SpineKind::kPacket)),
+      direct(rotors / static_cast<std::int64_t>(working.fabric().tors - 1)),
+      static_hops_percent(100 + mean_hops_percent(static_cast<std::int64_t>(working.fabric().tors),
+                                                  working.spines(SpineKind::kStatic))) {}
 
 }  // namespace heliostat::planning

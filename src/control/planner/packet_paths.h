@@ -1,12 +1,12 @@
 #pragma once
 
-#include "fabric/fabric.h"
+#include "fabric/working_fabric.h"
 
 namespace heliostat::planning {
 
 // What the rotors, static spines and packet network offer each ToR, for the traffic that has no circuit.
 struct PacketPaths {
-  explicit PacketPaths(const Fabric& fabric);
+  explicit PacketPaths(const WorkingFabric& working);
 
   // A sender turns to static spines only for what its rotors cannot take, so a receiver's static downlinks
   // may be no help. This is what its rotors cannot take of `received`, if every ToR has `rotor_room`, and
@@ -18,8 +18,7 @@ struct PacketPaths {
 
   Rate rotors;
   Rate statics;
-  Rate network;     // The link to the packet network.
-  Rate core_share;  // What each ToR gets of that, if all send.
+  Rate core_share;  // What each ToR gets of the packet network, if all send.
   Rate direct;      // Of `rotors`, the slots that lead straight to one other ToR. The rest take two hops.
   std::int64_t static_hops_percent;
 };

@@ -9,29 +9,30 @@ constexpr std::size_t kRelaysSampled = 64;
 
 }  // namespace
 
-PairPaths::PairPaths(const Fabric& fabric)
-    : fabric_(fabric), topology_(fabric), router_(topology_), rotor_link_(fabric.rotor_link()) {
-  set_drained({});
+PairPaths::PairPaths(const Topology& topology, const WorkingFabric& working)
+    : fabric_(working.fabric()),
+      topology_(topology),
+      working_(working),
+      outages_(working.outages()),
+      router_(topology),
+      rotor_link_(fabric_.rotor_link()) {
+  refresh();
   // A planner is built ahead of need, so no burst has to pay for these.
   for (const TorId dst : id_range<TorId>(0, by_distance_.size())) (void)relays(TorId(0), dst);
   work_ = 0;
 }
 
-void PairPaths::set_drained(const DrainSet& drains) {
-  outages_ = Outages().with(fabric_, drains);
+bool PairPaths::refresh() {
+  if (std::exchange(version_, working_.version()) == working_.version()) return false;
   router_.set_outages(outages_);
   known_routes_.clear();
   mean_hops_percent_.reset();
-  const auto in_service = [&](SpineId spine) { return !outages_.down(spine); };
-  usual_ports_ = {};
-  for (const SpineId spine : topology_.rotor_spines()) usual_ports_.rotors += in_service(spine) ? 1 : 0;
-  for (const SpineId spine : topology_.static_spines()) usual_ports_.statics += in_service(spine) ? 1 : 0;
+  usual_ports_ = {working_.spines(SpineKind::kRotor), working_.spines(SpineKind::kStatic)};
   even_percent_ = find_even_percent();
   fewer_ports_.clear();
-  for (const auto& [spine, tor, device] : drains.parts) {
-    if (!spine || !tor || !in_service(*spine) || fabric_.kind_of(*spine) == SpineKind::kDemandAware) continue;
-    Ports& ports = fewer_ports_.try_emplace(*tor, usual_ports_).first->second;
-    --(fabric_.kind_of(*spine) == SpineKind::kRotor ? ports.rotors : ports.statics);
+  for (const TorId tor : id_range<TorId>(0, fabric_.tors)) {
+    const Ports ports{working_.ports(SpineKind::kRotor, tor), working_.ports(SpineKind::kStatic, tor)};
+    if (ports != usual_ports_) fewer_ports_.emplace(tor, ports);
   }
   fewest_rotors_ = usual_ports_.rotors;
   short_of_rotor_ports_.clear();
@@ -40,17 +41,12 @@ void PairPaths::set_drained(const DrainSet& drains) {
     fewest_rotors_ = std::min(fewest_rotors_, ports.rotors);
     short_of_rotor_ports_.push_back(tor);
   }
-  drained_tors_.clear();
-  for (const Drain& part : drains.parts) {
-    if (part.tor && !part.spine) drained_tors_.push_back(*part.tor);
-  }
-  is_drained_ = IdVector<TorId, bool>(fabric_.tors, false);
-  for (const TorId tor : drained_tors_) is_drained_[tor] = true;
-  if (!topology_.rotors_generated()) return;
+  if (!topology_.rotors_generated()) return true;
   std::vector<std::int32_t> slots(fabric_.tors);
   for (const TorId dst : id_range<TorId>(0, fabric_.tors))
     slots[dst.value] = static_cast<std::int32_t>(count_slots(TorId(0), dst, true));
   if (std::exchange(slots_by_distance_, slots) != slots) by_distance_.assign(fabric_.tors, std::nullopt);
+  return true;
 }
 
 std::int64_t PairPaths::slots(TorId src, TorId dst, bool drained_ports) const {
@@ -110,9 +106,9 @@ PairPaths::Relays PairPaths::relays(TorId src, TorId dst) {
   if (!by_share && !(all_tors_alike() && topology_.rotors_generated())) return sample_relays(src, dst);
   std::optional<Relays>& known = by_distance_[distance(src, dst)];
   if (!known) known = sample_relays(src, dst, true);
-  if (drained_tors_.empty()) return *known;
-  return {100 * (std::ssize(is_drained_) - std::ssize(drained_tors_)) / std::ssize(is_drained_),
-          known->skew_percent};
+  if (drained_tors().empty()) return *known;
+  const auto all = static_cast<std::int64_t>(fabric_.tors);
+  return {100 * (all - std::ssize(drained_tors())) / all, known->skew_percent};
 }
 
 // A large fabric is sampled. Generated rotors give their spare slots to the ToRs just after the sender.
@@ -183,8 +179,9 @@ Rate PairPaths::on_each_static_link(Rate spread) {
     mean_hops_percent_ = 100 * hops / std::max<std::int64_t>(count, 1);
   }
   // A link needs a ToR in service at each end.
-  const std::int64_t left = std::ssize(is_drained_) - std::ssize(drained_tors_);
-  const std::int64_t links = left * left * usual_ports_.statics / std::ssize(is_drained_);
+  const auto all = static_cast<std::int64_t>(tors);
+  const std::int64_t left = all - std::ssize(drained_tors());
+  const std::int64_t links = left * left * usual_ports_.statics / all;
   return spread * *mean_hops_percent_ / 100 / std::max<std::int64_t>(links, 1);
 }
 

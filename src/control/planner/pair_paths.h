@@ -5,10 +5,12 @@
 #include <utility>
 
 #include "fabric/static_router.h"
+#include "fabric/working_fabric.h"
 
 namespace heliostat::planning {
 
 // How much of a ToR's rotor and static links one pair can use, going by the routes that its traffic takes.
+// Here a part is called drained whatever has taken it out of use.
 class PairPaths {
  public:
   struct Relays {
@@ -27,12 +29,14 @@ class PairPaths {
     std::vector<Link> links;  // Sorted. Each as often as routes use it.
   };
 
-  // `fabric` outlives this.
-  explicit PairPaths(const Fabric& fabric);
+  // The arguments outlive this.
+  PairPaths(const Topology& topology, const WorkingFabric& working);
   PairPaths(const PairPaths&) = delete;
   PairPaths& operator=(const PairPaths&) = delete;
 
-  void set_drained(const DrainSet& drains);
+  // Call before any question once what works may have changed. Returns whether it had.
+  bool refresh();
+  [[nodiscard]] const WorkingFabric& working() const { return working_; }
   [[nodiscard]] Relays relays(TorId src, TorId dst);
   // The same, without what is known of other pairs. With `drained_tors`, as if those relayed too.
   [[nodiscard]] Relays sample_relays(TorId src, TorId dst, bool drained_tors = false);
@@ -43,7 +47,7 @@ class PairPaths {
   [[nodiscard]] Rate rotor_link() const { return rotor_link_; }
   // Those on which a ToR may pass on what others send.
   [[nodiscard]] std::int64_t onward_slots(TorId relay, TorId dst) const {
-    return relay == dst || is_drained_[relay] ? 0 : slots(relay, dst);
+    return relay == dst || is_drained(relay) ? 0 : slots(relay, dst);
   }
   [[nodiscard]] std::int64_t turns() const { return static_cast<std::int64_t>(topology_.rotor_slots()); }
   // Sets `peers` to where the ToR's rotor ports lead in one turn of the cycle.
@@ -64,12 +68,13 @@ class PairPaths {
   Rate on_each_static_link(Rate spread);
 
   // What drains have left of a ToR's ports, each way.
-  [[nodiscard]] Rate rotors_at(TorId tor) const { return rotor_link_ * ports_at(tor).rotors; }
-  [[nodiscard]] Rate statics_at(TorId tor) const { return fabric_.link * ports_at(tor).statics; }
+  [[nodiscard]] Rate rotors_at(TorId tor) const { return working_.rate(SpineKind::kRotor, tor); }
+  [[nodiscard]] Rate statics_at(TorId tor) const { return working_.rate(SpineKind::kStatic, tor); }
+  [[nodiscard]] Rate network_at(TorId tor) const { return working_.rate(SpineKind::kPacket, tor); }
   [[nodiscard]] Rate fewest_rotors() const { return rotor_link_ * fewest_rotors_; }
   // Of those on the rotors that are in service.
   [[nodiscard]] std::int64_t rotor_ports_percent(TorId tor) const {
-    return 100 * ports_at(tor).rotors / std::max<std::int64_t>(usual_ports_.rotors, 1);
+    return 100 * working_.ports(SpineKind::kRotor, tor) / std::max<std::int64_t>(usual_ports_.rotors, 1);
   }
   [[nodiscard]] bool has_drained_rotors() const {
     return std::cmp_less(usual_ports_.rotors, fabric_.rotors.spines);
@@ -78,19 +83,15 @@ class PairPaths {
   [[nodiscard]] bool has_drained_rotor_ports() const;
   // The ToRs that have lost some of their ports on the rotors that are in service, but not all.
   [[nodiscard]] const std::vector<TorId>& short_of_rotor_ports() const { return short_of_rotor_ports_; }
-  [[nodiscard]] const std::vector<TorId>& drained_tors() const { return drained_tors_; }
-  [[nodiscard]] bool is_drained(TorId tor) const { return is_drained_[tor]; }
+  [[nodiscard]] const std::vector<TorId>& drained_tors() const { return working_.tors_out(); }
+  [[nodiscard]] bool is_drained(TorId tor) const { return !working_.relays(tor); }
   // No ToR, and no static or rotor port, has a drain of its own.
-  [[nodiscard]] bool all_tors_alike() const { return fewer_ports_.empty() && drained_tors_.empty(); }
-  // The part of some room on static and rotor links that leads to ToRs which may relay. A lack stays whole.
-  [[nodiscard]] Rate to_tors_in_service(Rate room) const {
-    if (drained_tors_.empty() || room <= Rate()) return room;
-    return room - room / static_cast<std::int64_t>(fabric_.tors) * std::ssize(drained_tors_);
-  }
+  [[nodiscard]] bool all_tors_alike() const { return fewer_ports_.empty() && drained_tors().empty(); }
+  [[nodiscard]] Rate to_tors_in_service(Rate room) const { return working_.to_tors_in_service(room); }
   // How much of its static links a ToR can count on. A route has several hops, and where rotors keep all
   // pairs reachable, a quarter of the ToRs may cut nearly every route when they are drained.
   [[nodiscard]] std::int64_t sure_static_percent() const {
-    const std::int64_t cut = 400 * std::ssize(drained_tors_) / std::ssize(is_drained_);
+    const std::int64_t cut = 400 * std::ssize(drained_tors()) / static_cast<std::int64_t>(tors());
     return usual_ports_.rotors == 0 ? 100 : std::max<std::int64_t>(100 - cut, 0);
   }
 
@@ -98,12 +99,10 @@ class PairPaths {
   struct Ports {
     std::int64_t rotors = 0;
     std::int64_t statics = 0;
+
+    friend bool operator==(const Ports&, const Ports&) = default;
   };
 
-  [[nodiscard]] const Ports& ports_at(TorId tor) const {
-    const auto found = fewer_ports_.find(tor);
-    return found != fewer_ports_.end() ? found->second : usual_ports_;
-  }
   [[nodiscard]] std::size_t distance(TorId src, TorId dst) const {
     return (dst < src ? fabric_.tors : 0) + dst.value - src.value;
   }
@@ -111,10 +110,11 @@ class PairPaths {
   [[nodiscard]] std::int64_t find_even_percent() const;
 
   const Fabric& fabric_;
-  Topology topology_;
+  const Topology& topology_;
+  const WorkingFabric& working_;
+  const Outages& outages_;
+  std::uint64_t version_ = 0;
   StaticRouter router_;
-  Outages outages_;
-  IdVector<TorId, bool> is_drained_;  // Every relay of a check is looked up, and thousands may be absent.
   Rate rotor_link_;
   Ports usual_ports_;
   std::int64_t even_percent_ = 0;
@@ -123,7 +123,6 @@ class PairPaths {
   std::vector<TorId> short_of_rotor_ports_;
   std::map<std::pair<TorId, TorId>, Routes> known_routes_;
   std::optional<std::int64_t> mean_hops_percent_;
-  std::vector<TorId> drained_tors_;
   // Both are empty unless the rotors are generated. The slots leave out drained spines, but not drained
   // ports.
   std::vector<std::int32_t> slots_by_distance_;

@@ -69,11 +69,18 @@ class StagedPlanner final : public Planner {
   }
   void set_gone(Time now, TorId tor) override { board_.set_freshness(now, tor, Freshness::kGone); }
   void set_usable(SpineId spine, bool usable) override {
-    const bool was_usable =
-        steered(spine) ? !holds(board_.conditions().down, index_of(spine)) : !dead_.has({.spine = spine});
+    if (!steered(spine)) return;
+    const bool was_usable = !holds(board_.conditions().down, index_of(spine));
     if (was_usable && !usable && spine != restart_.spine()) restart_.forget();
-    if (steered(spine)) return board_.set_usable(index_of(spine), usable);
-    if (spine.value < fabric_.spine_count()) dead_.set({.spine = spine}, !usable);
+    board_.set_usable(index_of(spine), usable);
+  }
+  void set_faults(const LinkFaults& faults) override {
+    // The spine that restarts is out of use already, and its silence must not void what was found.
+    const auto is_news = [&](const LinkFault& fault) {
+      return fault.spine != restart_.spine() && !board_.parts().has(fault);
+    };
+    if (std::ranges::any_of(faults, is_news)) restart_.forget();
+    board_.parts().set_faults(faults);
   }
   void recall_tor(TorId tor, Time stale_at) override { targets_.recall_tor(tor, stale_at); }
   void recall_spine(SpineId spine, Time since) override {
@@ -122,12 +129,12 @@ class StagedPlanner final : public Planner {
   void set_drained(Time now, const DrainSet& drains) override {
     if (!drains.without(drains_).empty()) restart_.forget();
     drains_ = drains;
-    close_parts(now);
+    drained_.set(now, drains_, restart_.spine());
     earlier_moves_ = true;
   }
   void set_restarting(Time now, std::optional<SpineId> spine) override {
     restart_.set(now, spine);
-    close_parts(now);
+    drained_.set(now, drains_, restart_.spine());
   }
   [[nodiscard]] Sparing sparing() const override { return restart_.found(); }
   void add_target(Time now, std::span<const Change> changes) override {
@@ -157,7 +164,7 @@ class StagedPlanner final : public Planner {
     effort.urgent = std::exchange(earlier_moves_, false);
     const bool plans = !paused_ && fabric_.planner.policy != Policy::kNone;
     if (plans) board_.clear_failed_ports();
-    allow_for_dead_spines(now);
+    board_.parts().advance(effort);
     targets_.advance(effort, paused_);
     drained_.advance(effort);
     restart_.advance(effort);
@@ -233,21 +240,6 @@ class StagedPlanner final : public Planner {
     held_ = std::make_shared<const std::vector<HeldChange>>(std::move(held));
   }
 
-  void close_parts(Time now) {
-    DrainSet closed = drains_;
-    for (const Drain& part : counted_dead_.parts) closed.set(part, true);
-    drained_.set(now, closed, restart_.spine());
-  }
-
-  // Only while an operator's change waits: starved hosts lose and find spines often, and each time every
-  // route is found anew.
-  void allow_for_dead_spines(Time now) {
-    if (dead_.empty() && counted_dead_.empty()) return;
-    const bool ordered = targets_.left() > 0 || drained_.waits() || restart_.spine();
-    const DrainSet dead = ordered ? dead_ : DrainSet();
-    if (std::exchange(counted_dead_, dead) != dead) close_parts(now);
-  }
-
   // On a device that takes one command at a time, the first move of a burst would keep all the others waiting
   // for a whole dark time. So there a stage stays open, briefly, for as long as needs keep coming.
   bool gathers(Effort& effort) {
@@ -320,8 +312,6 @@ class StagedPlanner final : public Planner {
   DrainedPorts drained_;
   Targets targets_;
   DrainSet drains_;
-  DrainSet dead_;          // Static and rotor spines.
-  DrainSet counted_dead_;  // Those that `drained_` has been told of.
   RestartRoom restart_{board_, ledger_, staging_, drained_};
   std::unique_ptr<Strategy> strategy_;
   WholeSpines whole_spines_;

@@ -12,6 +12,7 @@
 #include "fabric/cabling.h"
 #include "fabric/demand.h"
 #include "fabric/drain.h"
+#include "fabric/link_fault.h"
 #include "fabric/wiring.h"
 
 namespace heliostat {
@@ -84,9 +85,10 @@ class Planner {
   // The ToR's lease has run out. Until the next set_stale(), its demand is forgotten, and all its circuits
   // yield to any need.
   virtual void set_gone(Time since, TorId tor) = 0;
-  // The circuits of an unusable spine carry nothing, and no new one is put there. A static or rotor one has
-  // no room for the traffic that an operator's change displaces.
+  // The circuits of an unusable spine carry nothing, and no new one is put there.
   virtual void set_usable(SpineId spine, bool usable) = 0;
+  // All that is wrong with the paths which need no circuit.
+  virtual void set_faults(const LinkFaults& /*faults*/) {}
   // For a new planner, after the calls above: when the ToR was last stale, and since when the spine has been
   // usable or not. So a wait for a fault to end, or to last, goes on where an earlier planner left it.
   virtual void recall_tor(TorId tor, Time stale_at) = 0;

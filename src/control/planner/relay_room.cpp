@@ -93,7 +93,7 @@ const Shortfall* RelayRoom::estimate() {
     peers.clear();
     for_each_spine(counted_on_[src],
                    [&](Spine spine) { peers.push_back(board_.ports().peer(sender(src), spine)); });
-    found.add(src, board_.row(src), peers);
+    found.add(src, rows_[src], peers);
   }
   found.place();
   all_spare_ = spares_all();

@@ -15,7 +15,8 @@ namespace heliostat::planning {
 class RelayRoom {
  public:
   // The arguments outlive this, and allow for drains.
-  RelayRoom(const Board& board, PairPaths& paths) : board_(board), paths_(paths) {}
+  RelayRoom(const Board& board, const IdVector<TorId, Row>& rows, PairPaths& paths)
+      : board_(board), rows_(rows), paths_(paths) {}
 
   // Whether all traffic at the pair's two sides fits without the circuit.
   bool fits_without(CrossConnect circuit, TorPair pair);
@@ -43,6 +44,7 @@ class RelayRoom {
   [[nodiscard]] SpineSet staying(TorId src) const;
 
   const Board& board_;
+  const IdVector<TorId, Row>& rows_;
   PairPaths& paths_;
   std::map<CrossConnect, Time> asked_at_;
   std::unique_ptr<Shortfall> estimate_;

@@ -57,9 +57,10 @@ bool RelayedLoads::may_overflow(Side side, bool fabric_fits) const {
   const Rate statics = pairs_.statics_at(tor) / 2 * pairs_.sure_static_percent() / 100;
   const bool has_statics = sends(side) || rotors == Rate();
   const Rate for_spread = rotors * (pairs_.rotors_join_all() ? pairs_.even_percent() : 50) / 100 +
-                          paths_.core_share + statics * 100 / paths_.static_hops_percent;
-  const Rate for_pairs =
-      (rotors + paths_.network + (has_statics ? statics : Rate()) - spread) * kRelayedFromPercent / 100;
+                          std::min(paths_.core_share, pairs_.network_at(tor)) +
+                          statics * 100 / paths_.static_hops_percent;
+  const Rate for_pairs = (rotors + pairs_.network_at(tor) + (has_statics ? statics : Rate()) - spread) *
+                         kRelayedFromPercent / 100;
   const bool crowded = sends(side) ? state.crowded || state.congested
                                    : std::ranges::count(loads_.crowded, tor, &TorPair::dst) > 0;
   const Rate named = loads_.unplanned[side];
@@ -74,7 +75,7 @@ Rate RelayedLoads::room_of(TorPair pair, SpineSet spines) const {
   if (is_out(pair.src) || is_out(pair.dst)) return {};
   spines &= board_.ports().spines_of(pair) & board_.draft().lit(pair.src) & ~conditions.down &
             ~conditions.failed[sender(pair.src)] & ~conditions.failed[receiver(pair.dst)];
-  return std::max(board_.fabric().link * count(spines) - board_.row(pair.src).find(pair.dst).demand().mean(),
+  return std::max(board_.fabric().link * count(spines) - rows_[pair.src].find(pair.dst).demand().mean(),
                   Rate());
 }
 

@@ -14,8 +14,8 @@ namespace heliostat::planning {
 class RelayedLoads {
  public:
   // The arguments outlive this, and allow for drains.
-  RelayedLoads(const Board& board, const Loads& loads, const PacketPaths& paths, const PairPaths& pairs)
-      : board_(board), loads_(loads), paths_(paths), pairs_(pairs) {}
+  RelayedLoads(const Board& board, const Offered& offered, const PacketPaths& paths, const PairPaths& pairs)
+      : board_(board), rows_(offered.rows), loads_(offered.loads), paths_(paths), pairs_(pairs) {}
 
   // `fabric_fits` if the always-on network as a whole has room for all traffic without circuits.
   [[nodiscard]] bool may_use(CrossConnect circuit, bool fabric_fits) const;
@@ -27,6 +27,7 @@ class RelayedLoads {
   void for_each_peer(Side side, const auto& visit) const;
 
   const Board& board_;
+  const IdVector<TorId, Row>& rows_;
   const Loads& loads_;
   const PacketPaths& paths_;
   const PairPaths& pairs_;

@@ -18,17 +18,9 @@ constexpr std::int64_t kTimesOverInDoubt = 3;
 
 }  // namespace
 
-void Room::set_drained(const DrainSet& drains) {
-  const Fabric& fabric = board_.fabric();
-  const auto left_of = [&](Rate whole, SpineKind kind) {
-    std::int64_t left = 0;
-    for (const SpineId spine : fabric.spines(kind)) left += drains.has({.spine = spine}) ? 0 : 1;
-    return left == 0 ? Rate() : whole * left / static_cast<std::int64_t>(fabric.spine_count(kind));
-  };
-  const PacketPaths whole(fabric);
-  paths_.statics = left_of(whole.statics, SpineKind::kStatic);
-  paths_.rotors = left_of(whole.rotors, SpineKind::kRotor);
-  pairs_.set_drained(drains);
+void Room::refresh() {
+  if (!pairs_.refresh()) return;
+  paths_ = PacketPaths(pairs_.working());
   statics_.forget();
   rotor_bound_.forget();
   relays_.forget();
@@ -37,7 +29,7 @@ void Room::set_drained(const DrainSet& drains) {
 bool Room::admits(const Claim& claim) {
   const Case with{claim.victims, false, claim.overdue ? kFullPercent : kUsualPercent, claim.brief};
   const Case without{.once_lit = true, .percent = kFullPercent};
-  for (const Victim& victim : claim.victims) board_.row(victim.circuit.src).prefetch();
+  for (const Victim& victim : claim.victims) rows_[victim.circuit.src].prefetch();
   const auto relieves = [&] {
     return claim.gainer && claim.overdue && (claim.gainer_loses_traffic || overflows(*claim.gainer));
   };
@@ -58,7 +50,7 @@ bool Room::admits(const Claim& claim) {
 
 bool Room::carries(TorId src, std::span<const TorPair> crowded) {
   const Case terms{.once_lit = true, .percent = kFullPercent};
-  const Row& row = board_.row(src);
+  const Row& row = rows_[src];
   work_ += 1 + std::ssize(row.pairs);
   const Rate spread = row.remainder;
   if (spread == Rate() && sent_by(src, terms) == Rate()) return true;
@@ -72,7 +64,7 @@ bool Room::carries(TorId src, std::span<const TorPair> crowded) {
 // The checks of an operator's move, but of the loads as they are, and not of what a move would add.
 bool Room::carries(TorPair pair, std::span<const TorPair> crowded) {
   const Case terms{.once_lit = true, .percent = kFullPercent};
-  if (uncarried(pair, board_.row(pair.src).find(pair.dst), terms) == Rate()) return true;
+  if (uncarried(pair, rows_[pair.src].find(pair.dst), terms) == Rate()) return true;
   work_ += kWorkPerCircuit;
   if (std::ranges::binary_search(crowded, pair) || !fits_sender(pair, terms) || !fits_receiver(pair, terms) ||
       is_in_doubt(pair, terms))
@@ -88,27 +80,28 @@ bool Room::carries(TorPair pair, std::span<const TorPair> crowded) {
 
 bool Room::may_relay(CrossConnect circuit) const {
   work_ += board_.spines();
-  return RelayedLoads(board_, loads_, paths_, pairs_)
+  return RelayedLoads(board_, {rows_, bound_for_, loads_}, paths_, pairs_)
       .may_use(circuit, fits_fabric({.once_lit = true, .percent = kFullPercent}));
 }
 
 // The estimate takes the static links to be evenly loaded, so the sender's own queues are believed too.
 bool Room::overflows(TorPair pair) {
   const Case whole{.once_lit = true, .percent = 100};
-  return uncarried(pair, board_.row(pair.src).find(pair.dst), whole) > Rate() &&
-         (board_.row(pair.src).congested || !fits_sender(pair, whole) || !fits_receiver(pair, whole));
+  return uncarried(pair, rows_[pair.src].find(pair.dst), whole) > Rate() &&
+         (rows_[pair.src].congested || !fits_sender(pair, whole) || !fits_receiver(pair, whole));
 }
 
 // A relay drops what it cannot pass on, and no sender sees that in its queues.
 bool Room::loses_traffic(TorPair pair) {
   const Case whole{.once_lit = true};
-  if (uncarried(pair, board_.row(pair.src).find(pair.dst), whole) == Rate()) return false;
+  if (uncarried(pair, rows_[pair.src].find(pair.dst), whole) == Rate()) return false;
   return std::ranges::binary_search(loads_.crowded, pair) || overflows(pair);
 }
 
 // Those that take so much without circuits that their relays may fill, the busiest last.
 std::vector<TorId> Room::busy_receivers() const {
-  const Rate room = (pairs_.fewest_rotors() - mean_spread()) / RotorLoads::worst_skew(board_.fabric().tors);
+  const Rate room = (pairs_.to_tors_in_service(pairs_.fewest_rotors()) - mean_spread()) /
+                    RotorLoads::worst_skew(board_.fabric().tors);
   std::vector<TorId> busy;
   // Where spread traffic fills the rotors, the bars have fallen already.
   if (room <= Rate()) return busy;
@@ -195,7 +188,7 @@ bool Room::fits_relays(const Claim& claim) {
                                  ? !may_fill_relays(pair, {claim.victims}) || fits_relays_if(pair, claim, {})
                                  : surely_fits_relays(pair, claim);
            if (fits)
-             rotor_bound_.use_up(std::min(board_.row(pair.src).find(pair.dst).mean(), board_.fabric().link));
+             rotor_bound_.use_up(std::min(rows_[pair.src].find(pair.dst).mean(), board_.fabric().link));
            return fits;
          });
 }
@@ -205,7 +198,7 @@ bool Room::fits_relays(const Claim& claim) {
 // instead. With many pairs that comes out too low (bug 971).
 bool Room::surely_fits_relays(TorPair pair, const Claim& claim) {
   const Case with{claim.victims};
-  if (uncarried(pair, board_.row(pair.src).find(pair.dst), with) == Rate()) return true;
+  if (uncarried(pair, rows_[pair.src].find(pair.dst), with) == Rate()) return true;
   const Rate received = received_by(pair.dst, with);
   if (const RotorBound* bound = rotor_bound()) {
     if (bound->fits(pair, received) && !bound->transit_overfills()) return true;
@@ -221,7 +214,7 @@ bool Room::surely_fits_relays(TorPair pair, const Claim& claim) {
 // Only the cautious estimate allows for drained ToRs, and none has followed the loads beside drained ports
 // closely enough. Without its word there must be room several times over.
 bool Room::is_in_doubt(TorPair pair, const Case& terms) {
-  if (uncarried(pair, board_.row(pair.src).find(pair.dst), terms) == Rate()) return false;
+  if (uncarried(pair, rows_[pair.src].find(pair.dst), terms) == Rate()) return false;
   if (doubts_rotors_left(pair, terms)) return true;
   if (pairs_.all_tors_alike()) return false;
   const RotorBound* bound = pairs_.has_drained_ports() ? nullptr : rotor_bound();
@@ -234,10 +227,10 @@ bool Room::is_in_doubt(TorPair pair, const Case& terms) {
 // in service. Its pairs compete for those that are left, so what its rotors cannot take must fit on the
 // routes of each.
 bool Room::doubts_uplinks(TorPair pair, const Case& terms) {
-  const Row& row = board_.row(pair.src);
+  const Row& row = rows_[pair.src];
   const Rate rotors = std::max(pairs_.rotors_at(pair.src) - Rate(row.remainder) * 100 / kFullPercent, Rate());
-  const Rate rest =
-      sent_by(pair.src, terms) * 100 / kFullPercent - pairs_.to_tors_in_service(rotors) - paths_.network;
+  const Rate rest = sent_by(pair.src, terms) * 100 / kFullPercent - pairs_.to_tors_in_service(rotors) -
+                    pairs_.network_at(pair.src);
   return rest > Rate() && std::ranges::any_of(row.pairs, [&](const PairEntry& entry) {
            return uncarried({pair.src, entry.dst}, entry, terms) > Rate() &&
                   rest > pairs_.static_rate(pair.src, entry.dst);
@@ -255,7 +248,7 @@ bool Room::is_in_doubt(const Claim& claim) {
 // The estimate of the rotors follows only some dozens of pairs. So if any of the sender's receivers may fill
 // its relays, the coarser estimate of all pairs must find room too.
 bool Room::doubts_other_pairs(CrossConnect circuit, const Case& terms) {
-  return std::ranges::any_of(board_.row(circuit.src).pairs, [&](const PairEntry& entry) {
+  return std::ranges::any_of(rows_[circuit.src].pairs, [&](const PairEntry& entry) {
     const TorPair pair{circuit.src, entry.dst};
     return uncarried(pair, entry, terms) > Rate() && may_fill_relays(pair, terms) &&
            !relays_.fits_without(circuit, pair);
@@ -267,7 +260,7 @@ bool Room::doubts_other_pairs(CrossConnect circuit, const Case& terms) {
 bool Room::doubts_relays(TorPair pair, const Case& terms) {
   const Rate needed = received_by(pair.dst, terms) * kTimesOverInDoubt + mean_spread();
   const auto is_concerned = [&](TorId tor) {
-    return tor == pair.dst || uncarried({tor, pair.dst}, board_.row(tor).find(pair.dst), terms) > Rate();
+    return tor == pair.dst || uncarried({tor, pair.dst}, rows_[tor].find(pair.dst), terms) > Rate();
   };
   if (std::ranges::any_of(pairs_.short_of_rotor_ports(),
                           [&](TorId tor) { return is_concerned(tor) && needed > pairs_.rotors_at(tor); }))
@@ -285,7 +278,8 @@ bool Room::doubts_rotors_left(TorPair pair, const Case& terms) {
   const Rate all_rotors = pairs_.rotor_link() * static_cast<std::int64_t>(board_.fabric().rotors.spines);
   const Rate usable =
       (paths_.rotors - mean_spread()) * pairs_.relays(pair.src, pair.dst).usable_percent / 100;
-  const Rate beside = pairs_.static_rate(pair.src, pair.dst) / kTimesOverInDoubt + paths_.core_share;
+  const Rate beside = pairs_.static_rate(pair.src, pair.dst) / kTimesOverInDoubt +
+                      std::min(paths_.core_share, network_between(pair));
   return std::max(sent_by(pair.src, terms), received_by(pair.dst, terms)) >
          (std::max(usable, Rate()) + beside) * paths_.rotors.value / all_rotors.value;
 }
@@ -327,11 +321,11 @@ RotorLoads Room::rotor_loads(TorPair pair, const Case& terms, RotorLoads::Assump
 }
 
 void Room::add_offers(TorId src, const Case& terms, std::vector<StaticLoads::Offer>& offers) {
-  for (const PairEntry& entry : board_.row(src).pairs) {
+  for (const PairEntry& entry : rows_[src].pairs) {
     const TorPair pair{src, entry.dst};
     if (const Rate rate = uncarried(pair, entry, terms); rate > Rate()) offers.push_back({pair, rate});
   }
-  work_ += 1 + std::ssize(board_.row(src).pairs);
+  work_ += 1 + std::ssize(rows_[src].pairs);
 }
 
 std::vector<StaticLoads::Offer> Room::offers(const Case& terms) {
@@ -351,7 +345,7 @@ bool Room::fits_static_links(const Claim& claim, std::int64_t percent) {
   const Time now = board_.reviewed_at();
   const auto surely_fits = [&](const Victim& victim) {
     const TorPair pair = victim.circuit.pair();
-    const Rate most = std::min(board_.row(pair.src).find(pair.dst).demand().mean(), link);
+    const Rate most = std::min(rows_[pair.src].find(pair.dst).demand().mean(), link);
     return statics_.surely_fits(now, {pair, most}, link * percent / 100);
   };
   if (std::ranges::all_of(claim.victims, surely_fits)) return true;
@@ -391,9 +385,9 @@ inline Rate Room::uncarried(TorPair pair, const PairEntry& entry, const Case& te
 }
 
 HELIO_INNER_LOOP Rate Room::sent_by(TorId src, const Case& terms) const {
-  work_ += 1 + (std::ssize(board_.row(src).pairs) / kItemsPerWork);
+  work_ += 1 + (std::ssize(rows_[src].pairs) / kItemsPerWork);
   Rate load;
-  for (const PairEntry& entry : board_.row(src).pairs) load += uncarried({src, entry.dst}, entry, terms);
+  for (const PairEntry& entry : rows_[src].pairs) load += uncarried({src, entry.dst}, entry, terms);
   return load;
 }
 
@@ -402,19 +396,19 @@ HELIO_INNER_LOOP Rate Room::sent_by(TorId src, const Case& terms) const {
 HELIO_INNER_LOOP Rate Room::received_by(TorId dst, const Case& terms, Rate enough) const {
   const PortTable& ports = board_.ports();
   const Rate link = board_.fabric().link;
-  Rate load = board_.bound_for(dst);
+  Rate load = bound_for_[dst];
   SpineSet left = board_.all_spines() & ~ports.empty(receiver(dst));
   SpineSet unasked = left;
   for (Rate likely = load; likely > enough && unasked != 0;
        likely -= link / 2, unasked = but_first(unasked)) {
     const TorId src = ports.peer(receiver(dst), first(unasked));
-    board_.row(src).prefetch();
+    rows_[src].prefetch();
     board_.draft().prefetch(src);
   }
   for (; load > enough && left != 0; work_ += kWorkPerCircuit) {
     const TorPair pair{ports.peer(receiver(dst), first(left)), dst};
     const SpineSet spines = ports.spines_to(receiver(dst), pair.src);
-    const Demand demand = board_.row(pair.src).find(dst).demand();
+    const Demand demand = rows_[pair.src].find(dst).demand();
     load -= demand.mean() - demand.beyond(link, carrying(pair, spines, terms));
     left &= ~spines;
   }
@@ -435,14 +429,14 @@ Rate Room::spare_beside(TorId tor, Rate spread, const Case& terms) const {
   const Rate relayed =
       total / static_cast<std::int64_t>(fabric.tors) * (paths_.static_hops_percent - 100) / 100;
   const Rate optical = pairs_.rotors_at(tor) + pairs_.statics_at(tor) - spread;
-  const Rate electrical = paths_.network + std::min(optical, Rate());
+  const Rate electrical = pairs_.network_at(tor) + std::min(optical, Rate());
   return (std::max(pairs_.to_tors_in_service(optical) - relayed, Rate()) + std::max(electrical, Rate())) *
          terms.percent / 100;
 }
 
 bool Room::absorbs(TorId tor, Rate excess, const Case& terms) const {
   if (excess <= Rate()) return true;
-  const Bytes free = std::min(board_.row(tor).free_buffer, board_.fabric().buffer);
+  const Bytes free = std::min(rows_[tor].free_buffer, board_.fabric().buffer);
   return excess <= (terms.buffers ? free * kBufferPercent / 100 / board_.flight_time() : Rate());
 }
 
@@ -460,9 +454,8 @@ bool Room::fits_fabric(const Case& terms) const {
 }
 
 bool Room::fits_sender(TorPair pair, const Case& terms) const {
-  const Rate spare = spare_beside(pair.src, board_.row(pair.src).remainder, terms);
-  return board_.row(pair.src).named_rate() <= spare ||
-         absorbs(pair.src, sent_by(pair.src, terms) - spare, terms);
+  const Rate spare = spare_beside(pair.src, rows_[pair.src].remainder, terms);
+  return rows_[pair.src].named_rate() <= spare || absorbs(pair.src, sent_by(pair.src, terms) - spare, terms);
 }
 
 Rate Room::spare_on_rotors(TorId dst) const {
@@ -487,7 +480,7 @@ bool Room::fits_receiver_with(Rate received, TorPair pair, const Case& terms) {
   if (!absorbs(pair.dst, std::max(received - spare_beside(pair.dst, mean_spread(), terms), overflow), terms))
     return false;
 
-  const Rate own = uncarried(pair, board_.row(pair.src).find(pair.dst), terms);
+  const Rate own = uncarried(pair, rows_[pair.src].find(pair.dst), terms);
   if (own == Rate()) return true;
   const PairPaths::Relays relays = pairs_.relays(pair.src, pair.dst);
   const Rate by_rotors =
@@ -497,10 +490,10 @@ bool Room::fits_receiver_with(Rate received, TorPair pair, const Case& terms) {
       relayed * relays.skew_percent / 100 + std::min(received - own, rotor_spare - relayed) > rotor_spare)
     return false;
   const Rate rest = own - by_rotors * terms.percent / 100;
-  return rest <= Rate() ||
-         absorbs(pair.src,
-                 rest - (pairs_.static_rate(pair.src, pair.dst) + paths_.network) * terms.percent / 100,
-                 terms);
+  return rest <= Rate() || absorbs(pair.src,
+                                   rest - (pairs_.static_rate(pair.src, pair.dst) + network_between(pair)) *
+                                              terms.percent / 100,
+                                   terms);
 }
 
 }  // namespace heliostat::planning

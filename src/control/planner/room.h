@@ -43,17 +43,19 @@ class Room {
   };
 
   // The arguments outlive this.
-  Room(const Board& board, const Loads& loads)
+  Room(const Board& board, const Offered& offered, const Topology& topology, const WorkingFabric& working)
       : board_(board),
-        loads_(loads),
-        paths_(board.fabric()),
-        pairs_(board.fabric()),
-        statics_(loads, pairs_),
-        rotor_bound_(board.fabric(), loads, pairs_),
-        relays_(board, pairs_) {}
+        rows_(offered.rows),
+        bound_for_(offered.bound_for),
+        loads_(offered.loads),
+        paths_(working),
+        pairs_(topology, working),
+        statics_(loads_, pairs_),
+        rotor_bound_(board.fabric(), loads_, pairs_),
+        relays_(board, rows_, pairs_) {}
 
-  // Drained static and rotor parts have no room for anything.
-  void set_drained(const DrainSet& drains);
+  // Call before any question once what works may have changed.
+  void refresh();
   [[nodiscard]] bool admits(const Claim& claim);
   // Whether a move that gains nothing should wait even if it is admitted.
   [[nodiscard]] bool is_in_doubt(const Claim& claim);
@@ -98,6 +100,9 @@ class Room {
   // Exact if it is above `enough`. Otherwise it may be too high, though never too low.
   [[nodiscard]] Rate received_by(TorId dst, const Case& terms, Rate enough = {}) const;
   [[nodiscard]] Rate mean_spread() const;
+  [[nodiscard]] Rate network_between(TorPair pair) const {
+    return std::min(pairs_.network_at(pair.src), pairs_.network_at(pair.dst));
+  }
   [[nodiscard]] Rate spare_beside(TorId tor, Rate spread, const Case& terms) const;
   [[nodiscard]] bool absorbs(TorId tor, Rate excess, const Case& terms) const;
   [[nodiscard]] bool is_in_doubt(TorPair pair, const Case& terms);
@@ -126,6 +131,8 @@ class Room {
   [[nodiscard]] bool fits_static_links(const Claim& claim, std::int64_t percent);
 
   const Board& board_;
+  const IdVector<TorId, Row>& rows_;
+  const IdVector<TorId, Rate>& bound_for_;
   const Loads& loads_;
   PacketPaths paths_;
   PairPaths pairs_;

@@ -25,7 +25,7 @@ Rate transit_for(const IdVector<TorId, Rate>& wanted, const IdVector<TorId, Rate
 Shortfall::Shortfall(const Fabric& fabric, PairPaths& paths, Margins margins)
     : fabric_(fabric),
       paths_(paths),
-      whole_(fabric),
+      whole_(paths.working()),
       margins_(margins),
       spare_(fabric.tors),
       named_(fabric.tors) {
@@ -124,10 +124,7 @@ void Shortfall::relay_with_rotors() {
     too_much_for_[dst] -= spare_.take_one_hop(receiver(dst), too_much_for_[dst], rotors_in_);
 }
 
-Rate Shortfall::room_at(SpineKind kind, TorId tor) const {
-  if (kind == SpineKind::kPacket) return whole_.network;
-  return kind == SpineKind::kRotor ? paths_.rotors_at(tor) : paths_.statics_at(tor);
-}
+Rate Shortfall::room_at(SpineKind kind, TorId tor) const { return paths_.working().rate(kind, tor); }
 
 // A pair's own routes may hold less than its ToRs' links. Searching for them is dear, and any one holds a
 // link.

@@ -5,10 +5,24 @@ namespace heliostat::planning {
 Staging::Staging(const Board& board, const Ledger& ledger)
     : board_(board),
       settings_(board.fabric().planner),
-      room_(board, ledger.loads()),
+      topology_(board.fabric()),
+      for_now_(board, {board.rows(), board.bound_for(), ledger.loads()}, topology_,
+               board.parts().for_planning()),
+      for_good_(board, {board.rows(), board.bound_for(), ledger.loads()}, topology_,
+                board.parts().for_removals()),
       fabric_cap_(static_cast<std::int64_t>(board.fabric().tors) * board.spines() *
                   settings_.dark_ports_percent / 100),
       dark_ports_(2 * board.fabric().tors) {}
+
+Room& Staging::for_now() {
+  for_now_.refresh();
+  return for_now_;
+}
+
+Room& Staging::for_good() {
+  for_good_.refresh();
+  return for_good_;
+}
 
 // A policy takes a relaying circuit only for direct traffic, which is a better use of it. An operator's new
 // circuit relays as well as the old one, once it is lit, so it waits only for the allowance of dark ports.
@@ -31,13 +45,13 @@ bool Staging::admit(Time now, std::span<const CrossConnect> move, Time since, Mo
   }
   if (!admit_victims(now, move, since, mover)) return false;
   hold_dark(now, move.back(), relays);
-  room_.with_relays().note(move);
+  for_good_.with_relays().note(move);
   return true;
 }
 
 bool Staging::is_needed_as_relay(CrossConnect circuit, bool replaced) {
-  if (!room_.may_relay(circuit)) return false;
-  RelayRoom& relays = room_.with_relays();
+  if (!for_good().may_relay(circuit)) return false;
+  RelayRoom& relays = for_good_.with_relays();
   return misses_demand() || !(replaced ? relays.can_spare(circuit) : relays.can_spare_with_others(circuit));
 }
 
@@ -51,12 +65,12 @@ bool Staging::takes_needed_relay(std::span<const CrossConnect> move) {
   return needed;
 }
 
-std::vector<Victim> Staging::find_relays(std::span<const CrossConnect> move) const {
+std::vector<Victim> Staging::find_relays(std::span<const CrossConnect> move) {
   std::vector<Victim> relays;
   for (const CrossConnect circuit : move) {
     for (const CrossConnect old : board_.ports().at_ports_of(circuit)) {
       // A loaded circuit counts toward the allowance already.
-      if (board_.load(old) == Rate() && room_.may_relay(old)) relays.push_back({old});
+      if (board_.load(old) == Rate() && for_good().may_relay(old)) relays.push_back({old});
     }
   }
   return relays;
@@ -149,8 +163,9 @@ bool Staging::misses_demand() {
 // What an operator moves for good shares its links with every ToR's traffic, so all of that must be known.
 bool Staging::has_room(const Room::Claim& claim) {
   if (claim.ordered && !claim.brief && misses_demand()) return refuse(Wait::kUnheard);
-  if (!room_.admits(claim)) return refuse(Wait::kNoRoom);
-  return !room_.is_in_doubt(claim) || refuse(Wait::kRoomInDoubt);
+  Room& room = claim.ordered && !claim.brief ? for_good() : for_now();
+  if (!room.admits(claim)) return refuse(Wait::kNoRoom);
+  return !room.is_in_doubt(claim) || refuse(Wait::kRoomInDoubt);
 }
 
 bool Staging::serves(CrossConnect circuit, TorPair pair) const {

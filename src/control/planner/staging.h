@@ -26,13 +26,10 @@ class Staging {
   bool admit_drained(CrossConnect circuit);
   // Whether all that a ToR sends fits as things stand, or all of one pair's traffic.
   bool carries(TorId src, std::span<const TorPair> crowded) {
-    return !misses_demand() && (room_.carries(src, crowded) || room_.with_relays().carries(src));
+    return !misses_demand() && (for_good().carries(src, crowded) || for_good().with_relays().carries(src));
   }
-  bool carries(TorPair pair, std::span<const TorPair> crowded) { return room_.carries(pair, crowded); }
-  void set_drained(Time now, const DrainSet& drains) {
-    drained_at_ = now;
-    room_.set_drained(drains);
-  }
+  bool carries(TorPair pair, std::span<const TorPair> crowded) { return for_good().carries(pair, crowded); }
+  void note_drain(Time now) { drained_at_ = now; }
   // Why the last move that was refused has to wait.
   [[nodiscard]] Wait refusal() const { return refusal_; }
   // An operator's move counts these as carrying nothing.
@@ -42,14 +39,14 @@ class Staging {
   }
   // Whether other pairs' traffic, which it may be relaying, could not do without the circuit.
   bool is_needed_as_relay(CrossConnect circuit, bool replaced = false);
-  bool loses_traffic(TorPair pair) { return room_.loses_traffic(pair); }
-  [[nodiscard]] bool may_be_crowded() const { return room_.may_be_crowded(); }
-  std::vector<TorPair> crowded_pairs() { return room_.crowded_pairs(); }
-  Room::Survey begin_survey() { return room_.begin_survey(); }
-  void survey_next(Room::Survey& survey) { room_.survey_next(survey); }
+  bool loses_traffic(TorPair pair) { return for_now().loses_traffic(pair); }
+  [[nodiscard]] bool may_be_crowded() { return for_now().may_be_crowded(); }
+  std::vector<TorPair> crowded_pairs() { return for_good().crowded_pairs(); }
+  Room::Survey begin_survey() { return for_now().begin_survey(); }
+  void survey_next(Room::Survey& survey) { for_now().survey_next(survey); }
   // How many loaded circuits may be dark at once, in the whole fabric.
   [[nodiscard]] std::int64_t most_dark() const { return fabric_cap_; }
-  std::int64_t take_work() { return room_.take_work(); }
+  std::int64_t take_work() { return for_now_.take_work() + for_good_.take_work(); }
   // How soon a refused move is worth offering again.
   [[nodiscard]] Duration retry_after() const { return board_.flight_time() / 12; }
 
@@ -61,12 +58,15 @@ class Staging {
     Time expires;
   };
 
+  // The room for a move that the policy can undo, and for one that nothing will.
+  Room& for_now();
+  Room& for_good();
   bool refuse(Wait wait);
   bool misses_demand();
   bool has_room(const Room::Claim& claim);
   void find_victims(std::span<const CrossConnect> move, Mover mover);
   bool takes_needed_relay(std::span<const CrossConnect> move);
-  [[nodiscard]] std::vector<Victim> find_relays(std::span<const CrossConnect> move) const;
+  [[nodiscard]] std::vector<Victim> find_relays(std::span<const CrossConnect> move);
   bool admit_victims(Time now, std::span<const CrossConnect> move, Time since, Mover mover);
   void hold_dark(Time now, CrossConnect last, std::span<const Victim> victims);
   bool join_wave(Time now, std::int64_t count);
@@ -78,7 +78,9 @@ class Staging {
 
   const Board& board_;
   const PlannerSettings& settings_;
-  Room room_;
+  Topology topology_;
+  Room for_now_;
+  Room for_good_;
   std::int64_t fabric_cap_;
 
   std::vector<Victim> victims_;  // Of the move in hand.

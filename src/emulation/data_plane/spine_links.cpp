@@ -129,9 +129,9 @@ bool SpineLinks::sweep(Time now) {
 
 std::vector<SpineId> SpineLinks::lost_spines(Time now) const {
   if (now - site_.fabric.control.quiet_after < started_at_) return {};
-  return {
-      silent_spines_.begin(),
-      std::ranges::lower_bound(silent_spines_, SpineId(site_.fabric.first_spine(SpineKind::kDemandAware)))};
+  std::vector<SpineId> lost = silent_spines_;
+  std::erase_if(lost, [&](SpineId spine) { return site_.fabric.kind_of(spine) == SpineKind::kDemandAware; });
+  return lost;
 }
 
 // A spine that we do not hear, and another host does, has lost only its link to us.

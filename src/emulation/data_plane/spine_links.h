@@ -23,7 +23,7 @@ class SpineLinks final : public UplinkPorts {
     return drains_ignored_ || drains_check_.pending() ? kEveryDrain : drain_use_.in_use();
   }
   [[nodiscard]] const std::vector<HostId>& hosts_off() const { return hosts_off_; }  // As in OrderProgress.
-  [[nodiscard]] std::vector<SpineId> lost_spines(Time now) const;                    // Static and rotor ones.
+  [[nodiscard]] std::vector<SpineId> lost_spines(Time now) const;  // But no demand-aware ones.
   // Asks the other hosts to relay nothing more through this one, which is about to restart.
   void leave();
   // Whether no transit has come for a while since. True if it is not leaving.

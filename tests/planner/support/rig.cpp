@@ -83,6 +83,12 @@ SpineId Rig::spine(int index) const {
   return SpineId(fabric_.first_spine(SpineKind::kDemandAware) + static_cast<std::size_t>(index));
 }
 
+LinkFaults Rig::dead_spines(std::initializer_list<int> spines) const {
+  LinkFaults faults;
+  for (const int spine : spines) faults.push_back({SpineId(spine), TorId(0), TorId(fabric_.tors - 1)});
+  return faults;
+}
+
 std::int64_t Rig::circuits(int src, int dst) const { return circuits_of(wiring_, TorId(src), TorId(dst)); }
 
 void Rig::step() {

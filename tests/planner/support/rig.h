@@ -60,6 +60,8 @@ class Rig {
   [[nodiscard]] Circuit circuit(Link link) const {
     return {spine(link.spine), TorId(link.src), TorId(link.dst)};
   }
+  // Static, rotor or packet switches, by their own numbers.
+  [[nodiscard]] LinkFaults dead_spines(std::initializer_list<int> spines) const;
   [[nodiscard]] bool has(Link link) const { return wiring_.has(circuit(link)); }
   [[nodiscard]] std::int64_t circuits(int src, int dst) const;
   [[nodiscard]] std::string explain(int src, int dst) const {

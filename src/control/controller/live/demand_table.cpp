@@ -166,6 +166,7 @@ Time DemandTable::advance(Time now, bool leading, Outbox& out, const SwitchesOn&
   next_sweep_ = next_multiple(now, control_.report_period);
   find_stale(now, switches);
   find_dead_spines(now);
+  set_faults(list_faults());
   for (std::uint32_t index = 0; index < collectors_.size(); ++index) {
     Source& source = collectors_[index];
     const bool silent = !hears(now, index);
@@ -237,7 +238,7 @@ void DemandTable::find_stale(Time now, const SwitchesOn& switches) {
 }
 
 void DemandTable::find_dead_spines(Time now) {
-  IdVector<SpineId, std::size_t> lost_by(site_.fabric.first_spine(SpineKind::kDemandAware), 0);
+  IdVector<SpineId, std::size_t> lost_by(site_.fabric.switch_count(), 0);
   std::size_t reporting = 0;
   for (const Host& host : hosts_) {
     // A host that has just started calls no spine lost, as it has not yet listened for long enough.
@@ -249,19 +250,39 @@ void DemandTable::find_dead_spines(Time now) {
     }
   }
   if (reporting == 0) return;
-  std::vector<SpineId> dead;
-  std::ranges::copy_if(lost_by.ids(), std::back_inserter(dead),
+  dead_spines_.clear();
+  std::ranges::copy_if(lost_by.ids(), std::back_inserter(dead_spines_),
                        [&](SpineId spine) { return 2 * lost_by[spine] > reporting; });
-  set_dead_spines(std::move(dead));
 }
 
-void DemandTable::set_dead_spines(std::vector<SpineId> dead) {
-  std::vector<SpineId> changed;
-  std::ranges::set_symmetric_difference(dead, dead_spines_, std::back_inserter(changed));
-  dead_spines_ = std::move(dead);
-  if (planner_ == nullptr) return;
-  for (const SpineId spine : changed)
-    planner_->set_usable(spine, !std::ranges::binary_search(dead_spines_, spine));
+// A stale host's last word on its links stands.
+LinkFaults DemandTable::list_faults() const {
+  LinkFaults faults;
+  for (const SpineId spine : dead_spines_) faults.push_back({spine, TorId(0), TorId(site_.fabric.tors - 1)});
+  for (const HostId host : hosts_.ids()) {
+    const auto add = [&](std::optional<SpineId> spine) {
+      faults.push_back({spine, site_.layout.first_tor(host), TorId(site_.layout.end_tor(host).value - 1)});
+    };
+    if (gone(host)) {
+      add(std::nullopt);
+      continue;
+    }
+    for (const SpineId spine : hosts_[host].progress.lost_spines) {
+      if (!std::ranges::binary_search(dead_spines_, spine)) add(spine);
+    }
+  }
+  std::erase_if(faults, [&](const LinkFault& fault) {
+    return fault.spine && site_.fabric.kind_of(*fault.spine) == SpineKind::kDemandAware;
+  });
+  std::ranges::sort(faults);
+  faults.erase(std::ranges::unique(faults).begin(), faults.end());
+  return faults;
+}
+
+void DemandTable::set_faults(LinkFaults faults) {
+  if (faults == faults_) return;
+  faults_ = std::move(faults);
+  if (planner_ != nullptr) planner_->set_faults(faults_);
 }
 
 void DemandTable::set_stale(Time now, HostId host, bool stale) {
@@ -294,7 +315,7 @@ void DemandTable::tell_freshness(HostId id) {
 void DemandTable::feed(Time now, Planner* planner) {
   planner_ = planner;
   if (planner == nullptr) return;
-  for (const SpineId spine : dead_spines_) planner->set_usable(spine, false);
+  planner->set_faults(faults_);
   for (const TorId tor : rows_.ids()) {
     const Host& host = hosts_[site_.layout.host_of(tor)];
     if (host.stale) planner->set_stale(tor, true);

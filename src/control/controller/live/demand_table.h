@@ -68,9 +68,10 @@ class DemandTable {
   [[nodiscard]] bool has_lost(HostId host, SpineId spine) const {
     return !stale(host) && std::ranges::count(progress_of(host).lost_spines, spine) > 0;
   }
-  // The static and rotor spines that most of the hosts that report have lost. Sorted.
-  [[nodiscard]] const std::vector<SpineId>& dead_spines() const { return dead_spines_; }
-  void set_dead_spines(std::vector<SpineId> dead);
+  // What is wrong with the paths that need no circuit. A switch is dead if most of the hosts that report have
+  // lost it.
+  [[nodiscard]] const LinkFaults& faults() const { return faults_; }
+  void set_faults(LinkFaults faults);
   // Whether the collector's updates come soon enough to keep a host fresh.
   [[nodiscard]] bool hears(Time now, std::uint32_t collector) const {
     return collector < collectors_.size() && now <= collectors_[collector].heard_at + stale_after();
@@ -122,6 +123,7 @@ class DemandTable {
   void tell_freshness(HostId host);
   bool is_gone(Time now, HostId host, const SwitchesOn& switches);
   void find_dead_spines(Time now);
+  [[nodiscard]] LinkFaults list_faults() const;
   void find_stale(Time now, const SwitchesOn& switches);
 
   const Site& site_;
@@ -138,6 +140,7 @@ class DemandTable {
   std::vector<RowView> news_;                   // Rows of the message in hand that the planner is to get.
   WorkList<TorId> changed_{site_.fabric.tors};  // Scratch.
   std::vector<SpineId> dead_spines_;
+  LinkFaults faults_;
   bool leading_ = false;
   HostOrders orders_;
   bool orders_withheld_ = false;

@@ -390,9 +390,8 @@ bool Rollout::await_exact_rates(Time now) {
 }
 
 Situation Rollout::situation() const {
-  Situation now{.state = encode_outline(state_),
-                .switches = switches_.as_planned_by(),
-                .dead_spines = demand_.dead_spines()};
+  Situation now{
+      .state = encode_outline(state_), .switches = switches_.as_planned_by(), .faults = demand_.faults()};
   now.rows.reserve(site_.fabric.tors);
   for (const HostId host : site_.layout.all_hosts()) {
     if (demand_.stale(host)) now.stale_hosts.push_back(host);

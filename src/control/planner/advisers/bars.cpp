@@ -13,9 +13,11 @@ constexpr std::int64_t kSendersPerWork = 32;
 
 }  // namespace
 
-Bars::Bars(const Fabric& fabric)
-    : paths_(fabric),
-      rotor_hops_(paths_.rotors + paths_.statics * 200 / paths_.static_hops_percent + paths_.core_share * 2),
+Bars::Bars(const Fabric& fabric, const WorkingFabric& working)
+    : working_(working),
+      version_(working.version()),
+      paths_(working),
+      rotor_hops_(count_rotor_hops()),
       link_(fabric.link),
       scale_(link_),
       threshold_(fabric.planner.threshold(link_)),
@@ -32,6 +34,17 @@ Bars::Bars(const Fabric& fabric)
   if (fabric.relays_over_circuits()) short_from_percent_ = fabric.planner.fill_from_percent;
   if (short_from_percent_ != 0) return;
   for (const Side side : short_for_.ids()) set_short(side, kStillShort);
+}
+
+// A hop needs a ToR in service at each end.
+Rate Bars::count_rotor_hops() const {
+  const Rate optical = paths_.rotors + paths_.statics * 200 / paths_.static_hops_percent;
+  return working_.to_tors_in_service(working_.to_tors_in_service(optical)) + paths_.core_share * 2;
+}
+
+Rate Bars::paths_at(TorId tor) const {
+  const Rate optical = working_.rate(SpineKind::kRotor, tor) + working_.rate(SpineKind::kStatic, tor);
+  return working_.to_tors_in_service(optical) + working_.rate(SpineKind::kPacket, tor);
 }
 
 std::int64_t Bars::fill_of(Rate load, Rate usable) { return load >= usable ? kFull : load * kFull / usable; }
@@ -59,11 +72,12 @@ std::int64_t Bars::own_fill(Side side, const Loads& loads, std::int64_t usable_p
   if (sends(side)) {
     spread = shared_.relayed + loads.senders[tor_of(side)].remainder;
   } else {
-    const Rate rotor_room = (paths_.rotors - spread) * usable_percent / 100;
-    if (paths_.rotors > Rate() && PacketPaths::rotor_overflow(named, shared_.named, rotor_room) >= link_)
+    const Rate rotors = working_.to_tors_in_service(working_.rate(SpineKind::kRotor, tor_of(side)));
+    const Rate rotor_room = (rotors - spread) * usable_percent / 100;
+    if (rotors > Rate() && PacketPaths::rotor_overflow(named, shared_.named, rotor_room) >= link_)
       return kFull;
   }
-  return fill_of(spread + named, (paths_.rotors + paths_.statics + paths_.network) * usable_percent / 100);
+  return fill_of(spread + named, paths_at(tor_of(side)) * usable_percent / 100);
 }
 
 bool Bars::is_overfull(Side side, const Loads& loads) const {
@@ -100,7 +114,7 @@ void Bars::set_short(Side side, std::uint8_t seconds) {
 
 void Bars::note_dark(TorId src, Rate dark, const Loads& loads) {
   const Rate load = dark + loads.unplanned[sender(src)] + loads.senders[src].remainder;
-  if (short_from_percent_ && load > paths_.rotors + paths_.statics + paths_.network)
+  if (short_from_percent_ && load > paths_at(src))
     set_short(sender(src), std::max(short_for_[sender(src)], seconds_short_));
 }
 
@@ -128,12 +142,18 @@ void Bars::update(Effort& effort, Loads& loads, WorkList<TorId>& to_book) {
     next_second_ = effort.now + 1s;
     count_second(to_book);
   }
+  if (std::exchange(version_, working_.version()) != working_.version()) {
+    paths_ = PacketPaths(working_);
+    rotor_hops_ = count_rotor_hops();
+    for (const Side side : bars_.ids()) loads.changed.add(side);
+  }
   const std::int64_t tors = std::ssize(expecting_);
   const Rate relayed = loads.total_detoured / tors;
   shared_ = {relayed, (loads.total_remainder / tors) + relayed, loads.total_unplanned / tors};
   const std::int64_t fabric = fabric_fill(kUsablePercent);
   const std::int64_t shared_fill =
-      fill_of(shared_.spread, (paths_.rotors + paths_.statics + paths_.network) * kUsablePercent / 100);
+      fill_of(shared_.spread,
+              (paths_.rotors + paths_.statics + working_.rate(SpineKind::kPacket)) * kUsablePercent / 100);
   if (std::max(std::abs(fabric - fabric_fill_), std::abs(shared_fill - shared_fill_)) >=
           kFull / kFillSteps / 2 ||
       (fabric == kFull) != (fabric_fill_ == kFull)) {

@@ -13,7 +13,8 @@ namespace heliostat::planning {
 // or at one side. A pair is held to the lower bar of its two sides.
 class Bars {
  public:
-  explicit Bars(const Fabric& fabric);
+  // The arguments outlive this.
+  Bars(const Fabric& fabric, const WorkingFabric& working);
 
   [[nodiscard]] Worth at(Side side) const { return bars_[side]; }
   [[nodiscard]] Worth of(TorPair pair) const {
@@ -43,7 +44,10 @@ class Bars {
   // The sides that have begun or ceased to be. The reader removes them.
   [[nodiscard]] WorkList<Side>& turned() { return turned_; }
   // When an update may change something even if no load has changed.
-  [[nodiscard]] Time next_timer() const { return any_short() ? next_second_ : kNever; }
+  [[nodiscard]] Time next_timer() const {
+    if (version_ != working_.version()) return kLongAgo;
+    return any_short() ? next_second_ : kNever;
+  }
 
   // A light pair that takes a port between two phases of a job keeps the next phase from being lit ahead. So
   // for a second or two after a guess, the bar at its ToRs is no lower than what that costs.
@@ -69,6 +73,8 @@ class Bars {
   [[nodiscard]] std::int64_t fill_by_rates(Side side, const Loads& loads, std::int64_t usable_percent) const;
   [[nodiscard]] std::int64_t own_fill(Side side, const Loads& loads, std::int64_t usable_percent) const;
   [[nodiscard]] std::int64_t fabric_fill(std::int64_t usable_percent) const;
+  [[nodiscard]] Rate count_rotor_hops() const;
+  [[nodiscard]] Rate paths_at(TorId tor) const;
   [[nodiscard]] bool overfills_relays(const Loads::Sender& sender) const;
   [[nodiscard]] Worth bar_at_fill(std::int64_t fill) const;
 
@@ -76,6 +82,8 @@ class Bars {
   void judge_shortage(Side side, const Loads& loads, bool full);
   void set_short(Side side, std::uint8_t seconds);
 
+  const WorkingFabric& working_;
+  std::uint64_t version_;
   PacketPaths paths_;
   Rate rotor_hops_;
   Rate link_;

@@ -11,9 +11,9 @@ constexpr std::int64_t kFallSteps = 16;
 
 Ledger::Ledger(Board& board)
     : board_(board),
-      direct_(PacketPaths(board.fabric()).direct),
+      direct_(PacketPaths(board.parts().for_planning()).direct),
       loads_(board.fabric().tors),
-      bars_(board.fabric()),
+      bars_(board.fabric(), board.parts().for_planning()),
       hold_down_(board.fabric()),
       margins_(board.fabric()),
       returns_(board.fabric()),

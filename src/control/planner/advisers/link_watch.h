@@ -14,7 +14,7 @@ class LinkWatch {
       : board_(board), ledger_(ledger), staging_(staging) {}
 
   [[nodiscard]] Time due() const {
-    return ledger_.bookings() == bookings_seen_ && survey_.receivers.empty() ? kNever : rested_at_;
+    return changes() == changes_seen_ && survey_.receivers.empty() ? kNever : rested_at_;
   }
   // A whole look can take as long as a dark time, so each call does one step, and new needs go in between.
   void look(Effort& effort) {
@@ -32,17 +32,21 @@ class LinkWatch {
   }
 
  private:
+  // Rises when the traffic or its paths change.
+  [[nodiscard]] std::uint64_t changes() const {
+    return ledger_.bookings() + board_.parts().for_planning().version();
+  }
   // What a burst leaves for a moment is not worth holding up its needs for, so it takes two looks in a row.
   void begin_look() {
     const bool suspected_before = std::exchange(suspected_, staging_.may_be_crowded());
     if (suspected_ && suspected_before) survey_ = staging_.begin_survey();
-    if (!suspected_ || suspected_before) bookings_seen_ = ledger_.bookings();
+    if (!suspected_ || suspected_before) changes_seen_ = changes();
   }
 
   const Board& board_;
   Ledger& ledger_;
   Staging& staging_;
-  std::uint64_t bookings_seen_ = 0;
+  std::uint64_t changes_seen_ = changes();
   bool suspected_ = false;
   Room::Survey survey_;
   std::int64_t work_ = 0;  // Of the look in hand.

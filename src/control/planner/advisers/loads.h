@@ -3,7 +3,7 @@
 
 #include "base/units.h"
 #include "base/work_list.h"
-#include "control/planner/terms.h"
+#include "control/planner/rows.h"
 
 namespace heliostat::planning {
 
@@ -26,6 +26,13 @@ struct Loads {
   Rate total_detoured;  // The part of that which the pairs' own rotor slots cannot take.
   Rate total_remainder;
   WorkList<Side> changed;  // Since the bars last looked.
+};
+
+// One account of the demand that room is judged by: the newest, or its recent peaks.
+struct Offered {
+  const IdVector<TorId, Row>& rows;
+  const IdVector<TorId, Rate>& bound_for;  // What all rows have for each ToR.
+  const Loads& loads;
 };
 
 }  // namespace heliostat::planning
