@@ -64,6 +64,25 @@ def test_a_drained_device_takes_no_pin_and_the_rest_of_its_spine_does(heliostat,
         heliostat("down")
 
 
+def test_a_drained_device_stays_drained_on_other_equipment(heliostat, binary, tmp_path):
+    (tmp_path / "f.toml").write_text(fabric(False).replace("ports = 10", "ports = 4"))
+    heliostat("up", "--fabric", "f.toml", "--no-restart")
+    try:
+        heliostat("drain", "--device", 4)  # It is part of spine 6, and of spine 7 once the devices are larger.
+        heliostat("down")
+        for path in (tmp_path / "f.toml", tmp_path / "heliostat-cluster" / "fabric.toml"):
+            path.write_text(path.read_text().replace("ports = 4", "ports = 10"))
+        heliostat("up", "--no-restart")
+        rig = Rig(heliostat, binary, tmp_path / "heliostat-cluster")
+        rig.status_when(lambda now: [(drain["device"], drain["safe"]) for drain in now["drains"] or []] == [(4, True)])
+        src, dst, *_ = entering(heliostat, 4)
+        assert "device 4 is drained" in heliostat("schedule", "pin", 7, src, dst, status=2).stderr
+        heliostat("undrain", "--device", 4)
+        assert rig.healthy()["drains"] == []
+    finally:
+        heliostat("down")
+
+
 def test_a_staged_step_is_not_committed_without_a_fibre(heliostat, binary, tmp_path):
     (tmp_path / "f.toml").write_text(fabric(False).replace("ports = 10", "ports = 4"))  # One fibre in each bundle.
     senders, receivers = entering(heliostat, 0), entering(heliostat, 1)

@@ -129,6 +129,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
     if (takes_office) give_orders();
     if (takes_office) leader_->rollout.drop_misfits(now, out);
     if (takes_office) leader_->drains.drain_absent_tors();
+    if (takes_office) leader_->drains.follow_cabling();
     if (takes_office && state_.intents().size() > kManyChanges) raft_.expect_pause(kLongJobPause);
     if (leader_) {
       leader_->switches.set_origin(raft_.origin());

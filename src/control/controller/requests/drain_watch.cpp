@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include "fabric/key_units.h"
+#include "fabric/recabling.h"
 
 namespace heliostat {
 namespace {
@@ -18,6 +19,16 @@ void DrainWatch::drain_absent_tors() {
         !change.parts().without(facts.drains).empty())
       proposer_.propose(DrainEntry{.change = change, .checked_at = revision++});
   }
+}
+
+void DrainWatch::follow_cabling() {
+  const DrainSet logged = state_.facts().drains;
+  const DrainSet wanted = recabled(logged, site_.cabling);
+  // In this order, a leader that dies in between loses no drain.
+  for (const Drain& part : wanted.without(logged).parts)
+    proposer_.propose(DrainEntry{.change = {part, true}});
+  for (const Drain& part : logged.without(wanted).parts)
+    proposer_.propose(DrainEntry{.change = {part, false}});
 }
 
 bool DrainWatch::advance(Time now) {

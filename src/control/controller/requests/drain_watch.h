@@ -26,6 +26,8 @@ class DrainWatch {
 
   // Call first. The fabric file says which ToRs are absent only until an operator has made some request.
   void drain_absent_tors();
+  // For a new leader, whose fabric file may have other equipment than the log's drains were made for.
+  void follow_cabling();
   // Looks at once if the drains have changed, and else once a report period. Comes after the rollout's turn.
   // Returns whether waiting() has shrunk.
   bool advance(Time now);
