@@ -359,12 +359,7 @@ class ThreadedPlanner final : public Planner {
     thread_->add_input(&Planner::set_usable, spine, usable);
   }
   void set_faults(const LinkFaults& faults) override { thread_->add_input(&Planner::set_faults, faults); }
-  void recall_tor(TorId tor, Time stale_at) override {
-    thread_->add_input(&Planner::recall_tor, tor, stale_at);
-  }
-  void recall_spine(SpineId spine, Time since) override {
-    thread_->add_input(&Planner::recall_spine, spine, since);
-  }
+  void recall_peaks(const DemandPeaks& peaks) override { thread_->add_input(&Planner::recall_peaks, peaks); }
   void set_unreached(SpineId spine, std::vector<TorId> tors) override {
     thread_->add_input(&Planner::set_unreached, spine, std::move(tors));
   }

@@ -25,8 +25,6 @@ class PlannedAhead final : public Planner {
   void set_stale(TorId /*tor*/, bool /*stale*/) override {}
   void set_gone(Time /*now*/, TorId /*tor*/) override {}
   void set_usable(SpineId /*spine*/, bool /*usable*/) override {}
-  void recall_tor(TorId /*tor*/, Time /*stale_at*/) override {}
-  void recall_spine(SpineId /*spine*/, Time /*since*/) override {}
   void set_unreached(SpineId /*spine*/, std::vector<TorId> /*tors*/) override {}
   void set_stalled(SpineId /*spine*/, bool /*stalled*/) override {}
   void lit(std::span<const Circuit> circuits) override { told_lit.insert(circuits.begin(), circuits.end()); }

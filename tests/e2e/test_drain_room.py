@@ -13,24 +13,37 @@ class HoldsACircuit(AssertionError):
     pass
 
 
+def rehearse_drains(heliostat, tmp_path, fabric, streams, drains, end_ms):
+    """Returns the rows of the time series."""
+    (tmp_path / "f.toml").write_text(fabric)
+    (tmp_path / "t.csv").write_text("start_us,src,dst,bytes,duration_us\n" + "".join(
+        f"0,{src},{dst},{gbps * 125_000 * end_ms},{end_ms * 1000}\n" for src, dst, gbps in streams))
+    (tmp_path / "faults.toml").write_text("".join(f'[[fault]]\naction = "drain"\n{drain}' for drain in drains))
+    heliostat("rehearse", "--trace", "t.csv", "--fabric", "f.toml", "--faults", "faults.toml", "--out", "r")
+    with open(tmp_path / "r" / "timeseries.csv") as file:
+        return list(csv.DictReader(file))
+
+
 def drain_all(heliostat, tmp_path, tors, statics, rotors, pairs, spread_gbps, ports, at_ms, steered=4):
     """Returns the rows of the time series once the drains have settled."""
     end_ms = at_ms + 450
-    (tmp_path / "f.toml").write_text(
-        f"tors = {tors}\n[static]\nspines = {statics}\n[rotor]\nspines = {rotors}\n"
-        f"[demand_aware]\nspines = {steered}\n")
-    rows = pairs + [(src, "*", spread_gbps) for src in range(tors) if spread_gbps]
-    (tmp_path / "t.csv").write_text("start_us,src,dst,bytes,duration_us\n" + "".join(
-        f"0,{src},{dst},{gbps * 125_000 * end_ms},{end_ms * 1000}\n" for src, dst, gbps in rows))
-    faults = ["at_ms = 60\n" + "".join(f"{key} = {n}\n" for key, n in zip(("spine", "tor"), part) if n is not None)
+    fabric = f"tors = {tors}\nstatic.spines = {statics}\nrotor.spines = {rotors}\ndemand_aware.spines = {steered}\n"
+    streams = pairs + [(src, "*", spread_gbps) for src in range(tors) if spread_gbps]
+    drains = ["at_ms = 60\n" + "".join(f"{key} = {n}\n" for key, n in zip(("spine", "tor"), part) if n is not None)
               for part in ports]
-    faults += [f"at_ms = {at_ms}\nspine = {statics + rotors + index}\n" for index in range(steered)]
-    (tmp_path / "faults.toml").write_text("".join(f'[[fault]]\naction = "drain"\n{fault}' for fault in faults))
-    heliostat("rehearse", "--trace", "t.csv", "--fabric", "f.toml", "--faults", "faults.toml", "--out", "r")
-    with open(tmp_path / "r" / "timeseries.csv") as file:
-        late = [row for row in csv.DictReader(file) if end_ms - 200 < float(row["time_ms"]) < end_ms]
+    drains += [f"at_ms = {at_ms}\nspine = {statics + rotors + index}\n" for index in range(steered)]
+    rows = rehearse_drains(heliostat, tmp_path, fabric, streams, drains, end_ms)
+    late = [row for row in rows if end_ms - 200 < float(row["time_ms"]) < end_ms]
     assert late
     return late
+
+
+def expect_no_drops_from_draining(heliostat, tmp_path, fabric, streams, spine):
+    rows = rehearse_drains(heliostat, tmp_path, fabric, streams, [f"at_ms = 500\nspine = {spine}\n"], 1000)
+    dropped = {float(row["time_ms"]): float(row["dropped_buffer_overflow_gbps"]) for row in rows}
+    assert dropped[480] == 0
+    if dropped[980] > 0:
+        raise DropsForGood(dropped[980])
 
 
 @pytest.mark.parametrize("tors, statics, rotors, pairs, spread_gbps, ports, at_ms", [
@@ -134,7 +147,7 @@ def test_a_drain_overfills_no_relay_under_a_ring(heliostat, tmp_path, tors, shif
     pytest.param(12, 2, 4, 2, [(11, "*", 344), (7, "*", 344), (6, 11, 172)], [0, 4, 8], id="no static routes"),
     pytest.param(20, 8, 16, 8, [(src, "*", 587 if src in (2, 4) else 234) for src in range(6)] + [
         (2, 3, 234), (3, 2, 177)], range(6, 20), id="most are drained",
-        marks=pytest.mark.xfail(raises=DropsForGood, reason="bug 901")),
+        marks=pytest.mark.xfail(strict=True, raises=DropsForGood, reason="bug 901")),
     pytest.param(48, 8, 16, 2, [(25, 42, 469), (25, 26, 663), (25, 0, 402), (25, 47, 498)],
                  [3, 12, 27, 28, 29, 30, 31, 33, 34, 37, 38, 46], id="a move under way"),
 ])
@@ -144,6 +157,21 @@ def test_a_drain_drops_nothing_beside_drained_tors(
     late = drain_all(heliostat, tmp_path, tors, statics, rotors, pairs, 0, parts, 450, steered)
     if any(float(row["dropped_buffer_overflow_gbps"]) for row in late):
         raise DropsForGood(late[-1])
+
+
+@pytest.mark.xfail(strict=True, raises=DropsForGood, reason="bug 2308: the estimate of room errs on steady traffic")
+def test_a_drain_drops_nothing_on_rotors_with_matchings_of_their_own(heliostat, tmp_path):
+    matchings = [[[(tor + shift) % 12 for tor in range(12)] for shift in cycle] for cycle in ((11, 7, 1), (6, 10, 8))]
+    fabric = (f"tors = 12\nstatic.spines = 0\nrotor.spines = 2\nrotor.matchings = {matchings}\n"
+              "demand_aware.spines = 2\npacket.gbps = 400\npacket.oversubscription = 4\n")
+    rings = [(src, (src + shift) % 12, gbps) for shift, gbps in ((9, 69), (5, 147)) for src in range(12)]
+    expect_no_drops_from_draining(heliostat, tmp_path, fabric, rings, spine=3)
+
+
+@pytest.mark.xfail(strict=True, raises=DropsForGood, reason="bug 2311: a static or rotor drain does not wait for room")
+def test_a_drain_waits_while_its_rotor_is_needed(heliostat, tmp_path):
+    fabric = "tors = 9\nstatic.spines = 2\nrotor.spines = 2\ndemand_aware.spines = 1\n"
+    expect_no_drops_from_draining(heliostat, tmp_path, fabric, [(0, 2, 360)], spine=2)
 
 
 def test_a_drain_overfills_no_relay_of_a_large_fabric(heliostat, tmp_path):

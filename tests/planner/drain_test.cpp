@@ -50,7 +50,7 @@ TEST(DrainedPorts, ACircuitStaysForAsLongAsItsTrafficFitsNowhereElse) {
   EXPECT_EQ(rig.changes(), 0);
   EXPECT_THAT(rig.explain(0, 1), testing::HasSubstr("drained port"));
   for (const int src : {0, 1, 2, 3}) rig.demand(src, (src + 1) % 4, gbps(5));
-  rig.run(50ms);
+  rig.run(DemandPeaks::kSpan + 50ms);
   EXPECT_THAT(rig.wiring().circuits(), testing::IsEmpty());
 }
 
@@ -70,7 +70,7 @@ TEST(DrainedPorts, APairKeepsTheCircuitsThatItsOwnRoutesCannotReplace) {
   rig.run(1s);
   EXPECT_GE(rig.circuits(0, 1), 3);
   rig.demand(0, 1, gbps(300));
-  rig.run(50ms);
+  rig.run(DemandPeaks::kSpan + 50ms);
   EXPECT_EQ(rig.circuits(0, 1), 0);
 }
 

@@ -117,7 +117,7 @@ TEST(Duplex, TrafficEitherWayHoldsADrainOrATarget) {
       EXPECT_EQ(rig.changes(), 0);
       EXPECT_EQ(rig.planner().held()->at(0).wait, Wait::kNoRoom);
       rig.demand(src, dst, gbps(5));
-      rig.run(100ms);
+      rig.run(DemandPeaks::kSpan + 100ms);
       EXPECT_FALSE(rig.has({0, src, dst}));
     }
   }

@@ -140,7 +140,7 @@ TEST(ManyBlockedChanges, LeaveThePlannerMostlyIdleAndStillGoOnceTheyFit) {
   EXPECT_LT(rig.plans() - plans, kTurns / 3);
 
   for (int src = 0; src < kTors; ++src) rig.demand(src, (src + 1) % kTors, Rate());
-  rig.run(300ms);
+  rig.run(DemandPeaks::kSpan + 300ms);
   EXPECT_EQ(rig.planner().target_left(), 0);
 }
 

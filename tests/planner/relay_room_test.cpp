@@ -42,6 +42,7 @@ TEST_F(FourRelays, RemovalsGoWhileTheRoutesThatAreLeftHaveRoom) {
   EXPECT_TRUE(removes(1));
   EXPECT_FALSE(removes(2));
   offer(gbps(250));
+  rig_.run(DemandPeaks::kSpan);
   EXPECT_FALSE(rig_.has({2, 0, 4}));
 }
 
@@ -75,6 +76,7 @@ TEST_F(FourRelays, ALoadedCircuitsOwnTrafficMustFitWithoutThem) {
   rig_.run(200ms);
   EXPECT_TRUE(rig_.has({4, 0, 1}));
   offer(gbps(100));
+  rig_.run(DemandPeaks::kSpan);
   EXPECT_FALSE(rig_.has({4, 0, 1}));
 }
 

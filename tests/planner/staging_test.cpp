@@ -108,7 +108,7 @@ TEST(Staging, WithoutSpareCapacityWaitsForIt) {
   EXPECT_EQ(rig.changes(), 0);
   EXPECT_THAT(rig.explain(0, 1), testing::HasSubstr("An operator's circuit"));
   load(rig, gbps(1000), Bytes());
-  rig.run(500ms);
+  rig.run(DemandPeaks::kSpan + 500ms);
   expect_reached(rig, respined());
 }
 

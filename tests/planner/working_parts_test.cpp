@@ -73,13 +73,13 @@ TEST_P(WhatWorks, ABrokenLinkAtEitherEndIsNoRoomForADrain) {
 }
 
 TEST_P(WhatWorks, ThePacketNetworkIsRoomWhileBothEndsReachOneOfItsSwitches) {
-  Fabric fabric = with_spines(GetParam(), 0, 1, 1);
+  Fabric fabric = with_spines(GetParam(), 0, 0, 1);
   fabric.packet.speed = gbps(800);
   const TorId last(fabric.tors - 1);
-  EXPECT_FALSE(drain_waits(fabric, gbps(100), {{SpineId(2), TorId(0), last}}));
-  EXPECT_TRUE(drain_waits(fabric, gbps(100), {{SpineId(2), TorId(0), last}, {SpineId(3), TorId(0), last}}));
+  EXPECT_FALSE(drain_waits(fabric, gbps(100), {{SpineId(1), TorId(0), last}}));
+  EXPECT_TRUE(drain_waits(fabric, gbps(100), {{SpineId(1), TorId(0), last}, {SpineId(2), TorId(0), last}}));
   EXPECT_TRUE(
-      drain_waits(fabric, gbps(100), {{SpineId(2), TorId(9), TorId(9)}, {SpineId(3), TorId(9), TorId(9)}}));
+      drain_waits(fabric, gbps(100), {{SpineId(1), TorId(9), TorId(9)}, {SpineId(2), TorId(9), TorId(9)}}));
 }
 
 }  // namespace

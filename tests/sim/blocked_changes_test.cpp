@@ -1,4 +1,5 @@
 // A change that cannot go is shown with its reason, until that clears, or it is cancelled or forced.
+#include "fabric/demand_peaks.h"
 #include "sim/carrying.h"
 
 namespace heliostat::operating {
@@ -43,7 +44,7 @@ TEST_F(BlockedChanges, AScheduleSaysWhichCircuitIsNeededUntilItsTrafficEnds) {
   simulator_.restart(leader().first);
   wait(2s);
   expect_blocked(kTakes, "does not fit");
-  wait(5s);
+  wait(5s + DemandPeaks::kSpan);
   EXPECT_THAT(leader().second.blocked, IsEmpty());
   EXPECT_THAT(lit(4), Contains(circuit(4, 0, 2)));
 }

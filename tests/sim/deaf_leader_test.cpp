@@ -118,12 +118,13 @@ TEST_P(DeafLeader, KeepsACircuitThroughAStallOfASenderThatItHasLongNotHeard) {
   expect_it_to_stay();
 }
 
-TEST_P(DeafLeader, LetsACircuitGoOnceItsSwitchSaysThatAnEndIsDead) {
+TEST_P(DeafLeader, LetsACircuitGoIfItsSwitchHadSaidThatAnEndIsDead) {
   load();
-  ask_for_the_circuit();
   lose_all_reports();
   simulator_.kill(host(1));
-  wait(5s);
+  wait(300ms);
+  ask_for_the_circuit();
+  wait(4400ms);
   EXPECT_THAT(committed(), Not(Contains(circuit(4, 0, 5))));
 }
 

@@ -1,4 +1,5 @@
 // A drain that still has a circuit to move when a staged schedule with quick steps begins.
+#include "fabric/demand_peaks.h"
 #include "sim/carrying.h"
 
 namespace heliostat::operating {
@@ -11,13 +12,15 @@ using testing::IsEmpty;
 // ToR 0 sends more than the other spines carry, so its circuit on the drained spine 4 must stay.
 class DrainBesideSteps : public Carrying, public testing::WithParamInterface<Duration> {
  protected:
-  static constexpr Duration kLength = 3s;
+  static constexpr Duration kLength = 3s + DemandPeaks::kSpan;
 
   void drain_under_load(const Drain& part, Duration load_lasts, Rate rate = gbps(480)) {
     ASSERT_EQ(outcome_of(connect(circuit(4, 0, 1))), Outcome::kDone);
     send({{0, 1, rate}}, load_lasts);
     wait(100ms);
-    draining_ = &begin(SetDrained{part, true});
+    // Only a drain that waits for the traffic to end must also outwait its peak.
+    const Duration patience = kPatience + (load_lasts < kLength ? DemandPeaks::kSpan : 0s);
+    draining_ = &start(OperatorCall(replicas_, {RequestId(clients_ + 1), SetDrained{part, true}}, patience));
     wait(100ms);
     ASSERT_THAT(lit(4), ElementsAre(circuit(4, 0, 1)));
   }

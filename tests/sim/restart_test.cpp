@@ -31,7 +31,7 @@ class Restarting : public Carrying {
   }
   void restart_switch(int id) {
     const SparingProbe& probe = ask_to_spare(id);
-    ASSERT_TRUE(probe.is_spare()) << probe.why_not();
+    ASSERT_TRUE(probe.is_spare()) << id << ": " << probe.why_not();
     const NodeId client{Role::kClient, clients_};
     restart(spine(id));
     simulator_.kill(client);

@@ -34,7 +34,7 @@ class WaitingDrains : public Carrying {
   }
   void expect_to_outlast_a_stall(const std::vector<NodeId>& nodes) {
     drain_under_load(gbps(225), {2, 3});
-    for (const Duration stall : {Duration(400ms), Duration(1500ms)}) {
+    for (const Duration stall : {Duration(400ms), Duration(1500ms), Duration(7s)}) {
       for (const NodeId node : nodes) simulator_.pause(node);
       wait(stall);
       for (const NodeId node : nodes) simulator_.resume(node);
@@ -77,11 +77,42 @@ TEST_F(WaitingDrains, ANewLeaderTakesNoCircuitOverABrokenLinkForAReplacement) {
   expect_waiting_with_no_loss();
 }
 
-TEST_F(WaitingDrains, EndOnceTheirSwitchStaysDead) {
+TEST_F(WaitingDrains, OutlastARebootOfTheirSwitch) {
   drain_under_load(gbps(225), {2, 3});
+  simulator_.kill(spine(2));
+  wait(8s);
+  simulator_.restart(spine(2));
+  wait(3s);
+  expect_waiting_with_no_loss();
+}
+
+TEST_F(WaitingDrains, EndIfTheirSwitchWasDeadAlready) {
+  send({{0, 5, gbps(325)}});
+  wait(1s);
   simulator_.kill(spine(2));
   wait(3s);
   EXPECT_EQ(outcome_of(SetDrained{{.spine = SpineId(2)}, true}), Outcome::kDone);
+}
+
+TEST_F(WaitingDrains, ANewLeaderTakesNoLullForRoom) {
+  send({{0, 5, gbps(225)}}, 1s);
+  wait(1100ms);
+  for (const int id : {2, 3}) begin(SetDrained{{.spine = SpineId(id)}, true});
+  wait(100ms);
+  simulator_.restart(leader().first);
+  wait(2s);
+  send({{0, 5, gbps(225)}});
+  wait(100ms);
+  expect_waiting_with_no_loss();
+}
+
+TEST_F(Carrying, ADrainCountsNoLinkThatTheSendersHostHasLost) {
+  send({{0, 5, gbps(200)}});
+  wait(1s);
+  for (const int id : {1, 2, 3}) cut(spine(id), host(0));
+  wait(500ms);
+  for (const int id : {4, 5}) begin(SetDrained{{.spine = SpineId(id)}, true});
+  expect_no_loss_once_noticed();
 }
 
 }  // namespace

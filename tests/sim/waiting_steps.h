@@ -1,6 +1,7 @@
 // A cluster in which a step waits because the traffic of a circuit that it removes has no other way.
 #pragma once
 
+#include "fabric/demand_peaks.h"
 #include "sim/carrying.h"
 
 namespace heliostat::operating {

@@ -53,15 +53,17 @@ TEST_P(OrderBehindTraffic, OutlastsAStallOrARestartAndEndsWithTheTraffic) {
   simulator_.kill(leader().first);
   wait(3s);
   ASSERT_TRUE(waits());
-  wait(4s);
+  wait(4s + DemandPeaks::kSpan);
   EXPECT_FALSE(waits());
 }
 
-TEST_P(OrderBehindTraffic, EndsOnceTheReceiverStaysDead) {
-  order_under_load(10s);
+TEST_P(OrderBehindTraffic, OutlastsARebootOfTheReceiver) {
+  order_under_load(20s);
   simulator_.kill(host(1));
-  wait(5s);
-  EXPECT_FALSE(waits());
+  wait(7s);
+  simulator_.restart(host(1));
+  wait(2s);
+  EXPECT_TRUE(waits());
 }
 
 TEST_P(OrderBehindTraffic, DoesNotWaitForAReceiverThatIsLongDead) {
@@ -78,14 +80,14 @@ INSTANTIATE_TEST_SUITE_P(Only, PinBehindTraffic, testing::Values(true));
 TEST_P(PinBehindTraffic, WaitsBesideAStagedScheduleWhetherItsStepsAreFarOrNear) {
   order_under_load(4s);
   ApplySchedule apply{{.staged = true}};
-  for (int index = 0; index < 50; ++index)
+  for (int index = 0; index < 100; ++index)
     apply.schedule.steps.push_back(step(2s + index * 100ms, 5, 8, 9 + index % 2));
   begin(apply);
   for (const Duration span : {500ms, 2500ms}) {
     wait(span);
     ASSERT_TRUE(waits());
   }
-  wait(1500ms);
+  wait(1500ms + DemandPeaks::kSpan);
   EXPECT_THAT(lit(4), ElementsAre(circuit(4, 0, 2)));
   EXPECT_GT(leader().second.schedule_steps_left, 0);
 }
@@ -113,17 +115,20 @@ TEST_P(OrderBesideSparseSteps, OutlastsAStallOfTheSender) {
   EXPECT_TRUE(waits());
 }
 
-TEST_P(OrderBesideSparseSteps, EndsOnceTheReceiverStaysDead) {
+TEST_P(OrderBesideSparseSteps, OutlastsARebootOfEitherEnd) {
   begin_both();
-  simulator_.kill(host(1));
-  wait(4s);
-  EXPECT_FALSE(waits());
+  for (const int id : {1, 0}) {
+    simulator_.kill(host(id));
+    wait(7s);
+    EXPECT_TRUE(waits());
+    simulator_.restart(host(id));
+  }
 }
 
 TEST_P(OrderBesideSparseSteps, EndsWithTheTrafficThoughTheStepsAreJustOverASecondApart) {
   begin_both(1005ms, 2s);
   ASSERT_TRUE(waits());
-  wait(2s);
+  wait(2s + DemandPeaks::kSpan);
   EXPECT_FALSE(waits());
 }
 
@@ -132,7 +137,7 @@ INSTANTIATE_TEST_SUITE_P(Only, StepBesideSparseSteps, testing::Values(false));
 
 TEST_P(StepBesideSparseSteps, IsCancelledByThem) {
   begin_both(1500ms, 2s);
-  wait(4s);
+  wait(4s + DemandPeaks::kSpan);
   EXPECT_TRUE(waits());
   EXPECT_EQ(leader().second.target_changes_left, 0);
 }
@@ -140,13 +145,14 @@ TEST_P(StepBesideSparseSteps, IsCancelledByThem) {
 using DisconnectBehindTraffic = OrderBehindTraffic;
 INSTANTIATE_TEST_SUITE_P(Only, DisconnectBehindTraffic, testing::Values(false));
 
-TEST_P(DisconnectBehindTraffic, EndsOnceTheSwitchStaysDead) {
+TEST_P(DisconnectBehindTraffic, EndsWithADeadSwitchOnlyIfItIsAskedForAgain) {
   order_under_load(20s);
   const auto committed = [&] { return end(begin(ShowWiring{})).wiring.value().committed; };
   simulator_.kill(spine(4));
-  wait(2500ms);
+  wait(7s);
   EXPECT_THAT(committed(), testing::Contains(circuit(4, 0, 5)));
-  wait(2500ms);
+  begin(ApplySchedule{{.steps = {step(0s, 4, 0, -1)}}});
+  wait(500ms);
   EXPECT_THAT(committed(), testing::Not(testing::Contains(circuit(4, 0, 5))));
 }
 

@@ -23,11 +23,11 @@ class WithheldStep : public StepBehindTraffic {
     load_both_circuits(3s);
     wait(500ms);
   }
-  // Returns once the traffic has ended.
+  // Returns once the traffic has ended, and its peak is forgotten.
   void lose_the_replacement() {
     maybe_elect();
     simulator_.kill(spine(5));
-    wait(3s);
+    wait(3s + DemandPeaks::kSpan);
   }
   void elect() {
     for (const NodeId id : replicas_) simulator_.restart(id);
@@ -122,7 +122,7 @@ class StepsOfTwoSchedules : public WithheldStep {
     ASSERT_THAT(lit(4), ElementsAre(circuit(4, 0, 1)));
     simulator_.kill(spine(7));
     maybe_elect();
-    wait(4s);
+    wait(4s + DemandPeaks::kSpan);
   }
 };
 INSTANTIATE_TEST_SUITE_P(UnderOneLeaderAndTwo, StepsOfTwoSchedules, testing::Bool());
@@ -143,14 +143,14 @@ TEST_P(StepsOfTwoSchedules, TheLaterIsWithheldOnlyForItsOwnCircuits) {
   ASSERT_EQ(outcome_of(connect(circuit(4, 8, 9))), Outcome::kDone);
   hold_the_removal();
   simulator_.kill(spine(5));
-  wait(4s);
+  wait(4s + DemandPeaks::kSpan);
   begin(ApplySchedule{{.steps = {step(0s, 6, 8, 9), step(500ms, 4, 8, -1)}}});
   wait(100ms);
   send({{8, 9, gbps(560)}}, 3s);
   wait(700ms);
   maybe_elect();
   simulator_.kill(spine(6));
-  wait(3s);
+  wait(3s + DemandPeaks::kSpan);
   EXPECT_THAT(lit(4), ElementsAre(circuit(4, 0, 1), circuit(4, 8, 9)));
   simulator_.restart(spine(6));
   wait(2s);
@@ -160,14 +160,14 @@ TEST_P(StepsOfTwoSchedules, TheLaterIsWithheldOnlyForItsOwnCircuits) {
 TEST_P(StepsOfTwoSchedules, ARepeatedRemovalCountsOnTheLaterOnesCircuits) {
   hold_the_removal();
   simulator_.kill(spine(5));
-  wait(4s);
+  wait(4s + DemandPeaks::kSpan);
   begin(ApplySchedule{{.steps = {step(0s, 6, 0, 1), step(500ms, 4, 0, -1)}}});
   wait(100ms);
   load_both_circuits(3s);
   wait(500ms);
   maybe_elect();
   simulator_.kill(spine(6));
-  wait(3s);
+  wait(3s + DemandPeaks::kSpan);
   EXPECT_THAT(lit(4), ElementsAre(circuit(4, 0, 1)));
   simulator_.restart(spine(6));
   wait(2s);
@@ -263,7 +263,7 @@ TEST_P(StepThatCountsOnNothing, GoesThoughAnEarlierScheduleWaitsForADeadSwitch) 
   wait(500ms);
   ASSERT_THAT(lit(4), ElementsAre(circuit(4, 0, 1)));
   maybe_elect();
-  wait(3s);
+  wait(3s + DemandPeaks::kSpan);
   EXPECT_THAT(lit(4), IsEmpty());
 }
 

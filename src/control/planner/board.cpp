@@ -61,15 +61,6 @@ void Board::assign_row(Time now, const RowView& row) {
   for (const PairEntry& entry : known.pairs) bound_for_[entry.dst] += entry.mean();
 }
 
-void Board::set_rows(Time now, std::span<const RowView> rows) {
-  for_each_ahead<6>(
-      rows, [&](const RowView& row) { rows_[row.src].prefetch(); },
-      [&](const RowView& row) {
-        assign_row(now, row);
-        mark_in_turn(row.src);
-      });
-}
-
 void Board::admit_rows(std::size_t most) {
   for (; !line_.empty() && unreviewed_.size() < most; line_.pop_front()) {
     in_line_[line_.front()] = 0;

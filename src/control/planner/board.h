@@ -118,7 +118,10 @@ class Board {
   // Whether nothing has changed about the need's sender since it was found.
   [[nodiscard]] bool stands(Need need) const { return need.review == reviews_[need.pair.src]; }
 
-  void set_rows(Time now, std::span<const RowView> rows);
+  void set_row(Time now, const RowView& row) {
+    assign_row(now, row);
+    mark_in_turn(row.src);
+  }
   void set_guess(const Expectation& guess);
   void confirm(CrossConnect lit);
   // A ToR that goes loses its demand.

@@ -12,6 +12,12 @@ enum class Freshness : std::uint8_t { kFresh, kStale, kGone };
 // A process that restarts gets its circuits back a lease after it has started.
 inline Duration longest_restart(const ControlSettings& control) { return 2 * control.lease + 1s; }
 
+// Whether an outage had begun when a change was asked for. Word of a process that has ended takes up to two
+// heartbeats.
+inline bool predates(Time heard_at, Time asked_at, const ControlSettings& control) {
+  return heard_at - 2 * control.heartbeat() <= asked_at;
+}
+
 struct Conditions {
   explicit Conditions(std::size_t tors)
       : freshness(tors), gone_at(tors), failed(2 * tors), stuck(2 * tors), drained(2 * tors) {}

@@ -9,7 +9,7 @@ constexpr int kFlightsToLight = 3;  // A circuit that takes longer is stuck, and
 
 }  // namespace
 
-void DrainedPorts::set(Time now, const DrainSet& drains, std::optional<SpineId> restarting) {
+void DrainedPorts::set(Time now, Time asked_at, const DrainSet& drains, std::optional<SpineId> restarting) {
   const std::size_t tors = board_.fabric().tors;
   const auto needs = [&](SpineId spine, SwitchPort port, DeviceId device) {
     return board_.ports().bundles()->cabling().needs(spine, port, device);
@@ -36,7 +36,7 @@ void DrainedPorts::set(Time now, const DrainSet& drains, std::optional<SpineId> 
       const bool dark = !board_.lit(circuit);
       if (dark && !is_counted_on(now, circuit)) return board_.connect({spine, src, kNoTor});
       if (board_.ports().duplex() && dst < src) return;  // The other half stands for the link.
-      leaving_.push_back(known.try_emplace(circuit, circuit, now).first->second);
+      leaving_.push_back(known.try_emplace(circuit, circuit, now, asked_at).first->second);
       if (dark) leaving_.back().lights_by = now + kFlightsToLight * board_.flight_time();
     });
   }
@@ -50,8 +50,14 @@ void DrainedPorts::set(Time now, const DrainSet& drains, std::optional<SpineId> 
   board_.parts().set_closed(std::move(closed));
   staging_.note_drain(now);
   next_ = 0;
+  find_oldest_wait();
   // The policy has the first turn, but only once, or a drain that is repeated often would never end.
   if (known.size() > known_before) next_pass_ = now + board_.flight_time();
+}
+
+void DrainedPorts::find_oldest_wait() {
+  oldest_wait_ = kNever;
+  for (const Leaving& leaving : leaving_) oldest_wait_ = std::min(oldest_wait_, leaving.asked_at);
 }
 
 // A move takes a loaded circuit dark because another will light in its place. So if the traffic of a circuit
@@ -84,6 +90,7 @@ void DrainedPorts::remove_circuits(Effort& effort) {
   if (leaving_.empty()) return board_.drained_ports_emptied();
   if (next_ < leaving_.size()) return effort.resume_at(effort.now);
   next_ = 0;
+  find_oldest_wait();
   effort.resume_at(next_pass_ = effort.now + board_.flight_time() / 2);
 }
 
@@ -92,36 +99,29 @@ bool DrainedPorts::may_go(Effort& effort, Leaving& leaving) {
   const Time now = effort.now;
   if (board_.lit(leaving.circuit)) leaving.lights_by = kNever;
   if (staging_.forced(leaving.circuit) || now >= leaving.lights_by) return true;
-  const auto has_lasted = [now](Time& since, bool holds, Duration span) {
-    since = holds ? std::min(since, now) : kNever;
-    return holds && now >= since + span;
-  };
-  if (has_lasted(leaving.broken_since, is_broken(leaving.circuit), longest_restart(control))) return true;
-  // A sender that wakes or restarts reports too little at first.
-  for (const CrossConnect half : board_.ports().halves(leaving.circuit)) {
-    if (board_.conditions().stale(half.src)) leaving.stale_at = now;
+  if (faults_.is_dead(leaving.circuit, leaving.asked_at)) return true;
+  if (!is_spare(effort, leaving)) {
+    if (faults_.is_broken(leaving.circuit)) leaving.wait = Wait::kFault;
+    leaving.spare_since = kNever;
+    return false;
   }
-  leaving.wait = leaving.broken_since != kNever ? Wait::kFault : Wait::kUnheard;
-  const bool spare = now >= leaving.stale_at + control.quiet_after && is_spare(effort, leaving);
-  if (spare) leaving.wait = Wait::kTurn;
-  return has_lasted(leaving.spare_since, spare, control.report_period);
-}
-
-// Only by the word of a node that the leader hears. Its own deafness breaks no circuit.
-bool DrainedPorts::is_broken(CrossConnect circuit) const {
-  const auto [spine, src, dst] = circuit;
-  const Conditions& conditions = board_.conditions();
-  const SpineSet failed = conditions.failed[sender(src)] | conditions.failed[receiver(dst)];
-  return holds(failed & ~conditions.down, spine) || reaching(circuit.pair(), only(spine)) == 0;
+  leaving.wait = Wait::kTurn;
+  leaving.spare_since = std::min(leaving.spare_since, now);
+  return now >= leaving.spare_since + control.report_period;
 }
 
 bool DrainedPorts::is_spare(Effort& effort, Leaving& leaving) {
   const CrossConnect circuit = leaving.circuit;
   Halves needed;
   for (const CrossConnect half : board_.ports().halves(circuit)) {
+    // A sender that does not report may have begun to use the circuit since.
+    leaving.wait = Wait::kUnheard;
+    if (board_.conditions().stale(half.src) &&
+        !(board_.conditions().gone(half.src) && faults_.is_broken(half)))
+      return false;
     const SpineSet others = board_.ports().spines_of(half.pair()) & board_.working(half.src);
-    const SpineSet carrying = reaching(half.pair(), others & board_.draft().lit(half.src));
-    if (count(carrying) >= board_.scale().claim(board_.row(half.src).find(half.dst)).in_use()) continue;
+    const SpineSet carrying = faults_.reaching(half.pair(), others & board_.draft().lit(half.src));
+    if (count(carrying) >= board_.scale().claim({peaks_.put_at_stake(half.pair()).rate}).in_use()) continue;
     leaving.wait = Wait::kReplacement;
     if (carrying != others) return false;
     needed.push_back(half);
@@ -146,15 +146,6 @@ void DrainedPorts::list(std::vector<HeldChange>& held) const {
       held.push_back({{circuit.spine, circuit.src, kNoTor}, circuit, leaving.since, leaving.wait, true});
     }
   }
-}
-
-SpineSet DrainedPorts::reaching(TorPair pair, SpineSet spines) const {
-  for_each_spine(spines, [&](Spine spine) {
-    const std::vector<TorId>& tors = unreached_[spine];
-    if (std::ranges::binary_search(tors, pair.src) || std::ranges::binary_search(tors, pair.dst))
-      spines &= ~only(spine);
-  });
-  return spines;
 }
 
 }  // namespace heliostat::planning

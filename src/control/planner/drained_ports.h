@@ -15,49 +15,50 @@ namespace heliostat::planning {
 class DrainedPorts {
  public:
   // The arguments outlive this.
-  DrainedPorts(Board& board, Ledger& ledger, Staging& staging)
-      : board_(board), ledger_(ledger), staging_(staging), unreached_(board.spines()) {}
+  DrainedPorts(Board& board, Ledger& ledger, Staging& staging, PeakRows& peaks, const CircuitFaults& faults)
+      : board_(board), ledger_(ledger), staging_(staging), peaks_(peaks), faults_(faults) {}
 
-  // The ports of `restarting` are closed like those of `drains`, but keep their circuits.
-  void set(Time now, const DrainSet& drains, std::optional<SpineId> restarting);
+  // The ports of `restarting` are closed like those of `drains`, but keep their circuits. `asked_at` is of
+  // the drains that are new.
+  void set(Time now, Time asked_at, const DrainSet& drains, std::optional<SpineId> restarting);
   // Whether the circuit's pair has others enough, or its traffic fits on the other spines.
   bool is_spare(Effort& effort, CrossConnect circuit) {
     Leaving supposed{circuit, effort.now};
     return is_spare(effort, supposed);
   }
-  void set_unreached(Spine spine, std::vector<TorId> tors) { unreached_[spine] = std::move(tors); }
-  // Those of the spines on which neither ToR is unreached.
-  [[nodiscard]] SpineSet reaching(TorPair pair, SpineSet spines) const;
   void advance(Effort& effort) {
     if (!leaving_.empty()) remove_circuits(effort);
   }
   [[nodiscard]] bool waits() const { return !leaving_.empty(); }
+  // When the oldest of the drains that wait was asked for, or kNever.
+  [[nodiscard]] Time oldest_wait() const { return waits() ? oldest_wait_ : kNever; }
   void list(std::vector<HeldChange>& held) const;
 
  private:
   struct Leaving {
     CrossConnect circuit;
     Time since;
+    Time asked_at = kLongAgo;
     Wait wait = Wait::kTurn;
-    Time broken_since = kNever;
-    Time spare_since = kNever;  // These two by every look since.
-    Time stale_at = kLongAgo;   // When its sender last was.
+    Time spare_since = kNever;  // By every look since.
     Time lights_by = kNever;    // If it has been dark since the drain began.
   };
 
   void remove_circuits(Effort& effort);
+  void find_oldest_wait();
   bool is_counted_on(Time now, CrossConnect circuit);
   bool may_go(Effort& effort, Leaving& leaving);
-  [[nodiscard]] bool is_broken(CrossConnect circuit) const;
   bool is_spare(Effort& effort, Leaving& leaving);
 
   Board& board_;
   Ledger& ledger_;
   Staging& staging_;
-  std::vector<std::vector<TorId>> unreached_;  // By spine.
+  PeakRows& peaks_;
+  const CircuitFaults& faults_;
   std::vector<Leaving> leaving_;
   std::size_t next_ = 0;  // In this pass over them.
   Time next_pass_;
+  Time oldest_wait_ = kNever;
 };
 
 }  // namespace heliostat::planning

@@ -22,7 +22,8 @@ PacketPaths::PacketPaths(const WorkingFabric& working)
       statics(working.rate(SpineKind::kStatic)),
       core_share(working.fabric().packet.core_share() * working.spines(SpineKind::kPacket)),
       direct(rotors / static_cast<std::int64_t>(working.fabric().tors - 1)),
-      static_hops_percent(100 + mean_hops_percent(static_cast<std::int64_t>(working.fabric().tors),
-                                                  working.spines(SpineKind::kStatic))) {}
+      static_hops_percent(100 +
+                          mean_hops_percent(static_cast<std::int64_t>(working.fabric().tors),
+                                            static_cast<std::int64_t>(working.fabric().statics.spines))) {}
 
 }  // namespace heliostat::planning

@@ -36,9 +36,9 @@ class StagedPlanner final : public Planner {
       : fabric_(fabric),
         board_(fabric),
         ledger_(board_),
-        staging_(board_, ledger_),
-        drained_(board_, ledger_, staging_),
-        targets_(board_, ledger_, staging_, drained_),
+        staging_(board_, ledger_, peaks_, faults_),
+        drained_(board_, ledger_, staging_, peaks_, faults_),
+        targets_(board_, ledger_, staging_, faults_),
         strategy_(make_strategy(board_, ledger_, staging_)),
         whole_spines_(board_) {}
 
@@ -48,7 +48,13 @@ class StagedPlanner final : public Planner {
   }
 
   void set_demand(Time now, std::span<const RowView> rows) override {
-    board_.set_rows(now, rows);
+    peaks_.advance(now);
+    for_each_ahead<6>(
+        rows, [&](const RowView& row) { board_.row(row.src).prefetch(); },
+        [&](const RowView& row) {
+          peaks_.note(row);
+          board_.set_row(now, row);
+        });
     items_ += kItemsPerWork * std::ssize(rows);
   }
   void set_expected(Time /*now*/, std::span<const Expectation> guesses) override {
@@ -67,11 +73,15 @@ class StagedPlanner final : public Planner {
   void set_stale(TorId tor, bool stale) override {
     board_.set_freshness(kLongAgo, tor, stale ? Freshness::kStale : Freshness::kFresh);
   }
-  void set_gone(Time now, TorId tor) override { board_.set_freshness(now, tor, Freshness::kGone); }
+  void set_gone(Time now, TorId tor) override {
+    peaks_.note({tor});
+    board_.set_freshness(now, tor, Freshness::kGone);
+  }
   void set_usable(SpineId spine, bool usable) override {
     if (!steered(spine)) return;
     const bool was_usable = !holds(board_.conditions().down, index_of(spine));
     if (was_usable && !usable && spine != restart_.spine()) restart_.forget();
+    if (was_usable != usable) faults_.note_change(index_of(spine));
     board_.set_usable(index_of(spine), usable);
   }
   void set_faults(const LinkFaults& faults) override {
@@ -82,10 +92,7 @@ class StagedPlanner final : public Planner {
     if (std::ranges::any_of(faults, is_news)) restart_.forget();
     board_.parts().set_faults(faults);
   }
-  void recall_tor(TorId tor, Time stale_at) override { targets_.recall_tor(tor, stale_at); }
-  void recall_spine(SpineId spine, Time since) override {
-    if (steered(spine)) targets_.recall_spine(index_of(spine), since);
-  }
+  void recall_peaks(const DemandPeaks& peaks) override { peaks_.recall(peaks); }
   void set_stalled(SpineId spine, bool stalled) override {
     if (steered(spine)) board_.set_stalled(index_of(spine), stalled);
   }
@@ -105,13 +112,15 @@ class StagedPlanner final : public Planner {
   }
   void set_failed(SpineId spine, SwitchPort port, bool failed) override {
     const Side side = port.receives ? receiver(port.tor) : sender(port.tor);
-    if (steered(spine)) board_.set_failed({side, index_of(spine)}, failed);
+    if (!steered(spine)) return;
+    board_.set_failed({side, index_of(spine)}, failed);
+    faults_.note_change(index_of(spine));
   }
   void set_failed_fibres(BundleId bundle, std::size_t fibres) override {
     board_.set_failed_fibres(bundle, fibres);
   }
   void set_unreached(SpineId spine, std::vector<TorId> tors) override {
-    if (steered(spine)) drained_.set_unreached(index_of(spine), std::move(tors));
+    if (steered(spine)) faults_.set_unreached(index_of(spine), std::move(tors));
   }
 
   void set_paused(bool paused) override {
@@ -129,12 +138,13 @@ class StagedPlanner final : public Planner {
   void set_drained(Time now, const DrainSet& drains) override {
     if (!drains.without(drains_).empty()) restart_.forget();
     drains_ = drains;
-    drained_.set(now, drains_, restart_.spine());
+    // Drains that come before the first plan may have waited under an earlier planner.
+    drained_.set(now, has_planned_ ? now : kLongAgo, drains_, restart_.spine());
     earlier_moves_ = true;
   }
   void set_restarting(Time now, std::optional<SpineId> spine) override {
     restart_.set(now, spine);
-    drained_.set(now, drains_, restart_.spine());
+    drained_.set(now, now, drains_, restart_.spine());
   }
   [[nodiscard]] Sparing sparing() const override { return restart_.found(); }
   void add_target(Time now, std::span<const Change> changes) override {
@@ -164,7 +174,11 @@ class StagedPlanner final : public Planner {
     effort.urgent = std::exchange(earlier_moves_, false);
     const bool plans = !paused_ && fabric_.planner.policy != Policy::kNone;
     if (plans) board_.clear_failed_ports();
+    has_planned_ = true;
     board_.parts().advance(effort);
+    faults_.advance(now);
+    peaks_.advance(now);
+    peaks_.set_oldest_wait(std::min({targets_.oldest_wait(), drained_.oldest_wait(), restart_.asked_at()}));
     targets_.advance(effort, paused_);
     drained_.advance(effort);
     restart_.advance(effort);
@@ -202,7 +216,7 @@ class StagedPlanner final : public Planner {
   [[nodiscard]] Explanation explain(Time now, TorId src, TorId dst) override {
     const TorPair pair{src, dst};
     Explanation answer =
-        describe_pair(board_, ledger_.bars().of(pair), pair, drained_.reaching(pair, board_.all_spines()));
+        describe_pair(board_, ledger_.bars().of(pair), pair, faults_.reaching(pair, board_.all_spines()));
     std::string& text = answer.text;
     if (ledger_.bars().is_short(pair))
       text +=
@@ -308,17 +322,20 @@ class StagedPlanner final : public Planner {
   const Fabric& fabric_;
   Board board_;
   Ledger ledger_;
+  PeakRows peaks_{board_, ledger_};
+  CircuitFaults faults_{board_};
   Staging staging_;
   DrainedPorts drained_;
   Targets targets_;
   DrainSet drains_;
-  RestartRoom restart_{board_, ledger_, staging_, drained_};
+  RestartRoom restart_{board_, ledger_, staging_, drained_, faults_};
   std::unique_ptr<Strategy> strategy_;
   WholeSpines whole_spines_;
   Pace pace_{fabric_};
   std::int64_t last_work_ = 0;
   Plan unreturned_;         // What was drafted when follow() was called.
   std::int64_t items_ = 0;  // Of input since the last plan.
+  bool has_planned_ = false;
   bool paused_ = false;
   bool earlier_moves_ = false;
   Time held_since_ = kNever;

@@ -10,7 +10,7 @@
 
 #include "control/planner/held.h"
 #include "fabric/cabling.h"
-#include "fabric/demand.h"
+#include "fabric/demand_peaks.h"
 #include "fabric/drain.h"
 #include "fabric/link_fault.h"
 #include "fabric/wiring.h"
@@ -89,10 +89,8 @@ class Planner {
   virtual void set_usable(SpineId spine, bool usable) = 0;
   // All that is wrong with the paths which need no circuit.
   virtual void set_faults(const LinkFaults& /*faults*/) {}
-  // For a new planner, after the calls above: when the ToR was last stale, and since when the spine has been
-  // usable or not. So a wait for a fault to end, or to last, goes on where an earlier planner left it.
-  virtual void recall_tor(TorId tor, Time stale_at) = 0;
-  virtual void recall_spine(SpineId spine, Time since) = 0;
+  // For a new planner, before any row: what was sent lately. So it does not take a lull for room.
+  virtual void recall_peaks(const DemandPeaks& /*peaks*/) {}
   // The switch of a stalled spine does not answer. Its lit circuits stay and count, but nothing moves there,
   // and pairs whose circuits have yet to light there get others.
   virtual void set_stalled(SpineId spine, bool stalled) = 0;

@@ -37,14 +37,12 @@ void RestartRoom::look(Effort& effort) {
   effort.resume_at(next_pass_ = effort.now + board_.fabric().control.report_period);
 }
 
-// The traffic of a sender that does not report is unknown, and so is taken not to fit on fewer circuits.
 bool RestartRoom::can_spare(Effort& effort, TorId src) {
   if (board_.fabric().kind_of(*spine_) != SpineKind::kDemandAware) return staging_.carries(src, crowded_);
   const Spine spine = board_.draft().index_of(*spine_);
   const std::optional<CrossConnect> circuit = board_.ports().holder(sender(src), spine);
-  if (!circuit || !board_.lit(*circuit) || drained_.reaching(circuit->pair(), only(spine)) == 0) return true;
-  return !board_.conditions().stale(src) && drained_.is_spare(effort, *circuit) &&
-         staging_.carries(circuit->pair(), crowded_);
+  if (!circuit || !board_.lit(*circuit) || faults_.is_dead(*circuit, asked_at())) return true;
+  return drained_.is_spare(effort, *circuit) && staging_.carries(circuit->pair(), crowded_);
 }
 
 }  // namespace heliostat::planning

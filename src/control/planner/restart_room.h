@@ -12,13 +12,15 @@ namespace heliostat::planning {
 class RestartRoom {
  public:
   // The arguments outlive this.
-  RestartRoom(Board& board, Ledger& ledger, Staging& staging, DrainedPorts& drained)
-      : board_(board), ledger_(ledger), staging_(staging), drained_(drained) {}
+  RestartRoom(Board& board, Ledger& ledger, Staging& staging, DrainedPorts& drained,
+              const CircuitFaults& faults)
+      : board_(board), ledger_(ledger), staging_(staging), drained_(drained), faults_(faults) {}
 
   void set(Time now, std::optional<SpineId> spine);
   // Call when a part closes, as the passes so far may have counted on it.
   void forget();
   [[nodiscard]] std::optional<SpineId> spine() const { return spine_; }
+  [[nodiscard]] Time asked_at() const { return spine_ ? counting_.asked_at : kNever; }
   void advance(Effort& effort) {
     if (spine_) look(effort);
   }
@@ -32,6 +34,7 @@ class RestartRoom {
   Ledger& ledger_;
   Staging& staging_;
   DrainedPorts& drained_;
+  const CircuitFaults& faults_;
   std::optional<SpineId> spine_;
   Sparing found_;
   Sparing counting_;              // In this pass over the senders.

@@ -2,14 +2,15 @@
 
 namespace heliostat::planning {
 
-Staging::Staging(const Board& board, const Ledger& ledger)
+Staging::Staging(const Board& board, const Ledger& ledger, PeakRows& peaks, const CircuitFaults& faults)
     : board_(board),
       settings_(board.fabric().planner),
+      peaks_(peaks),
+      faults_(faults),
       topology_(board.fabric()),
       for_now_(board, {board.rows(), board.bound_for(), ledger.loads()}, topology_,
                board.parts().for_planning()),
-      for_good_(board, {board.rows(), board.bound_for(), ledger.loads()}, topology_,
-                board.parts().for_removals()),
+      for_good_(board, peaks.offered(), topology_, board.parts().for_removals()),
       fabric_cap_(static_cast<std::int64_t>(board.fabric().tors) * board.spines() *
                   settings_.dark_ports_percent / 100),
       dark_ports_(2 * board.fabric().tors) {}
@@ -20,13 +21,14 @@ Room& Staging::for_now() {
 }
 
 Room& Staging::for_good() {
+  peaks_.refresh();
   for_good_.refresh();
   return for_good_;
 }
 
 // A policy takes a relaying circuit only for direct traffic, which is a better use of it. An operator's new
 // circuit relays as well as the old one, once it is lit, so it waits only for the allowance of dark ports.
-bool Staging::admit(Time now, std::span<const CrossConnect> move, Time since, Mover mover) {
+bool Staging::admit(Time now, std::span<const CrossConnect> move, Time since, Mover mover, Order order) {
   if (settings_.by_whole_spines()) return true;
   // Replacing a drained circuit gains nothing, as that still carries its traffic.
   const auto replaces_drained = [&](CrossConnect each) {
@@ -35,7 +37,7 @@ bool Staging::admit(Time now, std::span<const CrossConnect> move, Time since, Mo
   if (mover != Mover::kOperator && std::ranges::any_of(move, replaces_drained) && takes_needed_relay(move))
     return refuse(Wait::kNoRoom);
   if (mover != Mover::kOperator || settings_.rollout != RolloutMode::kLoadAware)
-    return admit_victims(now, move, since, mover);
+    return admit_victims(now, move, since, mover, order);
   const bool removes = move.back().dst == kNoTor;
   if (removes && takes_needed_relay(move)) return refuse(Wait::kNoRoom);
   const std::vector<Victim> relays = removes ? std::vector<Victim>() : find_relays(move);
@@ -43,7 +45,7 @@ bool Staging::admit(Time now, std::span<const CrossConnect> move, Time since, Mo
     refill(now);
     if (!within_allowance(relays, settings_.dark_ports_per_tor)) return refuse(Wait::kDarkPorts);
   }
-  if (!admit_victims(now, move, since, mover)) return false;
+  if (!admit_victims(now, move, since, mover, order)) return false;
   hold_dark(now, move.back(), relays);
   for_good_.with_relays().note(move);
   return true;
@@ -77,34 +79,40 @@ std::vector<Victim> Staging::find_relays(std::span<const CrossConnect> move) {
 }
 
 HELIO_INNER_LOOP bool Staging::admit_victims(Time now, std::span<const CrossConnect> move, Time since,
-                                             Mover mover) {
+                                             Mover mover, Order order) {
   find_victims(move, mover);
-  if (victims_.empty()) return true;
+  const auto replaces_drained = [&](const CrossConnect& circuit) {
+    return circuit.dst != kNoTor && board_.on_drained_port(circuit.pair()) && !is_victim(circuit.pair());
+  };
+  if (victims_.empty()) {
+    const bool for_drain = mover != Mover::kOperator && std::ranges::any_of(move, replaces_drained);
+    if (settings_.rollout != RolloutMode::kLoadAware || (mover != Mover::kOperator && !for_drain))
+      return true;
+    const Room::Claim claim{.gainer = for_drain ? std::nullopt : gainer(move, victims_, mover),
+                            .ordered = true,
+                            .removes = for_drain || move.back().dst == kNoTor};
+    return has_room_for_good(now - since, move, claim, order);
+  }
   if (settings_.rollout == RolloutMode::kFixedWaves)
     return join_wave(now, std::ssize(victims_)) || refuse(Wait::kDarkPorts);
 
   refill(now);
-  // The less a move takes dark, the sooner waiting costs more than going ahead.
   const Rate heaviest = std::ranges::max(victims_, {}, &Victim::load).load;
-  const Rate half_link = board_.fabric().link / 2;
-  const bool overdue =
-      now - since >= settings_.stage_deadline * std::min(heaviest, half_link).value / half_link.value;
+  const bool overdue = is_overdue(now - since, victims_);
   // A policy does not spend the allowance on pairs under the threshold.
   const bool counted =
       mover == Mover::kOperator || board_.scale().worth_of(heaviest) >= board_.threshold() - 1;
   if (counted && !within_allowance(victims_, settings_.dark_ports_per_tor) &&
       !(overdue && within_allowance(victims_, 0)))
     return refuse(Wait::kDarkPorts);
-  const bool brief = std::ranges::all_of(victims_, [&](const Victim& victim) {
-    return std::ranges::any_of(move,
-                               [&](CrossConnect circuit) { return serves(circuit, victim.circuit.pair()); });
-  });
-  Room::Claim claim{
-      victims_, overdue, brief, gainer(move, mover), mover == Mover::kOperator, mover == Mover::kRelief};
+  const bool brief = is_brief(move, victims_);
+  Room::Claim claim{victims_,
+                    overdue,
+                    brief,
+                    gainer(move, victims_, mover),
+                    mover == Mover::kOperator,
+                    mover == Mover::kRelief};
   claim.removes = claim.ordered && move.back().dst == kNoTor;
-  const auto replaces_drained = [&](const CrossConnect& circuit) {
-    return circuit.dst != kNoTor && board_.on_drained_port(circuit.pair()) && !is_victim(circuit.pair());
-  };
   if (claim.gainer &&
       (board_.on_drained_port(*claim.gainer) || std::ranges::any_of(move, replaces_drained))) {
     // Collectors keep small changes of rate back until they hear of the drain.
@@ -112,9 +120,69 @@ HELIO_INNER_LOOP bool Staging::admit_victims(Time now, std::span<const CrossConn
     claim.gainer.reset();  // The old circuit still carries its traffic.
     claim.ordered = claim.removes = true;
   }
-  if (!has_room(claim)) return false;
+  if (!(claim.ordered ? has_room_for_good(now - since, move, claim, order) : has_room(for_now(), claim)))
+    return false;
   if (counted) hold_dark(now, move.back(), victims_);
   return true;
+}
+
+// The less a move takes dark, the sooner waiting costs more than going ahead.
+bool Staging::is_overdue(Duration waited, std::span<const Victim> victims) const {
+  const Rate heaviest = std::ranges::max(victims, {}, &Victim::load).load;
+  const Rate half_link = board_.fabric().link / 2;
+  return waited >= settings_.stage_deadline * std::min(heaviest, half_link).value / half_link.value;
+}
+
+// Nothing will give the displaced pairs their circuits back, so their peaks must fit. `present` is the claim
+// by the newest rows.
+[[gnu::noinline]] bool Staging::has_room_for_good(Duration waited, std::span<const CrossConnect> move,
+                                                  const Room::Claim& present, Order order) {
+  const auto fits_now = [&] { return present.victims.empty() || has_room(for_now(), present); };
+  const std::vector<Victim> victims = find_victims_at_peak(move, order.asked_at);
+  if (is_brief(move, victims)) return fits_now();
+  const bool all_well = board_.parts().settled() && std::ranges::none_of(victims, [&](const Victim& victim) {
+                          return board_.conditions().stale(victim.circuit.pair()) ||
+                                 faults_.is_broken(victim.circuit) ||
+                                 holds(board_.conditions().down, victim.circuit.spine);
+                        });
+  // Traffic that is being dropped does not wait for traffic that may return.
+  if (all_well && (order.follows_own_step || (present.gainer && loses_traffic(*present.gainer))))
+    return fits_now();
+  Room::Claim claim = present;
+  claim.victims = victims;
+  claim.overdue = is_overdue(waited, victims);
+  claim.brief = false;
+  if (claim.gainer) claim.gainer = gainer(move, victims, Mover::kOperator);
+  return has_room(for_good(), claim);
+}
+
+// Whether the move lights every victim's pair again.
+bool Staging::is_brief(std::span<const CrossConnect> move, std::span<const Victim> victims) const {
+  return std::ranges::all_of(victims, [&](const Victim& victim) {
+    return std::ranges::any_of(move,
+                               [&](CrossConnect circuit) { return serves(circuit, victim.circuit.pair()); });
+  });
+}
+
+// A circuit that is out of use counts too, since its traffic may soon be back.
+std::vector<Victim> Staging::find_victims_at_peak(std::span<const CrossConnect> move, Time asked_at) {
+  std::vector<Victim> victims = victims_;
+  for (const CrossConnect circuit : move) {
+    for (const CrossConnect old : board_.ports().at_ports_of(circuit)) {
+      if (forced(old) || !board_.lit(old) || faults_.is_dead(old, asked_at)) continue;
+      const TorPair pair = old.pair();
+      const SpineSet others = board_.ports().spines_of(pair) & board_.working(old.src) &
+                              board_.draft().lit(old.src) & ~only(old.spine);
+      const Rate load =
+          peaks_.put_at_stake(pair).carried(board_.fabric().link, count(faults_.reaching(pair, others)) + 1);
+      if (const auto known = std::ranges::find(victims, old, &Victim::circuit); known != victims.end()) {
+        known->load = std::max(known->load, load);
+      } else if (load > Rate()) {
+        victims.push_back({old, load});
+      }
+    }
+  }
+  return victims;
 }
 
 void Staging::hold_dark(Time now, CrossConnect last, std::span<const Victim> victims) {
@@ -130,10 +198,17 @@ void Staging::hold_dark(Time now, CrossConnect last, std::span<const Victim> vic
 bool Staging::admit_drained(CrossConnect circuit) {
   victims_.clear();
   for (const CrossConnect half : board_.ports().halves(circuit)) {
-    if (half == circuit || board_.row(half.src).find(half.dst).demand().mean() > Rate())
-      victims_.push_back({half});
+    if (peaks_.put_at_stake(half.pair()).rate > Rate() || half == circuit) victims_.push_back({half});
   }
-  return has_room({.victims = victims_, .ordered = true, .removes = true});
+  return has_room(for_good(), {.victims = victims_, .ordered = true, .removes = true});
+}
+
+// A sender relays over circuits only what its own links cannot take, so that is no help where a link further
+// on is full.
+bool Staging::carries(TorId src, std::span<const TorPair> crowded) {
+  if (misses_demand()) return false;
+  return for_good().carries(src, crowded) || (!std::ranges::binary_search(crowded, src, {}, &TorPair::src) &&
+                                              for_good().with_relays().carries(src));
 }
 
 void Staging::set_forced(std::span<const CrossConnect> circuits) {
@@ -161,9 +236,8 @@ bool Staging::misses_demand() {
 }
 
 // What an operator moves for good shares its links with every ToR's traffic, so all of that must be known.
-bool Staging::has_room(const Room::Claim& claim) {
+bool Staging::has_room(Room& room, const Room::Claim& claim) {
   if (claim.ordered && !claim.brief && misses_demand()) return refuse(Wait::kUnheard);
-  Room& room = claim.ordered && !claim.brief ? for_good() : for_now();
   if (!room.admits(claim)) return refuse(Wait::kNoRoom);
   return !room.is_in_doubt(claim) || refuse(Wait::kRoomInDoubt);
 }
@@ -177,7 +251,8 @@ bool Staging::is_victim(TorPair pair) const {
 }
 
 // A policy makes only moves that gain.
-std::optional<TorPair> Staging::gainer(std::span<const CrossConnect> move, Mover mover) const {
+std::optional<TorPair> Staging::gainer(std::span<const CrossConnect> move, std::span<const Victim> victims,
+                                       Mover mover) const {
   const auto built = std::ranges::find_if(
       move, [&](const CrossConnect& circuit) { return circuit.dst != kNoTor && !is_victim(circuit.pair()); });
   if (built == move.end() && mover == Mover::kOperator) return std::nullopt;
@@ -190,7 +265,7 @@ std::optional<TorPair> Staging::gainer(std::span<const CrossConnect> move, Mover
   const Halves halves = board_.ports().halves(circuit);
   Rate gain;
   for (const CrossConnect half : halves) gain += carried(half);
-  for (const Victim& victim : victims_) gain -= victim.load;
+  for (const Victim& victim : victims) gain -= victim.load;
   if (mover == Mover::kOperator && gain <= Rate()) return std::nullopt;
   return std::ranges::max(halves, {}, carried).pair();
 }

@@ -4,6 +4,8 @@
 #include <span>
 #include <vector>
 
+#include "control/planner/circuit_faults.h"
+#include "control/planner/peak_rows.h"
 #include "control/planner/room.h"
 
 namespace heliostat::planning {
@@ -12,24 +14,30 @@ namespace heliostat::planning {
 // move for a pair of which loses_traffic() holds.
 enum class Mover : std::uint8_t { kPolicy, kRelief, kOperator };
 
-// Circuits that carry nothing always may. Under `load_aware`, a loaded one may while its traffic fits
-// elsewhere and its ToRs' allowances of dark ports last. Under `fixed_waves`, a fixed number may in each
-// flight time. The other modes take whole spines dark, and admit everything.
+// What is known of the request behind an operator's move.
+struct Order {
+  Time asked_at = kLongAgo;
+  // It takes back circuits of the same schedule, whose author knows when their traffic pauses.
+  bool follows_own_step = false;
+};
+
+// Circuits that have lately carried nothing always may. Under `load_aware`, a loaded one may while its
+// traffic fits elsewhere and its ToRs' allowances of dark ports last. Under `fixed_waves`, a fixed number may
+// in each flight time. The other modes take whole spines dark, and admit everything.
 class Staging {
  public:
   // The arguments outlive this.
-  Staging(const Board& board, const Ledger& ledger);
+  Staging(const Board& board, const Ledger& ledger, PeakRows& peaks, const CircuitFaults& faults);
 
   // Whether a move that has been wanted `since` may be made now. If so, the caller must make it.
-  bool admit(Time now, std::span<const CrossConnect> move, Time since, Mover mover);
+  bool admit(Time now, std::span<const CrossConnect> move, Time since, Mover mover, Order order = {});
   // Whether a circuit on a drained port may go for good. The ledger already counts it as gone.
   bool admit_drained(CrossConnect circuit);
   // Whether all that a ToR sends fits as things stand, or all of one pair's traffic.
-  bool carries(TorId src, std::span<const TorPair> crowded) {
-    return !misses_demand() && (for_good().carries(src, crowded) || for_good().with_relays().carries(src));
-  }
+  bool carries(TorId src, std::span<const TorPair> crowded);
   bool carries(TorPair pair, std::span<const TorPair> crowded) { return for_good().carries(pair, crowded); }
   void note_drain(Time now) { drained_at_ = now; }
+  [[nodiscard]] const PeakRows& peaks() const { return peaks_; }
   // Why the last move that was refused has to wait.
   [[nodiscard]] Wait refusal() const { return refusal_; }
   // An operator's move counts these as carrying nothing.
@@ -46,7 +54,7 @@ class Staging {
   void survey_next(Room::Survey& survey) { for_now().survey_next(survey); }
   // How many loaded circuits may be dark at once, in the whole fabric.
   [[nodiscard]] std::int64_t most_dark() const { return fabric_cap_; }
-  std::int64_t take_work() { return for_now_.take_work() + for_good_.take_work(); }
+  std::int64_t take_work() { return for_now_.take_work() + for_good_.take_work() + peaks_.take_work(); }
   // How soon a refused move is worth offering again.
   [[nodiscard]] Duration retry_after() const { return board_.flight_time() / 12; }
 
@@ -63,21 +71,29 @@ class Staging {
   Room& for_good();
   bool refuse(Wait wait);
   bool misses_demand();
-  bool has_room(const Room::Claim& claim);
+  bool has_room(Room& room, const Room::Claim& claim);
+  bool has_room_for_good(Duration waited, std::span<const CrossConnect> move, const Room::Claim& present,
+                         Order order);
+  std::vector<Victim> find_victims_at_peak(std::span<const CrossConnect> move, Time asked_at);
+  [[nodiscard]] bool is_overdue(Duration waited, std::span<const Victim> victims) const;
   void find_victims(std::span<const CrossConnect> move, Mover mover);
   bool takes_needed_relay(std::span<const CrossConnect> move);
   [[nodiscard]] std::vector<Victim> find_relays(std::span<const CrossConnect> move);
-  bool admit_victims(Time now, std::span<const CrossConnect> move, Time since, Mover mover);
+  bool admit_victims(Time now, std::span<const CrossConnect> move, Time since, Mover mover, Order order);
   void hold_dark(Time now, CrossConnect last, std::span<const Victim> victims);
   bool join_wave(Time now, std::int64_t count);
   [[nodiscard]] bool within_allowance(std::span<const Victim> victims, std::int64_t per_side) const;
-  [[nodiscard]] std::optional<TorPair> gainer(std::span<const CrossConnect> move, Mover mover) const;
+  [[nodiscard]] std::optional<TorPair> gainer(std::span<const CrossConnect> move,
+                                              std::span<const Victim> victims, Mover mover) const;
+  [[nodiscard]] bool is_brief(std::span<const CrossConnect> move, std::span<const Victim> victims) const;
   [[nodiscard]] bool serves(CrossConnect circuit, TorPair pair) const;
   [[nodiscard]] bool is_victim(TorPair pair) const;
   void refill(Time now);
 
   const Board& board_;
   const PlannerSettings& settings_;
+  PeakRows& peaks_;
+  const CircuitFaults& faults_;
   Topology topology_;
   Room for_now_;
   Room for_good_;

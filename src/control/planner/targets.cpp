@@ -11,6 +11,13 @@ void Targets::begin(std::span<const CrossConnect> earlier) {
 
 void Targets::add(Time now, CrossConnect circuit) {
   if (crosses_pin(circuit)) return;
+  add_halves(now, circuit);
+  if (circuit.dst == kNoTor) return;
+  for (const CrossConnect half : board_.ports().halves(circuit))
+    pending_.at(Port{sender(half.src), half.spine}).is_target = true;
+}
+
+void Targets::add_halves(Time now, CrossConnect circuit) {
   add_half(now, circuit);
   if (!board_.ports().duplex()) return;
   if (circuit.dst != kNoTor) return add_half(now, circuit.reversed());
@@ -69,29 +76,29 @@ void Targets::set_pins(Time now, std::vector<CrossConnect> pins) {
       pinned_peer_[Port{receiver(dst), spine}] = src;
     }
   }
+  // A pin that ends before its turn has asked for nothing, so what replaces it must not clear its other port.
+  std::vector<CrossConnect> ended;
   for (const CrossConnect& old : old_pins) {
-    if (!is_pin(old) && board_.ports().has(old)) board_.set_pinned(old, false);
+    if (is_pin(old)) continue;
+    if (board_.ports().has(old)) board_.set_pinned(old, false);
+    const auto found = pending_.find(Port{sender(old.src), old.spine});
+    if (found != pending_.end() && found->second.dst == old.dst && !found->second.is_target)
+      ended.push_back(old);
   }
+  if (!ended.empty()) withdraw(ended);
   for (const CrossConnect& pin : pins_) {
     if (!is_pin(pin)) continue;
     if (board_.ports().has(pin)) board_.set_pinned(pin, true);
     const bool contested = pending_.contains(Port{sender(pin.src), pin.spine}) ||
                            claimed_by_.contains(Port{receiver(pin.dst), pin.spine});
-    if (contested || !board_.ports().has(pin)) add(now, pin);
+    if (contested || !board_.ports().has(pin)) add_halves(now, pin);
   }
-}
-
-void Targets::recall_spine(Spine spine, Time since) {
-  assign(down_, spine, holds(board_.conditions().down, spine));
-  flipped_at_[spine] = since;
 }
 
 void Targets::advance(Effort& effort, bool paused) {
   constexpr std::int64_t kWorkPerTurn = 5;
   constexpr Duration kLongestPause = 200ms;
   paused_ = paused;
-  const SpineSet down = board_.conditions().down;
-  for_each_spine(down ^ std::exchange(down_, down), [&](Spine spine) { flipped_at_[spine] = effort.now; });
   if (queue_.empty()) return;
   if (effort.now >= next_pass_) {
     turns_left_ = queued_before_pass_ = queue_.size();
@@ -116,6 +123,8 @@ void Targets::advance(Effort& effort, bool paused) {
     effort.resume_at(effort.now);
     return;
   }
+  oldest_wait_ = kNever;
+  for (const auto& [port, pending] : pending_) oldest_wait_ = std::min(oldest_wait_, pending.asked_at);
   // Each pass is followed by a pause, so that blocked targets do not keep the leader busy, however many.
   const Duration wasted = queue_.size() == queued_before_pass_ ? effort.now - pass_began_ : 0s;
   if (next_pass_ == kNever || next_pass_ <= effort.now)
@@ -224,74 +233,23 @@ bool Targets::awaits_replacement(CrossConnect old) const {
 
 void Targets::enqueue(Time now, CrossConnect circuit) {
   const Port key = Port{sender(circuit.src), circuit.spine};
+  oldest_wait_ = std::min(oldest_wait(), now);
   if (pending_.insert_or_assign(key, Pending{circuit.dst, now}).second) queue_.push_back(key);
   next_pass_ = Time::min();
 }
 
-// Since when its switch has been down, or else an end that is gone has been silent. kNever if neither holds.
-Time Targets::away_since(CrossConnect circuit) const {
+// Whether the leader misses word of a circuit that nobody has said is out of use. Other switches may say that
+// an end is gone, but only its own switch or its other end can speak for a circuit.
+bool Targets::may_carry_unheard(CrossConnect old) const {
   const Conditions& conditions = board_.conditions();
-  // An end that the other switches have long missed may have used this one until just now.
-  if (holds(down_, circuit.spine)) return flipped_at_[circuit.spine];
-  Time since = kNever;
-  for (const TorId tor : {circuit.src, circuit.dst}) {
-    if (conditions.gone(tor))
-      since = std::min(since, conditions.gone_at[tor] - board_.fabric().control.lease);
-  }
-  return since;
-}
-
-// A circuit carries nothing while its switch or an end is away, and its sender reports too little just after.
-// But its traffic may soon be back, so that makes no room. Returns whether the change must go on waiting.
-bool Targets::outlasts_fault(Effort& effort, CrossConnect circuit, Pending& pending) {
-  const Conditions& conditions = board_.conditions();
-  const ControlSettings& control = board_.fabric().control;
-  const bool inherited = pending.since == kLongAgo;
-  if (inherited) pending = {.dst = pending.dst, .since = effort.now, .refused = true};
-  if (board_.fabric().planner.rollout != RolloutMode::kLoadAware) return false;
-  bool in_doubt = false;
-  bool unheard = false;         // The leader misses word of a circuit that nobody has said is out of use.
-  Time fault_since = kLongAgo;  // The latest, if it displaces two circuits.
-  const auto look_at = [&](CrossConnect old) {
-    const bool idle = holds(conditions.down, old.spine) || conditions.gone(old.dst);
-    if (inherited)
-      pending.doubt_at =
-          std::max({pending.doubt_at, flipped_at_[old.spine], stale_at_[old.src], stale_at_[old.dst]});
-    // Other switches may say that an end is gone, but only its own or its other end can speak for a circuit.
-    const bool may_be_in_use = board_.lit(old) && reach_.reaching(old.pair(), only(old.spine)) != 0;
-    const bool end_gone = conditions.gone(old.src) || conditions.gone(old.dst);
-    const Row& row = board_.row(old.src);
-    const bool was_idle =
-        !end_gone && row.heard_at != Row().heard_at && row.find(old.dst).demand().mean() == Rate();
-    if (may_be_in_use) {
-      pending.doubt_since =
-          kNever;  // A fault is timed from that word, however long the leader has been deaf.
-      if (holds(conditions.down, old.spine)) flipped_at_[old.spine] = effort.now;
-    }
-    if (may_be_in_use && (end_gone || conditions.stale(old.src))) {
-      pending.refused = pending.refused || !was_idle;
-      // So that an operator can still move an idle pair's circuit while no reports come.
-      unheard = unheard || !was_idle || board_.circuits(old.pair()) <= 1;
-    }
-    if (idle || conditions.stale(old.src)) {
-      in_doubt = true;
-      fault_since = std::max(fault_since, may_be_in_use ? kNever : away_since(old));
-    }
-    if (!idle || pending.refused || board_.row(old.src).find(old.dst).demand().mean() == Rate()) return;
-    board_.review(effort);
-    ledger_.catch_up(effort);
-    pending.refused = !staging_.admit_drained(old);
-    effort.work += staging_.take_work();
-  };
-  for (const CrossConnect old : displaced_by(circuit)) {
-    if (!staging_.forced(old)) look_at(old);
-  }
-  pending.doubt_since = in_doubt ? std::min({pending.doubt_since, fault_since, effort.now}) : kNever;
-  if (in_doubt) pending.doubt_at = effort.now;
-  pending.wait = unheard ? Wait::kUnheard : Wait::kFault;
-  if (unheard) return true;
-  return pending.refused && (in_doubt ? effort.now < pending.doubt_since + longest_restart(control)
-                                      : effort.now < pending.doubt_at + control.quiet_after);
+  const bool end_gone = conditions.gone(old.src) || conditions.gone(old.dst);
+  if (!(end_gone || conditions.stale(old.src)) || staging_.forced(old) || !board_.lit(old) ||
+      faults_.reaching(old.pair(), only(old.spine)) == 0)
+    return false;
+  // An operator can still take one of an idle pair's circuits while no reports come.
+  const Row& row = board_.row(old.src);
+  return end_gone || row.heard_at == Row().heard_at || row.find(old.dst).mean() > Rate() ||
+         board_.circuits(old.pair()) <= 1;
 }
 
 // Empty if the change must wait, and then the reason is left in `pending`. Otherwise the caller must make the
@@ -301,12 +259,14 @@ Move Targets::admit(Effort& effort, CrossConnect circuit, Pending& pending) {
     pending.wait = reason;
     return Move();
   };
-  const auto is_forced = [&](CrossConnect old) { return staging_.forced(old); };
+  if (pending.since == kLongAgo) pending.since = effort.now;
   PortTable::Displaced displaced = displaced_by(circuit);
-  const bool forced = !displaced.empty() && std::ranges::all_of(displaced, is_forced);
-  if (outlasts_fault(effort, circuit, pending) && !forced) return {};
   const PlannerSettings& settings = board_.fabric().planner;
+  if (settings.rollout == RolloutMode::kLoadAware &&
+      std::ranges::any_of(displaced, [&](CrossConnect old) { return may_carry_unheard(old); }))
+    return wait(Wait::kUnheard);
   const Duration waited = effort.now - pending.since;
+  const bool on_time = waited < settings.stage_deadline + 2 * board_.flight_time();
   const bool overdue = waited >= settings.stage_deadline;
   if (circuit.dst != kNoTor && !board_.conditions().usable(circuit.spine)) return wait(Wait::kSwitchAway);
   // The load of a stale ToR is unknown, so it is taken not to fit.
@@ -319,20 +279,23 @@ Move Targets::admit(Effort& effort, CrossConnect circuit, Pending& pending) {
   const bool darkens = std::ranges::any_of(displaced, [&](CrossConnect old) {
     return !is_guess(board_.ports().own_cost(sender(old.src), old.spine));
   });
-  if (darkens && settings.rollout == RolloutMode::kLoadAware &&
-      waited < settings.stage_deadline + 2 * board_.flight_time() &&
+  if (darkens && settings.rollout == RolloutMode::kLoadAware && on_time &&
       std::ranges::any_of(displaced, [&](CrossConnect old) { return awaits_replacement(old); }))
     return wait(Wait::kReplacement);
   if (!displaced.empty()) ledger_.catch_up(effort);
   Move move;
   for (const CrossConnect evicted : fibres.evicted) move.push_back({evicted.spine, evicted.src, kNoTor});
   move.push_back(circuit);
-  const bool admitted =
-      staging_.admit(effort.now, {move.data(), move.size()}, pending.since, Mover::kOperator);
+  // A removal that its traffic has held up was evidently not timed for a pause.
+  const bool own = (circuit.dst != kNoTor || on_time) && !is_pin(circuit) &&
+                   std::ranges::all_of(displaced, [&](CrossConnect old) { return is_scheduled(old); });
+  const bool admitted = staging_.admit(effort.now, {move.data(), move.size()}, pending.since,
+                                       Mover::kOperator, {pending.asked_at, own});
   effort.work += staging_.take_work();
   if (admitted) return move;
-  pending.refused = pending.refused || overdue;
-  return wait(staging_.refusal());
+  const bool broken =
+      std::ranges::any_of(displaced, [&](CrossConnect old) { return faults_.is_broken(old); });
+  return wait(broken && staging_.refusal() != Wait::kDarkPorts ? Wait::kFault : staging_.refusal());
 }
 
 bool Targets::try_draft(Effort& effort, CrossConnect circuit, Pending& pending) {
@@ -346,7 +309,7 @@ bool Targets::try_draft(Effort& effort, CrossConnect circuit, Pending& pending) 
   if (holds(board_.draft().drafted(circuit.src), circuit.spine)) ++drafted_[circuit.spine];
   if (is_pin(circuit)) {
     board_.set_pinned(circuit, true);
-  } else if (board_.ports().bundles() != nullptr) {
+  } else {
     scheduled_[Port{sender(circuit.src), circuit.spine}] = circuit.dst;
   }
   return true;

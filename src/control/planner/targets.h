@@ -6,7 +6,6 @@
 #include <span>
 #include <vector>
 
-#include "control/planner/drained_ports.h"
 #include "control/planner/effort.h"
 #include "control/planner/staging.h"
 
@@ -17,8 +16,8 @@ namespace heliostat::planning {
 // turn first drafts the link.
 class Targets {
  public:
-  Targets(Board& board, Ledger& ledger, Staging& staging, const DrainedPorts& reach)
-      : board_(board), ledger_(ledger), staging_(staging), reach_(reach) {}
+  Targets(Board& board, Ledger& ledger, Staging& staging, const CircuitFaults& faults)
+      : board_(board), ledger_(ledger), staging_(staging), faults_(faults) {}
 
   // As the planner's begin_targets().
   void begin(std::span<const CrossConnect> earlier);
@@ -26,9 +25,6 @@ class Targets {
   // Forgets the changes that wait at these transmit ports, but no pins.
   void withdraw(std::span<const CrossConnect> ports);
   void set_pins(Time now, std::vector<CrossConnect> pins);
-  // As the planner's.
-  void recall_tor(TorId tor, Time stale_at) { stale_at_[tor] = stale_at; }
-  void recall_spine(Spine spine, Time since);
   // Drafts what staging admits.
   void advance(Effort& effort, bool paused);
   void flushed(SpineSet spines);
@@ -39,6 +35,8 @@ class Targets {
   [[nodiscard]] SpineSet drafted_spines() const;
   [[nodiscard]] bool awaits(TorPair pair) const;
   [[nodiscard]] bool waits() const { return !pending_.empty(); }
+  // No later than when the oldest of those that wait was asked for, or kNever.
+  [[nodiscard]] Time oldest_wait() const { return waits() ? oldest_wait_ : kNever; }
   void list(std::vector<HeldChange>& held) const;
 
  private:
@@ -48,10 +46,9 @@ class Targets {
   struct Pending {
     TorId dst;
     Time since;
-    bool refused = false;       // For lack of room, and past its deadline.
-    Time doubt_since = kNever;  // These two are of the load of a circuit that it displaces.
-    Time doubt_at = kLongAgo;
+    Time asked_at = since;  // kLongAgo if that was before this planner began.
     Wait wait = Wait::kTurn;
+    bool is_target = false;  // A target has asked for it, and not only a pin.
   };
 
   [[nodiscard]] bool is_pin(CrossConnect circuit) const;
@@ -62,32 +59,30 @@ class Targets {
   [[nodiscard]] TorId claimant(TorId dst, Spine spine) const;
   [[nodiscard]] PortTable::Fibres fibres_for(CrossConnect circuit) const;
   [[nodiscard]] PortTable::Displaced displaced_by(CrossConnect circuit) const;
+  void add_halves(Time now, CrossConnect circuit);
   void add_half(Time now, CrossConnect circuit);
   void enqueue(Time now, CrossConnect circuit);
-  [[nodiscard]] Time away_since(CrossConnect circuit) const;
-  bool outlasts_fault(Effort& effort, CrossConnect circuit, Pending& pending);
+  [[nodiscard]] bool may_carry_unheard(CrossConnect old) const;
   Move admit(Effort& effort, CrossConnect circuit, Pending& pending);
   bool try_draft(Effort& effort, CrossConnect circuit, Pending& pending);
 
   Board& board_;
   Ledger& ledger_;
   Staging& staging_;
-  const DrainedPorts& reach_;
+  const CircuitFaults& faults_;
   bool paused_ = true;
   std::vector<CrossConnect> pins_;
   PortMap<TorId> pinned_peer_;  // For both ports of each pin.
-  PortMap<TorId> scheduled_;   // By transmit port: what the schedule has made. Only where fibres can run out.
-  PortMap<Pending> pending_;   // By transmit port.
-  PortMap<TorId> claimed_by_;  // The sender of the pending change that wants a receive port.
-  std::deque<Port> queue_;     // The keys of `pending_`, in the order of their next turn.
+  PortMap<TorId> scheduled_;    // By transmit port: what the schedule has made.
+  PortMap<Pending> pending_;    // By transmit port.
+  PortMap<TorId> claimed_by_;   // The sender of the pending change that wants a receive port.
+  std::deque<Port> queue_;      // The keys of `pending_`, in the order of their next turn.
   std::size_t turns_left_ = 0;  // In this pass over the queue.
   Time next_pass_ = Time::min();
   Time pass_began_;
   std::size_t queued_before_pass_ = 0;
   std::array<std::size_t, kSpinesInSet> drafted_{};
-  SpineSet down_ = 0;                            // As of the last advance().
-  std::array<Time, kSpinesInSet> flipped_at_{};  // When each spine last joined or left that set.
-  IdVector<TorId, Time> stale_at_ = IdVector<TorId, Time>(board_.fabric().tors, kLongAgo);  // As recalled.
+  Time oldest_wait_ = kNever;
 };
 
 }  // namespace heliostat::planning

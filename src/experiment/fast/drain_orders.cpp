@@ -25,8 +25,11 @@ void DrainOrders::send(Time now) {
     if (!part.spine || !state_.steers(*part.spine))
       use_.use(at + fabric.data_plane.frame_period + period, part);
   }
+  // A drain that has outwaited the traffic and its peak finds its part long quiet.
+  const bool has_traffic =
+      std::ranges::any_of(demand_.traffic(), [](const auto& tor) { return tor.sent > Rate(); });
   for (const Drain& part : waited.without(waiting_).parts) {
-    if (part.spine) use_.use(at + period, part);
+    if (part.spine && has_traffic) use_.use(at + period, part);
   }
   sent_.push_back({at, drains, !waiting_.empty()});
 }

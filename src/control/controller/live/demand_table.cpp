@@ -145,10 +145,21 @@ bool DemandTable::is_newest(ReportStamp stamp, TorId tor) {
 
 // Returns whether the planner is to get it.
 bool DemandTable::keep_row(ReportStamp stamp, const RowView& row) {
+  note_peaks(row);
   rows_[row.src].stamp = stamp;
   rows_[row.src].row.assign(row);
   forecasts_->heard(row.src);
   return planner_ != nullptr && !hosts_[site_.layout.host_of(row.src)].gone;
+}
+
+// The table knows no circuits, so it takes none of the traffic to have had one.
+void DemandTable::note_peaks(const RowView& row) {
+  const DemandRow& before = rows_[row.src].row;
+  peaks_.note(row.src, before, row, [&] {
+    Rate sum;
+    for (const PairDemand& pair : before.pairs) sum += pair.rate;
+    return sum;
+  });
 }
 
 void DemandTable::tell_planner(Time now) {
@@ -165,6 +176,7 @@ Time DemandTable::advance(Time now, bool leading, Outbox& out, const SwitchesOn&
   if (now < next_sweep_ && !role_changed) return next_sweep_;
   next_sweep_ = next_multiple(now, control_.report_period);
   find_stale(now, switches);
+  peaks_.advance(now, [&](TorId tor) { return stale(site_.layout.host_of(tor)); });
   find_dead_spines(now);
   set_faults(list_faults());
   for (std::uint32_t index = 0; index < collectors_.size(); ++index) {
@@ -294,6 +306,7 @@ void DemandTable::set_stale(Time now, HostId host, bool stale) {
 void DemandTable::set_gone(Time now, HostId host, bool gone) {
   if (std::exchange(hosts_[host].gone, gone) == gone) return;
   hosts_[host].gone_at = now;
+  for (const TorId tor : site_.layout.tors_of(host)) note_peaks({tor});
   tell_freshness(host);
   if (gone || planner_ == nullptr) return;
   for (const TorId tor : site_.layout.tors_of(host)) {
@@ -316,12 +329,11 @@ void DemandTable::feed(Time now, Planner* planner) {
   planner_ = planner;
   if (planner == nullptr) return;
   planner->set_faults(faults_);
+  planner->recall_peaks(peaks_);
   for (const TorId tor : rows_.ids()) {
     const Host& host = hosts_[site_.layout.host_of(tor)];
     if (host.stale) planner->set_stale(tor, true);
     if (host.gone) planner->set_gone(host.gone_at, tor);
-    if (const Time stale_at = host.stale ? now : host.stale_at; now < stale_at + control_.quiet_after)
-      planner->recall_tor(tor, stale_at);
     if (!host.gone && rows_[tor].stamp.incarnation != Incarnation()) news_.push_back(rows_[tor].row.view());
   }
   tell_planner(now);

@@ -115,6 +115,7 @@ class DemandTable {
   bool take_changes(const DemandUpdate& update);
   bool is_newest(ReportStamp stamp, TorId tor);
   bool keep_row(ReportStamp stamp, const RowView& row);
+  void note_peaks(const RowView& row);
   void choose_boot(Time now, const HostAge& report);
   void take_age(Time now, Time sent_at, const HostAge& report, Source& source);
   void tell_planner(Time now);
@@ -129,6 +130,7 @@ class DemandTable {
   const Site& site_;
   const ControlSettings& control_;
   IdVector<TorId, StampedRow> rows_;
+  DemandPeaks peaks_{site_.fabric};       // For the next planner. One that runs keeps its own.
   IdVector<TorId, Time> heard_directly_;  // Of the boot that is followed.
   IdVector<HostId, Host> hosts_;
   std::vector<Source> collectors_;

@@ -236,7 +236,6 @@ void SwitchLinks::update_usable(Time now, SpineId spine) {
   const bool usable =
       link.status.serving && !link.broken && commandable(spine) && now < link.heard_at + control_.quiet_after;
   if (std::exchange(link.usable, usable) == usable) return;
-  link.flipped_at = now;
   update_unreached(spine);
   if (planner_ != nullptr) planner_->set_usable(spine, usable);
 }
@@ -356,7 +355,6 @@ void SwitchLinks::feed(Time now, Planner* planner) {
   if (planner == nullptr) return;
   for (const SpineId spine : state_.wiring().spines()) {
     planner->set_usable(spine, links_[spine].usable);
-    planner->recall_spine(spine, std::max(links_[spine].flipped_at, began_at()));
     planner->set_stalled(spine, stalls_.stalled(spine));
     planner->set_unreached(spine, links_[spine].unreached);
     for (const Circuit& circuit : links_[spine].status.stuck) planner->set_stuck(now, circuit, true);

@@ -97,7 +97,6 @@ class SwitchLinks {
     Incarnation earlier_boot;   // and the one that the log has before it.
     Incarnation served;         // The last boot that said it was serving.
     Time heard_at = kLongAgo;
-    Time flipped_at = kLongAgo;  // When `usable` last changed.
     Time moving_at = kLongAgo;
     Time probed_at = kLongAgo;
     Time whole_at = kLongAgo;

@@ -42,6 +42,7 @@ void Ledger::set_crowded(std::vector<TorPair> pairs) {
     for (const TorPair pair : loads_.crowded) {
       loads_.senders[pair.src].crowded = crowded;
       loads_.changed.add(sender(pair.src));
+      rebooked_.add(pair.src);
     }
   };
   mark(false);
@@ -136,6 +137,7 @@ inline void Ledger::book(TorId src) {
   loads_.senders[src].remainder = row.remainder;
   loads_.senders[src].congested = row.congested;
   loads_.changed.add(sender(src));
+  rebooked_.add(src);
   const SpineSet working = board_.working(src);
   std::vector<Account>& accounts = accounts_[src];
   std::int16_t unwanted = 0;

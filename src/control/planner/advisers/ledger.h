@@ -72,6 +72,8 @@ class Ledger {
 
   // Rises whenever the loads may have changed, which a row that is only repeated does not make them do.
   [[nodiscard]] std::uint64_t bookings() const { return bookings_; }
+  // The senders whose loads may have changed. The reader removes them.
+  [[nodiscard]] WorkList<TorId>& rebooked() { return rebooked_; }
   // A round books the senders that had changed when it began.
   void begin_round();
   [[nodiscard]] bool in_round() const { return !round_.empty(); }
@@ -117,6 +119,7 @@ class Ledger {
   IdVector<Side, std::vector<Waiter>> waiters_;
   IdVector<Side, Time> heavy_ended_at_;
   std::vector<TorId> round_;
+  WorkList<TorId> rebooked_{board_.fabric().tors};
   std::int64_t new_needs_ = 0;
   std::uint64_t bookings_ = 0;
 };

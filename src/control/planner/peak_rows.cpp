@@ -1,0 +1,139 @@
+#include "control/planner/peak_rows.h"
+
+namespace heliostat::planning {
+namespace {
+
+// Pairs that keep pausing count by their means, but any one of them may send alone.
+Rate sent_beyond_circuits(const Board& board, TorId src) {
+  Rate sum;
+  Rate most;
+  for (const PairEntry& entry : board.row(src).pairs) {
+    const int circuits = count(board.ports().spines_of({src, entry.dst}));
+    sum += entry.demand().beyond(board.fabric().link, circuits);
+    most = std::max(most, Demand{entry.rate}.beyond(board.fabric().link, circuits));
+  }
+  return std::max(sum, most);
+}
+
+}  // namespace
+
+PeakRows::PeakRows(const Board& board, Ledger& ledger)
+    : board_(board),
+      ledger_(ledger),
+      peaks_(board.fabric()),
+      outdated_(board.fabric().tors),
+      rows_(board.rows()),
+      uncarried_(board.fabric().tors),
+      bound_for_(board.fabric().tors),
+      loads_(board.fabric().tors) {}
+
+void PeakRows::recall(DemandPeaks peaks) {
+  peaks_ = std::move(peaks);
+  outdate_all();
+}
+
+void PeakRows::advance(Time now) {
+  now_ = std::max(now_, now);
+  if (!peaks_.advance(now_, [&](TorId tor) { return board_.conditions().stale(tor); })) return;
+  erase_if(at_stake_, [&](const auto& each) { return now_ > each.second + DemandPeaks::kSpan; });
+  outdate_all();
+}
+
+void PeakRows::note(const RowView& row) {
+  peaks_.note(row.src, board_.row(row.src), row, [&] { return sent_beyond_circuits(board_, row.src); });
+  outdated_.add(row.src);
+}
+
+void PeakRows::set_oldest_wait(Time asked_at) {
+  if (std::exchange(oldest_wait_, asked_at) != asked_at && board_.conditions().tors_gone > 0) outdate_all();
+}
+
+Demand PeakRows::put_at_stake(TorPair pair) {
+  if (at_stake_.insert_or_assign(pair, now_).second) outdated_.add(pair.src);
+  return {peak_of(pair)};
+}
+
+Rate PeakRows::peak_of(TorPair pair) const {
+  const Rate newest = board_.row(pair.src).find(pair.dst).rate;
+  if (!keeps_peaks(pair.src) || !keeps_peaks(pair.dst)) return newest;
+  return std::max(newest, peaks_.of(pair.src, pair.dst));
+}
+
+void PeakRows::refresh() {
+  ledger_.rebooked().drain([&](TorId src) { outdated_.add(src); });
+  if (outdated_.empty()) return;
+  outdated_.drain([&](TorId src) {
+    count_loads(src, -1);
+    rebuild(src);
+    count_loads(src, 1);
+  });
+  loads_.crowded = ledger_.loads().crowded;
+}
+
+bool PeakRows::keeps_peaks(TorId tor) const {
+  const Conditions& conditions = board_.conditions();
+  const ControlSettings& control = board_.fabric().control;
+  return !conditions.gone(tor) || !predates(conditions.gone_at[tor] - control.lease, oldest_wait_, control);
+}
+
+// With the newest row.
+DemandPeaks::OfSender PeakRows::peaks_of(TorId src) const {
+  if (!keeps_peaks(src)) return {};
+  DemandPeaks::OfSender peaks = peaks_.of(src);
+  std::erase_if(peaks.pairs, [&](const PairDemand& pair) { return !keeps_peaks(pair.dst); });
+  const Row& newest = board_.row(src);
+  peaks.raise({newest.remainder, std::min(sent_beyond_circuits(board_, src), kMaxDemand)});
+  for (const PairEntry& entry : newest.pairs) peaks.raise(entry.dst, entry.rate);
+  return peaks;
+}
+
+void PeakRows::rebuild(TorId src) {
+  constexpr std::int64_t kWorkPerPeak = 3;
+  const Rate link = board_.fabric().link;
+  const Row& newest = board_.row(src);
+  DemandPeaks::OfSender peaks = peaks_of(src);
+  std::ranges::sort(peaks.pairs, std::greater(),
+                    [](const PairDemand& pair) { return std::pair{pair.rate, pair.dst}; });
+  Row& row = rows_[src];
+  row.free_buffer = newest.free_buffer;
+  row.remainder = peaks.remainder;
+  row.congested = newest.congested;
+  row.pairs.clear();
+  Rate may_add = peaks.uncarried;
+  for (const PairDemand& peak : peaks.pairs) {
+    const TorPair pair{src, peak.dst};
+    Rate rate = peak.rate;
+    if (!at_stake_.contains(pair) && !board_.on_drained_port(pair)) {
+      const Rate carried = std::min(rate, link * count(board_.ports().spines_of(pair)));
+      const Rate sure = std::max(carried, newest.find(peak.dst).mean());
+      rate = std::min(rate, sure + may_add);
+      may_add -= rate - sure;
+    }
+    if (rate > Rate()) row.pairs.push_back({rate, peak.dst});
+  }
+  std::ranges::sort(row.pairs, {}, &PairEntry::dst);
+  uncarried_[src].clear();
+  for (const PairEntry& entry : row.pairs)
+    uncarried_[src].emplace_back(entry.demand().beyond(link, board_.circuits({src, entry.dst})));
+  loads_.senders[src] = ledger_.loads().senders[src];
+  loads_.senders[src].remainder = row.remainder;
+  work_ += kWorkPerBookedRow + (kWorkPerPeak * std::ssize(peaks.pairs));
+}
+
+void PeakRows::count_loads(TorId src, std::int64_t sign) {
+  const Row& row = rows_[src];
+  loads_.total_remainder += Rate(row.remainder) * sign;
+  for (std::size_t index = 0; index < row.pairs.size(); ++index) {
+    const PairEntry& entry = row.pairs[index];
+    const Rate uncarried = Rate(uncarried_[src][index]) * sign;
+    bound_for_[entry.dst] += Rate(entry.rate) * sign;
+    for (const Side side : {sender(src), receiver(entry.dst)}) loads_.unplanned[side] += uncarried;
+    loads_.total_unplanned += uncarried;
+  }
+}
+
+void PeakRows::outdate_all() {
+  for (const TorId src : rows_.ids()) outdated_.add(src);
+}
+
+}  // namespace heliostat::planning

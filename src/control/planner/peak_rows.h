@@ -1,0 +1,59 @@
+// The demand that a change must leave room for, if nothing will undo it.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "control/planner/advisers/ledger.h"
+#include "fabric/demand_peaks.h"
+
+namespace heliostat::planning {
+
+// A pair whose circuit is at stake counts at its recent peak, as if it never paused. So do the others, but
+// for one bound: pairs take turns, so their peaks add no more to a sender's traffic without circuits than the
+// most of that which it has had at one time.
+//
+// A ToR that falls silent keeps its peaks for every change that was waiting by then. For later ones it is
+// dead, and sends nothing. See journal/demand-by-its-peak.md.
+class PeakRows {
+ public:
+  // The arguments outlive this.
+  PeakRows(const Board& board, Ledger& ledger);
+
+  void recall(DemandPeaks peaks);
+  void advance(Time now);
+  // Call just before the board takes the row.
+  void note(const RowView& row);
+  // When the oldest change that waits was asked for, or kNever.
+  void set_oldest_wait(Time asked_at);
+
+  // Marks the pair as at stake, and returns its peak.
+  Demand put_at_stake(TorPair pair);
+  [[nodiscard]] Rate peak_of(TorPair pair) const;
+  // Whether the ToR is alive, or fell silent only after some change had begun to wait.
+  [[nodiscard]] bool keeps_peaks(TorId tor) const;
+  // Brings offered() up to date with the rows, and with the circuits as the ledger has booked them.
+  void refresh();
+  [[nodiscard]] Offered offered() const { return {rows_, bound_for_, loads_}; }
+  std::int64_t take_work() { return std::exchange(work_, 0); }
+
+ private:
+  [[nodiscard]] DemandPeaks::OfSender peaks_of(TorId src) const;
+  void rebuild(TorId src);
+  void count_loads(TorId src, std::int64_t sign);
+  void outdate_all();
+
+  const Board& board_;
+  Ledger& ledger_;
+  DemandPeaks peaks_;
+  boost::unordered_flat_map<TorPair, Time> at_stake_;  // With when each last was.
+  Time now_ = kLongAgo;
+  Time oldest_wait_ = kNever;
+  WorkList<TorId> outdated_;
+  IdVector<TorId, Row> rows_;
+  IdVector<TorId, std::vector<ShortRate>> uncarried_;  // Of each pair of a row.
+  IdVector<TorId, Rate> bound_for_;
+  Loads loads_;
+  std::int64_t work_ = 0;
+};
+
+}  // namespace heliostat::planning

@@ -1,0 +1,162 @@
+// A change that nothing will undo leaves room for each pair's recent peak, and outlasts any outage.
+#include <gmock/gmock.h>
+
+#include "planner/support/rig.h"
+
+namespace heliostat {
+namespace {
+
+enum class Asked : std::uint8_t { kDrain, kDisconnect, kPin, kRestart };
+
+// Each ToR has about 190 Gb/s of rotors.
+Fabric two_rotors(std::size_t steered = 1) {
+  Fabric fabric = without_fillers(fabric_of(9, steered));
+  fabric.statics.spines = 0;
+  fabric.rotors.spines = 2;
+  fabric.planner.policy = Policy::kNone;
+  return fabric;
+}
+
+class AtItsPeak : public testing::TestWithParam<Asked> {
+ protected:
+  void ask() {
+    asked_at_ = rig_.now();
+    if (GetParam() == Asked::kDrain) rig_.planner().set_drained(asked_at_, {{{.spine = rig_.spine(0)}}});
+    if (GetParam() == Asked::kDisconnect) rig_.target({{0, 0, kNoTor.value}});
+    if (GetParam() == Asked::kPin) rig_.pin({{0, 0, 5}});
+    if (GetParam() == Asked::kRestart) rig_.planner().set_restarting(asked_at_, rig_.spine(0));
+  }
+  bool goes_within(Duration span) {
+    for (const Time end = rig_.now() + span; rig_.now() < end;) {
+      rig_.run(5ms);
+      const Sparing found = rig_.planner().sparing();
+      if (!rig_.has({0, 0, 2}) || (found.asked_at == asked_at_ && found.senders == 0)) return true;
+    }
+    return false;
+  }
+  void send(int src, Rate rate) {
+    rig_.demand(src, 2, rate);
+    rig_.run(10ms);
+  }
+  void kill(int tor) {
+    rig_.planner().set_stale(TorId(tor), true);
+    rig_.planner().set_unreached(rig_.spine(0), {TorId(tor)});
+    rig_.run(1s);
+    rig_.planner().set_gone(rig_.now(), TorId(tor));
+  }
+  void revive(int tor) {
+    rig_.planner().set_unreached(rig_.spine(0), {});
+    rig_.planner().set_stale(TorId(tor), false);
+    rig_.report(DemandRow{.src = TorId(tor)});
+  }
+
+  Rig rig_{two_rotors(), {{0, 0, 2}}};
+  Time asked_at_;
+};
+INSTANTIATE_TEST_SUITE_P(Changes, AtItsPeak,
+                         testing::Values(Asked::kDrain, Asked::kDisconnect, Asked::kPin, Asked::kRestart));
+
+TEST_P(AtItsPeak, NothingWaitsBeforeAnyTraffic) {
+  ask();
+  EXPECT_TRUE(goes_within(150ms));
+}
+
+TEST_P(AtItsPeak, ALullIsNoRoomUntilItHasLasted) {
+  send(0, gbps(250));
+  send(0, Rate());
+  ask();
+  for (int lull = 0; lull < 3; ++lull) {
+    ASSERT_FALSE(goes_within(3900ms));
+    send(0, gbps(250));
+    send(0, Rate());
+  }
+  EXPECT_TRUE(goes_within(DemandPeaks::kSpan + 100ms));
+}
+
+TEST_P(AtItsPeak, NorIsALullOfAnotherSender) {
+  send(0, gbps(90));
+  send(1, gbps(130));
+  send(1, Rate());
+  ask();
+  EXPECT_FALSE(goes_within(3s));
+  EXPECT_TRUE(goes_within(3s));
+}
+
+TEST_P(AtItsPeak, PairsThatTookTurnsDoNotAddUp) {
+  send(0, gbps(40));
+  for (int dst = 3; dst < 9; ++dst) {
+    rig_.demand(0, dst, gbps(30));
+    rig_.demand(0, dst, Rate());
+  }
+  ask();
+  EXPECT_TRUE(goes_within(300ms));
+}
+
+TEST_P(AtItsPeak, NoOutageOfEitherEndOrOfAnotherSenderEndsAWait) {
+  send(0, gbps(90));
+  send(1, gbps(130));
+  ask();
+  for (const int tor : {0, 1, 2}) {
+    ASSERT_FALSE(goes_within(1s));
+    kill(tor);
+    ASSERT_FALSE(goes_within(12s)) << tor;
+    revive(tor);
+    ASSERT_FALSE(goes_within(2s)) << tor;
+    send(0, gbps(90));
+    send(1, gbps(130));
+  }
+}
+
+TEST_P(AtItsPeak, NoOutageOfTheSwitchEndsAWait) {
+  send(0, gbps(250));
+  ask();
+  ASSERT_FALSE(goes_within(1s));
+  rig_.planner().set_usable(rig_.spine(0), false);
+  rig_.planner().set_unreached(rig_.spine(0), {TorId(0), TorId(2)});
+  EXPECT_FALSE(goes_within(12s));
+}
+
+TEST_P(AtItsPeak, ACircuitThatWasDeadAlreadyGoesSoon) {
+  send(0, gbps(250));
+  kill(2);
+  ask();
+  EXPECT_TRUE(goes_within(3s));
+}
+
+TEST(Peaks, AScheduleTakesBackItsOwnCircuitsOnTime) {
+  Rig rig(two_rotors());
+  for (const int dst : {2, 3, 2, 3}) {
+    rig.target({{0, 0, dst}});
+    rig.run(1ms);
+    ASSERT_TRUE(rig.has({0, 0, dst}));
+    rig.demand(0, dst, gbps(250));
+    rig.run(100ms);
+    rig.demand(0, dst, Rate());
+  }
+}
+
+TEST(Peaks, TrafficThatIsBeingDroppedDoesNotWaitForTrafficThatMayReturn) {
+  Rig rig(two_rotors(), {{0, 0, 2}});
+  rig.demand(0, 2, gbps(250));
+  rig.run(100ms);
+  rig.demand(0, 2, Rate());
+  rig.demand(0, 3, gbps(250));
+  rig.pin({{0, 0, 3}});
+  rig.run(1ms);
+  EXPECT_TRUE(rig.has({0, 0, 3}));
+}
+
+TEST(WaitingPins, OneThatIsReplacedLeavesNoDisconnectBehind) {
+  Rig rig(two_rotors(), {{0, 3, 1}});
+  rig.demand(3, 1, gbps(250));
+  rig.pin({{0, 0, 1}});
+  rig.run(100ms);
+  rig.pin({{0, 0, 2}});
+  rig.run(100ms);
+  EXPECT_TRUE(rig.has({0, 0, 2}));
+  EXPECT_TRUE(rig.has({0, 3, 1}));
+  EXPECT_EQ(rig.planner().target_left(), 0);
+}
+
+}  // namespace
+}  // namespace heliostat
