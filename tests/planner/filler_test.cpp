@@ -63,6 +63,22 @@ TEST(Fillers, NoneIsLitWhereTorsDoNotRelay) {
   EXPECT_EQ(rig.changes(), 0);
 }
 
+TEST(Fillers, ThoseOfADeadTorAreReplaced) {
+  Rig rig(with_few_statics(16, 4));
+  spread_from_all(rig, kSpreadThatNeedsRelays);
+  rig.run(200ms);
+  const auto with_tor_3 = [&] {
+    return std::ranges::count_if(rig.wiring().circuits(), [](const Circuit& each) {
+      return each.src == TorId(3) || each.dst == TorId(3);
+    });
+  };
+  ASSERT_EQ(with_tor_3(), 8);
+  rig.planner().set_gone(rig.now(), TorId(3));
+  rig.run(200ms);
+  EXPECT_EQ(with_tor_3(), 0);
+  EXPECT_EQ(circuits_in_all(rig), 15 * 4);
+}
+
 TEST(Fillers, TakeNearlyEveryPortOfAnyEquipmentAndThenStay) {
   for (const bool duplex : {false, true}) {
     for (const auto pattern :

@@ -24,7 +24,7 @@ class Adaptive final : public Strategy {
         auction_(board, ledger, staging, repacker_),
         balancer_(board, ledger, staging),
         idle_(board, ledger),
-        fillers_(board, ledger) {
+        fillers_(board, ledger, staging.peaks()) {
     due_.fill(kNever);
   }
 

@@ -17,10 +17,11 @@ int even_share(const Fabric& fabric) {
 
 }  // namespace
 
-Fillers::Fillers(Board& board, Ledger& ledger)
+Fillers::Fillers(Board& board, Ledger& ledger, const PeakRows& peaks)
     : board_(board),
       ports_(board.ports()),
       bars_(ledger.bars()),
+      peaks_(peaks),
       most_for_pair_(2 * even_share(board.fabric())),
       free_(std::size_t{2} * board.spines()) {}
 
@@ -38,6 +39,7 @@ HELIO_INNER_LOOP void Fillers::step(Effort& effort) {
     const Side side = pass_.back();
     pass_.pop_back();
     if (!board_.conditions().stale(tor_of(side))) {
+      if (board_.conditions().tors_gone > 0) free_from_the_dead(side);
       thin_out(side, effort);
       for_each_spine(free_ports(side), [&](Spine spine) { fill({side, spine}, effort); });
     }
@@ -77,6 +79,17 @@ void Fillers::list_free_ports(Effort& effort) {
                    [&](Spine spine) { free_peers({opposite(side), spine}).push_back(tor_of(side)); });
   }
   effort.work += static_cast<std::int64_t>(board_.fabric().tors) / kItemsPerWork;
+}
+
+// A circuit whose far end is dead relays nothing. It stays only while a change that waits counts on its
+// traffic.
+void Fillers::free_from_the_dead(Side side) {
+  for_each_spine(ports_.cheaper_than(side, kLocked) & ~ports_.empty(side), [&](Spine spine) {
+    const TorId peer = ports_.peer(side, spine);
+    const TorPair pair = pair_of(side, peer);
+    if (board_.conditions().gone(peer) && (!peaks_.keeps_peaks(peer) || peaks_.peak_of(pair) == Rate()))
+      board_.connect({spine, pair.src, kNoTor});
+  });
 }
 
 // A pair that was once heavy leaves many circuits side by side, which relay no more than a few would.

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "base/random.h"
-#include "control/planner/advisers/ledger.h"
+#include "control/planner/peak_rows.h"
 
 namespace heliostat::planning {
 
@@ -13,7 +13,7 @@ namespace heliostat::planning {
 class Fillers {
  public:
   // The arguments outlive this.
-  Fillers(Board& board, Ledger& ledger);
+  Fillers(Board& board, Ledger& ledger, const PeakRows& peaks);
 
   [[nodiscard]] Time due() const;
   // Does a small part of a pass over the sides that are short of room.
@@ -22,6 +22,7 @@ class Fillers {
  private:
   void begin_pass(Effort& effort);
   void list_free_ports(Effort& effort);
+  void free_from_the_dead(Side side);
   void thin_out(Side side, Effort& effort);
   void fill(Port port, Effort& effort);
   void splice(Port port, TorId free_peer, Effort& effort);
@@ -38,6 +39,7 @@ class Fillers {
   Board& board_;
   const PortTable& ports_;
   Bars& bars_;
+  const PeakRows& peaks_;
   int most_for_pair_;
   std::vector<Side> pass_;  // The sides that it has yet to visit.
   // For each spine, the ToRs whose transmit ports were free earlier in this pass, and then the receivers.
