@@ -30,7 +30,7 @@ bool Executor::schedule_began() {
   gate_.schedule_began();
   withheld_.clear();
   forced_.schedule = false;
-  if (planner_ != nullptr && !state_.cabling().plain()) planner_->begin_targets({});
+  if (planner_ != nullptr) planner_->begin_targets({});
   if (planner_ == nullptr || planner_->target_left() == 0) return false;
   std::vector<Change> ports;
   for (const SpineId spine : state_.wiring().spines()) {
@@ -75,7 +75,7 @@ bool Executor::advance(Time now, const StagedSteps* fibres) {
       if (!std::ranges::binary_search(withheld, std::pair(intent.change.spine, intent.change.src)))
         changes.push_back(intent.change);
     }
-    if (!state_.cabling().plain()) planner_->begin_targets(state_.intents().circuits().circuits());
+    planner_->begin_targets(state_.intents().circuits().circuits());
     planner_->add_target(kLongAgo, changes);
   } else if (planner_ != nullptr && withheld != withheld_) {
     const std::vector<Change> stopped = open_at(ports_only_in(withheld, withheld_));
