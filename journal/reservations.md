@@ -16,7 +16,7 @@ A reservation is a named set of circuits in the log. The planner, the checks and
 | Are other jobs rearranged to make room? | No | That darkens a running job for a new one's sake. The price is a refusal where ports are free, but on different spines |
 | What if other traffic has no other way? | It is forced off after a second | Staying blocked, as a pin does. The job would then have some of its circuits |
 | Whose clock ends it? | One in the log, which each leader runs on and logs every second | The date. Replicas' dates may be an hour apart, and ending early takes circuits from a running job |
-| A drain over it | Its circuits are moved in an entry just ahead of the drain's | Moving them afterwards. Every rule would then need a case for a reserved circuit on a drained port |
+| A drain over it | New spines are chosen in an entry just ahead of the drain's. At first that also gave up the old ones, which [was wrong](moving-reservations.md) | Choosing them afterwards. The drain could then not be refused |
 | Its token | A new kind, `reserver`, which must be issued | `scheduler`. Training jobs hold that for hints, and would have gained the power to take circuits |
 | Renewals in the history | Left out | A hundred jobs that renew each minute would empty its 512 records in five minutes |
 

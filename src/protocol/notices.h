@@ -75,8 +75,11 @@ struct NoticeReceipt {
 struct NoticeSync {
   Time asked_at;             // By the asker's own clock.
   std::optional<Time> time;  // The answer.
+  Time date;                 // The sender's, in both.
 
-  [[nodiscard]] bool well_formed() const { return is_plausible(asked_at) && (!time || is_plausible(*time)); }
+  [[nodiscard]] bool well_formed() const {
+    return is_plausible(asked_at) && is_plausible(date) && (!time || is_plausible(*time));
+  }
 };
 
 // Whether two plausible clocks could be so far apart.

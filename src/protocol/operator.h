@@ -14,6 +14,7 @@
 #include "fabric/setting_list.h"
 #include "protocol/access.h"
 #include "protocol/generation.h"
+#include "protocol/host_orders.h"
 #include "protocol/membership.h"
 #include "protocol/notices.h"
 #include "protocol/rejection.h"
@@ -268,6 +269,7 @@ struct Situation {
   std::vector<HostId> gone_hosts;      // Likewise.
   std::vector<SwitchStatus> switches;  // Of each demand-aware spine. One that is not heard does not serve.
   LinkFaults faults;
+  std::vector<OrderProgress> progress;  // The last word of each host.
 };
 
 struct PairCircuit {

@@ -152,9 +152,9 @@ TEST(Equipment, WhatWasCommittedForOtherEquipmentIsFound) {
   EXPECT_THAT(misfits_in(other.site, wiring),
               ElementsAre(Field(&Misfit::circuit, on(2, 3)), Field(&Misfit::circuit, on(4, 12)),
                           Field(&Misfit::circuit, on(12, 4))));
-  EXPECT_TRUE(check_requests_fit(other.site, other.state));
+  EXPECT_TRUE(locked_misfits(other.site, other.state).empty());
   ASSERT_TRUE(other.state.apply(Token(1), SettingEntry{.change = SetPins{.pin = {on(2, 3)}}}));
-  EXPECT_THAT(check_requests_fit(other.site, other.state).error().message, HasSubstr("from ToR 2 to ToR 3"));
+  EXPECT_THAT(locked_misfits(other.site, other.state).at(0).why, HasSubstr("from ToR 2 to ToR 3"));
 }
 
 }  // namespace

@@ -87,9 +87,25 @@ bool RequestModel::go_back_to(const Circuits& earlier) {
   const auto drained = [&](const Circuit& circuit) {
     return drains_.covering(cabling_, circuit).has_value();
   };
-  if (!std::ranges::includes(earlier, locked()) || std::ranges::any_of(earlier, drained)) return false;
+  // Jobs stay where they are. Only one whose pair was wired then may cost an earlier circuit its ports.
+  Circuits after = earlier;
+  for (const Circuit& held : locked()) {
+    if (earlier.contains(held)) continue;
+    const auto holds_it = [&](const auto& job) { return job.second.circuits.contains(held); };
+    const auto is_former = [&](const Circuit& old) { return old.src == held.src && old.dst == held.dst; };
+    const auto is_in_way = [&](const Circuit& old) {
+      return is_in_way_of({held.spine, held.src, held.dst}, old);
+    };
+    if (std::ranges::none_of(jobs_, holds_it) ||
+        (std::ranges::any_of(earlier, is_in_way) && std::ranges::none_of(earlier, is_former)))
+      return false;
+    std::erase_if(after,
+                  [&](const Circuit& old) { return is_in_way(old) || (is_former(old) && drained(old)); });
+    after.insert(held);
+  }
+  if (std::ranges::any_of(after, drained)) return false;
   begin_schedule();
-  move_to(earlier);
+  move_to(after);
   rolled_back_ = true;
   return true;
 }

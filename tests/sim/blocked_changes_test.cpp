@@ -66,6 +66,39 @@ TEST_F(BlockedChanges, AChangeForADeadSwitchIsBlockedAndHoldsUpNoLaterSchedule) 
   EXPECT_EQ(ask_as(901, connect(circuit(5, 8, 9))).outcome, Outcome::kReplaced);
 }
 
+TEST_F(BlockedChanges, ANewLeaderLetsNoStepOvertakeAnEarlierOneThatIsBlocked) {
+  ApplySchedule apply = connect(circuit(4, 0, 2));
+  apply.schedule.steps.push_back({10ms, connect(circuit(5, 8, 9)).schedule.steps[0].stage});
+  apply.schedule.steps.push_back({1s, connect(circuit(5, 10, 11)).schedule.steps[0].stage});
+  ASSERT_EQ(ask_as(901, apply).outcome, Outcome::kCommitted);
+  simulator_.restart(leader().first);
+  wait(3s);
+  EXPECT_THAT(lit(5), Not(Contains(circuit(5, 10, 11))));
+}
+
+TEST_F(BlockedChanges, AForcedScheduleForcesAWaitingPinThatItNames) {
+  ASSERT_EQ(ask_as(901, kPin).outcome, Outcome::kCommitted);
+  EXPECT_EQ(ask_as(902, connect(kPin.pin[0]), true).outcome, Outcome::kDone);
+}
+
+TEST_F(BlockedChanges, SoDoesAForcedRestore) {
+  ASSERT_EQ(ask_as(901, kPin).outcome, Outcome::kCommitted);
+  EXPECT_EQ(ask_as(902, Restore{end(begin(TakeBackup{})).backup}, true).outcome, Outcome::kDone);
+}
+
+TEST_F(BlockedChanges, ARollbackCancelsAWaitingScheduleBesideAWaitingDrainAndPin) {
+  ASSERT_EQ(ask_as(901, SetDrained{{.spine = SpineId(5)}, true}).outcome, Outcome::kCommitted);
+  ASSERT_EQ(ask_as(902, kPin).outcome, Outcome::kCommitted);
+  ApplySchedule later = connect(circuit(4, 8, 9));
+  later.schedule.steps[0].at = 1s;
+  const OperatorCall& waiting = begin(later);
+  wait(100ms);
+  EXPECT_EQ(outcome_of(RollBack{}), Outcome::kDone);
+  EXPECT_EQ(end(waiting).outcome, Outcome::kReplaced);
+  EXPECT_THAT(lit(5), Contains(circuit(5, 0, 5)));
+  expect_blocked(kTakes, "does not fit");
+}
+
 TEST_F(BlockedChanges, ARepeatForcesASchedule) {
   ASSERT_EQ(ask_as(901, connect(circuit(4, 0, 2))).outcome, Outcome::kCommitted);
   EXPECT_EQ(ask_as(901, connect(circuit(4, 0, 2)), true).outcome, Outcome::kDone);

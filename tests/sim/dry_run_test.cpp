@@ -91,6 +91,27 @@ TEST_F(DryRuns, DeadSpinesHaveNoRoomUntilTheyReturn) {
   EXPECT_EQ(end(call).outcome, Outcome::kDone);
 }
 
+// The parameters choose a process to kill, and a request.
+class DryRunsBesideFaults : public DryRuns, public testing::WithParamInterface<std::tuple<int, int>> {};
+INSTANTIATE_TEST_SUITE_P(Each, DryRunsBesideFaults,
+                         testing::Combine(testing::Range(0, 4), testing::Range(0, 9)));
+
+TEST_P(DryRunsBesideFaults, ItEndsAsTheRequestDoes) {
+  load_two_circuits(gbps(400));
+  simulator_.kill(std::array{spine(4), spine(3), host(1), host(2)}.at(std::get<0>(GetParam())));
+  wait(4s);
+  const auto bodies = std::to_array<decltype(OperatorRequest::body)>(
+      {connect(circuit(4, 0, 5)), connect(circuit(4, 8, 12), true), connect(circuit(4, 8, 12)),
+       connect(circuit(4, 0, 2)), SetDrained{{.spine = SpineId(2)}, true},
+       SetDrained{{.spine = SpineId(4)}, true}, SetDrained{{.tor = TorId(5)}, true},
+       SetDrained{{.tor = TorId(8)}, true}, SetDrained{{.tor = TorId(8)}, true, TorId(11)}});
+  const OperatorRequest request{RequestId(901), bodies.at(std::get<1>(GetParam()))};
+  const DryRun foreseen = foresee(request).value();
+  const OperatorReply reply = end(start(OperatorCall(replicas_, request, 5s)));
+  EXPECT_EQ(foreseen.end, reply.outcome == Outcome::kDone ? DryRun::End::kDone : DryRun::End::kBlocked)
+      << foreseen.waits << reply.text;
+}
+
 Fabric rotorless_fabric() {
   Fabric fabric = two_of_each_kind();
   fabric.statics.spines = 4;

@@ -60,6 +60,15 @@ TEST_F(LargeSchedule, ADeposedLeaderDoesNotCallTheRepeatOfACommittedOneInvalid) 
   EXPECT_EQ(end(repeat).outcome, Outcome::kUnknown);
 }
 
+TEST_F(LargeSchedule, AJobThatComesBetweenItsPartsIsNotBlackedOut) {
+  ApplySchedule apply = large();
+  apply.schedule.steps[0].stage.blackout = true;
+  const OperatorCall& upload = begin(apply);
+  wait(20ms);
+  ASSERT_EQ(outcome_of(Reserve{"a", {{TorId(6), TorId(7), gbps(200)}}, 0, 1h}), Outcome::kDone);
+  EXPECT_THAT(end(upload).text, HasSubstr("black out spine 2, where job a"));
+}
+
 class ManyPorts : public Operating {
  protected:
   static Fabric with_many_ports() {

@@ -1,7 +1,7 @@
 // A job gets all of its circuits or none, and keeps them until its reservation ends.
 #include "control/controller/requests/fibre_count.h"
 #include "control/dry_run/dry_run.h"
-#include "sim/carrying.h"
+#include "sim/reserving.h"
 
 namespace heliostat::operating {
 namespace {
@@ -11,33 +11,6 @@ using testing::HasSubstr;
 using testing::IsEmpty;
 using testing::SizeIs;
 using testing::UnorderedElementsAre;
-
-Reserve job(std::string name, const std::vector<std::array<int, 3>>& pairs, std::uint32_t priority = 0,
-            Duration ttl = 1h) {
-  Reserve request{std::move(name), {}, priority, ttl};
-  for (const auto& [src, dst, rate] : pairs) request.pairs.push_back({TorId(src), TorId(dst), gbps(rate)});
-  return request;
-}
-
-class Reserving : public Carrying {
- protected:
-  using Carrying::Carrying;
-
-  std::vector<ReservationView> listed() { return end(begin(ShowReservations{})).reservations; }
-  std::vector<std::string> standing() {
-    std::vector<std::string> jobs;
-    for (const ReservationView& each : listed()) {
-      if (each.ended.empty()) jobs.push_back(each.job);
-    }
-    return jobs;
-  }
-  std::vector<Circuit> all_lit() {
-    std::vector<Circuit> all;
-    for (const SpineId id : site_.fabric.spines(SpineKind::kDemandAware))
-      std::ranges::copy(lit(id.value), std::back_inserter(all));
-    return all;
-  }
-};
 
 TEST_F(Reserving, AJobGetsAllOrNoneAndIsToldWhy) {
   const OperatorReply made = end(begin(job("a", {{0, 1, 101}, {2, 3, 1}})));

@@ -134,5 +134,38 @@ TEST_F(ScheduleTiming, ALateRepeatOfAChangeOfMembersUndoesNothing) {
   EXPECT_THAT(status_of(leader()).replicas, testing::SizeIs(4));
 }
 
+// The parameter is by how many minutes one replica's date is wrong.
+class OneWrongDate : public Operating, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(EitherWay, OneWrongDate, testing::Values(10, -10));
+
+TEST_P(OneWrongDate, AScheduleStartsByTheOthersDatesWhenThatReplicaLeads) {
+  const auto date = [this] { return simulator_.now() + 1h; };
+  const auto leads = [&](NodeId id) {
+    return ask<OperatorReply>(id, OperatorRequest{.body = ShowStatus{}}).status.value().leading;
+  };
+  for (const NodeId id : replicas_) {
+    impostors_[id] = [=, this](Boot boot) {
+      boot.date = [=] { return date() + (id == replica(0) ? GetParam() * 1min : 0min); };
+      return make_node(site_, id, boot);
+    };
+    simulator_.restart(id);
+    wait(500ms);
+  }
+  ApplySchedule apply = connect(circuit(2, 0, 1));
+  const Time due = simulator_.now() + 10s;
+  apply.start = date() + 10s;
+  begin(apply);
+  wait(100ms);
+  for (int turn = 0; turn < 16 && !leads(replica(0)); ++turn) {
+    simulator_.restart(replica(1 + turn % 2));
+    wait(500ms);
+  }
+  ASSERT_TRUE(leads(replica(0)));
+  simulator_.run_until(due - 10ms);
+  EXPECT_TRUE(lit(2).empty());
+  wait(200ms);
+  EXPECT_EQ(lit(2), std::vector{circuit(2, 0, 1)});
+}
+
 }  // namespace
 }  // namespace heliostat::operating

@@ -16,7 +16,6 @@
 #include "control/controller/live/stage_times.h"
 #include "control/controller/live/waiting_room.h"
 #include "control/controller/notices/notice_handler.h"
-#include "control/controller/requests/equipment.h"
 #include "control/controller/requests/long_jobs.h"
 #include "control/controller/requests/operator_handler.h"
 #include "control/controller/requests/request_fence.h"
@@ -34,7 +33,9 @@ struct LeaderState {
               const DateReader& date)
       : term(raft.term()),
         switches(site, now, term, state, proposer),
-        rollout(site, progress_at, state, demand, switches, proposer, planners, date),
+        rollout(site, progress_at, state, demand, switches, proposer, planners,
+                // No date has come until the voters have been heard.
+                DateReader([&keeper](Time at) { return keeper.voters_date(at).value_or(kLongAgo); })),
         quorum(site.fabric, now, term),
         drains(site, state, demand, switches, rollout, proposer),
         reservations({site, state, demand, switches}, proposer, now),
@@ -118,7 +119,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
     if (leads()) resume_.advance(now, raft_, leader_->quorum);
     end_lost_leadership(out);
     const bool takes_office = !leader_ && raft_.leading();
-    if (const Result<> fits = takes_office ? check_fit() : Result<>(); !fits) {
+    if (const Result<> fits = takes_office ? state_.check_growth() : Result<>(); !fits) {
       failure_ = fits.error();
       return kNever;
     }
@@ -218,12 +219,6 @@ class Controller final : public Node, private StateMachine, private Proposer {
 
   // `leader_` outlasts the leadership until the next message or tick.
   [[nodiscard]] bool leads() const { return leader_ && raft_.leading() && raft_.term() == leader_->term; }
-
-  // Whether this replica's fabric file lets it lead the log.
-  [[nodiscard]] Result<> check_fit() const {
-    HELIO_TRY(state_.check_growth());
-    return check_requests_fit(site_, state_);
-  }
 
   void take(Time now, NodeId from, Message& message, Outbox& out) {
     std::visit(Overloaded{
@@ -455,6 +450,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
       reply.text = raft_.why_unavailable();
     } else if (const auto* spare = std::get_if<SpareSwitch>(&request.body)) {
       reply.text = refusal(now);
+      if (reply.text.empty()) leader_->reservations.note_restart(now, spare->spine);
       if (reply.text.empty()) reply.text = leader_->rollout.spare_switch(now, client, spare->spine);
       if (!reply.text.empty()) reply.outcome = Outcome::kRefused;
     } else if (const auto* pair = std::get_if<Explain>(&request.body)) {

@@ -4,9 +4,11 @@
 #include "control/controller/live/rollout.h"
 #include "control/controller/requests/equipment.h"
 #include "control/controller/requests/request_checks.h"
+#include "control/controller/requests/request_watch.h"
 #include "control/controller/reservations/reservation_keeper.h"
 #include "control/controller/state/stored_form.h"
 #include "control/dry_run/loss_estimate.h"
+#include "control/planner/conditions.h"
 
 namespace heliostat {
 namespace {
@@ -44,22 +46,34 @@ class DryLeader final : private Proposer {
   DryLeader(const Site& site, CommittedState& state, const Situation& situation)
       : site_(site),
         state_(state),
+        situation_(situation),
         demand_(site),
         links_(site, now_, kDryTerm, state, *this),
-        switches_(state, links_, situation.switches, now_),
+        switches_(site, state, links_, situation, now_),
         loss_(state, filled(demand_, site, situation), switches_),
-        rollout_(site, now_, state, demand_, links_, *this, planners_) {}
+        rollout_(site, now_, state, demand_, links_, *this, planners_),
+        drains_(site, state, demand_, links_, rollout_, *this),
+        watch_(state, links_, rollout_, drains_, *this),
+        reservations_({site, state, demand_, links_}, *this, now_) {}
 
-  Checked<DryRun> run(OperatorRequest request) {
+  Checked<DryRun> run(OperatorRequest asked) {
+    OperatorRequest& request = open_.request = std::move(asked);
+    follow_orders();
     rollout_.advance(now_);
+    drains_.advance(now_);
     if (auto* apply = std::get_if<ApplySchedule>(&request.body)) shorten_waits(*apply);
     if (const auto* drain = std::get_if<SetDrained>(&request.body)) draining_ = drain->parts();
-    propose(HELIO_TRY(checked_entry(request)));
+    watch_.note_ports(open_);
+    Entry entry = HELIO_TRY(checked_entry(request));
+    *checked_at_of(entry) = state_.facts().revision;
+    propose(entry);
     while (state_.find_request(request.id) == nullptr) take_turn();
+    open_.phase = OpenRequest::Phase::kRollingOut;
     if (request.force) rollout_.executor().force({.schedule = draining_.empty(), .drains = draining_});
     std::optional<DryRun::End> end;
     for (; !end; end = find_end()) take_turn();
     DryRun result{.end = *end, .takes = elapsed(), .steps_left = steps_left(), .blocked = blocked()};
+    if (end == DryRun::End::kBlocked) result.waits = why_waiting();
     if (end == DryRun::End::kDone) {
       const Time until = now_ + DryRun::kAftermath;
       while (now_ < until && work_ < kMostWork) take_turn();
@@ -96,8 +110,7 @@ class DryLeader final : private Proposer {
       if (counts.end_check()) {
         if (!entry) return entry;
         HELIO_TRY(check_equipment(site_, state_, *entry));
-        HELIO_TRY(
-            ReservationKeeper({site_, state_, demand_, links_}, *this, now_).make_way_for(now_, *entry));
+        HELIO_TRY(reservations_.make_way_for(now_, *entry));
         return entry;
       }
       while (!counts.advance()) continue;
@@ -106,10 +119,28 @@ class DryLeader final : private Proposer {
 
   void propose(const Entry& entry) override { log_.emplace_back(now_ + kTimeToCommit, entry); }
 
+  // Every host that reports keeps clear of the drains at once. The others stand by their last word.
+  void follow_orders() {
+    for (const HostId host : site_.layout.all_hosts()) {
+      OrderProgress word = situation_.progress[host.value];
+      if (!demand_.stale(host) && !word.unwritten) {
+        word.orders = state_.facts().orders_id;
+        word.drains_in_use = 0;
+        word.hosts_off = situation_.gone_hosts;
+      }
+      demand_.set_progress(host, std::move(word));
+    }
+    links_.hear_hosts(now_, [&](HostId host, SpineId spine) { return demand_.has_lost(host, spine); });
+  }
+
   void take_turn() {
     for (; !log_.empty() && log_.front().first <= now_; log_.pop_front()) commit(log_.front().second);
     changed_ |= switches_.advance(now_);
     Time next = std::min(rollout_.advance(now_), now_ + site_.fabric.control.report_period);
+    drains_.advance(now_);
+    // Jobs are taken to go on renewing.
+    if (open_.phase >= OpenRequest::Phase::kRollingOut)
+      reservations_.advance(now_, [](const Reservation&) { return true; });
     // A large rollout has too many stages to estimate each, and the estimates must leave the planner most of
     // the work.
     const Time count_at = counted_at_ + site_.fabric.flight_time() / 8 * (1 + loss_work_ / (kMostWork / 100));
@@ -140,6 +171,7 @@ class DryLeader final : private Proposer {
     HELIO_CHECK(applied);
     rollout_.committed(now_, entry);
     if (Outbox unsent; staged != nullptr) links_.committed(staged->stage, unsent);
+    if (std::holds_alternative<DrainEntry>(entry)) follow_orders();
     changed_ |= staged != nullptr || std::holds_alternative<DrainEntry>(entry);
   }
 
@@ -182,7 +214,7 @@ class DryLeader final : private Proposer {
     std::optional<SpineId> last;
     for (const Change& change : entry.stage.changes) {
       for_each_displaced(state_.wiring(), change, note);
-      if (state_.intents().is_open(change.spine, change.src)) progress_at_ = now_;
+      if (state_.intents().is_open(change.spine, change.src) || is_planned_move(change)) progress_at_ = now_;
       if (std::exchange(last, change.spine) == change.spine || !entry.stage.blackout) continue;
       const Matching& matching = state_.wiring()[change.spine];
       for (const TorId src : matching.tors()) {
@@ -194,37 +226,59 @@ class DryLeader final : private Proposer {
   std::optional<DryRun::End> find_end() {
     if (now_ < look_at_) return std::nullopt;
     look_at_ = now_ + site_.fabric.flight_time() / 2;
-    if (!is_staged()) {
-      staged_at_ = kNever;
-    } else if (staged_at_ = std::min(staged_at_, now_); now_ >= staged_at_ + site_.fabric.flight_time() / 2) {
-      return DryRun::End::kDone;
-    }
-    const Duration patience = kBlockedAfter +
-                              2 * (site_.fabric.control.stuck_after + site_.fabric.flight_time()) +
-                              (steps_left() > 0 ? longest_wait() : 0s);
+    if (watch_.outcome(now_, open_)) return DryRun::End::kDone;
+    const ControlSettings& control = site_.fabric.control;
+    const Duration patience = kBlockedAfter + 2 * (control.stuck_after + site_.fabric.flight_time()) +
+                              (steps_left() > 0 ? longest_wait() : 0s) +
+                              (has_faults() ? planning::longest_restart(control) : 0s);
     // One pass over a large schedule can outlast that, and the list would then be short.
-    if (now_ >= progress_at_ + patience && rollout_.executor().has_judged_all() && !blocked().empty())
+    if (now_ >= progress_at_ + patience && rollout_.executor().has_judged_all() &&
+        (!has_stages_left() || !blocked().empty()))
       return DryRun::End::kBlocked;
     return work_ < kMostWork ? std::nullopt : std::optional(DryRun::End::kTooLong);
   }
 
-  // Whether stages have carried all that the request asks for.
-  [[nodiscard]] bool is_staged() const {
-    if (rollout_.winding_down()) return false;
-    if (draining_.empty()) return !state_.schedule_runs();
-    return std::ranges::all_of(draining_.parts,
-                               [&](const Drain& part) { return state_.circuits_on(part) == 0; });
+  // A broken circuit is kept for a while, in case its traffic returns.
+  [[nodiscard]] bool has_faults() const {
+    return !situation_.stale_hosts.empty() ||
+           std::ranges::any_of(situation_.switches, [](const SwitchStatus& each) {
+             return !each.serving || !each.failed.empty() || !each.unreached.empty() ||
+                    !each.no_carrier.empty();
+           });
+  }
+
+  // If not, the request can only be waiting for a fault to end, which here none does.
+  [[nodiscard]] bool has_stages_left() const {
+    return draining_.empty() ? state_.schedule_runs() : draining_.without(drains_.waiting()) != draining_;
+  }
+
+  [[nodiscard]] std::string why_waiting() const {
+    for (const DrainView& view : drains_.views_for_status()) {
+      if (draining_.has(view.part) && !view.waits.empty()) return view.waits;
+    }
+    if (has_stages_left()) return "changes are blocked";
+    for (const auto& [spine, src, dst] : open_.awaited.ports) {
+      if (dst != kNoTor && state_.wiring().has({spine, src, dst}) && !links_.lit({spine, src, dst}))
+        return fmt::format("the circuit from ToR {} to ToR {} on spine {} stays dark", src, dst, spine);
+    }
+    return "a switch has yet to make its moves";
+  }
+
+  [[nodiscard]] bool is_planned_move(const Change& change) const {
+    const Circuit circuit{change.spine, change.src, change.dst};
+    const Reservation* job = state_.reservations().holder_of(circuit);
+    return job != nullptr && !std::ranges::binary_search(job->circuits, circuit);
   }
 
   // Pins and other drains may be blocked too, but not because of this request.
   [[nodiscard]] std::vector<BlockedChange> blocked() const {
-    BlockedChanges found{DryRun::kMostListed};
-    if (draining_.empty()) found = rollout_.blocked(now_, found.most);
+    BlockedChanges found = rollout_.blocked(now_, DryRun::kMostListed);
     if (!draining_.empty()) rollout_.executor().list_blocked(now_, true, found);
     std::erase_if(found.listed, [&](const BlockedChange& each) {
       const auto [spine, src, dst] = each.change;
       if (draining_.empty())
         return state_.is_locked({spine, src, dst}) && !state_.intents().is_open(spine, src);
+      if (dst != kNoTor) return !is_planned_move(each.change);
       return !draining_.covering(site_.cabling, {spine, src, state_.wiring()[spine].dst_of(src)});
     });
     return std::move(found.listed);
@@ -238,6 +292,7 @@ class DryLeader final : private Proposer {
 
   const Site& site_;
   CommittedState& state_;
+  const Situation& situation_;
   Time now_ = kDryStart;
   std::deque<std::pair<Time, Entry>> log_;  // Each with when it commits.
   PlannerMaker planners_ = make_planner;
@@ -246,6 +301,10 @@ class DryLeader final : private Proposer {
   IdealSwitches switches_;
   LossEstimate loss_;
   Rollout rollout_;
+  DrainWatch drains_;
+  RequestWatch watch_;
+  ReservationKeeper reservations_;
+  OpenRequest open_;
   DrainSet draining_;            // Empty if the request is a schedule.
   std::vector<Duration> skips_;  // Before each step.
   Duration skipped_{};
@@ -254,7 +313,6 @@ class DryLeader final : private Proposer {
   Time counted_at_ = kDryStart;
   Time progress_at_ = kDryStart;
   Time look_at_ = kDryStart;
-  Time staged_at_ = kNever;
   std::int64_t work_ = 0;
   std::int64_t loss_work_ = 0;  // A part of that.
 };
@@ -269,7 +327,10 @@ Checked<DryRun> dry_run(const Site& site, const Situation& situation, OperatorRe
   HELIO_TRY(restore_snapshot(situation.state, site.id_limits(), state));
   if (situation.switches.size() != site.fabric.demand_aware.spines)
     return bad_input("the leader has other demand-aware spines than this fabric file");
-  request.id = RequestId(1);
+  if (situation.progress.size() != site.layout.hosts)
+    return bad_input("the leader has other hosts than this cluster file");
+  request.id =
+      RequestId(state.facts().orders_id == RequestId(1) ? 2 : 1);  // Hosts tell orders apart by their ids.
   return DryLeader(site, state, situation).run(std::move(request));
 }
 

@@ -1,7 +1,8 @@
 // Finds what a schedule or a drain would do, by having a copy of the leader carry it out in virtual time.
 //
-// The copy has the leader's own checks, executor and planner, and starts from its state and rows. Only the
-// log and the switches are stand-ins. It runs in the client, so the leader's part is one read.
+// The copy has the leader's own checks, executor, planner and rules for `done`, and starts from its state and
+// rows. Only the log, the switches and the hosts are stand-ins. It runs in the client, so the leader's part
+// is one read.
 #pragma once
 
 #include "protocol/node.h"
@@ -29,6 +30,7 @@ struct DryRun {
   // Both are estimates, of what is lost beyond what the fabric loses now. The second goes on afterwards.
   Bytes dropped;
   Rate dropping;
+  std::string waits;  // What for, if it is blocked.
 };
 constexpr auto enum_names(DryRun::End) {
   return std::to_array<std::string_view>({"done", "blocked", "too_long"});

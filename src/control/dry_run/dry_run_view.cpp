@@ -20,7 +20,8 @@ std::string verdict_of(const DryRun& result) {
       result.steps_left > 0 ? fmt::format(", with {} yet to begin", counted(result.steps_left, "step")) : "";
   if (result.end == DryRun::End::kDone)
     return fmt::format("It would be done in about {:.0f} ms", in_ms(result.takes));
-  if (result.end == DryRun::End::kBlocked) return "It would be BLOCKED" + steps;
+  if (result.end == DryRun::End::kBlocked)
+    return fmt::format("It would be BLOCKED{} ({})", steps, result.waits);
   return fmt::format("It is too long to follow to its end. This covers ONLY its first {:.0f} ms{}",
                      in_ms(result.takes), steps);
 }
@@ -41,6 +42,7 @@ nlohmann::ordered_json DryAnswer::json() const {
   answer["dry_run"] = true;
   if (!result) return answer;
   answer["would_end"] = name_of(result->end);
+  answer["waits"] = result->waits.empty() ? nlohmann::ordered_json() : nlohmann::ordered_json(result->waits);
   answer["takes_ms"] = result->takes / 1ms;
   answer["steps_left"] = result->steps_left;
   answer["dropped_bytes"] = result->dropped.value;

@@ -2,12 +2,20 @@
 
 namespace heliostat {
 
-IdealSwitches::IdealSwitches(const CommittedState& state, SwitchLinks& links,
-                             std::span<const SwitchStatus> statuses, Time now)
-    : state_(state), links_(links), switches_(state.fabric().spine_count()) {
-  for (auto status = statuses.begin(); const SpineId spine : state.wiring().spines()) {
-    switches_[spine] = {*status++, IdVector<TorId, Time>(state.fabric().tors, kLongAgo)};
-    switches_[spine].status.boot = state.spine(spine).boot;
+IdealSwitches::IdealSwitches(const Site& site, const CommittedState& state, SwitchLinks& links,
+                             const Situation& situation, Time now)
+    : state_(state), links_(links), switches_(state.fabric().spine_count()), off_(state.fabric().tors) {
+  for (const HostId host : situation.gone_hosts) {
+    for (const TorId tor : site.layout.tors_of(host)) off_[tor.value] = true;
+  }
+  for (auto given = situation.switches.begin(); const SpineId spine : state.wiring().spines()) {
+    switches_[spine] = {*given++, IdVector<TorId, Time>(state.fabric().tors, kLongAgo)};
+    SwitchStatus& status = switches_[spine].status;
+    status.boot = state.spine(spine).boot;
+    // The leader takes a circuit for lit if its only fault is an end that is off.
+    std::erase_if(status.failed, [&](SwitchPort port) { return off_[port.tor.value]; });
+    std::erase_if(status.unusable,
+                  [&](TorId src) { return has_end_off(src, state.wiring()[spine].dst_of(src)); });
   }
   advance(now);
   for (const Circuit& circuit : state.wiring().circuits()) {
@@ -51,7 +59,7 @@ bool IdealSwitches::advance(Time now) {
   }
   for (const SpineId spine : state_.wiring().spines()) {
     auto& [status, lit_at, report_at] = switches_[spine];
-    if (now < report_at || !status.serving) continue;
+    if (now < report_at || !(status.serving || status.device_lost)) continue;
     report_at = now + state_.fabric().control.heartbeat();
     ++status.sequence;
     status.applied = state_.spine(spine).last;
@@ -71,7 +79,8 @@ bool IdealSwitches::advance(Time now) {
 
 TorId IdealSwitches::reached_by(SpineId spine, TorId src) const {
   const Switch& own = switches_[spine];
-  return own.status.serving && own.lit_at[src] == kLongAgo ? state_.wiring()[spine].dst_of(src) : kNoTor;
+  const TorId dst = state_.wiring()[spine].dst_of(src);
+  return own.status.serving && own.lit_at[src] == kLongAgo && !has_end_off(src, dst) ? dst : kNoTor;
 }
 
 }  // namespace heliostat

@@ -10,8 +10,8 @@ namespace heliostat {
 // is broken at the start stays so.
 class IdealSwitches {
  public:
-  // `statuses` has one for each spine. The references outlive this.
-  IdealSwitches(const CommittedState& state, SwitchLinks& links, std::span<const SwitchStatus> statuses,
+  // The situation has a status for each spine. The references outlive this.
+  IdealSwitches(const Site& site, const CommittedState& state, SwitchLinks& links, const Situation& situation,
                 Time now);
 
   // Call before the state applies the stage.
@@ -31,10 +31,14 @@ class IdealSwitches {
   };
 
   void darken(Time now, const Circuit& circuit);
+  [[nodiscard]] bool has_end_off(TorId src, TorId dst) const {
+    return off_[src.value] || (dst != kNoTor && off_[dst.value]);
+  }
 
   const CommittedState& state_;
   SwitchLinks& links_;
   IdVector<SpineId, Switch> switches_;
+  std::vector<bool> off_;  // By ToR.
   std::deque<std::pair<Time, Circuit>> lighting_;
 };
 

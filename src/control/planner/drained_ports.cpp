@@ -100,6 +100,9 @@ bool DrainedPorts::may_go(Effort& effort, Leaving& leaving) {
   if (board_.lit(leaving.circuit)) leaving.lights_by = kNever;
   if (staging_.forced(leaving.circuit) || now >= leaving.lights_by) return true;
   if (faults_.is_dead(leaving.circuit, leaving.asked_at)) return true;
+  // Only a job's circuit can be pinned on a drained port. It is unpinned once the job has another.
+  leaving.wait = Wait::kReplacement;
+  if (board_.pinned(leaving.circuit)) return false;
   if (!is_spare(effort, leaving)) {
     if (faults_.is_broken(leaving.circuit)) leaving.wait = Wait::kFault;
     leaving.spare_since = kNever;

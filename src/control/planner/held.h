@@ -20,6 +20,7 @@ enum class Wait : std::uint8_t {
   kFault,        // `darkens` is out of use, but may soon carry traffic again.
   kSwitchAway,   // The switch does not answer.
   kNoFibre,      // The cabling has no fibre left for it.
+  kDrained,      // One of its ports is.
 };
 
 // As a clause that can follow "because".
@@ -41,6 +42,8 @@ constexpr std::string_view reason_of(Wait wait) {
       return "its switch does not answer";
     case Wait::kNoFibre:
       return "no fibre is left between its two devices";
+    case Wait::kDrained:
+      return "one of its ports is drained";
     case Wait::kTurn:
       break;
   }

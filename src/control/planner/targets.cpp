@@ -168,18 +168,18 @@ void Targets::list(std::vector<HeldChange>& held) const {
   }
 }
 
-// A fibre is taken from a circuit that a pending change will displace anyway, as two changes may each wait
-// for the other's. Any other circuit keeps its fibre while planning is paused, unless it has been forced.
+// A fibre is taken from a forced circuit, or else from one that a pending change will displace anyway, as two
+// changes may each wait for the other's. Any other circuit keeps its fibre while planning is paused.
 PortTable::Fibres Targets::fibres_for(CrossConnect circuit) const {
   const PortTable& ports = board_.ports();
   if (ports.bundles() == nullptr) return {};
   const std::function price = [&](CrossConnect old) {
+    if (staging_.forced(old) && !is_pin(old)) return kEmpty;
     for (const auto [spine, src, dst] : ports.halves(old)) {
       const auto found = pending_.find(Port{sender(src), spine});
-      if (found != pending_.end()) return found->second.dst == dst ? kLocked : kEmpty;
-      if (claimant(dst, spine) != kNoTor) return kEmpty;
+      if (found != pending_.end()) return found->second.dst == dst ? kLocked : kFreed;
+      if (claimant(dst, spine) != kNoTor) return kFreed;
     }
-    if (staging_.forced(old) && !is_pin(old)) return kFreed;
     if (paused_) return kLocked;
     // What the same schedule has just made is idle, and would otherwise be the cheapest.
     const Worth cost = ports.cost(sender(old.src), old.spine);
@@ -260,6 +260,12 @@ Move Targets::admit(Effort& effort, CrossConnect circuit, Pending& pending) {
     return Move();
   };
   if (pending.since == kLongAgo) pending.since = effort.now;
+  // A drain may have overtaken a job's circuit.
+  const Conditions& conditions = board_.conditions();
+  if (circuit.dst != kNoTor && !holds(conditions.restarting, circuit.spine) &&
+      holds(conditions.drained[sender(circuit.src)] | conditions.drained[receiver(circuit.dst)],
+            circuit.spine))
+    return wait(Wait::kDrained);
   PortTable::Displaced displaced = displaced_by(circuit);
   const PlannerSettings& settings = board_.fabric().planner;
   if (settings.rollout == RolloutMode::kLoadAware &&

@@ -46,6 +46,7 @@ class DemandTable {
   void want_exact_rates(bool exact);  // As in DemandInterest.
   [[nodiscard]] bool ever_heard(HostId host) const { return hosts_[host].rows_from != kLongAgo; }
   [[nodiscard]] const OrderProgress& progress_of(HostId host) const { return hosts_[host].progress; }
+  void set_progress(HostId host, OrderProgress progress) { hosts_[host].progress = std::move(progress); }
   [[nodiscard]] bool stale(HostId host) const { return hosts_[host].stale; }
   // What a ToR's servers send, and what others have for them, by the last reports of the hosts that are not
   // gone. Traffic that is spread over all ToRs counts as its sender's alone.

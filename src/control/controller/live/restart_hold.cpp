@@ -1,12 +1,6 @@
 #include "control/controller/live/restart_hold.h"
 
 namespace heliostat {
-namespace {
-
-// Longer than a switch takes to shed its traffic once the client has stopped asking.
-constexpr Duration kHoldLasts = 3s;
-
-}  // namespace
 
 std::string RestartHold::ask(Time now, NodeId client, SpineId spine, const Planner* planner) {
   if (spine_ && client != client_)
@@ -24,7 +18,7 @@ std::string RestartHold::ask(Time now, NodeId client, SpineId spine, const Plann
 }
 
 void RestartHold::advance(Time now, Planner* planner) {
-  if (now >= asked_at_ + kHoldLasts) spine_.reset();
+  if (now >= asked_at_ + kLasts) spine_.reset();
   if (planner == nullptr || told_ == spine_) return;
   planner->set_restarting(told_at_ = now, told_ = spine_);
 }

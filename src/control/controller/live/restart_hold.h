@@ -9,6 +9,9 @@ namespace heliostat {
 // it is in the log, and no committed circuit is removed for it, so a client that dies leaves nothing to undo.
 class RestartHold {
  public:
+  // Longer than a switch takes to shed its traffic once the client has stopped asking.
+  static constexpr Duration kLasts = 3s;
+
   // Empty if the switch may restart now. Else why not.
   std::string ask(Time now, NodeId client, SpineId spine, const Planner* planner);
   void client_left(NodeId client) {

@@ -2,7 +2,7 @@
 
 #include "base/overloaded.h"
 #include "control/controller/live/stage_order.h"
-#include "control/controller/requests/equipment.h"
+#include "control/controller/requests/request_checks.h"
 #include "control/controller/state/stored_form.h"
 
 namespace heliostat {
@@ -31,13 +31,13 @@ Rollout::Rollout(const Site& site, Time progress_at, const CommittedState& state
       paused_(state.facts().paused),
       executor_(state, switches),
       player_(site.fabric, state, switches, executor_.gate(), proposer, progress_at, std::move(date)),
-      staged_(site, state, demand) {}
+      staged_({site, state, demand, switches}) {}
 
 Rollout::~Rollout() { stop_planner(); }
 
 void Rollout::drop_misfits(Time now, Outbox& out) {
   Stage stage;
-  for (const auto& [circuit, why] : misfits_in(site_, state_.wiring())) {
+  for (const auto& [circuit, why] : misfits_in(site_, state_.wiring(), state_.locked())) {
     if (stage.changes.empty()) out.notes.push_back(fmt::format("circuits are removed, as {}", why));
     stage.changes.push_back({circuit.spine, circuit.src, kNoTor});
   }
@@ -77,6 +77,8 @@ void Rollout::committed(Time now, const Entry& entry) {
                  [&](const DrainEntry& drain) {
                    if (drain.change.drained) drain_earlier_moves();
                    if (planner_) planner_->set_drained(now, state_.facts().drains);
+                   // A forced drain may have removed a job's circuit that had nowhere else to go.
+                   if (planner_ && !drain.change.drained && pin_waits()) planner_->set_pins(now, locked_);
                  },
                  [&](const FabricEntry&) {
                    if (planned_with_.planner != state_.fabric().planner) stop_planner();
@@ -96,14 +98,17 @@ void Rollout::take_schedule(Time now, const ScheduleEntry& entry) {
   }
   player_.begin(now, entry);
   no_fibre_.reset();
+  job_in_way_.reset();
 }
 
 void Rollout::renew_locked(Time now) {
-  if (locked_ == state_.locked()) return;
+  if (!misfits_.empty()) misfits_ = locked_misfits(site_, state_);  // No request adds one.
+  std::vector<Circuit> locked = locked_but_for(state_, misfits_);
+  if (locked_ == locked) return;
   std::vector<Circuit> freed;
-  std::ranges::set_difference(locked_, state_.locked(), std::back_inserter(freed));
-  const bool gains = state_.locked().size() + freed.size() > locked_.size();
-  locked_ = state_.locked();
+  std::ranges::set_difference(locked_, locked, std::back_inserter(freed));
+  const bool gains = locked.size() + freed.size() > locked_.size();
+  locked_ = std::move(locked);
   if (planner_) planner_->set_pins(now, locked_);
   if ((!freed.empty() && executor_.unpinned(freed)) || gains) drain_earlier_moves();
 }
@@ -150,7 +155,7 @@ Time Rollout::advance(Time now) {
   // A new leader's planner takes in the rows while the switches answer.
   if (!switches_.surveyed(now)) return switches_.survey_deadline();
   // What a rollout by whole spines has drafted may wait for many periods, and goes only with its planner.
-  if (executor_.advance(now, &staged_) && planned_with_.planner.by_whole_spines()) {
+  if (executor_.advance(now, staged_) && planned_with_.planner.by_whole_spines()) {
     stop_planner();
     return now;
   }
@@ -187,7 +192,7 @@ bool Rollout::drain_awaits_circuits() const {
 }
 
 bool Rollout::pin_waits() const {
-  return std::ranges::any_of(state_.locked(), [&](const Circuit& pin) { return !state_.wiring().has(pin); });
+  return std::ranges::any_of(locked_, [&](const Circuit& pin) { return !state_.wiring().has(pin); });
 }
 
 // A planner starts from the committed wiring, so the stages of the one before it must have committed. One
@@ -220,11 +225,34 @@ std::optional<Stage> Rollout::stage_of(Time now, const ScheduleStep& step) {
   return *std::move(stage);
 }
 
+// The schedule was checked against the reservations, but a fault may have left a job no other place since.
+bool Rollout::spares_jobs(Time now, const ScheduleStep& step) {
+  std::optional<BlockedChange> clash = clash_with_jobs(state_, step);
+  if (!job_in_way_) job_in_way_since_ = now;
+  job_in_way_ = std::move(clash);
+  return !job_in_way_;
+}
+
+bool Rollout::owes_jobs_circuits() const {
+  const LeaderView view{site_, state_, demand_, switches_};
+  std::vector<Change> owed;
+  for (const Reservation& job : state_.reservations().standing()) {
+    for (const Circuit& circuit : job.circuits) {
+      if (!state_.wiring().has(circuit) && view.can_light(circuit) &&
+          !state_.facts().drains.covering(site_.cabling, circuit))
+        owed.push_back({circuit.spine, circuit.src, circuit.dst});
+    }
+  }
+  return staged_.can_make_any(owed);
+}
+
 Time Rollout::start_due_steps(Time now) {
   const std::optional<RunningSchedule>& running = state_.facts().schedule;
   while (uncommitted_ < kMostUncommitted && held_during_ != state_.facts().revision) {
     std::optional<Stage> stage;
     const std::optional<std::uint64_t> due = player_.take_due(now, [&](const ScheduleStep& step) {
+      if (!spares_jobs(now, step)) return false;
+      if (!running || !running->schedule.staged) return true;
       stage = stage_of(now, step);
       return stage.has_value();
     });
@@ -310,7 +338,7 @@ bool Rollout::is_target_reached(Time now) {
   if (target_entries_ > 0 || until_pins_commit_ > 0 || now < compare_target_from_) return false;
   compare_target_from_ = now + site_.fabric.control.stuck_after;
   const auto waits = [&](const Circuit& pin) { return !state_.wiring().has(pin); };
-  return std::cmp_equal(left, std::ranges::count_if(state_.locked(), waits)) &&
+  return std::cmp_equal(left, std::ranges::count_if(locked_, waits)) &&
          std::ranges::all_of(state_.intents().open(), [&](const Intent& intent) {
            return state_.wiring()[intent.change.spine].dst_of(intent.change.src) == intent.change.dst;
          });
@@ -339,7 +367,8 @@ void Rollout::start_planner(Time now) {
   knows_switches_ = false;
   restart_.planner_started();
   demand_.feed(now, planner_.get());
-  planner_->set_pins(kLongAgo, state_.locked());
+  locked_ = locked_but_for(state_, misfits_);
+  planner_->set_pins(kLongAgo, locked_);
   if (!state_.facts().drains.empty()) planner_->set_drained(now, state_.facts().drains);
   executor_.attach(planner_.get());
   target_open_ = state_.intents().open_count() > 0;
@@ -394,6 +423,7 @@ Situation Rollout::situation() const {
       .state = encode_outline(state_), .switches = switches_.as_planned_by(), .faults = demand_.faults()};
   now.rows.reserve(site_.fabric.tors);
   for (const HostId host : site_.layout.all_hosts()) {
+    now.progress.push_back(demand_.progress_of(host));
     if (demand_.stale(host)) now.stale_hosts.push_back(host);
     if (demand_.gone(host)) now.gone_hosts.push_back(host);
     for (const TorId tor : site_.layout.tors_of(host)) {
@@ -411,6 +441,10 @@ BlockedChanges Rollout::blocked(Time now, std::size_t most) const {
   }
   if (no_fibre_ && now >= no_fibre_->since + kBlockedAfter)
     blocked.add(no_fibre_->change, [] { return std::string(reason_of(Wait::kNoFibre)); });
+  if (job_in_way_ && now >= job_in_way_since_ + kBlockedAfter)
+    blocked.add(job_in_way_->change, [&why = job_in_way_->why] { return why; });
+  for (const Misfit& misfit : misfits_)
+    blocked.add({misfit.circuit.spine, misfit.circuit.src, misfit.circuit.dst}, [&] { return misfit.why; });
   return blocked;
 }
 

@@ -6,6 +6,7 @@
 #include "control/controller/live/demand_table.h"
 #include "control/controller/live/overload_watch.h"
 #include "control/controller/live/restart_hold.h"
+#include "control/controller/requests/equipment.h"
 #include "control/controller/requests/executor.h"
 #include "control/controller/requests/schedule_player.h"
 #include "control/controller/requests/staged_steps.h"
@@ -62,6 +63,8 @@ class Rollout {
   [[nodiscard]] bool busy() const { return planner_ && (being_planned_ || behind_); }
   // Whether stages from before a pause or a pin, or of a planner that has been stopped, may still commit.
   [[nodiscard]] bool winding_down() const { return draining_ || orphans_ > 0; }
+  // Whether a circuit that a job was granted has yet to be built, and can be. Others may still go for it.
+  [[nodiscard]] bool owes_jobs_circuits() const;
 
  private:
   void count_committed();
@@ -76,6 +79,7 @@ class Rollout {
   [[nodiscard]] bool pin_waits() const;
   void choose_planner(Time now, bool by_script);
   std::optional<Stage> stage_of(Time now, const ScheduleStep& step);
+  bool spares_jobs(Time now, const ScheduleStep& step);
   Time start_due_steps(Time now);
   Time plan(Time now);
   bool is_target_reached(Time now);
@@ -109,8 +113,11 @@ class Rollout {
   std::optional<std::size_t> entries_ahead_;  // Those of them that were there when the next stage was ready.
   std::optional<HeldChange> no_fibre_;        // What holds up the staged step that is due.
   Time fibres_counted_until_ = kLongAgo;
-  bool paused_;                                    // As of the last entry.
-  std::vector<Circuit> locked_ = state_.locked();  // Likewise.
+  std::optional<BlockedChange> job_in_way_;  // Of the step that is due.
+  Time job_in_way_since_;
+  bool paused_;                                                  // As of the last entry.
+  std::vector<Misfit> misfits_ = locked_misfits(site_, state_);  // Likewise. The planner never hears of them.
+  std::vector<Circuit> locked_ = locked_but_for(state_, misfits_);
   std::optional<std::uint64_t> held_during_;
   Executor executor_;
   SchedulePlayer player_;

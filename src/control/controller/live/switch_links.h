@@ -54,6 +54,9 @@ class SwitchLinks {
   // Whether one of its ports or devices has failed, no fibre is left for it, or it is of a ToR that waiting
   // will not help.
   [[nodiscard]] bool failed(const Circuit& circuit) const;
+  [[nodiscard]] std::span<const FailedFibres> failed_fibres(SpineId spine) const {
+    return links_[spine].status.failed_fibres;
+  }
   // Whether the switch has no move left to make for `epoch`. It makes none on a failed port.
   [[nodiscard]] bool finished(SpineId spine, Epoch epoch) const;
   // The senders that may still have an earlier circuit. Null unless it serves, and has taken that epoch.

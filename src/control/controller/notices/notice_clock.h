@@ -21,9 +21,10 @@ class NoticeClock {
   }
 
   // `leader` is the one that this replica follows or is.
-  void receive(Time now, ReplicaId from, NoticeSync message, std::optional<ReplicaId> leader, Outbox& out) {
+  void receive(Time now, Time date, ReplicaId from, NoticeSync message, std::optional<ReplicaId> leader,
+               Outbox& out) {
     if (!message.time) {
-      out.send(node_of(from), NoticeSync{message.asked_at, known_ ? now + ahead_ : kUnknown});
+      out.send(node_of(from), NoticeSync{message.asked_at, known_ ? now + ahead_ : kUnknown, date});
     } else if (message.time == kUnknown) {
       lacking_.insert(from);
     } else if ((!known_ || from == leader) && message.asked_at <= now &&
@@ -37,9 +38,9 @@ class NoticeClock {
 
   // Once this time has come, call ask() with the leader or, while the clock is unknown, with all.
   [[nodiscard]] Time ask_at() const { return ask_at_; }
-  void ask(Time now, std::span<const ReplicaId> others, Outbox& out) {
+  void ask(Time now, Time date, std::span<const ReplicaId> others, Outbox& out) {
     ask_at_ = now + (known_ ? kAskPeriod : kFirstAskPeriod);
-    for (const ReplicaId other : others) out.send(node_of(other), NoticeSync{now});
+    for (const ReplicaId other : others) out.send(node_of(other), NoticeSync{now, std::nullopt, date});
   }
 
  private:

@@ -32,10 +32,11 @@ void NoticeKeeper::restored() {
 
 void NoticeKeeper::receive(Time now, ReplicaId from, const NoticeSync& message, const Raft& raft,
                            Outbox& out) {
-  clock_.receive(now, from, message, raft.leader(), out);
+  dates_.heard(now, from, message.date);
+  clock_.receive(now, date_(now), from, message, raft.leader(), out);
 }
 
-// A leader that could read the clock from nobody takes its own date for the last leader's.
+// A leader that could read the clock from nobody goes by the voters' date.
 std::optional<Duration> NoticeKeeper::lead_clock(Time now, const Raft& raft) {
   if (clock_.ahead()) return clock_.ahead();
   first_led_at_ = std::min(first_led_at_, now);
@@ -44,13 +45,13 @@ std::optional<Duration> NoticeKeeper::lead_clock(Time now, const Raft& raft) {
   };
   if (ledger_.held() == 0 || now >= first_led_at_ + kPatienceForClock ||
       std::ranges::none_of(raft.members(), may_know))
-    clock_.set(date_(now) - now + ledger_.stored().clock_ahead);
+    clock_.set(voters_date(now).value_or(date_(now)) - now + ledger_.stored().clock_ahead);
   return clock_.ahead();
 }
 
 NoticeEntry NoticeKeeper::entry_at(Time now, std::optional<NoticePart> part) const {
   const Time at = now + clock_.ahead().value_or(0s);
-  return {at, at - date_(now), std::move(part)};
+  return {at, at - voters_date(now).value_or(date_(now)), std::move(part)};
 }
 
 bool NoticeKeeper::date_has_moved(Time now) {
@@ -60,6 +61,7 @@ bool NoticeKeeper::date_has_moved(Time now) {
 }
 
 Time NoticeKeeper::advance(Time now, const Raft& raft, Outbox& out) {
+  voters_ = raft.latest_members().voters;
   if (raft.leading()) lead_clock(now, raft);
   if (now >= clock_.ask_at()) ask_for_clock(now, raft, out);
   const std::optional<Duration> ahead = clock_.ahead();
@@ -75,7 +77,7 @@ void NoticeKeeper::ask_for_clock(Time now, const Raft& raft, Outbox& out) {
   for (const MemberView& member : raft.members()) {
     if (member.id != self_ && (!clock_.ahead() || member.id == raft.leader())) others.push_back(member.id);
   }
-  clock_.ask(now, others, out);
+  clock_.ask(now, date_(now), others, out);
 }
 
 void NoticeKeeper::tell(Time now, Forecaster& forecaster) {

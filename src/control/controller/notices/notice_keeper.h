@@ -6,6 +6,7 @@
 #include "control/controller/notices/notice_clock.h"
 #include "control/controller/notices/notice_ledger.h"
 #include "control/controller/requests/date_reader.h"
+#include "control/controller/requests/voters_date.h"
 #include "control/forecast/forecasts.h"
 
 namespace heliostat {
@@ -37,6 +38,10 @@ class NoticeKeeper {
   // The forecaster, if it has heard of all that has committed and can be read now. If not, a turn will
   // follow.
   [[nodiscard]] const Forecaster* forecaster();
+  // As VotersDate's. The messages that share the clock bring the dates too.
+  [[nodiscard]] std::optional<Time> voters_date(Time now) const {
+    return dates_.read(now, date_(now), voters_);
+  }
 
  private:
   struct Errand {
@@ -54,6 +59,8 @@ class NoticeKeeper {
   Forecasts& forecasts_;
   DateReader date_;
   NoticeClock clock_;
+  VotersDate dates_{self_};
+  ReplicaSet voters_;  // As of the last turn.
   Time first_led_at_ = kNever;
   Time date_checked_at_ = kLongAgo;
   Duration told_ahead_{};

@@ -59,7 +59,7 @@ Backup back_up(const CommittedState& state, const BackupOrigin& origin) {
                 .running = lacks_steps ? facts.last_schedule : RequestId(),
                 .older_requests = facts.older_requests,
                 .growths = growths_ahead(facts),
-                .reservations = state.reservations().book(),
+                .reservations = state.reservations().book_after_moves(),
                 .scheduled = std::move(scheduled),
                 .trail = state.trail()};
   // Wherever this is restored, that schedule has been cut short, and what the others ask for is in the

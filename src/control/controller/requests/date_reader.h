@@ -12,13 +12,17 @@ class DateReader {
  public:
   DateReader() = default;
   // As Boot::date.
-  explicit DateReader(std::function<Time()> read) : read_(std::move(read)) {}
+  explicit DateReader(std::function<Time()> read) {
+    if (read) read_ = [read = std::move(read)](Time /*now*/) { return read(); };
+  }
+  // For a date that is worked out from the node's clock.
+  explicit DateReader(std::function<Time(Time)> read) : read_(std::move(read)) {}
 
   // `now` is by the node's own clock.
-  Time operator()(Time now) const { return read_ ? read_() : now; }
+  Time operator()(Time now) const { return read_ ? read_(now) : now; }
 
  private:
-  std::function<Time()> read_;
+  std::function<Time(Time)> read_;
 };
 
 }  // namespace heliostat

@@ -93,18 +93,19 @@ Stage with_whole_links(const Wiring& wiring, const Stage& stage) {
 
 Checked<> check_equipment(const Site& site, const CommittedState& state, const Entry& entry) {
   if (limits_nothing(site)) return {};
-  const std::vector<Circuit>& pins = state.locked();
+  // A pin for other equipment is blocked, and must not stand in the way of other requests.
+  const auto pins = [&] { return locked_but_for(state, locked_misfits(site, state)); };
   const auto ports_so_far = [&](bool goes_on) {
     return goes_on ? state.partial_ends().list() : std::vector<Change>();
   };
   return std::visit(
       Overloaded{
           [&](const ScheduleEntry& apply) {
-            return check_circuits(site, pins, apply.schedule.steps,
+            return check_circuits(site, pins(), apply.schedule.steps,
                                   ports_so_far(state.steps_held(apply.request) > 0));
           },
           [&](const PartEntry& part) {
-            return check_circuits(site, pins, part.schedule.steps, ports_so_far(part.steps_ahead > 0));
+            return check_circuits(site, pins(), part.schedule.steps, ports_so_far(part.steps_ahead > 0));
           },
           [&](const RestoreEntry& restore) -> Checked<> {
             std::vector<Circuit> locked = restore.pins;
@@ -118,10 +119,12 @@ Checked<> check_equipment(const Site& site, const CommittedState& state, const E
           },
           [&](const SettingEntry& setting) -> Checked<> {
             const auto* change = std::get_if<SetPins>(&setting.change);
-            if (change == nullptr) return {};
-            std::vector<Circuit> locked = state.reservations().wiring().circuits();
-            std::ranges::copy(pins_after(state.facts().pins, *change), std::back_inserter(locked));
-            return check_circuits(site, locked, {});
+            if (change == nullptr || change->pin.empty()) return {};
+            SetPins unreserved = *change;
+            std::erase_if(unreserved.unpin, [&](const Circuit& circuit) {
+              return state.steers(circuit.spine) && state.reservations().holder_of(circuit) != nullptr;
+            });
+            return check_circuits(site, pins_after(pins(), unreserved), {});
           },
           [](const auto&) { return Checked<>(); },
       },
@@ -132,12 +135,16 @@ Checked<> check_equipment(const Site& site, const Schedule& schedule) {
   return limits_nothing(site) ? Checked<>() : check_circuits(site, {}, schedule.steps);
 }
 
-std::vector<Misfit> misfits_in(const Site& site, const Wiring& wiring) {
+std::vector<Misfit> misfits_in(const Site& site, const Wiring& wiring, std::span<const Circuit> favoured) {
   std::vector<Misfit> misfits;
   if (limits_nothing(site)) return misfits;
   const bool duplex = site.fabric.demand_aware.duplex;
   FibreCount count(site);
-  for (const Circuit& circuit : wiring.circuits()) {
+  const std::vector<Circuit> sorted = wiring.circuits();
+  std::vector<Circuit> in_turn;
+  std::ranges::set_intersection(sorted, favoured, std::back_inserter(in_turn));
+  std::ranges::set_difference(sorted, favoured, std::back_inserter(in_turn));
+  for (const Circuit& circuit : in_turn) {
     const auto [spine, src, dst] = circuit;
     if (duplex && !wiring.has({spine, dst, src})) {
       misfits.push_back({circuit, cannot_carry(circuit, "circuits are duplex, and it has none back")});
@@ -154,17 +161,30 @@ std::vector<Misfit> misfits_in(const Site& site, const Wiring& wiring) {
   return misfits;
 }
 
-Result<> check_requests_fit(const Site& site, const CommittedState& state) {
-  if (limits_nothing(site)) return {};
+std::vector<Misfit> locked_misfits(const Site& site, const CommittedState& state) {
+  if (limits_nothing(site) || state.locked().empty()) return {};
   Wiring asked(site.fabric);
-  for (const Intent& intent : state.intents().open()) asked.apply(intent.change);
-  for (const auto& [spine, src, dst] : state.locked()) asked.apply({spine, src, dst});
-  const std::vector<Misfit> misfits = misfits_in(site, asked);
-  if (misfits.empty()) return {};
-  return bad_input(
-      "a pin, a reservation or a step that has begun is for other equipment, as {}. Start with the earlier "
-      "fabric file, and unpin, release or cancel it",
-      misfits.front().why);
+  std::vector<Circuit> built;
+  for (const auto& [spine, src, dst] : state.locked()) {
+    asked.apply({spine, src, dst});
+    if (!state.wiring().has({spine, src, dst})) continue;
+    built.push_back({spine, src, dst});
+  }
+  // A one-way pin fits a duplex fabric if the wiring happens to have its other half.
+  for (const auto& [spine, src, dst] : built) {
+    if (site.fabric.demand_aware.duplex && state.wiring().has({spine, dst, src}) &&
+        !removes_a_circuit(asked, {spine, dst, src}))
+      asked.apply({spine, dst, src});
+  }
+  return misfits_in(site, asked, built);
+}
+
+std::vector<Circuit> locked_but_for(const CommittedState& state, std::span<const Misfit> misfits) {
+  std::vector<Circuit> rest;
+  std::ranges::copy_if(state.locked(), std::back_inserter(rest), [&](const Circuit& circuit) {
+    return !std::ranges::binary_search(misfits, circuit, {}, &Misfit::circuit);
+  });
+  return rest;
 }
 
 }  // namespace heliostat

@@ -22,13 +22,16 @@ Checked<> check_equipment(const Site& site, const CommittedState& state, const E
 Checked<> check_equipment(const Site& site, const Schedule& schedule);
 
 // The log may have been written for other equipment. The first gives the circuits that must go for the rest
-// to fit, in order. The second fails if an operator asked for one that does not, as only an operator may end
-// that. The steps that a schedule has yet to take are judged when their turn comes.
+// to fit, and gives fibres first to those that are `favoured`. The second gives the pinned and reserved
+// circuits that cannot be had. All are sorted. A schedule's changes are judged when their turn comes.
 struct Misfit {
   Circuit circuit;
   std::string why;
 };
-std::vector<Misfit> misfits_in(const Site& site, const Wiring& wiring);
-Result<> check_requests_fit(const Site& site, const CommittedState& state);
+std::vector<Misfit> misfits_in(const Site& site, const Wiring& wiring,
+                               std::span<const Circuit> favoured = {});
+std::vector<Misfit> locked_misfits(const Site& site, const CommittedState& state);
+// The pinned and reserved circuits but for those.
+std::vector<Circuit> locked_but_for(const CommittedState& state, std::span<const Misfit> misfits);
 
 }  // namespace heliostat

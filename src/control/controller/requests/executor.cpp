@@ -22,6 +22,7 @@ RemovalGate::Ports ports_only_in(const RemovalGate::Ports& one, const RemovalGat
 void Executor::attach(Planner* planner) {
   planner_ = planner;
   offered_ = false;
+  forcing_.clear();
   let_go_.clear();
 }
 
@@ -66,7 +67,7 @@ bool Executor::unpinned(std::span<const Circuit> pins) {
   return true;
 }
 
-bool Executor::advance(Time now, const StagedSteps* fibres) {
+bool Executor::advance(Time now, const StagedSteps& fibres) {
   const RemovalGate::Ports& withheld = gate_.withheld(now);
   bool withdrew = false;
   if (planner_ != nullptr && !std::exchange(offered_, true)) {
@@ -85,7 +86,7 @@ bool Executor::advance(Time now, const StagedSteps* fibres) {
   }
   if (withheld != withheld_) withheld_ = withheld;
   if (planner_ != nullptr &&
-      (forced_ != Forced() || !let_go_.empty() || !state_.reservations().standing().empty()))
+      (forced_ != Forced() || !forcing_.empty() || !state_.reservations().standing().empty()))
     renew_forced(now, fibres);
   return withdrew;
 }
@@ -109,36 +110,52 @@ void Executor::force(Forced forced) {
 bool Executor::is_forced(const HeldChange& held) const {
   const auto [spine, src, dst] = held.change;
   if (held.for_drain) return held.darkens && forced_.drains.covering(state_.cabling(), *held.darkens);
-  // A job that has been granted its circuits must get them all, so other traffic holds none of them up for
-  // long.
-  if (state_.reservations().holder_of({spine, src, dst}) != nullptr) return true;
+  if (const Reservation* job = state_.reservations().holder_of({spine, src, dst}))
+    return is_forced_for(*job, {spine, src, dst});
   if (!state_.is_pinned({spine, src, dst})) return forced_.schedule;
+  if (forced_.schedule && state_.intents().asks_for({spine, src, dst})) return true;
   return std::ranges::count(forced_.pins, Circuit{spine, src, dst}) > 0 ||
          (state_.fabric().demand_aware.duplex &&
           std::ranges::count(forced_.pins, Circuit{spine, dst, src}) > 0);
 }
 
+// A job must get the circuits that it was granted, and those that replace broken ones. But a planned move
+// leaves it its old circuits, so that has only the force of the drain that caused it.
+bool Executor::is_forced_for(const Reservation& job, const Circuit& circuit) const {
+  if (std::ranges::binary_search(job.circuits, circuit)) return true;
+  if (forced_.drains.empty()) return false;
+  const auto is_forced_off = [&](const Circuit& old) {
+    return forced_.drains.covering(state_.cabling(), old).has_value();
+  };
+  return std::ranges::any_of(state_.wiring().spines(), [&](SpineId spine) {
+    const Circuit old{spine, circuit.src, circuit.dst};
+    if (!std::ranges::binary_search(job.circuits, old)) return false;
+    // One that makes way for another of the job's moves for the same cause.
+    return is_forced_off(old) || (std::ranges::binary_search(job.displaces, old) &&
+                                  std::ranges::any_of(job.circuits, is_forced_off));
+  });
+}
+
 // Only what is blocked is forced, so a request that can go through without loss still does.
-void Executor::renew_forced(Time now, const StagedSteps* fibres) {
+bool Executor::has_waited_enough(Time now, const HeldChange& held) const {
+  if (std::ranges::binary_search(forcing_, held.change)) return true;
+  // A job's new circuit is forced first, and its old one only if that did not help.
+  if (held.for_drain && held.darkens && state_.is_locked(*held.darkens))
+    return now >= std::max(held.since, forced_at_) + 2 * kBlockedAfter;
+  return is_blocked(now, held);
+}
+
+void Executor::renew_forced(Time now, const StagedSteps& fibres) {
   if (now < force_at_) return;
+  if (force_at_ == kLongAgo) forced_at_ = now;
   force_at_ = now + state_.fabric().control.stuck_after;
-  std::vector<Circuit> let_go;
-  std::vector<Change> lack_fibres;
+  std::vector<Change> forcing;
   const HeldChanges all = planner_->held();
   for (const HeldChange& held : *all) {
-    if (!is_forced(held)) continue;
-    const auto add = [&](const Circuit& circuit) {
-      if (!is_blocked(now, held) && !std::ranges::binary_search(let_go_, circuit)) return;
-      let_go.push_back(circuit);
-      if (state_.fabric().demand_aware.duplex) let_go.push_back({circuit.spine, circuit.dst, circuit.src});
-    };
-    for_each_displaced(state_.wiring(), held.change, add);
-    if (held.wait == Wait::kNoFibre && is_blocked(now, held)) lack_fibres.push_back(held.change);
+    if (has_waited_enough(now, held) && is_forced(held)) forcing.push_back(held.change);
   }
-  // The planner would take the lightest circuit's, though that may be one that the same schedule has asked
-  // for.
-  if (!lack_fibres.empty() && fibres != nullptr)
-    std::ranges::copy(fibres->in_way_of(std::move(lack_fibres)), std::back_inserter(let_go));
+  forcing_ = std::move(forcing);
+  std::vector<Circuit> let_go = fibres.in_way_of(forcing_);
   std::ranges::sort(let_go);
   let_go.erase(std::ranges::unique(let_go).begin(), let_go.end());
   if (std::exchange(let_go_, let_go) != let_go) planner_->force(let_go);

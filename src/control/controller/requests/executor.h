@@ -46,8 +46,8 @@ class Executor {
   bool unpinned(std::span<const Circuit> pins);
   void force(Forced forced);
   [[nodiscard]] bool forces_schedule() const { return forced_.schedule; }
-  // Returns the same. `fibres` chooses what a forced change may take a fibre from.
-  bool advance(Time now, const StagedSteps* fibres = nullptr);
+  // Returns the same. `fibres` says what is in the way of a forced change.
+  bool advance(Time now, const StagedSteps& fibres);
 
   [[nodiscard]] RemovalGate& gate() { return gate_; }
   // Whether the planner has had every open intent.
@@ -65,7 +65,9 @@ class Executor {
  private:
   [[nodiscard]] std::vector<Change> open_at(const RemovalGate::Ports& ports) const;
   [[nodiscard]] bool is_forced(const HeldChange& held) const;
-  void renew_forced(Time now, const StagedSteps* fibres);
+  [[nodiscard]] bool is_forced_for(const Reservation& job, const Circuit& circuit) const;
+  [[nodiscard]] bool has_waited_enough(Time now, const HeldChange& held) const;
+  void renew_forced(Time now, const StagedSteps& fibres);
 
   const CommittedState& state_;
   RemovalGate gate_;
@@ -73,6 +75,8 @@ class Executor {
   bool offered_ = false;  // The planner has been given the table, but for `withheld_`.
   RemovalGate::Ports withheld_;
   Forced forced_;
+  Time forced_at_ = kLongAgo;    // When that last changed.
+  std::vector<Change> forcing_;  // Those that have waited enough. Sorted.
   std::vector<Circuit> let_go_;  // As the planner was last told. Sorted.
   Time force_at_ = kLongAgo;
 };

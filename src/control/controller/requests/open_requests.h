@@ -33,6 +33,8 @@ struct OpenRequest {
   std::string note;                  // For the reply, if that is `done`.
   std::optional<Rejection> refusal;  // While it waits for the leader to be confirmed.
   bool counting = false;             // Its check waits for PathCounts.
+  bool renews = false;               // When it came, it asked for just what a job had.
+  std::size_t copies = 0;            // That its client has sent since, for want of an answer.
 };
 
 // Oldest first.
@@ -40,6 +42,9 @@ using OpenRequests = std::deque<OpenRequest>;
 
 // The request as it joins the open ones, with no ticket yet. If empty, it has been answered, or its first
 // copy will be.
-std::optional<OpenRequest> admit(const OpenRequests& all, const CommittedState& state, NodeId client,
+std::optional<OpenRequest> admit(OpenRequests& all, const CommittedState& state, NodeId client,
                                  OperatorRequest request, Outbox& out);
+// Sends the final answer, if the client is still there.
+void answer_client(const OpenRequest& open, OperatorReply reply, Outbox& out);
+
 }  // namespace heliostat

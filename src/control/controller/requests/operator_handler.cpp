@@ -14,6 +14,7 @@
 #include "control/controller/requests/request_fence.h"
 #include "control/controller/requests/request_text.h"
 #include "control/controller/requests/restore_plan.h"
+#include "control/controller/requests/rollback_plan.h"
 #include "control/controller/state/stored_form.h"
 #include "protocol/request_kinds.h"
 
@@ -41,7 +42,8 @@ BackupOrigin backup_origin(const Raft& raft) {
 OperatorHandler::OperatorHandler(const LeaderView& view, Raft& raft, SwitchQuorum& quorum, Rollout& rollout,
                                  const DrainWatch& drains, ReservationKeeper& reservations,
                                  Proposer& proposer, const DateReader& date)
-    : site_(view.site),
+    : view_(view),
+      site_(view.site),
       raft_(raft),
       state_(view.state),
       switches_(view.switches),
@@ -77,7 +79,7 @@ void OperatorHandler::client_left(NodeId client) {
 Time OperatorHandler::advance(Time now, Outbox& out) {
   Time next = kNever;
   bool log_busy = std::ranges::any_of(open_, [&](const OpenRequest& open) { return in_flight(open); });
-  if (!log_busy) reservations_.advance(now);
+  if (!log_busy) keep_reservations(now);
   log_busy |= reservations_.is_changing();
   // A request whose client has gone is watched until the log can tell a repeat how it ended.
   std::set<RequestId> unasked;
@@ -90,10 +92,7 @@ Time OperatorHandler::advance(Time now, Outbox& out) {
     const bool has_turn = open->phase != Phase::kConfirming || !log_busy;
     if (has_turn) reply = progress(now, *open, out);
     const bool answered = reply.has_value();
-    if (answered && open->client) {
-      reply->id = open->request.id;
-      out.send(*open->client, *std::move(reply));
-    }
+    if (reply) answer_client(*open, *std::move(reply), out);
     const bool committing = !answered && in_flight(*open);
     const bool counting = !answered && open->counting;
     if (counting && has_turn) next = next_slice_ > now ? next_slice_ : now + kBetweenPathSlices;
@@ -102,7 +101,23 @@ Time OperatorHandler::advance(Time now, Outbox& out) {
     open = stays ? std::next(open) : open_.erase(open);
   }
   rollout_.executor().force(forced());
-  return next;
+  return std::min(next, reservations_.next_slice(now));
+}
+
+void OperatorHandler::keep_reservations(Time now) {
+  if (const std::optional<RequestId> id = reservations_.searching_for();
+      id && std::ranges::none_of(open_, [&](const OpenRequest& open) {
+        return open.request.id == id && open.phase == Phase::kConfirming;
+      }))
+    reservations_.drop_search();
+  const bool any = !state_.reservations().standing().empty();
+  reservations_.note_turn(now, !any || (state_.facts().halted.empty() && quorum_.refusal(now).empty()));
+  reservations_.advance(now, [&](const Reservation& job) {
+    return std::ranges::any_of(open_, [&](const OpenRequest& open) {
+      return open.renews && open.phase == Phase::kConfirming &&
+             std::get<Reserve>(open.request.body).job == job.job;
+    });
+  });
 }
 
 Forced OperatorHandler::forced() const {
@@ -134,6 +149,7 @@ std::optional<OperatorReply> OperatorHandler::progress(Time now, OpenRequest& op
     if (!passed) return std::nullopt;
     if (!*passed) return fenced_reply(passed->error(), repeat);
     open.counting = false;
+    if (!repeat && !open.refusal && !reservations_.prepare(now, open.request)) return std::nullopt;
     if (auto reply = begin(now, open, out); reply || open.counting) return reply;
     open.phase = Phase::kCommitting;
   }
@@ -286,7 +302,7 @@ Checked<Entry> OperatorHandler::checked_entry(Time now, OpenRequest& open) {
     return because(Reason::kHalted, failed("{}", halt_refusal(halted)));
   const RequestId id = request.id;
   return std::visit(Overloaded{
-                        [&](RollBack& back) { return rollback_entry(state_, now, id, back, open.note); },
+                        [&](RollBack& back) { return rollback_entry(view_, now, id, back, open.note); },
                         [&](Restore& restore) -> Checked<Entry> {
                           RestorePlan plan = HELIO_TRY(
                               plan_restore(site_, counts_, state_, backup_origin(raft_), now, id, restore));

@@ -28,6 +28,7 @@ class OperatorHandler {
  private:
   using Phase = OpenRequest::Phase;
 
+  void keep_reservations(Time now);
   [[nodiscard]] Forced forced() const;
   [[nodiscard]] bool in_flight(const OpenRequest& open) const;
   // Each returns the final answer, or nothing if the request goes on.
@@ -46,6 +47,7 @@ class OperatorHandler {
   [[nodiscard]] OperatorReply fenced_reply(const Error& why, bool repeat) const;
   [[nodiscard]] WiringView wiring_view() const;
 
+  LeaderView view_;
   const Site& site_;
   Raft& raft_;
   const CommittedState& state_;

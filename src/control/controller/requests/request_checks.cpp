@@ -46,7 +46,10 @@ Checked<> check_change(const CommittedState& state, const Wiring& pinned, const 
 // Unpinning a circuit that is not pinned is a harmless repeat, unless one of its ports stays pinned.
 Checked<> check_unpins(const CommittedState& state, const Wiring& staying, const SetPins& request) {
   for (const Circuit& named : request.unpin) {
-    if (!state.steers(named.spine)) continue;
+    // A pin from before circuits were duplex has only one half, and another may hold the other's ports.
+    if (!state.steers(named.spine) ||
+        (state.fabric().demand_aware.duplex && state.is_pinned({named.spine, named.dst, named.src})))
+      continue;
     const std::optional<Circuit> pin = in_way_of(staying, {named.spine, named.src, named.dst});
     if (!pin) continue;
     return because(
@@ -74,6 +77,10 @@ Checked<> check_steps(const CommittedState& state, const Schedule& schedule, std
         bad_input("it would black out spine {}, where job {} has reserved circuits; release those first",
                   spine, state.reservations().holder_of(*first)->job));
   };
+  // A job may have come to a spine since the earlier parts were checked.
+  for (const SpineId spine : state.wiring().spines()) {
+    if (steps_ahead > 0 && state.partial_ports().blacks_out(spine)) HELIO_TRY(check_blackout(spine));
+  }
   for (const ScheduleStep& step : schedule.steps) {
     if (step.stage.changes.size() >
         kMostChangesOfAPort * state.facts().shape.tors * state.facts().shape.spines)
@@ -159,23 +166,28 @@ Checked<ScheduleEntry> schedule_entry(const CommittedState& state, Time now, Req
                        .starts_by_date = request.start && !request.by_leaders_clock};
 }
 
-Checked<Entry> rollback_entry(const CommittedState& state, Time now, RequestId id, const RollBack& back,
-                              std::string& note) {
-  const CommittedFacts& facts = state.facts();
-  const RequestHistory& history = facts.history;
-  if (const StoredRequest* earlier = back.before ? nullptr : history.rollback_since_last_schedule()) {
-    // A repeat must not be done before the rollback that it repeats is, so it takes that one's place.
-    if (facts.restated && history.is_rollback(facts.last_schedule))
-      return schedule_entry(state, now, id, {schedule_for(facts.restated->table(), state.fabric())});
-    note = fmt::format("nothing was changed, as request {} was a rollback, and no schedule has run since",
-                       earlier->number);
-    // The log must still remember it, or a late repeat would undo a schedule that came after it.
-    return SettingEntry{id, SetPins{}};
+std::optional<BlockedChange> clash_with_jobs(const CommittedState& state, const ScheduleStep& step) {
+  const Reservations& jobs = state.reservations();
+  if (jobs.standing().empty()) return std::nullopt;
+  std::set<SpineId> spines_seen;
+  const auto clash_of = [&](const Change& change, bool moves) -> std::optional<BlockedChange> {
+    std::optional<Circuit> held = moves ? in_way_of(jobs.wiring(), change) : std::nullopt;
+    if (step.stage.blackout && spines_seen.insert(change.spine).second) {
+      for (const TorId src : jobs.wiring()[change.spine].tors()) {
+        if (!held) held = in_way_of(jobs.wiring(), {change.spine, src, kNoTor});
+      }
+    }
+    if (!held) return std::nullopt;
+    return BlockedChange{change, fmt::format("job {} has had to move its circuit from ToR {} to ToR {} there",
+                                             jobs.holder_of(*held)->job, held->src, held->dst)};
+  };
+  for (const Change& change : step.stage.changes) {
+    if (std::optional<BlockedChange> clash = clash_of(change, true)) return clash;
   }
-  const RollbackPoint* point = HELIO_TRY(history.point_before(back.before));
-  const bool not_begun = state.schedule_waits() && point == &history.points.back();
-  const PortTable ports = not_begun ? port_table(state.wiring()) : point->ports.table();
-  return schedule_entry(state, now, id, {schedule_for(ports, state.fabric())});
+  for (const SpineId spine : step.only_named) {
+    if (std::optional<BlockedChange> clash = clash_of({spine, TorId(0), kNoTor}, false)) return clash;
+  }
+  return std::nullopt;
 }
 
 Checked<PartEntry> part_entry(const CommittedState& state, const SchedulePart& request) {

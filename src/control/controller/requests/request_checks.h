@@ -11,9 +11,8 @@ namespace heliostat {
 Checked<ScheduleEntry> schedule_entry(const CommittedState& state, Time now, RequestId id,
                                       ApplySchedule request);
 Checked<PartEntry> part_entry(const CommittedState& state, const SchedulePart& request);
-// `note` is for the operator, once it is done.
-Checked<Entry> rollback_entry(const CommittedState& state, Time now, RequestId id, const RollBack& back,
-                              std::string& note);
+// A change of a committed schedule's step that would now take a reserved circuit dark.
+std::optional<BlockedChange> clash_with_jobs(const CommittedState& state, const ScheduleStep& step);
 // For a schedule, pins, a pause, a drain or settings. It takes a schedule's steps out of the request.
 Checked<Entry> steering_entry(const Site& site, PathCounts& counts, const CommittedState& state, Time now,
                               OperatorRequest& request);

@@ -156,8 +156,9 @@ std::optional<OperatorReply> RequestWatch::await_wiring(Time now, OpenRequest& o
 
 bool RequestWatch::is_rolled_out(const OperatorRequest& request) const {
   const CommittedFacts& facts = state_.facts();
-  if (!is_schedule(request)) return !rollout_.winding_down();
-  return facts.last_schedule != request.id || (!state_.schedule_runs() && !rollout_.winding_down());
+  if (is_schedule(request) && facts.last_schedule != request.id) return true;
+  if (rollout_.winding_down() || (is_schedule(request) && state_.schedule_runs())) return false;
+  return !ends_earlier_moves(request) || !rollout_.owes_jobs_circuits();
 }
 
 void RequestWatch::note_moves(OpenRequest& open) const {

@@ -39,11 +39,29 @@ void SchedulePlayer::begin(Time now, const ScheduleEntry& entry) {
   deliveries_.clear();
 }
 
-void SchedulePlayer::follow_deliveries(Time now) {
-  if (std::exchange(inherited_, false) && state_.facts().schedule) {
-    const ScheduleStep& last = state_.facts().schedule->schedule.steps[next_step_ - 1];
-    deliveries_.add(now, last.at, last.stage.changes, StepDeliveries::Kind::kInherited);
+// A step starts without waiting for those just before it. So any of those may have yet to reach its switch,
+// and a change of any step may still be blocked.
+void SchedulePlayer::inherit_deliveries(Time now, const StepList& steps) {
+  const ControlSettings& control = state_.fabric().control;
+  const Duration last = steps[next_step_ - 1].at;
+  std::vector<Change> changes;
+  Duration first = last;
+  for (const auto& [change, step, progress] : state_.intents().open()) {
+    if (step >= next_step_ || !state_.intents().waits(change.spine, change.src)) continue;
+    changes.push_back(change);
+    first = std::min(first, steps[step].at);
   }
+  deliveries_.add(now, first, changes, StepDeliveries::Kind::kInherited);
+  changes.clear();
+  const Duration recent = last - control.heartbeat() - control.stuck_after - tolerance_;
+  for (std::uint64_t step = next_step_; step > 0 && steps[step - 1].at >= recent; --step)
+    std::ranges::copy(steps[step - 1].stage.changes, std::back_inserter(changes));
+  deliveries_.add(now, last, changes, StepDeliveries::Kind::kInherited);
+}
+
+void SchedulePlayer::follow_deliveries(Time now) {
+  const std::optional<RunningSchedule>& running = state_.facts().schedule;
+  if (std::exchange(inherited_, false) && running) inherit_deliveries(now, running->schedule.steps);
   if (const std::optional<Duration> late = deliveries_.settle(now)) start_ = std::max(start_, now - *late);
 }
 
@@ -117,7 +135,7 @@ std::optional<std::uint64_t> SchedulePlayer::take_due(Time now,
     held_ = !may_remove(now, step.stage);
     if (held_) return std::nullopt;
   }
-  if (unanswered_ || (running->schedule.staged && !fits(step))) return std::nullopt;
+  if (unanswered_ || !fits(step)) return std::nullopt;
   if (std::exchange(interrupted_, false) || now > due_at + tolerance_) start_ = now - step.at;
   logged_at_ = now;
   in_flight_.push_back({now, step.at});

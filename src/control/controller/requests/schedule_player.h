@@ -31,7 +31,7 @@ class SchedulePlayer {
   // When the next step is due, if nothing holds it up. kNever if none is left.
   Time due(Time now);
   [[nodiscard]] bool has_steps_in_flight() const { return !in_flight_.empty(); }
-  // The step to propose now, if any. `fits` has the last word on one that is staged.
+  // The step to propose now, if any. `fits` has the last word.
   std::optional<std::uint64_t> take_due(Time now, const std::function<bool(const ScheduleStep&)>& fits);
   // When to call take_due() again, apart from after any input.
   [[nodiscard]] Time next() const { return next_; }
@@ -46,6 +46,7 @@ class SchedulePlayer {
     Duration at;  // In the schedule.
   };
 
+  void inherit_deliveries(Time now, const StepList& steps);
   void follow_deliveries(Time now);
   void take_effect(Time now, const Proposed& entry, std::span<const Change> changes,
                    StepDeliveries::Kind kind);

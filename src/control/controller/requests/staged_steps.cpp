@@ -5,11 +5,11 @@
 
 namespace heliostat {
 
-StagedSteps::StagedSteps(const Site& site, const CommittedState& state, const DemandTable& demand)
-    : site_(site), state_(state), demand_(demand), first_port_(site.fabric.spine_count()) {
-  if (!limits_nothing(site)) ahead_.emplace(site).add(state.wiring().circuits());
-  for (const SpineId spine : state.wiring().spines())
-    first_port_[spine] = state.wiring()[spine].dst_of(TorId(0));
+StagedSteps::StagedSteps(const LeaderView& view)
+    : view_(view), site_(view.site), state_(view.state), first_port_(site_.fabric.spine_count()) {
+  if (!limits_nothing(site_)) ahead_.emplace(site_).add(state_.wiring().circuits());
+  for (const SpineId spine : state_.wiring().spines())
+    first_port_[spine] = state_.wiring()[spine].dst_of(TorId(0));
 }
 
 void StagedSteps::count(std::size_t most) const {
@@ -55,11 +55,53 @@ std::optional<Stage> StagedSteps::beside_steps(Stage stage, bool evicts) const {
   return fits ? std::optional(in_recorded_order(site_.fabric, *std::move(fits))) : std::nullopt;
 }
 
-std::vector<Circuit> StagedSteps::in_way_of(std::vector<Change> changes) const {
+// A fibre that one change frees may serve another. One that can get none holds up no other.
+std::vector<Circuit> StagedSteps::in_way_of(std::span<const Change> changes) const {
   std::vector<Circuit> circuits;
-  for (const Change& change : fitted({std::move(changes)}, true).value_or(Stage()).changes)
-    for_each_displaced(state_.wiring(), change, [&](const Circuit& old) { circuits.push_back(old); });
+  const auto add = [&](const Circuit& old) { circuits.push_back(old); };
+  for (const Change& change : changes) for_each_displaced(state_.wiring(), change, add);
+  if (changes.empty() || !ahead_ || site_.cabling.plain()) return circuits;
+  count(uncounted_.size());
+  FibreCount after = view_.on_working_fibres(*ahead_);
+  for (const auto& [spine, src, dst] : circuits) {
+    if (after.wiring().has({spine, src, dst})) after.apply({spine, src, kNoTor});
+  }
+  for (const Change& change : changes) {
+    if (const FibreCount::Displaced gone = after.make({&change, 1}, price_for(change)))
+      std::ranges::for_each(*gone, add);
+  }
   return circuits;
+}
+
+bool StagedSteps::can_make_any(std::span<const Change> changes) const {
+  if (changes.empty() || !ahead_) return !changes.empty();
+  count(uncounted_.size());
+  FibreCount after = view_.on_working_fibres(*ahead_);
+  return std::ranges::any_of(changes, [&](const Change& change) {
+    return after.displaced_by({&change, 1}, price_for(change)).has_value();
+  });
+}
+
+FibrePrice StagedSteps::price() const {
+  return [this](const Circuit& old) {
+    return state_.intents().asks_for(old) || state_.is_locked(old) ? std::nullopt
+                                                                   : std::optional(view_.load_of(old));
+  };
+}
+
+// A job takes first the fibres that it was placed on. Once a pause is done, the others are the operator's.
+FibrePrice StagedSteps::price_for(const Change& change) const {
+  const Reservation* job = state_.reservations().holder_of({change.spine, change.src, change.dst});
+  if (job == nullptr) return price();
+  const auto pauses = [](const UnheldRequest& open) {
+    return open.kind != UnheldRequest::Kind::kPins && open.kind != UnheldRequest::Kind::kSchedule;
+  };
+  const bool paused = state_.facts().paused && std::ranges::none_of(state_.followed(), pauses);
+  return [job, paused, usual = price()](const Circuit& old) -> std::optional<Rate> {
+    const std::optional<Rate> load = usual(old);
+    if (load && std::ranges::binary_search(job->displaces, old)) return Rate();
+    return load && !paused ? std::optional(*load + Rate(1)) : std::nullopt;
+  };
 }
 
 // The committed circuit on the change's transmit port, if it should be drained.
@@ -73,39 +115,24 @@ std::expected<Stage, Change> StagedSteps::fitted(Stage stage, bool evicts) const
   if (!ahead_) return stage;
   count(uncounted_.size());
   if (!site_.cabling.plain()) {
-    FibreCount after = *ahead_;
-    FibreCount own(site_);
-    for (const Change& change : stage.changes) {
-      after.apply(change);
-      own.apply(change);
-    }
+    FibreCount::Displaced gone = view_.on_working_fibres(*ahead_).make(stage.changes, price());
+    // A step does not wait for a repair: a circuit that only a failed fibre could serve stays dark.
+    if (!gone) gone = ahead_->displaced_by(stage.changes, price());
+    if (!gone) return std::unexpected(gone.error());
+    FibreCount by_ports = view_.on_working_fibres(*ahead_);
+    for (const Change& change : stage.changes) by_ports.apply(change);
     std::vector<Change> evictions;
-    for (const Change& change : stage.changes) {
-      const Circuit circuit{change.spine, change.src, change.dst};
-      if (change.dst == kNoTor || !after.wiring().has(circuit)) continue;
-      while (const std::optional<BundleId> bundle = after.overfull_bundle(circuit)) {
-        const std::optional<Circuit> victim =
-            evicts ? lightest_in(*bundle, after.wiring(), own.wiring()) : std::nullopt;
-        if (!victim) return std::unexpected(change);
-        after.apply(evictions.emplace_back(victim->spine, victim->src, kNoTor));
-      }
+    for (const auto& [spine, src, dst] : *gone) {
+      if (by_ports.wiring().has({spine, src, dst})) evictions.push_back({spine, src, kNoTor});
     }
+    const auto short_of_fibres = std::ranges::find_if(stage.changes, [&](const Change& change) {
+      return change.dst != kNoTor && by_ports.overfull_bundle({change.spine, change.src, change.dst});
+    });
+    if (!evicts && !evictions.empty() && short_of_fibres != stage.changes.end())
+      return std::unexpected(*short_of_fibres);
     stage.changes.insert(stage.changes.begin(), evictions.begin(), evictions.end());
   }
   return site_.fabric.demand_aware.duplex ? with_whole_links(ahead_->wiring(), stage) : stage;
-}
-
-std::optional<Circuit> StagedSteps::lightest_in(BundleId bundle, const Wiring& after,
-                                                const Wiring& own) const {
-  const SpineId spine = site_.cabling.ends(bundle).spine;
-  std::vector<std::pair<Rate, Circuit>> others;
-  for (const TorId src : after[spine].tors()) {
-    const Circuit circuit{spine, src, after[spine].dst_of(src)};
-    if (circuit.dst != kNoTor && site_.cabling.bundle(circuit) == bundle &&
-        !state_.intents().asks_for(circuit) && !state_.is_locked(circuit) && !own.has(circuit))
-      others.emplace_back(demand_.rate(src, circuit.dst), circuit);
-  }
-  return others.empty() ? std::nullopt : std::optional(std::ranges::min(others).second);
 }
 
 }  // namespace heliostat

@@ -3,9 +3,7 @@
 #include <deque>
 #include <set>
 
-#include "control/controller/live/demand_table.h"
-#include "control/controller/requests/fibre_count.h"
-#include "control/controller/state/committed_state.h"
+#include "control/controller/requests/leader_view.h"
 
 namespace heliostat {
 
@@ -16,8 +14,7 @@ namespace heliostat {
 // leave.
 class StagedSteps {
  public:
-  // The arguments outlive this.
-  StagedSteps(const Site& site, const CommittedState& state, const DemandTable& demand);
+  explicit StagedSteps(const LeaderView& view);
 
   // Call the first for every stage, whoever made it.
   void proposed(const Stage& stage);
@@ -31,8 +28,10 @@ class StagedSteps {
   // The part of a planner's stage that may commit beside the steps: what serves drains and pins. Empty if
   // that must wait for a fibre.
   [[nodiscard]] std::optional<Stage> beside_steps(Stage stage, bool evicts) const;
-  // The circuits whose ports or fibres these changes would take, if they were a step that evicts.
-  [[nodiscard]] std::vector<Circuit> in_way_of(std::vector<Change> changes) const;
+  // The circuits whose ports or fibres these changes take, if they are forced.
+  [[nodiscard]] std::vector<Circuit> in_way_of(std::span<const Change> changes) const;
+  // Whether forcing can get any of them a fibre.
+  [[nodiscard]] bool can_make_any(std::span<const Change> changes) const;
 
  private:
   static constexpr std::size_t kChangesPerTurn = 256;
@@ -40,12 +39,12 @@ class StagedSteps {
   void count(std::size_t most) const;
   [[nodiscard]] std::optional<Circuit> drained_circuit_at(const Change& change) const;
   [[nodiscard]] std::expected<Stage, Change> fitted(Stage stage, bool evicts) const;
-  [[nodiscard]] std::optional<Circuit> lightest_in(BundleId bundle, const Wiring& after,
-                                                   const Wiring& own) const;
+  [[nodiscard]] FibrePrice price() const;
+  [[nodiscard]] FibrePrice price_for(const Change& change) const;
 
+  LeaderView view_;
   const Site& site_;
   const CommittedState& state_;
-  const DemandTable& demand_;
   IdVector<SpineId, TorId> first_port_;  // Where ToR 0 sends, once all that has been proposed has committed.
   // The same for every port, unless the equipment limits nothing. It lacks `uncounted_` until it is read.
   mutable std::optional<FibreCount> ahead_;

@@ -1,135 +1,291 @@
 #include "control/controller/reservations/placement.h"
 
-#include <bitset>
-
 namespace heliostat {
 namespace {
 
-// A search that has not ended by then is given up. The most takes the leader some tenths of a second.
 constexpr std::size_t kStepsForEachLink = 1000;
-constexpr std::size_t kMostSteps = 1'000'000;
+constexpr SearchWork kWorkToWeigh = 12;  // To judge or price one circuit.
 
 }  // namespace
 
-Placement::Placement(const LeaderView& view, DrainSet drains, FibreCount fixed, const Reservation* own)
+Placement::Placement(const LeaderView& view, DrainSet closed, const PortsUsed& scheduled,
+                     bool spares_schedule)
     : view_(view),
       duplex_(view.site.fabric.demand_aware.duplex),
-      drains_(std::move(drains)),
-      fixed_(std::move(fixed)),
+      closed_(std::move(closed)),
+      scheduled_(&scheduled),
+      spares_schedule_(spares_schedule),
+      fixed_(view.on_working_fibres(FibreCount(view.site))),
+      operators_(fixed_),
       all_(fixed_),
-      ending_{own} {}
+      wired_(fixed_) {
+  const CommittedState& state = view.state;
+  const auto add_operators = [&](const std::vector<Circuit>& circuits) {
+    for (const auto& [spine, src, dst] : first_halves(view.site.fabric, circuits)) {
+      if (state.is_locked({spine, src, dst})) continue;
+      operators_.apply({spine, src, dst});
+      if (fixed_.has_ports_for({spine, src, dst})) fixed_.apply({spine, src, dst});
+    }
+  };
+  const std::vector<Circuit> wiring = state.wiring().circuits();
+  fixed_.add(state.locked());
+  if (state.facts().paused) add_operators(wiring);
+  if (state.schedule_runs()) add_operators(state.intents().circuits().circuits());
+  all_ = fixed_;
+  wired_.add(wiring);
+  wired_.add(state.locked());
+}
 
-Checked<std::vector<Circuit>> Placement::place(std::span<const Link> links) {
-  HELIO_TRY(check_ports(links));
+SearchWork Placement::size() const {
+  return static_cast<SearchWork>(view_.site.fabric.tors * view_.site.fabric.demand_aware.spines);
+}
+
+void Placement::unfix(std::span<const Circuit> circuits) {
+  for (const Circuit& circuit : circuits) {
+    if (view_.state.is_pinned(circuit)) continue;
+    fixed_.remove({&circuit, 1});
+    all_.remove({&circuit, 1});
+  }
+}
+
+void Placement::fix(std::span<const Circuit> circuits) {
+  fixed_.add(circuits);
+  all_.add(circuits);
+  operators_.remove(circuits);
+}
+
+bool Placement::fix_if_all_fit(std::span<const Circuit> circuits) {
+  fixed_.begin_trial();
+  const bool fit = std::ranges::all_of(circuits, [&](const Circuit& circuit) {
+    if ((duplex_ && circuit.dst < circuit.src) || view_.state.is_pinned(circuit)) return true;
+    if (!fixed_.has_room_for(circuit)) return false;
+    fixed_.apply({circuit.spine, circuit.src, circuit.dst});
+    return true;
+  });
+  fixed_.undo_trial();
+  if (fit) fix(circuits);
+  return fit;
+}
+
+std::vector<Circuit> Placement::fix_those_that_fit(std::span<const Circuit> circuits) {
+  std::vector<std::pair<Rate, Circuit>> links;
+  for (const Circuit& link : first_halves(view_.site.fabric, circuits)) {
+    if (!fixed_.wiring().has(link)) links.emplace_back(view_.load_of(link), link);
+  }
+  std::ranges::sort(links, std::greater());
+  std::vector<Circuit> rest;
+  for (const Circuit& link : links | std::views::values)
+    fixed_.has_room_for(link) ? fix(both_halves(view_.site.fabric, {link})) : rest.push_back(link);
+  return both_halves(view_.site.fabric, std::move(rest));
+}
+
+void Placement::begin(Task task) {
+  all_or_none_ = task.all_or_none;
+  // Until its own turn, a circuit that may have to stay keeps its ports.
+  if (!all_or_none_) fix(both_halves(view_.site.fabric, task.leaving));
+  untried_ = std::move(task.leaving);
+  for (const auto& [src, dst] : task.missing) untried_.push_back({kNowhere, src, dst});
+  links_ = untried_.size() + task.kept.size();
   steps_ = 0;
-  // Those that the wiring has already go first, so that no other takes their ports.
-  std::vector<Circuit> homeless;
-  for (const auto& [src, dst] : links | std::views::reverse) {
-    const auto spines = all_.wiring().spines();
-    const auto lit = std::ranges::find_if(spines, [&](SpineId spine) {
-      const Reservation* holder = view_.state.reservations().holder_of({spine, src, dst});
-      return (holder == nullptr || ending_.contains(holder)) && view_.state.wiring().has({spine, src, dst}) &&
-             all_.has_room_for({spine, src, dst}) && is_open({spine, src, dst});
-    });
-    lit != spines.end() ? put({*lit, src, dst}, homeless) : homeless.push_back({SpineId(), src, dst});
+  walk_ends_at_ = most_steps_ = std::min(kStepsForEachLink * links_, task.most_steps);
+  settled_.clear();
+  open_.clear();
+  senders_.clear();
+  for (const Circuit& link : untried_) senders_.push_back(link.src);
+  for (const auto& [spine, src, dst] : task.kept) {
+    senders_.push_back(src);
+    if (fixed_.wiring().has({spine, src, dst})) settled_.insert({spine, src, dst});
+    all_.apply({spine, src, dst});
   }
-  for (; !homeless.empty(); ++steps_) {
-    const Circuit from = homeless.back();
-    homeless.pop_back();
-    if (steps_ > std::min(kStepsForEachLink * links.size(), kMostSteps)) {
-      all_ = fixed_;
-      return because(view_.site.cabling.plain() ? Reason::kNoPort : Reason::kNoFibre,
-                     failed("no choice of spines was found on which its circuits all have ports and fibres, "
-                            "such as that from ToR {} to ToR {}",
-                            from.src, from.dst));
+  spent_ += kWorkToWeigh * static_cast<SearchWork>(links_);
+}
+
+std::optional<Checked<std::vector<Circuit>>> Placement::advance(SearchWork& work) {
+  while ((work -= std::exchange(spent_, 0)) > 0) {
+    spent_ += kWorkToWeigh + static_cast<SearchWork>(view_.site.fabric.demand_aware.spines);
+    if (!untried_.empty() && (all_or_none_ || homeless_.empty())) {
+      const Circuit next = untried_.back();
+      untried_.pop_back();
+      if (!all_or_none_) {
+        begin_walk(next);
+      } else if (const Checked<> fits = survey({next.src, next.dst}); !fits) {
+        return std::unexpected(fits.error());
+      }
+    } else if (homeless_.empty()) {
+      return finish();
+    } else if (!take_step()) {
+      if (all_or_none_) {
+        return because(
+            view_.site.cabling.plain() ? Reason::kNoPort : Reason::kNoFibre,
+            failed("no choice of spines was found on which its circuits all have ports and fibres, "
+                   "such as that from ToR {} to ToR {}",
+                   homeless_.back().src, homeless_.back().dst));
+      }
+      give_up_walk();
     }
-    const std::optional<Circuit> free = cheapest_free({from.src, from.dst});
-    put(free ? *free : choose_taken(from, links.size()), homeless);
   }
-  std::vector<Circuit> placed;
-  for (const auto& [src, dst] : links) {
-    for (const SpineId spine : all_.wiring().spines()) {
-      if (!all_.wiring().has({spine, src, dst}) || fixed_.wiring().has({spine, src, dst})) continue;
-      fixed_.apply({spine, src, dst});
-      placed.push_back({spine, src, dst});
-      if (duplex_) placed.push_back({spine, dst, src});
+  return std::nullopt;
+}
+
+std::vector<Circuit> Placement::finish() {
+  all_.keep_trial();
+  std::ranges::sort(senders_);
+  senders_.erase(std::ranges::unique(senders_).begin(), senders_.end());
+  std::vector<Circuit> placed(settled_.begin(), settled_.end());
+  for (const SpineId spine : all_.wiring().spines()) {
+    for (const TorId src : senders_) {
+      const Circuit circuit{spine, src, all_.wiring()[spine].dst_of(src)};
+      if (!fixed_.wiring().has(circuit) && (!duplex_ || src < circuit.dst)) placed.push_back(circuit);
     }
   }
-  std::ranges::sort(placed);
+  placed = both_halves(view_.site.fabric, std::move(placed));
+  fix(placed);
   return placed;
 }
 
-// Whether the circuit could be had, if none of the others that are being placed were in its way.
-bool Placement::is_open(const Circuit& circuit) const {
-  return view_.switches.usable(circuit.spine) && fixed_.has_room_for(circuit) &&
-         !view_.switches.failed(circuit) && !drains_.covering(view_.site.cabling, circuit);
+bool Placement::is_usable(const Circuit& circuit) const {
+  return view_.can_light(circuit) && !closed_.covering(view_.site.cabling, circuit) &&
+         !(spares_schedule_ && scheduled_->disturbs(circuit));
 }
 
-// Counting finds nearly every request that cannot fit, at once, and can say why.
-Checked<> Placement::check_ports(std::span<const Link> links) const {
-  struct Need {
-    std::size_t ports = 0;
-    std::bitset<kMaxSpines> open;
-  };
-  std::array<IdVector<TorId, Need>, 2> needs;
-  needs.fill(IdVector<TorId, Need>(links.size() > 1 ? view_.site.fabric.tors : 0));
-  for (const auto& [src, dst] : links) {
-    std::bitset<kMaxSpines> open;
-    bool has_ports = false;
-    for (const SpineId spine : all_.wiring().spines()) {
-      open[spine.value] = is_open({spine, src, dst});
-      has_ports |= !removes_a_circuit(fixed_.wiring(), {spine, src, dst}) &&
-                   !fixed_.wiring().has({spine, src, dst}) && !fixed_.has_room_for({spine, src, dst});
-    }
+// Where the link could be had, if none of the job's others were in its way.
+const Placement::Spines& Placement::open_to(JobLink link) {
+  const auto [known, is_new] = open_.try_emplace(link);
+  if (!is_new) return known->second;
+  for (const SpineId spine : all_.wiring().spines()) {
+    const Circuit circuit{spine, link.first, link.second};
+    known->second[spine.value] =
+        fixed_.has_room_for(circuit) && operators_.has_ports_for(circuit) && is_usable(circuit);
+    spent_ += kWorkToWeigh;
+  }
+  return known->second;
+}
+
+// Gives the link a circuit that is there already, if there is one.
+bool Placement::take_wired(JobLink link) {
+  return std::ranges::any_of(all_.wiring().spines(), [&](SpineId spine) {
+    const Circuit circuit{spine, link.first, link.second};
+    if (operators_.wiring().has(circuit))
+      return fixed_.wiring().has(circuit) && is_usable(circuit) && settled_.insert(circuit).second;
+    if (!view_.state.wiring().has(circuit) || !all_.has_room_for(circuit) || !open_to(link)[spine.value])
+      return false;
+    put(circuit);
+    return true;
+  });
+}
+
+// Those that the wiring has already go first, so that no other takes their ports. For the rest, counting
+// finds nearly every request that cannot fit, at once, and can say why.
+Checked<> Placement::survey(JobLink link) {
+  const auto [src, dst] = link;
+  const std::size_t settled_before = settled_.size();
+  if (!take_wired(link)) homeless_.push_back({kNowhere, src, dst});
+  if (settled_.size() == settled_before) {
+    const Spines& open = open_to(link);
     if (open.none()) {
+      const bool has_ports = std::ranges::any_of(all_.wiring().spines(), [&](SpineId spine) {
+        const Circuit circuit{spine, link.first, link.second};
+        return fixed_.has_ports_for(circuit) && !fixed_.has_room_for(circuit);
+      });
       return because(has_ports ? Reason::kNoFibre : Reason::kNoPort,
                      failed("no spine that works has free ports{} from ToR {} to ToR {}",
                             has_ports ? " and a free fibre" : "", src, dst));
     }
-    if (links.size() == 1) return {};
-    for (Need* need : {&needs[0][src], &needs[duplex_ ? 0 : 1][dst]}) {
-      ++need->ports;
-      need->open |= open;
+    for (const SwitchPort port : {SwitchPort{src, false}, SwitchPort{dst, !duplex_}}) {
+      ++needs_[port].ports;
+      needs_[port].open |= open;
     }
   }
-  for (const std::size_t side : {0U, 1U}) {
-    for (const TorId tor : needs[side].ids()) {
-      const auto& [ports, open] = needs[side][tor];
-      if (ports <= open.count()) continue;
-      const char* kind = side == 0 ? "transmit " : "receive ";
-      return because(Reason::kNoPort,
-                     failed("ToR {} needs {} {}ports, and has {} free that lead to its peers", tor, ports,
-                            duplex_ ? "" : kind, open.count()));
-    }
+  if (!untried_.empty()) return {};
+  HELIO_TRY(check_needs());
+  needs_.clear();
+  return {};
+}
+
+Checked<> Placement::check_needs() const {
+  for (const auto& [port, need] : needs_) {
+    if (need.ports <= need.open.count()) continue;
+    const char* kind = port.receives ? "receive " : "transmit ";
+    return because(Reason::kNoPort, failed("ToR {} needs {} {}ports, and has {} free that lead to its peers",
+                                           port.tor, need.ports, duplex_ ? "" : kind, need.open.count()));
   }
   return {};
 }
 
-// An idle circuit costs more than a free port, and another job's reservation more than any traffic.
-std::int64_t Placement::cost(const Circuit& circuit) const {
-  const Change change{circuit.spine, circuit.src, circuit.dst};
-  const Rate link = view_.site.fabric.link;
-  std::int64_t sum = 0;
-  for_each_displaced(view_.state.wiring(), change, [&](const Circuit& old) {
-    sum += 1 + std::min(view_.demand.rate(old.src, old.dst), link).value;
-    if (duplex_) sum += std::min(view_.demand.rate(old.dst, old.src), link).value;
-  });
-  const auto add_holder = [&](const Circuit& old) {
-    const Reservation* holder = view_.state.reservations().holder_of(old);
-    if (holder != nullptr && !ending_.contains(holder))
-      sum += (link * 8).value * (1 + std::int64_t{holder->priority});
+// Rearranging a job frees no port, so each end needs a spare one on some spine.
+bool Placement::has_spare_ports(JobLink link) const {
+  bool sends = false;
+  bool receives = false;
+  for (const SpineId spine : all_.wiring().spines()) {
+    if (!view_.switches.usable(spine) || closed_.has({.spine = spine})) continue;
+    sends |= all_.wiring()[spine].dst_of(link.first) == kNoTor;
+    receives |= all_.wiring()[spine].src_of(link.second) == kNoTor;
+  }
+  return sends && receives;
+}
+
+// Where links are placed one by one, each has a walk of its own, which is undone if it leads nowhere.
+void Placement::begin_walk(const Circuit& from) {
+  all_.keep_trial();
+  walk_from_ = from;
+  if (from.spine != kNowhere) {
+    unfix(both_halves(view_.site.fabric, {from}));
+    open_.clear();
+  }
+  all_.begin_trial();
+  // It may take half of the steps that are left, so that one hopeless link leaves the others some.
+  walk_ends_at_ = steps_ + (most_steps_ - steps_) / (untried_.empty() ? 1 : 2);
+  const JobLink link{from.src, from.dst};
+  if (take_wired(link)) return;
+  open_to(link).any() && has_spare_ports(link) ? homeless_.push_back(from) : give_up_walk();
+}
+
+void Placement::give_up_walk() {
+  all_.undo_trial();
+  homeless_.clear();
+  if (walk_from_.spine == kNowhere) return;
+  settled_.insert(walk_from_);
+  fix(both_halves(view_.site.fabric, {walk_from_}));
+}
+
+// Returns false if the walk can go no further.
+bool Placement::take_step() {
+  const Circuit from = homeless_.back();
+  const std::optional<Circuit> free = cheapest_free({from.src, from.dst});
+  if (!free && (steps_ >= walk_ends_at_ || open_to({from.src, from.dst}).none())) return false;
+  homeless_.pop_back();
+  if (free) std::ignore = wired_.make(std::array{Change{free->spine, free->src, free->dst}}, fibre_price());
+  if (!free) ++steps_;
+  put(free ? *free : choose_taken(from));
+  return true;
+}
+
+FibrePrice Placement::fibre_price() {
+  return [this](const Circuit& old) {
+    spent_ += kWorkToWeigh;
+    return all_.wiring().has(old) ? std::nullopt : std::optional(view_.load_of(old));
   };
-  add_holder(circuit);
-  for_each_displaced(view_.state.reservations().wiring(), change, add_holder);
+}
+
+// An idle circuit costs more than a free port, and holding up a schedule more than any traffic.
+std::int64_t Placement::cost(const Circuit& circuit) {
+  constexpr std::int64_t kLastResort = std::int64_t{1} << 60;
+  spent_ += kWorkToWeigh;
+  const FibreCount::Displaced displaced =
+      wired_.displaced_by(std::array{Change{circuit.spine, circuit.src, circuit.dst}}, fibre_price());
+  if (!displaced) return kLastResort;
+  std::int64_t sum = scheduled_->disturbs(circuit) ? kLastResort : 0;
+  for (const Circuit& old : *displaced) sum += 1 + view_.load_of(old).value;
   return sum;
 }
 
-std::optional<Circuit> Placement::cheapest_free(Link link) const {
+std::optional<Circuit> Placement::cheapest_free(JobLink link) {
+  const Spines& open = open_to(link);
   std::optional<Circuit> best;
   std::int64_t least = std::numeric_limits<std::int64_t>::max();
   for (const SpineId spine : all_.wiring().spines()) {
     const Circuit circuit{spine, link.first, link.second};
-    if (least == 0 || !all_.has_room_for(circuit) || !is_open(circuit)) continue;
+    if (least == 0 || !open[spine.value] || !all_.has_room_for(circuit)) continue;
     if (const std::int64_t own = cost(circuit); own < least) {
       least = own;
       best = circuit;
@@ -139,43 +295,39 @@ std::optional<Circuit> Placement::cheapest_free(Link link) const {
 }
 
 // Displacing two, or going back, is seldom progress. But nothing else gets a walk out of a dead end.
-Circuit Placement::choose_taken(const Circuit& from, std::size_t links) {
+Circuit Placement::choose_taken(const Circuit& from) {
+  const Spines& open = open_to({from.src, from.dst});
+  const auto spines = all_.wiring().spines();
   // A walk may pass every link, and must seldom start another on its way, or they would multiply.
-  const std::uint64_t odds_of_progress = std::max<std::size_t>(links, 1000) * all_.wiring().spines().size();
-  Circuit chosen = from;
-  std::uint64_t total = 0;
-  for (const SpineId spine : all_.wiring().spines()) {
+  const std::uint64_t odds_of_progress = std::max<std::size_t>(links_, 1000) * spines.size();
+  const auto odds_of = [&](SpineId spine) -> std::uint64_t {
+    if (!open[spine.value]) return 0;
     const Matching& matching = all_.wiring()[spine];
     const bool displaces_two = matching.dst_of(from.src) != kNoTor && matching.src_of(from.dst) != kNoTor;
-    const std::uint64_t odds = displaces_two || spine == from.spine ? 1 : odds_of_progress;
-    if (!is_open({spine, from.src, from.dst})) continue;
-    total += odds;
-    if (random_.below(total) < odds) chosen.spine = spine;
-  }
-  return chosen;
+    return displaces_two || spine == from.spine ? 1 : odds_of_progress;
+  };
+  std::uint64_t total = 0;
+  for (const SpineId spine : spines) total += odds_of(spine);
+  SpineId chosen = spines.front();
+  for (std::uint64_t draw = random_.below(total); draw >= odds_of(chosen); chosen = chosen.next())
+    draw -= odds_of(chosen);
+  return {chosen, from.src, from.dst};
 }
 
-void Placement::put(const Circuit& circuit, std::vector<Circuit>& evicted) {
+// The job's links that it displaces become homeless.
+void Placement::put(const Circuit& circuit) {
   const auto [spine, src, dst] = circuit;
-  const auto note_holder = [&](const Circuit& old) {
-    ending_.insert(view_.state.reservations().holder_of(old));
-  };
-  note_holder(circuit);
-  for_each_displaced(view_.state.reservations().wiring(), {spine, src, dst}, note_holder);
-  if (all_.wiring().has(circuit)) evicted.push_back(circuit);  // It is another of the same pair's.
-  for_each_displaced(all_.wiring(), {spine, src, dst}, [&](const Circuit& old) { evicted.push_back(old); });
+  if (all_.wiring().has(circuit)) homeless_.push_back(circuit);  // It is another of the same pair's.
+  for_each_displaced(all_.wiring(), {spine, src, dst}, [&](const Circuit& old) { homeless_.push_back(old); });
   all_.apply({spine, src, dst});
   // The fixed circuits leave it a fibre, so a bundle that is now overfull holds another that can move.
-  const std::size_t tors = view_.site.fabric.tors;
-  for (std::size_t next = random_.below(tors);
-       const std::optional<BundleId> full = all_.overfull_bundle(circuit); ++next) {
-    const Circuit other{spine, TorId(next % tors), all_.wiring()[spine].dst_of(TorId(next % tors))};
-    steps_ += next % 16 == 0 ? 1 : 0;
-    if (other.dst == kNoTor || other.src == src || (duplex_ && other.src == dst) ||
-        view_.site.cabling.bundle(other) != full || fixed_.wiring().has(other))
-      continue;
-    all_.apply({spine, other.src, kNoTor});
-    evicted.push_back(other);
+  while (const std::optional<BundleId> full = all_.overfull_bundle(circuit)) {
+    std::vector<Circuit> others = all_.circuits_in(*full);
+    spent_ += std::ssize(others);
+    std::erase_if(others, [&](const Circuit& other) {
+      return other.src == circuit.src || (duplex_ && other.src == circuit.dst) || fixed_.wiring().has(other);
+    });
+    all_.apply({spine, homeless_.emplace_back(others[random_.below(others.size())]).src, kNoTor});
   }
 }
 

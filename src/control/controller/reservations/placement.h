@@ -1,56 +1,109 @@
 #pragma once
 
+#include <bitset>
+#include <map>
 #include <set>
 
 #include "base/random.h"
-#include "control/controller/live/demand_table.h"
-#include "control/controller/live/switch_links.h"
-#include "control/controller/requests/fibre_count.h"
+#include "control/controller/requests/leader_view.h"
+#include "control/controller/reservations/job_links.h"
 
 namespace heliostat {
 
-// What a leader knows of the fabric. The references outlive all that is given this.
-struct LeaderView {
-  const Site& site;
-  const CommittedState& state;
-  const DemandTable& demand;
-  const SwitchLinks& switches;
-};
+// What is left of one turn's share of a search. A unit is one look at a spine, or about 10 ns.
+using SearchWork = std::int64_t;
 
-// Chooses spines for circuits that must all be had at once.
+// Chooses spines for one job's circuits at a time, a slice in each of the leader's turns.
 //
-// Each takes the free spine on which it displaces the least. One that finds none free takes a spine from an
-// earlier one, which then looks for another, and may not go straight back. On ideal one-way switches that
-// walk is the alternating path of edge colouring. Its random choices also get it round odd cycles and full
-// bundles.
+// Each link takes the free spine on which it displaces the least. One that finds none free takes a spine from
+// another of the job's, which then looks for a third, and may not go straight back. On ideal one-way switches
+// that walk is the alternating path of edge colouring. Its random choices also get it round odd cycles and
+// full bundles.
+//
+// No *fixed* circuit is displaced. At first those are the pins, the reservations, and the operator's other
+// circuits: what a running schedule has asked for, and the whole wiring while planning is paused. A job may
+// adopt one of the operator's that joins a pair of its own.
 class Placement {
  public:
-  // On a duplex fabric, it stands for both directions.
-  using Link = std::pair<TorId, TorId>;
+  static constexpr std::size_t kMostSteps = 1'000'000;
 
-  // Nothing in `fixed` is displaced. Any reservation that it lacks may be, but other than `own` only as a
-  // last resort.
-  Placement(const LeaderView& view, DrainSet drains, FibreCount fixed, const Reservation* own = nullptr);
+  // Its circuits name each duplex link once, and none is fixed unless it is pinned.
+  struct Task {
+    std::vector<JobLink> missing;
+    std::vector<Circuit> leaving;         // Each needs another circuit in its place.
+    std::vector<Circuit> kept;            // These move only for a link that has no other way.
+    bool all_or_none = true;              // Else a link that finds no place stays as it is.
+    std::size_t most_steps = kMostSteps;  // That take a spine from another link.
+  };
 
-  // Sorted, and with both halves of each link. They are fixed from then on. A failure changes nothing.
-  Checked<std::vector<Circuit>> place(std::span<const Link> links);
+  // Nothing is placed on what `closed` covers. The ports that `scheduled` disturbs are a last resort, or with
+  // `spares_schedule` are closed too. It outlives this.
+  Placement(const LeaderView& view, DrainSet closed, const PortsUsed& scheduled, bool spares_schedule);
+
+  // All four take or give both halves of each link. The third fixes all of them or none. The last returns
+  // those that have no room, and the busiest have the first turn.
+  void unfix(std::span<const Circuit> circuits);
+  void fix(std::span<const Circuit> circuits);
+  bool fix_if_all_fit(std::span<const Circuit> circuits);
+  std::vector<Circuit> fix_those_that_fit(std::span<const Circuit> circuits);
+
+  void begin(Task task);
+  // Empty until the task has ended. Then all of the job's circuits: sorted, with both halves of each link,
+  // and fixed. After a failure, this object is of no more use.
+  std::optional<Checked<std::vector<Circuit>>> advance(SearchWork& work);
+  [[nodiscard]] std::size_t steps_taken() const { return steps_; }
+  // What it takes to make or copy one.
+  [[nodiscard]] SearchWork size() const;
 
  private:
-  [[nodiscard]] bool is_open(const Circuit& circuit) const;
-  [[nodiscard]] Checked<> check_ports(std::span<const Link> links) const;
-  [[nodiscard]] std::int64_t cost(const Circuit& circuit) const;
-  [[nodiscard]] std::optional<Circuit> cheapest_free(Link link) const;
-  Circuit choose_taken(const Circuit& from, std::size_t links);
-  void put(const Circuit& circuit, std::vector<Circuit>& evicted);
+  using Spines = std::bitset<kMaxSpines>;
+  struct Need {
+    std::size_t ports = 0;
+    Spines open;
+  };
+
+  [[nodiscard]] bool is_usable(const Circuit& circuit) const;
+  const Spines& open_to(JobLink link);
+  bool take_wired(JobLink link);
+  Checked<> survey(JobLink link);
+  [[nodiscard]] Checked<> check_needs() const;
+  [[nodiscard]] bool has_spare_ports(JobLink link) const;
+  void begin_walk(const Circuit& from);
+  bool take_step();
+  void give_up_walk();
+  std::int64_t cost(const Circuit& circuit);
+  [[nodiscard]] FibrePrice fibre_price();
+  std::optional<Circuit> cheapest_free(JobLink link);
+  Circuit choose_taken(const Circuit& from);
+  void put(const Circuit& circuit);
+  std::vector<Circuit> finish();
 
   LeaderView view_;
   bool duplex_;
-  DrainSet drains_;
+  DrainSet closed_;
+  const PortsUsed* scheduled_;
+  bool spares_schedule_;
   FibreCount fixed_;
-  FibreCount all_;                       // With those placed so far.
-  std::set<const Reservation*> ending_;  // Those that have lost a port already.
+  FibreCount operators_;  // Also those whose other port a pin is waiting for, which `fixed_` cannot hold.
+  FibreCount all_;        // The fixed circuits and the job's.
+  FibreCount wired_;      // The wiring, as the choices so far would leave it.
   Random random_{1};
+  SearchWork spent_ = 0;
+
+  // The rest is of the present task. A circuit on kNowhere is a link that has never had a spine.
+  static constexpr SpineId kNowhere{kMaxSpines};
+  bool all_or_none_ = true;
+  std::vector<TorId> senders_;
+  std::size_t links_ = 0;
+  std::vector<Circuit> untried_;
+  std::vector<Circuit> homeless_;  // Each with the spine that it comes from.
+  std::set<Circuit> settled_;      // The job's circuits that are fixed: adopted, pinned, or unable to leave.
+  std::map<JobLink, Spines> open_;
+  std::map<SwitchPort, Need> needs_;
+  Circuit walk_from_;
   std::size_t steps_ = 0;
+  std::size_t most_steps_ = 0;
+  std::size_t walk_ends_at_ = 0;
 };
 
 }  // namespace heliostat

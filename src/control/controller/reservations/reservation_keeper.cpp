@@ -1,76 +1,140 @@
 #include "control/controller/reservations/reservation_keeper.h"
 
+#include "control/controller/reservations/reservation_checks.h"
+
 namespace heliostat {
 namespace {
 
 // A change of leader loses at most this much of the time that reservations have stood.
 constexpr Duration kClockLoggedEvery = 1s;
-// How soon circuits that found no other spine look again.
-constexpr Duration kMoveRetriedAfter = 1s;
+constexpr SearchWork kWorkPerSlice = 100'000;
+constexpr Duration kBetweenSearchSlices = 1ms;  // From start to start.
+
+// Nothing makes a client give different requests different ids.
+bool needs_same_search(const OperatorRequest& one, const OperatorRequest& other) {
+  if (one.id != other.id || one.body.index() != other.body.index()) return false;
+  if (const auto* drain = std::get_if<SetDrained>(&one.body))
+    return drain->parts() == std::get<SetDrained>(other.body).parts();
+  const auto terms = [](const Reserve& asked) { return std::tie(asked.job, asked.priority, asked.pairs); };
+  return terms(std::get<Reserve>(one.body)) == terms(std::get<Reserve>(other.body));
+}
 
 }  // namespace
 
-void ReservationKeeper::advance(Time now) {
-  if (now < look_at_ || is_changing()) return;
-  look_at_ = now + view_.site.fabric.control.heartbeat();
-  const std::vector<Circuit> broken = find_broken(now);
+void ReservationKeeper::advance(Time now, const std::function<bool(const Reservation&)>& is_renewing) {
+  if (is_changing()) return;
+  if (!std::exchange(are_refitted_, true)) {
+    if (ReservationBook change = refitted(view_); !change.empty()) return log(now, std::move(change));
+  }
+  watch_.read_schedule();
+  if (now >= look_at_) look(now, is_renewing);
+  if (is_changing() || !search_ || search_->request) return;
+  Search& own = *search_;
+  take_slice(now, own);
+  if (!own.result) return;
+  watch_.search_ended(now);
+  ReservationBook change = brought_up_to_date(all_, std::move(*own.result).value_or(ReservationBook()));
+  search_.reset();
+  if (!change.empty()) log(now, std::move(change));
+}
+
+void ReservationKeeper::look(Time now, const std::function<bool(const Reservation&)>& is_renewing) {
+  const ControlSettings& control = view_.site.fabric.control;
+  look_at_ = now + control.heartbeat();
   ReservationBook change;
   for (const Reservation& each : all_.standing()) {
-    if (each.ends_at <= clock(now)) change.ended.push_back(each.ending("its time ran out"));
-    look_at_ = std::min(look_at_, each.ends_at + clock_behind_);
+    if (!each.moving_to.empty()) look_at_ = std::min(look_at_, now + control.stuck_after);
+    if (each.ends_at > clock(now)) {
+      look_at_ = std::min(look_at_, clock_.when(each.ends_at));
+    } else if (!is_renewing || !is_renewing(each)) {
+      change.ended.push_back(each.ending("its time ran out"));
+    }
   }
-  if (change.empty() && !broken.empty() && now >= move_at_ && !view_.state.schedule_runs() &&
-      view_.state.facts().halted.empty()) {
-    change = moved_if_possible(view_, broken);
-    if (change.empty()) move_at_ = now + kMoveRetriedAfter;
+  if (change.empty()) change = watch_.look(now);
+  if (!change.empty()) return log(now, std::move(change));
+  if (!all_.standing().empty() && clock(now) >= std::max(logged_, all_.book().clock) + kClockLoggedEvery)
+    log(now, {});
+  if (search_ && search_->is_urgent) return;
+  // A job that has just lost a circuit waits for no other search.
+  if (std::unique_ptr<SpineSearch> first = watch_.first_search(now)) {
+    search_ = Search{.steps = std::move(first), .is_urgent = true};
+  } else if (std::unique_ptr<SpineSearch> later = search_ ? nullptr : watch_.later_search(now)) {
+    search_ = Search{std::move(later)};
   }
-  if (!change.empty() ||
-      (!all_.standing().empty() && clock(now) >= std::max(logged_, all_.book().clock) + kClockLoggedEvery))
-    log(now, std::move(change));
+}
+
+void ReservationKeeper::take_slice(Time now, Search& search) {
+  if (search.result || now < slice_at_) return;
+  SearchWork work = kWorkPerSlice;
+  search.result = search.steps->advance(work);
+  slice_at_ = now + kBetweenSearchSlices * (kWorkPerSlice - work) / kWorkPerSlice;
+}
+
+Time ReservationKeeper::next_slice(Time now) const {
+  if (slice_at_ > now) return search_ ? slice_at_ : kNever;
+  return search_ && !search_->result ? now + kBetweenSearchSlices : kNever;
 }
 
 // No two entries have the same reading, so the committed one shows whether this has committed.
 void ReservationKeeper::log(Time now, ReservationBook change) {
   change.clock = logged_ = std::max({clock(now), logged_ + 1ns, all_.book().clock + 1ns});
   if (!change.empty()) changed_ = logged_;
+  if (!change.standing.empty()) search_.reset();
   proposer_.propose(ReservationEntry{.change = std::move(change)});
 }
 
-// A new leader has heard every switch that works within two heartbeats.
-std::vector<Circuit> ReservationKeeper::find_broken(Time now) {
-  const auto before = std::exchange(dark_since_, {});
-  std::vector<Circuit> broken;
-  if (all_.standing().empty()) return broken;
-  for (const SpineId spine : all_.wiring().spines()) {
-    std::vector<TorId> senders = view_.switches.doubtful_senders(spine);
-    std::ranges::sort(senders);
-    senders.erase(std::ranges::unique(senders).begin(), senders.end());
-    for (const TorId src : senders) {
-      const Circuit circuit{spine, src, all_.wiring()[spine].dst_of(src)};
-      if (circuit.dst == kNoTor || view_.switches.lit(circuit)) continue;
-      const auto known = std::ranges::lower_bound(before, std::pair(circuit, Time::min()));
-      const Time since = known != before.end() && known->first == circuit ? known->second : now;
-      dark_since_.emplace_back(circuit, since);
-      if (now >= since + 2 * view_.site.fabric.control.heartbeat() &&
-          (!view_.switches.usable(spine) || view_.switches.failed(circuit)))
-        broken.push_back(circuit);
-    }
+bool ReservationKeeper::prepare(Time now, const OperatorRequest& request) {
+  if (!search_ || !search_->request || !needs_same_search(*search_->request, request)) {
+    const auto* asked = std::get_if<Reserve>(&request.body);
+    const auto* drain = std::get_if<SetDrained>(&request.body);
+    if (asked != nullptr ? !needs_spines(all_, *asked) : drain == nullptr || !watch_.is_moved_by(*drain))
+      return true;
+    if (search_) return false;
+    if (asked != nullptr && !check_reservation(view_, request)) return true;
+    search_ = Search{
+        asked != nullptr ? grant_search(view_, watch_.scheduled(), *asked) : watch_.drain_search(*drain),
+        request};
   }
-  return broken;
+  if (search_) take_slice(now, *search_);
+  return search_ && search_->result;
 }
 
-Checked<Entry> ReservationKeeper::entry_for(Time now, const OperatorRequest& request) const {
-  return ReservationEntry{request.id,
-                          HELIO_TRY(reservation_change(view_, std::max(clock(now), logged_), request))};
+Checked<ReservationBook> ReservationKeeper::result_for(
+    RequestId request, const std::function<std::unique_ptr<SpineSearch>()>& start) {
+  Search search = search_ && searching_for() == request ? *std::move(search_) : Search{start()};
+  search_.reset();
+  while (!search.result) {
+    SearchWork work = kWorkPerSlice;
+    search.result = search.steps->advance(work);
+  }
+  return *std::move(search.result);
+}
+
+Checked<Entry> ReservationKeeper::entry_for(Time now, const OperatorRequest& request) {
+  const auto& asked = std::get<Reserve>(request.body);
+  HELIO_TRY(check_reservation(view_, request));
+  ReservationBook found;
+  if (needs_spines(all_, asked)) {
+    const auto start = [&] { return grant_search(view_, watch_.scheduled(), asked); };
+    found = HELIO_TRY(result_for(request.id, start));
+  } else if (!asked.pairs.empty() && !all_.is_renewed_by(asked)) {
+    search_.reset();  // It changes a priority, by which another job's search may have judged.
+  }
+  return ReservationEntry{
+      request.id, reservation_change(view_.state, std::max(clock(now), logged_), request, std::move(found))};
 }
 
 Checked<> ReservationKeeper::make_way_for(Time now, Entry& entry) {
-  if (const auto* drain = std::get_if<DrainEntry>(&entry); drain != nullptr && drain->change.drained) {
-    DrainSet drains = view_.state.facts().drains;
-    drains.add(drain->change.parts());
-    if (ReservationBook change = HELIO_TRY(moved_off(view_, drains)); !change.empty())
-      log(now, std::move(change));
-  } else if (auto* restore = std::get_if<RestoreEntry>(&entry)) {
+  if (const auto* drain = std::get_if<DrainEntry>(&entry);
+      drain != nullptr && watch_.is_moved_by(drain->change)) {
+    const auto start = [&] { return watch_.drain_search(drain->change); };
+    ReservationBook found = HELIO_TRY(result_for(drain->request, start));
+    log(now, brought_up_to_date(all_, std::move(found)));
+  }
+  if (!std::holds_alternative<ReservationEntry>(entry) && !std::holds_alternative<PartEntry>(entry))
+    search_.reset();
+  if (auto* restore = std::get_if<RestoreEntry>(&entry)) {
+    are_refitted_ = false;
     // Each has as long left as it had in the backup.
     ReservationBook& book = restore->reservations;
     const Time saved_at = std::exchange(book.clock, std::max(clock(now), logged_));
@@ -92,6 +156,7 @@ std::optional<OperatorReply> ReservationKeeper::outcome(Time now, const Operator
   if (!own->ended.empty()) return replaced("it has ended, as " + own->ended);
   if (own->request != request.id && own->pairs != asked.pairs)
     return replaced("a later request has reserved other pairs for the job");
+  if (own->lacks > 0) return std::nullopt;
   for (std::size_t left = own->circuits.size(); left > 0; --left, ++cursor) {
     cursor %= own->circuits.size();
     if (!view_.switches.lit(own->circuits[cursor])) return std::nullopt;
@@ -100,9 +165,14 @@ std::optional<OperatorReply> ReservationKeeper::outcome(Time now, const Operator
 }
 
 ReservationView ReservationKeeper::view_of(Time now, const Reservation& own, bool whole) const {
-  ReservationView view{
-      own.job, own.owner, own.priority, std::max<Duration>(own.ends_at - clock(now), 0s), own.circuits.size(),
-      0,       own.ended};
+  const auto is_dark = [&](const Circuit& circuit) { return !view_.switches.lit(circuit); };
+  ReservationView view{own.job,
+                       own.owner,
+                       own.priority,
+                       std::max<Duration>(own.ends_at - clock(now), 0s),
+                       own.circuits.size() + own.lacks,
+                       std::ranges::count_if(own.circuits, is_dark) + own.lacks,
+                       own.ended};
   if (whole) {
     view.pairs = own.pairs;
     view.placed = own.circuits;
@@ -113,10 +183,6 @@ ReservationView ReservationKeeper::view_of(Time now, const Reservation& own, boo
 std::vector<ReservationView> ReservationKeeper::views(Time now, bool whole) const {
   std::vector<ReservationView> views;
   for (const Reservation& each : all_.standing()) views.push_back(view_of(now, each, whole));
-  for (const Circuit& circuit : dark_since_ | std::views::keys) {
-    const Reservation* holder = all_.holder_of(circuit);
-    if (holder != nullptr && !view_.switches.lit(circuit)) ++views[holder - all_.standing().data()].dark;
-  }
   if (!whole) return views;
   for (const Reservation& each : all_.book().ended) views.push_back(view_of(now, each, whole));
   return views;

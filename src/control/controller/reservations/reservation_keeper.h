@@ -1,14 +1,16 @@
 #pragma once
 
-#include <map>
-
-#include "control/controller/reservations/reservation_checks.h"
+#include "control/controller/reservations/book_clock.h"
+#include "control/controller/reservations/job_watch.h"
 
 namespace heliostat {
 
 // One leader's care of the reservations: it runs their clock, ends them on time, and moves their circuits off
 // whatever fails or is drained. It changes them only between operators' requests, so that neither is checked
 // against a state that the other is about to change.
+//
+// One search for spines runs at a time, a slice in each turn. Requests that need none go on meanwhile, and
+// any entry that could spoil its result makes it start again.
 class ReservationKeeper {
  public:
   // `proposer` outlives this.
@@ -16,17 +18,32 @@ class ReservationKeeper {
       : view_(view),
         all_(view.state.reservations()),
         proposer_(proposer),
-        clock_behind_(now - all_.book().clock),
+        watch_(view, now),
+        clock_(view.site.fabric.control, now, all_.book().clock),
         logged_(all_.book().clock) {}
 
-  // Call only while no request is on its way into the log.
-  void advance(Time now);
+  // Call these two only while no request is on its way into the log. The first is as BookClock's. No job ends
+  // for which `is_renewing` holds.
+  void note_turn(Time now, bool takes_renewals) {
+    if (!is_changing()) clock_.note_turn(now, takes_renewals);
+  }
+  void advance(Time now, const std::function<bool(const Reservation&)>& is_renewing = {});
   // Whether a change of its own is. No request may be checked until then.
   [[nodiscard]] bool is_changing() const { return all_.book().clock < changed_; }
+  // When a search wants its next turn, or kNever.
+  [[nodiscard]] Time next_slice(Time now) const;
+  void note_restart(Time now, SpineId spine) { watch_.note_restart(now, spine); }
 
-  [[nodiscard]] Checked<Entry> entry_for(Time now, const OperatorRequest& request) const;
+  // Gives the request's search a turn. Returns whether it needs no more, so that the next two answer at once.
+  bool prepare(Time now, const OperatorRequest& request);
+  Checked<Entry> entry_for(Time now, const OperatorRequest& request);
   // Call last before proposing any request's entry. A drain has its reserved circuits moved ahead of it.
   Checked<> make_way_for(Time now, Entry& entry);
+  // The request whose search holds up all others. Call the second if nobody waits for that any more.
+  [[nodiscard]] std::optional<RequestId> searching_for() const {
+    return search_ && search_->request ? std::optional(search_->request->id) : std::nullopt;
+  }
+  void drop_search() { search_.reset(); }
 
   // Of one that has committed. Empty while some circuit is dark, which `cursor` remembers.
   [[nodiscard]] std::optional<OperatorReply> outcome(Time now, const OperatorRequest& request,
@@ -36,20 +53,33 @@ class ReservationKeeper {
   [[nodiscard]] std::string explain(Time now, TorId src, TorId dst) const;
 
  private:
-  [[nodiscard]] Time clock(Time now) const { return now - clock_behind_; }
+  struct Search {
+    std::unique_ptr<SpineSearch> steps;
+    std::optional<OperatorRequest> request;  // Empty if it is the keeper's own.
+    bool is_urgent = false;
+    std::optional<Checked<ReservationBook>> result;
+  };
+
+  [[nodiscard]] Time clock(Time now) const { return clock_.read(now); }
   void log(Time now, ReservationBook change);
-  std::vector<Circuit> find_broken(Time now);
+  void look(Time now, const std::function<bool(const Reservation&)>& is_renewing);
+  void take_slice(Time now, Search& search);
+  // Of the request's search, which `start` makes if prepare() has not.
+  Checked<ReservationBook> result_for(RequestId request,
+                                      const std::function<std::unique_ptr<SpineSearch>()>& start);
   [[nodiscard]] ReservationView view_of(Time now, const Reservation& own, bool whole) const;
 
   LeaderView view_;
   const Reservations& all_;
   Proposer& proposer_;
-  Duration clock_behind_;
+  JobWatch watch_;
+  BookClock clock_;
   Time logged_;   // These two are the book's clock in the last entry of its own,
   Time changed_;  // and in the last that did more than tell the time.
   Time look_at_ = kLongAgo;
-  Time move_at_ = kLongAgo;
-  std::vector<std::pair<Circuit, Time>> dark_since_;  // Sorted.
+  Time slice_at_ = kLongAgo;
+  bool are_refitted_ = false;  // To this leader's equipment.
+  std::optional<Search> search_;
 };
 
 }  // namespace heliostat

@@ -19,19 +19,38 @@ struct Reservation {
   std::vector<ReservedPair> pairs;  // Sorted.
   std::vector<Circuit> circuits;    // Sorted, with both halves of a duplex link.
   std::string ended;                // Why. One that has ended has no pairs or circuits.
+  // During a planned move, as for a drain: all that `circuits` is to become. Sorted. The job keeps its old
+  // circuits until the new ones are lit, and no traffic is forced off for those on its account.
+  std::vector<Circuit> moving_to;
+  // Its own earlier circuits, and those of the jobs that it ended, whose ports or fibres it needs. Sorted.
+  std::vector<Circuit> displaces;
+  std::uint64_t lacks =
+      0;  // Circuits that its rates call for since a change of equipment, and that found no room.
 
+  [[nodiscard]] const std::vector<Circuit>& wanted() const {
+    return moving_to.empty() ? circuits : moving_to;
+  }
+  // All that nobody else may move or have. Sorted.
+  [[nodiscard]] std::vector<Circuit> held() const;
+  // Whether its move displaces circuits of its own, and so cannot be called off.
+  [[nodiscard]] bool is_rearranging() const;
+  // With its move completed; and with it called off instead, where that can be.
+  [[nodiscard]] Reservation arrived() const;
+  [[nodiscard]] Reservation at_rest() const;
+  void take_circuits_of(Reservation other);
   [[nodiscard]] Reservation ending(std::string why) const {
     return {.job = job, .owner = owner, .priority = priority, .ended = std::move(why)};
   }
   [[nodiscard]] bool well_formed() const {
     return is_job_name(job) && priority <= kHighestPriority && is_plausible(ends_at) &&
-           std::ranges::is_sorted(pairs) && std::ranges::is_sorted(circuits);
+           std::ranges::is_sorted(pairs) && std::ranges::is_sorted(circuits) &&
+           std::ranges::is_sorted(moving_to) && std::ranges::is_sorted(displaces);
   }
 };
 
 // All reservations, or a change to them.
 //
-// Replicas' clocks may differ by any amount, so the book has its own. It runs only while some replica leads,
+// Replicas' clocks may differ by any amount, so the book has its own. It runs only while renewals are taken,
 // and each leader goes on from the last reading in the log. A reservation can thus end late, but never early.
 struct ReservationBook {
   Time clock;
@@ -55,18 +74,20 @@ class Reservations {
   void apply(const ReservationBook& change);
 
   [[nodiscard]] const ReservationBook& book() const { return book_; }
+  // The same with every move completed, as a backup holds it.
+  [[nodiscard]] ReservationBook book_after_moves() const;
   [[nodiscard]] const std::vector<Reservation>& standing() const { return book_.standing; }
   [[nodiscard]] const Wiring& wiring() const { return wiring_; }
   // Each gives null if there is none. The first also finds the last ones that have ended.
   [[nodiscard]] const Reservation* find(std::string_view job) const;
+  [[nodiscard]] const Reservation* find_standing(std::string_view job) const;
   [[nodiscard]] const Reservation* holder_of(const Circuit& circuit) const {
     return circuit.well_formed() && wiring_.has(circuit) ? &book_.standing[holders_[index_of(circuit)]]
                                                          : nullptr;
   }
   [[nodiscard]] bool is_renewed_by(const Reserve& asked) const {
-    const Reservation* own = find(asked.job);
-    return own != nullptr && own->ended.empty() && own->pairs == asked.pairs &&
-           own->priority == asked.priority;
+    const Reservation* own = find_standing(asked.job);
+    return own != nullptr && own->pairs == asked.pairs && own->priority == asked.priority;
   }
 
  private:

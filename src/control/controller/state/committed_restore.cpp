@@ -46,9 +46,6 @@ void CommittedState::keep_restated(const ScheduleEntry& entry) {
       if (steers(change.spine)) wanted.apply(change);
     }
   }
-  for (const auto& [spine, src, dst] : locked_) {
-    if (steers(spine)) wanted.apply({spine, src, dst});
-  }
   facts_.restated.emplace(port_table(wanted));
 }
 

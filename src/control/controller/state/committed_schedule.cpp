@@ -85,7 +85,7 @@ Result<> CommittedState::take(Token /*term*/, const PartEntry& entry) {
 
 Result<> CommittedState::note_partial_ports(const ScheduleStep& step) {
   for (const Change& change : step.stage.changes) HELIO_TRY(check_spine(change.spine));
-  partial_ports_.add(step.stage.changes);
+  partial_ports_.add(step);
   partial_ends_.add(step);
   return {};
 }

@@ -152,6 +152,7 @@ class CommittedState {
   [[nodiscard]] std::uint64_t steps_held(RequestId id) const {
     return facts_.partial.request == id ? facts_.partial.steps.size() : 0;
   }
+  [[nodiscard]] const PortsUsed& partial_ports() const { return partial_ports_; }
   [[nodiscard]] const FinalPorts& partial_ends() const { return partial_ends_; }
   // Growth cannot be undone, so a leader's fabric may be larger than the log's only if an operator applied
   // it. Requires that every committed entry has been applied.

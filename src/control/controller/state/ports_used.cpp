@@ -2,15 +2,18 @@
 
 namespace heliostat {
 
-void PortsUsed::add(std::span<const Change> changes) {
+void PortsUsed::add(const ScheduleStep& step) {
   const auto note = [](std::optional<TorId>& only, TorId peer) {
     only = only.value_or(peer) == peer ? peer : kAllTors;
   };
   ports_.resize(spines_ * tors_);
-  for (const auto& [spine, src, dst] : changes) {
+  for (const auto& [spine, src, dst] : step.stage.changes) {
+    if (step.stage.blackout) blacked_out_.set(spine.value);
     note(ports_[index_of(spine, src)].sends_to, dst);
     if (dst != kNoTor) note(ports_[index_of(spine, dst)].receives_from, src);
   }
+  if (!step.stage.blackout) return;
+  for (const SpineId spine : step.only_named) blacked_out_.set(spine.value);
 }
 
 bool PortsUsed::displaces(const Circuit& circuit) const {

@@ -1,10 +1,11 @@
 #pragma once
 
-#include <span>
+#include <bitset>
 #include <vector>
 
 #include "fabric/drain.h"
 #include "fabric/fabric.h"
+#include "fabric/schedule.h"
 
 namespace heliostat {
 
@@ -15,14 +16,24 @@ class PortsUsed {
   explicit PortsUsed(const Fabric& fabric)
       : tors_(fabric.tors),
         first_spine_(fabric.first_spine(SpineKind::kDemandAware)),
-        spines_(fabric.demand_aware.spines) {}
+        spines_(fabric.demand_aware.spines),
+        duplex_(fabric.demand_aware.duplex) {}
 
   // Requires demand-aware spines.
-  void add(std::span<const Change> changes);
-  void clear() { ports_.clear(); }
+  void add(const ScheduleStep& step);
+  void clear() {
+    ports_.clear();
+    blacked_out_.reset();
+  }
 
   // Whether some change would displace the circuit.
   [[nodiscard]] bool displaces(const Circuit& circuit) const;
+  [[nodiscard]] bool blacks_out(SpineId spine) const { return blacked_out_[spine.value]; }
+  // Whether some step would take the circuit dark in either way, or the other half of its link.
+  [[nodiscard]] bool disturbs(const Circuit& circuit) const {
+    return blacks_out(circuit.spine) || displaces(circuit) ||
+           (duplex_ && displaces({circuit.spine, circuit.dst, circuit.src}));
+  }
   // Whether some change puts a circuit on the part, or for a device, on its spine.
   [[nodiscard]] bool uses(const Drain& part) const;
 
@@ -40,6 +51,8 @@ class PortsUsed {
   std::size_t tors_;
   std::size_t first_spine_;
   std::size_t spines_;
+  bool duplex_;
+  std::bitset<kMaxSpines> blacked_out_;
   std::vector<Peers> ports_;  // Empty until the first change.
 };
 

@@ -128,9 +128,12 @@ std::string encode_outline(const CommittedState& state) {
                                 .halted = facts.halted,
                                 .drains = facts.drains,
                                 .settings = facts.settings,
+                                .orders_id = facts.orders_id,
+                                .orders_count = facts.orders_count,
                                 .tors_applied = facts.tors_applied,
                                 .emptied = facts.emptied,
-                                .growths = facts.growths},
+                                .growths = facts.growths,
+                                .cleared = facts.cleared},
                       .circuits = state.wiring().circuits(),
                       .tail = {.reservations = state.reservations().book()}};
   if (state.schedule_runs())

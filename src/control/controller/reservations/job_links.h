@@ -1,0 +1,28 @@
+// The circuits that a job's pairs call for, before any spine is chosen.
+#pragma once
+
+#include <span>
+
+#include "fabric/circuit.h"
+#include "fabric/fabric.h"
+#include "fabric/reservation.h"
+
+namespace heliostat {
+
+// On a duplex fabric it stands for both directions, and names the lower ToR first.
+using JobLink = std::pair<TorId, TorId>;
+
+// Of each duplex link, only the half that stands for it.
+std::vector<Circuit> first_halves(const Fabric& fabric, std::span<const Circuit> circuits);
+// The inverse. Sorted.
+std::vector<Circuit> both_halves(const Fabric& fabric, std::vector<Circuit> links);
+
+inline std::int64_t circuits_for(const Fabric& fabric, Rate rate) {
+  return (rate.value + fabric.link.value - 1) / fabric.link.value;
+}
+// These two require sorted pairs. The first counts both halves of a duplex link. The second is sorted, and
+// names each link as often as it is needed, but no more often than there are spines.
+std::uint64_t circuits_for(const Fabric& fabric, std::span<const ReservedPair> pairs);
+std::vector<JobLink> links_for(const Fabric& fabric, std::span<const ReservedPair> pairs);
+
+}  // namespace heliostat

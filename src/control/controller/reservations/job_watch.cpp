@@ -1,0 +1,225 @@
+#include "control/controller/reservations/job_watch.h"
+
+#include "control/controller/live/restart_hold.h"
+#include "control/planner/conditions.h"
+
+namespace heliostat {
+namespace {
+
+// How soon circuits that found no other spine look again.
+constexpr Duration kMoveRetriedAfter = 1s;
+constexpr std::size_t kChangesReadPerTurn = 32'768;
+
+std::vector<Circuit> links_only_in(const Fabric& fabric, std::span<const Circuit> one,
+                                   std::span<const Circuit> other) {
+  std::vector<Circuit> circuits;
+  std::ranges::set_difference(one, other, std::back_inserter(circuits));
+  return first_halves(fabric, circuits);
+}
+
+}  // namespace
+
+// No restart is in the log, but a move that nothing else explains shows that an earlier leader knew of one.
+JobWatch::JobWatch(const LeaderView& view, Time now)
+    : view_(view), all_(view.state.reservations()), scheduled_(view.site.fabric) {
+  for (const Reservation& job : all_.standing()) {
+    if (job.moving_to.empty() || job.is_rearranging() || view.state.facts().schedule) continue;
+    for (const Circuit& old : links_only_in(view.site.fabric, job.circuits, job.moving_to)) {
+      if (!is_leaving(old)) note_restart(now, old.spine);
+    }
+  }
+}
+
+void JobWatch::read_schedule() {
+  const std::optional<RunningSchedule>& running = view_.state.facts().schedule;
+  const RequestId id = running && !all_.standing().empty() ? running->request : RequestId();
+  if (std::exchange(schedule_, id) != id) {
+    scheduled_.clear();
+    steps_read_ = 0;
+  }
+  if (!running || id == RequestId()) return;
+  const StepList& steps = running->schedule.steps;
+  steps_read_ = std::max<std::size_t>(steps_read_, running->next_step);
+  for (std::size_t changes = 0; steps_read_ < steps.size() && changes < kChangesReadPerTurn; ++steps_read_) {
+    scheduled_.add(steps[steps_read_]);
+    changes += 1 + steps[steps_read_].stage.changes.size();
+  }
+}
+
+void JobWatch::note_restart(Time now, SpineId spine) {
+  if (view_.state.steers(spine)) restarts_[spine] = {view_.state.spine(spine).boot, now};
+}
+
+// A restart is over once the switch serves again, or if it never began. One that takes too long is a fault.
+void JobWatch::forget_restarts(Time now) {
+  std::erase_if(restarts_, [&](const auto& entry) {
+    const auto& [spine, restart] = entry;
+    const Time begun_by = restart.asked_at + RestartHold::kLasts;
+    if (view_.switches.usable(spine)) return now >= begun_by || view_.state.spine(spine).boot != restart.boot;
+    return now >= begun_by + planning::longest_restart(view_.site.fabric.control);
+  });
+}
+
+bool JobWatch::is_lit(const Circuit& link) const {
+  return view_.switches.lit(link) &&
+         (!view_.site.fabric.demand_aware.duplex || view_.switches.lit({link.spine, link.dst, link.src}));
+}
+
+// Of a dark circuit. Only the search can tell whether one beside a failed fibre has another, and it leaves
+// the circuit where it is if that is best.
+bool JobWatch::is_beyond_waiting(const Circuit& link) const {
+  if (restarts_.contains(link.spine)) return false;
+  if (!view_.can_light(link)) return true;
+  if (view_.state.wiring().has(link)) return false;
+  const Cabling& cabling = view_.site.cabling;
+  const auto crosses = [&](const FailedFibres& failed) {
+    return failed.bundle == cabling.bundle(link) ||
+           (view_.site.fabric.demand_aware.duplex &&
+            failed.bundle == cabling.bundle(link.spine, link.dst, link.src));
+  };
+  return view_.state.facts().drains.covering(cabling, link) ||
+         std::ranges::any_of(view_.switches.failed_fibres(link.spine), crosses);
+}
+
+bool JobWatch::is_leaving(const Circuit& link) const {
+  return restarts_.contains(link.spine) || scheduled_.disturbs(link) ||
+         view_.state.facts().drains.covering(view_.site.cabling, link);
+}
+
+// Only a circuit that was not in trouble before is news.
+void JobWatch::Trouble::renew(std::vector<Circuit> now, bool lacks) {
+  if (!stands || !std::ranges::includes(circuits, now)) *this = {};
+  circuits = std::move(now);
+  stands = lacks || !circuits.empty();
+}
+
+void JobWatch::judge(Time now, const Reservation& job, Findings& findings) const {
+  const auto before = std::exchange(findings.dark_since, {});
+  std::vector<Circuit> broken;
+  std::vector<Circuit> leaving;
+  for (const Circuit& link : first_halves(view_.site.fabric, job.held())) {
+    bool is_broken = false;
+    if (!is_lit(link)) {
+      const auto known = std::ranges::lower_bound(before, std::pair(link, Time::min()));
+      const Time since = known != before.end() && known->first == link ? known->second : now;
+      findings.dark_since.emplace_back(link, since);
+      // A new leader has heard every switch that works within two heartbeats.
+      is_broken = now >= since + 2 * view_.site.fabric.control.heartbeat() && is_beyond_waiting(link);
+    }
+    if (is_broken && std::ranges::binary_search(job.circuits, link)) {
+      broken.push_back(link);
+    } else if ((is_broken || is_leaving(link)) && std::ranges::binary_search(job.wanted(), link)) {
+      leaving.push_back(link);
+    }
+  }
+  findings.broken.renew(std::move(broken), job.lacks > 0);
+  findings.leaving.renew(std::move(leaving), false);
+}
+
+// Each old circuit is given up once a new one of its pair is lit, and is kept if it need not leave after all.
+// Where the new ones need the ports of the old, there is no way back, and the move ends only as a whole.
+std::optional<Reservation> JobWatch::after_ended_moves(const Reservation& job) const {
+  const Fabric& fabric = view_.site.fabric;
+  std::vector<Circuit> old = links_only_in(fabric, job.circuits, job.moving_to);
+  std::vector<Circuit> fresh = links_only_in(fabric, job.moving_to, job.circuits);
+  if (std::ranges::all_of(fresh, [&](const Circuit& link) { return is_lit(link); })) return job.arrived();
+  if (job.is_rearranging()) return std::nullopt;
+  std::ranges::stable_sort(
+      old, {}, [&](const Circuit& link) { return std::tuple(link.src, link.dst, !is_leaving(link)); });
+  std::ranges::stable_sort(
+      fresh, {}, [&](const Circuit& link) { return std::tuple(link.src, link.dst, !is_lit(link)); });
+  bool any_ended = false;
+  for (std::size_t each = 0; each < std::min(old.size(), fresh.size()); ++each) {
+    if (is_lit(fresh[each])) old[each] = fresh[each];
+    if (!is_leaving(old[each])) fresh[each] = old[each];
+    any_ended |= old[each] == fresh[each];
+  }
+  if (!any_ended) return std::nullopt;
+  std::vector<Circuit> unmoved;
+  std::ranges::set_intersection(job.circuits, job.moving_to, std::back_inserter(unmoved));
+  for (const Circuit& link : first_halves(fabric, unmoved)) {
+    old.push_back(link);
+    fresh.push_back(link);
+  }
+  Reservation after = job;
+  after.circuits = both_halves(fabric, std::move(old));
+  after.moving_to = both_halves(fabric, std::move(fresh));
+  if (after.moving_to == after.circuits) after.moving_to.clear();
+  return after;
+}
+
+ReservationBook JobWatch::look(Time now) {
+  forget_restarts(now);
+  ReservationBook change;
+  std::map<std::string, Findings> before = std::exchange(findings_, {});
+  for (const Reservation& job : all_.standing()) {
+    findings_.insert(before.extract(job.job));
+    judge(now, job, findings_[job.job]);
+    if (job.moving_to.empty()) continue;
+    if (std::optional<Reservation> after = after_ended_moves(job))
+      change.standing.push_back(*std::move(after));
+  }
+  return change;
+}
+
+std::unique_ptr<SpineSearch> JobWatch::search(Time now, bool again) {
+  for (const MoveCause cause : {MoveCause::kFault, MoveCause::kPlanned}) {
+    const auto kind = cause == MoveCause::kFault ? &Findings::broken : &Findings::leaving;
+    std::vector<JobMove> moves;
+    for (const Reservation& job : all_.standing()) {
+      const Trouble& trouble = findings_[job.job].*kind;
+      if (!trouble.stands || trouble.tried != again || now < trouble.retry_at) continue;
+      // A fault overtakes a planned move, which begins anew afterwards.
+      JobMove& move = moves.emplace_back(cause == MoveCause::kFault ? job.at_rest() : job, job.held());
+      std::ranges::set_intersection(trouble.circuits, move.job.wanted(), std::back_inserter(move.leaving));
+    }
+    if (moves.empty()) continue;
+    searched_.clear();
+    for (const JobMove& move : moves) searched_.push_back(move.job.job);
+    searched_for_ = kind;
+    search_began_ = now;
+    DrainSet closed = view_.state.facts().drains;
+    for (const SpineId spine : restarts_ | std::views::keys) {
+      if (cause == MoveCause::kPlanned) closed.set({.spine = spine}, true);
+    }
+    return move_search(view_, scheduled_, std::move(closed), std::move(moves), cause, again);
+  }
+  return nullptr;
+}
+
+// Hopeless searches take no more than a tenth of the leader's time.
+void JobWatch::search_ended(Time now) {
+  for (const std::string& job : std::exchange(searched_, {})) {
+    Trouble& trouble = findings_[job].*searched_for_;
+    if (std::exchange(trouble.tried, true))
+      trouble.retry_at = now + std::max(kMoveRetriedAfter, 10 * (now - search_began_));
+  }
+}
+
+bool JobWatch::is_on(const DrainSet& parts, const Reservation& job) const {
+  return std::ranges::any_of(job.wanted(), [&](const Circuit& circuit) {
+    return parts.covering(view_.site.cabling, circuit).has_value();
+  });
+}
+
+bool JobWatch::is_moved_by(const SetDrained& drain) const {
+  if (!drain.drained || all_.standing().empty()) return false;
+  const DrainSet parts = drain.parts();
+  return std::ranges::any_of(all_.standing(), [&](const Reservation& job) { return is_on(parts, job); });
+}
+
+std::unique_ptr<SpineSearch> JobWatch::drain_search(const SetDrained& drain) const {
+  const DrainSet parts = drain.parts();
+  std::vector<JobMove> moves;
+  for (const Reservation& job : all_.standing()) {
+    if (!is_on(parts, job)) continue;
+    JobMove& move = moves.emplace_back(job, job.held(), first_halves(view_.site.fabric, job.wanted()));
+    std::erase_if(move.leaving,
+                  [&](const Circuit& link) { return !parts.covering(view_.site.cabling, link); });
+  }
+  DrainSet closed = view_.state.facts().drains;
+  closed.add(parts);
+  return move_search(view_, scheduled_, std::move(closed), std::move(moves), MoveCause::kDrain, true);
+}
+
+}  // namespace heliostat

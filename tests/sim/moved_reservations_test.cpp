@@ -1,0 +1,176 @@
+// A job's circuits move wherever there is room, and only a fault or --force lets that cost others traffic.
+#include "control/dry_run/dry_run.h"
+#include "sim/reserving.h"
+
+namespace heliostat::operating {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+const SetDrained kDrainFirst{{.spine = SpineId(4)}, true};
+
+// The job is idle on spine 4. On spine 5, a pair that needs its circuit holds the job's transmit port.
+class JobBesideTraffic : public Reserving {
+ protected:
+  JobBesideTraffic() : Reserving(without_relays()) {
+    EXPECT_EQ(outcome_of(job("a", {{0, 1, 100}})), Outcome::kDone);
+    send({{0, 2, gbps(250)}});
+    wait(500ms);
+    expect_as_at_first();
+  }
+
+  void expect_as_at_first() {
+    EXPECT_THAT(all_lit(), testing::IsSupersetOf({circuit(4, 0, 1), circuit(5, 0, 2)}));
+  }
+};
+
+TEST_F(JobBesideTraffic, ADrainWaitsWithTheJobLitUnderAnyLeaderUntilItIsForced) {
+  EXPECT_EQ(outcome_of(kDrainFirst), Outcome::kCommitted);
+  simulator_.restart(leader().first);
+  EXPECT_EQ(during(2s).dropped, Bytes());
+  expect_as_at_first();
+  EXPECT_EQ(outcome_of(job("a", {{0, 1, 100}})), Outcome::kDone);
+  EXPECT_EQ(forced(kDrainFirst), Outcome::kDone);
+  EXPECT_THAT(lit(5), Contains(circuit(5, 0, 1)));
+  EXPECT_THAT(view_of("a").placed, ElementsAre(circuit(5, 0, 1)));
+}
+
+TEST_F(JobBesideTraffic, ADryRunForeseesThatWaitAndWhatForcingCosts) {
+  send({{0, 2, gbps(200)}});
+  wait(300ms);
+  const Situation situation = end(begin(ShowSituation{})).situation.value();
+  const DryRun unforced = dry_run(site_, situation, {.body = kDrainFirst}).value();
+  EXPECT_EQ(unforced.end, DryRun::End::kBlocked);
+  EXPECT_THAT(unforced.blocked.at(0).why, HasSubstr("from ToR 0 to ToR 2"));
+  const DryRun with_force = dry_run(site_, situation, {.body = kDrainFirst, .force = true}).value();
+  EXPECT_EQ(with_force.end, DryRun::End::kDone);
+  EXPECT_EQ(with_force.dark.at(0).circuit, circuit(5, 0, 2));
+  EXPECT_GT(with_force.dropping, Rate());
+}
+
+TEST_F(JobBesideTraffic, AnUndrainCallsTheMoveOff) {
+  EXPECT_EQ(outcome_of(kDrainFirst), Outcome::kCommitted);
+  EXPECT_EQ(outcome_of(SetDrained{kDrainFirst.part, false}), Outcome::kDone);
+  wait(2s);
+  expect_as_at_first();
+  EXPECT_THAT(leader().second.blocked, IsEmpty());
+}
+
+TEST_F(JobBesideTraffic, AFaultOvertakesAWaitingDrain) {
+  EXPECT_EQ(outcome_of(kDrainFirst), Outcome::kCommitted);
+  simulator_.kill(spine(4));
+  wait(2s);
+  EXPECT_THAT(lit(5), Contains(circuit(5, 0, 1)));
+}
+
+TEST_F(JobBesideTraffic, ARestartForcesNothingUnlessTheSwitchStaysAway) {
+  ask<OperatorReply>(leader().first, OperatorRequest{.body = SpareSwitch{SpineId(4)}});
+  simulator_.kill(spine(4));
+  wait(1s);
+  simulator_.restart(spine(4));
+  wait(2s);
+  expect_as_at_first();
+  EXPECT_THAT(leader().second.blocked, IsEmpty());
+  ask<OperatorReply>(leader().first, OperatorRequest{.body = SpareSwitch{SpineId(4)}});
+  simulator_.kill(spine(4));
+  wait(8s);
+  EXPECT_THAT(lit(5), Contains(circuit(5, 0, 1)));
+}
+
+TEST_F(JobBesideTraffic, ACircuitThatIsNotBuiltYetIsDarkAndAPauseWaitsForIt) {
+  begin(job("b", {{0, 3, 100}}));
+  wait(300ms);
+  EXPECT_EQ(view_of("b").dark, 1);
+  EXPECT_EQ(outcome_of(SetPaused{true}), Outcome::kDone);
+  const std::vector<Circuit> paused = committed();
+  wait(2s);
+  EXPECT_EQ(committed(), paused);
+  EXPECT_EQ(view_of("b").dark, 0);
+}
+
+TEST_F(JobBesideTraffic, ARollbackLeavesAJobWhereItHasMoved) {
+  ASSERT_EQ(outcome_of(connect(circuit(5, 8, 9))), Outcome::kDone);
+  ASSERT_EQ(outcome_of(SetPaused{false}), Outcome::kDone);
+  ASSERT_EQ(forced(kDrainFirst), Outcome::kDone);
+  const OperatorReply reply = end(begin(RollBack{}));
+  EXPECT_EQ(reply.outcome, Outcome::kDone);
+  EXPECT_THAT(reply.text, HasSubstr("1 of the earlier circuits are left out, as job a has moved"));
+  EXPECT_THAT(all_lit(), ElementsAre(circuit(5, 0, 1)));
+}
+
+class MovingJobs : public Reserving {
+ protected:
+  MovingJobs() : Reserving(without_relays(4)) {}
+
+  // Three rings through eight ToRs, so it needs every port of three spines.
+  static Reserve three_rings(Random& random) {
+    std::map<std::pair<int, int>, int> rates;
+    std::array ring{0, 1, 2, 3, 4, 5, 6, 7};
+    for (int round = 0; round < 3; ++round) {
+      for (std::size_t place = 1; place < 8; ++place) std::swap(ring[place], ring[random.below(place + 1)]);
+      for (std::size_t place = 0; place < 8; ++place) rates[{ring[place], ring[(place + 1) % 8]}] += 100;
+    }
+    Reserve request = job("a", {});
+    for (const auto& [pair, rate] : rates)
+      request.pairs.push_back({TorId(pair.first), TorId(pair.second), gbps(rate)});
+    return request;
+  }
+  void book(Duration ahead, std::vector<Change> changes) {
+    begin(ApplySchedule{.schedule = {.steps = {{ahead, {std::move(changes)}}}}, .pause_planning = false});
+    wait(100ms);
+  }
+};
+
+TEST_F(MovingJobs, AJobIsRearrangedIfItFitsOnlySo) {
+  Random random(1);
+  for (int round = 0; round < 12; ++round) {
+    ASSERT_EQ(outcome_of(three_rings(random)), Outcome::kDone);
+    if (round % 2 == 0) {
+      ASSERT_EQ(outcome_of(kDrainFirst), Outcome::kDone) << round;
+    } else {
+      simulator_.kill(spine(4));
+      wait(600ms);
+    }
+    EXPECT_EQ(view_of("a").dark, 0) << round;
+    simulator_.restart(spine(4));
+    ASSERT_EQ(outcome_of(SetDrained{kDrainFirst.part, false}), Outcome::kDone);
+    wait(1500ms);
+  }
+}
+
+TEST_F(MovingJobs, AJobThatCannotMoveDelaysNoOther) {
+  ASSERT_EQ(outcome_of(job("wide", {{8, 9, 400}})), Outcome::kDone);
+  ASSERT_EQ(outcome_of(job("a", {{0, 1, 100}})), Outcome::kDone);
+  simulator_.kill(spine(7));
+  wait(300ms);
+  simulator_.kill(spine(4));
+  wait(400ms);
+  EXPECT_THAT(lit(5), Contains(circuit(5, 0, 1)));
+}
+
+TEST_F(MovingJobs, ItMovesRoundThePortsOfABookedSchedule) {
+  ASSERT_EQ(outcome_of(job("a", {{0, 1, 100}})), Outcome::kDone);
+  book(24h, {{SpineId(5), TorId(0), TorId(2)}});
+  simulator_.kill(spine(4));
+  wait(400ms);
+  EXPECT_THAT(lit(6), Contains(circuit(6, 0, 1)));
+}
+
+TEST_F(MovingJobs, WithNoOtherPlaceItHoldsUpTheStepUntilItCanMoveAway) {
+  ASSERT_EQ(outcome_of(job("a", {{0, 1, 300}})), Outcome::kDone);
+  book(1s, {{SpineId(7), TorId(0), TorId(2)}});
+  simulator_.kill(spine(4));
+  wait(2500ms);
+  EXPECT_EQ(view_of("a").dark, 0);
+  EXPECT_THAT(leader().second.blocked.at(0).why, HasSubstr("job a"));
+  simulator_.restart(spine(4));
+  wait(3s);
+  EXPECT_EQ(view_of("a").dark, 0);
+  EXPECT_THAT(lit(7), Contains(circuit(7, 0, 2)));
+}
+
+}  // namespace
+}  // namespace heliostat::operating
