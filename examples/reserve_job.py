@@ -9,37 +9,77 @@ The reservation is short and is renewed while the command runs, so it soon ends 
 import argparse
 import http.client
 import json
+import secrets
+import signal
 import ssl
 import subprocess
 import sys
+import time
 import urllib.error
 import urllib.parse
 import urllib.request
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
 
 class Controller:
-    """Any replica will do, so it moves on to the next when one does not answer."""
+    """Any replica will do, so it stays with one until that fails, and then moves on to the next."""
 
-    def __init__(self, urls: list[str], token_file: Path, authority: Path | None) -> None:
+    def __init__(self, urls: list[str], token_file: Path, authority: Path | None, patience: float) -> None:
         self.urls = urls
-        self.headers = {"Authorization": "Bearer " + token_file.read_text().strip()}
+        self.token_file = token_file
+        self.patience = patience
         tls = urllib.request.HTTPSHandler(context=ssl.create_default_context(cafile=authority))
         self.opener = urllib.request.build_opener(urllib.request.ProxyHandler({}), tls)
 
-    def post(self, path: str, body: str = "", **parameters: object) -> dict[str, Any]:
-        """Both calls below are safe to repeat: they say what the job is to have, and not what to add."""
-        for url in self.urls:
-            address = f"{url}{path}?{urllib.parse.urlencode(parameters)}"
+    def ask(self, address: str, body: bytes | None) -> dict[str, Any]:
+        try:
+            # The token is read each time, as it may have been rotated.
+            headers = {"Authorization": "Bearer " + self.token_file.read_text().strip()}
             try:
-                with self.opener.open(urllib.request.Request(address, body.encode(), self.headers), timeout=40) as got:
-                    return dict(json.load(got))
+                got = self.opener.open(urllib.request.Request(address, body, headers), timeout=self.patience)
             except urllib.error.HTTPError as refusal:
-                return dict(json.load(refusal))
-            except (OSError, http.client.HTTPException):
-                continue
-        return {"outcome": "unknown", "text": "no replica answers"}
+                got = refusal
+            with got:
+                return dict(json.load(got))
+        except (OSError, ValueError, http.client.HTTPException) as error:
+            return {"outcome": "unknown", "text": str(error)}
+
+    def ask_any(self, target: str, body: bytes | None = None) -> dict[str, Any]:
+        """Only a leader's word is final. A replica that is cut off refuses too, and may not know a new token."""
+        answers = []
+        for _ in self.urls:
+            answer = self.ask(self.urls[0] + target, body)
+            if ("reservations" in answer or answer.get("outcome") in ("done", "committed", "replaced", "invalid")
+                    or answer.get("reason") not in (None, "other", "busy")):
+                return answer
+            answers.append(answer)
+            self.urls = self.urls[1:] + self.urls[:1]
+        return next((answer for answer in answers if answer.get("outcome") == "unknown"), answers[0])
+
+    def post(self, path: str, body: str = "", wait: float = 0, **parameters: object) -> dict[str, Any]:
+        """Every attempt has the same id, so one that a frozen replica passes on later has no effect."""
+        parameters |= {"request_id": 1 + secrets.randbelow(2**53 - 1), "timeout": f"{self.patience * 0.75:.6f}"}
+        until = time.monotonic() + wait
+        while True:
+            answer = self.ask_any(f"{path}?{urllib.parse.urlencode(parameters)}", body.encode())
+            if answer.get("outcome") not in ("committed", "unknown") or time.monotonic() >= until:
+                return answer
+            time.sleep(0.1)
+
+
+def run_renewing(command: list[str], ttl: float, renew: Callable[[], bool]) -> int:
+    with subprocess.Popen(command) as job:
+        signal.signal(signal.SIGTERM, lambda number, _: job.send_signal(number))
+        pause = ttl / 3
+        while True:
+            try:
+                status = job.wait(timeout=pause)
+                return status if status >= 0 else 128 - status
+            except subprocess.TimeoutExpired:
+                # Without its circuits the job is only slower, so it goes on.
+                pause = ttl / 3 if renew() else min(ttl / 20, 1)
 
 
 def main() -> int:
@@ -55,27 +95,29 @@ def main() -> int:
     parser.add_argument("command", nargs="+")
     args = parser.parse_args()
 
-    controller = Controller(args.url, args.token_file, args.ca)
+    # A renewal has a third of the ttl in which to try every replica.
+    controller = Controller(args.url, args.token_file, args.ca, max(min(args.ttl / 3 / len(args.url), 5), 0.5))
     ring = zip(args.tors, args.tors[1:] + args.tors[:1])
-    pairs = "src,dst,gbps\n" + "".join(f"{src},{dst},{args.gbps}\n" for src, dst in ring)
+    pairs = "src,dst,gbps\n" + "".join(f"{src},{dst},{args.gbps:.6f}\n" for src, dst in ring)
 
-    def reserve() -> bool:
-        answer = controller.post("/v1/reservations", pairs, job=args.job, ttl=args.ttl, priority=args.priority)
+    def reserve(wait: float = 0) -> str:
+        answer = controller.post("/v1/reservations", pairs, wait, job=args.job, ttl=args.ttl, priority=args.priority)
         if answer.get("outcome") != "done":
-            print(f"not reserved: {answer.get('text') or answer.get('error')}", file=sys.stderr)
-        return answer.get("outcome") == "done"
+            print(f"the job lacks circuits: {answer.get('text') or answer.get('error')}", file=sys.stderr)
+        return str(answer.get("outcome", "refused"))
 
+    # A reservation that an earlier step of the job has made is that step's to release.
+    listed = controller.ask_any("/v1/reservations").get("reservations")
+    is_ours = listed is not None and all(each["job"] != args.job or each["ended"] for each in listed)
+    signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))
     try:
-        if not reserve():
+        if (outcome := reserve(wait=30)) != "done":
+            is_ours &= outcome in ("committed", "unknown")
             return 1
-        with subprocess.Popen(args.command) as job:
-            while True:
-                try:
-                    return job.wait(timeout=args.ttl / 3)
-                except subprocess.TimeoutExpired:
-                    reserve()  # Without its circuits the job is only slower, so it goes on.
+        return run_renewing(args.command, args.ttl, lambda: reserve() in ("done", "committed"))
     finally:
-        controller.post("/v1/reservations/release", job=args.job)
+        if is_ours:
+            controller.post("/v1/reservations/release", job=args.job)
 
 
 if __name__ == "__main__":

@@ -1,5 +1,6 @@
 """Reservations through each interface. tests/sim/reservations_test.cpp has their rules."""
 
+import socket
 import subprocess
 import sys
 from pathlib import Path
@@ -63,3 +64,21 @@ def test_the_example_holds_circuits_while_its_command_runs(rig, heliostat, tmp_p
     done = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True, check=True)
     assert done.stdout.splitlines()[1].split()[:4] == ["ring", "slurm", "0", "3"]
     assert rig.json("reservation", "list")["reservations"][0]["ended"] == "slurm released it"
+
+
+def test_the_example_passes_over_a_silent_replica_and_releases_only_what_it_made(rig, tmp_path):
+    def ended():
+        return rig.json("reservation", "list")["reservations"][0]["ended"]
+
+    step = [sys.executable, EXAMPLE, "--token-file", rig.folder / "credentials/operator.token", "--job", "ring",
+            "--ttl", "30", "--tors", "0", "1", "2"]
+    with socket.create_server(("127.0.0.1", 0)) as silent:
+        urls = ["--url", f"http://127.0.0.1:{silent.getsockname()[1]}", "--url", rig.url(), "--url", rig.url()]
+        with subprocess.Popen([*step, *urls, "--", "sh", "-c", "touch began; exec sleep 600"], cwd=tmp_path) as first:
+            try:
+                wait_until((tmp_path / "began").exists)
+                second = subprocess.run([*step, "--url", rig.url(), "--gbps", "900", "--", "true"], check=False)
+                assert second.returncode == 1 and not ended()
+            finally:
+                first.terminate()
+    assert first.returncode == 143 and ended() == "operator released it"
