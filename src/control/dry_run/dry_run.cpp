@@ -48,7 +48,8 @@ class DryLeader final : private Proposer {
         state_(state),
         situation_(situation),
         demand_(site),
-        links_(site, now_, kDryTerm, state, *this),
+        // Its survey of the switches is over, so the planner knows of faults before it hears of the request.
+        links_(site, now_ - site.fabric.control.stuck_after, kDryTerm, state, *this),
         switches_(site, state, links_, situation, now_),
         loss_(state, filled(demand_, site, situation), switches_),
         rollout_(site, now_, state, demand_, links_, *this, planners_),
