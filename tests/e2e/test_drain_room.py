@@ -13,13 +13,13 @@ class HoldsACircuit(AssertionError):
     pass
 
 
-def rehearse_drains(heliostat, tmp_path, fabric, streams, drains, end_ms):
+def rehearse_drains(heliostat, tmp_path, fabric, streams, drains, end_ms, *options):
     """Returns the rows of the time series."""
     (tmp_path / "f.toml").write_text(fabric)
     (tmp_path / "t.csv").write_text("start_us,src,dst,bytes,duration_us\n" + "".join(
         f"0,{src},{dst},{gbps * 125_000 * end_ms},{end_ms * 1000}\n" for src, dst, gbps in streams))
     (tmp_path / "faults.toml").write_text("".join(f'[[fault]]\naction = "drain"\n{drain}' for drain in drains))
-    heliostat("rehearse", "--trace", "t.csv", "--fabric", "f.toml", "--faults", "faults.toml", "--out", "r")
+    heliostat("rehearse", "--trace", "t.csv", "--fabric", "f.toml", "--faults", "faults.toml", "--out", "r", *options)
     with open(tmp_path / "r" / "timeseries.csv") as file:
         return list(csv.DictReader(file))
 
@@ -38,8 +38,8 @@ def drain_all(heliostat, tmp_path, tors, statics, rotors, pairs, spread_gbps, po
     return late
 
 
-def expect_no_drops_from_draining(heliostat, tmp_path, fabric, streams, spine):
-    rows = rehearse_drains(heliostat, tmp_path, fabric, streams, [f"at_ms = 500\nspine = {spine}\n"], 1000)
+def expect_no_drops_from_draining(heliostat, tmp_path, fabric, streams, part, *options):
+    rows = rehearse_drains(heliostat, tmp_path, fabric, streams, [f"at_ms = 500\n{part}\n"], 1000, *options)
     dropped = {float(row["time_ms"]): float(row["dropped_buffer_overflow_gbps"]) for row in rows}
     assert dropped[480] == 0
     if dropped[980] > 0:
@@ -165,13 +165,21 @@ def test_a_drain_drops_nothing_on_rotors_with_matchings_of_their_own(heliostat, 
     fabric = (f"tors = 12\nstatic.spines = 0\nrotor.spines = 2\nrotor.matchings = {matchings}\n"
               "demand_aware.spines = 2\npacket.gbps = 400\npacket.oversubscription = 4\n")
     rings = [(src, (src + shift) % 12, gbps) for shift, gbps in ((9, 69), (5, 147)) for src in range(12)]
-    expect_no_drops_from_draining(heliostat, tmp_path, fabric, rings, spine=3)
+    expect_no_drops_from_draining(heliostat, tmp_path, fabric, rings, "spine = 3")
 
 
 @pytest.mark.xfail(strict=True, raises=DropsForGood, reason="bug 2311: a static or rotor drain does not wait for room")
 def test_a_drain_waits_while_its_rotor_is_needed(heliostat, tmp_path):
     fabric = "tors = 9\nstatic.spines = 2\nrotor.spines = 2\ndemand_aware.spines = 1\n"
-    expect_no_drops_from_draining(heliostat, tmp_path, fabric, [(0, 2, 360)], spine=2)
+    expect_no_drops_from_draining(heliostat, tmp_path, fabric, [(0, 2, 360)], "spine = 2")
+
+
+@pytest.mark.xfail(strict=True, raises=DropsForGood, reason="bug 3014: a drained ToR stops relaying at once")
+def test_a_drain_waits_while_its_tor_is_needed_as_a_relay(heliostat, tmp_path):
+    fabric = "tors = 16\nstatic.spines = 2\nrotor.spines = 2\ndemand_aware.spines = 2\n"
+    (tmp_path / "s.jsonl").write_text('{"version": 1}\n' + "".join(
+        f'{{"at_us": 0, "spine": {spine}, "connect": [[0, {spine}]]}}\n' for spine in (4, 5)))
+    expect_no_drops_from_draining(heliostat, tmp_path, fabric, [(0, "*", 530)], "tor = 4", "--schedule", "s.jsonl")
 
 
 def test_a_drain_overfills_no_relay_of_a_large_fabric(heliostat, tmp_path):

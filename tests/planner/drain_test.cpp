@@ -234,6 +234,23 @@ TEST(DrainedPorts, AReplacementEvictsNoPairWhoseTrafficHasNoRoom) {
   EXPECT_EQ(rig.changes(), 0);
 }
 
+TEST(DrainedPorts, NorDoesItUnderAnyOtherPolicyOrRollout) {
+  for (const Policy policy : {Policy::kAdaptive, Policy::kGreedy, Policy::kHelios}) {
+    for (const RolloutMode rollout : all_values<RolloutMode>()) {
+      Fabric fabric = without_fillers(fabric_with(8, 1, 0));
+      fabric.demand_aware.spines = 2;
+      fabric.planner.policy = policy;
+      fabric.planner.rollout = rollout;
+      Rig rig(fabric, {{0, 0, 1}, {1, 2, 1}});
+      for (const auto& [src, rate] : {std::pair{0, 100}, {2, 55}, {3, 40}}) rig.demand(src, 1, gbps(rate));
+      rig.run(50ms);
+      drain(rig, {{.spine = rig.spine(0)}});
+      rig.run(500ms);
+      EXPECT_TRUE(rig.has({1, 2, 1})) << name_of(policy) << " " << name_of(rollout);
+    }
+  }
+}
+
 TEST(DrainedPorts, TheyEmptyWhilePlanningIsPaused) {
   Rig rig(fabric_of(4, 2), {{0, 0, 1}, {1, 2, 3}});
   rig.planner().set_paused(true);

@@ -51,5 +51,35 @@ TEST_P(FailedPort, NothingMovesWhilePlanningIsPaused) {
 INSTANTIATE_TEST_SUITE_P(EitherSide, FailedPort,
                          testing::Values(SwitchPort{TorId(0), false}, SwitchPort{TorId(1), true}));
 
+TEST(FailedPorts, ACircuitThatCannotLightGainsNothing) {
+  for (const bool pins : {false, true}) {
+    Fabric fabric = without_fillers(fabric_of(9, 1));
+    fabric.statics.spines = 0;
+    fabric.rotors.spines = 2;
+    Rig rig(fabric, {{0, 0, 2}});
+    rig.planner().set_failed(rig.spine(0), {TorId(1), true}, true);
+    rig.demand(0, 1, gbps(160));
+    rig.demand(0, 2, gbps(85));
+    pins ? rig.pin({{0, 0, 1}}) : rig.target({{0, 0, 1}});
+    rig.run(500ms);
+    EXPECT_TRUE(rig.has({0, 0, 2})) << pins;
+  }
+}
+
+TEST(FailedPorts, APinOrStepThatHasEndedFreesItsSoundPort) {
+  for (const bool pins : {false, true}) {
+    Rig rig(fabric_of(4, 1));
+    rig.planner().set_failed(rig.spine(0), {TorId(1), true}, true);
+    pins ? rig.pin({{0, 0, 1}}) : rig.target({{0, 0, 1}});
+    rig.run(1ms);
+    ASSERT_TRUE(rig.has({0, 0, 1}));
+    rig.keep_dark();
+    pins ? rig.pin({}) : rig.planner().begin_targets({});
+    rig.demand(0, 2, gbps(90));
+    rig.run(100ms);
+    EXPECT_TRUE(rig.has({0, 0, 2})) << pins;
+  }
+}
+
 }  // namespace
 }  // namespace heliostat

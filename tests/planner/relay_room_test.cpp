@@ -55,6 +55,17 @@ TEST_F(FourRelays, RemovalsThatComeTogetherDoNotCountOnEachOther) {
   EXPECT_GE(routes, 2);
 }
 
+TEST_F(FourRelays, AConnectThatLeavesAPortEmptyIsARemoval) {
+  offer(gbps(550));
+  rig_.target({{0, 9, 2}});
+  rig_.pin({{1, 9, 3}});
+  rig_.run(1s);
+  EXPECT_EQ(rig_.changes(), 0);
+  offer(gbps(250));
+  rig_.run(DemandPeaks::kSpan);
+  EXPECT_EQ(rig_.planner().target_left(), 0);
+}
+
 TEST_F(FourRelays, AnOverloadElsewhereHoldsNothingBack) {
   rig_.demand(10, 11, gbps(900));
   offer(gbps(350));

@@ -204,6 +204,14 @@ void Board::set_ordered(CrossConnect circuit) {
   }
 }
 
+void Board::end_order(CrossConnect circuit) {
+  if (!holds(senders_[circuit.src].ordered, circuit.spine) || !ports_.has(circuit)) return;
+  for (const CrossConnect half : ports_.halves(circuit)) {
+    senders_[half.src].ordered &= ~only(half.spine);
+    mark(half.src);
+  }
+}
+
 void Board::drop_findings() {
   for (const Port port : findings_.emptied) age_emptied(port);
   findings_.emptied.clear();

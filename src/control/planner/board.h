@@ -145,6 +145,8 @@ class Board {
   // Both lock a circuit: a pinned one for good, and one that an operator ordered until it is lit.
   void set_pinned(CrossConnect circuit, bool pinned);
   void set_ordered(CrossConnect circuit);
+  // Nobody waits for it to light any more.
+  void end_order(CrossConnect circuit);
   // Has the advisers look at the pairs that wait there, if the side is watched.
   void wake(Side side) {
     if (watched_[side] != 0) findings_.to_wake.add(side);

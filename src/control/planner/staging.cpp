@@ -26,20 +26,33 @@ Room& Staging::for_good() {
   return for_good_;
 }
 
-// A policy takes a relaying circuit only for direct traffic, which is a better use of it. An operator's new
-// circuit relays as well as the old one, once it is lit, so it waits only for the allowance of dark ports.
+// A policy takes a relaying circuit only for direct traffic, which is a better use of it. If an operator
+// fills both of its ports again, the new circuits relay as well as the old, and wait only for the allowance
+// of dark ports.
 bool Staging::admit(Time now, std::span<const CrossConnect> move, Time since, Mover mover, Order order) {
-  if (settings_.by_whole_spines()) return true;
   // Replacing a drained circuit gains nothing, as that still carries its traffic.
   const auto replaces_drained = [&](CrossConnect each) {
     return each.dst != kNoTor && board_.on_drained_port(each.pair());
   };
-  if (mover != Mover::kOperator && std::ranges::any_of(move, replaces_drained) && takes_needed_relay(move))
-    return refuse(Wait::kNoRoom);
+  if (mover != Mover::kOperator && std::ranges::any_of(move, replaces_drained)) {
+    if (takes_needed_relay(move)) return refuse(Wait::kNoRoom);
+    // The other rollouts accept the losses of a dark time, but a drain may cause no lasting ones.
+    if (settings_.rollout != RolloutMode::kLoadAware) {
+      find_victims(move, mover);
+      if (!has_room_for_good(now - since, move, {.ordered = true, .removes = true}, order)) return false;
+    }
+  }
+  if (settings_.by_whole_spines()) return true;
   if (mover != Mover::kOperator || settings_.rollout != RolloutMode::kLoadAware)
     return admit_victims(now, move, since, mover, order);
   const bool removes = move.back().dst == kNoTor;
-  if (removes && takes_needed_relay(move)) return refuse(Wait::kNoRoom);
+  const auto relieves = [&](CrossConnect made) {
+    return !faults_.is_broken(made) &&
+           board_.next_worth(made.pair(), board_.threshold()) >= board_.threshold() &&
+           loses_traffic(made.pair());
+  };
+  if ((removes || (order.empties_a_port && !relieves(move.back()))) && takes_needed_relay(move))
+    return refuse(Wait::kNoRoom);
   const std::vector<Victim> relays = removes ? std::vector<Victim>() : find_relays(move);
   if (!relays.empty()) {
     refill(now);
@@ -139,12 +152,13 @@ bool Staging::is_overdue(Duration waited, std::span<const Victim> victims) const
                                                   const Room::Claim& present, Order order) {
   const auto fits_now = [&] { return present.victims.empty() || has_room(for_now(), present); };
   const std::vector<Victim> victims = find_victims_at_peak(move, order.asked_at);
-  if (is_brief(move, victims)) return fits_now();
-  const bool all_well = board_.parts().settled() && std::ranges::none_of(victims, [&](const Victim& victim) {
-                          return board_.conditions().stale(victim.circuit.pair()) ||
-                                 faults_.is_broken(victim.circuit) ||
-                                 holds(board_.conditions().down, victim.circuit.spine);
-                        });
+  const bool can_light = move.back().dst == kNoTor || !faults_.is_broken(move.back());
+  if (victims.empty() || (can_light && is_brief(move, victims))) return fits_now();
+  const bool all_well =
+      can_light && board_.parts().settled() && std::ranges::none_of(victims, [&](const Victim& victim) {
+        return board_.conditions().stale(victim.circuit.pair()) || faults_.is_broken(victim.circuit) ||
+               holds(board_.conditions().down, victim.circuit.spine);
+      });
   // Traffic that is being dropped does not wait for traffic that may return.
   if (all_well && (order.follows_own_step || (present.gainer && loses_traffic(*present.gainer))))
     return fits_now();
@@ -255,7 +269,7 @@ std::optional<TorPair> Staging::gainer(std::span<const CrossConnect> move, std::
                                        Mover mover) const {
   const auto built = std::ranges::find_if(
       move, [&](const CrossConnect& circuit) { return circuit.dst != kNoTor && !is_victim(circuit.pair()); });
-  if (built == move.end() && mover == Mover::kOperator) return std::nullopt;
+  if (mover == Mover::kOperator && (built == move.end() || faults_.is_broken(*built))) return std::nullopt;
   const CrossConnect circuit = built != move.end() ? *built : move.back();
   if (mover != Mover::kOperator && !board_.ports().duplex()) return circuit.pair();
   const auto carried = [&](CrossConnect half) {

@@ -19,6 +19,8 @@ struct Order {
   Time asked_at = kLongAgo;
   // It takes back circuits of the same schedule, whose author knows when their traffic pauses.
   bool follows_own_step = false;
+  // A circuit that it displaces leaves a port which neither another change nor the policy will fill.
+  bool empties_a_port = false;
 };
 
 // Circuits that have lately carried nothing always may. Under `load_aware`, a loaded one may while its

@@ -1,10 +1,14 @@
 #include "control/planner/targets.h"
 
+#include <map>
 #include <numeric>
 
 namespace heliostat::planning {
 
 void Targets::begin(std::span<const CrossConnect> earlier) {
+  for (const auto& [port, dst] : std::map(scheduled_.begin(), scheduled_.end())) {
+    if (dst != kNoTor) board_.end_order({port.spine, tor_of(port.side), dst});
+  }
   scheduled_.clear();
   for (const auto [spine, src, dst] : earlier) scheduled_[Port{sender(src), spine}] = dst;
 }
@@ -81,6 +85,7 @@ void Targets::set_pins(Time now, std::vector<CrossConnect> pins) {
   for (const CrossConnect& old : old_pins) {
     if (is_pin(old)) continue;
     if (board_.ports().has(old)) board_.set_pinned(old, false);
+    if (!is_scheduled(old)) board_.end_order(old);
     const auto found = pending_.find(Port{sender(old.src), old.spine});
     if (found != pending_.end() && found->second.dst == old.dst && !found->second.is_target)
       ended.push_back(old);
@@ -231,6 +236,12 @@ bool Targets::awaits_replacement(CrossConnect old) const {
   });
 }
 
+bool Targets::leaves_a_port_empty(CrossConnect old) const {
+  if (!paused_ && board_.fabric().planner.policy == Policy::kAdaptive) return false;  // It lights a filler.
+  const auto next = pending_.find(Port{sender(old.src), old.spine});
+  return next == pending_.end() || next->second.dst == kNoTor || claimant(old.dst, old.spine) == kNoTor;
+}
+
 void Targets::enqueue(Time now, CrossConnect circuit) {
   const Port key = Port{sender(circuit.src), circuit.spine};
   oldest_wait_ = std::min(oldest_wait(), now);
@@ -295,8 +306,10 @@ Move Targets::admit(Effort& effort, CrossConnect circuit, Pending& pending) {
   // A removal that its traffic has held up was evidently not timed for a pause.
   const bool own = (circuit.dst != kNoTor || on_time) && !is_pin(circuit) &&
                    std::ranges::all_of(displaced, [&](CrossConnect old) { return is_scheduled(old); });
+  const bool empties =
+      std::ranges::any_of(displaced, [&](CrossConnect old) { return leaves_a_port_empty(old); });
   const bool admitted = staging_.admit(effort.now, {move.data(), move.size()}, pending.since,
-                                       Mover::kOperator, {pending.asked_at, own});
+                                       Mover::kOperator, {pending.asked_at, own, empties});
   effort.work += staging_.take_work();
   if (admitted) return move;
   const bool broken =

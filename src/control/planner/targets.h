@@ -56,6 +56,7 @@ class Targets {
   [[nodiscard]] bool crosses_pin(CrossConnect circuit) const;
   [[nodiscard]] bool touches_stale(CrossConnect circuit) const;
   [[nodiscard]] bool awaits_replacement(CrossConnect old) const;
+  [[nodiscard]] bool leaves_a_port_empty(CrossConnect old) const;
   [[nodiscard]] TorId claimant(TorId dst, Spine spine) const;
   [[nodiscard]] PortTable::Fibres fibres_for(CrossConnect circuit) const;
   [[nodiscard]] PortTable::Displaced displaced_by(CrossConnect circuit) const;

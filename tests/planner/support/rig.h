@@ -45,6 +45,8 @@ class Rig {
   void fail_over();
 
   void run(Duration span);
+  // The circuits that are staged, but not yet lit, never will be.
+  void keep_dark() { lighting_.clear(); }
 
   [[nodiscard]] const Fabric& fabric() const { return fabric_; }
   [[nodiscard]] const Cabling& cabling() const { return cabling_; }

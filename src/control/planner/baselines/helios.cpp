@@ -99,7 +99,16 @@ void Helios::gather_demand(TorId src) {
   for (const PairEntry& entry : board_.row(src).pairs) {
     Left left{entry};
     for_each_spine(board_.ports().spines_of({src, entry.dst}), [&](Spine spine) {
-      if (board_.conditions().usable(spine) && board_.pinned({spine, src, entry.dst})) ++left.circuits;
+      const Conditions& conditions = board_.conditions();
+      if (!conditions.usable(spine)) return;
+      const auto at_an_end = [&](const IdVector<Side, SpineSet>& ports) {
+        return holds(ports[sender(src)] | ports[receiver(entry.dst)], spine);
+      };
+      if (board_.pinned({spine, src, entry.dst})) {
+        ++left.circuits;
+      } else if (at_an_end(conditions.drained) && !at_an_end(conditions.failed)) {
+        ++left.leaving;
+      }
     });
     if (worth(left) > 0) left_[src].push_back(left);
   }

@@ -25,10 +25,15 @@ class Helios final : public RoundStrategy {
   struct Left {
     PairEntry pair;
     int circuits = 0;  // Given so far in this round.
+    int leaving = 0;   // On drained ports.
   };
 
+  // A circuit on a drained port still carries its traffic, so its replacement gets only ports that no pair
+  // wants.
   [[nodiscard]] Worth worth(const Left& left) const {
-    return board_.next_worth(left.pair, left.circuits, board_.threshold());
+    const Worth next = board_.next_worth(left.pair, left.circuits, board_.threshold());
+    if (left.leaving == 0 || next == 0) return next;
+    return std::max(board_.next_worth(left.pair, left.circuits + left.leaving, board_.threshold()), kFreed);
   }
   void begin_solving(Effort& effort);
   void begin_spine();
