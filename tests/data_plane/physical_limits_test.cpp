@@ -1,8 +1,6 @@
 // No ToR or server carries more than its working links can, and no flow ends before its bytes could have.
 #include <gtest/gtest.h>
 
-#include <cstdlib>
-
 #include "base/random.h"
 #include "data_plane/rig.h"
 #include "fabric/server_link.h"
@@ -217,11 +215,6 @@ TEST(LargeIncast, IsDeliveredEvenlyFromItsStart) {
   EXPECT_EQ(delivered.size(), 17);
   for (const auto& [at, bytes] : delivered)
     EXPECT_NEAR(ratio(bytes, fabric.rotor_link() * 4 * 10ms), 1, 0.1) << in_ms(at) << " ms";
-}
-
-int limit_seeds() {
-  const char* const more = std::getenv("HELIOSTAT_LIMIT_SEEDS");
-  return more != nullptr ? std::stoi(more) : 100;
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, PhysicalLimits, testing::Range(0, limit_seeds()));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdlib>
 #include <map>
 #include <memory>
 #include <optional>
@@ -133,6 +134,12 @@ class Rig {
   Bytes on_others_circuits_;
   std::set<TorId> circuit_relays_;
 };
+
+// How many seeds the tests of physical limits try.
+inline int limit_seeds() {
+  const char* const more = std::getenv("HELIOSTAT_LIMIT_SEEDS");
+  return more != nullptr ? std::stoi(more) : 100;
+}
 
 // For EXPECT_NEAR.
 inline double ratio(Bytes a, Bytes b) { return static_cast<double>(a.value) / static_cast<double>(b.value); }

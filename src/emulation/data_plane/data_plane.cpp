@@ -54,7 +54,9 @@ struct DataPlane::Parts {
   // The ports may not be ready to answer while they and we are being constructed.
   void learn_outages(Time now) {
     if (std::exchange(knows_outages, true)) return;
+    const std::optional<SpineId> last_model = paths.model_spine();
     paths.set_outages(ports.outages());
+    if (paths.model_spine() != last_model) reporter.restate_now();
     receivers.paths_changed(now, paths);
     reporter.restate(ports.outages());
     for (Sender& each : senders) each.paths_changed();
@@ -122,7 +124,7 @@ struct DataPlane::Parts {
     if (reporter.next_report(now, busy) <= now) {
       if (reporter.restates()) reporter.restate_flows(waiting_flows());
       LoadReport report = reporter.report(now, horizon, busy);
-      if (const auto spine = paths.first_spine())
+      if (const auto spine = paths.model_spine())
         ports.traffic_for(*spine).load_reports.push_back(std::move(report));
     }
     return reporter.next_report(now, busy);
@@ -131,7 +133,7 @@ struct DataPlane::Parts {
   void hear(Time now, LoadAnswer& answer) {
     for (const TorRates& news : answer.rates) dispatcher.relay_ports().hear(now, news);
     receivers.hear(now, answer.rates);
-    if (!rates.hear(now, answer)) reporter.restate(ports.outages());
+    if (!rates.hear(now, answer)) reporter.restate_now();
     reporter.refused(answer.refused);
     at_relays.add(answer.queued_for_a_ms, 1ms);
     for (const RelayLoss& loss : answer.losses) receivers.lose(now, loss);
@@ -139,7 +141,7 @@ struct DataPlane::Parts {
 
   // With no working path but circuits there is no model, and nothing for it to tell.
   [[nodiscard]] Time known_until(Time now) const {
-    return paths.first_spine() ? rates.known_until(now) : kNever;
+    return paths.model_spine() ? rates.known_until(now) : kNever;
   }
 
   // When the next step can be settled.
@@ -204,7 +206,7 @@ void DataPlane::arrive(Time now, SpineId spine, Traffic traffic, Outbox& out) {
   parts_->learn_outages(now);
   parts_->receivers.arrive(now, parts_->site.fabric.kind_of(spine), parts_->ports.clock(spine), traffic);
   for (LoadAnswer& answer : traffic.load_answers) {
-    if (spine != parts_->paths.first_spine()) continue;
+    if (spine != parts_->paths.model_spine()) continue;
     parts_->hear(now, answer);
     if (std::exchange(coasting_, false)) sweep_at_ = std::min(sweep_at_, now);
   }

@@ -44,7 +44,7 @@ void Dispatcher::send(TorId src, Path path, Cargo cargo) {
   }
   for (Bytes left = cargo.bytes; left > Bytes(); left -= cargo.bytes) {
     cargo.bytes = std::min(left, grain_.piece());
-    if (spread) cargo.dst = paths_.any_tor_but(src);
+    if (spread) cargo.dst = path == Path::kRotorDirect ? paths_.any_rotor_peer(src) : paths_.any_tor_but(src);
     send_piece(src, path, cargo);
   }
 }
@@ -98,6 +98,9 @@ void Dispatcher::cross_circuit(TorId here, TorId next, Cargo cargo) {
   if (!paths_.outages().down(next))
     cargo.bytes = relay_ports_.send(here, next, cargo, paths_.outages(), batcher_);
   cargo.dst = cargo.receiver;
+  // Where the link model has counted on a circuit that is long gone, no link has room set aside for these
+  // bytes. So they go on as any others, and their receiver charges them to the link that brings them.
+  if (!relay_ports_.lately_led(here, next)) cargo.receiver = kNoTor;
   if (cargo.bytes > Bytes()) send_piece(here, Path::kRotorDirect, cargo);
 }
 
@@ -256,7 +259,7 @@ bool Dispatcher::send_by(Paths& paths, TorId from, const Cargo& cargo, bool at_s
 
 // The spines notice a host's death one by one.
 void Dispatcher::drop(const Cargo& cargo) {
-  const bool gone = paths_.outages().down(cargo.dst) || (paths_.first_spine() && !paths_.attached(cargo.dst));
+  const bool gone = paths_.outages().down(cargo.dst) || (paths_.model_spine() && !paths_.attached(cargo.dst));
   ledger_.dropped[gone ? DropCause::kTorDown : DropCause::kNoRoute] += cargo.bytes;
   // Any round that is not before the cargo's will do.
   book_loss(site_, std::nullopt, cargo, cargo.bytes,

@@ -66,6 +66,11 @@ class FlowSink {
   // A flow may be listed twice, once with no bytes.
   void list_unserved(std::vector<FlowLeft>& left) const;
   [[nodiscard]] bool empty() const { return pairs_.empty(); }
+  void for_each_source(auto&& visit) const {
+    for (TorId last = kNoTor; const auto& [source, pair] : pairs_) {
+      if (std::exchange(last, source.tor) != source.tor) visit(source.tor);
+    }
+  }
 
  private:
   struct Flow {

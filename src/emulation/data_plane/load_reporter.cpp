@@ -72,9 +72,12 @@ void LoadReporter::change_circuit(Time at, TorId src, SpineId spine, TorId dst) 
 void LoadReporter::restate(const Outages& outages) {
   outages_ = outages;
   restates_ = true;
+  owes_report_ |= std::ranges::any_of(ports_, [](TorId dst) { return dst != kNoTor; });
 }
 
-void LoadReporter::refused(std::uint64_t report) { restates_ |= report >= restated_in_; }
+void LoadReporter::refused(std::uint64_t report) {
+  if (report >= restated_in_) restate_now();
+}
 
 // They are dated no earlier than the report, or the model would take them to have been sent meanwhile.
 void LoadReporter::restate_flows(std::span<const WaitingFlow> flows) {
@@ -87,7 +90,7 @@ void LoadReporter::restate_flows(std::span<const WaitingFlow> flows) {
 }
 
 Time LoadReporter::next_report(Time now, bool busy) {
-  if (due_ == kNever && (busy || !events_.empty())) due_ = next_multiple(now, period_);
+  if (due_ == kNever && (busy || owes_report_ || !events_.empty())) due_ = next_multiple(now, period_);
   return due_;
 }
 
@@ -208,6 +211,7 @@ void LoadReporter::follow_servers(Time at, TorId src, std::vector<LoadChange>& c
 void LoadReporter::start_again(LoadReport& report) {
   const Layout& layout = site_.layout;
   report.restates = true;
+  owes_report_ = false;
   restated_in_ = report.sequence;
   report.drains = outages_.drains;
   quiet_ports_ = {};

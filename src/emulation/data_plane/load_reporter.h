@@ -19,8 +19,11 @@ class LoadReporter {
   // Of a batch that has been accepted.
   void note(Time now, const ArrivalBatch& batch);
   void change_circuit(Time at, TorId src, SpineId spine, TorId dst);
-  // The next report starts from silence.
+  // The next report starts from silence. An idle host sends it at once if it has circuits, as they may relay.
   void restate(const Outages& outages);
+  // For a model that may know nothing of this host, or only what is no longer true. Even an idle host
+  // reports.
+  void restate_now() { restates_ = owes_report_ = true; }
   void refused(std::uint64_t report);
   [[nodiscard]] bool restates() const { return restates_; }
   // Just before such a report, with all flows that the host has accepted and not yet sent.
@@ -82,6 +85,7 @@ class LoadReporter {
   std::uint64_t sequence_ = 0;
   std::uint64_t restated_in_ = 0;
   bool restates_ = true;
+  bool owes_report_ = false;
   bool continues_ = false;
   Time until_ = kLongAgo;
   Time due_ = kNever;

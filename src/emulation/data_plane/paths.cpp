@@ -59,6 +59,32 @@ Paths::Downlinks Paths::downlinks(TorId tor) const {
           packet_switch(tor) ? site_.fabric.packet.speed : Rate()};
 }
 
+Paths::Downlinks Paths::downlinks_from(TorId src, TorId tor) const {
+  const auto joins = [&](SpineId spine) {
+    return site_.topology.static_src(spine, tor) == src && works(spine, src, tor);
+  };
+  const auto slots = static_cast<std::int64_t>(site_.topology.rotor_slots());
+  return {site_.fabric.rotor_link() * rotor_slots(src, tor) / slots,
+          site_.fabric.link * std::ranges::count_if(working_[SpineKind::kStatic], joins)};
+}
+
+Paths::Downlinks Paths::downlinks_without_transit(TorId tor) const {
+  const auto has_tor = [](const Drain& part) { return part.tor.has_value(); };
+  if (std::ranges::count(outages_.tors, true) == 0 && outages_.links.empty() &&
+      std::ranges::none_of(outages_.drains.parts, has_tor))
+    return {};
+  const auto relays = [&](TorId src) { return !outages_.down(src) && !outages_.drains.has({.tor = src}); };
+  std::int64_t slots = 0;
+  for (const TorId src : id_range<TorId>(0, site_.fabric.tors))
+    slots += relays(src) ? rotor_slots(src, tor) : 0;
+  const auto statics = std::ranges::count_if(working_[SpineKind::kStatic], [&](SpineId spine) {
+    const TorId src = site_.topology.static_src(spine, tor);
+    return src != kNoTor && works(spine, src, tor) && !relays(src);
+  });
+  const auto cycle = static_cast<std::int64_t>(site_.topology.rotor_slots());
+  return {downlinks(tor).rotors - (site_.fabric.rotor_link() * slots / cycle), site_.fabric.link * statics};
+}
+
 std::int64_t Paths::rotor_slots(TorId src, TorId dst) const {
   return std::ranges::count_if(site_.topology.rotor_links(src, dst),
                                [&](const Topology::RotorLink& link) { return works(link.spine, src, dst); });
@@ -140,6 +166,13 @@ TorId Paths::any_tor_but(TorId tor) {
   return TorId(drawn < tor.value ? drawn : drawn + 1);
 }
 
+TorId Paths::any_rotor_peer(TorId tor) {
+  constexpr int kMostDraws = 64;
+  TorId peer = any_tor_but(tor);
+  for (int draws = 1; draws < kMostDraws && rotor_slots(tor, peer) == 0; ++draws) peer = any_tor_but(tor);
+  return peer;
+}
+
 RotorReach Paths::survey_rotors(TorId tor) const {
   IdVector<TorId, std::int64_t> slots_to(site_.fabric.tors);
   for (const SpineId spine : working_[SpineKind::kRotor]) {
@@ -201,12 +234,29 @@ bool Paths::has_own_outage(TorId tor) const {
                              [&](SpineId spine) { return outages_.bars(spine, tor, tor); });
 }
 
+// A host that has lost its link to a switch cannot report there. So all hosts take the first of the switches
+// that reach the most ToRs, or there would be two models, each with a part of the load.
+void Paths::choose_model_spine() {
+  model_spine_.reset();
+  std::size_t fewest = std::numeric_limits<std::size_t>::max();
+  for (const SpineKind kind : kAlwaysOn) {
+    for (const SpineId spine : working_[kind]) {
+      std::size_t cut_off = 0;
+      for (const BrokenLinks::Run& run : outages_.links.on(spine)) cut_off += run.end.value - run.first.value;
+      if (cut_off >= fewest) continue;
+      fewest = cut_off;
+      model_spine_ = spine;
+    }
+  }
+}
+
 void Paths::survey_uplinks() {
   const Fabric& fabric = site_.fabric;
   working_ = {};
   for (const SpineId spine : site_.switches()) {
     if (!outages_.down(spine)) working_[fabric.kind_of(spine)].push_back(spine);
   }
+  choose_model_spine();
   detour_stride_ = golden_stride(working_[SpineKind::kRotor].size() * site_.topology.rotor_slots());
   whole_ = working_;
   for (std::vector<SpineId>& spines : whole_.items) {

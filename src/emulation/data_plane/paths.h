@@ -29,6 +29,12 @@ class Paths {
     Rate rotors;
     Rate statics;
     Rate packet;
+
+    void add(const Downlinks& more) {
+      rotors += more.rotors;
+      statics += more.statics;
+      packet += more.packet;
+    }
   };
   struct Detour {
     SpineId first;
@@ -42,6 +48,10 @@ class Paths {
   [[nodiscard]] const Outages& outages() const { return outages_; }
   [[nodiscard]] const Uplinks& uplinks(TorId tor) const { return uplinks_[tor.value - first_.value]; }
   [[nodiscard]] Downlinks downlinks(TorId tor) const;
+  // The part of those that comes straight from `src`.
+  [[nodiscard]] Downlinks downlinks_from(TorId src, TorId tor) const;
+  // The part that comes from ToRs or ports that are out of service, and so brings no other ToR's bytes.
+  [[nodiscard]] Downlinks downlinks_without_transit(TorId tor) const;
   // The mean length of a static route, in thousandths of hops.
   [[nodiscard]] std::int64_t static_hops() const { return static_hops_; }
   // Working rotor slots a cycle from `src` straight to `dst`.
@@ -75,16 +85,13 @@ class Paths {
                                                           std::optional<SpineId> other_than = {}) const;
   // Whether some working static or rotor spine, or the packet network, has a link to the ToR.
   [[nodiscard]] bool attached(TorId tor) const;
-  // The switch beside which the link model runs.
-  [[nodiscard]] std::optional<SpineId> first_spine() const {
-    for (const SpineKind kind : kAlwaysOn) {
-      if (!working_[kind].empty()) return working_[kind].front();
-    }
-    return std::nullopt;
-  }
+  // The switch beside which the link model runs. It is empty only if no always-on switch works.
+  [[nodiscard]] std::optional<SpineId> model_spine() const { return model_spine_; }
   // A rotor spine or packet switch for evenly spread traffic, which uses all of its ports.
   std::optional<SpineId> spread_spine(SpineKind kind);
   TorId any_tor_but(TorId tor);
+  // One to which it has a working rotor slot, unless hardly any ToR is such.
+  TorId any_rotor_peer(TorId tor);
 
  private:
   static constexpr std::array kAlwaysOn{SpineKind::kStatic, SpineKind::kRotor, SpineKind::kPacket};
@@ -96,6 +103,7 @@ class Paths {
   void sample_static_routes();
   [[nodiscard]] bool on_some_rotor(TorId tor) const;
   [[nodiscard]] bool has_own_outage(TorId tor) const;
+  void choose_model_spine();
   void survey_uplinks();
   [[nodiscard]] bool works(SpineId spine, TorId src, TorId dst) const {
     return !outages_.down(spine) && !outages_.bars(spine, src, dst);
@@ -111,6 +119,7 @@ class Paths {
   std::optional<Duration> common_relay_wait_;
   EnumArray<SpineKind, std::vector<SpineId>> working_;
   EnumArray<SpineKind, std::vector<SpineId>> whole_;  // Those that work, and have no drained or broken port.
+  std::optional<SpineId> model_spine_;
   std::vector<Uplinks> uplinks_;
   std::int64_t pair_share_percent_ = 100;
   std::int64_t static_hops_ = 1000;

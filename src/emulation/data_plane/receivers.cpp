@@ -100,6 +100,8 @@ void Receivers::arrive(Time now, SpineKind kind, const ClockOffset& clock, Traff
 }
 
 void Receivers::paths_changed(Time now, const Paths& paths) {
+  paths_ = &paths;
+  without_transit_.assign(dropped_.size(), std::nullopt);
   const Duration on_route =
       message_period(site_, SpineKind::kStatic) * 2 * (paths.static_hops() - 1000) / 1000;
   static_delay_ = std::min(note_delay(site_) + on_route, FlowSink::kLatestNote);
@@ -403,6 +405,19 @@ FlowSink::Room Receivers::room_for_flows(TorId tor, Sink& sink, Time at) const {
   return room;
 }
 
+// A link from a ToR that relays for nobody is of use only to that ToR's own flows.
+Paths::Downlinks Receivers::closed_to_flows(TorId tor, const Sink& sink) const {
+  if (paths_ == nullptr) return {};
+  std::optional<Paths::Downlinks>& closed = without_transit_[index_of(tor)];
+  if (!closed) closed = paths_->downlinks_without_transit(tor);
+  if (closed->rotors + closed->statics == Rate()) return {};
+  Paths::Downlinks used;
+  sink.flows.for_each_source([&](TorId src) {
+    if (paths_->outages().drains.has({.tor = src})) used.add(paths_->downlinks_from(src, tor));
+  });
+  return {closed->rotors - used.rotors, closed->statics - used.statics};
+}
+
 // Flows get what other traffic left in `round`. What has come too late for its own round takes room in this,
 // and in the next if this has too little.
 FlowSink::Room Receivers::room_for_flows(TorId tor, Sink& sink, std::int64_t round) const {
@@ -430,8 +445,9 @@ FlowSink::Room Receivers::room_for_flows(TorId tor, Sink& sink, std::int64_t rou
     sink.overdrawn[kind] = std::max(Bytes() - room, Bytes());
     return std::max(room, Bytes()) / rounds_.length();
   };
-  const Rate downlinks = rate(0);
-  const Rate statics = std::min(rate(1), downlinks);
+  const Paths::Downlinks closed = closed_to_flows(tor, sink);
+  const Rate downlinks = std::max(rate(0) - closed.rotors - closed.statics, Rate());
+  const Rate statics = std::clamp(rate(1) - closed.statics, Rate(), downlinks);
   sink.room = {downlinks - statics, statics, rate(2), rate(3)};
   sink.room.relayed_streams = (Bytes() - left.back()) / rounds_.length();
   return sink.room;

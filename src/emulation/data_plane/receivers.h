@@ -28,7 +28,7 @@ class Receivers {
   void lose(Time now, const RelayLoss& loss);
   // Notes what last hops bring, of which flows may have what streams leave.
   void hear(Time now, std::span<const TorRates> rates);
-  // Takes the ToRs' downlinks that work from `paths`.
+  // Takes the ToRs' downlinks that work from `paths`, which outlive this.
   void paths_changed(Time now, const Paths& paths);
   // For a caller that passes each flow note on only once.
   void expect_no_copies() { notes_.reset(); }
@@ -88,6 +88,7 @@ class Receivers {
   void deliver(Path path, Cargo cargo);
   void enter(Path path, const Cargo& cargo);
   Time settle_flows(Time now, UplinkPorts::Stall stall);
+  [[nodiscard]] Paths::Downlinks closed_to_flows(TorId tor, const Sink& sink) const;
   FlowSink::Room room_for_flows(TorId tor, Sink& sink, std::int64_t round) const;
   FlowSink::Room room_for_flows(TorId tor, Sink& sink, Time at) const;
 
@@ -97,6 +98,9 @@ class Receivers {
   Ledger& ledger_;
   ByteTimeline& timeline_;
   EventLog& events_;
+  const Paths* paths_ = nullptr;
+  // As in Paths, by index_of(). Each is worked out when the ToR first has flows.
+  mutable std::vector<std::optional<Paths::Downlinks>> without_transit_;
   Rounds rounds_;
   Duration note_delay_;      // The longest that flows' notes have lately taken.
   Duration static_delay_{};  // By which most static frames have come, whose room flows must not take.

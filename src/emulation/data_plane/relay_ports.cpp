@@ -13,6 +13,7 @@ RelayPorts::RelayPorts(const Site& site, HostId host)
     : fabric_(site.fabric),
       first_(site.layout.first_tor(host)),
       ports_(site.layout.tors_of(host).size() * fabric_.demand_aware.spines),
+      released_(site.layout.tors_of(host).size()),
       routes_(site.layout.tors_of(host).size()) {}
 
 std::span<RelayPorts::Port> RelayPorts::ports_of(TorId tor) {
@@ -21,7 +22,20 @@ std::span<RelayPorts::Port> RelayPorts::ports_of(TorId tor) {
 }
 
 void RelayPorts::change_circuit(Time at, TorId src, SpineId spine, TorId dst, GrantId grant) {
-  ports_of(src)[spine.value - fabric_.first_spine(SpineKind::kDemandAware)] = {grant, at, dst};
+  Port& port = ports_of(src)[spine.value - fabric_.first_spine(SpineKind::kDemandAware)];
+  if (port.dst != kNoTor) {
+    auto& released = released_[src.value - first_.value];
+    std::erase_if(released, [&](const auto& old) { return old.second < at - kOldestRelayedFrame; });
+    released.emplace_back(port.dst, at);
+  }
+  port = {grant, at, dst};
+}
+
+bool RelayPorts::lately_led(TorId from, TorId to) {
+  return std::ranges::count(ports_of(from), to, &Port::dst) > 0 ||
+         std::ranges::any_of(released_[from.value - first_.value], [&](const auto& old) {
+           return old.first == to && old.second + kOldestRelayedFrame >= horizon_;
+         });
 }
 
 Bytes RelayPorts::send(TorId from, TorId to, const Cargo& cargo, const Outages& outages,

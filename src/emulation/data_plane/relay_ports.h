@@ -23,6 +23,8 @@ class RelayPorts {
   void set_horizon(Time horizon) { horizon_ = horizon; }
   // Sends as much of the cargo as the circuits between the two ToRs take, and returns the rest.
   Bytes send(TorId from, TorId to, const Cargo& cargo, const Outages& outages, FrameBatcher<SpineId>& frames);
+  // Whether it has a circuit there, or had one so lately that frames which were sent for it may still come.
+  [[nodiscard]] bool lately_led(TorId from, TorId to);
 
   struct Route {
     CircuitRoute route;
@@ -44,7 +46,9 @@ class RelayPorts {
   const Fabric& fabric_;
   TorId first_;
   Time horizon_ = kLongAgo;
-  std::vector<Port> ports_;                 // By ToR, then demand-aware spine.
+  std::vector<Port> ports_;  // By ToR, then demand-aware spine.
+  std::vector<std::vector<std::pair<TorId, Time>>>
+      released_;                            // By ToR: where its last circuits led, and until when.
   std::vector<std::vector<Route>> routes_;  // By ToR, in order of destination.
 };
 

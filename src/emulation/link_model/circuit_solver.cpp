@@ -49,10 +49,9 @@ void CircuitSolver::set_outages(const Outages& outages) {
   const auto rotors =
       static_cast<std::int64_t>(std::ranges::count_if(fabric_.spines(SpineKind::kRotor), works));
   rotor_links_ = in_mbps(fabric_.rotor_link() * rotors);
-  IdVector<TorId, bool> may_relay(fabric_.tors);
-  for (const TorId tor : may_relay.ids())
-    may_relay[tor] = !outages.down(tor) && !outages.drains.has({.tor = tor});
-  room_.set_relays(std::move(may_relay));
+  IdVector<TorId, bool> relays(fabric_.tors);
+  for (const TorId tor : relays.ids()) relays[tor] = may_relay(outages, tor);
+  room_.set_relays(std::move(relays));
 }
 
 void CircuitSolver::forget() {

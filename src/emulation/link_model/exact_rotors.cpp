@@ -41,15 +41,19 @@ void ExactRotors::set_outages(const Outages& outages) {
       }
     }
   }
-  all_linked_ = links_.all_pairs() && std::ranges::count(capacity_, 0.0F) == std::ssize(lossy_) + 1;
-  by_slot_ = !all_linked_ && fabric_.rotors.spines * topology_.rotor_slots() <= kMostSlotsFollowed;
+  const std::ptrdiff_t up = std::ssize(lossy_) - std::ranges::count(outages.tors, true);
+  const std::ptrdiff_t joined = std::ssize(capacity_) - std::ranges::count(capacity_, 0.0F);
   linked_.resize(links_.size());
   for (std::size_t link = 0; link < linked_.size(); ++link) linked_[link] = capacity_[link] > 0 ? 1 : 0;
+  drained_.clear();
   for (const Drain& part : outages.drains.parts) {
     if (part.spine) continue;
-    all_linked_ = false;
+    drained_.push_back(*part.tor);
     for (const std::size_t uplink : links_.uplinks(*part.tor)) linked_[links_.link(uplink)] = 0;
   }
+  all_linked_ = links_.all_pairs() && joined == up * (up - 1);
+  const bool whole = all_linked_ && drained_.empty() && std::cmp_equal(up, tors_);
+  by_slot_ = !whole && fabric_.rotors.spines * topology_.rotor_slots() <= kMostSlotsFollowed;
   outages_ = outages;
   std::ranges::fill(in_two_hops_, -1.0F);
 }
@@ -111,7 +115,9 @@ void ExactRotors::send_all(Demands& demands, Excesses& left) {
   for (float& room : room_) room = room > 0 ? room : 0;
   for (const TorId src : demands.ids()) {
     send_direct(src, demands[src], left[src]);
-    if (!all_linked_) std::erase_if(left[src], [&](const Excess& queue) { return cut_off(src, queue.dst); });
+    std::erase_if(left[src], [&](const Excess& queue) { return cut_off(src, queue.dst); });
+    // No first hop can take what is left of a link to a drained ToR.
+    for (const TorId peer : links_.all_pairs() ? drained_ : std::span<TorId>()) free_[peer.value] = 0;
     for_statics_.clear();
     pool_ = sum_of(free_.size(), [&](std::size_t uplink) { return free_[uplink]; });
     if (!all_linked_ && !left[src].empty()) {
@@ -144,7 +150,7 @@ void ExactRotors::send_direct(TorId src, std::span<PairRates> demands, std::vect
     demand.direct = std::min(demand.wanted, room);
     room -= demand.direct;
     if (demand.direct < demand.wanted) left.emplace_back(&demand, demand.dst, demand.wanted - demand.direct);
-    demand.has_path = all_linked_ || capacity(src, demand.dst) > 0;
+    demand.has_path = capacity(src, demand.dst) > 0;
   }
 }
 
@@ -178,12 +184,15 @@ void ExactRotors::send_spread(TorId src, PairRates& demand, std::vector<Excess>&
 float ExactRotors::spray(TorId src, std::span<Excess> queues) {
   const float pool = pool_;
   const float level = water_level(queues, &Excess::wanted, pool);
+  const auto sent_by = [&](std::size_t index) { return std::min(queues[index].wanted, level); };
+  const float all = by_slot_ ? sum_of(queues.size(), sent_by) : 0;
+  const std::vector<float> shares = all > 0 ? shares_over_time(src, all) : std::vector<float>();
   float spare = pool;
   for (Excess& queue : queues) {
     if (pool == 0) break;
     const float sent = std::min(queue.wanted, level);
-    add_transit(queue, free_, sent / pool);
-    if (queue.demand->elastic && sent > 0 && queue.dst != kAllTors)
+    by_slot_&& all > 0 ? add_transit(queue, shares, sent) : add_transit(queue, free_, sent / pool);
+    if (!by_slot_ && queue.demand->elastic && sent > 0 && queue.dst != kAllTors)
       sprayed_.push_back({src, &queue, sent / pool});
     queue.demand->relayed.sent += sent;
     queue.wanted -= sent;

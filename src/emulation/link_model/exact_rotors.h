@@ -57,6 +57,17 @@ class ExactRotors final : public RotorSolver {
   float spray_where_links_lead(TorId src, std::span<Excess> queues);
   // For each uplink, 1 if its peer leads on to that queue's destination.
   std::span<const float> relays_for(TorId src, std::span<const Excess> queues, std::size_t index);
+  // A rotor of one ToR during one slot. It has no room if it leads nowhere.
+  struct SlotLink {
+    TorId peer = kNoTor;
+    std::size_t uplink = 0;  // Among the ToR's.
+    float part = 0;          // Of that link.
+    float room = 0;
+  };
+  // By slot, and then rotor.
+  [[nodiscard]] std::vector<SlotLink> slot_links(TorId src) const;
+  // For each uplink, the share of so many first hops that it takes, if every relay leads on.
+  [[nodiscard]] std::vector<float> shares_over_time(TorId src, float rate);
   void follow_slots(TorId src, std::span<Excess> queues);
   // The share of the time, and of one slot.
   [[nodiscard]] float time_with_relay(TorId src, TorId dst) const;
@@ -72,7 +83,8 @@ class ExactRotors final : public RotorSolver {
   float rotors_;
   RotorLinks links_;
   Outages outages_;
-  bool all_linked_ = true;
+  std::vector<TorId> drained_;
+  bool all_linked_ = true;  // Each pair of ToRs that are up has a link.
   bool by_slot_ = false;
 
   // For each link.

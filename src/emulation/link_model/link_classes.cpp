@@ -5,53 +5,31 @@
 namespace heliostat {
 namespace {
 
-constexpr float kFewLinks = 0.002F;   // So small a share of another width is within the solver's tolerance.
-constexpr std::size_t kOwnSteps = 6;  // Classes are so many to a ToR's rotors, by each measure.
+constexpr float kFewLinks = 0.002F;    // So small a share of another width is within the solver's tolerance.
+constexpr std::size_t kOwnSteps = 6;   // Classes are so many to a ToR's rotors, by each measure.
+constexpr float kFewestLinks = 1e-6F;  // Stands for none in a divisor.
 constexpr std::size_t kRelayedSteps = 8;
 constexpr std::size_t kOwnBins = kOwnSteps + 2;
 constexpr std::size_t kRelayedBins = (2 * kRelayedSteps) + 1;
 
-// What a ToR has on its working rotors, in the mean over a few ToRs.
-struct SlotCounts {
-  float slots = 0;
-  float peers = 0;
-};
-
-SlotCounts count_slots(const Topology& topology, const Outages& outages) {
-  const std::size_t samples = topology.rotors_generated() ? 1 : std::min<std::size_t>(topology.tors(), 16);
-  SlotCounts counts;
-  for (std::size_t sample = 0; sample < samples; ++sample) {
-    IdVector<TorId, bool> reached(topology.tors());
-    for (const SpineId spine : topology.rotor_spines()) {
-      for (std::size_t slot = 0; slot < topology.rotor_slots() && !outages.down(spine); ++slot) {
-        const TorId dst = topology.rotor_dst(spine, slot, TorId(sample * topology.tors() / samples));
-        if (dst == kNoTor) continue;
-        ++counts.slots;
-        reached[dst] = true;
-      }
-    }
-    counts.peers += static_cast<float>(std::ranges::count(reached, true));
-  }
-  return {counts.slots / static_cast<float>(samples), counts.peers / static_cast<float>(samples)};
-}
-
 }  // namespace
 
 void LinkClasses::Tors::reset(std::size_t places) {
-  for (auto* each : {&count, &own, &spread, &sent, &relayed_to, &transit, &direct, &pool})
+  for (auto* each : {&count, &own, &spread, &sent, &relayed_to, &direct_to, &transit, &direct, &pool})
     each->assign(places, 0);
-  for (auto* each : {&served, &weight}) each->assign(places, 1);
+  for (auto* each : {&relays, &to_relays, &served, &weight}) each->assign(places, 1);
 }
 
-LinkClasses::LinkClasses(const Fabric& fabric, const Topology& topology, const Outages& outages)
-    : tors_(static_cast<std::int64_t>(fabric.tors)),
-      working_tors_(static_cast<float>(tors_ - std::ranges::count(outages.tors, true))) {
+LinkClasses::LinkClasses(const Fabric& fabric, const Topology& topology, const WorkingRotors& working)
+    : tors_(static_cast<std::int64_t>(fabric.tors)) {
   const auto others = static_cast<float>(tors_ - 1);
   const float slot = in_mbps(fabric.rotor_link()) / static_cast<float>(topology.rotor_slots());
-  const auto [slots, peers] = count_slots(topology, outages);
+  const float slots = working.mean_slots();
+  const float peers = working.mean_peers();
   rotors_ = slot * slots;
   for (const SpineId spine : topology.static_spines())
-    statics_ += outages.down(spine) ? 0 : in_mbps(fabric.link);
+    statics_ += working.outages().down(spine) ? 0 : in_mbps(fabric.link);
+  statics_ *= working.relay_count() / static_cast<float>(tors_);
   const float fewest = std::floor(slots / others);
   const float wide = (slots / others) - fewest;
   if (peers < others * (1 - kFewLinks)) {
@@ -67,47 +45,83 @@ bool LinkClasses::uneven() const {
   return narrowest() > 0 && (widths_[1].share > 0 || static_cast<float>(tors_) * kFewLinks < 1);
 }
 
-std::size_t LinkClasses::share_links(Tors& tors) {
-  classify(tors);
-  balance();
+float LinkClasses::pair_room(float transit, float spread) const {
+  const float link = narrowest() > 0 ? rotors_ : capacity(true);
+  return std::max(link - (transit * named_density_[0]) - spread, 0.0F) / static_cast<float>(tors_ - 1);
+}
+
+void LinkClasses::find_weights(Tors& tors) const {
   const std::size_t places = tors.count.size();
-  for (auto* each : {&tors.weight, &tors.transit, &tors.direct}) std::ranges::fill(*each, 0.0F);
+  std::ranges::fill(tors.weight, 0.0F);
   float* __restrict const weight = tors.weight.data();
-  float* __restrict const transit = tors.transit.data();
-  float* __restrict const direct = tors.direct.data();
   for (const Term term : terms_) {
     for (std::size_t place = 0; term.pull > 0 && place < places; ++place)
       weight[place] += term.pull * term.room(tors.relayed_to[place]);
   }
-  const float all = sum_of(places, [&](std::size_t place) { return tors.count[place] * weight[place]; });
-  for (float& each : tors.weight) each = all > 0 ? each * static_cast<float>(tors_) / all : 1;
+  const float all = sum_of(places, [&](std::size_t place) {
+    return tors.count[place] * tors.relays[place] * tors.to_relays[place] * weight[place];
+  });
+  for (std::size_t place = 0; place < places; ++place)
+    weight[place] = tors.relays[place] * scaled_weight(weight[place], all);
+}
+
+float LinkClasses::scaled_weight(float weight, float all) const {
+  return all > 0 ? weight * static_cast<float>(tors_) / all
+                 : 1 / std::max(relaying_ * mean_to_relays_, kRounding);
+}
+
+std::size_t LinkClasses::share_links(Tors& tors) {
+  classify(tors);
+  place_named_pairs(tors);
+  balance();
+  find_weights(tors);
+  const std::size_t places = tors.count.size();
+  for (auto* each : {&tors.transit, &tors.direct, &tors.pool}) std::ranges::fill(*each, 0.0F);
+  const float* const weight = tors.weight.data();
+  float* __restrict const transit = tors.transit.data();
+  float* __restrict const direct = tors.direct.data();
+  float* __restrict const pool = tors.pool.data();
   for (const Term term : terms_) {
-    for (std::size_t place = 0; place < places; ++place) {
-      const float relayed = std::min(term.relayed_to * weight[place], term.capacity);
+    const float density = named_density_[term.drained];
+    // Returns what stays idle of the links, which are so many times as many as usual.
+    const auto fill = [&](std::size_t place, float links) {
+      const float relayed = std::min(term.relayed_to * weight[place], term.capacity) * links;
+      const float room = (term.capacity * links) - relayed;
+      const float own =
+          std::min((tors.own[place] * density) + (tors.spread[place] * (links - density)), room);
       transit[place] += term.share * relayed;
-      direct[place] += term.share * std::min(tors.own[place], term.capacity - relayed);
+      direct[place] += term.share * own;
+      return term.share * (room - own);
+    };
+    if (term.drained) {
+      // No first hop can take the room on a link to a drained ToR.
+      for (std::size_t place = 0; place < places; ++place) pool[place] -= fill(place, 1);
+    } else {
+      for (std::size_t place = 0; place < places; ++place) fill(place, tors.to_relays[place]);
     }
   }
-  // Senders do not know that their links to a ToR that is down lead nowhere.
   const auto all_tors = static_cast<float>(tors_);
-  const float down = 1 - (working_tors_ / all_tors);
+  const float down = std::max(1 - relaying_ - drained_, 0.0F);
   for (std::size_t place = 0; place < places; ++place) {
+    const float links = rotors_ * ((relaying_ * tors.to_relays[place]) + drained_);
     // It relays neither what it sends nor what it is sent.
     const float own_part = std::min(tors.sent[place] * weight[place], rotors_) +
                            std::min(tors.relayed_to[place] * weight[place], rotors_);
     const float others =
         (transit[place] * all_tors) - (tors.count[place] == 1 ? own_part : 2 * transit[place]);
-    transit[place] = std::clamp(others / (all_tors - 2), 0.0F, rotors_);
-    const float room = std::max((rotors_ * (1 - down)) - transit[place], 0.0F);
+    transit[place] = std::clamp(others / (all_tors - 2), 0.0F, links);
+    const float room = links - transit[place];
     direct[place] = std::min(direct[place], room);
-    tors.pool[place] = room - direct[place];
-    direct[place] += down * std::min(tors.own[place], rotors_);
+    pool[place] = std::max(pool[place] + room - direct[place], 0.0F);
+    // Senders do not know that their links to a ToR that is down lead nowhere.
+    direct[place] += down * std::min(tors.spread[place], rotors_);
   }
   return (places * (4 + terms_.size())) + (terms_.size() * terms_.size() * 16);
 }
 
 void LinkClasses::classify(const Tors& tors) {
-  std::array<Class, kOwnBins * kRelayedBins> bins{};
+  constexpr std::size_t kBins = kOwnBins * kRelayedBins;
+  std::array<Class, 2 * kBins> bins{};  // Those of relays, and then those of drained ToRs.
   const float scale = rotors_ > 0 ? 1 / rotors_ : 0;
   const auto bin_of = [&](float rate, std::size_t steps, std::size_t count) {
     return static_cast<std::size_t>(
@@ -115,9 +129,12 @@ void LinkClasses::classify(const Tors& tors) {
   };
   for (std::size_t place = 0; place < tors.count.size(); ++place) {
     const float count = tors.count[place];
-    Class& bin = bins[(bin_of(tors.own[place], kOwnSteps, kOwnBins) * kRelayedBins) +
+    const bool drained = tors.relays[place] == 0;
+    Class& bin = bins[(drained ? kBins : 0) + (bin_of(tors.own[place], kOwnSteps, kOwnBins) * kRelayedBins) +
                       bin_of(tors.relayed_to[place], kRelayedSteps, kRelayedBins)];
+    bin.drained = drained;
     bin.count += count;
+    bin.as_relays += count * tors.relays[place] * tors.to_relays[place];
     bin.own += count * tors.own[place];
     bin.spread += count * tors.spread[place];
     bin.served += count * tors.spread[place] * tors.served[place];
@@ -126,12 +143,31 @@ void LinkClasses::classify(const Tors& tors) {
     bin.weight += count * tors.weight[place];
   }
   classes_.clear();
+  std::array<float, 2> counts{};
+  float as_relays = 0;
   for (Class& bin : bins) {
     if (bin.count <= 0) continue;
     bin.served = bin.spread > 0 ? bin.served / bin.spread : 1;
     for (float* sum : {&bin.own, &bin.spread, &bin.relayed_to, &bin.weight}) *sum /= bin.count;
     classes_.push_back(bin);
+    counts[bin.drained] += bin.count;
+    as_relays += bin.as_relays;
   }
+  relaying_ = counts[0] / static_cast<float>(tors_);
+  drained_ = counts[1] / static_cast<float>(tors_);
+  mean_to_relays_ = counts[0] > 0 ? as_relays / counts[0] : 1;
+}
+
+void LinkClasses::place_named_pairs(const Tors& tors) {
+  const std::size_t places = tors.count.size();
+  const float all = sum_of(places, [&](std::size_t place) { return tors.direct_to[place]; });
+  const float to_relays =
+      all > 0
+          ? sum_of(places, [&](std::size_t place) { return tors.direct_to[place] * tors.relays[place]; }) /
+                all
+          : 1;
+  named_density_ = {to_relays / std::max(relaying_ * linked_share(), kFewestLinks),
+                    (1 - to_relays) / std::max(drained_ * linked_share(), kFewestLinks)};
 }
 
 // Sources share their first hops among relays by the room on the link to each. That room depends in turn on
@@ -146,8 +182,9 @@ void LinkClasses::balance() {
     make_terms(weights);
     float all = 0;
     for (std::size_t index = 0; index < classes_.size(); ++index)
-      all += classes_[index].count * (outcome[index] = weight_of(classes_[index].relayed_to));
-    for (float& weight : outcome) weight = all > 0 ? weight * static_cast<float>(tors_) / all : 1;
+      all += classes_[index].as_relays * (outcome[index] = weight_of(classes_[index].relayed_to));
+    for (std::size_t index = 0; index < classes_.size(); ++index)
+      outcome[index] = classes_[index].drained ? 0 : scaled_weight(outcome[index], all);
   } while (search.improve(weights, outcome, errors, kRounding, 0));
 
   never_displaces_ = never_full_ = std::numeric_limits<float>::max();
@@ -167,11 +204,12 @@ void LinkClasses::make_terms(std::span<const float> weights) {
   terms_.clear();
   for (std::size_t index = 0; index < classes_.size(); ++index) {
     const Class& tors = classes_[index];
+    const float own = tors.own + ((tors.own - tors.spread) * (named_density_[0] - 1));
     for (const Width& width : widths_) {
       if (width.share == 0) continue;
-      terms_.push_back({width.share * tors.count / static_cast<float>(tors_), width.capacity, tors.own,
+      terms_.push_back({width.share * tors.count / static_cast<float>(tors_), width.capacity, own,
                         tors.spread, tors.served, tors.relayed_to / linked, weights[index] / linked, 0,
-                        &width == &widths_[1]});
+                        &width == &widths_[1], 0, tors.drained});
     }
   }
   const std::size_t widths = terms_.size() / std::max<std::size_t>(classes_.size(), 1);
@@ -182,7 +220,7 @@ void LinkClasses::make_terms(std::span<const float> weights) {
     std::array<float, 2> pools{};
     for (const Term& term : from) {
       for (const Class& to : classes_)
-        pools[term.wide] += widths_[term.wide].share * to.count * term.room(to.relayed_to);
+        pools[term.wide] += widths_[term.wide].share * to.as_relays * term.room(to.relayed_to);
     }
     const float pool = std::max(pools[0] + pools[1], kRounding * rotors_ * static_cast<float>(tors_));
     if (pool == 0) continue;
@@ -244,18 +282,20 @@ float LinkClasses::lost_on_statics(float relayed_to, float weight) const {
 // Each group is overloaded by half as much as the one before.
 LinkClasses::Overload LinkClasses::overload(const Inflow& inflow) const {
   const auto others = static_cast<float>(tors_ - 1);
+  const float scale = without_own(inflow.weight) * crowding(inflow.from_relays);
   Overload groups{};
   float all_links = 0;
   for (const Term& term : terms_) {
     if (term.capacity == 0) continue;
     for (const Links& links : inflow.links[term.wide]) {
-      const float over = (term.weight * without_own(inflow.weight) * links.load) - term.capacity;
+      const float over = (term.weight * scale * links.load) - term.capacity;
       if (over <= term.capacity * kRounding) continue;
       const int halvings = std::clamp(-std::ilogb(over / rotors_), 0, static_cast<int>(groups.size()) - 1);
       RelayQueues::Overloaded& group = groups[static_cast<std::size_t>(halvings)];
-      group.links += term.share * links.share * others;
-      group.over += term.share * links.share * over;
-      all_links += term.share * links.share * others;
+      const float share = term.share * links.share * inflow.from_relays;
+      group.links += share * others;
+      group.over += share * over;
+      all_links += share * others;
     }
   }
   // Less than half a link is only the chance that two rare things meet at one relay.

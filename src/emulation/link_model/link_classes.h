@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "emulation/link_model/relay_queues.h"
-#include "fabric/topology.h"
+#include "emulation/link_model/working_rotors.h"
 
 namespace heliostat {
 
@@ -16,12 +16,15 @@ class LinkClasses {
  public:
   // One place for each ToR, or for several that are alike.
   struct Tors {
-    std::vector<float> count;
-    std::vector<float> own;     // What it would send straight to its destinations.
-    std::vector<float> spread;  // The part of that which is for all alike.
-    std::vector<float> served;  // The share of what finds no room there that it sends to relays.
-    std::vector<float> sent;    // To relays.
+    std::vector<float> count;      // Of those that are up.
+    std::vector<float> relays;     // 1 if it does, and else 0.
+    std::vector<float> to_relays;  // How many links it has to those, where 1 is usual.
+    std::vector<float> own;        // What it would send straight to its destinations.
+    std::vector<float> spread;     // The part of that which is for all alike.
+    std::vector<float> served;     // The share of what finds no room there that it sends to relays.
+    std::vector<float> sent;       // To relays.
     std::vector<float> relayed_to;
+    std::vector<float> direct_to;  // By named pairs.
     // What share_links() works out.
     std::vector<float> weight;  // Its part of all transit, where 1 is the mean. Also the first guess.
     std::vector<float> transit;
@@ -39,17 +42,23 @@ class LinkClasses {
   struct Inflow {
     std::array<std::vector<Links>, 2> links;  // The narrow ones, and the wide.
     float weight = 1;                         // Of the ToR itself.
+    float from_relays = 1;                    // How many links it has from those, where 1 is usual.
   };
   // The links into a ToR that have too much transit, in groups from the most overloaded down.
   using Overload = std::array<RelayQueues::Overloaded, 10>;
 
-  LinkClasses(const Fabric& fabric, const Topology& topology, const Outages& outages);
+  LinkClasses(const Fabric& fabric, const Topology& topology, const WorkingRotors& working);
 
   [[nodiscard]] float rotors() const { return rotors_; }
-  [[nodiscard]] float working_tors() const { return working_tors_; }
   [[nodiscard]] float narrowest() const { return widths_[0].capacity; }
   // The share of pairs that have a link.
   [[nodiscard]] float linked_share() const { return narrowest() > 0 ? 1 : widths_[1].share; }
+  // What so much transit and spread traffic at a ToR leave of its link to one peer.
+  [[nodiscard]] float pair_room(float transit, float spread) const;
+  // By how much each link into a ToR is fuller than usual, if it has so many `from_relays`.
+  [[nodiscard]] float crowding(float from_relays) const {
+    return mean_to_relays_ / std::max(from_relays, kRounding);
+  }
   [[nodiscard]] float unevenness() const { return widths_[1].share > 0 ? 2 : 1; }
   // So much relayed to a ToR fills every link into it that has any transit to speak of.
   [[nodiscard]] float flooded() const { return 8 * rotors_; }
@@ -87,6 +96,8 @@ class LinkClasses {
     float sent = 0;
     float relayed_to = 0;
     float weight = 0;
+    float as_relays = 0;  // The count, with each by its links to other relays.
+    bool drained = false;
   };
   // The links of one width to or from one class.
   struct Term {
@@ -100,6 +111,7 @@ class LinkClasses {
     float pull = 0;  // The part of all first hops that leave by them, for each unit of room.
     bool wide = false;
     float on_statics = 0;  // The share of displaced traffic, which takes them if no rotor is free.
+    bool drained = false;
 
     // For first hops on such a link to a ToR.
     [[nodiscard]] float room(float relayed_to_end) const {
@@ -114,13 +126,23 @@ class LinkClasses {
   [[nodiscard]] float without_own(float weight) const {
     return static_cast<float>(tors_ - 1) / std::max(static_cast<float>(tors_) - weight, 1.0F);
   }
+  // Scales one of the relays' weights, whose sum is `all`.
+  [[nodiscard]] float scaled_weight(float weight, float all) const;
+  void find_weights(Tors& tors) const;
   void classify(const Tors& tors);
+  void place_named_pairs(const Tors& tors);
   void balance();
   void make_terms(std::span<const float> weights);
   [[nodiscard]] float weight_of(float relayed_to) const;
 
   std::int64_t tors_;
-  float working_tors_;
+  // The shares of all ToRs that relay, and that are up but drained.
+  float relaying_ = 1;
+  float drained_ = 0;
+  float mean_to_relays_ = 1;
+  // Named pairs load only some of a ToR's links, and those so many times as much. This is for the links to
+  // relays, and for those to drained ToRs.
+  std::array<float, 2> named_density_{1, 1};
   float statics_ = 0;
   float rotors_ = 0;
   std::array<Width, 2> widths_;

@@ -9,6 +9,9 @@ constexpr float kTorTolerance = 0.002F;  // Of a ToR's rotors.
 constexpr float kNothing = 0.01F;        // What rounding may leave of a sum.
 constexpr std::size_t kWorkForTor = 12;
 constexpr std::size_t kWorkForPair = 32;
+constexpr std::uint32_t kIdleRelays = 0;  // Places.
+constexpr std::uint32_t kIdleDrained = 1;
+constexpr std::uint32_t kFirstLoaded = 2;
 
 float narrow(double sum) { return std::max(static_cast<float>(sum), 0.0F); }
 
@@ -18,12 +21,13 @@ MeanRotors::MeanRotors(const Fabric& fabric, const Topology& topology)
     : RotorSolver(fabric, fabric.tors),
       fabric_(fabric),
       topology_(topology),
+      working_(topology, {}),
       // Bytes wait half a cycle for their slot.
       buffer_allows_(2 * in_bits(fabric.buffer) /
                      in_us(fabric.rotors.slot * static_cast<std::int64_t>(topology.rotor_slots()))),
-      classes_(fabric, topology, {}),
+      classes_(fabric, topology, working_),
       wide_links_(topology, classes_.uneven()),
-      sending_(fabric.tors, {.pair_room = classes_.rotors() / static_cast<float>(fabric.tors - 1)}),
+      sending_(fabric.tors, {.pair_room = classes_.pair_room(0, 0)}),
       receiving_(fabric.tors),
       loaded_(fabric.tors),
       last_weight_(fabric.tors, 1),
@@ -31,21 +35,16 @@ MeanRotors::MeanRotors(const Fabric& fabric, const Topology& topology)
       place_(fabric.tors) {}
 
 void MeanRotors::set_outages(const Outages& outages) {
-  outages_ = outages;
-  classes_ = LinkClasses(fabric_, topology_, outages);
+  working_ = WorkingRotors(topology_, outages);
+  classes_ = LinkClasses(fabric_, topology_, working_);
   wide_links_.set_outages(outages);
-  const auto works = [&](SpineId spine) { return !outages.down(spine); };
-  const auto spines = static_cast<float>(std::ranges::count_if(topology_.rotor_spines(), works));
-  relaying_.clear();
-  for (const Drain& part : outages.drains.parts) {
-    if (!part.tor) continue;
-    float& share = relaying_.try_emplace(*part.tor, 1.0F).first->second;
-    if (!part.spine) {
-      share = 0;
-    } else if (fabric_.kind_of(*part.spine) == SpineKind::kRotor && works(*part.spine)) {
-      share = std::max(share - (1 / spines), 0.0F);
-    }
-  }
+  must_recount_ = true;
+  tors_.clear();
+  for (const TorId tor : place_.ids()) place_[tor] = working_.relays(tor) ? kIdleRelays : kIdleDrained;
+}
+
+float MeanRotors::against_usual(float share) const {
+  return classes_.linked_share() > 0 ? share / classes_.linked_share() : 1;
 }
 
 void MeanRotors::note_offer(TorId src, TorId dst, bool elastic, float from, float to) {
@@ -73,8 +72,9 @@ void MeanRotors::count(TorId src, TorId dst, float rate, float sign) {
     sums.spread += sign * rate;
     return;
   }
-  const float direct = std::min(rate, sums.pair_room);
   sums.pairs += sign;
+  if (working_.down(dst)) return;
+  const float direct = std::min(rate, own_link(src, dst));
   sums.direct += sign * direct;
   sums.relayed += sign * (rate - direct);
   all_relayed_ += sign * (rate - direct);
@@ -92,10 +92,24 @@ void MeanRotors::set_pair_room(TorId src, float room, std::span<const PairRates>
   work_ += demands.size() * kWorkForPair;
 }
 
+void MeanRotors::recount(const Demands& demands, Detailed& detailed) {
+  std::ranges::fill(sending_, Sending{.pair_room = classes_.pair_room(0, 0)});
+  std::ranges::fill(receiving_, Receiving());
+  all_relayed_ = 0;
+  for (const TorId src : loaded_.ids()) {
+    if (loaded_[src] == 0) continue;
+    detailed.add(src);
+    for (const PairRates& demand : demands[src]) {
+      if (!demand.elastic) count(src, demand.dst, demand.wanted, 1);
+    }
+  }
+}
+
 // While relays carry a fifth of what is left on the narrowest links, none has much more than its share. That
 // bounds the ToRs that have changed. The others feel only the rise of the mean.
 bool MeanRotors::far_from_full() const {
-  const float room = std::min(classes_.narrowest(), buffer_allows_) - peaks_.own;
+  const float relays = working_.least_between() * working_.relay_count() / static_cast<float>(fabric_.tors);
+  const float room = std::min(classes_.narrowest() * relays, buffer_allows_) - peaks_.own;
   const float mean = narrow(all_relayed_) / static_cast<float>(fabric_.tors);
   if (mean >= room / 5) return false;
   const float weight = 1 + (2 * mean / room);
@@ -105,6 +119,7 @@ bool MeanRotors::far_from_full() const {
 
 std::size_t MeanRotors::solve(Demands& demands, Duration span, Detailed& detailed, Excesses& left) {
   work_ = fabric_.tors;
+  if (std::exchange(must_recount_, false)) recount(demands, detailed);
   gather(demands, detailed);
   FixedPoint search;
   do {
@@ -119,7 +134,7 @@ std::size_t MeanRotors::solve(Demands& demands, Duration span, Detailed& detaile
     work_ += classes_.add_displaced(outcome_, loads_.weight);
     const float flooded = classes_.flooded();
     for (std::size_t place = 0; place < tors_.size(); ++place)
-      outcome_[place] = std::min(std::max(outcome_[place] - direct_to_[place], 0.0F), flooded);
+      outcome_[place] = std::min(std::max(outcome_[place] - loads_.direct_to[place], 0.0F), flooded);
   } while (search.improve(loads_.relayed_to, outcome_, errors_, kTorTolerance * classes_.rotors(), work_));
   find_losses(span);
   sum_up();
@@ -133,30 +148,34 @@ void MeanRotors::gather(const Demands& demands, const Detailed& detailed) {
       if (demand.elastic && demand.dst != kAllTors) loaded_[demand.dst] = 1;
     }
   }
-  for (const TorId tor : relaying_ | std::views::keys) loaded_[tor] = 1;
-  for (const TorId tor : tors_ | std::views::drop(1)) place_[tor] = 0;
-  tors_.assign(1, kNoTor);
+  // A ToR with a drained port relays less than the others, so it needs a place of its own.
+  for (const Drain& part : working_.outages().drains.parts) {
+    if (part.spine && part.tor) loaded_[*part.tor] = 1;
+  }
+  for (const TorId tor : tors_ | std::views::drop(kFirstLoaded))
+    place_[tor] = working_.relays(tor) ? kIdleRelays : kIdleDrained;
+  tors_.assign(kFirstLoaded, kNoTor);
   for (auto tor = std::ranges::find(loaded_, 1); tor != loaded_.end();
        tor = std::find(tor + 1, loaded_.end(), 1))
     tors_.emplace_back(tor - loaded_.begin());
   loads_.reset(tors_.size());
-  for (auto* each : {&wants_relayed_, &offered_to_, &direct_to_, &flows_to_, &errors_})
-    each->resize(tors_.size());
+  for (auto* each : {&wants_relayed_, &offered_to_, &flows_to_, &errors_}) each->resize(tors_.size());
   withheld_.resize(tors_.size());
-  float idle = classes_.working_tors();
-  for (std::uint32_t place = 1; place < tors_.size(); ++place) {
+  loads_.count[kIdleRelays] = working_.relay_count();
+  loads_.count[kIdleDrained] = working_.drained_count();
+  loads_.relays[kIdleDrained] = loads_.weight[kIdleDrained] = 0;
+  for (std::uint32_t place = kFirstLoaded; place < tors_.size(); ++place) {
     const TorId tor = tors_[place];
-    place_[tor] = place;
-    idle -= loads_.count[place] = outages_.down(tor) ? 0 : 1;
-    if (const auto drained = relaying_.find(tor); drained != relaying_.end())
-      loads_.count[place] *= drained->second;
+    loads_.count[place] = working_.down(tor) ? 0 : 1;
+    loads_.count[std::exchange(place_[tor], place)] -= loads_.count[place];
+    loads_.relays[place] = working_.relays(tor) ? 1 : 0;
+    loads_.to_relays[place] = against_usual(working_.share_from(tor)) * working_.width_from(tor);
     read_sums(place);
     loads_.sent[place] = std::min(wants_relayed_[place], classes_.rotors());
-    loads_.relayed_to[place] =
-        std::clamp(offered_to_[place] - direct_to_[place] + last_displaced_[tor], 0.0F, classes_.flooded());
-    loads_.weight[place] = last_weight_[tor];
+    loads_.relayed_to[place] = std::clamp(offered_to_[place] - loads_.direct_to[place] + last_displaced_[tor],
+                                          0.0F, classes_.flooded());
+    loads_.weight[place] = last_weight_[tor] * loads_.relays[place];
   }
-  loads_.count[0] = idle;
   work_ += tors_.size() * kWorkForTor;
 }
 
@@ -167,7 +186,7 @@ void MeanRotors::read_sums(std::size_t place) {
   loads_.own[place] = narrow(from.spread + from.direct);
   wants_relayed_[place] = narrow(from.relayed);
   offered_to_[place] = narrow(to.relayed + to.direct);
-  direct_to_[place] = narrow(to.direct);
+  loads_.direct_to[place] = narrow(to.direct);
 }
 
 // Named pairs have what transit and spread traffic leave of their own links. That matters only to a ToR with
@@ -177,26 +196,25 @@ void MeanRotors::follow_pair_rooms(const Demands& demands, Detailed& detailed) {
   const float tolerance = kTorTolerance * classes_.rotors();
   if (most_pairs_ * classes_.rotors() / others <= 2 * tolerance) return;
   bool any = false;
-  for (std::size_t place = 1; place < tors_.size(); ++place) {
+  for (std::size_t place = kFirstLoaded; place < tors_.size(); ++place) {
     const TorId tor = tors_[place];
-    const float room =
-        std::max(classes_.rotors() - loads_.transit[place] - loads_.spread[place], 0.0F) / others;
+    const float room = classes_.pair_room(loads_.transit[place], loads_.spread[place]);
     const float moved = std::abs(room - sending_[tor].pair_room);
     if (moved * sending_[tor].pairs <= 2 * tolerance || moved * others <= 8 * tolerance) continue;
     detailed.add(tor);
     set_pair_room(tor, room, demands[tor]);
     any = true;
   }
-  for (std::size_t place = 1; any && place < tors_.size(); ++place) read_sums(place);
+  for (std::size_t place = kFirstLoaded; any && place < tors_.size(); ++place) read_sums(place);
 }
 
 void MeanRotors::send_all(Demands& demands, Detailed& detailed, Excesses& left) {
   for (std::size_t place = 0; place < tors_.size(); ++place)
     loads_.sent[place] = wants_relayed_[place] + std::max(loads_.own[place] - loads_.direct[place], 0.0F);
-  const float linked = classes_.linked_share();
-  for (std::size_t place = 1; place < tors_.size(); ++place) {
+  for (std::size_t place = kFirstLoaded; place < tors_.size(); ++place) {
     const float used = loads_.transit[place] + loads_.direct[place] + loads_.sent[place];
-    if (used > buffer_allows_ || loads_.sent[place] > loads_.pool[place] * linked) detailed.add(tors_[place]);
+    const float sure = loads_.pool[place] * working_.least_leading_on(tors_[place]);
+    if (used > buffer_allows_ || loads_.sent[place] > sure) detailed.add(tors_[place]);
   }
   forget_corrections();
   for (const TorId src : detailed.ids()) send_each(src, demands[src], left[src]);
@@ -214,9 +232,9 @@ void MeanRotors::forget_corrections() {
 // What its own links have no room for is many short queues, which take their turns before the long ones.
 void MeanRotors::send_each(TorId src, std::span<PairRates> demands, std::vector<Excess>& left) {
   const std::size_t place = place_[src];
-  const float pair_room = sending_[src].pair_room;
+  const auto wanted = [&](const PairRates& demand) { return working_.down(demand.dst) ? 0 : demand.wanted; };
   const auto own_links = [&](const PairRates& demand) {
-    return demand.dst == kAllTors ? demand.wanted : std::min(demand.wanted, pair_room);
+    return demand.dst == kAllTors ? demand.wanted : std::min(wanted(demand), own_link(src, demand.dst));
   };
   float own = 0;
   for (const PairRates& demand : demands) own += own_links(demand);
@@ -226,20 +244,29 @@ void MeanRotors::send_each(TorId src, std::span<PairRates> demands, std::vector<
   const float direct = std::min({own, loads_.direct[place] + of_flows, room});
   const float detoured = std::min(own, room) - direct;
   const float pool = room - direct - detoured;
-  const auto beyond = [&](const PairRates& demand) { return demand.wanted - own_links(demand); };
-  const float level = std::min(water_level(demands, beyond, pool), pool * classes_.linked_share());
+  const auto beyond = [&](const PairRates& demand) { return wanted(demand) - own_links(demand); };
+  leading_on_.clear();
+  for (const PairRates& demand : demands)
+    leading_on_.push_back(demand.dst == kAllTors ? 1 : working_.share_for(src, demand));
+  const auto leading_on = [&](const PairRates& demand) { return leading_on_[&demand - demands.data()]; };
+  const auto asked = [&](const PairRates& demand) {
+    return std::min(beyond(demand), pool * leading_on(demand));
+  };
+  const float usable = pool * working_.share_leading_on(src, demands);
+  const float level = water_level(demands, asked, usable);
   const float statics = static_uplinks(fabric_);
   float spare = pool;
   left.clear();
   for (PairRates& demand : demands) {
     const float part = own > 0 ? own_links(demand) / own : 0;
-    const float relayed = std::min(beyond(demand), level);
+    const float relayed = std::min(asked(demand), level);
     spare -= relayed;
     demand.direct = direct * part;
     demand.relayed = {.sent = (detoured * part) + relayed};
     demand.statics = {.spare = statics};
-    demand.has_path = classes_.rotors() > 0;
-    if (const float rest = demand.wanted - demand.sent(); rest > demand.wanted * kRounding / 16)
+    demand.has_path = classes_.rotors() > 0 && !working_.down(demand.dst) &&
+                      (leading_on(demand) > 0 || working_.joins(src, demand.dst));
+    if (const float rest = wanted(demand) - demand.sent(); rest > demand.wanted * kRounding / 16)
       left.emplace_back(&demand, demand.dst, rest);
     if (demand.dst == kAllTors || (!demand.elastic && relayed == beyond(demand))) continue;
     corrected_.push_back(place_[demand.dst]);
@@ -250,10 +277,14 @@ void MeanRotors::send_each(TorId src, std::span<PairRates> demands, std::vector<
       wide_links_.limit(src, demand.dst, own_links(demand) + relayed);
     }
   }
-  for (PairRates& demand : demands) demand.relayed.spare = std::max(spare, 0.0F);
+  for (PairRates& demand : demands) {
+    const float own_ways =
+        std::min(spare - (pool - usable), (pool * leading_on(demand)) - std::min(asked(demand), level));
+    demand.relayed.spare = std::max(demand.dst == kAllTors ? spare : own_ways, 0.0F);
+  }
   loads_.sent[place] = detoured + pool - spare;
   loads_.served[place] = own > direct ? detoured / (own - direct) : 1;
-  work_ += demands.size() * kWorkForPair;
+  work_ += demands.size() * (kWorkForPair + working_.work_for_demand());
 }
 
 void MeanRotors::find_losses(Duration span) {
@@ -261,11 +292,14 @@ void MeanRotors::find_losses(Duration span) {
   unshared_losses_.clear();
   const auto others = static_cast<float>(fabric_.tors - 1);
   const auto find = [&](TorId dst, std::size_t place) {
-    float all = outcome_[place] + direct_to_[place] - flows_to_[place];
-    if (all < classes_.always_carried() && !queues_.holds_any(dst.value)) return;
+    float all = outcome_[place] + loads_.direct_to[place] - flows_to_[place];
+    inflow_.from_relays = against_usual(working_.share_into(dst));
+    if (all * classes_.crowding(inflow_.from_relays) < classes_.always_carried() &&
+        !queues_.holds_any(dst.value))
+      return;
     const float relayed = narrow(receiving_[dst].relayed - withheld_[place]);
     if (outcome_[place] == classes_.flooded())
-      all = classes_.with_displaced(relayed + direct_to_[place], loads_.weight[place]);
+      all = classes_.with_displaced(relayed + loads_.direct_to[place], loads_.weight[place]);
     inflow_.weight = loads_.weight[place];
     work_ += wide_links_.find_loads(dst, all, classes_, inflow_);
     const LinkClasses::Overload over = classes_.overload(inflow_);
@@ -273,24 +307,27 @@ void MeanRotors::find_losses(Duration span) {
                      ? queues_.set_overload(dst.value, over, span)
                      : queues_.set_load(dst.value, all, std::max(all, classes_.rotors()), span, others);
     lost += classes_.lost_on_statics(all, loads_.weight[place]);
-    if (lost > 0 && !outages_.down(dst)) unshared_losses_.emplace_back(dst, lost);
+    if (lost > 0 && !working_.down(dst)) unshared_losses_.emplace_back(dst, lost);
     work_ += classes_.size() * 16;
   };
-  for (std::size_t place = 1; place < tors_.size(); ++place) find(tors_[place], place);
-  if (outcome_[0] < classes_.always_carried()) return;
+  for (std::size_t place = kFirstLoaded; place < tors_.size(); ++place) find(tors_[place], place);
+  if (outcome_[kIdleRelays] < classes_.always_carried()) return;
   for (const TorId dst : place_.ids()) {
-    if (place_[dst] == 0) find(dst, 0);
+    if (place_[dst] < kFirstLoaded) find(dst, place_[dst]);
   }
 }
 
 void MeanRotors::sum_up() {
-  std::ranges::fill(tor_transit_, loads_.transit[0]);
-  std::ranges::fill(tor_spare_, loads_.pool[0]);
+  std::ranges::fill(tor_transit_, loads_.transit[kIdleRelays]);
+  std::ranges::fill(tor_spare_, loads_.pool[kIdleRelays]);
+  for (const Drain& part : working_.outages().drains.parts) {
+    if (!part.spine) tor_transit_[*part.tor] = 0;
+  }
   peaks_ = {};
-  float least_spare = loads_.pool[0];
+  float least_spare = loads_.pool[kIdleRelays];
   float most_to = 0;
   float queued = 0;
-  for (std::size_t place = 1; place < tors_.size(); ++place) {
+  for (std::size_t place = kFirstLoaded; place < tors_.size(); ++place) {
     const TorId tor = tors_[place];
     tor_transit_[tor] = loads_.transit[place];
     tor_spare_[tor] = std::max(loads_.pool[place] - loads_.sent[place], 0.0F);
@@ -304,9 +341,8 @@ void MeanRotors::sum_up() {
     const bool loaded =
         loads_.own[place] + from + to > kNothing || sending_[tor].pairs > 0 || queues_.holds_any(tor.value);
     loaded_[tor] = loaded ? 1 : 0;
-    last_displaced_[tor] = loaded ? outcome_[place] - (offered_to_[place] - direct_to_[place]) : 0;
+    last_displaced_[tor] = loaded ? outcome_[place] - (offered_to_[place] - loads_.direct_to[place]) : 0;
   }
-  for (const auto& [tor, share] : relaying_) tor_transit_[tor] *= share;
   std::ranges::fill(tor_queued_, queued / static_cast<float>(fabric_.tors));
   solved_ = {narrow(all_relayed_) / static_cast<float>(fabric_.tors), peaks_.own,
              std::min(least_spare, classes_.always_carried() - most_to)};

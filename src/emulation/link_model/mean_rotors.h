@@ -1,6 +1,5 @@
 #pragma once
 
-#include <map>
 #include <vector>
 
 #include "emulation/link_model/link_classes.h"
@@ -48,8 +47,14 @@ class MeanRotors final : public RotorSolver {
   };
 
   void note_offer(TorId src, TorId dst, bool elastic, float from, float to) override;
+  [[nodiscard]] float own_link(TorId src, TorId dst) const {
+    return working_.joins(src, dst) ? sending_[src].pair_room : 0;
+  }
+  // Turns a share of all relays into a multiple of the share that is usual.
+  [[nodiscard]] float against_usual(float share) const;
   void count(TorId src, TorId dst, float rate, float sign);
   void set_pair_room(TorId src, float room, std::span<const PairRates> demands);
+  void recount(const Demands& demands, Detailed& detailed);
 
   void gather(const Demands& demands, const Detailed& detailed);
   void read_sums(std::size_t place);
@@ -62,8 +67,8 @@ class MeanRotors final : public RotorSolver {
 
   const Fabric& fabric_;
   const Topology& topology_;
-  Outages outages_;
-  std::map<TorId, float> relaying_;  // Of ToRs with drains, the share of their rotors that relays.
+  WorkingRotors working_;
+  bool must_recount_ = false;  // The sums are of other outages.
   float buffer_allows_;
   LinkClasses classes_;
   WideLinks wide_links_;
@@ -78,16 +83,16 @@ class MeanRotors final : public RotorSolver {
   IdVector<TorId, float> last_weight_;
   IdVector<TorId, float> last_displaced_;  // What was relayed to it, beyond its sum.
 
-  // During a solution. The first place stands for all ToRs that have no load.
+  // During a solution. The first two places stand for all relays, and all drained ToRs, that have no load.
   IdVector<TorId, std::uint32_t> place_;
   std::vector<TorId> tors_;
   LinkClasses::Tors loads_;
   std::vector<float> wants_relayed_;
-  std::vector<float> offered_to_;  // Straight or not.
-  std::vector<float> direct_to_;
+  std::vector<float> offered_to_;         // Straight or not.
   std::vector<double> withheld_;          // From relays, by sources that are short of room.
   std::vector<std::uint32_t> corrected_;  // The places that have any of that, or flows.
   std::vector<float> flows_to_;
+  std::vector<float> leading_on_;  // For each demand of one source, the share of its relays.
   std::vector<float> outcome_;
   std::vector<float> errors_;
   LinkClasses::Inflow inflow_;

@@ -7,7 +7,7 @@
 
 #include "base/ids.h"
 #include "base/units.h"
-#include "fabric/fabric.h"
+#include "fabric/topology.h"
 #include "protocol/link_loads.h"
 
 namespace heliostat {
@@ -21,6 +21,10 @@ inline float in_us(Duration span) { return static_cast<float>(span.count()) / 10
 
 inline float static_uplinks(const Fabric& fabric) {
   return in_mbps(fabric.link * static_cast<std::int64_t>(fabric.statics.spines));
+}
+
+inline bool may_relay(const Outages& outages, TorId tor) {
+  return !outages.down(tor) && !outages.drains.has({.tor = tor});
 }
 
 // What a pair gets of one kind of path that has relays.
@@ -66,5 +70,8 @@ struct Excess {
   float wanted = 0;
 };
 using Excesses = IdVector<TorId, std::vector<Excess>>;
+
+// Receivers, each with the rate that its rotor relays drop and no demand is charged with.
+using UnsharedLosses = std::vector<std::pair<TorId, float>>;
 
 }  // namespace heliostat

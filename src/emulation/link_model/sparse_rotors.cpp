@@ -44,35 +44,78 @@ float ExactRotors::spray_where_links_lead(TorId src, std::span<Excess> queues) {
   return by_slot_ ? 0 : sum_of(free_.size(), [&](std::size_t index) { return free_[index]; }) / 4;
 }
 
+std::vector<ExactRotors::SlotLink> ExactRotors::slot_links(TorId src) const {
+  const float link = in_mbps(fabric_.rotor_link()) / static_cast<float>(topology_.rotor_slots());
+  std::vector<SlotLink> all;
+  all.reserve(topology_.rotor_slots() * fabric_.rotors.spines);
+  for (std::size_t slot = 0; slot < topology_.rotor_slots(); ++slot) {
+    for (const SpineId spine : topology_.rotor_spines()) {
+      SlotLink& each = all.emplace_back();
+      const TorId peer = topology_.rotor_dst(spine, slot, src);
+      if (peer == kNoTor || outages_.down(spine) || outages_.bars(spine, src, peer) ||
+          capacity(src, peer) == 0)
+        continue;
+      const std::size_t uplink = links_.uplink(src, peer);
+      const float part = link / capacity(src, peer);
+      each = {peer, uplink - *links_.uplinks(src).begin(), part, part * room_[uplink]};
+    }
+  }
+  return all;
+}
+
+// Bytes take the next slot, so each slot gets as many as another while it has room. A relay therefore gets
+// more if the other rotors then lead to ToRs that are out of service.
+std::vector<float> ExactRotors::shares_over_time(TorId src, float rate) {
+  const std::size_t rotors = fabric_.rotors.spines;
+  const std::vector<SlotLink> cycle = slot_links(src);
+  std::vector<float> rooms(topology_.rotor_slots());
+  for (std::size_t index = 0; index < cycle.size(); ++index) rooms[index / rotors] += cycle[index].room;
+  const float level = water_level(rooms, std::identity(), rate);
+  std::vector<float> shares(free_.size());
+  for (std::size_t index = 0; index < cycle.size(); ++index) {
+    if (const float room = rooms[index / rotors]; room > 0)
+      shares[cycle[index].uplink] += cycle[index].room / room * std::min(room, level) / rate;
+  }
+  work_ += 16 * cycle.size();
+  return shares;
+}
+
 // With few relays it matters when each comes: bytes take the next slot that leads on. Cycles are played from
 // empty queues, and the last one counts. Amounts are what they add to the mean rate.
 void ExactRotors::follow_slots(TorId src, std::span<Excess> queues) {
   constexpr int kCycles = 3;
+  constexpr std::size_t kWorkForTurn = 48;  // Of one queue, beyond what sharing takes.
+  if (queues.empty()) return;
   const std::size_t slots = topology_.rotor_slots();
-  const std::size_t first = *links_.uplinks(src).begin();
-  const float link = in_mbps(fabric_.rotor_link()) / static_cast<float>(slots);
+  const std::size_t rotors = fabric_.rotors.spines;
+  const std::vector<SlotLink> cycle = slot_links(src);
+  std::vector<float> leading;  // By queue, and then as the cycle is.
+  for (std::size_t index = 0; index < queues.size(); ++index) {
+    const std::span<const float> relays = relays_for(src, queues, index);
+    for (const SlotLink& link : cycle) leading.push_back(link.peer == kNoTor ? 0 : relays[link.uplink]);
+  }
   std::vector<Excess> waiting(queues.begin(), queues.end());
   std::vector<float> backlogs(queues.size());  // Beyond what the pair's own slots will take. May be negative.
   std::vector<float> sent(queues.size() * free_.size());
-  std::vector<float> free(free_.size());
-  const auto leads = [&](const Excess& queue) { return relays_for(src, queues, &queue - waiting.data()); };
+  std::vector<float> free(rotors);
+  work_ += kCycles * slots * queues.size() * kWorkForTurn;
   for (std::size_t turn = 0; turn < kCycles * slots; ++turn) {
-    std::ranges::fill(free, 0.0F);
+    const std::size_t first = turn % slots * rotors;
+    const auto leads = [&](const Excess& queue) {
+      return std::span<const float>(leading).subspan(((&queue - waiting.data()) * cycle.size()) + first,
+                                                     rotors);
+    };
     for (std::size_t index = 0; index < queues.size(); ++index) {
       const Excess& queue = queues[index];
       const float direct = queue.dst == queue.demand->dst ? queue.demand->direct : 0;
       waiting[index].wanted = (queue.wanted + direct) / static_cast<float>(slots);
     }
-    for (const SpineId spine : topology_.rotor_spines()) {
-      const TorId peer = topology_.rotor_dst(spine, turn % slots, src);
-      if (peer == kNoTor || outages_.down(spine) || outages_.bars(spine, src, peer) ||
-          capacity(src, peer) == 0)
-        continue;
-      const float part = link / capacity(src, peer);
-      free[links_.uplink(src, peer) - first] += part * room_[links_.uplink(src, peer)];
+    for (std::size_t rotor = 0; rotor < rotors; ++rotor) {
+      const SlotLink& link = cycle[first + rotor];
+      free[rotor] = link.room;
       for (std::size_t index = 0; index < queues.size(); ++index) {
         const PairRates& demand = *queues[index].demand;
-        if (demand.dst == peer) backlogs[index] -= part * demand.direct;
+        if (demand.dst == link.peer) backlogs[index] -= link.part * demand.direct;
       }
     }
     for (std::size_t index = 0; index < queues.size(); ++index) {
@@ -85,8 +128,8 @@ void ExactRotors::follow_slots(TorId src, std::span<Excess> queues) {
     }
     work_ += turns_.share(free, waiting, leads, [&](const Excess& queue, std::span<const float> rates) {
       if (turn < (kCycles - 1) * slots) return;
-      const std::span row = std::span(sent).subspan((&queue - waiting.data()) * rates.size(), rates.size());
-      for (std::size_t relay = 0; relay < rates.size(); ++relay) row[relay] += rates[relay];
+      const std::span row = std::span(sent).subspan((&queue - waiting.data()) * free_.size(), free_.size());
+      for (std::size_t rotor = 0; rotor < rotors; ++rotor) row[cycle[first + rotor].uplink] += rates[rotor];
     });
     overflow_to_statics(src, waiting);
     for (std::size_t index = 0; index < queues.size(); ++index) backlogs[index] += waiting[index].wanted;

@@ -23,15 +23,28 @@ StaticRoutes::StaticRoutes(const Topology& topology)
 }
 
 void StaticRoutes::set_outages(const Outages& outages) {
-  constexpr std::size_t kSamples = 128;
   outages_ = outages;
   router_.set_outages(outages);
   first_known_.clear();
-  working_links_ = 0;
-  const std::size_t tors = topology_.tors();
-  for (const TorId src : id_range<TorId>(0, tors)) {
-    for (const SpineId spine : topology_.static_spines()) working_links_ += works(src, spine) ? 1 : 0;
+  may_relay_.resize(topology_.tors());
+  for (const TorId tor : may_relay_.ids()) may_relay_[tor] = may_relay(outages, tor);
+  to_relay_.clear();
+  shared_uplinks_.assign(topology_.tors(), 0);
+  shared_links_ = 0;
+  for (const TorId src : may_relay_.ids()) {
+    for (const SpineId spine : topology_.static_spines()) {
+      to_relay_.push_back(works(src, spine) && may_relay_[topology_.static_dst(spine, src)]);
+      if (to_relay_.back() && may_relay_[src]) ++shared_uplinks_[src];
+    }
+    shared_links_ += shared_uplinks_[src];
   }
+  sample_routes();
+}
+
+// A last hop to a drained ToR takes a link that no other route has.
+void StaticRoutes::sample_routes() {
+  constexpr std::size_t kSamples = 128;
+  const std::size_t tors = topology_.tors();
   float routes = 0;
   float relays = 0;
   for (std::size_t sample = 0; spines_ > 0 && sample < kSamples; ++sample) {
@@ -40,7 +53,7 @@ void StaticRoutes::set_outages(const Outages& outages) {
     const StaticRoute route = router_.route_via(TorId(src), SpineId(sample % spines_), dst);
     if (route.empty()) continue;
     ++routes;
-    relays += static_cast<float>(route.size() - 1);
+    relays += static_cast<float>(route.size() - (may_relay_[dst] || route.size() == 1 ? 1 : 2));
   }
   relays_to_any_ = relays / std::max(routes, 1.0F);
 }
@@ -80,7 +93,7 @@ std::size_t StaticRoutes::lay_out(std::span<const TorId> tors, const Excesses& e
   for (const Source& source : sources_) {
     unrouted_.clear();
     for (const SpineId spine : topology_.static_spines())
-      unrouted_.push_back({0, works(source.tor, spine) ? 0 : -1});
+      unrouted_.push_back({0, to_relay_[(source.tor.value * spines_) + spine.value] ? 0 : -1});
     for (const Excess& queue : std::span(queues_).subspan(source.first, source.count)) {
       const bool fits = routes < kMostRoutes && hops_.size() < kMostHops;
       add_routes(source.tor, queue, fits && queue.dst != kAllTors && queue.wanted >= lightest);
@@ -95,6 +108,10 @@ std::size_t StaticRoutes::lay_out(std::span<const TorId> tors, const Excesses& e
                          [](Route route) { return static_cast<std::uint16_t>(std::max(route.relays, 0)); });
   relays_of_routed_ = routes > 0 ? static_cast<float>(hops_.size()) / routes : -1;
   for (const Link link : kept) number(link);
+  shared_.clear();
+  for (const Link link : in_fabric_)
+    shared_.push_back(to_relay_[link] && may_relay_[TorId(link / spines_)] ? 1 : 0);
+  shared_.push_back(1);
   return search_work_ + (4 * (routes_.size() + hops_.size()));
 }
 

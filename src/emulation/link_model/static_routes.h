@@ -72,9 +72,14 @@ class StaticRoutes {
   [[nodiscard]] float mean_relays(std::size_t queue) const {
     return queues_[queue].dst == kAllTors || relays_of_routed_ < 0 ? relays_to_any_ : relays_of_routed_;
   }
-  [[nodiscard]] float working_links() const { return working_links_; }
+  // Such queues load the links that work and join two relays. These are their number, and those of one ToR.
+  [[nodiscard]] float shared_links() const { return shared_links_; }
+  [[nodiscard]] const IdVector<TorId, float>& shared_uplinks() const { return shared_uplinks_; }
+  // For each link that is in use, 1 if it is one of them. A last 1 stands for all that are not in use.
+  [[nodiscard]] const std::vector<float>& shared() const { return shared_; }
 
  private:
+  void sample_routes();
   [[nodiscard]] float lightest_routed() const;
   void add_routes(TorId src, const Excess& queue, bool wanted);
   std::uint32_t find(TorId src, TorId dst);
@@ -85,7 +90,10 @@ class StaticRoutes {
   StaticRouter router_;
   std::size_t spines_;
   Outages outages_;
-  float working_links_ = 0;
+  IdVector<TorId, bool> may_relay_;
+  std::vector<bool> to_relay_;  // By link of the fabric, whether it works and ends at a relay.
+  IdVector<TorId, float> shared_uplinks_;
+  float shared_links_ = 0;
   float relays_to_any_ = 0;
 
   // The routes found so far, in the fabric's numbers.
@@ -102,6 +110,7 @@ class StaticRoutes {
   std::vector<Hop> hops_;
   std::vector<Route> unrouted_;  // Those of any queue of the source in hand that is not routed.
   std::vector<Link> in_fabric_;
+  std::vector<float> shared_;
   std::vector<Link> numbers_;  // By link of the fabric: one more than its number here, or 0.
   float relays_of_routed_ = -1;
   std::size_t search_work_ = 0;

@@ -71,7 +71,8 @@ void StaticSolver::start_from_last_solution() {
   for (std::size_t kind = 0; kind < 2; ++kind) {
     for (std::size_t link = 0; link + 1 < links_; ++link) {
       transit_[(kind * links_) + link] =
-          std::max(last_transit_[(std::size_t{2} * routes_.in_fabric()[link]) + kind], on_each_link_[kind]);
+          std::max(last_transit_[(std::size_t{2} * routes_.in_fabric()[link]) + kind],
+                   on_each_link_[kind] * routes_.shared()[link]);
     }
     transit_[(kind * links_) + links_ - 1] = on_each_link_[kind];
   }
@@ -82,7 +83,8 @@ void StaticSolver::sum_up() {
     return std::min(transit_[link] + transit_[links_ + link], link_);
   };
   const float on_others = carried(links_ - 1);
-  std::ranges::fill(tor_transit_, on_others * static_cast<float>(spines_));
+  std::ranges::transform(routes_.shared_uplinks(), tor_transit_.begin(),
+                         [&](float links) { return on_others * links; });
   for (std::size_t link = 0; link + 1 < links_; ++link) {
     const std::size_t in_fabric = routes_.in_fabric()[link];
     last_transit_[2 * in_fabric] = transit_[link];
@@ -90,7 +92,7 @@ void StaticSolver::sum_up() {
     if (transit_[links_ + link] > 0 && passing_[links_ + link] < 1)
       full_of_flows_.push_back(routes_.in_fabric()[link]);
     float& total = tor_transit_[TorId(in_fabric / spines_)];
-    total = std::max(total + carried(link) - on_others, 0.0F);
+    total = std::max(total + carried(link) - (on_others * routes_.shared()[link]), 0.0F);
   }
   std::ranges::sort(full_of_flows_);
   full_of_flows_.erase(std::ranges::unique(full_of_flows_).begin(), full_of_flows_.end());
@@ -109,12 +111,14 @@ void StaticSolver::share_links(std::span<const float> waiting) {
   for (std::size_t link = 0; link < links_; ++link) passing_[link] = share(speed, waiting[link]);
   for (std::size_t link = 0; link < links_; ++link)
     passing_[links_ + link] = share(std::max(speed - waiting[link], 0.0F), waiting[links_ + link]);
-  const float all = std::max(routes_.working_links(), static_cast<float>(links_ - 1));
+  const std::vector<float>& shared = routes_.shared();
+  const float all = routes_.shared_links();
+  const float in_use = sum_of(links_ - 1, [&](std::size_t link) { return shared[link]; });
   for (std::size_t kind = 0; kind < 2; ++kind) {
     const std::span passing = std::span(passing_).subspan(kind * links_, links_);
-    const float refused = sum_of(links_ - 1, [&](std::size_t link) { return 1 - passing[link]; });
-    mean_passing_[kind] = 1 - ((refused + ((all - static_cast<float>(links_ - 1)) * (1 - passing.back()))) /
-                               std::max(all, 1.0F));
+    const float refused =
+        sum_of(links_ - 1, [&](std::size_t link) { return (1 - passing[link]) * shared[link]; });
+    mean_passing_[kind] = 1 - ((refused + ((all - in_use) * (1 - passing.back()))) / std::max(all, 1.0F));
   }
   on_each_link_ = {};
   std::ranges::fill(arriving_, 0.0F);
@@ -164,7 +168,10 @@ void StaticSolver::send_all(bool queues_fill) {
     note_spare_room(source);
   }
   if (on_each_link_[0] + on_each_link_[1] == 0) return;
-  for (std::size_t link = 0; link < 2 * links_; ++link) arriving_[link] += on_each_link_[link / links_];
+  for (std::size_t kind = 0; kind < 2; ++kind) {
+    for (std::size_t link = 0; link < links_; ++link)
+      arriving_[(kind * links_) + link] += on_each_link_[kind] * routes_.shared()[link];
+  }
 }
 
 // Routes differ in length at random, so one loop over all their hops is far quicker than one for each.
@@ -225,7 +232,7 @@ void StaticSolver::send_unrouted(std::size_t queue, float rate) {
     through *= whole % 2 == 1 ? factor : 1;
   through *= 1 - ((relays - std::floor(relays)) * (1 - passing));
   const float hops = relays * (1 - passing) > kRounding ? (1 - through) / (1 - passing) : relays;
-  on_each_link_[found.elastic] += rate * hops / std::max(routes_.working_links(), 1.0F);
+  on_each_link_[found.elastic] += rate * hops / std::max(routes_.shared_links(), 1.0F);
   found.rates.lost = rate * (1 - through);
 }
 
