@@ -292,6 +292,43 @@ TEST(CircuitRelays, ADrainedTorRelaysForNobody) {
   }
 }
 
+TEST(CircuitRelays, AnIdleHostTellsEachNewLinkModelOfItsCircuits) {
+  Relaying test(25, 2, 4);
+  test.fan(true, 12, test.fabric.fallback_rate() + (kRelayLink * 2));
+  const std::vector<TraceRow> rows = std::exchange(test.rows, {});
+  const std::unique_ptr<Rig> rig = test.start();
+  rig->run_until(50ms);
+  rig->kill(SpineId(0));
+  rig->announce_outages();
+  rig->run_until(100ms);
+  rig->replay(rows);
+  Relaying::finish(*rig);
+  EXPECT_GT(rig->delivered(Path::kCircuitRelayed), kRelayLink * 3 * kRelaySpan);
+}
+
+// The only circuit into ToR 5 is gone, and the link model cannot say so, or has not heard of it.
+TEST(CircuitRelays, ACircuitThatIsGoneBringsNothing) {
+  for (const bool model_was_away : {true, false}) {
+    Relaying test(16, 0, 0, 1);
+    test.fabric.packet.speed = kRelayLink;
+    test.lit = {{0, 0, 9}, {0, 9, 5}};
+    test.rows = {stream(0, 5, kRelayLink * 9 / 5, 1500ms)};
+    const std::unique_ptr<Rig> rig = test.start();
+    const SpineId first = test.fabric.spines(SpineKind::kPacket).front();
+    rig->run_until(100ms);
+    rig->kill(first);
+    if (model_was_away) rig->announce_outages();
+    rig->release(0, 9, 5);
+    rig->run_until(120ms);
+    rig->revive(first);
+    if (model_was_away) rig->announce_outages();
+    rig->run_until(700ms);
+    const Bytes before = rig->delivered();
+    rig->run_until(1200ms);
+    EXPECT_NEAR(ratio(rig->delivered() - before, kRelayLink * 500ms), 1, 0.05) << model_was_away;
+  }
+}
+
 TEST(CircuitRelays, EveryByteIsCountedOnceWhileCircuitsMoveAndPartsFail) {
   Bytes relayed;
   for (std::uint64_t seed = 0; seed < 24; ++seed) {

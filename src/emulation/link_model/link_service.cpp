@@ -10,6 +10,7 @@ namespace {
 
 constexpr Duration kWaitForHost = 50ms;  // Whose next report does not come.
 constexpr Duration kFarthestAhead = 1s;
+constexpr std::uint64_t kEveryReport = UINT64_MAX;  // A host that hears this one refused always restates.
 
 }  // namespace
 
@@ -48,7 +49,7 @@ void LinkService::take(Time now, HostId from, LoadReport& report) {
   }
   must_vote_ |= report.restates || report.continues != host.continues;
   host.next_report = report.sequence + 1;
-  host.continues = report.continues;
+  const bool was_busy = std::exchange(host.continues, report.continues);
   host.heard_at = now;
   const Time last_reported = std::exchange(host.reported_until, report.until);
   if (report.restates) {
@@ -57,8 +58,9 @@ void LinkService::take(Time now, HostId from, LoadReport& report) {
     host.down_hosts = std::move(report.down_hosts);
     host.drains = std::move(report.drains);
     // After a gap, in which it may have reported to another spine, its old rates must not go on until now.
+    // An idle host has had only circuits, which must.
     const Time start = std::min(report.from, report.until);
-    model_.silence(from, last_reported + kWaitForHost < start ? last_reported : start);
+    model_.silence(from, was_busy && last_reported + kWaitForHost < start ? last_reported : start);
   }
   for (LoadChange& change : report.changes) change.at = std::min(host.clock.to_ours(change.at), report.until);
   model_.add(from, std::move(report.changes));
@@ -98,6 +100,8 @@ void LinkService::vote_on_outages() {
   }
   for (const HostId host : host_votes.ids()) {
     if (2 * host_votes[host] <= voters) continue;
+    // It may come back without the circuits that it had, and with nothing else to report.
+    if (!hosts_[host].continues) hosts_[host].next_report = 0;
     outages.tors.resize(site_.fabric.tors);
     for (const TorId tor : site_.layout.tors_of(host)) outages.tors[tor] = true;
   }
@@ -127,6 +131,12 @@ void LinkService::answer_hosts(const Answer& answer) {
   for (const HostId id : hosts_.ids()) {
     Host& host = hosts_[id];
     LoadAnswer news = model_.take_news(id);
+    // An idle host reports only once, and that report may have been lost.
+    if (host.next_report == 0 && host.refused == 0 &&
+        known >= host.asked_at + site_.fabric.control.quiet_after) {
+      host.asked_at = known;
+      host.refused = kEveryReport;
+    }
     const bool waits = host.answered_until < host.clock.to_peer(std::min(host.reported_until, known));
     if (!waits && host.refused == 0 && news.rates.empty() && news.losses.empty()) continue;
     news.sequence = ++host.answers;

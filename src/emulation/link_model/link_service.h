@@ -23,6 +23,7 @@ class LinkService final : public LinkSolver {
     std::uint64_t answers = 0;
     bool continues = false;
     Time heard_at = kLongAgo;
+    Time asked_at = kLongAgo;  // To restate.
     Time reported_until = kLongAgo;
     Time answered_until = kLongAgo;  // By its own clock.
     std::vector<SpineId> down_spines;
