@@ -1,5 +1,7 @@
 #include "emulation/packet/network.h"
 
+#include "fabric/absent_tors.h"
+
 namespace heliostat::packet {
 
 static_assert(kMaxEngineTors <= RoundRobin::kSize);
@@ -9,8 +11,9 @@ Network::Network(const Fabric& fabric, EventQueue& events, PacketListener& liste
       events_(events),
       listener_(listener),
       topology_(fabric),
-      routes_(topology_),
+      routes_(topology_, Outages().with(fabric, absent_tors_of(fabric))),
       core_(fabric),
+      core_queue_(std::max(fabric.packet.speed * fabric.rotors.slot, fabric.data_plane.packet * 2)),
       packet_time_(time_to_send(fabric.data_plane.packet, fabric.link)),
       cycle_(fabric.rotors.slot * static_cast<std::int64_t>(topology_.rotor_slots())),
       relays_(fabric.relays_over_circuits()),
@@ -27,6 +30,7 @@ Network::Network(const Fabric& fabric, EventQueue& events, PacketListener& liste
       station.idle[SpineKind::kStatic].set(spine.value, station.uplinks[spine].peer != kNoTor);
     }
   }
+  for (const Drain& part : absent_tors_of(fabric).parts) stations_[part.tor.value()].absent = true;
 }
 
 void Network::expect_flows(TorId src, TorId dst, Bytes bytes) {
@@ -221,9 +225,8 @@ void Network::note_sent(TorId id, Packet& packet) {
 
 void Network::wake_core_link(TorId id) {
   if (!fabric_.packet.exists() || core_[id].entering) return;
-  const Bytes limit = std::max(fabric_.packet.speed * fabric_.rotors.slot, fabric_.data_plane.packet * 2);
   std::optional<Packet> packet = tor(id).next_for_core(core_[id].cursor, [&](TorId dst) {
-    return has_room(id, dst, {core_.waiting_for(dst), limit}) ? way_into(id, dst) : Way::kStreamsOnly;
+    return has_room(id, dst, {core_.waiting_for(dst), core_queue_}) ? way_into(id, dst) : Way::kStreamsOnly;
   });
   if (!packet) return;
   note_sent(id, *packet);
@@ -264,7 +267,7 @@ std::optional<Packet> Network::next_for_circuit(TorId id, Uplink& uplink) {
   std::optional<Packet> packet = tor(id).next_for_circuit(
       uplink.peer,
       tor(uplink.peer).for_servers().queued < fabric_.buffer / 4 ? Way::kOpen : way_into(id, uplink.peer));
-  if (packet || !relays_) return packet;
+  if (packet || !relays_ || stations_[uplink.peer].absent) return packet;
   const Tor& relay = tor(uplink.peer);
   packet = tor(id).next_for_first_hop(relay.circuit_peers(), uplink.cursor, [&](TorId dst) {
     const bool open = relay.offers_last_hop(dst) && (wants_first_hop(id, dst) || wants_last_hop(dst));
@@ -285,8 +288,10 @@ std::optional<Packet> Network::next_for_circuit(TorId id, Uplink& uplink) {
 std::optional<Packet> Network::next_for_rotor(TorId id, Uplink& uplink) {
   if (auto packet = tor(id).next_for_rotor_peer(uplink.peer, way_into(id, uplink.peer))) return packet;
   const Station& relay = stations_[uplink.peer];
+  if (relay.absent) return std::nullopt;
   return tor(id).next_for_relay(uplink.cursor, [&](TorId dst) {
     if (relay.direct[dst].rotors.empty()) return Way::kNone;
+    if (relay.tor.nearly_full(relay.tor.for_rotor(dst)) && core_has_room(dst)) return Way::kNone;
     const bool open = has_room(id, dst, relay.tor.for_rotor(dst)) ||
                       (downlinks_full(dst) && find_last_hop(uplink.peer, dst));
     return open ? way_into(id, dst) : Way::kStreamsOnly;
@@ -302,10 +307,18 @@ std::optional<Packet> Network::next_for_static(TorId id, SpineId spine) {
     const auto is_open = [&](const RouteTable::Hop& hop) {
       return has_room(id, dst, tor(hop.from).for_static(hop.spine));
     };
-    return std::ranges::all_of(route, is_open) ? way_into(id, dst) : Way::kStreamsOnly;
+    if (std::ranges::all_of(route, is_open)) return way_into(id, dst);
+    const auto is_full = [&](const RouteTable::Hop& hop) {
+      return tor(hop.from).nearly_full(tor(hop.from).for_static(hop.spine));
+    };
+    return core_has_room(dst) && std::ranges::any_of(route, is_full) ? Way::kNone : Way::kStreamsOnly;
   });
   if (packet) packet->next_hop = routes_.place_of(route.front()) + 1;
   return packet;
+}
+
+bool Network::core_has_room(TorId dst) const {
+  return fabric_.packet.exists() && core_.waiting_for(dst) < core_queue_;
 }
 
 bool Network::has_room(TorId src, TorId dst, Tor::Crowd crowd) const {

@@ -70,6 +70,7 @@ class Network {
     std::optional<Packet> downlink;  // The packet on its way to the servers.
     RoundRobin circuit_sources;
     Picos crowded_until{};    // A relay's queue for it, or the packet network's, has lately been nearly full.
+    bool absent = false;      // Like any drained ToR, it relays for nobody.
     bool rotor_idled = true;  // One has found nothing to send in this slot.
   };
 
@@ -91,6 +92,8 @@ class Network {
   [[nodiscard]] bool takes_last_hop_from_rotors(TorId last, TorId dst) const;
   std::optional<Packet> next_for_rotor(TorId id, Uplink& uplink);
   std::optional<Packet> next_for_static(TorId id, SpineId spine);
+  // Then streams leave relays that are nearly full, and take the packet network.
+  [[nodiscard]] bool core_has_room(TorId dst) const;
   [[nodiscard]] bool has_room(TorId src, TorId dst, Tor::Crowd crowd) const;
   [[nodiscard]] Way way_into(TorId src, TorId dst) const;
   void arrive(TorId id, Packet packet);
@@ -111,6 +114,7 @@ class Network {
   RouteTable routes_;
   IdVector<TorId, Station> stations_;
   PacketCore core_;
+  Bytes core_queue_;  // For one receiver. Flows yield to a longer one.
   Picos packet_time_;
   Picos cycle_;
   bool relays_;           // Over circuits.

@@ -31,6 +31,10 @@ class RoundRobinBelow {
     for (std::size_t index = 0; index < kWords; ++index) a.words_[index] |= b.words_[index];
     return a;
   }
+  friend RoundRobinBelow operator&(RoundRobinBelow a, const RoundRobinBelow& b) {
+    for (std::size_t index = 0; index < kWords; ++index) a.words_[index] &= b.words_[index];
+    return a;
+  }
 
   // Offers the turn to each member from the cursor on, until `take` returns true, and moves the cursor past
   // that member. Only the call that returns true may change the set.

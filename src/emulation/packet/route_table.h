@@ -17,10 +17,12 @@ class RouteTable {
   };
 
   // The topology outlives the table.
-  explicit RouteTable(const Topology& topology)
+  RouteTable(const Topology& topology, const Outages& outages)
       : topology_(topology),
         router_(topology),
-        routes_(topology.tors() * topology.tors() * topology.static_spines().size()) {}
+        routes_(topology.tors() * topology.tors() * topology.static_spines().size()) {
+    router_.set_outages(outages);
+  }
 
   // Empty if there is no route. Valid until the next call.
   std::span<const Hop> route(TorId src, SpineId first, TorId dst) {

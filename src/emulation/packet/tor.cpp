@@ -78,9 +78,13 @@ Bytes Tor::kept_for_own_slots(const Pair& pair) const {
 Bytes Tor::flows_kept_from(Path path, const Pair& pair) const {
   if (path == Path::kCircuit) return {};
   const Bytes for_circuits = packet_ * kPacketsForCircuit * pair.circuits;
+  return for_circuits +
+         (path == Path::kRotorDirect || flows_pile_up() ? Bytes() : flows_kept_for_slots(pair));
+}
+
+Bytes Tor::flows_kept_for_slots(const Pair& pair) const {
   const bool servers_are_behind = pair.granted > kFlowBytesPerPair / 4;
-  if (path == Path::kRotorDirect || !servers_are_behind || own_flows_ > buffer_size_ / 4) return for_circuits;
-  return for_circuits + std::min(kept_for_own_slots(pair), kFlowBytesPerPair * 5 / 8);
+  return servers_are_behind ? std::min(kept_for_own_slots(pair), kFlowBytesPerPair * 5 / 8) : Bytes();
 }
 
 bool Tor::nearly_full(Crowd transit) const { return transit.queued > rotor_in_slot_ * (kTransitSlots - 1); }
@@ -248,6 +252,10 @@ void Tor::review(TorId dst) {
   far_behind_.set(dst.value, pair.spread.bytes() >
                                  spread_room(pair) + (link_in_slot_ * (core_in_slot_ > Bytes() ? 2 : 1)));
   want_pull_.set(dst.value, pair.granted > Bytes());
+  const bool has_streams = !pair.streams.empty() || !pair.spread.empty() || !pair.crossed.empty();
+  const Bytes flows = pair.flows.bytes() - flows_kept_from(Path::kRotorDirect, pair);
+  hold_any_.set(dst.value, has_streams || flows > Bytes());
+  hold_spare_.set(dst.value, has_streams || flows > flows_kept_for_slots(pair));
 }
 
 }  // namespace heliostat::packet

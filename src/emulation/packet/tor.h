@@ -115,11 +115,16 @@ class Tor {
   [[nodiscard]] bool spread_overflows(const Pair& pair) const {
     return pair.spread.bytes() > spread_room(pair);
   }
+  // The destinations that may have a packet for a path other than their own. Flows that wait at their servers
+  // want such paths too, and every idle uplink would ask each of them again for every packet.
+  [[nodiscard]] const RoundRobin& with_packets() const { return flows_pile_up() ? hold_any_ : hold_spare_; }
+  [[nodiscard]] bool flows_pile_up() const { return own_flows_ > buffer_size_ / 4; }
   [[nodiscard]] bool leaves_room(const Pair& pair) const;
   // What waits for those paths, as they will soon carry it.
   [[nodiscard]] Bytes kept_for_circuits(const Pair& pair) const;
   [[nodiscard]] Bytes kept_for_own_slots(const Pair& pair) const;
   [[nodiscard]] Bytes flows_kept_from(Path path, const Pair& pair) const;
+  [[nodiscard]] Bytes flows_kept_for_slots(const Pair& pair) const;
   bool add_transit(PacketQueue& queue, const Packet& packet);
   void add_droppable(PacketQueue& queue, const Packet& packet);
   PacketQueue& find_longest();
@@ -154,7 +159,9 @@ class Tor {
   // Sets of destinations, which review() keeps current.
   RoundRobin want_relays_;
   RoundRobin want_static_;  // Even while the rotors keep up with the ToR as a whole.
-  RoundRobin far_behind_;   // With their spread traffic.
+  RoundRobin hold_any_;
+  RoundRobin hold_spare_;  // Beyond the flows that they keep for their own paths.
+  RoundRobin far_behind_;  // With their spread traffic.
   RoundRobin circuit_peers_;
   RoundRobin want_pull_;
   RoundRobin::Cursor pull_cursor_ = 0;
@@ -163,7 +170,7 @@ class Tor {
 
 std::optional<Packet> Tor::next_for_relay(RoundRobin::Cursor& cursor, auto&& way) {
   std::optional<Packet> packet;
-  want_relays_.offer(cursor, [&](std::size_t dst) {
+  (want_relays_ & with_packets()).offer(cursor, [&](std::size_t dst) {
     packet = take_excess(TorId(dst), way(TorId(dst)), Path::kRotorRelayed);
     return packet.has_value();
   });
@@ -172,10 +179,11 @@ std::optional<Packet> Tor::next_for_relay(RoundRobin::Cursor& cursor, auto&& way
 
 std::optional<Packet> Tor::next_for_static(RoundRobin::Cursor& cursor, auto&& way) {
   std::optional<Packet> packet;
-  (rotors_behind() ? want_static_ | want_relays_ : want_static_).offer(cursor, [&](std::size_t dst) {
-    packet = take_excess(TorId(dst), way(TorId(dst)), Path::kStatic);
-    return packet.has_value();
-  });
+  ((rotors_behind() ? want_static_ | want_relays_ : want_static_) & with_packets())
+      .offer(cursor, [&](std::size_t dst) {
+        packet = take_excess(TorId(dst), way(TorId(dst)), Path::kStatic);
+        return packet.has_value();
+      });
   return packet;
 }
 
@@ -183,7 +191,7 @@ std::optional<Packet> Tor::next_for_static(RoundRobin::Cursor& cursor, auto&& wa
 std::optional<Packet> Tor::next_for_first_hop(const RoundRobin& dsts, RoundRobin::Cursor& cursor,
                                               auto&& way) {
   std::optional<Packet> packet;
-  dsts.offer(cursor, [&](std::size_t index) {
+  (dsts & with_packets()).offer(cursor, [&](std::size_t index) {
     const TorId dst(index);
     if (!wants_relays(dst) && pairs_[dst].spread.empty()) return false;
     const Way open = way(dst);
@@ -200,14 +208,15 @@ std::optional<Packet> Tor::next_for_first_hop(const RoundRobin& dsts, RoundRobin
 std::optional<Packet> Tor::next_for_core(RoundRobin::Cursor& cursor, auto&& way) {
   const bool behind = excess_ > rotors_in_slot_ + statics_in_slot_;
   std::optional<Packet> packet;
-  (behind ? want_static_ | want_relays_ : want_static_).offer(cursor, [&](std::size_t index) {
-    const TorId dst(index);
-    if (!behind && !statics_.empty() &&
-        pairs_[dst].spread.bytes() <= spread_room(pairs_[dst]) + link_in_slot_)
-      return false;
-    packet = take_excess(dst, way(dst), Path::kPacket);
-    return packet.has_value();
-  });
+  ((behind ? want_static_ | want_relays_ : want_static_) & with_packets())
+      .offer(cursor, [&](std::size_t index) {
+        const TorId dst(index);
+        if (!behind && !statics_.empty() &&
+            pairs_[dst].spread.bytes() <= spread_room(pairs_[dst]) + link_in_slot_)
+          return false;
+        packet = take_excess(dst, way(dst), Path::kPacket);
+        return packet.has_value();
+      });
   return packet;
 }
 
