@@ -40,4 +40,6 @@ On 7030 the gap is within what such a change does, and it goes if no fillers are
 
 More work is no cure in general. On 7030 without circuits, unlimited work took drops from 11% to 4%, and packets drop 14%. Keeping turns for streams that the model has not yet heard of changed nothing.
 
-**Tests.** `test_a_background_that_fits_beside_a_collective_drops_nothing`. `test_relays_add_no_drops_to_an_overload_on_slow_switches` is expected to fail.
+After the fix of [2508](2508-short-flows-stalled-for-a-stretch.md), seed 7071 drops 6.52% with relays off and 6.57% with them on, both nearer to what sixteen times the work gave. The first cause is untouched.
+
+**Tests.** `test_a_background_that_fits_beside_a_collective_drops_nothing`, and `test_relays_add_no_drops_to_an_overload_on_slow_switches`.

@@ -123,6 +123,35 @@ TEST(PacketNetwork, TakesOnlyWhatTheOtherPathsLeave) {
   }
 }
 
+TEST(PacketNetwork, TakesWhatFullRelaysHaveNoRoomFor) {
+  for (const auto [tors, statics, rotors] : {std::array{32, 2, 0}, {33, 0, 2}, {150, 2, 0}, {151, 0, 2}}) {
+    SCOPED_TRACE(tors);
+    Fabric fabric = with_packet_network(tors, 1, statics, rotors);
+    fabric.packet.speed = kPacketSpeed * 2;
+    fabric.buffer = mib(8);
+    std::vector<TraceRow> rows;
+    for (int src = 1; src <= 8; ++src) rows.push_back(stream(src, 0, fabric.link * 2 / 5, 200ms));
+    Rig rig(fabric, rows);
+    rig.drain();
+    EXPECT_LT(ratio(rig.dropped(), rig.offered()), 0.002);
+    const packet::Outcome packets =
+        packet::simulate(fabric, Trace::from_rows(rows, tors).value(), {}).value();
+    EXPECT_LT(ratio(packet::total(packets.dropped), rig.offered()), 0.002);
+  }
+}
+
+TEST(PacketNetwork, CircuitsDoNotSlowFlowsThatTheirServersLimit) {
+  Fabric fabric = with_packet_network(32, 8);
+  fabric.servers = kPacketSpeed;
+  fabric.link = kPacketSpeed / 8;
+  Rig rig(fabric, {flow(0, 1, kPacketSpeed * 100ms), flow(0, 2, kPacketSpeed * 100ms)});
+  rig.run_until(20ms);
+  rig.connect(0, 0, 1);
+  rig.connect(1, 0, 2);
+  rig.drain();
+  for (const auto& [line, at] : rig.finish_times()) EXPECT_NEAR(ratio(at, 200ms), 1, 0.02) << line;
+}
+
 TEST(PacketNetwork, CarriesWhatACircuitCannotAndAllOnceItIsReleased) {
   Rig rig(with_packet_network(8), {stream(0, 5, gbps(6), 100ms)});
   rig.connect(0, 0, 5);

@@ -90,7 +90,6 @@ def test_a_background_that_fits_beside_a_collective_drops_nothing(binary, tmp_pa
     assert not any(json.loads((tmp_path / "7058/adaptive/summary.json").read_text())["bytes"]["dropped"].values())
 
 
-@pytest.mark.xfail(reason="bug 732: with relays on, needs wait longer for circuits", raises=AssertionError, strict=True)
 def test_relays_add_no_drops_to_an_overload_on_slow_switches(binary, tmp_path):
     def dropped_percent(relays):
         search(binary, "--first", 7071, "--seeds", 1, "--rivals", "fixed", "--keep", tmp_path,

@@ -109,10 +109,13 @@ Bytes LinkModel::take_relay_waiting() {
   return Bytes(static_cast<std::int64_t>(std::max(whole, 0.0)));
 }
 
+// Flows go by the last solution until the next stretch has been solved. If that were much longer than the
+// last, a flow that had found no room would stand still long after the others had ended.
 Duration LinkModel::shortest_stretch() const {
-  return std::clamp(
-      std::min(std::max(paid_until_, clock_) - clock_, longest_stretch_.value_or(kLongestStretch)),
-      site_.fabric.data_plane.counter_period() / kStretchesInRead, kLongestStretch);
+  const Duration unpaid = std::max(paid_until_, clock_) - clock_;
+  const Duration for_flows = any_flows_ ? 2 * (clock_ - solved_at_) : kLongestStretch;
+  return std::clamp(std::min({unpaid, for_flows, longest_stretch_.value_or(kLongestStretch)}),
+                    site_.fabric.data_plane.counter_period() / kStretchesInRead, kLongestStretch);
 }
 
 // A stretch is solved for its mean rates, which suit neither side of a moment when most ToRs change at once:
@@ -241,9 +244,11 @@ std::size_t LinkModel::solve_always_on(Duration span) {
   std::size_t work = 0;
   for (int attempt = 0; attempt == 0 || (attempt < kMostAttempts && redivide(attempt == 1)); ++attempt) {
     work += rotors_->solve(demands_, span, detailed_, excesses_);
+    if (detail_lossy_sources()) work += rotors_->solve(demands_, span, detailed_, excesses_);
     work += statics_.solve(detailed_.ids(), excesses_, span);
     work += packets_.solve(detailed_.ids(), demands_);
   }
+  work += packets_.take_losses(detailed_.ids(), demands_, rotors_->unshared_losses());
   for (const TorId src : rotors_->exact() ? std::span(detailed_.ids()) : std::span<const TorId>()) {
     for (PairRates& demand : demands_[src]) {
       demand.static_room = 1;
@@ -251,6 +256,19 @@ std::size_t LinkModel::solve_always_on(Duration span) {
     }
   }
   return work;
+}
+
+// The packet network can relieve a receiver's relays only of the demands that a solution looks at.
+bool LinkModel::detail_lossy_sources() {
+  if (!site_.fabric.packet.exists() || rotors_->unshared_losses().empty()) return false;
+  IdVector<TorId, bool> lossy(site_.fabric.tors);
+  for (const TorId dst : rotors_->unshared_losses() | std::views::keys) lossy[dst] = true;
+  const std::size_t before = detailed_.ids().size();
+  for (const TorId src : sources_.ids()) {
+    if (sources_[src].sends_to_any([&](TorId dst) { return dst != kAllTors && lossy[dst]; }))
+      detailed_.add(src);
+  }
+  return detailed_.ids().size() > before;
 }
 
 std::size_t LinkModel::solve_within_servers(Duration span) {

@@ -67,6 +67,8 @@ class LinkModel {
   std::size_t solve_within_servers(Duration span);
   std::size_t solve_with_circuits(Duration span);
   bool losses_change_within(Duration span);
+  // Returns whether it has added any.
+  bool detail_lossy_sources();
   bool redivide(bool first);
   void limit_flows_to_receivers();
   void hold_back_flows();

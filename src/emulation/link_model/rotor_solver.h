@@ -57,8 +57,7 @@ class RotorSolver {
   [[nodiscard]] const IdVector<TorId, float>& queued() const { return tor_queued_; }
   // By destination, the bits of flows that stay queued at relays which have refused more.
   [[nodiscard]] const IdVector<TorId, float>& flows_queued() const { return flows_queued_; }
-  // By destination, the rates that relays drop and no demand is charged with.
-  [[nodiscard]] const auto& unshared_losses() const { return unshared_losses_; }
+  UnsharedLosses& unshared_losses() { return unshared_losses_; }
 
  protected:
   RotorSolver(const Fabric& fabric, std::size_t queues)
@@ -76,7 +75,7 @@ class RotorSolver {
   IdVector<TorId, float> tor_spare_;
   IdVector<TorId, float> tor_queued_;
   IdVector<TorId, float> flows_queued_;
-  std::vector<std::pair<TorId, float>> unshared_losses_;
+  UnsharedLosses unshared_losses_;
 
  private:
   IdVector<TorId, double> streams_to_;

@@ -195,7 +195,9 @@ bool SourceQueues::review(Duration span, RotorSolver& rotors, bool lends_circuit
     const float on_circuits = std::exchange(queue.on_circuits, 0);
     const float offered = queue.backlog == 0 ? queue.arriving : find_offer(index, span);
     any_empty |= queue.empty();
-    changed |= lends_circuits && queue.on_circuits != on_circuits;
+    // What a flow sends on its circuits is taken from what its servers can bring for the other paths.
+    const bool shares_servers = demands_[index].elastic && !fabric_.servers_keep_up();
+    changed |= (lends_circuits || shares_servers) && queue.on_circuits != on_circuits;
     if (offered == queue.offered) continue;
     rotors.offer_changed(tor_, demands_[index].dst, demands_[index].elastic,
                          std::exchange(queue.offered, offered), offered);
