@@ -162,20 +162,36 @@ def test_a_packet_must_fit_in_a_rotor_slot(heliostat, tmp_path):
     assert "a packet of 9000 bytes takes 7200 ns at 10 Gb/s, but a rotor slot is lit for only 4500 ns" in refusal
 
 
-@pytest.mark.xfail(reason="bug 116: the model puts more of such flows on static spines than packets do", strict=True)
+class TooMuchOnStaticSpines(AssertionError):
+    pass
+
+
+class TooFewDrops(AssertionError):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=TooMuchOnStaticSpines,
+                   reason="bug 116: the model puts more of such flows on static spines than packets do")
 def test_flows_from_slow_servers_leave_as_much_to_circuits_in_both_engines(heliostat, tmp_path):
     (tmp_path / "f.toml").write_text("servers_gbps = 400\n")
     rehearse(heliostat, tmp_path, [flow(0, 0, dst, 1000) for dst in (1, 2, 3)], "--fabric", "f.toml")
-    assert not misses(json.loads(crosscheck(heliostat, "--json").stdout)["measures"])
+    measures = json.loads(crosscheck(heliostat, "--json").stdout)["measures"]
+    assert measures["delivered_bytes"]["agrees"] and measures["median_completion_us"]["agrees"]
+    if not measures["static_bytes"]["agrees"] and measures["static_bytes"]["error"] > 0:
+        raise TooMuchOnStaticSpines(measures["static_bytes"])
+    assert not misses(measures)
 
 
-@pytest.mark.xfail(reason="bug 116: streams lose more to flows than the model finds", strict=True)
+@pytest.mark.xfail(strict=True, raises=TooFewDrops, reason="bug 116: streams lose more to flows than the model finds")
 def test_streams_among_flows_drop_as_much_in_both_engines(heliostat, tmp_path):
     (tmp_path / "f.toml").write_text('[static]\nspines = 4\n[rotor]\nspines = 8\n[planner]\npolicy = "none"\n')
     pairs = [(src, dst) for src in range(4) for dst in range(4) if src != dst]
     rows = [stream(0, *pair, 480, 6) if index % 2 else flow(0, *pair, 360) for index, pair in enumerate(pairs)]
     rehearse(heliostat, tmp_path, rows, "--fabric", "f.toml")
-    assert json.loads(crosscheck(heliostat, "--json").stdout)["measures"]["dropped_bytes"]["agrees"]
+    drops = json.loads(crosscheck(heliostat, "--json").stdout)["measures"]["dropped_bytes"]
+    if not drops["agrees"] and drops["error"] < 0:
+        raise TooFewDrops(drops)
+    assert drops["agrees"]
 
 
 @pytest.mark.parametrize("seed", [1, 2, 4])

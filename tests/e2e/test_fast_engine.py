@@ -34,6 +34,10 @@ def rehearse(heliostat, tmp_path):
     return run
 
 
+class DirectSharesDiffer(AssertionError):
+    pass
+
+
 def misses(full, fast):
     figures = [(measure, measure.value(full), measure.value(fast)) for measure in MEASURES]
     return [(measure.name, *values) for measure, *values in figures if margins_between(measure, *values) > 1]
@@ -53,7 +57,8 @@ def assert_every_byte_is_accounted_for(summary):
     ("uniform", 2, ""),
     ("fanin", 2, ""),
     ("incast", 1, ""),
-    pytest.param("flap", 1.2, "", marks=pytest.mark.xfail(raises=AssertionError, reason="bug 582")),
+    pytest.param("flap", 1.2, "", marks=pytest.mark.xfail(
+        strict=True, raises=DirectSharesDiffer, reason="bug 582: in one engine, a guess keeps fillers away")),
     ("flap", 1.6, ""),
     ("flap", 1.4, "data_plane.relay_over_circuits = false"),
     ("alltoall", 1, "servers_gbps = 1200"),
@@ -69,6 +74,8 @@ def test_the_engines_agree_on_a_shape(heliostat, rehearse, shape, load, fabric):
     heliostat("trace", "generate", shape, "--tors", 160, "--seconds", 0.3, "--load", load, "--out", "t.csv")
     full, fast = (rehearse(engine, tors=160, fabric=fabric) for engine in ("full", "fast"))
     assert_every_byte_is_accounted_for(fast)
+    if [name for name, *_ in misses(full, fast)] == ["direct share"]:
+        raise DirectSharesDiffer(misses(full, fast))
     assert not misses(full, fast)
     for path, by_full in full["bytes"]["delivered_by_path"].items():
         assert abs(fast["bytes"]["delivered_by_path"][path] - by_full) < 0.01 * full["bytes"]["delivered"]
