@@ -234,6 +234,16 @@ def test_compare_and_capacity_rank_by_the_jobs_time(heliostat, tmp_path):
     assert [each["scale"] for each in found["candidates"]] == approx([5, 10], rel=0.02)
 
 
+def test_capacity_gives_each_of_a_chain_of_jobs_its_own_time(heliostat, tmp_path):
+    (tmp_path / "f.toml").write_text(ELECTRICAL)
+    scales = []
+    for count in 2, 30:
+        write(tmp_path, "0,0,1,100000000,,s0,,,j0", *(f"0,0,1,100000000,,s{i},s{i - 1},,j{i}" for i in range(1, count)))
+        found = heliostat("capacity", "--trace", "t.csv", "--fabric", "f.toml", "--max-completion-ms", 400, "--json")
+        scales.append(json.loads(found.stdout)["candidates"][0]["scale"])
+    assert scales == approx([4, 4], rel=0.02)
+
+
 def test_a_jobs_name_stays_text(heliostat, tmp_path, browser):
     name = '=1,"<b>x</b>'
     (tmp_path / "t.csv").write_text('start_us,src,dst,bytes,job\n0,0,1,2000000,"=1,""<b>x</b>"\n')

@@ -27,13 +27,20 @@ Result<Experiment> at_scale(Experiment experiment, double scale) {
   return experiment;
 }
 
+// A trial that is still busy by then need not go on. Where rows wait for each other, every job may take its
+// full time after the one before, and with no limit on that a row with a duration may still be to come.
+double latest_end_ms(const CapacitySearch& search, const Trace& trace) {
+  const std::optional<double> each_ms = search.limits.most_completion_ms;
+  if (trace.graph() != nullptr && !each_ms) return std::numeric_limits<double>::infinity();
+  return in_ms(trace.length()) + (each_ms.value_or(0) * search.load.most_in_a_row) + kCountingSlackMs;
+}
+
 Result<Trial> try_scale(const CapacitySearch& search, const CapacityCandidate& candidate, double scale,
                         Engine engine, std::size_t threads) {
   const Experiment experiment = HELIO_TRY(at_scale(candidate.experiment, scale));
   const CapacityLimits& limits = search.limits;
   const Bytes offered = experiment.trace.bytes();
-  const double overdue_ms =
-      in_ms(experiment.trace.length()) + limits.most_completion_ms.value_or(0) + kCountingSlackMs;
+  const double overdue_ms = latest_end_ms(search, experiment.trace);
   Trial trial{.scale = scale, .engine = engine};
 
   RehearsalOptions options = search.rehearsal;
@@ -252,15 +259,17 @@ TraceLoad TraceLoad::of(const Trace& trace) {
     largest = std::max(largest, row->bytes);
   }
   Bytes all = trace.bytes();
+  double in_a_row = trace.graph() != nullptr ? 1 + static_cast<double>(trace.jobs().size()) : 1;
   for (const JobStep& step : trace.graph() != nullptr ? trace.graph()->steps() : std::span<const JobStep>()) {
     TraceTotals own;
     HELIO_CHECK(trace.graph()->count(step, 0s, own).has_value());
     if (step.row.duration == 0s) of_flows += own.bytes;
     largest = std::max({largest, own.bytes + own.local_bytes, step.row.bytes});
     all += own.local_bytes;
+    if (step.row.job == kNoJob) in_a_row += static_cast<double>(own.rows);
   }
   const double most = std::min(fraction(kMaxRowBytes, largest), fraction(kMaxTraceBytes, all));
-  return {fraction(of_flows, trace.bytes()), {fraction(Bytes(1), trace.bytes()), most * 0.99}};
+  return {fraction(of_flows, trace.bytes()), {fraction(Bytes(1), trace.bytes()), most * 0.99}, in_a_row};
 }
 
 Result<std::vector<Trials>> CapacitySearch::run(std::span<const CapacityCandidate> candidates) const {

@@ -12,8 +12,9 @@ namespace heliostat {
 
 // What the search needs to know of a trace.
 struct TraceLoad {
-  double flow_share = 0;  // Of the bytes, those in rows with no duration. Congestion never drops them.
-  ScaleRange scales;      // From one byte in all, to what a trace can hold.
+  double flow_share = 0;     // Of the bytes, those in rows with no duration. Congestion never drops them.
+  ScaleRange scales;         // From one byte in all, to what a trace can hold.
+  double most_in_a_row = 1;  // Of the jobs and flows that are timed, at most so many wait for each other.
 
   // The trace has some bytes.
   static TraceLoad of(const Trace& trace);
