@@ -151,6 +151,29 @@ def recording(tmp_path):
     return folder
 
 
+@pytest.mark.parametrize("engine", ["fast", "full"])
+def test_a_disconnect_of_recorded_circuits_that_is_held_back_fails(heliostat, recording, tmp_path, engine):
+    lines = [{"version": 1}, *({"at_us": 0, "spine": spine, "disconnect": RING} for spine in (6, 7))]
+    (tmp_path / "s.jsonl").write_text("".join(json.dumps(line) + "\n" for line in lines))
+    compared = heliostat("compare", "--from", "rec", "--schedule", "s.jsonl", "--engine", engine, "--out", "c",
+                         status=1)
+    assert "held back" in compared.stdout + compared.stderr
+
+
+@pytest.mark.parametrize("engine", ["fast", "full"])
+def test_fillers_from_before_the_trace_make_way_for_the_recorded_circuits(heliostat, recording, tmp_path, engine):
+    (recording / "settings.toml").write_text("tors = 16\nstatic.spines = 2\nrotor.spines = 4\ndemand_aware.spines = 2\n"
+                                             "demand_aware.ports = 4\nplanner.fill_from_percent = 0\n")
+    pairs = [(0, 5), (4, 9), (8, 13), (12, 1)]
+    (recording / "wiring.jsonl").write_text(schedule(connect(6, *pairs), connect(7, *pairs)))
+    (recording / "trace.csv").write_text(ring(10, 0.1))
+    (recording / "state.toml").write_text("version = 1\nplanning_paused = true\n")
+    heliostat("rehearse", "--from", "rec", "--engine", engine, "--out", "r")
+    with open(tmp_path / "r/circuits.csv") as file:
+        lit = [(int(row["src"]), int(row["dst"])) for row in csv.DictReader(file) if int(row["down_us"]) > 0]
+    assert sorted(lit) == sorted(pairs * 2)
+
+
 def test_a_schedule_that_a_live_fabric_would_hold_back_is_held_back(heliostat, recording, tmp_path):
     away = [(src, (src + 5) % 16) for src in range(16)]
     (tmp_path / "s.jsonl").write_text(schedule(connect(6, *away), connect(7, *away)))

@@ -62,6 +62,34 @@ def test_a_step_that_a_flow_held_back_to_its_end_fails(play):
     assert "step of 300.0 ms went on only after" in result["candidates"][0]["summary"]["warnings"][0]
 
 
+NARROW = "[static]\nspines = 2\n[rotor]\nspines = 2\n[demand_aware]\nspines = 4\n"
+
+
+def test_a_fault_does_not_excuse_a_step_that_outwaits_the_traffic(play):
+    steps = [(at_us, spine, [0, dst]) for at_us, dst in [(0, 1), (200_000, 2)] for spine in range(4, 8)]
+    kill = '[[fault]]\nat_ms = 20\naction = "kill"\ntarget = "controller:2"\n'
+    result = play("compare", [(50_000, 0, 1, 500 * 125 * 700_000, 700_000)], schedule=plan(*steps), fabric=NARROW,
+                  faults=kill, status=1)
+    assert "step of 200.0 ms went on only after" in result["candidates"][0]["summary"]["warnings"][0]
+
+
+@pytest.mark.parametrize("engine", ["full", "fast"])
+@pytest.mark.parametrize("gbps, status", [(500, 1), (50, 0)])
+def test_a_drain_that_outwaits_the_traffic_fails(play, engine, gbps, status):
+    drains = "".join(f'[[fault]]\nat_ms = 300\naction = "drain"\nspine = {spine}\n' for spine in (5, 6, 7))
+    result = play("compare", [(0, 0, 1, gbps * 125 * 2_000_000, 2_000_000)], "--policy", "adaptive", "--engine", engine,
+                  fabric=NARROW, faults=drains, status=status)
+    warnings = result["candidates"][0]["summary"]["warnings"]
+    assert any("still waiting when the traffic ended: the drain of spine" in text for text in warnings) == bool(status)
+
+
+@pytest.mark.parametrize("start_us, gigabytes", [(0, 56), (3000, 59)])
+def test_a_circuit_that_comes_up_after_the_last_byte_draws_no_warning(play, start_us, gigabytes):
+    summary = play("rehearse", [(start_us, 0, 1, gigabytes * 10**9, "")], "--engine", "fast",
+                   fabric="demand_aware.reconfiguration_us = 200000\n")
+    assert summary["warnings"] == []
+
+
 def test_a_flow_is_accepted_at_its_start_and_takes_circuits_once_they_are_lit(play, tmp_path):
     play("rehearse", [(100_000, 0, 1, 200 * 10**9, "")],
          schedule=plan(*((289_000, spine, [0, 1]) for spine in range(48, 64))))

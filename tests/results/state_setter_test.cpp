@@ -14,7 +14,7 @@ TEST(StateSetter, DrainsNeighbouringTorsInOneRequest) {
     state.drains.set(part, true);
   DrainSet asked;
   int requests = 0;
-  for (const OperatorRequest& request : requests_that_set(state)) {
+  for (const OperatorRequest& request : requests_that_set(Fabric(), state)) {
     if (const auto* drain = std::get_if<SetDrained>(&request.body)) {
       EXPECT_TRUE(drain->drained && drain->well_formed());
       asked.add(drain->parts());

@@ -46,12 +46,13 @@ class Run {
         take(cluster_.records(false));
     }
     if (!goes_on) return Json();
+    const bool drained = cluster_.drained();  // Later moves will stir it again, though with no bytes.
     // The moves under way get the time that a full rehearsal takes to find that it is over.
     for (const Time end = cluster_.now() + 4 * site_.fabric.data_plane.frame_period; cluster_.now() < end;) {
       HELIO_TRY(cluster_.advance(std::min(sample_at_, end)));
       record(cluster_.records(false));
     }
-    return conclude();
+    return conclude(drained || cluster_.drained());
   }
 
  private:
@@ -93,10 +94,10 @@ class Run {
       recorder_.take(now, node_of(host), {}, std::move(records[host.value]));
   }
 
-  Result<Json> conclude() {
+  Result<Json> conclude(bool drained) {
     Ending ending{
         .engine = Engine::kFast, .start = kTraceStart, .end = cluster_.now(), .faults = Json::array()};
-    if (!cluster_.drained()) ending.warnings.emplace_back("the run was ended before the fabric had drained");
+    if (!drained) ending.warnings.emplace_back("the run was ended before the fabric had drained");
     cluster_.requests().conclude(ending);
     show(cluster_.records(true), true);
     recorder_.sample_last(ending.end);

@@ -31,7 +31,7 @@ Requests::Requests(const LeaderView& view, const Experiment& experiment, Time re
   const Time start =
       kTraceStart + kHopsOfCall * (site_.fabric.rehearsal.hop + site_.fabric.rehearsal.message);
   if (experiment.from) {
-    for (OperatorRequest& request : requests_that_set(*experiment.from))
+    for (OperatorRequest& request : requests_that_set(site_.fabric, *experiment.from))
       add(ready_at, std::move(request.body)).sets_state = true;
   }
   if (experiment.schedule) add_schedule(*experiment.schedule);
@@ -161,8 +161,7 @@ void Requests::conclude(Ending& ending) const {
   for (const Call& call : calls_) {
     if (call.fault != nullptr) {
       const auto ended_at = call.reply ? std::optional(call.answered_at - kTraceStart) : std::nullopt;
-      Json& history = call.fault->part ? ending.drains : ending.reservations;
-      history.push_back(history_entry(*call.fault, last_word_on(call), ended_at, ending.warnings));
+      add_request(*call.fault, last_word_on(call), ended_at, ending);
     } else if (is_awaited(call) || (call.reply && call.reply->outcome == Outcome::kReplaced)) {
       ending.warnings.emplace_back(kScheduleUnfinished);
     }

@@ -168,6 +168,10 @@ std::vector<std::string> warnings(const Experiment& experiment, const Observatio
                               observed.lost_pair_notes.begin()->name()));
   }
   if (const std::optional<std::string> held = observed.delays.warning()) all.push_back(*held);
+  for (const auto& [name, began, ended] : ending.requests) {
+    if (!ended || observed.delays.outwaits_traffic(began, *ended))
+      all.push_back(fmt::format("{}{}, asked for at {:.1f} ms", kStillWaiting, name, in_ms(began)));
+  }
   if (!ending.drained.empty())
     all.push_back(fmt::format("drained at the start: {}", name_some(ending.drained)));
   if (!ending.drained_later.empty())

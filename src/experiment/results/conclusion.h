@@ -17,6 +17,13 @@ struct Ending {
   Json faults;
   Json drains = Json::array();
   Json reservations = Json::array();
+  // Of each of those drains and reservations, in the trace's time.
+  struct Request {
+    std::string name;
+    Duration began;
+    std::optional<Duration> ended;
+  };
+  std::vector<Request> requests;
   std::vector<std::string> drained;        // The parts that were drained before the trace.
   std::vector<std::string> drained_later;  // Others, by an operator.
   std::vector<Setting> settings_changed;

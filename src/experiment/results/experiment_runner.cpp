@@ -120,8 +120,7 @@ class PollingRunner final : public ExperimentRunner {
     if (site_.virtual_time) ending_.engine = Engine::kFull;
     ending_.faults = faults_.history();
     ending_.settings_changed = settings_.changes();
-    ending_.drains = drains_.history(false, ending_.warnings);
-    ending_.reservations = drains_.history(true, ending_.warnings);
+    drains_.conclude(ending_);
     ending_.unreachable_pairs = outages_.most_unreachable_pairs();
     ending_.clock_error = poller_.clock_error(!experiment_.standing_cluster);
     return write_results(experiment_, observed(), ending_, extras, threads);
@@ -179,7 +178,7 @@ class PollingRunner final : public ExperimentRunner {
     }
     const bool has_leader = observed().control.leader().has_value();
     if (late.empty() && has_leader && experiment_.from && !setter_)
-      return void(setter_.emplace(*experiment_.from, experiment_.controllers));
+      return void(setter_.emplace(site_.fabric, *experiment_.from, experiment_.controllers));
     if (late.empty() && has_leader) return begin_trace(experiment_.start.value_or(choose_start(now)));
 
     // A cluster that is not whole is worth recording all the same. But a host or switch that has not said

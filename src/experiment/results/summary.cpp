@@ -157,8 +157,9 @@ std::int64_t refused_bytes(const Json& summary) {
   return refused.is_null() ? 0 : refused.get<std::int64_t>();
 }
 
-bool leaves_schedule_unfinished(std::string_view warning) {
-  return warning == kScheduleUnfinished || warning.starts_with(kScheduleHeld);
+bool leaves_request_unfinished(std::string_view warning) {
+  return warning == kScheduleUnfinished || warning.starts_with(kScheduleHeld) ||
+         warning.starts_with(kStillWaiting);
 }
 
 std::string describe_summary(const Json& summary) {

@@ -66,17 +66,13 @@ bool DrainSender::finished() const {
   return std::ranges::all_of(requests_, [](const Request& request) { return request.ended_at.has_value(); });
 }
 
-Json DrainSender::history(bool of_reservations, std::vector<std::string>& warnings) const {
-  Json all = Json::array();
-  for (const Request& request : requests_) {
-    if (request.fault.part.has_value() != of_reservations)
-      all.push_back(history_entry(request.fault, request.reply, request.ended_at, warnings));
-  }
-  return all;
+void DrainSender::conclude(Ending& ending) const {
+  for (const Request& request : requests_)
+    add_request(request.fault, request.reply, request.ended_at, ending);
 }
 
-Json history_entry(const Fault& fault, const OperatorReply& reply, std::optional<Duration> ended_at,
-                   std::vector<std::string>& warnings) {
+void add_request(const Fault& fault, const OperatorReply& reply, std::optional<Duration> ended_at,
+                 Ending& ending) {
   const bool done = reply.outcome == Outcome::kDone && ended_at;
   const std::string job = fault.reservation ? fault.reservation->job : "";
   Json entry = fault.part ? drain_json(*fault.part) : Json{{"job", job}, {"text", reply.text}};
@@ -85,12 +81,16 @@ Json history_entry(const Fault& fault, const OperatorReply& reply, std::optional
                 {"outcome", name_of(reply.outcome)},
                 {"done_ms", done ? Json(rounded(in_ms(*ended_at), 3)) : Json()}});
   if (!done) {
-    warnings.push_back(fault.part ? fmt::format("the {} of {} was not done: {}", name_of(fault.action),
-                                                fault.part->name(), reply.text)
-                                  : fmt::format("job {} could not {} its circuits: {}", job,
-                                                name_of(fault.action), reply.text));
+    ending.warnings.push_back(fault.part ? fmt::format("the {} of {} was not done: {}", name_of(fault.action),
+                                                       fault.part->name(), reply.text)
+                                         : fmt::format("job {} could not {} its circuits: {}", job,
+                                                       name_of(fault.action), reply.text));
   }
-  return entry;
+  (fault.part ? ending.drains : ending.reservations).push_back(std::move(entry));
+  ending.requests.push_back({fault.part
+                                 ? fmt::format("the {} of {}", name_of(fault.action), fault.part->name())
+                                 : fmt::format("the request of job {} to {}", job, name_of(fault.action)),
+                             fault.at, ended_at});
 }
 
 }  // namespace heliostat

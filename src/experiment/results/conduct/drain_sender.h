@@ -3,7 +3,7 @@
 #include <deque>
 
 #include "control/operator/operator_call.h"
-#include "experiment/results/summary.h"
+#include "experiment/results/conclusion.h"
 #include "experiment/trace/faults_file.h"
 
 namespace heliostat {
@@ -11,8 +11,8 @@ namespace heliostat {
 // Both are for an entry of a faults file that is a drain or a reservation.
 decltype(OperatorRequest::body) request_of(const Fault& fault);
 // For the summary. `ended_at` is when the last word came, if it is final. Adds a warning unless it says done.
-Json history_entry(const Fault& fault, const OperatorReply& reply, std::optional<Duration> ended_at,
-                   std::vector<std::string>& warnings);
+void add_request(const Fault& fault, const OperatorReply& reply, std::optional<Duration> ended_at,
+                 Ending& ending);
 
 // Asks the leader for an experiment's drains and reservations, as an operator would, and keeps what came of
 // each.
@@ -26,7 +26,7 @@ class DrainSender {
   Time tick(Time now, Duration elapsed, Outbox& out);
 
   [[nodiscard]] bool finished() const;
-  [[nodiscard]] Json history(bool of_reservations, std::vector<std::string>& warnings) const;
+  void conclude(Ending& ending) const;
 
  private:
   struct Request {

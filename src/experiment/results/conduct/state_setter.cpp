@@ -8,12 +8,23 @@ bool continues(const SetDrained& run, const Drain& part) {
   return last && part == Drain{run.part.spine, last->next()};
 }
 
+ApplySchedule darken_all(const Fabric& fabric) {
+  ScheduleStep step;
+  for (const SpineId spine : fabric.spines(SpineKind::kDemandAware)) {
+    for (const TorId src : id_range<TorId>(0, fabric.tors))
+      step.stage.changes.push_back({spine, src, kNoTor});
+  }
+  return {.schedule = {.staged = true, .steps = {std::move(step)}}};
+}
+
 }  // namespace
 
-std::vector<OperatorRequest> requests_that_set(const FabricState& state) {
+std::vector<OperatorRequest> requests_that_set(const Fabric& fabric, const FabricState& state) {
   std::vector<OperatorRequest> requests;
   const auto add = [&](auto body) { requests.push_back({.body = std::move(body)}); };
   add(SetPaused{true});
+  // Such a planner has lit circuits already, on ports and fibres that the state needs or leaves dark.
+  if (fabric.planner.fill_from_percent == 0 && fabric.demand_aware.spines > 0) add(darken_all(fabric));
   ScheduleStep step;
   for (const auto [spine, src, dst] : state.circuits) step.stage.changes.push_back({spine, src, dst});
   if (!state.circuits.empty()) add(ApplySchedule{.schedule = {.staged = true, .steps = {std::move(step)}}});
@@ -35,9 +46,9 @@ std::unexpected<Error> state_not_set(const std::string& why) {
   return failed("the recorded state cannot be set up: {}", why);
 }
 
-StateSetter::StateSetter(const FabricState& state, std::vector<NodeId> replicas)
+StateSetter::StateSetter(const Fabric& fabric, const FabricState& state, std::vector<NodeId> replicas)
     : replicas_(std::move(replicas)) {
-  for (OperatorRequest& request : requests_that_set(state)) add(std::move(request.body));
+  for (OperatorRequest& request : requests_that_set(fabric, state)) add(std::move(request.body));
 }
 
 // Their ids are far below those of the run's other requests, which are times.

@@ -8,14 +8,14 @@
 namespace heliostat {
 
 // In order. Each must be done before the next is made.
-std::vector<OperatorRequest> requests_that_set(const FabricState& state);
+std::vector<OperatorRequest> requests_that_set(const Fabric& fabric, const FabricState& state);
 std::unexpected<Error> state_not_set(const std::string& why);
 
 // Brings a new cluster to a recorded state, by the requests that an operator would make, one at a time. It
 // leaves planning paused, or a planner that has heard no traffic yet would take the circuits for idle.
 class StateSetter {
  public:
-  StateSetter(const FabricState& state, std::vector<NodeId> replicas);
+  StateSetter(const Fabric& fabric, const FabricState& state, std::vector<NodeId> replicas);
 
   void resume_at(Time at);
   void receive(Time now, NodeId from, const OperatorReply& reply, Outbox& out);

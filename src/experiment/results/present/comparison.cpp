@@ -28,7 +28,7 @@ std::string outcome(const Candidate& only) {
     return "The record is incomplete, so there is no score.";
   if (!only.over_limits.empty()) return "A limit was exceeded.";
   if (!broken_promises(summary).empty()) return "A promise was broken.";
-  if (!only.finished_schedule()) return "The schedule was not finished.";
+  if (!only.finished_requests()) return "A schedule, drain or reservation was not finished.";
   std::string text = is_fast(summary) ? "The fast engine tests no promises. " : "Every promise was kept. ";
   const std::optional<double> p99 = p99_retarget_ms(summary);
   const Json whole = needs_with_start(summary.at("score"));
@@ -51,7 +51,7 @@ void list_troubles(const Candidate& candidate, const std::string& prefix, Judgem
     verdict.failures.push_back(prefix + text);
   for (const std::string& text : candidate.over_limits) verdict.failures.push_back(prefix + text);
   for (const std::string text : candidate.summary.at("warnings")) {
-    const bool fails = text.starts_with(kIncomplete) || leaves_schedule_unfinished(text);
+    const bool fails = text.starts_with(kIncomplete) || leaves_request_unfinished(text);
     (fails ? verdict.failures : verdict.warnings).push_back(prefix + text);
   }
 }

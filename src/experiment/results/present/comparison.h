@@ -21,12 +21,12 @@ struct Candidate {
   // If it was played packet by packet, the fields of its summary that the rate model gave, as packets do.
   Json by_packets;
 
-  [[nodiscard]] bool finished_schedule() const {
+  [[nodiscard]] bool finished_requests() const {
     return std::ranges::none_of(summary.at("warnings").get<std::vector<std::string>>(),
-                                leaves_schedule_unfinished);
+                                leaves_request_unfinished);
   }
   [[nodiscard]] bool passes() const {
-    return over_limits.empty() && finished_schedule() && check_promises(summary).has_value();
+    return over_limits.empty() && finished_requests() && check_promises(summary).has_value();
   }
 };
 

@@ -4,11 +4,15 @@
 
 namespace heliostat {
 
-// An election is no hold.
 StepDelays::StepDelays(const Experiment& experiment)
     : experiment_(experiment),
-      patience_((experiment.faults.empty() ? 100ms : 1000ms) + 2 * experiment.fabric.control.stuck_after),
-      traffic_until_(experiment.played_length()) {}
+      patience_(100ms + 2 * experiment.fabric.control.stuck_after),
+      late_after_(patience_ + (experiment.faults.empty() ? 0ms : 900ms)),
+      traffic_until_(experiment.played_length()) {
+  if (!experiment.from) return;
+  for (const auto [spine, src, dst] : experiment.from->circuits)
+    staged_[{spine, src}] = backlogs_[{spine, src}].last_dst = dst;
+}
 
 void StepDelays::take_steps_due(Duration at) {
   const std::vector<ScheduleStep>& steps = experiment_.schedule->steps;
@@ -19,7 +23,9 @@ void StepDelays::take_steps_due(Duration at) {
       if (Backlog& backlog = backlogs_[port]; std::exchange(backlog.last_dst, change.dst) != change.dst)
         backlog.changes.emplace_back(change.dst, next_step_);
       // A change that moves nothing gets no stage.
-      if (!wanted_.contains(port) && staged_.try_emplace(port, kNoTor).first->second == change.dst) continue;
+      const auto staged = staged_.find(port);
+      if (!wanted_.contains(port) && staged != staged_.end() && staged->second == change.dst) continue;
+      if (change.dst != kNoTor) forget_idle_disconnect(port);
       Wanted& wanted = wanted_.try_emplace(port, Wanted{.first_step = next_step_}).first->second;
       wanted.dst = change.dst;
       wanted.step = next_step_;
@@ -27,11 +33,19 @@ void StepDelays::take_steps_due(Duration at) {
   }
 }
 
+// A port that has had no stage yet may have been lit before the trace. Only a stage that disconnects it shows
+// that it was.
+void StepDelays::forget_idle_disconnect(const Port& port) {
+  const auto found = wanted_.find(port);
+  if (found != wanted_.end() && found->second.dst == kNoTor && !staged_.contains(port)) wanted_.erase(found);
+}
+
 void StepDelays::add_stage(Duration at, const Stage& stage) {
   if (!experiment_.schedule || experiment_.schedule->staged) return;
   take_steps_due(at);
   for (const Change& change : stage.changes) {
     const Port port{change.spine, change.src};
+    if (change.dst != kNoTor) forget_idle_disconnect(port);
     staged_[port] = change.dst;
     follow_backlog(at, change);
     const auto found = wanted_.find(port);
@@ -58,7 +72,7 @@ void StepDelays::follow_backlog(Duration at, const Change& change) {
   begun_[step] = true;
   const Duration due = experiment_.schedule->steps[step].at;
   const Duration from = experiment_.cuts.played(due);
-  if (change.dst != kNoTor && at - from > (latest_ ? latest_->until - latest_->from : patience_))
+  if (change.dst != kNoTor && at - from > (latest_ ? latest_->until - latest_->from : late_after_))
     latest_ = {due, from, at};
 }
 
@@ -68,15 +82,24 @@ Duration StepDelays::free_from(std::size_t step) const {
   return later == lit_by_.begin() ? due : std::max(due, std::prev(later)->second);
 }
 
+// A drain that has room waits for a mirror, and then for its part to have been quiet.
+bool StepDelays::outwaits_traffic(Duration from, Duration until) const {
+  const Fabric& fabric = experiment_.fabric;
+  const Duration end = experiment_.cuts.traced(traffic_until_);
+  const Duration usual = patience_ + fabric.demand_aware.longest_dark() + fabric.control.quiet_after;
+  return from < end && until >= end && until > from + usual;
+}
+
 std::optional<std::string> StepDelays::warning() const {
-  if (holds_.empty() && !latest_) return std::nullopt;
-  const auto outwaited = std::ranges::find_if(holds_, [&](const Hold& hold) {
-    return hold.from + patience_ < traffic_until_ && hold.until >= traffic_until_;
-  });
+  const auto outwaited = std::ranges::find_if(
+      holds_, [&](const Hold& hold) { return hold.from < traffic_until_ && hold.until >= traffic_until_; });
   if (outwaited != holds_.end())
     return fmt::format("{}the step of {:.1f} ms went on only after the traffic had ended", kScheduleHeld,
                        in_ms(outwaited->due));
-  const Hold& first = holds_.empty() ? *latest_ : holds_.front();
+  const auto late =
+      std::ranges::find_if(holds_, [&](const Hold& hold) { return hold.until > hold.from + late_after_; });
+  if (late == holds_.end() && !latest_) return std::nullopt;
+  const Hold& first = late == holds_.end() ? *latest_ : *late;
   return fmt::format("the schedule's step of {:.1f} ms went on {:.1f} ms late", in_ms(first.due),
                      in_ms(experiment_.cuts.traced(first.until) - first.due));
 }

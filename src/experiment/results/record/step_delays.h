@@ -23,6 +23,8 @@ class StepDelays {
 
   // Of the first step that outwaited the traffic, or else of the first that was held, or else of the latest.
   [[nodiscard]] std::optional<std::string> warning() const;
+  // Whether a drain or a reservation that took this span of the trace was held up when the traffic ended.
+  [[nodiscard]] bool outwaits_traffic(Duration from, Duration until) const;
 
  private:
   using Port = std::pair<SpineId, TorId>;
@@ -44,6 +46,7 @@ class StepDelays {
   };
 
   void take_steps_due(Duration at);
+  void forget_idle_disconnect(const Port& port);
   // Notes a step that begins late for any reason, such as a plan that is too fast for the mirrors.
   void follow_backlog(Duration at, const Change& change);
   // When neither its own time nor a mirror of this or an earlier step stood in its way.
@@ -51,6 +54,7 @@ class StepDelays {
 
   const Experiment& experiment_;
   Duration patience_;
+  Duration late_after_;  // With faults it allows for an election.
   std::size_t next_step_ = 0;
   // When the stages so far of each step, and of those before it, were lit. Lists the steps at which it rises.
   std::map<std::size_t, Duration> lit_by_;
