@@ -6,7 +6,8 @@
  * acknowledged by a branch that was forced before it, or by one that was acknowledging before it.
  *
  * With WRONG_CLOCK the second resume is dated before the first. With FORCED_TWICE the first stands for two in a row.
- * Either is tolerated, but not both.
+ * A switch leaves a forced generation only for a resume that has heard of it. With UNLISTED the resumes do not say what they
+ * heard of, as those of 0.7.0 and earlier do not. Then either of the two is tolerated, but not both.
  *
  * The replicas that were given up keep running, with their disks and their old membership. Their restarts and old disks are
  * left to restart.pml, so an election is one step here, and so is a commit. A write's round to the switches is not.
@@ -56,6 +57,7 @@ byte token[N] = 1, leaders = 1;
 byte last[N] = 1, writes[N], members[N] = 7;  /* A log: the term of its last entry, and what it holds. */
 byte fence[SWITCHES], kept;                   /* Tokens, and the generation on the disk of switch 0, which restarts. */
 byte date[N], fence_date[SWITCHES], kept_date; /* Of the last forced resume. */
+byte heard_of[N], obeyed[SWITCHES], kept_obeyed; /* The branches that a log's resumes heard of, and that of a switch. */
 byte writer = N, accepted;                    /* The leader with a write under way, and who has answered its round. */
 
 /* Known only to the checker. */
@@ -98,7 +100,7 @@ inline lose_disk(r) {
     !emptied;
     emptied = true;
     adopt(r, 0);
-    last[r] = 0; writes[r] = 0; members[r] = 7; branch[r] = 0; date[r] = 0
+    last[r] = 0; writes[r] = 0; members[r] = 7; branch[r] = 0; date[r] = 0; heard_of[r] = 0
   }
 }
 
@@ -147,12 +149,15 @@ inline elect(c, set) {
 /* Random bits tell a replica from what it was before it lost its disk. */
 #define STARTER(c) (emptied && c == 1 -> 3 : c)
 
-inline force(c, set) {
+inline force(c, set, switch_answers) {
   d_step {
     forces < FORCES && !HAS(leaders, c) && BACKED(c, set);
     forces++;
     branch[c] = forces;
     members[c] = set;
+#ifndef UNLISTED
+    heard_of[c] = heard_of[c] | BIT(forces) | (switch_answers -> BIT(obeyed[0]) & ~1 : 0);
+#endif
     date[c] = (2 * CLOCK > date[c] -> 2 * CLOCK : date[c] + 1);
     take_office(c, set, FORCED(token[c], STARTER(c)))
   }
@@ -161,7 +166,8 @@ inline force(c, set) {
 inline copy_log(f, l) {
   assert(branch[f] <= branch[l] || (writes[f] & acknowledged[branch[f]]) == 0);
   adopt(f, token[l]);
-  last[f] = last[l]; writes[f] = writes[l]; members[f] = members[l]; branch[f] = branch[l]; date[f] = date[l]
+  last[f] = last[l]; writes[f] = writes[l]; members[f] = members[l]; branch[f] = branch[l]; date[f] = date[l];
+  heard_of[f] = heard_of[l]
 }
 
 #define FOLLOWS(f, l) (HAS(members[l], f) && \
@@ -188,9 +194,16 @@ inline begin(l) {
 #define IS_RIVAL(s) RIVALS(fence[s], token[writer])
 #endif
 
+#ifdef UNLISTED
+#define FOLLOWS_ON(s) (DATE_FITS(s) && !IS_RIVAL(s))
+#else
+#define FOLLOWS_ON(s) (obeyed[s] == 0 || HAS(heard_of[writer], obeyed[s]))
+#endif
+
 inline answer(s) {
   d_step {
-    s < SWITCHES && writer != N && fence[s] <= token[writer] && DATE_FITS(s) && !IS_RIVAL(s);
+    s < SWITCHES && writer != N && fence[s] <= token[writer] && FOLLOWS_ON(s);
+    obeyed[s] = branch[writer];
     fence[s] = token[writer];
     fence_date[s] = date[writer];
 #ifndef COUNT_BEFORE_KEEPING
@@ -242,7 +255,7 @@ inline commit(l, set) {
   }
 }
 
-#define WITH(r, set) elect(r, set) :: force(r, set) :: commit(r, set)
+#define WITH(r, set) elect(r, set) :: force(r, set, false) :: force(r, set, true) :: commit(r, set)
 #define STEPS(r, a, b) begin(r) :: answer(r) :: hear(r, a) :: hear(r, b) :: replicate(a, r) :: replicate(b, r) :: \
   WITH(r, BIT(r)) :: WITH(r, (BIT(r) | BIT(a))) :: WITH(r, (BIT(r) | BIT(b))) :: WITH(r, 7)
 
@@ -255,11 +268,11 @@ end:
 #ifdef EMPTIED
   :: lose_disk(1) :: give_up(1, 0) :: give_up(1, 2)
 #endif
-  :: d_step { kept = GENERATION(fence[0]); kept_date = fence_date[0] }
+  :: d_step { kept = GENERATION(fence[0]); kept_date = fence_date[0]; kept_obeyed = obeyed[0] }
 #ifdef SWITCHES_FORGET
-  :: d_step { fence[0] = 0; kept = 0; fence_date[0] = 0; kept_date = 0 }
+  :: d_step { fence[0] = 0; kept = 0; fence_date[0] = 0; kept_date = 0; obeyed[0] = 0; kept_obeyed = 0 }
 #else
-  :: d_step { fence[0] = kept << 3; fence_date[0] = kept_date }
+  :: d_step { fence[0] = kept << 3; fence_date[0] = kept_date; obeyed[0] = kept_obeyed }
 #endif
   od
 }
