@@ -72,14 +72,16 @@ class RestoreCommand final : public OperatorCommand {
                      {"--undo-later", &undo_later_,
                       "Go ahead even if the cluster has acknowledged requests that the backup lacks"},
                      {"--other-cluster", &other_cluster_,
-                      "Take another cluster's backup, without its credentials"}},
+                      "Take another cluster's backup, without its credentials"},
+                     {"--old-tokens", &old_tokens_,
+                      "Take the tokens in a backup of 0.5.0, even any that it revoked later"}},
          .examples = {"heliostat restore monday.backup"}});
   }
 
   Result<> run() override {
     const Cluster cluster = HELIO_TRY(cluster_.load());
     const std::string file = HELIO_TRY(read_backup_file(path_));
-    Restore request = HELIO_TRY(restore_request(path_, file, undo_later_, other_cluster_));
+    Restore request = HELIO_TRY(restore_request(path_, file, undo_later_, other_cluster_, old_tokens_));
     const Result<Backup> saved = decode_backup(request.backup);
     const std::optional<Cluster> member = as_member_to_restore(cluster, saved ? saved->keyring : Keyring());
     return change(member.value_or(cluster), std::move(request), "The backup is restored.");
@@ -89,6 +91,7 @@ class RestoreCommand final : public OperatorCommand {
   std::string path_;
   bool undo_later_ = false;
   bool other_cluster_ = false;
+  bool old_tokens_ = false;
 };
 
 const RegisterCommand<BackupCommand> kRegisteredBackup;

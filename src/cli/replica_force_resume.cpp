@@ -47,7 +47,7 @@ Result<OperatorReply> try_to_resume(const Cluster& folder, const std::vector<Rep
   const Cluster cluster = HELIO_TRY(with_accepted_member_key(folder));
   const std::vector<NodeId> replicas = replicas_of(cluster);
   Survey everyone;
-  ask_before_resume(*cluster.site, replicas, everyone);
+  ask_before_resume(*cluster.site, replicas, everyone, neighbours_of_controllers(cluster));
   HELIO_TRY(conduct(cluster, everyone));
   const ReplicaSet later = HELIO_TRY(
       spares_with_later_logs(cluster, everyone, end_of_best_log(*cluster.site, replicas, everyone)));

@@ -72,7 +72,7 @@ std::string call_for_operator(const Cluster& cluster) {
   const std::string why = why_resume_is_needed(replicas, survey);
   if (why.empty()) return "";
   Survey everyone(500ms);
-  ask_before_resume(*cluster.site, replicas, everyone);
+  ask_before_resume(*cluster.site, replicas, everyone, neighbours_of_controllers(cluster));
   return conduct(cluster, everyone) ? with_warnings(why, *cluster.site, replicas, everyone) : why;
 }
 

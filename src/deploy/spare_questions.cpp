@@ -49,7 +49,7 @@ Time SpareQuestions::tick(Time now, Outbox& out) {
 
 bool SpareQuestions::is_needed() const {
   const std::optional<ControllerStatus>& best = answers_.best;
-  if (best && best->leading) return best->spare_called == spare_ || best->origin.voters.has(spare_);
+  if (best && best->leading) return best->spares_called.has(spare_) || best->origin.voters.has(spare_);
   Origin last = best ? best->origin : Origin();
   // Until a change has ended, an election may need the former voters too.
   if (best && best->voters_changing && lists_member(*best, spare_)) last.voters.add(spare_);

@@ -120,6 +120,12 @@ struct Keyring {
   friend bool operator==(const Keyring&, const Keyring&) = default;
 };
 
+// From a switch or a collector to the replicas: the dates of the latest revocations on its disk.
+struct RevocationsStored {
+  Time logged;  // In the keyring that it follows.
+  Time heard;   // Beside that.
+};
+
 // An operator's request that has committed.
 struct RequestRecord {
   std::uint64_t number = 0;  // From 1.

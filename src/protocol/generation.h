@@ -12,8 +12,6 @@
 
 namespace heliostat {
 
-using Generation = Id<struct GenerationTag, std::uint32_t>;
-
 inline constexpr int kTermBits = 32;
 inline constexpr int kStarterBits = 18;
 inline constexpr std::uint32_t kMostForcedResumes = (1 << 12) - 1;
@@ -47,6 +45,11 @@ constexpr std::size_t switches_needed(std::size_t switches, Token token) {
   return generation_of(token) == Generation() || switches == 0 ? (switches + 1) / 2 : switches / 2 + 1;
 }
 
+// Whether one of the `revoked` replicas' keys forced it, at a replica that had missed the revocation.
+inline bool is_void(const Resume& resume, ReplicaSet revoked) {
+  return resume.pending && resume.key && revoked.has(*resume.key);
+}
+
 // Where a leader comes from. A token cannot show a leader of another log, one that was elected by voters
 // which have since been replaced, or one that was forced out of sight of the resume that gave it up.
 struct Origin {
@@ -54,10 +57,13 @@ struct Origin {
   std::uint64_t voter_changes = 0;
   Time resumed_at;    // As in Membership.
   ReplicaSet voters;  // Tells an operator where the log is. Empty in a record from before it was kept.
+  Resume resume;
 
   [[nodiscard]] bool has_replaced(const Origin& other) const;
   // For a switch that has obeyed this origin under the token `held`.
   [[nodiscard]] bool rules_out(Token held, const Origin& other, Token token) const;
+  // Whether it shows besides that this side has served in the other's place.
+  [[nodiscard]] bool has_superseded(Token held, const Origin& other, Token token) const;
   friend bool operator==(const Origin&, const Origin&) = default;
 };
 

@@ -162,6 +162,16 @@ std::vector<Revocation> HeldKeyring::unlogged() const {
   return list;
 }
 
+ReplicaSet HeldKeyring::revoked_replicas() const {
+  ReplicaSet replicas;
+  for (const Heard& each : all_revocations_of(*this)) {
+    const std::optional<NodeId> process = each.revocation.process;
+    if (process && process->role == Role::kController && process->index < kMaxReplicas)
+      replicas.add(ReplicaId(process->index));
+  }
+  return replicas;
+}
+
 Keyring HeldKeyring::in_force() const {
   Keyring accepted = keyring;
   accepted.revoke(keyring.term, unlogged(), forgotten);

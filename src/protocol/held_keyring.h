@@ -67,6 +67,7 @@ struct HeldKeyring {
   [[nodiscard]] bool has_proof_for(NodeId process) const;
   // What `keyring` has yet to revoke. If it lacks a revocation that has been forgotten, that is every token.
   [[nodiscard]] std::vector<Revocation> unlogged() const;
+  [[nodiscard]] ReplicaSet revoked_replicas() const;
   // The credentials to accept.
   [[nodiscard]] Keyring in_force() const;
 

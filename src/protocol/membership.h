@@ -11,23 +11,12 @@
 
 #include "base/id_limits.h"
 #include "base/units.h"
+#include "protocol/branches.h"
+#include "protocol/resume.h"
 
 namespace heliostat {
 
-using LogIndex = std::uint64_t;                          // Counts entries from 1.
 using ClusterId = Id<struct ClusterTag, std::uint64_t>;  // Follows from the credentials. 0 if there are none.
-
-// Terms and indexes never get near this, so counting on from one that was decoded cannot overflow.
-inline constexpr std::uint64_t kMostCount = std::uint64_t{1} << 62;
-
-// Ordered by how up to date a log that ends here is.
-struct LogPosition {
-  Token term;
-  LogIndex index = 0;
-
-  [[nodiscard]] bool well_formed() const { return term.value < kMostCount && index < kMostCount; }
-  friend auto operator<=>(const LogPosition&, const LogPosition&) = default;
-};
 
 struct ReplicaSet {
   std::uint16_t bits = 0;
@@ -88,6 +77,8 @@ struct Membership {
   // When a resume was last forced, but later than any other that was known of. 0 if none was. It orders two
   // logs, which generations cannot once every disk that knew of the first has been lost.
   Time resumed_at;
+  Resume resume;  // The last that was forced.
+  Branches branches;
 
   [[nodiscard]] ReplicaSet electorate() const { return voters | former; }
   // These are known to have been the voters, even if this entry never commits.

@@ -43,9 +43,9 @@ bool may_send(Role role, const Message& message) {
       return is_one_of<DemandInterest, SwitchCommand, SwitchPrepare, RaftMessage, OperatorReply, NoticeSync,
                        Echo>(message);
     case Role::kCollector:
-      return is_one_of<ReportsHeard, DemandUpdate, DemandView, Echo>(message);
+      return is_one_of<ReportsHeard, DemandUpdate, DemandView, Echo, RevocationsStored>(message);
     case Role::kSwitch:
-      return is_one_of<Downlink, Frames, SwitchStatus, OpticsView, Echo>(message);
+      return is_one_of<Downlink, Frames, SwitchStatus, OpticsView, Echo, RevocationsStored>(message);
     case Role::kTor:
       return is_one_of<Uplink, Frames, Reports, IngressReply, CounterLog>(message);
     case Role::kClient:

@@ -21,11 +21,11 @@
 namespace heliostat {
 
 // The position of an alternative is its number on the wire.
-using Message =
-    std::variant<Uplink, Downlink, Reports, ReportsHeard, DemandUpdate, DemandInterest, SwitchCommand,
-                 SwitchStatus, RaftMessage, IngressRequest, IngressReply, OperatorRequest, OperatorReply,
-                 ReadOptics, OpticsView, RecordRequest, Record, SwitchPrepare, NoticeSync, Frames,
-                 DeviceFault, PortFault, Echo, ReadDemand, DemandView, ReadCounters, CounterLog>;
+using Message = std::variant<Uplink, Downlink, Reports, ReportsHeard, DemandUpdate, DemandInterest,
+                             SwitchCommand, SwitchStatus, RaftMessage, IngressRequest, IngressReply,
+                             OperatorRequest, OperatorReply, ReadOptics, OpticsView, RecordRequest, Record,
+                             SwitchPrepare, NoticeSync, Frames, DeviceFault, PortFault, Echo, ReadDemand,
+                             DemandView, ReadCounters, CounterLog, RevocationsStored>;
 
 inline constexpr std::uint32_t kWireVersion = 10;
 inline constexpr std::size_t kMaxMessageBytes = 128 << 20;

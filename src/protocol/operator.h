@@ -61,6 +61,7 @@ struct ForceResume {
   Time after;   // Likewise, the last forced resume that any knows of.
   // Forces nothing, but lets a new cluster found its log (controller/founding.h). Done once it has one.
   bool only_if_new = false;
+  Resume resume;  // The generations that any of them knows of. The receiver's transport sets the key.
 };
 // Accepts that the log has lost epochs which a switch holds, and goes on from above them.
 struct ClearHalt {};
@@ -88,6 +89,7 @@ struct Restore {
   std::string backup;
   bool undo_later = false;     // Goes ahead even if the log has requests that the backup lacks.
   bool other_cluster = false;  // Takes another cluster's backup, without its credentials.
+  bool old_tokens = false;  // Takes the tokens of a backup of 0.5.0, though that may have revoked them later.
 };
 // A drain is done once the part carries nothing, and so may be switched off.
 struct SetDrained {
@@ -242,8 +244,9 @@ struct ControllerStatus {
   Origin origin;                 // By the last entry of its log, committed or not.
   bool voters_changing = false;  // The last change of voters may not have committed.
   MemberChanges member_changes = MemberChanges::kUnknown;  // By its share, when it started.
-  std::optional<ReplicaId> spare_called;  // By a leader, to replace a silent voter. Its supervisor starts it.
-  ReplicaSet replaced;                    // Voters that this leader has replaced, and that are still silent.
+  ReplicaSet spares_called;  // By a leader, to replace a voter. Their supervisors start them.
+  std::string swap_waits;    // Why no spare replaces a voter that has long made no progress.
+  ReplicaSet replaced;       // Voters that this leader has replaced, and that are still silent.
   std::uint64_t changes_blocked = 0;
   std::vector<BlockedChange> blocked;  // The first of them.
   // What a leader's links add to each retarget, if that has long been too much.
@@ -251,6 +254,8 @@ struct ControllerStatus {
   bool overloaded = false;                      // Demand has long changed faster than a leader can plan.
   std::vector<Credential> ignored_token_files;  // As in Record.
   std::vector<ReservationView> reservations;    // Those that stand.
+  std::string revocation_waits;                 // Why the last revocation is not done.
+  ReplicaSet on_its_machine;                    // As in Record.
 };
 
 // From a leader that has confirmed its majority since the request arrived.

@@ -62,6 +62,9 @@ struct Ancestry {
   std::uint64_t voter_changes = 0;
   bool voters_changing = false;  // The last of those may not have committed.
   Time resumed_at;
+  Resume resume;
+  Branches branches;
+  LogIndex branches_committed = 0;  // Those that start by this entry are known to have committed.
   // Until it is settled, these stand in for an identity.
   LogPosition base;
   std::vector<EntryDigest> samples;
@@ -84,6 +87,13 @@ struct Override {
   bool given = false;
   ReplicaSet gone;
   Time at;  // For Membership::resumed_at.
+  Resume resume;
+};
+
+// How long a voter has made no progress.
+struct Absence {
+  ReplicaId voter;
+  Duration span{};
 };
 
 struct VoteReply {
@@ -91,7 +101,8 @@ struct VoteReply {
   Token asked_in;  // The term of the request.
   Verdict verdict = Verdict::kGranted;
   Override operator_override;
-  bool bars_founding = false;  // The voter has reason to think that the cluster is not new.
+  bool bars_founding = false;     // The voter has reason to think that the cluster is not new.
+  std::vector<Absence> absences;  // As its last leader counted them.
 };
 
 // With no entries, a heartbeat.
@@ -106,6 +117,7 @@ struct Append {
   Duration wary_for{};        // How much longer followers should bear the whole election timeout.
   bool take_over = false;     // The leader has resigned, and asks the receiver to stand at once.
   LogIndex lineage = 0;       // Which the receiver takes when it reaches `trust_at`.
+  std::vector<Absence> absences;
 };
 
 struct AppendReply {
@@ -134,7 +146,12 @@ struct RaftMessage {
   LogIndex lineage = 0;  // On which the standing rests.
   Ancestry ancestry;
   bool disk_stalled = false;
+  bool just_started =
+      false;  // A replica whose disk is full or broken answers for a moment after each restart.
 
+  [[nodiscard]] bool from_leader() const {
+    return std::holds_alternative<Append>(body) || std::holds_alternative<SnapshotPiece>(body);
+  }
   [[nodiscard]] bool well_formed() const { return term.value < kMostCount; }
 };
 

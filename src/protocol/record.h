@@ -201,6 +201,8 @@ struct Record {
   std::optional<Time> asked_at;  // Echoed by a node with events: names the request, and relates the clocks.
   ReplicaSet members;            // From a leader: the voters and learners.
   Origin origin;                 // From a demand-aware switch: that of its leader.
+  bool blank = false;            // Likewise, as in SwitchStatus.
+  ReplicaSet on_its_machine;     // The controllers that the cluster file places there.
   ReplicaSet later_logs;         // Those found beside this node's folder. There may be others on its machine.
   std::vector<Credential> ignored_token_files;  // Its runtime sets this: see TokenFileWatch.
   std::optional<PairNotes> pairs;               // From a live host or switch that emulates traffic.

@@ -35,7 +35,9 @@ struct SwitchCommand {
   Origin origin;
   Time echo = kLongAgo;  // The `sent_at` of that boot's last status, so the command is no older than this.
   Incarnation
-      earlier_boot;  // The one that the log admitted just before `boot`. 0 if the leader does not know.
+      earlier_boot;     // The one that the log admitted just before `boot`. 0 if the leader does not know.
+  Branch branch;        // The last of the leader's log.
+  Incarnation vouched;  // This boot of the switch is blank no longer.
 
   [[nodiscard]] bool well_formed() const {
     return earlier_lease >= 0s && earlier_lease <= kLongestLease && is_plausible(echo);
@@ -116,6 +118,8 @@ struct SwitchStatus {
   std::vector<DeviceId> lost_devices;
   std::vector<FailedFibres> failed_fibres;  // Only the bundles that have any.
   std::vector<TorId> unrouted;  // Senders, as of `applied`, for whose circuits no working fibre is left.
+  Branch applied_on;            // That of the command which brought `applied`.
+  bool blank = false;           // It began with no record of its leaders, and none has vouched for it since.
 
   [[nodiscard]] bool well_formed() const {
     return lease >= 0s && lease <= kLongestLease && std::ranges::is_sorted(unreached) &&

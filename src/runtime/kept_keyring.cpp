@@ -73,4 +73,12 @@ void KeptKeyring::put_in_force() {
   changed_.notify_all();
 }
 
+RevocationsStored revocations_in(std::string_view record) {
+  const HeldKeyring held = decode_held(record).value_or(HeldKeyring());
+  RevocationsStored latest;
+  if (!held.keyring.revoked.empty()) latest.logged = held.keyring.revoked.back().at;
+  for (const HeldKeyring::Heard& each : held.heard) latest.heard = std::max(latest.heard, each.revocation.at);
+  return latest;
+}
+
 }  // namespace heliostat

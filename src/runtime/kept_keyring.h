@@ -42,4 +42,7 @@ class KeptKeyring {
   std::shared_ptr<const Keyring> current_ = std::make_shared<const Keyring>();
 };
 
+// Of a KeptKeyring::record().
+RevocationsStored revocations_in(std::string_view record);
+
 }  // namespace heliostat

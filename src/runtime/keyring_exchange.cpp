@@ -23,6 +23,7 @@ void KeyringExchange::open(const KeptRecord& record) {
   keyring_.open(record);
   encoded_ = encode(keyring_.held());
   recorded_ = record.bytes;
+  stored(record.bytes);
   to_spread_ = !keyring_.held().blank();
   enforce();
 }
@@ -53,6 +54,17 @@ std::optional<std::string> KeyringExchange::take_record() {
   return recorded_;
 }
 
+void KeyringExchange::stored(std::string_view record) {
+  stored_ = revocations_in(record);
+  for (const NodeId peer : transport_.connected_peers()) report_stored(peer);
+}
+
+void KeyringExchange::report_stored(NodeId peer) {
+  if (peer.role == Role::kController && may_send(self_.role, stored_) &&
+      std::max(stored_.logged, stored_.heard) > Time())
+    transport_.send(peer, stored_);
+}
+
 // Static and rotor spines have a process only to carry emulated traffic, and no replica talks to those.
 bool KeyringExchange::grants(NodeId from, NodeId to) const {
   const auto steered = [&](NodeId id) {
@@ -72,6 +84,7 @@ bool KeyringExchange::tells(NodeId from, NodeId to) const {
 
 // No bytes ask the peer for its keyring.
 void KeyringExchange::greet(NodeId peer, bool may_have_missed) {
+  report_stored(peer);
   if (!keyring_.held().blank() && tells(self_, peer)) transport_.send_keyring(peer, encoded_);
   if ((may_have_missed || keyring_.damaged()) && self_.role != Role::kClient && tells(peer, self_))
     transport_.send_keyring(peer, "");
@@ -79,6 +92,7 @@ void KeyringExchange::greet(NodeId peer, bool may_have_missed) {
 
 void KeyringExchange::receive(NodeId from, std::string_view bytes) {
   using enum HeldKeyring::Trust;
+  report_stored(from);
   if (bytes.empty()) {
     if (tells(self_, from)) transport_.send_keyring(from, encoded_);
     return;

@@ -23,6 +23,8 @@ class KeyringExchange {
   void enforce();
   // What to keep on disk, if that has changed.
   std::optional<std::string> take_record();
+  // Tells the replicas that this record is durable.
+  void stored(std::string_view record);
 
   [[nodiscard]] const KeptKeyring& keyring() const { return keyring_; }
   // Called from the transport, when spread() has work.
@@ -32,6 +34,7 @@ class KeyringExchange {
   [[nodiscard]] bool grants(NodeId from, NodeId to) const;
   [[nodiscard]] bool tells(NodeId from, NodeId to) const;
   void greet(NodeId peer, bool may_have_missed);
+  void report_stored(NodeId peer);
   void receive(NodeId from, std::string_view bytes);
   void take(const HeldKeyring& news, HeldKeyring::Trust trust);
   void drop_unproven(HeldKeyring& news) const;
@@ -45,6 +48,7 @@ class KeyringExchange {
   std::shared_ptr<const Keyring> enforced_ = keyring_.current();
   std::string encoded_;  // What it holds, as it is sent.
   std::string recorded_;
+  RevocationsStored stored_;
   bool to_spread_ = false;
   bool to_record_ = false;
 };

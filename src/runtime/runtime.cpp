@@ -36,6 +36,11 @@ Result<std::unique_ptr<Runtime>> Runtime::create(const Cluster& cluster, NodeId 
   Runtime& runtime = *made;
   runtime.may_have_run_0_5_ = cluster.site->may_have_run_0_5;
   runtime.credentials_ = cluster.credentials();
+  const Member* own = cluster.find(self);
+  for (const Member& member : cluster.members) {
+    if (own != nullptr && member.id.role == Role::kController && member.address.host == own->address.host)
+      runtime.controllers_here_.add(ReplicaId(member.id.index));
+  }
   runtime.transport_ = HELIO_TRY(Transport::create(runtime.loop_, cluster, self, needed, connections));
   runtime.keyrings_.emplace(cluster, self, *runtime.transport_);
   runtime.keyrings_->on_news = [&runtime] { runtime.tick_at_ = kAtOnce; };
@@ -81,7 +86,10 @@ Result<DiskImage> Runtime::open_disk(const std::filesystem::path& folder) {
 
 KeptRecords Runtime::open_store(const std::filesystem::path& folder, ClusterId cluster) {
   store_.emplace(folder, cluster, [this](KeptPart part, std::string bytes) {
-    post([this, part, bytes = std::move(bytes)] { node_->kept(clock_now(), part, bytes); });
+    post([this, part, bytes = std::move(bytes)] {
+      if (part == KeptPart::kKeyring) keyrings_->stored(bytes);
+      node_->kept(clock_now(), part, bytes);
+    });
   });
   logs_.emplace(folder, cluster);
   KeptRecords records = store_->read(may_have_run_0_5_);
@@ -194,12 +202,14 @@ void Runtime::review_token_files() {
 
 // Adds what only the runtime knows to the answers that `status` reads.
 void Runtime::send(Envelope& envelope) {
-  std::vector<Credential>* ignored = nullptr;
-  if (auto* record = std::get_if<Record>(&envelope.message)) ignored = &record->ignored_token_files;
+  const auto complete = [&](auto& answer) {
+    answer.on_its_machine = controllers_here_;
+    if (token_files_ && envelope.peer.role == Role::kClient)
+      answer.ignored_token_files = token_files_->ignored(clock_now(), *keyring().current());
+  };
+  if (auto* record = std::get_if<Record>(&envelope.message)) complete(*record);
   if (auto* reply = std::get_if<OperatorReply>(&envelope.message); reply != nullptr && reply->status)
-    ignored = &reply->status->ignored_token_files;
-  if (ignored != nullptr && token_files_ && envelope.peer.role == Role::kClient)
-    *ignored = token_files_->ignored(clock_now(), *keyring().current());
+    complete(*reply->status);
   transport_->send(envelope.peer, envelope.message);
 }
 

@@ -107,6 +107,7 @@ class Runtime {
   std::optional<KeptStore> store_;
   std::optional<LogFinder> logs_;
   std::filesystem::path credentials_;
+  ReplicaSet controllers_here_;
   std::optional<TokenFileWatch> token_files_;
   std::optional<KeyringExchange> keyrings_;
   Runtime* keyring_keeper_ = this;

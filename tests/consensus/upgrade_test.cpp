@@ -55,7 +55,8 @@ TEST_F(Upgrade, ResumesFromVersionTwoAndThenFromWhatItWrote) {
                                    .fewest = 2,
                                    .lineage = members.lineage,
                                    .upgraded_after = LogPosition{Token(4), 9},
-                                   .log = raft(leader()).log_id()}));
+                                   .log = raft(leader()).log_id(),
+                                   .branches = members.branches}));
     EXPECT_THAT(raft(leader()).resume_risk(), HasSubstr("cluster clone FOLDER --replicas 3"));
     for (const int id : {0, 1, 2}) restart(id);
   }
@@ -194,6 +195,32 @@ TEST(AnotherCluster, RefusesAFolderOrAnyOneFileOfItUntilItIsAdopted) {
 TEST(EarlierFormat, IsRefusedByName) {
   const Result<Raft> raft = Raft::open({}, ReplicaId(0), Incarnation(1), Time(), old_disk({1}, 1));
   EXPECT_THAT(raft.error().message, HasSubstr("snapshot: the file has format version 1"));
+}
+
+TEST(UpgradeFromVersionSix, KeepsTheWholeMembershipAndAddsNoBranch) {
+  std::string members = little_endian(7, 2) + little_endian(8, 2) + little_endian(0, 5) + "\3";
+  for (std::size_t id = 0; id < kMaxReplicas; ++id) members += little_endian(id == 1 ? 5 : 0);
+  members += "\1" + little_endian(99) + little_endian(2) + little_endian(1234);
+  const std::string term = little_endian(4);
+  const std::string position = term + little_endian(7);
+  const std::string entries = little_endian(1, 4) + term + little_endian(2, 4) + members;
+  const DiskImage disk{
+      {kSnapshotFile,
+       old_frame(6, 0, term + position + members + little_endian(1, 4) + "0" + little_endian(0))},
+      {kLogFiles[0],
+       old_frame(6, 1, term + '\0' + position + entries + std::string(24, '\0') + little_endian(99))}};
+  const Recovered found = recover(disk, {ReplicaSet::first(1)}).value();
+  const Membership expected{.voters = ReplicaSet::first(3),
+                            .learners = ReplicaSet::of(ReplicaId(3)),
+                            .fewest = 3,
+                            .lineage = {0, 5},
+                            .log = LogId(99),
+                            .voter_changes = 2,
+                            .resumed_at = Time(1234ns)};
+  EXPECT_EQ(found.damage, "");
+  EXPECT_EQ(found.log.last().index, 8);
+  EXPECT_EQ(found.log.members(), expected);
+  EXPECT_EQ(found.snapshot.members, expected);
 }
 
 }  // namespace

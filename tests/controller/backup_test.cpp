@@ -292,6 +292,7 @@ TEST(Backups, ALaterOneEndsTokensWhoseRevocationsItHasForgotten) {
     ASSERT_TRUE(next.restore(monday));
     for (int request = 0; request < requests_between; ++request) next.pause();
     next.change(kIssue, "cy", 5);
+    for (int request = 0; request < requests_between; ++request) next.pause();
     ASSERT_TRUE(next.restore(tuesday));
     EXPECT_THAT(issued_in(next), testing::UnorderedElementsAre("bo 2", "job 4", "cy 5")) << requests_between;
   }

@@ -78,7 +78,7 @@ class SavedLog {
   }
 
   Result<std::vector<std::string>> restore(const Backup& backup, bool undo_later = true) {
-    const Restore request{encode_backup(backup), undo_later};
+    const Restore request{.backup = encode_backup(backup), .undo_later = undo_later, .old_tokens = true};
     PathCounts counts(site_);
     const RestorePlan plan =
         HELIO_TRY(plan_restore(site_, counts, state_, origin_, Time(), announce(request), request));

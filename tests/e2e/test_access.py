@@ -39,6 +39,15 @@ def apply(rig, *changes):
     rig.heliostat("schedule", "apply", "plan")
 
 
+def test_a_refusal_names_its_reason(rig):
+    assert rig.json("schedule", "pause", *issue(rig, "ana", "--kind", "viewer"), status=2)["reason"] == "credential"
+    rig.heliostat("schedule", "pin", 6, 0, 1)
+    rig.heliostat("backup", "saved")
+    rig.heliostat("schedule", "unpin", 6, 0, 1)
+    rig.heliostat("drain", "--spine", 6)
+    assert rig.json("restore", "saved", "--undo-later", status=2)["reason"] == "drained"
+
+
 def test_the_history_names_who_asked_by_command_and_by_http(rig):
     began = time.time()
     as_ana = issue(rig, "ana")

@@ -30,6 +30,20 @@ def test_a_static_switch_tells_a_new_log_of_a_revocation(rig, heliostat):
     heliostat("schedule", "pause", *as_ana, status=1)
 
 
+def test_a_revocation_is_done_only_once_half_of_the_switches_have_stored_it(rig, heliostat):
+    issue(rig, "ana")
+    files = [rig.folder / "data" / f"switch-{spine}" / "keyring" for spine in (6, 7)]
+    for kept in files:
+        wait_until(lambda: kept.exists() and b"ana" in kept.read_bytes())
+        kept.unlink()
+        (kept / "in the way").mkdir(parents=True)
+    revoke = ["credential", "revoke", "ana", "--request-id", 7]
+    assert rig.json(*revoke, "--timeout", 2, status=1)["outcome"] == "committed"
+    rig.status_when(lambda status: "switch:6, switch:7" in status["revocation_waits"])
+    shutil.move(files[0], rig.folder.parent / "mended")
+    heliostat(*revoke)
+
+
 @pytest.mark.parametrize("name", ["controller:0", "tor:1"])
 def test_a_damaged_keyring_lets_nobody_in_until_there_is_a_leader(rig, heliostat, name):
     issue(rig, "ana", "--kind", "viewer")

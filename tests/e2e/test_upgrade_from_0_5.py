@@ -109,7 +109,9 @@ def test_its_backup_goes_into_empty_replicas(heliostat, stored, tmp_path):
     rig = stored(status=1)
     heliostat("replica", "force-resume", 3, 4)
     rig.healthy()
-    heliostat("restore", "late.backup")
+    assert "these are left out: ana" in heliostat("restore", "late.backup").stdout
+    heliostat("history", "--token-file", "ana-2.token", status=1)
+    heliostat("restore", "late.backup", "--old-tokens", "--undo-later")
     check_state(rig)
 
 

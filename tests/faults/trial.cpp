@@ -328,7 +328,9 @@ std::string run_seed(std::uint64_t seed, bool verbose, Coverage& coverage) {
     if (!broken.empty()) return broken + ", in the seed's trial of a packet network";
   }
   if (broken.empty() && seed % kForceEvery == 3) {
-    broken = run_upheaval(seed, verbose, coverage);
+    if (seed % (4 * kForceEvery) == 3) broken = run_upheaval(seed, UpheavalKind::kCopies, verbose, coverage);
+    if (!broken.empty()) return broken + ", in the seed's trial of copies";
+    broken = run_upheaval(seed, UpheavalKind::kRunbooks, verbose, coverage);
     return broken.empty() ? run_restore_trial(seed, verbose, coverage)
                           : broken + ", in the seed's trial of the runbooks";
   }

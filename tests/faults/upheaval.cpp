@@ -53,12 +53,39 @@ class Upheaval {
         divide_(site.fabric.rehearsal),
         simulator_(divide_, random.next()) {}
 
-  void run() {
+  void found() {
     for (const NodeId id : replicas_) boot(id);
     for (const SpineId spine : site_.fabric.spines(SpineKind::kDemandAware))
       boot(switches_.emplace_back(node_of(spine)));
     wait(200ms);
     write_until_done();
+  }
+
+  // Every voter is put back from a copy. Then one after another gets the disk that it had before that.
+  void put_back_copies() {
+    const std::map<NodeId, DiskImage> copies = disks_of_voters();
+    const std::set<std::uint32_t> copied = acknowledged_;
+    write_through_elections();
+    const std::map<NodeId, DiskImage> abandoned = disks_of_voters();
+    acknowledged_ = copied;
+    reboot_with(copies);
+    write_through_elections();
+    for (const auto& [id, disk] : abandoned) {
+      tell(id, "FAULT gets a disk of the abandoned history");
+      std::map<NodeId, DiskImage> disks;
+      if (random_.chance(0.5)) disks = disks_of_voters();
+      disks[id] = disk;
+      reboot_with(disks);
+      write_until_done();
+      for (const std::uint32_t number : acknowledged_) {
+        require(number == writes_ || holds_write(id, number), Check::kLog,
+                "{} has caught up without write {}", id, number);
+      }
+    }
+    ++coverage_.rare[Rare::kAbandonedDiskReturned];
+  }
+
+  void follow_runbooks() {
     for (int step = 0; step < kUpheavals; ++step) {
       for (const NodeId id : replicas_) old_disks_[id].push_back(simulator_.disk(id));
       const std::size_t kind = random_.below(8);
@@ -174,6 +201,34 @@ class Upheaval {
   void empty_disks(ReplicaSet set) {
     for (const NodeId id : nodes_of(set)) simulator_.replace_disk(id, {});
     for (const NodeId id : nodes_of(set)) simulator_.restart(id);
+  }
+
+  [[nodiscard]] std::map<NodeId, DiskImage> disks_of_voters() const {
+    std::map<NodeId, DiskImage> disks;
+    for (const NodeId id : nodes_of(voters_)) disks[id] = simulator_.disk(id);
+    return disks;
+  }
+
+  void reboot_with(const std::map<NodeId, DiskImage>& disks) {
+    for (const auto& [id, disk] : disks) {
+      simulator_.cut_power(id);
+      simulator_.replace_disk(id, disk);
+    }
+    for (const NodeId id : disks | std::views::keys) simulator_.restart(id);
+    wait(1s);
+  }
+
+  void write_through_elections() {
+    for (std::size_t left = random_.below(3); left > 0; --left) {
+      if (random_.chance(0.5)) {
+        reboot_with(disks_of_voters());
+      } else {
+        for (const NodeId id : nodes_of(voters_)) simulator_.restart(id);
+        wait(300ms);
+      }
+      write_until_done();
+    }
+    write_until_done();
   }
 
   void give_any_disk(NodeId id) {
@@ -339,7 +394,7 @@ class Upheaval {
 
 }  // namespace
 
-std::string run_upheaval(std::uint64_t seed, bool verbose, Coverage& coverage) {
+std::string run_upheaval(std::uint64_t seed, UpheavalKind kind, bool verbose, Coverage& coverage) {
   Random random(seed);
   Fabric fabric = draw_fabric(random);
   fabric.consensus.replicas = kFounders;
@@ -349,7 +404,8 @@ std::string run_upheaval(std::uint64_t seed, bool verbose, Coverage& coverage) {
   Upheaval upheaval(site, random, coverage);
   std::string broken;
   try {
-    upheaval.run();
+    upheaval.found();
+    kind == UpheavalKind::kCopies ? upheaval.put_back_copies() : upheaval.follow_runbooks();
   } catch (const Violation& violation) {
     broken = violation.what();
   }

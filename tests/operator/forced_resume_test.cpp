@@ -20,13 +20,20 @@ class ResumeAfterUpgrade : public testing::TestWithParam<LogPosition> {
     ask_before_resume(site_, replicas, survey);
     survey.tick(Time(), out);
     for (const ReplicaId id : first.ids()) {
-      const ControllerStatus status{.replica = id, .last_entry = GetParam(), .origin = {.voters = first}};
+      const ControllerStatus status{.replica = id,
+                                    .last_entry = GetParam(),
+                                    .origin = {.voters = first},
+                                    .member_changes = shares_,
+                                    .on_its_machine = in_sight_};
       survey.receive(Time(), node_of(id), OperatorReply{.status = status}, out);
     }
     for (const SpineId spine : site_.fabric.spines(SpineKind::kDemandAware))
       survey.receive(Time(), node_of(spine), Record{.origin = {.log = LogId(7), .voters = remembered}}, out);
     return plan_resume(site_, replicas, first, gone, survey);
   }
+
+  MemberChanges shares_ = MemberChanges::kUnknown;
+  ReplicaSet in_sight_ = ReplicaSet::first(5);
 
  private:
   Site site_{tiny_fabric(), kTinyLayout};
@@ -40,6 +47,19 @@ TEST_P(ResumeAfterUpgrade, AVoterThatWasAddedBeforeItMustBeNamed) {
 }
 
 TEST_P(ResumeAfterUpgrade, ASpareNeedNot) { EXPECT_TRUE(plan(ReplicaSet::first(3))); }
+
+TEST_P(ResumeAfterUpgrade, UnlessAShareKnowsOfAChangeThatTheSwitchesLack) {
+  shares_ = MemberChanges::kSome;
+  EXPECT_FALSE(plan(ReplicaSet::first(3)));
+  EXPECT_TRUE(plan(ReplicaSet::first(3), {ReplicaId(3), ReplicaId(4)}));
+}
+
+TEST_P(ResumeAfterUpgrade, OrItsMachineIsSilent) {
+  shares_ = MemberChanges::kNone;
+  in_sight_ = ReplicaSet::first(4);
+  EXPECT_FALSE(plan(ReplicaSet::first(3)));
+  EXPECT_TRUE(plan(ReplicaSet::first(3), {ReplicaId(4)}));
+}
 
 INSTANTIATE_TEST_SUITE_P(EmptyOrOldLogs, ResumeAfterUpgrade,
                          testing::Values(LogPosition(), LogPosition{Token(1), 5}));

@@ -162,5 +162,10 @@ TEST_F(LargeSchedule, IsRefusedWhileAnotherIsArriving) {
   EXPECT_EQ(end(call).outcome, Outcome::kDone);
 }
 
+TEST_F(LargeSchedule, APartThatIsRefusedGivesItsReason) {
+  ASSERT_EQ(outcome_of(SetPins{{circuit(2, 0, 7)}}), Outcome::kDone);
+  EXPECT_EQ(end(begin(large())).reason, Reason::kPinned);
+}
+
 }  // namespace
 }  // namespace heliostat::operating

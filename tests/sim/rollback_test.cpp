@@ -1,4 +1,5 @@
 // Which schedule a rollback without a number undoes.
+#include "control/controller/state/request_history.h"
 #include "sim/operating.h"
 
 namespace heliostat::operating {
@@ -126,6 +127,12 @@ TEST_F(BareRollback, SeesNoRepeatAfterARollbackMovedCircuits) {
   must(connect(kBad));
   must(RollBack{});
   EXPECT_THAT(lit(2), IsEmpty());
+}
+
+TEST_F(BareRollback, DoesNothingAgainOnceTheHistoryHasForgottenTheFirst) {
+  must(RollBack{});
+  for (std::size_t turn = 0; turn < RequestHistory::kMostRecords; ++turn) must(SetPaused{false});
+  EXPECT_THAT(end(begin(RollBack{})).text, testing::HasSubstr("nothing was changed, as request 3"));
 }
 
 }  // namespace

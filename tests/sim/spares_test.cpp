@@ -181,5 +181,61 @@ TEST_F(SparesOfFive, TwoRebootWithOldDisksWhileTwoAreDown) {
   expect_service_and({circuit(2, 0, 1)});
 }
 
+TEST_F(Spares, AVoterThatExitsSoonAfterEachStartIsReplaced) {
+  for (int start = 0; start < 30; ++start) {
+    simulator_.restart(replica(2));
+    wait(80ms);
+    simulator_.kill(replica(2));
+    wait(20ms);
+  }
+  EXPECT_THAT(voters(), ElementsAre(0, 1, 3));
+}
+
+TEST_F(Spares, SoIsOneWhoseDiskHangs) {
+  conditions_.hung_disks = {replica(2)};
+  ASSERT_EQ(outcome_of(SetPaused{true}), Outcome::kDone);
+  wait(4s);
+  EXPECT_THAT(voters(), ElementsAre(0, 1, 3));
+}
+
+TEST_F(Spares, AFormerVoterWhoseDiskHasHungSinceIsPassedOver) {
+  take_down({2});
+  simulator_.restart(replica(2));
+  wait(1s);
+  conditions_.hung_disks = {replica(2)};
+  take_down({1});
+  wait(2s);
+  EXPECT_THAT(voters(), ElementsAre(0, 3, 4));
+}
+
+TEST_F(Spares, ALearnerThatIsDownKeepsNoneOut) {
+  simulator_.kill(replica(3));
+  ASSERT_EQ(outcome_of(ChangeMembers{ReplicaId(3), true}), Outcome::kCommitted);
+  take_down({2});
+  EXPECT_THAT(voters(), ElementsAre(0, 1, 4));
+}
+
+TEST_F(Spares, NorDoLeadersThatKeepRestarting) {
+  simulator_.kill(replica(2));
+  for (int turn = 0; turn < 6; ++turn) {
+    wait(700ms);
+    simulator_.kill(replica(turn % 2));
+    simulator_.restart(replica(turn % 2));
+  }
+  wait(500ms);
+  EXPECT_THAT(voters(), ElementsAre(0, 1, 3));
+}
+
+TEST_F(Spares, ACallLastsUntilOneComesAndStatusSaysThatNoneHas) {
+  take_down({2, 3, 4});
+  wait(1s);
+  EXPECT_EQ(leaders_status().spares_called, ReplicaSet::first(5) - ReplicaSet::first(3));
+  EXPECT_THAT(leaders_status().swap_waits, testing::HasSubstr("replica 2: none has started"));
+  simulator_.restart(replica(4));
+  wait(1s);
+  EXPECT_TRUE(leaders_status().spares_called.empty());
+  EXPECT_EQ(leaders_status().swap_waits, "");
+}
+
 }  // namespace
 }  // namespace heliostat::operating

@@ -6,6 +6,8 @@ namespace {
 
 class Succeeding : public Operating {
  protected:
+  explicit Succeeding(std::size_t switches = 2) : Operating(fabric_with(3, switches)) {}
+
   ControllerStatus status_of(int id) {
     return ask<OperatorReply>(replica(id), OperatorRequest{.body = ShowStatus{}}).status.value();
   }
@@ -61,6 +63,21 @@ TEST_F(Succeeding, TheLeadSettlesWhenEachMissesSomething) {
   const Token term = status_of(0).term;
   wait(10s);
   EXPECT_EQ(status_of(0).term, term);
+}
+
+class SucceedingAmongFourSwitches : public Succeeding {
+ protected:
+  SucceedingAmongFourSwitches() : Succeeding(4) {}
+};
+
+TEST_F(SucceedingAmongFourSwitches, HalfOfThemAreWorthSlowerLinks) {
+  for (const int id : {4, 5}) simulator_.kill(spine(id));
+  for (const int id : {1, 2}) {
+    for (const int to : {2, 3}) conditions_.slow[{replica(id), spine(to)}] = 15ms;
+  }
+  cut(0, {spine(3)});
+  wait(3s);
+  EXPECT_EQ(outcome_of(connect(circuit(2, 0, 1))), Outcome::kDone);
 }
 
 }  // namespace

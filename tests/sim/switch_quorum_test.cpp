@@ -12,7 +12,7 @@ using testing::HasSubstr;
 
 class SwitchRounds : public Operating {
  protected:
-  SwitchRounds() : Operating(fabric_with(3, 3)) {}
+  explicit SwitchRounds(std::size_t switches = 3) : Operating(fabric_with(3, switches)) {}
 
   // The answer to a pin by whichever of these leads.
   OperatorReply pin_at(const std::vector<NodeId>& replicas, Circuit pin) {
@@ -81,7 +81,7 @@ TEST_F(SwitchRounds, ALeaderThatWasForcedOutAndReachesNoneRevokesNothingAndAnswe
   const ChangeCredential revoke{ChangeCredential::Action::kRevoke, "feeder"};
   for (const decltype(OperatorRequest::body)& body : std::vector<decltype(OperatorRequest::body)>{
            revoke, ChangeMembers{ReplicaId(2), false}, ShowWiring{}, ShowAccess{}, TakeBackup{},
-           Explain{TorId(0), TorId(1)}}) {
+           Explain{TorId(0), TorId(1)}, Explain{TorId(0), TorId(1), simulator_.now()}}) {
     const OperatorCall call({replica(0), replica(1)}, {RequestId(clients_ + 1), body}, kPatience);
     EXPECT_EQ(end(start(call)).outcome, Outcome::kRefused) << body.index();
   }
@@ -258,6 +258,88 @@ TEST_F(SwitchRounds, ThoseThatWereForcedOutCanBeForcedBackPastTheSwitchesToken) 
   EXPECT_EQ(forced_resumes(status_of(0).term), 2);
   EXPECT_EQ(outcome_of(ClearHalt{}), Outcome::kDone);
   EXPECT_EQ(outcome_of(SetPins{{circuit(3, 2, 3)}}), Outcome::kDone);
+}
+
+TEST_F(ForcedAndGivenUp, NorDoTwoResumesWithAClockThatWasAhead) {
+  give_up_after({.above = start_generation(Token(), ReplicaId(2), 0), .after = simulator_.now() + 1h});
+  expect_survivors_to_serve(circuit(3, 2, 3));
+  end(start(OperatorCall({replica(0), replica(1)},
+                         {RequestId(clients_ + 1), ChangeMembers{ReplicaId(2), true}}, kPatience)));
+  expect_survivors_to_serve(circuit(3, 4, 5));
+  for (const int id : {0, 1}) simulator_.cut_power(replica(id));
+  simulator_.restart(replica(0));
+  wait(1s);
+  ASSERT_EQ(force_resume({ReplicaId(1)}), "");
+  wait(2s);
+  expect_survivors_to_serve(circuit(3, 6, 7));
+}
+
+TEST_F(SwitchRounds, AResumeThatARevokedKeyForcedTakesNothingAndItsReplicaRejoins) {
+  conditions_.side = {replica(2)};
+  conditions_.from_switches = true;
+  wait(1s);
+  const HeldKeyring held{.keyring = {.revoked = {{.process = replica(3)}}}};
+  for (const NodeId id : {replica(0), replica(1), spine(2), spine(3), spine(4)})
+    simulator_.node(id)->keyring_changed(held);
+  ASSERT_EQ(pin_at({replica(0), replica(1)}, circuit(2, 0, 1)).outcome, Outcome::kDone);
+  const ForceResume force{.gone = {ReplicaId(0), ReplicaId(1)}, .resume = {.key = ReplicaId(3)}};
+  ASSERT_EQ(ask<OperatorReply>(replica(2), OperatorRequest{.body = force}).outcome, Outcome::kDone);
+  wait(1s);
+  conditions_.side.clear();
+  wait(1s);
+  EXPECT_EQ(pin_at({replica(0), replica(1)}, circuit(2, 2, 3)).outcome, Outcome::kDone);
+  simulator_.node(replica(2))->keyring_changed(held);
+  wait(1s);
+  EXPECT_EQ(status_of(2).pins, 2);
+  EXPECT_THAT(lit(2), ElementsAre(circuit(2, 0, 1), circuit(2, 2, 3)));
+}
+
+class TwoSwitches : public SwitchRounds {
+ protected:
+  TwoSwitches() : SwitchRounds(2) {}
+
+  void restart_with(int id, DiskImage disk) {
+    simulator_.replace_disk(spine(id), std::move(disk));
+    simulator_.restart(spine(id));
+  }
+};
+
+TEST_F(TwoSwitches, OneThatHasLostItsFolderDoesNotSpeakForReplicasThatWereGivenUp) {
+  force_out_a_working_majority();
+  for (const NodeId id : {replica(2), replica(0), spine(3)}) simulator_.kill(id);
+  restart_with(2, {});
+  simulator_.restart(replica(0));
+  wait(1s);
+  const OperatorReply reply = pin_at({replica(0), replica(1)}, circuit(2, 2, 3));
+  EXPECT_EQ(reply.outcome, Outcome::kRefused);
+  EXPECT_THAT(reply.text, HasSubstr("has lost its data folder"));
+}
+
+TEST_F(TwoSwitches, NorDoesAnOldCopyWhileTheOtherReportsTheResume) {
+  const DiskImage copy = simulator_.disk(spine(2));
+  force_out_a_working_majority();
+  simulator_.kill(replica(2));
+  restart_with(2, copy);
+  wait(1s);
+  EXPECT_EQ(pin_at({replica(0), replica(1)}, circuit(2, 2, 3)).outcome, Outcome::kRefused);
+}
+
+TEST_F(TwoSwitches, OneThatHasLostItsFolderCountsOnceTheOtherHasAnswered) {
+  simulator_.kill(replica(2));
+  restart_with(2, {});
+  wait(1s);
+  simulator_.kill(spine(3));
+  EXPECT_EQ(pin_at(replicas_, circuit(2, 2, 3)).outcome, Outcome::kDone);
+}
+
+TEST_F(TwoSwitches, BothCountAgainIfEveryReplicaFollowsOrElseOnTheOperatorsWord) {
+  for (const int id : {2, 3}) restart_with(id, {});
+  EXPECT_EQ(pin_at(replicas_, circuit(2, 0, 1)).outcome, Outcome::kDone);
+  simulator_.kill(replica(2));
+  for (const int id : {2, 3}) restart_with(id, {});
+  EXPECT_EQ(pin_at(replicas_, circuit(2, 2, 3)).outcome, Outcome::kRefused);
+  ASSERT_EQ(force_resume(), "");
+  EXPECT_EQ(pin_at(replicas_, circuit(2, 2, 3)).outcome, Outcome::kDone);
 }
 
 }  // namespace

@@ -107,10 +107,33 @@ TEST(KeptVoters, OutlastARestartAndMayBeAbsentFromAnEarlierFile) {
   gate.judge({.token = Token(5), .origin = origin});
   std::string bytes = gate.take_bytes_to_keep().value();
   EXPECT_EQ(EpochGate(Incarnation(2), {.bytes = bytes}).origin(), origin);
+  bytes.resize(1 + (4 * sizeof(std::uint64_t)) + sizeof origin.voters);
+  bytes[0] = 2;
+  EXPECT_EQ(EpochGate(Incarnation(2), {.bytes = bytes}).origin(), origin);
+  EXPECT_FALSE(EpochGate(Incarnation(2), {.bytes = bytes}).blank());
   bytes.resize(bytes.size() - sizeof origin.voters);
   bytes[0] = 1;
   origin.voters = {};
   EXPECT_EQ(EpochGate(Incarnation(2), {.bytes = bytes}).origin(), origin);
+}
+
+TEST(EpochGate, StaysBlankAcrossBootsUntilALeaderVouchesForTheBootThatRuns) {
+  EpochGate first(kBoot);
+  first.judge({.token = Token(1), .origin = {LogId(1)}});
+  EpochGate second(kBoot.next(), {first.take_bytes_to_keep().value()});
+  second.judge({.token = Token(1), .origin = {LogId(1)}, .vouched = kBoot});
+  EXPECT_TRUE(second.blank());
+  second.judge({.token = Token(1), .origin = {LogId(1)}, .vouched = kBoot.next()});
+  EXPECT_FALSE(EpochGate(kBoot, {second.take_bytes_to_keep().value()}).blank());
+}
+
+TEST(EpochGate, BuildsOnNoEpochOfAnotherBranch) {
+  EpochGate gate(kBoot);
+  ASSERT_EQ(gate.judge(whole(1, 3)), kApply);
+  SwitchCommand next = changes(1, 4, 3);
+  next.branch = {{Token(1), 9}, Incarnation(5)};
+  EXPECT_EQ(gate.judge(next), kNothing);
+  EXPECT_TRUE(gate.wants_whole());
 }
 
 }  // namespace

@@ -146,6 +146,7 @@ Record SwitchAgent::record(Time now, const RecordRequest& request) const {
   for (const HostId host : ends_.given_up(now))
     record.limits.push_back(fmt::format("light gave ToR {} no carrier", layout_.first_tor(host)));
   record.origin = gate_.origin();
+  record.blank = gate_.blank();
   record.asked_at = request.asked_at;
   if (request.known) events_.fill(request, record);
   return record;
@@ -182,7 +183,9 @@ SwitchStatus SwitchAgent::status(Time now) const {
           .lease = control_.lease,
           .origin = gate_.origin(),
           .remembers = gate_.remembers(),
-          .sent_at = now};
+          .sent_at = now,
+          .applied_on = gate_.applied_on(),
+          .blank = gate_.blank()};
 }
 
 void SwitchAgent::measure(Time now, std::vector<Metric>& metrics) const {

@@ -18,6 +18,7 @@ class SwitchAgent final : public Node {
   void receive(Time now, NodeId from, Message message, Outbox& out) override;
   void disconnected(Time now, NodeId peer) override;
   void kept(Time now, KeptPart part, std::string_view bytes) override;
+  void keyring_changed(const HeldKeyring& held) override { gate_.set_revoked(held.revoked_replicas()); }
   Time tick(Time now, Outbox& out) override;
   void measure(Time now, std::vector<Metric>& metrics) const override;
 

@@ -7,21 +7,23 @@
 namespace heliostat {
 namespace {
 
-constexpr char kKeptFenceVersion = 2;
-constexpr char kKeptFenceWithoutVoters = 1;
+constexpr char kKeptFenceVersion = 3;
 
 struct KeptFence {
   Token token;
   Origin origin;
+  bool blank = false;
 };
 
-// Bytes that cannot be read still show that the switch has had a leader.
+// Each version has added fields at the end. Bytes that cannot be read still show that the switch has had a
+// leader.
 KeptFence read_fence(std::string_view bytes) {
-  const KeptFence unknown{Token(1)};
-  if (bytes.starts_with(kKeptFenceWithoutVoters))
-    return decode<KeptFence>(std::string(bytes.substr(1)) + encode(ReplicaSet())).value_or(unknown);
-  return bytes.starts_with(kKeptFenceVersion) ? decode<KeptFence>(bytes.substr(1)).value_or(unknown)
-                                              : unknown;
+  const KeptFence unknown{.token = Token(1), .blank = true};
+  if (bytes.empty() || bytes.front() < 1 || bytes.front() > kKeptFenceVersion) return unknown;
+  std::string body(bytes.substr(1));
+  if (bytes.front() < 2) body += encode(ReplicaSet());
+  if (bytes.front() < 3) body += encode(Resume()) + encode(false);
+  return decode<KeptFence>(body).value_or(unknown);
 }
 
 }  // namespace
@@ -31,25 +33,32 @@ EpochGate::EpochGate(Incarnation boot, const KeptRecord& record) : boot_(boot) {
   const KeptFence fence = read_fence(record.bytes);
   token_ = durable_ = fence.token;
   origin_ = fence.origin;
+  blank_ = fence.blank;
 }
 
 EpochGate::Verdict EpochGate::judge(const SwitchCommand& command) {
   if (command.token < token_ || origin_.rules_out(token_, command.origin, command.token))
     return Verdict::kFenced;
+  if (generation_of(command.token) != generation_of(token_) && is_void(command.origin.resume, revoked_))
+    return Verdict::kFenced;
+  if (command.vouched == boot_ && std::exchange(blank_, false)) to_keep_ = true;
   to_keep_ = to_keep_ || generation_of(command.token) != generation_of(token_) || command.origin != origin_;
-  round_ = command.token > token_ ? command.round : std::max(round_, command.round);
+  const bool new_branch = std::exchange(branch_, command.branch) != command.branch;
+  round_ = command.token > token_ || new_branch ? command.round : std::max(round_, command.round);
   token_ = command.token;
   origin_ = command.origin;
   if (command.boot != boot_ || command.stamp.epoch <= applied_.epoch) return Verdict::kNothing;
-  wants_whole_ = !command.whole && (!admitted() || command.previous != applied_.epoch);
+  wants_whole_ =
+      !command.whole && (!admitted() || command.previous != applied_.epoch || command.branch != applied_on_);
   if (wants_whole_) return Verdict::kNothing;
   applied_ = command.stamp;
+  applied_on_ = command.branch;
   return Verdict::kApply;
 }
 
 std::optional<std::string> EpochGate::take_bytes_to_keep() {
   if (!std::exchange(to_keep_, false)) return std::nullopt;
-  return kKeptFenceVersion + encode(KeptFence{token_, origin_});
+  return kKeptFenceVersion + encode(KeptFence{token_, origin_, blank_});
 }
 
 void EpochGate::kept(std::string_view bytes) { durable_ = read_fence(bytes).token; }

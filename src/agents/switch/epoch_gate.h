@@ -21,6 +21,8 @@ class EpochGate {
   explicit EpochGate(Incarnation boot, const KeptRecord& record = {});
 
   Verdict judge(const SwitchCommand& command);
+  // It follows no new resume that one of these replicas' keys has forced.
+  void set_revoked(ReplicaSet keys) { revoked_ = keys; }
   [[nodiscard]] bool lets_through(const SwitchPrepare& prepare) const {
     return prepare.token == token_ && prepare.after == applied_.epoch;
   }
@@ -35,6 +37,9 @@ class EpochGate {
   [[nodiscard]] bool remembers() const { return generation_of(durable_) == generation_of(token_); }
   [[nodiscard]] std::uint64_t round() const { return round_; }
   [[nodiscard]] EpochStamp applied() const { return applied_; }
+  [[nodiscard]] Branch applied_on() const { return applied_on_; }
+  // Whether it may have forgotten a leader. It obeys meanwhile, but its word counts toward no request.
+  [[nodiscard]] bool blank() const { return blank_; }
   [[nodiscard]] bool wants_whole() const { return wants_whole_; }
   // Whether a committed entry has named this boot. Until then the switch cannot know how old a command is.
   [[nodiscard]] bool admitted() const { return applied_.epoch != Epoch(); }
@@ -43,10 +48,14 @@ class EpochGate {
   Incarnation boot_;
   Token token_;
   Origin origin_;
+  Branch branch_;
+  ReplicaSet revoked_;
   Token durable_;
+  bool blank_ = true;
   bool to_keep_ = false;
   std::uint64_t round_ = 0;
   EpochStamp applied_;
+  Branch applied_on_;
   bool wants_whole_ = false;
 };
 

@@ -1,5 +1,7 @@
 #include "control/consensus/ballot.h"
 
+#include "protocol/generation.h"
+
 namespace heliostat {
 namespace {
 
@@ -35,8 +37,11 @@ ReplicaSet Ballot::with(Standing standing) const {
 Override Ballot::all_overrides() const {
   Override all;
   for (const auto& [id, vote] : votes_) {
-    if (vote.operator_override.given && heeds_overrides_)
-      all = {true, all.gone | vote.operator_override.gone, std::max(all.at, vote.operator_override.at)};
+    const Override& own = vote.operator_override;
+    if (!own.given || !heeds_overrides_) continue;
+    all = {true, all.gone | own.gone, std::max(all.at, own.at), all.resume};
+    all.resume.hear_all_of(own.resume);
+    if (own.at == all.at) all.resume.key = own.resume.key;
   }
   return all;
 }
@@ -82,13 +87,21 @@ Incarnations Ballot::backers() const {
   return backers;
 }
 
-Membership Ballot::members_after(LogIndex first) const {
+Membership Ballot::members_after(Branch branch) const {
   if (won_by_majority()) return members_;
   const ReplicaSet gone = all_overrides().gone - granted();
   Membership after = members_;
-  if (forced()) after.resumed_at = std::max(after.resumed_at, all_overrides().at) + 1ns;
+  after.branches.start(branch);
+  if (forced()) {
+    const Override leave = all_overrides();
+    after.resumed_at = std::max(after.resumed_at, leave.at) + 1ns;
+    after.resume.hear_all_of(leave.resume);
+    after.resume.hear_of(generation_of(branch.first.term));
+    after.resume.pending = true;
+    after.resume.key = leave.resume.key;
+  }
   for (const ReplicaId id : granted().ids()) {
-    if (votes_.at(id).standing != Standing::kTrusted) after.lineage[id.value] = first;
+    if (votes_.at(id).standing != Standing::kTrusted) after.lineage[id.value] = branch.first.index;
   }
   after.learners = after.learners - gone;
   if ((members_.electorate() & gone).empty()) return after;

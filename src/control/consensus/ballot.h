@@ -47,9 +47,9 @@ class Ballot {
   [[nodiscard]] bool forced() const { return !won_by_majority() && all_overrides().given; }
   // The incarnation of each voter that granted its vote, and 0 for the rest.
   [[nodiscard]] Incarnations backers() const;
-  // The winner's first entry, at index `first`. It drops any voters that the winner had to do without, and
-  // gives a new lineage to those of a unanimous election that have no memo.
-  [[nodiscard]] Membership members_after(LogIndex first) const;
+  // The winner's first entry. After a unanimous election it starts `branch`, drops any voters that the winner
+  // had to do without, and gives a new lineage to those that have no memo.
+  [[nodiscard]] Membership members_after(Branch branch) const;
   // Why it has not been won, and what would help.
   [[nodiscard]] std::string explain() const;
 

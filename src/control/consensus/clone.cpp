@@ -44,7 +44,7 @@ Result<Recovered> best_of_all_voters(const std::map<ReplicaId, DiskImage>& disks
   for (auto& [replica, state] : states) {
     clusters.insert(state.clusters.begin(), state.clusters.end());
     const Kinship kin = best == nullptr ? Kinship::kPrevails : kinship_of(state, *best);
-    if (clusters.size() > 1 || kin == Kinship::kStrangers) {
+    if (clusters.size() > 1 || kin == Kinship::kStrangers || kin == Kinship::kForked) {
       return failed(
           "the data of replica {} and of one before it are from different clusters or logs. Move the wrong "
           "one "

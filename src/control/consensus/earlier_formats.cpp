@@ -37,6 +37,21 @@ struct V4Membership {
     return members;
   }
 };
+// Version 6 differs only in the controller's entries and state, which carry a version of their own.
+struct V5Membership {
+  V4Membership start;
+  LogId log;
+  std::uint64_t voter_changes = 0;
+  Time resumed_at;
+
+  [[nodiscard]] Membership upgraded() const {
+    Membership members = start.upgraded();
+    members.log = log;
+    members.voter_changes = voter_changes;
+    members.resumed_at = resumed_at;
+    return members;
+  }
+};
 
 template <class Members>
 struct EarlierEntry {
@@ -58,15 +73,21 @@ struct EarlierSnapshotRecord {
   std::string state;
 };
 
+template <class Members>
 struct V4LogRecord {
-  EarlierLogRecord<V4Membership> start;
+  EarlierLogRecord<Members> start;
   ClusterId cluster;
   FolderId folder;
   std::uint64_t synced = 0;
 };
+template <class Members>
 struct V4SnapshotRecord {
-  EarlierSnapshotRecord<V4Membership> start;
+  EarlierSnapshotRecord<Members> start;
   ClusterId cluster;
+};
+struct V5LogRecord {
+  V4LogRecord<V5Membership> start;
+  LogId log;
 };
 
 template <class Members>
@@ -80,11 +101,18 @@ LogRecord upgraded(EarlierLogRecord<Members> old) {
   return record;
 }
 
-LogRecord upgraded(V4LogRecord old) {
+template <class Members>
+LogRecord upgraded(V4LogRecord<Members> old) {
   LogRecord record = upgraded(std::move(old.start));
   record.cluster = old.cluster;
   record.folder = old.folder;
   record.synced = old.synced;
+  return record;
+}
+
+LogRecord upgraded(V5LogRecord old) {
+  LogRecord record = upgraded(std::move(old.start));
+  record.log = old.log;
   return record;
 }
 
@@ -93,7 +121,8 @@ SnapshotRecord upgraded(EarlierSnapshotRecord<Members> old) {
   return {old.term, {old.last, old.members.upgraded(), std::move(old.state)}};
 }
 
-SnapshotRecord upgraded(V4SnapshotRecord old) {
+template <class Members>
+SnapshotRecord upgraded(V4SnapshotRecord<Members> old) {
   SnapshotRecord record = upgraded(std::move(old.start));
   record.cluster = old.cluster;
   return record;
@@ -111,13 +140,15 @@ std::optional<Record> read_as(std::string_view body) {
 std::optional<LogRecord> read_earlier_log_record(const DiskFrame& frame) {
   if (frame.version == 2) return read_as<LogRecord, EarlierLogRecord<V2Membership>>(frame.body);
   if (frame.version == 3) return read_as<LogRecord, EarlierLogRecord<V3Membership>>(frame.body);
-  return read_as<LogRecord, V4LogRecord>(frame.body);
+  if (frame.version == 4) return read_as<LogRecord, V4LogRecord<V4Membership>>(frame.body);
+  return read_as<LogRecord, V5LogRecord>(frame.body);
 }
 
 std::optional<SnapshotRecord> read_earlier_snapshot_record(const DiskFrame& frame) {
   if (frame.version == 2) return read_as<SnapshotRecord, EarlierSnapshotRecord<V2Membership>>(frame.body);
   if (frame.version == 3) return read_as<SnapshotRecord, EarlierSnapshotRecord<V3Membership>>(frame.body);
-  return read_as<SnapshotRecord, V4SnapshotRecord>(frame.body);
+  if (frame.version == 4) return read_as<SnapshotRecord, V4SnapshotRecord<V4Membership>>(frame.body);
+  return read_as<SnapshotRecord, V4SnapshotRecord<V5Membership>>(frame.body);
 }
 
 }  // namespace heliostat

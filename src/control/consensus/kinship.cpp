@@ -67,7 +67,7 @@ Kinship kinship_by_content(const RaftLog& log, const Ancestry& theirs) {
   return overlaps || holds_nothing || theirs.last > log.last() ? Kinship::kSame : Kinship::kUnproven;
 }
 
-Ancestry without_samples(const RaftLog& log, LogId settled) {
+Ancestry without_samples(const RaftLog& log, LogId settled, LogIndex commit) {
   if (log.last().index == 0) return {};
   const Membership& members = log.members();
   const bool known = settled != LogId();
@@ -77,7 +77,28 @@ Ancestry without_samples(const RaftLog& log, LogId settled) {
           members.upgraded_after,
           members.voter_changes,
           !members.former.empty(),
-          members.resumed_at};
+          members.resumed_at,
+          members.resume,
+          members.branches,
+          commit >= members.branches.last().first.index ? commit : std::max(commit, log.last_proposal())};
+}
+
+// Whether `other` is so far behind that the branches which `log` lists cannot show what the two share.
+bool is_out_of_sight(const Ancestry& log, const Ancestry& other) {
+  const std::optional<Branch>& oldest = log.branches.newest_first.back();
+  return oldest && oldest->first.index <= log.branches_committed && other.branches.lacks(*oldest);
+}
+
+// Generations and changes of voters order two histories first, as the switches go by those.
+Kinship kinship_by_branches(const Ancestry& ours, const Ancestry& theirs) {
+  if (generation_of(ours.last.term) != generation_of(theirs.last.term) ||
+      lacks_change_of_voters(ours, theirs) || lacks_change_of_voters(theirs, ours))
+    return Kinship::kSame;
+  const auto may_be_later = [](const Ancestry& log, const Ancestry& other) {
+    return has_branched_from(log, other) || (is_out_of_sight(other, log) && log.branches.last() != Branch());
+  };
+  if (may_be_later(ours, theirs)) return may_be_later(theirs, ours) ? Kinship::kForked : Kinship::kPrevails;
+  return may_be_later(theirs, ours) ? Kinship::kGivesWay : Kinship::kSame;
 }
 
 }  // namespace
@@ -87,8 +108,19 @@ bool lacks_change_of_voters(const Ancestry& stale, const Ancestry& other) {
          other.voter_changes > stale.voter_changes + (other.voters_changing ? 1 : 0);
 }
 
-Ancestry ancestry_of(const RaftLog& log, LogId settled) {
-  Ancestry ancestry = without_samples(log, settled);
+LogIndex fork_between(const Ancestry& one, const Ancestry& other) {
+  if (one.branches == other.branches) return kMostCount;
+  if (is_out_of_sight(one, other) || is_out_of_sight(other, one)) return 1;
+  return std::min(one.branches.first_lacked_by(other.branches), other.branches.first_lacked_by(one.branches));
+}
+
+bool has_branched_from(const Ancestry& log, const Ancestry& other) {
+  return other.last.index >= fork_between(log, other) &&
+         log.branches.first_lacked_by(other.branches) <= log.branches_committed;
+}
+
+Ancestry ancestry_of(const RaftLog& log, LogId settled, LogIndex commit) {
+  Ancestry ancestry = without_samples(log, settled, commit);
   if (!ancestry.settled) {
     ancestry.base = log.base();
     ancestry.samples = sample(log);
@@ -96,8 +128,8 @@ Ancestry ancestry_of(const RaftLog& log, LogId settled) {
   return ancestry;
 }
 
-Kinship kinship(const RaftLog& log, LogId settled, const Ancestry& theirs) {
-  const Ancestry ours = without_samples(log, settled);
+Kinship kinship(const RaftLog& log, LogId settled, const Ancestry& theirs, LogIndex commit) {
+  const Ancestry ours = without_samples(log, settled, commit);
   if (ours.last.index == 0 || theirs.last.index == 0) return Kinship::kSame;
   if (ours.log != LogId() && ours.log == theirs.log) {
     if (was_forced_unheard(theirs, ours)) return Kinship::kPrevails;
@@ -105,7 +137,7 @@ Kinship kinship(const RaftLog& log, LogId settled, const Ancestry& theirs) {
     if (was_forced_unheard(ours, theirs) && are_rivals(ours.last.term, theirs.last.term))
       return Kinship::kGivesWay;
     if (went_on_after_replacement(ours, theirs)) return Kinship::kGivesWay;
-    return went_on_after_replacement(theirs, ours) ? Kinship::kPrevails : Kinship::kSame;
+    return went_on_after_replacement(theirs, ours) ? Kinship::kPrevails : kinship_by_branches(ours, theirs);
   }
   if (prevails(ours, theirs)) return Kinship::kPrevails;
   if (prevails(theirs, ours)) return Kinship::kGivesWay;

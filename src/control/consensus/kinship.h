@@ -12,11 +12,18 @@ enum class Kinship : std::uint8_t {
   kGivesWay,   // Ours counts as an empty disk, and their leader replaces it.
   kPrevails,   // The same the other way round.
   kStrangers,  // Neither side can tell which is the right one, so they have nothing to do with each other.
+  kForked,     // Each may have a branch that the other lacks, so only the voters can say which stands.
 };
 
-// In both, `settled` is our log's identity, if that is known to have committed.
-Ancestry ancestry_of(const RaftLog& log, LogId settled);
-Kinship kinship(const RaftLog& log, LogId settled, const Ancestry& theirs);
+// `settled` is the log's identity, if that is known to have committed.
+Ancestry ancestry_of(const RaftLog& log, LogId settled, LogIndex commit = 0);
+Kinship kinship(const RaftLog& log, LogId settled, const Ancestry& theirs, LogIndex commit = 0);
+
+// From this index on the two logs share no entry, whatever their terms say. kMostCount if they are on one
+// branch.
+LogIndex fork_between(const Ancestry& one, const Ancestry& other);
+// Whether `log` has a committed branch that `other` lacks, and `other` has gone on without it.
+bool has_branched_from(const Ancestry& log, const Ancestry& other);
 
 // Whether `other` holds a committed change of voters that `stale` lacks, in the same log and generation. Then
 // `stale` can lead only voters that have been replaced.

@@ -46,7 +46,11 @@ void LeaderState::hear(Time now, ReplicaId from, const RaftMessage& message, con
   Boot& boot = follower.boot;
   // Incarnations have no order, so a late reply can bring back an old one. That costs only a second
   // admission.
-  if (boot.incarnation != message.sender) boot = {.incarnation = message.sender};
+  if (boot.incarnation != message.sender) {
+    boot = {.incarnation = message.sender};
+    ++follower.idle_boots;
+    follower.starting = true;
+  }
   boot.trusted = boot.trusted || message.standing == Standing::kTrusted;
   if (!boot.trusted && boot.admitted_by == 0) {
     boot.admitted_by = append_admission(from, message, log);
@@ -54,7 +58,10 @@ void LeaderState::hear(Time now, ReplicaId from, const RaftMessage& message, con
   }
   // A repeated or overtaken reply may be from a follower that has since died.
   if (reply.stored > boot.stored || reply.round > boot.round) boot.heard_at = now;
-  if (reply.round >= boot.round) boot.disk_stalled = message.disk_stalled;
+  if (reply.round >= boot.round) {
+    boot.disk_stalled = message.disk_stalled;
+    boot.just_started = message.just_started;
+  }
   boot.stored = std::max(boot.stored, reply.stored);
   boot.round = std::max(boot.round, reply.round);
 
@@ -161,7 +168,7 @@ ReplicaSet LeaderState::sound(Time since) const {
   ReplicaSet set = ReplicaSet::of(self_);
   for (const ReplicaId id : id_range<ReplicaId>(0, kMaxReplicas)) {
     const Boot& boot = followers_[id.value].boot;
-    if ((boot.trusted || boot.founder) && boot.heard_at >= since && !boot.disk_stalled) set.add(id);
+    if ((boot.trusted || boot.founder) && answers(id, since)) set.add(id);
   }
   return set;
 }
@@ -200,6 +207,34 @@ bool LeaderState::caught_up(ReplicaId id, const RaftLog& log) const {
   const Boot& boot = followers_[id.value].boot;
   return boot.trusted && boot.stored >= std::max(log.base().index, log.members_index()) &&
          log.bytes_between(boot.stored, log.last().index) <= kWindowBytes;
+}
+
+bool LeaderState::answers(ReplicaId id, Time since) const {
+  const Boot& boot = followers_[id.value].boot;
+  return boot.heard_at >= since && !boot.disk_stalled;
+}
+
+bool LeaderState::is_steady(ReplicaId id, Time since) const {
+  return answers(id, since) && !followers_[id.value].boot.just_started;
+}
+
+bool LeaderState::has_just_returned(ReplicaId id, Time since) const {
+  const Follower& follower = followers_[id.value];
+  return answers(id, since) && follower.starting && follower.idle_boots <= 1;
+}
+
+ReplicaSet LeaderState::take_progress(LogIndex commit, Time since) {
+  ReplicaSet working;
+  for (const ReplicaId id : id_range<ReplicaId>(0, kMaxReplicas)) {
+    Follower& follower = followers_[id.value];
+    const std::pair progress(follower.boot.stored, follower.snapshot_bytes_sent);
+    const bool advanced = std::exchange(follower.progress, progress) < progress;
+    follower.starting = follower.boot.just_started;
+    if (!is_steady(id, since) || (!advanced && follower.boot.stored < commit)) continue;
+    working.add(id);
+    follower.idle_boots = 0;
+  }
+  return working;
 }
 
 }  // namespace heliostat

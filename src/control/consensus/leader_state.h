@@ -44,6 +44,14 @@ class LeaderState {
   // most.
   [[nodiscard]] std::optional<ReplicaId> best_follower(ReplicaSet among, Time since) const;
   [[nodiscard]] bool caught_up(ReplicaId id, const RaftLog& log) const;
+  // Whether it has answered since then, trusted or not, and its disk has not stalled.
+  [[nodiscard]] bool answers(ReplicaId id, Time since) const;
+  // The same, and it has been running for a while.
+  [[nodiscard]] bool is_steady(ReplicaId id, Time since) const;
+  // Whether it answers, and is still in the first moments of its first boot since it made progress.
+  [[nodiscard]] bool has_just_returned(ReplicaId id, Time since) const;
+  // The steady followers that hold all that has committed, or have taken more since the last call.
+  ReplicaSet take_progress(LogIndex commit, Time since);
 
   [[nodiscard]] LogIndex first_index() const { return first_; }
   [[nodiscard]] Incarnation incarnation(ReplicaId id) const { return followers_[id.value].boot.incarnation; }
@@ -55,6 +63,7 @@ class LeaderState {
     bool trusted = false;
     bool founder = false;
     bool disk_stalled = false;
+    bool just_started = false;
     LogIndex admitted_by = 0;  // An entry appended after this incarnation was first heard.
     LogIndex lineage = 0;      // As of that entry.
     LogIndex stored = 0;
@@ -72,6 +81,9 @@ class LeaderState {
     std::size_t snapshot_bytes_sent = 0;
     std::size_t piece_bytes = 0;
     Time piece_sent_at = kLongAgo;
+    std::pair<LogIndex, std::size_t> progress;  // Its entries and bytes of a snapshot, at take_progress().
+    std::uint64_t idle_boots = 0;               // Those heard since it last made progress.
+    bool starting = false;  // No take_progress() has found this boot past its first moments.
 
     void resume_after(LogIndex index);
   };

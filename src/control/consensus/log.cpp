@@ -63,6 +63,12 @@ ReplicaSet RaftLog::voters_from(LogIndex index) const {
 
 bool RaftLog::unused() const { return base_.index == 0 && memberships_.size() > slots_.size(); }
 
+LogIndex RaftLog::last_proposal() const {
+  LogIndex index = last().index;
+  while (index > base_.index && !std::holds_alternative<Fragment>(at(index).content)) --index;
+  return index;
+}
+
 LogIndex RaftLog::append(LogEntry entry) {
   const LogIndex index = last().index + 1;
   const std::uint64_t total = end_bytes(index - 1) + size_of(entry);

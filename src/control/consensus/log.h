@@ -41,6 +41,9 @@ class RaftLog {
 
   // Whether it holds no more than the entries that open terms, so that nobody can have relied on it.
   [[nodiscard]] bool unused() const;
+  // A leader proposes nothing before its term's first entry has committed. So every entry that opens a term,
+  // up to this index, has.
+  [[nodiscard]] LogIndex last_proposal() const;
   // 0.3.0 let one voter grow to many, and a copy from before then looks just like a cluster that never did.
   [[nodiscard]] bool lone_voter_may_have_grown() const {
     return last().index > 0 && members().fewest == 0 && members().proven_voters().size() == 1;

@@ -19,9 +19,8 @@ std::size_t snapshot_every_bytes(const ConsensusSettings& settings, ReplicaId se
 std::string why_strangers(ReplicaId self, ReplicaSet strangers) {
   return fmt::format(
       "the log of replica {} and that of {} have different histories: one is from another cluster, from "
-      "before "
-      "every "
-      "disk was lost, or from an upgrade that was later undone. Move away the data folder that is in the "
+      "before every disk was lost or put back from a copy, or from an upgrade that was later undone. Move "
+      "away the data folder that is in the "
       "wrong place, and restart its "
       "replica",
       self, name_replicas(strangers));
@@ -33,6 +32,11 @@ std::string why_replaced(ReplicaId holder) {
       "every replica that holds that log, voters or not, as their leader would copy it back. Then move their "
       "data folders away, and start them",
       holder);
+}
+
+bool holds_no_log(const RaftMessage& message) {
+  return message.standing == Standing::kEmpty ||
+         (message.standing == Standing::kDamaged && message.ancestry.last.index == 0);
 }
 
 // Leaves room for what arrives while a snapshot is written.
@@ -81,6 +85,7 @@ Raft::Raft(const ConsensusSettings& settings, ReplicaId self, Incarnation incarn
       sound_from_(memo_.vouches_for(recovered) ? std::optional<LogIndex>(0) : std::nullopt),
       members_current_(fits_earlier_memo(surroundings.memo, recovered)),
       founders_(settings.replicas),
+      replace_after_(settings.replace_after),
       started_(std::max<std::size_t>(surroundings.started, memo_.voters)),
       term_(recovered.term),
       vote_(Vote{self, incarnation}),  // Votes are not stored: the stored term counts as voted in.
@@ -111,9 +116,7 @@ void Raft::receive(Time now, ReplicaId from, RaftMessage message) {
   pacer_.advance(now);
   if (speaks_for_replaced_voters(message)) return;
   message.standing = standing_of(from, message.standing, message.lineage);
-  const bool disowned = following_ && following_->disowns && std::holds_alternative<Append>(message.body) &&
-                        message.sender == following_->incarnation;
-  const Kinship kin = disowned ? Kinship::kGivesWay : kinship(log_, log_id(), message.ancestry);
+  const Kinship kin = kinship_with(from, message);
   if (!reconcile(kin, from, message)) return;
   if (const Peer& before = peers_[from.value];
       trial_ && before.incarnation == message.sender && before.heard_at < pacer_.recently())
@@ -140,11 +143,42 @@ void Raft::receive(Time now, ReplicaId from, RaftMessage message) {
              message.body);
 }
 
+Kinship Raft::kinship_with(ReplicaId from, const RaftMessage& message) const {
+  if (following_ && following_->disowns && message.from_leader() && message.sender == following_->incarnation)
+    return Kinship::kGivesWay;
+  if (resume_is_void() && generation_of(message.term) < generation_of(term_)) return Kinship::kGivesWay;
+  const bool outranks = generation_of(message.term) > generation_of(term_);
+  if (outranks && is_void(message.ancestry.resume, revoked_)) return Kinship::kStrangers;
+  const Kinship kin = kinship(log_, log_id(), message.ancestry, commit_);
+  // A resume that missed ours has a say here only if it counts this replica as a member.
+  const bool asks = message.from_leader() || std::holds_alternative<VoteRequest>(message.body);
+  if (kin == Kinship::kSame && outranks && !asks &&
+      message.ancestry.resume.missed(generation_of(log_.last().term)))
+    return Kinship::kStrangers;
+  return kin == Kinship::kForked ? settle_fork(from, message) : kin;
+}
+
+// Every voter stored the start of the later branch, so most of them still have it, and any leader does.
+Kinship Raft::settle_fork(ReplicaId from, const RaftMessage& message) const {
+  if (leader()) return Kinship::kPrevails;
+  if (message.from_leader()) return Kinship::kGivesWay;
+  const Ancestry own = ancestry();
+  ReplicaSet ours = ReplicaSet::of(self_);
+  ReplicaSet theirs = ReplicaSet::of(from);
+  for (const ReplicaId id : (log_.members().electorate() - ours - theirs).ids()) {
+    const Peer& voter = peers_[id.value];
+    if (std::max(voter.heard_at, voter.contradicted_at) < pacer_.recently()) continue;
+    const bool left_ours = has_branched_from(voter.ancestry, own);
+    if (left_ours != has_branched_from(voter.ancestry, message.ancestry)) (left_ours ? theirs : ours).add(id);
+  }
+  if (log_.members().has_majority(ours)) return Kinship::kPrevails;
+  return log_.members().has_majority(theirs) ? Kinship::kGivesWay : Kinship::kForked;
+}
+
 // Makes a message from another history safe to take. Returns false if it must be ignored.
 bool Raft::reconcile(Kinship kin, ReplicaId from, RaftMessage& message) {
   auto* request = std::get_if<VoteRequest>(&message.body);
-  const bool leads =
-      std::holds_alternative<Append>(message.body) || std::holds_alternative<SnapshotPiece>(message.body);
+  const bool leads = message.from_leader();
   // The generations of another log say nothing about this one's, and must not stop its leaders.
   const Generation ours = generation_of(term_);
   const Generation theirs = generation_of(message.term);
@@ -152,13 +186,13 @@ bool Raft::reconcile(Kinship kin, ReplicaId from, RaftMessage& message) {
     case Kinship::kSame:
       // An empty replica's generation may be that of a replaced log. So it passes it on to no replica that
       // has a log, and gives it up for theirs once no leader or candidate is counting on it.
-      if (theirs > ours && message.standing == Standing::kEmpty && log_.last().index > 0) {
+      if (theirs > ours && holds_no_log(message) && log_.last().index > 0) {
         if (request != nullptr)
           send(from, message.sender, VoteReply{request->trial, message.term, Verdict::kLogBehind});
         return false;
       }
-      if (ours > theirs && standing() == Standing::kEmpty && message.ancestry.last.index > 0 &&
-          !override_.given && !leader() && pacer_.now() >= loyal_until_) {
+      if (ours > theirs && log_.last().index == 0 && message.ancestry.last.index > 0 && !override_.given &&
+          !leader() && pacer_.now() >= loyal_until_) {
         if (!storage_.idle()) return false;
         start_over(message.term);
       }
@@ -183,6 +217,9 @@ bool Raft::reconcile(Kinship kin, ReplicaId from, RaftMessage& message) {
       if (!storage_.idle()) return false;
       start_over(message.term);
       return true;
+    case Kinship::kForked:
+      peers_[from.value].ancestry = message.ancestry;
+      break;
     case Kinship::kStrangers:
       break;
   }
@@ -287,8 +324,13 @@ void Raft::update_memo() {
 
 void Raft::send(ReplicaId to, Incarnation receiver, RaftMessage::Body body) {
   out_.messages.push_back({to,
-                           {term_, incarnation_, receiver, standing(), std::move(body), lineage_,
-                            ancestry_of(log_, log_id()), disk_stalled()}});
+                           {term_, incarnation_, receiver, standing(), std::move(body), lineage_, ancestry(),
+                            disk_stalled(), just_started()}});
+}
+
+bool Raft::just_started() const {
+  constexpr int kStartsInAbsence = 8;
+  return pacer_.now() < Time(replace_after_ / kStartsInAbsence);
 }
 
 void Raft::fail(std::string why) {
@@ -337,6 +379,13 @@ std::string Raft::why_unavailable() const {
   if (disk_stalled())
     return "this replica's disk has stopped answering, and it hears no leader. Mend the disk, or start the "
            "replica on another";
+  if (resume_is_void() && !override_.given) {
+    return "this replica was forced to resume with a key that has been revoked. Reconnect the replicas that "
+           "were "
+           "given up, whose leader takes it back. If they are gone for good, run `heliostat replica "
+           "force-resume` "
+           "with another key";
+  }
   // The log that replaced this one may have other members.
   const auto replaces_ours = [&](const Peer& each) {
     return each.kinship == Kinship::kGivesWay && each.contradicted_at >= pacer_.recently();

@@ -16,7 +16,7 @@
 // the leaders of earlier ones. But only a replica whose log is of that generation can be elected in it.
 //
 // Empty replicas wait to be caught up. They found a log only if their owner allows it, or by a forced resume.
-// Each log has an identity, and a replica never mixes two (kinship.h).
+// Each log has an identity, and so has each branch of its history. A replica never mixes two (kinship.h).
 #pragma once
 
 #include <optional>
@@ -24,6 +24,7 @@
 #include <vector>
 
 #include "base/disk.h"
+#include "control/consensus/absences.h"
 #include "control/consensus/applier.h"
 #include "control/consensus/ballot.h"
 #include "control/consensus/copy_pace.h"
@@ -125,13 +126,21 @@ class Raft {
   Result<> add_member(ReplicaId id);
   Result<> remove_member(ReplicaId id);
   // Requires leading(), and lasts for this term or until the next call. The spare is sent the log, and once
-  // it has caught up, one change makes it a voter in the other's place, if that one is still silent. Nothing
-  // is logged before that change, so there is never half of a swap for another leader to finish.
+  // it has caught up, one change makes it a voter in the other's place, if that one is still overdue. So
+  // there is never half of a swap for another leader to finish.
   struct Swap {
     ReplicaId silent;
     ReplicaId spare;
+
+    friend bool operator==(const Swap&, const Swap&) = default;
   };
-  void set_swap(std::optional<Swap> swap) { swap_ = swap; }
+  void set_swap(std::optional<Swap> swap);
+  // For a leader: whether that voter has made no progress for `replace_after`, and has not just come back.
+  [[nodiscard]] bool is_overdue(ReplicaId id) const;
+  // For a leader: whether that replica answers it, with a disk that has not stalled.
+  [[nodiscard]] bool is_followed_by(ReplicaId id) const {
+    return leader_state_ && leader_state_->answers(id, pacer_.recently());
+  }
   // Whether that replica, member or not, has lately been heard from.
   [[nodiscard]] bool hears(ReplicaId id) const { return peer(id).heard_at >= pacer_.recently(); }
   // Says whether the cluster is known to be new, so that its empty voters may found a log.
@@ -140,8 +149,13 @@ class Raft {
   void bar_founding() { bars_founding_ = true; }
   // Lets the other replicas elect a leader without `gone`, which it then removes if they are members. May
   // lose committed entries, so ask the replica with the best log. The new generation outranks `above`, a
-  // token met elsewhere, and is dated later than `after`.
-  Result<> force_resume(const std::vector<ReplicaId>& gone, Token above = {}, Time after = {});
+  // token met elsewhere, is dated later than `after`, and replaces those that `resume` has heard of.
+  Result<> force_resume(const std::vector<ReplicaId>& gone, Token above = {}, Time after = {},
+                        const Resume& resume = {});
+  // Requires leading(). Logs that enough switches have accepted this generation, unless the log says so.
+  void confirm_resume();
+  // A resume that one of these replicas' keys forced is void, unless it has been confirmed.
+  void set_revoked(ReplicaSet keys);
 
   // True once this replica leads and has applied an entry of its own term, and so every earlier one.
   [[nodiscard]] bool leading() const;
@@ -154,7 +168,7 @@ class Raft {
   // As far as it has committed.
   [[nodiscard]] Origin origin() const {
     const Membership members = log_.members_at(commit_);
-    return {log_id(), members.voter_changes, members.resumed_at, members.voters};
+    return {log_id(), members.voter_changes, members.resumed_at, members.voters, members.resume};
   }
   // Whether it knows of no log that anyone can have relied on.
   [[nodiscard]] bool unfounded() const { return log_id() == LogId() && log_.unused(); }
@@ -208,7 +222,7 @@ class Raft {
     Time disconnected_at = kLongAgo;
     bool resigned = false;  // In this replica's favour.
     std::uint64_t voter_changes = 0;
-    bool overrules = false;  // It is of a later generation, or has later voters.
+    bool overrules = false;  // It is of a later generation, or has later voters or another branch.
     bool disowns = false;    // It contradicts entries that this replica committed with the earlier voters.
     Snapshot arriving;
   };
@@ -224,6 +238,11 @@ class Raft {
   // raft.cpp
   void enter_term(Token term);
   [[nodiscard]] bool speaks_for_replaced_voters(const RaftMessage& message) const;
+  [[nodiscard]] Kinship kinship_with(ReplicaId from, const RaftMessage& message) const;
+  [[nodiscard]] Kinship settle_fork(ReplicaId from, const RaftMessage& message) const;
+  [[nodiscard]] Ancestry ancestry() const { return ancestry_of(log_, log_id(), commit_); }
+  [[nodiscard]] bool resume_is_void() const { return is_void(log_.members().resume, revoked_); }
+  [[nodiscard]] bool just_started() const;
   bool reconcile(Kinship kin, ReplicaId from, RaftMessage& message);
   void apply(StateMachine& machine);
   void flush_storage();
@@ -277,6 +296,7 @@ class Raft {
 
   // raft_members.cpp
   void promote_learner();
+  void count_absences();
   void swap_voter();
   void settle_members();
   Result<> change_members(Membership members);
@@ -291,6 +311,7 @@ class Raft {
   std::optional<LogIndex> sound_from_;
   bool members_current_;  // A memo of an earlier release shows that the disk's membership is not an old one.
   std::size_t founders_;
+  Duration replace_after_;
   std::size_t started_;
   Token term_;
   std::optional<Vote> vote_;
@@ -309,6 +330,8 @@ class Raft {
   Incarnations electorate_{};  // As last heard before election_ began.
   std::optional<ReplicaId> last_leader_;
   std::optional<Swap> swap_;
+  bool spare_tested_ = false;  // An entry has been appended since the spare answered its call.
+  Absences absences_;
   bool made_way_ = false;
   bool retiring_ = false;
   bool handed_over_ = false;
@@ -317,6 +340,7 @@ class Raft {
   Time stand_by_ = kNever;          // When a trial that has passed waits for it no longer.
   Time outvoted_at_ = kLongAgo;     // When it last refused a candidate for a log behind its own.
   Override override_;
+  ReplicaSet revoked_;
   bool may_found_ = false;
   bool bars_founding_ = false;
 
@@ -325,6 +349,7 @@ class Raft {
   Time broadcast_at_;  // Of the next heartbeat or request for votes.
   Time loyal_until_;
   Time grace_until_;
+  Time absences_counted_at_;
   CopyPace copy_pace_;
   Time grace_given_at_ = kLongAgo;
 

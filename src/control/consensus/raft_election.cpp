@@ -7,7 +7,8 @@ namespace heliostat {
 // One that is no voter may yet hold the only log that can win: if it does not know its removal to be
 // committed, or a candidate takes it for a voter, or an operator has picked it.
 bool Raft::may_campaign() const {
-  return log_.voters_from(commit_).has(self_) || outvoted_at_ >= pacer_.recently() || override_.given;
+  if (override_.given) return true;
+  return !resume_is_void() && (log_.voters_from(commit_).has(self_) || outvoted_at_ >= pacer_.recently());
 }
 
 Ballot::Vote Raft::own_vote() const {
@@ -158,13 +159,15 @@ void Raft::cast_vote() {
   } else if (vote_->candidate != self_ && !following_) {
     wait_for_turn(pacer_.patience());
     send(vote_->candidate, vote_->incarnation,
-         VoteReply{false, term_, Verdict::kGranted, override_, bars_founding_});
+         VoteReply{false, term_, Verdict::kGranted, override_, bars_founding_,
+                   absences_.longer_than(pacer_.heartbeat())});
   }
 }
 
 void Raft::on_vote_reply(ReplicaId from, const RaftMessage& message, const VoteReply& reply) {
   std::optional<Ballot>& ballot = reply.trial ? trial_ : election_;
   if (!ballot || reply.asked_in != term_) return;
+  absences_.add(reply.absences);
 
   // An untrusted voter must have been up since before the election began. Otherwise an earlier incarnation
   // could have voted in a later term, after the other voters answered, and nobody would report that term.
@@ -198,12 +201,15 @@ void Raft::count_votes() {
   ask_for_votes();
 }
 
-Result<> Raft::force_resume(const std::vector<ReplicaId>& gone, Token above, Time after) {
+Result<> Raft::force_resume(const std::vector<ReplicaId>& gone, Token above, Time after,
+                            const Resume& resume) {
   if (leader() && generation_of(above) <= generation_of(term_))
     return failed("replica {} is leading, so nothing needs forcing: remove the member instead", *leader());
   if (forced_resumes(std::max(term_, above)) >= kMostForcedResumes)
     return failed("a cluster can be forced to resume at most {} times", kMostForcedResumes);
-  Override operator_override{.given = true, .at = after};
+  Override operator_override{.given = true, .at = after, .resume = resume};
+  for (const Token known : {log_.last().term, term_, above})
+    operator_override.resume.hear_of(generation_of(known));
   for (const ReplicaId id : gone) {
     if (!IdLimits::allows(id)) return bad_input("replica ids are below {}", kMaxReplicas);
     if (peer(id).heard_at >= pacer_.recently()) {
@@ -217,6 +223,18 @@ Result<> Raft::force_resume(const std::vector<ReplicaId>& gone, Token above, Tim
   note("an operator forced a resume" +
        (gone.empty() ? "" : " without " + name_replicas(operator_override.gone)));
   return {};
+}
+
+void Raft::confirm_resume() {
+  if (!log_.members().resume.pending || resume_is_void()) return;
+  Membership members = log_.members();
+  members.resume.pending = false;
+  log_.append({term_, members});
+}
+
+void Raft::set_revoked(ReplicaSet keys) {
+  revoked_ = keys;
+  if (override_.resume.key && keys.has(*override_.resume.key)) override_ = {};
 }
 
 }  // namespace heliostat

@@ -26,7 +26,12 @@ bool Raft::follow(ReplicaId from, const RaftMessage& message, Duration grace) {
     note(fmt::format("following replica {} in term {}", from, term_count(term_)));
   }
   following_->voter_changes = message.ancestry.voter_changes;
-  following_->overrules = left_behind() || message.ancestry.voter_changes > log_.members().voter_changes;
+  // Past a fork, equal terms and indexes are no sign of equal entries.
+  const LogIndex fork = fork_between(ancestry(), message.ancestry);
+  const bool forked = fork <= log_.last().index;
+  following_->overrules =
+      forked || left_behind() || message.ancestry.voter_changes > log_.members().voter_changes;
+  if (forked && !overwrite_from(fork)) return false;
   if (message.ancestry.settled) {
     storage_.name_log(message.ancestry.log);
   } else if (log_.last().index == 0) {
@@ -62,7 +67,7 @@ void Raft::start_over(Token term) {
   applier_.start_over();
   enter_term(term);
   incarnation_ = Incarnation(pacer_.draw() | 1U);  // What the last one acknowledged no longer counts.
-  standing_ = Standing::kRestarted;
+  if (standing_ != Standing::kDamaged) standing_ = Standing::kRestarted;
   lineage_ = 0;
   sound_from_.reset();
   vote_ = Vote{self_, incarnation_};
@@ -76,6 +81,8 @@ void Raft::on_append(ReplicaId from, const RaftMessage& message, Append& append)
   pacer_.gauge().saw_append(pacer_.now(), proposal, append.wary_for);
   if (!follow(from, message, append.grace)) return;
   following_->round = std::max(following_->round, append.round);
+  absences_ = {};
+  absences_.add(append.absences);
   if (append.take_over && message.receiver == incarnation_ && !std::exchange(following_->resigned, true))
     campaign_at_ = pacer_.now();
   if (message.receiver == incarnation_ && append.trust_at > following_->trust_at) {
@@ -113,9 +120,10 @@ void Raft::reject(const Append& append) {
 }
 
 // Drops the entries from `index` on, which the leader contradicts. Stops the replica if any had committed,
-// unless it committed them with voters that were replaced or given up: then it is about to start over.
+// unless it committed them on a branch or with voters that have been left behind: then it is about to start
+// over.
 bool Raft::overwrite_from(LogIndex index) {
-  if (index <= commit_ && following_->overrules) {
+  if (index <= std::max(commit_, lineage_) && following_->overrules) {
     following_->disowns = true;
     return false;
   }

@@ -15,13 +15,14 @@ constexpr Duration kGracePerByte = 10ns;
 void Raft::take_office(const Ballot& ballot) {
   const bool unanimous = !ballot.won_by_majority();
   if (log_.last().index == 0) storage_.name_log({});  // It may have heard the leader of an earlier log.
-  log_.append({term_, ballot.members_after(log_.last().index + 1)});
+  log_.append({term_, ballot.members_after({{term_, log_.last().index + 1}, incarnation_})});
   leader_state_.emplace(self_, log_, unanimous ? ballot.backers() : Incarnations{}, pacer_.now());
   note(fmt::format("elected in term {}{}", term_count(term_), unanimous ? ", unanimously" : ""));
   trial_.reset();
   election_.reset();
   override_ = {};
-  swap_.reset();
+  set_swap({});
+  absences_counted_at_ = pacer_.now();
   last_leader_ = self_;
   pacer_.gauge().forget_leader();
   broadcast_at_ = pacer_.now() + pacer_.heartbeat();
@@ -77,9 +78,11 @@ void Raft::lead() {
     return hand_over(log_.members().learners.has(self_) ? "this replica is no voter"
                                                         : "this replica was removed");
   }
+  if (resume_is_void()) return step_down("its resume was forced with a key that has been revoked");
   if (disk_stalled()) return hand_over("this replica's disk has stopped answering");
   if (retiring_) return hand_over("this replica is stopping");
   settle_members();
+  count_absences();
   if (leading()) {
     pacer_.leader_is_working();
     promote_learner();
@@ -115,6 +118,7 @@ void Raft::replicate(std::optional<ReplicaId> unpaced) {
     while (std::optional<Append> append = leader_state_->next_append(id, log_, commit_, due())) {
       charge(log_.bytes_between(append->previous.index, append->previous.index + append->entries.size()));
       append->grace = grace;
+      append->absences = absences_.longer_than(pacer_.heartbeat());
       append->wary_for = pacer_.gauge().wary_for(pacer_.now());
       send(id, receiver, *std::move(append));
     }

@@ -69,19 +69,40 @@ void Raft::promote_learner() {
   }
 }
 
+void Raft::count_absences() {
+  const Duration elapsed = pacer_.now() - absences_counted_at_;
+  if (elapsed < pacer_.heartbeat()) return;
+  absences_counted_at_ = pacer_.now();
+  ReplicaSet working = leader_state_->take_progress(commit_, pacer_.recently());
+  if (!just_started()) working.add(self_);
+  absences_.count(log_.members().voters - working, elapsed);
+}
+
+bool Raft::is_overdue(ReplicaId id) const {
+  return leader_state_ && id != self_ && absences_.of(id) >= replace_after_ &&
+         !leader_state_->has_just_returned(id, pacer_.recently());
+}
+
+void Raft::set_swap(std::optional<Swap> swap) {
+  if (std::exchange(swap_, swap) != swap) spare_tested_ = false;
+}
+
 // The number of voters stays the same, so the rules on growth have nothing to say (spec/members.pml, SWAPS).
 void Raft::swap_voter() {
   if (!swap_) return;
   const auto [silent, spare] = *swap_;
-  const Membership& members = log_.members();
-  if (!members.voters.has(silent) || hears(silent) || members.all().has(spare) || !members.learners.empty() ||
-      members.voters.size() < Membership::kFewestLasting || !hears(spare) ||
-      !leader_state_->caught_up(spare, log_))
+  const Membership members = log_.members();
+  if (!members.voters.has(silent) || !is_overdue(silent) || members.all().has(spare) ||
+      members.voters.size() < Membership::kFewestLasting ||
+      !leader_state_->is_steady(spare, pacer_.recently()))
     return;
-  if (!change_members(members.with_voters((members.voters - ReplicaSet::of(silent)) | ReplicaSet::of(spare))))
+  // A former voter may have the whole log, and a disk that has failed since. So it must store a new entry.
+  if (!std::exchange(spare_tested_, true)) log_.append({term_, members});
+  if (!leader_state_->caught_up(spare, log_) ||
+      !change_members(members.with_voters((members.voters - ReplicaSet::of(silent)) | ReplicaSet::of(spare))))
     return;
-  note(fmt::format("spare {} takes the place of replica {}, which has long been silent", spare, silent));
-  swap_.reset();
+  note(fmt::format("spare {} takes the place of replica {}, which has long made no progress", spare, silent));
+  set_swap({});
 }
 
 Result<> Raft::change_members(Membership members) {
@@ -114,11 +135,9 @@ void Raft::settle_members() {
 // Replaced voters can elect a leader from old disks. A replica that heard both sides would carry each one's
 // terms to the other, and unseat every leader.
 bool Raft::speaks_for_replaced_voters(const RaftMessage& message) const {
-  const bool leads =
-      std::holds_alternative<Append>(message.body) || std::holds_alternative<SnapshotPiece>(message.body);
   const bool unseats = std::holds_alternative<VoteRequest>(message.body) && leader() && message.term > term_;
-  if (!(leads || unseats) || message.term < term_) return false;
-  return lacks_change_of_voters(message.ancestry, ancestry_of(log_, log_id())) ||
+  if (!(message.from_leader() || unseats) || message.term < term_) return false;
+  return lacks_change_of_voters(message.ancestry, ancestry()) ||
          std::ranges::any_of(peers_, [&](const Peer& peer) {
            return peer.heard_at >= pacer_.recently() &&
                   lacks_change_of_voters(message.ancestry, peer.ancestry);

@@ -30,7 +30,7 @@ namespace {
 struct LeaderState {
   LeaderState(const Site& site, Time now, Time progress_at, Raft& raft, const CommittedState& state,
               DemandTable& demand, Proposer& proposer, NoticeKeeper& keeper, const PlannerMaker& planners,
-              const DateReader& date)
+              const DateReader& date, const RevocationWatch& revocations)
       : term(raft.term()),
         switches(site, now, term, state, proposer),
         rollout(site, progress_at, state, demand, switches, proposer, planners,
@@ -40,7 +40,7 @@ struct LeaderState {
         drains(site, state, demand, switches, rollout, proposer),
         reservations({site, state, demand, switches}, proposer, now),
         operators({site, state, demand, switches}, raft, quorum, rollout, drains, reservations, proposer,
-                  date),
+                  date, revocations),
         notices(site.fabric, raft, state, switches, quorum, keeper, proposer) {}
 
   Token term;
@@ -51,6 +51,7 @@ struct LeaderState {
   ReservationKeeper reservations;
   OperatorHandler operators;
   NoticeHandler notices;
+  Duration date_ahead{};  // By the last DateEntry that it proposed.
 };
 
 bool tells_progress(const Entry& entry) {
@@ -69,13 +70,14 @@ class Controller final : public Node, private StateMachine, private Proposer {
         date_(boot.date),
         raft_(std::move(raft)),
         founding_(site.fabric, boot),
-        machines_(boot.replica_machines),
+        upkeep_(site.fabric.consensus, boot.replica_machines),
         planners_(std::move(planners)),
         state_(site.fabric),
         history_(date_(boot.now), state_.wiring()),
         demand_(site, std::move(forecasts)),
         notices_(id, state_.notices(), demand_.forecasts(), date_),
-        keyring_(site, boot) {}
+        keyring_(site, boot),
+        revocations_(site, boot.cluster) {}
 
   void receive(Time now, NodeId from, Message message, Outbox& out) override {
     end_lost_leadership(out);
@@ -90,6 +92,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
   void disconnected(Time now, NodeId peer) override {
     if (peer.role == Role::kController && peer.index < kMaxReplicas)
       raft_.peer_disconnected(now, ReplicaId(peer.index));
+    revocations_.disconnected(peer);
     if (peer.role == Role::kCollector) demand_.disconnected(peer.index);
     if (leader_ && peer.role == Role::kSwitch) leader_->switches.disconnected(now, SpineId(peer.index));
     if (leader_ && peer.role == Role::kClient) leader_->operators.client_left(peer);
@@ -105,7 +108,10 @@ class Controller final : public Node, private StateMachine, private Proposer {
     times_.written(now, done);
     raft_.disk_done(now, done);
   }
-  void keyring_changed(const HeldKeyring& held) override { keyring_.hear(held); }
+  void keyring_changed(const HeldKeyring& held) override {
+    keyring_.hear(held);
+    raft_.set_revoked(held.revoked_replicas());
+  }
   void prepare_to_stop() override { raft_.retire(); }
   [[nodiscard]] bool ready_to_stop() const override { return raft_.retired(); }
 
@@ -116,6 +122,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
     Time next = raft_.tick(now, *this);
     if (leader_ && (!applied_.empty() || !leads())) publish(out);  // The commands, or the hand-over.
     tokens_.advance(raft_);
+    revocations_.advance(now, state_.facts().keyring);
     if (leads()) resume_.advance(now, raft_, leader_->quorum);
     end_lost_leadership(out);
     const bool takes_office = !leader_ && raft_.leading();
@@ -125,17 +132,19 @@ class Controller final : public Node, private StateMachine, private Proposer {
     }
     if (takes_office)
       leader_.emplace(site_, now, progress_at_, raft_, state_, demand_, static_cast<Proposer&>(*this),
-                      notices_, planners_, date_);
-    if (!upkeep_) upkeep_.emplace(site_.fabric.consensus, id_, machines_, now);
+                      notices_, planners_, date_, revocations_);
     if (takes_office) give_orders();
     if (takes_office) leader_->rollout.drop_misfits(now, out);
     if (takes_office) leader_->drains.drain_absent_tors();
     if (takes_office) leader_->drains.follow_cabling();
     if (takes_office && state_.intents().size() > kManyChanges) raft_.expect_pause(kLongJobPause);
     if (leader_) {
-      leader_->switches.set_origin(raft_.origin());
+      const Branches& branches = raft_.latest_members().branches;
+      leader_->switches.set_origin(raft_.origin(), branches);
       leader_->switches.set_round_trip(succession_.distance_to_switches());
-      leader_->quorum.set_origin(raft_.origin());
+      leader_->quorum.set_origin(raft_.origin(), branches.last());
+      leader_->quorum.vouch(now, raft_, state_);
+      if (leader_->quorum.accepted(now)) raft_.confirm_resume();
       // The log of replicas that a forced resume gave up may lack a drain.
       demand_.withhold_orders(may_be_superseded(now, raft_, leader_->quorum));
     }
@@ -153,8 +162,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
       leader_->notices.propose(now, turn_.staged, rollout_at, leader_->rollout.busy());
       send_proposals(out);
       if (leader_->drains.advance(now)) give_orders();
-      if (keyring_.settle(raft_, state_.facts().keyring, state_.facts().history.records, *this))
-        next = std::min(next, leader_->operators.advance(now, out));
+      if (keyring_.settle(raft_, state_, *this)) next = std::min(next, leader_->operators.advance(now, out));
     }
     next = std::min(next, notices_.advance(now, raft_, out));
     if (leader_) {
@@ -163,13 +171,13 @@ class Controller final : public Node, private StateMachine, private Proposer {
     }
     account_for_applied();
     waiting_.serve([&](NodeId from, Message& message) { return try_to_take(now, from, message, out); });
-    if (history_.is_searching()) next = now;
+    // An explanation still needs its round to the switches.
+    if (leads() && (history_.is_searching() || turn_.explained)) next = now;
     next = std::min(next, demand_.look_ahead(now, state_.fabric().planner.policy));
     keyring_.publish(raft_, state_.facts().keyring, out);
     raft_.compact(*this);
     if (leads()) next = std::min(next, succession_.advance(now, raft_, out));
-    if (leads() && upkeep_) upkeep_->advance(now, leader_->quorum, state_, *this, raft_);
-    if (!leads() && upkeep_) upkeep_->follow(now, raft_, out);
+    if (leads()) upkeep_.advance(now, leader_->quorum, state_, *this, raft_);
     take_raft_output(out);
     return next;
   }
@@ -214,7 +222,14 @@ class Controller final : public Node, private StateMachine, private Proposer {
   struct Turn {
     Time now;
     Outbox* out = nullptr;
-    bool staged = false;  // A stage has been proposed in it.
+    bool staged = false;     // A stage has been proposed in it.
+    bool explained = false;  // A question about a pair has been worked on.
+  };
+
+  struct AppliedStage {
+    StageCommitted event;
+    bool proposed_here = false;
+    Time date;  // Of its proposal.
   };
 
   // `leader_` outlasts the leadership until the next message or tick.
@@ -238,10 +253,8 @@ class Controller final : public Node, private StateMachine, private Proposer {
                    },
                    [&](OperatorRequest& request) { serve(now, from, std::move(request), out); },
                    [&](RecordRequest& request) { out.send(from, record(now, request)); },
-                   [&](Echo& echo) {
-                     if (upkeep_) upkeep_->heard(now, from);
-                     succession_.take(now, from, echo, raft_, out);
-                   },
+                   [&](Echo& echo) { succession_.take(now, from, echo, raft_, out); },
+                   [&](RevocationsStored& stored) { revocations_.take(from, stored); },
                    [](auto&) {},
                },
                message);
@@ -266,17 +279,19 @@ class Controller final : public Node, private StateMachine, private Proposer {
   bool try_to_take(Time now, NodeId from, Message& message, Outbox& out) {
     const auto* request = std::get_if<OperatorRequest>(&message);
     const auto* pair = request != nullptr ? std::get_if<Explain>(&request->body) : nullptr;
-    if (pair != nullptr && pair->at) {
+    if (pair != nullptr && pair->at && leads()) {
       std::optional<CircuitHistory::Answer> answer = history_.look_up(pair->src, pair->dst, *pair->at);
       if (!answer) return false;
-      out.send(from, OperatorReply{.id = request->id,
-                                   .outcome = answer->known ? Outcome::kDone : Outcome::kInvalid,
-                                   .text = std::move(answer->text),
-                                   .pair = std::move(answer->facts)});
+      turn_.explained = true;
+      leader_->operators.take(from, *request, out,
+                              OperatorReply{.outcome = answer->known ? Outcome::kDone : Outcome::kInvalid,
+                                            .text = std::move(answer->text),
+                                            .pair = std::move(answer->facts)});
       return true;
     }
     if (pair != nullptr && leader_ && !leader_->rollout.can_explain(now, pair->src, pair->dst)) return false;
     if (!demand_.forecasts().reserve()) return false;
+    turn_.explained |= pair != nullptr;
     take(now, from, message, out);
     return true;
   }
@@ -306,14 +321,13 @@ class Controller final : public Node, private StateMachine, private Proposer {
 
   void account_for_applied() {
     if (applied_.empty()) return;
-    const Duration to_date = date_(turn_.now) - turn_.now;
-    for (auto& [event, proposed_here] : applied_) {
+    for (auto& [event, proposed_here, date] : applied_) {
       if (proposed_here) {
         times_.committed(event);
         event.guesses = demand_.count_lit(event.stage);
         if (leader_) event.unneeded = leader_->rollout.take_unneeded(event.planned_at);
       }
-      history_.add(event.proposed_at + to_date, event.stage);
+      history_.add(date, event.stage);
       events_.add(std::move(event));
     }
     applied_.clear();
@@ -347,13 +361,23 @@ class Controller final : public Node, private StateMachine, private Proposer {
       raft_.expect_pause(kLongJobPause);
       publish(*turn_.out);
     }
-    raft_.propose(encode_entry(entry));
     const auto* staged = std::get_if<StageEntry>(&entry);
+    if (staged != nullptr) log_step_of_date();
+    raft_.propose(encode_entry(entry));
     if (staged == nullptr) return;
     turn_.staged = true;
     // So many prepares take a while to make, and the appends need not wait for that.
     if (staged->stage.changes.size() >= kChangesOfBurst) publish(*turn_.out);
     leader_->switches.proposed(turn_.now, staged->stage, prepares_);
+  }
+
+  // A stage is timed by its leader's own clock, which no other process can turn into a date.
+  void log_step_of_date() {
+    constexpr Duration kLeastStep = 20ms;
+    const Duration ahead = date_(turn_.now) - turn_.now;
+    if (std::chrono::abs(ahead - leader_->date_ahead) < kLeastStep) return;
+    leader_->date_ahead = ahead;
+    raft_.propose(encode_entry(DateEntry{turn_.now, turn_.now + ahead}));
   }
 
   [[nodiscard]] bool is_writing_notices() const override {
@@ -396,7 +420,8 @@ class Controller final : public Node, private StateMachine, private Proposer {
                          std::move(epoch.stage),
                          position.term,
                          std::holds_alternative<ClearHaltEntry>(entry)};
-    applied_.emplace_back(std::move(event), leader_ && staged != nullptr);
+    const Time date = event.proposed_at + state_.date_ahead(position.term);
+    applied_.push_back({std::move(event), leader_ && staged != nullptr, date});
     return {};
   }
 
@@ -434,11 +459,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
       founding_.give_leave(now);
       if (raft_.unfounded()) reply.outcome = Outcome::kRefused;
     } else if (force != nullptr) {
-      Token above = raft_.leader() ? Token() : force->above;
-      if (leader_) above = leader_->quorum.outranked_by();
-      const Time after =
-          std::max({date_(now), force->after, leader_ ? leader_->quorum.last_resume() : Time()});
-      if (const Result<> forced = raft_.force_resume(force->gone, above, after); !forced) {
+      if (const Result<> forced = force_resume(now, *force); !forced) {
         reply.outcome = Outcome::kRefused;
         reply.text = forced.error().message;
       } else {
@@ -456,12 +477,21 @@ class Controller final : public Node, private StateMachine, private Proposer {
     } else if (const auto* pair = std::get_if<Explain>(&request.body)) {
       leader_->rollout.explain(now, pair->src, pair->dst, reply);
       reply.text += leader_->reservations.explain(now, pair->src, pair->dst);
-      if (!leader_->quorum.refusal(now).empty() && may_be_superseded(now, raft_, leader_->quorum))
-        reply = {.id = request.id, .outcome = Outcome::kRefused, .text = refusal(now), .fenced = true};
+      return leader_->operators.take(client, std::move(request), out, std::move(reply));
     } else {
       return leader_->operators.take(client, std::move(request), out);
     }
     out.send(client, std::move(reply));
+  }
+
+  Result<> force_resume(Time now, const ForceResume& force) {
+    const Time after = std::max(date_(now), force.after);
+    if (!leader_)
+      return raft_.force_resume(force.gone, raft_.leader() ? Token() : force.above, after, force.resume);
+    SwitchQuorum& quorum = leader_->quorum;
+    if (quorum.vouch_for_operator(now)) return {};
+    return raft_.force_resume(force.gone, quorum.outranked_by(), std::max(after, quorum.last_resume()),
+                              quorum.heard_by(force.resume));
   }
 
   [[nodiscard]] std::string refusal(Time now) const {
@@ -489,14 +519,15 @@ class Controller final : public Node, private StateMachine, private Proposer {
     view.disk_stalled = raft_.disk_stalled();
     view.last_entry = raft_.last_entry();
     const Membership& members = raft_.latest_members();
-    view.origin = {members.log, members.voter_changes, members.resumed_at, members.voters};
+    view.origin = {members.log, members.voter_changes, members.resumed_at, members.voters, members.resume};
     view.voters_changing = !members.former.empty();
     view.member_changes = founding_.member_changes();
     view.settings = settings_;
     view.voters_wanted = site_.fabric.consensus.replicas;
     demand_.describe(now, view);
     if (leads()) {
-      if (upkeep_) upkeep_->describe(view);
+      upkeep_.describe(now, members, view);
+      view.revocation_waits = revocations_.why_waiting(now);
       view.slow_links = succession_.lasting_delay(now);
       view.switches = leader_->switches.views();
       view.drains = leader_->drains.views_for_status();
@@ -533,8 +564,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
   DateReader date_;
   Raft raft_;
   Founding founding_;
-  std::vector<std::string> machines_;
-  std::optional<VoterUpkeep> upkeep_;  // From its first tick.
+  VoterUpkeep upkeep_;
   PlannerMaker planners_;
   std::vector<Setting> settings_ = list_settings(site_.fabric);
   CommittedState state_;
@@ -542,6 +572,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
   DemandTable demand_;
   NoticeKeeper notices_;
   KeyringKeeper keyring_;
+  RevocationWatch revocations_;
   WaitingRoom waiting_;
   TokenGuard tokens_;
   ResumeFinisher resume_;
@@ -550,9 +581,8 @@ class Controller final : public Node, private StateMachine, private Proposer {
   StageTimes times_{site_.layout.hosts};
   Turn turn_;
   Outbox prepares_;
-  std::vector<std::pair<StageCommitted, bool>>
-      applied_;       // In this tick, and whether this replica proposed it.
-  Time progress_at_;  // When the log last said how far a schedule has run.
+  std::vector<AppliedStage> applied_;  // In this tick.
+  Time progress_at_;                   // When the log last said how far a schedule has run.
   std::optional<LeaderState> leader_;
   std::optional<Error> failure_;
 };

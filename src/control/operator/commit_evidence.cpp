@@ -15,7 +15,8 @@ void CommitEvidence::take_status(const OperatorReply& reply) {
 }
 
 void CommitEvidence::take_record(NodeId spine, const Record& record) {
-  if (asked_at_ && record.asked_at == asked_at_) obeyed_[spine] = {record.term, record.origin};
+  if (asked_at_ && record.asked_at == asked_at_ && !record.blank)
+    obeyed_[spine] = {record.term, record.origin};
 }
 
 void CommitEvidence::ask_switches(Time asked_at, Outbox& out) {

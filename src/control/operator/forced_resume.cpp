@@ -46,7 +46,8 @@ const ControllerStatus& with_best_log(const std::vector<const OperatorReply*>& r
 }
 
 // Once most switches obey the generation of a replica that answers, no earlier one and no rival has served
-// since, whatever the clocks said. Nor can one with an earlier date, which those switches refuse.
+// since, whatever the clocks said. Nor can one with an earlier date, or one that missed it, which those
+// switches refuse.
 std::vector<const OperatorReply*> without_shut_out(std::vector<const OperatorReply*> replies,
                                                    const Site& site, const Survey& survey) {
   const auto obeyed = std::ranges::find_if(
@@ -57,7 +58,8 @@ std::vector<const OperatorReply*> without_shut_out(std::vector<const OperatorRep
   std::erase_if(replies, [&](const OperatorReply* reply) {
     const Token last = reply->status->last_entry.term;
     return generation_of(last) < generation_of(held) || are_rivals(last, held) ||
-           served.origin.has_replaced(reply->status->origin);
+           served.origin.has_replaced(reply->status->origin) ||
+           reply->status->origin.resume.missed(generation_of(held));
   });
   return replies;
 }
@@ -73,7 +75,8 @@ bool forced_apart(const ControllerStatus& one, const ControllerStatus& other) {
   const auto lists = [](const ControllerStatus& status, ReplicaId id) {
     return std::ranges::count(status.replicas, id, &ReplicaView::id) > 0;
   };
-  return are_rivals(low, high) || lower->origin.has_replaced(higher->origin) ||
+  return are_rivals(low, high) || higher->origin.resume.missed(generation_of(low)) ||
+         lower->origin.has_replaced(higher->origin) ||
          (!lists(one, other.replica) && !lists(other, one.replica));
 }
 
@@ -162,6 +165,16 @@ bool shares_know_of_no_change(const Site& site, const std::vector<const Operator
   return (witnesses & first) == first;
 }
 
+ReplicaSet on_running_machines(const Survey& survey) {
+  ReplicaSet controllers;
+  for (const Message& answer : survey.answers() | std::views::values) {
+    if (const auto* record = std::get_if<Record>(&answer)) controllers = controllers | record->on_its_machine;
+    if (const auto* reply = std::get_if<OperatorReply>(&answer); reply != nullptr && reply->status)
+      controllers = controllers | reply->status->on_its_machine;
+  }
+  return controllers;
+}
+
 // The silent controllers that may have been made voters since `best` was written. Only enough witnesses rule
 // one out. A cluster file cannot, as only some copies of it are told of a change.
 ReplicaSet possible_voters(const Site& site, std::span<const NodeId> replicas, const ControllerStatus& best,
@@ -169,18 +182,26 @@ ReplicaSet possible_voters(const Site& site, std::span<const NodeId> replicas, c
   if (best.leading) return {};
   const std::vector<Origin> origins = remembered_origins(site, survey);
   const ReplicaSet all = ReplicaSet::first(replicas.size());
-  const bool witnessed =
-      2 * origins.size() + (most_voters_hold(best, survey) ? 1 : 0) > site.fabric.demand_aware.spines;
+  const std::vector<const OperatorReply*> replies = statuses_of(replicas, survey);
+  const bool held = most_voters_hold(best, survey);
+  const bool none_saw_a_change =
+      best.origin.voter_changes == 0 && std::ranges::none_of(origins, &Origin::voter_changes);
+  const bool old_copies =
+      !held && none_saw_a_change && std::ranges::any_of(replies, [](const OperatorReply* reply) {
+        return reply->status->member_changes == MemberChanges::kSome;
+      });
+  const bool witnessed = !old_copies && 2 * origins.size() + (held ? 1 : 0) > site.fabric.demand_aware.spines;
   ReplicaSet possible = later_voters(origins, best, all);
   if (!witnessed) {
-    const bool unchanged = shares_know_of_no_change(site, statuses_of(replicas, survey));
+    const bool unchanged = shares_know_of_no_change(site, replies);
     possible = possible | (unchanged ? ReplicaSet::first(site.fabric.consensus.replicas) : all);
   }
   // A later log shows that the witnesses are old copies, unless it may be of a voter that they saw removed.
-  if (best.origin.voter_changes == 0 && std::ranges::none_of(origins, &Origin::voter_changes))
-    possible = possible | later_logs;
-  for (const OperatorReply* reply : statuses_of(replicas, survey))
-    possible = possible - ReplicaSet::of(reply->status->replica);
+  if (none_saw_a_change) possible = possible | later_logs;
+  // A witness that was rolled back shows no trace of that. So once the voters have lost the log, none speaks
+  // for a machine that is silent.
+  if (!held) possible = possible | (all - on_running_machines(survey));
+  for (const OperatorReply* reply : replies) possible = possible - ReplicaSet::of(reply->status->replica);
   return possible;
 }
 
@@ -218,7 +239,9 @@ bool most_switches_obey(const Site& site, const Survey& survey, const Controller
   return 2 * obeying > site.fabric.demand_aware.spines;
 }
 
-void ask_before_resume(const Site& site, std::span<const NodeId> replicas, Survey& survey) {
+void ask_before_resume(const Site& site, std::span<const NodeId> replicas, Survey& survey,
+                       std::span<const NodeId> neighbours) {
+  for (const NodeId node : neighbours) survey.ask(node, RecordRequest{.events = false});
   for (const NodeId replica : replicas) survey.ask(replica, OperatorRequest{.body = ShowStatus{}});
   for (const SpineId spine : site.fabric.spines(SpineKind::kDemandAware))
     survey.ask(node_of(spine), RecordRequest{.events = false});
@@ -274,14 +297,22 @@ Result<PlannedResume> plan_resume(const Site& site, std::span<const NodeId> repl
     return failed("{}; or if no such log is left, add {} to the command", may_hold_the_log(doubtful),
                   joined_ids(doubtful, " "));
   }
+  Resume resume;
+  for (const OperatorReply* reply : replies) resume.hear_all_of(reply->status->origin.resume);
+  for (const OperatorReply* reply : replies) resume.hear_of(generation_of(reply->status->term));
+  Resume held;
   Token above = known;
   for (const SpineId spine : site.fabric.spines(SpineKind::kDemandAware)) {
     const auto* record = survey.answer<Record>(node_of(spine));
     if (record == nullptr || !is_credible(record->term, known)) continue;
     above = std::max(above, record->term);
+    resume.hear_all_of(record->origin.resume);
+    held.hear_of(generation_of(record->term));
     after = std::max(after, record->origin.resumed_at);
   }
-  return PlannedResume{node_of(best.replica), {gone, above, after}};
+  resume.hear_all_of(held);  // These come last, so that they are the last to be forgotten.
+  return PlannedResume{node_of(best.replica),
+                       {.gone = gone, .above = above, .after = after, .resume = resume}};
 }
 
 std::string with_warnings(const std::string& refusal, const Site& site, std::span<const NodeId> replicas,

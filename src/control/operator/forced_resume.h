@@ -15,8 +15,9 @@ struct PlannedResume {
 // Whether more than half of the demand-aware switches have answered that they obey that replica's log.
 bool most_switches_obey(const Site& site, const Survey& survey, const ControllerStatus& status);
 
-// Adds the questions that plan_resume() needs.
-void ask_before_resume(const Site& site, std::span<const NodeId> replicas, Survey& survey);
+// Adds the questions that plan_resume() needs. `neighbours` show whether the controllers' machines run.
+void ask_before_resume(const Site& site, std::span<const NodeId> replicas, Survey& survey,
+                       std::span<const NodeId> neighbours = {});
 
 // Where the log that plan_resume() would pick ends.
 LogPosition end_of_best_log(const Site& site, std::span<const NodeId> replicas, const Survey& survey);

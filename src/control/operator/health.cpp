@@ -211,6 +211,9 @@ void add_notes(const Json& view, Sentences& notes) {
         "A spare has taken the place of {}, which does not answer. Once it is back, it is a spare",
         first_names(replaced)));
   }
+  if (const std::string why = view.at("swap_waits"); !why.empty()) notes.push_back(why);
+  if (const std::string why = view.at("revocation_waits"); !why.empty())
+    notes.push_back("A revocation waits: " + why);
   if (const std::string why = view.at("learner_waits"); !why.empty())
     notes.push_back("A learner waits: " + why);
   if (const std::string why = view.at("resume_risk"); !why.empty())

@@ -61,9 +61,11 @@ void OperatorCall::receive(Time now, NodeId from, Message message, Outbox& out) 
     if (passes_over(from, *reply)) return;
     if (reply->log_in_doubt && !in_doubt()) return refuse_without_leader(reply->text);
     if (in_doubt()) reply->outcome = Outcome::kUnknown;
-    result_ = {request_.id, reply->outcome, reply->leader, reply->text};
+    reply->id = request_.id;
+    result_ = std::move(*reply);
   } else if (started_ && reply->id == survey_id() && reply->outcome == Outcome::kInvalid && !in_doubt()) {
-    result_ = {request_.id, Outcome::kInvalid, {}, reply->text};  // It may not even ask who leads.
+    reply->id = request_.id;  // It may not even ask who leads.
+    result_ = std::move(*reply);
   }
 }
 
@@ -115,6 +117,8 @@ void OperatorCall::take_status(Time now, NodeId from, const OperatorReply& reply
   }
   if (status.leading && !status.blocked.empty() && !std::holds_alternative<SetDrained>(request_.body))
     unfinished_ = fmt::format("a change is blocked ({})", status.blocked.front().why);
+  if (!status.revocation_waits.empty() && asks_for<ChangeCredential>(request_))
+    unfinished_ = status.revocation_waits;
   if (!status.leading || !should_send(now, from, reply)) return;
   // A forced resume may have lost what had committed, so this leader must say it again.
   if (generation_of(status.term) != generation_of(sent_in_term_)) committed_ = false;

@@ -294,6 +294,8 @@ Json status_json(const Site& site, std::span<const NodeId> nodes, const Survey& 
                {"other_leaders", other_leaders_json(replicas, best, survey)},
                {"schedule_waits", best.schedule_waits},
                {"replaced_voters", replaced_json(best)},
+               {"swap_waits", best.swap_waits},
+               {"revocation_waits", best.revocation_waits},
                {"learner_waits", best.learner_waits},
                {"spare_voters", ""},  // Programs written for 0.3.0 read it.
                {"resume_risk", best.resume_risk},

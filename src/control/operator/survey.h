@@ -36,6 +36,7 @@ class Survey : public Node {
   Time tick(Time now, Outbox& out) override;
 
   [[nodiscard]] bool finished() const { return finished_; }
+  [[nodiscard]] const std::map<NodeId, Message>& answers() const { return answers_; }
   // Null if the node gave no answer of this type.
   template <class T>
   [[nodiscard]] const T* answer(NodeId node) const {

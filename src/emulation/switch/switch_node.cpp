@@ -69,6 +69,9 @@ class SwitchNode final : public Node {
     if (agent_) agent_->disconnected(now, peer);
   }
 
+  void keyring_changed(const HeldKeyring& held) override {
+    if (agent_) agent_->keyring_changed(held);
+  }
   void kept(Time now, KeptPart part, std::string_view bytes) override {
     if (agent_) agent_->kept(now, part, bytes);
   }

@@ -37,7 +37,8 @@ RequestId bound_to_content(const OperatorRequest& request, bool key_may_differ) 
   } else {
     bytes += encode(request.body);
     const auto* restore = std::get_if<Restore>(&request.body);
-    if (restore != nullptr && !restore->other_cluster) bytes.pop_back();
+    if (restore != nullptr && !restore->old_tokens)
+      bytes.resize(bytes.size() - (restore->other_cluster ? 1 : 2));
   }
   return RequestId(XXH3_64bits(bytes.data(), bytes.size()) | 1U);
 }
@@ -72,6 +73,16 @@ Result<OperatorReply> await_reply(Runtime& runtime, OperatorCall& call, const st
 
 std::vector<NodeId> replicas_of(const Cluster& cluster) {
   return first_replicas(cluster.count(Role::kController));
+}
+
+std::vector<NodeId> neighbours_of_controllers(const Cluster& cluster) {
+  const std::vector<std::string> machines = cluster.replica_machines();
+  std::vector<NodeId> nodes;
+  for (const Member& member : cluster.members) {
+    if (member.id.role != Role::kController && std::ranges::count(machines, member.address.host) > 0)
+      nodes.push_back(member.id);
+  }
+  return nodes;
 }
 
 std::vector<NodeId> all_nodes_of(const Cluster& cluster) {
@@ -110,7 +121,10 @@ Result<OperatorReply> call_controller(const Cluster& cluster, decltype(OperatorR
     const auto turned_away = [&](NodeId replica) {
       return runtime->transport().trouble(replica) == kRevoked;
     };
-    if (std::ranges::any_of(replicas_of(cluster), turned_away)) reply.text = why_turned_away(cluster);
+    if (std::ranges::any_of(replicas_of(cluster), turned_away)) {
+      reply.text = why_turned_away(cluster);
+      reply.reason = Reason::kCredential;
+    }
     for (const NodeId replica : replicas_of(cluster)) {
       if (runtime->transport().trouble(replica) == kExpired)
         reply.text += fmt::format(" ({}: {})", replica.name(), kExpired);
@@ -121,7 +135,7 @@ Result<OperatorReply> call_controller(const Cluster& cluster, decltype(OperatorR
   }
   // Only a leader is sent the request, so without one nobody has said that it would never be taken.
   if (const Result<> allowed = check_token_allows(cluster, runtime->transport(), needed); !allowed)
-    reply = {.outcome = Outcome::kInvalid, .text = allowed.error().message};
+    reply = {.outcome = Outcome::kInvalid, .text = allowed.error().message, .reason = Reason::kCredential};
   // Hanging up closes the leader's case, whose answer a repeat of the request would take for its own.
   const bool still_open = reply.outcome == Outcome::kUnknown || reply.outcome == Outcome::kCommitted;
   if (options.idle != nullptr && !still_open) options.idle->give_back(std::move(runtime));

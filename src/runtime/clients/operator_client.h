@@ -34,6 +34,8 @@ std::vector<NodeId> replicas_of(const Cluster& cluster);
 
 // And every other process.
 std::vector<NodeId> all_nodes_of(const Cluster& cluster);
+// The other processes on their machines.
+std::vector<NodeId> neighbours_of_controllers(const Cluster& cluster);
 
 // Takes the request to the leader. The reply may have any outcome.
 Result<OperatorReply> call_controller(const Cluster& cluster, decltype(OperatorRequest::body) body,

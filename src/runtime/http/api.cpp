@@ -102,7 +102,7 @@ Result<Body> roll_back(const Fabric& /*fabric*/, const HttpRequest& request) {
 
 Result<Body> restore(const Fabric& /*fabric*/, const HttpRequest& request) {
   return restore_request("body", request.body, HELIO_TRY(flag(request, "undo_later")),
-                         HELIO_TRY(flag(request, "other_cluster")));
+                         HELIO_TRY(flag(request, "other_cluster")), HELIO_TRY(flag(request, "old_tokens")));
 }
 
 Result<ChangeCredential> credential_change(ChangeCredential::Action action, const HttpRequest& request) {
@@ -411,7 +411,8 @@ std::vector<Route> api_routes(const Cluster& cluster, const KeptKeyring& keyring
       keying("/v1/credentials/rotate", kRotate, {"name"}),
       keying("/v1/credentials/revoke", kRevoke, {"name"}),
       {"GET", "/v1/backup", Permission::kOperate, kCallCost, {}, bound(give_backup)},
-      revoking(with_body(changing("/v1/restore", restore, {"undo_later", "other_cluster", "force"}))),
+      revoking(with_body(
+          changing("/v1/restore", restore, {"undo_later", "other_cluster", "old_tokens", "force"}))),
       changing("/v1/pin", pin<true>, {"spine", "src", "dst", "force"}),
       changing("/v1/unpin", pin<false>, {"spine", "src", "dst"}),
       {"GET", "/v1/reservations", Permission::kView, kCallCost, {}, bound(show_reservations)},

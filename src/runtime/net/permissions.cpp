@@ -60,6 +60,7 @@ OperatorReply turned_away(const OperatorRequest& request, const Error& why, Time
                       why.kind == Error::Kind::kBadInput ? Outcome::kInvalid : Outcome::kRefused,
                       {},
                       why.message};
+  reply.reason = Reason::kCredential;
   if (const auto* notice = std::get_if<NoticeRequest>(&request.body)) {
     reply.outcome = Outcome::kInvalid;  // Here a refusal is for a quota.
     reply.receipt = {notice->asked_at, now};

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "protocol/report_stream.h"
+#include "protocol/request_kinds.h"
 #include "runtime/net/heartbeat_filter.h"
 #include "runtime/net/permissions.h"
 #include "runtime/net/routing.h"
@@ -74,7 +75,7 @@ class MeshTransport final : public Transport, private Mesh::Listener {
   [[nodiscard]] std::vector<NodeId> connected_peers() const override { return mesh_.connected_processes(); }
 
   Time flush(Time now) override {
-    if (std::exchange(restore_answered_, false)) drop_revoked();
+    if (std::exchange(revoker_answered_, false)) drop_revoked();
     if (const std::optional<NodeId> leader = std::exchange(unreached_leader_, std::nullopt))
       report_loss(*leader);
     const Time routing_due = routing_->tick(now);
@@ -154,7 +155,7 @@ class MeshTransport final : public Transport, private Mesh::Listener {
   }
 
   void on_lost(NodeId peer) override {
-    restoring_.erase(peer);
+    revoking_.erase(peer);
     packers_.erase(peer);
     unpackers_.erase(peer);
     routing_->lost(peer);
@@ -194,21 +195,23 @@ class MeshTransport final : public Transport, private Mesh::Listener {
     auto* request = std::get_if<OperatorRequest>(&message);
     if (request == nullptr) return allows(client.holder.kind, permission_for(message));
     if (!client.replica) request->by = client.holder;
+    if (auto* force = std::get_if<ForceResume>(&request->body); force != nullptr && client.replica)
+      force->resume.key = ReplicaId(client.replica->index);
     const Result<> verdict = judge(tls_->keyring(), client, *request);
     if (!verdict) send(id, turned_away(*request, verdict.error(), clock_now()));
-    if (verdict && std::holds_alternative<Restore>(request->body)) restoring_[id] = request->id;
+    if (verdict && asks_for<Restore, ChangeCredential>(*request)) revoking_[id] = request->id;
     return verdict.has_value();
   }
 
   void note_answer(NodeId client, const OperatorReply& reply) {
-    const auto open = restoring_.find(client);
-    if (open == restoring_.end() || open->second != reply.id || reply.outcome == Outcome::kCommitted) return;
-    restoring_.erase(open);
-    restore_answered_ = true;
+    const auto open = revoking_.find(client);
+    if (open == revoking_.end() || open->second != reply.id || reply.outcome == Outcome::kCommitted) return;
+    revoking_.erase(open);
+    revoker_answered_ = true;
   }
 
   void drop_revoked() {
-    mesh_.drop_revoked(clock_now(), [this](NodeId client) { return restoring_.contains(client); });
+    mesh_.drop_revoked(clock_now(), [this](NodeId client) { return revoking_.contains(client); });
   }
 
   void answer_usage(NodeId client, std::string_view asked_at) {
@@ -236,10 +239,10 @@ class MeshTransport final : public Transport, private Mesh::Listener {
   std::optional<NodeId> unreached_leader_;
   std::map<NodeId, ReportPacker> packers_;
   std::map<NodeId, ReportUnpacker> unpackers_;
-  // Clients whose restore is open. It may revoke the credential that asked for it, and they still need the
-  // answer.
-  std::map<NodeId, RequestId> restoring_;
-  bool restore_answered_ = false;
+  // Clients whose restore or change of credentials is open. It may revoke the credential that asked for it,
+  // and they still need the answer.
+  std::map<NodeId, RequestId> revoking_;
+  bool revoker_answered_ = false;
 };
 
 }  // namespace

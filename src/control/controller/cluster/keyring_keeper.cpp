@@ -42,18 +42,25 @@ void KeyringKeeper::publish(const Raft& raft, const Keyring& keyring, Outbox& ou
   const bool forgets = caught_up && !std::exchange(unapplied_, {}).empty();
 
   const bool led = raft.leader().has_value();
+  const bool pending = raft.log().members_at(raft.applied_index()).resume.pending;
   const std::tuple version(raft.log_id(), generation_of(applied_term(raft)), applied_resume(raft),
-                           keyring.cluster, keyring.term, keyring.changes);
+                           keyring.cluster, keyring.term, keyring.changes, pending);
   if (!booting && !forgets && version == published_ && (published_led_ || !led)) return;
   published_ = version;
   published_led_ = led;
   out.keyring = LoggedKeyring{.unapplied = unapplied_};
-  if (keyring.cluster == cluster_) out.keyring->applied = as_held(raft, keyring);
+  if (keyring.cluster != cluster_) return;
+  // The keyring of a resume that the switches may yet refuse must not replace that of the log which serves.
+  if (pending) {
+    std::ranges::copy(keyring.revocations(), std::back_inserter(out.keyring->unapplied));
+  } else {
+    out.keyring->applied = as_held(raft, keyring);
+  }
 }
 
-bool KeyringKeeper::settle(const Raft& raft, const Keyring& keyring, std::span<const StoredRequest> history,
-                           Proposer& proposer) {
+bool KeyringKeeper::settle(const Raft& raft, const CommittedState& state, Proposer& proposer) {
   if (proposed_in_ == raft.term()) return false;
+  const Keyring& keyring = state.facts().keyring;
   KeyringEntry entry;
   if (keyring.cluster != cluster_) {
     entry.start = is_foreign(keyring) ? Keyring() : keyring;
@@ -67,7 +74,7 @@ bool KeyringKeeper::settle(const Raft& raft, const Keyring& keyring, std::span<c
     std::erase_if(entry.revocations, [&](const Revocation& each) {
       const NamedCredential* listed = keyring.find_key(each.holder.key);
       if (listed == nullptr || each.at != own.forgotten) return false;
-      const StoredRequest* made = record_that_made(*listed, history);
+      const StoredRequest* made = record_that_made(*listed, state.lasting().token_records);
       return made != nullptr && made->at > own.forgotten;
     });
     if (own.rival && own.rival->generation == own.generation && own.rival->resumed_at == own.resumed_at)

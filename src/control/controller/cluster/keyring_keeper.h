@@ -3,7 +3,7 @@
 #include <tuple>
 
 #include "control/consensus/raft.h"
-#include "control/controller/state/entries.h"
+#include "control/controller/state/committed_state.h"
 #include "protocol/node.h"
 
 namespace heliostat {
@@ -25,8 +25,7 @@ class KeyringKeeper {
 
   // For a leader: logs what the keyring lacks. Until that has committed it returns false, and no request may
   // be judged.
-  bool settle(const Raft& raft, const Keyring& keyring, std::span<const StoredRequest> history,
-              Proposer& proposer);
+  bool settle(const Raft& raft, const CommittedState& state, Proposer& proposer);
   void applied(const Entry& entry);
 
  private:
@@ -39,7 +38,7 @@ class KeyringKeeper {
 
   std::optional<LogPosition> found_at_boot_;  // The end of the log.
   std::vector<Revocation> unapplied_;
-  std::tuple<LogId, Generation, Time, ClusterId, Token, std::uint64_t> published_;
+  std::tuple<LogId, Generation, Time, ClusterId, Token, std::uint64_t, bool> published_;
   bool published_led_ = false;
 
   HeldKeyring held_;

@@ -1,6 +1,7 @@
 #include "control/controller/cluster/succession.h"
 
 #include "control/controller/cluster/link_rounds.h"
+#include "protocol/generation.h"
 #include "protocol/pace.h"
 
 namespace heliostat {
@@ -14,9 +15,9 @@ constexpr int kVotersPatience = LinkGauge::kRounds - 2;
 constexpr std::size_t kQuestionsKept = 64;
 
 // Taking requests comes first, and hearing demand second.
-auto rank_of(Reach reach, std::size_t switches) {
-  return std::tuple(2 * std::size_t{reach.switches} > switches, reach.switches > 0 && reach.collectors > 0,
-                    reach.switches, reach.collectors);
+auto rank_of(Reach reach, std::size_t switches, Token term) {
+  return std::tuple(reach.switches >= switches_needed(switches, term),
+                    reach.switches > 0 && reach.collectors > 0, reach.switches, reach.collectors);
 }
 
 PacketBudget budget_of(const Site& site) {
@@ -144,9 +145,9 @@ bool Succession::is_slower(Duration one, Duration other) const {
 // If the last hand-over has brought nothing, the delay comes with the lead, and another would not
 // help either.
 std::optional<Duration> Succession::proof_needed(Reach own, Reach rival) const {
-  const bool reaches_more = rank_of(rival, switches_) > rank_of(own, switches_);
+  const bool reaches_more = rank_of(rival, switches_, term_) > rank_of(own, switches_, term_);
   if (reaches_more && is_cut_off(own, rival)) return 0s;
-  const auto serves = [&](Reach reach) { return std::get<0>(rank_of(reach, switches_)); };
+  const auto serves = [&](Reach reach) { return std::get<0>(rank_of(reach, switches_, term_)); };
   // By then no round is left that the voter did not see too.
   if (is_slower(own.delay, std::max(rival.delay, inherited_delay_.figure)) && !is_cut_off(rival, own) &&
       serves(rival) >= serves(own))
@@ -168,7 +169,7 @@ bool Succession::proves_less_lossy(ReplicaId id, Reach own, Reach rival) {
   int& sum = more_straggling_[id];
   sum = std::clamp(sum + std::min(own.straggling_percent - excused, kMostPercentARound), 0, kProofPercent);
   const bool comes_with_lead = is_slower(inherited_delay_.figure, rival.delay);
-  return sum == kProofPercent && rank_of(rival, switches_) >= rank_of(own, switches_) &&
+  return sum == kProofPercent && rank_of(rival, switches_, term_) >= rank_of(own, switches_, term_) &&
          !is_slower(rival.delay, own.delay) && !comes_with_lead;
 }
 

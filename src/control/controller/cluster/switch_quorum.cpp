@@ -1,6 +1,7 @@
 #include "control/controller/cluster/switch_quorum.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "protocol/generation.h"
 
@@ -20,7 +21,41 @@ SwitchQuorum::SwitchQuorum(const Fabric& fabric, Time now, Token token)
 }
 
 void SwitchQuorum::take(Time now, SpineId spine, const SwitchStatus& status) {
-  answers_.at(spine) = {status.token, status.round, now, status.origin, status.remembers};
+  Answer& answer = answers_.at(spine);
+  const Incarnation blank = status.blank ? status.boot : Incarnation();
+  if (status.blank && blank != answer.blank) {
+    inquiry_.reset();
+    doubted_at_ = ask_at_ = now;
+  }
+  answer = {status.token, status.round, now, status.origin, status.remembers, blank, answer.vouched};
+}
+
+void SwitchQuorum::vouch(Time now, Raft& raft, const CommittedState& state) {
+  if (count(std::mem_fn(&Answer::in_doubt)) == 0 || vetoed()) return;
+  if (!inquiry_) inquiry_ = Inquiry{start_round(now).number, raft.request_confirmation()};
+  const auto obeys = [&, round = inquiry_->round](const Answer& answer) {
+    return answer.token == token_ && answer.round >= round && !outranks(answer);
+  };
+  const std::size_t witnesses =
+      count([&](const Answer& answer) { return obeys(answer) && !answer.in_doubt(); });
+  const bool unopposed = outranked_by() == Token();
+  // A later generation needs more than half of the switches, and keeps a member unless it gives up the whole
+  // log.
+  const bool stands = 2 * witnesses >= answers_.size() || (unopposed && 2 * count(obeys) > answers_.size() &&
+                                                           raft.confirmed_by_all(inquiry_->ticket));
+  for (auto& [spine, answer] : answers_) {
+    const bool is_new = unopposed && state.spine(spine).boot == Incarnation();
+    if (!answer.in_doubt() || !(stands || is_new)) continue;
+    answer.vouched = answer.blank;
+    ask_at_ = now;
+  }
+}
+
+bool SwitchQuorum::vouch_for_operator(Time now) {
+  if (accepted(now) || outranked_by() != Token() || count(std::mem_fn(&Answer::in_doubt)) == 0) return false;
+  for (Answer& answer : answers_ | std::views::values) answer.vouched = answer.blank;
+  ask_at_ = now;
+  return true;
 }
 
 SwitchQuorum::Round SwitchQuorum::start_round(Time now) {
@@ -31,15 +66,21 @@ SwitchQuorum::Round SwitchQuorum::start_round(Time now) {
 void SwitchQuorum::advance(Time now, Outbox& out) {
   if (now < ask_at_) return;
   ask_at_ = kNever;
-  if (outcome(now, last_)) return;
+  const auto is_blank = [](const Answer& answer) { return answer.blank != Incarnation(); };
+  if (outcome(now, last_) && count(is_blank) == 0) return;
   ask_at_ = now + heartbeat_;
   for (const auto& [spine, answer] : answers_) {
-    if (!accepts(answer) || answer.round < last_.number)
-      out.send(node_of(spine), SwitchCommand{.token = token_, .round = last_.number, .origin = origin_});
+    if (!accepts(answer) || answer.round < last_.number || is_blank(answer))
+      out.send(node_of(spine), SwitchCommand{.token = token_,
+                                             .round = last_.number,
+                                             .origin = origin_,
+                                             .branch = branch_,
+                                             .vouched = answer.vouched});
   }
 }
 
 std::optional<Result<>> SwitchQuorum::outcome(Time now, Round round) const {
+  if (vetoed()) return Result<>(failed("{}", refusal(now)));
   std::size_t accepting = 0;
   std::size_t possible = 0;
   for (const Answer& answer : answers_ | std::views::values) {
@@ -53,22 +94,28 @@ std::optional<Result<>> SwitchQuorum::outcome(Time now, Round round) const {
 
 std::string SwitchQuorum::refusal(Time now) const {
   const auto would_accept = [&](const Answer& answer) {
-    return !outranks(answer) && answer.remembers && now < answer.at + patience_;
+    return !outranks(answer) && answer.remembers &&
+           now < (answer.in_doubt() ? std::min(answer.at, doubted_at_) : answer.at) + patience_;
   };
-  const auto accepting =
-      static_cast<std::size_t>(std::ranges::count_if(answers_ | std::views::values, would_accept));
-  return accepting >= needed_ ? "" : why_too_few(accepting);
+  const std::size_t accepting = count(would_accept);
+  return accepting >= needed_ && !vetoed() ? "" : why_too_few(accepting);
 }
 
 bool SwitchQuorum::accepted(Time now) const {
   const auto has_accepted = [&](const Answer& answer) {
     return accepts(answer) && now < answer.at + patience_;
   };
-  return std::cmp_greater_equal(std::ranges::count_if(answers_ | std::views::values, has_accepted), needed_);
+  return count(has_accepted) >= needed_ && !vetoed();
+}
+
+bool SwitchQuorum::vetoed() const {
+  return std::ranges::any_of(answers_ | std::views::values, [&](const Answer& answer) {
+    return answer.origin.has_superseded(answer.token, origin_, token_) && is_credible(answer.token, token_);
+  });
 }
 
 bool SwitchQuorum::accepts(const Answer& answer) const {
-  return answer.token == token_ && answer.remembers && !outranks(answer);
+  return answer.token == token_ && answer.remembers && !answer.in_doubt() && !outranks(answer);
 }
 
 bool SwitchQuorum::outranks(const Answer& answer) const {
@@ -88,7 +135,9 @@ Token SwitchQuorum::outranked_by() const {
 
 bool SwitchQuorum::refused_only_for_replaced_logs() const {
   return std::ranges::all_of(answers_ | std::views::values, [&](const Answer& answer) {
-    return !outranks(answer) || (answer.origin.log != origin_.log && origin_.has_replaced(answer.origin));
+    const ReplicaSet voters = answer.origin.voters;
+    return !outranks(answer) || (answer.origin.log != origin_.log && origin_.has_replaced(answer.origin) &&
+                                 (voters.empty() || (voters & origin_.voters).size() >= voters.majority()));
   });
 }
 
@@ -98,11 +147,23 @@ Time SwitchQuorum::last_resume() const {
   return last;
 }
 
+Resume SwitchQuorum::heard_by(Resume resume) const {
+  for (const Answer& answer : answers_ | std::views::values) resume.hear_of(generation_of(answer.token));
+  return resume;
+}
+
 std::string SwitchQuorum::why_too_few(std::size_t accepting) const {
   const auto any = [&](const auto& test) { return std::ranges::any_of(answers_ | std::views::values, test); };
   std::string_view remedy = "Start or reconnect the others";
   if (any([](const Answer& answer) { return !answer.remembers; }))
     remedy = "Start or reconnect the others, and see that each can write to its data folder";
+  if (any(std::mem_fn(&Answer::in_doubt))) {
+    remedy =
+        "A switch that has lost its data folder may have forgotten a forced resume, and does not count yet. "
+        "Start "
+        "or reconnect the other switches and every replica. If that cannot be done, and no resume was forced "
+        "without these replicas, run `heliostat replica force-resume`";
+  }
   if (outranked_by() != Token()) {
     remedy =
         any([&](const Answer& answer) {
@@ -114,6 +175,7 @@ std::string SwitchQuorum::why_too_few(std::size_t accepting) const {
               "use those. If those are gone for good, as after going back to an earlier release, run "
               "`heliostat replica force-resume`. It keeps this log, and gives up what only they committed";
   }
+  if (accepting >= needed_) return fmt::format("a demand-aware switch refuses this leader. {}", remedy);
   return fmt::format("only {} of {} demand-aware switches accept this leader, and {} must. {}", accepting,
                      answers_.size(), needed_, remedy);
 }

@@ -4,6 +4,8 @@
 #include <map>
 #include <optional>
 
+#include "control/consensus/raft.h"
+#include "control/controller/state/committed_state.h"
 #include "protocol/node.h"
 
 namespace heliostat {
@@ -13,6 +15,9 @@ namespace heliostat {
 // accept this leader's token: half in a cluster that was never forced, and more than half otherwise. Any two
 // generations then share a switch, which refuses the earlier. It counts for the later only once that is on
 // its disk.
+//
+// A blank switch may have forgotten a later generation, so it counts only once the leader has vouched for it
+// (spec/vouching.pml).
 class SwitchQuorum {
  public:
   struct Round {
@@ -22,10 +27,17 @@ class SwitchQuorum {
 
   SwitchQuorum(const Fabric& fabric, Time now, Token token);
 
-  void set_origin(Origin origin) { origin_ = origin; }
+  void set_origin(const Origin& origin, const Branch& branch) {
+    origin_ = origin;
+    branch_ = branch;
+  }
   void take(Time now, SpineId spine, const SwitchStatus& status);
   // Whether that switch belongs to a later generation, another log or later voters.
   [[nodiscard]] bool is_refused_by(SpineId spine) const { return outranks(answers_.at(spine)); }
+  // Vouches for the blank switches, once something shows that this leader has not been given up.
+  void vouch(Time now, Raft& raft, const CommittedState& state);
+  // Does so on an operator's word, if requests wait for nothing else. Says whether they did.
+  bool vouch_for_operator(Time now);
   // Asks the switches that have not answered the last round.
   void advance(Time now, Outbox& out);
 
@@ -41,9 +53,12 @@ class SwitchQuorum {
   // A token that outranks all that credible switches refuse this leader for, or 0.
   [[nodiscard]] Token outranked_by() const;
   // Whether the switches that refuse this leader all belong to other logs, which its own has replaced.
+  // Most of their voters are then its own.
   [[nodiscard]] bool refused_only_for_replaced_logs() const;
   // The latest Origin::resumed_at that a switch holds.
   [[nodiscard]] Time last_resume() const;
+  // Adds the generations that the switches hold.
+  [[nodiscard]] Resume heard_by(Resume resume) const;
 
  private:
   struct Answer {
@@ -52,19 +67,36 @@ class SwitchQuorum {
     Time at;
     Origin origin;
     bool remembers = true;
+    Incarnation blank;    // Its boot, while it says that it is blank.
+    Incarnation vouched;  // The last boot for which this leader has vouched.
+
+    [[nodiscard]] bool in_doubt() const { return blank != Incarnation() && blank != vouched; }
+  };
+  // Questions to the switches and the replicas, from after the last blank boot was heard.
+  struct Inquiry {
+    std::uint64_t round = 0;
+    Raft::Ticket ticket;
   };
 
+  [[nodiscard]] std::size_t count(const auto& test) const {
+    return static_cast<std::size_t>(std::ranges::count_if(answers_ | std::views::values, test));
+  }
+  // One switch that has seen this leader's successors serve outweighs any number that have not.
+  [[nodiscard]] bool vetoed() const;
   [[nodiscard]] bool accepts(const Answer& answer) const;
   [[nodiscard]] bool outranks(const Answer& answer) const;
   [[nodiscard]] std::string why_too_few(std::size_t accepting) const;
 
   Token token_;
   Origin origin_;
+  Branch branch_;
   Duration heartbeat_;
   Duration patience_;
   std::size_t needed_;
   std::map<SpineId, Answer> answers_;
   Round last_;
+  std::optional<Inquiry> inquiry_;
+  Time doubted_at_ = kLongAgo;  // When the last blank boot was first heard.
   Time ask_at_ = kNever;
 };
 

@@ -6,7 +6,8 @@
 
 namespace heliostat {
 
-// Has the leader replace a voter that stays silent with a spare, which is any controller that is no member.
+// Has the leader replace a voter that makes no progress with a spare, which is any controller that is no
+// member.
 //
 // A replica that has rebooted cannot vouch for its disk, and only a trusted majority can admit it again. So
 // with one of three voters down, the reboot of another stops the controller until the first returns. Merely
@@ -14,36 +15,34 @@ namespace heliostat {
 // to refuse. A spare restores the margin, and the voter that returns is a spare in its turn.
 class VoterUpkeep {
  public:
-  // `machines` has that of each controller, and outlives this.
-  VoterUpkeep(const ConsensusSettings& settings, ReplicaId self, std::span<const std::string> machines,
-              Time now);
-
-  // A follower hears only its leader. So it asks the other voters now and then, or each new leader would
-  // count their silence afresh.
-  void follow(Time now, const Raft& raft, Outbox& out);
-  void heard(Time now, NodeId from);
+  // `machines` has that of each controller.
+  VoterUpkeep(const ConsensusSettings& settings, std::vector<std::string> machines)
+      : replace_after_(settings.replace_after), machines_(std::move(machines)) {}
 
   // For a leader. It acts only while the switches accept it, as one that a forced resume gave up must take no
   // spare.
   void advance(Time now, const SwitchQuorum& quorum, const CommittedState& state, Proposer& proposer,
                Raft& raft);
-  void describe(ControllerStatus& status) const;
+  void describe(Time now, const Membership& members, ControllerStatus& status) const;
 
  private:
-  void take_office(Time now, Token term);
+  void end_calls();
+  // The controllers on the machine of that one, which is among them.
+  [[nodiscard]] ReplicaSet beside(ReplicaId id) const;
   [[nodiscard]] bool may_replace(Raft::Swap swap, const Membership& members, const Keyring& keyring) const;
-  [[nodiscard]] std::vector<Raft::Swap> possible_swaps(Time now, const Membership& members,
+  [[nodiscard]] std::vector<Raft::Swap> possible_swaps(const Membership& members,
                                                        const Keyring& keyring) const;
+  [[nodiscard]] std::string why_none_comes(Time now, const Membership& members) const;
 
   Duration replace_after_;
-  ReplicaId self_;
-  std::span<const std::string> machines_;
-  std::array<Time, kMaxReplicas> heard_at_;  // Or when the replica became a voter, or this one started.
-  Time ask_at_ = kLongAgo;
+  std::vector<std::string> machines_;
 
   // The rest is of the last term in which it led.
   Token term_;
-  std::array<Time, kMaxReplicas> called_at_;
+  ReplicaSet overdue_;
+  ReplicaSet called_;  // A call outlasts the spare's turn, which may be too short for its supervisor to see.
+  Time calling_since_ = kNever;
+  std::array<Time, kMaxReplicas> called_at_;  // When its last turn began.
   std::optional<Raft::Swap> swap_;
   ReplicaSet replaced_;
   Time look_at_ = kLongAgo;

@@ -63,7 +63,9 @@ void SwitchLinks::take(Time now, SpineId spine, const SwitchStatus& status) {
 // entries. So if a switch holds an epoch that we lack, the log has lost a commit.
 void SwitchLinks::verify(SpineId spine, Link& link) {
   const EpochStamp held = link.status.applied;
-  const bool was_verified = std::exchange(link.verified, state_.contains(held));
+  const bool in_our_term = branches_.shares_term(link.status.applied_on, held.term);
+  const bool was_verified =
+      std::exchange(link.verified, state_.contains({held.epoch, in_our_term ? held.term : Token()}));
   if (!believable(held.epoch)) {
     if (!std::exchange(link.doubted, true)) {
       notes_.push_back(fmt::format(
@@ -246,7 +248,7 @@ bool SwitchLinks::commandable(SpineId spine) const {
 
 // A heartbeat, until changes are added.
 SwitchCommand SwitchLinks::command_for(SpineId spine) const {
-  if (!commandable(spine)) return {.token = token_, .origin = origin_};
+  if (!commandable(spine)) return {.token = token_, .origin = origin_, .branch = branches_.last()};
   const SpineState& state = state_.spine(spine);
   return {
       .token = token_,
@@ -256,7 +258,8 @@ SwitchCommand SwitchLinks::command_for(SpineId spine) const {
       .earlier_lease = state.earlier_lease,
       .origin = origin_,
       .echo = links_[spine].status.sent_at,
-      .earlier_boot = links_[spine].last_proposed == state.boot ? links_[spine].earlier_boot : Incarnation()};
+      .earlier_boot = links_[spine].last_proposed == state.boot ? links_[spine].earlier_boot : Incarnation(),
+      .branch = branches_.last()};
 }
 
 void SwitchLinks::proposed(Time now, const Stage& stage, Outbox& out) {

@@ -20,7 +20,10 @@ class SwitchLinks {
   SwitchLinks(const Site& site, Time now, Token token, const CommittedState& state, Proposer& proposer);
 
   // The status must carry no token above ours.
-  void set_origin(Origin origin) { origin_ = origin; }
+  void set_origin(const Origin& origin, const Branches& branches) {
+    origin_ = origin;
+    branches_ = branches;
+  }
   void set_round_trip(Duration usual) { stalls_.set_round_trip(usual); }
   void take(Time now, SpineId spine, const SwitchStatus& status);
   void disconnected(Time now, SpineId spine);
@@ -130,6 +133,7 @@ class SwitchLinks {
   bool duplex_;
   Token token_;
   Origin origin_;
+  Branches branches_;
   const CommittedState& state_;
   Proposer& proposer_;
   Planner* planner_ = nullptr;

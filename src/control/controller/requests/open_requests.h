@@ -29,12 +29,13 @@ struct OpenRequest {
   Phase phase = Phase::kConfirming;
   AwaitedWiring awaited;
   std::optional<SwitchQuorum::Round> round;
-  CheckedAt checked_at;              // Of its entry, once that is proposed.
-  std::string note;                  // For the reply, if that is `done`.
-  std::optional<Rejection> refusal;  // While it waits for the leader to be confirmed.
-  bool counting = false;             // Its check waits for PathCounts.
-  bool renews = false;               // When it came, it asked for just what a job had.
-  std::size_t copies = 0;            // That its client has sent since, for want of an answer.
+  CheckedAt checked_at;                 // Of its entry, once that is proposed.
+  std::string note;                     // For the reply, if that is `done`.
+  std::optional<Rejection> refusal;     // While it waits for the leader to be confirmed.
+  bool counting = false;                // Its check waits for PathCounts.
+  bool renews = false;                  // When it came, it asked for just what a job had.
+  std::size_t copies = 0;               // That its client has sent since, for want of an answer.
+  std::optional<OperatorReply> answer;  // Of a read that was worked out on arrival.
 };
 
 // Oldest first.

@@ -33,6 +33,11 @@ bool is_long_drain(const Site& site, const OperatorRequest& request) {
   return site.fabric.tors >= kManyTors && asks_for<SetDrained>(request);
 }
 
+bool revokes_a_key(const OperatorRequest& request) {
+  const auto* change = std::get_if<ChangeCredential>(&request.body);
+  return change != nullptr && change->action != ChangeCredential::Action::kIssue;
+}
+
 BackupOrigin backup_origin(const Raft& raft) {
   return {raft.cluster(), raft.log_id(), generation_of(raft.term())};
 }
@@ -41,7 +46,8 @@ BackupOrigin backup_origin(const Raft& raft) {
 
 OperatorHandler::OperatorHandler(const LeaderView& view, Raft& raft, SwitchQuorum& quorum, Rollout& rollout,
                                  const DrainWatch& drains, ReservationKeeper& reservations,
-                                 Proposer& proposer, const DateReader& date)
+                                 Proposer& proposer, const DateReader& date,
+                                 const RevocationWatch& revocations)
     : view_(view),
       site_(view.site),
       raft_(raft),
@@ -52,11 +58,13 @@ OperatorHandler::OperatorHandler(const LeaderView& view, Raft& raft, SwitchQuoru
       reservations_(reservations),
       proposer_(proposer),
       date_(date),
+      revocations_(revocations),
       counts_(site_),
       watch_(state_, switches_, rollout, drains, proposer),
       open_(inherited_requests(state_)) {}
 
-void OperatorHandler::take(NodeId client, OperatorRequest request, Outbox& out) {
+void OperatorHandler::take(NodeId client, OperatorRequest request, Outbox& out,
+                           std::optional<OperatorReply> answer) {
   if (auto* asked = std::get_if<Reserve>(&request.body)) std::ranges::sort(asked->pairs);
   std::optional<OpenRequest> open = admit(open_, state_, client, std::move(request), out);
   if (!open) return;
@@ -65,6 +73,7 @@ void OperatorHandler::take(NodeId client, OperatorRequest request, Outbox& out) 
                          is_long_drain(site_, taken)))
     raft_.expect_pause(kLongJobPause);  // Travels with the confirmation round.
   open->ticket = raft_.request_confirmation();
+  open->answer = std::move(answer);
   open_.push_back(*std::move(open));
 }
 
@@ -164,6 +173,9 @@ std::optional<OperatorReply> OperatorHandler::progress(Time now, OpenRequest& op
     return await_members(raft_, state_, proposer_, open, *change);
   std::optional<OperatorReply> reply =
       asks_for<Reserve>(open.request) ? await_reservation(now, open) : watch_.outcome(now, open);
+  if (reply && reply->outcome == Outcome::kDone && revokes_a_key(open.request) &&
+      !revocations_.all_stored(now))
+    reply.reset();
   if (!reply && commits_now && open.client)
     out.send(*open.client, OperatorReply{open.request.id, Outcome::kCommitted});
   if (reply && reply->outcome == Outcome::kDone && !open.note.empty())
@@ -222,7 +234,8 @@ std::optional<OperatorReply> OperatorHandler::answer_if_read(Time now, const Ope
   if (!asks_for<TakeBackup>(request)) return std::nullopt;
   if (const std::string& halted = state_.facts().halted; !halted.empty()) {
     return OperatorReply{.outcome = Outcome::kRefused,
-                         .text = "a backup would lack what the log has lost: " + halt_refusal(halted)};
+                         .text = "a backup would lack what the log has lost: " + halt_refusal(halted),
+                         .reason = Reason::kHalted};
   }
   const Backup backup = back_up(state_, backup_origin(raft_));
   if (const Result<> sound = check_contents(backup); !sound) {
@@ -234,6 +247,7 @@ std::optional<OperatorReply> OperatorHandler::answer_if_read(Time now, const Ope
 }
 
 std::optional<OperatorReply> OperatorHandler::begin(Time now, OpenRequest& open, Outbox& out) {
+  if (open.answer) return open.answer;
   watch_.note_ports(open);
   if (state_.remembers(open.request.id)) return std::nullopt;
   if (open.refusal) return refusal_for(*open.refusal);

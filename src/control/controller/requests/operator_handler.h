@@ -1,5 +1,6 @@
 #pragma once
 
+#include "control/controller/cluster/revocation_watch.h"
 #include "control/controller/requests/open_requests.h"
 #include "control/controller/requests/path_counts.h"
 #include "control/controller/requests/request_watch.h"
@@ -16,9 +17,10 @@ class OperatorHandler {
   // The arguments outlive this.
   OperatorHandler(const LeaderView& view, Raft& raft, SwitchQuorum& quorum, Rollout& rollout,
                   const DrainWatch& drains, ReservationKeeper& reservations, Proposer& proposer,
-                  const DateReader& date);
+                  const DateReader& date, const RevocationWatch& revocations);
 
-  void take(NodeId client, OperatorRequest request, Outbox& out);
+  // A read may come with its `answer`, which then only waits for the leader to be confirmed.
+  void take(NodeId client, OperatorRequest request, Outbox& out, std::optional<OperatorReply> answer = {});
   void client_left(NodeId client);
   // Returns when it has work of its own again.
   Time advance(Time now, Outbox& out);
@@ -57,6 +59,7 @@ class OperatorHandler {
   ReservationKeeper& reservations_;
   Proposer& proposer_;
   const DateReader& date_;
+  const RevocationWatch& revocations_;
   PathCounts counts_;
   Time next_slice_ = kLongAgo;
   RequestWatch watch_;

@@ -27,7 +27,9 @@ void ResumeFinisher::advance(Time now, Raft& raft, const SwitchQuorum& quorum) {
   const auto missing = [](const MemberView& member) { return member.voter && !member.heard; };
   if (std::ranges::any_of(raft.members(), missing)) return;  // The election needs every voter.
   // It keeps the operator's date, so that a later resume still outranks it.
-  if (raft.force_resume({}, quorum.outranked_by(), raft.origin().resumed_at)) finished_ = raft.log_id();
+  const Origin origin = raft.origin();
+  if (raft.force_resume({}, quorum.outranked_by(), origin.resumed_at, quorum.heard_by(origin.resume)))
+    finished_ = raft.log_id();
 }
 
 }  // namespace heliostat

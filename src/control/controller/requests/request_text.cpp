@@ -51,8 +51,9 @@ std::string describe(const OperatorRequest& request) {
             return "schedule rollback" + (back.before ? fmt::format(" {}", *back.before) : "");
           },
           [](const Restore& restore) {
-            return fmt::format("restore{}{}", restore.undo_later ? " --undo-later" : "",
-                               restore.other_cluster ? " --other-cluster" : "");
+            return fmt::format("restore{}{}{}", restore.undo_later ? " --undo-later" : "",
+                               restore.other_cluster ? " --other-cluster" : "",
+                               restore.old_tokens ? " --old-tokens" : "");
           },
           [](const SetDrained& change) {
             const auto& [spine, tor, device] = change.part;

@@ -66,12 +66,14 @@ class RestoredWiring {
   FibreCount count_;
 };
 
-Result<> restore_pins(const Backup& present, const Backup& backup, RestoredWiring& restored,
-                      RestorePlan& plan) {
+Checked<> restore_pins(const Backup& present, const Backup& backup, RestoredWiring& restored,
+                       RestorePlan& plan) {
   std::vector<Circuit> left_out;
   for (const Circuit& pin : backup.pins) {
     if (const std::optional<Drain> part = restored.drain_of(pin)) {
-      return bad_input("the backup pins a circuit on {}, which is drained; undrain it first", part->name());
+      return because(
+          Reason::kDrained,
+          bad_input("the backup pins a circuit on {}, which is drained; undrain it first", part->name()));
     }
     (restored.add(pin, backup.pins) ? plan.entry.pins : left_out).push_back(pin);
   }
@@ -114,8 +116,8 @@ void restore_reservations(const Backup& present, const Backup& backup, RestoredW
 
 }  // namespace
 
-Result<> restore_circuits(const Site& site, const Backup& present, const Backup& backup,
-                          const DrainSet& drains, RestorePlan& plan) {
+Checked<> restore_circuits(const Site& site, const Backup& present, const Backup& backup,
+                           const DrainSet& drains, RestorePlan& plan) {
   RestoredWiring restored(site, drains);
   HELIO_TRY(restore_pins(present, backup, restored, plan));
   restore_reservations(present, backup, restored, plan);

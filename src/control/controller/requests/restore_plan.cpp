@@ -127,8 +127,8 @@ std::vector<Setting> merged_settings(const Backup& present, const Backup& backup
   return backup.orders.settings.empty() || changed ? present.orders.settings : backup.orders.settings;
 }
 
-Result<SavedOrders> merged_orders(const Site& site, PathCounts& counts, const CommittedFacts& facts,
-                                  const Backup& present, const Backup& backup) {
+Checked<SavedOrders> merged_orders(const Site& site, PathCounts& counts, const CommittedFacts& facts,
+                                   const Backup& present, const Backup& backup) {
   const auto exists = [&](const Drain& part) {
     return site.id_limits().allows(part.tor.value_or(TorId())) &&
            (!part.device || site.cabling.spine_of(*part.device) == part.spine) &&
@@ -144,17 +144,19 @@ Result<SavedOrders> merged_orders(const Site& site, PathCounts& counts, const Co
   SavedOrders orders =
       is_later ? saved : SavedOrders{merged_drains(present, backup), merged_settings(present, backup)};
   if (orders.drains.parts.size() > kMostDrains)
-    return bad_input("with the backup's drains, more than {} parts would be drained", kMostDrains);
+    return because(Reason::kLimit,
+                   bad_input("with the backup's drains, more than {} parts would be drained", kMostDrains));
   // Drains that a cluster has held on this fabric come back as they were, even if edited matchings have made
   // them unsafe since. Hosts ignore a drain that leaves a pair no path.
   const bool held = orders.drains == present.orders.drains ||
                     (orders.drains == saved.drains && backup.shape == present.shape);
   if (const std::uint64_t pairs = held ? 0 : counts.cut_off_by(orders.drains); pairs > 0) {
-    return bad_input("with the backup's drains{}, {} pairs of ToRs would have no static or rotor path",
-                     orders.drains == saved.drains
-                         ? fmt::format(", which were for {} ToRs", backup.shape.tors)
-                         : " and the cluster's own",
-                     pairs);
+    return because(
+        Reason::kNoPath,
+        bad_input("with the backup's drains{}, {} pairs of ToRs would have no static or rotor path",
+                  orders.drains == saved.drains ? fmt::format(", which were for {} ToRs", backup.shape.tors)
+                                                : " and the cluster's own",
+                  pairs));
   }
   const auto added = std::ranges::find_if(orders.drains.parts, [&](const Drain& part) {
     return !facts.drains.has(part) && takes_paths(site.fabric, part);
@@ -213,15 +215,19 @@ bool may_have_forgotten(const Backup& backup, const Backup& present, const Store
 
 // Its list of revocations lacks those of 0.5.0, and the oldest of many. But a token that it has seen issued,
 // and lacks, was revoked.
-void take_credentials(const Backup& present, const Backup& backup, RestorePlan& plan) {
+void take_credentials(const Backup& present, std::span<const StoredRequest> token_records,
+                      const Backup& backup, RestorePlan& plan) {
   RestoreEntry& entry = plan.entry;
   std::vector<std::string> doubted;
+  const auto saw_issued = [&](const StoredRequest& made) {
+    return backup.lists(made) || (!present.lists(made) && backup.find_request(made.request) != nullptr);
+  };
   entry.keyring = backup.keyring;
   entry.keyring_is_later = has_seen(backup, present, &Asked::is_about_credentials);
   for (const NamedCredential& own : present.keyring.credentials) {
     if (backup.keyring.find(own.holder) != nullptr || backup.keyring.has_revoked(own.holder)) continue;
-    const StoredRequest* made = record_that_made(own, present.history);
-    if (!(made != nullptr ? backup.lists(*made) : shares_a_request(backup, present))) {
+    const StoredRequest* made = record_that_made(own, token_records);
+    if (!(made != nullptr ? saw_issued(*made) : shares_a_request(backup, present))) {
       if (own.holder.key == PublicKey() || !may_have_forgotten(backup, present, made)) continue;
       doubted.push_back(own.name);
     }
@@ -230,6 +236,23 @@ void take_credentials(const Backup& present, const Backup& backup, RestorePlan& 
   if (doubted.empty()) return;
   plan.notes.push_back(fmt::format("older tokens that the backup no longer lists are revoked, of {}",
                                    fmt::join(doubted, ", ")));
+}
+
+// 0.5.0 kept no list of revocations, so no disk knows whether it revoked a token after it wrote the backup.
+void withhold_old_tokens(const Backup& present, RestorePlan& plan) {
+  std::vector<std::string> names;
+  std::erase_if(plan.entry.keyring.credentials, [&](const NamedCredential& each) {
+    if (present.keyring.find(each.holder) != nullptr || present.keyring.has_revoked(each.holder))
+      return false;
+    names.push_back(each.name);
+    return true;
+  });
+  if (names.empty()) return;
+  plan.notes.push_back(
+      fmt::format("0.5.0 may have revoked tokens after it wrote this backup, so these are left out: {}. "
+                  "Issue them again; or "
+                  "restore with --old-tokens, and revoke those that should not work",
+                  fmt::join(names, ", ")));
 }
 
 void note_credentials(const Backup& present, const Backup& backup, RestorePlan& plan) {
@@ -246,8 +269,8 @@ void note_credentials(const Backup& present, const Backup& backup, RestorePlan& 
 
 }  // namespace
 
-Result<RestorePlan> plan_restore(const Site& site, PathCounts& counts, const CommittedState& state,
-                                 const BackupOrigin& here, Time now, RequestId id, const Restore& request) {
+Checked<RestorePlan> plan_restore(const Site& site, PathCounts& counts, const CommittedState& state,
+                                  const BackupOrigin& here, Time now, RequestId id, const Restore& request) {
   const Backup backup = HELIO_TRY(decode_backup(request.backup));
   const Backup present = back_up(state, here);
   HELIO_TRY(check_shape("backup", backup.shape, present.shape));
@@ -270,9 +293,14 @@ Result<RestorePlan> plan_restore(const Site& site, PathCounts& counts, const Com
     for (const RememberedRequest& each : backup.requests) plan.entry.requests.add(each);
   }
   if (!earlier && !foreign && (backup.origin || may_be_ours(site, present, backup)))
-    take_credentials(present, backup, plan);
+    take_credentials(present, state.lasting().token_records, backup, plan);
   // A log that has had its requests may lack its credentials, as after an adoption.
   if (earlier && !foreign && backup.origin) plan.entry.keyring = backup.keyring;
+  if (!backup.origin && !request.old_tokens) withhold_old_tokens(present, plan);
+  if (!backup.origin && request.old_tokens && earlier && may_be_ours(site, present, backup)) {
+    plan.entry.keyring = backup.keyring;
+    plan.entry.keyring_is_later = has_seen(backup, present, &Asked::is_about_credentials);
+  }
   note_credentials(present, backup, plan);
 
   const SavedOrders orders =

@@ -32,7 +32,7 @@ struct RestorePlan {
 
 // Fails if the backup does not fit the fabric, or unless the request allows it, if it is another cluster's or
 // lacks requests of this log.
-Result<RestorePlan> plan_restore(const Site& site, PathCounts& counts, const CommittedState& state,
-                                 const BackupOrigin& here, Time now, RequestId id, const Restore& request);
+Checked<RestorePlan> plan_restore(const Site& site, PathCounts& counts, const CommittedState& state,
+                                  const BackupOrigin& here, Time now, RequestId id, const Restore& request);
 
 }  // namespace heliostat

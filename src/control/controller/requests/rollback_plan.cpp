@@ -102,12 +102,11 @@ Checked<Entry> rollback_entry(const LeaderView& view, Time now, RequestId id, co
     only_cancels ? target.make_way_for_locked() : target.make_way_for_moved_jobs();
     return schedule_entry(state, now, id, {target.finish(note)});
   };
-  if (const StoredRequest* earlier = back.before ? nullptr : history.rollback_since_last_schedule()) {
+  if (const std::uint64_t earlier = state.lasting().rollback; earlier != 0 && !back.before) {
     // A repeat must not be done before the rollback that it repeats is, so it takes that one's place.
-    if (facts.restated && history.is_rollback(facts.last_schedule))
-      return go_back_to(facts.restated->table(), false);
+    if (facts.restated) return go_back_to(facts.restated->table(), false);
     note = fmt::format("nothing was changed, as request {} was a rollback, and no schedule has run since",
-                       earlier->number);
+                       earlier);
     // The log must still remember it, or a late repeat would undo a schedule that came after it.
     return SettingEntry{id, SetPins{}};
   }

@@ -24,6 +24,7 @@ Result<> CommittedState::take(Token term, const RestoreEntry& entry) {
   facts_.older_requests.add(entry.requests);
   trail_.add(entry.trail);
   facts_.growths.insert(facts_.growths.end(), entry.growths.begin(), entry.growths.end());
+  lasting_.keep_token_records(facts_.keyring, facts_.history);
   facts_.pins = entry.pins;
   HELIO_TRY(replace_reservations(entry.reservations));
   facts_.paused = false;

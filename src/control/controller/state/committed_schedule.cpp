@@ -29,6 +29,9 @@ Result<> CommittedState::begin_schedule(const ScheduleEntry& entry, bool restore
   if (schedule_runs()) close(before, RequestEnd::kReplaced);
   remember(entry.request);
   facts_.history.keep_wiring_before(entry.request, wiring_, !schedule_waits(), entry.pause_planning);
+  if (const auto& records = facts_.history.records;
+      !records.empty() && records.back().request == entry.request)
+    lasting_.schedule_began(records.back(), !schedule_waits());
   facts_.restated.reset();
   const bool restates = restores || facts_.history.is_rollback(entry.request);
   if (restates) keep_restated(entry);

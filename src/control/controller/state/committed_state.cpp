@@ -156,11 +156,18 @@ Result<> CommittedState::take(Token term, const CredentialEntry& entry) {
   const std::optional<StoredRequest>& record = facts_.history.announced;
   facts_.keyring.apply(term, entry.change, record ? record->at : Time());
   remember(entry.request);
+  lasting_.keep_token_records(facts_.keyring, facts_.history);
   return {};
 }
 
 Result<> CommittedState::take(Token term, const KeyringEntry& entry) {
   entry.apply_to(facts_.keyring, term);
+  lasting_.keep_token_records(facts_.keyring, facts_.history);
+  return {};
+}
+
+Result<> CommittedState::take(Token term, const DateEntry& entry) {
+  date_ = {term, entry};
   return {};
 }
 
@@ -273,6 +280,9 @@ Result<> CommittedState::restore_tail(CommittedTail tail) {
   trail_ = std::move(tail.trail);
   followed_ = std::move(tail.followed);
   member_changes_ = std::move(tail.member_changes);
+  lasting_ = std::move(tail.lasting);
+  lasting_.fill_in(facts_.keyring, facts_.history);
+  date_ = tail.date;
   faults_.clear();
   for (const FaultsEntry& entry : tail.faults) HELIO_TRY(take(Token(), entry));
   return replace_reservations(std::move(tail.reservations));

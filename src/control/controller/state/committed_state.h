@@ -6,6 +6,7 @@
 #include "control/controller/notices/notice_ledger.h"
 #include "control/controller/state/entries.h"
 #include "control/controller/state/intents.h"
+#include "control/controller/state/lasting_facts.h"
 #include "control/controller/state/ports_used.h"
 #include "control/controller/state/request_history.h"
 #include "control/controller/state/step_list.h"
@@ -80,6 +81,12 @@ struct CommittedFacts {
   std::optional<KeptPorts> restated;
 };
 
+// The last DateEntry.
+struct TermsDate {
+  Token term;
+  DateEntry entry;
+};
+
 // What a snapshot holds besides, as in tagged_codec.h.
 struct CommittedTail {
   std::vector<Intent> intents;
@@ -88,6 +95,8 @@ struct CommittedTail {
   std::vector<StoredRequest> member_changes;
   ReservationBook reservations;
   RequestTrail trail;
+  LastingFacts lasting;
+  TermsDate date;
 };
 
 // What the committed entries add up to. The same on every replica.
@@ -124,6 +133,12 @@ class CommittedState {
   // The last of each spine that has any.
   [[nodiscard]] const std::vector<FaultsEntry>& faults() const { return faults_; }
   [[nodiscard]] const RequestTrail& trail() const { return trail_; }
+  [[nodiscard]] const LastingFacts& lasting() const { return lasting_; }
+  [[nodiscard]] const TermsDate& date() const { return date_; }
+  // How far the date is ahead of the clock of that term's leader, as of the last entry.
+  [[nodiscard]] Duration date_ahead(Token term) const {
+    return term == date_.term ? date_.entry.date - date_.entry.clock : Duration::zero();
+  }
   [[nodiscard]] const NoticeLedger& notices() const { return notices_; }
   // The last of CommittedFacts::unheld, oldest first.
   [[nodiscard]] const std::vector<UnheldRequest>& followed() const { return followed_; }
@@ -187,6 +202,7 @@ class CommittedState {
   Result<> take(Token term, const ClearedEntry& entry);
   Result<> take(Token term, const KeyringEntry& entry);
   Result<> take(Token term, const FaultsEntry& entry);
+  Result<> take(Token term, const DateEntry& entry);
   Result<> take(Token term, const ReservationEntry& entry);
   Result<> take(Token term, const RunEntry& entry);
 
@@ -224,6 +240,8 @@ class CommittedState {
   Reservations reservations_{file_};
   std::vector<Circuit> locked_;
   std::vector<FaultsEntry> faults_;
+  LastingFacts lasting_;
+  TermsDate date_;
   PortsUsed partial_ports_;
   FinalPorts partial_ends_;
   std::vector<UnheldRequest> followed_;

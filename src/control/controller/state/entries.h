@@ -242,11 +242,20 @@ struct RunEntry {
   Time at;
 };
 
-using Entry =
-    std::variant<StageEntry, AdmitEntry, TargetEntry, TargetReachedEntry, ScheduleEntry, SettingEntry,
-                 HaltEntry, ClearHaltEntry, ProgressEntry, MembersEntry, PartEntry, RecordEntry,
-                 CredentialEntry, RestoreEntry, DrainEntry, FabricEntry, EmptiedEntry, KeyringEntry,
-                 NoticeEntry, HeldEntry, ClearedEntry, UndoneEntry, FaultsEntry, ReservationEntry, RunEntry>;
+// What the leader's own clock and its machine's date said at one moment. Until its term has such an entry,
+// the two agree.
+struct DateEntry {
+  Time clock;
+  Time date;
+
+  [[nodiscard]] bool well_formed() const { return is_plausible(clock) && is_plausible(date); }
+};
+
+using Entry = std::variant<StageEntry, AdmitEntry, TargetEntry, TargetReachedEntry, ScheduleEntry,
+                           SettingEntry, HaltEntry, ClearHaltEntry, ProgressEntry, MembersEntry, PartEntry,
+                           RecordEntry, CredentialEntry, RestoreEntry, DrainEntry, FabricEntry, EmptiedEntry,
+                           KeyringEntry, NoticeEntry, HeldEntry, ClearedEntry, UndoneEntry, FaultsEntry,
+                           ReservationEntry, RunEntry, DateEntry>;
 
 // Null for an entry that rests on no such check.
 auto* checked_at_of(std::convertible_to<const Entry&> auto& entry) {

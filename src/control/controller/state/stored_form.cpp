@@ -109,7 +109,7 @@ FrozenState freeze(const CommittedState& state) {
       StoredState{.facts = state.facts(),
                   .notices = state.notices().stored(),
                   .tail = {state.intents().all(), state.faults(), state.followed(), state.member_changes(),
-                           state.reservations().book(), state.trail()}},
+                           state.reservations().book(), state.trail(), state.lasting(), state.date()}},
       state.wiring());
   return {snapshot_bytes_of(state), [copy] {
             StoredState whole = copy->first;

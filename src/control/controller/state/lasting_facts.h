@@ -1,0 +1,23 @@
+// What the committed state must know for longer than its bounded history of requests can show it.
+#pragma once
+
+#include "control/controller/state/request_history.h"
+
+namespace heliostat {
+
+// Stored as in tagged_codec.h.
+struct LastingFacts {
+  // The number of the rollback that no schedule or restore has followed, or 0.
+  std::uint64_t rollback = 0;
+  std::uint64_t rollback_in_reserve = 0;     // The same, should the last schedule never begin.
+  std::vector<StoredRequest> token_records;  // The issue or rotation behind each listed token.
+
+  // `record` is of a schedule, a cancel, a rollback or a restore.
+  void schedule_began(const StoredRequest& record, bool last_has_begun);
+  // Call this after each change of the keyring.
+  void keep_token_records(const Keyring& keyring, const RequestHistory& history);
+  // A snapshot of 0.7.0 or earlier has only the history.
+  void fill_in(const Keyring& keyring, const RequestHistory& history);
+};
+
+}  // namespace heliostat

@@ -1,0 +1,117 @@
+// Every replica is put back from a copy, and so uses its terms and indexes a second time.
+#include "sim/operating.h"
+
+namespace heliostat::operating {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+class Copies : public Operating {
+ protected:
+  using Disks = std::map<int, DiskImage>;
+
+  Disks disks() {
+    Disks all;
+    for (const int id : {0, 1, 2}) all[id] = simulator_.disk(replica(id));
+    return all;
+  }
+  void reboot(const Disks& with) {
+    for (const auto& [id, disk] : with) {
+      simulator_.cut_power(replica(id));
+      simulator_.replace_disk(replica(id), disk);
+    }
+    for (const int id : with | std::views::keys) simulator_.restart(replica(id));
+    wait(1s);
+  }
+  void toggle_planning(int times) {
+    for (int turn = 0; turn < times; ++turn) ASSERT_EQ(outcome_of(SetPaused{turn % 2 == 0}), Outcome::kDone);
+  }
+  ControllerStatus status_of(int id) {
+    return ask<OperatorReply>(replica(id), OperatorRequest{.body = ShowStatus{}}).status.value();
+  }
+  // Returns the disks of a history with so many power cuts. The one that replaces it has a pin.
+  Disks abandon_a_history(int power_cuts) {
+    const Disks copies = disks();
+    for (int cut = 0; cut < power_cuts; ++cut) reboot(disks());
+    if (power_cuts == 0) {
+      for (int election = 0; election < 3; ++election, wait(500ms)) {
+        for (const NodeId id : replicas_) simulator_.restart(id);
+      }
+    }
+    toggle_planning(4);
+    Disks abandoned = disks();
+    reboot(copies);
+    EXPECT_EQ(outcome_of(SetPins{{circuit(2, 0, 1)}}), Outcome::kDone);
+    toggle_planning(6);
+    return abandoned;
+  }
+  void expect_all_to_have_the_pin() {
+    EXPECT_EQ(outcome_of(SetPaused{true}), Outcome::kDone);
+    for (const int id : {0, 1, 2}) EXPECT_EQ(status_of(id).pins, 1) << id;
+  }
+};
+
+class AbandonedDisk : public Copies, public testing::WithParamInterface<int> {};
+
+TEST_P(AbandonedDisk, IsCaughtUpByTheLeader) {
+  reboot({{2, abandon_a_history(GetParam()).at(2)}});
+  expect_all_to_have_the_pin();
+}
+
+TEST_P(AbandonedDisk, IsOutvotedAfterAPowerCut) {
+  const Disks abandoned = abandon_a_history(GetParam());
+  Disks mixed = disks();
+  mixed[0] = abandoned.at(0);
+  reboot(mixed);
+  expect_all_to_have_the_pin();
+}
+
+INSTANTIATE_TEST_SUITE_P(AfterPowerCuts, AbandonedDisk, testing::Values(0, 1, 3, Branches::kMostKept));
+
+TEST_F(Copies, AnAbandonedDiskWithTooManyBranchesToCompareIsNotElected) {
+  const Disks abandoned = abandon_a_history(Branches::kMostKept + 1);
+  Disks mixed = disks();
+  mixed[0] = abandoned.at(0);
+  reboot(mixed);
+  EXPECT_THAT(status_of(1).refusal, HasSubstr("different histories"));
+  reboot({{0, {}}});
+  reboot({{0, abandoned.at(0)}});
+  expect_all_to_have_the_pin();
+}
+
+TEST_F(Copies, ADiskFromBeforeEveryListedBranchIsCaughtUp) {
+  const Disks abandoned = abandon_a_history(1);
+  for (std::size_t cut = 0; cut < Branches::kMostKept; ++cut) reboot(disks());
+  reboot({{2, abandoned.at(2)}});
+  expect_all_to_have_the_pin();
+}
+
+TEST_F(Copies, WithOneDiskOfEachHistoryTheOperatorMustChoose) {
+  const Disks abandoned = abandon_a_history(2);
+  reboot({{0, abandoned.at(0)}, {1, disks().at(1)}, {2, {}}});
+  EXPECT_EQ(outcome_of(SetPaused{true}), Outcome::kRefused);
+  EXPECT_THAT(status_of(1).refusal, HasSubstr("different histories"));
+  reboot({{0, {}}});
+  ASSERT_EQ(force_resume(), "");
+  wait(1s);
+  expect_all_to_have_the_pin();
+}
+
+TEST_F(Copies, ASwitchThatAnswersLateWithALostEpochCausesAHalt) {
+  const Disks copies = disks();
+  reboot(copies);
+  ASSERT_EQ(outcome_of(connect(circuit(2, 0, 5))), Outcome::kDone);
+  conditions_.side = {spine(2)};
+  reboot(copies);
+  for (const int dst : {3, 4}) ASSERT_EQ(outcome_of(connect(circuit(3, 2, dst))), Outcome::kDone);
+  conditions_.side.clear();
+  wait(1s);
+  EXPECT_THAT(status_of(0).refusal, HasSubstr("halted"));
+  ASSERT_EQ(outcome_of(ClearHalt{}), Outcome::kDone);
+  ASSERT_EQ(outcome_of(SetPins{{circuit(2, 1, 2)}}), Outcome::kDone);
+  EXPECT_THAT(lit(2), ElementsAre(circuit(2, 1, 2)));
+}
+
+}  // namespace
+}  // namespace heliostat::operating
