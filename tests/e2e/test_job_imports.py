@@ -79,6 +79,71 @@ def test_a_list_of_calls_runs_stage_beside_stage(imported, tmp_path):
     assert run.ms == approx({"w.setup": 7, "w": 6}, abs=0.01)
 
 
+@pytest.mark.parametrize("microbatches", [1, 2])
+@pytest.mark.parametrize("first", ["grad_param_compute", "update"])
+def test_the_work_of_an_iteration_is_no_part_of_a_microbatch(imported, tmp_path, microbatches, first):
+    layers(tmp_path, f"{KIND} 1 pp: 4 ga: {microbatches} all_gpus: 4 pp_comm: 500",
+           f"{first} -1 1 NONE 0 40000000 NONE 0 1 NONE 0 0",
+           *["layer -1 1000000 NONE 0 1000000 NONE 0 1000000 NONE 0 0"] * microbatches,
+           "optimizer1 -1 5000000 NONE 0 0 NONE 0 0 NONE 0 0")
+    assert imported("w.txt", "aicb", "--ranks-per-tor", 1).ms["w"] == approx((microbatches + 3) * 3 + 45, abs=0.1)
+
+
+def calls(folder, *stages, title=""):
+    """Each stage has four ranks."""
+    lines = [title]
+    for number, stage in enumerate(stages):
+        lines += [f"[ pp_stage{number}: [rank{4 * number} ~ rank{4 * number + 3}] ]",
+                  "comm_type,comm_group,comm_group_size,msg_size,dst,src,additional,_elapsed_time,algbw",
+                  *(f"CommType.{call}" + ",None" * (8 - call.count(",")) for call in stage)]
+    (folder / "w.csv").write_text("\n".join(lines) + "\n")
+    return "w.csv", "aicb", "--ranks-per-tor", 1
+
+
+def refusal(heliostat, source, kind, *options):
+    return heliostat("trace", "import", source, "--format", kind, "--out", "t.csv", *options, status=2).stderr
+
+
+def test_a_collective_begins_or_ends_at_its_root(imported, heliostat, tmp_path):
+    rooted = ["reduce,dp_group,4,1000000,2", "broadcast,dp_group,4,2000000,None,3"]
+    assert imported(*calls(tmp_path, rooted)).mb == {(1, 0): 1, (0, 3): 1, (3, 2): 1, (3, 0): 2, (0, 1): 2, (1, 2): 2}
+    assert "w.csv:4: its root is 4" in refusal(heliostat, *calls(tmp_path, ["reduce,dp_group,4,8,4"]))
+
+
+def test_a_receive_of_a_gradient_does_not_hold_up_the_send_beside_it(imported, tmp_path):
+    def exchange(*ways):
+        return [f"i{way[:4]},pp_group,1,1000000,None,None,{way}" for way in ways]
+
+    run = imported(*calls(tmp_path, [*exchange("recv_next", "send_next"), "all_reduce,dp_group,4,2000000"],
+                          exchange("recv_prev", "send_prev")))
+    assert run.mb[0, 4] == run.mb[4, 0] == 1 and run.ms["w"] == approx(1 + 1 + 3, abs=0.01)
+
+
+def test_an_option_gives_the_size_of_expert_groups_that_the_calls_lack(imported, heliostat, tmp_path):
+    source = calls(tmp_path, ["all_to_all,ep_group,None,2000000", "all_gather,tp_group,1,8",
+                              "all_gather,tp_group,None,8"])
+    assert "give --expert-ranks" in refusal(heliostat, *source)
+    assert imported(*source, "--expert-ranks", 2).mb == dict.fromkeys([(0, 1), (1, 0), (2, 3), (3, 2)], 1)
+    for call, cause in ("all_to_all,ep_group,4,8", "has 4 ranks"), ("all_reduce,dp_group,4,8", "does not apply"):
+        assert cause in refusal(heliostat, *calls(tmp_path, [call]), "--expert-ranks", 2)
+
+
+@pytest.mark.parametrize("title", ["sep=,", "Llama [draft]\nof May"])
+def test_calls_may_stand_under_a_title(imported, tmp_path, title):
+    assert imported(*calls(tmp_path, ["all_reduce,dp_group,4,2000000"], title=title)).mb[0, 1] == 3
+
+
+@pytest.mark.parametrize("time_and_speed", ["7000000,None", "7.0,0"])
+def test_the_times_of_computations_count_in_a_workload_and_in_a_log(imported, tmp_path, time_and_speed):
+    stage = [f"computation,None,None,((2 4) (4 8)),None,None,,{time_and_speed}", "all_reduce,dp_group,4,2000000"]
+    assert imported(*calls(tmp_path, stage)).ms["w"] == approx(7 + 3, abs=0.01)
+
+
+@pytest.mark.parametrize("name", ["all_gather_into_tensor", "reduce_scatter_tensor"])
+def test_calls_may_have_the_names_of_pytorch(imported, tmp_path, name):
+    assert imported(*calls(tmp_path, [f"{name},dp_group,4,4000000"])).mb[0, 1] == 3
+
+
 LAYER = "a -1 1 ALLREDUCE 8 1 NONE 0 1 NONE 0 1"
 
 

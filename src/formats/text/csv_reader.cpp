@@ -10,7 +10,6 @@
 namespace heliostat {
 namespace {
 
-constexpr std::uint64_t kMaxTitleLines = 50;
 constexpr std::size_t kMaxHeaderBytes = 65536;
 constexpr std::string_view kSeparators = ",;\t|";
 

@@ -9,6 +9,8 @@
 
 namespace heliostat {
 
+inline constexpr std::uint64_t kMaxTitleLines = 50;
+
 struct CsvColumn {
   std::vector<std::string_view> names;  // Any of them will do. Letter case and punctuation do not count.
   bool required = true;

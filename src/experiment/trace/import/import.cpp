@@ -24,6 +24,7 @@ Result<> check_training_options(const ImportOptions& options) {
         {job.local_speed.has_value(), has_ranks, "local-gbps"},
         {job.announce, has_ranks, "announce"},
         {job.iterations != 1, is_aicb, "iterations"},
+        {job.expert_ranks.has_value(), is_aicb, "expert-ranks"},
         {!job.comm_groups.empty(), is_chakra, "comm-groups"},
         {options.hosts_per_tor != 1, !has_ranks, "hosts-per-tor"},
         {options.max_gap.has_value(), !has_ranks, "max-gap"},

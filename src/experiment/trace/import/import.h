@@ -64,8 +64,9 @@ struct MatrixOptions {
 // Of the formats that describe a training job's ranks.
 struct TrainingOptions {
   std::optional<std::int64_t> ranks_per_tor;
-  std::filesystem::path placement;    // In place of that.
-  std::optional<std::int64_t> ranks;  // For a file that does not say.
+  std::filesystem::path placement;           // In place of that.
+  std::optional<std::int64_t> ranks;         // For a file that does not say.
+  std::optional<std::int64_t> expert_ranks;  // Likewise, those in each group of experts.
   std::filesystem::path comm_groups;
   std::optional<Rate> local_speed;  // Of each rank, within its rack. Without it, such traffic takes no time.
   std::size_t iterations = 1;

@@ -11,6 +11,8 @@ namespace heliostat {
 namespace {
 
 constexpr std::int64_t kMostStages = 4096;
+constexpr auto kWorkloadKinds =
+    std::to_array<std::string_view>({"HYBRID_TRANSFORMER_FWD_IN_BCKWD", "HYBRID_TRANSFORMER", "MICRO"});
 
 struct LayerPass {
   enum class Among : std::uint8_t { kTensor, kData, kExperts, kCopiesOfExpert };
@@ -29,17 +31,29 @@ struct ModelLayer {
   LayerPass weight_gradient;
   Duration update{};
   std::uint64_t line = 0;
+  bool is_of_iteration =
+      false;  // AICB gives its name to work that is done once, and not for each microbatch.
 
   [[nodiscard]] bool repeats(const ModelLayer& other) const {
     return forward == other.forward && input_gradient == other.input_gradient;
   }
 };
 
+bool names_work_of_iteration(std::string_view word) {
+  constexpr auto kStems = std::to_array<std::string_view>(
+      {"grad", "moegrad", "embeddinggrad", "embeddingnorm", "crossentropy", "optimizer"});
+  const std::string name = plain_name(word);
+  return name == "norm" || name == "layernorm" ||
+         std::ranges::any_of(kStems, [&](std::string_view stem) { return name.starts_with(stem); });
+}
+
 class LayerReader {
  public:
   LayerReader(ImportIntake& intake, LineReader lines) : intake_(intake), file_(intake, std::move(lines)) {}
 
   Result<> read() {
+    if (intake_.options().training.expert_ranks)
+      return bad_input("--expert-ranks is for AICB's CSV only: its text has the setting ep");
     HELIO_TRY(read_settings());
     std::vector<TorId> tors =
         HELIO_TRY(place_ranks(intake_.options(), ranks_ > 0 ? std::optional(ranks_) : std::nullopt));
@@ -73,12 +87,7 @@ class LayerReader {
   using Layers = std::span<const ModelLayer>;
 
   Result<> read_settings() {
-    constexpr auto kKinds =
-        std::to_array<std::string_view>({"HYBRID_TRANSFORMER_FWD_IN_BCKWD", "HYBRID_TRANSFORMER", "MICRO"});
-    const std::string_view kind = HELIO_TRY(file_.next()) ? file_.words()[0] : "";
-    if (std::ranges::count(kKinds, plain_name(kind), plain_name) == 0)
-      return file_.lines().error("the workload's kind is {}, and not one of {}", in_quotes(kind),
-                                 fmt::join(kKinds, ", "));
+    HELIO_TRY(file_.next());
     for (auto words = file_.words().subspan(1); !words.empty(); words = words.subspan(2)) {
       if (words.size() == 1) return file_.lines().error("{} has no value", in_quotes(words[0]));
       HELIO_TRY(take_setting(words[0], words[1]));
@@ -136,7 +145,8 @@ class LayerReader {
     if (file_.words().size() != 12)
       return file_.lines().error(
           "expected 12 words: a name, -1, three times `nanoseconds collective bytes`, and nanoseconds");
-    ModelLayer layer{.line = file_.lines().line_number()};
+    ModelLayer layer{.line = file_.lines().line_number(),
+                     .is_of_iteration = names_work_of_iteration(file_.words()[0])};
     layer.forward = HELIO_TRY(parse_pass(2, LayerPass::Among::kTensor));
     layer.input_gradient = HELIO_TRY(parse_pass(5, LayerPass::Among::kTensor));
     layer.weight_gradient = HELIO_TRY(parse_pass(8, LayerPass::Among::kData));
@@ -149,18 +159,35 @@ class LayerReader {
   Result<> find_microbatches() {
     constexpr std::int64_t kMostOtherLines = 64;
     if (stages_ == 1) microbatches_ = 1;
+    if (stages_ > 1 && find_microbatches_by_role()) return {};
     const std::int64_t lines = std::ssize(layers_);
     for (each_ = lines / microbatches_; each_ > 0 && lines - (each_ * microbatches_) <= kMostOtherLines;
          --each_) {
       for (before_ = 0; before_ + (each_ * microbatches_) <= lines; ++before_) {
-        const Layers all = Layers(layers_).subspan(before_, each_ * microbatches_);
-        if (std::ranges::equal(all.subspan(each_), all.first(all.size() - each_), &ModelLayer::repeats))
-          return {};
+        if (microbatches_are_alike()) return {};
       }
     }
     return intake_.error_at(
         {.line = 1},
         bad_input("ga is {}, but the file does not repeat its layers so many times", microbatches_).error());
+  }
+
+  // A single microbatch has no repeats to tell it by. So the other lines are known by their names, and those
+  // in front also by having no forward pass, for which AICB writes 1 ns.
+  bool find_microbatches_by_role() {
+    const auto first = std::ranges::find_if(layers_, [](const ModelLayer& layer) {
+      return !layer.is_of_iteration && (layer.forward.compute > 1ns || layer.forward.collective);
+    });
+    auto end = layers_.end();
+    while (end != first && end[-1].is_of_iteration) --end;
+    before_ = first - layers_.begin();
+    each_ = (end - first) / microbatches_;
+    return each_ > 0 && (end - first) % microbatches_ == 0 && microbatches_are_alike();
+  }
+
+  [[nodiscard]] bool microbatches_are_alike() const {
+    const Layers all = Layers(layers_).subspan(before_, each_ * microbatches_);
+    return std::ranges::equal(all.subspan(each_), all.first(all.size() - each_), &ModelLayer::repeats);
   }
 
   // Ranks are numbered as Megatron does: by tensor group, then expert group, then copy of the model, then
@@ -248,15 +275,29 @@ class LayerReader {
 
 }  // namespace
 
+// Either form may stand under a title.
 Result<> read_aicb(ImportIntake& intake) {
   LineReader lines = HELIO_TRY(LineReader::open(intake.options().input));
-  std::optional<std::string_view> first = HELIO_TRY(lines.next());
-  while (first && trim(*first).starts_with('#')) first = HELIO_TRY(lines.next());
-  if (!first) return lines.error("the file is empty");
-  lines.put_back(*first);
-  if (first->contains('[') || plain_name(*first).contains("commtype"))
-    return read_aicb_calls(intake, std::move(lines));
-  return LayerReader(intake, std::move(lines)).read();
+  std::optional<Error> unknown;
+  std::vector<std::string_view> words;
+  for (std::uint64_t titles = 0; titles <= kMaxTitleLines;) {
+    const std::optional<std::string_view> line = HELIO_TRY(lines.next());
+    if (!line) break;
+    split_words(*line, words);
+    if (words.empty() || words[0].starts_with('#')) continue;
+    const bool has_layers = std::ranges::count(kWorkloadKinds, plain_name(words[0]), plain_name) > 0;
+    if (has_layers || begins_aicb_calls(*line)) {
+      lines.put_back(*line);
+      if (has_layers) return LayerReader(intake, std::move(lines)).read();
+      return read_aicb_calls(intake, std::move(lines));
+    }
+    if (titles++ == 0)
+      unknown = lines
+                    .error("the workload's kind is {}, and not one of {}; nor has it a column comm_type",
+                           in_quotes(words[0]), fmt::join(kWorkloadKinds, ", "))
+                    .error();
+  }
+  return unknown ? std::unexpected(*unknown) : lines.error("the file is empty");
 }
 
 }  // namespace heliostat

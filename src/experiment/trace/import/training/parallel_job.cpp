@@ -46,7 +46,10 @@ class PipelineRun {
   // Returns its end. An error names the line.
   Result<JobMoment> run() {
     std::size_t work = 0;
-    for (const Stage& stage : stages_) work += stage.left.size() * stage.teams.size();
+    for (const Stage& stage : stages_) {
+      for (const RankAction& action : stage.left)
+        work += action.groups.root == 0 ? stage.teams.size() : static_cast<std::size_t>(stage_ranks_);
+    }
     if (work > kMostTeamActions / intake_.options().training.iterations)
       return intake_.error_at(
           {},
@@ -145,9 +148,13 @@ class PipelineRun {
   // The groups within each stretch of `span` ranks of these stages.
   const std::vector<Placed>& placed(const std::vector<std::int64_t>& stages, const RankGroups& groups,
                                     std::int64_t span) {
-    std::vector<Placed>& known = placed_[{stages, groups, span}];
-    if (!known.empty()) return known;
-    known.resize(stage_ranks_ / span);
+    // Every rank may have its turn as the root, so only the last root's groups are kept.
+    auto& [root, known] =
+        placed_[{stages,
+                 {groups.size, groups.stride, groups.across_stages, std::min<std::int64_t>(groups.root, 1)},
+                 span}];
+    if (std::exchange(root, groups.root) == groups.root && !known.empty()) return known;
+    known.assign(stage_ranks_ / span, {});
     for (std::int64_t first = 0; first < stage_ranks_; ++first) {
       if (first / groups.stride % groups.size != 0) continue;
       std::vector<std::int64_t> ranks;
@@ -155,6 +162,7 @@ class PipelineRun {
         for (std::int64_t index = 0; index < groups.size; ++index)
           ranks.push_back((stage * stage_ranks_) + first + (index * groups.stride));
       }
+      std::ranges::rotate(ranks, ranks.begin() + groups.root);
       ++known[first / span][job_.group_of(ranks)];
     }
     return known;
@@ -208,7 +216,9 @@ class PipelineRun {
   std::vector<Stage> stages_;
   std::map<std::pair<std::int64_t, std::int64_t>, std::deque<Clocks>>
       in_transit_;  // From one stage to another.
-  std::map<std::tuple<std::vector<std::int64_t>, RankGroups, std::int64_t>, std::vector<Placed>> placed_;
+  std::map<std::tuple<std::vector<std::int64_t>, RankGroups, std::int64_t>,
+           std::pair<std::int64_t, std::vector<Placed>>>
+      placed_;
 };
 
 }  // namespace

@@ -10,6 +10,7 @@ struct RankGroups {
   std::int64_t size = 1;
   std::int64_t stride = 1;
   bool across_stages = false;  // The groups at the same place in all stages are one.
+  std::int64_t root = 0;       // The place in each group of the rank at which a collective begins or ends.
 
   friend auto operator<=>(const RankGroups&, const RankGroups&) = default;
 };
@@ -43,6 +44,7 @@ Result<> add_parallel_job(ImportIntake& intake, std::vector<TorId> tors_of_ranks
                           const StagePrograms& iteration);
 
 // The CSV form of AICB's workloads.
+bool begins_aicb_calls(std::string_view line);
 Result<> read_aicb_calls(ImportIntake& intake, LineReader lines);
 
 }  // namespace heliostat
