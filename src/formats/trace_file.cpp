@@ -40,7 +40,7 @@ Result<> check_no_misnamed_duration(const CsvReader& csv) {
 Result<> check_no_misnamed_waits(const CsvReader& csv) {
   for (const std::string& column : csv.header()) {
     const std::string name = plain_name(column);
-    if (csv.has(kAfter) && !csv.has(kDelay) && name.contains("delay"))
+    if ((csv.has(kAfter) || csv.has(kCollective)) && !csv.has(kDelay) && name.contains("delay"))
       return csv.lines().error(
           "the column {} must be delay_us, in microseconds; if it is no row's delay, add an empty delay_us "
           "column",
@@ -88,15 +88,14 @@ Result<TraceRow> parse_transfer(const CsvReader& csv, std::size_t tors) {
   return row;
 }
 
-// Without `after`, columns named id and delay_us are some other program's, as are `tors` without
-// `collective`.
+// Without `after`, a column named id is some other program's, as is `tors` without `collective`.
 Result<JobCells> parse_job_cells(const CsvReader& csv) {
   JobCells cells{.job = csv.has(kJob) || !csv.has(kAfter) ? csv.text(kJob) : kOnlyJob};
   if (csv.has(kAfter)) {
     cells.id = csv.text(kId);
     cells.after = csv.text(kAfter);
-    if (!csv.text(kDelay).empty()) cells.delay = HELIO_TRY(csv.parse(kDelay, parse_us));
   }
+  if (!csv.text(kDelay).empty()) cells.delay = HELIO_TRY(csv.parse(kDelay, parse_us));
   if (!csv.text(kAnnounce).empty()) cells.announced = HELIO_TRY(csv.parse(kAnnounce, parse_whole, 1)) == 1;
   if (csv.has(kCollective)) cells.tors = csv.text(kTors);
   if (!csv.text(kCollective).empty() || !cells.tors.empty())
@@ -118,9 +117,12 @@ Result<TraceRow> parse_collective_row(const CsvReader& csv) {
 
 Result<> parse_job_rows(CsvReader& csv, std::size_t tors, const JobRowSink& sink) {
   while (HELIO_TRY(csv.next())) {
-    const JobCells cells = HELIO_TRY(parse_job_cells(csv));
+    JobCells cells = HELIO_TRY(parse_job_cells(csv));
     TraceRow row = HELIO_TRY(cells.collective ? parse_collective_row(csv) : parse_transfer(csv, tors));
     if (cells.after.empty() || !csv.text(kStart).empty()) row.start = HELIO_TRY(csv.parse(kStart, parse_us));
+    // The delay of a row that waits for no other counts from its own start.
+    if (cells.after.empty())
+      row.start = std::min(row.start + std::exchange(cells.delay, 0s), 2 * kMaxTraceLength);
     HELIO_TRY(sink(row, cells));
   }
   return {};

@@ -39,6 +39,31 @@ def test_a_job_takes_the_time_that_arithmetic_gives(heliostat, tmp_path):
                                                  "network_ms": approx(1, abs=0.003)}
 
 
+@pytest.mark.parametrize("options, times", [
+    (["--scale", 2], (0, 50000)), (["--speed", 2], (0, 25000)), (["--from", 0.005, "--to", 0.03], (0, 25000))])
+def test_reshaping_keeps_a_jobs_computing(heliostat, tmp_path, options, times):
+    write(tmp_path, "0,0,0,0,50000,,,,a", "10000,0,1,1000000,,,,,a", "40000,0,*,0,,,,,a")
+    heliostat("trace", "import", "t.csv", "--format", "trace", "--out", "new.csv", *options)
+    assert play(heliostat, tmp_path, trace="new.csv").jobs == {"a": times}
+
+
+def test_the_played_trace_keeps_a_jobs_computing_but_not_the_times_of_its_flows(heliostat, tmp_path):
+    write(tmp_path, "0,0,0,0,2000,work,,,a", "0,0,1,1000000,,sent,work,,a", "0,0,0,0,,,sent,5000,a",
+          "0,0,0,0,2000,more,,,b", "0,2,3,4000000,,,more,,b")
+    play(heliostat, tmp_path)
+    faster = ELECTRICAL.replace("gbps = 8", "gbps = 16")
+    again = play(heliostat, tmp_path, trace="r/played-trace.csv", fabric=faster, out="again")
+    assert again.jobs == {"a": approx((0, 8000), abs=20), "b": approx((0, 4000), abs=20)}
+
+
+@pytest.mark.parametrize("columns, row", [("after,collective,tors", ",,1000000,j,30000,,all_reduce,0-1"),
+                                          ("collective,tors", ",,1000000,j,30000,all_reduce,0-1"),
+                                          ("id", "0,1,1000000,j,30000,")])
+def test_the_delay_of_a_row_that_waits_for_nothing_counts_from_its_start(heliostat, tmp_path, columns, row):
+    (tmp_path / "t.csv").write_text(f"start_us,src,dst,bytes,job,delay_us,{columns}\n50000,{row}\n")
+    assert play(heliostat, tmp_path).jobs["j"][1] == approx(81000, abs=20)
+
+
 RING = [(0, 2), (2, 4), (4, 6), (6, 0)]
 
 
@@ -96,7 +121,7 @@ def test_rows_start_on_time_and_take_as_long_as_in_the_full_engine(heliostat, tm
     for flow in run.flows:
         if flow.line in rules:
             after, delay, start = rules[flow.line]
-            late = flow.start - max([start, *(ends[line] + delay for line in after)])
+            late = flow.start - max(start, max((ends[line] for line in after), default=start) + delay)
             assert late in ((0,) if delay else (0, 1)), flow
 
     play(heliostat, tmp_path, "--threads", 3, fabric=fabric, out="threads")

@@ -19,11 +19,14 @@ struct Job {
   Duration end{};                                // Duration::max() if some row never started.
   Duration alone{};                              // How long it would take if flows took no time.
   Duration first_fixed_start = Duration::max();  // Of its rows that are in no graph.
+  Duration rows_end{};                           // The latest start plus duration of its rows.
 
   void cover(Duration from, Duration until) {
     start = std::min(start, from);
-    end = std::max(end, until);
+    rows_end = std::max(rows_end, until);
+    last_until(until);
   }
+  void last_until(Duration until) { end = std::max(end, until); }
 };
 
 // Numbers jobs in the order in which they are first named.

@@ -149,7 +149,7 @@ void JobPlayer::note_started(StepIndex index, Duration earliest_end) {
 
 void JobPlayer::note_ended(StepIndex index, Duration at) {
   steps_[index].ended = true;
-  if (const std::uint32_t job = graph_.steps()[index].row.job; job != kNoJob) jobs_[job].cover(at, at);
+  if (const std::uint32_t job = graph_.steps()[index].row.job; job != kNoJob) jobs_[job].last_until(at);
   for (const StepIndex waiter : graph_.waiters_of(index)) {
     Step& step = steps_[waiter];
     step.start = std::max(step.start, at + graph_.steps()[waiter].delay);

@@ -60,8 +60,17 @@ Result<> write_played_trace(const Trace& trace, const std::filesystem::path& pat
   if (trace.names_servers()) writer.name_servers();
   writer.name_jobs();
   const auto rows = trace.rows(TorId(0), TorId(trace.tors_named()));
-  while (const std::optional<TraceRow> row = rows->next())
+  std::vector<Job> sending(trace.jobs().size());
+  while (const std::optional<TraceRow> row = rows->next()) {
+    if (row->job != kNoJob) sending[row->job].cover(row->start, row->start + row->duration);
     HELIO_TRY(writer.write(*row, {row->job == kNoJob ? std::string_view() : trace.jobs()[row->job].name}));
+  }
+  // A row of no bytes stands for a job's computing before its first traffic, or after its last.
+  for (std::size_t index = 0; const Job& job : trace.jobs()) {
+    const Job& traffic = sending[index++];
+    if (job.start <= job.rows_end && (job.start < traffic.start || job.rows_end > traffic.rows_end))
+      HELIO_TRY(writer.write({.start = job.start, .duration = job.rows_end - job.start}, {job.name}));
+  }
   return writer.commit();
 }
 

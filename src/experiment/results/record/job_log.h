@@ -12,7 +12,7 @@ class JobLog {
 
   // `end` is Duration::max() for a flow that never finished.
   void add_flow(std::uint32_t job, Duration end) {
-    if (job != kNoJob) jobs_[job].cover(end, end);
+    if (job != kNoJob) jobs_[job].last_until(end);
   }
 
   // The "jobs" part of the summary.

@@ -29,7 +29,7 @@ Result<> ImportIntake::keep(const TraceRow& row) {
   names_servers_ |= row.servers.named();
   if (row.src == row.dst || row.bytes == Bytes(0)) {
     skip(row.src == row.dst ? SkipCause::kSameTor : SkipCause::kNoBytes, row.bytes);
-    return {};
+    if (row.job == kNoJob || options_.format != ImportFormat::kTrace) return {};
   }
   timeline_.add(row);
   return rows_.add(row);

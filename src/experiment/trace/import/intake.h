@@ -22,7 +22,8 @@ class ImportIntake {
   // Counts more bytes for a row, such as those that its counter lost by wrapping.
   Result<> count_bytes(const TraceRow& row, Bytes bytes);
   void skip(SkipCause cause, Bytes bytes) { report_.skipped[cause].add(bytes); }
-  // Skips a row that would put nothing into the fabric.
+  // Skips a row that would put nothing into the fabric. That of a trace's job is still written, as it stands
+  // for computing.
   Result<> keep(const TraceRow& row);
 
   JobList& jobs() { return jobs_; }

@@ -12,6 +12,7 @@ Reshaper::Reshaper(ImportIntake& intake, Duration origin, TraceWriter& writer)
       scaler_(reshaping_.scale) {}
 
 Result<> Reshaper::add(const TraceRow& row) {
+  if (row.src == row.dst || row.bytes == Bytes()) return add_computing(row);
   ImportReport& report = intake_.report();
   const TraceRow inside = cut(row);
   if (inside.bytes == Bytes(0)) {
@@ -24,13 +25,22 @@ Result<> Reshaper::add(const TraceRow& row) {
   return written ? written : intake_.error_at(row, written.error());
 }
 
+Result<> Reshaper::add_computing(const TraceRow& row) {
+  TraceRow inside = cut(row);
+  const bool is_inside = row.duration > 0s ? inside.duration > 0s : holds(row.start - origin_);
+  inside.bytes = Bytes();
+  inside.dst = inside.src;
+  const Result<> written = is_inside ? write(inside) : Result<>();
+  return written ? written : intake_.error_at(row, written.error());
+}
+
 TraceRow Reshaper::cut(TraceRow row) const {
   const Duration start = row.start - origin_;
   const Duration to = reshaping_.to.value_or(Duration::max());
   const Duration first = std::max(start, reshaping_.from);
   const Duration last = std::min(start + row.duration, to);
   if (row.duration == 0s) {
-    if (start < reshaping_.from || start >= to) row.bytes = Bytes(0);
+    if (!holds(start)) row.bytes = Bytes(0);
   } else {
     // Differences of running totals, so that adjacent cuts add up to the whole.
     const auto sent_by = [&](Duration time) {

@@ -18,6 +18,11 @@ class Reshaper {
   Result<TraceTotals> add(const JobGraph& graph);
 
  private:
+  // A job's row that sends nothing, which the intake has counted as skipped.
+  Result<> add_computing(const TraceRow& row);
+  [[nodiscard]] bool holds(Duration time) const {
+    return time >= reshaping_.from && time < reshaping_.to.value_or(Duration::max());
+  }
   // The part of the row inside the cut, counted from the cut's start. It may have no bytes.
   [[nodiscard]] TraceRow cut(TraceRow row) const;
   [[nodiscard]] Result<Duration> sped_up(Duration time) const;
