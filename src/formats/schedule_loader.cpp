@@ -1,6 +1,7 @@
 // Gathers the lines of a schedule file into steps, and finds the conflicts between them.
 #include <set>
 
+#include "fabric/other_half.h"
 #include "formats/schedule_file.h"
 #include "formats/schedule_line.h"
 
@@ -121,7 +122,9 @@ class ScheduleLoader {
     changes.insert(changes.end(), connects_.begin(), connects_.end());
     connects_.clear();
     for (const Change& change : changes) {
+      const std::optional<Change> other = other_half(wiring_[change.spine], change);
       wiring_.apply(change);
+      if (other && fabric_.demand_aware.duplex) wiring_.apply(*other);
       only_named_.erase(change.spine);
     }
     schedule_.steps.back().only_named.assign(only_named_.begin(), only_named_.end());

@@ -3,18 +3,10 @@
 #include <map>
 #include <optional>
 
-#include "fabric/matching.h"
+#include "fabric/other_half.h"
 #include "fabric/schedule.h"
 
 namespace heliostat {
-
-// On a duplex fabric a change stands for a whole link, whichever direction it names. This gives the change of
-// the other direction, or nothing if it disconnects a port that `matching` has free.
-inline std::optional<Change> other_half(const Matching& matching, const Change& change) {
-  if (change.dst != kNoTor) return Change{change.spine, change.dst, change.src};
-  const TorId peer = matching.dst_of(change.src);
-  return peer == kNoTor ? std::nullopt : std::optional(Change{change.spine, peer, kNoTor});
-}
 
 // What each transmit port that a run of steps names holds after the last of them.
 class FinalPorts {

@@ -19,6 +19,13 @@ class FaultsFileTest : public FileTest {
   }
 };
 
+TEST_F(FaultsFileTest, BlamesAMisspeltActionAndNotTheKeysThatGoWithIt) {
+  EXPECT_THAT(load("[[fault]]\nat_ms = 1\naction = 'drian'\nspine = 48\n").error().message,
+              testing::HasSubstr("f.toml:3:"));
+  EXPECT_THAT(load("[[fault]]\nat_ms = 1\nspine = 48\nacton = 'drain'\n").error().message,
+              testing::HasSubstr("f.toml:4:"));
+}
+
 TEST_F(FaultsFileTest, SortsByTimeAndResolvesTargets) {
   const auto faults = must(load(fault("20", "restart-old", "leader") + fault("10.5", "kill", "leader") +
                                 fault("20", "pause", "tor:17") + fault("30", "isolate", "switch:63")));

@@ -50,6 +50,16 @@ class ScheduleFileTest : public FileTest {
   Fabric fabric_{.tors = 6};
 };
 
+TEST_F(ScheduleFileTest, FollowsBothHalvesOfADuplexLink) {
+  fabric_.demand_aware.duplex = true;
+  const auto then = [&](std::string_view line) {
+    return load({R"({"at_us": 0, "spine": 48, "connect": [[3, 5]]})",
+                 R"({"at_us": 1, "spine": 48, "connect": [[4, 3]]})", line});
+  };
+  EXPECT_TRUE(then(R"({"at_us": 2, "spine": 48, "disconnect": [[3, 4]]})"));
+  EXPECT_FALSE(then(R"({"at_us": 2, "spine": 48, "disconnect": [[3, 5]]})"));
+}
+
 TEST_F(ScheduleFileTest, LinesAtOneTimeMakeOneStepWithDisconnectsFirst) {
   const Schedule schedule = must(load({R"({"at_us": 0, "spine": 48, "connect": [[0, 5], [5, 0]]})",
                                        R"({"at_us": 250, "spine": 48, "connect": [[0, 3]]})",

@@ -101,11 +101,23 @@ Reserve read_reservation(const TomlValue& entry, bool releases, const std::files
   return asked;
 }
 
+// The action says which other keys an entry may have. Without one, none that some action takes is blamed.
+bool read_action(const TomlValue& entry, FaultAction& action) {
+  std::string word;
+  entry["action"].required().read(word);
+  entry["action"].read(action);
+  if (parse_enum<FaultAction>(boost::to_lower_copy(word))) return true;
+  for (const char* key :
+       {"target", "percent", "spine", "tor", "device", "job", "priority", "ttl_ms", "pairs"})
+    std::ignore = entry[key];
+  return false;
+}
+
 Fault read_fault(const TomlValue& entry, const Fabric& fabric, const Cabling& cabling, const Layout& layout,
                  const std::filesystem::path& folder) {
   Fault fault;
   entry["at_ms"].required().read(fault.at, 0ms, kMaxTraceLength);
-  entry["action"].required().read(fault.action);
+  if (!read_action(entry, fault.action)) return fault;
   if (fault.action == FaultAction::kReserve || fault.action == FaultAction::kRelease) {
     fault.reservation = std::make_shared<const Reserve>(
         read_reservation(entry, fault.action == FaultAction::kRelease, folder, fabric.tors));
