@@ -4,6 +4,7 @@
 #include <xxhash.h>
 
 #include <array>
+#include <numeric>
 
 #include "base/check.h"
 #include "formats/jobs/job_rows.h"
@@ -89,6 +90,20 @@ class StoreFiller {
 };
 
 }  // namespace
+
+Trace::Trace(std::shared_ptr<const SlabStore> store, const TraceTotals& totals,
+             std::vector<std::uint64_t> digests)
+    : store_(std::move(store)),
+      totals_(totals),
+      digests_(std::move(digests)),
+      digest_(digest_of_rows(TorId(0), kAllTors)) {}
+
+std::uint64_t Trace::digest_of_rows(TorId first, TorId end) const {
+  const auto place = [&](TorId tor) {
+    return digests_.begin() + std::min<std::ptrdiff_t>(tor.value, std::ssize(digests_));
+  };
+  return std::reduce(place(first), place(end));
+}
 
 Result<Trace> Trace::load(const std::filesystem::path& path, std::size_t tors) {
   Trace trace = HELIO_TRY(load_with_graph(path, tors));
@@ -181,16 +196,16 @@ Result<Trace> Trace::from_rows(const std::vector<TraceRow>& rows, std::size_t to
 
 Result<Trace> Trace::collect(const std::function<Result<>(const RowSink&)>& produce, std::size_t tors) {
   TraceTotals totals;
-  std::uint64_t digest = 0;
+  std::vector<std::uint64_t> digests(tors);
   StoreFiller filler(tors);
   const RowSink sink = [&](const TraceRow& row) -> Result<> {
     if (!HELIO_TRY(totals.add(row))) return {};
     HELIO_CHECK(totals.tors <= tors);
-    digest += hash_of_row(row);
+    digests[row.src.value] += hash_of_row(row);
     return filler.add(row);
   };
   HELIO_TRY(produce(sink));
-  return Trace(HELIO_TRY(filler.finish()), totals, digest);
+  return Trace(HELIO_TRY(filler.finish()), totals, std::move(digests));
 }
 
 std::unique_ptr<TraceCursor> Trace::rows(TorId first, TorId end) const {

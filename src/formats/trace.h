@@ -57,13 +57,16 @@ class Trace {
   [[nodiscard]] bool names_servers() const { return totals_.names_servers; }
   // The same for the same rows, in whatever order.
   [[nodiscard]] std::string digest() const { return fmt::format("{:016x}", digest_); }
+  // Likewise, for what rows() yields.
+  [[nodiscard]] std::uint64_t digest_of_rows(TorId first, TorId end) const;
 
  private:
-  Trace(std::shared_ptr<const SlabStore> store, const TraceTotals& totals, std::uint64_t digest)
-      : store_(std::move(store)), totals_(totals), digest_(digest) {}
+  Trace(std::shared_ptr<const SlabStore> store, const TraceTotals& totals,
+        std::vector<std::uint64_t> digests);
 
   std::shared_ptr<const SlabStore> store_;
   TraceTotals totals_;
+  std::vector<std::uint64_t> digests_;  // Of the ordinary rows from each ToR.
   std::uint64_t digest_;
   std::shared_ptr<const std::vector<Job>> jobs_ = std::make_shared<const std::vector<Job>>();
   std::shared_ptr<const JobGraph> graph_;

@@ -23,7 +23,8 @@ struct IngressHello {
   Incarnation host;
   std::uint64_t sequence = 0;
   ByteCounter accepted;
-  Time asked_at;  // By the client's clock.
+  Time asked_at;                  // By the client's clock.
+  std::uint64_t rows_digest = 0;  // Of the rows that it has for this host.
 };
 struct IngressWelcome {
   Incarnation host;

@@ -102,9 +102,10 @@ struct TorTotals {
 struct FeedRecord {
   Time trace_start;
   ByteCounter accepted;
-  Duration longest_delay{};      // From the end of a batch's steps until it came.
-  Duration longest_stall{};      // The most by which that delay grew from one batch to the next.
-  bool several_feeders = false;  // Other replays had the same start, and the figures are of all together.
+  Duration longest_delay{};       // From the end of a batch's steps until it came.
+  Duration longest_stall{};       // The most by which that delay grew from one batch to the next.
+  bool several_feeders = false;   // Other replays had the same start, and the figures are of all together.
+  std::uint64_t rows_digest = 0;  // As its feeder gave it.
 };
 
 // What is wrong with a ToR's own end of its link to a spine.

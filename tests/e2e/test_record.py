@@ -107,6 +107,16 @@ def test_two_replays_with_one_start_are_counted_apart(local, start, binary, tmp_
     assert "more than one replay with this --at" in " ".join(summary["warnings"])
 
 
+def test_a_replay_of_other_rows_with_the_same_bytes_spoils_the_record(start, tmp_path):
+    one_row(tmp_path, "new.csv", 1, 0.1)
+    (tmp_path / "old.csv").write_text((tmp_path / "new.csv").read_text().replace(",1,9,", ",1,8,"))
+    at = round(time.time() + 3, 3)
+    gather = start("cluster", "gather", "new.csv", "--at", at, "--out", "r")
+    start("replay", "old.csv", "--at", at)
+    assert gather.wait() == 1
+    assert "another trace was replayed to tor:0" in " ".join(kept_promises(tmp_path / "r")["warnings"])
+
+
 @pytest.mark.parametrize("record", [[], ["--out", "r"]])
 def test_bytes_that_a_paused_host_takes_after_the_last_row_are_not_refused(local, binary, tmp_path, record):
     one_row(tmp_path, "6.csv", 6, 1)

@@ -21,6 +21,7 @@ IngressWelcome IngressHandler::greet(Time now, const IngressHello& hello) {
   const auto [feed, is_new] = feeds_.try_emplace({hello.feed, hello.feeder});
   if (is_new && hello.host == incarnation_)
     feed->second = {.sequence = hello.sequence, .accepted = hello.accepted};
+  feed->second.rows_digest = hello.rows_digest;
   feed->second.heard_at = now;
   const IngressWelcome welcome{incarnation_, hello.asked_at, now, feed->second.accepted};
   if (feeds_.size() > kMostFeeds)
@@ -100,7 +101,8 @@ std::optional<FeedRecord> IngressHandler::feed(std::uint64_t id) const {
       record->accepted.value += feed.accepted.value;
       record->several_feeders = true;
     } else {
-      record = {*feed.trace_start, feed.accepted, feed.longest_delay, feed.longest_stall};
+      record = {*feed.trace_start,  feed.accepted, feed.longest_delay,
+                feed.longest_stall, false,         feed.rows_digest};
     }
   }
   return record;

@@ -61,6 +61,7 @@ class IngressHandler {
     Duration longest_delay{};
     Duration longest_stall{};
     std::optional<Time> trace_start;
+    std::uint64_t rows_digest = 0;
 
     void note_delay(Duration delay);
   };

@@ -85,7 +85,11 @@ Bytes Feeder::unacknowledged() const {
 }
 
 IngressHello Feeder::hello(Time now) const {
-  IngressHello hello{.feed = feed_starting_at(start_), .feeder = id_, .sequence = sequence_, .asked_at = now};
+  IngressHello hello{.feed = feed_starting_at(start_),
+                     .feeder = id_,
+                     .sequence = sequence_,
+                     .asked_at = now,
+                     .rows_digest = rows_digest_};
   if (session_) {
     hello.host = session_->host;
     hello.accepted += std::ranges::find(accepted_, hello.host, &FeederTotals::Accepted::by)->bytes;

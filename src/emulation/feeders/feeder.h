@@ -36,6 +36,9 @@ class Feeder : public Node {
   Feeder(const Site& site, HostId host, std::unique_ptr<TraceCursor> rows, Time start, std::uint64_t id = 0,
          Duration lead = kLead);
 
+  // Lets a recorder in another process check that it has the same rows. Call it before the first tick.
+  void set_rows_digest(std::uint64_t digest) { rows_digest_ = digest; }
+
   void receive(Time now, NodeId from, Message message, Outbox& out) override;
   void disconnected(Time now, NodeId peer) override;
   Time tick(Time now, Outbox& out) override;
@@ -66,6 +69,7 @@ class Feeder : public Node {
   Time start_;
   std::uint64_t id_;
   Duration lead_;
+  std::uint64_t rows_digest_ = 0;
   TracePlayer player_;
   std::deque<std::pair<Time, std::size_t>> ahead_;  // The time and size of each batch that is not due yet.
   std::size_t items_ahead_ = 0;

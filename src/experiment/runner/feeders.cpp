@@ -51,8 +51,10 @@ void Feeders::feed(const Cluster& cluster, const Trace& trace, Time trace_start,
   const Site& site = *cluster.site;
   FeederTeam node;
   for (const HostId host : team.hosts) {
-    auto rows = trace.rows(site.layout.first_tor(host), site.layout.end_tor(host));
-    node.feeders.emplace_back(site, host, std::move(rows), trace_start, fresh_incarnation().value);
+    const TorId first = site.layout.first_tor(host);
+    const TorId end = site.layout.end_tor(host);
+    node.feeders.emplace_back(site, host, trace.rows(first, end), trace_start, fresh_incarnation().value)
+        .set_rows_digest(trace.digest_of_rows(first, end));
   }
   keep_to_bulk_cores(cluster, runtime);
   const Result<> ran = runtime.run(node, [&] {

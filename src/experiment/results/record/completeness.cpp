@@ -24,6 +24,7 @@ void Completeness::note_feed(HostId host, const FeedRecord& feed, Bytes accepted
   Host& known = hosts_[host];
   known.fed = true;
   known.fed_twice |= feed.several_feeders;
+  known.rows_digest = feed.rows_digest;
   known.feed_delay = std::max(known.feed_delay, feed.longest_delay);
   known.feed_stall = std::max(known.feed_stall, feed.longest_stall);
   fed_ += accepted;
@@ -88,6 +89,13 @@ void Completeness::judge_traffic(Bytes accepted, const std::set<NodeId>& gone, F
     findings.shared = true;
     return findings.gaps.push_back("more than one replay with this --at fed " + name_some(twice));
   }
+  const std::vector<std::string> misfed = names_of([&](HostId host) {
+    const Layout& layout = experiment_.layout;
+    const std::uint64_t played = hosts_[host].rows_digest;
+    return played != 0 &&
+           played != experiment_.trace.digest_of_rows(layout.first_tor(host), layout.end_tor(host));
+  });
+  if (!misfed.empty()) findings.gaps.push_back("another trace was replayed to " + name_some(misfed));
   const bool faulted = std::ranges::any_of(hosts_, &Host::faulted);
   const Bytes offered = experiment_.trace.bytes();
   // A host that died may have accepted more of this feed than it ever told.

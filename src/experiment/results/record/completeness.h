@@ -38,6 +38,7 @@ class Completeness {
     bool faulted = false;
     bool fed = false;
     bool fed_twice = false;
+    std::uint64_t rows_digest = 0;  // 0 if its feeder named none, or has no rows.
     bool restarted = false;
     std::uint64_t events_lost = 0;
     Duration stall{};
