@@ -24,9 +24,10 @@ void RecordingOption::start(Experiment& experiment) const {
                "note: a fabric differs from the recorded one, so it starts with {} circuits, {} pins and {} "
                "drains in "
                "place of {}, {} and {}\n",
-               kept.circuits.size(), kept.pins.size(), kept.drain_count(), whole.circuits.size(),
-               whole.pins.size(), whole.drain_count());
+               kept.circuits.size(), kept.pin_count(), kept.drain_count(), whole.circuits.size(),
+               whole.pin_count(), whole.drain_count());
   }
+  // The set-up only commits these. Asking for them again puts their outcome in the results.
   for (const Drain& part : kept.waiting_drains.parts)
     experiment.faults.insert(experiment.faults.begin(), {.action = FaultAction::kDrain, .part = part});
   experiment.await_demand();

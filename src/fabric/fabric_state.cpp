@@ -40,6 +40,7 @@ class WiringFiller {
     }
     wiring_.apply({spine, src, dst});
   }
+  [[nodiscard]] bool has(const Circuit& circuit) const { return wiring_.has(circuit); }
   [[nodiscard]] std::vector<Circuit> circuits() const { return wiring_.circuits(); }
 
  private:
@@ -58,17 +59,31 @@ class WiringFiller {
 
 }  // namespace
 
+void find_waiting_pins(const Fabric& fabric, FabricState& state) {
+  const Cabling cabling(fabric);
+  WiringFiller filler(fabric, cabling);
+  for (const Circuit& circuit : state.circuits) filler.add(circuit);
+  for (const Circuit& pin : std::exchange(state.pins, {})) {
+    filler.add(pin);
+    (filler.has(pin) ? state.pins : state.waiting_pins).push_back(pin);
+  }
+  std::ranges::set_union(std::exchange(state.circuits, {}), state.pins, std::back_inserter(state.circuits));
+}
+
 FabricState carry_over(const FabricState& state, const Fabric& from, const Fabric& to) {
   const Cabling cabling(to);
-  WiringFiller filler(to, cabling);
-  const auto fill_with = [&](const std::vector<Circuit>& circuits) {
+  const auto fill = [&](WiringFiller& filler, const std::vector<Circuit>& circuits) {
     for (const auto [spine, src, dst] : circuits) {
       if (const std::optional<SpineId> own = counterpart(spine, from, to)) filler.add({*own, src, dst});
     }
     return filler.circuits();
   };
-  FabricState carried{.pins = fill_with(state.pins), .paused = state.paused};
-  carried.circuits = fill_with(state.circuits);
+  WiringFiller pinned(to, cabling);
+  FabricState carried{.pins = fill(pinned, state.pins), .paused = state.paused};
+  WiringFiller lit = pinned;
+  carried.circuits = fill(lit, state.circuits);
+  std::ranges::set_difference(fill(pinned, state.waiting_pins), carried.pins,
+                              std::back_inserter(carried.waiting_pins));
   carried.drains = counterparts(state.drains, from, to);
   carried.waiting_drains = counterparts(state.waiting_drains, from, to);
   return carried;

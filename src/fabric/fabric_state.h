@@ -14,10 +14,16 @@ struct FabricState {
   DrainSet drains;          // That are done.
   DrainSet waiting_drains;  // Their parts may still carry traffic.
   bool paused = false;
+  std::vector<Circuit> waiting_pins;  // Other circuits hold their ports or fibres. They are not among `pins`.
 
+  [[nodiscard]] std::size_t pin_count() const { return pins.size() + waiting_pins.size(); }
   [[nodiscard]] std::size_t drain_count() const { return drains.parts.size() + waiting_drains.parts.size(); }
+  [[nodiscard]] bool has_waiting_requests() const { return !waiting_pins.empty() || !waiting_drains.empty(); }
   friend bool operator==(const FabricState&, const FabricState&) = default;
 };
+
+// Moves the pins that do not fit beside the circuits to `waiting_pins`, and adds the others to the circuits.
+void find_waiting_pins(const Fabric& fabric, FabricState& state);
 
 // As much of the state as another fabric can hold. A spine keeps its place among those of its kind.
 FabricState carry_over(const FabricState& state, const Fabric& from, const Fabric& to);

@@ -34,8 +34,13 @@ Requests::Requests(const LeaderView& view, const Experiment& experiment, Time re
     for (OperatorRequest& request : requests_that_set(site_.fabric, *experiment.from))
       add(ready_at, std::move(request.body)).sets_state = true;
   }
-  if (experiment.schedule) add_schedule(*experiment.schedule);
-  if (experiment.resumes_planning()) add(start + experiment.until_needs_are_heard(), SetPaused{false});
+  const Time whole_at = start + experiment.until_state_is_whole();
+  for (OperatorRequest& request : requests_that_follow(experiment))
+    add(whole_at, std::move(request.body)).follows_state = true;
+  if (experiment.has_waiting_requests()) judged_at_.push_back(whole_at);
+  if (experiment.schedule)
+    add_schedule(experiment.has_waiting_requests() ? whole_at : kTraceStart - kScheduleLead,
+                 *experiment.schedule);
   for (const Fault& fault : experiment.faults) {
     add(start + fault.at, request_of(fault)).fault = &fault;
     judged_at_.push_back(start + fault.at);
@@ -50,11 +55,11 @@ Requests::Call& Requests::add(Time at, decltype(OperatorRequest::body) body) {
 }
 
 // A recording ends where its run did, with its last stages still under way, and so must its replay.
-void Requests::add_schedule(const Schedule& schedule) {
-  add(kTraceStart - kScheduleLead, ApplySchedule{.schedule = schedule,
-                                                 .start = kTraceStart,
-                                                 .pause_planning = !experiment_.plans_beside_schedule,
-                                                 .by_leaders_clock = true});
+void Requests::add_schedule(Time at, const Schedule& schedule) {
+  add(at, ApplySchedule{.schedule = schedule,
+                        .start = kTraceStart,
+                        .pause_planning = !experiment_.plans_beside_schedule,
+                        .by_leaders_clock = true});
   const Duration length = schedule.steps.empty() ? 0s : schedule.steps.back().at;
   last_due_ = std::max(last_due_, kTraceStart + length);
   schedule_is_awaited_ = !schedule.staged || length > experiment_.trace.length() + kRecordedAfterTraffic;
@@ -131,7 +136,7 @@ std::optional<OperatorReply> Requests::submit(Time now, OpenRequest& open) {
 
 Result<> Requests::answer(Time now, Call& call, OperatorReply reply) {
   const bool undone = !call.sets_state && reply.outcome == Outcome::kReplaced;  // By a drain or reservation.
-  if (call.fault == nullptr && reply.outcome != Outcome::kDone && !undone)
+  if (call.fault == nullptr && !call.follows_state && reply.outcome != Outcome::kDone && !undone)
     return call.sets_state ? state_not_set(reply.text) : schedule_rejected(reply.text);
   call.reply = std::move(reply);
   call.answered_at = now + site_.fabric.rehearsal.hop;
@@ -139,7 +144,7 @@ Result<> Requests::answer(Time now, Call& call, OperatorReply reply) {
 }
 
 bool Requests::is_awaited(const Call& call) const {
-  return !call.reply &&
+  return !call.reply && !call.follows_state &&
          (schedule_is_awaited_ || !std::holds_alternative<ApplySchedule>(call.open.request.body));
 }
 
@@ -162,7 +167,8 @@ void Requests::conclude(Ending& ending) const {
     if (call.fault != nullptr) {
       const auto ended_at = call.reply ? std::optional(call.answered_at - kTraceStart) : std::nullopt;
       add_request(*call.fault, last_word_on(call), ended_at, ending);
-    } else if (is_awaited(call) || (call.reply && call.reply->outcome == Outcome::kReplaced)) {
+    } else if (is_awaited(call) ||
+               (!call.follows_state && call.reply && call.reply->outcome == Outcome::kReplaced)) {
       ending.warnings.emplace_back(kScheduleUnfinished);
     }
   }

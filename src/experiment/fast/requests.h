@@ -39,14 +39,15 @@ class Requests {
   struct Call {
     Time at;
     OpenRequest open;
-    bool sets_state = false;  // It begins only when all before it are done.
+    bool sets_state = false;     // It begins only when all before it are done.
+    bool follows_state = false;  // Nothing waits for it to be done.
     const Fault* fault = nullptr;
     std::optional<OperatorReply> reply;
     Time answered_at;
   };
 
   Call& add(Time at, decltype(OperatorRequest::body) body);
-  void add_schedule(const Schedule& schedule);
+  void add_schedule(Time at, const Schedule& schedule);
   [[nodiscard]] bool is_committing(const Call& call) const;
   Checked<Entry> entry_for(Time now, OperatorRequest& request);
   std::optional<OperatorReply> outcome(Time now, OpenRequest& open);

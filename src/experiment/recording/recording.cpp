@@ -110,6 +110,7 @@ Result<Recording> Recording::load(const fs::path& folder) {
     for (const Change& change : step.stage.changes) wiring.apply(change);
   }
   recording.state.circuits = wiring.circuits();
+  find_waiting_pins(recording.fabric, recording.state);
   return recording;
 }
 

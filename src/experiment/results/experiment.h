@@ -42,12 +42,22 @@ struct Experiment {
   [[nodiscard]] Duration until_needs_are_heard() const {
     return 8 * fabric.data_plane.counter_period() + 4 * fabric.rehearsal.hop;
   }
-  // A recorded fabric's leader knew its traffic. So a drain or a step that it would judge waits for the first
-  // rows.
+  // By then it has every ToR's rows as well.
+  [[nodiscard]] Duration until_rows_are_heard() const {
+    return 3 * fabric.control.report_period + until_needs_are_heard();
+  }
+  [[nodiscard]] bool has_waiting_requests() const { return from && from->has_waiting_requests(); }
+  // Neither planning nor a schedule may come before the recorded requests that waited, or they could take the
+  // ports that those had claimed.
+  [[nodiscard]] Duration until_state_is_whole() const {
+    return has_waiting_requests() ? until_rows_are_heard() : until_needs_are_heard();
+  }
+  // A recorded fabric's leader knew its traffic. So a request or a step that it would judge waits for the
+  // first rows.
   void await_demand() {
     if (!from) return;
-    const Duration heard = 3 * fabric.control.report_period + until_needs_are_heard();
-    for (Fault& fault : faults) fault.at = fault.part ? std::max(fault.at, heard) : fault.at;
+    const Duration heard = until_rows_are_heard();
+    for (Fault& fault : faults) fault.at = fault.is_request() ? std::max(fault.at, heard) : fault.at;
     std::ranges::stable_sort(faults, {}, &Fault::at);
     if (!schedule || schedule->staged) return;
     for (ScheduleStep& step : schedule->steps) step.at = std::max(step.at, heard);

@@ -87,9 +87,11 @@ class PollingRunner final : public ExperimentRunner {
     Time next = next_review_;
     if (phase_ == Phase::kPlaying) next = std::min(next, inject_faults(now, out));
     if (phase_ == Phase::kPlaying || phase_ == Phase::kDraining) next = std::min(next, recorder_.sample(now));
-    if (schedule_) next = std::min(next, schedule_->tick(now, out));
     if (setter_) next = std::min(next, setter_->tick(now, out));
-    next = std::min(next, drains_.tick(now, trace_time(now), out));
+    const bool state_is_whole = !setter_ || setter_->finished();
+    if (schedule_ && (state_is_whole || !experiment_.has_waiting_requests()))
+      next = std::min(next, schedule_->tick(now, out));
+    if (state_is_whole) next = std::min(next, drains_.tick(now, trace_time(now), out));
     return std::min(next, poller_.tick(now, out));
   }
 
@@ -223,8 +225,8 @@ class PollingRunner final : public ExperimentRunner {
       schedule_.emplace(std::move(played), start, experiment_.controllers, observed().control.leader(),
                         !experiment_.plans_beside_schedule);
     }
-    if (setter_ && experiment_.resumes_planning())
-      setter_->resume_at(start + experiment_.until_needs_are_heard());
+    if (setter_)
+      setter_->commit_at(start + experiment_.until_state_is_whole(), requests_that_follow(experiment_));
     poller_.follow(start);
     backend_.begin_trace(start);
   }
@@ -376,7 +378,7 @@ class PollingRunner final : public ExperimentRunner {
       if (node.role != Role::kTor && !faults_.killed(node) && !may_be_off_.contains(node))
         ending_.warnings.push_back(node.name() + " stopped answering");
     }
-    if (schedule_ && schedule_->committed_at() > ending_.start) {
+    if (schedule_ && schedule_->committed_at() > ending_.start && !experiment_.has_waiting_requests()) {
       ending_.warnings.push_back(fmt::format("the schedule was committed {:.1f} ms after the trace began",
                                              in_ms(*schedule_->committed_at() - ending_.start)));
     }

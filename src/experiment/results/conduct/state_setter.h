@@ -3,12 +3,15 @@
 #include <deque>
 
 #include "control/operator/operator_call.h"
-#include "fabric/fabric_state.h"
+#include "experiment/results/experiment.h"
 
 namespace heliostat {
 
 // In order. Each must be done before the next is made.
 std::vector<OperatorRequest> requests_that_set(const Fabric& fabric, const FabricState& state);
+// What follows once the leader has heard the traffic: the pins and drains that it held up, and then the
+// return to planning. Each need only be committed before the next is made.
+std::vector<OperatorRequest> requests_that_follow(const Experiment& experiment);
 std::unexpected<Error> state_not_set(const std::string& why);
 
 // Brings a new cluster to a recorded state, by the requests that an operator would make, one at a time. It
@@ -17,7 +20,8 @@ class StateSetter {
  public:
   StateSetter(const Fabric& fabric, const FabricState& state, std::vector<NodeId> replicas);
 
-  void resume_at(Time at);
+  // Once the trace has a start: what to commit at `at`, in order.
+  void commit_at(Time at, std::vector<OperatorRequest> requests);
   void receive(Time now, NodeId from, const OperatorReply& reply, Outbox& out);
   Time tick(Time now, Outbox& out);
 
@@ -26,8 +30,14 @@ class StateSetter {
 
  private:
   void add(decltype(OperatorRequest::body) body);
+  void take_result(Time now, const OperatorReply& reply);
+  void go_on();
 
   std::vector<NodeId> replicas_;
+  bool sets_up_ = true;  // The trace has no start yet.
+  bool ports_fail_;
+  Duration time_to_light_;
+  std::optional<Time> first_asked_at_;
   std::deque<OperatorRequest> requests_;
   std::uint64_t added_ = 0;
   Time due_ = kLongAgo;

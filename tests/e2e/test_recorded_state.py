@@ -1,0 +1,101 @@
+"""A rehearsal starts as its recording stood, with the requests that were waiting then."""
+
+import json
+import tarfile
+from pathlib import Path
+
+import pytest
+from jobs_support import rows_of
+from live_support import SMALL_FABRIC
+from operator_support import connect, schedule
+
+RING = [(src, (src + 1) % 16) for src in range(16)]
+WAITING_DRAIN = "[[drain]]\nspine = 6\nwaiting = true\n"
+BLOCKED_PIN = "[[pin]]\nspine = 6\nsrc = 0\ndst = 9\n"
+both_engines = pytest.mark.parametrize("engine", ["fast", "full"])
+
+
+def record(tmp_path, state="", gbps=360, equipment=""):
+    """A ring with two circuits for each pair."""
+    folder = tmp_path / "rec"
+    folder.mkdir()
+    (folder / "settings.toml").write_text(SMALL_FABRIC.replace("[demand_aware]", f"[demand_aware]\n{equipment}"))
+    (folder / "trace.csv").write_text("start_us,src,dst,bytes,duration_us\n" + "".join(
+        f"0,{src},{dst},{gbps * 50_000_000},400000\n" for src, dst in RING))
+    (folder / "wiring.jsonl").write_text(schedule(connect(6, *RING), connect(7, *RING)))
+    (folder / "state.toml").write_text("version = 1\n" + state)
+
+
+def lit_at(tmp_path, ms):
+    return {(int(row["spine"]), int(row["src"]), int(row["dst"])) for row in rows_of(tmp_path / "r/circuits.csv")
+            if row["up_us"] and int(row["up_us"]) <= ms * 1000 < int(row["down_us"])}
+
+
+@both_engines
+def test_a_pin_that_was_blocked_waits_for_the_traffic_to_end(heliostat, tmp_path, engine):
+    record(tmp_path, "planning_paused = true\n" + BLOCKED_PIN)
+    with open(tmp_path / "rec/trace.csv", "a") as trace:
+        trace.write("0,3,4,1000,9000000\n")
+    assert "differs" not in heliostat("rehearse", "--from", "rec", "--engine", engine, "--out", "r").stderr
+    assert lit_at(tmp_path, 0) == lit_at(tmp_path, 399) == {(spine, *pair) for spine in (6, 7) for pair in RING}
+    assert (6, 0, 9) in lit_at(tmp_path, 8900)
+
+
+@both_engines
+@pytest.mark.parametrize("state, cause", [(WAITING_DRAIN, "spine 6 is drained"), (BLOCKED_PIN, "pinned circuit")])
+def test_a_schedule_is_checked_against_the_requests_that_waited(heliostat, tmp_path, engine, state, cause):
+    record(tmp_path, state)
+    (tmp_path / "s.jsonl").write_text(schedule(connect(6, (3, 9))))
+    for command in "rehearse", "compare":
+        done = heliostat(command, "--from", "rec", "--schedule", "s.jsonl", "--engine", engine, "--out", command,
+                         status=2)
+        assert cause in done.stderr
+
+
+@both_engines
+def test_a_waiting_drain_stands_beside_a_schedule_for_another_spine(heliostat, tmp_path, engine):
+    record(tmp_path, WAITING_DRAIN, gbps=10)
+    (tmp_path / "s.jsonl").write_text(schedule(connect(7, (3, 9), at_us=100_000)))
+    done = heliostat("rehearse", "--from", "rec", "--schedule", "s.jsonl", "--engine", engine, "--out", "r", "--json")
+    summary = json.loads(done.stdout)
+    assert [drain["outcome"] for drain in summary["drains"]] == ["done"] and summary["warnings"] == []
+    assert (7, 3, 9) in lit_at(tmp_path, 399)
+
+
+@both_engines
+def test_a_reservation_at_the_start_finds_planning_on(heliostat, tmp_path, engine):
+    record(tmp_path, gbps=180)
+    (tmp_path / "pairs.csv").write_text("src,dst,gbps\n0,9,100\n")
+    (tmp_path / "f.toml").write_text(
+        '[[fault]]\nat_ms = 0\naction = "reserve"\njob = "job"\nttl_ms = 60000\npairs = "pairs.csv"\n')
+    done = heliostat("rehearse", "--from", "rec", "--faults", "f.toml", "--engine", engine, "--out", "r", "--json")
+    assert [each["outcome"] for each in json.loads(done.stdout)["reservations"]] == ["done"]
+
+
+@pytest.mark.parametrize("equipment, least_lit", [
+    ("port_failure_period_ms = 20\nport_repair_ms = 100", 8),
+    ("port_failure_period_ms = 500\nport_repair_ms = 3600000", 8),
+    ("lock_us = 60000000", 32),
+])
+def test_equipment_that_fails_or_is_slow_starts_with_the_circuits_that_it_can_hold(
+        heliostat, tmp_path, equipment, least_lit):
+    record(tmp_path, "".join(f"[[pin]]\nspine = 7\nsrc = {src}\ndst = {dst}\n" for src, dst in RING)
+           + "[[drain]]\nspine = 0\n", gbps=10, equipment=equipment)
+    heliostat("rehearse", "--from", "rec", "--engine", "full", "--out", "r")
+    assert len(lit_at(tmp_path, 0)) >= least_lit
+
+
+@both_engines
+def test_a_recording_by_0_7_0_opens_whole(heliostat, tmp_path, engine):
+    with tarfile.open(Path(__file__).parent / "stored_by_0.7.0/recording.tar.gz") as archive:
+        archive.extractall(tmp_path)
+    done = heliostat("rehearse", "--from", "rec", "--engine", engine, "--out", "r", "--json")
+    summary, rows = json.loads(done.stdout), rows_of(tmp_path / "rec/trace.csv")
+    assert "differs" not in done.stderr
+    assert summary["bytes"]["accepted"] == sum(int(row["bytes"]) for row in rows)
+    assert summary["flows"]["count"] == sum(row["duration_us"] == "0" for row in rows) > 0
+    assert lit_at(tmp_path, 0) == {(6, 0, 3), (7, 0, 3), (7, 8, 9)}
+    assert "drained at the start: spine 3" in summary["warnings"]
+    assert [drain["name"] for drain in summary["drains"]] == ["spine 6"]
+    (tmp_path / "s.jsonl").write_text(schedule(connect(7, (8, 10))))
+    assert "pinned" in heliostat("rehearse", "--from", "rec", "--schedule", "s.jsonl", "--out", "s", status=2).stderr
