@@ -82,7 +82,7 @@ class RecordCommand final : public OperatorCommand {
     HELIO_TRY(conduct(cluster, survey));
     const ControllerStatus* status = best_status(*cluster.site, replicas_of(cluster), survey);
     if (status == nullptr || !status->leading) return failed("the leader has just been lost. Try again");
-    const DrainSet out_of_order = failed_parts(*status, survey.silent());
+    const DrainSet out_of_order = failed_parts(*cluster.site, *status, survey);
     Recording recording{out_, HELIO_TRY(fabric_in_force(cluster.site->fabric, *status))};
     HELIO_TRY(Recording::make_room(out_));
     TraceWriter trace = HELIO_TRY(TraceWriter::create(recording.trace_file()));
@@ -133,6 +133,7 @@ class RecordCommand final : public OperatorCommand {
                                   const TraceTotals& totals) const {
     const double spread = static_cast<double>(follower.spread_bytes().value) /
                           static_cast<double>(std::max(totals.bytes, Bytes(1)).value);
+    const std::size_t fibres = count_failed_fibres(status);
     const Json facts = {
         {"seconds", rounded(in_ms(follower.length()) / 1000, 6)},
         {"rows", totals.rows},
@@ -142,8 +143,8 @@ class RecordCommand final : public OperatorCommand {
         {"circuits", recording.state.circuits.size()},
         {"pins", recording.state.pins.size()},
         {"drains", recording.state.drain_count()},
-        {"failed_parts", out_of_order.parts.size()},
-        {"failed_parts_left_out", out_of_order.without(recording.state.drains).parts.size()},
+        {"failed_parts", out_of_order.parts.size() + fibres},
+        {"failed_parts_left_out", out_of_order.without(recording.state.drains).parts.size() + fibres},
         {"schedule_was_running", status.schedule_steps_left + status.target_changes_left > 0}};
     const std::vector<std::string> notes = notes_on(facts);
     HELIO_TRY(recording.save(notes));

@@ -47,6 +47,8 @@ struct CounterLog {
   std::vector<CountedChange> changes;
   std::optional<std::vector<CountedChange>>
       waiting;  // What is left of the flows under way, unless there is `more`.
+  // An emulated host counts ahead of time, so the rates of a whole answer are those of this much later.
+  Duration ahead{};
 
   [[nodiscard]] bool well_formed() const { return is_plausible(as_of); }
 };

@@ -80,6 +80,21 @@ def test_it_records_the_leaders_settings_and_the_parts_that_have_failed(rig, hel
     heliostat("rehearse", "--from", "rec", "--trace", "t.csv", "--out", "r")
 
 
+def test_a_spine_that_is_cut_off_and_the_tors_of_a_dead_host_are_recorded_as_drained(heliostat, binary, tmp_path):
+    (tmp_path / "f.toml").write_text(SMALL_FABRIC)
+    heliostat("up", "--fabric", "f.toml", "--tor-hosts", 4, "--no-restart")
+    try:
+        rig = Rig(heliostat, binary, tmp_path / "heliostat-cluster")
+        rig.signal("switch:4", signal.SIGRTMIN + 1)
+        rig.kill("tor:3")
+        rig.status_when(lambda status: "switch:4 from 3 of 3 ToR hosts" in status["cut_off"] and status["stale"])
+        heliostat("record", "--seconds", 0.01, "--out", "rec")
+    finally:
+        heliostat("down")
+    drains = tomllib.loads((tmp_path / "rec/state.toml").read_text()).get("drain", [])
+    assert all(part in drains for part in [{"spine": 4}, *({"tor": tor} for tor in range(12, 16))])
+
+
 def test_a_reserved_circuit_is_recorded_as_pinned(rig, heliostat, tmp_path):
     (tmp_path / "pairs.csv").write_text("src,dst,gbps\n2,9,150\n")
     heliostat("reservation", "make", "job", "pairs.csv", "--ttl", 3600)

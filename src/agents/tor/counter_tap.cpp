@@ -4,6 +4,7 @@ namespace heliostat {
 
 void CounterTap::read_since(Time start, Time end, std::span<const RateChange> changes) {
   next_.read(end, changes);
+  read_until_ = std::max(read_until_, end);
   if (!asked_at_) return;
   for (const auto& [src, dst, before, after] : changes) kept_.push_back({start, src, dst, before, after});
 }
@@ -29,7 +30,8 @@ CounterLog CounterTap::answer(Time now, const ReadCounters& request,
   const std::uint64_t end = first_ + kept_.size();
   const bool was_open = std::exchange(asked_at_, now).has_value();
   if (!was_open || request.host != boot_ || request.next < first_ || request.next > end) {
-    CounterLog log{.host = boot_, .as_of = now, .next = end, .whole = true};
+    CounterLog log{
+        .host = boot_, .as_of = now, .next = end, .whole = true, .ahead = std::max(read_until_, now) - now};
     for (const auto& [src, dst, before, after] : rates())
       log.changes.push_back({now, src, dst, before, after});
     return log;

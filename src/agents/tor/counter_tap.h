@@ -33,6 +33,7 @@ class CounterTap : public CounterListener {
   Incarnation boot_;
   CounterListener& next_;
   std::optional<Time> asked_at_;
+  Time read_until_ = kLongAgo;
   std::deque<CountedChange> kept_;
   std::uint64_t first_ = 1;
 };

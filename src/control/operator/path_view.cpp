@@ -27,14 +27,21 @@ Json drops_json(const std::vector<const Record*>& records) {
   return {{"share", dropped / (delivered + dropped)}, {"main_cause", name_of(main_cause)}};
 }
 
-struct CutOff {
-  std::vector<std::string> names;
-  std::vector<NodeId> alone;  // Hosts that reach no spine.
-  BrokenLinks links;
-};
+std::vector<std::string> undrained_faults(const Cabling& cabling, const Record& record,
+                                          const DrainSet& parts) {
+  std::vector<std::string> faults = record.faults;
+  for (const auto& [device, clause] : record.device_troubles) {
+    if (!parts.has({.spine = cabling.spine_of(device), .device = device})) faults.push_back(clause);
+  }
+  if (!record.host) return faults;
+  for (const auto& [spine, tor, clause] : record.host->uplink_faults) {
+    if (!parts.covering(cabling, {spine, tor, tor})) faults.push_back(clause);
+  }
+  return faults;
+}
 
-// A broken link has two ends. It is put down to the host if that reaches no spine while another host does,
-// and otherwise to the spine.
+}  // namespace
+
 CutOff find_cut_off(const Site& site, const Survey& survey, const std::set<NodeId>& drained) {
   CutOff cut;
   std::vector<NodeId>& alone = cut.alone;
@@ -69,21 +76,6 @@ CutOff find_cut_off(const Site& site, const Survey& survey, const std::set<NodeI
   }
   return cut;
 }
-
-std::vector<std::string> undrained_faults(const Cabling& cabling, const Record& record,
-                                          const DrainSet& parts) {
-  std::vector<std::string> faults = record.faults;
-  for (const auto& [device, clause] : record.device_troubles) {
-    if (!parts.has({.spine = cabling.spine_of(device), .device = device})) faults.push_back(clause);
-  }
-  if (!record.host) return faults;
-  for (const auto& [spine, tor, clause] : record.host->uplink_faults) {
-    if (!parts.covering(cabling, {spine, tor, tor})) faults.push_back(clause);
-  }
-  return faults;
-}
-
-}  // namespace
 
 std::vector<NodeId> switches_and_hosts(const Site& site) {
   std::vector<NodeId> nodes;

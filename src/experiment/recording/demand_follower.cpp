@@ -6,6 +6,8 @@ namespace heliostat {
 namespace {
 
 constexpr Duration kAskAgainAfter = 500ms;
+// The most by which a host is taken to count a change early or late.
+constexpr Duration kMostDisorder = 1s;
 constexpr std::int64_t kClockDriftIn = 10'000;
 
 }  // namespace
@@ -33,6 +35,12 @@ void DemandFollower::receive(Time now, NodeId from, Message message, Outbox& /*o
 
 Result<> DemandFollower::take(Time now, HostId id, const CounterLog& log) {
   Host& host = hosts_[id];
+  if (log.whole) {
+    HELIO_TRY(end_traffic(id, now));
+    host.sorted_until = log.as_of;
+    if (end_ == kNever)
+      wanted_until_ = std::max(wanted_until_, now + std::clamp<Duration>(log.ahead, 0s, kMostDisorder));
+  }
   const Duration drifted = host.to_own_clock + (now - std::exchange(host.clock_set_at, now)) / kClockDriftIn;
   const Duration bound = log.whole ? now - log.as_of : std::min(drifted, now - log.as_of);
   // A jump of the clock would stretch or squeeze the bursts that span it, so it slews once the trace has
@@ -43,24 +51,44 @@ Result<> DemandFollower::take(Time now, HostId id, const CounterLog& log) {
   const bool takes_flows = start_ != kNever && !host.question.wants_waiting;
   host.question = {log.host, log.next, host.question.wants_waiting && !log.waiting};
   host.due = log.more ? now : now + period_;
-  if (log.whole) HELIO_TRY(end_traffic(id, now));
   host.excused = false;
   for (const CountedChange& change : log.changes) {
     if (site_.layout.host_of(change.src) == id && (takes_flows || change.flow == Bytes()))
-      HELIO_TRY(trace_.take(in_trace(change.at + host.to_own_clock), change));
+      HELIO_TRY(take_change(host, change));
   }
   if (log.waiting && !takes_flows) {
-    for (const CountedChange& flow : *log.waiting)
-      HELIO_TRY(trace_.take(in_trace(flow.at + host.to_own_clock), flow));
+    for (const CountedChange& flow : *log.waiting) HELIO_TRY(take_change(host, flow));
   }
-  host.heard_until =
-      (log.more && !log.changes.empty() ? log.changes.back().at : log.as_of) + host.to_own_clock;
+  Time told_until = log.as_of;
+  if (log.more && !log.changes.empty())
+    told_until = std::min(told_until, log.changes.back().at - (site_.real_tors ? 0s : kMostDisorder));
+  host.heard_until = std::max(host.heard_until, told_until + host.to_own_clock);
+  return sort_in(host, told_until - kMostDisorder);
+}
+
+// A rate that changes after the end changes nothing in the trace, but a flow would add all its bytes.
+Result<> DemandFollower::take_change(Host& host, const CountedChange& change) {
+  const Time at = change.at + host.to_own_clock;
+  if (change.flow > Bytes()) return at < end_ ? trace_.take(in_trace(at), change) : Result<>();
+  if (site_.real_tors) return trace_.take(in_trace(at), change);
+  host.unsorted.emplace(std::max(change.at, host.sorted_until), change);
+  return {};
+}
+
+Result<> DemandFollower::sort_in(Host& host, Time until) {
+  for (auto next = host.unsorted.begin(); next != host.unsorted.end() && next->first <= until;
+       next = host.unsorted.erase(next)) {
+    host.sorted_until = next->first;
+    HELIO_TRY(trace_.take(in_trace(next->first + host.to_own_clock), next->second));
+  }
   return {};
 }
 
 Result<> DemandFollower::end_traffic(HostId id, Time at) {
   if (hosts_[id].excused) return {};
   const Time since = std::min(hosts_[id].heard_until, at);
+  HELIO_TRY(sort_in(hosts_[id], since - hosts_[id].to_own_clock));
+  hosts_[id].unsorted.clear();
   const auto tors = site_.layout.tors_of(id);
   unheard_tor_ms_ += in_ms(in_trace(at) - in_trace(since)) * static_cast<double>(tors.size());
   for (const TorId tor : tors)

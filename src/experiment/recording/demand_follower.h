@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "experiment/recording/demand_trace.h"
 #include "protocol/node.h"
 #include "protocol/patience.h"
@@ -24,7 +26,8 @@ class DemandFollower : public Node {
 
   // For a host that is drained and off. Unless it answers, it is neither waited for nor counted as unheard.
   void excuse(HostId host) { hosts_[host].excused = true; }
-  // Whether every host that answers has done so; or once there is an end, has told all up to it.
+  // Whether every host that answers has told its present rates; or once there is an end, has told all up to
+  // it.
   [[nodiscard]] bool caught_up() const { return caught_up_; }
   [[nodiscard]] bool has_heard_any() const;
   void begin(Time start);
@@ -48,9 +51,15 @@ class DemandFollower : public Node {
     // What to add to its clock. An answer gives an upper bound, so the quickest gives the best.
     Duration to_own_clock{};
     Time clock_set_at;
+    // An emulated host counts each replay ahead by itself, so its changes wait here to be put in order. Both
+    // are by the host's clock.
+    std::multimap<Time, CountedChange> unsorted;
+    Time sorted_until = kLongAgo;
   };
 
   Result<> take(Time now, HostId id, const CounterLog& log);
+  Result<> take_change(Host& host, const CountedChange& change);
+  Result<> sort_in(Host& host, Time until);
   Result<> end_traffic(HostId id, Time at);
   [[nodiscard]] Duration in_trace(Time at) const {
     return std::min(at, end_) < start_ ? 0s : std::min(at, end_) - start_;

@@ -1,8 +1,54 @@
 #include "experiment/recording/live_state.h"
 
+#include "control/operator/drain_view.h"
+#include "control/operator/path_view.h"
 #include "fabric/sweep.h"
 
 namespace heliostat {
+namespace {
+
+bool hears(const ControllerStatus& leader, HostId host) {
+  return std::ranges::count(leader.missing_hosts, host) + std::ranges::count(leader.stale_hosts, host) == 0;
+}
+
+// A spine that no ToR in service reaches is one part, and not as many as it has ports.
+void add_cut_links(const Site& site, const BrokenLinks& links, const DrainSet& drained, DrainSet& parts) {
+  const auto is_out = [&](const Drain& part) { return parts.has(part) || drained.has(part); };
+  const auto serves = [&](TorId tor) { return !is_out({.tor = tor}); };
+  const auto tors = std::ranges::count_if(id_range<TorId>(0, site.fabric.tors), serves);
+  for (const SpineId spine : site.switches()) {
+    if (is_out({.spine = spine})) continue;
+    DrainSet ports;
+    for (const BrokenLinks::Run& run : links.on(spine)) {
+      for (const TorId tor : id_range<TorId>(run.first.value, run.end.value)) {
+        if (serves(tor)) ports.parts.push_back({spine, tor});
+      }
+    }
+    if (!ports.empty() && std::ssize(ports.parts) == tors) {
+      parts.set({.spine = spine}, true);
+    } else {
+      parts.add(ports);
+    }
+  }
+}
+
+// Counting paths takes long, so the parts of one spine are tried together, as are all ToRs.
+void drain_failed(const Site& site, const DrainSet& failed, FabricState& state) {
+  for (auto part = failed.parts.begin(); part != failed.parts.end();) {
+    const std::optional<SpineId> spine = part->spine;
+    DrainSet drains = state.drains;
+    for (; part != failed.parts.end() && part->spine == spine; ++part) {
+      if (drains.parts.size() + state.waiting_drains.parts.size() < kMostDrains) drains.set(*part, true);
+    }
+    const auto is_on = [&](SpineKind kind) { return spine && site.fabric.kind_of(*spine) == kind; };
+    if (is_on(SpineKind::kPacket)) continue;
+    if (is_on(SpineKind::kDemandAware) || site.pairs_cut_off_by(drains, {}) == 0)
+      state.drains = std::move(drains);
+  }
+  state.waiting_drains = state.waiting_drains.without(state.drains);
+}
+
+}  // namespace
 
 Result<Fabric> fabric_in_force(const Fabric& local, const ControllerStatus& leader) {
   Fabric fabric = local;
@@ -17,18 +63,34 @@ Result<Fabric> fabric_in_force(const Fabric& local, const ControllerStatus& lead
   return fabric;
 }
 
-DrainSet failed_parts(const ControllerStatus& leader, std::span<const NodeId> silent) {
+DrainSet failed_parts(const Site& site, const ControllerStatus& leader, const Survey& survey) {
+  DrainSet done;
+  for (const DrainView& drain : leader.drains) done.set(drain.part, drain.waits.empty());
   DrainSet parts;
-  for (const NodeId node : silent) {
+  const CutOff cut = find_cut_off(site, survey, drained_nodes(site, leader.drains));
+  const auto add_host = [&](NodeId host) {
+    for (const TorId tor : site.layout.tors_of(HostId(host.index))) parts.set({.tor = tor}, true);
+  };
+  std::ranges::for_each(cut.alone, add_host);
+  for (const NodeId node : survey.silent()) {
     if (node.role == Role::kSwitch) parts.set({.spine = SpineId(node.index)}, true);
+    if (node.role == Role::kTor && !hears(leader, HostId(node.index))) add_host(node);
   }
   for (const SwitchView& view : leader.switches) {
     parts.set({.spine = view.spine}, !view.serving);
     for (const DeviceId device : view.lost_devices) parts.set({.spine = view.spine, .device = device}, true);
     for (const SwitchPort port : view.failed) parts.set({view.spine, port.tor}, true);
   }
-  for (const DrainView& drain : leader.drains) parts.set(drain.part, false);
-  return parts;
+  add_cut_links(site, cut.links, done, parts);
+  return parts.without(done);
+}
+
+std::size_t count_failed_fibres(const ControllerStatus& leader) {
+  std::size_t count = 0;
+  for (const SwitchView& view : leader.switches) {
+    for (const FailedFibres& fibres : view.failed_fibres) count += fibres.count;
+  }
+  return count;
 }
 
 FabricState state_of(const Site& site, const ControllerStatus& leader, const WiringView& wiring,
@@ -36,12 +98,7 @@ FabricState state_of(const Site& site, const ControllerStatus& leader, const Wir
   FabricState state{.circuits = wiring.committed, .pins = wiring.pins, .paused = leader.paused};
   for (const DrainView& drain : leader.drains)
     (drain.waits.empty() ? state.drains : state.waiting_drains).set(drain.part, true);
-  for (const Drain& part : failed.parts | std::views::take(kMostDrains - state.drain_count())) {
-    const SpineKind kind = site.fabric.kind_of(part.spine.value_or(SpineId()));
-    state.drains.set(part, kind != SpineKind::kPacket);
-    if (kind != SpineKind::kDemandAware && site.pairs_cut_off_by(state.drains, {}) > 0)
-      state.drains.set(part, false);
-  }
+  drain_failed(site, failed, state);
   const auto is_out = [&](const Circuit& circuit) {
     return state.drains.covering(site.cabling, circuit).has_value();
   };

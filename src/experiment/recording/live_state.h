@@ -1,6 +1,7 @@
 // What a running cluster says of itself, as the settings and state of a recording.
 #pragma once
 
+#include "control/operator/survey.h"
 #include "fabric/fabric_state.h"
 #include "protocol/node.h"
 
@@ -9,9 +10,11 @@ namespace heliostat {
 // The local fabric file may have been edited since the leader read its own.
 Result<Fabric> fabric_in_force(const Fabric& local, const ControllerStatus& leader);
 
-// The spines, devices and ports that are out of order, and not drained. `silent` are the nodes that do not
-// answer.
-DrainSet failed_parts(const ControllerStatus& leader, std::span<const NodeId> silent);
+// The spines, devices, ToRs and ports that are out of order or cut off, and whose drain is not done. The
+// survey has asked every node for its status.
+DrainSet failed_parts(const Site& site, const ControllerStatus& leader, const Survey& survey);
+// No drain can stand in for these.
+std::size_t count_failed_fibres(const ControllerStatus& leader);
 
 // Failed parts become drains, unless that would leave some pair with no path, which no leader allows.
 FabricState state_of(const Site& site, const ControllerStatus& leader, const WiringView& wiring,
