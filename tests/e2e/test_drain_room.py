@@ -159,7 +159,6 @@ def test_a_drain_drops_nothing_beside_drained_tors(
         raise DropsForGood(late[-1])
 
 
-@pytest.mark.xfail(strict=True, raises=DropsForGood, reason="bug 2308: the estimate of room errs on steady traffic")
 def test_a_drain_drops_nothing_on_rotors_with_matchings_of_their_own(heliostat, tmp_path):
     matchings = [[[(tor + shift) % 12 for tor in range(12)] for shift in cycle] for cycle in ((11, 7, 1), (6, 10, 8))]
     fabric = (f"tors = 12\nstatic.spines = 0\nrotor.spines = 2\nrotor.matchings = {matchings}\n"
