@@ -8,7 +8,7 @@
 
 **Fix.** Every host knows each spine's broken links, so all take the first of the spines that reach the most ToRs.
 
-**Cost.** The model moves, and starts with empty queues, when a link to its spine breaks or mends. If every always-on switch has lost some host, there is no common choice, and the split remains.
+**Cost.** The model moves, and starts with empty queues, when a link to its spine breaks or mends. If every always-on switch has lost some host, there is no common choice, and the split [remains](3042-link-model-splits-with-no-whole-switch.md).
 A demand-aware switch would often still reach all hosts, but the model's work would then delay its agent.
 
 **Test.** `RelayedPair.GoesOnIfTheRelayLosesItsLinkToTheFirstSpine`.

@@ -11,6 +11,6 @@ The slot by slot path, which dead rotors still need, skips idle ToRs, looks only
 
 **What failed.** Making the old path cheaper was not enough: it still took a whole core, and dropped 28% under load. Spreading by the links' widths, as a whole fabric does, dropped 1.3% of a load that packets carry on 12 racks of 16.
 
-**Cost.** None measured. A model that is behind for other reasons still does not mark the run's figures.
+**Cost.** None measured. A model that is behind for other reasons still [does not mark](3041-guessed-transit-goes-unsaid.md) the run's figures. The first case now drops 3.0%.
 
 **Test.** `Stretches.DoNotGrowBecauseAnIdleTorIsDown`.

@@ -90,6 +90,37 @@ def test_a_circuit_that_comes_up_after_the_last_byte_draws_no_warning(play, star
     assert summary["warnings"] == []
 
 
+class FillersReplayedLate(AssertionError):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=FillersReplayedLate,
+                   reason="bug 2512: circuits from before the trace are recorded at its start")
+def test_a_recorded_schedule_lights_the_circuits_that_were_lit_before_the_trace(play, tmp_path):
+    def lit_at_start(out, *more):
+        play("rehearse", [(0, 0, 1, 10**9, 50_000)], *more, out=out, fabric="planner.fill_from_percent = 0\n")
+        with open(tmp_path / out / "circuits.csv") as file:
+            return {(row["spine"], row["src"], row["dst"]) for row in csv.DictReader(file) if int(row["up_us"]) <= 0}
+
+    first, again = lit_at_start("first"), lit_at_start("again", "--schedule", "first/schedule.jsonl")
+    assert first and again <= first
+    if again != first:
+        raise FillersReplayedLate(len(first - again))
+
+
+class GuessesGoUnsaid(AssertionError):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=GuessesGoUnsaid, reason="bug 3041: hosts do not tell that they have guessed")
+def test_a_run_says_that_the_link_model_gave_no_answer(play):
+    pause = "".join(f'[[fault]]\nat_ms = {at}\naction = "{action}"\ntarget = "switch:0"\n'
+                    for at, action in [(100, "pause"), (350, "resume")])
+    summary = play("rehearse", [(0, 0, 1, 10**10, 600_000)], "--policy", "none", faults=pause)
+    if not any("link model" in text for text in summary["warnings"]):
+        raise GuessesGoUnsaid(summary["warnings"])
+
+
 def test_a_flow_is_accepted_at_its_start_and_takes_circuits_once_they_are_lit(play, tmp_path):
     play("rehearse", [(100_000, 0, 1, 200 * 10**9, "")],
          schedule=plan(*((289_000, spine, [0, 1]) for spine in range(48, 64))))
