@@ -34,8 +34,8 @@ Backup as_of_0_7(Backup backup) {
 }
 
 void reserve_in(SavedLog& log, const std::string& job, const std::vector<Circuit>& circuits) {
-  log.commit(
-      ReservationEntry{log.announce(Reserve{job}), {.standing = {{.job = job, .circuits = circuits}}}});
+  const RequestId id = log.announce(Reserve{job});
+  log.commit(ReservationEntry{id, {.standing = {{.job = job, .request = id, .circuits = circuits}}}});
 }
 
 // It comes due, and no stage carries it.
@@ -119,10 +119,42 @@ TEST(Restores, NameTheCircuitsOfAWaitingDrainAndThePinsAndJobsThatEnd) {
   reserve_in(log, "train", {{SpineId(2), TorId(6), TorId(7)}});
   EXPECT_THAT(log.restore(backup).value(),
               ElementsAre(HasSubstr("ToR 0 to ToR 1 on spine 2"), HasSubstr("train"),
-                          HasSubstr("ToR 4 to ToR 5 on spine 3")));
+                          HasSubstr("restore again before the next backup: ToR 4 to ToR 5 on spine 3")));
   const Reservation* job = log.state().reservations().find("train");
   ASSERT_NE(job, nullptr);
   EXPECT_THAT(job->ended, HasSubstr("restored"));
+}
+
+TEST(Restores, NameAJobThatIsSetBackAndAPauseThatEnds) {
+  SavedLog log(1);
+  reserve_in(log, "train", {{SpineId(2), TorId(6), TorId(7)}});
+  const Backup backup = log.backup();
+  reserve_in(log, "train", {{SpineId(2), TorId(4), TorId(5)}});
+  log.pause();
+  EXPECT_THAT(log.restore(backup).value(), ElementsAre(HasSubstr("train"), "planning is resumed"));
+}
+
+TEST(Restores, DrainsThatAGrowthHasMadeUnsafeAreLeftOutAndNamed) {
+  SavedLog lost(1);
+  lost.pin();
+  for (const int spine : {0, 1, 3}) lost.drain({.spine = SpineId(spine)});
+  Fabric larger = tiny_fabric();
+  larger.tors = 10;
+  SavedLog next(2, 1, larger);
+  EXPECT_THAT(next.restore(lost.backup()).value(), Contains(HasSubstr("no path: spine 0, spine 1")));
+  EXPECT_THAT(next.facts().drains.parts, ElementsAre(kSpine3));
+  EXPECT_THAT(next.facts().pins, ElementsAre(kPin));
+}
+
+TEST(Restores, ARackThatANewLogBroughtInStaysInHoweverLongTheOldHistory) {
+  const Drain rack{.tor = TorId(6)};
+  SavedLog lost(1);
+  SavedLog next(2);
+  for (SavedLog* log : {&lost, &next}) log->commit(DrainEntry{.change = {rack, true}});
+  for (int request = 0; request < 600; ++request) lost.pause();
+  next.drain(rack, false);
+  ASSERT_TRUE(next.restore(lost.backup()));
+  EXPECT_THAT(next.facts().drains.parts, IsEmpty());
 }
 
 TEST(Restores, RacksThatWereBroughtInStayIn) {

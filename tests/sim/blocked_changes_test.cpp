@@ -81,6 +81,17 @@ TEST_F(BlockedChanges, AForcedScheduleForcesAWaitingPinThatItNames) {
   EXPECT_EQ(ask_as(902, connect(kPin.pin[0]), true).outcome, Outcome::kDone);
 }
 
+TEST_F(BlockedChanges, ARestoreThatWaitsGivesItsNotesAndSoDoesItsRepeat) {
+  ASSERT_EQ(ask_as(901, kPin).outcome, Outcome::kCommitted);
+  const Restore restore{end(begin(TakeBackup{})).backup, true};
+  ASSERT_EQ(outcome_of(SetPins{.pin = {circuit(5, 8, 9)}}), Outcome::kDone);
+  for (const Outcome expected : {Outcome::kCommitted, Outcome::kDone}) {
+    const OperatorReply reply = ask_as(902, restore, expected == Outcome::kDone);
+    EXPECT_EQ(reply.outcome, expected);
+    EXPECT_THAT(reply.text, HasSubstr("ToR 8 to ToR 9"));
+  }
+}
+
 TEST_F(BlockedChanges, SoDoesAForcedRestore) {
   ASSERT_EQ(ask_as(901, kPin).outcome, Outcome::kCommitted);
   EXPECT_EQ(ask_as(902, Restore{end(begin(TakeBackup{})).backup}, true).outcome, Outcome::kDone);

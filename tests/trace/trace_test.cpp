@@ -54,8 +54,9 @@ TEST_F(TraceTest, ReadsFilesAsPeopleSaveThem) {
 }
 
 TEST_F(TraceTest, ARowThatMayBeginWithANameIsNotTakenForAComment) {
-  for (const std::string first : {"job", "ticket"}) {
+  for (const std::string first : {"job", "ticket", "#job"}) {
     const std::string header = first + ",start_us,src,dst,bytes\n";
+    EXPECT_FALSE(load(header + "#4711,0,1,2,5,000\n"));
     EXPECT_THAT(refusal(load(header + "#4711,0,1,2,5\n")), HasSubstr("t.csv:2: \"#4711\" may be a name"));
   }
   for (const char* text :

@@ -185,6 +185,7 @@ void OperatorCall::take_answer(NodeId from, OperatorReply reply) {
   switch (reply.outcome) {
     case Outcome::kCommitted:
       committed_ = true;
+      if (!reply.text.empty()) note_ = "; " + reply.text;
       break;
     case Outcome::kNotLeader:
       if (unanswered_ > 0) --unanswered_;
@@ -239,7 +240,7 @@ Time OperatorCall::tick(Time now, Outbox& out) {
 
 void OperatorCall::give_up(Time now) {
   if (committed_) {
-    result_ = {request_.id, Outcome::kCommitted, {}, unfinished_};
+    result_ = {request_.id, Outcome::kCommitted, {}, unfinished_ + note_};
   } else if (in_doubt()) {
     result_ = {request_.id,
                known_committed() ? Outcome::kCommitted : Outcome::kUnknown,

@@ -105,6 +105,7 @@ class OperatorCall : public Node {
   bool log_in_doubt_ = false;
   std::string refusal_ = "no controller replica answers";
   std::string unfinished_ = "the switches do not all hold it yet";
+  std::string note_;  // What the leader said of it when it committed.
   std::optional<OperatorReply> result_;
 };
 

@@ -75,9 +75,6 @@ Result<CsvReader> CsvReader::open(const std::filesystem::path& path, std::span<c
 Result<CsvReader> CsvReader::open(LineReader lines, std::span<const CsvColumn> columns) {
   CsvReader reader(std::move(lines));
   HELIO_TRY(reader.find_header(columns));
-  const auto first = std::ranges::find(reader.positions_, 0U);
-  reader.starts_with_names_ =
-      first == reader.positions_.end() || columns[first - reader.positions_.begin()].holds_names;
   return reader;
 }
 
@@ -123,20 +120,22 @@ Result<> CsvReader::find_header(std::span<const CsvColumn> columns) {
 
 // The header in hand is a comment, as some programs write it. But it may only describe one that follows.
 Result<> CsvReader::prefer_plain_header(std::span<const CsvColumn> columns) {
-  std::optional<std::string_view> line;
-  do {
+  std::optional<std::string_view> line = HELIO_TRY(lines_.next());
+  Result<> only_comments;
+  while (line && is_comment(*line)) {
+    if (only_comments) only_comments = check_is_no_row(*line);
     line = HELIO_TRY(lines_.next());
-  } while (line && is_comment(*line));
-  if (!line) return {};
+  }
+  if (!line) return only_comments;
   const auto required = static_cast<std::size_t>(std::ranges::count(columns, true, &CsvColumn::required));
-  const auto commented = std::tuple(separator_, header_, positions_, least_fields_);
+  const auto commented = std::tuple(separator_, header_, positions_, least_fields_, starts_with_names_);
   for (const char separator : kSeparators) {
     separator_ = separator;
     if (split_quoted(*line, false) && match_header(columns) == required) return {};
   }
-  std::tie(separator_, header_, positions_, least_fields_) = commented;
+  std::tie(separator_, header_, positions_, least_fields_, starts_with_names_) = commented;
   lines_.put_back(*line);
-  return {};
+  return only_comments;
 }
 
 // Takes the fields in hand for the header, and counts the required columns among them.
@@ -153,6 +152,8 @@ std::size_t CsvReader::match_header(std::span<const CsvColumn> columns) {
     least_fields_ = std::max(least_fields_, positions_.back() + 1);
     required += column.required ? 1 : 0;
   }
+  const auto first = std::ranges::find(positions_, 0U);
+  starts_with_names_ = first == positions_.end() || columns[first - positions_.begin()].holds_names;
   return required;
 }
 
@@ -192,7 +193,8 @@ Result<bool> CsvReader::next_of_any_width() {
 // has a number in some column that is asked for, which remarks and headers lack.
 Result<> CsvReader::check_is_no_row(std::string_view comment) {
   const bool is_remark = comment.size() > 1 && is_blank(comment[1]);
-  if (!starts_with_names_ || is_remark || !split_quoted(comment, false) || !check_width()) return {};
+  if (!starts_with_names_ || is_remark || !split_quoted(comment, false) || fields_.size() < least_fields_)
+    return {};
   const auto has_number = [&](std::size_t at) {
     return at < fields_.size() && parse_decimal(trim(fields_[at]), DBL_MAX).has_value();
   };

@@ -38,6 +38,11 @@ bool revokes_a_key(const OperatorRequest& request) {
   return change != nullptr && change->action != ChangeCredential::Action::kIssue;
 }
 
+std::string logged_note(const RequestHistory& history, RequestId id) {
+  const auto record = std::ranges::find(history.records, id, &StoredRequest::request);
+  return record == history.records.end() ? "" : record->note;
+}
+
 BackupOrigin backup_origin(const Raft& raft) {
   return {raft.cluster(), raft.log_id(), generation_of(raft.term())};
 }
@@ -177,7 +182,7 @@ std::optional<OperatorReply> OperatorHandler::progress(Time now, OpenRequest& op
       !revocations_.all_stored(now))
     reply.reset();
   if (!reply && commits_now && open.client)
-    out.send(*open.client, OperatorReply{open.request.id, Outcome::kCommitted});
+    out.send(*open.client, OperatorReply{open.request.id, Outcome::kCommitted, {}, open.note});
   if (reply && reply->outcome == Outcome::kDone && !open.note.empty())
     reply->text = reply->text.empty() ? open.note : open.note + "; " + reply->text;
   return reply;
@@ -249,7 +254,10 @@ std::optional<OperatorReply> OperatorHandler::answer_if_read(Time now, const Ope
 std::optional<OperatorReply> OperatorHandler::begin(Time now, OpenRequest& open, Outbox& out) {
   if (open.answer) return open.answer;
   watch_.note_ports(open);
-  if (state_.remembers(open.request.id)) return std::nullopt;
+  if (state_.remembers(open.request.id)) {
+    open.note = logged_note(state_.facts().history, open.request.id);
+    return std::nullopt;
+  }
   if (open.refusal) return refusal_for(*open.refusal);
   // The replica that let it in may not have heard of a revocation yet.
   if (const Checked<> known = check_requester(state_.facts().keyring, open.request); !known)
@@ -287,8 +295,8 @@ Checked<> OperatorHandler::record_and_submit(Time now, OpenRequest& open,
   if (const auto* asked = std::get_if<Reserve>(&request.body);
       asked != nullptr && state_.reservations().is_renewed_by(*asked))
     return submit(now, open, checked_entry(now, open));
-  const StoredRequest record =
-      record_of(request, date_(now), requester_name(state_.facts().keyring, request));
+  StoredRequest record = record_of(request, date_(now), requester_name(state_.facts().keyring, request));
+  record.note = open.note;
   proposer_.propose(RecordEntry{record});
   Checked<> submitted = submit(now, open, checked ? *std::move(checked) : checked_entry(now, open));
   out.notes.push_back(fmt::format("{} asked for: {:?}{}", record.by, record.what,

@@ -106,9 +106,13 @@ void restore_reservations(const Backup& present, const Backup& backup, RestoredW
       book.standing.push_back(job);
     }
   }
+  std::vector<std::string> set_back;
   for (const Reservation& job : present.reservations.standing) {
     if (!saved.contains(job.job)) end(job, "a backup that lacks it was restored");
+    const auto own = std::ranges::find(book.standing, job.job, &Reservation::job);
+    if (own != book.standing.end() && own->request != job.request) set_back.push_back(job.job);
   }
+  plan.note("some jobs get the pairs and the time that they had in the backup", set_back);
   if (book.ended.size() > kMostReservations)
     book.ended.erase(book.ended.begin(), book.ended.end() - kMostReservations);
   plan.note("the reservations of some jobs end, and `heliostat reservation list` says why", ended);
@@ -131,7 +135,8 @@ Checked<> restore_circuits(const Site& site, const Backup& present, const Backup
     if (!restored.add(circuit, saved)) (restored.drain_of(circuit) ? drained : misfits).push_back(circuit);
   }
   plan.note(
-      "circuits on drained parts are left out, as those may be off by now, so undrain any that traffic needs",
+      "circuits on drained parts are left out, as those may be off by now, so undrain any that "
+      "traffic needs, and restore again before the next backup",
       drained, in_words);
   plan.note("circuits for which this equipment has no fibre or no link are left out", misfits, in_words);
   plan.entry.wiring.schedule = schedule_for(port_table(restored.wiring()), site.fabric);

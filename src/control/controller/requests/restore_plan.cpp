@@ -100,8 +100,15 @@ bool has_brought_in(const Backup& other, const Backup& side, const Drain& part) 
     return std::ranges::any_of(log.history, same_as({.body = SetDrained{part, drained}}),
                                &StoredRequest::asked);
   };
-  if (!part.tor || part.spine || !has_whole_history(side) || has_asked(side, true)) return false;
+  if (!part.tor || part.spine || has_asked(side, true)) return false;
   if (!side.origin || !other.origin || side.origin->cluster != other.origin->cluster) return false;
+  // If a request did make it, that was before all which the history of `side` still has.
+  if (!has_whole_history(side)) {
+    return std::ranges::any_of(other.history, [&, undrains = same_as({.body = SetDrained{part, false}})](
+                                                  const StoredRequest& record) {
+      return undrains(record.asked) && record.at > side.history.front().at;
+    });
+  }
   return has_asked(other, false) || (!has_whole_history(other) && part.tor->value < other.shape.tors);
 }
 
@@ -128,7 +135,7 @@ std::vector<Setting> merged_settings(const Backup& present, const Backup& backup
 }
 
 Checked<SavedOrders> merged_orders(const Site& site, PathCounts& counts, const CommittedFacts& facts,
-                                   const Backup& present, const Backup& backup) {
+                                   const Backup& present, const Backup& backup, RestorePlan& plan) {
   const auto exists = [&](const Drain& part) {
     return site.id_limits().allows(part.tor.value_or(TorId())) &&
            (!part.device || site.cabling.spine_of(*part.device) == part.spine) &&
@@ -151,12 +158,18 @@ Checked<SavedOrders> merged_orders(const Site& site, PathCounts& counts, const C
   const bool held = orders.drains == present.orders.drains ||
                     (orders.drains == saved.drains && backup.shape == present.shape);
   if (const std::uint64_t pairs = held ? 0 : counts.cut_off_by(orders.drains); pairs > 0) {
-    return because(
-        Reason::kNoPath,
-        bad_input("with the backup's drains{}, {} pairs of ToRs would have no static or rotor path",
-                  orders.drains == saved.drains ? fmt::format(", which were for {} ToRs", backup.shape.tors)
-                                                : " and the cluster's own",
-                  pairs));
+    if (orders.drains != saved.drains) {
+      return because(Reason::kNoPath,
+                     bad_input("with the backup's drains and the cluster's own, {} pairs of ToRs would "
+                               "have no static or rotor path",
+                               pairs));
+    }
+    // A growth has rewired the paths since, and no undrain could take the drains out of the file.
+    DrainSet outgrown = saved.drains.without(facts.drains);
+    std::erase_if(outgrown.parts, [&](const Drain& part) { return !takes_paths(site.fabric, part); });
+    orders.drains = saved.drains.without(outgrown);
+    plan.note("some parts are NOT drained, as the fabric has grown and pairs would have no path",
+              outgrown.parts, &Drain::name);
   }
   const auto added = std::ranges::find_if(orders.drains.parts, [&](const Drain& part) {
     return !facts.drains.has(part) && takes_paths(site.fabric, part);
@@ -304,7 +317,7 @@ Checked<RestorePlan> plan_restore(const Site& site, PathCounts& counts, const Co
   note_credentials(present, backup, plan);
 
   const SavedOrders orders =
-      earlier ? present.orders : HELIO_TRY(merged_orders(site, counts, state.facts(), present, backup));
+      earlier ? present.orders : HELIO_TRY(merged_orders(site, counts, state.facts(), present, backup, plan));
   if (orders.drains != present.orders.drains || !same_settings(orders.settings, present.orders.settings))
     plan.entry.orders = orders;
   note_orders(present.orders, backup.orders, orders, plan);
@@ -317,6 +330,7 @@ Checked<RestorePlan> plan_restore(const Site& site, PathCounts& counts, const Co
                     "new request id says why",
                     tors));
   }
+  if (present.paused && !backup.paused) plan.notes.emplace_back("planning is resumed");
   if (backup.running != RequestId()) plan.notes.emplace_back(kLacksSteps);
   return plan;
 }

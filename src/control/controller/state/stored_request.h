@@ -68,6 +68,7 @@ struct StoredRequest {
   // Whether the same schedule or restore would now be a repeat of this one, which a rollback passes over.
   bool repeatable = false;
   bool never_began = false;  // A schedule that another replaced while it waited for its first step.
+  std::string note;          // What a restore changed or left out, for the answer to a repeat.
 
   [[nodiscard]] RequestRecord shown() const { return {number, request, at, by, what, epoch}; }
 };
