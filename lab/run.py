@@ -2,21 +2,21 @@
 
 import argparse
 import math
-import shutil
 import signal
 import sys
 import time
+import traceback
 from pathlib import Path
 
 import network
 from cluster import DARK_MS, FIRST_CIRCUIT_SPINE, LEASE_S, Cluster
 from network import CIRCUIT_SPINES, LabError
 from receivers import Receivers
+from record import Record
 from relays import Relays
 from stopwatch import Stopwatch
 from traffic import Traffic
 
-MARK = "made-by-the-lab"
 LONGEST_RECOVERY_S = 60
 
 
@@ -38,15 +38,6 @@ def parse_arguments() -> argparse.Namespace:
     return options
 
 
-def empty_folder(folder: Path) -> None:
-    if (folder / MARK).exists():
-        shutil.rmtree(folder)
-    folder.mkdir(parents=True, exist_ok=True)
-    if any(folder.iterdir()):
-        raise LabError(f"{folder} holds files that the lab did not make")
-    (folder / MARK).touch()
-
-
 def quantile(rising: list[float], share: float) -> float:
     return rising[math.ceil(share * len(rising)) - 1]
 
@@ -55,7 +46,6 @@ class Lab:
     def __init__(self, options: argparse.Namespace) -> None:
         self.racks: int = options.racks
         network.build(self.racks)
-        empty_folder(options.out)
         self.cluster = Cluster(options.program.resolve(), options.out.resolve(), self.racks, options.cabled)
         self.cluster.start_devices()
         self.test_frames = self.prove_that_dark_links_count()
@@ -160,12 +150,23 @@ class Lab:
 def main() -> int:
     options = parse_arguments()
     try:
-        return 0 if Lab(options).run(options.seconds, not options.no_faults) else 1
+        sys.stdout = record = Record(options.out.resolve())  # type: ignore[assignment]
     except (LabError, OSError) as error:
-        print(f"The lab failed: {error}\nAny logs are in {options.out}", file=sys.stderr)
+        print(f"The lab failed: {error}", file=sys.stderr)
         return 1
+    try:
+        if Lab(options).run(options.seconds, not options.no_faults):
+            return 0
+        why = "packets went astray or were lost"
     except KeyboardInterrupt:
         return 130
+    except (LabError, OSError) as error:
+        why = str(error)
+    except Exception:
+        why = traceback.format_exc()
+    kept = record.keep_failure(why, options.program.resolve(), options.racks)
+    print(f"The lab failed: {why}\nIts record and logs are kept in {kept}", file=sys.stderr)
+    return 1
 
 
 if __name__ == "__main__":

@@ -14,7 +14,8 @@ LONGEST_RUN_S = 3600
 
 
 def iperf(rack: int, *arguments: str, quiet: bool = False) -> subprocess.Popen[bytes]:
-    return subprocess.Popen([*network.inside(rack), "iperf3", "--interval", "0", *arguments],
+    """In a session of its own: the kernel hangs up on a group with a stopped member when the group's parent exits."""
+    return subprocess.Popen([*network.inside(rack), "iperf3", "--interval", "0", *arguments], start_new_session=True,
                             stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL if quiet else None)
 
 
@@ -76,8 +77,9 @@ class Traffic:
         start, before = time.monotonic(), self.received()
         time.sleep(seconds)
         span, after = time.monotonic() - start, self.received()
-        if any(process.poll() is not None for process in sum(self.clients, self.servers)):
-            raise LabError("an iperf3 flow has ended")
+        for process in sum(self.clients, self.servers):
+            if process.poll() is not None:
+                raise LabError(f"{process.args!r} has ended with status {process.returncode}")
         return (after - before) * 8 / span / 1e9
 
     def stop(self) -> None:

@@ -4,7 +4,12 @@
 
 **How it showed.** All 48 clients that had started said "interrupt", as on SIGTERM, SIGINT or SIGHUP. No server did. The lab sends none of those signals.
 
-**Cause.** Not known. The first guess was the SIGHUP that the kernel sends to an orphaned group with stopped members. But the servers are in that group too.
-A signal from outside the lab, sent by a pattern of the command line, would fit, but nothing shows that one was sent.
+**Cause.** The lab stops its idle clients, and they shared its caller's process group. When such a group loses its last parent in the session, the kernel sends it SIGHUP and SIGCONT.
+That was the first guess, and was dropped because the servers are in the group too. But trying it gave the same picture: a lab under `nohup`, whose launcher exited during the start, had 40 clients say "interrupt", and no server.
+The two failing runs left too little to prove that they were started so. It had not come back in 40 ordinary runs.
 
-It did not come back in 40 runs of `scripts/lab --cabled --no-faults --seconds 3` on `17e0d767`, so nothing was changed.
+**Fix.** Each iperf3 has a session of its own. A run that fails now keeps its output, logs, `status`, rules and counters in a folder that no later run replaces.
+
+**Cost.** None.
+
+**Test.** That trial, repeated after the fix. CI has no test of it.
