@@ -43,3 +43,13 @@ def test_a_notice_takes_only_a_trickles_circuit_and_loses_nothing(heliostat, tmp
     assert keeps_its_circuit == (1 in lit_at(tmp_path / "r", 1_900_000))
     counted = json.loads((tmp_path / "r/summary.json").read_text())["bytes"]
     assert counted["delivered"] == counted["accepted"]
+
+
+@pytest.mark.parametrize("far_pairs", [12, 60])
+def test_pairs_that_no_circuit_can_join_hide_none_that_one_can(heliostat, tmp_path, far_pairs):
+    (tmp_path / "f.toml").write_text('tors = 128\nstatic.spines = 0\nrotor.spines = 0\npacket.gbps = 2800\n'
+                                     'demand_aware = { spines = 4, ports = 32, cabling = "pods" }\n')
+    far = "".join(row(1000, 40 + n, 2790 / far_pairs, 400_000) for n in range(far_pairs))
+    (tmp_path / "t.csv").write_text(HEADER + far + "".join(row(1000, dst, 38, 400_000) for dst in (5, 10, 15, 20)))
+    heliostat("rehearse", "--trace", "t.csv", "--fabric", "f.toml", "--out", "r")
+    assert lit_at(tmp_path / "r", 350_000) == {5, 10, 15, 20}

@@ -27,7 +27,8 @@ std::uint64_t coarse(Rate rate) {
 }  // namespace
 
 DemandMeter::DemandMeter(const Site& site, HostId host)
-    : rules_(site.fabric),
+    : site_(site),
+      rules_(site.fabric),
       schedule_(site, host),
       threshold_(site.fabric.planner.threshold(rules_.link)),
       named_from_(site.fabric.planner.lowest_bar(rules_.link)),
@@ -234,21 +235,37 @@ void DemandMeter::Source::count_light(Time until) {
 // The planner takes a pair that is left out to be idle, so those with circuits come first, and one that was
 // named yields only to a clearly heavier one. Equals are ranked differently at each ToR, or some receivers
 // would be named by nobody.
-void DemandMeter::name_heaviest(TorId src, Source& source) const {
-  std::vector<std::pair<std::tuple<bool, std::uint64_t, std::uint64_t>, Pair*>> ranked;
+//
+// Light pairs are named only so that they can fill the ports. A pair that no cabling joins cannot, so it
+// takes none of their places. Other receivers may be drained, dead or full, which a ToR cannot see. So while
+// it is congested and has a port free, it names as many as a row holds.
+void DemandMeter::name_heaviest(TorId src, Source& source, bool congested) const {
+  std::vector<std::pair<std::tuple<bool, bool, std::uint64_t, std::uint64_t>, Pair*>> ranked;
   for (Pair& pair : source.pairs) {
     const Rate weight = Rate(pair.reported) * (std::exchange(pair.named, false) ? 5 : 4);
     if (pair.dst == kAllTors || Rate(pair.reported) < named_from_) continue;
     const std::uint64_t lot = boost::hash_value(std::pair(src.value, pair.dst.value));
-    ranked.push_back({{std::ranges::count(source.circuits, pair.dst) > 0, coarse(weight), lot}, &pair});
+    const bool has_circuit = std::ranges::count(source.circuits, pair.dst) > 0;
+    ranked.push_back({{has_circuit, can_be_joined(src, pair.dst), coarse(weight), lot}, &pair});
   }
   std::ranges::sort(ranked, std::greater{}, [](const auto& entry) { return entry.first; });
+  const bool wants_more = congested && source.circuits.size() < site_.fabric.demand_aware.spines;
+  const std::size_t most_light = wants_more ? most_named_ : most_light_;
   std::size_t named = 0;
+  std::size_t named_apart = 0;
   for (const auto& [rank, pair] : ranked) {
-    const bool light = !std::get<0>(rank) && pair->demand().circuits_wanted(rules_.link, threshold_) == 0;
-    pair->named = named < (light ? most_light_ : most_named_);
+    const auto [has_circuit, joined, weight, lot] = rank;
+    const bool light = !has_circuit && pair->demand().circuits_wanted(rules_.link, threshold_) == 0;
+    pair->named = named < most_named_ && (!light || (joined ? named : named_apart) < most_light);
     named += pair->named ? 1 : 0;
+    named_apart += pair->named && !joined ? 1 : 0;
   }
+}
+
+bool DemandMeter::can_be_joined(TorId src, TorId dst) const {
+  return site_.cabling.plain() ||
+         std::ranges::any_of(site_.fabric.spines(SpineKind::kDemandAware),
+                             [&](SpineId spine) { return site_.cabling.joins(spine, src, dst); });
 }
 
 DemandRow DemandMeter::row(Time now, TorId src, const TorQueues& queues) {
@@ -268,7 +285,10 @@ DemandRow DemandMeter::row(Time now, TorId src, const TorQueues& queues) {
     heavy_pairs += heavy(pair) ? 1 : 0;
   }
   const bool crowded = heavy_pairs > most_light_;
-  if (crowded) name_heaviest(src, source);
+  source.backlog_since = queues.backlogged(src) ? std::min(source.backlog_since, now) : kNever;
+  // A pair that only waits for its circuit has cleared its queue by then.
+  const bool congested = source.backlog_since <= now - 2 * rules_.flight;
+  if (crowded) name_heaviest(src, source, congested);
 
   DemandRow row{src, source.light_mean, std::max(queues.free_buffer(src), Bytes())};
   for (Pair& pair : source.pairs) {
@@ -280,9 +300,7 @@ DemandRow DemandMeter::row(Time now, TorId src, const TorQueues& queues) {
     }
   }
   row.remainder = std::clamp(row.remainder, Rate(), kMaxDemand);
-  source.backlog_since = queues.backlogged(src) ? std::min(source.backlog_since, now) : kNever;
-  // A pair that only waits for its circuit has cleared its queue by then.
-  row.congested = source.backlog_since <= now - 2 * rules_.flight;
+  row.congested = congested;
   const bool has_light = source.light_now + source.light_mean > Rate() || source.light_bytes > Bytes();
   news_from_[index(src)] = has_light ? source.light_since + light_span_ : kNever;
   if (crowded || source.backlog_since != kNever) news_from_[index(src)] = now;

@@ -29,6 +29,7 @@ class DemandMeter : public CounterListener {
     Rate rate;
   };
 
+  // `site` outlives this.
   DemandMeter(const Site& site, HostId host);
 
   void read(Time end, std::span<const RateChange> changes) override;
@@ -120,9 +121,11 @@ class DemandMeter : public CounterListener {
   void take_turn(Time now, Turn& turn);
   void expect(const Visit& visit) const;
   void forget(const Visit& visit);
-  void name_heaviest(TorId src, Source& source) const;
+  void name_heaviest(TorId src, Source& source, bool congested) const;
+  [[nodiscard]] bool can_be_joined(TorId src, TorId dst) const;
   [[nodiscard]] std::size_t index(TorId src) const { return src.value - first_.value; }
 
+  const Site& site_;
   MeterRules rules_;
   ReadSchedule schedule_;
   Rate threshold_;
