@@ -97,11 +97,11 @@ groups:
 
       # An agent does not try its device until a leader has given it an epoch.
       - alert: HeliostatDeviceLost
-        expr: heliostat_switch_device_reachable == 0 unless heliostat_switch_epoch == 0
+        expr: (heliostat_switch_device_reachable == 0 or heliostat_switch_lost_devices > 0) unless heliostat_switch_epoch == 0
         for: 30s
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} cannot reach its optical switch"
+          summary: "{{ $labels.instance }} cannot reach an optical switch. `heliostat status` names it"
 
       - alert: HeliostatFailedPorts
         expr: heliostat_switch_failed_ports > 0
@@ -109,6 +109,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has {{ $value }} failed ports. `heliostat status` names them"
+
+      - alert: HeliostatFailedFibres
+        expr: heliostat_switch_failed_fibres > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value }} failed fibres. `heliostat status` names them"
 
       - alert: HeliostatBadPort
         expr: heliostat_switch_bad_ports > 0

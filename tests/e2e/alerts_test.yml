@@ -124,3 +124,17 @@ tests:
         eval_time: 2m
         exp_samples:
           - {labels: '{instance="switch:49"}', value: 1}
+
+  - name: A spine of several devices has lost one of them, and a fibre
+    interval: 15s
+    input_series:
+      - {series: 'heliostat_switch_device_reachable{job="h", instance="switch:48"}', values: 1x8}
+      - {series: 'heliostat_switch_lost_devices{job="h", instance="switch:48"}', values: 1x8}
+      - {series: 'heliostat_switch_failed_fibres{job="h", instance="switch:48"}', values: 1x8}
+      - {series: 'heliostat_switch_epoch{job="h", instance="switch:48"}', values: 7x8}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing", instance="switch:48"})
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{alertname="HeliostatDeviceLost"}', value: 1}
+          - {labels: '{alertname="HeliostatFailedFibres"}', value: 1}
