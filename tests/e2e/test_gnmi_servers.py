@@ -210,3 +210,12 @@ def test_a_stale_password_stops_no_circuit_is_never_shown_and_is_mended_without_
         rig.status_when(lambda status: not refused(status))
         rig.heliostat("schedule", "pin", SPINE, 0, 5)
         assert 0 < server.failed_logins < 10
+
+
+def test_a_server_that_takes_no_new_call_but_keeps_the_subscription_is_a_trouble(rig, tmp_path):
+    with Server(tmp_path) as server:
+        attach(rig, server, MODEL)
+        light(rig)
+        server.server.stop(grace=600)
+        rig.status_when(lambda status: "can move no circuit" in str(status["troubles"]))
+        assert rig.circuits("lit") == CIRCUITS

@@ -214,6 +214,7 @@ class GnmiDriver final : public SwitchDriver {
     const Lock lock(mutex_);
     if (contact_.stop_requested()) return;
     target_ = &target;
+    unavailable_ = false;
     probe_owed_since_ = kNever;
     wording_.begin(scope);
     trouble_.clear();
@@ -309,7 +310,7 @@ class GnmiDriver final : public SwitchDriver {
     const Time lands_by = is_refusal(error) ? now : now + device_.timeout;
     claim_.note_set(now, lands_by);
     if (!session_) return;
-    const bool blames = !wording_.failed(contents, error);
+    const bool blames = !wording_.failed(contents, error) && !unavailable_;
     if (const std::optional<TorId> src = session_->set_failed(now, lands_by, blames); src && blames)
       note(fmt::format("the device at {} refuses to change {}: {}", device_.address,
                        device_.numbering.describe({*src}), explain(error)));
@@ -337,7 +338,7 @@ class GnmiDriver final : public SwitchDriver {
         wake_();
         const GnmiPatience patience{device_.timeout, contact_.get_token()};
         answer = target.capabilities(patience);
-        // Logins may then be held back. With no calls, gRPC would ping the server until that hung up.
+        // Logins may then be held back. With no calls, nothing would show that the device still runs.
         refusals = !answer ? refusals + 1 : 0;
         if (refusals > 0 && refusals % 2 == 0) target.knock(patience);
       });
@@ -360,7 +361,9 @@ class GnmiDriver final : public SwitchDriver {
     if (!answer && taken >= device_.timeout * 9 / 10 && !heard_meanwhile)
       return end_contact(failed("it has not answered in {} ms", device_.timeout / 1ms).error());
     trouble_.clear();
-    if (answer || answer.error().code != kUnauthenticated) return;
+    // A server that stops in good order takes no new call, but lets the subscription run on.
+    unavailable_ = !answer && answer.error().code == kUnavailable;
+    if (answer || (answer.error().code != kUnauthenticated && !unavailable_)) return;
     trouble_ =
         fmt::format("can move no circuit on the device at {}: {}", device_.address, explain(answer.error()));
     note(trouble_);
@@ -484,6 +487,7 @@ class GnmiDriver final : public SwitchDriver {
   DevicePace probe_pace_;
   Time heard_at_ = kLongAgo;  // Of anything but a probe's answer.
   Time next_poll_ = kNever;
+  bool unavailable_ = false;  // By the last probe. No port is then to blame for a Set that fails.
   bool lost_ = false;
   bool said_unreadable_ = false;
   std::vector<std::string> notes_;

@@ -10,6 +10,8 @@
 namespace heliostat::grpc_module {
 namespace {
 
+constexpr int kLongestReconnectPauseMs = 1000;
+
 // Longer than the driver's probes are apart, so only a silent device is pinged. A server hangs up at the
 // fourth ping with no answer from it in between, so no more than two may fit in the time that a call may
 // take.
@@ -128,7 +130,9 @@ class Client final : public GnmiTarget {
     arguments.SetInt(GRPC_ARG_HTTP2_MAX_FRAME_SIZE, kWindowBytes);
     arguments.SetInt(GRPC_ARG_KEEPALIVE_TIME_MS, keepalive_ms(endpoint_));
     arguments.SetInt(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, static_cast<int>(endpoint_.timeout.count()));
-    arguments.SetInt(GRPC_ARG_HTTP2_MAX_PINGS_WITHOUT_DATA, 0);
+    // After a GOAWAY, calls take a new connection. More pings on the old one would end its subscription.
+    arguments.SetInt(GRPC_ARG_HTTP2_MAX_PINGS_WITHOUT_DATA, 2);
+    arguments.SetInt(GRPC_ARG_MAX_RECONNECT_BACKOFF_MS, kLongestReconnectPauseMs);
     if (!endpoint_.server_name.empty()) arguments.SetSslTargetNameOverride(endpoint_.server_name);
     const auto credentials =
         endpoint_.tls ? grpc::SslCredentials({endpoint_.authority, endpoint_.key, endpoint_.certificate})
