@@ -56,6 +56,7 @@ class CounterSteps {
     std::ranges::sort(runs_, {}, &ArrivalRun::dst);
     measured_ = {};
     measured_at_ = now;
+    has_rates_ = true;
     rates_.clear();
     for (const ArrivalRun& run : runs_) rates_.emplace_back(run.dst, run.bytes / told);
     tell(end - told, end);
@@ -64,8 +65,8 @@ class CounterSteps {
   // Traffic goes on while its counters cannot be read, and a listener takes silence for none. So the last
   // rates are repeated until they are `longest` old. Call it at each tick.
   void bridge_silence(Time now, Duration longest) {
-    if (now < told_until_ + std::max(longest_pause_, 2 * schedule_.period()) || now >= measured_at_ + longest)
-      return;
+    has_rates_ = now < measured_at_ + longest;
+    if (now < told_until_ + std::max(longest_pause_, 2 * schedule_.period()) || !has_rates_) return;
     const Time end = step_end(now);
     const Time start = std::exchange(told_until_, end);
     runs_.clear();
@@ -74,6 +75,8 @@ class CounterSteps {
     tell(start, end);
   }
 
+  // Whether it has rates that are new enough to be repeated.
+  [[nodiscard]] bool has_rates() const { return has_rates_; }
   [[nodiscard]] bool sending() const { return !runs_.empty(); }
 
  private:
@@ -112,6 +115,7 @@ class CounterSteps {
   Duration measured_{};
   std::vector<ArrivalRun> runs_;  // Of the last step.
   Time measured_at_ = kLongAgo;
+  bool has_rates_ = false;
   std::vector<std::pair<TorId, Rate>> rates_;  // As last measured.
 };
 

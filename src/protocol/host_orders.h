@@ -51,6 +51,7 @@ struct OrderProgress {
   // The spines that the host does not hear. The leader needs this word to tell a dead demand-aware switch
   // from a broken link of its own, and has no other of static and rotor ones.
   std::vector<SpineId> lost_spines;
+  bool unmetered = false;  // It cannot read its counters, so its rows count as stale.
 
   friend bool operator==(const OrderProgress&, const OrderProgress&) = default;
 };

@@ -246,6 +246,22 @@ TEST_F(OutsideDriverTest, OutwaitsALongerLeaseThatAnEarlierProcessGranted) {
   EXPECT_EQ(driver_->drains_in_use(), 0) << "that lease is over, and is forgotten";
 }
 
+TEST_F(OutsideDriverTest, KeepsABurstForAnAgentThatIsSlowToReadButNotForEver) {
+  say(kHello);
+  heard();
+  const auto confirm_often = [&](std::size_t times) {
+    for (std::size_t time = 0; time < times; ++time) driver_->circuit_up(now_, kCircuit, GrantId(9));
+    pass(0s);
+  };
+  confirm_often(1000);
+  std::size_t count = 0;
+  for (std::size_t more = 0; (more = heard().size()) > 0; pass(0s)) count += more;
+  EXPECT_EQ(count, 1000);
+  EXPECT_THAT(driver_->faults(), testing::IsEmpty());
+  confirm_often(10 * AgentSocket::kMostUnsent);
+  EXPECT_THAT(driver_->faults(), ElementsAre(HasSubstr("has gone")));
+}
+
 TEST_F(OutsideDriverTest, SkipsWhatALaterRevisionAdds) {
   say("0A0408017805");
   say("7A020801");

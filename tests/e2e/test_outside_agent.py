@@ -101,3 +101,15 @@ def test_a_tor_that_is_off_holds_up_no_step_of_another_pair(start_agent, heliost
     wait_until(lambda: "has gone" in heliostat("status").stdout)
     (tmp_path / "plan.jsonl").write_text(schedule(connect(6, [0, 1], [2, 3]), connect(6, [0, 2], at_us=100_000)))
     heliostat("schedule", "apply", "plan.jsonl", "--timeout", 5)
+
+
+def test_a_tor_whose_agent_is_away_is_unheard_and_not_idle(start_agent, heliostat):
+    def unheard():
+        return json.loads(heliostat("demand", "--json").stdout)["unheard_tors"]
+
+    agent, printed = start_agent(3, "--to", 4)
+    wait_until(lambda: "to ToR 4" in printed() and not unheard())
+    agent.kill()
+    wait_until(lambda: unheard() == 1)
+    start_agent(3, "--to", 4)
+    wait_until(lambda: not unheard())

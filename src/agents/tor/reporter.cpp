@@ -185,9 +185,10 @@ std::optional<OrderProgress> Reporter::progress() {
   std::optional<OrderProgress> progress = drains_.progress();
   std::vector<SpineId> lost = queues_.lost_spines();
   std::ranges::copy(sessions_.unusable_spines(stamp_.sent_at), std::back_inserter(lost));
-  if (lost.empty()) return progress;
+  if (lost.empty() && !queues_.unmetered()) return progress;
   if (!progress) progress.emplace();
   progress->lost_spines = std::move(lost);
+  progress->unmetered = queues_.unmetered();
   return progress;
 }
 

@@ -46,6 +46,8 @@ void TorAgent::receive(Time now, NodeId from, Message message, Outbox& out) {
                  },
                  [&](RecordRequest& request) { observers_.emplace_back(from, request); },
                  [&](ReadCounters& request) {
+                   if (driver_->unmetered()) return;  // A recording then counts the host as unheard.
+
                    out.send(from, tap_.answer(now, request, [&] { return meter_.counted_rates(); }));
                  },
                  [](auto&) {},

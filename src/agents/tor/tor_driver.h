@@ -82,6 +82,8 @@ class TorDriver : public TorQueues {
   // Does the work that is due, which includes telling the agent what the counters show.
   // Follows the calls above in the same tick, and returns when to call it next.
   virtual Time advance(Time now, Outbox& out) = 0;
+  // Whether it cannot read the counters, so that the ToRs may be sending though it tells of no traffic.
+  [[nodiscard]] virtual bool unmetered() const { return false; }
   // Those that have been counted since the last call.
   virtual std::vector<BadPackets> take_bad_packets() { return {}; }
 

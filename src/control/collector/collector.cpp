@@ -273,7 +273,9 @@ class Collector final : public Node {
   [[nodiscard]] DemandView fresh_rows(Time now) const {
     DemandView view;
     for (const TorId tor : rows_.ids()) {
-      if (is_fresh(now, rows_[tor])) view.rows.add(passed_on_[tor].row.view());
+      const std::optional<OrderProgress>& progress = hosts_[site_.layout.host_of(tor)].progress;
+      if (is_fresh(now, rows_[tor]) && !(progress && progress->unmetered))
+        view.rows.add(passed_on_[tor].row.view());
     }
     return view;
   }

@@ -96,6 +96,8 @@ class LinuxDriver final : public TorDriver {
     return found;
   }
 
+  [[nodiscard]] bool unmetered() const override { return !steps_.has_rates(); }
+
   [[nodiscard]] bool backlogged(TorId tor) const override {
     return steps_.sending() && free_buffer(tor) < fabric_.buffer;
   }

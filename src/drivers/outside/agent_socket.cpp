@@ -40,6 +40,7 @@ void AgentSocket::hang_up_with(Time now, std::string_view packet) {
   send(packet);
   tidy(kNever);
   parting_ = std::exchange(peer_, {});
+  unsent_.clear();
   parting_until_ = now + kTimeToPart;
   shutdown(parting_.get(), SHUT_WR);
 }
@@ -52,7 +53,18 @@ void AgentSocket::tidy(Time now) {
 }
 
 void AgentSocket::send(std::string_view packet) {
-  if (connected() && ::send(peer_.get(), packet.data(), packet.size(), MSG_NOSIGNAL) < 0) hang_up();
+  if (!connected()) return;
+  unsent_.emplace_back(packet);
+  flush();
+  if (unsent_.size() > kMostUnsent) hang_up();
+}
+
+void AgentSocket::flush() {
+  for (; !unsent_.empty(); unsent_.pop_front()) {
+    if (::send(peer_.get(), unsent_.front().data(), unsent_.front().size(), MSG_NOSIGNAL) >= 0) continue;
+    if (errno != EAGAIN) hang_up();
+    return;
+  }
 }
 
 }  // namespace heliostat

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <optional>
 #include <vector>
 
@@ -12,6 +13,8 @@ namespace heliostat {
 class AgentSocket {
  public:
   static constexpr std::size_t kLargestPacket = 1 << 16;
+  // Several times what all the ports of the largest ToR can be told at once.
+  static constexpr std::size_t kMostUnsent = 4096;
 
   // Replaces a socket that an earlier process left. Only this user and group may connect.
   static Result<AgentSocket> listen(const std::filesystem::path& path);
@@ -19,7 +22,10 @@ class AgentSocket {
   // Takes the next peer that is waiting, if there is none now.
   void accept();
   [[nodiscard]] bool connected() const { return peer_.get() >= 0; }
-  void hang_up() { peer_ = {}; }
+  void hang_up() {
+    peer_ = {};
+    unsent_.clear();
+  }
   // The same, after one last packet. Closing a socket with unread packets would give the peer an error in its
   // place, so the peer has a moment to stop sending.
   void hang_up_with(Time now, std::string_view packet);
@@ -28,12 +34,14 @@ class AgentSocket {
 
   // Valid until the next call. Of a packet that is too large, it has one byte more than the limit.
   std::optional<std::string_view> receive();
-  // Hangs up if the peer has stopped reading.
+  // What the socket has no room for waits for flush(). Hangs up if the peer is kMostUnsent packets behind.
   void send(std::string_view packet);
+  void flush();
 
  private:
   Descriptor listener_;
   Descriptor peer_;
+  std::deque<std::string> unsent_;
   Descriptor parting_;
   Time parting_until_ = kNever;
   std::vector<char> packet_ = std::vector<char>(kLargestPacket + 1);

@@ -81,6 +81,7 @@ class OutsideDriver final : public TorDriver {
     now_ = now;
     record_agent(out);
     if (std::exchange(asked_, false) && agent_clock_) grant_leases(*agent_clock_);
+    socket_.flush();
     socket_.tidy(now);
     if (!socket_.connected()) {
       if (greeted_) out.notes.emplace_back("the outside agent has gone");
@@ -112,6 +113,8 @@ class OutsideDriver final : public TorDriver {
       return std::nullopt;
     return 0;
   }
+
+  [[nodiscard]] bool unmetered() const override { return had_agent_ && !steps_.has_rates(); }
 
   // A ToR that only receives needs no agent. But one whose agent has failed may have failed with it.
   [[nodiscard]] Intake intake(SpineId /*spine*/) const override {

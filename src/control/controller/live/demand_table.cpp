@@ -105,7 +105,7 @@ void DemandTable::take_age(Time now, Time sent_at, const HostAge& report, Source
   host.progress = report.progress.value_or(OrderProgress());
   host.vouched_for = sent_at - report.age;
   host.rows_from = std::max(host.rows_from, host.vouched_for);
-  if (now <= host.vouched_for + stale_after()) set_stale(now, report.host, false);
+  if (now <= host.vouched_for + stale_after()) set_stale(now, report.host, host.progress.unmetered);
 }
 
 void DemandTable::take(Time now, HostId host, const Reports& reports) {
@@ -131,7 +131,7 @@ void DemandTable::take(Time now, HostId host, const Reports& reports) {
   Time oldest = now;
   for (const TorId tor : site_.layout.tors_of(host)) oldest = std::min(oldest, heard_directly_[tor]);
   hosts_[host].rows_from = std::max(hosts_[host].rows_from, oldest);
-  if (now <= oldest + stale_after()) set_stale(now, host, false);
+  if (now <= oldest + stale_after()) set_stale(now, host, known.progress.unmetered);
   tell_planner(now);
 }
 
