@@ -1,0 +1,13 @@
+# 2414. A broken static link stopped a circuit, and nothing said so
+
+**Found by** a model that tested the connectors.
+
+**How it showed.** 0 of 10,551 datagrams crossed a lit circuit, and `status` was healthy.
+
+**Cause.** A packet reaches the rules only once its next hop has answered. Only a missing interface was reported.
+
+**Fix.** A static interface with no carrier is a trouble, and so is a dead next hop to a circuit's end. A ToR with no working static interface tells the leader that it has lost those spines.
+
+**Cost.** The traffic is still lost until routing avoids the link. Taking packets before the next hop is resolved would take them before the egress firewall, which is bug 2410.
+
+**Test.** `LinuxDriverTest.NamesAStaticLinkThatIsBrokenAndCountsItsSpinesAsLost`, `LinuxDriverTest.NamesADeadNextHopToACircuitsEnd`.
