@@ -8,6 +8,6 @@
 
 **Fix.** `record` uses the function from which `status` has `cut_off`. A spine that no host reaches is drained, and otherwise the ports that are cut off. So are the ToRs of a dead host. Failed fibres are counted among the parts that no drain stands in for.
 
-**Cost.** None. A rehearsal still has the failed fibres working, and a drained ToR still receives, which a dead one does not.
+**Cost.** None. Bug 3043 is what is left.
 
 **Test.** `test_a_spine_that_is_cut_off_and_the_tors_of_a_dead_host_are_recorded_as_drained` in `tests/e2e/test_recordings.py`.

@@ -42,6 +42,15 @@ def test_a_pin_that_was_blocked_waits_for_the_traffic_to_end(heliostat, tmp_path
 
 
 @both_engines
+@pytest.mark.parametrize("gbps, status", [(360, 1), (10, 0)])
+def test_a_recorded_pin_that_outwaits_the_traffic_fails_a_comparison(heliostat, tmp_path, engine, gbps, status):
+    record(tmp_path, BLOCKED_PIN, gbps=gbps)
+    done = heliostat("compare", "--from", "rec", "--policy", "adaptive", "--engine", engine, "--out", "c",
+                     status=status)
+    assert ("the recorded pin from ToR 0 to ToR 9" in done.stdout + done.stderr) == bool(status)
+
+
+@both_engines
 @pytest.mark.parametrize("state, cause", [(WAITING_DRAIN, "spine 6 is drained"), (BLOCKED_PIN, "pinned circuit")])
 def test_a_schedule_is_checked_against_the_requests_that_waited(heliostat, tmp_path, engine, state, cause):
     record(tmp_path, state)

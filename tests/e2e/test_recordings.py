@@ -80,7 +80,9 @@ def test_it_records_the_leaders_settings_and_the_parts_that_have_failed(rig, hel
     heliostat("rehearse", "--from", "rec", "--trace", "t.csv", "--out", "r")
 
 
-def test_a_spine_that_is_cut_off_and_the_tors_of_a_dead_host_are_recorded_as_drained(heliostat, binary, tmp_path):
+@pytest.fixture
+def broken_recording(heliostat, binary, tmp_path):
+    """Of a cluster whose spine 4 is cut off, and whose ToRs 12 to 15 are dead."""
     (tmp_path / "f.toml").write_text(SMALL_FABRIC)
     heliostat("up", "--fabric", "f.toml", "--tor-hosts", 4, "--no-restart")
     try:
@@ -91,8 +93,24 @@ def test_a_spine_that_is_cut_off_and_the_tors_of_a_dead_host_are_recorded_as_dra
         heliostat("record", "--seconds", 0.01, "--out", "rec")
     finally:
         heliostat("down")
-    drains = tomllib.loads((tmp_path / "rec/state.toml").read_text()).get("drain", [])
+    return tmp_path / "rec"
+
+
+def test_a_spine_that_is_cut_off_and_the_tors_of_a_dead_host_are_recorded_as_drained(broken_recording):
+    drains = tomllib.loads((broken_recording / "state.toml").read_text()).get("drain", [])
     assert all(part in drains for part in [{"spine": 4}, *({"tor": tor} for tor in range(12, 16))])
+
+
+class DeadTorReceived(AssertionError):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=DeadTorReceived, reason="bug 3043: only a drain stands in for a dead ToR")
+def test_a_tor_that_was_dead_receives_nothing_in_the_rehearsal(heliostat, broken_recording, tmp_path):
+    (tmp_path / "t.csv").write_text(HEADER + "0,0,13,1000000,10000\n")
+    heliostat("rehearse", "--from", broken_recording, "--trace", "t.csv", "--out", "r")
+    if summary(tmp_path / "r")["bytes"]["delivered"] > 0:
+        raise DeadTorReceived
 
 
 def test_a_reserved_circuit_is_recorded_as_pinned(rig, heliostat, tmp_path):

@@ -10,6 +10,7 @@ StepDelays::StepDelays(const Experiment& experiment)
       late_after_(patience_ + (experiment.faults.empty() ? 0ms : 900ms)),
       traffic_until_(experiment.played_length()) {
   if (!experiment.from) return;
+  for (const Circuit& pin : experiment.from->waiting_pins) waiting_pins_[pin] = Duration::max();
   for (const auto [spine, src, dst] : experiment.from->circuits)
     staged_[{spine, src}] = backlogs_[{spine, src}].last_dst = dst;
 }
@@ -41,6 +42,10 @@ void StepDelays::forget_idle_disconnect(const Port& port) {
 }
 
 void StepDelays::add_stage(Duration at, const Stage& stage) {
+  for (const auto [spine, src, dst] : stage.changes) {
+    if (const auto pin = waiting_pins_.find({spine, src, dst}); pin != waiting_pins_.end() && at >= 0s)
+      pin->second = std::min(pin->second, experiment_.cuts.traced(at));
+  }
   if (!experiment_.schedule || experiment_.schedule->staged) return;
   take_steps_due(at);
   for (const Change& change : stage.changes) {
@@ -96,6 +101,16 @@ std::optional<std::string> StepDelays::warning() const {
   if (outwaited != holds_.end())
     return fmt::format("{}the step of {:.1f} ms went on only after the traffic had ended", kScheduleHeld,
                        in_ms(outwaited->due));
+  std::optional<std::string> late = warning_of_lateness();
+  for (const auto& [pin, staged_at] : waiting_pins_) {
+    if (outwaits_traffic(experiment_.until_rows_are_heard(), staged_at))
+      return fmt::format("{}the recorded pin from ToR {} to ToR {} on spine {}{}", kStillWaiting, pin.src,
+                         pin.dst, pin.spine, late ? "; and " + *late : "");
+  }
+  return late;
+}
+
+std::optional<std::string> StepDelays::warning_of_lateness() const {
   const auto late =
       std::ranges::find_if(holds_, [&](const Hold& hold) { return hold.until > hold.from + late_after_; });
   if (late == holds_.end() && !latest_) return std::nullopt;

@@ -21,7 +21,7 @@ class StepDelays {
   void add_stage(Duration at, const Stage& stage);
   void note_traffic(Duration until) { traffic_until_ = std::max(traffic_until_, until); }
 
-  // Of the first step that outwaited the traffic, or else of the first that was held, or else of the latest.
+  // Of the first step that outwaited the traffic, or else of such a recorded pin and of a step that was late.
   [[nodiscard]] std::optional<std::string> warning() const;
   // Whether a drain or a reservation that took this span of the trace was held up when the traffic ended.
   [[nodiscard]] bool outwaits_traffic(Duration from, Duration until) const;
@@ -45,6 +45,8 @@ class StepDelays {
         changes;  // That are due and have had no stage, with their steps.
   };
 
+  // Of the first step that was held, or else of the latest.
+  [[nodiscard]] std::optional<std::string> warning_of_lateness() const;
   void take_steps_due(Duration at);
   void forget_idle_disconnect(const Port& port);
   // Notes a step that begins late for any reason, such as a plan that is too fast for the mirrors.
@@ -62,6 +64,7 @@ class StepDelays {
   boost::unordered_flat_map<Port, TorId> staged_;
   Duration traffic_until_;
   std::vector<Hold> holds_;
+  std::map<Circuit, Duration> waiting_pins_;  // Those of the recording, and when each was staged.
   boost::unordered_flat_map<Port, Backlog> backlogs_;
   std::vector<bool> begun_;     // By step.
   std::optional<Hold> latest_;  // The step that began longest after its time, if that was late.
