@@ -69,6 +69,7 @@ def test_a_drained_device_stays_drained_on_other_equipment(heliostat, binary, tm
     heliostat("up", "--fabric", "f.toml", "--no-restart")
     try:
         heliostat("drain", "--device", 4)  # It is part of spine 6, and of spine 7 once the devices are larger.
+        heliostat("backup", "saved")
         heliostat("down")
         for path in (tmp_path / "f.toml", tmp_path / "heliostat-cluster" / "fabric.toml"):
             path.write_text(path.read_text().replace("ports = 4", "ports = 10"))
@@ -79,6 +80,7 @@ def test_a_drained_device_stays_drained_on_other_equipment(heliostat, binary, tm
         assert "device 4 is drained" in heliostat("schedule", "pin", 7, src, dst, status=2).stderr
         heliostat("undrain", "--device", 4)
         assert rig.healthy()["drains"] == []
+        heliostat("restore", "saved", "--undo-later")
     finally:
         heliostat("down")
 

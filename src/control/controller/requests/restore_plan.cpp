@@ -10,6 +10,7 @@
 #include "control/controller/requests/backup_format.h"
 #include "control/controller/requests/fabric_requests.h"
 #include "control/controller/requests/restore_circuits.h"
+#include "fabric/recabling.h"
 
 namespace heliostat {
 namespace {
@@ -284,7 +285,8 @@ void note_credentials(const Backup& present, const Backup& backup, RestorePlan& 
 
 Checked<RestorePlan> plan_restore(const Site& site, PathCounts& counts, const CommittedState& state,
                                   const BackupOrigin& here, Time now, RequestId id, const Restore& request) {
-  const Backup backup = HELIO_TRY(decode_backup(request.backup));
+  Backup backup = HELIO_TRY(decode_backup(request.backup));
+  backup.orders.drains = recabled(backup.orders.drains, site.cabling);
   const Backup present = back_up(state, here);
   HELIO_TRY(check_shape("backup", backup.shape, present.shape));
   // The log has had all of it, and may have changed it since. That goes for a clone's log too.
