@@ -4,6 +4,6 @@
 
 **Cause.** The estimate is never checked against what happens, as in 901 and 971. The two cases were not traced further.
 
-**Open.** Judging by peaks does not help: the cases still drop 1.72 and 0.09%. No margin was tuned. The next thing to try is to rest a circuit while it is lit, and watch for drops before it goes.
+**Open.** Judging by peaks does not help: the cases still dropped 1.72 and 0.09%. Both then passed once after fixes to the emulation, such as 2454, but the estimate is unchanged. Of 349 fresh steady cases on 8 to 12 ToRs that dropped nothing before their drain, one dropped 0.013% after it. No margin was tuned. The next thing to try is to rest a circuit while it is lit, and watch for drops before it goes.
 
-**Tests.** `test_a_drain_drops_nothing_on_rotors_with_matchings_of_their_own` is expected to fail.
+**Tests.** `test_a_drain_drops_nothing_among_many_pairs_of_few_tors` is expected to fail.

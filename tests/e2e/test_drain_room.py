@@ -167,6 +167,14 @@ def test_a_drain_drops_nothing_on_rotors_with_matchings_of_their_own(heliostat, 
     expect_no_drops_from_draining(heliostat, tmp_path, fabric, rings, "spine = 3")
 
 
+@pytest.mark.xfail(strict=True, raises=DropsForGood, reason="bug 2308: the estimate of room errs on steady traffic")
+def test_a_drain_drops_nothing_among_many_pairs_of_few_tors(heliostat, tmp_path):
+    fabric = "tors = 8\nstatic.spines = 2\nrotor.spines = 2\ndemand_aware.spines = 2\n"
+    pairs = [(4, 1, 80), (5, 7, 106), (2, 1, 75), (6, 7, 143), (3, 0, 66), (6, 4, 111), (4, 2, 109), (2, 5, 151),
+             (1, 5, 94), (0, 6, 104), (4, 0, 59), (7, 4, 57), (5, 0, 129), (2, 0, 67)]
+    expect_no_drops_from_draining(heliostat, tmp_path, fabric, pairs, "spine = 4")
+
+
 @pytest.mark.xfail(strict=True, raises=DropsForGood, reason="bug 2311: a static or rotor drain does not wait for room")
 def test_a_drain_waits_while_its_rotor_is_needed(heliostat, tmp_path):
     fabric = "tors = 9\nstatic.spines = 2\nrotor.spines = 2\ndemand_aware.spines = 1\n"

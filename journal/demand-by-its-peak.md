@@ -1,0 +1,55 @@
+# Demand by its peak
+
+An operator's change was judged by the rows of one instant. A lull, a stall or a reboot then looked like room, and the circuit was gone when the traffic came back: [2301](bugs/2301-drain-in-a-lull.md) to [2303](bugs/2303-restart-in-a-stall.md).
+Drains, steps and restarts each had their own guards against some of that.
+
+Two rules replace most of those guards.
+
+- `PeakRows`: a change that nothing will undo must leave room for each pair's peak of the last five seconds. A peak does not age while either end is silent.
+- `CircuitFaults::is_dead`: only an outage that came before the request can end its wait.
+
+A ToR that does not report still holds such changes up, since it may have begun to send more.
+
+| Choice | Why |
+|---|---|
+| A rate is noted only when it falls | A row stands until the next, so the newest row holds the rest |
+| Every replica keeps peaks, and gives them to a new planner | Refilling them would hold every change for five seconds after an election. A staged schedule replaces its planner more often than that |
+| Other pairs' peaks add at most what their sender has had without circuits at one time | A plain sum of peaks grows with every partner that a sender has had, so no drain would end under moving traffic |
+| A schedule takes back its own circuits by present rates | It would otherwise fall five seconds behind the phases that it was written for |
+| So does a move for a pair that is losing traffic | Sure loss outweighs possible loss |
+
+## What failed
+
+- **Five seconds on every fabric.** The fault simulation has leases of 33 to 50 ms, and 13 of its first 24 seeds did not converge in their second. The span is now five leases where those are under a second. The simulation is unchanged.
+- **Allowing 375 ms for an outage to be noticed.** A host that was cut off 300 ms after a drain began then counted as dead already, and lost its circuit. It is now two heartbeats. So a part that freezes just before a drain counts as frozen after it, which is the safe error.
+- **Judging a schedule's own disconnects by peaks.** The manual's example took 4.9 s for a step that is due at 250 ms.
+- **Periods that counted from the planner's start.** The two engines then ended one drain at different times. They now count from the first traffic. The fast engine also assumed that a drained part is in use until its last circuit goes, which made 250 ms of the difference.
+
+## Cost
+
+`bench/search/lulls.py --seeds 400` against 0.7.0, on 12 to 32 ToRs, before the fixes to the emulation in the same release. 173 cases dropped nothing before their drain.
+
+| In 0.7.0 | Now | Steady | Pausing |
+|---|---|---|---|
+| Done with no loss | Done with no loss | 22 | 36 |
+| Done with no loss | Waits | 4 | 27 |
+| Left dropping | Waits | 1 | 36 |
+| Left dropping | Left dropping | 0 | 1 |
+| Waits | Waits | 46 | 0 |
+
+**So only 58 of 89 harmless drains still end without force, where the aim was nine in ten.** In 0.7.0 every drain under pausing traffic went ahead, and 37 of 100 did harm. They now meet the same cautious estimate as steady ones.
+The four steady cases are beside a dead host. Only a trial of the lit circuit can tell the harmless ones apart, and that has not been built.
+In the case that still drops, seed 344, the drain waits and removes nothing. The policy moves the other spine's links in each pause, and about 7 Gb/s drop for one 20 ms sample of each burst.
+
+The sweep has only drains of demand-aware spines. It has no cablings, no matchings of the operator's own and no cut links.
+
+Retarget time, by `bench/measure.py --runs 1 --seconds 1 --seed 9301` in rehearsal, is the same to the last digit:
+
+| Trace | p50 ms, both | p99 ms, both |
+|---|---|---|
+| `drift` | 11.01 | 11.38 |
+| `squeeze` | 11.19 | 13.66 |
+| `shift` | 12.45 | 13.77 |
+
+That shows that no decision changed. It does not show that peaks are free, since a rehearsal charges nothing for noting them. In `planner_bench`, a step of `moving_demand` went from 27 to 29 ms on skewed demand, and from 70 to 96 ms on flat demand.
+Those are medians of three on an overloaded machine, where runs of one program differed by up to 40%. Live retarget time was not measured.
