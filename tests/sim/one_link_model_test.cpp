@@ -1,4 +1,6 @@
 // All hosts report to one link model, which knows the circuits of the idle ones too.
+#include <gtest/gtest-spi.h>
+
 #include "sim/carrying.h"
 
 namespace heliostat::operating {
@@ -24,7 +26,7 @@ class RelayedPair : public Carrying {
     };
     const ByteCounter before = relayed();
     wait(1s);
-    EXPECT_GT((relayed() - before).value, (gbps(100) * 1s).value);
+    EXPECT_GT((relayed() - before).value, (gbps(100) * 1s).value) << "too little is relayed";
   }
 };
 
@@ -38,6 +40,15 @@ TEST_F(RelayedPair, GoesOnIfTheRelayLosesItsLinkToTheFirstSpine) {
   send({{10, 11, gbps(1)}});
   cut(spine(0), host(2));
   expect_relaying();
+}
+
+// Bug 3042: no always-on switch reaches every host, so the relay reports to a model of its own.
+TEST_F(RelayedPair, IsExpectedToFailIfEveryAlwaysOnSpineHasLostSomeHost) {
+  send({{10, 11, gbps(1)}});
+  wait(200ms);
+  cut(spine(0), host(2));
+  for (const int id : {1, 2, 3}) cut(spine(id), host(3));
+  EXPECT_NONFATAL_FAILURE(expect_relaying(), "too little is relayed");
 }
 
 }  // namespace
