@@ -238,12 +238,9 @@ class Raft {
   // raft.cpp
   void enter_term(Token term);
   [[nodiscard]] bool speaks_for_replaced_voters(const RaftMessage& message) const;
-  [[nodiscard]] Kinship kinship_with(ReplicaId from, const RaftMessage& message) const;
-  [[nodiscard]] Kinship settle_fork(ReplicaId from, const RaftMessage& message) const;
   [[nodiscard]] Ancestry ancestry() const { return ancestry_of(log_, log_id(), commit_); }
   [[nodiscard]] bool resume_is_void() const { return is_void(log_.members().resume, revoked_); }
   [[nodiscard]] bool just_started() const;
-  bool reconcile(Kinship kin, ReplicaId from, RaftMessage& message);
   void apply(StateMachine& machine);
   void flush_storage();
   void update_memo();
@@ -256,6 +253,12 @@ class Raft {
   [[nodiscard]] Standing standing() const;
   // As last heard. It may be this replica.
   [[nodiscard]] Peer peer(ReplicaId id) const;
+
+  // raft_histories.cpp
+  [[nodiscard]] Kinship kinship_with(ReplicaId from, const RaftMessage& message) const;
+  [[nodiscard]] Kinship settle_fork(ReplicaId from, const RaftMessage& message) const;
+  bool reconcile(Kinship kin, ReplicaId from, RaftMessage& message);
+  [[nodiscard]] std::string why_histories_differ() const;
 
   // raft_election.cpp
   void campaign();

@@ -228,7 +228,7 @@ Result<> Raft::force_resume(const std::vector<ReplicaId>& gone, Token above, Tim
 void Raft::confirm_resume() {
   if (!log_.members().resume.pending || resume_is_void()) return;
   Membership members = log_.members();
-  members.resume.pending = false;
+  members.resume = {members.resume.heard_of};
   log_.append({term_, members});
 }
 
