@@ -7,7 +7,7 @@ A switch that answered late with a lost epoch caused no halt, so a circuit that 
 
 **Cause.** Followers, voters, the leader's check of a switch and the switch itself all took equal numbers for one history.
 
-**Fix.** Each unanimous election starts a [branch](../branches.md), and all four compare branches too.
+**Fix.** Each unanimous election starts a [branch](../branches.md), and all four compare branches too. So does a client that asks the switches whether a replica without a leader may call its request committed.
 
 **Cost.** Logs and snapshots go to version 7. Each message between replicas grows by 74 to 244 bytes. After a unanimous election, a switch that stayed up is sent its whole matching once.
 

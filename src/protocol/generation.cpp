@@ -2,6 +2,11 @@
 
 namespace heliostat {
 
+Origin Origin::of(const Membership& members) {
+  return {members.log,    members.voter_changes, members.resumed_at,
+          members.voters, members.resume,        members.branches.last()};
+}
+
 bool Origin::has_replaced(const Origin& other) const { return resumed_at > other.resumed_at; }
 
 bool Origin::rules_out(Token held, const Origin& other, Token token) const {

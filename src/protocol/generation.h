@@ -58,7 +58,9 @@ struct Origin {
   Time resumed_at;    // As in Membership.
   ReplicaSet voters;  // Tells an operator where the log is. Empty in a record from before it was kept.
   Resume resume;
+  Branch branch;  // The last of its log.
 
+  static Origin of(const Membership& members);
   [[nodiscard]] bool has_replaced(const Origin& other) const;
   // For a switch that has obeyed this origin under the token `held`.
   [[nodiscard]] bool rules_out(Token held, const Origin& other, Token token) const;

@@ -36,7 +36,6 @@ struct SwitchCommand {
   Time echo = kLongAgo;  // The `sent_at` of that boot's last status, so the command is no older than this.
   Incarnation
       earlier_boot;     // The one that the log admitted just before `boot`. 0 if the leader does not know.
-  Branch branch;        // The last of the leader's log.
   Incarnation vouched;  // This boot of the switch is blank no longer.
 
   [[nodiscard]] bool well_formed() const {

@@ -113,5 +113,19 @@ TEST_F(Copies, ASwitchThatAnswersLateWithALostEpochCausesAHalt) {
   EXPECT_THAT(lit(2), ElementsAre(circuit(2, 1, 2)));
 }
 
+TEST_F(Copies, AnAbandonedDiskDoesNotCallALostRequestCommitted) {
+  const Disks copies = disks();
+  const OperatorRequest pin{RequestId(9001), SetPins{{circuit(2, 0, 1)}}};
+  ASSERT_EQ(end(start(OperatorCall(replicas_, pin, kPatience))).outcome, Outcome::kDone);
+  const Disks abandoned = disks();
+  reboot(copies);
+  // It learns what had committed from the others, whose leader reaches no switch.
+  conditions_.side = {spine(2), spine(3)};
+  reboot(abandoned);
+  for (const int id : {0, 1}) simulator_.kill(replica(id));
+  wait(1s);
+  EXPECT_EQ(end(start(OperatorCall(replicas_, pin, kPatience, true))).outcome, Outcome::kUnknown);
+}
+
 }  // namespace
 }  // namespace heliostat::operating

@@ -131,7 +131,7 @@ TEST(EpochGate, BuildsOnNoEpochOfAnotherBranch) {
   EpochGate gate(kBoot);
   ASSERT_EQ(gate.judge(whole(1, 3)), kApply);
   SwitchCommand next = changes(1, 4, 3);
-  next.branch = {{Token(1), 9}, Incarnation(5)};
+  next.origin.branch = {{Token(1), 9}, Incarnation(5)};
   EXPECT_EQ(gate.judge(next), kNothing);
   EXPECT_TRUE(gate.wants_whole());
 }

@@ -22,7 +22,7 @@ KeptFence read_fence(std::string_view bytes) {
   if (bytes.empty() || bytes.front() < 1 || bytes.front() > kKeptFenceVersion) return unknown;
   std::string body(bytes.substr(1));
   if (bytes.front() < 2) body += encode(ReplicaSet());
-  if (bytes.front() < 3) body += encode(Resume()) + encode(false);
+  if (bytes.front() < 3) body += encode(Resume()) + encode(Branch()) + encode(false);
   return decode<KeptFence>(body).value_or(unknown);
 }
 
@@ -43,16 +43,16 @@ EpochGate::Verdict EpochGate::judge(const SwitchCommand& command) {
     return Verdict::kFenced;
   if (command.vouched == boot_ && std::exchange(blank_, false)) to_keep_ = true;
   to_keep_ = to_keep_ || generation_of(command.token) != generation_of(token_) || command.origin != origin_;
-  const bool new_branch = std::exchange(branch_, command.branch) != command.branch;
+  const bool new_branch = command.origin.branch != origin_.branch;
   round_ = command.token > token_ || new_branch ? command.round : std::max(round_, command.round);
   token_ = command.token;
   origin_ = command.origin;
   if (command.boot != boot_ || command.stamp.epoch <= applied_.epoch) return Verdict::kNothing;
-  wants_whole_ =
-      !command.whole && (!admitted() || command.previous != applied_.epoch || command.branch != applied_on_);
+  wants_whole_ = !command.whole &&
+                 (!admitted() || command.previous != applied_.epoch || command.origin.branch != applied_on_);
   if (wants_whole_) return Verdict::kNothing;
   applied_ = command.stamp;
-  applied_on_ = command.branch;
+  applied_on_ = command.origin.branch;
   return Verdict::kApply;
 }
 

@@ -48,7 +48,6 @@ class EpochGate {
   Incarnation boot_;
   Token token_;
   Origin origin_;
-  Branch branch_;
   ReplicaSet revoked_;
   Token durable_;
   bool blank_ = true;

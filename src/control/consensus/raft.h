@@ -167,8 +167,9 @@ class Raft {
   [[nodiscard]] const Membership& latest_members() const { return log_.members(); }
   // As far as it has committed.
   [[nodiscard]] Origin origin() const {
-    const Membership members = log_.members_at(commit_);
-    return {log_id(), members.voter_changes, members.resumed_at, members.voters, members.resume};
+    Origin origin = Origin::of(log_.members_at(commit_));
+    origin.log = log_id();
+    return origin;
   }
   // Whether it knows of no log that anyone can have relied on.
   [[nodiscard]] bool unfounded() const { return log_id() == LogId() && log_.unused(); }

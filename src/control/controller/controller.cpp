@@ -139,10 +139,9 @@ class Controller final : public Node, private StateMachine, private Proposer {
     if (takes_office) leader_->drains.follow_cabling();
     if (takes_office && state_.intents().size() > kManyChanges) raft_.expect_pause(kLongJobPause);
     if (leader_) {
-      const Branches& branches = raft_.latest_members().branches;
-      leader_->switches.set_origin(raft_.origin(), branches);
+      leader_->switches.set_origin(raft_.origin(), raft_.latest_members().branches);
       leader_->switches.set_round_trip(succession_.distance_to_switches());
-      leader_->quorum.set_origin(raft_.origin(), branches.last());
+      leader_->quorum.set_origin(raft_.origin());
       leader_->quorum.vouch(now, raft_, state_);
       if (leader_->quorum.accepted(now)) raft_.confirm_resume();
       // The log of replicas that a forced resume gave up may lack a drain.
@@ -519,7 +518,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
     view.disk_stalled = raft_.disk_stalled();
     view.last_entry = raft_.last_entry();
     const Membership& members = raft_.latest_members();
-    view.origin = {members.log, members.voter_changes, members.resumed_at, members.voters, members.resume};
+    view.origin = Origin::of(members);
     view.voters_changing = !members.former.empty();
     view.member_changes = founding_.member_changes();
     view.settings = settings_;

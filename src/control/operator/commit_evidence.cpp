@@ -30,6 +30,7 @@ bool CommitEvidence::proven() const {
     const auto obeys = [&](const LogName& held) {
       // A switch that has had no leader may have lost its folder, and with it a later generation.
       return held.term != Token() && generation_of(held.term) == generation_of(log.term) &&
+             held.origin.branch == log.origin.branch &&
              !held.origin.rules_out(held.term, log.origin, log.term);
     };
     return !log.left_behind && log.origin.resumed_at == last_resume_ &&

@@ -71,11 +71,9 @@ void SwitchQuorum::advance(Time now, Outbox& out) {
   ask_at_ = now + heartbeat_;
   for (const auto& [spine, answer] : answers_) {
     if (!accepts(answer) || answer.round < last_.number || is_blank(answer))
-      out.send(node_of(spine), SwitchCommand{.token = token_,
-                                             .round = last_.number,
-                                             .origin = origin_,
-                                             .branch = branch_,
-                                             .vouched = answer.vouched});
+      out.send(node_of(spine),
+               SwitchCommand{
+                   .token = token_, .round = last_.number, .origin = origin_, .vouched = answer.vouched});
   }
 }
 

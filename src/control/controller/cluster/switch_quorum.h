@@ -27,10 +27,7 @@ class SwitchQuorum {
 
   SwitchQuorum(const Fabric& fabric, Time now, Token token);
 
-  void set_origin(const Origin& origin, const Branch& branch) {
-    origin_ = origin;
-    branch_ = branch;
-  }
+  void set_origin(const Origin& origin) { origin_ = origin; }
   void take(Time now, SpineId spine, const SwitchStatus& status);
   // Whether that switch belongs to a later generation, another log or later voters.
   [[nodiscard]] bool is_refused_by(SpineId spine) const { return outranks(answers_.at(spine)); }
@@ -89,7 +86,6 @@ class SwitchQuorum {
 
   Token token_;
   Origin origin_;
-  Branch branch_;
   Duration heartbeat_;
   Duration patience_;
   std::size_t needed_;

@@ -248,7 +248,7 @@ bool SwitchLinks::commandable(SpineId spine) const {
 
 // A heartbeat, until changes are added.
 SwitchCommand SwitchLinks::command_for(SpineId spine) const {
-  if (!commandable(spine)) return {.token = token_, .origin = origin_, .branch = branches_.last()};
+  if (!commandable(spine)) return {.token = token_, .origin = origin_};
   const SpineState& state = state_.spine(spine);
   return {
       .token = token_,
@@ -258,8 +258,7 @@ SwitchCommand SwitchLinks::command_for(SpineId spine) const {
       .earlier_lease = state.earlier_lease,
       .origin = origin_,
       .echo = links_[spine].status.sent_at,
-      .earlier_boot = links_[spine].last_proposed == state.boot ? links_[spine].earlier_boot : Incarnation(),
-      .branch = branches_.last()};
+      .earlier_boot = links_[spine].last_proposed == state.boot ? links_[spine].earlier_boot : Incarnation()};
 }
 
 void SwitchLinks::proposed(Time now, const Stage& stage, Outbox& out) {
