@@ -59,5 +59,22 @@ TEST_P(CloneOfTwoBranches, DoesNotFallBackOnTheOtherWhenASurvivorIsMissing) {
 INSTANTIATE_TEST_SUITE_P(EveryOrder, CloneOfTwoBranches,
                          testing::Combine(testing::Range(0, 3), testing::Range(0, 3), testing::Range(0, 3)));
 
+TEST(CloneAfterPowerCuts, PassesOverAFormerVoterThatIsManyBranchesBehind) {
+  for (const int former : {0, 3}) {
+    Cluster cluster({.replicas = 4});
+    ASSERT_TRUE(cluster.settle() && cluster.commit("a"));
+    cluster.with(cluster.leader(), [&](Raft& raft) { EXPECT_TRUE(raft.remove_member(ReplicaId(former))); });
+    cluster.run_for(1s);
+    cluster.crash(former);
+    for (std::size_t cut = 0; cut <= Branches::kMostKept; ++cut) {
+      for (const int id : {1, 2, 3 - former}) cluster.restart(id);
+      ASSERT_TRUE(cluster.settle() && cluster.commit(std::to_string(cut)) && cluster.settle());
+    }
+    std::map<ReplicaId, DiskImage> disks;
+    for (const int id : {0, 1, 2, 3}) disks[ReplicaId(id)] = cluster.machine(id).disk;
+    EXPECT_EQ(members_to_clone(disks, 4).value().branches, cluster.raft(1).latest_members().branches);
+  }
+}
+
 }  // namespace
 }  // namespace heliostat

@@ -338,6 +338,7 @@ TEST_F(TwoSwitches, BothCountAgainIfEveryReplicaFollowsOrElseOnTheOperatorsWord)
   simulator_.kill(replica(2));
   for (const int id : {2, 3}) restart_with(id, {});
   EXPECT_EQ(pin_at(replicas_, circuit(2, 2, 3)).outcome, Outcome::kRefused);
+  EXPECT_THAT(force_resume({ReplicaId(2)}), HasSubstr("remove the member instead"));
   ASSERT_EQ(force_resume(), "");
   EXPECT_EQ(pin_at(replicas_, circuit(2, 2, 3)).outcome, Outcome::kDone);
 }

@@ -40,10 +40,17 @@ Result<Recovered> best_of_all_voters(const std::map<ReplicaId, DiskImage>& disks
     return kinship(ours.log, ours.log_id, ancestry_of(theirs.log, theirs.log_id));
   };
   Recovered* best = nullptr;
+  ReplicaId holder;
   std::set<ClusterId> clusters;
   for (auto& [replica, state] : states) {
     clusters.insert(state.clusters.begin(), state.clusters.end());
-    const Kinship kin = best == nullptr ? Kinship::kPrevails : kinship_of(state, *best);
+    Kinship kin = best == nullptr ? Kinship::kPrevails : kinship_of(state, *best);
+    // The folder of a former voter may be too many branches behind to be compared, and has no say.
+    if (kin == Kinship::kForked) {
+      const bool votes = best->log.members().electorate().has(replica);
+      if (votes != state.log.members().electorate().has(holder))
+        kin = votes ? Kinship::kPrevails : Kinship::kGivesWay;
+    }
     if (clusters.size() > 1 || kin == Kinship::kStrangers || kin == Kinship::kForked) {
       return failed(
           "the data of replica {} and of one before it are from different clusters or logs. Move the wrong "
@@ -52,8 +59,10 @@ Result<Recovered> best_of_all_voters(const std::map<ReplicaId, DiskImage>& disks
           replica);
     }
     if (kin == Kinship::kPrevails || (kin != Kinship::kGivesWay && state.log.last() > best->log.last() &&
-                                      kinship_of(*best, state) != Kinship::kPrevails))
+                                      kinship_of(*best, state) != Kinship::kPrevails)) {
       best = &state;
+      holder = replica;
+    }
   }
   ReplicaSet sound;
   Token term;

@@ -488,7 +488,9 @@ class Controller final : public Node, private StateMachine, private Proposer {
     if (!leader_)
       return raft_.force_resume(force.gone, raft_.leader() ? Token() : force.above, after, force.resume);
     SwitchQuorum& quorum = leader_->quorum;
-    if (quorum.vouch_for_operator(now)) return {};
+    // Vouching gives no replica up, so it is not what a command that names a member asks for.
+    const auto is_member = [&](ReplicaId id) { return raft_.latest_members().all().has(id); };
+    if (std::ranges::none_of(force.gone, is_member) && quorum.vouch_for_operator(now)) return {};
     return raft_.force_resume(force.gone, quorum.outranked_by(), std::max(after, quorum.last_resume()),
                               quorum.heard_by(force.resume));
   }

@@ -157,10 +157,9 @@ std::string SwitchQuorum::why_too_few(std::size_t accepting) const {
     remedy = "Start or reconnect the others, and see that each can write to its data folder";
   if (any(std::mem_fn(&Answer::in_doubt))) {
     remedy =
-        "A switch that has lost its data folder may have forgotten a forced resume, and does not count yet. "
-        "Start "
-        "or reconnect the other switches and every replica. If that cannot be done, and no resume was forced "
-        "without these replicas, run `heliostat replica force-resume`";
+        "A switch that has lost its data folder may have forgotten a forced resume, and does not count "
+        "yet. Start or reconnect the other switches and every replica. If that cannot be done, and no "
+        "resume was forced without these replicas, run `heliostat replica force-resume` with no numbers";
   }
   if (outranked_by() != Token()) {
     remedy =
