@@ -6,6 +6,6 @@
 
 **Fix.** They are judged by each pair's peak of the last five seconds: [demand by its peak](../demand-by-its-peak.md).
 
-**Cost.** A change that traffic has held goes four to five seconds after that traffic ends.
+**Cost.** A change that traffic has held goes four to five seconds after that traffic ends. A tester's script for bug 120 allowed only three, so its set-up now fails. A copy whose trace is five seconds longer passes the same check.
 
 **Tests.** `AtItsPeak.ALullIsNoRoomUntilItHasLasted`, `NorIsALullOfAnotherSender`, and `WaitingDrains.ANewLeaderTakesNoLullForRoom`.
