@@ -7,6 +7,7 @@ import shutil
 import signal
 import subprocess
 import sys
+import time
 
 import pytest
 from conftest import ROOT
@@ -113,3 +114,23 @@ def test_a_tor_whose_agent_is_away_is_unheard_and_not_idle(start_agent, heliosta
     wait_until(lambda: unheard() == 1)
     start_agent(3, "--to", 4)
     wait_until(lambda: not unheard())
+
+
+class CalledSafeError(Exception):
+    pass
+
+
+@pytest.mark.xfail(reason="bug 3048: a drained ToR whose agent goes counts as off", strict=True, raises=CalledSafeError)
+def test_a_drained_tor_that_sends_is_not_safe_once_its_agent_goes(start_agent, heliostat):
+    def drain():
+        return json.loads(heliostat("status", "--json").stdout)["drains"][0]
+
+    agent, printed = start_agent(3, "--to", 4)
+    wait_until(lambda: "to ToR 4" in printed())
+    heliostat("drain", "--tor", 3, "--force")
+    wait_until(lambda: "still send" in drain()["waits"])
+    agent.kill()
+    wait_until(lambda: drain()["safe"] or "does not report" in drain()["waits"])
+    time.sleep(1)  # The switches' word that the ToR is off may come later.
+    if drain()["safe"]:
+        raise CalledSafeError
