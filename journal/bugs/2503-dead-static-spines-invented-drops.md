@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `PartsOut` in `tests/data_plane/parts_out_test.cpp`; see [the bound](../link-bounds.md).
+**Test.** `StaticSpinesOut.TheRestCarrySpreadTrafficAsAFabricOfSoManyDoes`. The seeds of [the lower bound](../link-bounds.md) did not show this bug.

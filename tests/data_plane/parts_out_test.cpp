@@ -166,6 +166,21 @@ TEST_P(PartsOut, TheRestCarryWhatFitsWithRoomToSpare) {
   EXPECT_LE(ratio(rig_.dropped(), rig_.offered()), 0.001) << describe();
 }
 
+TEST(StaticSpinesOut, TheRestCarrySpreadTrafficAsAFabricOfSoManyDoes) {
+  constexpr int kTors = 200;
+  constexpr std::size_t kWorking = 4;
+  std::vector<TraceRow> rows(kTors);
+  for (int src = 0; src < kTors; ++src) rows[src] = stream(src, kAllTors, gbps(60), 200ms, 20ms);
+  for (const std::size_t out : {0, 4}) {
+    Rig rig(fabric_of(kTors, kWorking + out, 0), rows);
+    for (const SpineId spine : id_range<SpineId>(kWorking, kWorking + out))
+      spine.value % 2 == 0 ? rig.kill(spine) : rig.set_drained({.spine = spine}, true);
+    rig.announce_outages();
+    rig.drain();
+    EXPECT_EQ(rig.delivered(), rig.offered()) << out << " spines are out";
+  }
+}
+
 TEST(AbsentRacks, RelayNoPackets) {
   for (const auto [statics, rotors] : {std::array{0, 4}, {8, 0}, {4, 4}}) {
     Fabric fabric = fabric_of(33, statics, rotors);
