@@ -189,7 +189,7 @@ function chart(id, type, data, format, { title, plugins = [], ...options }) {
 const blues = (level) => `hsl(214 72% ${90 - 72 * level ** 0.7}%)`;
 
 // `value` gives a cell's figure, and `colour` the colour for a place on the scale, from 0 to 1. The scale
-// spans the figures of `cells`, and all others stay blank.
+// spans the figures of `cells`, and all others stay blank. A map that is drawn again keeps its focus and its cursor.
 /** @type {(id: string, heat: Grid, how: { cells: number[], none: string, value: (cell: number) => number,
  *   describe: Format, format: Format, colour: Format }) => void} */
 function heatMap(id, heat, { cells, none, value, describe, format, colour }) {
@@ -215,6 +215,7 @@ function heatMap(id, heat, { cells, none, value, describe, format, colour }) {
   const read = (toRow, toColumn) => {
     [row, column] = [toRow, toColumn].map((index) => Math.max(0, Math.min(heat.side - 1, Math.floor(index))));
     const cell = row * heat.side + column;
+    Object.assign(canvas.dataset, { row, column });
     const [top, left, side] = [row, column, 1].map((count) => `${(100 * count) / heat.side}%`);
     Object.assign(cursor.style, { top, left, width: side, height: side, display: "block" });
     reading.textContent = `ToR ${tors(row)} to ${tors(column)}: ${describe(cell)}`;
@@ -238,7 +239,11 @@ function heatMap(id, heat, { cells, none, value, describe, format, colour }) {
     element("div", "cells", canvas, cursor));
   const bar = element("i", "");
   bar.style.background = `linear-gradient(to right, ${[0, 0.25, 0.5, 0.75, 1].map(colour).join()})`;
+  const before = byId(id).querySelector("canvas");
+  const hadFocus = before === document.activeElement;
   fill(id, map, element("p", "key", format(low), bar, format(high)), reading);
+  if (before?.dataset.row) read(Number(before.dataset.row), Number(before.dataset.column));
+  if (hadFocus) canvas.focus({ preventScroll: true });
   const most = cells.reduce((a, b) => (value(b) > value(a) ? b : a));
   labelPicture(canvas, `From ${format(low)} to ${format(high)}, which is for ToR ${tors(Math.floor(most / heat.side))} ` +
     `to ${tors(most % heat.side)}. The arrow keys read each cell.`);

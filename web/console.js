@@ -2,7 +2,8 @@
 "use strict";
 
 const DEMAND_PERIOD_MS = 3000;
-const ROWS_OF_DRY_RUN = 20;
+const MOST_ROWS = 20;
+const ALL_PAIRS = "10000"; // More than one ToR can have.
 const REQUEST_SECONDS = 3; // After that a drain goes on by itself, and the list of drains follows it.
 const LONGEST_ANSWER_MS = 20000;
 
@@ -13,7 +14,7 @@ const sentence = (text) => element("p", "answer", ...withCode(text));
 /** @type {(error: unknown) => Node} */
 const complaint = (error) => element("p", "answer fails", ...withCode(error instanceof Error ? error.message : `${error}`));
 
-// Fails with a sentence for the reader. Parameters that are empty are left out.
+// Fails with a sentence for the reader, and with the outcome as its cause. Parameters that are empty are left out.
 /** @type {(method: "GET" | "POST", path: string, parameters?: Record<string, string>) => Promise<any>} */
 async function call(method, path, parameters = {}) {
   if (!(await isStillOurs())) throw new Error("This replica does not answer, so nothing was sent.");
@@ -23,12 +24,13 @@ async function call(method, path, parameters = {}) {
     .then(async (response) => ({ status: response.status, body: await response.json() }))
     .catch(() => null);
   const changes = method === "POST" && !parameters.dry_run;
-  if (answer === null) throw new Error(changes ? "No answer came. It may have taken effect." : "No answer came.");
+  if (answer === null) throw new Error(changes ? OUTCOMES.get("unknown") : "No answer came.", { cause: "unknown" });
   if (answer.status < 300) return answer.body;
   const why = answer.body.error ?? answer.body.text;
   if (answer.status === 403) throw new Error("This needs an operator's token. Choose “Use another token”, and paste one.");
   if (method === "GET") throw new Error(`That cannot be shown: ${why}.`);
-  throw new Error(answer.body.outcome === "unknown" ? `The outcome is unknown: ${why}.` : `Not done: ${why}.`);
+  const { outcome } = answer.body;
+  throw new Error(outcome === "unknown" ? `The outcome is unknown: ${why}.` : `Not done: ${why}.`, { cause: outcome });
 }
 
 // Shows what `make` gives, unless a later question for the same place has been asked by then.
@@ -45,8 +47,8 @@ async function answerIn(id, make) {
 
 // Look-ups
 
-/** @type {(demand: Demand) => Node} */
-const pairsTable = ({ pairs }) => tableOf(["From ToR", "To ToR", "Traffic", "Circuits"],
+/** @type {(demand: Demand) => Node[]} */
+const pairsTable = ({ pairs }) => firstRows(["From ToR", "To ToR", "Traffic", "Circuits"],
   pairs.map(({ src, dst, gbps, circuits }) => [src, dst, rate(gbps), circuits]));
 
 /** @type {(demand: Demand) => Node[]} */
@@ -64,7 +66,7 @@ function describeTor(tor, { circuits = [], ...demand }) {
   const spines = [...new Set(circuits.map(({ spine }) => spine))];
   return [
     sentence(`ToR ${tor} ${sends}, and has ${plural(circuits.length, "circuit")} lit.`), ...unknowns(demand),
-    ...(demand.pairs.length > 0 ? [pairsTable(demand)] : []),
+    ...pairsTable(demand),
     ...(spines.length > 0 ? [tableOf(["Spine", "Sends to ToR", "Receives from ToR"], spines.map(peersOn))] : []),
   ];
 }
@@ -75,15 +77,17 @@ byId("look-up").onsubmit = (event) => {
   answerIn("found", async () => {
     if (dst !== "") return [sentence((await call("GET", "explain", { src, dst, at })).text)];
     if (at !== "") throw new Error("Only a pair can be looked up in the past. Name both ToRs.");
-    return describeTor(Number(src), await call("GET", "demand", { tor: src }));
+    return describeTor(Number(src), await call("GET", "demand", { tor: src, top: ALL_PAIRS }));
   });
 };
 
+let drawnMap = ""; // A screen reader would announce the same map again if it were redrawn.
 /** @type {(demand: Demand) => void} */
 function drawDemand({ map, ...demand }) {
   const none = element("p", "nothing", "No pair is known to send enough to be named.");
-  show("pairs", ...unknowns(demand), demand.pairs.length > 0 ? pairsTable(demand) : none);
-  if (!map || byId("circuit-map").querySelector("canvas:hover, canvas:focus-visible")) return;
+  show("pairs", ...unknowns(demand), ...(demand.pairs.length > 0 ? pairsTable(demand) : [none]));
+  if (!map || (drawnMap === `${map.circuits}` && byId("circuit-map").querySelector("canvas"))) return;
+  drawnMap = `${map.circuits}`;
   heatMap("circuit-map", map, {
     cells: [...map.circuits.keys()].filter((cell) => map.circuits[cell] > 0),
     none: "No circuit is lit.",
@@ -112,17 +116,26 @@ async function keepDrawingDemand() {
 /** @type {(label: string, act: () => void) => Node} */
 const button = (label, act) => Object.assign(element("button", "", label), { onclick: act });
 
-/** @type {(path: string, parameters: Record<string, string>, done: string) => Promise<void>} */
-const change = (path, parameters, done) => answerIn("outcome", async () => {
-  const { outcome, text } = await call("POST", path, { ...parameters, timeout: `${REQUEST_SECONDS}` });
-  if (outcome !== "done") return [sentence(`It is committed, but not done yet: ${text}.`)];
-  return [sentence(done), ...(text ? [complaint(`Note: ${text}.`)] : [])];
-});
+// Each request has a line of its own, so that no later control takes the place of its answer.
+/** @type {(label: string, path: string, parameters: Record<string, string>, done: string) => Promise<void>} */
+async function change(label, path, parameters, done) {
+  const request = { label, outcome: "unknown", text: "Waiting for the answer…" };
+  sentRequests.unshift(request);
+  drawRequests();
+  answerIn("preview", async () => []);
+  Object.assign(request, await call("POST", path, { ...parameters, timeout: `${REQUEST_SECONDS}` }).then(
+    ({ outcome, text }) => {
+      if (outcome !== "done") return { outcome, text: `It is committed, but not done yet: ${text}.` };
+      return { outcome, text: text ? `${done} Note: ${text}.` : done };
+    },
+    ({ cause, message }) => ({ outcome: OUTCOMES.has(cause) ? cause : "refused", text: message })));
+  drawRequests();
+}
 
 /** @type {(header: string[], rows: Cell[][]) => Node[]} */
 const firstRows = (header, rows) => [
-  ...(rows.length > 0 ? [tableOf(header, rows.slice(0, ROWS_OF_DRY_RUN))] : []),
-  ...(rows.length > ROWS_OF_DRY_RUN ? [element("p", "", `And ${whole(rows.length - ROWS_OF_DRY_RUN)} more.`)] : []),
+  ...(rows.length > 0 ? [tableOf(header, rows.slice(0, MOST_ROWS))] : []),
+  ...(rows.length > MOST_ROWS ? [element("p", "", `And ${whole(rows.length - MOST_ROWS)} more.`)] : []),
 ];
 
 /** @type {(name: string, run: DryRun) => Node} */
@@ -135,9 +148,17 @@ function dryVerdict(name, { would_end, dark, blocked, dropped_bytes, dropping_gb
   return would_end === "done" && dropped_bytes === 0 && !lasting ? sentence(text) : complaint(text);
 }
 
-/** @type {(label: string, act: () => void) => Node} */
-const confirmation = (label, act) =>
-  element("div", "buttons", button(label, act), button("Cancel", () => answerIn("outcome", async () => [sentence("Nothing was changed.")])));
+/** @type {(...request: Parameters<typeof change>) => Node} */
+const confirmation = (label, ...rest) => element("div", "buttons", button(label, () => change(label, ...rest)),
+  button("Cancel", () => answerIn("preview", async () => [sentence("Cancelled before it was sent.")])));
+
+/** @type {(part: Record<"spine" | "tor" | "device", string>) => void} */
+function checkExists({ spine, tor, device }) {
+  const { spines, tors, devices } = views[views.length - 1];
+  for (const [noun, typed, count] of /** @type {const} */ ([["spine", spine, spines], ["ToR", tor, tors], ["device", device, devices]])) {
+    if (typed !== "" && Number(typed) >= count) throw new Error(`There is no ${noun} ${typed}: the fabric has ${plural(count, noun)}.`);
+  }
+}
 
 // What is confirmed is what was shown, whatever the fields hold by then.
 byId("drain").onsubmit = (event) => {
@@ -145,29 +166,30 @@ byId("drain").onsubmit = (event) => {
   const part = { spine: typedIn("drain-spine"), tor: typedIn("drain-tor"), device: typedIn("drain-device") };
   const name = [part.tor && `ToR ${part.tor}`, part.device && `device ${part.device}`, part.spine && `spine ${part.spine}`]
     .filter(Boolean).join(" on ");
-  answerIn("outcome", async () => {
+  answerIn("preview", async () => {
     if (name === "") throw new Error("Name a spine, a ToR or both, or else a device.");
     if (event.submitter?.id === "undrain") {
+      checkExists(part);
       return [sentence(`Traffic would use ${name} again, unless another drain covers it.`),
-        confirmation(`Undrain ${name}`, () => change("undrain", part, `Undrained: ${name}.`))];
+        confirmation(`Undrain ${name}`, "undrain", part, `Undrained: ${name}.`)];
     }
     const run = /** @type {DryRun} */ (await call("POST", "drain", { ...part, dry_run: "true" }));
     return [
       dryVerdict(name, run),
-      confirmation(`Drain ${name}`, () => change("drain", part, `Drained: ${name}. See Drains for whether it is safe to switch off.`)),
+      confirmation(`Drain ${name}`, "drain", part, `Drained: ${name}. See Drains for whether it is safe to switch off.`),
       ...firstRows(["Blocked on spine", "From ToR", "Why"], run.blocked.map(({ spine, src, why }) => [spine, src, why])),
       ...firstRows(["Dark on spine", "From ToR", "To ToR", "Traffic"], run.dark.map(({ spine, src, dst, gbps }) => [spine, src, dst, rate(gbps)])),
     ];
   });
 };
 
-byId("pause").onclick = () => answerIn("outcome", async () => [
+byId("pause").onclick = () => answerIn("preview", async () => [
   sentence("No circuit would go dark, but none would follow the traffic until you resume."),
-  confirmation("Pause planning", () => change("pause", {}, "Planning is paused.")),
+  confirmation("Pause planning", "pause", {}, "Planning is paused."),
 ]);
-byId("resume").onclick = () => answerIn("outcome", async () => [
+byId("resume").onclick = () => answerIn("preview", async () => [
   sentence("Circuits would follow the traffic again. Only pinned ones are sure to stay."),
-  confirmation("Resume planning", () => change("resume", {}, "Planning has resumed.")),
+  confirmation("Resume planning", "resume", {}, "Planning has resumed."),
 ]);
 byId("sign-out").onclick = () =>
   askForToken("Sign in", "Paste another token. An operator's is in the cluster's `credentials/operator.token`");

@@ -9,6 +9,17 @@ const STRANGER = "Something else answers at this address now";
 const USUAL_ADVICE = "Paste your token, or the one in the cluster's `credentials/viewer.token`";
 const ADVICE_IF_REFUSED = "Paste another token. An operator makes one with `heliostat credential issue NAME --kind viewer --out FILE`";
 
+const MOST_REQUESTS_SHOWN = 10;
+// Anyone can write an address, so only these labels and sentences are shown of the requests that one brings along.
+const REQUEST_LABEL = /^(Drain|Undrain|Pause|Resume)( (ToR|device|spine|on|planning|\d+))+$/;
+const OUTCOMES = new Map([
+  ["done", "It was done."],
+  ["committed", "It is committed, but was not done yet."],
+  ["replaced", "It was committed, and a later request replaced it."],
+  ["unknown", "No answer came. It may have taken effect."],
+  ["refused", "It was not done."],
+]);
+
 const { replica: ownReplica, trust } = PAGE_DATA;
 const tokenField = /** @type {HTMLInputElement} */ (byId("token"));
 
@@ -24,6 +35,9 @@ let views = []; // Those of the last minute, oldest first.
 let answeredAt = 0;
 let failing = false; // The verdict says why there are no fresh figures.
 let focusOnArrival = ""; // Where the focus was at the replica that sent the reader here.
+
+/** @type {SentRequest[]} */
+let sentRequests = []; // The reader's changes, newest first.
 
 // Changes only what differs, so that focus, a click in progress and selected text outlast a redraw.
 /** @type {(parent: Node, children: Node[]) => void} */
@@ -63,17 +77,32 @@ const showTable = (id, header, rows) => show(id, tableOf(header, rows));
 /** @type {(id: string, text: string) => void} */
 const showNothing = (id, text) => show(id, element("p", "nothing", text));
 
+function drawRequests() {
+  show("requests", ...sentRequests.slice(0, MOST_REQUESTS_SHOWN).map(({ label, outcome, text }) =>
+    element("p", ["done", "committed"].includes(outcome) ? "answer" : "answer fails",
+      element("b", "", `${label}: `), ...withCode(text))));
+}
+
 // The token comes after '#', which a browser never sends, and is kept for this tab only.
 function takeTokenFromAddress() {
-  const [, token, part = ""] = location.hash.match(/^#([A-Za-z0-9]{32,})(?:\/([\w-]+))?$/) ?? [];
+  const [, token, part = "", sent] = location.hash.match(/^#([A-Za-z0-9]{32,})(?:\/([\w-]+))?(\?.*)?$/) ?? [];
   if (!token) return;
   sessionStorage.setItem("token", token);
   focusOnArrival = part;
+  sentRequests = [...new URLSearchParams(sent)].flatMap(([label, outcome]) => {
+    const text = OUTCOMES.get(outcome);
+    return text && REQUEST_LABEL.test(label) ? [{ label, outcome, text }] : [];
+  });
+  drawRequests();
   history.replaceState(null, "", location.pathname);
 }
 
+// Another replica is another site to the browser, so all that its page should know goes in the address.
 /** @type {(url: string) => string} */
-const signedIn = (url) => `${url}/#${[sessionStorage.getItem("token"), focusedPart()].filter(Boolean).join("/")}`;
+function signedIn(url) {
+  const sent = `${new URLSearchParams(sentRequests.slice(0, MOST_REQUESTS_SHOWN).map(({ label, outcome }) => [label, outcome]))}`;
+  return `${url}/#${[sessionStorage.getItem("token"), focusedPart()].filter(Boolean).join("/")}${sent && `?${sent}`}`;
+}
 
 /** @type {(replica: Replica) => Content} */
 function replicaLink(replica) {
@@ -177,6 +206,8 @@ function drawDrains({ drains }) {
   showTable("drains", ["Part", "State", "Safe to switch off"], [...drains].sort((a, b) => Number(a.safe) - Number(b.safe))
     .map(({ name, safe, waits }) => [name, badge("wary", safe ? "drained" : "draining"),
       element("span", "", ...withCode(safe ? "yes" : `NOT yet: ${waits}`))]));
+  const scrolls = byId("drains").scrollHeight > byId("drains").clientHeight;
+  show("drains-count", scrolls ? `${plural(drains.length, "part")}. Scroll the list to see them all.` : "");
 }
 
 /** @type {(spine: Spine, view: View) => Node} */
@@ -274,7 +305,7 @@ function askForToken(headline, advice = USUAL_ADVICE) {
   show("token-advice", ...withCode(advice));
   sessionStorage.removeItem("token");
   views = [];
-  fill("outcome"); // Whoever signs in next has not asked for what waits there to be confirmed.
+  fill("preview"); // Whoever signs in next has not asked for what waits there to be confirmed.
   drawVerdict(headline, "failed");
   byId("cluster").hidden = true;
   show("age");

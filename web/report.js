@@ -176,17 +176,23 @@ function heatMaps({ charts: { heat } }) {
 
 // Tables
 
+/** @type {(setup: Summary["setup"], host: number) => string} */
+function torsOfHost({ tors, hosts }, host) {
+  const [first, end] = [host, host + 1].map((each) => Math.floor((each * tors) / hosts));
+  return end - first === 1 ? `${first}` : `${first}–${end - 1}`;
+}
+
+// A host's number is not that of a ToR.
+/** @type {(setup: Summary["setup"], target: string) => string} */
+const withTors = (setup, target) =>
+  target.replace(/\btor:(\d+)/g, (node, host) => `${node} (the host of ToR ${torsOfHost(setup, Number(host))})`);
+
 // The ToRs of the hosts that died, or that a fault struck.
 /** @type {(summary: Summary) => string} */
 function torsDown({ setup, bytes, faults }) {
   const nodes = [...bytes.died_with.map(({ node }) => node), ...faults.map(({ target }) => target ?? "")];
   const hosts = new Set(nodes.filter((node) => node.startsWith("tor:")).map((node) => Number(node.slice(4))));
-  /** @type {Format} */
-  const range = (host) => {
-    const [first, end] = [host, host + 1].map((each) => Math.floor((each * setup.tors) / setup.hosts));
-    return end - first === 1 ? `${first}` : `${first}–${end - 1}`;
-  };
-  return hosts.size > 0 ? `${[...hosts].sort((a, b) => a - b).map(range).join(", ")}, while down` : "ToRs that were down";
+  return hosts.size > 0 ? `${[...hosts].sort((a, b) => a - b).map((host) => torsOfHost(setup, host)).join(", ")}, while down` : "ToRs that were down";
 }
 
 // A ToR counts only what it drops itself, so bytes lost with a host, a switch or a link get rows of their own.
@@ -225,11 +231,13 @@ function worstPairs({ summary, charts }) {
 
 /** @type {(run: Run) => void} */
 function sufferers({ charts: { pairs } }) {
-  fill("suffered-note", !pairs ? "" : pairs.worst.some((pair) => pair.lost_bytes > 0)
+  const losers = pairs?.worst.filter((pair) => pair.lost_bytes > 0) ?? [];
+  fill("suffered-note", !pairs ? "" : losers.length > 0
     ? `${whole(pairs.with_losses)} of ${whole(pairs.count)} pairs are known to have lost bytes. These lost most, and pairs.csv has all.`
     : "No pair lost bytes. These did most of the queueing, and pairs.csv has all.");
   if (!pairs?.worst.length) return nothing("suffered", pairs ? "No pair stands out." : "Only rehearsals count bytes by pair.");
-  table("suffered", ["pair", "offered", "lost", "on circuits", "mean queueing"], pairs.worst.map((pair) => (pair.src === "*"
+  const shown = losers.length > 0 ? losers : pairs.worst;
+  table("suffered", ["pair", "offered", "lost", "on circuits", "mean queueing"], shown.map((pair) => (pair.src === "*"
     ? ["in flight at a fault", "", size(pair.lost_bytes), "", ""]
     : [`${pair.src} → ${pair.dst === "*" ? "all" : pair.dst}`, size(pair.offered_bytes), size(pair.lost_bytes),
       percent(pair.circuit_bytes / pair.offered_bytes), pair.mean_queueing_us === null ? "-" : `${short(pair.mean_queueing_us)} µs`])));
@@ -267,7 +275,8 @@ function accountTables({ summary }) {
     ["stages committed", whole(summary.stages)],
     ["needless elections", whole(control.needless_elections)],
     ...summary.faults.map((fault, i) =>
-      [`fault ${i + 1}: ${fault.action} ${fault.target ?? "skipped, as no replica led"}`, `at ${whole(fault.at_ms)} ms`]),
+      [`fault ${i + 1}: ${fault.action} ${withTors(summary.setup, fault.target ?? "skipped, as no replica led")}`,
+        `at ${whole(fault.at_ms)} ms`]),
     ...(summary.drains ?? []).map((drain) => [`${drain.action} of ${drain.name} at ${whole(drain.at_ms)} ms`,
       drain.done_ms === null ? "not done" : `done at ${whole(drain.done_ms)} ms`]),
   ]);
@@ -292,8 +301,11 @@ function guessTable({ summary }) {
 function jobTable({ summary: { jobs } }) {
   byId("jobs-section").hidden = !jobs;
   if (!jobs) return;
+  // Jobs are compared by differences far smaller than their times.
+  /** @type {Format} */
+  const time = (value) => (value < 10 ? ms(value) : `${whole(Number(value.toFixed(2)))} ms`);
   table("jobs", ["job", "time", "network's cost"], jobs.longest.map(({ job, time_ms, network_ms }) =>
-    (time_ms === null || network_ms === null ? [job, "unfinished", "-"] : [job, ms(time_ms), ms(network_ms)])));
+    (time_ms === null || network_ms === null ? [job, "unfinished", "-"] : [job, time(time_ms), time(network_ms)])));
 }
 
 /** @type {(run: Run) => void} */

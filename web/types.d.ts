@@ -70,9 +70,17 @@ interface Trust {
 // The replica that serves the live page writes this into it.
 declare const PAGE_DATA: { replica: number; trust: Trust };
 
+interface SentRequest {
+  label: string;
+  outcome: string;
+  text: string;
+}
+
 interface View {
   at_ms: number;
   tors: number;
+  spines: number;
+  devices: number;
   hosts: number;
   troubles: string[];
   notes: string[];

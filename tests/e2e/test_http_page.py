@@ -15,6 +15,7 @@ import pytest
 from live_support import SMALL_FABRIC, wait_until, write_inputs
 from operator_support import connect, schedule
 from selenium.webdriver.common.by import By
+from selenium.webdriver.common.keys import Keys
 
 DAY = 86400
 
@@ -391,3 +392,80 @@ def test_an_undrain_says_what_is_still_drained_and_no_confirmation_outlasts_its_
     heliostat("credential", "revoke", "ana")
     shows(browser, "#headline", "revoked")
     assert browser.find_elements(By.CSS_SELECTOR, "#outcome button") == []
+
+
+def open_as_operator(browser, rig):
+    browser.get(rig.url())
+    sign_in(browser, rig.token("operator"))
+    shows(browser, "#headline", "^Healthy$")
+
+
+def hold_answers_to_changes(browser):
+    """Until the page's `release()` is called."""
+    browser.execute_script("""
+        const [real, held] = [fetch, new Promise((wake) => { window.release = wake; })];
+        window.fetch = async (url, options) => {
+            const response = await real(url, options);
+            if (`${url}`.includes("timeout=")) await held;
+            return response;
+        };""")
+
+
+def test_a_later_control_does_not_hide_the_answer_to_a_request(browser, rig):
+    open_as_operator(browser, rig)
+    hold_answers_to_changes(browser)
+    for last in ["Drain spine 7", "Cancel"]:
+        press(browser, "Drain…", drain_spine=7)
+        press(browser, last)
+    browser.execute_script("release()")
+    shows(browser, "#outcome", "Drained: spine 7|It is committed")
+    assert "Nothing was changed" not in text(browser, "#outcome")
+
+
+def test_an_open_request_is_still_shown_at_the_next_replica(browser, rig):
+    open_as_operator(browser, rig)
+    hold_answers_to_changes(browser)
+    press(browser, "Pause…")
+    press(browser, "Pause planning")
+    rig.status_when(lambda status: status["planning_paused"])
+    rig.kill("controller:0")
+    shows(browser, "#replicas", r"controller:0\s+missing")
+    assert "Pause planning: No answer came. It may have taken effect." in text(browser, "#outcome")
+
+
+def test_the_map_follows_the_circuits_while_it_has_the_focus(browser, rig, heliostat):
+    heliostat("schedule", "pin", 6, 0, 1)
+    browser.get((rig.folder / "live.html").as_uri())
+    wait_until(lambda: browser.find_elements(By.CSS_SELECTOR, "#circuit-map canvas"))[0].send_keys(Keys.ARROW_RIGHT)
+    shows(browser, "#circuit-map", "ToR 0 to 1: 1 circuit")
+    heliostat("schedule", "pin", 7, 0, 1)
+    shows(browser, "#circuit-map", "ToR 0 to 1: 2 circuits")
+    assert browser.execute_script("return document.activeElement.tagName") == "CANVAS"
+
+
+def test_it_previews_no_undrain_of_a_part_that_does_not_exist(browser, rig):
+    open_as_operator(browser, rig)
+    press(browser, "Undrain…", drain_spine=999)
+    assert "There is no spine 999" in shows(browser, "#outcome", ".*999.*")[0]
+
+
+def test_it_says_when_a_list_has_more_than_it_shows(browser, heliostat, binary, tmp_path):
+    (tmp_path / "f.toml").write_text(SMALL_FABRIC.replace("tors = 16", "tors = 32"))
+    rows = "".join(f"0,{src},0,{100 * 10**10},{100 * 10**6}\n" for src in range(1, 31))
+    (tmp_path / "t.csv").write_text("start_us,src,dst,bytes,duration_us\n" + rows)
+    heliostat("up", "--fabric", "f.toml")
+    replay = subprocess.Popen([binary, "replay", "t.csv"], cwd=tmp_path)
+    try:
+        heliostat("drain", "--spine", 7, "--tor", 1, "--last-tor", 24, "--force")
+        browser.get((tmp_path / "heliostat-cluster/live.html").as_uri())
+        shows(browser, "#drains-card", "24 parts. Scroll")
+
+        def look_up():
+            press(browser, "Look up", look_src=0)
+            return shows(browser, "#found", r"(?s)ToR 0.*|cannot be shown")[0]
+
+        wait_until(lambda: "And 10 more" in look_up())
+    finally:
+        replay.kill()
+        replay.wait()
+        heliostat("down")

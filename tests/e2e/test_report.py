@@ -338,3 +338,24 @@ def test_a_phone_shows_the_whole_of_a_long_name(heliostat, browser, tmp_path):
             const lines = y.ticks.flatMap(({ label }) => label);
             return [lines, Math.max(...lines.map((line) => ctx.measureText(line).width)), y.width];""")
     assert name in "".join(lines) and widest <= room
+
+
+def test_jobs_have_exact_times_that_a_long_name_does_not_cover_on_a_phone(browser, heliostat, tmp_path):
+    name = "pretraining_of_the_large_model_with_a_very_long_name"
+    (tmp_path / "t.csv").write_text(f"start_us,src,dst,bytes,duration_us,job\n0,0,1,1000000,1242530,{name}\n")
+    heliostat("rehearse", "--trace", "t.csv", "--tors", 16, "--out", "r")
+    with device(browser, 390):
+        show(browser, tmp_path / "r/report.html")
+        assert text(browser, "#jobs td + td").startswith("1,242.5")
+        assert browser.execute_script(RIGHT_EDGE, "#jobs td:first-child") < 390 / 2
+
+
+def test_a_fault_names_its_tors_and_only_pairs_that_lost_bytes_are_said_to(browser, heliostat, tmp_path):
+    rows = "".join(f"0,{src},{dst},4000000000,400000\n" for src, dst in [(5, 40), (20, 30), (21, 31)])
+    (tmp_path / "t.csv").write_text("start_us,src,dst,bytes,duration_us\n" + rows)
+    write_faults(tmp_path / "faults.toml", (200, "kill", "tor:5"))
+    heliostat("rehearse", "--trace", "t.csv", "--tors", 64, "--faults", "faults.toml", "--out", "r")
+    show(browser, tmp_path / "r/report.html")
+    assert "(the host of ToR " in text(browser, "#control")
+    lost = [cell.text for cell in browser.find_elements(By.CSS_SELECTOR, "#suffered td:nth-child(3)")]
+    assert lost and "0 B" not in lost

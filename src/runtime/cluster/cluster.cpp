@@ -206,6 +206,13 @@ Address Cluster::present_address(NodeId id) const {
   return (moves ? moves->find(id) : std::nullopt).value_or(find(id)->address);
 }
 
+std::vector<std::string> Cluster::present_replica_machines() const {
+  std::vector<std::string> machines;
+  for (const ReplicaId id : id_range<ReplicaId>(0, count(Role::kController)))
+    machines.push_back(present_address(node_of(id)).host);
+  return machines;
+}
+
 Result<> Roster::check_if_process(std::string_view name) const {
   const std::optional<NodeId> id = parse_node_name(name);
   return id && find(*id) == nullptr ? bad_input("the cluster file has no {}", name) : Result<>();

@@ -64,6 +64,7 @@ struct Cluster : Roster {
 
   // Where to dial a member.
   [[nodiscard]] Address present_address(NodeId id) const;
+  [[nodiscard]] std::vector<std::string> present_replica_machines() const;
   [[nodiscard]] std::filesystem::path credentials() const { return folder / "credentials"; }
 };
 

@@ -47,9 +47,7 @@ class SurveySlice final : public Node {
 };
 
 Json judged_status(const Cluster& cluster, const Survey& survey) {
-  std::vector<std::string> machines;
-  for (const NodeId id : replicas_of(cluster)) machines.push_back(cluster.present_address(id).host);
-  Json view = status_json(*cluster.site, all_nodes_of(cluster), survey, machines);
+  Json view = status_json(*cluster.site, all_nodes_of(cluster), survey, cluster.present_replica_machines());
   // A replica read its fabric.toml when it started, and `replicas` shows the settings that it uses now.
   view["unused_settings"] = Json::object();
   judge_health(view);
@@ -173,6 +171,8 @@ Result<> Observer::survey(Findings& findings) {
   Json view = judged_status(cluster_, survey);
   findings.status = view;
   add_urls(cluster_, view["replicas"]);
+  view["spines"] = cluster_.site->fabric.spine_count();
+  view["devices"] = cluster_.site->cabling.device_count();
   view["at_ms"] = whole_us(date_at(findings.began).time_since_epoch()) / 1000;
   view.update(traffic_.take(findings.began, survey));
   findings.live = to_text(view, -1);
