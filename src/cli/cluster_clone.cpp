@@ -1,10 +1,12 @@
 #include "cli/cluster_option.h"
 #include "control/consensus/clone.h"
+#include "control/consensus/recovery.h"
 #include "control/controller/cluster/keyring_keeper.h"
 #include "deploy/clone_places.h"
 #include "deploy/new_mark.h"
 #include "deploy/node_pool.h"
 #include "deploy/placement.h"
+#include "deploy/seen_log.h"
 #include "deploy/shares.h"
 #include "drivers/gnmi/devices_file.h"
 #include "drivers/tors_file.h"
@@ -55,6 +57,8 @@ class ClusterClone : public Command {
     const Membership members = HELIO_TRY(members_to_clone(disks, old.site->fabric.consensus.replicas));
     DiskImage disk = HELIO_TRY(
         clone_log(disks, old.site->fabric.consensus.replicas, replicas, LogId(fresh_incarnation().value)));
+    const LogPosition end = HELIO_TRY(recover(disk, {})).log.last();
+    HELIO_TRY(check_has_all_seen(old.folder, {members.log, end}));
     disk[kInheritedLogFile] = "";
     std::error_code ignored;
     if (fs::exists(folder_, ignored) && !fs::is_empty(folder_, ignored))

@@ -1,5 +1,6 @@
 #include "cli/cluster_option.h"
 #include "deploy/readiness.h"
+#include "deploy/setting_clash.h"
 #include "runtime/clients/token_permission.h"
 #include "runtime/http/endpoint.h"
 
@@ -20,7 +21,7 @@ class ClusterRestart : public Command {
               false,
               {},
               {{1, 86400}}},
-             {"--force", &force_, "Restart a switch even if its traffic does not fit on the other spines"}},
+             {"--force", &force_, "Go ahead even if traffic may be dropped"}},
             {"heliostat cluster restart", "heliostat cluster restart controller switch:50"}};
   }
 
@@ -46,6 +47,23 @@ class ClusterRestart : public Command {
       std::ignore = offer_live_page(cluster);
     RestartPatience waits{.ready = timeout_s_.value_or(60) * 1s};
     if (!force_) waits.room = timeout_s_.value_or(10) * 1s;
+    const SettingClash clash = HELIO_TRY(find_setting_clash(cluster, serving));
+    if (!clash.nodes.empty()) {
+      const std::string why =
+          fmt::format("old and new processes cannot work together after this change of {}", clash.keys);
+      if (!clash.idle && !force_) {
+        return failed(
+            "nothing was restarted, as {}. `heliostat cluster restart --force` restarts all at once, which "
+            "stops traffic for a few seconds",
+            why);
+      }
+      if (std::ranges::all_of(clash.nodes, [&](NodeId id) { return std::ranges::count(nodes, id) > 0; })) {
+        HELIO_TRY(restart_together(cluster, nodes, waits.ready));
+        fmt::print("{} processes have restarted at once, as {}.\n", nodes.size(), why);
+        return {};
+      }
+      fmt::print(stderr, "note: {}, so restart the rest too\n", why);
+    }
     return rolling_restart(cluster, nodes, waits, [](NodeId id, Duration took) {
       fmt::print("{} is back after {:.0f} ms\n", id.name(), in_ms(took));
       std::fflush(stdout);

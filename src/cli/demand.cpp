@@ -1,6 +1,8 @@
 #include "cli/operator_command.h"
 #include "control/operator/demand_json.h"
 #include "formats/text/json_text.h"
+#include "runtime/clients/revocation_probe.h"
+#include "runtime/clients/token_permission.h"
 
 namespace heliostat {
 namespace {
@@ -18,6 +20,11 @@ class DemandCommand final : public OperatorCommand {
   Result<> run() override {
     const Cluster cluster = HELIO_TRY(cluster_.load());
     const DemandQuestion question = HELIO_TRY(DemandQuestion::of(cluster.site->fabric, top_, tor_));
+    if (!cluster.token.empty()) {
+      // Collectors and switches are shown the folder's key first, so only a replica judges the token.
+      HELIO_TRY(check_not_revoked(cluster, Permission::kView, replicas_of(cluster)));
+      HELIO_TRY(check_token_allows(cluster, Permission::kView));
+    }
     Survey survey = demand_survey(*cluster.site);
     HELIO_TRY(conduct(cluster, survey));
     const Json view = demand_json(*cluster.site, survey, question);

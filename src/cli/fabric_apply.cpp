@@ -39,7 +39,14 @@ class FabricApply final : public OperatorCommand {
     if (reply.outcome != Outcome::kDone || (grows && !supervised_here(cluster)))
       return present(reply, "The log is ready for more ToRs.");
     if (grows) {
-      HELIO_TRY(restart_together(cluster, kTimeToGrow, [&] { return save(cluster, next); }));
+      const Result<> restarted =
+          restart_together(cluster, all_nodes_of(cluster), kTimeToGrow, [&] { return save(cluster, next); });
+      if (!restarted) {
+        return failed(
+            "{}. The file's planner settings are in force, and the log is ready for {} ToRs. To go on, "
+            "repeat the command",
+            restarted.error().message, next.tors);
+      }
       reply.text.clear();
       return present(reply, fmt::format("The cluster has restarted with {} ToRs.", next.tors));
     }

@@ -11,6 +11,7 @@
 #include "cli/threaded_link_solver.h"
 #include "control/controller/controller.h"
 #include "deploy/core_plan.h"
+#include "deploy/former_voter.h"
 #include "deploy/new_mark.h"
 #include "deploy/voter_record.h"
 #include "drivers/gnmi/gnmi_driver.h"
@@ -134,6 +135,17 @@ void obey_operators(NodeId id, Runtime& runtime, const std::function<void(bool)>
   };
 }
 
+FormerVoterWatch::Calls follow_files(NodeId id, Runtime& runtime) {
+  const auto restart = [id, &runtime] {
+    log_line(id.name(), "restarting, as it is no member and the fabric file has changed");
+    runtime.post([&runtime] { runtime.retire_for_restart(); });
+  };
+  const auto marked = [&runtime](bool spare) {
+    runtime.post([&runtime, spare] { runtime.mark_memo(spare); });
+  };
+  return {restart, marked};
+}
+
 Result<> run_threaded_host(const Cluster& cluster, NodeId id, const std::filesystem::path& data_folder,
                            const CoreShare& cores, const std::vector<int>& all_cores,
                            const NodeDriver& drive) {
@@ -177,11 +189,12 @@ Result<> run_node(const Cluster& cluster, NodeId id, const std::filesystem::path
   bool terminated = false;
   std::jthread unmarking;
   std::optional<VoterRecord> voters;
+  std::optional<FormerVoterWatch> former;
   boot.cluster = HELIO_TRY(cluster_id(cluster.credentials()));
   if (id.role == Role::kController) {
-    boot.replica_machines = cluster.replica_machines();
+    boot.replica_machines = [&cluster] { return cluster.present_replica_machines(); };
     boot.founded = !is_marked_new(cluster);
-    boot.mark_stays = !can_unmark_new(cluster);
+    boot.needs_leave = needs_leave_to_found(cluster);
     boot.unmark_new = [&, marked = !boot.founded, own = boot.cluster] {
       unmarking = std::jthread([&cluster, marked, own](const std::stop_token& stop) {
         if (marked) unmark_new(cluster);
@@ -189,7 +202,11 @@ Result<> run_node(const Cluster& cluster, NodeId id, const std::filesystem::path
       });
     };
     boot.member_changes = voters.emplace(cluster, boot.cluster).read();
-    boot.note_members = [&voters](ReplicaSet members) { voters->note(members); };
+    former.emplace(cluster, ReplicaId(id.index), follow_files(id, *runtime));
+    boot.note_members = [&](ReplicaSet members) {
+      voters->note(members);
+      former->note(members);
+    };
     boot.disk = HELIO_TRY(runtime->open_disk(data_folder));
     const Result<std::string> memo = open_memo(cluster, id, data_folder, *runtime);
     if (!memo)

@@ -3,6 +3,7 @@
 #include "control/dry_run/dry_run_view.h"
 #include "control/operator/operator_call.h"
 #include "deploy/new_mark.h"
+#include "deploy/seen_log.h"
 
 namespace heliostat {
 
@@ -53,6 +54,7 @@ Result<> OperatorCommand::change(const Cluster& cluster, Body body, std::string_
 }
 
 Result<> OperatorCommand::present(const OperatorReply& reply, std::string_view done) const {
+  if (const auto folder = find_cluster_folder(cluster_.path)) note_seen(*folder, reply.committed);
   if (json_) fmt::print("{}\n", outcome_json(reply).dump());
   HELIO_TRY(check_outcome(reply));
   if (json_) return {};

@@ -20,7 +20,7 @@ class Ping : public Command {
              {"DST", &dst_, "The ToR that receives it", true},
              {"--via",
               &via_,
-              "The kind of path; by default static, or packet if the fabric has such a network",
+              "The kind of path; by default the first that the fabric has of packet, static and rotor",
               false,
               {paths.begin(), paths.end()}},
              {"--payload", &payload_, "The text to carry"},
@@ -36,8 +36,7 @@ class Ping : public Command {
 
   Result<> run() override {
     const Cluster cluster = HELIO_TRY(cluster_.load());
-    if (via_.empty())
-      via_ = name_of(cluster.site->fabric.packet.exists() ? ProbeVia::kPacket : ProbeVia::kStatic);
+    if (via_.empty()) via_ = name_of(usual_path(cluster.site->fabric));
     Pinger pinger(*cluster.site, HELIO_TRY(request(cluster.site->fabric)));
     const std::unique_ptr<Runtime> runtime = HELIO_TRY(Runtime::create(cluster));
     HELIO_TRY(runtime->run(pinger, [&] { return pinger.outcome().has_value(); }));
@@ -55,6 +54,11 @@ class Ping : public Command {
   }
 
  private:
+  static ProbeVia usual_path(const Fabric& fabric) {
+    if (fabric.packet.exists()) return ProbeVia::kPacket;
+    return fabric.statics.spines > 0 ? ProbeVia::kStatic : ProbeVia::kRotor;
+  }
+
   [[nodiscard]] Result<PingRequest> request(const Fabric& fabric) const {
     for (const std::int64_t tor : {src_, dst_}) {
       if (tor < 0 || std::cmp_greater_equal(tor, fabric.tors))

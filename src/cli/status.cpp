@@ -3,6 +3,7 @@
 #include "cli/operator_command.h"
 #include "control/operator/views.h"
 #include "deploy/new_mark.h"
+#include "deploy/seen_log.h"
 #include "runtime/clients/member_key.h"
 #include "runtime/clients/revocation_probe.h"
 #include "runtime/net/tls.h"
@@ -47,7 +48,11 @@ class Status final : public OperatorCommand {
       HELIO_TRY(conduct(*member, survey));
     }
     const auto status = status_json(*cluster.site, all_nodes_of(cluster), survey, cluster.replica_machines());
-    if (!status.at("leader").is_null()) unmark_new(cluster);
+    if (const auto& leader = status.at("leader"); !leader.is_null()) {
+      unmark_new(cluster);
+      note_seen(cluster.folder,
+                survey.answer<OperatorReply>({Role::kController, leader.get<std::uint32_t>()})->committed);
+    }
     fmt::print("{}", json_ ? status.dump(2) + "\n" : status_text(status));
     if (is_locked_out(cluster, survey)) {
       return failed("{}{}", why_turned_away(cluster),

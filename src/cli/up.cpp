@@ -2,6 +2,7 @@
 #include "cli/fabric_options.h"
 #include "deploy/background.h"
 #include "deploy/core_plan.h"
+#include "deploy/new_mark.h"
 #include "deploy/placement.h"
 #include "deploy/shares.h"
 #include "deploy/supervisor.h"
@@ -47,7 +48,9 @@ class Up : public Command {
     if (layout.hosts > fabric.tors) return bad_input("--tor-hosts: the fabric has only {} ToRs", fabric.tors);
     LocalPlacement placed = HELIO_TRY(place_locally(fabric, layout));
     ports = std::move(placed.ports);
-    return create_cluster(cluster_.path, fabric, placed.roster);
+    Cluster cluster = HELIO_TRY(create_cluster(cluster_.path, fabric, placed.roster));
+    HELIO_TRY(note_original_mark(cluster));
+    return cluster;
   }
 
   Result<Cluster> reopen(std::vector<ReservedPort>& ports) const {

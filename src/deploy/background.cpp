@@ -110,8 +110,10 @@ Result<> await_cluster(const Cluster& cluster, const Cluster& as_member, pid_t s
   const auto turns_it_away = [&](NodeId replica) {
     return runtime->transport().trouble(replica) == kRevoked;
   };
+  const auto give_leave = needs_leave_to_found(cluster) ? attend_founding(cluster) : nullptr;
   const auto all_live = [&]() -> Result<> {
     HELIO_TRY(exits.check());
+    if (give_leave) HELIO_TRY(give_leave());
     if (clock_now() >= ask_at) {
       // Only replicas that have started can say that this key is revoked too.
       if (std::ranges::any_of(replicas_of(cluster), turns_it_away)) {

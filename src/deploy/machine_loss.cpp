@@ -28,7 +28,7 @@ Result<> check_losing(const std::string& machine, const std::vector<NodeId>& los
         "losing {} would cost {} of the {} demand-aware switches, and {} must answer; use more machines",
         machine, held, switches, needed);
   }
-  if (site.unreachable_pairs(lost) > 0) {
+  if (site.needs_for_paths(lost)) {
     return bad_input("losing {} would leave some ToRs with no static or rotor path; add machines or spines",
                      machine);
   }

@@ -21,6 +21,7 @@ namespace fs = std::filesystem;
 
 constexpr Duration kGiveLeaveEvery = 250ms;
 constexpr Duration kCheckRecordEvery = 1s;
+constexpr Duration kMarkLasts = 1h;
 
 fs::path original_file(const Cluster& cluster) { return cluster.folder / kFoundingFolderName / "original"; }
 
@@ -110,6 +111,11 @@ bool can_unmark_new(const Cluster& cluster) {
   if (std::error_code ignored; !fs::exists(records, ignored)) return is_writable(cluster.folder);
   return is_writable(records) &&
          (is_writable(cluster.folder) || is_writable(cluster.folder / Cluster::kNewMarkName));
+}
+
+bool needs_leave_to_found(const Cluster& cluster) {
+  const std::optional<Time> issued = date_of_issue(cluster.credentials());
+  return !can_unmark_new(cluster) || !issued || std::chrono::abs(date_now() - *issued) > kMarkLasts;
 }
 
 void keep_founding_recorded(const fs::path& folder, ClusterId id, const std::stop_token& stop) {

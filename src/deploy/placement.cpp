@@ -116,11 +116,16 @@ Result<std::uint16_t> another_port(const Roster& roster, const std::string& host
 
 // `taken` counts each node's ports that are in use. Chance does not take both, so a process that holds them
 // in silence counts as a paused one of this cluster.
-Result<> check_not_running(const Cluster& cluster, const std::map<NodeId, int>& taken) {
+// Only a spare may be running, and those that are leave `taken`.
+Result<> check_not_running(const Cluster& cluster, std::map<NodeId, int>& taken) {
   const auto nodes = taken | std::views::keys;
   const auto found = HELIO_TRY(look_for(cluster, std::vector(nodes.begin(), nodes.end())));
   for (const auto& [id, presence] : found) {
     if (presence == Presence::kOtherCluster || (presence == Presence::kSilent && taken.at(id) < 2)) continue;
+    if (cluster.find(id)->spare) {
+      taken.erase(id);
+      continue;
+    }
     return failed(
         "nothing was started: {} {} on {}, but not from this folder. If `cluster serve --data` runs this "
         "cluster, the data here is out of date",
@@ -162,7 +167,8 @@ Result<LocalPlacement> place_locally(const Fabric& fabric, const Layout& layout)
   const std::array here{std::string(kLoopback)};
   LocalPlacement placed;
   deal(nodes_of(Role::kController, 0, replicas), here, placed.roster);
-  deal(nodes_of(Role::kController, replicas, replicas + kSpareControllers), here, placed.roster, true);
+  deal(nodes_of(Role::kController, replicas, std::min(kMaxReplicas, replicas + kSpareControllers)), here,
+       placed.roster, true);
   deal(nodes_of(Role::kCollector, 0, layout.collectors), here, placed.roster);
   deal(nodes_of(Role::kSwitch, 0, fabric.switch_count()), here, placed.roster);
   deal(nodes_of(Role::kTor, 0, layout.hosts), here, placed.roster);
@@ -178,22 +184,25 @@ Result<std::vector<ReservedPort>> replace_lost_ports(Cluster& cluster) {
   constexpr std::uint16_t kFirstEphemeralPort = 32768;  // Lower ones were an operator's choice.
   raise_descriptor_limit();
   std::vector<ReservedPort> held;
-  std::vector<std::uint16_t*> lost;
+  std::vector<std::pair<NodeId, std::uint16_t*>> lost;
   std::map<NodeId, int> taken;
   for (Member& member : cluster.members) {
     if (member.address.host != kLoopback) continue;
     for (std::uint16_t* port : {&member.address.port, &member.http_port}) {
       if (Result<ReservedPort> reserved = reserve_port({member.address.host, *port})) {
         held.push_back(std::move(*reserved));
-      } else if (*port >= kFirstEphemeralPort && !member.spare) {
-        lost.push_back(port);
+      } else if (*port >= kFirstEphemeralPort) {
+        lost.emplace_back(member.id, port);
         ++taken[member.id];
       }
     }
   }
   if (lost.empty()) return held;
   HELIO_TRY(check_not_running(cluster, taken));
-  for (std::uint16_t* port : lost) *port = held.emplace_back(HELIO_TRY(reserve_port())).port;
+  if (taken.empty()) return held;
+  for (const auto& [id, port] : lost) {
+    if (taken.contains(id)) *port = held.emplace_back(HELIO_TRY(reserve_port())).port;
+  }
   HELIO_TRY(save_roster(cluster.folder, cluster));
   return held;
 }

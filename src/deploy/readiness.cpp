@@ -5,6 +5,7 @@
 #include "control/operator/drain_view.h"
 #include "control/operator/health.h"
 #include "control/operator/views.h"
+#include "deploy/seen_log.h"
 #include "deploy/switch_sparing.h"
 #include "drivers/tors_file.h"
 #include "runtime/clients/operator_client.h"
@@ -89,6 +90,14 @@ Result<> await_hosts_at_home(const Cluster& cluster, Runtime& runtime, const Boo
   return {};
 }
 
+Result<> await_sound_disks(const Cluster& cluster, Runtime& runtime, Duration patience) {
+  ReadinessProbe probe(*cluster.site, replicas_of(cluster), any_boot(replicas_of(cluster)));
+  probe.try_disks(RequestId(fresh_incarnation().value));
+  const Result<Boots> ready = run_probe(probe, runtime, patience, {});
+  if (!ready) return failed("waiting for every replica to write to its disk: {}", ready.error().message);
+  return {};
+}
+
 }  // namespace
 
 Boots any_boot(const std::vector<NodeId>& nodes) {
@@ -119,20 +128,25 @@ Result<std::vector<NodeId>> drained_and_off(const Cluster& cluster) {
 Result<Boots> await_ready(const Cluster& cluster, Runtime& runtime, const Boots& excluded, Duration patience,
                           const std::function<Result<>()>& check) {
   ReadinessProbe probe(*cluster.site, replicas_of(cluster), excluded);
-  return run_probe(probe, runtime, patience, check);
+  Result<Boots> ready = run_probe(probe, runtime, patience, check);
+  note_seen(cluster.folder, probe.committed());
+  return ready;
 }
 
-Result<> restart_together(const Cluster& cluster, Duration patience,
+Result<> restart_together(const Cluster& cluster, const std::vector<NodeId>& nodes, Duration patience,
                           const std::function<Result<>()>& change_files) {
   constexpr Duration kTimeToAnswer = 5s;
-  const std::vector<NodeId> nodes = HELIO_TRY(serving_nodes(cluster));
+  std::vector<NodeId> needed = HELIO_TRY(serving_nodes(cluster));
+  const std::vector<NodeId> off = HELIO_TRY(drained_and_off(cluster));
+  std::erase_if(needed, [&](NodeId id) {
+    return std::ranges::count(nodes, id) == 0 || std::ranges::count(off, id) > 0;
+  });
   const std::unique_ptr<Runtime> old_runtime = HELIO_TRY(Runtime::create(cluster));
-  if (const Result<Answers> found = answers(cluster, *old_runtime, nodes, kTimeToAnswer); !found)
-    return failed("nothing was restarted, as some nodes are {}", found.error().message);
-  HELIO_TRY(change_files());
-  // A spare may be running, as a removed replica does, and must not be left with the old files.
+  const Result<Answers> found = answers(cluster, *old_runtime, needed, kTimeToAnswer);
+  if (!found) return failed("nothing was restarted, as some nodes are {}", found.error().message);
+  if (change_files) HELIO_TRY(change_files());
   Survey farewell;  // Runs until the requests have left.
-  for (const NodeId id : all_nodes_of(cluster)) {
+  for (const NodeId id : nodes) {
     old_runtime->transport().ask_restart(id);
     farewell.ask(id, RecordRequest{.events = false});
   }
@@ -140,7 +154,7 @@ Result<> restart_together(const Cluster& cluster, Duration patience,
   Cluster changed = HELIO_TRY(load_cluster(cluster.folder));
   changed.token = cluster.token;
   const std::unique_ptr<Runtime> runtime = HELIO_TRY(Runtime::create(changed));
-  HELIO_TRY(await_ready(changed, *runtime, any_boot(nodes), patience));
+  HELIO_TRY(await_ready(changed, *runtime, found->answered, patience));
   return {};
 }
 
@@ -173,6 +187,7 @@ Result<> rolling_restart(const Cluster& cluster, std::vector<NodeId> nodes, cons
     Boots restarted = id.role == Role::kController ? everyone : Boots();
     restarted[id] = ready.contains(id) ? ready.at(id)
                                        : HELIO_TRY(answers(cluster, *runtime, {id}, patience)).answered[id];
+    if (id.role == Role::kController) HELIO_TRY(await_sound_disks(cluster, *runtime, patience));
     if (id.role == Role::kSwitch && waits.room)
       HELIO_TRY(await_spare(cluster, *runtime, SpineId(id.index), *waits.room));
     const Time asked_at = clock_now();

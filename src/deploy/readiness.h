@@ -30,9 +30,10 @@ struct RestartPatience {
 Result<> rolling_restart(const Cluster& cluster, std::vector<NodeId> nodes, const RestartPatience& waits,
                          const std::function<void(NodeId, Duration took)>& on_back);
 
-// For a change of files after which new processes cannot talk to old ones. Changes nothing unless every node
-// answers. Then calls `change_files`, restarts all nodes at once, and returns when they are ready.
-Result<> restart_together(const Cluster& cluster, Duration patience,
-                          const std::function<Result<>()>& change_files);
+// For a change of files after which new processes cannot work with old ones. Changes nothing unless all the
+// nodes answer, but for idle spares and what is drained. Then calls `change_files`, restarts them at once,
+// and returns when they are ready.
+Result<> restart_together(const Cluster& cluster, const std::vector<NodeId>& nodes, Duration patience,
+                          const std::function<Result<>()>& change_files = nullptr);
 
 }  // namespace heliostat

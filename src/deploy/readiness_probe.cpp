@@ -23,6 +23,11 @@ void ReadinessProbe::receive(Time now, NodeId from, Message message, Outbox& /*o
   if (const auto* reply = std::get_if<OperatorReply>(&message); reply != nullptr && reply->status) {
     status_due_[from] = now + kProbePause;
     reply->status->disk_stalled ? void(hung_.insert(from)) : void(hung_.erase(from));
+    if (reply->status->leading && !reply->fenced) {
+      committed_ = reply->committed;
+      if (reply->id == trial_id_) trial_ = reply->status->last_entry;
+      if (reply->status->term > trial_.term) trial_ = {};
+    }
     take(from, *reply->status,
          {reply->status->term, reply->status->origin, reply->fenced, reply->log_in_doubt});
   }
@@ -57,7 +62,8 @@ void ReadinessProbe::take(NodeId leader, const ControllerStatus& status, const S
   out_of_step_.clear();
   for (const ReplicaView& member : status.replicas) {
     members_.insert(node_of(member.id));
-    if (member.id != status.replica && !(member.heard && member.trusted))
+    const bool untried = trial_id_ && (trial_.term != status.term || member.stored < trial_.index);
+    if (untried || (member.id != status.replica && !(member.heard && member.trusted)))
       out_of_step_.insert(node_of(member.id));
     if (awaits_members_) awaited_.try_emplace(node_of(member.id));
   }
@@ -87,7 +93,8 @@ Time ReadinessProbe::tick(Time now, Outbox& out) {
   }
   for (auto& [id, due] : status_due_) {
     if (now < due) continue;
-    out.send(id, OperatorRequest{.body = ShowStatus{}});
+    const bool tries = trial_id_ && trial_ == LogPosition();
+    out.send(id, OperatorRequest{tries ? *trial_id_ : RequestId(), ShowStatus{.tries_disks = tries}});
     due = now + kProbeAgainAfter;
   }
   return now + kProbePause;

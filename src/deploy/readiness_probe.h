@@ -21,6 +21,9 @@ class ReadinessProbe : public Node {
 
   // From now on, a host is ready only if it reaches every switch that is not drained by its home gateway.
   void await_hosts_at_home() { hosts_at_home_ = true; }
+  // From now on, a member is ready only once it has stored a new entry. An idle disk may hang unnoticed.
+  // `id` tells the answers from those to an earlier probe.
+  void try_disks(RequestId id) { trial_id_ = id; }
 
   void receive(Time now, NodeId from, Message message, Outbox& out) override;
   void disconnected(Time now, NodeId peer) override;
@@ -29,6 +32,7 @@ class ReadinessProbe : public Node {
   [[nodiscard]] bool finished() const;
   [[nodiscard]] const Boots& answered() const { return answered_; }
   [[nodiscard]] Boots ready() const;
+  [[nodiscard]] const LogMark& committed() const { return committed_; }
   // Names those that are not ready, with the transport's reason if it has one.
   [[nodiscard]] std::string laggards(const Transport& transport) const;
 
@@ -58,6 +62,9 @@ class ReadinessProbe : public Node {
   std::map<NodeId, Awaited> awaited_;
   bool awaits_members_ = false;
   bool hosts_at_home_ = false;
+  std::optional<RequestId> trial_id_;
+  LogPosition trial_;  // The entry that a leader has logged for that.
+  LogMark committed_;
   Boots answered_;
   std::set<NodeId> hung_;  // Replicas whose disks do not finish their writes.
   // By the leader of the best standing that has answered.

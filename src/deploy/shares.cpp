@@ -11,6 +11,7 @@
 #include "deploy/new_mark.h"
 #include "drivers/gnmi/devices_file.h"
 #include "drivers/tors_file.h"
+#include "fabric/fabric_file.h"
 #include "runtime/cluster/credentials.h"
 #include "runtime/cluster/tokens.h"
 #include "runtime/system/files.h"
@@ -52,11 +53,20 @@ void add_credentials_of(const Cluster& cluster, NodeId node, FileNames& names) {
 }
 
 // Nothing is synced: a share can be written again, and a thousand of them have some 7,000 files.
-Result<> copy_into_share(const fs::path& from, const fs::path& to, mode_t mode) {
-  const std::string bytes = HELIO_TRY(read_whole_file(from));
+Result<> write_into_share(std::string_view bytes, const fs::path& to, mode_t mode) {
   const std::unique_ptr<AtomicFile> file = HELIO_TRY(AtomicFile::create(to, kUnfinishedSuffix, mode));
   HELIO_TRY(file->append(bytes));
   return file->commit_unsynced();
+}
+
+Result<> copy_into_share(const fs::path& from, const fs::path& to, mode_t mode) {
+  return write_into_share(HELIO_TRY(read_whole_file(from)), to, mode);
+}
+
+// A list of fibres may be in a file anywhere on this machine, so a share gets them written in place.
+Result<std::string> fabric_for_shares(const Cluster& cluster) {
+  if (cluster.site->fabric.demand_aware.cabling.own) return to_toml(cluster.site->fabric);
+  return read_whole_file(cluster.folder / Cluster::kFabricFileName);
 }
 
 Result<> make_share_folder(const fs::path& path) {
@@ -66,7 +76,8 @@ Result<> make_share_folder(const fs::path& path) {
   return {};
 }
 
-Result<> write_share(const Cluster& cluster, const fs::path& folder, const FileNames& names) {
+Result<> write_share(const Cluster& cluster, const fs::path& folder, const FileNames& names,
+                     std::string_view fabric) {
   const fs::path credentials = Cluster{.folder = folder}.credentials();
   for (const fs::path& made : {folder, credentials, folder / kFoundingFolderName})
     HELIO_TRY(make_share_folder(made));
@@ -83,8 +94,8 @@ Result<> write_share(const Cluster& cluster, const fs::path& folder, const FileN
     HELIO_TRY(copy_into_share(cluster.credentials() / name, credentials / name,
                               name == authority_file({}) ? kPublicFile : kPrivateFile));
   }
-  for (const std::string_view name : {Cluster::kFabricFileName, Cluster::kFileName})
-    HELIO_TRY(copy_into_share(cluster.folder / name, folder / name, kPublicFile));
+  HELIO_TRY(write_into_share(fabric, folder / Cluster::kFabricFileName, kPublicFile));
+  HELIO_TRY(copy_into_share(cluster.folder / Cluster::kFileName, folder / Cluster::kFileName, kPublicFile));
   for (const std::string_view name : {kDevicesFileName, kTorsFileName, Cluster::kNewMarkName}) {
     if (may_exist(cluster.folder / name)) {
       HELIO_TRY(copy_into_share(cluster.folder / name, folder / name, kPublicFile));
@@ -111,8 +122,9 @@ Result<std::size_t> write_shares(const Cluster& cluster) {
     add_credentials_of(cluster, member.id, shares[host]);
   }
   HELIO_TRY(make_share_folder(shares_folder(cluster)));
+  const std::string fabric = HELIO_TRY(fabric_for_shares(cluster));
   for (const auto& [host, names] : shares)
-    HELIO_TRY(write_share(cluster, shares_folder(cluster) / host, names));
+    HELIO_TRY(write_share(cluster, shares_folder(cluster) / host, names, fabric));
   return shares.size();
 }
 

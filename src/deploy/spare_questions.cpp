@@ -14,8 +14,11 @@ bool lists_member(const ControllerStatus& status, ReplicaId id) {
 }  // namespace
 
 SpareQuestions::SpareQuestions(const Fabric& fabric, std::vector<NodeId> replicas, NodeId spare,
-                               bool was_called)
-    : replicas_(std::move(replicas)), spare_(spare.index), was_called_(was_called) {
+                               std::string machine, bool was_called)
+    : replicas_(std::move(replicas)),
+      spare_(spare.index),
+      machine_(std::move(machine)),
+      was_called_(was_called) {
   for (const SpineId spine : fabric.spines(SpineKind::kDemandAware)) switches_.push_back(node_of(spine));
 }
 
@@ -25,6 +28,7 @@ void SpareQuestions::receive(Time /*now*/, NodeId from, Message message, Outbox&
   auto* reply = std::get_if<OperatorReply>(&message);
   if (reply == nullptr || !reply->status) return;
   answers_.spare_runs = answers_.spare_runs || from == node_of(spare_);
+  answers_.votes_for_here += expects_elsewhere(*reply->status) ? -1 : 1;
   const auto rank = [](const ControllerStatus& status) {
     return std::tuple(status.leading, recency_of_voters(status.origin), status.last_entry);
   };
@@ -62,8 +66,17 @@ bool SpareQuestions::is_needed() const {
   return last.voters.has(spare_) && (witnessed || was_called_);
 }
 
+bool SpareQuestions::expects_elsewhere(const ControllerStatus& status) const {
+  return spare_.value < status.replica_machines.size() && status.replica_machines[spare_.value] != machine_;
+}
+
 void SpareQuestions::judge() {
   const std::optional<ControllerStatus>& best = answers_.best;
+  if (best && (best->leading ? expects_elsewhere(*best) : answers_.votes_for_here < 0)) {
+    if (best->leading && std::exchange(was_called_, false)) verdict_ = false;
+    return;
+  }
+  is_no_voter_ = best && best->leading && !best->voters_changing && !best->origin.voters.has(spare_);
   const bool needed = is_needed();
   const bool idle = was_called_ && !needed && best && best->leading && !lists_member(*best, spare_);
   idle_rounds_ = idle ? idle_rounds_ + 1 : 0;

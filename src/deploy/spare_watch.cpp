@@ -2,6 +2,7 @@
 
 #include <condition_variable>
 
+#include "deploy/foreign_data.h"
 #include "deploy/spare_questions.h"
 #include "runtime/clients/operator_client.h"
 #include "runtime/cluster/credentials.h"
@@ -16,6 +17,7 @@ namespace {
 
 struct SpareWatcher {
   std::filesystem::path folder;
+  std::filesystem::path data_folder;
   NodeId spare;
   std::optional<std::string> host;
   bool was_called;
@@ -46,6 +48,11 @@ struct SpareWatcher {
     return text;
   }
 
+  void prepare_data_folder(const Cluster& cluster) const {
+    if (const Result<> prepared = set_foreign_data_aside(cluster, data_folder); !prepared)
+      log_line("supervisor", prepared.error().message);
+  }
+
   Result<> ask_until_files_change(const std::stop_token& stop) {
     Cluster cluster;
     cluster.folder = folder;
@@ -64,7 +71,8 @@ struct SpareWatcher {
     const std::stop_callback on_stop(stop, [&] { runtime->stop(); });
     const std::vector<NodeId> replicas = replicas_of(cluster);
     const auto is_revoked_at = [&](NodeId id) { return runtime->transport().trouble(id) == kRevoked; };
-    SpareQuestions questions(cluster.site->fabric, replicas, spare, was_called);
+    SpareQuestions questions(cluster.site->fabric, replicas, spare, roster.find(spare)->address.host,
+                             was_called);
     Time read_at = kLongAgo;
     std::ignore = runtime->run(questions, [&] {
       const std::optional<bool> needed = questions.take_verdict();
@@ -72,6 +80,7 @@ struct SpareWatcher {
       read_at = clock_now() + SpareQuestions::kRound;
       if (text_of_files(cluster) != text) return true;
       if (needed && std::ranges::none_of(replicas, is_revoked_at)) {
+        if (*needed && !was_called && questions.is_no_voter()) prepare_data_folder(cluster);
         was_called = *needed;
         on_verdict(*needed);
       }
@@ -83,8 +92,10 @@ struct SpareWatcher {
 
 }  // namespace
 
-SpareWatch::SpareWatch(std::filesystem::path folder, NodeId spare, std::optional<std::string> host,
-                       bool was_called, std::function<void(bool needed)> on_verdict)
-    : thread_(SpareWatcher{std::move(folder), spare, std::move(host), was_called, std::move(on_verdict)}) {}
+SpareWatch::SpareWatch(std::filesystem::path folder, std::filesystem::path data_folder, NodeId spare,
+                       std::optional<std::string> host, bool was_called,
+                       std::function<void(bool needed)> on_verdict)
+    : thread_(SpareWatcher{std::move(folder), std::move(data_folder), spare, std::move(host), was_called,
+                           std::move(on_verdict)}) {}
 
 }  // namespace heliostat

@@ -19,8 +19,8 @@ class SpareWatch {
   // spare is needed and does not answer, and with false once the leader has no more use for it, or it has
   // been moved from `host`. `was_called` says that this supervisor has started the spare, and not dismissed
   // it since.
-  SpareWatch(std::filesystem::path folder, NodeId spare, std::optional<std::string> host, bool was_called,
-             std::function<void(bool needed)> on_verdict);
+  SpareWatch(std::filesystem::path folder, std::filesystem::path data_folder, NodeId spare,
+             std::optional<std::string> host, bool was_called, std::function<void(bool needed)> on_verdict);
 
  private:
   std::jthread thread_;

@@ -80,11 +80,12 @@ class Supervisor {
     std::vector<NodeId> nodes = cluster_.working_nodes(options_.host);
     for (const Member& member : cluster_.members) {
       if (!member.spare || !cluster_.places(member.id, options_.host)) continue;
+      // One that was marked while it ran may be a voter, so it is for the leader to say when it can stop.
+      if (pool_.running(member.id) && !called_.contains(member.id)) note_call(member.id);
       if (called_.contains(member.id)) nodes.push_back(member.id);
       watch_spare(member.id);
     }
     std::ranges::sort(nodes);
-    // One that an operator has made an ordinary replica stops again when they mark it spare.
     std::erase_if(called_,
                   [&](NodeId id) { return cluster_.find(id) == nullptr || !cluster_.find(id)->spare; });
     want(nodes);
@@ -94,12 +95,16 @@ class Supervisor {
     return options_.state_folder / fmt::format("called-spare-{}", spare.index);
   }
 
-  void call_spare(NodeId id) {
-    if (cluster_.find(id) == nullptr || slots_.contains(id)) return;
-    say(fmt::format("starting the spare {}, which the replicas need", id.name()));
+  void note_call(NodeId id) {
     if (const Result<> marked = save_whole_file(call_mark(id), "", kPublicFile); !marked)
       say(marked.error().message);
     called_.insert(id);
+  }
+
+  void call_spare(NodeId id) {
+    if (cluster_.find(id) == nullptr || slots_.contains(id)) return;
+    say(fmt::format("starting the spare {}, which the replicas need", id.name()));
+    note_call(id);
     slots_[id] = {};
   }
 
@@ -115,7 +120,7 @@ class Supervisor {
 
   void watch_spare(NodeId id) {
     std::error_code ignored;
-    watches_.emplace_back(cluster_.folder, id, options_.host,
+    watches_.emplace_back(cluster_.folder, pool_.data_folder(id), id, options_.host,
                           called_.contains(id) || exists(call_mark(id), ignored), [this, id](bool needed) {
                             loop_.post([this, id, needed] { needed ? call_spare(id) : dismiss_spare(id); });
                           });

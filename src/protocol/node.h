@@ -123,7 +123,9 @@ struct Site {
   // ToRs none: those paths are the operator's, and need none of our processes.
   [[nodiscard]] std::uint64_t unreachable_pairs(std::span<const NodeId> down,
                                                 const BrokenLinks& broken = {}) const;
-  // The same with these parts drained too. A drained ToR must still reach the others.
+  // Whether some pair of installed ToRs has none then. Absent ones relay nothing.
+  [[nodiscard]] bool needs_for_paths(std::span<const NodeId> nodes) const;
+  // How many have none with these parts drained too. A drained ToR must still reach the others.
   [[nodiscard]] std::uint64_t pairs_cut_off_by(const DrainSet& drains, const Outages& failures) const;
 
   const Fabric fabric;
@@ -144,8 +146,8 @@ struct Boot {
   Incarnation incarnation;              // Also seeds the node's randomness.
   DiskImage disk;                       // Controllers only.
   std::size_t controllers_started = 0;  // By the cluster file, if there is one.
-  std::vector<std::string>
-      replica_machines;  // Of every controller in that file. Without them, there is no spare.
+  // Where that file places each controller by now. Without them, there is no spare.
+  std::function<std::vector<std::string>()> replica_machines = [] { return std::vector<std::string>(); };
   bool founded = false;  // The cluster's folder is no longer marked as new.
   ClusterId cluster;
   // Controllers only: what the last boot left in its machine's memory. Empty if the machine has restarted.
@@ -155,7 +157,7 @@ struct Boot {
   std::function<Time()> date;
   // Controllers only: called once it knows of a log, to spend the mark of a new cluster.
   std::function<void()> unmark_new;
-  bool mark_stays = false;  // It cannot, as the cluster's folder is read-only.
+  bool needs_leave = false;  // The mark alone founds no log, as it is old or cannot be spent.
   // Controllers only: what its share remembers, and a call that tells the share of its log's members.
   MemberChanges member_changes = MemberChanges::kUnknown;
   std::function<void(ReplicaSet)> note_members;

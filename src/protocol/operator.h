@@ -8,6 +8,7 @@
 
 #include "base/enum_names.h"
 #include "fabric/drain.h"
+#include "fabric/joint_settings.h"
 #include "fabric/link_fault.h"
 #include "fabric/reservation.h"
 #include "fabric/schedule.h"
@@ -66,8 +67,12 @@ struct ForceResume {
 // Accepts that the log has lost epochs which a switch holds, and goes on from above them.
 struct ClearHalt {};
 struct ShowStatus {
-  RequestId about;      // See OperatorReply::remembered.
-  RequestId former_id;  // See OperatorReply::known_by_former_id.
+  RequestId about;                    // See OperatorReply::remembered.
+  std::vector<RequestId> former_ids;  // See OperatorReply::former_id.
+  bool tries_disks = false;  // A leader first logs an entry that changes nothing. See ReplicaView::stored.
+
+  static constexpr std::size_t kMostFormerIds = 8;
+  [[nodiscard]] bool well_formed() const { return former_ids.size() <= kMostFormerIds; }
 };
 struct ShowWiring {};
 struct Explain {
@@ -129,6 +134,14 @@ struct ApplyFabric {
   std::string
       fabric_file;  // Only for more ToRs with matchings of their own, which the settings do not spell out.
   bool keeps_size = false;  // Its file left `tors` out, so the settings have the cluster's.
+
+  struct Absence {
+    std::uint32_t tor = 0;  // It may be one that a growth adds.
+    bool absent = false;
+
+    [[nodiscard]] bool well_formed() const { return tor < kMaxTors; }
+  };
+  std::vector<Absence> absences;  // How its `absent_tors` differs from that of the file which it replaces.
 };
 
 // Asks whether the fabric can spare a switch for a restart, and has the leader work towards that. Done if it
@@ -173,7 +186,8 @@ struct ReplicaView {
   ReplicaId id;
   bool voter = false;
   bool trusted = false;
-  bool heard = false;  // Recently.
+  bool heard = false;   // Recently.
+  LogIndex stored = 0;  // How much of the log is on its disk. Only a leader knows.
 };
 
 struct SwitchView {
@@ -253,9 +267,11 @@ struct ControllerStatus {
   std::optional<Duration> slow_links;
   bool overloaded = false;                      // Demand has long changed faster than a leader can plan.
   std::vector<Credential> ignored_token_files;  // As in Record.
+  std::optional<JointSettings> joint;           // Likewise.
   std::vector<ReservationView> reservations;    // Those that stand.
   std::string revocation_waits;                 // Why the last revocation is not done.
   ReplicaSet on_its_machine;                    // As in Record.
+  std::vector<std::string> replica_machines;    // Where its cluster file now places each controller.
 };
 
 // From a leader that has confirmed its majority since the request arrived.
@@ -294,6 +310,12 @@ struct PairFacts {
   std::optional<Time> history_since;  // A date, in an answer about the past.
 };
 
+// How far a log had committed.
+struct LogMark {
+  LogId log;
+  LogPosition position;
+};
+
 struct OperatorReply {
   RequestId id;
   Outcome outcome = Outcome::kDone;
@@ -306,8 +328,8 @@ struct OperatorReply {
   std::optional<std::uint64_t> steps_held;
   std::optional<AccessView> access;
   std::string backup;
-  bool remembered = false;          // With a status: the request that it was asked about has committed.
-  bool known_by_former_id = false;  // With a status: the log has it under the id that 0.5.0 gave it.
+  bool remembered = false;             // With a status: the request that it was asked about has committed.
+  std::optional<RequestId> former_id;  // With a status: the log has it under this id of an earlier release.
   std::vector<SpineId>
       witnesses;  // With `remembered`: the switches that can tell whether its log still stands.
   // With a leader's refusal or status: too few switches accept it, so another leader may be the true one.
@@ -317,6 +339,7 @@ struct OperatorReply {
   std::optional<Situation> situation;
   std::vector<ReservationView> reservations;  // All for ShowReservations, and its own for a Reserve.
   std::optional<PairFacts> pair;
+  LogMark committed;  // With a change that is done, or a leader's status: no request came later.
 };
 
 // A client reads back from a demand-aware switch what its optics hold.

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "fabric/circuit.h"
+#include "fabric/joint_settings.h"
 #include "fabric/notice.h"
 #include "protocol/access.h"
 #include "protocol/flow_id.h"
@@ -206,6 +207,7 @@ struct Record {
   ReplicaSet on_its_machine;     // The controllers that the cluster file places there.
   ReplicaSet later_logs;         // Those found beside this node's folder. There may be others on its machine.
   std::vector<Credential> ignored_token_files;  // Its runtime sets this: see TokenFileWatch.
+  std::optional<JointSettings> joint;           // And this.
   std::optional<PairNotes> pairs;               // From a live host or switch that emulates traffic.
 };
 

@@ -70,6 +70,7 @@ void KeptKeyring::put_in_force() {
   if (damaged_) keyring.credentials.clear();
   const std::scoped_lock lock(mutex_);
   current_ = std::make_shared<const Keyring>(std::move(keyring));
+  confirmed_ = held_.led && !damaged_;
   changed_.notify_all();
 }
 

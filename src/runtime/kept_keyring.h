@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <functional>
 #include <memory>
@@ -27,6 +28,8 @@ class KeptKeyring {
   [[nodiscard]] std::string record() const;
 
   [[nodiscard]] std::shared_ptr<const Keyring> current() const;
+  // Whether a leader has stood behind current() since this process started. Any thread may ask.
+  [[nodiscard]] bool confirmed() const { return confirmed_; }
   // Returns once current() passes the test, or the time is up.
   void await(const std::function<bool(const Keyring&)>& test, Duration patience) const;
 
@@ -36,6 +39,7 @@ class KeptKeyring {
   HeldKeyring held_;
   std::vector<Revocation> also_refused_;
   bool damaged_ = false;
+  std::atomic<bool> confirmed_ = false;
 
   mutable std::mutex mutex_;
   mutable std::condition_variable changed_;

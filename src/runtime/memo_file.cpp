@@ -22,6 +22,10 @@ struct MemoRecord {
   std::string memo;
 };
 
+std::string machine_boot_for(bool spare) {
+  return read_whole_file("/proc/sys/kernel/random/boot_id").value_or("") + (spare ? "spare" : "");
+}
+
 // The record is wrapped in a string, so that a shorter one may overwrite a longer.
 std::optional<MemoRecord> read_memo_record(const fs::path& path) {
   const std::string file = read_whole_file(path).value_or("");
@@ -75,12 +79,11 @@ Result<MemoFile> MemoFile::open(const fs::path& folder, std::string_view identit
   MemoFile made;
   made.path_ = folder / fmt::format("{:016x}", XXH3_64bits(identity.data(), identity.size()));
   made.data_folder_ = fs::absolute(data_folder);
-  const std::string boot = read_whole_file("/proc/sys/kernel/random/boot_id").value_or("");
-  const std::string as_spare = boot + "spare";
-  made.machine_boot_ = spare ? as_spare : boot;
+  made.machine_boot_ = machine_boot_for(spare);
   delete_orphans(folder, made.path_);
   const std::optional<MemoRecord> record = read_memo_record(made.path_);
-  if (record && (record->machine_boot == made.machine_boot_ || record->machine_boot == as_spare))
+  if (record &&
+      (record->machine_boot == made.machine_boot_ || record->machine_boot == machine_boot_for(true)))
     made.found_ = record->memo;
 
   // The first write takes the page, so later ones need no room.
@@ -95,6 +98,11 @@ Result<MemoFile> MemoFile::open(const fs::path& folder, std::string_view identit
     return std::unexpected(written.error());
   }
   return made;
+}
+
+Result<> MemoFile::mark(bool spare) {
+  machine_boot_ = machine_boot_for(spare);
+  return write(read_memo_record(path_).value_or(MemoRecord()).memo);
 }
 
 Result<> MemoFile::write(std::string_view memo) const {

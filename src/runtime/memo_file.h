@@ -25,6 +25,8 @@ class MemoFile {
   [[nodiscard]] const std::string& found() const { return found_; }
   // In one step, even if the process is killed.
   Result<> write(std::string_view memo) const;
+  // Makes it the memo of a process that was started with this mark. Only for a replica that is no member.
+  Result<> mark(bool spare);
 
  private:
   std::filesystem::path path_;

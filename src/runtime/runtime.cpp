@@ -35,6 +35,7 @@ Result<std::unique_ptr<Runtime>> Runtime::create(const Cluster& cluster, NodeId 
   std::unique_ptr<Runtime> made(new Runtime(self));
   Runtime& runtime = *made;
   runtime.may_have_run_0_5_ = cluster.site->may_have_run_0_5;
+  runtime.joint_ = JointSettings::of(cluster.site->fabric);
   runtime.credentials_ = cluster.credentials();
   const Member* own = cluster.find(self);
   for (const Member& member : cluster.members) {
@@ -81,6 +82,7 @@ Result<DiskImage> Runtime::open_disk(const std::filesystem::path& folder) {
   }));
   DiskImage image = HELIO_TRY(disk_->read_image());
   for (const KeptPart part : all_values<KeptPart>()) image.erase(std::string(name_of(part)));
+  found_disk_empty_ = std::ranges::all_of(image, [](const auto& file) { return file.second.empty(); });
   return image;
 }
 
@@ -204,6 +206,7 @@ void Runtime::review_token_files() {
 void Runtime::send(Envelope& envelope) {
   const auto complete = [&](auto& answer) {
     answer.on_its_machine = controllers_here_;
+    answer.joint = joint_;
     if (token_files_ && envelope.peer.role == Role::kClient)
       answer.ignored_token_files = token_files_->ignored(clock_now(), *keyring().current());
   };
@@ -229,6 +232,10 @@ void Runtime::send_control() {
     send(envelope);
     return true;
   });
+}
+
+void Runtime::mark_memo(bool spare) {
+  if (const Result<> marked = memo_ ? memo_->mark(spare) : Result<>(); !marked) memo_error_ = marked.error();
 }
 
 void Runtime::post(std::function<void()> work) {

@@ -51,6 +51,9 @@ class Runtime {
 
   // Keeps the node's memo there.
   void keep_memo_in(MemoFile file) { memo_ = std::move(file); }
+  [[nodiscard]] bool found_disk_empty() const { return found_disk_empty_; }
+  // See MemoFile::mark().
+  void mark_memo(bool spare);
 
   // Returns once `done` holds after a tick, stop() is called, or the node fails. May be called again, with
   // the same node or another; the connections stay.
@@ -106,6 +109,8 @@ class Runtime {
   std::unique_ptr<DataFolder> disk_;
   std::optional<KeptStore> store_;
   std::optional<LogFinder> logs_;
+  bool found_disk_empty_ = false;
+  JointSettings joint_;
   std::filesystem::path credentials_;
   ReplicaSet controllers_here_;
   std::optional<TokenFileWatch> token_files_;

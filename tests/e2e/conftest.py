@@ -86,6 +86,19 @@ def rig(heliostat, binary, tmp_path):
 
 
 @pytest.fixture
+def start(heliostat, binary, tmp_path):
+    """Starts a cluster from the text of a fabric file and further options of `up`, and returns its Rig."""
+    with contextlib.ExitStack() as stack:
+        def up(fabric, *options):
+            (tmp_path / "f.toml").write_text(fabric)
+            heliostat("up", "--fabric", "f.toml", *options)
+            stack.callback(heliostat, "down")
+            return stack.enter_context(contextlib.closing(Rig(heliostat, binary, tmp_path / "heliostat-cluster")))
+
+        yield up
+
+
+@pytest.fixture
 def machines(heliostat, binary, tmp_path):
     made = Machines(heliostat, binary, tmp_path)
     yield made

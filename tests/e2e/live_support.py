@@ -20,6 +20,7 @@ election_timeout_ms = 150
 stale_after_ms = 400
 """
 HOT_SPOT_MS = 250
+FAKETIME = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"), None)
 
 
 def write_inputs(folder, seconds):

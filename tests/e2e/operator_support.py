@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import signal
 import subprocess
 import tomllib
@@ -72,6 +73,15 @@ class Rig:
     def circuits(self, kind):
         spines = self.json("schedule", "show")["spines"]
         return {(spine["spine"], *pair) for spine in spines for pair in spine[kind]}
+
+    def edit_fabric(self, **values):
+        file = self.folder / "fabric.toml"
+        text = file.read_text()
+        for key, value in values.items():
+            text, count = re.subn(rf"(?m)^{key} = .*$", f"{key} = {json.dumps(value)}", text)
+            assert count == 1, key
+        file.with_suffix(".new").write_text(text)
+        file.with_suffix(".new").replace(file)
 
     def signal(self, name, number):
         os.kill(self.pids[name], number)

@@ -42,3 +42,14 @@ def test_a_wrong_list_is_refused_by_line(heliostat, tmp_path, ranges, words):
     (tmp_path / "f.toml").write_text(FABRIC.format(ranges))
     error = heliostat("fabric", "check", "f.toml", status=2).stderr
     assert "f.toml:2" in error and words in error
+
+
+def test_no_reports_are_expected_of_absent_racks(heliostat, start, tmp_path):
+    rig = start(FABRIC.format("[[12, 15]]") + "control.report_period_us = 50000\ncontrol.stale_after_ms = 400\n",
+                "--no-restart")
+    rig.kill("tor:3")
+    rig.healthy()
+    (tmp_path / "t.csv").write_text("start_us,src,dst,bytes,duration_us\n0,0,5,1000000,2600000\n")
+    summary = rig.json("replay", "t.csv", "--out", "r")
+    really_lacks_some = summary["reports_per_second"] < 12 * 20 * 4 / 5
+    assert ("reports did not arrive" in str(summary["warnings"])) == really_lacks_some

@@ -56,3 +56,46 @@ def test_a_growth_beyond_the_packet_budget_is_refused_until_that_is_raised(helio
     assert int(re.search(r"packet_budget in cluster.toml to (\d+) or more", error)[1]) < 25_000
     heliostat("fabric", "apply", larger)
     assert rig.healthy()["tors"] == 256
+
+
+def test_a_repeat_does_not_put_back_keys_that_a_restart_has_changed(heliostat, rig, tmp_path):
+    first = ("fabric", "apply", write_fabric(tmp_path / "first.toml", policy="greedy"), "--request-id", 1)
+    larger = write_fabric(tmp_path / "larger.toml", tors=24, policy="greedy")
+    heliostat(*first)
+    assert rig.post("/v1/fabric?request_id=2", larger.read_text()).code == 200
+    heliostat("down")
+    rig.edit_fabric(link_gbps=400)
+    heliostat("up")
+    for repeat in [first, ("fabric", "apply", larger, "--request-id", 2)]:
+        assert rig.json(*repeat, status=1)["outcome"] == "replaced"
+    assert saved_fabric(rig)["link_gbps"] == 400
+
+
+def test_absent_tors_change_only_as_the_drains_have(heliostat, start, tmp_path):
+    rig = start("absent_tors = [[12, 15]]" + SMALL_FABRIC)
+
+    def apply(ranges, status):
+        (tmp_path / "next.toml").write_text(f"absent_tors = {ranges}" + SMALL_FABRIC)
+        return heliostat("fabric", "apply", "next.toml", status=status).stderr
+
+    assert "absent_tors now has ToR 11" in apply([[11, 15]], 2)
+    assert "absent_tors no longer has ToR 12" in apply([[14, 15]], 2)
+    assert saved_fabric(rig)["absent_tors"] == [[12, 15]]
+    heliostat("undrain", "--tor", 12, "--last-tor", 13)
+    apply([[14, 15]], 0)
+    assert saved_fabric(rig)["absent_tors"] == [[14, 15]]
+
+
+def test_no_edit_is_advised_for_a_key_that_needs_other_processes(heliostat, rig, tmp_path):
+    for text in [SMALL_FABRIC + "[packet]\ngbps = 400\n", SMALL_FABRIC.replace("spines = 2", "spines = 3")]:
+        (tmp_path / "next.toml").write_text(text)
+        error = heliostat("fabric", "apply", "next.toml", status=2).stderr
+        assert "make a new cluster" in error and "edit fabric.toml" not in error
+
+
+def test_a_growth_does_not_wait_for_a_switch_that_is_drained_and_off(heliostat, rig, tmp_path):
+    heliostat("drain", "--spine", 7)
+    rig.kill("switch:7")
+    rig.healthy()
+    heliostat("fabric", "apply", write_fabric(tmp_path / "larger.toml", tors=24))
+    assert rig.healthy()["tors"] == 24

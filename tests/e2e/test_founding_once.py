@@ -3,7 +3,7 @@
 import shutil
 
 import pytest
-from live_support import wait_until
+from live_support import FAKETIME, wait_until
 
 
 def first_hosts(machines):
@@ -141,3 +141,36 @@ def test_machines_that_are_given_the_shares_of_another_cluster_found_its_log(mac
     machines.copy_shares()
     machines.start()
     assert machines.serving()["generation"] == 0
+
+
+@pytest.mark.skipif(FAKETIME is None, reason="needs libfaketime")
+def test_shares_that_were_issued_long_ago_found_a_log_only_with_leave(machines, monkeypatch):
+    """No replica can tell them from saved copies, on machines that have lost their data."""
+    with monkeypatch.context() as patch:
+        patch.setenv("LD_PRELOAD", str(FAKETIME))
+        patch.setenv("FAKETIME", "+2h")
+        patch.setenv("FAKETIME_DONT_FAKE_MONOTONIC", "1")
+        machines.start()
+    status = machines.status_when(lambda status: status["accepting_schedules"] or "cluster wait" in status["refusal"])
+    assert not status["accepting_schedules"]
+    machines.heliostat("cluster", "wait")
+    assert machines.serving()["generation"] == 0
+
+
+class SecondLog(AssertionError):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=SecondLog, reason="bug 2115: a mark under an hour old needs no leave")
+def test_saved_shares_found_no_second_log_within_their_first_hour(machines):
+    saved = shutil.copytree(machines.folder / "machines", machines.root / "saved")
+    machines.start()
+    machines.heliostat("cluster", "wait")
+    lose_every_disk(machines)
+    for host in machines.hosts:
+        shutil.rmtree(machines.share(host))
+        shutil.copytree(saved / host, machines.share(host))
+    machines.start()
+    status = machines.status_when(lambda status: status["accepting_schedules"] or "cluster wait" in status["refusal"])
+    if status["accepting_schedules"]:
+        raise SecondLog

@@ -2,13 +2,11 @@
 
 import time
 from datetime import datetime
-from pathlib import Path
 
 import pytest
-from live_support import wait_until
+from live_support import FAKETIME, wait_until
 
 REPLICAS = ["controller:0", "controller:1", "controller:2"]
-FAKETIME = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"), None)
 DAY_S = 86400
 
 pytestmark = pytest.mark.skipif(FAKETIME is None, reason="needs libfaketime")

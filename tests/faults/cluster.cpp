@@ -51,8 +51,9 @@ void Cluster::add_watched(NodeId id, NodeFactory factory) {
     witnesses.tell(&Witness::booted, boot.now, life, boot.disk);
     witnesses_.tell(&Witness::clock_set, boot.now, life, clock);
     boot.now = clock.own_time(boot.now);
-    for (std::size_t index = 0; index < controllers_; ++index)
-      boot.replica_machines.push_back(std::to_string(index));
+    std::vector<std::string> machines(controllers_);
+    for (std::size_t index = 0; index < controllers_; ++index) machines[index] = std::to_string(index);
+    boot.replica_machines = [machines] { return machines; };
     return std::make_unique<WatchedNode>(site_, life, HELIO_TRY(factory(std::move(boot))), clock, witnesses);
   });
 }

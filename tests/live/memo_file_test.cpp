@@ -25,6 +25,13 @@ class MemoFiles : public testing::Test {
   fs::path data_ = scratch_ / "data";
 };
 
+TEST_F(MemoFiles, AFormerVoterThatIsMarkedSpareWhileItRunsKeepsItsMemo) {
+  MemoFile file = must(MemoFile::open(folder_, "former", data_));
+  ASSERT_TRUE(file.write("kept"));
+  ASSERT_TRUE(file.mark(true));
+  EXPECT_EQ(must(MemoFile::open(folder_, "former", data_, true)).found(), "kept");
+}
+
 TEST_F(MemoFiles, TheNextProcessFindsTheLastOneWrittenForItsReplica) {
   const MemoFile file = must(MemoFile::open(folder_, "a", data_));
   EXPECT_EQ(file.found(), "");

@@ -19,7 +19,8 @@ class SpareQuestionsTest : public testing::Test {
     fabric.demand_aware.spines = 4;
     std::vector<NodeId> replicas;
     for (const ReplicaId id : id_range<ReplicaId>(0, 5)) replicas.push_back(node_of(id));
-    questions_ = std::make_unique<SpareQuestions>(fabric, replicas, node_of(ReplicaId(3)), was_called);
+    questions_ =
+        std::make_unique<SpareQuestions>(fabric, replicas, node_of(ReplicaId(3)), "here", was_called);
   }
 
   std::optional<bool> first_verdict(int rounds = 3) {
@@ -62,6 +63,17 @@ TEST_F(SpareQuestionsTest, AVoterStartsThoughNoReplicaThatAnswersKnowsOfIt) {
   switches.assign(4, voters(2, {2, 3, 4}));
   EXPECT_EQ(first_verdict(), true);
   logs[0].origin = voters(0, {0, 1, 2});
+  EXPECT_EQ(first_verdict(), true);
+}
+
+TEST_F(SpareQuestionsTest, AVoterRunsOnlyWhereTheReplicasExpectIt) {
+  watch(true);
+  logs[1].origin = voters(1, {1, 2, 3});
+  logs[1].replica_machines = {"a", "b", "c", "elsewhere"};
+  EXPECT_EQ(first_verdict(), std::nullopt);
+  logs[1].leading = true;
+  EXPECT_EQ(first_verdict(), false);
+  logs[1].replica_machines[3] = "here";
   EXPECT_EQ(first_verdict(), true);
 }
 

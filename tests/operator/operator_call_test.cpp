@@ -225,10 +225,10 @@ TEST_F(Call, AnUnansweredCopyIsNeverCalledRefused) {
 }
 
 TEST_F(Call, TakesTheIdUnderWhichAnEarlierReleaseCommittedIt) {
-  call_->set_former_id(RequestId(7));
+  call_->set_former_ids({RequestId(7)});
   driver_.deliver(kFirst, OperatorReply{.id = survey_,
                                         .status = ControllerStatus{.term = Token(1), .leading = true},
-                                        .known_by_former_id = true});
+                                        .former_id = RequestId(7)});
   EXPECT_EQ(take_sent<OperatorRequest>(driver_.out, kFirst).back().id, RequestId(7));
 }
 

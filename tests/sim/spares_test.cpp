@@ -24,7 +24,7 @@ class Spares : public Operating {
   void place(const std::vector<std::string>& machines) {
     for (std::size_t id = 0; id < machines.size(); ++id) {
       impostors_[node_of(ReplicaId(id))] = [this, id, machines](Boot boot) {
-        boot.replica_machines = machines;
+        boot.replica_machines = [machines] { return machines; };
         return make_node(site_, node_of(ReplicaId(id)), boot);
       };
     }

@@ -176,7 +176,7 @@ ReplicaSet LeaderState::sound(Time since) const {
 ReplicaSet LeaderState::holders(LogIndex index, LogIndex own_durable) const {
   ReplicaSet set;
   for (const ReplicaId id : id_range<ReplicaId>(0, kMaxReplicas)) {
-    if ((id == self_ ? own_durable : followers_[id.value].boot.stored) >= index) set.add(id);
+    if (stored(id, own_durable) >= index) set.add(id);
   }
   return set;
 }

@@ -40,6 +40,9 @@ class LeaderState {
   [[nodiscard]] ReplicaSet sound(Time since) const;
   // The replicas that have stored this entry, trusted or not.
   [[nodiscard]] ReplicaSet holders(LogIndex index, LogIndex own_durable) const;
+  [[nodiscard]] LogIndex stored(ReplicaId id, LogIndex own_durable) const {
+    return id == self_ ? own_durable : followers_[id.value].boot.stored;
+  }
   // The trusted one among these, other than the leader, that answered the latest round and has stored the
   // most.
   [[nodiscard]] std::optional<ReplicaId> best_follower(ReplicaSet among, Time since) const;

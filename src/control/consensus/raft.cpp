@@ -254,6 +254,7 @@ std::vector<MemberView> Raft::members() const {
   const ReplicaSet leaving = leading() ? committed_members().all() : ReplicaSet();
   for (const ReplicaId id : (members.all() | leaving).ids()) {
     views.push_back({id, members.voters.has(id), peer(id).trusted, peer(id).heard_at >= pacer_.recently()});
+    if (leader_state_) views.back().stored = leader_state_->stored(id, storage_.durable_index());
   }
   return views;
 }

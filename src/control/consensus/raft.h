@@ -66,6 +66,7 @@ struct MemberView {
   bool voter = false;
   bool trusted = false;  // When last heard.
   bool heard = false;    // Recently. A follower hears only its leader.
+  LogIndex stored = 0;   // Durably. Only a leader knows.
 };
 
 class Raft {

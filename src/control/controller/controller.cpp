@@ -390,7 +390,9 @@ class Controller final : public Node, private StateMachine, private Proposer {
     if (leader_ && is_long_job(state_, entry)) raft_.expect_pause(kLongJobPause);
     const Epoch before = state_.facts().epoch;
     const std::uint64_t orders_before = state_.facts().orders_count;
+    const std::uint64_t revision_before = state_.facts().revision;
     HELIO_TRY(state_.apply(position.term, entry));
+    if (state_.facts().revision != revision_before) last_request_ = position;
     if (const auto* notice = std::get_if<NoticeEntry>(&entry)) {
       notices_.committed(*notice);
       if (leader_ && notice->part)
@@ -441,12 +443,16 @@ class Controller final : public Node, private StateMachine, private Proposer {
   void serve(Time now, NodeId client, OperatorRequest request, Outbox& out) {
     OperatorReply reply{.id = request.id, .leader = raft_.leader()};
     if (const auto* show = std::get_if<ShowStatus>(&request.body)) {
+      if (show->tries_disks && leads())
+        raft_.propose(encode_entry(DateEntry{now, now + leader_->date_ahead}));
       reply.status = status(now);
       reply.remembered = show->about != RequestId() && state_.stands(show->about);
-      reply.known_by_former_id =
-          show->former_id != RequestId() && state_.find_request(show->former_id) != nullptr;
+      for (const RequestId id : show->former_ids) {
+        if (state_.find_request(id) != nullptr) reply.former_id = id;
+      }
       if (reply.remembered) std::ranges::copy(state_.wiring().spines(), std::back_inserter(reply.witnesses));
       reply.fenced = leads() && !leader_->quorum.refusal(now).empty();
+      if (leads() && !reply.fenced) reply.committed = {raft_.log_id(), last_request_};
       reply.log_in_doubt = leads() && leader_->quorum.superseded(now);
     } else if (const auto* notice = std::get_if<NoticeRequest>(&request.body)) {
       const bool serves = leads() && leader_->quorum.refusal(now).empty();
@@ -516,7 +522,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
     if (facts.schedule)
       view.schedule_steps_left = facts.schedule->schedule.steps.size() - facts.schedule->next_step;
     for (const MemberView& member : raft_.members())
-      view.replicas.push_back({member.id, member.voter, member.trusted, member.heard});
+      view.replicas.push_back({member.id, member.voter, member.trusted, member.heard, member.stored});
     view.disk_stalled = raft_.disk_stalled();
     view.last_entry = raft_.last_entry();
     const Membership& members = raft_.latest_members();
@@ -524,6 +530,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
     view.voters_changing = !members.former.empty();
     view.member_changes = founding_.member_changes();
     view.settings = settings_;
+    view.replica_machines = upkeep_.present_machines();
     view.voters_wanted = site_.fabric.consensus.replicas;
     demand_.describe(now, view);
     if (leads()) {
@@ -584,6 +591,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
   Outbox prepares_;
   std::vector<AppliedStage> applied_;  // In this tick.
   Time progress_at_;                   // When the log last said how far a schedule has run.
+  LogPosition last_request_;           // Of those that this process has applied.
   std::optional<LeaderState> leader_;
   std::optional<Error> failure_;
 };

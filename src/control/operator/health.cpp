@@ -53,6 +53,12 @@ void judge_nodes(const Json& view, Findings& verdict) {
     verdict.troubles[Trouble::kOtherVersion].push_back(
         other_version_advice(other.at("nodes").size(), other.at("release").get<std::string>()));
   }
+  for (const auto& [keys, nodes] : view.at("clashing_settings").items()) {
+    verdict.troubles[Trouble::kSettings].push_back(
+        fmt::format("The leader cannot work with {}, for a difference in {}. Give every machine one "
+                    "fabric.toml, then run `heliostat cluster restart`",
+                    first_names(nodes), keys));
+  }
   verdict.name(Trouble::kMissing, view.at("missing"), "node", "missing");
   verdict.name(Trouble::kCutOff, view.at("cut_off"), "node", "running but cut off");
   verdict.name(Trouble::kStale, view.at("stale"), "ToR host", "with stale demand");
@@ -169,7 +175,8 @@ void note_drains(const Json& view, Sentences& notes) {
     const std::string name = drain.at("name");
     const std::string waits = drain.at("waits");
     if (!waits.empty()) waiting.push_back(fmt::format("{} ({})", name, waits));
-    if (waits.empty()) (drain.at("spine").is_null() ? safe_tors : safe).push_back(name);
+    if (waits.empty())
+      (drain.at("spine").is_null() && !drain.at("tor").is_null() ? safe_tors : safe).push_back(name);
   }
   if (!safe.empty()) notes.push_back("Drained, and safe to switch off: " + first_names(safe));
   // Reports do not say to whom light and evenly spread traffic goes.

@@ -45,7 +45,7 @@ void OperatorCall::receive(Time now, NodeId from, Message message, Outbox& out) 
   unreachable_.erase(from);
   if (reply->status) {
     if (!started_ || reply->id != survey_id()) return;
-    if (reply->known_by_former_id && !sent_to_) request_.id = former_id_;
+    if (reply->former_id && !sent_to_) request_.id = *reply->former_id;
     evidence_.take_status(*reply);
     weigh_prospects(now, *reply);
     take_status(now, from, *reply, out);
@@ -232,7 +232,7 @@ Time OperatorCall::tick(Time now, Outbox& out) {
   if (now >= survey_at_) {
     survey_at_ = now + kSurveyEvery;
     for (const NodeId replica : replicas_)
-      out.send(replica, OperatorRequest{survey_id(), ShowStatus{request_.id, former_id_}});
+      out.send(replica, OperatorRequest{survey_id(), ShowStatus{request_.id, former_ids_}});
     if (!committed_) evidence_.ask_switches(*started_, out);
   }
   return std::min(survey_at_, give_up_at());

@@ -38,7 +38,7 @@ class OperatorCall : public Node {
                bool may_repeat = false);
 
   // For a request of one part, which an earlier release may have committed under another id.
-  void set_former_id(RequestId id) { former_id_ = id; }
+  void set_former_ids(std::vector<RequestId> ids) { former_ids_ = std::move(ids); }
   // Time before the call's start in which another call looked for a leader in vain. It counts toward
   // kRefuseAfter, but the call still listens for kLeastListening.
   void set_leaderless_for(Duration span) { leaderless_for_ = span; }
@@ -74,7 +74,7 @@ class OperatorCall : public Node {
 
   std::vector<NodeId> replicas_;
   OperatorRequest request_;
-  RequestId former_id_;
+  std::vector<RequestId> former_ids_;
   Duration leaderless_for_{};
   bool found_no_leader_ = false;
   std::vector<OperatorRequest> parts_;

@@ -51,6 +51,19 @@ Json ignored_token_files_json(std::span<const NodeId> nodes, const Survey& surve
   return readers;
 }
 
+// For each group of keys, the other processes that it keeps from working with the leader.
+Json clashing_settings_json(std::span<const NodeId> nodes, const ControllerStatus& best,
+                            const Survey& survey) {
+  Json clashes = Json::object();
+  for (const NodeId node : nodes) {
+    const auto* record = survey.answer<Record>(node);
+    if (record == nullptr || !record->joint || !best.leading || !best.joint) continue;
+    if (const std::string_view keys = clashing_keys(*best.joint, *record->joint); !keys.empty())
+      clashes[keys].push_back(node.name());
+  }
+  return clashes;
+}
+
 Json replaced_json(const ControllerStatus& best) {
   Json names = Json::array();
   for (const ReplicaId id : best.replaced.ids()) names.push_back(node_of(id).name());
@@ -303,6 +316,7 @@ Json status_json(const Site& site, std::span<const NodeId> nodes, const Survey& 
                {"missing", missing_json(site.layout, best, survey, drained)},
                {"other_version", other_version_json(survey.other_version())},
                {"ignored_token_files", ignored_token_files_json(nodes, survey)},
+               {"clashing_settings", clashing_settings_json(nodes, best, survey)},
                {"overloaded", best.overloaded},
                {"slow_links_ms", best.slow_links ? Json(*best.slow_links / 1ms) : Json()},
                {"stale", hosts_json(site.layout, best.stale_hosts, drained)},

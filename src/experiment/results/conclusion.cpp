@@ -5,6 +5,7 @@
 #include "experiment/results/figures.h"
 #include "experiment/results/pairs/pair_log.h"
 #include "experiment/results/present/report_page.h"
+#include "fabric/absent_tors.h"
 #include "fabric/fabric_file.h"
 
 namespace heliostat {
@@ -107,8 +108,8 @@ Json describe_control(const Experiment& experiment, Observations& observed) {
 bool lacks_reports(const Experiment& experiment, const ControlTally& control) {
   const Duration period = experiment.fabric.control.report_period;
   if (!experiment.faults.empty() || experiment.trace.length() < 50 * period) return false;
-  const auto due =
-      mul_div(static_cast<std::int64_t>(experiment.fabric.tors), Duration(1s).count(), period.count());
+  const std::size_t installed = experiment.fabric.tors - absent_tors_of(experiment.fabric).parts.size();
+  const auto due = mul_div(static_cast<std::int64_t>(installed), Duration(1s).count(), period.count());
   return control.reports_per_second() < due * 4 / 5;
 }
 

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "fabric/absent_tors.h"
 #include "fabric/fabric_file.h"
 #include "runtime/cluster/budget_fit.h"
 #include "runtime/cluster/equipment_files.h"
@@ -21,7 +22,7 @@ Result<> check_losses_after_growth(const Cluster& cluster, const Fabric& next) {
   layout.tors = next.tors;
   const Site grown(next, layout);
   for (const auto& [machine, nodes] : shares) {
-    if (grown.unreachable_pairs(nodes) > 0 && present.unreachable_pairs(nodes) == 0) {
+    if (grown.needs_for_paths(nodes) && !present.needs_for_paths(nodes)) {
       return bad_input(
           "nothing was applied: with {} ToRs, losing {} would leave some with no static or rotor path; "
           "change the wiring or the size, or spread the processes over more machines",
@@ -36,6 +37,12 @@ Result<> check_losses_after_growth(const Cluster& cluster, const Fabric& next) {
 Result<ApplyFabric> fabric_request(const Cluster& cluster, const NextFabric& file) {
   const Fabric& next = file.fabric;
   ApplyFabric request{.settings = list_settings(next), .keeps_size = file.keeps_size};
+  const DrainSet absent = absent_tors_of(next);
+  const DrainSet absent_before = absent_tors_of(cluster.site->fabric);
+  for (const Drain& part : absent.without(absent_before).parts)
+    request.absences.push_back({part.tor->value, true});
+  for (const Drain& part : absent_before.without(absent).parts)
+    request.absences.push_back({part.tor->value, false});
   if (next.tors <= cluster.site->fabric.tors) return request;
   if (std::error_code ignored; !cluster.site->layout.emulated() ||
                                exists(cluster.folder / kTorsFileName, ignored) ||

@@ -1,11 +1,9 @@
 #include "runtime/clients/operator_client.h"
 
-#include <xxhash.h>
-
-#include "base/codec.h"
 #include "control/operator/health.h"
 #include "control/operator/operator_call.h"
 #include "protocol/request_kinds.h"
+#include "runtime/clients/request_ids.h"
 #include "runtime/clients/revocation_probe.h"
 #include "runtime/clients/token_permission.h"
 #include "runtime/clients/version_probe.h"
@@ -14,53 +12,6 @@
 
 namespace heliostat {
 namespace {
-
-// The controller knows a repeat by its id alone. A different request under a used id must not pass for one,
-// or it would be reported done without being carried out.
-RequestId bound_to_content(const OperatorRequest& request, bool key_may_differ) {
-  if (const auto* change = std::get_if<ChangeCredential>(&request.body); change != nullptr && key_may_differ)
-    return bound_to_content({request.id, ChangeCredential{change->action, change->name, change->kind}},
-                            false);
-  std::string bytes = encode(request.id);
-  // Only what 0.5.0 took in is taken in, so that a repeat is known across an upgrade.
-  const auto kind = static_cast<std::uint32_t>(request.body.index());
-  if (const auto* apply = std::get_if<ApplySchedule>(&request.body)) {
-    Encoder out(bytes);
-    out(kind, apply->schedule.staged, cereal::make_size_tag(apply->schedule.steps.size()));
-    for (const ScheduleStep& step : apply->schedule.steps) {
-      out(step.at, step.stage);
-      for (const SpineId spine : step.only_named) out(spine);
-    }
-    out(apply->start, apply->pause_planning);
-  } else if (const auto* fabric = std::get_if<ApplyFabric>(&request.body)) {
-    bytes += encode(kind) + encode(fabric->settings);
-  } else {
-    bytes += encode(request.body);
-    const auto* restore = std::get_if<Restore>(&request.body);
-    if (restore != nullptr && !restore->old_tokens)
-      bytes.resize(bytes.size() - (restore->other_cluster ? 1 : 2));
-  }
-  return RequestId(XXH3_64bits(bytes.data(), bytes.size()) | 1U);
-}
-
-// What was filled in from the fabric's present size is no part of a request: its repeat may follow a growth.
-std::optional<OperatorRequest> without_filling(const OperatorRequest& request) {
-  if (const auto* fabric = std::get_if<ApplyFabric>(&request.body); fabric != nullptr && fabric->keeps_size) {
-    ApplyFabric bare = *fabric;
-    std::erase_if(bare.settings, [](const Setting& setting) { return setting.name == "tors"; });
-    return OperatorRequest{request.id, std::move(bare)};
-  }
-  const auto* apply = std::get_if<ApplySchedule>(&request.body);
-  if (apply == nullptr || !apply->whole_wiring) return std::nullopt;
-  ApplySchedule bare = *apply;
-  for (ScheduleStep& step : bare.schedule.steps) {
-    std::set<SpineId> spines;
-    for (const Change& change : step.stage.changes) spines.insert(change.spine);
-    step.only_named.assign(spines.begin(), spines.end());
-    std::erase_if(step.stage.changes, [](const Change& change) { return change.dst == kNoTor; });
-  }
-  return OperatorRequest{request.id, std::move(bare)};
-}
 
 Result<OperatorReply> await_reply(Runtime& runtime, OperatorCall& call, const std::stop_token& abandoned) {
   const std::stop_callback abandon(abandoned, [&] { runtime.stop(); });
@@ -104,14 +55,13 @@ Result<OperatorReply> call_controller(const Cluster& cluster, decltype(OperatorR
   }
   const RequestId id(options.request_id.value_or(CallOptions::random_request_id()));
   OperatorRequest request{id, std::move(body), options.by, options.force};
-  const std::optional<OperatorRequest> bare = without_filling(request);
-  const RequestId as_filled = bound_to_content(request, options.key_may_differ);
-  request.id = bare ? bound_to_content(*bare, false) : as_filled;
+  RequestIds ids = ids_of(request, options.key_may_differ);
+  request.id = ids.present;
   const Permission needed = permission_for(request);
   const bool may_repeat = options.request_id && !options.id_is_new && !only_reads(request);
   OperatorCall call(replicas_of(cluster), std::move(request), timeout, may_repeat);
   call.set_leaderless_for(options.leaderless);
-  if (bare) call.set_former_id(as_filled);
+  call.set_former_ids(std::move(ids.former));
 
   std::unique_ptr<Runtime> runtime =
       HELIO_TRY(options.idle != nullptr ? options.idle->take() : Runtime::create(cluster, needed));

@@ -100,6 +100,14 @@ Result<> issue(const fs::path& path, const std::string& name, std::vector<Extens
   return write_pem(path, identity, true, series);
 }
 
+Owned<X509, X509_free> read_authority(const fs::path& credentials) {
+  const std::string text = read_whole_file(authority_file(credentials)).value_or("");
+  const Owned<BIO, BIO_free> source(BIO_new_mem_buf(text.data(), static_cast<int>(text.size())));
+  Owned<X509, X509_free> certificate(PEM_read_bio_X509(source.get(), nullptr, nullptr, nullptr));
+  if (!certificate) std::ignore = take_openssl_error();
+  return certificate;
+}
+
 }  // namespace
 
 fs::path authority_file(const fs::path& credentials) { return credentials / "ca.pem"; }
@@ -120,11 +128,16 @@ Result<ClusterId> cluster_id(const fs::path& credentials) {
 }
 
 bool made_after_0_5(const fs::path& credentials) {
-  const std::string text = read_whole_file(authority_file(credentials)).value_or("");
-  const Owned<BIO, BIO_free> source(BIO_new_mem_buf(text.data(), static_cast<int>(text.size())));
-  const Owned<X509, X509_free> certificate(PEM_read_bio_X509(source.get(), nullptr, nullptr, nullptr));
-  if (!certificate) std::ignore = take_openssl_error();
+  const auto certificate = read_authority(credentials);
   return certificate && X509_get_ext_by_NID(certificate.get(), NID_netscape_comment, -1) >= 0;
+}
+
+std::optional<Time> date_of_issue(const fs::path& credentials) {
+  const auto certificate = read_authority(credentials);
+  std::tm valid_from{};
+  if (!certificate || ASN1_TIME_to_tm(X509_get0_notBefore(certificate.get()), &valid_from) != 1)
+    return std::nullopt;
+  return Time(std::chrono::seconds(timegm(&valid_from)) - std::chrono::days(Days().from));
 }
 
 fs::path identity_file(const fs::path& credentials, NodeId id) {

@@ -15,6 +15,8 @@ std::filesystem::path authority_file(const std::filesystem::path& credentials);
 Result<ClusterId> cluster_id(const std::filesystem::path& credentials);
 // Whether that certificate says so. False if it cannot be read.
 bool made_after_0_5(const std::filesystem::path& credentials);
+// When the credentials were made, by that certificate. Empty if it cannot be read.
+std::optional<Time> date_of_issue(const std::filesystem::path& credentials);
 // A private key and its certificate. Its common name is NodeId::name(), or the name of the kind.
 std::filesystem::path identity_file(const std::filesystem::path& credentials, NodeId id);
 std::filesystem::path identity_file(const std::filesystem::path& credentials, Credential kind);

@@ -11,6 +11,8 @@
 namespace heliostat {
 namespace {
 
+constexpr std::string_view kScheme = "Bearer ";
+
 HttpResponse with_header(HttpResponse response, std::string name, std::string value) {
   response.headers.emplace_back(std::move(name), std::move(value));
   return response;
@@ -54,6 +56,11 @@ Screening Router::screen(const HttpRequest& head) {
   if (is_cross_site(head) && (route == nullptr || !route->for_any_site))
     return unexpected(http_error(kForbidden, "requests from other sites are refused"));
   if (route == nullptr) return unexpected(no_route(head));
+  if (route->access && cannot_judge(head.authorization)) {
+    return unexpected(http_error(kUnavailable,
+                                 "this replica does not know the token, and has yet to hear from a leader. "
+                                 "Try another, or try again"));
+  }
   const std::optional<NamedCredential> shown = credential_in(head.authorization);
   if (route->access && !(shown && allows(shown->holder.kind, *route->access))) {
     const std::string text =
@@ -122,8 +129,17 @@ HttpResponse Router::no_route(const HttpRequest& request) const {
                          : with_header(response, "Allow", fmt::to_string(fmt::join(methods, ", ")));
 }
 
+// Clients take 401 as final.
+bool Router::cannot_judge(std::string_view authorization) const {
+  if (!began_empty_ || keyring_.confirmed() || !boost::istarts_with(authorization, kScheme) ||
+      credential_in(authorization))
+    return false;
+  const std::string_view shown = authorization.substr(kScheme.size());
+  const Result<PublicKey> key = public_key_of(shown);
+  return key && !keyring_.current()->has_revoked(Requester{.key = *key}) && !kind_of_original(shown);
+}
+
 std::optional<NamedCredential> Router::credential_in(std::string_view authorization) const {
-  constexpr std::string_view kScheme = "Bearer ";
   if (!boost::istarts_with(authorization, kScheme)) return std::nullopt;
   const std::string_view shown = authorization.substr(kScheme.size());
   const std::shared_ptr<const Keyring> keyring = keyring_.current();

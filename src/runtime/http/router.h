@@ -38,8 +38,13 @@ class Router final : public HttpService {
 
   // The folder's tokens are read from `credentials` whenever they are needed, so that they can be replaced
   // while the cluster runs. The keyring outlives the router.
-  Router(std::filesystem::path credentials, const KeptKeyring& keyring, std::vector<Route> routes)
-      : credentials_(std::move(credentials)), keyring_(keyring), routes_(std::move(routes)) {}
+  // A replica that `began_empty`, with no data, calls no token wrong until it has heard a leader.
+  Router(std::filesystem::path credentials, const KeptKeyring& keyring, bool began_empty,
+         std::vector<Route> routes)
+      : began_empty_(began_empty),
+        credentials_(std::move(credentials)),
+        keyring_(keyring),
+        routes_(std::move(routes)) {}
 
   Screening screen(const HttpRequest& head) override;
   bool still_admits(const HttpRequest& head) override;
@@ -50,8 +55,10 @@ class Router final : public HttpService {
   [[nodiscard]] HttpResponse no_route(const HttpRequest& request) const;
   [[nodiscard]] std::optional<NamedCredential> credential_in(std::string_view authorization) const;
   [[nodiscard]] std::optional<Credential> kind_of_original(std::string_view shown) const;
+  [[nodiscard]] bool cannot_judge(std::string_view authorization) const;
   bool charge(const std::string& payer, Duration cost);
 
+  const bool began_empty_;
   const std::filesystem::path credentials_;
   const KeptKeyring& keyring_;
   const std::vector<Route> routes_;

@@ -15,6 +15,8 @@ bool holds_any(const auto& variant) {
 Permission permission_for(const OperatorRequest& request) {
   if (holds_any<NoticeRequest>(request.body)) return Permission::kNotify;
   if (holds_any<Reserve>(request.body)) return Permission::kReserve;
+  if (const auto* show = std::get_if<ShowStatus>(&request.body); show != nullptr && show->tries_disks)
+    return Permission::kOperate;
   return holds_any<ShowStatus, ShowWiring, Explain, ShowAccess, ShowSituation, ShowReservations>(request.body)
              ? Permission::kView
              : Permission::kOperate;

@@ -13,7 +13,7 @@ Founding::Founding(const Fabric& fabric, const Boot& boot)
       unmark_(boot.unmark_new),
       member_changes_(boot.member_changes),
       note_members_(boot.note_members),
-      leave_until_(boot.mark_stays ? kLongAgo : kNever),
+      leave_until_(boot.needs_leave ? kLongAgo : kNever),
       ask_every_(fabric.consensus.election_timeout / 4),
       ask_at_(boot.now) {
   for (const SpineId spine : fabric.spines(SpineKind::kDemandAware)) heard_at_[spine] = kLongAgo;
@@ -53,8 +53,9 @@ std::vector<SpineId> Founding::silent(Time now) const {
 std::string Founding::why_waiting(Time now) const {
   if (!seems_new_) return "";
   if (now >= leave_until_) {
-    return "the log is missing from this replica's data folder, and its share is read-only. If the cluster "
-           "is new, run `heliostat cluster wait` in the folder that `cluster init` wrote, and not in a "
+    return "the log is missing from this replica's data folder, and its share is read-only or over an hour "
+           "old. If the cluster is new, run `heliostat cluster wait` in the folder that `cluster init` "
+           "wrote, and not in a "
            "copy. If it is not new, put the data back; or if it is gone, run `heliostat replica "
            "force-resume`";
   }

@@ -58,6 +58,7 @@ void VoterUpkeep::advance(Time now, const SwitchQuorum& quorum, const CommittedS
     if (raft.hears(id)) replaced_ = replaced_ - ReplicaSet::of(id);
     if (members.voters.has(id) && raft.is_overdue(id) && quorum.accepted(now)) overdue_.add(id);
   }
+  if (!overdue_.empty()) machines_ = read_machines_();
   // The spares take turns, as one may be off or unable to catch up. One that answers has longer, and one that
   // was last seen as a silent voter comes last.
   const auto order = [&](Raft::Swap swap) {

@@ -15,15 +15,16 @@ namespace heliostat {
 // to refuse. A spare restores the margin, and the voter that returns is a spare in its turn.
 class VoterUpkeep {
  public:
-  // `machines` has that of each controller.
-  VoterUpkeep(const ConsensusSettings& settings, std::vector<std::string> machines)
-      : replace_after_(settings.replace_after), machines_(std::move(machines)) {}
+  // `read_machines` gives that of each controller, which an operator may move at any time.
+  VoterUpkeep(const ConsensusSettings& settings, std::function<std::vector<std::string>()> read_machines)
+      : replace_after_(settings.replace_after), read_machines_(std::move(read_machines)) {}
 
   // For a leader. It acts only while the switches accept it, as one that a forced resume gave up must take no
   // spare.
   void advance(Time now, const SwitchQuorum& quorum, const CommittedState& state, Proposer& proposer,
                Raft& raft);
   void describe(Time now, const Membership& members, ControllerStatus& status) const;
+  [[nodiscard]] std::vector<std::string> present_machines() const { return read_machines_(); }
 
  private:
   void end_calls();
@@ -35,7 +36,8 @@ class VoterUpkeep {
   [[nodiscard]] std::string why_none_comes(Time now, const Membership& members) const;
 
   Duration replace_after_;
-  std::vector<std::string> machines_;
+  std::function<std::vector<std::string>()> read_machines_;
+  std::vector<std::string> machines_;  // Current while a voter is overdue.
 
   // The rest is of the last term in which it led.
   Token term_;

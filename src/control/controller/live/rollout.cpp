@@ -1,5 +1,7 @@
 #include "control/controller/live/rollout.h"
 
+#include <boost/algorithm/string/replace.hpp>
+
 #include "base/overloaded.h"
 #include "control/controller/live/stage_order.h"
 #include "control/controller/requests/request_checks.h"
@@ -401,7 +403,14 @@ void Rollout::explain(Time now, TorId src, TorId dst, OperatorReply& reply) cons
     }
     facts = {.demand = found.demand, .threshold = found.threshold};
     if (found.demand) facts.circuits_wanted = found.circuits_wanted;
-    for (const auto [spine, lit, pinned] : found.circuits) facts.circuits.push_back({spine, lit, pinned});
+    // To the planner, a reserved circuit is pinned too.
+    for (const auto [spine, lit, locked] : found.circuits) {
+      const bool reserved = locked && !state_.is_pinned({spine, src, dst}) &&
+                            state_.reservations().holder_of({spine, src, dst}) != nullptr;
+      facts.circuits.push_back({spine, lit, locked && !reserved});
+      const std::string circuit = fmt::format(" circuit on spine {} ", spine);
+      if (reserved) boost::replace_first(reply.text, "pinned" + circuit, "reserved" + circuit);
+    }
     return;
   }
   reply.text = state_.facts().schedule ? "A staged schedule is setting the circuits."

@@ -80,6 +80,53 @@ Result<> add_growth(const Site& site, PathCounts& counts, const DrainSet& drains
   return {};
 }
 
+// Those that differ from the running ones, but for what a growth itself changes.
+std::vector<Setting> changes_asked_for(const Fabric& running, const ApplyFabric& request) {
+  std::vector<Setting> changes = settings_unlike(request.settings, list_settings(running));
+  if (tors_of(request) > running.tors) {
+    std::erase_if(changes, [](const Setting& each) {
+      return each.name == "tors" || each.name.ends_with(".matchings");
+    });
+  }
+  return changes;
+}
+
+// No key can be made for a process that the cluster did not begin with.
+bool needs_other_processes(const Site& site, const Setting& change) {
+  if (change.name != "packet.gbps") return change.name.ends_with(".spines");
+  return site.layout.emulated() && (!site.fabric.packet.exists() || change.value == "0");
+}
+
+Result<> check_fixed_keys(const Site& site, const Fabric& running, const ApplyFabric& request) {
+  std::vector<std::string> fixed;
+  std::string_view advice = "To change such a key, edit fabric.toml on every machine and restart the cluster";
+  const std::vector<Setting> before = list_settings(running);
+  for (const Setting& change : changes_asked_for(running, request)) {
+    if (changes_live(change.name)) continue;
+    fixed.push_back(
+        fmt::format("{} from {} to {}", change.name, value_of(before, change.name), change.value));
+    if (needs_other_processes(site, change))
+      advice = "That would add or remove switch processes, so make a new cluster for it";
+  }
+  if (fixed.empty()) return {};
+  return bad_input(
+      "nothing was applied, as a running cluster cannot change {}. A key that the file leaves out has its "
+      "default. {}",
+      fmt::join(fixed, ", "), advice);
+}
+
+// Only a new log reads `absent_tors`, so a change of it would have no effect unless the drains agree already.
+Result<> check_absent_tors(const DrainSet& drains, const ApplyFabric& request) {
+  for (const auto [tor, absent] : request.absences) {
+    if (drains.has({.tor = TorId(tor)}) == absent) continue;
+    return bad_input(
+        "nothing was applied: absent_tors {} has ToR {}, which is {}drained. That key counts only at the "
+        "first start, so run `heliostat {}drain --tor {}` first",
+        absent ? "now" : "no longer", tor, absent ? "not " : "", absent ? "" : "un", tor);
+  }
+  return {};
+}
+
 }  // namespace
 
 std::vector<Growth> growths_ahead(const CommittedFacts& facts) {
@@ -98,23 +145,9 @@ Result<FabricEntry> fabric_entry(const Site& site, PathCounts& counts, const Com
     return bad_input("it has {} ToRs, and the cluster {}. A cluster cannot shrink, but ToRs can be drained",
                      entry.tors, state.fabric().tors);
   const bool grows = entry.tors > state.fabric().tors;
-  const std::vector<Setting> running = list_settings(state.fabric());
-  std::vector<std::string> fixed;
-  for (const Setting& setting : request.settings) {
-    const auto& [name, value] = setting;
-    if (changes_live(name)) {
-      entry.settings.push_back(setting);
-    } else if (value != value_of(running, name) &&
-               !(grows && (name == "tors" || name.ends_with(".matchings")))) {
-      fixed.push_back(fmt::format("{} from {} to {}", name, value_of(running, name), value));
-    }
-  }
-  if (!fixed.empty()) {
-    return bad_input(
-        "nothing was applied, as a running cluster cannot change {}. A key that the file leaves out has its "
-        "default. To change such a key, edit fabric.toml on every machine and restart the cluster",
-        fmt::join(fixed, ", "));
-  }
+  HELIO_TRY(check_fixed_keys(site, state.fabric(), request));
+  HELIO_TRY(check_absent_tors(state.facts().drains, request));
+  std::ranges::copy_if(request.settings, std::back_inserter(entry.settings), changes_live, &Setting::name);
   HELIO_TRY(with_settings(state.fabric(), entry.settings));
   if (!grows) return entry;
   const Growth growth{entry.tors, request.fabric_file};
@@ -138,21 +171,21 @@ RestoredGrowths restore_growths(const Site& site, PathCounts& counts, const Comm
   return restored;
 }
 
+// The client saves the whole file once it is done, so all of the file must still hold.
 OperatorReply fabric_outcome(const CommittedState& state, const ApplyFabric& request) {
+  if (!changes_asked_for(state.fabric(), request).empty() ||
+      !check_absent_tors(state.facts().drains, request))
+    return {.outcome = Outcome::kReplaced, .text = "a later request or restart has changed the fabric again"};
   const std::uint64_t tors = tors_of(request);
-  if (tors > state.fabric().tors) {
-    if (std::ranges::count(growths_ahead(state.facts()), tors, &Growth::tors) == 0) {
-      return {.outcome = Outcome::kReplaced,
-              .text = fmt::format(
-                  "the log is no longer ready for {} ToRs. Apply the file under a new request id", tors)};
-    }
-    return {.text = fmt::format("to have {} ToRs, stop the whole cluster, make this file the "
-                                "fabric.toml of every machine, and start it again",
-                                tors)};
+  if (tors <= state.fabric().tors) return {};
+  if (std::ranges::count(growths_ahead(state.facts()), tors, &Growth::tors) == 0) {
+    return {.outcome = Outcome::kReplaced,
+            .text = fmt::format(
+                "the log is no longer ready for {} ToRs. Apply the file under a new request id", tors)};
   }
-  const std::vector<Setting> changed = settings_unlike(request.settings, list_settings(state.fabric()));
-  if (tors == state.fabric().tors && std::ranges::none_of(changed, changes_live, &Setting::name)) return {};
-  return {.outcome = Outcome::kReplaced, .text = "a later request has changed the fabric again"};
+  return {.text = fmt::format("to have {} ToRs, stop the whole cluster, make this file the "
+                              "fabric.toml of every machine, and start it again",
+                              tors)};
 }
 
 bool takes_paths(const Fabric& fabric, const Drain& part) {

@@ -106,6 +106,8 @@ Time OperatorHandler::advance(Time now, Outbox& out) {
     const bool has_turn = open->phase != Phase::kConfirming || !log_busy;
     if (has_turn) reply = progress(now, *open, out);
     const bool answered = reply.has_value();
+    if (reply && reply->outcome == Outcome::kDone && !only_reads(open->request))
+      reply->committed = {raft_.log_id(), raft_.log().position(raft_.applied_index())};
     if (reply) answer_client(*open, *std::move(reply), out);
     const bool committing = !answered && in_flight(*open);
     const bool counting = !answered && open->counting;

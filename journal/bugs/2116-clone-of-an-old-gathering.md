@@ -1,0 +1,17 @@
+# 2116. A clone of old data lacked later writes
+
+**Found by** a model that tested the core.
+
+**How it showed.** `cluster clone` of data that had been gathered before the last run exited 0.
+
+**Cause.** Copies of all voters agree with each other, however old they are.
+
+**Fix.** A leader's answers say where in its log the last request is. Changes, `status` and `cluster wait` note that in the folder, and `clone` refuses data that ends before it. The last note wins, not the highest, so that a cluster which was put back on purpose can be cloned.
+
+**What failed.** `status` first noted the last committed entry. That refused data which lacked only an election, as an existing test showed.
+
+**What is left.** A folder knows nothing of a run during which none of its commands was used. `clone` does not print the last request, which would take a replay of the log.
+
+**Cost.** One small write, with no sync, for each of those commands.
+
+**Test.** `tests/e2e/test_cluster_folders.py`, which failed on 0.7.0.

@@ -1,0 +1,15 @@
+# 2140. An emptied replica called a good token wrong
+
+**Found by** a model that tested the core.
+
+**How it showed.** A replica that restarted with an empty disk answered 401, which clients take as final.
+
+**Cause.** It judged by a keyring that it had yet to be told.
+
+**Fix.** Until it has heard a leader, a replica that started with no data answers 503 to a token that it knows neither as good nor as revoked.
+
+**What failed.** I first did this after any restart. Two tests of upgrades showed that a replica which starts alone is meant to judge by its own keyring. So one with an old disk, like any that lags, still answers 401 to a newer token until a peer has told it.
+
+**Cost.** A wrong token also gets 503 meanwhile. Other roles still answer 401 at `/metrics`, since they cannot tell a blank keyring from a lost one.
+
+**Test.** `tests/e2e/test_named_tokens.py`, which failed on 0.7.0.

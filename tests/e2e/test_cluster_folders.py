@@ -1,0 +1,67 @@
+"""What `up`, `cluster init`, `split` and `clone` make of unusual fabrics and of old data."""
+
+import shutil
+import subprocess
+
+import pytest
+from live_support import SMALL_FABRIC
+
+
+class OldDataCloned(AssertionError):
+    pass
+
+
+UNSEEN = pytest.mark.xfail(strict=True, raises=OldDataCloned, reason="bug 2116: the folder has not seen the last run")
+
+
+@pytest.mark.parametrize("operated_from", ["folder", pytest.param("share", marks=UNSEEN)])
+def test_data_gathered_before_the_last_run_is_not_cloned(heliostat, machines, tmp_path, operated_from):
+    home = machines.folder if operated_from == "folder" else machines.share(machines.host_of("controller:0"))
+
+    def run(src):
+        machines.start()
+        heliostat("cluster", "wait", "--cluster", home)
+        heliostat("schedule", "pin", 6, src, src + 1, "--cluster", home)
+        machines.stop()
+        for replica in range(3):
+            shutil.copytree(machines.log_of(replica), tmp_path / f"after-{src}/data/controller-{replica}")
+
+    run(1)
+    run(3)
+    clone = ("cluster", "clone", "new", "--replicas", "3", "--data")
+    old = subprocess.run([machines.binary, *clone, "after-1"], cwd=tmp_path, capture_output=True, text=True)
+    if old.returncode == 0:
+        raise OldDataCloned
+    assert "Gather" in old.stderr and not (tmp_path / "new").exists()
+    heliostat(*clone, "after-3")
+
+
+def test_a_share_has_the_fibres_that_the_fabric_file_names(heliostat, tmp_path):
+    (tmp_path / "hosts").write_text("".join(f"127.0.0.{last}\n" for last in range(2, 7)))
+    (tmp_path / "f.toml").write_text(SMALL_FABRIC.replace("spines = 2", "spines = 2\nports = 8"))
+    heliostat("cluster", "init", "hosts", "--fabric", "f.toml", "--cluster", "c")
+    fibres = heliostat("fabric", "cabling", "f.toml").stdout
+    (tmp_path / "c/floor.csv").write_text(fibres)
+    (tmp_path / "c/fabric.toml").write_text(
+        SMALL_FABRIC.replace("spines = 2", 'spines = 2\nports = 8\ncabling = "floor.csv"'))
+    heliostat("cluster", "split", "--cluster", "c")
+    assert heliostat("fabric", "cabling", "c/machines/127.0.0.2/fabric.toml").stdout == fibres
+
+
+def test_absent_racks_are_no_relays_when_a_machine_is_lost(heliostat, tmp_path):
+    (tmp_path / "hosts").write_text("".join(f"127.0.0.{last}\n" for last in range(1, 24)))
+    fabric = "tors = 64\nstatic.spines = 0\nrotor.spines = 4\ndemand_aware.spines = 2\n"
+    init = ("cluster", "init", "hosts", "--fabric", "f.toml", "--tor-hosts", 8)
+    (tmp_path / "f.toml").write_text(fabric + "absent_tors = [[16, 63]]\n")
+    assert "no static or rotor path" in heliostat(*init, status=2).stderr
+    (tmp_path / "f.toml").write_text(fabric)
+    heliostat(*init)
+
+
+def test_up_starts_the_most_replicas_that_a_fabric_may_have(start):
+    assert start(SMALL_FABRIC.replace("replicas = 3", "replicas = 16")).healthy()["voters"] == 16
+
+
+def test_ping_takes_a_path_that_the_fabric_has(start):
+    rig = start(SMALL_FABRIC.replace("[static]\nspines = 3", "[static]\nspines = 0"))
+    assert rig.json("ping", 0, 9)["via"] == "rotor"
