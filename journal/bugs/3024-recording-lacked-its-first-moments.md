@@ -8,6 +8,8 @@
 
 **Fix.** That answer says how far ahead it is, and the trace begins only after that. The other way was to keep all future changes in every host, asked or not, which would cost every run for the sake of a rare one.
 
+A later run of the first case lacked two of the first five flows, for another reason. Flows were ignored until the host had listed those under way, so any that began and ended before that answer were lost. They are now taken from the start on, and their bytes are taken out of the list.
+
 **Cost.** `record` starts up to 0.1 s later, and `CounterLog` has one more field.
 
-**Test.** `CountingAhead.TheFirstMomentsHaveTheirBursts` in `tests/recording`.
+**Test.** `CountingAhead.TheFirstMomentsHaveTheirBursts` and `CountingAhead.EachFlowCountsOnceThoughTheListOfThoseUnderWayComesLate` in `tests/recording`.

@@ -34,6 +34,8 @@ class CountingAhead : public testing::Test, CounterListener {
 
   std::vector<Replay> replays_;
   bool starts_flows_ = false;  // One in each millisecond.
+  Time lists_flows_from_ = kStart;
+  std::vector<CountedChange> under_way_;
 
  private:
   void read(Time /*end*/, std::span<const RateChange> /*changes*/) override {}
@@ -67,7 +69,8 @@ class CountingAhead : public testing::Test, CounterListener {
     follower_.tick(now_, out);
     for (const ReadCounters& question : take_sent<ReadCounters>(out, node_of(HostId(0)))) {
       CounterLog log = tap_.answer(now_, question, [&] { return rates; });
-      if (question.wants_waiting) log.waiting.emplace();
+      for (CountedChange& flow : under_way_) flow.at = now_;
+      if (question.wants_waiting && now_ >= lists_flows_from_) log.waiting = under_way_;
       follower_.receive(now_, node_of(HostId(0)), log, out);
     }
   }
@@ -90,6 +93,15 @@ TEST_F(CountingAhead, TheFirstMomentsHaveTheirBursts) {
 TEST_F(CountingAhead, TwoReplaysOfOnePairAddUp) {
   replays_ = {{100ms, 4ms}, {83ms, 7ms}};
   EXPECT_LT(std::abs((recorded_bytes(3s) - gbps(20) * 3s).value), 5'000'000);
+}
+
+// All but the last flow to ToR 6 have ended by then, and one to ToR 5 began before the trace.
+TEST_F(CountingAhead, EachFlowCountsOnceThoughTheListOfThoseUnderWayComesLate) {
+  starts_flows_ = true;
+  lists_flows_from_ = kStart + 110ms;
+  under_way_ = {{.src = TorId(1), .dst = TorId(6), .flow = Bytes(500)},
+                {.src = TorId(1), .dst = TorId(5), .flow = Bytes(7)}};
+  EXPECT_EQ(recorded_bytes(100ms), Bytes(100'007));
 }
 
 TEST_F(CountingAhead, FlowsFromAfterTheEndAreLeftOut) {

@@ -48,17 +48,19 @@ Result<> DemandFollower::take(Time now, HostId id, const CounterLog& log) {
   const Duration slewed = host.to_own_clock - 10 * (drifted - host.to_own_clock);
   host.to_own_clock = log.whole || now < start_ ? bound : std::max(bound, slewed);
   host.asked = false;
-  const bool takes_flows = start_ != kNever && !host.question.wants_waiting;
+  const bool has_listed_flows = start_ != kNever && !host.question.wants_waiting;
   host.question = {log.host, log.next, host.question.wants_waiting && !log.waiting};
   host.due = log.more ? now : now + period_;
   host.excused = false;
   for (const CountedChange& change : log.changes) {
-    if (site_.layout.host_of(change.src) == id && (takes_flows || change.flow == Bytes()))
-      HELIO_TRY(take_change(host, change));
+    if (site_.layout.host_of(change.src) != id) continue;
+    if (change.flow > Bytes() && !has_listed_flows) {
+      if (change.at + host.to_own_clock < start_) continue;
+      host.new_flows[{change.src, change.dst}] += change.flow;
+    }
+    HELIO_TRY(take_change(host, change));
   }
-  if (log.waiting && !takes_flows) {
-    for (const CountedChange& flow : *log.waiting) HELIO_TRY(take_change(host, flow));
-  }
+  if (log.waiting && !has_listed_flows) HELIO_TRY(take_earlier_flows(host, *log.waiting));
   Time told_until = log.as_of;
   if (log.more && !log.changes.empty())
     told_until = std::min(told_until, log.changes.back().at - (site_.real_tors ? 0s : kMostDisorder));
@@ -72,6 +74,21 @@ Result<> DemandFollower::take_change(Host& host, const CountedChange& change) {
   if (change.flow > Bytes()) return at < end_ ? trace_.take(in_trace(at), change) : Result<>();
   if (site_.real_tors) return trace_.take(in_trace(at), change);
   host.unsorted.emplace(std::max(change.at, host.sorted_until), change);
+  return {};
+}
+
+// The list sums each pair's flows, so those that began since the start must be taken out of it.
+Result<> DemandFollower::take_earlier_flows(Host& host, std::span<const CountedChange> under_way) {
+  for (CountedChange left : under_way) {
+    for (const TorId dst : {left.dst, kAllTors}) {
+      Bytes& counted = host.new_flows[{left.src, dst}];
+      const Bytes twice = std::min(counted, left.flow);
+      counted -= twice;
+      left.flow -= twice;
+    }
+    if (left.flow > Bytes()) HELIO_TRY(trace_.take(0s, left));
+  }
+  host.new_flows.clear();
   return {};
 }
 

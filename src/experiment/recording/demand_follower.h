@@ -55,10 +55,13 @@ class DemandFollower : public Node {
     // are by the host's clock.
     std::multimap<Time, CountedChange> unsorted;
     Time sorted_until = kLongAgo;
+    // By pair, the flows that began between the start and its list of those under way.
+    std::map<std::pair<TorId, TorId>, Bytes> new_flows;
   };
 
   Result<> take(Time now, HostId id, const CounterLog& log);
   Result<> take_change(Host& host, const CountedChange& change);
+  Result<> take_earlier_flows(Host& host, std::span<const CountedChange> under_way);
   Result<> sort_in(Host& host, Time until);
   Result<> end_traffic(HostId id, Time at);
   [[nodiscard]] Duration in_trace(Time at) const {
