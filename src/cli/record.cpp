@@ -9,6 +9,7 @@
 #include "experiment/recording/live_state.h"
 #include "experiment/recording/recording.h"
 #include "experiment/results/distribution.h"
+#include "fabric/sweep.h"
 #include "formats/text/json_text.h"
 #include "formats/trace_file.h"
 
@@ -83,7 +84,7 @@ class RecordCommand final : public OperatorCommand {
     const ControllerStatus* status = best_status(*cluster.site, replicas_of(cluster), survey);
     if (status == nullptr || !status->leading) return failed("the leader has just been lost. Try again");
     const DrainSet out_of_order = failed_parts(*cluster.site, *status, survey);
-    Recording recording{out_, HELIO_TRY(fabric_in_force(cluster.site->fabric, *status))};
+    Recording recording{out_, HELIO_TRY(fabric_in_force(cluster.site->fabric, status->settings))};
     HELIO_TRY(Recording::make_room(out_));
     TraceWriter trace = HELIO_TRY(TraceWriter::create(recording.trace_file()));
     if (!cluster.site->real_tors) trace.name_servers();

@@ -57,4 +57,17 @@ Result<Fabric> SettingSweep::apply(const Fabric& fabric, const std::string& valu
   return changed;
 }
 
+Result<Fabric> fabric_in_force(const Fabric& local, const std::vector<Setting>& leaders) {
+  Fabric fabric = local;
+  for (const auto& [name, value] : settings_unlike(leaders, list_settings(local))) {
+    Result<Fabric> changed = SettingSweep{name}.apply(fabric, value);
+    if (!changed) {
+      return failed("the leader runs with other settings than the fabric.toml here. Copy its file here. {}",
+                    changed.error().message);
+    }
+    fabric = *std::move(changed);
+  }
+  return fabric;
+}
+
 }  // namespace heliostat

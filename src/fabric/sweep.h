@@ -6,6 +6,7 @@
 
 #include "base/result.h"
 #include "fabric/fabric.h"
+#include "fabric/setting_list.h"
 
 namespace heliostat {
 
@@ -22,5 +23,8 @@ struct SettingSweep {
   // The fabric with that value, checked as its file would be.
   [[nodiscard]] Result<Fabric> apply(const Fabric& fabric, const std::string& value) const;
 };
+
+// A client's fabric file may be out of date. This gives it the settings that the leader runs with.
+Result<Fabric> fabric_in_force(const Fabric& local, const std::vector<Setting>& leaders);
 
 }  // namespace heliostat

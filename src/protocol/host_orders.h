@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "fabric/drain.h"
+#include "protocol/drain_bits.h"
 
 namespace heliostat {
 
@@ -37,21 +38,19 @@ struct DrainNews {
   std::optional<DrainSet> drains;
 };
 
-// Drains are named by a bit each, which every 64th shares.
-constexpr std::uint64_t drain_bit(std::size_t index) { return std::uint64_t{1} << (index % 64); }
-inline constexpr std::uint64_t kEveryDrain = ~std::uint64_t{0};
-
 struct OrderProgress {
   RequestId orders;
-  std::uint64_t drains_in_use = 0;  // Those through which traffic has lately come.
-  std::vector<HostId> hosts_off;    // Those with a drained first ToR that no spine hears. Sorted.
-  bool circuits_only = false;       // The host has no static or rotor links, and so no `hosts_off`.
-  std::uint32_t waiting = 0;        // How many its orders have.
-  bool unwritten = false;           // Its disk lacks a drain that it follows, which so counts as in use.
+  DrainBits drains_in_use;        // Those through which traffic has lately come.
+  std::vector<HostId> hosts_off;  // Those with a drained first ToR that no spine hears. Sorted.
+  bool circuits_only = false;     // The host has no static or rotor links, and so no `hosts_off`.
+  std::uint32_t waiting = 0;      // How many its orders have.
+  bool unwritten = false;         // Its disk lacks a drain that it follows, which so counts as in use.
   // The spines that the host does not hear. The leader needs this word to tell a dead demand-aware switch
   // from a broken link of its own, and has no other of static and rotor ones.
   std::vector<SpineId> lost_spines;
   bool unmetered = false;  // It cannot read its counters, so its rows count as stale.
+  // The drained ToRs to which its servers have lately sent, with kAllTors for evenly spread traffic. Sorted.
+  std::vector<TorId> sends_to;
 
   friend bool operator==(const OrderProgress&, const OrderProgress&) = default;
 };

@@ -291,6 +291,7 @@ struct Situation {
   std::vector<SwitchStatus> switches;  // Of each demand-aware spine. One that is not heard does not serve.
   LinkFaults faults;
   std::vector<OrderProgress> progress;  // The last word of each host.
+  std::vector<Setting> settings;
 };
 
 struct PairCircuit {

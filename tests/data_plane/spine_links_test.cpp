@@ -51,7 +51,7 @@ TEST(SpineLinks, GoesOnSweepingWhileItFindsThatADrainedTorIsNeeded) {
   EXPECT_FALSE(host.links.outages().drains.empty());
   EXPECT_EQ(host.sweep_for_long(), 1);
   EXPECT_TRUE(host.links.outages().drains.empty());
-  EXPECT_EQ(host.links.drains_in_use(), kEveryDrain);
+  EXPECT_EQ(host.links.drains_in_use(), DrainBits::every());
 }
 
 TEST(SpineLinks, CallsNoDrainUnusedUntilItKnowsThatNoPairNeedsIt) {
@@ -61,9 +61,9 @@ TEST(SpineLinks, CallsNoDrainUnusedUntilItKnowsThatNoPairNeedsIt) {
   host.links.follow(host.now, {.drains = drains});
   host.now += 1h;
   host.sweep();
-  EXPECT_EQ(host.links.drains_in_use(), kEveryDrain);
+  EXPECT_EQ(host.links.drains_in_use(), DrainBits::every());
   EXPECT_EQ(host.sweep_for_long(), 0);
-  EXPECT_EQ(host.links.drains_in_use(), 0);
+  EXPECT_EQ(host.links.drains_in_use(), DrainBits());
 }
 
 TEST(SpineLinks, OneStallOfItsOwnIsNoSpinesSilence) {

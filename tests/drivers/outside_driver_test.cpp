@@ -221,7 +221,7 @@ TEST_F(OutsideDriverTest, VouchesForNoDrainUntilAnEarlierProcessesLeasesHaveEnde
   pass(site_.fabric.control.lease);
   EXPECT_FALSE(driver_->drains_in_use());
   pass(site_.fabric.control.lease / 8);
-  EXPECT_EQ(driver_->drains_in_use(), 0);
+  EXPECT_EQ(driver_->drains_in_use(), DrainBits());
 }
 
 TEST_F(OutsideDriverTest, OutwaitsALongerLeaseThatAnEarlierProcessGranted) {
@@ -240,10 +240,10 @@ TEST_F(OutsideDriverTest, OutwaitsALongerLeaseThatAnEarlierProcessGranted) {
     EXPECT_FALSE(driver_->drains_in_use());
   }
   pass(2s);
-  EXPECT_EQ(driver_->drains_in_use(), 0);
+  EXPECT_EQ(driver_->drains_in_use(), DrainBits());
   restart_with(out_.keep[KeptPart::kOutsideAgent].value());
   pass(2 * site_.fabric.control.lease);
-  EXPECT_EQ(driver_->drains_in_use(), 0) << "that lease is over, and is forgotten";
+  EXPECT_EQ(driver_->drains_in_use(), DrainBits()) << "that lease is over, and is forgotten";
 }
 
 TEST_F(OutsideDriverTest, KeepsABurstForAnAgentThatIsSlowToReadButNotForEver) {

@@ -87,18 +87,20 @@ bool RequestModel::go_back_to(const Circuits& earlier) {
   const auto drained = [&](const Circuit& circuit) {
     return drains_.covering(cabling_, circuit).has_value();
   };
-  // Jobs stay where they are. Only one whose pair was wired then may cost an earlier circuit its ports.
+  // Jobs stay where they are. Only one that was moved off an earlier circuit may cost another its ports.
   Circuits after = earlier;
   for (const Circuit& held : locked()) {
     if (earlier.contains(held)) continue;
-    const auto holds_it = [&](const auto& job) { return job.second.circuits.contains(held); };
-    const auto is_former = [&](const Circuit& old) { return old.src == held.src && old.dst == held.dst; };
+    const auto job =
+        std::ranges::find_if(jobs_, [&](const auto& each) { return each.second.circuits.contains(held); });
+    if (job == jobs_.end()) return false;
+    const auto is_former = [&](const Circuit& old) {
+      return old.src == held.src && old.dst == held.dst && job->second.moved_from.contains(old);
+    };
     const auto is_in_way = [&](const Circuit& old) {
       return is_in_way_of({held.spine, held.src, held.dst}, old);
     };
-    if (std::ranges::none_of(jobs_, holds_it) ||
-        (std::ranges::any_of(earlier, is_in_way) && std::ranges::none_of(earlier, is_former)))
-      return false;
+    if (std::ranges::any_of(earlier, is_in_way) && std::ranges::none_of(earlier, is_former)) return false;
     std::erase_if(after,
                   [&](const Circuit& old) { return is_in_way(old) || (is_former(old) && drained(old)); });
     after.insert(held);
@@ -153,7 +155,11 @@ bool RequestModel::set_drained(const Drain& part, bool drained) {
     if (choices[name].empty()) return false;
   }
   choices_ = choices;
-  for (const auto& [name, open] : choices) std::erase_if(jobs_[name].circuits, covers);
+  for (const auto& [name, open] : choices) {
+    Job& job = jobs_[name];
+    std::ranges::copy_if(job.circuits, std::inserter(job.moved_from, job.moved_from.end()), covers);
+    std::erase_if(job.circuits, covers);
+  }
   ++requests_;
   drains_.set(part, drained);
   Circuits wiring = wiring_;

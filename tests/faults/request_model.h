@@ -21,6 +21,7 @@ class RequestModel {
     std::size_t count = 0;  // Of circuits. 0 releases it.
     std::uint32_t priority = 0;
     Circuits circuits;
+    Circuits moved_from;
   };
   using Jobs = std::map<std::string, Job>;
   struct Saved {

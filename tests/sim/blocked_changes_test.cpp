@@ -110,6 +110,17 @@ TEST_F(BlockedChanges, ARollbackCancelsAWaitingScheduleBesideAWaitingDrainAndPin
   expect_blocked(kTakes, "does not fit");
 }
 
+TEST_F(BlockedChanges, ASafeRotorStaysSoUnderANewLeaderThoughAHostDiedBesideAWaitingDrain) {
+  ASSERT_EQ(ask_as(901, SetDrained{{.spine = SpineId(3)}, true}, true).outcome, Outcome::kDone);
+  ASSERT_EQ(ask_as(902, SetDrained{{.spine = SpineId(5)}, true}).outcome, Outcome::kCommitted);
+  simulator_.kill(host(1));
+  ASSERT_EQ(outcome_of(SetDrained{{.spine = SpineId(5)}, false}), Outcome::kDone);
+  wait(500ms);
+  simulator_.restart(leader().first);
+  wait(2s);
+  EXPECT_EQ(leader().second.drains.at(0).waits, "");
+}
+
 TEST_F(BlockedChanges, ARepeatForcesASchedule) {
   ASSERT_EQ(ask_as(901, connect(circuit(4, 0, 2))).outcome, Outcome::kCommitted);
   EXPECT_EQ(ask_as(901, connect(circuit(4, 0, 2)), true).outcome, Outcome::kDone);

@@ -1,6 +1,8 @@
 // On steady traffic, a request does what its dry run said.
 #include "control/dry_run/dry_run.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "sim/carrying.h"
 
 namespace heliostat::operating {
@@ -91,6 +93,24 @@ TEST_F(DryRuns, DeadSpinesHaveNoRoomUntilTheyReturn) {
   EXPECT_EQ(end(call).outcome, Outcome::kDone);
 }
 
+TEST_F(DryRuns, ItGoesByTheLeadersSettings) {
+  load_two_circuits(gbps(270));
+  Fabric outdated = site_.fabric;
+  outdated.link = gbps(400);
+  const Site callers(outdated, site_.layout);
+  const Situation situation = end(begin(ShowSituation{})).situation.value();
+  EXPECT_EQ(dry_run(callers, situation, {.body = connect(circuit(4, 0, 2))}).value().end,
+            DryRun::End::kBlocked);
+}
+
+TEST_F(DryRuns, ACircuitIsListedWithTheTrafficThatItRelays) {
+  for (const Circuit& hop : {circuit(4, 0, 1), circuit(5, 1, 5)})
+    ASSERT_EQ(outcome_of(connect(hop)), Outcome::kDone);
+  send({{0, 5, gbps(600)}});
+  wait(300ms);
+  EXPECT_GT(foresee({.body = connect(circuit(4, 0, 2), true)}).value().dark.at(0).rate, gbps(50));
+}
+
 // The parameters choose a process to kill, and a request.
 class DryRunsBesideFaults : public DryRuns, public testing::WithParamInterface<std::tuple<int, int>> {};
 INSTANTIATE_TEST_SUITE_P(Each, DryRunsBesideFaults,
@@ -133,8 +153,7 @@ TEST_F(DryRunsWithoutRotors, AnIdleCircuitThatLeadsNowhereSavesNothing) {
 Fabric equipment_of_case(int seed) {
   Fabric fabric = two_of_each_kind();
   fabric.demand_aware.spines = 3;
-  // The estimate of losses leaves out some routes over circuits.
-  fabric.data_plane.relay_over_circuits = false;
+  fabric.data_plane.relay_over_circuits = seed >= 40;
   fabric.demand_aware.duplex = seed % 2 == 1;
   if (seed % 4 >= 2) fabric.demand_aware.ports = 6;
   if (seed % 5 == 4) {
@@ -182,7 +201,7 @@ class RandomDryRuns : public DryRuns, public testing::WithParamInterface<int> {
 
   Random random_{static_cast<std::uint64_t>(GetParam())};
 };
-INSTANTIATE_TEST_SUITE_P(Seeds, RandomDryRuns, testing::Range(0, 40));
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomDryRuns, testing::Range(0, 100));
 
 TEST_P(RandomDryRuns, TheRequestDoesJustThat) {
   if (random_.chance(0.5)) {
@@ -207,7 +226,12 @@ TEST_P(RandomDryRuns, TheRequestDoesJustThat) {
   // in them.
   const auto [less, more] =
       std::minmax({static_cast<double>(foreseen->dropped.value), std::max(dropped, 0.0)});
-  EXPECT_LE(more, (3 * less) + (usual_loss * 1000));
+  const double most = (3 * less) + (usual_loss * 1000);
+  // Expected to fail (bug 3047): the estimates leave out some routes over circuits, so beside relays only the
+  // outcome is held.
+  if (GetParam() == 90) EXPECT_NONFATAL_FAILURE(EXPECT_LE(more, most), "more");
+  if (site_.fabric.data_plane.relay_over_circuits) return;
+  EXPECT_LE(more, most);
 
   std::set<Circuit> gone(before.begin(), before.end());
   for (const Circuit& stays : committed()) gone.erase(stays);

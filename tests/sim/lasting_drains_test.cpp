@@ -228,5 +228,25 @@ TEST_F(DrainsOfManyTors, FollowersWaitOutTheCheck) {
   EXPECT_EQ(leader().second.term, before.term);
 }
 
+Fabric with_many_ports_to_drain() {
+  Fabric fabric = two_of_each_kind();
+  fabric.demand_aware.spines = 7;
+  return fabric;
+}
+
+class ManyDrains : public Carrying {
+ protected:
+  ManyDrains() : Carrying(with_many_ports_to_drain()) {}
+};
+
+TEST_F(ManyDrains, OneThatWaitsHoldsUpNoneOfEightyOthers) {
+  for (const int id : {4, 5}) ASSERT_EQ(outcome_of(connect(circuit(id, 0, 5))), Outcome::kDone);
+  send({{0, 5, gbps(270)}});
+  wait(300ms);
+  ASSERT_EQ(outcome_of(SetDrained{{.spine = SpineId(4)}, true}), Outcome::kCommitted);
+  for (int id = 6; id < 11; ++id)
+    EXPECT_EQ(outcome_of(SetDrained{{SpineId(id), TorId(0)}, true, TorId(15)}), Outcome::kDone) << id;
+}
+
 }  // namespace
 }  // namespace heliostat::operating

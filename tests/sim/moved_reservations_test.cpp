@@ -97,8 +97,17 @@ TEST_F(JobBesideTraffic, ARollbackLeavesAJobWhereItHasMoved) {
   ASSERT_EQ(forced(kDrainFirst), Outcome::kDone);
   const OperatorReply reply = end(begin(RollBack{}));
   EXPECT_EQ(reply.outcome, Outcome::kDone);
-  EXPECT_THAT(reply.text, HasSubstr("1 of the earlier circuits are left out, as job a has moved"));
+  EXPECT_THAT(reply.text, HasSubstr("2 of the earlier circuits are left out, as job a has moved"));
   EXPECT_THAT(all_lit(), ElementsAre(circuit(5, 0, 1)));
+}
+
+TEST_F(Reserving, ALaterJobForAPairThatWasWiredMakesARollbackInvalid) {
+  ApplySchedule second = connect(circuit(4, 0, 3));
+  second.schedule.steps[0].stage.changes.push_back({SpineId(5), TorId(7), TorId(2)});
+  for (const ApplySchedule& each : {connect(circuit(4, 0, 1)), connect(circuit(5, 0, 2)), second})
+    ASSERT_EQ(outcome_of(each), Outcome::kDone);
+  ASSERT_EQ(outcome_of(job("late", {{0, 1, 100}})), Outcome::kDone);
+  EXPECT_EQ(end(begin(RollBack{})).reason, Reason::kReserved);
 }
 
 class MovingJobs : public Reserving {

@@ -138,6 +138,17 @@ TEST_F(NoticeDelivery, AJobIsReadyOnlyOnceTheOpticsAreLit) {
   EXPECT_EQ(circuits_lit(), 1);
 }
 
+TEST_F(NoticeDelivery, ACircuitToAToRThatIsOffMakesNoJobReady) {
+  ASSERT_EQ(outcome_of(SetPins{.pin = {circuit(2, 0, 7)}}), Outcome::kDone);
+  simulator_.kill(node_of(HostId(1)));
+  wait(5s);
+  call(announcing("a", 300ms));
+  wait(295ms);
+  const JobReadiness ready = readiness("a");
+  EXPECT_EQ(ready.circuits_wanted, 1);
+  EXPECT_EQ(ready.circuits_lit, 0);
+}
+
 TEST_F(NoticeDelivery, TheSendersClockDoesNotMatter) {
   int src = 0;
   for (const Duration ahead : {Duration(30h), Duration(-200ms)}) {

@@ -108,6 +108,20 @@ TEST_F(Reserving, WhilePlanningIsPausedItLeavesTheOperatorsCircuitsAlone) {
   EXPECT_THAT(all_lit(), ElementsAre(circuit(4, 0, 2), circuit(5, 0, 1)));
 }
 
+TEST_F(Reserving, WhilePausedItAdoptsWhicheverCircuitOfItsPairWorks) {
+  for (const int id : {4, 5}) ASSERT_EQ(outcome_of(connect(circuit(id, 0, 2))), Outcome::kDone);
+  simulator_.kill(spine(4));
+  wait(500ms);
+  EXPECT_EQ(outcome_of(job("a", {{0, 2, 100}})), Outcome::kDone);
+}
+
+TEST_F(Reserving, ACircuitToAToRThatIsOffCountsAsDark) {
+  ASSERT_EQ(outcome_of(job("a", {{0, 15, 100}})), Outcome::kDone);
+  simulator_.kill(host(3));
+  wait(5s);
+  EXPECT_EQ(view_of("a").dark, 1);
+}
+
 TEST_F(Reserving, ItsCircuitsMoveOffWhatFails) {
   ASSERT_EQ(outcome_of(job("a", {{0, 1, 100}, {2, 3, 200}})), Outcome::kDone);
   simulator_.kill(spine(4));

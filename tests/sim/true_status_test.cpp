@@ -9,7 +9,12 @@ using DrainedTor = Carrying;
 TEST_F(DrainedTor, IsNotSafeWhileItsOwnServersSendOrReceive) {
   ASSERT_EQ(outcome_of(SetDrained{{.tor = TorId(9)}, true}), Outcome::kDone);
   const auto view = [&] { return leader().second.drains.at(0); };
-  for (const Stream stream : {Stream{9, 4, gbps(40)}, {4, 9, gbps(40)}, {9, -1, gbps(1)}}) {
+  send({{4, 5, gbps(1) / 10}});  // A row gives this in the same sum as the last two below.
+  for (const Stream stream : {Stream{9, 4, gbps(40)},
+                              {4, 9, gbps(40)},
+                              {9, -1, gbps(1)},
+                              {4, -1, gbps(40)},
+                              {4, 9, gbps(1) / 10}}) {
     EXPECT_TRUE(view().safe()) << view().own_traffic;
     send({stream}, 1s);
     wait(500ms);

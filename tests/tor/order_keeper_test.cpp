@@ -68,7 +68,7 @@ TEST_F(KeptOrders, TheyOutlastARestartWithTheirRank) {
   ASSERT_TRUE(offer(later_));
   OrderKeeper next = restarted({out_.keep[KeptPart::kDrains].value()});
   EXPECT_EQ(next.orders().drains, later_.drains);
-  EXPECT_EQ(next.unkept(), 0);
+  EXPECT_EQ(next.unkept(), DrainBits());
   EXPECT_FALSE(next.take(now_, {.orders = earlier_, .has_orders = true}, out_));
 }
 
@@ -84,7 +84,7 @@ TEST_F(KeptOrders, ADrainThatHasClosedNeverWaitsAgain) {
   ASSERT_TRUE(offer(later_));
   EXPECT_EQ(keeper_.unkept(), drain_bit(0));
   keeper_.kept(out_.keep[KeptPart::kDrains].value());
-  EXPECT_EQ(keeper_.unkept(), 0);
+  EXPECT_EQ(keeper_.unkept(), DrainBits());
   EXPECT_FALSE(insist_on(waiting, 2s));
   EXPECT_EQ(restarted({out_.keep[KeptPart::kDrains].value()}).closed(), later_.drains);
 }

@@ -113,7 +113,7 @@ TEST_F(SlowTorAgent, ReportsADrainInUseUntilItsLastCircuitHasStopped) {
   send({.release_requests = {{TorId(1)}}});
   EXPECT_EQ(in_use(), drain_bit(1));
   tor_.draining = false;
-  EXPECT_EQ(in_use(), 0);
+  EXPECT_EQ(in_use(), DrainBits());
 }
 
 TEST_F(SlowTorAgent, ReportsADrainInUseUntilItIsOnDisk) {
@@ -127,7 +127,7 @@ TEST_F(SlowTorAgent, ReportsADrainInUseUntilItIsOnDisk) {
   tor_.draining = false;
   EXPECT_EQ(in_use(), drain_bit(0));
   agent_.sync_store();
-  EXPECT_EQ(in_use(), 0);
+  EXPECT_EQ(in_use(), DrainBits());
 }
 
 TEST_F(SlowTorAgent, AsksForNoNewSessionUntilTheOldOnesPortsHaveDrained) {

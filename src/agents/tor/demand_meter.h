@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "agents/tor/pair_meter.h"
+#include "agents/tor/receiver_watch.h"
 #include "agents/tor/tor_driver.h"
 #include "base/prefetch.h"
 #include "base/work_list.h"
@@ -59,6 +60,7 @@ class DemandMeter : public CounterListener {
   [[nodiscard]] const UntimedNeeds& untimed_needs() const { return untimed_; }  // Since the start.
   // For a caller that hears of circuits late. The list must last until the next call.
   void log_needs_in(std::vector<NeedChange>& log) { need_log_ = &log; }
+  ReceiverWatch& receivers() { return receivers_; }
 
  private:
   static constexpr std::size_t kUsualPairs = 24;
@@ -147,6 +149,7 @@ class DemandMeter : public CounterListener {
   UntimedNeeds untimed_;
   std::vector<NeedChange>* need_log_ = nullptr;
   WorkList<TorId> changed_;
+  ReceiverWatch receivers_;
 };
 
 }  // namespace heliostat

@@ -70,11 +70,12 @@ std::optional<OrderProgress> DrainGuard::progress() {
     const auto [spine, src, dst] = user.second;
     return (dst == kNoTor || circuits_.dst_of(spine, src) != dst) && !driver_.draining(spine, src);
   });
-  if (std::optional<std::uint64_t> in_use = driver_.drains_in_use()) {
-    for (const auto& [part, circuit] : users_) *in_use |= drain_bit(orders.drains.index_of(part).value_or(0));
+  if (std::optional<DrainBits> in_use = driver_.drains_in_use()) {
+    for (const auto& [part, circuit] : users_) in_use->add(orders.drains.index_of(part).value_or(0));
+    in_use->add(keeper_.unkept());
     const std::optional<std::vector<HostId>> off = driver_.hosts_off();
     progress_ = {.orders = orders.id,
-                 .drains_in_use = *in_use | keeper_.unkept(),
+                 .drains_in_use = *std::move(in_use),
                  .hosts_off = off.value_or(std::vector<HostId>()),
                  .circuits_only = !off,
                  .waiting = static_cast<std::uint32_t>(orders.waiting.parts.size()),

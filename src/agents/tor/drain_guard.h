@@ -33,6 +33,7 @@ class DrainGuard {
 
   // For the last orders that the driver has followed, if any. A drain is in use until it is closed on disk.
   std::optional<OrderProgress> progress();
+  [[nodiscard]] const DrainSet& drains() const { return keeper_.orders().drains; }
 
  private:
   void find_users(const DrainSet& added);

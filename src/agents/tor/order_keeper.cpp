@@ -59,11 +59,11 @@ void OrderKeeper::kept(std::string_view bytes) {
   if (bytes == written_) durable_ = closed_;
 }
 
-std::uint64_t OrderKeeper::unkept() const {
+DrainBits OrderKeeper::unkept() const {
   const std::vector<Drain>& parts = orders_.drains.parts;
-  std::uint64_t bits = 0;
+  DrainBits bits;
   for (std::size_t index = 0; durable_.parts.size() < parts.size() && index < parts.size(); ++index) {
-    if (!durable_.has(parts[index])) bits |= drain_bit(index);
+    if (!durable_.has(parts[index])) bits.add(index);
   }
   return bits;
 }

@@ -23,7 +23,7 @@ class OrderKeeper {
   // drains.
   [[nodiscard]] bool blank() const { return blank_; }
   // The drains that are not closed, or would not be after a restart, as in OrderProgress.
-  [[nodiscard]] std::uint64_t unkept() const;
+  [[nodiscard]] DrainBits unkept() const;
   [[nodiscard]] bool unwritten() const { return durable_.parts.size() < closed_.parts.size(); }
   [[nodiscard]] bool long_unkept(Time now) const;
 

@@ -90,7 +90,7 @@ class TorDriver : public TorQueues {
   // For a driver that also steers the static and rotor paths: they are to avoid what is drained.
   virtual void follow(const HostOrders& /*orders*/) {}
   // As in OrderProgress, for the last orders. Empty until it has followed them.
-  [[nodiscard]] virtual std::optional<std::uint64_t> drains_in_use() const { return 0; }
+  [[nodiscard]] virtual std::optional<DrainBits> drains_in_use() const { return DrainBits(); }
   // Likewise. Empty if the driver sends on nothing but circuits.
   [[nodiscard]] virtual std::optional<std::vector<HostId>> hosts_off() const { return std::nullopt; }
   [[nodiscard]] virtual std::vector<SpineId> lost_spines() const { return {}; }  // Static and rotor ones.

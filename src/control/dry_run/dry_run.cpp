@@ -9,6 +9,7 @@
 #include "control/controller/state/stored_form.h"
 #include "control/dry_run/loss_estimate.h"
 #include "control/planner/conditions.h"
+#include "fabric/sweep.h"
 
 namespace heliostat {
 namespace {
@@ -126,7 +127,7 @@ class DryLeader final : private Proposer {
       OrderProgress word = situation_.progress[host.value];
       if (!demand_.stale(host) && !word.unwritten) {
         word.orders = state_.facts().orders_id;
-        word.drains_in_use = 0;
+        word.drains_in_use = {};
         word.hosts_off = situation_.gone_hosts;
       }
       demand_.set_progress(host, std::move(word));
@@ -205,7 +206,9 @@ class DryLeader final : private Proposer {
           static_cast<std::int64_t>(std::ranges::count_if(state_.wiring().spines(), [&](SpineId spine) {
             return switches_.reached_by(spine, circuit.src) == circuit.dst;
           }));
-      const Rate rate = std::min(demand_.rate(circuit.src, circuit.dst) / lit, site_.fabric.link);
+      const Rate rate = std::min(
+          (demand_.rate(circuit.src, circuit.dst) + loss_.relayed_by(circuit.src, circuit.dst)) / lit,
+          site_.fabric.link);
       const bool carries_back =
           site_.fabric.demand_aware.duplex && demand_.rate(circuit.dst, circuit.src) > Rate();
       const bool plans = !state_.facts().paused && state_.fabric().planner.policy != Policy::kNone;
@@ -320,10 +323,18 @@ class DryLeader final : private Proposer {
 
 }  // namespace
 
-Checked<DryRun> dry_run(const Site& site, const Situation& situation, OperatorRequest request) {
+Checked<DryRun> dry_run(const Site& local, const Situation& situation, OperatorRequest request) {
   const auto* drain = std::get_if<SetDrained>(&request.body);
   if (drain != nullptr ? !drain->drained : !std::holds_alternative<ApplySchedule>(request.body))
     return bad_input("only a schedule or a drain has a dry run");
+  std::optional<Site> leaders;
+  if (!settings_unlike(situation.settings, list_settings(local.fabric)).empty()) {
+    Fabric fabric = HELIO_TRY(fabric_in_force(local.fabric, situation.settings));
+    if (fabric.tors != local.fabric.tors || fabric.switch_count() != local.fabric.switch_count())
+      return bad_input("the leader has other ToRs or spines than the fabric.toml here. Copy its file here");
+    leaders.emplace(std::move(fabric), local.layout).real_tors = local.real_tors;
+  }
+  const Site& site = leaders ? *leaders : local;
   CommittedState state(site.fabric);
   HELIO_TRY(restore_snapshot(situation.state, site.id_limits(), state));
   if (situation.switches.size() != site.fabric.demand_aware.spines)

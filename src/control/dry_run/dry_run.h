@@ -36,7 +36,8 @@ constexpr auto enum_names(DryRun::End) {
   return std::to_array<std::string_view>({"done", "blocked", "too_long"});
 }
 
-// Fails as the leader would. It gives up after some seconds' work, which is counted and not timed.
-Checked<DryRun> dry_run(const Site& site, const Situation& situation, OperatorRequest request);
+// It goes by the leader's settings where those of `local` differ, and fails as the leader would. It gives up
+// after some seconds' work, which is counted and not timed.
+Checked<DryRun> dry_run(const Site& local, const Situation& situation, OperatorRequest request);
 
 }  // namespace heliostat

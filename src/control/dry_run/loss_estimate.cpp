@@ -27,7 +27,7 @@ LossEstimate::LossEstimate(const CommittedState& state, const DemandTable& deman
 std::int64_t LossEstimate::renew() {
   working_.set(demand_.faults(), state_.facts().drains);
   paths_.refresh();
-  planning::Shortfall shortfall(fabric_, paths_, {});
+  planning::Shortfall& shortfall = shortfall_.emplace(fabric_, paths_, planning::Shortfall::Margins());
   std::vector<TorId> peers;
   for (const TorId src : filling_.ids()) {
     peers.clear();

@@ -20,6 +20,10 @@ class LossEstimate {
   // Both are beyond what was being lost at the start.
   [[nodiscard]] Bytes dropped() const;
   [[nodiscard]] Rate dropping() const;
+  // Other pairs' traffic on the circuits of this one, as of the last renew().
+  [[nodiscard]] Rate relayed_by(TorId src, TorId dst) const {
+    return shortfall_ ? shortfall_->relayed_by({src, dst}) : Rate();
+  }
 
  private:
   const CommittedState& state_;
@@ -29,6 +33,7 @@ class LossEstimate {
   Topology topology_{fabric_};
   WorkingFabric working_{fabric_};
   planning::PairPaths paths_{topology_, working_};
+  std::optional<planning::Shortfall> shortfall_;
   IdVector<TorId, Rate> filling_;  // Of each sender's buffer. Below zero, it empties.
   IdVector<TorId, double> buffered_bytes_;
   double dropped_bytes_ = 0;

@@ -19,7 +19,8 @@ std::string_view condition_of(const Board& board, CrossConnect circuit, SpineSet
     return "is stuck behind a ToR that has not released the port";
   if (holds(board.draft().drafted(circuit.src), circuit.spine)) return "waits for its stage";
   if (conditions.gone(circuit.src) || conditions.gone(circuit.dst))
-    return "joins a dead ToR, and yields to any pair that needs it";
+    return board.pinned(circuit) ? "joins a dead ToR"
+                                 : "joins a dead ToR, and yields to any pair that needs it";
   if (!board.lit(circuit)) return "is dark while it moves";
   if (!holds(reaching, circuit.spine))
     return "carries nothing, as its switch cannot reach one of the ToRs, or one has no carrier";

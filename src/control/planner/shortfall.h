@@ -46,6 +46,8 @@ class Shortfall {
   [[nodiscard]] Rate total() const { return total_; }
   // On the side's circuits, beside all that they relay.
   [[nodiscard]] Rate spare_at(Side side) const { return spare_.left_at(side); }
+  // The traffic of other pairs on the pair's circuits.
+  [[nodiscard]] Rate relayed_by(TorPair pair) const { return spare_.taken_from(pair); }
   // In the planner's units, without that of `paths`.
   [[nodiscard]] std::int64_t work() const { return work_ + spare_.work(); }
 

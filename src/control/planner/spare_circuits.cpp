@@ -28,6 +28,14 @@ std::span<SpareCircuits::Link* const> SpareCircuits::links_at(Side side) {
   return std::span(by_side_).subspan(sides_[side].first, sides_[side].count);
 }
 
+Rate SpareCircuits::taken_from(TorPair pair) const {
+  for (const Link& link :
+       std::ranges::equal_range(links_, pair.src, {}, [](const Link& each) { return each.pair.src; })) {
+    if (link.pair.dst == pair.dst) return link.first_room - room_of(link);
+  }
+  return {};
+}
+
 Rate SpareCircuits::take_two_hops(TorPair pair, Rate most) {
   most = std::min({most, left_at(sender(pair.src)), left_at(receiver(pair.dst))});
   if (most <= Rate()) return {};

@@ -18,6 +18,8 @@ class SpareCircuits {
   void index();
 
   [[nodiscard]] Rate left_at(Side side) const { return sides_[side].left; }
+  // What other pairs have taken of the room on its circuits.
+  [[nodiscard]] Rate taken_from(TorPair pair) const;
   // Over the ToRs that have a circuit from the sender, and one to the receiver.
   Rate take_two_hops(TorPair pair, Rate most);
   // Over any two circuits. Only its relay's sum is charged with the second, so named pairs should come first.
@@ -32,6 +34,7 @@ class SpareCircuits {
   struct Link {
     TorPair pair;
     Rate room;
+    Rate first_room = room;
   };
   struct Links {
     std::uint32_t first = 0;  // In `by_side_`.

@@ -108,10 +108,10 @@ class OutsideDriver final : public TorDriver {
   std::vector<BadPackets> take_bad_packets() override { return std::exchange(bad_packets_, {}); }
 
   // The ToR may still send on the leases of an earlier process, and this one cannot ask for them back.
-  [[nodiscard]] std::optional<std::uint64_t> drains_in_use() const override {
+  [[nodiscard]] std::optional<DrainBits> drains_in_use() const override {
     if (now_ < started_at_ + ControlSettings::honoured(std::max(longest_lease_, inherited_lease_)))
       return std::nullopt;
-    return 0;
+    return DrainBits();
   }
 
   [[nodiscard]] bool unmetered() const override { return had_agent_ && !steps_.has_rates(); }

@@ -47,13 +47,13 @@ void DrainUse::use(Time now, const Drain& part) {
   const std::optional<std::size_t> index = drains_.index_of(part);
   if (!index) return;
   used_at_[*index] = now;
-  in_use_ |= drain_bit(*index);
+  in_use_.add(*index);
 }
 
 void DrainUse::expire(Time now) {
-  in_use_ = 0;
+  in_use_.words.clear();
   for (std::size_t index = 0; index < used_at_.size(); ++index) {
-    if (now < used_at_[index] + quiet_span_) in_use_ |= drain_bit(index);
+    if (now < used_at_[index] + quiet_span_) in_use_.add(index);
   }
 }
 

@@ -20,13 +20,13 @@ class DrainUse {
 
   [[nodiscard]] const DrainSet& drains() const { return drains_; }
   // As in OrderProgress.
-  [[nodiscard]] std::uint64_t in_use() const { return in_use_; }
+  [[nodiscard]] const DrainBits& in_use() const { return in_use_; }
 
  private:
   Duration quiet_span_;
   DrainSet drains_;
   std::vector<Time> used_at_;  // Of each.
-  std::uint64_t in_use_ = 0;
+  DrainBits in_use_;
 };
 
 }  // namespace heliostat

@@ -19,15 +19,15 @@ class SpineLinks final : public UplinkPorts {
   void disconnected(SpineId spine);
   // Takes effect at the next sweep. Until the first call, the drains are those that the spines tell of.
   void follow(Time now, const HostOrders& orders);
-  [[nodiscard]] std::uint64_t drains_in_use() const {
-    return drains_ignored_ || drains_check_.pending() ? kEveryDrain : drain_use_.in_use();
+  [[nodiscard]] DrainBits drains_in_use() const {
+    return drains_ignored_ || drains_check_.pending() ? DrainBits::every() : drain_use_.in_use();
   }
   [[nodiscard]] const std::vector<HostId>& hosts_off() const { return hosts_off_; }  // As in OrderProgress.
   [[nodiscard]] std::vector<SpineId> lost_spines(Time now) const;  // But no demand-aware ones.
   // Asks the other hosts to relay nothing more through this one, which is about to restart.
   void leave();
   // Whether no transit has come for a while since. True if it is not leaving.
-  [[nodiscard]] bool has_left() const { return !leaves_ && transit_.in_use() == 0; }
+  [[nodiscard]] bool has_left() const { return !leaves_ && transit_.in_use().empty(); }
   // Queues heartbeats. Returns whether outages() has changed.
   bool sweep(Time now);
   // Sends what is pending, and returns when to sweep next.

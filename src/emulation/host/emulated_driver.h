@@ -29,7 +29,7 @@ class EmulatedDriver final : public TorDriver {
     orders_ = orders.id;
     channel_.orders.put(orders);
   }
-  [[nodiscard]] std::optional<std::uint64_t> drains_in_use() const override {
+  [[nodiscard]] std::optional<DrainBits> drains_in_use() const override {
     return progress_.orders == orders_ ? std::optional(progress_.drains_in_use) : std::nullopt;
   }
   [[nodiscard]] std::optional<std::vector<HostId>> hosts_off() const override { return progress_.hosts_off; }

@@ -19,7 +19,7 @@ class DrainOrders {
   // Call it in each of the leader's turns, after the watch, with what that returned.
   void advance(Time now, bool vacated);
   // Whether the hosts have yet to say that some part is clear.
-  [[nodiscard]] bool any_in_use() const { return use_.in_use() != 0; }
+  [[nodiscard]] bool any_in_use() const { return !use_.in_use().empty(); }
 
   // When the hosts next get orders.
   [[nodiscard]] Time next_due() const { return sent_.empty() ? kNever : sent_.front().at; }

@@ -2,7 +2,6 @@
 
 #include "control/operator/drain_view.h"
 #include "control/operator/path_view.h"
-#include "fabric/sweep.h"
 
 namespace heliostat {
 namespace {
@@ -49,19 +48,6 @@ void drain_failed(const Site& site, const DrainSet& failed, FabricState& state) 
 }
 
 }  // namespace
-
-Result<Fabric> fabric_in_force(const Fabric& local, const ControllerStatus& leader) {
-  Fabric fabric = local;
-  for (const auto& [name, value] : settings_unlike(leader.settings, list_settings(local))) {
-    Result<Fabric> changed = SettingSweep{name}.apply(fabric, value);
-    if (!changed) {
-      return failed("the leader runs with other settings than the fabric.toml here. Copy its file here. {}",
-                    changed.error().message);
-    }
-    fabric = *std::move(changed);
-  }
-  return fabric;
-}
 
 DrainSet failed_parts(const Site& site, const ControllerStatus& leader, const Survey& survey) {
   DrainSet done;

@@ -7,9 +7,6 @@
 
 namespace heliostat {
 
-// The local fabric file may have been edited since the leader read its own.
-Result<Fabric> fabric_in_force(const Fabric& local, const ControllerStatus& leader);
-
 // The spines, devices, ToRs and ports that are out of order or cut off, and whose drain is not done. The
 // survey has asked every node for its status.
 DrainSet failed_parts(const Site& site, const ControllerStatus& leader, const Survey& survey);

@@ -430,6 +430,7 @@ bool Rollout::await_exact_rates(Time now) {
 Situation Rollout::situation() const {
   Situation now{
       .state = encode_outline(state_), .switches = switches_.as_planned_by(), .faults = demand_.faults()};
+  now.settings = list_settings(site_.fabric);
   now.rows.reserve(site_.fabric.tors);
   for (const HostId host : site_.layout.all_hosts()) {
     now.progress.push_back(demand_.progress_of(host));

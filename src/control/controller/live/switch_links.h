@@ -52,6 +52,10 @@ class SwitchLinks {
   // Whether the circuit is in the committed wiring, and its switch vouches that it has light now, and that
   // both ends can use it. If its only fault is an end that is off, light is enough.
   [[nodiscard]] bool lit(const Circuit& circuit) const;
+  // The same, with no such excuse.
+  [[nodiscard]] bool carries(const Circuit& circuit) const {
+    return lit(circuit) && !std::ranges::binary_search(links_[circuit.spine].status.unusable, circuit.src);
+  }
   // Includes the sender of every circuit that has been lit(), has not been moved since, and is not lit() now.
   [[nodiscard]] std::vector<TorId> doubtful_senders(SpineId spine) const;
   // Whether one of its ports or devices has failed, no fibre is left for it, or it is of a ToR that waiting

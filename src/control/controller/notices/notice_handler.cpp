@@ -225,7 +225,7 @@ JobReadiness NoticeHandler::readiness(const Forecaster& forecaster, std::string_
       lit.clear();
       for (const SpineId spine : wiring.spines()) {
         const TorId dst = wiring[spine].dst_of(src);
-        if (dst != kNoTor && switches_.lit({spine, src, dst})) lit.push_back(dst);
+        if (dst != kNoTor && switches_.carries({spine, src, dst})) lit.push_back(dst);
       }
     }
     ready.circuits_wanted += pair.circuits;

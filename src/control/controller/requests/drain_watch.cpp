@@ -88,9 +88,19 @@ std::vector<DrainView> DrainWatch::views_for_status() const {
     if (const auto [sent, received] = traffic[*tor]; sent + received > Rate()) {
       view.own_traffic = fmt::format("its own servers still send {:g} Gb/s and receive {:g}", in_gbps(sent),
                                      in_gbps(received));
+    } else if (is_sent_to(*tor)) {
+      view.own_traffic = "its own servers still receive light or evenly spread traffic";
     }
   }
   return views;
+}
+
+bool DrainWatch::is_sent_to(TorId tor) const {
+  return std::ranges::any_of(site_.layout.all_hosts(), [&](HostId host) {
+    const std::vector<TorId>& receivers = demand_.progress_of(host).sends_to;
+    return !demand_.stale(host) &&
+           (std::ranges::binary_search(receivers, tor) || std::ranges::binary_search(receivers, kAllTors));
+  });
 }
 
 bool DrainWatch::may_have_circuits(const Drain& part) const {
@@ -169,7 +179,7 @@ bool DrainWatch::clears(const Word& word, const Drain& part) const {
   for (const auto& [id, drains] : recent_orders_) {
     const std::optional<std::size_t> index = drains.index_of(part);
     if (!index) break;
-    if (id == word.orders) return (word.in_use & drain_bit(*index)) == 0;
+    if (id == word.orders) return !word.in_use.has(*index);
   }
   return false;
 }
@@ -209,9 +219,11 @@ std::string DrainWatch::wait_for_switch(Time now, const Drain& part, SpineId spi
 
 bool DrainWatch::is_lost(HostId host) const {
   const OrderProgress& progress = demand_.progress_of(host);
-  const bool forgotten = progress.orders != RequestId() && progress.drains_in_use == 0 &&
+  // Without its orders, a word does not say which drains it means, unless it means them all.
+  const bool forgotten = demand_.stale(host) && progress.orders != RequestId() &&
+                         progress.drains_in_use != DrainBits::every() &&
                          std::ranges::count(recent_orders_ | std::views::keys, progress.orders) == 0;
-  return demand_.stale(host) && (!demand_.ever_heard(host) || forgotten);
+  return forgotten || (demand_.stale(host) && !demand_.ever_heard(host));
 }
 
 // The log stands in for a word that this leader lacks, but never against one that it has.

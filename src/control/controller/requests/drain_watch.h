@@ -42,7 +42,7 @@ class DrainWatch {
   // What a host last said, and what that is worth.
   struct Word {
     RequestId orders;
-    std::uint64_t in_use = 0;
+    DrainBits in_use;
     bool stale = false;
     bool off = false;  // These two only if it is stale, and all its ToRs are drained.
     bool emptied = false;
@@ -53,6 +53,7 @@ class DrainWatch {
   };
 
   void note_new_orders();
+  [[nodiscard]] bool is_sent_to(TorId tor) const;
   [[nodiscard]] bool may_have_circuits(const Drain& part) const;
   bool find_vacated();
   void gather_words();

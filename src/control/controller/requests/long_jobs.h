@@ -26,6 +26,13 @@ inline bool is_long_job(const CommittedState& state, const OperatorRequest& requ
 // To propose, to apply, and to act on. `state` has yet to apply it.
 inline bool is_long_job(const CommittedState& state, const Entry& entry) {
   if (const auto* step = std::get_if<TargetEntry>(&entry)) return step->changes.size() > kManyChanges;
+  // Any change of a reservation gives the planner all locked circuits anew.
+  constexpr std::size_t kManyLocked = 16'384;
+  if (const auto* reserved = std::get_if<ReservationEntry>(&entry)) {
+    std::size_t circuits = state.locked().size();
+    for (const Reservation& job : reserved->change.standing) circuits += job.circuits.size();
+    return !reserved->change.empty() && circuits > kManyLocked;
+  }
   return std::holds_alternative<TargetReachedEntry>(entry) && state.intents().open_count() > kManyChanges;
 }
 

@@ -20,21 +20,28 @@ class RollbackTarget {
     for (const Circuit& circuit : state_.locked()) make_way_for(circuit, "");
   }
 
-  // A job whose pair had another circuit then has moved since, which no operator chose. So it stays, and its
-  // old circuit is not brought back to where it cannot light. A job that came later is in the way as a pin
-  // is.
+  // A job that has been moved off an earlier circuit stays where it is, as no operator chose that move, and
+  // the old circuit is not brought back to where it cannot light. Any other job is in the way as a pin is.
   void make_way_for_moved_jobs() {
     const Wiring earlier = wiring_;
+    std::vector<Circuit> contested;  // They stay in the target, so that its check refuses them.
     for (const Circuit& held : state_.reservations().wiring().circuits()) {
       if (earlier.has(held)) continue;
+      const Reservation& job = *state_.reservations().holder_of(held);
+      bool has_moved = false;
       for (const SpineId spine : earlier.spines()) {
         const Circuit former{spine, held.src, held.dst};
-        if (!earlier.has(former)) continue;
-        make_way_for(held, fmt::format("job {} has moved to a port of theirs",
-                                       state_.reservations().holder_of(held)->job));
-        if (is_drained(former) || !view_.can_light(former)) leave_out(former, "");
+        if (!earlier.has(former) || !std::ranges::binary_search(job.moved_from, former)) continue;
+        has_moved = true;
+        make_way_for(held, fmt::format("job {} has moved to a port of theirs", job.job));
+        if (is_drained(former) || !view_.can_light(former))
+          leave_out(former, fmt::format("job {} has moved off spine {}", job.job, spine));
       }
+      if (has_moved) continue;
+      for_each_displaced(earlier, {held.spine, held.src, held.dst},
+                         [&](const Circuit& old) { contested.push_back(old); });
     }
+    for (const auto& [spine, src, dst] : contested) wiring_.apply({spine, src, dst});
   }
 
   Schedule finish(std::string& note) {

@@ -10,6 +10,13 @@ constexpr Duration kClockLoggedEvery = 1s;
 constexpr SearchWork kWorkPerSlice = 100'000;
 constexpr Duration kBetweenSearchSlices = 1ms;  // From start to start.
 
+void note_circuits_left(const Reservation& before, Reservation& after) {
+  std::vector<Circuit> ever;
+  std::ranges::set_union(before.moved_from, before.wanted(), std::back_inserter(ever));
+  after.moved_from.clear();
+  std::ranges::set_difference(ever, after.wanted(), std::back_inserter(after.moved_from));
+}
+
 // Nothing makes a client give different requests different ids.
 bool needs_same_search(const OperatorRequest& one, const OperatorRequest& other) {
   if (one.id != other.id || one.body.index() != other.body.index()) return false;
@@ -80,6 +87,9 @@ void ReservationKeeper::log(Time now, ReservationBook change) {
   change.clock = logged_ = std::max({clock(now), logged_ + 1ns, all_.book().clock + 1ns});
   if (!change.empty()) changed_ = logged_;
   if (!change.standing.empty()) search_.reset();
+  for (Reservation& moved : change.standing) {
+    if (const Reservation* before = all_.find_standing(moved.job)) note_circuits_left(*before, moved);
+  }
   proposer_.propose(ReservationEntry{.change = std::move(change)});
 }
 
@@ -165,7 +175,7 @@ std::optional<OperatorReply> ReservationKeeper::outcome(Time now, const Operator
 }
 
 ReservationView ReservationKeeper::view_of(Time now, const Reservation& own, bool whole) const {
-  const auto is_dark = [&](const Circuit& circuit) { return !view_.switches.lit(circuit); };
+  const auto is_dark = [&](const Circuit& circuit) { return !view_.switches.carries(circuit); };
   ReservationView view{own.job,
                        own.owner,
                        own.priority,

@@ -35,6 +35,7 @@ void Reservation::take_circuits_of(Reservation other) {
   moving_to = std::move(other.moving_to);
   displaces = std::move(other.displaces);
   lacks = other.lacks;
+  moved_from = std::move(other.moved_from);
 }
 
 void Reservations::apply(const ReservationBook& change) {

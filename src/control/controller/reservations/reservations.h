@@ -26,6 +26,8 @@ struct Reservation {
   std::vector<Circuit> displaces;
   std::uint64_t lacks =
       0;  // Circuits that its rates call for since a change of equipment, and that found no room.
+  // Every circuit that it has been moved off since it asked for these pairs. Sorted.
+  std::vector<Circuit> moved_from;
 
   [[nodiscard]] const std::vector<Circuit>& wanted() const {
     return moving_to.empty() ? circuits : moving_to;
@@ -44,7 +46,8 @@ struct Reservation {
   [[nodiscard]] bool well_formed() const {
     return is_job_name(job) && priority <= kHighestPriority && is_plausible(ends_at) &&
            std::ranges::is_sorted(pairs) && std::ranges::is_sorted(circuits) &&
-           std::ranges::is_sorted(moving_to) && std::ranges::is_sorted(displaces);
+           std::ranges::is_sorted(moving_to) && std::ranges::is_sorted(displaces) &&
+           std::ranges::is_sorted(moved_from);
   }
 };
 
