@@ -59,6 +59,15 @@ TEST_F(JobBesideTraffic, AnUndrainCallsTheMoveOff) {
   EXPECT_THAT(leader().second.blocked, IsEmpty());
 }
 
+TEST_F(JobBesideTraffic, ARestoreDoesNotMakeAMoveThatWasCalledOff) {
+  EXPECT_EQ(outcome_of(kDrainFirst), Outcome::kCommitted);
+  const std::string backup = end(begin(TakeBackup{})).backup;
+  EXPECT_EQ(outcome_of(SetDrained{kDrainFirst.part, false}), Outcome::kDone);
+  EXPECT_EQ(outcome_of(Restore{backup, true}), Outcome::kDone);
+  wait(2s);
+  expect_as_at_first();
+}
+
 TEST_F(JobBesideTraffic, AFaultOvertakesAWaitingDrain) {
   EXPECT_EQ(outcome_of(kDrainFirst), Outcome::kCommitted);
   simulator_.kill(spine(4));

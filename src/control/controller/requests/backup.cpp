@@ -46,7 +46,12 @@ Backup back_up(const CommittedState& state, const BackupOrigin& origin) {
     make(change);
     if (change.dst != kNoTor) scheduled.push_back({change.spine, change.src, change.dst});
   }
-  for (const Circuit& pin : state.locked()) wanted.apply({pin.spine, pin.src, pin.dst});
+  for (const Circuit& pin : facts.pins) wanted.apply({pin.spine, pin.src, pin.dst});
+  // A job's planned move may still be called off, so it displaces nothing here.
+  for (const Reservation& job : state.reservations().standing()) {
+    for (const Reservation rested = job.at_rest(); const auto& [spine, src, dst] : rested.circuits)
+      wanted.apply({spine, src, dst});
+  }
   Backup backup{.shape = facts.shape,
                 .ports = port_table(wanted),
                 .pins = facts.pins,
@@ -59,7 +64,7 @@ Backup back_up(const CommittedState& state, const BackupOrigin& origin) {
                 .running = lacks_steps ? facts.last_schedule : RequestId(),
                 .older_requests = facts.older_requests,
                 .growths = growths_ahead(facts),
-                .reservations = state.reservations().book_after_moves(),
+                .reservations = state.reservations().book(),
                 .scheduled = std::move(scheduled),
                 .trail = state.trail()};
   // Wherever this is restored, that schedule has been cut short, and what the others ask for is in the

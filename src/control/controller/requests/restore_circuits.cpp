@@ -95,10 +95,13 @@ void restore_reservations(const Backup& present, const Backup& backup, RestoredW
     ended.push_back(job.job);
   };
   std::set<std::string> saved;
-  for (const Reservation& job : std::exchange(book.standing, {})) {
+  const auto is_drained = [&](const Circuit& own) { return restored.drain_of(own).has_value(); };
+  for (const Reservation& stored : std::exchange(book.standing, {})) {
+    // A move that waited is made only if its drain still stands, as the old circuits then cannot come back.
+    const Reservation job =
+        std::ranges::any_of(stored.circuits, is_drained) ? stored.arrived() : stored.at_rest();
     saved.insert(job.job);
-    if (std::ranges::any_of(job.circuits,
-                            [&](const Circuit& own) { return restored.drain_of(own).has_value(); })) {
+    if (std::ranges::any_of(job.circuits, is_drained)) {
       end(job, "the backup has it on a part that is drained now");
     } else if (!restored.add_all(job.circuits)) {
       end(job, "the backup has it on circuits that this equipment cannot carry");

@@ -13,15 +13,20 @@ class VotersDate {
   explicit VotersDate(ReplicaId self) : self_(self) {}
 
   // The time that the message took makes the date seem earlier, which is the safe side.
-  void heard(Time now, ReplicaId from, Time date) { ahead_[from] = date - now; }
+  void heard(Time now, ReplicaId from, Time date) { heard_[from] = {now, date}; }
 
   // The median of the voters' dates, or the earlier of the middle two. It is `own` if that is close, as that
-  // is read more exactly. Empty until most voters have been heard since this replica started.
+  // is read more exactly. Empty unless most voters have been heard in the last second.
   [[nodiscard]] std::optional<Time> read(Time now, Time own, ReplicaSet voters) const;
 
  private:
+  struct Reading {
+    Time at;
+    Time date;
+  };
+
   ReplicaId self_;
-  std::map<ReplicaId, Duration> ahead_;  // Of each one's date, over this replica's clock.
+  std::map<ReplicaId, Reading> heard_;
 };
 
 }  // namespace heliostat

@@ -64,12 +64,6 @@ void Reservations::apply(const ReservationBook& change) {
   }
 }
 
-ReservationBook Reservations::book_after_moves() const {
-  ReservationBook after{book_.clock, {}, book_.ended};
-  std::ranges::transform(book_.standing, std::back_inserter(after.standing), &Reservation::arrived);
-  return after;
-}
-
 const Reservation* Reservations::find_standing(std::string_view job) const {
   const Reservation* found = find(job);
   return found != nullptr && found->ended.empty() ? found : nullptr;

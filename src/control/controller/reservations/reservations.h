@@ -77,8 +77,6 @@ class Reservations {
   void apply(const ReservationBook& change);
 
   [[nodiscard]] const ReservationBook& book() const { return book_; }
-  // The same with every move completed, as a backup holds it.
-  [[nodiscard]] ReservationBook book_after_moves() const;
   [[nodiscard]] const std::vector<Reservation>& standing() const { return book_.standing; }
   [[nodiscard]] const Wiring& wiring() const { return wiring_; }
   // Each gives null if there is none. The first also finds the last ones that have ended.
