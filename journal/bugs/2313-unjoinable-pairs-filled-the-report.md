@@ -11,3 +11,5 @@
 **Cost.** Longer reports from such ToRs. More than 48 heavier pairs to such receivers can still hide one.
 
 **Test.** `test_pairs_that_no_circuit_can_join_hide_none_that_one_can`.
+
+**Still open.** With relays off, 48 heavier pairs to drained ports hide a pair that could have a circuit, and 47 do not. With relays on, as by default, the limit is lower than was thought: on one spine, ten hide it, and 28 Gb/s drop. A filler takes the free port, and a ToR with none free goes back to the short report. Those two cases of `test_pairs_to_drained_ports_hide_none_that_can_have_a_circuit` are expected to fail.

@@ -11,3 +11,5 @@
 **Cost.** The traffic is still lost until routing avoids the link. Taking packets before the next hop is resolved would take them before the egress firewall, which is bug 2410.
 
 **Test.** `LinuxDriverTest.NamesAStaticLinkThatIsBrokenAndCountsItsSpinesAsLost`, `LinuxDriverTest.NamesADeadNextHopToACircuitsEnd`.
+
+**Still open.** Traffic that is routed to a dead static link is lost beside its lit circuit. `test_a_lit_circuit_carries_what_is_routed_to_a_dead_static_link` is expected to fail.

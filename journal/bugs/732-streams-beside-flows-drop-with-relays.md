@@ -43,3 +43,14 @@ More work is no cure in general. On 7030 without circuits, unlimited work took d
 After the fix of [2508](2508-short-flows-stalled-for-a-stretch.md), seed 7071 drops 6.52% with relays off and 6.57% with them on, both nearer to what sixteen times the work gave. The first cause is untouched.
 
 **Tests.** `test_a_background_that_fits_beside_a_collective_drops_nothing`, and `test_relays_add_no_drops_to_an_overload_on_slow_switches`.
+
+**Still open.** Of 223 mixes from seed 7000 on, four drop over 0.1 points more with relays. Drops in percent:
+
+| Seed | Relays off | On | On, on the circuits that were planned with them off | Gap, over five dark times |
+|---|---|---|---|---|
+| 7085 | 14.84 | 15.00 | 15.06 | 0.08 to 0.17 |
+| 7129 | 4.32 | 4.48 | 4.49 | 0.12 to 0.19 |
+| 7147 | 9.03 | 9.17 | 9.17 | 0.03 to 0.14 |
+| 7176 | 7.71 | 7.85 | 7.58 | -0.09 to 0.15 |
+
+`test_relays_add_no_drops_to_an_overloaded_mix` holds 7129, and is expected to fail. Its gap stays on the same circuits, so it does not come from the planner's wait. Only that of 7176 comes from planning, and another dark time reverses it. So no test shows the first cause by itself.

@@ -115,10 +115,10 @@ class Device:
 class Relay:
     """Passes connections on to a device, or closes them at once while `refusing`."""
 
-    def __init__(self, device):
+    def __init__(self, device, host="127.0.0.1"):
         self.device = device
-        self.listener = socket.create_server(("127.0.0.1", 0))
-        self.address = f"127.0.0.1:{self.listener.getsockname()[1]}"
+        self.listener = socket.create_server((host, 0))
+        self.address = f"{host}:{self.listener.getsockname()[1]}"
         self.refusing = False
         self.connections = 0
         self.cut = 0

@@ -1,10 +1,17 @@
-"""A device that has seen a later agent than the log knows of."""
+"""A device that has seen a later agent than the log knows of, or the agent of another spine."""
 
 import shutil
 import subprocess
+import time
+from contextlib import closing
 
-from gnmi_support import Device
-from operator_support import delete_memos
+import pytest
+from gnmi_support import Device, Relay, attach, write_devices
+from operator_support import connect, delete_memos, schedule
+
+
+class LitOnAnotherSpinesDevice(AssertionError):
+    pass
 
 
 def test_a_device_takes_the_agents_of_a_log_that_was_put_back_once_restarted(rig, heliostat, tmp_path):
@@ -25,6 +32,30 @@ def test_a_device_takes_the_agents_of_a_log_that_was_put_back_once_restarted(rig
             device.kill()
             device.start()
             rig.healthy()
+    finally:
+        device.kill()
+        device.holder.close()
+
+
+@pytest.mark.xfail(strict=True, raises=LitOnAnotherSpinesDevice,
+                   reason="bug 2415: one device passes for two under different IP addresses")
+def test_a_spine_lights_nothing_on_the_device_of_another_under_a_second_address(rig, tmp_path):
+    device = Device(rig.binary, tmp_path)
+    device.start()
+    try:
+        with closing(Relay(device, "127.0.0.2")) as alias:
+            attach(rig, device)
+            rig.heliostat("schedule", "pause")
+            second = f'[[device]]\nspine = 7\naddress = "{alias.address}"\n'
+            write_devices(rig.folder, device, f"timeout_ms = 2000\n{second}timeout_ms = 2000\n")
+            rig.kill("switch:7")
+            rig.start("switch:7")
+            rig.post("/v1/schedule?timeout=30", schedule(connect(7, [0, 1])))
+            deadline = time.monotonic() + 30
+            while time.monotonic() < deadline:
+                if (7, 0, 1) in rig.circuits("lit"):
+                    raise LitOnAnotherSpinesDevice
+                time.sleep(0.1)
     finally:
         device.kill()
         device.holder.close()

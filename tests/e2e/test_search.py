@@ -15,6 +15,10 @@ sys.path.append(str(FOLDER))
 from fixed_wiring import Circuit, Matching, assign_spines  # noqa: E402
 
 
+class RelaysAddDrops(AssertionError):
+    pass
+
+
 def search(binary, *args):
     command = [sys.executable, FOLDER / "search.py", "--binary", binary, "--jobs", "2", *args]
     return subprocess.run(list(map(str, command)), capture_output=True, text=True)
@@ -90,11 +94,22 @@ def test_a_background_that_fits_beside_a_collective_drops_nothing(binary, tmp_pa
     assert not any(json.loads((tmp_path / "7058/adaptive/summary.json").read_text())["bytes"]["dropped"].values())
 
 
-def test_relays_add_no_drops_to_an_overload_on_slow_switches(binary, tmp_path):
+def expect_no_more_drops_with_relays(binary, tmp_path, seed):
     def dropped_percent(relays):
-        search(binary, "--first", 7071, "--seeds", 1, "--rivals", "fixed", "--keep", tmp_path,
+        search(binary, "--first", seed, "--seeds", 1, "--rivals", "fixed", "--keep", tmp_path,
                "--set", f"data_plane.relay_over_circuits={relays}")
-        summary = json.loads((tmp_path / "7071/adaptive/summary.json").read_text())
+        summary = json.loads((tmp_path / f"{seed}/adaptive/summary.json").read_text())
         return 100 * sum(summary["bytes"]["dropped"].values()) / summary["setup"]["trace_bytes"]
 
-    assert dropped_percent("true") <= dropped_percent("false") + 0.1
+    on, off = dropped_percent("true"), dropped_percent("false")
+    if on > off + 0.1:
+        raise RelaysAddDrops(f"{on:.2f}% with relays, {off:.2f}% without")
+
+
+def test_relays_add_no_drops_to_an_overload_on_slow_switches(binary, tmp_path):
+    expect_no_more_drops_with_relays(binary, tmp_path, 7071)
+
+
+@pytest.mark.xfail(strict=True, raises=RelaysAddDrops, reason="bug 732: an overload can drop more with relays on")
+def test_relays_add_no_drops_to_an_overloaded_mix(binary, tmp_path):
+    expect_no_more_drops_with_relays(binary, tmp_path, 7129)
