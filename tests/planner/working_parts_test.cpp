@@ -52,6 +52,25 @@ TEST_P(WhatWorks, DeadToRsRelayNothing) {
   EXPECT_GT(rig.connections(), 0);
 }
 
+TEST_P(WhatWorks, AToRWithNoOtherPathGetsCircuitsOnlyOnceThereIsTraffic) {
+  Fabric fabric = fabric_of(GetParam(), 4);
+  fabric.statics.spines = fabric.rotors.spines = 2;
+  for (const TorId last_cut_off : {TorId(1), TorId(fabric.tors - 1)}) {
+    Rig rig(fabric);
+    LinkFaults cut;
+    for (const int spine : {0, 1, 2, 3}) cut.push_back({SpineId(spine), TorId(0), last_cut_off});
+    rig.planner().set_faults(cut);
+    rig.run(2s);
+    EXPECT_EQ(rig.connections(), 0);
+    rig.demand(0, 9, gbps(15));
+    rig.run(1s);
+    const auto connections = rig.connections();
+    EXPECT_GT(connections, 0);
+    rig.run(4s);
+    EXPECT_EQ(rig.connections(), connections);
+  }
+}
+
 // Whether a pair's only circuit outlasts a drain that comes together with the faults.
 bool drain_waits(const Fabric& fabric, Rate rate, const LinkFaults& faults) {
   Rig rig(fabric, {{0, 0, 9}});

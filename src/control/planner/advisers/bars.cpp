@@ -47,7 +47,11 @@ Rate Bars::paths_at(TorId tor) const {
   return working_.to_tors_in_service(optical) + working_.rate(SpineKind::kPacket, tor);
 }
 
-std::int64_t Bars::fill_of(Rate load, Rate usable) { return load >= usable ? kFull : load * kFull / usable; }
+// Faults can leave no path at all, but without traffic no room is lacking even then.
+std::int64_t Bars::fill_of(Rate load, Rate usable) {
+  if (load == Rate()) return 0;
+  return load >= usable ? kFull : load * kFull / usable;
+}
 
 Worth Bars::bar_at_fill(std::int64_t fill) const {
   const std::int64_t room = kFull - fill;
