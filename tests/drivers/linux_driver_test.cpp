@@ -760,7 +760,7 @@ TEST_F(LinuxDriverTest, LeavesATunnelsPacketsInItAndSaysWhy) {
     EXPECT_THAT(driver_->limits(), testing::ElementsAre(testing::HasSubstr("bypass the tunnel static")));
   }
   pass(10ms);
-  EXPECT_THAT(counted_, testing::IsEmpty());
+  EXPECT_THAT(counted_, testing::ElementsAre(testing::Key(kAllTors)));
 }
 
 TEST_F(LinuxDriverTest, NeitherCountsNorDivertsWhatTheHostsFirewallDrops) {

@@ -21,6 +21,8 @@ constexpr Duration kRetryPause = 100ms;
 constexpr Duration kLongestPause = 500ms;
 // The device is asked for its capabilities this often. Any answer, even an error, shows that it still runs.
 constexpr Duration kProbePeriod = 1s;
+// A connection that takes no new call is pinged only twice, which takes at least so long.
+constexpr Duration kTimeOfLastPings = 4s;
 // A Set that is given up on may yet land, so the next Set waits for its answer for so many timeouts.
 constexpr int kTimeoutsForLateSet = 12;
 // An agent that is asked to stop gives the device so long to answer its last Set.
@@ -214,7 +216,7 @@ class GnmiDriver final : public SwitchDriver {
     const Lock lock(mutex_);
     if (contact_.stop_requested()) return;
     target_ = &target;
-    unavailable_ = false;
+    unavailable_since_ = kNever;
     probe_owed_since_ = kNever;
     wording_.begin(scope);
     trouble_.clear();
@@ -310,7 +312,7 @@ class GnmiDriver final : public SwitchDriver {
     const Time lands_by = is_refusal(error) ? now : now + device_.timeout;
     claim_.note_set(now, lands_by);
     if (!session_) return;
-    const bool blames = !wording_.failed(contents, error) && !unavailable_;
+    const bool blames = !wording_.failed(contents, error) && unavailable_since_ == kNever;
     if (const std::optional<TorId> src = session_->set_failed(now, lands_by, blames); src && blames)
       note(fmt::format("the device at {} refuses to change {}: {}", device_.address,
                        device_.numbering.describe({*src}), explain(error)));
@@ -333,11 +335,12 @@ class GnmiDriver final : public SwitchDriver {
       Lock lock(mutex_);
       const Time sent_at = clock_now();
       probe_owed_since_ = std::min(probe_owed_since_, sent_at);
+      const Duration limit = probe_pace_.limit(settings_.grace);
       GnmiResult<GnmiCapabilities> answer;
       unlocked(lock, [&] {
         wake_();
         const GnmiPatience patience{device_.timeout, contact_.get_token()};
-        answer = target.capabilities(patience);
+        answer = probe(target, patience, limit);
         // Logins may then be held back. With no calls, nothing would show that the device still runs.
         refusals = !answer ? refusals + 1 : 0;
         if (refusals > 0 && refusals % 2 == 0) target.knock(patience);
@@ -346,6 +349,21 @@ class GnmiDriver final : public SwitchDriver {
       take_probe(clock_now() - sent_at, heard_at_ >= sent_at, answer);
       unlocked(lock, wake_);
     }
+  }
+
+  // A device may take seconds to refuse a password. Calls with no login show meanwhile that it still runs.
+  GnmiResult<GnmiCapabilities> probe(GnmiTarget& target, const GnmiPatience& patience, Duration limit) {
+    if (device_.username.empty()) return target.capabilities(patience);
+    const std::jthread knocker([&](const std::stop_token& answered) {
+      while (pause(answered, limit / 3)) {
+        const Time sent_at = clock_now();
+        target.knock({device_.timeout, answered});
+        const Time now = clock_now();
+        const Lock lock(mutex_);
+        if (!answered.stop_requested() && now < sent_at + limit) probe_owed_since_ = now;
+      }
+    });
+    return target.capabilities(patience);
   }
 
   void take_probe(Duration taken, bool heard_meanwhile, const GnmiResult<GnmiCapabilities>& answer) {
@@ -362,8 +380,13 @@ class GnmiDriver final : public SwitchDriver {
       return end_contact(failed("it has not answered in {} ms", device_.timeout / 1ms).error());
     trouble_.clear();
     // A server that stops in good order takes no new call, but lets the subscription run on.
-    unavailable_ = !answer && answer.error().code == kUnavailable;
-    if (answer || (answer.error().code != kUnauthenticated && !unavailable_)) return;
+    const bool unavailable = !answer && answer.error().code == kUnavailable;
+    const Time now = clock_now();
+    unavailable_since_ = unavailable ? std::min(unavailable_since_, now) : kNever;
+    // Once the pings have ended, only a notification shows that such a device still has power.
+    if (unavailable && now >= std::max(unavailable_since_, heard_at_) + kTimeOfLastPings + device_.timeout)
+      return end_contact(failed("{}", explain(answer.error())).error());
+    if (answer || (answer.error().code != kUnauthenticated && !unavailable)) return;
     trouble_ =
         fmt::format("can move no circuit on the device at {}: {}", device_.address, explain(answer.error()));
     note(trouble_);
@@ -487,7 +510,7 @@ class GnmiDriver final : public SwitchDriver {
   DevicePace probe_pace_;
   Time heard_at_ = kLongAgo;  // Of anything but a probe's answer.
   Time next_poll_ = kNever;
-  bool unavailable_ = false;  // By the last probe. No port is then to blame for a Set that fails.
+  Time unavailable_since_ = kNever;  // By the probes. No port is then to blame for a Set that fails.
   bool lost_ = false;
   bool said_unreadable_ = false;
   std::vector<std::string> notes_;

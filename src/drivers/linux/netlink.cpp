@@ -305,6 +305,61 @@ KernelRoute find_route(Netlink& route, const std::string& prefix) {
   return found ? way : KernelRoute();
 }
 
+namespace {
+
+// The first address beyond a network. After a family's last address, the carry goes into the family's number.
+RouteEdges::value_type edge_after(RouteEdges::value_type edge, std::size_t length) {
+  const std::size_t last_bit = length + 7;
+  unsigned carry = 0x80U >> (last_bit % 8);
+  for (std::size_t index = std::min((last_bit / 8) + 1, edge.size()); index-- > 0; carry >>= 8U) {
+    carry += edge[index];
+    edge[index] = static_cast<std::uint8_t>(carry);
+  }
+  return edge;
+}
+
+}  // namespace
+
+RouteEdges read_route_edges(Netlink& route) {
+  alignas(nlmsghdr) std::array<char, 64> bytes{};
+  nlmsghdr* request = mnl_nlmsg_put_header(bytes.data());
+  request->nlmsg_type = RTM_GETROUTE;
+  request->nlmsg_flags = NLM_F_REQUEST | NLM_F_DUMP;
+  mnl_nlmsg_put_extra_header(request, sizeof(rtmsg));
+  RouteEdges edges;
+  // An edge that is missed can only keep a relay unused.
+  std::ignore = route.dump(*request, [&](const nlmsghdr& message) {
+    const auto& head = *static_cast<const rtmsg*>(mnl_nlmsg_get_payload(&message));
+    if (head.rtm_table == RT_TABLE_LOCAL || head.rtm_dst_len == 0) return;
+    const std::string address = bytes_in(find_attribute(message, sizeof(rtmsg), RTA_DST));
+    RouteEdges::value_type first{head.rtm_family};
+    for (const char byte : address) first.push_back(static_cast<std::uint8_t>(byte));
+    edges.insert(edge_after(first, head.rtm_dst_len));
+    // Four addresses or fewer are a router's own, or a link's, and say nothing of a rack's servers.
+    if (head.rtm_dst_len + 2U < 8 * address.size()) edges.insert(std::move(first));
+  });
+  return edges;
+}
+
+std::vector<std::string> edges_within(const RouteEdges& edges, const std::string& prefix) {
+  constexpr std::size_t kMostEdges = 16;
+  const std::size_t slash = prefix.find('/');
+  if (slash == std::string::npos) return {};
+  const bool six = prefix.contains(':');
+  const std::uint8_t family = six ? AF_INET6 : AF_INET;
+  RouteEdges::value_type first(1 + (six ? sizeof(in6_addr) : sizeof(in_addr)), family);
+  inet_pton(family, prefix.substr(0, slash).c_str(), &first[1]);
+  const auto end = edge_after(first, std::stoul(prefix.substr(slash + 1)));
+  std::vector<std::string> found;
+  for (auto edge = edges.upper_bound(first); edge != edges.end() && *edge < end && found.size() < kMostEdges;
+       ++edge) {
+    std::array<char, INET6_ADDRSTRLEN> text{};
+    inet_ntop(family, &(*edge)[1], text.data(), text.size());
+    found.emplace_back(text.data());
+  }
+  return found;
+}
+
 bool retry_unresolved_gateway(Netlink& route, const KernelRoute& way) {
   if (way.gateway.empty()) return false;
   unsigned state = NUD_NONE;

@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -86,6 +87,14 @@ struct KernelRoute {
 };
 // How the ToR would send to the first address of a network, such as 10.1.0.0/16.
 KernelRoute find_route(Netlink& route, const std::string& prefix);
+
+// The addresses at which the ToR's routing may change: where a route to a network begins, or any route has
+// ended. Each is its family's number, and then its bytes.
+using RouteEdges = std::set<std::vector<std::uint8_t>>;
+RouteEdges read_route_edges(Netlink& route);
+// The first few of those that lie in a network, in the form that find_route() takes.
+std::vector<std::string> edges_within(const RouteEdges& edges, const std::string& prefix);
+
 // Returns whether the kernel has asked for the gateway's link address, and had no answer. If it has given up,
 // it is made to ask again, since it would otherwise notice a repair only when traffic comes.
 bool retry_unresolved_gateway(Netlink& route, const KernelRoute& way);

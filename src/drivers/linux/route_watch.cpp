@@ -56,13 +56,18 @@ void RouteWatch::check_ends(Time now, const RealTors& tors, const TorLinks& link
 }
 
 void RouteWatch::advance(Time now, const RealTors& tors, const TorLinks& links) {
-  if (round_.lookups == 0 && !route_events_.take_any_events() && now < round_due_) return;
-  for (int lookups = 0; round_.tor < tors.size(); ++round_.tor, round_.prefix = 0) {
+  if (round_.lookups == 0) {
+    const bool changed = route_events_.take_any_events();
+    if (!changed && now < round_due_) return;
+    edges_stale_ = edges_stale_ || changed;
+  }
+  for (const std::int64_t most = round_.lookups + kLookupsInStep; round_.tor < tors.size();
+       ++round_.tor, round_.prefix = 0) {
     const TorId dst(round_.tor);
     for (; dst != self_ && round_.prefix < tors[dst].prefixes.size(); ++round_.prefix, ++round_.lookups) {
-      if (lookups++ == kLookupsInStep) return;
+      if (round_.lookups >= most) return;
       const std::string& prefix = tors[dst].prefixes[round_.prefix];
-      const KernelRoute route = find_route(route_, prefix);
+      const KernelRoute route = route_into(now, prefix, links);
       const LinkState* by = links.find(route.interface);
       if (by == nullptr || !by->carrier || !links.leads_to_static(by->index) || next_hop_is_dead(now, route))
         (prefix.contains(':') ? round_.found.ipv6 : round_.found.ipv4) |= Intake::bit_of(dst);
@@ -70,6 +75,23 @@ void RouteWatch::advance(Time now, const RealTors& tors, const TorLinks& links) 
   }
   round_due_ = now + std::max(kLeastRest, round_.lookups * kRestPerLookup);
   unrouted_ = std::exchange(round_, {}).found;
+}
+
+// A rack may use only a part of its network, and the rest then needs no route.
+KernelRoute RouteWatch::route_into(Time now, const std::string& prefix, const TorLinks& links) {
+  KernelRoute route = find_route(route_, prefix);
+  if (links.leads_to_static(route.interface)) return route;
+  if (edges_stale_ && now >= edges_due_) {
+    edges_ = read_route_edges(route_);
+    edges_stale_ = false;
+    edges_due_ = now + (std::ssize(edges_) * kRestPerLookup);
+  }
+  for (const std::string& address : edges_within(edges_, prefix)) {
+    ++round_.lookups;
+    route = find_route(route_, address);
+    if (links.leads_to_static(route.interface)) break;
+  }
+  return route;
 }
 
 bool RouteWatch::next_hop_is_dead(Time now, const KernelRoute& route) {

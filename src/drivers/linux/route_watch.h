@@ -42,6 +42,7 @@ class RouteWatch {
     Unrouted found;
   };
 
+  KernelRoute route_into(Time now, const std::string& prefix, const TorLinks& links);
   bool next_hop_is_dead(Time now, const KernelRoute& route);
 
   TorId self_;
@@ -51,6 +52,9 @@ class RouteWatch {
   std::vector<std::string> limits_;
   std::vector<std::string> faults_;
   Unrouted unrouted_{UINT64_MAX, UINT64_MAX};
+  RouteEdges edges_;
+  bool edges_stale_ = true;
+  Time edges_due_ = kLongAgo;
   Round round_;
   Time round_due_ = kLongAgo;
 };

@@ -66,6 +66,7 @@ Result<StaticExits> choose_exits(const RealTor& tor, TorId self, const LinkState
     if (protection.empty()) {
       exits.names.push_back(exit.name);
     } else {
+      exits.guarded.push_back(exit.name);
       exits.limits.push_back(fmt::format("ToR {} keeps the traffic of {} off circuits: they would bypass {}",
                                          self, exit.name, protection));
     }

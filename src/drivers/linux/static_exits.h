@@ -8,8 +8,9 @@
 namespace heliostat {
 
 struct StaticExits {
-  std::vector<std::string> names;   // Of interfaces.
-  std::vector<std::string> limits;  // A clause for each static interface that is left alone.
+  std::vector<std::string> names;    // Of interfaces.
+  std::vector<std::string> guarded;  // Those whose packets are only counted.
+  std::vector<std::string> limits;   // A clause for each of those.
 };
 
 Result<StaticExits> choose_exits(const RealTor& tor, TorId self, const LinkStates& links,

@@ -101,6 +101,12 @@ chain {ip}_send {{
   {ip} saddr . {ip} daddr @{ip}_relayed goto {ip}_divert
   {ip} saddr . {ip} daddr != @{ip}_passing goto {ip}_count
 }}
+chain {ip}_meter {{
+  {ip} saddr . tcp sport @{ip}_cluster accept
+  {ip} daddr . tcp dport @{ip}_cluster accept
+  {ip} saddr . {ip} daddr @{ip}_relayed accept
+  {ip} saddr . {ip} daddr @{ip}_passing accept
+}}
 chain {ip}_enter {{
   {ip} daddr @{ip}_own accept
   {ip} saddr @{ip}_own goto {ip}_returned
@@ -130,10 +136,12 @@ std::string hooks(const TorLinks& links) {
   hook("receive", at.circuits, "ingress", 0, "meta pkttype set host\n" + by_family("receive"));
   hook("hush", at.circuits, "egress", 0, "ip6 daddr ff00::/8 drop\n");
   hook("enter", at.entrances, "ingress", kLastPriority, by_family("enter"));
-  hook("send", at.exits, "egress", kLastPriority,
-       fmt::format("meta oiftype ether @ll,96,16 {{ {}, {} }} accept\n"
-                   "tcp sport @cluster_ports accept\ntcp dport @cluster_ports accept\n{}",
-                   ETH_P_8021Q, ETH_P_8021AD, by_family("send")));
+  const std::string exempt = fmt::format(
+      "meta oiftype ether @ll,96,16 {{ {}, {} }} accept\n"
+      "tcp sport @cluster_ports accept\ntcp dport @cluster_ports accept\n",
+      ETH_P_8021Q, ETH_P_8021AD);
+  hook("send", at.exits, "egress", kLastPriority, exempt + by_family("send"));
+  hook("meter", at.guarded_exits, "egress", kLastPriority, exempt + by_family("meter"));
   return text;
 }
 
@@ -218,6 +226,11 @@ void add_rules_by_tor(NftTable& table, const IpFamily& family, bool relay, Count
     load_number(rule, kNumberRegister, kAllTors.value);
     count_in(rule, kNumberRegister, kCountersSet);
     put_verdict(rule, NFT_GOTO, next.c_str());
+  });
+  // What may take no circuit is counted with no destination, so that it earns none.
+  add("meter", [](NftMessage& rule) {
+    load_number(rule, kNumberRegister, kAllTors.value);
+    count_in(rule, kNumberRegister, kCountersSet);
   });
   add("divert", [](NftMessage& rule) { choose_uplink(rule, kAllFlows, 1); });
   add("divert", [](NftMessage& rule) { choose_uplink(rule, 0, kFlowBuckets); });

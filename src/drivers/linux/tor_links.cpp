@@ -5,7 +5,9 @@
 namespace heliostat {
 
 TorLinks::TorLinks(const RealTor& tor, TorId self, LinkStates links, StaticExits exits)
-    : links_(std::move(links)), hooks_{.exits = std::move(exits.names)}, limits_(std::move(exits.limits)) {
+    : links_(std::move(links)),
+      hooks_{.exits = std::move(exits.names), .guarded_exits = std::move(exits.guarded)},
+      limits_(std::move(exits.limits)) {
   const auto take = [&](std::string_view kind, const std::string& name, std::vector<std::string>& hooked) {
     const LinkState state = links_.contains(name) ? links_.at(name) : LinkState();
     indexes_.push_back(state.index);

@@ -16,6 +16,7 @@ class TorLinks {
     std::vector<std::string> circuits;
     std::vector<std::string> entrances;  // The static interfaces.
     std::vector<std::string> exits;
+    std::vector<std::string> guarded_exits;
 
     friend bool operator==(const Hooks&, const Hooks&) = default;
   };
