@@ -114,11 +114,18 @@ class FullFabric final : private Proposer {
   void time_reservation(std::size_t tors, std::size_t spines) {
     const std::vector<Circuit> fits = draw(tors, spines);
     const OperatorRequest request{.body = Reserve{"job", pairs_of(fits, site_.fabric.link)}};
+    const LeaderView view{site_, state_, demand_, switches_};
+    const PortsUsed scheduled(site_.fabric);
     const double began = cpu_ms();
-    const Checked<ReservationBook> change =
-        reservation_change({site_, state_, demand_, switches_}, kNow, request);
+    HELIO_CHECK(check_reservation(view, request).has_value());
+    const auto search = grant_search(view, scheduled, std::get<Reserve>(request.body));
+    std::optional<Checked<ReservationBook>> change;
+    while (!change) {
+      SearchWork work = 1'000'000;
+      change = search->advance(work);
+    }
     fmt::print("reserve {:5} circuits of {:4} ToRs {:6.1f} ms: {}\n", fits.size(), tors, cpu_ms() - began,
-               change ? "placed" : change.error().message);
+               *change ? "placed" : change->error().message);
   }
 
  private:
