@@ -90,7 +90,12 @@ void JobPlayer::schedule_released() {
     }
     const Duration end = start + step.row.duration;
     length_ = std::max(length_, end);
-    if (step.row.job != kNoJob) jobs_[step.row.job].cover(start, end);
+    if (step.row.job != kNoJob) {
+      Job& job = jobs_[step.row.job];
+      // A row that only waits for others is no computing: on a faster fabric it would end sooner.
+      const bool only_waits = !sends && step.row.duration == 0s && step.delay == 0s;
+      job.cover(start, only_waits ? std::min(job.start, start) : end);
+    }
     if (sends && step.row.duration == 0s) continue;
     note_ended(index, end);
     note_started(index, end - 1us);  // Unlike a flow's, this end need not have passed to be known.

@@ -39,12 +39,14 @@ struct ModelLayer {
   }
 };
 
-bool names_work_of_iteration(std::string_view word) {
+// A normalization that computes in both passes is one of the model's own layers.
+bool is_work_of_iteration(std::string_view word, const ModelLayer& layer) {
   constexpr auto kStems = std::to_array<std::string_view>(
       {"grad", "moegrad", "embeddinggrad", "embeddingnorm", "crossentropy", "optimizer"});
   const std::string name = plain_name(word);
-  return name == "norm" || name == "layernorm" ||
-         std::ranges::any_of(kStems, [&](std::string_view stem) { return name.starts_with(stem); });
+  if (name == "norm" || name == "layernorm")
+    return layer.forward.compute <= 1ns || layer.input_gradient.compute <= 1ns;
+  return std::ranges::any_of(kStems, [&](std::string_view stem) { return name.starts_with(stem); });
 }
 
 class LayerReader {
@@ -145,12 +147,12 @@ class LayerReader {
     if (file_.words().size() != 12)
       return file_.lines().error(
           "expected 12 words: a name, -1, three times `nanoseconds collective bytes`, and nanoseconds");
-    ModelLayer layer{.line = file_.lines().line_number(),
-                     .is_of_iteration = names_work_of_iteration(file_.words()[0])};
+    ModelLayer layer{.line = file_.lines().line_number()};
     layer.forward = HELIO_TRY(parse_pass(2, LayerPass::Among::kTensor));
     layer.input_gradient = HELIO_TRY(parse_pass(5, LayerPass::Among::kTensor));
     layer.weight_gradient = HELIO_TRY(parse_pass(8, LayerPass::Among::kData));
     layer.update = HELIO_TRY(file_.time(file_.words()[11], "update time", 1));
+    layer.is_of_iteration = is_work_of_iteration(file_.words()[0], layer);
     return layer;
   }
 

@@ -1,0 +1,11 @@
+# 3066. A recording with a waiting request rejects its rehearsal's schedule
+
+**Found by** a model that tested jobs, recordings and backups.
+
+**How it showed.** With a recorded drain or pin that waits, `rehearse --from` exits 2 when given the `schedule.jsonl` that it wrote. 0.7.0 replays it.
+
+**Cause.** Since the fixes of bugs 3002 and 3003, waiting requests are committed ahead of every schedule. A run's own schedule names the circuits that they waited for. This comes from reading the code.
+
+**Fix.** None yet: the bug is open.
+
+**Test.** `test_a_rehearsals_schedule_replays_from_the_same_recording` in `tests/e2e/test_recorded_requests.py`, a strict expected failure.
