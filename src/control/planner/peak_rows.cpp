@@ -73,7 +73,9 @@ void PeakRows::refresh() {
 bool PeakRows::keeps_peaks(TorId tor) const {
   const Conditions& conditions = board_.conditions();
   const ControlSettings& control = board_.fabric().control;
-  return !conditions.gone(tor) || !predates(conditions.gone_at[tor] - control.lease, oldest_wait_, control);
+  if (!conditions.gone(tor)) return true;
+  const Time heard_at = conditions.gone_at[tor] - control.lease;
+  return now_ < heard_at + longest_restart(control) || !predates(heard_at, oldest_wait_, control);
 }
 
 // With the newest row.
