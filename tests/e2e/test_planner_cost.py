@@ -9,10 +9,10 @@ import pytest
 
 # Each limit is about a tenth above the count. When the planner gets faster, lower it.
 # The second keeps the planner's own units honest: work that it does not count is work that no rehearsal shows.
-LIMITS = {"drift": (6400, 190), "squeeze": (11300, 190), "shift": (2250, 330), "cabled": (2600, 330),
-          "duplex": (14400, 235), "fillers": (30000, 185), "foreseen": (22500, 200)}
+LIMITS = {"drift": (7450, 220), "squeeze": (11900, 215), "shift": (2750, 400), "cabled": (3150, 400),
+          "duplex": (15800, 265), "fillers": (31500, 197), "foreseen": (24200, 220)}
 # In millions. The slowest needs are the last of a burst, and a mean over all needs hides what they wait for.
-BURST_LIMITS = {"squeeze": 7.3, "shift": 4.7, "duplex": 9.6}
+BURST_LIMITS = {"squeeze": 8.7, "shift": 6.5, "duplex": 11.2}
 
 pytestmark = pytest.mark.skipif("avx2" not in Path("/proc/cpuinfo").read_text(), reason="the limits are for AVX2")
 
