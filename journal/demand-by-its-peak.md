@@ -52,7 +52,17 @@ Retarget time, by `bench/measure.py --runs 1 --seconds 1 --seed 9301` in rehears
 | `shift` | 12.45 | 13.77 |
 
 That shows that no decision changed. It does not show that peaks are free, since a rehearsal charges nothing for noting them. In `planner_bench`, a step of `moving_demand` went from 27 to 29 ms on skewed demand, and from 70 to 96 ms on flat demand.
-Those are medians of three on an overloaded machine, where runs of one program differed by up to 40%. Live retarget time was not measured.
+Those are medians of three on an overloaded machine, where runs of one program differed by up to 40%.
+
+Live retarget time at 4,096 ToRs, in three runs of each program in turn on 32 cores. This is for all the fixes of `e1c9f3bd` together, so the share of peaks is not known. No need went unmet.
+The host withheld cores during the third run of 0.7.0.
+
+| Trace | p99 ms, 0.7.0 | p99 ms, with the fixes |
+|---|---|---|
+| `drift` | 12.35, 12.11, 14.63 | 12.54, 12.22, 12.67 |
+| `squeeze` | 16.61, 17.34, 21.63 | 19.77, 19.79, 21.47 |
+| `shift` | 16.95, 17.29, 20.19 | 20.70, 20.50, 19.40 |
+| `squeeze` beside six busy programs | 18.80, 18.41, 30.69 | 24.95, 20.53, 40.45 |
 
 `tests/e2e/test_planner_cost.py` counts instructions, and failed in seven of its ten cases after this and the view of what works. Its limits stand a tenth above the counts, and were raised to do so again.
 Nothing has been tried to win the difference back.
