@@ -1,9 +1,19 @@
-# 3073. In fault seed 12294, a job loses a reserved circuit
+# 3073. A drain that rearranged a job took its circuits before their replacements were lit
 
 **Found by** the search for a planted bug, which ran past the 5,000 seeds of CI.
 
-**How it shows.** The trial of reservations says "job job3 has lost 2->6 on spine 4". The seed passes on 0.7.0.
+**How it showed.** Fault seed 12294 said "job job3 has lost 2->6 on spine 4". A drain of spine 5 moved the job's 2->0 onto that port, and 2->6 to spine 6.
 
-**Open.** It has not been traced. Jobs are now rearranged where they fit no other way (2218), so either the leader or the check may be wrong.
+**Cause.** The fix of 2218 gave the planner all of a rearrangement at once, and let it have the old circuits that were in the way. The check was right: 2->6 could have moved first.
+Worse, if other traffic held up one new circuit, the job stayed dark for as long as the drain waited.
 
-**Test.** The expected failure in `tests/e2e/test_failing_seeds.py`.
+**Fix.** The search's result is the job's `goal`. Each step takes only the new circuits that fit beside the old ones, so it is an ordinary move, which an undrain or a restore can call off.
+When none fits, circuits must swap ports. A swap that makes no progress for a second is undone. It is tried again after 5 s, then 10, and so on up to ten minutes, or at once for a new drain or `--force`.
+
+**Not taken.** Forcing the rest of a swap would let an unforced drain drop traffic, which is bug 2204. Starting one only beside idle circuits would leave most such drains waiting for ever.
+Holding the goal's ports as well as the job's needs two holders for one port. So another job may take them, and the search then runs again.
+
+**Cost.** A rearrangement takes one move's time for each step. A swap is still dark for one move, and for a second at each try that fails. Two circuits that need each other's ports cannot do better than the first.
+If another job or a pin takes an old port during that second, the swap cannot be undone, and its circuits are counted as dark.
+
+**Tests.** `JobInItsOwnWay.*`, of which three were seen to fail first. They replace the test that needed the seed. The simulation's check now allows a swap, but only if every new circuit shares a port or a bundle with an old one.

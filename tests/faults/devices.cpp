@@ -24,6 +24,27 @@ void Devices::watch(const Site& site, const History& history, const TrueTimes& t
   if (faulty_) next_strike_ = heal_at - random_.between(0ms, kHealing - kTrafficStarts);
 }
 
+void Devices::break_until(Time mend_at) {
+  outlive_ = true;
+  mend_at_ = mend_at;
+  next_strike_ = heal_at_ - random_.between(0ms, kHealing - kTrafficStarts);
+}
+
+std::size_t Devices::working_ways(const Circuit& circuit) const {
+  const auto& [cabling, devices] = spines_.at(circuit.spine);
+  const auto works = [&](SpineCabling::End end, bool is_output) {
+    const Optics& optics = *devices[end.device.value];
+    return optics.in_contact() && !optics.has_failed({end.port, is_output});
+  };
+  const SpineCabling::End entry = cabling.entry(circuit.src);
+  const SpineCabling::End exit = cabling.exit(circuit.dst);
+  if (!works(entry, false) || !works(exit, true)) return 0;
+  if (entry.device == exit.device) return site_->fabric.tors;
+  return std::ranges::count_if(cabling.fibres_in(cabling.bundle(circuit.src, circuit.dst)), [&](auto id) {
+    return works(cabling.fibres()[id].from, true) && works(cabling.fibres()[id].to, false);
+  });
+}
+
 const SpineOptics& Devices::optics_for(SpineId spine) {
   if (!spines_.contains(spine)) spines_.emplace(spine, Spine{{site_->cabling, site_->fabric.tors, spine}});
   SpineOptics& optics = spines_.at(spine).optics;
@@ -47,8 +68,10 @@ void Devices::strike(Time now) {
   const SpineCabling::Place place(devices.size() > 1 ? random_.below(devices.size()) : 0);
   Optics& optics = *devices[place.value];
   const Time until =
-      std::min(heal_at_, now + random_.between(0ms, draw_from(random_, std::array{1ms, 20ms, 200ms})));
-  if (random_.chance(0.6)) return fail_port(now, until, spine, optics);
+      mend_at_ && random_.chance(0.5)
+          ? *mend_at_
+          : std::min(heal_at_, now + random_.between(0ms, draw_from(random_, std::array{1ms, 20ms, 200ms})));
+  if (random_.chance(mend_at_ ? 0.85 : 0.6)) return fail_port(now, until, spine, optics);
   const bool reboots = random_.chance(0.5);
   ++coverage_.rare[reboots ? Rare::kDeviceRebooted : Rare::kDeviceUnreachable];
   reboots ? optics.reboot() : optics.set_reachable(false);

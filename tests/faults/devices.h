@@ -23,10 +23,12 @@ class Devices : public Witness {
   Devices(std::uint64_t seed, Fabric& fabric, Coverage& coverage);
   // The first three outlive this.
   void watch(const Site& site, const History& history, const TrueTimes& times, Time heal_at);
+  // Call before any agent boots. The optics then have faults, of which half last until `mend_at`.
+  void break_until(Time mend_at);
 
   // For an agent that boots.
   const SpineOptics& optics_for(SpineId spine);
-  // Does what is due, and returns when more is. By `heal_at` everything has been undone.
+  // Does what is due, and returns when more is. By `heal_at` every brief fault has been undone.
   Time act(Time now);
 
   [[nodiscard]] bool outlive_agents() const { return outlive_; }
@@ -35,6 +37,11 @@ class Devices : public Witness {
   [[nodiscard]] bool harmed(SpineId spine, TorId src) const {
     return harmed_.contains({spine, src}) || lossy_.contains({spine, src});
   }
+  [[nodiscard]] bool is_well(const Circuit& circuit) const {
+    return follow(circuit.spine, circuit.src).dst == circuit.dst && is_well(circuit.spine, circuit.src);
+  }
+  // How many circuits its bundle can carry now. Zero if one of its own ports or devices has failed.
+  [[nodiscard]] std::size_t working_ways(const Circuit& circuit) const;
 
   void clock_jumped(Time now, NodeId node) override;
   void ticked(Time now, Life life) override;
@@ -81,6 +88,7 @@ class Devices : public Witness {
   const History* history_ = nullptr;
   const TrueTimes* times_ = nullptr;
   Time heal_at_;
+  std::optional<Time> mend_at_;
   Time next_strike_ = kNever;
   std::multimap<Time, std::function<void()>> repairs_;
   std::map<SpineId, Spine> spines_;

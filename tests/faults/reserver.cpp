@@ -17,7 +17,7 @@ Time Reserver::tick(Time now, Outbox& out) {
     Reserve asked{fmt::format("job{}", random_.below(4)),
                   {},
                   static_cast<std::uint32_t>(random_.below(3)),
-                  1ms * random_.between(5, 400)};
+                  longer_ + 1ms * random_.between(5, 400)};
     for (std::uint64_t pairs = random_.below(4); pairs > 0; --pairs) {
       const auto [src, dst] = draw_pair(random_, fabric_);
       asked.pairs.push_back({src, dst, fabric_.link * random_.between(10, 120) / 100});

@@ -7,6 +7,7 @@
 #include "faults/checks/convergence_check.h"
 #include "faults/checks/epoch_check.h"
 #include "faults/checks/equipment_check.h"
+#include "faults/checks/failover_check.h"
 #include "faults/checks/majority_check.h"
 #include "faults/checks/prepare_check.h"
 #include "faults/checks/reachability_check.h"
@@ -31,6 +32,8 @@ namespace {
 constexpr Time kHealAt = Simulator::kStart + kHealing;
 constexpr Duration kTimeToConverge = 1s;
 constexpr Duration kLongestWaitForFibres = 5s;  // A second for each of three steps, the pins, and the report.
+// A second each for a search to be tried again, for traffic to be forced off, and to converge.
+constexpr Duration kTimeToFailOver = 3s;
 constexpr std::uint64_t kReplayEvery = 32;
 constexpr std::uint64_t kOutgrowEvery = 4;
 constexpr std::uint64_t kForceEvery = 8;
@@ -46,6 +49,7 @@ enum class TrialKind : std::uint8_t {
   kCutLinks,
   kEquipment,
   kReservations,
+  kBrokenEquipment,
   kManySpines,
   kPacketNetwork,
   kBadLinks,
@@ -74,6 +78,7 @@ class Trial {
         bytes_(site.layout, coverage),
         relays_(coverage),
         convergence_(log_, history_, coverage),
+        failovers_(site, history_, devices, coverage),
         nemesis_(cluster_, log_, random, coverage, kHealAt) {
     for (Witness* witness : std::initializer_list<Witness*>{&times_, &history_, &log_, &circuits_, &epochs_,
                                                             &equipment_, &prepares_, &majority_, &devices_,
@@ -90,6 +95,7 @@ class Trial {
   void narrate() { witnesses_.join(narrator_); }
 
   void run(TrialKind kind) {
+    if (kind == TrialKind::kBrokenEquipment) devices_.break_until(kHealAt + kTimeToFailOver + 1ms);
     cluster_.boot();
     add_clients(kind);
     if (kind == TrialKind::kCutLinks || (kind == TrialKind::kPacketNetwork && random_.chance(0.5)))
@@ -97,6 +103,12 @@ class Trial {
     if (kind == TrialKind::kSpares) nemesis_.silence_voters();
     if (kind == TrialKind::kBadLinks) nemesis_.spoil_leaders_links();
     run_until(kHealAt + Inspector::kPeriod / 2);
+    if (kind == TrialKind::kBrokenEquipment) {
+      witnesses_.join(failovers_);
+      run_until(kHealAt + kTimeToFailOver);
+      failovers_.review();
+      run_until(kHealAt + kTimeToFailOver + kHealing);  // The jobs then have as long left as in other trials.
+    }
     await([&] { return unsettled(); });
     do {
       await_new_schedule();
@@ -153,9 +165,10 @@ class Trial {
       return std::make_unique<Operator>(site_, staffing_, log_, history_, random_, kHealAt);
     });
     operator_ = dynamic_cast<Operator*>(simulator().node(kOperator));
-    if (kind == TrialKind::kReservations) {
-      simulator().add(Reserver::kNode, [this](const Boot& boot) {
-        return std::make_unique<Reserver>(site_.fabric, staffing_.controllers, boot, kHealAt);
+    if (kind == TrialKind::kReservations || kind == TrialKind::kBrokenEquipment) {
+      const Duration longer = kind == TrialKind::kReservations ? 0s : kHealing + kTimeToFailOver;
+      simulator().add(Reserver::kNode, [this, longer](const Boot& boot) {
+        return std::make_unique<Reserver>(site_.fabric, staffing_.controllers, boot, kHealAt, longer);
       });
     }
     if (kind == TrialKind::kBadPorts) {
@@ -180,17 +193,19 @@ class Trial {
 
   // Looks once after each round of the inspector's questions. A change that by the history's own count must
   // wait for a fibre stops the clock, since it is shown as blocked, and can be forced, only after a second.
+  // But it stops it for no longer than that without a stage.
   void await(const std::function<std::string()>& difference) {
     Time deadline = simulator().now() + kTimeToConverge;
     const Time latest = deadline + kLongestWaitForFibres;
     bool unblocking = false;
+    std::map<Epoch, Duration> stopped;
     std::string left = unsettled();
     do {
       require(simulator().now() < std::min(deadline, latest), Check::kConvergence, "{}", left);
       run_until(simulator().now() + Inspector::kPeriod);
       require_no_node_gave_up();
       if (history_.waits_for_fibre()) {
-        deadline += Inspector::kPeriod;
+        if ((stopped[history_.epoch()] += Inspector::kPeriod) <= 1s) deadline += Inspector::kPeriod;
         if (convergence_.was_told_of_no_fibre() && !std::exchange(unblocking, true)) unblock();
       }
       left = difference();
@@ -266,6 +281,7 @@ class Trial {
   ByteCheck bytes_;
   RelayCheck relays_;
   ConvergenceCheck convergence_;
+  FailoverCheck failovers_;
   Nemesis nemesis_;
   std::optional<Forcer> forcer_;
   Narrator narrator_;
@@ -286,6 +302,7 @@ Result<std::uint64_t> run_once(std::uint64_t seed, TrialKind kind, bool verbose,
        random.chance(0.5)))
     draw_equipment(random, fabric);
   if (kind == TrialKind::kPacketNetwork) draw_packet_network(random, fabric);
+  if (kind == TrialKind::kBrokenEquipment && random.chance(0.8)) draw_equipment(random, fabric);
   if (kind == TrialKind::kRelays && random.chance(0.5)) fabric.planner.fill_from_percent = 0;
   if (kind == TrialKind::kSpares) fabric.consensus.replace_after = 1ms * random.between(10, 100);
   if (kind == TrialKind::kOverload) fabric.rehearsal.planning_step = 1us * random.between(10, 60);
@@ -349,6 +366,10 @@ std::string run_seed(std::uint64_t seed, bool verbose, Coverage& coverage) {
   if (broken.empty() && seed % kForceEvery == 6) {
     broken = run_trial(seed, TrialKind::kReservations, verbose, coverage);
     if (!broken.empty()) return broken + ", in the seed's trial of reservations";
+  }
+  if (broken.empty() && seed % (4 * kForceEvery) == 14) {
+    broken = run_trial(seed, TrialKind::kBrokenEquipment, verbose, coverage);
+    if (!broken.empty()) return broken + ", in the seed's trial of broken equipment";
   }
   if (broken.empty() && seed % kManySpinesEvery == 130) {
     broken = run_trial(seed, TrialKind::kManySpines, verbose, coverage);

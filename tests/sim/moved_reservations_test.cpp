@@ -68,6 +68,19 @@ TEST_F(JobBesideTraffic, ARestoreDoesNotMakeAMoveThatWasCalledOff) {
   expect_as_at_first();
 }
 
+TEST_F(JobBesideTraffic, ARestoreLeavesTheJobWhereItIsWhileTheDrainWaits) {
+  const std::string before = end(begin(TakeBackup{})).backup;
+  EXPECT_EQ(outcome_of(kDrainFirst), Outcome::kCommitted);
+  for (const std::string& backup : {end(begin(TakeBackup{})).backup, before}) {
+    EXPECT_EQ(outcome_of(Restore{backup, true}), Outcome::kDone);
+    EXPECT_EQ(during(2s).dropped, Bytes());
+    expect_as_at_first();
+    EXPECT_THAT(view_of("a").placed, ElementsAre(circuit(4, 0, 1)));
+  }
+  EXPECT_EQ(forced(kDrainFirst), Outcome::kDone);
+  EXPECT_THAT(view_of("a").placed, ElementsAre(circuit(5, 0, 1)));
+}
+
 TEST_F(JobBesideTraffic, AFaultOvertakesAWaitingDrain) {
   EXPECT_EQ(outcome_of(kDrainFirst), Outcome::kCommitted);
   simulator_.kill(spine(4));
@@ -117,6 +130,76 @@ TEST_F(Reserving, ALaterJobForAPairThatWasWiredMakesARollbackInvalid) {
     ASSERT_EQ(outcome_of(each), Outcome::kDone);
   ASSERT_EQ(outcome_of(job("late", {{0, 1, 100}})), Outcome::kDone);
   EXPECT_EQ(end(begin(RollBack{})).reason, Reason::kReserved);
+}
+
+// Job a has 0->1 on spine 4, and 0->2 on spine 5. The first can leave only for spine 5, since a pin holds its
+// receiver on spine 6. So the second must make way.
+class JobInItsOwnWay : public Reserving {
+ protected:
+  JobInItsOwnWay() : Reserving(without_relays(3)) {
+    place("a", {circuit(4, 0, 1), circuit(5, 0, 2)});
+    EXPECT_EQ(outcome_of(SetPins{.pin = {circuit(6, 9, 1), circuit(6, 10, 7)}}), Outcome::kDone);
+  }
+
+  void place(const std::string& name, const std::vector<Circuit>& circuits) {
+    Reserve request = job(name, {});
+    for (const Circuit& each : circuits) {
+      EXPECT_EQ(outcome_of(connect(each)), Outcome::kDone);
+      request.pairs.push_back({each.src, each.dst, gbps(100)});
+    }
+    EXPECT_EQ(outcome_of(request), Outcome::kDone);
+    EXPECT_EQ(outcome_of(SetPaused{false}), Outcome::kDone);
+  }
+  // A pair that needs its circuit then holds the sender of 0->2 on spine 6.
+  void load_the_way_out() {
+    EXPECT_EQ(outcome_of(SetPins{.pin = {circuit(6, 0, 8)}}), Outcome::kDone);
+    send({{0, 8, gbps(250)}});
+    wait(300ms);
+    EXPECT_EQ(outcome_of(SetPins{.unpin = {circuit(6, 0, 8)}}), Outcome::kDone);
+  }
+};
+
+TEST_F(JobInItsOwnWay, ADrainMovesOneCircuitAfterTheOtherAndNoneIsEverDark) {
+  const OperatorCall& drain = begin(kDrainFirst);
+  while (!drain.result()) ASSERT_EQ(view_of("a").dark, 0);
+  EXPECT_EQ(end(drain).outcome, Outcome::kDone);
+  EXPECT_THAT(view_of("a").placed, ElementsAre(circuit(5, 0, 1), circuit(6, 0, 2)));
+}
+
+TEST_F(JobInItsOwnWay, ItStaysLitUnderAnyLeaderWhileTrafficHoldsUpTheFirstMove) {
+  load_the_way_out();
+  EXPECT_EQ(outcome_of(kDrainFirst), Outcome::kCommitted);
+  EXPECT_EQ(view_of("a").dark, 0);
+  simulator_.restart(leader().first);
+  wait(2s);
+  EXPECT_EQ(view_of("a").dark, 0);
+  const OperatorRequest force{.id = RequestId(901), .body = kDrainFirst, .force = true};
+  EXPECT_EQ(end(start(OperatorCall(replicas_, force, 6s))).outcome, Outcome::kDone);
+  wait(100ms);
+  EXPECT_THAT(view_of("a").placed, ElementsAre(circuit(5, 0, 1), circuit(6, 0, 2)));
+}
+
+// With 3->2 on spine 6 as well, the two circuits to ToR 2 must swap spines, which no order does in the light.
+TEST_F(JobInItsOwnWay, ASwapThatTrafficHoldsUpLeavesItLit) {
+  place("a", {circuit(4, 0, 1), circuit(5, 0, 2), circuit(6, 3, 2)});
+  send({{3, 7, gbps(250)}}, 8s);
+  wait(300ms);
+  EXPECT_EQ(outcome_of(kDrainFirst), Outcome::kCommitted);
+  for (int look = 0; look < 200; ++look, wait(10ms)) ASSERT_EQ(view_of("a").dark, 0);
+  EXPECT_THAT(lit(5), Contains(circuit(5, 3, 7)));
+  wait(20s);
+  EXPECT_EQ(outcome_of(kDrainFirst), Outcome::kDone);
+  EXPECT_EQ(view_of("a").dark, 0);
+}
+
+TEST_F(JobInItsOwnWay, ForceEndsTheWaitOfASwap) {
+  place("a", {circuit(4, 0, 1), circuit(5, 0, 2), circuit(6, 3, 2)});
+  send({{3, 7, gbps(250)}});
+  wait(300ms);
+  EXPECT_EQ(outcome_of(kDrainFirst), Outcome::kCommitted);
+  EXPECT_EQ(forced(kDrainFirst), Outcome::kDone);
+  wait(3s);
+  EXPECT_EQ(view_of("a").dark, 0);
 }
 
 class MovingJobs : public Reserving {

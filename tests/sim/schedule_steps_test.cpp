@@ -193,12 +193,12 @@ class UnheardSteps : public Steps, public testing::WithParamInterface<bool> {
   static constexpr Duration kGap = 300ms;
 
   // Returns once the first step is lit. The steps take turns on so many spines.
-  void begin_steps(int spines) {
+  void begin_steps(int spines, bool force = false) {
     ApplySchedule apply{{.staged = GetParam()}};
     for (int step = 0; step < kSteps; ++step)
       apply.schedule.steps.push_back(connecting(step * kGap, 2 + step % spines, step, step + 1));
     spines_ = spines;
-    begin(apply);
+    start(OperatorCall(replicas_, {.id = RequestId(clients_ + 1), .body = apply, .force = force}, kPatience));
     when_lit(circuit(2, 0, 1));
   }
   void cut(NodeId one, NodeId other) { conditions_.cut.insert({{one, other}, {other, one}}); }
@@ -256,6 +256,21 @@ TEST_P(UnheardSteps, KeepTheirSpacingIfEveryReplicaRestartsBeforeTheSwitchHearsO
   wait(100ms);
   conditions_.cut.clear();
   expect_spacing_of_the_rest();
+}
+
+TEST_P(UnheardSteps, KeepTheirSpacingHoweverLongTheSwitchServesItsHostsUnheard) {
+  begin_steps(2);
+  for (const NodeId id : replicas_) cut(id, spine(3));
+  wait(4s);
+  conditions_.cut.clear();
+  expect_spacing_of_the_rest();
+}
+
+TEST_P(UnheardSteps, GoOnWithoutSuchASwitchIfTheyAreForced) {
+  begin_steps(2, true);
+  for (const NodeId id : replicas_) cut(id, spine(3));
+  wait(4s);
+  EXPECT_THAT(lit(2), testing::Contains(circuit(2, 6, 7)));
 }
 
 TEST_P(UnheardSteps, GoOnWithoutASwitchThatNoReplicaReaches) {

@@ -156,6 +156,22 @@ TEST_P(DisconnectBehindTraffic, EndsWithADeadSwitchOnlyIfItIsAskedForAgain) {
   EXPECT_THAT(committed(), testing::Not(testing::Contains(circuit(4, 0, 5))));
 }
 
+TEST_P(PinBehindTraffic, HoldsUpNoScheduleOfWhichPlanningHasMovedACircuit) {
+  order_under_load(20s);
+  ASSERT_EQ(outcome_of(SetPaused{false}), Outcome::kDone);
+  simulator_.kill(spine(5));
+  wait(500ms);
+  ApplySchedule apply{.schedule = {.steps = {step(0s, 4, 8, 9)}}, .pause_planning = false};
+  apply.schedule.steps[0].stage.changes.push_back({SpineId(5), TorId(12), TorId(13)});
+  const OperatorCall& call = start(OperatorCall(replicas_, {RequestId(901), apply}, 6s));
+  when_lit(circuit(4, 8, 9));
+  send({{8, 10, gbps(150)}});
+  when_lit(circuit(4, 8, 10));
+  simulator_.restart(spine(5));
+  EXPECT_EQ(end(call).outcome, Outcome::kDone);
+  EXPECT_TRUE(waits());
+}
+
 TEST_P(PinBehindTraffic, HoldsUpNoScheduleOfOtherPorts) {
   order_under_load(10s);
   EXPECT_EQ(outcome_of(connect(circuit(5, 8, 9))), Outcome::kDone);

@@ -72,6 +72,7 @@ class DryLeader final : private Proposer {
     while (state_.find_request(request.id) == nullptr) take_turn();
     open_.phase = OpenRequest::Phase::kRollingOut;
     if (request.force) rollout_.executor().force({.schedule = draining_.empty(), .drains = draining_});
+    if (request.force) reservations_.set_forced(draining_);
     std::optional<DryRun::End> end;
     for (; !end; end = find_end()) take_turn();
     DryRun result{.end = *end, .takes = elapsed(), .steps_left = steps_left(), .blocked = blocked()};

@@ -190,6 +190,13 @@ std::vector<Circuit> History::standing_circuits() const {
                                                  : std::vector<Circuit>();
 }
 
+std::vector<Circuit> History::operators_circuits() const {
+  std::vector<Circuit> all = paused_ ? steps_.back().wiring.circuits() : std::vector<Circuit>();
+  for (const ScheduleStep& step : last_steps_.steps)
+    std::ranges::copy(final_circuits(site_.fabric, {.steps = {step}}), std::back_inserter(all));
+  return all;
+}
+
 bool History::waits_for_fibre() const {
   const auto lacks_fibres = [&](std::span<const Change> changes) {
     Wiring with = steps_.back().wiring;

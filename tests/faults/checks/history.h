@@ -46,6 +46,8 @@ class History : public Witness {
   [[nodiscard]] bool carried_out(RequestId id) const;
   // What the last schedule ends with, if nothing has had the right to move it since.
   [[nodiscard]] std::vector<Circuit> standing_circuits() const;
+  // The wiring while planning is paused, and all that the last schedule names until it is done.
+  [[nodiscard]] std::vector<Circuit> operators_circuits() const;
   [[nodiscard]] Token term_of(RequestId id) const { return requests_.at(id).term; }
   [[nodiscard]] std::optional<RequestId> last_schedule() const { return last_schedule_; }
   [[nodiscard]] const std::set<Circuit>& pins() const { return pins_; }
@@ -83,7 +85,7 @@ class History : public Witness {
   std::set<Circuit> pins_;
   std::map<Drain, RequestId> drains_;
   DrainSet called_safe_;
-  ReservationCheck reservations_{site_.fabric};
+  ReservationCheck reservations_{site_};
 };
 
 }  // namespace heliostat::faults

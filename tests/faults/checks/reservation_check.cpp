@@ -20,8 +20,9 @@ void ReservationCheck::commit(const ReservationBook& change, const Reserve* aske
     Job& job = jobs_[made.job];
     asked != nullptr ? void(job.asked = *asked) : void(++moved_);
     job.circuits = made.circuits;
-    std::erase_if(job.promised,
-                  [&](const Circuit& old) { return std::ranges::count(job.circuits, old) == 0; });
+    job.awaited = made.moving_to;
+    job.swapped = must_swap(made) ? made.displaces : std::vector<Circuit>();
+    std::erase_if(job.promised, [&](const Circuit& old) { return !job.keeps(old); });
     require_whole(job);
   }
   std::set<std::tuple<SpineId, bool, TorId>> ports;
@@ -29,6 +30,18 @@ void ReservationCheck::commit(const ReservationBook& change, const Reserve* aske
     require(ports.insert({spine, false, src}).second && ports.insert({spine, true, dst}).second,
             Check::kRequests, "a port of {}->{} on spine {} is reserved twice", src, dst, spine);
   }
+}
+
+// Whether every new circuit of a planned move shares a port or a bundle with an old one.
+bool ReservationCheck::must_swap(const Reservation& job) const {
+  const auto is_in_way = [&](const Circuit& old, const Circuit& fresh) {
+    return old.spine == fresh.spine &&
+           (old.src == fresh.src || old.dst == fresh.dst ||
+            (!cabling_.plain() && cabling_.bundle(old) == cabling_.bundle(fresh)));
+  };
+  return !job.moving_to.empty() && std::ranges::all_of(job.moving_to, [&](const Circuit& fresh) {
+    return std::ranges::any_of(job.circuits, [&](const Circuit& old) { return is_in_way(old, fresh); });
+  });
 }
 
 void ReservationCheck::require_whole(const Job& job) const {
@@ -47,8 +60,10 @@ void ReservationCheck::require_whole(const Job& job) const {
 // The answer may be a deposed leader's, and so of circuits that the job has since lost.
 void ReservationCheck::told_done(const ReservationView& view) {
   const auto job = jobs_.find(view.job);
-  if (job != jobs_.end() && job->second.circuits == view.placed)
-    job->second.promised.insert(view.placed.begin(), view.placed.end());
+  if (job == jobs_.end() || job->second.circuits != view.placed) return;
+  for (const Circuit& circuit : view.placed) {
+    if (job->second.keeps(circuit)) job->second.promised.insert(circuit);
+  }
 }
 
 void ReservationCheck::require_kept_by(const Wiring& wiring) const {
@@ -62,6 +77,12 @@ void ReservationCheck::require_kept_by(const Wiring& wiring) const {
 std::vector<Circuit> ReservationCheck::circuits() const {
   std::vector<Circuit> all;
   for (const Job& job : jobs_ | std::views::values) std::ranges::copy(job.circuits, std::back_inserter(all));
+  return all;
+}
+
+std::vector<Circuit> ReservationCheck::awaited() const {
+  std::vector<Circuit> all;
+  for (const Job& job : jobs_ | std::views::values) std::ranges::copy(job.awaited, std::back_inserter(all));
   return all;
 }
 

@@ -10,10 +10,11 @@ namespace heliostat::faults {
 
 // The part of the history that is about reservations. Each job holds exactly the circuits that its client's
 // rates call for, on ports of its own. Only a release or a higher priority ends one for a request's sake. And
-// once a job has been told that it is done, no stage takes a circuit that it holds.
+// once a job has been told that it is done, no stage takes a circuit that it holds, unless a planned move
+// can begin in no other way.
 class ReservationCheck {
  public:
-  explicit ReservationCheck(const Fabric& fabric) : fabric_(fabric) {}
+  explicit ReservationCheck(const Site& site) : fabric_(site.fabric), cabling_(site.cabling) {}
 
   // `asked` is null for an entry of the leader's own.
   void commit(const ReservationBook& change, const Reserve* asked);
@@ -21,6 +22,7 @@ class ReservationCheck {
   void require_kept_by(const Wiring& wiring) const;
 
   [[nodiscard]] std::vector<Circuit> circuits() const;
+  [[nodiscard]] std::vector<Circuit> awaited() const;  // By planned moves.
   [[nodiscard]] std::size_t displaced() const { return displaced_; }
   [[nodiscard]] std::size_t moved() const { return moved_; }
 
@@ -28,12 +30,20 @@ class ReservationCheck {
   struct Job {
     Reserve asked;
     std::vector<Circuit> circuits;
+    std::vector<Circuit> awaited;
     std::set<Circuit> promised;
+    std::vector<Circuit> swapped;
+
+    [[nodiscard]] bool keeps(const Circuit& circuit) const {
+      return std::ranges::count(circuits, circuit) > 0 && std::ranges::count(swapped, circuit) == 0;
+    }
   };
 
+  [[nodiscard]] bool must_swap(const Reservation& job) const;
   void require_whole(const Job& job) const;
 
   const Fabric& fabric_;
+  const Cabling& cabling_;
   std::map<std::string, Job> jobs_;
   std::size_t displaced_ = 0;
   std::size_t moved_ = 0;

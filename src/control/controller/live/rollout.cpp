@@ -32,7 +32,7 @@ Rollout::Rollout(const Site& site, Time progress_at, const CommittedState& state
       target_open_(state.intents().open_count() > 0),
       paused_(state.facts().paused),
       executor_(state, switches),
-      player_(site.fabric, state, switches, executor_.gate(), proposer, progress_at, std::move(date)),
+      player_({site, state, demand, switches}, executor_.gate(), proposer, progress_at, std::move(date)),
       staged_({site, state, demand, switches}) {}
 
 Rollout::~Rollout() { stop_planner(); }
@@ -340,10 +340,16 @@ bool Rollout::is_target_reached(Time now) {
   if (target_entries_ > 0 || until_pins_commit_ > 0 || now < compare_target_from_) return false;
   compare_target_from_ = now + site_.fabric.control.stuck_after;
   const auto waits = [&](const Circuit& pin) { return !state_.wiring().has(pin); };
-  return std::cmp_equal(left, std::ranges::count_if(locked_, waits)) &&
-         std::ranges::all_of(state_.intents().open(), [&](const Intent& intent) {
-           return state_.wiring()[intent.change.spine].dst_of(intent.change.src) == intent.change.dst;
-         });
+  if (std::cmp_not_equal(left, std::ranges::count_if(locked_, waits))) return false;
+  // Planning may have moved a port since a stage carried its change. A stage that the planner has yet to
+  // return counts as one change too, so all that it has left must be seen waiting.
+  const bool may_have_moved =
+      !state_.facts().paused &&
+      std::cmp_equal(left, std::ranges::count(*planner_->held(), false, &HeldChange::for_drain));
+  return std::ranges::all_of(state_.intents().open(), [&](const Intent& intent) {
+    const auto [spine, src, dst] = intent.change;
+    return may_have_moved ? !state_.intents().waits(spine, src) : state_.wiring()[spine].dst_of(src) == dst;
+  });
 }
 
 void Rollout::propose(const Entry& entry) {

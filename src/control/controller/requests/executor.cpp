@@ -131,7 +131,7 @@ bool Executor::is_forced_for(const Reservation& job, const Circuit& circuit) con
     const Circuit old{spine, circuit.src, circuit.dst};
     if (!std::ranges::binary_search(job.circuits, old)) return false;
     // One that makes way for another of the job's moves for the same cause.
-    return is_forced_off(old) || (std::ranges::binary_search(job.displaces, old) &&
+    return is_forced_off(old) || ((!job.goal.empty() || std::ranges::binary_search(job.displaces, old)) &&
                                   std::ranges::any_of(job.circuits, is_forced_off));
   });
 }

@@ -17,6 +17,13 @@ Rate LeaderView::load_of(const Circuit& circuit) const {
   return site.fabric.demand_aware.duplex ? out + one_way(circuit.dst, circuit.src) : out;
 }
 
+bool LeaderView::serves_unheard(Time now, SpineId spine) const {
+  return switches.down(now, spine) && !switches.stopped(spine) &&
+         std::ranges::any_of(site.layout.all_hosts(), [&](HostId host) {
+           return !demand.stale(host) && !demand.has_lost(host, spine);
+         });
+}
+
 FibreCount LeaderView::on_working_fibres(FibreCount count) const {
   for (const SpineId spine : state.wiring().spines()) count.set_failed(switches.failed_fibres(spine));
   return count;

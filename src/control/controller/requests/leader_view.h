@@ -17,6 +17,8 @@ struct LeaderView {
   [[nodiscard]] Rate load_of(const Circuit& circuit) const;
   // The count, with no room on the fibres that the switches report as failed.
   [[nodiscard]] FibreCount on_working_fibres(FibreCount count) const;
+  // Whether the leader does not hear the switch, while some host that it does hear still uses it.
+  [[nodiscard]] bool serves_unheard(Time now, SpineId spine) const;
   // Whether its switch serves, and none of its ports has failed.
   [[nodiscard]] bool can_light(const Circuit& circuit) const {
     return switches.usable(circuit.spine) && !switches.failed(circuit);

@@ -116,7 +116,9 @@ Time OperatorHandler::advance(Time now, Outbox& out) {
     const bool stays = !answered && (open->client || committing || stays_watched(*open));
     open = stays ? std::next(open) : open_.erase(open);
   }
-  rollout_.executor().force(forced());
+  Forced asked = forced();
+  reservations_.set_forced(asked.drains);
+  rollout_.executor().force(std::move(asked));
   return std::min(next, reservations_.next_slice(now));
 }
 

@@ -35,6 +35,7 @@ class RemovalGate {
   void step_committed(Time now, std::uint64_t step);
   // While it is forced, an obstacle that blocks holds nothing up.
   void set_forced(bool forced) { forced_ = forced; }
+  [[nodiscard]] bool is_forced() const { return forced_; }
 
   // Call when a step is due. Returns whether it removes a circuit of the committed wiring.
   bool weigh(const Stage& step);

@@ -26,11 +26,18 @@ std::vector<Circuit> saved_circuits(const Backup& backup) {
 
 class RestoredWiring {
  public:
-  RestoredWiring(const Site& site, const DrainSet& drains) : site_(site), drains_(drains), count_(site) {}
+  RestoredWiring(const Site& site, const CommittedState& state, const DrainSet& drains)
+      : site_(site), state_(state), drains_(drains), count_(site) {}
 
   [[nodiscard]] const Wiring& wiring() const { return count_.wiring(); }
   [[nodiscard]] std::optional<Drain> drain_of(const Circuit& circuit) const {
     return drains_.covering(site_.cabling, circuit);
+  }
+  // A drained part may be off by now, unless its drain still waits for a job to leave this circuit.
+  [[nodiscard]] bool is_closed(const Circuit& circuit) const {
+    return drain_of(circuit) &&
+           !(state_.facts().drains.covering(site_.cabling, circuit) && state_.wiring().has(circuit) &&
+             state_.reservations().holder_of(circuit) != nullptr);
   }
 
   // Returns whether the wiring has it. A duplex link needs both halves to be `among` the same sorted
@@ -40,8 +47,7 @@ class RestoredWiring {
     if (wiring().has(circuit)) return true;
     if (site_.fabric.demand_aware.duplex && !std::ranges::binary_search(among, Circuit{spine, dst, src}))
       return false;
-    if (drain_of(circuit) || !site_.cabling.joins(spine, src, dst) || !count_.has_room_for(circuit))
-      return false;
+    if (!site_.cabling.joins(spine, src, dst) || !count_.has_room_for(circuit)) return false;
     count_.apply({spine, src, dst});
     return true;
   }
@@ -62,6 +68,7 @@ class RestoredWiring {
 
  private:
   const Site& site_;
+  const CommittedState& state_;
   const DrainSet& drains_;
   FibreCount count_;
 };
@@ -95,11 +102,12 @@ void restore_reservations(const Backup& present, const Backup& backup, RestoredW
     ended.push_back(job.job);
   };
   std::set<std::string> saved;
-  const auto is_drained = [&](const Circuit& own) { return restored.drain_of(own).has_value(); };
+  const auto is_drained = [&](const Circuit& own) { return restored.is_closed(own); };
   for (const Reservation& stored : std::exchange(book.standing, {})) {
-    // A move that waited is made only if its drain still stands, as the old circuits then cannot come back.
-    const Reservation job =
-        std::ranges::any_of(stored.circuits, is_drained) ? stored.arrived() : stored.at_rest();
+    // A move that waited is made only if the old circuits cannot come back.
+    Reservation job = stored.at_rest();
+    if (std::ranges::any_of(stored.circuits, is_drained))
+      job.circuits = stored.goal.empty() ? stored.wanted() : stored.goal;
     saved.insert(job.job);
     if (std::ranges::any_of(job.circuits, is_drained)) {
       end(job, "the backup has it on a part that is drained now");
@@ -123,19 +131,25 @@ void restore_reservations(const Backup& present, const Backup& backup, RestoredW
 
 }  // namespace
 
-Checked<> restore_circuits(const Site& site, const Backup& present, const Backup& backup,
-                           const DrainSet& drains, RestorePlan& plan) {
-  RestoredWiring restored(site, drains);
+Checked<> restore_circuits(const Site& site, const CommittedState& state, const Backup& present,
+                           const Backup& backup, const DrainSet& drains, RestorePlan& plan) {
+  RestoredWiring restored(site, state, drains);
   HELIO_TRY(restore_pins(present, backup, restored, plan));
   restore_reservations(present, backup, restored, plan);
   const std::vector<Circuit> saved = saved_circuits(backup);
   for (const Circuit& circuit : backup.scheduled) {
-    if (std::ranges::binary_search(saved, circuit)) restored.add(circuit, saved);
+    if (std::ranges::binary_search(saved, circuit) && !restored.drain_of(circuit))
+      restored.add(circuit, saved);
   }
   std::vector<Circuit> drained;
   std::vector<Circuit> misfits;
   for (const Circuit& circuit : saved) {
-    if (!restored.add(circuit, saved)) (restored.drain_of(circuit) ? drained : misfits).push_back(circuit);
+    if (restored.wiring().has(circuit)) continue;
+    if (restored.drain_of(circuit)) {
+      drained.push_back(circuit);
+    } else if (!restored.add(circuit, saved)) {
+      misfits.push_back(circuit);
+    }
   }
   plan.note(
       "circuits on drained parts are left out, as those may be off by now, so undrain any that "

@@ -11,7 +11,7 @@ namespace heliostat {
 
 // Fills in the wiring, pins and reservations of `plan`. `present` is a backup of the log as it is now, and
 // `drains` are those that will hold. Fails if one of them covers a pin.
-Checked<> restore_circuits(const Site& site, const Backup& present, const Backup& backup,
-                           const DrainSet& drains, RestorePlan& plan);
+Checked<> restore_circuits(const Site& site, const CommittedState& state, const Backup& present,
+                           const Backup& backup, const DrainSet& drains, RestorePlan& plan);
 
 }  // namespace heliostat

@@ -323,7 +323,7 @@ Checked<RestorePlan> plan_restore(const Site& site, PathCounts& counts, const Co
   if (orders.drains != present.orders.drains || !same_settings(orders.settings, present.orders.settings))
     plan.entry.orders = orders;
   note_orders(present.orders, backup.orders, orders, plan);
-  HELIO_TRY(restore_circuits(site, present, backup, orders.drains, plan));
+  HELIO_TRY(restore_circuits(site, state, present, backup, orders.drains, plan));
   RestoredGrowths growths = restore_growths(site, counts, state.facts(), orders.drains, backup.growths);
   plan.entry.growths = std::move(growths.added);
   for (const std::uint64_t tors : growths.left_out) {

@@ -10,16 +10,16 @@ constexpr Duration kProgressPeriod = 500ms;
 
 }  // namespace
 
-SchedulePlayer::SchedulePlayer(const Fabric& fabric, const CommittedState& state, const SwitchLinks& switches,
-                               RemovalGate& gate, Proposer& proposer, Time heard_at, DateReader date)
-    : state_(state),
+SchedulePlayer::SchedulePlayer(const LeaderView& view, RemovalGate& gate, Proposer& proposer, Time heard_at,
+                               DateReader date)
+    : state_(view.state),
       proposer_(proposer),
       date_(std::move(date)),
-      tolerance_(fabric.flight_time()),
+      tolerance_(view.site.fabric.flight_time()),
       logged_at_(heard_at),
-      deliveries_(state, switches),
+      deliveries_(view),
       gate_(gate) {
-  const std::optional<RunningSchedule>& running = state.facts().schedule;
+  const std::optional<RunningSchedule>& running = state_.facts().schedule;
   if (!running) return;
   start_ = heard_at - running->elapsed;
   next_step_ = running->next_step;
@@ -62,7 +62,8 @@ void SchedulePlayer::inherit_deliveries(Time now, const StepList& steps) {
 void SchedulePlayer::follow_deliveries(Time now) {
   const std::optional<RunningSchedule>& running = state_.facts().schedule;
   if (std::exchange(inherited_, false) && running) inherit_deliveries(now, running->schedule.steps);
-  if (const std::optional<Duration> late = deliveries_.settle(now)) start_ = std::max(start_, now - *late);
+  if (const std::optional<Duration> late = deliveries_.settle(now, gate_.is_forced()))
+    start_ = std::max(start_, now - *late);
 }
 
 void SchedulePlayer::step_committed(Time now, std::span<const Change> changes, bool staged) {

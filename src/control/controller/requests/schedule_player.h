@@ -17,8 +17,8 @@ namespace heliostat {
 class SchedulePlayer {
  public:
   // `heard_at` is when this replica learned of the running schedule's `elapsed`. The references outlive this.
-  SchedulePlayer(const Fabric& fabric, const CommittedState& state, const SwitchLinks& switches,
-                 RemovalGate& gate, Proposer& proposer, Time heard_at, DateReader date);
+  SchedulePlayer(const LeaderView& view, RemovalGate& gate, Proposer& proposer, Time heard_at,
+                 DateReader date);
 
   // Call right after the state has applied a schedule that this leader proposed.
   void begin(Time now, const ScheduleEntry& entry);

@@ -10,9 +10,6 @@ constexpr Duration kTimeToCompareReach = 1s;
 
 }  // namespace
 
-StepDeliveries::StepDeliveries(const CommittedState& state, const SwitchLinks& switches)
-    : state_(state), switches_(switches) {}
-
 void StepDeliveries::add(Time now, Duration at, std::span<const Change> changes, Kind kind) {
   const bool inherited = kind == Kind::kInherited;
   // A switch that has been given no move yet answers only its next heartbeat.
@@ -34,7 +31,7 @@ void StepDeliveries::add(Time now, Duration at, std::span<const Change> changes,
   }
 }
 
-std::optional<Duration> StepDeliveries::settle(Time now) {
+std::optional<Duration> StepDeliveries::settle(Time now, bool forced) {
   std::optional<Duration> late;
   for (Awaited& awaited : awaited_) {
     std::vector<TorId>& senders = awaited.unstaged;
@@ -45,7 +42,8 @@ std::optional<Duration> StepDeliveries::settle(Time now) {
   }
   // A switch may answer before it finds that its device does not.
   std::erase_if(awaited_, [&](const Awaited& awaited) {
-    if (!awaited.acts) return is_given_up(now, awaited);
+    if (!awaited.acts)
+      return is_given_up(now, awaited) && (forced || !view_.serves_unheard(now, awaited.spine));
     return now >= awaited.late_from || switches_.finished(awaited.spine, awaited.epoch);
   });
   return late;

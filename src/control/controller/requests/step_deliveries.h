@@ -3,7 +3,7 @@
 #include <optional>
 #include <vector>
 
-#include "control/controller/live/switch_links.h"
+#include "control/controller/requests/leader_view.h"
 
 namespace heliostat {
 
@@ -11,12 +11,13 @@ namespace heliostat {
 // one that has not arrived would overtake it, or land with it. A step has arrived once stages have carried
 // all its changes, and each switch holds them and can move.
 //
-// A switch that is really down is not waited for. But a leader cannot at once tell that from a broken link of
-// its own, which a hand-over will mend.
+// A switch that is really down is not waited for, as no traffic meets the steps that it misses. But a leader
+// cannot at once tell that from a broken link of its own, which a hand-over will mend. One that still serves
+// its hosts is left behind only by force.
 class StepDeliveries {
  public:
-  // The arguments outlive this.
-  StepDeliveries(const CommittedState& state, const SwitchLinks& switches);
+  explicit StepDeliveries(const LeaderView& view)
+      : view_(view), state_(view.state), switches_(view.switches) {}
 
   // Call each turn, with whether the leader hears too few switches to serve, or fewer than another replica
   // does.
@@ -32,7 +33,7 @@ class StepDeliveries {
   void add(Time now, Duration at, std::span<const Change> changes, Kind kind);
   void clear() { awaited_.clear(); }
   // Forgets those that need no more waiting. Returns the earliest `at` of any that has just arrived late.
-  std::optional<Duration> settle(Time now);
+  std::optional<Duration> settle(Time now, bool forced);
 
   [[nodiscard]] bool empty() const { return awaited_.empty(); }
   // A spine at which a step should have arrived by now.
@@ -51,6 +52,7 @@ class StepDeliveries {
 
   [[nodiscard]] bool is_given_up(Time now, const Awaited& awaited) const;
 
+  LeaderView view_;
   const CommittedState& state_;
   const SwitchLinks& switches_;
   Time cut_off_at_ = kLongAgo;

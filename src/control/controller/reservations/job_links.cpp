@@ -38,6 +38,13 @@ std::vector<Circuit> both_halves(const Fabric& fabric, std::vector<Circuit> link
   return links;
 }
 
+std::vector<Circuit> links_only_in(const Fabric& fabric, std::span<const Circuit> one,
+                                   std::span<const Circuit> other) {
+  std::vector<Circuit> circuits;
+  std::ranges::set_difference(one, other, std::back_inserter(circuits));
+  return first_halves(fabric, circuits);
+}
+
 std::uint64_t circuits_for(const Fabric& fabric, std::span<const ReservedPair> pairs) {
   std::uint64_t links = 0;
   for_each_link(fabric, pairs, [&](JobLink, std::int64_t count) { links += count; });

@@ -16,6 +16,9 @@ using JobLink = std::pair<TorId, TorId>;
 std::vector<Circuit> first_halves(const Fabric& fabric, std::span<const Circuit> circuits);
 // The inverse. Sorted.
 std::vector<Circuit> both_halves(const Fabric& fabric, std::vector<Circuit> links);
+// The first halves of the circuits that `other` lacks. Both must be sorted.
+std::vector<Circuit> links_only_in(const Fabric& fabric, std::span<const Circuit> one,
+                                   std::span<const Circuit> other);
 
 inline std::int64_t circuits_for(const Fabric& fabric, Rate rate) {
   return (rate.value + fabric.link.value - 1) / fabric.link.value;

@@ -1,6 +1,7 @@
 #include "control/controller/reservations/job_watch.h"
 
 #include "control/controller/live/restart_hold.h"
+#include "control/controller/requests/removal_gate.h"
 #include "control/planner/conditions.h"
 
 namespace heliostat {
@@ -8,13 +9,13 @@ namespace {
 
 // How soon circuits that found no other spine look again.
 constexpr Duration kMoveRetriedAfter = 1s;
+constexpr Duration kShortestSwapRest = 5s;
+constexpr Duration kLongestSwapRest = 10min;
 constexpr std::size_t kChangesReadPerTurn = 32'768;
 
-std::vector<Circuit> links_only_in(const Fabric& fabric, std::span<const Circuit> one,
-                                   std::span<const Circuit> other) {
-  std::vector<Circuit> circuits;
-  std::ranges::set_difference(one, other, std::back_inserter(circuits));
-  return first_halves(fabric, circuits);
+bool has_no_move_ahead(const Reservation& job, const Circuit& link) {
+  return std::ranges::binary_search(job.wanted(), link) &&
+         (job.moving_to.empty() || job.goal.empty() || std::ranges::binary_search(job.goal, link));
 }
 
 }  // namespace
@@ -23,7 +24,8 @@ std::vector<Circuit> links_only_in(const Fabric& fabric, std::span<const Circuit
 JobWatch::JobWatch(const LeaderView& view, Time now)
     : view_(view), all_(view.state.reservations()), scheduled_(view.site.fabric) {
   for (const Reservation& job : all_.standing()) {
-    if (job.moving_to.empty() || job.is_rearranging() || view.state.facts().schedule) continue;
+    if (job.moving_to.empty() || !job.goal.empty() || job.is_rearranging() || view.state.facts().schedule)
+      continue;
     for (const Circuit& old : links_only_in(view.site.fabric, job.circuits, job.moving_to)) {
       if (!is_leaving(old)) note_restart(now, old.spine);
     }
@@ -86,6 +88,10 @@ bool JobWatch::is_leaving(const Circuit& link) const {
          view_.state.facts().drains.covering(view_.site.cabling, link);
 }
 
+bool JobWatch::has_any_leaving(const Reservation& job) const {
+  return std::ranges::any_of(job.circuits, [&](const Circuit& circuit) { return is_leaving(circuit); });
+}
+
 // Only a circuit that was not in trouble before is news.
 void JobWatch::Trouble::renew(std::vector<Circuit> now, bool lacks) {
   if (!stands || !std::ranges::includes(circuits, now)) *this = {};
@@ -108,7 +114,7 @@ void JobWatch::judge(Time now, const Reservation& job, Findings& findings) const
     }
     if (is_broken && std::ranges::binary_search(job.circuits, link)) {
       broken.push_back(link);
-    } else if ((is_broken || is_leaving(link)) && std::ranges::binary_search(job.wanted(), link)) {
+    } else if ((is_broken || is_leaving(link)) && has_no_move_ahead(job, link)) {
       leaving.push_back(link);
     }
   }
@@ -117,7 +123,7 @@ void JobWatch::judge(Time now, const Reservation& job, Findings& findings) const
 }
 
 // Each old circuit is given up once a new one of its pair is lit, and is kept if it need not leave after all.
-// Where the new ones need the ports of the old, there is no way back, and the move ends only as a whole.
+// Where the new ones need the ports of the old, the move ends only as a whole.
 std::optional<Reservation> JobWatch::after_ended_moves(const Reservation& job) const {
   const Fabric& fabric = view_.site.fabric;
   std::vector<Circuit> old = links_only_in(fabric, job.circuits, job.moving_to);
@@ -128,10 +134,11 @@ std::optional<Reservation> JobWatch::after_ended_moves(const Reservation& job) c
       old, {}, [&](const Circuit& link) { return std::tuple(link.src, link.dst, !is_leaving(link)); });
   std::ranges::stable_sort(
       fresh, {}, [&](const Circuit& link) { return std::tuple(link.src, link.dst, !is_lit(link)); });
+  const bool makes_way = !job.goal.empty() && has_any_leaving(job);
   bool any_ended = false;
   for (std::size_t each = 0; each < std::min(old.size(), fresh.size()); ++each) {
     if (is_lit(fresh[each])) old[each] = fresh[each];
-    if (!is_leaving(old[each])) fresh[each] = old[each];
+    if (!makes_way && !is_leaving(old[each])) fresh[each] = old[each];
     any_ended |= old[each] == fresh[each];
   }
   if (!any_ended) return std::nullopt;
@@ -145,7 +152,32 @@ std::optional<Reservation> JobWatch::after_ended_moves(const Reservation& job) c
   after.circuits = both_halves(fabric, std::move(old));
   after.moving_to = both_halves(fabric, std::move(fresh));
   if (after.moving_to == after.circuits) after.moving_to.clear();
+  if (!makes_way) after.goal.clear();
   return after;
+}
+
+// A swap of the job's own circuits leaves it dark until the last is lit, and other traffic may hold that up
+// for good. So the job goes back. Each try costs it light, so it waits longer before each.
+std::optional<Reservation> JobWatch::after_stuck_swap(Time now, const Reservation& job, Swap& swap) const {
+  const auto unbuilt = std::ranges::count_if(
+      job.moving_to, [&](const Circuit& each) { return !view_.state.wiring().has(each); });
+  if (std::exchange(swap.unbuilt, unbuilt) != unbuilt || is_on(forced_, job.circuits)) swap.progress_at = now;
+  if (unbuilt == 0 || now < swap.progress_at + kBlockedAfter) return std::nullopt;
+  FibreCount others(view_.site);
+  others.add(view_.state.locked());
+  others.remove(job.held());
+  others.add(view_.state.facts().pins);
+  for (const Circuit& old : first_halves(view_.site.fabric, job.circuits)) {
+    if (!others.wiring().has(old) && !others.has_room_for(old)) return std::nullopt;
+    others.apply({old.spine, old.src, old.dst});
+  }
+  swap.rest = std::clamp(2 * swap.rest, kShortestSwapRest, kLongestSwapRest);
+  swap.retry_at = now + swap.rest;
+  Reservation back = job;
+  back.displaces =
+      both_halves(view_.site.fabric, links_only_in(view_.site.fabric, job.moving_to, job.circuits));
+  back.moving_to.clear();
+  return back;
 }
 
 ReservationBook JobWatch::look(Time now) {
@@ -154,10 +186,15 @@ ReservationBook JobWatch::look(Time now) {
   std::map<std::string, Findings> before = std::exchange(findings_, {});
   for (const Reservation& job : all_.standing()) {
     findings_.insert(before.extract(job.job));
-    judge(now, job, findings_[job.job]);
+    Findings& findings = findings_[job.job];
+    judge(now, job, findings);
+    if (!job.is_rearranging()) findings.swap.unbuilt = 0;
+    if (job.moving_to.empty() && !findings.leaving.stands) findings.swap = {};
     if (job.moving_to.empty()) continue;
-    if (std::optional<Reservation> after = after_ended_moves(job))
-      change.standing.push_back(*std::move(after));
+    std::optional<Reservation> after = after_ended_moves(job);
+    // Going back takes ports, so one job does it at a time.
+    if (!after && job.is_rearranging() && change.empty()) after = after_stuck_swap(now, job, findings.swap);
+    if (after) change.standing.push_back(*std::move(after));
   }
   return change;
 }
@@ -171,6 +208,8 @@ std::unique_ptr<SpineSearch> JobWatch::search(Time now, bool again) {
       if (!trouble.stands || trouble.tried != again || now < trouble.retry_at) continue;
       // A fault overtakes a planned move, which begins anew afterwards.
       JobMove& move = moves.emplace_back(cause == MoveCause::kFault ? job.at_rest() : job, job.held());
+      move.may_rearrange = cause == MoveCause::kFault || now >= findings_[job.job].swap.retry_at ||
+                           is_on(forced_, job.circuits);
       std::ranges::set_intersection(trouble.circuits, move.job.wanted(), std::back_inserter(move.leaving));
     }
     if (moves.empty()) continue;
@@ -196,8 +235,8 @@ void JobWatch::search_ended(Time now) {
   }
 }
 
-bool JobWatch::is_on(const DrainSet& parts, const Reservation& job) const {
-  return std::ranges::any_of(job.wanted(), [&](const Circuit& circuit) {
+bool JobWatch::is_on(const DrainSet& parts, std::span<const Circuit> circuits) const {
+  return !parts.empty() && std::ranges::any_of(circuits, [&](const Circuit& circuit) {
     return parts.covering(view_.site.cabling, circuit).has_value();
   });
 }
@@ -205,14 +244,15 @@ bool JobWatch::is_on(const DrainSet& parts, const Reservation& job) const {
 bool JobWatch::is_moved_by(const SetDrained& drain) const {
   if (!drain.drained || all_.standing().empty()) return false;
   const DrainSet parts = drain.parts();
-  return std::ranges::any_of(all_.standing(), [&](const Reservation& job) { return is_on(parts, job); });
+  return std::ranges::any_of(all_.standing(),
+                             [&](const Reservation& job) { return is_on(parts, job.wanted()); });
 }
 
 std::unique_ptr<SpineSearch> JobWatch::drain_search(const SetDrained& drain) const {
   const DrainSet parts = drain.parts();
   std::vector<JobMove> moves;
   for (const Reservation& job : all_.standing()) {
-    if (!is_on(parts, job)) continue;
+    if (!is_on(parts, job.wanted())) continue;
     JobMove& move = moves.emplace_back(job, job.held(), first_halves(view_.site.fabric, job.wanted()));
     std::erase_if(move.leaving,
                   [&](const Circuit& link) { return !parts.covering(view_.site.cabling, link); });

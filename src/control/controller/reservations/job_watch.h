@@ -19,6 +19,7 @@ class JobWatch {
   [[nodiscard]] const PortsUsed& scheduled() const { return scheduled_; }
   // A client has asked whether this switch may restart. For a while, its silence is then no fault.
   void note_restart(Time now, SpineId spine);
+  void set_forced(DrainSet drains) { forced_ = std::move(drains); }
 
   // Judges every reserved circuit. Returns the jobs whose moves have ended, wholly or in part.
   ReservationBook look(Time now);
@@ -48,26 +49,36 @@ class JobWatch {
 
     void renew(std::vector<Circuit> now, bool lacks);
   };
+  struct Swap {
+    std::ptrdiff_t unbuilt = 0;
+    Time progress_at;
+    Duration rest{};  // After the last one that failed.
+    Time retry_at = kLongAgo;
+  };
   struct Findings {
     std::vector<std::pair<Circuit, Time>> dark_since;  // Sorted.
     Trouble broken;
     Trouble leaving;
+    Swap swap;
   };
 
   void forget_restarts(Time now);
   [[nodiscard]] bool is_lit(const Circuit& link) const;
   [[nodiscard]] bool is_beyond_waiting(const Circuit& link) const;
   [[nodiscard]] bool is_leaving(const Circuit& link) const;
+  [[nodiscard]] bool has_any_leaving(const Reservation& job) const;
   void judge(Time now, const Reservation& job, Findings& findings) const;
   [[nodiscard]] std::optional<Reservation> after_ended_moves(const Reservation& job) const;
+  std::optional<Reservation> after_stuck_swap(Time now, const Reservation& job, Swap& swap) const;
   std::unique_ptr<SpineSearch> search(Time now, bool again);
-  [[nodiscard]] bool is_on(const DrainSet& parts, const Reservation& job) const;
+  [[nodiscard]] bool is_on(const DrainSet& parts, std::span<const Circuit> circuits) const;
 
   LeaderView view_;
   const Reservations& all_;
   PortsUsed scheduled_;
   RequestId schedule_;  // Whose steps that holds, up to `steps_read_`.
   std::size_t steps_read_ = 0;
+  DrainSet forced_;
   std::map<SpineId, Restart> restarts_;
   std::map<std::string, Findings> findings_;
   // These are of the search that is under way.

@@ -17,7 +17,15 @@ class MoveSearch final : public SpineSearch {
   std::optional<Checked<ReservationBook>> advance(SearchWork& work) override {
     for (; next_ < moves_.size(); ++next_, begun_ = false) {
       Reservation& job = moves_[next_].job;
-      if (!std::exchange(begun_, true)) begin(moves_[next_]);
+      if (!std::exchange(begun_, true)) {
+        placement_.unfix(moves_[next_].held);
+        if (takes_goal(job)) {
+          std::vector<Circuit> goal = job.goal;
+          record(std::move(job), std::move(goal));
+          continue;
+        }
+        begin(moves_[next_]);
+      }
       std::optional<Checked<std::vector<Circuit>>> placed = placement_.advance(work);
       if (!placed) return std::nullopt;
       if (!*placed) {
@@ -33,10 +41,17 @@ class MoveSearch final : public SpineSearch {
   }
 
  private:
+  bool takes_goal(const Reservation& job) {
+    const auto is_usable = [&](const Circuit& circuit) { return placement_.is_usable(circuit); };
+    return cause_ != MoveCause::kFault && !job.goal.empty() && std::ranges::all_of(job.goal, is_usable) &&
+           placement_.fix_if_all_fit(job.goal);
+  }
+
   // Each job may take half of the steps that are left, so that a hopeless one leaves the others some.
   void begin(const JobMove& move) {
-    Placement::Task task{
-        .leaving = move.leaving, .all_or_none = cause_ == MoveCause::kDrain, .most_steps = steps_left_ / 2};
+    Placement::Task task{.leaving = move.leaving,
+                         .all_or_none = cause_ == MoveCause::kDrain,
+                         .most_steps = move.may_rearrange ? steps_left_ / 2 : 0};
     const std::vector<Circuit> own = first_halves(fabric_, move.job.wanted());
     std::ranges::set_difference(own, move.leaving, std::back_inserter(task.kept));
     if (cause_ == MoveCause::kFault && move.job.lacks > 0) {
@@ -44,11 +59,47 @@ class MoveSearch final : public SpineSearch {
       for (const Circuit& link : own) had.emplace(link.src, link.dst);
       std::ranges::set_difference(links_for(fabric_, move.job.pairs), had, std::back_inserter(task.missing));
     }
-    placement_.unfix(move.held);
     placement_.begin(std::move(task));
   }
 
+  // The job's circuits once it has taken all those of `goal` that fit beside them. The first to be replaced
+  // are those `in_way` of the rest. It leaves the step fixed, or the goal if no new circuit fits.
+  std::vector<Circuit> step_toward(const Reservation& job, const std::vector<Circuit>& goal,
+                                   std::span<const Circuit> in_way) {
+    placement_.unfix(goal);
+    placement_.fix(job.circuits);
+    std::multimap<std::pair<JobLink, bool>, Circuit> old;
+    for (const Circuit& link : links_only_in(fabric_, job.circuits, goal))
+      old.insert({{{link.src, link.dst}, !std::ranges::binary_search(in_way, link)}, link});
+    const std::vector<Circuit> own = first_halves(fabric_, job.circuits);
+    std::set<Circuit> links(own.begin(), own.end());
+    std::vector<Circuit> later;
+    for (const Circuit& link : links_only_in(fabric_, goal, job.circuits)) {
+      if (placement_.fix_if_all_fit(both_halves(fabric_, {link}))) {
+        links.erase(old.extract(old.lower_bound({{link.src, link.dst}, false})).mapped());
+        links.insert(link);
+      } else {
+        later.push_back(link);
+      }
+    }
+    std::vector<Circuit> step = both_halves(fabric_, {links.begin(), links.end()});
+    if (step != job.circuits) {
+      placement_.spare_ports_of(both_halves(fabric_, std::move(later)));
+      return step;
+    }
+    placement_.unfix(in_way);
+    placement_.fix(goal);
+    return goal;
+  }
+
   void record(Reservation job, std::vector<Circuit> placed) {
+    job.goal.clear();
+    if (cause_ != MoveCause::kFault && !job.is_rearranging()) {
+      if (const std::vector<Circuit> in_way = placement_.fix_those_that_fit(job.circuits); !in_way.empty()) {
+        std::vector<Circuit> step = step_toward(job, placed, in_way);
+        if (step != placed) job.goal = std::exchange(placed, std::move(step));
+      }
+    }
     std::vector<Circuit> displaces = placement_.fix_those_that_fit(moves_[next_].held);
     const Reservation* logged = state_.reservations().find_standing(job.job);
     if (logged == nullptr || placed == (cause_ == MoveCause::kFault ? logged->circuits : logged->wanted()))

@@ -46,6 +46,9 @@ class Placement {
   void fix(std::span<const Circuit> circuits);
   bool fix_if_all_fit(std::span<const Circuit> circuits);
   std::vector<Circuit> fix_those_that_fit(std::span<const Circuit> circuits);
+  // Places nothing more on the ports of these circuits, though fixed ones may hold some of those.
+  void spare_ports_of(std::span<const Circuit> circuits) { operators_.add(circuits); }
+  [[nodiscard]] bool is_usable(const Circuit& circuit) const;
 
   void begin(Task task);
   // Empty until the task has ended. Then all of the job's circuits: sorted, with both halves of each link,
@@ -62,7 +65,6 @@ class Placement {
     Spines open;
   };
 
-  [[nodiscard]] bool is_usable(const Circuit& circuit) const;
   const Spines& open_to(JobLink link);
   bool take_wired(JobLink link);
   Checked<> survey(JobLink link);

@@ -33,6 +33,7 @@ class ReservationKeeper {
   // When a search wants its next turn, or kNever.
   [[nodiscard]] Time next_slice(Time now) const;
   void note_restart(Time now, SpineId spine) { watch_.note_restart(now, spine); }
+  void set_forced(DrainSet drains) { watch_.set_forced(std::move(drains)); }
 
   // Gives the request's search a turn. Returns whether it needs no more, so that the next two answer at once.
   bool prepare(Time now, const OperatorRequest& request);

@@ -27,6 +27,7 @@ Reservation Reservation::at_rest() const {
   if (is_rearranging()) return arrived();
   Reservation before = *this;
   before.moving_to.clear();
+  before.goal.clear();
   return before;
 }
 
@@ -36,6 +37,7 @@ void Reservation::take_circuits_of(Reservation other) {
   displaces = std::move(other.displaces);
   lacks = other.lacks;
   moved_from = std::move(other.moved_from);
+  goal = std::move(other.goal);
 }
 
 void Reservations::apply(const ReservationBook& change) {

@@ -28,13 +28,16 @@ struct Reservation {
       0;  // Circuits that its rates call for since a change of equipment, and that found no room.
   // Every circuit that it has been moved off since it asked for these pairs. Sorted.
   std::vector<Circuit> moved_from;
+  // If some of its circuits must make way for others, `moving_to` is only the next step, and this is where
+  // the steps lead. Sorted. Nothing is held for it, so each step checks that it still fits.
+  std::vector<Circuit> goal;
 
   [[nodiscard]] const std::vector<Circuit>& wanted() const {
     return moving_to.empty() ? circuits : moving_to;
   }
   // All that nobody else may move or have. Sorted.
   [[nodiscard]] std::vector<Circuit> held() const;
-  // Whether its move displaces circuits of its own, and so cannot be called off.
+  // Whether its move displaces circuits of its own, as no order would light each new one first.
   [[nodiscard]] bool is_rearranging() const;
   // With its move completed; and with it called off instead, where that can be.
   [[nodiscard]] Reservation arrived() const;
@@ -47,7 +50,7 @@ struct Reservation {
     return is_job_name(job) && priority <= kHighestPriority && is_plausible(ends_at) &&
            std::ranges::is_sorted(pairs) && std::ranges::is_sorted(circuits) &&
            std::ranges::is_sorted(moving_to) && std::ranges::is_sorted(displaces) &&
-           std::ranges::is_sorted(moved_from);
+           std::ranges::is_sorted(moved_from) && std::ranges::is_sorted(goal);
   }
 };
 

@@ -25,6 +25,7 @@ struct JobMove {
   Reservation job;               // As the search starts from it.
   std::vector<Circuit> held;     // All that the log has for it.
   std::vector<Circuit> leaving;  // Of Reservation::wanted(). Sorted, and naming each duplex link once.
+  bool may_rearrange = true;
 };
 
 enum class MoveCause : std::uint8_t {
