@@ -20,7 +20,7 @@ MAINTENANCE_CHECKS = set(
 # And these only with `--with reservations`, in test_history_links.py.
 RESERVATION_CHECKS = set(
     "reservations_kept reserved_circuits_stay reservations_whole reservations_only_granted reservations_end "
-    "dry_runs_drain_nothing dry_runs_name_the_dark".split()
+    "priorities_end_no_more dead_circuits_counted dry_runs_drain_nothing dry_runs_name_the_dark".split()
 )
 # And these only with `--with overload`, in test_history_overload.py.
 OVERLOAD_CHECKS = {"overload_shown", "overload_shown_soon", "overload_passes", "overload_keeps_leader"}

@@ -37,6 +37,10 @@ def keep_first_wiring(forgery, field):
         spine[field] = [[src, first.setdefault((spine["spine"], src), dst)] for src, dst in spine[field]]
 
 
+def finish_late(forgery):
+    update(forgery.of("request"), end=forgery.events[-1]["end"] + 60, through="cli")
+
+
 def slow_down(forgery):
     """Everything takes a thousand times as long, and the machine is not to blame."""
     update(forgery.of("stall"), type="ignored")
@@ -123,6 +127,7 @@ FORGERIES = [
     ("dark optics", "optics_follow", lambda f: update(f.spines("lit"), lit=[])),
     ("endless rollouts", "acknowledged_finish", lambda f: f.misreport("done", "committed")),
     ("abandoned rollouts", "rollouts_inherited", lambda f: update(f.of("request"), end=f.events[-1]["end"])),
+    ("rollouts that a new leader puts off", "rollouts_inherited_soon", finish_late),
     ("hasty steps", "steps_keep_spacing", lambda f: [event.update(end=event["start"]) for event in f.of("request")]),
     ("a switch set back", "switch_epochs_rise", lambda f: update(f.spines("lit")[-1:], applied_epoch=1)),
     ("a log set back", "committed_epochs_rise", lambda f: update(f.known_shows()[-1:], epoch=1)),

@@ -12,14 +12,17 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
 from tests.history.checker.forced import given_up_take_no_writes  # noqa: E402
 from tests.history.checker.history import History  # noqa: E402
 from tests.history.checker.maintenance import safe_stretches  # noqa: E402
+from tests.history.checker.ports import may_be_set_aside  # noqa: E402
 from tests.history.checker.registers import effect  # noqa: E402
 from tests.history.checker.reservations import (  # noqa: E402
-    reservations_kept, reservations_only_granted, reservations_whole
+    dead_circuits_counted, priorities_end_no_more, reservations_kept, reservations_only_granted, reservations_whole
 )
 from tests.history.checker.schedules import (  # noqa: E402
-    acknowledged_finish, committed_epochs_rise, rollouts_inherited, schedules_kept
+    acknowledged_finish, committed_epochs_rise, rollouts_inherited, rollouts_inherited_soon, schedules_kept
 )
-from tests.history.checker.traffic import explains_gap, only_committed_circuits, spoilt_by_faults  # noqa: E402
+from tests.history.checker.traffic import (  # noqa: E402
+    FAULT_CAUSES, drops_have_cause, explains_gap, only_committed_circuits, spoilt_by_faults
+)
 from tests.history.recorder.maintainers import CredentialWriter  # noqa: E402
 
 NODE = "controller:0"
@@ -210,9 +213,10 @@ def test_a_repeat_at_the_paused_leader_says_nothing_of_its_successor(tmp_path, t
     assert sum(map(bool, rollouts_inherited(history_of(tmp_path, "", *events)))) == violations
 
 
-def failed_replay(*gaps, broken=()):
+def failed_replay(*gaps, broken=(), stranded=1):
     reply = {
         "complete": not gaps,
+        "unreachable_pairs": stranded,
         "warnings": [f"the record is incomplete: {gap}" for gap in gaps],
         "broken_promises": [{"promise": promise} for promise in broken],
     }
@@ -246,8 +250,38 @@ def test_a_pair_may_have_no_path_only_while_each_kind_has_lost_two_nodes(tmp_pat
         for at, nodes in outages.items() for action, after in [("kill", 0), ("restart", 1)]
     ]
     history = history_of(tmp_path, "", *faults)
-    history.setup["spines"] = {"static": [0, 1, 2], "rotor": [3, 4, 5]}
+    history.setup.update(tors=12, spines={"static": [0, 1, 2], "rotor": [3, 4, 5]})
     assert spoilt_by_faults(history, failed_replay(broken=[promise])) == excused
+    assert not spoilt_by_faults(history, failed_replay(broken=[promise], stranded=2 * 12 * 4 + 1))
+
+
+LOSSY_PORT = {"type": "bad port", "start": 2, "end": 6, "spine": 6, "tor": 0, "way": "losing packets"}
+
+
+@pytest.mark.parametrize("read_at, excused", [(1, False), (3, True), (12, True), (15, False)])
+def test_a_bad_port_excuses_a_dark_circuit_only_until_its_wait_is_over(tmp_path, read_at, excused):
+    read = {"start": read_at, "end": read_at}
+    assert may_be_set_aside(history_of(tmp_path, "", LOSSY_PORT), 6, (0, 1), read) == excused
+
+
+@pytest.mark.parametrize("lost, sound", [(6e8, True), (9e8, False)])
+def test_a_bad_port_excuses_only_what_its_circuits_can_have_lost(tmp_path, lost, sound):
+    replay = {"type": "replay", "start": 0, "end": 9, "seconds": 8,
+              "circuits": [{"spine": 6, "src": 0, "dst": 1, "up_us": 0, "down_us": 3_000_000}],
+              "reply": {"bytes": {"refused": 0, "dropped": dict.fromkeys(FAULT_CAUSES, 0) | {"link_lost": lost}}}}
+    assert [not case for case in drops_have_cause(history_of(tmp_path, "", LOSSY_PORT, replay))] == [sound]
+
+
+@pytest.mark.parametrize("done_at, blocked, sound", [(5, 0, True), (9, 0, False), (9, 1, True)])
+def test_only_a_blocked_change_excuses_a_slow_inheritance(tmp_path, done_at, blocked, sound):
+    events = [
+        {"type": "request", "start": 0.1, "end": done_at, "request": {"id": 1, "verb": "schedule"},
+         "through": "cli", "reply": {"outcome": "done"}, "error": ""},
+        *({"type": "status", "start": at, "end": at, "reply": {"schedule_steps_left": 1, "changes_blocked": blocked}}
+          for at in (0.2, 7)),
+        {"type": "fault", "start": 1, "end": 1, "action": "kill", "nodes": [NODE], "leader": True},
+    ]
+    assert [not case for case in rollouts_inherited_soon(history_of(tmp_path, "", *events))] == [sound]
 
 
 def ring(*tors):
@@ -393,6 +427,26 @@ def test_a_reservation_or_release_is_undone_only_if_it_may_be_lost(tmp_path, und
     assert (not any(reservations_kept(gone))) == sound[0]
     events = job_at(0, "reserve"), job_at(called_at, "release"), list_at(read_at, ["a"])
     assert [not case for case in reservations_only_granted(history_of(tmp_path, "", *undoing, *events))] == sound
+
+
+@pytest.mark.parametrize("gbps, wired, sound", [(200, [0, 1], False), (300, [0, 1], True), (200, [0, 5], True)])
+def test_a_higher_priority_excuses_an_end_only_if_both_cannot_fit(tmp_path, gbps, wired, sound):
+    higher = {**job_at(3, "reserve"), "job": "b", "priority": 1, "pairs": [[0, 1, gbps]]}
+    shows = [show_at(at, [wired]) for at in (2, 4)]
+    for show in shows:
+        show["reply"]["epoch"] = 1
+    history = history_of(tmp_path, "", job_at(1, "reserve"), list_at(2, ["a"]), higher, list_at(4, ["b"]), *shows)
+    history.setup.update(tors=8, hosts=2, spines={"demand_aware": [6, 7, 8]})
+    assert any(priorities_end_no_more(history)) != sound
+
+
+@pytest.mark.parametrize("node, dark, sound", [
+    ("switch:6", 0, False), ("device:6:0", 0, False), ("device:6:0", 1, True), ("device:6:1", 0, True),
+])
+def test_a_jobs_circuit_on_dead_equipment_must_count_as_dark(tmp_path, node, dark, sound):
+    read = {**list_at(4, ["a"], [{"src": 0, "dst": 2, "spines": [6]}]), "dark": dark}
+    death = {"type": "fault", "start": 1, "end": 1, "action": "kill", "nodes": [node]}
+    assert [not case for case in dead_circuits_counted(history_of(tmp_path, "", death, read))] == [sound]
 
 
 def test_no_job_stands_before_it_asks(tmp_path):

@@ -4,6 +4,11 @@ from .check import check, expect
 
 # Three flaps take 0.8 s. A port that loses packets is tried for about 0.3 s each time that its wait ends.
 TRIED_S = 2.5
+LEASE_S = 1
+RELIGHT_S = 2
+LINK_BYTES_PER_S = 12.5e9
+# Of what is sent to the port. The recorder asks for 5% of the packets, and which ones is left to chance.
+MOST_LOST = {"flapping": 1, "losing packets": 0.06}
 
 
 def circuits_on(history, port):
@@ -21,9 +26,21 @@ def used_s(history, port):
     return sum(max(0, min(end, port["end"]) - max(start, port["start"])) for _, start, end in circuits)
 
 
-def may_be_set_aside(history, spine, circuit, by):
+def most_lost_bytes(history, port):
+    return used_s(history, port) * LINK_BYTES_PER_S * MOST_LOST[port["way"]]
+
+
+def trusted_by(port):
+    """The first wait is two leases at most, and each later one twice the last, which passed while the port was bad."""
+    return port["end"] + (port["end"] - port["start"]) + 2 * LEASE_S
+
+
+def may_be_set_aside(history, spine, circuit, read):
     """Lost packets are also held against the ports that received them."""
+    by = read["end"]
     for port in (port for port in history["bad port"] if port["spine"] == spine and port["start"] < by):
+        if read["start"] > trusted_by(port) + RELIGHT_S:
+            continue
         receivers = [dst for dst, start, end in circuits_on(history, port) if start < by and port["start"] < end]
         if circuit[0] == port["tor"] or (port["way"] == "losing packets" and circuit[1] in receivers):
             return True

@@ -4,12 +4,13 @@ import math
 
 from .check import check, expect
 from .history import outcome
-from .registers import may_have_effect, with_verb
+from .registers import covers, drain_registers, may_have_effect, with_verb
 from .traffic import RECONNECT_S
 
 LINK_GBPS = 100
 # A new leader may add a second, and takes a while to be elected.
 LATE_END_S = 3
+NOTICED_S = 1
 
 
 def undoings(history, call):
@@ -19,13 +20,13 @@ def undoings(history, call):
     return [event for event, until in kept_until if until < call["end"] and call["start"] < event["end"]]
 
 
-def sure_spans(history):
+def sure_spans(history, may_end):
     """Each reservation that was done, and until when nothing can rightly have ended it."""
     for asked in history["reserve"]:
         if outcome(asked) == "done":
             enders = undoings(history, asked)
             enders += [release for release in history["release"] if release["job"] == asked["job"]]
-            enders += [other for other in history["reserve"] if displaces(other, asked)]
+            enders += [other for other in history["reserve"] if may_end(other, asked)]
             ends = [event["start"] for event in enders if event["end"] > asked["start"]]
             yield asked, min([asked["start"] + asked["ttl_s"] * (1 - history.drift()), *ends])
 
@@ -38,15 +39,78 @@ def displaces(other, asked):
 @check("Jobs")
 def reservations_kept(history):
     """A reservation that was done stands until its time is up, it is released, or a higher priority needs its ports."""
-    for asked, until in sure_spans(history):
+    for asked, until in sure_spans(history, displaces):
         for read in history.within("reservations", asked["end"], until):
             yield expect(asked["job"] in read["standing"], read, f"{asked['job']} has ended early")
+
+
+def circuits_of(asked, pair):
+    return sum(math.ceil(rate / LINK_GBPS) for *own, rate in asked["pairs"] if own == pair)
+
+
+def around(events, call):
+    """The last of them before a call, those that overlap it, and the first after it. None if either side is missing."""
+    before = [event for event in events if event["end"] < call["start"]][-1:]
+    after = [event for event in events if call["end"] < event["start"]][:1]
+    during = [event for event in events if call["start"] <= event["end"] and event["start"] <= call["end"]]
+    return before + during + after if before and after else []
+
+
+def sure_spines(history, drains, pair, shows):
+    """How many spines surely had the pair's ports for jobs: in service, not drained, and in no other circuit."""
+    span = {"start": shows[0]["start"], "end": shows[-1]["end"]}
+    hit = history.disturbed(span["start"] - RECONNECT_S - history.setup.get("slowest_move_s", 0), span["end"])
+    drained = [part for part, register in drains.items() if any(write.value for write in register.candidates(span))]
+    taken = {spine["spine"] for show in shows for spine in show["reply"]["spines"]
+             for src, dst in spine["committed"] if (src == pair[0]) != (dst == pair[1])}
+    return sum(spine not in taken and f"switch:{spine}" not in hit and not hit & {*map(history.host_of, pair)}
+               and not any(covers(part, spine, pair) for part in drained)
+               for spine in history.setup["spines"]["demand_aware"])
+
+
+@check("Jobs", timed=True)
+def priorities_end_no_more(history):
+    """A higher priority ends a job only if one of their pairs has too few spines for all jobs that rank as high."""
+    drains = drain_registers(history)
+    known = [show for show in history.answered("show") if show["reply"]["epoch"]]
+
+    def may_need_its_place(other, asked):
+        if not displaces(other, asked) or other["end"] < asked["start"]:
+            return False
+        shows, lists = around(known, other), around(history["reservations"], other)
+        if not shows or not lists or other["start"] > asked["start"] + asked["ttl_s"] or undoings(history, lists[0]):
+            return True
+        rivals = [each for each in history["reserve"] if each["priority"] >= asked["priority"] and may_have_effect(each)
+                  and each["start"] < other["end"]
+                  and (each["job"] in lists[0]["standing"] or lists[0]["start"] < each["end"])]
+        pairs = [pair for *pair, _ in asked["pairs"] if circuits_of(other, pair)]
+        return any(sum(circuits_of(each, pair) for each in rivals) > sure_spines(history, drains, pair, shows)
+                   for pair in pairs)
+
+    for asked, until in sure_spans(history, may_need_its_place):
+        for read in history.within("reservations", asked["end"], until):
+            yield expect(asked["job"] in read["standing"], read, f"{asked['job']} was ended, though all would fit")
+
+
+@check("Jobs", timed=True)
+def dead_circuits_counted(history):
+    """A second after a switch or a device has died, each job has left it, or counts its circuits there as dark."""
+    for read in history["reservations"]:
+        dead = {out.node for out in history.outages
+                if out.action == "kill" and out.hit + NOTICED_S < read["start"] and read["end"] < out.mending}
+        lost = [
+            (spine, pair["src"], pair["dst"]) for pair in read["pairs"] for spine in pair["spines"]
+            if dead & {f"switch:{spine}", f"device:{spine}",
+                       *(f"device:{spine}:{pair[end] % 2}" for end in ("src", "dst"))}
+        ]
+        if read["pairs"] and any(node.startswith(("switch", "device")) for node in dead):
+            yield expect(read["dark"] >= len(lost), read, f"{lost} have no light, and {read['dark']} count as dark")
 
 
 @check("Jobs")
 def reserved_circuits_stay(history):
     """For so long each pair has enough circuits committed, also through drains, unless a switch or host is hit."""
-    for asked, until in sure_spans(history):
+    for asked, until in sure_spans(history, displaces):
         hit = history.disturbed(asked["start"] - RECONNECT_S, until)
         for show in history.within("show", asked["end"], until):
             if (show["reply"] or {}).get("epoch") and not any(node.startswith(("switch", "tor")) for node in hit):

@@ -12,6 +12,8 @@ from .registers import (
     Cancel, any_unknown, block_registers, covers, drain_registers, may_have_effect, pin_registers, span, with_verb
 )
 
+INHERIT_S = 5
+
 
 def readings(history, field):
     """Each `schedule show`, with the spines for which it gave this field. A device's own word counts as `lit` too."""
@@ -117,7 +119,7 @@ def optics_follow(history):
         sound = seen <= set().union(*(write.value for write in writes))
         if sound and len(writes) == 1:
             dark = writes[0].value - seen
-            bad = {each for each in dark if may_be_set_aside(history, spine["spine"], each, show["end"])}
+            bad = {each for each in dark if may_be_set_aside(history, spine["spine"], each, show)}
             if not shows_whole(drains, show, spine["spine"], seen | bad, writes[0]):
                 sound = f"switch:{spine['spine']}" in history.disturbed(writes[0].start, show["end"])
         yield expect(sound, show, f"spine {spine['spine']} has {sorted(seen)} lit, unlike the current schedules")
@@ -164,9 +166,8 @@ def rollout_span(history, attempts):
     return span(attempts, ("done", "invalid", "replaced") if rivalled else ("done", "invalid"))
 
 
-@check(2)
-def rollouts_inherited(history):
-    """A schedule that was under way when its leader was hit is finished by another, while the first is still out."""
+def orphaned_rollouts(history):
+    """The attempts at each schedule that was under way when only its leader was hit, that outage, and its own end."""
     underway = [status for status in history.answered("status") if status["reply"]["schedule_steps_left"]]
     spans = [(rollout_span(history, attempts), attempts) for _, attempts in with_verb(history, "schedule")]
     for outage in (outage for outage in history.outages if outage.leader):
@@ -177,7 +178,28 @@ def rollouts_inherited(history):
             if last["through"] == outage.node and not last["reply"] and end >= outage.mending:
                 continue  # The writer last asked the paused leader itself, and so cannot know what another has done.
             if history.disturbed(start, min(end, outage.mending)) - removed(history, start) == {outage.node}:
-                yield expect(end < outage.mending, attempts[0], f"not done while {outage.node} was out")
+                yield attempts, outage, end
+
+
+@check(2)
+def rollouts_inherited(history):
+    """A schedule that was under way when its leader was hit is finished by another, while the first is still out."""
+    for attempts, outage, end in orphaned_rollouts(history):
+        yield expect(end < outage.mending, attempts[0], f"not done while {outage.node} was out")
+
+
+@check(2, timed=True)
+def rollouts_inherited_soon(history):
+    """That takes at most 5 s, but for the time in which status shows a blocked change, or its writer asks in vain."""
+    statuses = history.answered("status")
+    for attempts, outage, end in orphaned_rollouts(history):
+        end = min(end, history.end)
+        waits = [(old["start"], new["start"]) for old, new in itertools.pairwise(statuses)
+                 if old["reply"]["changes_blocked"]]
+        waits += [(each["start"], each["end"]) for each in attempts if each["through"] == outage.node]
+        waited = sum(max(0, min(end, last) - max(outage.hit, first)) for first, last in waits)
+        took = end - outage.hit - waited - history.stalled_s(outage.hit, end)
+        yield expect(took <= INHERIT_S, attempts[0], f"nothing explains {took:.1f} s after {outage.node} was hit")
 
 
 def never_falls(sights):

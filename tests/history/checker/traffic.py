@@ -6,7 +6,8 @@ import re
 from collections import defaultdict
 
 from .check import check, expect
-from .registers import drain_registers, may_have_effect
+from .ports import most_lost_bytes
+from .registers import drain_registers, may_have_effect, with_verb
 
 # A node that has just been mended counts as out for this long: it has yet to reconnect.
 RECONNECT_S = 2
@@ -242,8 +243,12 @@ def explains_gap(history, replay, gap):
     return bool(named) and named <= hit
 
 
-def may_strand_a_pair(history, replay):
-    """Whether the static and the rotor paths had each lost two nodes at one time. Either kind survives one."""
+def most_stranded_pairs(history, replay):
+    """None, unless the static and the rotor paths had each lost two nodes at one time. Either kind survives one.
+
+    Together, the rotors join every pair directly. So only the pairs of those that are out can have no path.
+    """
+    tors, rotors = history.setup["tors"], len(history.setup["spines"]["rotor"])
     drains = drain_registers(history)
 
     def strands(time):
@@ -251,10 +256,12 @@ def may_strand_a_pair(history, replay):
         static, rotor = (
             out_during(history, moment, [kind]) | drained_during(history, drains, moment, kind) for kind in ALWAYS_ON
         )
-        needs_relays = any(node.startswith("switch") for node in rotor)  # Together, rotors join every pair directly.
-        return out_during(history, moment, ALWAYS_ON) and needs_relays and min(len(static), len(rotor)) > 1
+        if not out_during(history, moment, ALWAYS_ON) or min(len(static), len(rotor)) < 2:
+            return 0
+        return sum(node.startswith("switch") for node in rotor) * tors * math.ceil(tors / rotors)
 
-    return any(strands(max(out.start, replay["start"])) for out in history.outages if out.start <= replay["end"])
+    changes = [out.start for out in history.outages] + [calls[0]["start"] for _, calls in with_verb(history, "drain")]
+    return max((strands(max(time, replay["start"])) for time in changes if time <= replay["end"]), default=0)
 
 
 def spoilt_by_faults(history, replay):
@@ -264,7 +271,8 @@ def spoilt_by_faults(history, replay):
         return False
     gaps = [warning.removeprefix(INCOMPLETE) for warning in reply["warnings"] if warning.startswith(INCOMPLETE)]
     excuses = [explains_gap(history, replay, gap) for gap in gaps]
-    excuses += [each.get("promise") == 3 and may_strand_a_pair(history, replay) for each in reply["broken_promises"]]
+    excuses += [each.get("promise") == 3 and 0 < reply["unreachable_pairs"] <= most_stranded_pairs(history, replay)
+                for each in reply["broken_promises"]]
     return reply["complete"] != bool(gaps) and bool(excuses) and all(excuses)
 
 
@@ -292,14 +300,19 @@ def deaths_charged(history):
 
 @check(5, timed=True)
 def drops_have_cause(history):
-    """While no switch or host is hit, all bytes are accepted and only full buffers and bad ports drop any."""
+    """While no switch or host is hit, all bytes are accepted and only full buffers and bad ports drop any.
+
+    A bad port drops at most its share of what its circuits can have carried while it was bad.
+    """
     for replay in history.answered("replay"):
         disturbed = history.disturbed(replay["start"] - RECONNECT_S, replay["end"])
         if not any(node.startswith(("tor", "switch", "gateway")) for node in disturbed):
             counts = replay["reply"]["bytes"]
-            ports = [port for port in history["bad port"] if port["start"] < replay["end"]]
-            causes = set(FAULT_CAUSES) - {PORT_CAUSES[port["way"]] for port in ports if replay["start"] < port["end"]}
-            sound = counts["refused"] == 0 and not any(counts["dropped"][cause] for cause in causes)
+            most = dict.fromkeys(FAULT_CAUSES, 0)
+            for port in history["bad port"]:
+                if port["start"] < replay["end"] and replay["start"] < port["end"]:
+                    most[PORT_CAUSES[port["way"]]] += most_lost_bytes(history, port)
+            sound = counts["refused"] == 0 and all(counts["dropped"][cause] <= most[cause] for cause in most)
             yield expect(sound, replay, f"refused {counts['refused']}, dropped {counts['dropped']}")
 
 

@@ -34,7 +34,8 @@ class Reserver:
         start, answer = time.time(), self._cluster.run("reservation", "list")
         if answer["code"] == 0:
             pairs = {job["job"]: job["pairs"] for job in answer["reply"]["reservations"] if not job["ended"]}
-            self._log.add("reservations", start, standing=list(pairs), pairs=[*itertools.chain(*pairs.values())])
+            self._log.add("reservations", start, standing=list(pairs), pairs=[*itertools.chain(*pairs.values())],
+                          dark=sum(job["dark"] for job in answer["reply"]["reservations"]))
 
     def try_dry_run(self, rng):
         """If the schedule took effect, `schedules_kept` would see its circuit, which joins two blocks."""
