@@ -275,8 +275,8 @@ def test_a_bad_port_excuses_only_what_its_circuits_can_have_lost(tmp_path, lost,
 @pytest.mark.parametrize("done_at, blocked, sound", [(5, 0, True), (9, 0, False), (9, 1, True)])
 def test_only_a_blocked_change_excuses_a_slow_inheritance(tmp_path, done_at, blocked, sound):
     events = [
-        {"type": "request", "start": 0.1, "end": done_at, "request": {"id": 1, "verb": "schedule"},
-         "through": "cli", "reply": {"outcome": "done"}, "error": ""},
+        {"type": "request", "start": 0.1, "end": done_at, "through": "cli",
+         "request": {"id": 1, "verb": "schedule", "steps": [{"at_us": 0}]}, "reply": {"outcome": "done"}, "error": ""},
         *({"type": "status", "start": at, "end": at, "reply": {"schedule_steps_left": 1, "changes_blocked": blocked}}
           for at in (0.2, 7)),
         {"type": "fault", "start": 1, "end": 1, "action": "kill", "nodes": [NODE], "leader": True},

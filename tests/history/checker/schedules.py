@@ -190,7 +190,7 @@ def rollouts_inherited(history):
 
 @check(2, timed=True)
 def rollouts_inherited_soon(history):
-    """That takes at most 5 s, but for the time in which status shows a blocked change, or its writer asks in vain."""
+    """That takes at most 5 s more than its steps, except while a change is blocked, or its writer asks in vain."""
     statuses = history.answered("status")
     for attempts, outage, end in orphaned_rollouts(history):
         end = min(end, history.end)
@@ -198,7 +198,8 @@ def rollouts_inherited_soon(history):
                  if old["reply"]["changes_blocked"]]
         waits += [(each["start"], each["end"]) for each in attempts if each["through"] == outage.node]
         waited = sum(max(0, min(end, last) - max(outage.hit, first)) for first, last in waits)
-        took = end - outage.hit - waited - history.stalled_s(outage.hit, end)
+        due_s = attempts[0]["request"]["steps"][-1]["at_us"] / 1e6
+        took = end - outage.hit - due_s - waited - history.stalled_s(outage.hit, end)
         yield expect(took <= INHERIT_S, attempts[0], f"nothing explains {took:.1f} s after {outage.node} was hit")
 
 
