@@ -25,7 +25,7 @@ Within one log: the later generation, then the later last change. The generation
 where a log that a forced resume had abandoned kept the higher stamp for ever. A keyring of another log wins only if its replica had a leader.
 
 Revocations are a set that only grows, whichever keyring wins. A leader logs those that its process knows and its log lacks before it judges any request.
-There is one exception. If a forced resume loses a rotation, the old token works again, since the new one cannot be learnt safely and the name would have none.
+There was one exception, until bug 2816: if a forced resume lost a rotation, the old token worked again, since the new one cannot be learnt safely and the name would have none.
 
 The set holds 1,024 tokens, 42 kB. It was first 4,096, and every process echoed each change back. By estimate that was several milliseconds of merging for each echo on the
 leader's loop, so the echo was dropped too. 1,200 rotations in a row at 64 ToRs then caused no election, with default timing, on a machine at load 60.

@@ -62,5 +62,5 @@ A probe is lost if its own host does not run within its timeout, or, until the f
 
 | Part | Why |
 |---|---|
-| Refusals while most replicas are starved | A client that has listened for 700 ms has had the same input, none, from a starved majority as from a dead one. It must refuse the second within a second, so it refuses both. The refusal is true: nothing was done. A live connection is no sign either, since a frozen process keeps its connections, and promise 4 covers that. Waiting longer would only move the limit, which must stay under a second. `Operating.ARequestOutlastsAMajorityThatGetsNoProcessorTimeForAWhile` is expected to fail |
+| Refusals while most replicas are starved | A client that has listened for 700 ms has had the same input, none, from a starved majority as from a dead one. It must refuse the second within a second, so it refuses both. The refusal is true: nothing was done. A live connection is no sign either, since a frozen process keeps its connections, and promise 4 covers that. Waiting longer would only move the limit, which must stay under a second. So this half is closed as no bug, and `Operating.ARequestIsRefusedAndHasNoEffect...` asserts the refusal |
 | A replica stayed missing for 90 s | Seen once, and not repeated, so no test can show it. "Missing" means that the process did not answer at all. By reading, it is not the recorder's signals reaching a process before its handlers, since each episode first waits for service, nor a port taken by an outgoing connection, since the ports are below that range. A later search found [bug 365](365-cut-overtakes-reconnection.md), which needs a process that does not run, and ends a recording in the same way. But that replica is listed as cut off, so it is not shown to be this one. The test prints the nodes' log if it happens again |

@@ -6,7 +6,7 @@
 
 **Cause.** Growth waits for each former voter that has not stored the end of its membership, and a revoked one can never connect.
 
-**Fix.** Only in part. `replica add` refuses a revoked replica. The revocation, the refused `replica add` and `status` say that only a clone can grow further. Replicas can still be replaced.
+**First fix.** Only in part. `replica add` refuses a revoked replica. The revocation, the refused `replica add` and `status` say that only a clone can grow further. Replicas can still be replaced.
 
 **Not taken.** Refusing the revocation until the replica has been run: a stolen machine's key makes operators, so nothing may hold up its revocation.
 No longer waiting for a revoked voter: two old disks know nothing of the revocation, so with that replica rebooted they are the second case of `../stale-membership.md`.
@@ -32,6 +32,9 @@ With `THE_REVOKED_NEVER_RUN` the model holds. That assumes what a revocation can
 That is still two lost disks of five. It holds with `OWN_MACHINES`, where no switch loses its folder, if growth also waits until most switches have stored the removal.
 So it would make promise 2 rest on the switches' disks and placement, and every resume after a power cut on their answer, to spare one clone. It was not taken. The model leaves out terms, so even that variant is not shown to be safe.
 
-**Open.** Such a cluster of three stays at four voters until it is cloned.
+**Fix.** So only an operator can supply what the model needs. `replica remove ID --destroyed` says that the replica's data folder is gone, and counts it as having stored its removal.
+That leaves the same disks as running it once with an empty folder and then wiping it, which was always allowed. It is taken only for a revoked key, since any other replica can simply be run.
 
-**Test.** `Access.ARevokedFormerVoterCannotBeAddedAndGrowthThatWaitsForItNamesTheClone`, whose last check is expected to fail.
+**Cost.** For a machine that was stolen, nobody can say that, and a clone stays the only safe way to grow.
+
+**Test.** `Access.ARevokedFormerVoterCannotBeAddedAndGrowthWaitsUntilItsDiskIsDestroyed`, whose fifth voter was the expected failure.

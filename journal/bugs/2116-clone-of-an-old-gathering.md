@@ -10,7 +10,8 @@
 
 **What failed.** `status` first noted the last committed entry. That refused data which lacked only an election, as an existing test showed.
 
-**What is left.** A folder knows nothing of a run during which none of its commands was used. `clone` does not print the last request, which would take a replay of the log.
+**What is left, and why.** A folder knows nothing of a run during which none of its commands was used. The cluster is stopped, so the folder and the copies are all that `clone` can read, and they are the same whether or not that run took place.
+Refusing them would refuse every clone. `clone` now replays the log and prints its last request, for the operator, who may know of a later one.
 
 **Cost.** One small write, with no sync, for each of those commands.
 

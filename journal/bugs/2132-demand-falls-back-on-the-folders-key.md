@@ -11,3 +11,5 @@
 **Cost.** Two more handshakes with each replica.
 
 **Test.** `tests/e2e/test_named_tokens.py`, which failed on 0.7.0.
+
+**The rest, fixed later.** With no replica in reach, `demand` now shows the collectors only the token, and fails if one refuses it. `test_demand_has_its_token_judged_while_no_replica_runs` was seen to fail first.

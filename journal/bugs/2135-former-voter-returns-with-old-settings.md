@@ -8,7 +8,9 @@
 
 **Fix.** A replica that is no member restarts when its fabric file changes. Having the command restart it would miss one that is stalled just then, which is how it came to be replaced.
 
-**What is left.** The leader does not compare settings. A spare whose share has an old fabric file still joins, and `status` then names it.
+**The rest, fixed later.** A spare whose share had an old fabric file still joined. Each answer to a leader now has a checksum of the settings that are read at the start, for four bytes more.
+The leader passes over a spare that differs, and `status` says so. It also takes one that matches its own file as that is now: otherwise an edit that waits for `cluster restart` would keep every spare out, and that command waits for the dead voter.
+`Spares.OneWithOtherSettingsIsPassedOverAndNamed` was seen to fail first.
 
 **Cost.** One that was started by hand exits, and must be started again.
 

@@ -13,3 +13,6 @@
 **Cost.** A wrong token also gets 503 meanwhile. Other roles still answer 401 at `/metrics`, since they cannot tell a blank keyring from a lost one.
 
 **Test.** `tests/e2e/test_named_tokens.py`, which failed on 0.7.0.
+
+**The rest, fixed later.** Any replica that has no leader now answers 503 to a token that it does not know, whether its disk is empty or old, or it is cut off. What those tests of upgrades need is narrower:
+0.5.0 kept no list of revocations, so a keyring that it changed cannot tell a revoked token from a newer one, and keeps to 401. `test_a_replica_that_hears_no_leader_calls_no_newer_token_wrong` was seen to fail first.

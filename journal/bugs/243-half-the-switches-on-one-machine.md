@@ -30,6 +30,7 @@ So each design either is unsafe, or takes something from clusters that were neve
 | A collector or host as a third witness beside two switches, asked only after a forced resume | Unsafe: `A_THIRD_WITNESS_ONLY_AFTER_FORCING` fails |
 | The same, with two of the three needed from the start | Safe, as three switches are. But a second role needs a fence on disk, and a machine apart from the switches, and a cluster that was never forced would stop without it and one switch. Not built |
 | Half are enough again once most have kept the new generation | No help when the switches were lost before the resume. It would also let one emptied switch of two revive a given-up leader |
+| A resume names switches as gone for good, and counts only the rest | Safe only if they never run again with their folders, since the replicas that were given up need just those. Whoever can promise that can start their processes on another machine today, which takes requests again and keeps the spines too. Not built |
 
 ## Tests
 

@@ -6,6 +6,8 @@
 
 **Cause.** A clone knows its parent's backups only by the requests that they share.
 
-**Open.** The clone would have to record its parent's id. That has not been tried.
+**Fix.** The entry that gives a clone its own keyring replaces one which names the parent. The state now keeps that name, and a backup of that cluster with no requests counts as earlier.
 
-**Test.** `test_a_clone_takes_a_backup_from_before_any_request` in `tests/e2e/test_backups.py`, an expected failure.
+**Cost.** Eight bytes for each ancestor. A clone whose snapshot 0.7.0 wrote has lost the name, and still needs `--other-cluster`.
+
+**Tests.** `Restores.ACloneTakesItsParentsFirstBackup...`, seen to fail first, and `test_a_clone_takes_a_backup_from_before_any_request`, which was the expected failure.

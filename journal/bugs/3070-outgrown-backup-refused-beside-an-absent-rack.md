@@ -1,4 +1,4 @@
-# 3070. Beside an absent rack, a backup with outgrown drains is refused
+# 3070. Beside an absent rack, a backup with outgrown drains was refused
 
 **Found by** a model that tested jobs, recordings and backups.
 
@@ -6,7 +6,9 @@
 
 **Cause.** The fix of bug 3035 applies only if the merged drains equal the backup's, and a new log starts with its absent racks drained. `note_orders` takes every difference for a later change. This comes from reading the code.
 
-**Fix.** None yet: the bug is open.
+**Fix.** A restore is refused for lack of paths only if ending drains that an operator asked of this log would make room. Otherwise it leaves out the backup's drains of paths, and names them. Absent racks have a note of their own.
 
-**Test.** `test_outgrown_drains_do_not_refuse_a_backup_beside_an_absent_rack` in `tests/e2e/test_restore_after_growth.py`, a strict expected failure.
-Its first form added the absent rack in one step, which `fabric apply` now refuses. So it grows the fabric, drains the rack, and then marks it absent.
+**Cost.** None.
+
+**Tests.** `Restores.OutgrownDrainsAreLeftOutBesideARackThatIsAbsent`, seen to fail first, and `tests/e2e/test_restore_after_growth.py`, which was the expected failure.
+Its first form added the absent rack in one step, which `fabric apply` refused until bug 3082. So it grows the fabric, drains the rack, and then marks it absent.

@@ -35,3 +35,5 @@ under an earlier release would have turned unhealthy. With a note for each proce
 
 **Tests.** `test_status_fails_while_a_rotated_credentials_file_holds_a_new_token` in `tests/e2e/test_cluster_commands.py`. It replaces a test that expected the edit to take effect.
 `test_an_old_share_that_is_copied_...` there holds any fix to the third case.
+
+Since [bug 2817](2817-tokens-that-outlive-their-end.md), the process also refuses the rotated token meanwhile.

@@ -1,6 +1,7 @@
 #include "base/atomic_file.h"
 
 #include <fcntl.h>
+#include <sys/file.h>
 #include <unistd.h>
 
 #include <cerrno>
@@ -57,7 +58,11 @@ Result<bool> AtomicFile::commit_if_new() {
     return true;
   }
   if (errno == EEXIST) return false;
-  HELIO_TRY(commit_unsynced());  // Some file systems have no hard links.
+  // Some file systems have no hard links. There the writers take turns by locking the folder.
+  const Descriptor folder = HELIO_TRY(open_file(path_.parent_path() / ".", O_RDONLY | O_DIRECTORY));
+  std::ignore = TEMP_FAILURE_RETRY(flock(folder.get(), LOCK_EX));
+  if (access(path_.c_str(), F_OK) == 0) return false;
+  HELIO_TRY(commit_unsynced());
   return true;
 }
 

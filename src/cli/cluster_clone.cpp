@@ -2,6 +2,7 @@
 #include "control/consensus/clone.h"
 #include "control/consensus/recovery.h"
 #include "control/controller/cluster/keyring_keeper.h"
+#include "control/controller/state/last_request.h"
 #include "deploy/clone_places.h"
 #include "deploy/new_mark.h"
 #include "deploy/node_pool.h"
@@ -33,6 +34,17 @@ Result<> check_stopped(const Cluster& old) {
   return {};
 }
 
+// Old copies of all voters agree with each other, so only the operator may know that later data exists.
+void print_last_request(const Site& site, const Recovered& disk) {
+  const Result<std::optional<StoredRequest>> found = last_request_in(site, disk);
+  if (!found) return fmt::print("Note: {}.\n", found.error().message);
+  const std::optional<StoredRequest>& last = *found;
+  fmt::print(
+      "{}. If the old cluster took a later one, gather its data again.\n",
+      last ? fmt::format("Its last request is number {}, `{}` by {}", last->number, last->what, last->by)
+           : "Its history has no request");
+}
+
 class ClusterClone : public Command {
  public:
   Usage usage() override {
@@ -57,8 +69,8 @@ class ClusterClone : public Command {
     const Membership members = HELIO_TRY(members_to_clone(disks, old.site->fabric.consensus.replicas));
     DiskImage disk = HELIO_TRY(
         clone_log(disks, old.site->fabric.consensus.replicas, replicas, LogId(fresh_incarnation().value)));
-    const LogPosition end = HELIO_TRY(recover(disk, {})).log.last();
-    HELIO_TRY(check_has_all_seen(old.folder, {members.log, end}));
+    const Recovered cloned = HELIO_TRY(recover(disk, {}));
+    HELIO_TRY(check_has_all_seen(old.folder, {members.log, cloned.log.last()}));
     disk[kInheritedLogFile] = "";
     std::error_code ignored;
     if (fs::exists(folder_, ignored) && !fs::is_empty(folder_, ignored))
@@ -80,6 +92,7 @@ class ClusterClone : public Command {
         "{} is a new cluster of {} replica{}, with the old one's state and new credentials.\n"
         "Start it as you did the old one, and use it from now on.\n",
         clone.folder.string(), replicas, replicas == 1 ? "" : "s");
+    print_last_request(*old.site, cloned);
     for (const NodeId id : first_replicas(std::min(replicas, old.count(Role::kController)))) {
       if (const std::string& host = clone.find(id)->address.host; host != old.find(id)->address.host)
         fmt::print("Note: {} is now on {}.\n", id.name(), host);

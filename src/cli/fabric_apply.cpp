@@ -22,7 +22,9 @@ class FabricApply final : public OperatorCommand {
     return changing(
         {.words = "fabric apply",
          .summary = "Give a running cluster new planner settings, or more ToRs, which restarts it",
-         .options = {{"FILE", &path_, "A whole fabric file; without `tors`, the size stays", true}},
+         .options = {{"FILE", &path_, "A whole fabric file; without `tors`, the size stays", true},
+                     {"--cancel-growth", &cancel_growth_,
+                      "Withdraw every larger size that was applied, and has not been started"}},
          .examples = {"heliostat fabric apply next.toml"}});
   }
 
@@ -34,7 +36,8 @@ class FabricApply final : public OperatorCommand {
     const NextFabric file = HELIO_TRY(load_next_fabric(path_, current));
     const Fabric& next = file.fabric;
     const bool grows = next.tors > current.tors;
-    const auto request = HELIO_TRY(fabric_request(cluster, file));
+    ApplyFabric request = HELIO_TRY(fabric_request(cluster, file));
+    request.cancels_growths = cancel_growth_;
     OperatorReply reply = HELIO_TRY(call_controller(cluster, request, call_));
     if (reply.outcome != Outcome::kDone || (grows && !supervised_here(cluster)))
       return present(reply, "The log is ready for more ToRs.");
@@ -88,6 +91,7 @@ class FabricApply final : public OperatorCommand {
   }
 
   std::string path_;
+  bool cancel_growth_ = false;
 };
 
 const RegisterCommand<FabricApply> kRegisteredFabricApply;

@@ -9,6 +9,7 @@
 #include "cli/live_tor.h"
 #include "cli/threaded_host.h"
 #include "cli/threaded_link_solver.h"
+#include "control/consensus/memo.h"
 #include "control/controller/controller.h"
 #include "deploy/core_plan.h"
 #include "deploy/former_voter.h"
@@ -126,6 +127,19 @@ Result<std::string> open_memo(const Cluster& cluster, NodeId id, const std::file
   return found;
 }
 
+Result<> open_log(const Cluster& cluster, NodeId id, const std::filesystem::path& data_folder,
+                  Runtime& runtime, Boot& boot) {
+  boot.disk = HELIO_TRY(runtime.open_disk(data_folder));
+  const Result<std::string> memo = open_memo(cluster, id, data_folder, runtime);
+  if (!memo)
+    log_line(id.name(), "keeps no memo, so a restart counts as a power cut: " + memo.error().message);
+  boot.memo = memo.value_or("");
+  // The machine remembers a log that the disk has lost, so a mark of a new cluster is from a saved share.
+  const bool is_empty = std::ranges::all_of(boot.disk, [](const auto& file) { return file.second.empty(); });
+  if (is_empty && Memo::read(boot.memo).stored.value_or(DiskMark()).last.index > 0) unmark_new(cluster);
+  return {};
+}
+
 void obey_operators(NodeId id, Runtime& runtime, const std::function<void(bool)>& set_isolated) {
   runtime.on_signal(isolate_signal(), [set_isolated] { set_isolated(true); });
   runtime.on_signal(heal_signal(), [set_isolated] { set_isolated(false); });
@@ -192,6 +206,7 @@ Result<> run_node(const Cluster& cluster, NodeId id, const std::filesystem::path
   std::optional<FormerVoterWatch> former;
   boot.cluster = HELIO_TRY(cluster_id(cluster.credentials()));
   if (id.role == Role::kController) {
+    HELIO_TRY(open_log(cluster, id, data_folder, *runtime, boot));
     boot.replica_machines = [&cluster] { return cluster.present_replica_machines(); };
     boot.founded = !is_marked_new(cluster);
     boot.needs_leave = needs_leave_to_found(cluster);
@@ -203,15 +218,11 @@ Result<> run_node(const Cluster& cluster, NodeId id, const std::filesystem::path
     };
     boot.member_changes = voters.emplace(cluster, boot.cluster).read();
     former.emplace(cluster, ReplicaId(id.index), follow_files(id, *runtime));
+    boot.settings_in_file = [&former] { return former->settings_in_file(); };
     boot.note_members = [&](ReplicaSet members) {
       voters->note(members);
       former->note(members);
     };
-    boot.disk = HELIO_TRY(runtime->open_disk(data_folder));
-    const Result<std::string> memo = open_memo(cluster, id, data_folder, *runtime);
-    if (!memo)
-      log_line(id.name(), "keeps no memo, so a restart counts as a power cut: " + memo.error().message);
-    boot.memo = memo.value_or("");
   }
   boot.kept = runtime->open_store(data_folder, boot.cluster);
   if (id.role == Role::kController || id.role == Role::kSwitch) {

@@ -62,13 +62,20 @@ class ExitWatch {
   std::set<std::string> seen_;
 };
 
-// What the replicas ask of an operator before they can go on. Empty if nothing.
-std::string call_for_operator(const Cluster& cluster) {
+// What the replicas ask of an operator before they can go on. Empty if nothing. Fails if they need another
+// fabric file, and so a new start.
+Result<std::string> call_for_operator(const Cluster& cluster) {
   Survey survey(500ms);
   for (const ReplicaId id : cluster.started_controllers().ids())
     survey.ask(node_of(id), OperatorRequest{.body = ShowStatus{}});
-  if (!conduct(cluster, survey) || !survey.silent().empty()) return "";
+  if (!conduct(cluster, survey)) return "";
   const std::vector<NodeId> replicas = replicas_of(cluster);
+  for (const NodeId replica : replicas) {
+    const auto* reply = survey.answer<OperatorReply>(replica);
+    if (reply != nullptr && reply->status && reply->status->misfit)
+      return failed("{}", reply->status->refusal);
+  }
+  if (!survey.silent().empty()) return "";
   const std::string why = why_resume_is_needed(replicas, survey);
   if (why.empty()) return "";
   Survey everyone(500ms);
@@ -123,7 +130,7 @@ Result<> await_cluster(const Cluster& cluster, const Cluster& as_member, pid_t s
           return failed("{}", kRevoked);
         }
       }
-      const std::string call = call_for_operator(as_member);
+      const std::string call = HELIO_TRY(call_for_operator(as_member));
       if (std::exchange(last_call, call) == call && !call.empty()) return failed("{}", cut.stuck = call);
       ask_at = clock_now() + kAskEvery;
     }

@@ -1,6 +1,5 @@
 #include "deploy/former_voter.h"
 
-#include <algorithm>
 #include <condition_variable>
 #include <mutex>
 
@@ -12,29 +11,31 @@ FormerVoterWatch::FormerVoterWatch(const Cluster& cluster, ReplicaId id, Calls c
     : cluster_(cluster),
       id_(id),
       calls_(std::move(calls)),
+      in_file_(checksum_of_fixed(cluster.site->fabric)),
       thread_([this](const std::stop_token& stop) { watch(stop); }) {}
 
-void FormerVoterWatch::watch(const std::stop_token& stop) const {
+void FormerVoterWatch::watch(const std::stop_token& stop) {
   constexpr Duration kLookEvery = 250ms;
-  const std::vector<Setting> own = list_settings(cluster_.site->fabric);
+  const std::uint32_t own = in_file_;
   bool spare = cluster_.find(node_of(id_))->spare;
-  std::string judged;
+  std::pair<bool, std::string> judged;
   std::mutex unshared;
   std::unique_lock lock(unshared);
   while (!std::condition_variable_any().wait_for(lock, stop, kLookEvery,
                                                  [&] { return stop.stop_requested(); })) {
-    if (!removed_) continue;
+    const bool removed = removed_;
+    if (!removed && !asked_) continue;
     // Loading a large fabric takes long, and reading its files does not.
     const std::string text = read_whole_file(cluster_.folder / Cluster::kFabricFileName).value_or("") +
                              read_whole_file(cluster_.folder / Cluster::kFileName).value_or("");
-    if (std::exchange(judged, text) == text) continue;
+    if (const std::pair seen(removed, text); std::exchange(judged, seen) == seen) continue;
     const Result<Cluster> present = load_cluster(cluster_.folder);
     const Member* member = present ? present->find(node_of(id_)) : nullptr;
     if (member == nullptr) continue;
+    in_file_ = checksum_of_fixed(present->site->fabric);
+    if (!removed) continue;
     if (std::exchange(spare, member->spare) != member->spare) calls_.marked(spare);
-    if (!std::ranges::all_of(settings_unlike(list_settings(present->site->fabric), own), changes_live,
-                             &Setting::name))
-      return calls_.restart();
+    if (in_file_ != own) return calls_.restart();
   }
 }
 

@@ -23,14 +23,21 @@ class FormerVoterWatch {
 
   // Takes the members of the replica's log, whenever they change.
   void note(ReplicaSet members) { removed_ = !members.has(id_); }
+  // For Boot::settings_in_file. A member's files are watched only from the first call on.
+  std::uint32_t settings_in_file() {
+    asked_ = true;
+    return in_file_;
+  }
 
  private:
-  void watch(const std::stop_token& stop) const;
+  void watch(const std::stop_token& stop);
 
   const Cluster& cluster_;
   ReplicaId id_;
   Calls calls_;
   std::atomic<bool> removed_ = false;
+  std::atomic<bool> asked_ = false;
+  std::atomic<std::uint32_t> in_file_;
   std::jthread thread_;
 };
 

@@ -48,9 +48,11 @@ struct SpareWatcher {
     return text;
   }
 
-  void prepare_data_folder(const Cluster& cluster) const {
-    if (const Result<> prepared = set_foreign_data_aside(cluster, data_folder); !prepared)
-      log_line("supervisor", prepared.error().message);
+  // Says whether that is done. A spare that was called before may run, and hold the folder.
+  [[nodiscard]] bool prepare_data_folder(const Cluster& cluster) const {
+    const Result<> prepared = set_foreign_data_aside(cluster, data_folder);
+    if (!prepared && !was_called) log_line("supervisor", prepared.error().message);
+    return prepared.has_value();
   }
 
   Result<> ask_until_files_change(const std::stop_token& stop) {
@@ -74,13 +76,15 @@ struct SpareWatcher {
     SpareQuestions questions(cluster.site->fabric, replicas, spare, roster.find(spare)->address.host,
                              was_called);
     Time read_at = kLongAgo;
+    bool prepared = false;  // An earlier call may have been another cluster's.
     std::ignore = runtime->run(questions, [&] {
       const std::optional<bool> needed = questions.take_verdict();
       if (!needed && clock_now() < read_at) return false;
       read_at = clock_now() + SpareQuestions::kRound;
       if (text_of_files(cluster) != text) return true;
       if (needed && std::ranges::none_of(replicas, is_revoked_at)) {
-        if (*needed && !was_called && questions.is_no_voter()) prepare_data_folder(cluster);
+        if (*needed && !(prepared && was_called) && questions.is_no_voter())
+          prepared = prepare_data_folder(cluster);
         was_called = *needed;
         on_verdict(*needed);
       }

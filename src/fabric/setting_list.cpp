@@ -69,6 +69,12 @@ bool changes_live(std::string_view name) {
   return std::ranges::find(kLive, name) != kLive.end();
 }
 
+std::uint32_t checksum_of_fixed(const Fabric& fabric) {
+  std::vector<Setting> settings = list_settings(fabric);
+  std::erase_if(settings, [](const Setting& each) { return changes_live(each.name); });
+  return checksum_of(settings);
+}
+
 std::string value_of(const std::vector<Setting>& settings, std::string_view name) {
   const auto found = std::ranges::find(settings, name, &Setting::name);
   return found == settings.end() ? "" : found->value;

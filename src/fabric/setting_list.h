@@ -27,6 +27,8 @@ std::vector<Setting> settings_unlike(const std::vector<Setting>& settings,
 
 // Whether a running cluster can change the setting. Every other is read when a process starts.
 bool changes_live(std::string_view name);
+// Of all the settings that are read at the start.
+std::uint32_t checksum_of_fixed(const Fabric& fabric);
 // The fabric with these settings, each of which changes live. Fails if one is unknown or out of range.
 Result<Fabric> with_settings(Fabric fabric, const std::vector<Setting>& settings);
 

@@ -28,12 +28,6 @@ bool replaces(const HeldKeyring& news, const HeldKeyring& held, HeldKeyring::Tru
   return news.led && trust == HeldKeyring::Trust::kDecides;
 }
 
-// A forced resume may lose a rotation. The old token must then work again, or its name would have none.
-bool was_undone(const Heard& heard, const HeldKeyring& held) {
-  return !heard.revocation.rotated.empty() && may_be_one_log(heard.log, held.log) &&
-         resume_of(heard) < resume_of(held);
-}
-
 std::vector<Heard> all_revocations_of(const HeldKeyring& held) {
   std::vector<Heard> all = held.heard;
   for (Revocation& each : held.keyring.revocations())
@@ -43,16 +37,11 @@ std::vector<Heard> all_revocations_of(const HeldKeyring& held) {
 
 // Those that the keyring needs, once each.
 std::vector<Heard> lacking_from(const HeldKeyring& held, const std::vector<Heard>& candidates) {
-  const auto firmness = [&](const Heard& each) {
-    return std::tuple(each.revocation.rotated.empty(), !may_be_one_log(each.log, held.log), resume_of(each));
-  };
   std::set<Revocation::Subject> logged;
   for (const Revocation& each : held.keyring.revocations()) logged.insert(each.subject());
   std::map<Revocation::Subject, Heard> lacking;
   for (const Heard& each : candidates) {
-    if (logged.contains(each.revocation.subject()) || was_undone(each, held)) continue;
-    Heard& known = lacking.try_emplace(each.revocation.subject(), each).first->second;
-    if (firmness(each) > firmness(known)) known = each;
+    if (!logged.contains(each.revocation.subject())) lacking.try_emplace(each.revocation.subject(), each);
   }
   std::vector<Heard> list;
   list.reserve(lacking.size());

@@ -79,6 +79,7 @@ struct LoggedKeyring {
   std::optional<HeldKeyring> applied;  // Empty while the log's keyring may be another cluster's.
   // Found at boot in entries that may have committed. They hold at this replica until it knows.
   std::vector<Revocation> unapplied;
+  bool led = false;  // The replica now knows of a leader.
 };
 
 }  // namespace heliostat

@@ -161,6 +161,8 @@ struct Boot {
   // Controllers only: what its share remembers, and a call that tells the share of its log's members.
   MemberChanges member_changes = MemberChanges::kUnknown;
   std::function<void(ReplicaSet)> note_members;
+  // Controllers only: checksum_of_fixed() of the fabric file as it is by now. It may lag, and never waits.
+  std::function<std::uint32_t()> settings_in_file;
 };
 
 }  // namespace heliostat

@@ -54,6 +54,7 @@ struct SetPaused {
 struct ChangeMembers {
   ReplicaId replica;
   bool add = false;
+  bool destroyed = false;  // It has been removed and revoked, and its data folder will never run again.
 };
 // Lets the named replica's peers resume without the replicas that are gone for good. May lose schedules.
 struct ForceResume {
@@ -142,6 +143,7 @@ struct ApplyFabric {
     [[nodiscard]] bool well_formed() const { return tor < kMaxTors; }
   };
   std::vector<Absence> absences;  // How its `absent_tors` differs from that of the file which it replaces.
+  bool cancels_growths = false;   // The log is then ready for no larger size that was applied before.
 };
 
 // Asks whether the fabric can spare a switch for a restart, and has the leader work towards that. Done if it
@@ -272,6 +274,7 @@ struct ControllerStatus {
   std::string revocation_waits;                 // Why the last revocation is not done.
   ReplicaSet on_its_machine;                    // As in Record.
   std::vector<std::string> replica_machines;    // Where its cluster file now places each controller.
+  bool misfit = false;                          // Its fabric file does not fit the log, as `refusal` says.
 };
 
 // From a leader that has confirmed its majority since the request arrived.

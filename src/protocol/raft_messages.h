@@ -125,7 +125,8 @@ struct AppendReply {
   std::uint64_t round = 0;
   std::uint64_t attempt = 0;
   bool rejected = false;
-  LogIndex retry_after = 0;  // If rejected: the `previous` to try next.
+  LogIndex retry_after = 0;    // If rejected: the `previous` to try next.
+  std::uint32_t settings = 0;  // A checksum of those that the sender read at its start.
 };
 
 // Pieces come in order, and one that is lost starts the snapshot over.

@@ -40,7 +40,8 @@ struct ReportsHeard {
   std::optional<HostOrders> orders;  // If the host has others.
   bool has_orders = false;           // A leader has given the collector orders, which may be the empty ones.
   std::optional<ClockReading> clock;
-  bool old_orders = false;  // No leader is known to have given them lately, so they may lack a drain.
+  bool old_orders = false;   // No leader is known to have given them lately, so they may lack a drain.
+  bool unconfirmed = false;  // As in DemandInterest.
 };
 
 // A row as a collector or a replica keeps it.
@@ -93,7 +94,8 @@ struct DemandInterest {
   bool unheard = false;              // The collector's updates are not arriving.
   std::optional<HostOrders> orders;  // From a leader.
   std::optional<ClockReading> clock;
-  bool exact = false;  // The leader is judging a restart, so even small changes of rate matter.
+  bool exact = false;        // The leader is judging a restart, so even small changes of rate matter.
+  bool unconfirmed = false;  // Too few switches answer the leader to show that it has not been given up.
 };
 
 }  // namespace heliostat

@@ -43,8 +43,9 @@ bool KeptKeyring::take(const HeldKeyring& news, HeldKeyring::Trust trust) {
   return true;
 }
 
-void KeptKeyring::also_refuse(std::vector<Revocation> revocations) {
-  also_refused_ = std::move(revocations);
+void KeptKeyring::also_refuse(Source source, std::vector<Revocation> revocations) {
+  if (also_refused_[source] == revocations) return;
+  also_refused_[source] = std::move(revocations);
   put_in_force();
 }
 
@@ -66,7 +67,7 @@ void KeptKeyring::await(const std::function<bool(const Keyring&)>& test, Duratio
 
 void KeptKeyring::put_in_force() {
   Keyring keyring = held_.in_force();
-  keyring.revoke(keyring.term, also_refused_);
+  for (const auto& [source, revocations] : also_refused_) keyring.revoke(keyring.term, revocations);
   if (damaged_) keyring.credentials.clear();
   const std::scoped_lock lock(mutex_);
   current_ = std::make_shared<const Keyring>(std::move(keyring));

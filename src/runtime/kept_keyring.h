@@ -3,6 +3,7 @@
 #include <atomic>
 #include <condition_variable>
 #include <functional>
+#include <map>
 #include <memory>
 #include <mutex>
 
@@ -20,7 +21,10 @@ class KeptKeyring {
   // Says whether held() has changed.
   bool take(const HeldKeyring& news, HeldKeyring::Trust trust);
   // Replaces the revocations that hold here alone, and are not kept.
-  void also_refuse(std::vector<Revocation> revocations);
+  enum class Source : std::uint8_t { kLog, kTokenFiles };
+  void also_refuse(Source source, std::vector<Revocation> revocations);
+  // For a replica: says whether it now knows of a leader.
+  void set_led(bool led) { led_ = led; }
 
   [[nodiscard]] const HeldKeyring& held() const { return held_; }
   [[nodiscard]] bool damaged() const { return damaged_; }
@@ -28,8 +32,8 @@ class KeptKeyring {
   [[nodiscard]] std::string record() const;
 
   [[nodiscard]] std::shared_ptr<const Keyring> current() const;
-  // Whether a leader has stood behind current() since this process started. Any thread may ask.
-  [[nodiscard]] bool confirmed() const { return confirmed_; }
+  // For a replica: whether a leader stands behind current(). Any thread may ask.
+  [[nodiscard]] bool confirmed() const { return confirmed_ && led_; }
   // Returns once current() passes the test, or the time is up.
   void await(const std::function<bool(const Keyring&)>& test, Duration patience) const;
 
@@ -37,9 +41,10 @@ class KeptKeyring {
   void put_in_force();
 
   HeldKeyring held_;
-  std::vector<Revocation> also_refused_;
+  std::map<Source, std::vector<Revocation>> also_refused_;
   bool damaged_ = false;
   std::atomic<bool> confirmed_ = false;
+  std::atomic<bool> led_ = false;
 
   mutable std::mutex mutex_;
   mutable std::condition_variable changed_;

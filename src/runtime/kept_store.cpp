@@ -55,19 +55,6 @@ std::filesystem::path keyring_aside(const std::filesystem::path& folder, Cluster
   return folder / "former-keyrings" / fmt::format("{:016x}", cluster.value);
 }
 
-// A log that returns by adoption lacks every rotation, which must not pass for one that a forced resume lost.
-KeptRecord with_rotations_final(KeptRecord record) {
-  KeptKeyring found;
-  found.open(record);
-  if (record.bytes.empty() || found.damaged()) return record;
-  HeldKeyring held = found.held();
-  for (Revocation& each : held.keyring.revoked) each.rotated.clear();
-  for (HeldKeyring::Heard& each : held.heard) each.revocation.rotated.clear();
-  KeptKeyring kept;
-  kept.take(held, HeldKeyring::Trust::kGrants);
-  return {kept.record()};
-}
-
 ClusterId owner_of_keyring(const std::filesystem::path& folder) {
   return read_kept_file(keyring_in(folder)).value_or(KeptFile()).cluster;
 }
@@ -139,7 +126,7 @@ KeptRecords KeptStore::read(bool may_have_run_0_5) const {
   for (const KeptPart part : all_values<KeptPart>())
     records[part] = read_kept_record(shared_->folder / name_of(part), cluster, may_have_run_0_5);
   if (KeptRecord& keyring = records[KeptPart::kKeyring]; keyring.bytes.empty() && !keyring.damaged)
-    keyring = with_rotations_final(read_kept_record(keyring_aside(shared_->folder, cluster), cluster, false));
+    keyring = read_kept_record(keyring_aside(shared_->folder, cluster), cluster, false);
   return records;
 }
 

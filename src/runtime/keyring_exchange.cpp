@@ -30,7 +30,8 @@ void KeyringExchange::open(const KeptRecord& record) {
 
 void KeyringExchange::take_own(const LoggedKeyring& logged) {
   if (logged.applied) take(*logged.applied, HeldKeyring::Trust::kDecides);
-  keyring_.also_refuse(logged.unapplied);
+  keyring_.also_refuse(KeptKeyring::Source::kLog, logged.unapplied);
+  keyring_.set_led(logged.led);
 }
 
 bool KeyringExchange::spread() {

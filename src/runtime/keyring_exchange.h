@@ -16,6 +16,10 @@ class KeyringExchange {
   void open(const KeptRecord& record);
   // From this process's own log, or from its other thread.
   void take_own(const LoggedKeyring& logged);
+  // As TokenFileWatch finds them.
+  void refuse_overwritten(std::vector<Revocation> tokens) {
+    keyring_.also_refuse(KeptKeyring::Source::kTokenFiles, std::move(tokens));
+  }
 
   // Tells the neighbours of what is new, and says whether anything was.
   bool spread();

@@ -82,7 +82,6 @@ Result<DiskImage> Runtime::open_disk(const std::filesystem::path& folder) {
   }));
   DiskImage image = HELIO_TRY(disk_->read_image());
   for (const KeptPart part : all_values<KeptPart>()) image.erase(std::string(name_of(part)));
-  found_disk_empty_ = std::ranges::all_of(image, [](const auto& file) { return file.second.empty(); });
   return image;
 }
 
@@ -167,6 +166,10 @@ Result<> Runtime::tick(Time now) {
   if (outbox_.keyring) keyrings_->take_own(*std::exchange(outbox_.keyring, std::nullopt));
   spread_keyring();  // Before the answers, so that a new token works wherever its holder turns next.
   asked_for_ = std::max(tick_at_, now);
+  if (token_files_) {
+    if (now >= token_files_->next_look()) keyrings_->refuse_overwritten(token_files_->look(now));
+    tick_at_ = std::min(tick_at_, token_files_->next_look());
+  }
   send_control();
   if (memo_error_) return std::unexpected(*memo_error_);
   if (!outbox_.messages.empty()) transport_->write_urgent(clock_now());
@@ -198,7 +201,7 @@ void Runtime::spread_keyring() {
 
 void Runtime::review_token_files() {
   if (!token_files_) return;
-  if (auto record = token_files_->review(*keyring().current()))
+  if (auto record = token_files_->review(keyring().held().in_force()))
     outbox_.keep[KeptPart::kTokenFiles] = std::move(record);
 }
 
@@ -208,7 +211,7 @@ void Runtime::send(Envelope& envelope) {
     answer.on_its_machine = controllers_here_;
     answer.joint = joint_;
     if (token_files_ && envelope.peer.role == Role::kClient)
-      answer.ignored_token_files = token_files_->ignored(clock_now(), *keyring().current());
+      answer.ignored_token_files = token_files_->ignored(clock_now());
   };
   if (auto* record = std::get_if<Record>(&envelope.message)) complete(*record);
   if (auto* reply = std::get_if<OperatorReply>(&envelope.message); reply != nullptr && reply->status)

@@ -51,7 +51,6 @@ class Runtime {
 
   // Keeps the node's memo there.
   void keep_memo_in(MemoFile file) { memo_ = std::move(file); }
-  [[nodiscard]] bool found_disk_empty() const { return found_disk_empty_; }
   // See MemoFile::mark().
   void mark_memo(bool spare);
 
@@ -109,7 +108,6 @@ class Runtime {
   std::unique_ptr<DataFolder> disk_;
   std::optional<KeptStore> store_;
   std::optional<LogFinder> logs_;
-  bool found_disk_empty_ = false;
   JointSettings joint_;
   std::filesystem::path credentials_;
   ReplicaSet controllers_here_;

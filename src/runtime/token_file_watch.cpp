@@ -12,6 +12,7 @@ namespace {
 
 constexpr std::size_t kRotationsNoted = 16;
 constexpr Duration kReadFilesEvery = 20ms;
+constexpr Duration kLookAtFilesEvery = 1s;
 
 // Null unless the credential that is named after this kind has a token in the log.
 const NamedCredential* rotated_credential(const Keyring& keyring, Credential kind) {
@@ -34,7 +35,8 @@ std::optional<PublicKey> TokenFileWatch::key_in_file(Credential kind) const {
 }
 
 std::optional<std::string> TokenFileWatch::review(const Keyring& keyring) {
-  read_at_ = kLongAgo;
+  keyring_ = keyring;
+  read_at_ = look_at_ = kLongAgo;
   bool changed = false;
   for (const Credential kind : kFolderCredentials) {
     const NamedCredential* listed = rotated_credential(keyring, kind);
@@ -51,17 +53,30 @@ std::optional<std::string> TokenFileWatch::review(const Keyring& keyring) {
   return changed ? std::optional(encode(noted_)) : std::nullopt;
 }
 
-const std::vector<Credential>& TokenFileWatch::ignored(Time now, const Keyring& keyring) {
+const std::vector<Credential>& TokenFileWatch::ignored(Time now) {
   if (now < read_at_ + kReadFilesEvery) return ignored_;
   read_at_ = now;
   ignored_.clear();
   for (const Credential kind : kFolderCredentials) {
-    const NamedCredential* listed = rotated_credential(keyring, kind);
+    const NamedCredential* listed = rotated_credential(keyring_, kind);
     const std::optional<PublicKey> key = listed != nullptr ? key_in_file(kind) : std::nullopt;
-    if (!key || key == listed->holder.key || keyring.has_revoked(Requester{.key = *key})) continue;
+    if (!key || key == listed->holder.key || keyring_.has_revoked(Requester{.key = *key})) continue;
     if (std::ranges::count(noted_[std::to_underlying(kind)].in_file, *key) == 0) ignored_.push_back(kind);
   }
   return ignored_;
+}
+
+std::vector<Revocation> TokenFileWatch::look(Time now) {
+  const bool any_rotated = std::ranges::any_of(
+      kFolderCredentials, [&](Credential kind) { return rotated_credential(keyring_, kind) != nullptr; });
+  look_at_ = any_rotated ? now + kLookAtFilesEvery : kNever;
+  std::vector<Revocation> refused;
+  for (const Credential kind : ignored(now)) {
+    if (std::ranges::count(ignored_before_, kind) > 0)
+      refused.push_back({rotated_credential(keyring_, kind)->holder});
+  }
+  ignored_before_ = ignored_;
+  return refused;
 }
 
 }  // namespace heliostat

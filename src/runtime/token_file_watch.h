@@ -6,10 +6,10 @@
 
 namespace heliostat {
 
-// Once one of the folder's credentials has been rotated, its token is in the log, and its file decides
-// nothing. Whoever then writes a new token there believes that the old one has ended. Obeying the file would
-// let an old copy of it undo the rotation, so each process only notes what its file held at each rotation,
-// and tells `status` if the file holds something else. It keeps public keys, and no secret.
+// Once one of the folder's credentials has been rotated, its token is in the log, and its file grants
+// nothing: an old copy of it would undo the rotation. Whoever writes a new token there still means to end the
+// old one. So each process notes what its file held at each rotation. While the file holds something else,
+// the process refuses the rotated token too, and tells `status`. It keeps public keys, and no secret.
 class TokenFileWatch {
  public:
   // `record` is the last result of review(), from an earlier boot.
@@ -18,7 +18,11 @@ class TokenFileWatch {
   // Call whenever the keyring has changed. Returns a record to keep, if there was a rotation.
   std::optional<std::string> review(const Keyring& keyring);
   // The credentials whose files hold a token that will never be accepted. Cheap to call often.
-  const std::vector<Credential>& ignored(Time now, const Keyring& keyring);
+  const std::vector<Credential>& ignored(Time now);
+  // The rotated tokens of those, once their files have been so at two looks. A command may write its new
+  // token there just before it shows the old one for the rotation.
+  std::vector<Revocation> look(Time now);
+  [[nodiscard]] Time next_look() const { return look_at_; }
 
  private:
   struct Noted {
@@ -30,7 +34,10 @@ class TokenFileWatch {
 
   std::filesystem::path credentials_;
   std::array<Noted, kEnumCount<Credential>> noted_;
+  Keyring keyring_;
   std::vector<Credential> ignored_;
+  std::vector<Credential> ignored_before_{kFolderCredentials.begin(), kFolderCredentials.end()};
+  Time look_at_ = kNever;
   Time read_at_ = kLongAgo;
 };
 

@@ -17,7 +17,7 @@ std::int64_t payload_bytes(const RaftMessage& message) {
 }
 
 struct Backlog {
-  std::int64_t mbps;
+  std::int64_t kbps;
   bool in_snapshot;
 };
 
@@ -39,13 +39,13 @@ class SlowLink : public testing::TestWithParam<Backlog> {
     cluster_->network = [this](int from, int to, const RaftMessage& message) -> std::vector<Duration> {
       if (to != kSlow) return {cluster_->hop};
       Time& free_at = free_at_[from];
-      free_at = std::max(free_at, cluster_->now()) + 8us * payload_bytes(message) / GetParam().mbps;
+      free_at = std::max(free_at, cluster_->now()) + 8000us * payload_bytes(message) / GetParam().kbps;
       return {free_at - cluster_->now() + cluster_->hop};
     };
   }
 
   void expect_service() {
-    const Duration transfer = 8us * static_cast<std::int64_t>(kBacklogBytes) / GetParam().mbps;
+    const Duration transfer = 8000us * static_cast<std::int64_t>(kBacklogBytes) / GetParam().kbps;
     ASSERT_TRUE(cluster_->run_until([&] { return cluster_->leader() >= 0; }, 2 * transfer + 2s));
     EXPECT_TRUE(cluster_->commit("served"));
     EXPECT_EQ(cluster_->referee.breach(), "");
@@ -72,8 +72,10 @@ TEST_P(SlowLink, AnEmptyReplicaCatchesUpAfterAPowerCut) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Rates, SlowLink,
-                         testing::Values(Backlog{20, false}, Backlog{8, false}, Backlog{2, false},
-                                         Backlog{20, true}, Backlog{8, true}, Backlog{2, true}));
+                         testing::Values(Backlog{20000, false}, Backlog{8000, false}, Backlog{2000, false},
+                                         Backlog{20000, true}, Backlog{8000, true}, Backlog{2000, true},
+                                         Backlog{500, false}, Backlog{500, true}, Backlog{250, false},
+                                         Backlog{250, true}));
 
 }  // namespace
 }  // namespace heliostat

@@ -1,5 +1,6 @@
 // What a restore brings back, on every kind of equipment and however long ago the backup was taken.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "base/codec.h"
 #include "base/random.h"
@@ -246,8 +247,49 @@ TEST(Restores, ALogThatWasPutBackNeverOutgrowsWhatItLost) {
   lost.pin();
   put_back.pause(RequestId(1));
   put_back.lead();
-  for (int request = 2; request < 252'000; ++request) put_back.pause(RequestId(request));
+  for (int request = 2; request < 260'000; ++request) put_back.pause(RequestId(request));
   EXPECT_FALSE(check_replacement(lost.backup(), put_back.backup()));
+  EXPECT_FALSE(check_replacement(as_of_0_7(lost.backup()), put_back.backup()));
+  // Bug 2805: a repeat of the first request would now act again.
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(put_back.state().remembers(RequestId(1))), "remembers");
+}
+
+TEST(Restores, OutgrownDrainsAreLeftOutBesideARackThatIsAbsent) {
+  const Drain rack{.tor = TorId(9)};
+  SavedLog lost(1);
+  for (const int spine : {0, 1}) lost.drain({.spine = SpineId(spine)});
+  Fabric larger = tiny_fabric();
+  larger.tors = 10;
+  SavedLog next(2, 1, larger);
+  next.commit(DrainEntry{.change = {rack, true}});
+  const auto notes = next.restore(lost.backup(), false);
+  ASSERT_TRUE(notes) << notes.error().message;
+  EXPECT_THAT(*notes, ElementsAre(HasSubstr("no path: spine 0, spine 1"), HasSubstr("stay drained: ToR 9")));
+  EXPECT_THAT(next.facts().drains.parts, ElementsAre(rack));
+}
+
+TEST(Restores, ALaterUndrainEndsAnyDrainFromBeforeTheBackupsHistory) {
+  SavedLog lost(1);
+  lost.drain(kSpine3);
+  for (int request = 0; request < 600; ++request) lost.pause();
+  for (const bool undrained : {false, true}) {
+    SavedLog next(2);
+    if (undrained) next.drain(kSpine3);
+    if (undrained) next.drain(kSpine3, false);
+    ASSERT_TRUE(next.restore(lost.backup()));
+    EXPECT_NE(next.facts().drains.has(kSpine3), undrained);
+  }
+}
+
+TEST(Restores, ACloneTakesItsParentsFirstBackupAndNoOtherClusters) {
+  SavedLog clone(2, 2);
+  for (const int cluster : {1, 2})
+    clone.commit(KeyringEntry{.start = Keyring{.cluster = ClusterId(cluster)}});
+  SavedLog parent(1, 1);
+  EXPECT_TRUE(clone.restore(parent.backup()));
+  EXPECT_FALSE(clone.restore(SavedLog(3, 3).backup()));
+  parent.pin();
+  EXPECT_FALSE(clone.restore(parent.backup()));
 }
 
 }  // namespace

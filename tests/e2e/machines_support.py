@@ -51,14 +51,15 @@ class Machines:
             with self.output(host).open("a") as output:
                 self.running[host] = subprocess.Popen([*OBEY_MODES, *serve], stderr=output)
 
-    def stop(self, *hosts):
+    def stop(self, *hosts, rebooted=True):
         """As after a power cut, the replicas cannot vouch for their disks."""
         stopping = {host: self.running.pop(host) for host in hosts or list(self.running)}
         for supervisor in stopping.values():
             supervisor.terminate()
         for host, supervisor in stopping.items():
             supervisor.wait(60)
-            delete_memos(self.data(host))
+            if rebooted:
+                delete_memos(self.data(host))
 
     def start_spare(self, replica):
         host = self.host_of(f"controller:{replica}")

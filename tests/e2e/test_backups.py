@@ -2,9 +2,7 @@
 
 import shutil
 import stat
-import subprocess
 
-import pytest
 from live_support import wait_until
 
 REPLICAS = [f"controller:{index}" for index in range(3)]
@@ -105,20 +103,12 @@ def test_a_token_that_was_revoked_after_the_backup_stays_revoked_when_every_log_
     assert "bob" not in [each["name"] for each in rig.json("credential", "list")["credentials"]]
 
 
-class TakenForAnothersError(Exception):
-    pass
-
-
-@pytest.mark.xfail(reason="bug 3010: a clone does not know its parent", strict=True, raises=TakenForAnothersError)
-def test_a_clone_takes_a_backup_from_before_any_request(heliostat, binary, local, tmp_path):
+def test_a_clone_takes_a_backup_from_before_any_request(heliostat, local):
     heliostat("backup", "first")
     heliostat("down")
     heliostat("cluster", "clone", "clone", "--replicas", 5)
     heliostat("up", "--cluster", "clone")
     try:
-        done = subprocess.run([binary, "restore", "first", "--cluster", "clone"], cwd=tmp_path, capture_output=True)
+        heliostat("restore", "first", "--cluster", "clone")
     finally:
         heliostat("down", "--cluster", "clone")
-    if b"another cluster" in done.stdout + done.stderr:
-        raise TakenForAnothersError
-    assert done.returncode == 0, done.stderr

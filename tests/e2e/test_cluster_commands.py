@@ -187,11 +187,17 @@ def test_status_fails_while_a_rotated_credentials_file_holds_a_new_token(rig):
     rig.status_when(lambda status: "token_file" in status["trouble_kinds"])
     assert "credential rotate viewer" in rig.heliostat("status", status=1).stderr
     assert "viewer" in rig.curl("/v1/status").body["ignored_token_files"]
+    await_metrics(rig, "rotated", 401, [*REPLICAS, "switch:0", "tor:1"])
+    rig.heliostat("history", "--token-file", token_path(rig, "rotated"), status=1)
+    shutil.copy(token_path(rig, "rotated"), token_path(rig, "viewer"))
+    await_code(rig, "rotated", 200)
+    token_path(rig, "viewer").write_text("a" * 40)
 
     wait_until((rig.folder / "data/controller-0/token-files").exists)
     rig.heliostat("down")
     rig.heliostat("up")
     assert "controller:0" in rig.json("status", status=1)["ignored_token_files"]["viewer"]
+    await_code(rig, "rotated", 401)
 
     rig.heliostat("credential", "rotate", "viewer", "--out", token_path(rig, "second"))
     rig.healthy()

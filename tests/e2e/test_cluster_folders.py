@@ -31,9 +31,21 @@ def test_data_gathered_before_the_last_run_is_not_cloned(heliostat, machines, tm
     clone = ("cluster", "clone", "new", "--replicas", "3", "--data")
     old = subprocess.run([machines.binary, *clone, "after-1"], cwd=tmp_path, capture_output=True, text=True)
     if old.returncode == 0:
+        assert "last request is number 1," in old.stdout
         raise OldDataCloned
     assert "Gather" in old.stderr and not (tmp_path / "new").exists()
-    heliostat(*clone, "after-3")
+    assert "last request is number 2," in heliostat(*clone, "after-3").stdout
+
+
+def test_up_names_a_size_that_does_not_fit_the_log_and_leaves_nothing_running(heliostat, local):
+    heliostat("schedule", "pin", 6, 0, 15)
+    heliostat("down")
+    right = (local / "fabric.toml").read_text()
+    for tors in 12, 20:
+        (local / "fabric.toml").write_text(right.replace("tors = 16", f"tors = {tors}"))
+        assert "the log is for 16 ToRs" in heliostat("up", status=1).stderr
+    (local / "fabric.toml").write_text(right)
+    heliostat("up")
 
 
 def test_a_share_has_the_fibres_that_the_fabric_file_names(heliostat, tmp_path):

@@ -10,8 +10,8 @@ def first_hosts(machines):
     return [machines.host_of(f"controller:{replica}") for replica in range(3)]
 
 
-def lose_every_disk(machines):
-    machines.stop()
+def lose_every_disk(machines, rebooted=True):
+    machines.stop(rebooted=rebooted)
     for host in machines.hosts:
         shutil.rmtree(machines.data(host))
 
@@ -161,16 +161,19 @@ class SecondLog(AssertionError):
     pass
 
 
-@pytest.mark.xfail(strict=True, raises=SecondLog, reason="bug 2115: a mark under an hour old needs no leave")
-def test_saved_shares_found_no_second_log_within_their_first_hour(machines):
+NO_TRACE = pytest.mark.xfail(strict=True, raises=SecondLog, reason="bug 2115: a mark under an hour old needs no leave")
+
+
+@pytest.mark.parametrize("rebooted", [False, pytest.param(True, marks=NO_TRACE)])
+def test_saved_shares_found_no_second_log_within_their_first_hour(machines, rebooted):
     saved = shutil.copytree(machines.folder / "machines", machines.root / "saved")
     machines.start()
     machines.heliostat("cluster", "wait")
-    lose_every_disk(machines)
+    lose_every_disk(machines, rebooted)
     for host in machines.hosts:
         shutil.rmtree(machines.share(host))
         shutil.copytree(saved / host, machines.share(host))
     machines.start()
-    status = machines.status_when(lambda status: status["accepting_schedules"] or "cluster wait" in status["refusal"])
+    status = machines.status_when(lambda status: status["accepting_schedules"] or "is missing" in status["refusal"])
     if status["accepting_schedules"]:
         raise SecondLog

@@ -3,6 +3,8 @@
 import shutil
 
 from live_support import wait_until
+from test_access import REPLICAS, issue, token_path
+from test_revocation import await_metrics, cut_off_a_follower
 
 
 def test_demand_does_not_fall_back_on_the_folders_key(heliostat, rig):
@@ -12,6 +14,24 @@ def test_demand_does_not_fall_back_on_the_folders_key(heliostat, rig):
     assert "no permission" in heliostat("demand", "--token-file", "slurm.token", status=2).stderr
     heliostat("credential", "revoke", "ana")
     assert "revoked" in heliostat("demand", "--token-file", "ana.token", status=1).stderr
+
+
+def test_demand_has_its_token_judged_while_no_replica_runs(heliostat, rig):
+    as_ana, as_bo = issue(rig, "ana"), issue(rig, "bo", "--kind", "viewer")
+    heliostat("credential", "revoke", "ana")
+    await_metrics(rig, "ana", 401, [name for name in rig.pids if name.startswith("collector")])
+    rig.kill(*REPLICAS)
+    heliostat("demand", *as_bo)
+    assert "revoked" in heliostat("demand", *as_ana, status=1).stderr
+
+
+def test_a_replica_that_hears_no_leader_calls_no_newer_token_wrong(rig):
+    lone, _ = cut_off_a_follower(rig)
+    rig.heliostat("credential", "issue", "ana", "--out", token_path(rig, "ana"))
+    await_metrics(rig, "ana", 503, [REPLICAS[lone]])
+    rig.kill(*rig.pids)
+    rig.start(REPLICAS[lone])
+    assert wait_until(lambda: rig.curl("/v1/history", node=REPLICAS[lone], holder="ana").code) == 503
 
 
 def test_a_replica_that_has_lost_its_disk_calls_no_token_wrong(heliostat, rig):

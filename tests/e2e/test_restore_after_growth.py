@@ -1,20 +1,12 @@
 """A backup from before a growth comes back into a lost log."""
 
-import subprocess
-
-import pytest
+from live_support import SMALL_FABRIC
 from operator_support import Rig
 from test_backups import lose_every_log
 
 SPINES = "static.spines = 2\nrotor.spines = 0\ndemand_aware.spines = 2\nconsensus.replicas = 3\n"
 
 
-class BackupIsRefused(Exception):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=BackupIsRefused,
-                   reason="bug 3070: beside an absent rack, a backup whose drains a growth made unsafe is refused")
 def test_outgrown_drains_do_not_refuse_a_backup_beside_an_absent_rack(heliostat, binary, tmp_path):
     (tmp_path / "f.toml").write_text("tors = 16\n" + SPINES)
     (tmp_path / "larger.toml").write_text("tors = 18\n" + SPINES)
@@ -37,11 +29,24 @@ def test_outgrown_drains_do_not_refuse_a_backup_beside_an_absent_rack(heliostat,
         heliostat("up", "--no-restart")
         rig = Rig(heliostat, binary, rig.folder)
         lose_every_log(rig)
-        done = subprocess.run([binary, "restore", "b"], cwd=tmp_path, capture_output=True, text=True, timeout=300)
-        if "no static or rotor path" in done.stderr:
-            raise BackupIsRefused(done.stderr)
+        done = heliostat("restore", "b")
+        notes = done.stdout + done.stderr
+        assert "no path: ToR 4, ToR 6" in notes and "later changes" not in notes
         heliostat("replica", "clear-halt")
         assert rig.circuits("pins") == {(2, 0, 1)}
     finally:
         rig.close()
         heliostat("down")
+
+
+def test_a_growth_drains_the_absent_racks_that_it_adds_and_only_once(heliostat, binary, local, tmp_path):
+    def drained():
+        return [each["tor"] for each in Rig(heliostat, binary, local).healthy()["drains"]]
+
+    (tmp_path / "next.toml").write_text("absent_tors = [[22, 23]]" + SMALL_FABRIC.replace("tors = 16", "tors = 24"))
+    heliostat("fabric", "apply", "next.toml")
+    assert drained() == [22, 23]
+    heliostat("undrain", "--tor", 22)
+    heliostat("down")
+    heliostat("up")
+    assert drained() == [23]

@@ -211,9 +211,37 @@ def test_replicas_that_were_given_up_return_with_the_survivors_credentials(rig):
     for each in rest:
         rig.start(REPLICAS[each])
         rig.heliostat("replica", "add", each)
-    for holder, code in [("ana", 200), ("ghost", 401), ("lost", 401), ("bo", 401)]:
+    for holder, code in [("operator", 200), ("ana", 401), ("ghost", 401), ("lost", 401), ("bo", 401)]:
         await_metrics(rig, holder, code, REPLICAS + OTHERS)
-    assert "bo" not in [each["name"] for each in rig.json("credential", "list")["credentials"]]
+    assert not {"ana", "bo"} & {each["name"] for each in rig.json("credential", "list")["credentials"]}
+
+
+def test_an_operator_whose_rotation_a_forced_resume_lost_is_issued_again(rig):
+    lone, rest = cut_off_a_follower(rig)
+    rig.heliostat("credential", "rotate", "operator", "--out", token_path(rig, "lost"))
+    rig.kill(*(REPLICAS[each] for each in rest))
+    rig.signal(REPLICAS[lone], signal.SIGRTMIN + 2)
+    await_metrics(rig, "operator", 401, [REPLICAS[lone]])
+    rig.heliostat("replica", "force-resume", *rest)
+    rig.status_when(lambda status: status["accepting_schedules"])
+    rig.heliostat("credential", "issue", "ana", "--out", token_path(rig, "ana"), "--as-replica", lone)
+    for holder, code in [("ana", 200), ("operator", 401)]:
+        await_metrics(rig, holder, code, [REPLICAS[lone], *OTHERS])
+
+
+class StillAccepted(AssertionError):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=StillAccepted, reason="bug 2816: a process that is cut off hears nothing")
+def test_a_process_that_is_cut_off_refuses_a_revoked_token(rig):
+    issue(rig, "ana")
+    await_metrics(rig, "ana", 200, ["switch:0"])
+    rig.signal("switch:0", signal.SIGRTMIN + 1)
+    rig.status_when(lambda status: not status["healthy"])
+    rig.heliostat("credential", "revoke", "ana")
+    if rig.curl("/metrics", node="switch:0", holder="ana").code == 200:
+        raise StillAccepted
 
 
 def test_every_command_works_once_the_folders_credentials_are_revoked_and_deleted(heliostat, binary, local, tmp_path):

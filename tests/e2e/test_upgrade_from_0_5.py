@@ -177,3 +177,21 @@ def test_a_second_upgrade_serves_though_the_switches_kept_their_folders(heliosta
         raise SwitchesRefuseError
     assert done.returncode == 0, done.stderr
     assert rig.circuits("pins") == PINS
+
+
+class ParentsTokenWorks(AssertionError):
+    pass
+
+
+@pytest.mark.xfail(reason="bug 2817: 0.5.0 left no mark on a clone", strict=True, raises=ParentsTokenWorks)
+def test_a_clone_as_that_release_made_it_refuses_its_parents_tokens(heliostat, stored, tmp_path):
+    heliostat("cluster", "clone", "clone", "--replicas", 3)
+    for mark in tmp_path.glob("clone/data/*/inherited"):
+        mark.unlink()
+    heliostat("up", "--cluster", "clone")
+    try:
+        listed = json.loads(heliostat("credential", "list", "--json", "--cluster", "clone").stdout)["credentials"]
+    finally:
+        heliostat("down", "--cluster", "clone")
+    if "ana" in [each["name"] for each in listed]:
+        raise ParentsTokenWorks

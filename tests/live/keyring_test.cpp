@@ -100,7 +100,7 @@ TEST_F(Keyrings, AnotherLogIsTakenOnlyFromBehindALeader) {
   EXPECT_TRUE(accepts(held, holder(1)));
 }
 
-TEST_F(Keyrings, AForcedResumeUndoesAnIssueAndARotationThatItLostButNoRevocation) {
+TEST_F(Keyrings, AForcedResumeLosesNewTokensAndRevivesNoOldOne) {
   const HeldKeyring survivor = changed(changed(with_ana_, kIssue, "bo", 2), kIssue, "cy", 3);
   HeldKeyring given_up = changed(changed(survivor, kIssue, "ghost", 4), kRotate, "ana", 5);
   given_up = changed(changed(changed(given_up, kRevoke, "bo"), kRotate, "cy", 6), kRevoke, "cy");
@@ -108,8 +108,8 @@ TEST_F(Keyrings, AForcedResumeUndoesAnIssueAndARotationThatItLostButNoRevocation
   leader.take(given_up, kGrants);
   given_up.take(resumed(survivor), kDecides);
   for (const HeldKeyring& held : {leader, given_up}) {
-    EXPECT_TRUE(accepts(held, holder(1)));
-    for (std::uint8_t key = 2; key <= 6; ++key) EXPECT_FALSE(accepts(held, holder(key))) << int{key};
+    EXPECT_TRUE(accepts(held, Requester()));
+    for (std::uint8_t key = 1; key <= 6; ++key) EXPECT_FALSE(accepts(held, holder(key))) << int{key};
   }
 }
 
@@ -156,7 +156,7 @@ TEST_F(Keyrings, TheRevocationOfAProcessFlowsBackWithTheProofOfAReplicaThatIsNot
   EXPECT_FALSE(replica.has_proof_for(kLeakedHost));
 }
 
-TEST_F(Keyrings, TheFoldersOperatorComesBackFromALostRotationButNotFromALostRevocation) {
+TEST_F(Keyrings, TheFoldersOperatorComesBackFromNeitherALostRotationNorALostRevocation) {
   const HeldKeyring rotated = changed(with_ana_, kRotate, "operator", 2);
   const auto reissued = [](const HeldKeyring& held) {
     return changed(changed(held, kRevoke, "operator"), kIssue, "operator", 3);
@@ -166,7 +166,8 @@ TEST_F(Keyrings, TheFoldersOperatorComesBackFromALostRotationButNotFromALostRevo
     leader.take(given_up, kRevokes);
     return accepts(leader, Requester());
   };
-  EXPECT_TRUE(survives(rotated));
+  EXPECT_TRUE(survives(with_ana_));
+  EXPECT_FALSE(survives(rotated));
   EXPECT_FALSE(survives(reissued(with_ana_)));
   EXPECT_FALSE(survives(reissued(rotated)));
   EXPECT_FALSE(survives(churned(reissued(with_ana_), 1100)));

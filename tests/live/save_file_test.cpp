@@ -1,16 +1,37 @@
+#include <fcntl.h>
+#include <unistd.h>
+
 #include <atomic>
+#include <cerrno>
 #include <latch>
 #include <thread>
 
 #include "live/live_fixture.h"
 #include "runtime/system/files.h"
 
+namespace {
+std::atomic<bool> has_hard_links = true;
+}  // namespace
+
+// Takes the place of the C library's, to imitate a file system that has none.
+extern "C" int link(const char* from, const char* to) noexcept {
+  if (has_hard_links) return linkat(AT_FDCWD, from, AT_FDCWD, to, 0);
+  errno = EPERM;
+  return -1;
+}
+
 namespace heliostat {
 namespace {
 
-class SavedFiles : public FolderTest {};
+class SavedFiles : public FolderTest, public testing::WithParamInterface<bool> {
+ protected:
+  SavedFiles() { has_hard_links = GetParam(); }
+  ~SavedFiles() override { has_hard_links = true; }
+};
 
-TEST_F(SavedFiles, OfThoseWhoCreateOneAtOnceEachSucceedsAndSeesWhatTheLastWrote) {
+INSTANTIATE_TEST_SUITE_P(HardLinks, SavedFiles, testing::Bool());
+
+TEST_P(SavedFiles, OfThoseWhoCreateOneAtOnceEachSucceedsAndSeesWhatTheLastWrote) {
   constexpr int kWriters = 4;
   constexpr int kFiles = 20;
   const std::string bytes(64 << 10, 'x');

@@ -1,6 +1,4 @@
 // The history of requests, credentials, rollbacks and backups, on a whole cluster in virtual time.
-#include <gtest/gtest-spi.h>
-
 #include "sim/operating.h"
 
 namespace heliostat::operating {
@@ -114,7 +112,7 @@ TEST_F(Access, ADeposedLeaderThatIsFullDoesNotRefuseTheRepeatOfACommittedRequest
   EXPECT_EQ(end(repeat).outcome, Outcome::kUnknown);
 }
 
-TEST_F(Access, ARevokedFormerVoterCannotBeAddedAndGrowthThatWaitsForItNamesTheClone) {
+TEST_F(Access, ARevokedFormerVoterCannotBeAddedAndGrowthWaitsUntilItsDiskIsDestroyed) {
   simulator_.kill(replica(2));
   start_controllers(6);
   wait(2s);
@@ -124,8 +122,10 @@ TEST_F(Access, ARevokedFormerVoterCannotBeAddedAndGrowthThatWaitsForItNamesTheCl
   for (const int id : {3, 4}) must(ChangeMembers{ReplicaId(id), true});
   const OperatorReply fifth = call(ChangeMembers{ReplicaId(5), true});
   EXPECT_THAT(fifth.text, HasSubstr("cluster clone"));
-  // Bug 207: only a clone can have a fifth voter.
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(fifth.outcome, Outcome::kDone), "fifth.outcome");
+  EXPECT_EQ(fifth.outcome, Outcome::kRefused);
+  EXPECT_EQ(call(ChangeMembers{.replica = ReplicaId(1), .destroyed = true}).outcome, Outcome::kInvalid);
+  must(ChangeMembers{.replica = ReplicaId(2), .destroyed = true});
+  must(ChangeMembers{ReplicaId(5), true});
 }
 
 TEST_F(Access, BadChangesOfCredentialsAreInvalid) {

@@ -30,7 +30,8 @@ class Growing : public Operating {
     return end(start(OperatorCall(replicas_, {RequestId(id), std::move(body)}, kPatience)));
   }
   // The other processes keep the old size, which does not keep the replicas from leading.
-  void expect_a_leader_after_a_restart_with(std::size_t tors) {
+  void restart_with(std::size_t tors) {
+    for (const NodeId id : replicas_) simulator_.kill(id);
     Layout layout = site_.layout;
     layout.tors = tors;
     grown_.emplace(thinly_wired(tors), layout);
@@ -39,6 +40,9 @@ class Growing : public Operating {
       simulator_.restart(id);
     }
     wait(2s);
+  }
+  void expect_a_leader_after_a_restart_with(std::size_t tors) {
+    restart_with(tors);
     EXPECT_EQ(outcome_of(ShowWiring{}), Outcome::kDone);
   }
   void TearDown() override {
@@ -119,6 +123,45 @@ TEST_F(Growing, AGrowthIsJudgedByItsOwnMatchings) {
     for (int src = 0; src < 17; ++src) matching.emplace_back((src + 1) % 17);
   }
   EXPECT_EQ(outcome_of(ApplyFabric{list_settings(ring), to_toml(ring)}), Outcome::kInvalid);
+}
+
+TEST_F(Growing, ReplicasWhoseFileHasTheWrongSizeStayUpAndSayWhy) {
+  ASSERT_EQ(outcome_of(SetPins{{circuit(2, 0, 15)}}), Outcome::kDone);
+  for (const std::size_t tors : {24, 12}) {
+    SCOPED_TRACE(tors);
+    // Processes of different sizes do not connect.
+    for (const NodeId id : replicas_) {
+      for (const Role role : {Role::kCollector, Role::kSwitch, Role::kTor}) {
+        for (std::uint32_t index = 0; index < 4; ++index)
+          conditions_.cut.insert({{id, {role, index}}, {{role, index}, id}});
+      }
+    }
+    restart_with(tors);
+    for (const NodeId id : replicas_) {
+      const OperatorReply reply = ask<OperatorReply>(id, OperatorRequest{.body = ShowStatus{}});
+      EXPECT_THAT(reply.status.value().refusal, HasSubstr("the log is for 16 ToRs"));
+    }
+    const OperatorReply reply = end(begin(SetPaused{true}));
+    EXPECT_EQ(reply.outcome, Outcome::kRefused);
+    EXPECT_THAT(reply.text, HasSubstr("the log is for 16 ToRs"));
+    restart_with(16);
+    conditions_.cut.clear();
+    wait(1s);
+    EXPECT_THAT(end(begin(ShowWiring{})).wiring.value().pins, testing::ElementsAre(circuit(2, 0, 15)));
+  }
+}
+
+TEST_F(Growing, AGrowthThatWasWithdrawnHoldsUpNoDrainAndAllowsNoStart) {
+  ASSERT_EQ(call(1001, sized(18)).outcome, Outcome::kDone);
+  ASSERT_EQ(outcome_of(drain_tor(4)), Outcome::kDone);
+  EXPECT_THAT(end(begin(drain_tor(6))).text, HasSubstr("--cancel-growth"));
+  ApplyFabric present = sized(16);
+  present.cancels_growths = true;
+  ASSERT_EQ(outcome_of(present), Outcome::kDone);
+  EXPECT_EQ(outcome_of(drain_tor(6)), Outcome::kDone);
+  EXPECT_EQ(call(1001, sized(18)).outcome, Outcome::kReplaced);
+  restart_with(18);
+  EXPECT_EQ(outcome_of(ShowWiring{}), Outcome::kRefused);
 }
 
 }  // namespace

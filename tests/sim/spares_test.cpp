@@ -237,5 +237,39 @@ TEST_F(Spares, ACallLastsUntilOneComesAndStatusSaysThatNoneHas) {
   EXPECT_EQ(leaders_status().swap_waits, "");
 }
 
+TEST_F(Spares, OneWithOtherSettingsIsPassedOverAndNamed) {
+  Fabric other = site_.fabric;
+  other.demand_aware.duplex = true;
+  const Site old_share(other, site_.layout);
+  impostors_[replica(3)] = [&](const Boot& boot) { return make_node(old_share, replica(3), boot); };
+  simulator_.restart(replica(3));
+  take_down({2});
+  EXPECT_THAT(voters(), ElementsAre(0, 1, 4));
+  take_down({4});
+  wait(2s);
+  EXPECT_THAT(leaders_status().swap_waits, testing::HasSubstr("fabric.toml of replica 3"));
+  impostors_.erase(replica(3));
+  simulator_.restart(replica(3));
+  wait(2s);
+  EXPECT_THAT(voters(), ElementsAre(0, 1, 3));
+}
+
+TEST_F(Spares, OneWithTheSettingsOfTheLeadersNextStartIsTaken) {
+  Fabric edited = site_.fabric;
+  edited.consensus.snapshot_every_kib *= 2;
+  const Site next(edited, site_.layout);
+  for (const int id : {0, 1}) {
+    impostors_[replica(id)] = [&, make = impostors_[replica(id)]](Boot boot) {
+      boot.settings_in_file = [checksum = checksum_of_fixed(edited)] { return checksum; };
+      return make(boot);
+    };
+  }
+  impostors_[replica(3)] = [&](const Boot& boot) { return make_node(next, replica(3), boot); };
+  for (const int id : {0, 1, 3}) simulator_.restart(replica(id));
+  take_down({2, 4});
+  EXPECT_THAT(voters(), ElementsAre(0, 1, 3));
+  simulator_.kill(replica(3));
+}
+
 }  // namespace
 }  // namespace heliostat::operating

@@ -1,4 +1,6 @@
 // What the switches do for operators' writes once replicas have been forced out.
+#include <gtest/gtest-spi.h>
+
 #include "control/operator/path_view.h"
 #include "control/operator/views.h"
 #include "protocol/generation.h"
@@ -341,6 +343,77 @@ TEST_F(TwoSwitches, BothCountAgainIfEveryReplicaFollowsOrElseOnTheOperatorsWord)
   EXPECT_THAT(force_resume({ReplicaId(2)}), HasSubstr("remove the member instead"));
   ASSERT_EQ(force_resume(), "");
   EXPECT_EQ(pin_at(replicas_, circuit(2, 2, 3)).outcome, Outcome::kDone);
+}
+
+// Replicas 0 to 2 are all given up for a spare, which drains a spine and then dies. They return, and reach
+// everything but the switches.
+class AllGivenUp : public SwitchRounds {
+ protected:
+  void SetUp() override {
+    ASSERT_EQ(outcome_of(SetDrained{kSpine, true}), Outcome::kDone);
+    ASSERT_EQ(outcome_of(SetDrained{kSpine, false}), Outcome::kDone);
+    conditions_.side = {replicas_.begin(), replicas_.end()};
+    conditions_.from_switches = true;
+    for (const NodeId id : conditions_.side) simulator_.kill(id);
+    start_controllers(4);
+    ASSERT_EQ(force_resume({ReplicaId(0), ReplicaId(1), ReplicaId(2)}), "");
+    wait(2s);
+    ASSERT_EQ(outcome_of(ClearHalt{}), Outcome::kDone);
+    ASSERT_EQ(outcome_of(SetDrained{kSpine, true}), Outcome::kDone);
+    simulator_.kill(replica(3));
+    for (const NodeId id : conditions_.side) simulator_.restart(id);
+  }
+
+  static constexpr Drain kSpine{.spine = SpineId(1)};
+};
+
+TEST_F(AllGivenUp, TheyUndoNoDrainAtTheHosts) {
+  const DiskImage drained = simulator_.disk(node_of(HostId(0)));
+  ASSERT_FALSE(drained.empty());
+  wait(5s);
+  EXPECT_EQ(simulator_.disk(node_of(HostId(0))), drained);
+}
+
+TEST_F(AllGivenUp, TheyAnswerNoRead) {
+  wait(2s);
+  const Outcome outcome = outcome_of(ShowWiring{});
+  // Bug 2818: they hear just what a cluster does whose switches are off.
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(outcome, Outcome::kDone), "outcome");
+}
+
+// The parameter says when the survivors of a forced resume are lost during a pin, and how.
+class AfterAResume : public Operating, public testing::WithParamInterface<int> {
+ protected:
+  AfterAResume() : Operating(fabric_with(5, 3)) {}
+};
+
+INSTANTIATE_TEST_SUITE_P(Moments, AfterAResume, testing::Range(0, 24));
+
+TEST_P(AfterAResume, ACommitOutlastsTheReturnOfThoseGivenUp) {
+  const SetPins pin{{circuit(2, 0, 1)}};
+  for (const int id : {0, 1, 2}) simulator_.kill(replica(id));
+  wait(1s);
+  ASSERT_EQ(force_resume({ReplicaId(0), ReplicaId(1), ReplicaId(2)}), "");
+  // Those given up may serve until the survivors have.
+  ASSERT_EQ(outcome_of(SetPaused{false}), Outcome::kDone);
+  const OperatorCall& call = begin(pin);
+  wait(100us * (1 << (GetParam() / 3)));
+  for (const int id : {3, 4}) {
+    if (GetParam() % 3 == 0) simulator_.pause(replica(id));
+    if (GetParam() % 3 == 1) simulator_.kill(replica(id));
+    if (GetParam() % 3 == 2) simulator_.cut_power(replica(id));
+  }
+  for (const int id : {0, 1, 2}) simulator_.restart(replica(id));
+  const Outcome outcome = end(call).outcome;
+  for (const int id : {3, 4})
+    GetParam() % 3 == 0 ? simulator_.resume(replica(id)) : simulator_.restart(replica(id));
+  wait(2s);
+  if (GetParam() % 3 == 2) force_resume({});  // Two voters need that after a power cut.
+  wait(1s);
+  const bool committed = outcome == Outcome::kCommitted || outcome == Outcome::kDone;
+  EXPECT_TRUE(committed || GetParam() < 18);
+  const std::vector<Circuit> pins = end(begin(ShowWiring{})).wiring.value().pins;
+  EXPECT_TRUE(outcome == Outcome::kUnknown || (pins == pin.pin) == committed) << name_of(outcome);
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "protocol/generation.h"
 #include "support/driver.h"
 
 namespace heliostat {
@@ -97,6 +98,16 @@ TEST_F(KeptOrders, UnreadableOnesAreUnknownUntilALeaderHasSpoken) {
     EXPECT_TRUE(next.take(now_, {.has_orders = true}, out_));
     EXPECT_TRUE(next.known());
   }
+}
+
+TEST_F(KeptOrders, ALeaderThatNoSwitchConfirmsEndsOnlyDrainsOfItsOwnGeneration) {
+  ASSERT_TRUE(offer(later_));
+  const auto takes = [&](Token term) {
+    return keeper_.take(
+        now_, {.orders = HostOrders{RequestId(9), term, 3}, .has_orders = true, .unconfirmed = true}, out_);
+  };
+  EXPECT_FALSE(takes(start_generation(later_.term, ReplicaId(0), 1)));
+  EXPECT_TRUE(takes(later_.term));
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include "agents/tor/order_keeper.h"
 
 #include "base/codec.h"
+#include "protocol/generation.h"
 
 namespace heliostat {
 namespace {
@@ -34,7 +35,10 @@ bool OrderKeeper::take(Time now, const ReportsHeard& heard, Outbox& out) {
     if (!later && ((known_ && !blank_) || !heard.has_orders)) return false;
   } else if (std::pair(heard.orders->term, heard.orders->count) <= std::pair(orders_.term, orders_.count) ||
              !known_) {
-    if (heard.cut_off || heard.old_orders || !insists(now)) return false;
+    if (heard.cut_off || heard.old_orders || (known_ && heard.unconfirmed) || !insists(now)) return false;
+  } else if (heard.unconfirmed && generation_of(heard.orders->term) != generation_of(orders_.term) &&
+             !orders_.drains.without(heard.orders->drains).empty()) {
+    return false;  // Replicas that were given up may have been forced more often (spec/orders.pml).
   }
   if (heard.orders) orders_ = *heard.orders;
   known_ = true;

@@ -123,8 +123,9 @@ class Collector final : public Node {
     if (now >= host.answered_at + control_.report_period * 3 / 4) {
       host.answered_at = now;
       const bool useless = cut_off(now, !reports.rows.empty()) || now > measured_at + control_.stale_after;
-      out.send(node_of(id), ReportsHeard{leader_, useless, orders_for(host), orders_.has_value(),
-                                         ClockReading{now, reports.stamp.sent_at}, orders_are_old(now)});
+      out.send(node_of(id),
+               ReportsHeard{leader_, useless, orders_for(host), orders_.has_value(),
+                            ClockReading{now, reports.stamp.sent_at}, orders_are_old(now), unconfirmed_});
     }
     for_each_ahead<kRowsAhead>(
         reports.rows, [&](const RowView& row) { passed_on_[row.src].prefetch(); },
@@ -175,7 +176,9 @@ class Collector final : public Node {
 
   void subscribe(Time now, NodeId replica, const DemandInterest& interest) {
     // A leader that wakes from a pause speaks before it learns of its successor.
-    if (interest.orders && orders_ && interest.orders->term < orders_->term &&
+    // One that was given up may have the higher term, but no switch confirms it.
+    if (interest.orders && orders_ && interest.orders->term != orders_->term &&
+        std::pair(!interest.unconfirmed, interest.orders->term) < std::pair(!unconfirmed_, orders_->term) &&
         now < ordered_at_ + control_.quiet_after)
       return;
     const bool led = leader_ == ReplicaId(replica.index);
@@ -194,6 +197,7 @@ class Collector final : public Node {
         for (Row& row : rows_) row.minor_change_at = kLongAgo;
       }
       orders_ = interest.orders;
+      unconfirmed_ = interest.unconfirmed;
       ordered_at_ = now;
       orders_given_after_ = interest.clock ? interest.clock->echo.value_or(kLongAgo) : kLongAgo;
     }
@@ -292,7 +296,8 @@ class Collector final : public Node {
   std::map<NodeId, UpdatePace> paces_;
   std::optional<ReplicaId> leader_;
   std::optional<HostOrders> orders_;
-  bool exact_ = false;  // As in DemandInterest.
+  bool exact_ = false;  // These two are as in DemandInterest.
+  bool unconfirmed_ = false;
   Time ordered_at_ = kLongAgo;
   Time orders_given_after_ = kLongAgo;  // They may have been long on their way.
   Time booted_at_;

@@ -62,6 +62,7 @@ void LeaderState::hear(Time now, ReplicaId from, const RaftMessage& message, con
     boot.disk_stalled = message.disk_stalled;
     boot.just_started = message.just_started;
   }
+  boot.settings = reply.settings;
   boot.stored = std::max(boot.stored, reply.stored);
   boot.round = std::max(boot.round, reply.round);
 
@@ -189,6 +190,15 @@ bool LeaderState::has_quorum(Membership members, Time since) const {
   };
   return elected_at_ >= since ||
          (members.has_majority(heard) && std::ranges::all_of(awaited_.ids(), may_yet_store));
+}
+
+bool LeaderState::is_sending_backlog(const RaftLog& log) const {
+  return std::ranges::any_of(followers_, [&](const Follower& follower) {
+    if (follower.boot.heard_at == kLongAgo) return false;
+    if (follower.piece_bytes > 0 && follower.boot.stored < first_) return true;
+    const LogIndex held = std::max({follower.boot.stored, follower.resumed_after, log.base().index});
+    return held < follower.sent && log.bytes_between(held, follower.sent) >= kFragmentBytes;
+  });
 }
 
 std::optional<ReplicaId> LeaderState::best_follower(ReplicaSet among, Time since) const {

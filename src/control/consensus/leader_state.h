@@ -36,6 +36,8 @@ class LeaderState {
   [[nodiscard]] ReplicaSet answered(std::uint64_t round) const;
   // Whether a majority and every awaited founder have answered since then, or the term is younger.
   [[nodiscard]] bool has_quorum(Membership members, Time since) const;
+  // Whether a follower that has answered in this term is being sent a snapshot, or messages of full size.
+  [[nodiscard]] bool is_sending_backlog(const RaftLog& log) const;
   // The trusted replicas that have answered since then and whose disks work, and the leader.
   [[nodiscard]] ReplicaSet sound(Time since) const;
   // The replicas that have stored this entry, trusted or not.
@@ -58,6 +60,7 @@ class LeaderState {
 
   [[nodiscard]] LogIndex first_index() const { return first_; }
   [[nodiscard]] Incarnation incarnation(ReplicaId id) const { return followers_[id.value].boot.incarnation; }
+  [[nodiscard]] std::uint32_t settings(ReplicaId id) const { return followers_[id.value].boot.settings; }
 
  private:
   // What holds for one incarnation only.
@@ -72,6 +75,7 @@ class LeaderState {
     LogIndex stored = 0;
     std::uint64_t round = 0;
     Time heard_at = kLongAgo;
+    std::uint32_t settings = 0;
   };
   struct Follower {
     Boot boot;

@@ -64,6 +64,7 @@ Raft::Raft(const ConsensusSettings& settings, ReplicaId self, Incarnation incarn
       founders_(settings.replicas),
       replace_after_(settings.replace_after),
       started_(std::max<std::size_t>(surroundings.started, memo_.voters)),
+      settings_(surroundings.settings),
       term_(recovered.term),
       vote_(Vote{self, incarnation}),  // Votes are not stored: the stored term counts as voted in.
       storage_(recovered, disk, log_file_bytes(settings), surroundings.cluster,
@@ -210,6 +211,7 @@ void Raft::update_memo() {
 }
 
 void Raft::send(ReplicaId to, Incarnation receiver, RaftMessage::Body body) {
+  if (auto* reply = std::get_if<AppendReply>(&body)) reply->settings = settings_;
   out_.messages.push_back({to,
                            {term_, incarnation_, receiver, standing(), std::move(body), lineage_, ancestry(),
                             disk_stalled(), just_started()}});

@@ -59,6 +59,7 @@ struct Surroundings {
   // How many controllers the cluster file starts. Matters only while the log lacks Membership::fewest.
   std::size_t started = 0;
   ClusterId cluster;
+  std::uint32_t settings = 0;  // As in AppendReply.
 };
 
 struct MemberView {
@@ -126,6 +127,9 @@ class Raft {
   // when committed_members() shows it. A leader that removes itself then steps down.
   Result<> add_member(ReplicaId id);
   Result<> remove_member(ReplicaId id);
+  // Likewise. Counts a former voter as having stored its removal, on an operator's word that its disk is
+  // destroyed.
+  Result<> forget_member(ReplicaId id);
   // Requires leading(), and lasts for this term or until the next call. The spare is sent the log, and once
   // it has caught up, one change makes it a voter in the other's place, if that one is still overdue. So
   // there is never half of a swap for another leader to finish.
@@ -136,6 +140,10 @@ class Raft {
     friend bool operator==(const Swap&, const Swap&) = default;
   };
   void set_swap(std::optional<Swap> swap);
+  // A spare must run with this replica's settings, or with these, which its next start would give it.
+  void set_next_settings(std::uint32_t checksum) { next_settings_ = checksum; }
+  // For a leader: whether that replica answers it, and has neither.
+  [[nodiscard]] bool has_other_settings(ReplicaId id) const;
   // For a leader: whether that voter has made no progress for `replace_after`, and has not just come back.
   [[nodiscard]] bool is_overdue(ReplicaId id) const;
   // For a leader: whether that replica answers it, with a disk that has not stalled.
@@ -318,6 +326,8 @@ class Raft {
   std::size_t founders_;
   Duration replace_after_;
   std::size_t started_;
+  std::uint32_t settings_;
+  std::uint32_t next_settings_ = settings_;
   Token term_;
   std::optional<Vote> vote_;
   Storage storage_;

@@ -9,6 +9,10 @@ namespace {
 
 // Every replica blocks for a while to copy and apply a large payload, so the timeouts stretch with it.
 constexpr Duration kGracePerByte = 10ns;
+// A heartbeat has more bytes than this. So any link that can carry heartbeats carries a fragment within so
+// many.
+constexpr std::size_t kLeastHeartbeatBytes = 128;
+constexpr int kHeartbeatsPerFragment = kFragmentBytes / kLeastHeartbeatBytes;
 
 }  // namespace
 
@@ -71,7 +75,11 @@ void Raft::lead() {
     if (!trusted() && log_.members().electorate().has(self_))
       become_trusted(leader_state_->first_index(), log_.members().lineage[self_.value]);
   }
-  if (pacer_.now() >= grace_until_ && !leader_state_->has_quorum(log_.members(), pacer_.recently())) {
+  // A follower says nothing while a message arrives. A leader that needs it for its first commit serves
+  // nobody yet, and a successor would only send the same again.
+  const bool is_copying = commit_ < leader_state_->first_index() && leader_state_->is_sending_backlog(log_);
+  const Time since = pacer_.recently() - pacer_.heartbeat() * (is_copying ? kHeartbeatsPerFragment : 0);
+  if (pacer_.now() >= grace_until_ && !leader_state_->has_quorum(log_.members(), since)) {
     return step_down("a majority of trusted replicas with working disks no longer answers");
   }
   if (commit_ >= log_.members_index() && !log_.members().electorate().has(self_)) {

@@ -60,6 +60,13 @@ Result<> Raft::remove_member(ReplicaId id) {
   return change_members(members);
 }
 
+// See spec/members.pml, THE_REVOKED_NEVER_RUN.
+Result<> Raft::forget_member(ReplicaId id) {
+  const Membership members = log_.members();
+  if (!IdLimits::allows(id) || !(members.unaware - members.all()).has(id)) return {};
+  return change_members(members.settled(ReplicaSet::of(id)));
+}
+
 void Raft::promote_learner() {
   const Membership members = log_.members();
   if (!members.may_grow() || members.voters.size() >= members.most_voters()) return;
@@ -87,13 +94,18 @@ void Raft::set_swap(std::optional<Swap> swap) {
   if (std::exchange(swap_, swap) != swap) spare_tested_ = false;
 }
 
+bool Raft::has_other_settings(ReplicaId id) const {
+  return is_followed_by(id) && leader_state_->settings(id) != settings_ &&
+         leader_state_->settings(id) != next_settings_;
+}
+
 // The number of voters stays the same, so the rules on growth have nothing to say (spec/members.pml, SWAPS).
 void Raft::swap_voter() {
   if (!swap_) return;
   const auto [silent, spare] = *swap_;
   const Membership members = log_.members();
   if (!members.voters.has(silent) || !is_overdue(silent) || members.all().has(spare) ||
-      members.voters.size() < Membership::kFewestLasting ||
+      members.voters.size() < Membership::kFewestLasting || has_other_settings(spare) ||
       !leader_state_->is_steady(spare, pacer_.recently()))
     return;
   // A former voter may have the whole log, and a disk that has failed since. So it must store a new entry.

@@ -70,7 +70,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
         date_(boot.date),
         raft_(std::move(raft)),
         founding_(site.fabric, boot),
-        upkeep_(site.fabric.consensus, boot.replica_machines),
+        upkeep_(site.fabric.consensus, boot),
         planners_(std::move(planners)),
         state_(site.fabric),
         history_(date_(boot.now), state_.wiring()),
@@ -125,11 +125,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
     revocations_.advance(now, state_.facts().keyring);
     if (leads()) resume_.advance(now, raft_, leader_->quorum);
     end_lost_leadership(out);
-    const bool takes_office = !leader_ && raft_.leading();
-    if (const Result<> fits = takes_office ? state_.check_growth() : Result<>(); !fits) {
-      failure_ = fits.error();
-      return kNever;
-    }
+    const bool takes_office = !leader_ && raft_.leading() && misfit().empty();
     if (takes_office)
       leader_.emplace(site_, now, progress_at_, raft_, state_, demand_, static_cast<Proposer&>(*this),
                       notices_, planners_, date_, revocations_);
@@ -146,6 +142,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
       if (leader_->quorum.accepted(now)) raft_.confirm_resume();
       // The log of replicas that a forced resume gave up may lack a drain.
       demand_.withhold_orders(may_be_superseded(now, raft_, leader_->quorum));
+      demand_.set_unconfirmed(!leader_->quorum.accepted(now));
     }
     const auto reach = [&](HostId host) { return leader_ ? leader_->switches.reach(host) : std::nullopt; };
     next = std::min(next, demand_.advance(now, leader_.has_value(), out, reach));
@@ -173,8 +170,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
     // An explanation still needs its round to the switches.
     if (leads() && (history_.is_searching() || turn_.explained)) next = now;
     next = std::min(next, demand_.look_ahead(now, state_.fabric().planner.policy));
-    keyring_.publish(raft_, state_.facts().keyring, out);
-    raft_.compact(*this);
+    pass_state_on(out);
     if (leads()) next = std::min(next, succession_.advance(now, raft_, out));
     if (leads()) upkeep_.advance(now, leader_->quorum, state_, *this, raft_);
     take_raft_output(out);
@@ -212,9 +208,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
     measure_guesses(demand_.guess_totals(), metrics);
   }
 
-  [[nodiscard]] std::optional<Error> failure() const override {
-    return failure_ ? failure_ : raft_.failure();
-  }
+  [[nodiscard]] std::optional<Error> failure() const override { return raft_.failure(); }
 
  private:
   // The tick within which Raft calls apply(), and the rollout proposes stages.
@@ -293,6 +287,12 @@ class Controller final : public Node, private StateMachine, private Proposer {
     turn_.explained |= pair != nullptr;
     take(now, from, message, out);
     return true;
+  }
+
+  void pass_state_on(Outbox& out) {
+    if (!misfit_.empty()) return raft_.retire();
+    keyring_.publish(raft_, state_.facts().keyring, out);
+    raft_.compact(*this);
   }
 
   void take_raft_output(Outbox& out) {
@@ -383,7 +383,32 @@ class Controller final : public Node, private StateMachine, private Proposer {
     return leader_ && leader_->notices.writing(turn_.now);
   }
 
+  // Once the log does not fit the fabric, the state stands still. The replica goes on storing and voting, and
+  // never leads again.
+  Result<> unless_misfit(const auto& read) {
+    if (!misfit_.empty()) return {};
+    Result<> done = read();
+    if (done || done.error().kind != Error::Kind::kBadInput) return done;
+    misfit_ = done.error().message;
+    turn_.out->notes.push_back(misfit());
+    return {};
+  }
+
+  // A replica whose fabric file does not fit the log serves nothing, and stays up to say so.
+  [[nodiscard]] std::string misfit() const {
+    if (!misfit_.empty()) return misfit_ + ". Correct fabric.toml, and restart the processes that read it";
+    // Only a replica that has applied its whole log knows of every growth.
+    const bool is_current =
+        raft_.leading() || (raft_.leader() && raft_.applied_index() == raft_.last_entry().index);
+    const Result<> fits = is_current && !leader_ ? state_.check_growth() : Result<>();
+    return fits ? "" : fits.error().message;
+  }
+
   Result<> apply(LogPosition position, std::string_view payload) override {
+    return unless_misfit([&] { return apply_entry(position, payload); });
+  }
+
+  Result<> apply_entry(LogPosition position, std::string_view payload) {
     end_lost_leadership(*turn_.out);
     Entry entry = HELIO_TRY(decode_entry(payload, site_.id_limits()));
     if (!state_.admits(entry)) return {};
@@ -430,6 +455,10 @@ class Controller final : public Node, private StateMachine, private Proposer {
   [[nodiscard]] std::size_t snapshot_bytes() const override { return snapshot_bytes_of(state_); }
 
   Result<> restore(std::string_view snapshot) override {
+    return unless_misfit([&] { return replace_state(snapshot); });
+  }
+
+  Result<> replace_state(std::string_view snapshot) {
     end_lost_leadership(*turn_.out);
     account_for_applied();
     HELIO_TRY(restore_snapshot(snapshot, site_.id_limits(), state_));
@@ -502,6 +531,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
   }
 
   [[nodiscard]] std::string refusal(Time now) const {
+    if (std::string why = misfit(); !why.empty()) return why;
     if (!state_.facts().halted.empty()) return halt_refusal(state_.facts().halted);
     if (leads()) return leader_->quorum.refusal(now);
     const std::string waiting = raft_.leader() ? "" : founding_.why_waiting(now);
@@ -524,6 +554,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
     for (const MemberView& member : raft_.members())
       view.replicas.push_back({member.id, member.voter, member.trusted, member.heard, member.stored});
     view.disk_stalled = raft_.disk_stalled();
+    view.misfit = !misfit().empty();
     view.last_entry = raft_.last_entry();
     const Membership& members = raft_.latest_members();
     view.origin = Origin::of(members);
@@ -561,7 +592,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
       record.ready = std::ranges::all_of(leader_->switches.views(), &SwitchView::serving);
       for (const MemberView& member : raft_.members()) record.members.add(member.id);
     }
-    record.ready &= !raft_.disk_stalled();
+    record.ready &= !raft_.disk_stalled() && misfit().empty();
     events_.fill(request, record);
     return record;
   }
@@ -593,7 +624,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
   Time progress_at_;                   // When the log last said how far a schedule has run.
   LogPosition last_request_;           // Of those that this process has applied.
   std::optional<LeaderState> leader_;
-  std::optional<Error> failure_;
+  std::string misfit_;  // Why the log cannot be read with this fabric.
 };
 
 }  // namespace
@@ -601,8 +632,9 @@ class Controller final : public Node, private StateMachine, private Proposer {
 Result<std::unique_ptr<Node>> make_controller(const Site& site, ReplicaId id, const Boot& boot,
                                               PlannerMaker planners, std::unique_ptr<Forecasts> forecasts) {
   const ConsensusSettings& settings = site.fabric.consensus;
-  Raft raft = HELIO_TRY(Raft::open(settings, id, boot.incarnation, boot.now, boot.disk,
-                                   {boot.memo, boot.controllers_started, boot.cluster}));
+  Raft raft = HELIO_TRY(
+      Raft::open(settings, id, boot.incarnation, boot.now, boot.disk,
+                 {boot.memo, boot.controllers_started, boot.cluster, checksum_of_fixed(site.fabric)}));
   return std::make_unique<Controller>(site, id, boot, std::move(raft), std::move(planners),
                                       std::move(forecasts));
 }

@@ -28,9 +28,12 @@ RequestId bound_to_content(const OperatorRequest& request, bool key_may_differ) 
     }
     out(apply->start, apply->pause_planning);
   } else if (const auto* fabric = std::get_if<ApplyFabric>(&request.body)) {
-    bytes += encode(kind) + encode(fabric->settings);
+    bytes += encode(kind) + encode(fabric->settings) + (fabric->cancels_growths ? "cancel" : "");
   } else {
     bytes += encode(request.body);
+    if (const auto* change = std::get_if<ChangeMembers>(&request.body);
+        change != nullptr && !change->destroyed)
+      bytes.pop_back();
     const auto* restore = std::get_if<Restore>(&request.body);
     if (restore != nullptr && !restore->old_tokens)
       bytes.resize(bytes.size() - (restore->other_cluster ? 1 : 2));

@@ -60,6 +60,7 @@ struct Cluster : Roster {
   // own key, as its HTTP API does.
   std::string token;
   std::optional<NodeId> serving;
+  bool only_token = false;           // The folder's credentials do not stand in for `token`, even to read.
   std::optional<AddressBook> moves;  // In a process that runs for long enough to see its peers move.
 
   // Where to dial a member.

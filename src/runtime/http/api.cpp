@@ -275,7 +275,10 @@ Result<Body> apply_fabric(const Cluster& cluster, const HttpRequest& request) {
   if (request.body.empty()) return bad_input("the body must be a fabric file");
   static std::mutex parsing;  // It can take 40 times the body's size in memory.
   const std::scoped_lock one_at_a_time(parsing);
-  return fabric_request(cluster, HELIO_TRY(parse_next_fabric(request.body, "body", cluster.site->fabric)));
+  const NextFabric file = HELIO_TRY(parse_next_fabric(request.body, "body", cluster.site->fabric));
+  ApplyFabric body = HELIO_TRY(fabric_request(cluster, file));
+  body.cancels_growths = HELIO_TRY(flag(request, "cancel_growth"));
+  return body;
 }
 
 Result<Body> explain(const Fabric& fabric, const HttpRequest& request) {
@@ -422,7 +425,8 @@ std::vector<Route> api_routes(const Cluster& cluster, const KeptKeyring& keyring
       changing("/v1/resume", pause<false>),
       with_body(changing(
           "/v1/fabric",
-          [&cluster](const Fabric&, const HttpRequest& request) { return apply_fabric(cluster, request); })),
+          [&cluster](const Fabric&, const HttpRequest& request) { return apply_fabric(cluster, request); },
+          {"cancel_growth"})),
       changing("/v1/drain", std::bind_front(drain<true>, std::cref(*cluster.site)),
                {"spine", "tor", "last_tor", "device", "force", "dry_run"}),
       changing("/v1/undrain", std::bind_front(drain<false>, std::cref(*cluster.site)),

@@ -74,7 +74,7 @@ Result<std::unique_ptr<HttpServer>> start_server(const Cluster& cluster, const M
   return HttpServer::start(
       {cluster.listen_address(self).host, self.http_port},
       uses_https(cluster) ? std::optional(identity_file(cluster.credentials(), self.id)) : std::nullopt,
-      std::make_unique<Router>(cluster.credentials(), runtime.keyring(), runtime.found_disk_empty(),
+      std::make_unique<Router>(cluster.credentials(), runtime.keyring(), self.id.role == Role::kController,
                                std::move(routes)));
 }
 

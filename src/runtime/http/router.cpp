@@ -58,7 +58,7 @@ Screening Router::screen(const HttpRequest& head) {
   if (route == nullptr) return unexpected(no_route(head));
   if (route->access && cannot_judge(head.authorization)) {
     return unexpected(http_error(kUnavailable,
-                                 "this replica does not know the token, and has yet to hear from a leader. "
+                                 "this replica does not know the token, and hears no leader. "
                                  "Try another, or try again"));
   }
   const std::optional<NamedCredential> shown = credential_in(head.authorization);
@@ -131,12 +131,15 @@ HttpResponse Router::no_route(const HttpRequest& request) const {
 
 // Clients take 401 as final.
 bool Router::cannot_judge(std::string_view authorization) const {
-  if (!began_empty_ || keyring_.confirmed() || !boost::istarts_with(authorization, kScheme) ||
+  if (!is_replica_ || keyring_.confirmed() || !boost::istarts_with(authorization, kScheme) ||
       credential_in(authorization))
     return false;
   const std::string_view shown = authorization.substr(kScheme.size());
   const Result<PublicKey> key = public_key_of(shown);
-  return key && !keyring_.current()->has_revoked(Requester{.key = *key}) && !kind_of_original(shown);
+  const std::shared_ptr<const Keyring> keyring = keyring_.current();
+  // 0.5.0 kept no list of the tokens that it revoked, and those must not be told to try again.
+  return key && keyring->changes_traced == keyring->changes &&
+         !keyring->has_revoked(Requester{.key = *key}) && !kind_of_original(shown);
 }
 
 std::optional<NamedCredential> Router::credential_in(std::string_view authorization) const {

@@ -38,10 +38,10 @@ class Router final : public HttpService {
 
   // The folder's tokens are read from `credentials` whenever they are needed, so that they can be replaced
   // while the cluster runs. The keyring outlives the router.
-  // A replica that `began_empty`, with no data, calls no token wrong until it has heard a leader.
-  Router(std::filesystem::path credentials, const KeptKeyring& keyring, bool began_empty,
+  // A replica that has no leader may have missed a token, and so calls no unknown one wrong.
+  Router(std::filesystem::path credentials, const KeptKeyring& keyring, bool is_replica,
          std::vector<Route> routes)
-      : began_empty_(began_empty),
+      : is_replica_(is_replica),
         credentials_(std::move(credentials)),
         keyring_(keyring),
         routes_(std::move(routes)) {}
@@ -58,7 +58,7 @@ class Router final : public HttpService {
   [[nodiscard]] bool cannot_judge(std::string_view authorization) const;
   bool charge(const std::string& payer, Duration cost);
 
-  const bool began_empty_;
+  const bool is_replica_;
   const std::filesystem::path credentials_;
   const KeptKeyring& keyring_;
   const std::vector<Route> routes_;

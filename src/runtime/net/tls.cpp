@@ -77,7 +77,7 @@ Result<std::unique_ptr<TlsContext>> TlsContext::create(const Cluster& cluster, N
 Result<std::vector<TlsContext::Identity>> TlsContext::client_identities(const Cluster& cluster,
                                                                         Permission needed) {
   // Only for reading may a file stand in for a named token, which a process may not have heard of.
-  const bool uses_files = cluster.token.empty() || needed == Permission::kView;
+  const bool uses_files = cluster.token.empty() || (needed == Permission::kView && !cluster.only_token);
   std::vector<Identity> identities;
   for (const Credential kind : kFolderCredentials) {
     std::filesystem::path file = identity_file(cluster.credentials(), kind);

@@ -45,11 +45,12 @@ void KeyringKeeper::publish(const Raft& raft, const Keyring& keyring, Outbox& ou
   const bool pending = raft.log().members_at(raft.applied_index()).resume.pending;
   const std::tuple version(raft.log_id(), generation_of(applied_term(raft)), applied_resume(raft),
                            keyring.cluster, keyring.term, keyring.changes, pending);
-  if (!booting && !forgets && version == published_ && (published_led_ || !led)) return;
+  const bool changed = booting || forgets || version != published_;
+  if (!changed && led == published_led_) return;
   published_ = version;
   published_led_ = led;
-  out.keyring = LoggedKeyring{.unapplied = unapplied_};
-  if (keyring.cluster != cluster_) return;
+  out.keyring = LoggedKeyring{.unapplied = unapplied_, .led = led};
+  if (keyring.cluster != cluster_ || !(changed || led)) return;
   // The keyring of a resume that the switches may yet refuse must not replace that of the log which serves.
   if (pending) {
     std::ranges::copy(keyring.revocations(), std::back_inserter(out.keyring->unapplied));
@@ -107,7 +108,13 @@ std::vector<Revocation> KeyringKeeper::revocations_ahead(const Raft& raft, Keyri
       change_keyring(keyring, log.position(index).term, *entry);
     payload.clear();
   }
-  return is_foreign(keyring) ? std::vector<Revocation>() : keyring.revocations();
+  if (!is_foreign(keyring)) return keyring.revocations();
+  // The first leader will end the other cluster's tokens.
+  std::vector<Revocation> tokens;
+  for (const NamedCredential& each : keyring.credentials) {
+    if (each.holder.key != PublicKey()) tokens.push_back({each.holder});
+  }
+  return tokens;
 }
 
 }  // namespace heliostat

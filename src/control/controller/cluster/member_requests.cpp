@@ -23,9 +23,10 @@ bool is_in_effect(const Raft& raft, const ChangeMembers& change) {
 
 std::string why_revoked_voter_limits_growth(ReplicaId replica) {
   return fmt::format(
-      "replica {} never stored its removal, and with a revoked key it never will. Replicas can still be "
-      "replaced. To grow where `replica add` would wait for it, stop the cluster and run `heliostat cluster "
-      "clone`",
+      "replica {0} never stored its removal, and with a revoked key it never will. Replicas can still be "
+      "replaced. To grow where `replica add` would wait for it, destroy its data folder and run `heliostat "
+      "replica remove {0} --destroyed`. "
+      "If you cannot, as with a stolen machine, stop the cluster and run `heliostat cluster clone`",
       replica);
 }
 
@@ -40,6 +41,12 @@ Result<Entry> begin_change(Raft& raft, const Keyring& keyring, RequestId id, con
     if (keyring.has_revoked(node_of(change.replica)))
       return bad_input("the key of replica {} has been revoked: add another spare", change.replica);
     if (const std::string why = why_growth_is_over(raft, keyring); !why.empty()) return failed("{}", why);
+  }
+  if (change.destroyed) {
+    if (!keyring.has_revoked(node_of(change.replica)))
+      return bad_input(
+          "--destroyed is only for a replica that has been removed, and whose key has been revoked");
+    HELIO_TRY(raft.forget_member(change.replica));
   }
   HELIO_TRY(change.add ? raft.add_member(change.replica) : raft.remove_member(change.replica));
   return MembersEntry{id};

@@ -10,7 +10,7 @@ constexpr int kCallsInSilence = 8;
 }  // namespace
 
 void VoterUpkeep::end_calls() {
-  called_ = {};
+  called_ = unlike_ = {};
   calling_since_ = kNever;
   called_at_.fill(kLongAgo);
   swap_.reset();
@@ -57,15 +57,18 @@ void VoterUpkeep::advance(Time now, const SwitchQuorum& quorum, const CommittedS
   for (const ReplicaId id : id_range<ReplicaId>(0, kMaxReplicas)) {
     if (raft.hears(id)) replaced_ = replaced_ - ReplicaSet::of(id);
     if (members.voters.has(id) && raft.is_overdue(id) && quorum.accepted(now)) overdue_.add(id);
+    if (raft.is_followed_by(id)) unlike_ = unlike_ - ReplicaSet::of(id);
+    if (called_.has(id) && raft.has_other_settings(id)) unlike_.add(id);
   }
+  if (!overdue_.empty() && read_settings_) raft.set_next_settings(read_settings_());
   if (!overdue_.empty()) machines_ = read_machines_();
   // The spares take turns, as one may be off or unable to catch up. One that answers has longer, and one that
   // was last seen as a silent voter comes last.
   const auto order = [&](Raft::Swap swap) {
     const Time called_at = called_at_[swap.spare.value];
-    const bool has_turn =
-        swap_ && swap_->spare == swap.spare &&
-        now < called_at + replace_after_ / (raft.is_followed_by(swap.spare) ? 1 : kCallsInSilence);
+    const bool may_come = raft.is_followed_by(swap.spare) && !unlike_.has(swap.spare);
+    const bool has_turn = swap_ && swap_->spare == swap.spare &&
+                          now < called_at + replace_after_ / (may_come ? 1 : kCallsInSilence);
     return std::tuple(!has_turn, called_at, members.unaware.has(swap.spare));
   };
   const std::vector<Raft::Swap> swaps = possible_swaps(members, state.facts().keyring);
@@ -91,6 +94,11 @@ std::string VoterUpkeep::why_none_comes(Time now, const Membership& members) con
   if (called_.empty())
     return "each has a revoked key, or is on a machine that would then have half of the voters";
   if (now - calling_since_ < replace_after_ / 2) return "";
+  if (!unlike_.empty()) {
+    return fmt::format(
+        "the fabric.toml of {} has other settings than the leader's. Copy the present one there",
+        name_replicas(unlike_));
+  }
   return fmt::format("none has started and stored the log. Check the machine and the disk of {}",
                      name_replicas(called_));
 }

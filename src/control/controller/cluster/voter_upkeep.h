@@ -15,9 +15,10 @@ namespace heliostat {
 // to refuse. A spare restores the margin, and the voter that returns is a spare in its turn.
 class VoterUpkeep {
  public:
-  // `read_machines` gives that of each controller, which an operator may move at any time.
-  VoterUpkeep(const ConsensusSettings& settings, std::function<std::vector<std::string>()> read_machines)
-      : replace_after_(settings.replace_after), read_machines_(std::move(read_machines)) {}
+  VoterUpkeep(const ConsensusSettings& settings, const Boot& boot)
+      : replace_after_(settings.replace_after),
+        read_machines_(boot.replica_machines),
+        read_settings_(boot.settings_in_file) {}
 
   // For a leader. It acts only while the switches accept it, as one that a forced resume gave up must take no
   // spare.
@@ -37,12 +38,14 @@ class VoterUpkeep {
 
   Duration replace_after_;
   std::function<std::vector<std::string>()> read_machines_;
+  std::function<std::uint32_t()> read_settings_;
   std::vector<std::string> machines_;  // Current while a voter is overdue.
 
   // The rest is of the last term in which it led.
   Token term_;
   ReplicaSet overdue_;
   ReplicaSet called_;  // A call outlasts the spare's turn, which may be too short for its supervisor to see.
+  ReplicaSet unlike_;  // Those of them that run with other settings.
   Time calling_since_ = kNever;
   std::array<Time, kMaxReplicas> called_at_;  // When its last turn began.
   std::optional<Raft::Swap> swap_;

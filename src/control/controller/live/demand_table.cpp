@@ -192,7 +192,7 @@ Time DemandTable::advance(Time now, bool leading, Outbox& out, const SwitchesOn&
     out.send({Role::kCollector, index},
              DemandInterest{leading, wants_whole, silent,
                             leading && !orders_withheld_ ? std::optional(orders_) : std::nullopt,
-                            ClockReading{now, source.sent_at}, exact_});
+                            ClockReading{now, source.sent_at}, exact_, unconfirmed_});
   }
   return next_sweep_;
 }

@@ -43,7 +43,8 @@ class DemandTable {
   // What a leader's collectors pass on to the hosts.
   void set_orders(HostOrders orders);
   void withhold_orders(bool withheld);
-  void want_exact_rates(bool exact);  // As in DemandInterest.
+  void set_unconfirmed(bool unconfirmed) { unconfirmed_ = unconfirmed; }  // As in DemandInterest.
+  void want_exact_rates(bool exact);                                      // As in DemandInterest.
   [[nodiscard]] bool ever_heard(HostId host) const { return hosts_[host].rows_from != kLongAgo; }
   [[nodiscard]] const OrderProgress& progress_of(HostId host) const { return hosts_[host].progress; }
   void set_progress(HostId host, OrderProgress progress) { hosts_[host].progress = std::move(progress); }
@@ -147,6 +148,7 @@ class DemandTable {
   bool leading_ = false;
   HostOrders orders_;
   bool orders_withheld_ = false;
+  bool unconfirmed_ = false;
   bool exact_ = false;
   Time next_sweep_ = kLongAgo;
   Time first_sweep_ = kNever;  // The silence of a host that was never heard counts from here.

@@ -15,12 +15,33 @@ bool has_forgotten_the_rest(const Backup& later, const Backup& earlier, std::siz
   return earlier.history.back().number + others <= later.history.back().number;
 }
 
-// Whether it is the same log, so much later that it may have forgotten the backup's ids. Until then they
-// decide, since a log that was put back from a copy has the same origin and uses the same numbers again.
+// Whether the backup has no trail, and its log has gone on for so long that it may have forgotten the
+// backup's ids. That proves nothing: a log that was put back from a copy has the same origin, and uses the
+// same numbers.
 bool has_outgrown(const Backup& later, const Backup& earlier) {
-  return earlier.origin && earlier.origin == later.origin &&
+  return earlier.trail.last_with_requests() == nullptr && earlier.origin && earlier.origin == later.origin &&
+         !earlier.history.empty() && !later.history.empty() &&
          later.history.back().number + earlier.requests.size() >
              earlier.history.back().number + RequestArchive::kLeastKept;
+}
+
+bool is_shown_to_follow(const Backup& later, const Backup& earlier) {
+  if (const RequestRun* last = earlier.trail.last_with_requests()) return later.trail.has_had(*last);
+  // Its requests are from before there were trails, so only their ids and records can tell.
+  if (earlier.requests.empty()) return true;
+  // Clients may repeat some of them in a log that never had the rest.
+  const std::size_t shared = std::ranges::count_if(earlier.requests, [&](const RememberedRequest& request) {
+    return later.find_request(request.id) != nullptr;
+  });
+  if (earlier.history.empty()) return shared == earlier.requests.size();  // The log of 0.4.0 had none.
+  const StoredRequest& last = earlier.history.back();
+  // Renewals have no record, so the history does not vouch for those after the last.
+  if (later.lists(last))
+    return later.find_request(earlier.requests.back().id) != nullptr ||
+           later.older_requests.size() >= RequestArchive::kLeastKept;
+  // A full history drops its oldest records, and has no room for those of a restore.
+  if (later.history.size() < RequestHistory::kMostRecords) return false;
+  return shared == earlier.requests.size() || has_forgotten_the_rest(later, earlier, shared);
 }
 
 }  // namespace
@@ -77,23 +98,7 @@ Backup back_up(const CommittedState& state, const BackupOrigin& origin) {
 }
 
 bool follows(const Backup& later, const Backup& earlier) {
-  if (const RequestRun* last = earlier.trail.last_with_requests()) return later.trail.has_had(*last);
-  // Its requests are from before there were trails, so only their ids and records can tell.
-  if (earlier.requests.empty()) return true;
-  // Clients may repeat some of them in a log that never had the rest.
-  const std::size_t shared = std::ranges::count_if(earlier.requests, [&](const RememberedRequest& request) {
-    return later.find_request(request.id) != nullptr;
-  });
-  if (earlier.history.empty()) return shared == earlier.requests.size();  // The log of 0.4.0 had none.
-  const StoredRequest& last = earlier.history.back();
-  // Renewals have no record, so the history does not vouch for those after the last.
-  if (later.lists(last))
-    return later.find_request(earlier.requests.back().id) != nullptr ||
-           later.older_requests.size() >= RequestArchive::kLeastKept;
-  // A full history drops its oldest records, and has no room for those of a restore.
-  if (later.history.size() < RequestHistory::kMostRecords) return false;
-  return shared == earlier.requests.size() || has_forgotten_the_rest(later, earlier, shared) ||
-         has_outgrown(later, earlier);
+  return is_shown_to_follow(later, earlier) || has_outgrown(later, earlier);
 }
 
 bool has_lost_steps(const Backup& later, const Backup& earlier) {
@@ -108,7 +113,9 @@ Result<> check_replacement(const Backup& old, const Backup& replacement) {
   const bool other_cluster =
       old.origin && replacement.origin && old.origin->cluster != replacement.origin->cluster;
   if (other_cluster) return bad_input("is a backup of another cluster. Name a new file");
-  if (follows(replacement, old) && !has_lost_steps(replacement, old)) return {};
+  if (is_shown_to_follow(replacement, old) && !has_lost_steps(replacement, old)) return {};
+  if (has_outgrown(replacement, old))
+    return bad_input("is too old for the cluster to tell whether it has had its requests. Name a new file");
   const std::string last = old.history.empty() ? "" : fmt::format(", up to `{}`", old.history.back().what);
   return bad_input("holds requests that the cluster may have lost{}. Restore it, or name a new file", last);
 }

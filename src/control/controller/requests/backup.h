@@ -49,12 +49,13 @@ inline constexpr std::string_view kLacksSteps =
 
 Backup back_up(const CommittedState& state, const BackupOrigin& origin);
 
-// Whether `later` is known to come after every request of `earlier`, in one log or by way of restores.
+// Whether `later` comes after every request of `earlier`, in one log or by way of restores. A log is presumed
+// to follow a backup of its own from 0.7.0 or earlier that is too old to tell.
 bool follows(const Backup& later, const Backup& earlier);
 // Whether a schedule that had ended in `earlier` was cut short in the log of `later`, which was restored from
 // a backup that was taken while it ran.
 bool has_lost_steps(const Backup& later, const Backup& earlier);
-// Fails if `old` holds something that its replacement lacks.
+// Fails if `old` may hold something that its replacement lacks.
 Result<> check_replacement(const Backup& old, const Backup& replacement);
 
 }  // namespace heliostat

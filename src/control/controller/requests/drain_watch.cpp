@@ -13,9 +13,13 @@ constexpr std::size_t kOrdersKept = 16;
 
 void DrainWatch::drain_absent_tors() {
   const CommittedFacts& facts = state_.facts();
-  for (std::uint64_t revision = facts.revision; const auto& [first, last] : site_.fabric.absent) {
+  // The ToRs that the log has run with are left to the operator, once there has been a request.
+  const std::uint64_t known = facts.tors_admitted != 0 ? facts.tors_admitted : site_.fabric.tors;
+  const TorId first_new(facts.requests.empty() ? 0 : known);
+  for (std::uint64_t revision = facts.revision; const auto& [from, last] : site_.fabric.absent) {
+    const TorId first = std::max(from, first_new);
     const SetDrained change{{.tor = first}, true, last > first ? std::optional(last) : std::nullopt};
-    if (facts.requests.empty() && facts.drains.parts.size() + change.parts().parts.size() <= kMostDrains &&
+    if (first <= last && facts.drains.parts.size() + change.parts().parts.size() <= kMostDrains &&
         !change.parts().without(facts.drains).empty())
       proposer_.propose(DrainEntry{.change = change, .checked_at = revision++});
   }

@@ -11,6 +11,8 @@ namespace heliostat {
 namespace {
 
 constexpr std::size_t kMostGrowths = 8;
+constexpr std::string_view kHowToCancel =
+    "To withdraw the growth, apply the present fabric.toml with --cancel-growth";
 
 std::uint64_t tors_of(const ApplyFabric& request) {
   const std::string text = value_of(request.settings, "tors");
@@ -65,8 +67,10 @@ Result<> add_growth(const Site& site, PathCounts& counts, const DrainSet& drains
   }
   std::erase_if(ahead, [&](const Growth& other) { return other.tors == growth.tors; });
   if (ahead.size() == kMostGrowths)
-    return bad_input("the log is ready for {} other sizes. Restart the cluster with one of them first",
-                     kMostGrowths);
+    return bad_input(
+        "the log is ready for {} other sizes. Restart the cluster with one of them first, or give "
+        "--cancel-growth",
+        kMostGrowths);
   std::vector<Growth> with = ahead;
   with.push_back(std::move(growth));
   for (const HostId host : site.layout.all_hosts()) {
@@ -116,15 +120,31 @@ Result<> check_fixed_keys(const Site& site, const Fabric& running, const ApplyFa
 }
 
 // Only a new log reads `absent_tors`, so a change of it would have no effect unless the drains agree already.
-Result<> check_absent_tors(const DrainSet& drains, const ApplyFabric& request) {
+// The ToRs that a growth adds are new too.
+Result<> check_absent_tors(const CommittedState& state, const ApplyFabric& request) {
   for (const auto [tor, absent] : request.absences) {
-    if (drains.has({.tor = TorId(tor)}) == absent) continue;
+    if (tor >= state.fabric().tors || state.facts().drains.has({.tor = TorId(tor)}) == absent) continue;
     return bad_input(
         "nothing was applied: absent_tors {} has ToR {}, which is {}drained. That key counts only at the "
         "first start, so run `heliostat {}drain --tor {}` first",
         absent ? "now" : "no longer", tor, absent ? "not " : "", absent ? "" : "un", tor);
   }
   return {};
+}
+
+Result<> check_new_absences(const Site& site, PathCounts& counts, const DrainSet& drains,
+                            const Growth& growth, const ApplyFabric& request) {
+  DrainSet all = drains;
+  for (const auto [tor, absent] : request.absences) all.set({.tor = TorId(tor)}, absent);
+  if (all == drains) return {};
+  if (all.parts.size() > kMostDrains)
+    return bad_input("nothing was applied: with its absent ToRs, more than {} parts would be drained",
+                     kMostDrains);
+  const std::uint64_t pairs = HELIO_TRY(pairs_stranded(site, counts, growth, all));
+  if (pairs == 0) return {};
+  return bad_input(
+      "nothing was applied: its absent ToRs and the drains would leave {} pairs with no path. Undrain first",
+      pairs);
 }
 
 }  // namespace
@@ -140,18 +160,20 @@ std::vector<Growth> growths_ahead(const CommittedFacts& facts) {
 
 Result<FabricEntry> fabric_entry(const Site& site, PathCounts& counts, const CommittedState& state,
                                  RequestId id, const ApplyFabric& request) {
-  FabricEntry entry{.request = id, .tors = tors_of(request), .growths = growths_ahead(state.facts())};
+  FabricEntry entry{.request = id, .tors = tors_of(request)};
+  if (!request.cancels_growths) entry.growths = growths_ahead(state.facts());
   if (entry.tors < state.fabric().tors)
     return bad_input("it has {} ToRs, and the cluster {}. A cluster cannot shrink, but ToRs can be drained",
                      entry.tors, state.fabric().tors);
   const bool grows = entry.tors > state.fabric().tors;
   HELIO_TRY(check_fixed_keys(site, state.fabric(), request));
-  HELIO_TRY(check_absent_tors(state.facts().drains, request));
+  HELIO_TRY(check_absent_tors(state, request));
   std::ranges::copy_if(request.settings, std::back_inserter(entry.settings), changes_live, &Setting::name);
   HELIO_TRY(with_settings(state.fabric(), entry.settings));
   if (!grows) return entry;
   const Growth growth{entry.tors, request.fabric_file};
   HELIO_TRY(add_growth(site, counts, state.facts().drains, growth, entry.growths));
+  HELIO_TRY(check_new_absences(site, counts, state.facts().drains, growth, request));
   return entry;
 }
 
@@ -173,8 +195,7 @@ RestoredGrowths restore_growths(const Site& site, PathCounts& counts, const Comm
 
 // The client saves the whole file once it is done, so all of the file must still hold.
 OperatorReply fabric_outcome(const CommittedState& state, const ApplyFabric& request) {
-  if (!changes_asked_for(state.fabric(), request).empty() ||
-      !check_absent_tors(state.facts().drains, request))
+  if (!changes_asked_for(state.fabric(), request).empty() || !check_absent_tors(state, request))
     return {.outcome = Outcome::kReplaced, .text = "a later request or restart has changed the fabric again"};
   const std::uint64_t tors = tors_of(request);
   if (tors <= state.fabric().tors) return {};
@@ -199,8 +220,9 @@ Result<> check_growths_allow(const Site& site, PathCounts& counts, const Committ
     const std::uint64_t pairs = HELIO_TRY(pairs_stranded(site, counts, growth, drains));
     if (pairs == 0) continue;
     return bad_input(
-        "the log is ready for {} ToRs, and without {}, {} pairs of those would have no static or rotor path",
-        growth.tors, added.name(), pairs);
+        "the log is ready for {} ToRs, and without {}, {} pairs of those would have no static or rotor path. "
+        "{}",
+        growth.tors, added.name(), pairs, kHowToCancel);
   }
   return {};
 }
@@ -213,8 +235,8 @@ Result<> check_hosts_fit_growths(const Site& site, const CommittedFacts& facts, 
     if (!larger || layout_that_needs(host, site.layout, ahead, facts.drains)) continue;
     return bad_input(
         "{} would count as drained and may be off, but the log is ready to grow, and {}. Restart the cluster "
-        "with that size first, or leave one of that host's present ToRs undrained",
-        node_of(host).name(), describe_share(host, *larger));
+        "with that size first, or leave one of that host's present ToRs undrained. {}",
+        node_of(host).name(), describe_share(host, *larger), kHowToCancel);
   }
   return {};
 }

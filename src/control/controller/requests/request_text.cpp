@@ -36,6 +36,7 @@ std::string describe(const OperatorRequest& request) {
           },
           [](const SetPaused& set) { return string(set.paused ? "schedule pause" : "schedule resume"); },
           [](const ChangeMembers& change) {
+            if (change.destroyed) return fmt::format("replica remove {} --destroyed", change.replica);
             return fmt::format("replica {} {}", change.add ? "add" : "remove", change.replica);
           },
           [](const ForceResume& force) {
@@ -69,7 +70,9 @@ std::string describe(const OperatorRequest& request) {
                                asked.priority, in_ms(asked.ttl) / 1000, asked.pairs.size());
           },
           [](const ApplyFabric& apply) {
-            return fmt::format("fabric apply (policy: {:.16})", value_of(apply.settings, "planner.policy"));
+            return fmt::format("fabric apply{} (policy: {:.16})",
+                               apply.cancels_growths ? " --cancel-growth" : "",
+                               value_of(apply.settings, "planner.policy"));
           },
           [](const auto&) { return string(); },
       },

@@ -66,77 +66,120 @@ RequestFilter same_as(const OperatorRequest& request) {
   };
 }
 
+// Null if the history has none.
+const StoredRequest* last_record(const Backup& log, const RequestFilter& matches) {
+  for (const StoredRequest& record : log.history | std::views::reverse) {
+    if (matches(record.asked)) return &record;
+  }
+  return nullptr;
+}
+
 // Whether `one` is known to come after the last request of `other` that `matches`.
 bool has_seen(const Backup& one, const Backup& other, const RequestFilter& matches) {
-  for (const StoredRequest& record : other.history | std::views::reverse) {
-    if (matches(record.asked)) return one.lists(record);
+  const StoredRequest* record = last_record(other, matches);
+  // Without a record, it is older than all that the history still has.
+  return record != nullptr ? one.lists(*record) : shares_a_request(one, other);
+}
+
+// Whether the log had that request so long ago that its history has dropped it.
+bool had_long_ago(const Backup& log, const StoredRequest* record) {
+  return record != nullptr && !has_whole_history(log) && record->at < log.history.front().at &&
+         log.find_request(record->request) != nullptr;
+}
+
+// When a log last drained a part, or last undrained it.
+struct DrainChange {
+  const StoredRequest* record = nullptr;
+  // Without a record, it came before the oldest one. If none was dropped, it dates from the log's start, as
+  // does the drain of an absent ToR.
+  Time earliest = kLongAgo;
+  Time latest = kLongAgo;
+
+  DrainChange(const Backup& log, const Drain& part, bool drained)
+      : record(last_record(log, same_as({.body = SetDrained{part, drained}}))) {
+    if (record != nullptr) {
+      earliest = latest = record->at;
+    } else if (!has_whole_history(log) && part.tor.value_or(TorId()).value < log.shape.tors) {
+      earliest = kLongAgo + 1ns;
+      latest = log.history.front().at;
+    } else if (part.spine) {
+      latest = kNever;  // No log starts with such a drain, so a change of cabling made it.
+    }
   }
-  return shares_a_request(one, other);  // It is older than all that the history still has.
+};
+
+// Whether `other`, in which the part is not drained, has the later word on a drain of `side`. It has if it
+// has had the request for that drain. Only where no record of that is left do the dates decide.
+bool has_ended(const Backup& other, const Backup& side, const Drain& part) {
+  const DrainChange drain(side, part, true);
+  const DrainChange undrain(other, part, false);
+  if (undrain.record != nullptr && side.lists(*undrain.record)) return false;
+  if (drain.record != nullptr) return other.lists(*drain.record) || had_long_ago(other, drain.record);
+  const bool one_cluster = side.origin && other.origin && side.origin->cluster == other.origin->cluster;
+  return undrain.earliest > drain.latest && (one_cluster || shares_a_request(other, side));
 }
 
-// Whether `one` had the last request of `other` that `matches`, so long ago that its history has dropped it.
-bool has_seen_long_ago(const Backup& one, const Backup& other, const RequestFilter& matches) {
-  if (has_whole_history(one)) return false;
-  for (const StoredRequest& record : other.history | std::views::reverse) {
-    if (matches(record.asked))
-      return record.at < one.history.front().at && one.find_request(record.request) != nullptr;
-  }
-  return false;
-}
-
-// Whether `one` has had the last request of `other` that `made` something, and then one that `changed` it.
-bool has_changed_since(const Backup& one, const Backup& other, const RequestFilter& made,
-                       const RequestFilter& changed) {
-  // The change may have been dropped too. Either way, what `one` holds now is the later word.
-  if (has_seen_long_ago(one, other, made)) return true;
-  return has_seen(one, other, made) && std::ranges::any_of(one.history, [&](const StoredRequest& record) {
-           return changed(record.asked) && !other.lists(record);
-         });
-}
-
-// Whether `side` has the part drained only as a ToR that was absent at its start, and `other`, which has not,
-// has brought it in. No request made such a drain, so it is the same one in every log of the cluster.
-bool has_brought_in(const Backup& other, const Backup& side, const Drain& part) {
-  const auto has_asked = [&](const Backup& log, bool drained) {
-    return std::ranges::any_of(log.history, same_as({.body = SetDrained{part, drained}}),
-                               &StoredRequest::asked);
-  };
-  if (!part.tor || part.spine || has_asked(side, true)) return false;
-  if (!side.origin || !other.origin || side.origin->cluster != other.origin->cluster) return false;
-  // If a request did make it, that was before all which the history of `side` still has.
-  if (!has_whole_history(side)) {
-    return std::ranges::any_of(other.history, [&, undrains = same_as({.body = SetDrained{part, false}})](
-                                                  const StoredRequest& record) {
-      return undrains(record.asked) && record.at > side.history.front().at;
-    });
-  }
-  return has_asked(other, false) || (!has_whole_history(other) && part.tor->value < other.shape.tors);
-}
-
-// A drained part may be switched off by now. So a drain of either side stays, unless the other side has had
-// that very drain, and ended it.
+// A drained part may be switched off by now. So a drain of either side stays, unless the other side has ended
+// it.
 DrainSet merged_drains(const Backup& present, const Backup& backup) {
   DrainSet drains;
   for (const auto& [side, other] : {std::pair(&present, &backup), std::pair(&backup, &present)}) {
     for (const Drain& part : side->orders.drains.parts) {
-      const bool ended = !other->orders.drains.has(part) &&
-                         (has_brought_in(*other, *side, part) ||
-                          has_changed_since(*other, *side, same_as({.body = SetDrained{part, true}}),
-                                            same_as({.body = SetDrained{part, false}})));
-      if (!ended) drains.set(part, true);
+      if (other->orders.drains.has(part) || !has_ended(*other, *side, part)) drains.set(part, true);
     }
   }
   return drains;
 }
 
+// The drains that the log has had from its start, and that the backup lacks.
+DrainSet only_absent(const Backup& present, const Backup& backup) {
+  DrainSet drains = present.orders.drains.without(backup.orders.drains);
+  std::erase_if(drains.parts,
+                [&](const Drain& part) { return DrainChange(present, part, true).latest != kLongAgo; });
+  return drains;
+}
+
 std::vector<Setting> merged_settings(const Backup& present, const Backup& backup) {
   const auto applies = [](const Asked& asked) { return asked.kind == RequestKind::kSettings; };
-  const bool changed = has_changed_since(present, backup, applies, applies);
+  const StoredRequest* own = last_record(present, applies);
+  const bool changed = had_long_ago(present, last_record(backup, applies)) ||
+                       (own != nullptr && !backup.lists(*own) && has_seen(present, backup, applies));
   return backup.orders.settings.empty() || changed ? present.orders.settings : backup.orders.settings;
 }
 
-Checked<SavedOrders> merged_orders(const Site& site, PathCounts& counts, const CommittedFacts& facts,
-                                   const Backup& present, const Backup& backup, RestorePlan& plan) {
+// Those of the backup's drains that must stay out of `drains`, so that every pair keeps a path. Fails if the
+// operator can make room for them, by ending drains that were asked of this log.
+Checked<DrainSet> drains_without_room(const Site& site, PathCounts& counts, const Backup& present,
+                                      const Backup& backup, const DrainSet& drains) {
+  const DrainSet& own = present.orders.drains;
+  const DrainSet& saved = backup.orders.drains;
+  // Drains that a cluster has held on this fabric come back as they were, even if edited matchings have made
+  // them unsafe since. Hosts ignore a drain that leaves a pair no path.
+  const auto stranded_by = [&](const DrainSet& some) -> std::uint64_t {
+    const bool held = some == own || (some == saved && backup.shape == present.shape);
+    return held ? 0 : counts.cut_off_by(some);
+  };
+  const std::uint64_t pairs = stranded_by(drains);
+  if (pairs == 0) return DrainSet();
+  const DrainSet asked = own.without(saved).without(only_absent(present, backup));
+  if (!asked.empty() && stranded_by(drains.without(asked)) == 0) {
+    return because(Reason::kNoPath,
+                   bad_input("with the backup's drains and the cluster's own, {} pairs of ToRs would "
+                             "have no static or rotor path",
+                             pairs));
+  }
+  DrainSet left_out = drains.without(own);
+  std::erase_if(left_out.parts, [&](const Drain& part) { return !takes_paths(site.fabric, part); });
+  return left_out;
+}
+
+struct MergedOrders {
+  SavedOrders orders;
+  DrainSet left_out;
+};
+
+Checked<MergedOrders> merged_orders(const Site& site, PathCounts& counts, const CommittedFacts& facts,
+                                    const Backup& present, const Backup& backup) {
   const auto exists = [&](const Drain& part) {
     return site.id_limits().allows(part.tor.value_or(TorId())) &&
            (!part.device || site.cabling.spine_of(*part.device) == part.spine) &&
@@ -154,24 +197,8 @@ Checked<SavedOrders> merged_orders(const Site& site, PathCounts& counts, const C
   if (orders.drains.parts.size() > kMostDrains)
     return because(Reason::kLimit,
                    bad_input("with the backup's drains, more than {} parts would be drained", kMostDrains));
-  // Drains that a cluster has held on this fabric come back as they were, even if edited matchings have made
-  // them unsafe since. Hosts ignore a drain that leaves a pair no path.
-  const bool held = orders.drains == present.orders.drains ||
-                    (orders.drains == saved.drains && backup.shape == present.shape);
-  if (const std::uint64_t pairs = held ? 0 : counts.cut_off_by(orders.drains); pairs > 0) {
-    if (orders.drains != saved.drains) {
-      return because(Reason::kNoPath,
-                     bad_input("with the backup's drains and the cluster's own, {} pairs of ToRs would "
-                               "have no static or rotor path",
-                               pairs));
-    }
-    // A growth has rewired the paths since, and no undrain could take the drains out of the file.
-    DrainSet outgrown = saved.drains.without(facts.drains);
-    std::erase_if(outgrown.parts, [&](const Drain& part) { return !takes_paths(site.fabric, part); });
-    orders.drains = saved.drains.without(outgrown);
-    plan.note("some parts are NOT drained, as the fabric has grown and pairs would have no path",
-              outgrown.parts, &Drain::name);
-  }
+  const DrainSet left_out = HELIO_TRY(drains_without_room(site, counts, present, backup, orders.drains));
+  orders.drains = orders.drains.without(left_out);
   const auto added = std::ranges::find_if(orders.drains.parts, [&](const Drain& part) {
     return !facts.drains.has(part) && takes_paths(site.fabric, part);
   });
@@ -179,20 +206,26 @@ Checked<SavedOrders> merged_orders(const Site& site, PathCounts& counts, const C
   if (fits && added != orders.drains.parts.end())
     fits = check_growths_allow(site, counts, facts, orders.drains, *added);
   if (!fits) return bad_input("the backup's drains do not fit a growth: {}", fits.error().message);
-  return orders;
+  return MergedOrders{orders, left_out};
 }
 
 bool same_settings(const std::vector<Setting>& one, const std::vector<Setting>& other) {
   return one.size() == other.size() && settings_unlike(one, other).empty();
 }
 
-void note_orders(const SavedOrders& present, const SavedOrders& saved, const SavedOrders& merged,
-                 RestorePlan& plan) {
+void note_orders(const Backup& log, const Backup& backup, const MergedOrders& outcome, RestorePlan& plan) {
+  const SavedOrders& present = log.orders;
+  const SavedOrders& saved = backup.orders;
+  const SavedOrders& merged = outcome.orders;
+  plan.note("some parts are NOT drained, as the fabric has changed and pairs would have no path",
+            outcome.left_out.parts, &Drain::name);
   plan.note("the backup's drains come back", merged.drains.without(present.drains).parts, &Drain::name);
   plan.note("drains that had ended before the backup end", present.drains.without(merged.drains).parts,
             &Drain::name);
+  const DrainSet asked = merged.drains.without(only_absent(log, backup));
+  plan.note("the fabric file's absent ToRs stay drained", merged.drains.without(asked).parts, &Drain::name);
   std::vector<Drain> differing;
-  std::ranges::set_symmetric_difference(merged.drains.parts, saved.drains.parts,
+  std::ranges::set_symmetric_difference(asked.parts, saved.drains.without(outcome.left_out).parts,
                                         std::back_inserter(differing));
   plan.note("later changes of drains stay", differing, &Drain::name);
   if (!same_settings(merged.settings, saved.settings))
@@ -289,8 +322,10 @@ Checked<RestorePlan> plan_restore(const Site& site, PathCounts& counts, const Co
   backup.orders.drains = recabled(backup.orders.drains, site.cabling);
   const Backup present = back_up(state, here);
   HELIO_TRY(check_shape("backup", backup.shape, present.shape));
+  const bool inherited = backup.origin && backup.origin->cluster != here.cluster &&
+                         std::ranges::count(state.lasting().former_clusters, backup.origin->cluster) > 0;
   // The log has had all of it, and may have changed it since. That goes for a clone's log too.
-  const bool earlier = !backup.requests.empty() && follows(present, backup);
+  const bool earlier = (inherited || !backup.requests.empty()) && follows(present, backup);
   const bool foreign = request.other_cluster || (backup.origin && backup.origin->cluster != here.cluster);
   if (foreign && !earlier && !request.other_cluster) {
     return bad_input(
@@ -318,13 +353,18 @@ Checked<RestorePlan> plan_restore(const Site& site, PathCounts& counts, const Co
   }
   note_credentials(present, backup, plan);
 
-  const SavedOrders orders =
-      earlier ? present.orders : HELIO_TRY(merged_orders(site, counts, state.facts(), present, backup, plan));
+  const MergedOrders merged = earlier
+                                  ? MergedOrders{present.orders}
+                                  : HELIO_TRY(merged_orders(site, counts, state.facts(), present, backup));
+  const SavedOrders& orders = merged.orders;
   if (orders.drains != present.orders.drains || !same_settings(orders.settings, present.orders.settings))
     plan.entry.orders = orders;
-  note_orders(present.orders, backup.orders, orders, plan);
+  note_orders(present, backup, merged, plan);
   HELIO_TRY(restore_circuits(site, state, present, backup, orders.drains, plan));
   RestoredGrowths growths = restore_growths(site, counts, state.facts(), orders.drains, backup.growths);
+  if (earlier)
+    plan.note("the log is ready again to grow to", growths.added,
+              [](const Growth& each) { return fmt::format("{} ToRs", each.tors); });
   plan.entry.growths = std::move(growths.added);
   for (const std::uint64_t tors : growths.left_out) {
     plan.notes.push_back(

@@ -161,6 +161,9 @@ Result<> CommittedState::take(Token term, const CredentialEntry& entry) {
 }
 
 Result<> CommittedState::take(Token term, const KeyringEntry& entry) {
+  if (const ClusterId former = facts_.keyring.cluster;
+      entry.start && former != ClusterId() && std::ranges::count(lasting_.former_clusters, former) == 0)
+    lasting_.former_clusters.push_back(former);
   entry.apply_to(facts_.keyring, term);
   lasting_.keep_token_records(facts_.keyring, facts_.history);
   return {};

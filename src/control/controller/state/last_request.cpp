@@ -1,0 +1,36 @@
+#include "control/controller/state/last_request.h"
+
+#include "control/consensus/applier.h"
+#include "control/controller/state/stored_form.h"
+
+namespace heliostat {
+namespace {
+
+class LogReplay final : public StateMachine {
+ public:
+  explicit LogReplay(const Site& site) : limits_(site.id_limits()), state_(site.fabric) {}
+
+  Result<> apply(LogPosition position, std::string_view payload) override {
+    return state_.apply(position.term, HELIO_TRY(decode_entry(payload, limits_)));
+  }
+  [[nodiscard]] FrozenState snapshot() const override { return freeze(state_); }
+  [[nodiscard]] std::size_t snapshot_bytes() const override { return snapshot_bytes_of(state_); }
+  Result<> restore(std::string_view snapshot) override { return restore_snapshot(snapshot, limits_, state_); }
+
+  [[nodiscard]] const std::vector<StoredRequest>& records() const { return state_.facts().history.records; }
+
+ private:
+  IdLimits limits_;
+  CommittedState state_;
+};
+
+}  // namespace
+
+Result<std::optional<StoredRequest>> last_request_in(const Site& site, const Recovered& disk) {
+  LogReplay replay(site);
+  HELIO_TRY(
+      Applier(0).apply_through(disk.log.last().index, disk.log, FrozenSnapshot::of(disk.snapshot), replay));
+  return replay.records().empty() ? std::nullopt : std::optional(replay.records().back());
+}
+
+}  // namespace heliostat
