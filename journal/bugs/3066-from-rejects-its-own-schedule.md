@@ -6,6 +6,11 @@
 
 **Cause.** Since the fixes of bugs 3002 and 3003, waiting requests are committed ahead of every schedule. A run's own schedule names the circuits that they waited for. This comes from reading the code.
 
-**Fix.** None yet: the bug is open.
+**Fix.** Beside waiting requests, a staged schedule loses the changes that restate a recorded circuit, and the disconnect that frees a waiting pin's port. The first move nothing, and the pin does the second by itself.
+Any other use of a drained part or a pinned port is still refused.
 
-**Test.** `test_a_rehearsals_schedule_replays_from_the_same_recording` in `tests/e2e/test_recorded_requests.py`, a strict expected failure.
+Leaving the waiting requests out for staged schedules would have been shorter. It would have brought back bug 3003 for them, and lost the drain's outcome.
+
+**Cost.** None.
+
+**Test.** `test_a_rehearsals_schedule_replays_from_the_same_recording` in `tests/e2e/test_recorded_requests.py`, which was the expected failure. It now compares the circuits too, in both engines.

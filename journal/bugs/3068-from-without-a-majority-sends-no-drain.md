@@ -6,6 +6,8 @@
 
 **Cause.** Since the fix of bug 3003, drains wait until the recorded state is set, and the request to resume planning repeats while there is no majority. This comes from reading the code.
 
-**Fix.** None yet: the bug is open.
+**Fix.** A faults file's requests wait only for recorded requests that were waiting, as a schedule does, and not once the cluster has refused those.
 
-**Test.** `test_a_drain_without_a_majority_is_refused_in_a_rehearsal_from_a_recording` in `tests/e2e/test_recorded_requests.py`, a strict expected failure.
+**Cost.** None.
+
+**Test.** `test_a_drain_without_a_majority_is_refused_in_a_rehearsal_from_a_recording` in `tests/e2e/test_recorded_requests.py`, which was the expected failure.

@@ -16,24 +16,26 @@
 namespace heliostat {
 namespace {
 
-// Makes a call while the follower goes on, so that the answer and the trace are of the same moment.
-class CallBesideFollower final : public Node {
+// Asks questions while the follower goes on, so that the answers and the trace are of the same moment.
+class BesideFollower final : public Node {
  public:
-  CallBesideFollower(OperatorCall& call, DemandFollower& follower) : call_(call), follower_(follower) {}
+  BesideFollower(Node& asker, DemandFollower& follower) : asker_(asker), follower_(follower) {}
 
   void receive(Time now, NodeId from, Message message, Outbox& out) override {
-    talks_to(from).receive(now, from, std::move(message), out);
+    Node& receiver = std::holds_alternative<CounterLog>(message) ? follower_ : asker_;
+    receiver.receive(now, from, std::move(message), out);
   }
-  void disconnected(Time now, NodeId peer) override { talks_to(peer).disconnected(now, peer); }
-  void held_up(Time now, Duration span) override { call_.held_up(now, span); }
+  void disconnected(Time now, NodeId peer) override { asker_.disconnected(now, peer); }
+  void held_up(Time now, Duration span) override {
+    asker_.held_up(now, span);
+    follower_.held_up(now, span);
+  }
   Time tick(Time now, Outbox& out) override {
-    return std::min(call_.tick(now, out), follower_.tick(now, out));
+    return std::min(asker_.tick(now, out), follower_.tick(now, out));
   }
 
  private:
-  Node& talks_to(NodeId peer) { return peer.role == Role::kTor ? static_cast<Node&>(follower_) : call_; }
-
-  OperatorCall& call_;
+  Node& asker_;
   DemandFollower& follower_;
 };
 
@@ -83,7 +85,7 @@ class RecordCommand final : public OperatorCommand {
     HELIO_TRY(conduct(cluster, survey));
     const ControllerStatus* status = best_status(*cluster.site, replicas_of(cluster), survey);
     if (status == nullptr || !status->leading) return failed("the leader has just been lost. Try again");
-    const DrainSet out_of_order = failed_parts(*cluster.site, *status, survey);
+    DrainSet out_of_order = failed_parts(*cluster.site, *status, survey);
     Recording recording{out_, HELIO_TRY(fabric_in_force(cluster.site->fabric, status->settings))};
     HELIO_TRY(Recording::make_room(out_));
     TraceWriter trace = HELIO_TRY(TraceWriter::create(recording.trace_file()));
@@ -104,7 +106,7 @@ class RecordCommand final : public OperatorCommand {
     if (!follower.has_heard_any()) return failed("no ToR's agent answers. See `heliostat status`");
 
     OperatorCall call(replicas_of(cluster), {RequestId(CallOptions::random_request_id()), ShowWiring{}}, 30s);
-    CallBesideFollower both(call, follower);
+    BesideFollower both(call, follower);
     HELIO_TRY(runtime->run(both, [&] { return call.result().has_value(); }));
     const Time start = clock_now();
     const OperatorReply reply = call.result().value_or(OperatorReply{.outcome = Outcome::kUnknown});
@@ -117,11 +119,12 @@ class RecordCommand final : public OperatorCommand {
                !std::ranges::binary_search(pinned, circuit);
       });
     }
-    recording.state = state_of(*cluster.site, *status, wiring, out_of_order);
 
     fmt::print(stderr, "Recording for {} s. Ctrl-C ends it sooner, and keeps it.\n", seconds_);
     follower.begin(start);
     follower.end_at(start + std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds_)));
+    if (!out_of_order.empty()) HELIO_TRY(look_again(cluster, *runtime, follower, out_of_order));
+    recording.state = state_of(*cluster.site, *status, wiring, out_of_order);
     HELIO_TRY(runtime->run(follower, caught_up));
     HELIO_TRY(follower.finish());
     HELIO_TRY(trace.commit());
@@ -129,6 +132,17 @@ class RecordCommand final : public OperatorCommand {
   }
 
  private:
+  // A survey that meets a silent node takes seconds, in which a stall may have passed.
+  static Result<> look_again(const Cluster& cluster, Runtime& runtime, DemandFollower& follower,
+                             DrainSet& out_of_order) {
+    Survey survey = status_survey(all_nodes_of(cluster));
+    BesideFollower both(survey, follower);
+    HELIO_TRY(runtime.run(both, [&] { return survey.finished(); }));
+    const ControllerStatus* status = best_status(*cluster.site, replicas_of(cluster), survey);
+    if (status != nullptr && status->leading) out_of_order = failed_parts(*cluster.site, *status, survey);
+    return {};
+  }
+
   [[nodiscard]] Result<> conclude(const Recording& recording, const ControllerStatus& status,
                                   const DrainSet& out_of_order, const DemandFollower& follower,
                                   const TraceTotals& totals) const {

@@ -1,5 +1,8 @@
 #include "fabric/fabric_state.h"
 
+#include <map>
+#include <set>
+
 #include "fabric/cabling.h"
 #include "fabric/wiring.h"
 
@@ -68,6 +71,27 @@ void find_waiting_pins(const Fabric& fabric, FabricState& state) {
     (filler.has(pin) ? state.pins : state.waiting_pins).push_back(pin);
   }
   std::ranges::set_union(std::exchange(state.circuits, {}), state.pins, std::back_inserter(state.circuits));
+}
+
+void leave_to_waiting_requests(const FabricState& state, Schedule& staged) {
+  if (!state.has_waiting_requests()) return;
+  using Port = std::pair<SpineId, TorId>;
+  std::set<Port> claimed;
+  for (const Circuit& pin : state.waiting_pins) claimed.emplace(pin.spine, pin.src);
+  std::map<Port, TorId> unmoved;
+  for (const auto [spine, src, dst] : state.circuits) unmoved[{spine, src}] = dst;
+  for (ScheduleStep& step : staged.steps) {
+    std::erase_if(step.stage.changes, [&](const Change& change) {
+      const auto lit = unmoved.find({change.spine, change.src});
+      if (lit == unmoved.end()) return false;
+      if (lit->second == change.dst && !step.stage.blackout) return true;
+      unmoved.erase(lit);
+      return change.dst == kNoTor && claimed.contains({change.spine, change.src});
+    });
+  }
+  std::erase_if(staged.steps, [](const ScheduleStep& step) {
+    return step.stage.changes.empty() && step.only_named.empty();
+  });
 }
 
 FabricState carry_over(const FabricState& state, const Fabric& from, const Fabric& to) {

@@ -49,8 +49,13 @@ struct CounterLog {
       waiting;  // What is left of the flows under way, unless there is `more`.
   // An emulated host counts ahead of time, so the rates of a whole answer are those of this much later.
   Duration ahead{};
+  // Since its boot, how long an emulated host has stood still with its feeders gone. That traffic is not
+  // counted.
+  Duration missed{};
 
-  [[nodiscard]] bool well_formed() const { return is_plausible(as_of); }
+  [[nodiscard]] bool well_formed() const {
+    return is_plausible(as_of) && missed >= 0s && is_plausible(Time(missed));
+  }
 };
 
 }  // namespace heliostat

@@ -5,17 +5,10 @@ import signal
 import subprocess
 import time
 
-import pytest
 from jobs_support import rows_of
 from live_support import wait_until
 
 
-class BytesAreInvented(Exception):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=BytesAreInvented,
-                   reason="bug 3071: a burst is recorded as lasting for as long as a stalled host was not fed")
 def test_a_host_that_stalls_in_a_burst_is_recorded_with_no_more_than_was_offered(rig, tmp_path):
     """The four ToRs of a host send 1 GB/s each, and take turns, so one is always in a burst."""
     (tmp_path / "bursts.csv").write_text("start_us,src,dst,bytes,duration_us\n" + "".join(
@@ -35,5 +28,5 @@ def test_a_host_that_stalls_in_a_burst_is_recorded_with_no_more_than_was_offered
             replay.kill()
     rows = rows_of(tmp_path / "rec/trace.csv")
     sent = [sum(int(row["bytes"]) for row in rows if int(row["src"]) == src) for src in range(4)]
-    if max(sent) > 1.1e9 * facts["seconds"]:
-        raise BytesAreInvented(sent, facts)
+    assert max(sent) <= 1.1e9 * facts["seconds"]
+    assert facts["unheard_share"] > 0 or min(sent) >= 0.9e9 * facts["seconds"]

@@ -27,11 +27,13 @@ void EarlyBatches::add(Time now, NodeId client, ArrivalBatch batch, Outbox& out)
     }
     feed.lost_edges &= !batch.restates;
     feed.sequence = batch.sequence;
+    if (batch.restates && !feed.counters.silent() && read > feed.read + longest_counter_gap(site_.fabric))
+      feed.counters.stop(feed.read, read, counters_);
     // The later batches of one read have no edges, and must not count as the next read.
     if (batch.read_at && (std::exchange(feed.read, read) != read || batch.restates))
       feed.counters.take(read, batch, counters_);
     feed.due = std::max(feed.due, read);
-    at = std::max(now, feed.due);
+    at = feed.fed_at = std::max(now, feed.due);
     expire_at_ = std::min(expire_at_, at + longest_counter_gap(site_.fabric));
   }
   items_ += 1 + batch.items();
@@ -57,11 +59,11 @@ Time EarlyBatches::expire(Time now) {
   expire_at_ = kNever;
   for (auto at = feeds_.begin(); at != feeds_.end();) {
     Feed& feed = at->second;
-    if (const Time ends = feed.due + longest_counter_gap(site_.fabric); ends > now) {
+    if (const Time ends = feed.fed_at + longest_counter_gap(site_.fabric); ends > now) {
       expire_at_ = std::min(expire_at_, ends);
       ++at;
     } else {
-      if (!feed.counters.silent()) feed.counters.stop(now, counters_);
+      if (!feed.counters.silent()) feed.counters.stop(feed.read, now, counters_);
       at = feeds_.erase(at);
     }
   }

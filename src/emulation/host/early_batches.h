@@ -34,7 +34,8 @@ class EarlyBatches {
     FeedCounters counters;
     std::uint64_t sequence = 0;
     Time read = kLongAgo;
-    Time due = kLongAgo;  // Of its last batch.
+    Time due = kLongAgo;     // Of its last batch.
+    Time fed_at = kLongAgo;  // The same, or when that came if it was late.
     bool lost_edges = false;
   };
 

@@ -59,6 +59,7 @@ void Emulator::disconnected(Time /*now*/, NodeId peer) {
 }
 
 Time Emulator::tick(Time now, Outbox& out) {
+  missed_ += now - std::min(now, std::exchange(feeders_stay_until_, now + site_.fabric.control.lease));
   follow_orders(now);
   if (links_.sweep(now)) plane_.outages_changed(now);
   const Time horizon = std::min(now, follow_agent());
@@ -103,6 +104,7 @@ void Emulator::measure(Time now, std::vector<Metric>& metrics) const {
 
 CounterLog Emulator::counted(Time now, const ReadCounters& request) {
   CounterLog log = tap_.answer(now, request, [&] { return early_.counted_rates(); });
+  log.missed = missed_;
   if (!request.wants_waiting || log.more) return log;
   std::vector<CountedChange>& waiting = log.waiting.emplace();
   for (const auto& [src, dst, since, servers, bytes] : plane_.waiting_flows())

@@ -58,6 +58,8 @@ class Emulator final : public Node, private CounterListener {
   Ledger ledger_;
   EventLog events_{EventLog::kMostUnread};
   SpineLinks links_;
+  Time feeders_stay_until_ = kNever;
+  Duration missed_{};
   StepRates flows_;
   std::unique_ptr<FlowOutlook> outlook_;  // Null in virtual time.
   DataPlane plane_;

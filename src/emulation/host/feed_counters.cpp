@@ -18,12 +18,12 @@ void FeedCounters::take(Time end, const ArrivalBatch& batch, CounterListener& li
     const Duration into_read = std::clamp(edge.at - (*batch.read_at - period_), Duration(), period_);
     counter.shortfall += (rate - std::exchange(counter.rate, rate)) * into_read.count();
   }
-  show(end, listener);
+  show(end - period_, end, listener);
 }
 
-void FeedCounters::stop(Time end, CounterListener& listener) {
+void FeedCounters::stop(Time since, Time end, CounterListener& listener) {
   silence_all();
-  show(end, listener);
+  show(since, end, listener);
 }
 
 void FeedCounters::list_rates(std::vector<RateChange>& rates) const {
@@ -43,7 +43,7 @@ void FeedCounters::silence_all() {
   for (const auto& [key, counter] : counters_) list(key).rate = 0;
 }
 
-void FeedCounters::show(Time end, CounterListener& listener) {
+void FeedCounters::show(Time start, Time end, CounterListener& listener) {
   std::ranges::sort(listed_);
   changes_.clear();
   std::erase_if(listed_, [&](std::uint32_t key) {
@@ -60,7 +60,7 @@ void FeedCounters::show(Time end, CounterListener& listener) {
     if (counter.rate == 0) counters_.erase(found);
     return true;
   });
-  listener.read(end, changes_);
+  listener.read_since(start, end, changes_);
 }
 
 }  // namespace heliostat

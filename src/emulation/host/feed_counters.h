@@ -17,8 +17,8 @@ class FeedCounters {
 
   // Tells the listener of the batch's read, which it has, and which ends at `end`.
   void take(Time end, const ArrivalBatch& batch, CounterListener& listener);
-  // The feed has stopped, or some of its edges are lost.
-  void stop(Time end, CounterListener& listener);
+  // Nothing is known of the feed after `since`, which has come to light at `end`.
+  void stop(Time since, Time end, CounterListener& listener);
   [[nodiscard]] bool silent() const { return counters_.empty(); }
   void list_rates(std::vector<RateChange>& rates) const;
 
@@ -32,7 +32,7 @@ class FeedCounters {
 
   Counter& list(std::uint32_t key);
   void silence_all();
-  void show(Time end, CounterListener& listener);
+  void show(Time start, Time end, CounterListener& listener);
 
   Duration period_;
   TorId first_;

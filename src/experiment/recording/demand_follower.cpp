@@ -48,6 +48,9 @@ Result<> DemandFollower::take(Time now, HostId id, const CounterLog& log) {
   const Duration slewed = host.to_own_clock - 10 * (drifted - host.to_own_clock);
   host.to_own_clock = log.whole || now < start_ ? bound : std::max(bound, slewed);
   host.asked = false;
+  if (const Duration missed = log.missed - std::exchange(host.missed, log.missed); !log.whole)
+    unheard_tor_ms_ +=
+        in_ms(in_trace(now) - in_trace(now - missed)) * static_cast<double>(site_.layout.tors_of(id).size());
   const bool has_listed_flows = start_ != kNever && !host.question.wants_waiting;
   host.question = {log.host, log.next, host.question.wants_waiting && !log.waiting};
   host.due = log.more ? now : now + period_;

@@ -48,6 +48,7 @@ class DemandFollower : public Node {
     bool asked = false;
     bool excused = false;
     Time heard_until = kLongAgo;
+    Duration missed{};
     // What to add to its clock. An answer gives an upper bound, so the quickest gives the best.
     Duration to_own_clock{};
     Time clock_set_at;

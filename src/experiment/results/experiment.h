@@ -59,7 +59,8 @@ struct Experiment {
     const Duration heard = until_rows_are_heard();
     for (Fault& fault : faults) fault.at = fault.is_request() ? std::max(fault.at, heard) : fault.at;
     std::ranges::stable_sort(faults, {}, &Fault::at);
-    if (!schedule || schedule->staged) return;
+    if (!schedule) return;
+    if (schedule->staged) return leave_to_waiting_requests(*from, *schedule);
     for (ScheduleStep& step : schedule->steps) step.at = std::max(step.at, heard);
   }
   [[nodiscard]] bool resumes_planning() const {

@@ -88,10 +88,10 @@ class PollingRunner final : public ExperimentRunner {
     if (phase_ == Phase::kPlaying) next = std::min(next, inject_faults(now, out));
     if (phase_ == Phase::kPlaying || phase_ == Phase::kDraining) next = std::min(next, recorder_.sample(now));
     if (setter_) next = std::min(next, setter_->tick(now, out));
-    const bool state_is_whole = !setter_ || setter_->finished();
-    if (schedule_ && (state_is_whole || !experiment_.has_waiting_requests()))
-      next = std::min(next, schedule_->tick(now, out));
-    if (state_is_whole) next = std::min(next, drains_.tick(now, trace_time(now), out));
+    const bool state_is_whole = !setter_ || setter_->finished() || !experiment_.has_waiting_requests();
+    if (schedule_ && state_is_whole) next = std::min(next, schedule_->tick(now, out));
+    if (state_is_whole || setter_->is_refused())
+      next = std::min(next, drains_.tick(now, trace_time(now), out));
     return std::min(next, poller_.tick(now, out));
   }
 

@@ -116,12 +116,14 @@ void StateSetter::take_result(Time now, const OperatorReply& reply) {
   const bool too_late = sets_up_ && now - first_asked_at_.value_or(now) >= time_to_light_ + kLongestSetUpCall;
   const bool is_final = reply.outcome == Outcome::kInvalid && reply.reason != Reason::kScheduleRunning;
   if (is_final || too_late) failure_ = state_not_set(reply.text).error();
+  refused_ = reply.outcome == Outcome::kRefused;
   due_ = now + 10ms;
 }
 
 void StateSetter::go_on() {
   call_.reset();
   first_asked_at_.reset();
+  refused_ = false;
   requests_.pop_front();
 }
 

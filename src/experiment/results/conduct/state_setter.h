@@ -26,6 +26,8 @@ class StateSetter {
   Time tick(Time now, Outbox& out);
 
   [[nodiscard]] bool finished() const { return requests_.empty(); }
+  // Whether the cluster takes no request, as of the last call.
+  [[nodiscard]] bool is_refused() const { return refused_; }
   [[nodiscard]] const std::optional<Error>& failure() const { return failure_; }
 
  private:
@@ -36,6 +38,7 @@ class StateSetter {
   std::vector<NodeId> replicas_;
   bool sets_up_ = true;  // The trace has no start yet.
   bool ports_fail_;
+  bool refused_ = false;
   Duration time_to_light_;
   std::optional<Time> first_asked_at_;
   std::deque<OperatorRequest> requests_;
