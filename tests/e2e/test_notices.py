@@ -67,13 +67,8 @@ def test_notices_in_the_log_do_not_shift_a_recorded_schedule(heliostat, tmp_path
     assert lit_at("told", "--schedule", "r/schedule.jsonl", "--notices", "other.csv") == recorded
 
 
-class ReplayedAtOtherTimes(AssertionError):
-    pass
-
-
-@pytest.mark.parametrize("seed, replicas", [(seed, 5) for seed in range(1, 11)] + [
-    pytest.param(1, 1, marks=pytest.mark.xfail(strict=True, raises=ReplayedAtOtherTimes,
-                                               reason="bug 902: with one replica, circuits come up a sync apart"))])
+@pytest.mark.parametrize("replicas", [1, 5])
+@pytest.mark.parametrize("seed", range(1, 11))
 def test_dense_notices_do_not_shift_a_recorded_schedule(heliostat, tmp_path, seed, replicas):
     """Bug 345."""
     heliostat("trace", "generate", "squeeze", "--tors", 32, "--seconds", 1, "--seed", seed, "--out", "t.csv")
@@ -85,9 +80,7 @@ def test_dense_notices_do_not_shift_a_recorded_schedule(heliostat, tmp_path, see
     heliostat("rehearse", "--trace", "t.csv", "--fabric", "f.toml", "--notices", "n.csv", "--out", "r")
     heliostat("rehearse", "--trace", "t.csv", "--fabric", "f.toml", "--schedule", "r/schedule.jsonl", "--out", "again")
     first, again = (sorted((tmp_path / out / "circuits.csv").read_text().splitlines()) for out in ("r", "again"))
-    assert [line.split(",")[:3] for line in first] == [line.split(",")[:3] for line in again]
-    if first != again:
-        raise ReplayedAtOtherTimes(sorted(set(first) ^ set(again))[:4])
+    assert first == again
 
 
 def test_nothing_moves_before_the_notice_is_told(heliostat, tmp_path):

@@ -118,6 +118,8 @@ class Raft {
   [[nodiscard]] bool confirmed_by_all(Ticket ticket) const;
   // For a leader: whether it and every follower that it has lately heard have stored this entry.
   [[nodiscard]] bool held_by_all(LogIndex index) const;
+  // Whether a new entry would delay the commit of earlier ones, as its write could go ahead of their seal.
+  [[nodiscard]] bool awaits_seal() const { return holds_only_copy() && commit_ < log_.last().index; }
 
   // Takes note of a fencing token met elsewhere. If it is higher, steps down and later campaigns above it.
   void observe_term(Token token);

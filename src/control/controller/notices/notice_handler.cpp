@@ -67,7 +67,8 @@ void NoticeHandler::propose(Time now, bool beside_stage, Time rollout_at, bool p
   const bool step_is_near = running && running->schedule.staged && rollout_at <= now + room_for_write_;
   if (beside_stage) staged_at_ = now;
   held_until_ = kNever;
-  if (writing(now) || (step_is_near && !beside_stage)) return;
+  const bool stage_is_unsealed = now < staged_at_ + kPlannerAtWorkFor && raft_.awaits_seal();
+  if (writing(now) || ((step_is_near || stage_is_unsealed) && !beside_stage)) return;
   if (now < trickle_at_ && raft_.bytes_behind_snapshot() > kMostBehindSnapshot) return;
   const std::optional<Duration> ahead = keeper_.lead_clock(now, raft_);
   if (!ahead || (!beside_stage && holds_for_stage(now, planner_busy))) return;
