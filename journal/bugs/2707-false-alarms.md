@@ -11,3 +11,11 @@
 **Cost.** None.
 
 **Test.** `tests/e2e/test_cluster_folders.py`, which failed on 0.7.0. Also `tests/e2e/test_absent_tors.py`.
+
+## pairs.csv gave a bad port's loss to no pair
+
+**Cause.** A source books its streams as delivered when they leave. What a switch then lost went to the last row, `*,*`, though a circuit's frames name their pair.
+
+**Fix.** A switch books what it drops from a circuit's frames to that pair, or to the pair whose bytes the circuit relays. That covers lossy and failed ports, and frames that meet the dark.
+
+**Test.** `test_a_bad_port_costs_the_pair_whose_circuit_it_carries` in `tests/e2e/test_pairs.py`, which was the expected failure.

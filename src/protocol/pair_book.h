@@ -33,6 +33,8 @@ class PairBook {
   // when they were sent. With no path, it hit all but the pairs' own circuits, or for kAllTors, the frames
   // that are for no one ToR.
   virtual void lost(TorId dst, std::optional<Path> path, Bytes bytes, Time from, Time until) = 0;
+  // A circuit's frames do name their pair.
+  virtual void lost_by(TorId src, TorId dst, Path path, Bytes bytes, Time at) = 0;
   // Flows, which their receiver counts.
   virtual void delivered(const PairBytes& bytes, Time at) = 0;
   // A node calls this for each record that it sends. Only a book in another process than the observer's has

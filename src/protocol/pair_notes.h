@@ -27,6 +27,7 @@ struct StreamsLost {
   Bytes bytes;
   Time from;
   Time until;
+  TorId src = kNoTor;  // If it is known.
 };
 using PairNote = std::variant<PairCarried, StreamsLost>;
 

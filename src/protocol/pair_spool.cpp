@@ -41,6 +41,10 @@ void PairSpool::lost(TorId dst, std::optional<Path> path, Bytes bytes, Time from
   add(StreamsLost{dst, path, bytes, from, until});
 }
 
+void PairSpool::lost_by(TorId src, TorId dst, Path path, Bytes bytes, Time at) {
+  add(StreamsLost{dst, path, bytes, at, at, src});
+}
+
 void PairSpool::delivered(const PairBytes& bytes, Time at) { add(note_of(bytes, true, at, at)); }
 
 void PairSpool::add(const PairNote& note) {
@@ -85,7 +89,9 @@ bool enter(const PairNote& note, Duration clock_ahead, PairBook& book) {
   if (!std::visit(is_dated, note)) return false;
   if (const auto* loss = std::get_if<StreamsLost>(&note)) {
     if (!is_amount(loss->bytes) || loss->until > loss->from + 1min) return false;
-    book.lost(loss->dst, loss->path, loss->bytes, loss->from - clock_ahead, loss->until - clock_ahead);
+    is_tor(loss->src) && loss->path
+        ? book.lost_by(loss->src, loss->dst, *loss->path, loss->bytes, loss->until - clock_ahead)
+        : book.lost(loss->dst, loss->path, loss->bytes, loss->from - clock_ahead, loss->until - clock_ahead);
     return true;
   }
   const auto& told = std::get<PairCarried>(note);

@@ -19,6 +19,7 @@ class PairSpool final : public PairBook {
 
   void sent(const PairBytes& bytes, Time from, Time until) override;
   void lost(TorId dst, std::optional<Path> path, Bytes bytes, Time from, Time until) override;
+  void lost_by(TorId src, TorId dst, Path path, Bytes bytes, Time at) override;
   void delivered(const PairBytes& bytes, Time at) override;
   void answer(NodeId observer, const RecordRequest& request, Record& record) override;
 

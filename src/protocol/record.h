@@ -129,6 +129,7 @@ struct HostRecord {
   Bytes fullest_buffer;  // Of any one ToR now.
   // Sum over delivered bytes of their modelled queueing delay, in MiB times microseconds.
   std::uint64_t queueing_mib_us = 0;
+  ByteCounter guessed;  // Sent by a guess of the links' loads, as the link model gave no answer.
   RetargetHistogram retargets;
   std::vector<TorTotals> tors;             // If details were asked for.
   std::vector<CircuitUp> lit;              // Likewise: every circuit that is installed now.

@@ -87,17 +87,12 @@ def test_a_dead_host_costs_only_the_pairs_of_its_tors(rehearse, tmp_path):
     assert pairs["15", "3"]["delivered"] / pairs["15", "3"]["offered"] == pytest.approx(0.2, abs=0.03)
 
 
-class LossIsNobodys(AssertionError):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=LossIsNobodys, reason="bug 2707: what a bad port loses is given to no pair")
 def test_a_bad_port_costs_the_pair_whose_circuit_it_carries(rehearse, tmp_path):
     (tmp_path / "faults.toml").write_text(
         '[[fault]]\nat_ms = 100\naction = "lose-packets"\npercent = 50\ntarget = "port:48:0"\n')
     pairs = rehearse("full", [stream(0, 1, 96, ms=300), stream(2, 3, 96, ms=300)],
                      fabric="demand_aware.spines = 1", options=["--faults", "faults.toml"])
-    assert json.loads((tmp_path / "r/summary.json").read_text())["bytes"]["dropped"]["link_lost"] > 0
+    lost = json.loads((tmp_path / "r/summary.json").read_text())["bytes"]["dropped"]["link_lost"]
+    assert lost > 0
     assert pairs["2", "3"]["dropped"] == 0
-    if pairs["0", "1"]["dropped"] == 0:
-        raise LossIsNobodys
+    assert pairs["0", "1"]["dropped"] >= lost

@@ -108,17 +108,11 @@ def test_a_recorded_schedule_lights_the_circuits_that_were_lit_before_the_trace(
         raise FillersReplayedLate(len(first - again))
 
 
-class GuessesGoUnsaid(AssertionError):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=GuessesGoUnsaid, reason="bug 3041: hosts do not tell that they have guessed")
 def test_a_run_says_that_the_link_model_gave_no_answer(play):
     pause = "".join(f'[[fault]]\nat_ms = {at}\naction = "{action}"\ntarget = "switch:0"\n'
                     for at, action in [(100, "pause"), (350, "resume")])
     summary = play("rehearse", [(0, 0, 1, 10**10, 600_000)], "--policy", "none", faults=pause)
-    if not any("link model" in text for text in summary["warnings"]):
-        raise GuessesGoUnsaid(summary["warnings"])
+    assert any("link model" in text for text in summary["warnings"])
 
 
 def test_a_flow_is_accepted_at_its_start_and_takes_circuits_once_they_are_lit(play, tmp_path):

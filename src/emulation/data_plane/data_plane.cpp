@@ -280,6 +280,7 @@ void DataPlane::describe(const RecordRequest& request, HostRecord& record) const
 
 void DataPlane::describe(bool details, HostRecord& record) const {
   record.buffered = buffered();
+  record.guessed = parts_->context.guessed;
   record.fullest_buffer = Bytes();
   Queueing queueing = parts_->at_relays;
   queueing.add(parts_->receivers.queueing());

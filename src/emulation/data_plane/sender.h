@@ -75,7 +75,8 @@ struct SenderContext {
   TransitGuess guess;
   std::uint32_t last_batch = 0;
   std::vector<SenderStatus> statuses;
-  // Scratch space for one step.
+  ByteCounter guessed;                // Sent off their own circuits with no answer from the link model.
+                                      // Scratch space for one step.
   std::vector<SendQueue*> open;       // The queues that need more than their circuits.
   std::vector<Allotment> allotments;  // One for each of those.
   Rate on_circuits_alone;             // Of the other queues.

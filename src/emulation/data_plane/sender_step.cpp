@@ -285,6 +285,7 @@ void Sender::carry_out(const Slice& slice) {
   fit_buffer(slice.span, sent[Path::kRotorDirect], queued);
   count_slot_waits(slice.span);
   if (context_.answered) return;
+  context_.guessed += on_all_paths(sent) - sent[Path::kCircuit];
   const auto load = [&](Bytes bytes, std::int64_t hops, Rate uplinks) {
     return mul_div(bytes.value, hops, std::max<std::int64_t>((uplinks * slice.span).value, 1));
   };

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "emulation/link_model/link_service.h"
+#include "protocol/pair_book.h"
 
 namespace heliostat {
 namespace {
@@ -11,6 +12,22 @@ constexpr std::size_t kMostOpenRounds = 32;
 constexpr Bytes kMostGathered{std::int64_t{1} << 46};  // Times the number of ToRs, it still fits.
 
 }  // namespace
+
+// The source has booked its streams as delivered. What flows lose shows in what they deliver.
+Bytes drop_share(const Site& site, Time now, CircuitFrame& frame, std::int64_t part, std::int64_t whole) {
+  const Bytes taken(mul_div(frame.bytes.value, part, whole));
+  const Bytes of_flows(mul_div(frame.of_flows.value, part, whole));
+  frame.bytes -= taken;
+  frame.of_flows -= of_flows;
+  if (site.pairs == nullptr || taken == of_flows) return taken;
+  if (const CircuitTransit& transit = frame.transit; transit.exists()) {
+    site.pairs->lost_by(transit.src, transit.to_all ? kAllTors : transit.dst, Path::kCircuitRelayed,
+                        taken - of_flows, now);
+  } else {
+    site.pairs->lost_by(frame.src, frame.dst, Path::kCircuit, taken - of_flows, now);
+  }
+  return taken;
+}
 
 Crossbar::Crossbar(const Site& site, SpineId spine, DownlinkPorts& ports, Ledger& ledger,
                    std::unique_ptr<LinkSolver> solver)
@@ -22,9 +39,9 @@ Crossbar::Crossbar(const Site& site, SpineId spine, DownlinkPorts& ports, Ledger
       batcher_(site.layout.hosts, spine.value, [&](HostId) { return message_period(site, kind_); }),
       solver_(std::move(solver)) {}
 
-void Crossbar::forward(HostId from, Traffic traffic) {
+void Crossbar::forward(Time now, HostId from, Traffic traffic) {
   const Layout& layout = site_.layout;
-  for (const CircuitFrame& frame : traffic.circuit_frames) pass(from, frame);
+  for (const CircuitFrame& frame : traffic.circuit_frames) pass(now, from, frame);
   for (const RotorFrame& frame : traffic.rotor_frames) {
     if (joins_many_pairs() && joins(from, frame.from, frame.to)) {
       batcher_[layout.host_of(frame.to)].rotor_frames.push_back(frame);
@@ -98,14 +115,14 @@ void Crossbar::meet_dark(Bytes bytes) {
   ledger_.dark_link_packets += packets_in(site_.fabric, bytes);
 }
 
-void Crossbar::pass(HostId from, CircuitFrame frame) {
+void Crossbar::pass(Time now, HostId from, CircuitFrame frame) {
   if (kind_ != SpineKind::kDemandAware || !joins(from, frame.src, frame.dst)) return meet_dark(frame.bytes);
   const Bytes carried = std::min(frame.bytes, site_.fabric.link * frame.span);
   ledger_.dropped[DropCause::kOverCapacity] += frame.bytes - carried;
   frame.bytes = carried;
   frame.of_flows = std::min(frame.of_flows, carried);
   if (const auto loss = losses_.find(frame.src); loss != losses_.end()) {
-    const Bytes lost = take_share(frame, loss->second, PortFault::kAllLost);
+    const Bytes lost = drop_share(site_, now, frame, loss->second, PortFault::kAllLost);
     ledger_.dropped[DropCause::kLinkLost] += lost;
     frame.bad_packets = static_cast<std::uint32_t>(packets_in(site_.fabric, lost));
   }

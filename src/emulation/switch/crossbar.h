@@ -15,12 +15,7 @@ inline std::uint64_t packets_in(const Fabric& fabric, Bytes bytes) {
 }
 
 // Takes `part` in `whole` of a frame's bytes out of it, and returns them.
-inline Bytes take_share(CircuitFrame& frame, std::int64_t part, std::int64_t whole) {
-  const Bytes taken(mul_div(frame.bytes.value, part, whole));
-  frame.bytes -= taken;
-  frame.of_flows -= Bytes(mul_div(frame.of_flows.value, part, whole));
-  return taken;
-}
+Bytes drop_share(const Site& site, Time now, CircuitFrame& frame, std::int64_t part, std::int64_t whole);
 
 // A switch's links to the ToR hosts, as its crossbar sees them.
 class DownlinkPorts {
@@ -43,7 +38,7 @@ class Crossbar {
   // From now on, the port loses the fault's share of its packets.
   void set_loss(const PortFault& fault) { losses_[fault.tor] = fault.lost; }
   // Sending them on may wait for advance().
-  void forward(HostId from, Traffic traffic);
+  void forward(Time now, HostId from, Traffic traffic);
   Time advance(Time now);
   [[nodiscard]] Bytes held() const;
   // Forgets that traffic, and returns its bytes.
@@ -65,7 +60,7 @@ class Crossbar {
     return kind_ == SpineKind::kRotor || kind_ == SpineKind::kPacket;
   }
   void meet_dark(Bytes bytes);
-  void pass(HostId from, CircuitFrame frame);
+  void pass(Time now, HostId from, CircuitFrame frame);
   void pass(HostId from, Probe probe);
   void gather(HostId from, const SpreadFrame& frame);
   void deal_spread();

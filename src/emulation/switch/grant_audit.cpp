@@ -169,10 +169,10 @@ bool GrantAudit::let_through(Time now, const Holder* holder, CircuitFrame& frame
   Grant* grant = find_grant(frame.src, frame.grant);
   if (cause == DropCause::kSwitchDown && grant != nullptr && frame.start < grant->cut_at) {
     const Duration in_the_dark = frame.start + frame.span - grant->cut_at;
-    ledger_.dropped[*cause] += take_share(frame, in_the_dark.count(), frame.span.count());
+    ledger_.dropped[*cause] += drop_share(site_, now, frame, in_the_dark.count(), frame.span.count());
   } else if (cause) {
-    ledger_.dropped[*cause] += frame.bytes;
     if (cause == DropCause::kDarkLink) ledger_.dark_link_packets += packets_in(site_.fabric, frame.bytes);
+    ledger_.dropped[*cause] += drop_share(site_, now, frame, 1, 1);
     return false;
   }
   grant->framed = grant->framed || !frame.transit.exists();

@@ -157,7 +157,7 @@ class SwitchNode final : public Node {
       update_audit(now);
       audit_->screen(now, host, frames);
     }
-    crossbar_.forward(host, std::move(frames.traffic));
+    crossbar_.forward(now, host, std::move(frames.traffic));
   }
 
   Time tick_agent(Time now, Outbox& out) {

@@ -193,6 +193,11 @@ std::vector<std::string> warnings(const Experiment& experiment, const Observatio
   } else if (experiment.standing_cluster && observed.control.paused_in_run()) {
     all.emplace_back("automatic planning was paused for part of the run");
   }
+  if (observed.hosts.guessed() > audit.totals.accepted / 20) {
+    all.emplace_back(
+        "the link model gave no answer for over a twentieth of the bytes, so drops may be too high: "
+        "the machine was too busy, or a switch was down");
+  }
   if (!ending.engine && lacks_reports(experiment, observed.control)) {
     all.emplace_back(
         "over a fifth of the ToRs' reports did not arrive: the machine was too busy, or a node was down");

@@ -58,6 +58,12 @@ void PairLog::lost(TorId dst, std::optional<Path> path, Bytes bytes, Time from, 
   if (shard.recent_losses.size() >= kMostRecent) shard.flush_losses();
 }
 
+void PairLog::lost_by(TorId src, TorId dst, Path path, Bytes bytes, Time at) {
+  PairBytes change{.src = src, .dst = dst, .dropped = bytes};
+  change.by_path[path] -= bytes;
+  delivered(change, at);
+}
+
 void PairLog::delivered(const PairBytes& bytes, Time /*at*/) {
   Shard& shard = shard_of(bytes.src);
   const std::scoped_lock lock(shard.mutex);

@@ -18,6 +18,7 @@ class PairLog final : public PairBook {
 
   void sent(const PairBytes& bytes, Time from, Time until) override;
   void lost(TorId dst, std::optional<Path> path, Bytes bytes, Time from, Time until) override;
+  void lost_by(TorId src, TorId dst, Path path, Bytes bytes, Time at) override;
   void delivered(const PairBytes& bytes, Time at) override;
 
   // These are for one thread, once the fabric has stopped.

@@ -14,11 +14,13 @@ constexpr std::size_t kWorstListed = 10;
 void HostTally::take(HostId host, const HostRecord& record, bool is_baseline) {
   Host& last = hosts_[host];
   if (is_baseline) {
-    last = {record.buffered, record.queueing_mib_us, record.tors.empty() ? last.tors : record.tors};
+    last = {record.buffered, record.queueing_mib_us, record.tors.empty() ? last.tors : record.tors,
+            record.guessed};
     return;
   }
   queueing_mib_us_ += static_cast<double>(record.queueing_mib_us - last.queueing_mib_us);
   last.queueing_mib_us = record.queueing_mib_us;
+  guessed_ += record.guessed - std::exchange(last.guessed, record.guessed);
   last.buffered = record.buffered;
   fullest_ = std::max(fullest_, record.fullest_buffer);
   fullest_ever_ = std::max(fullest_ever_, record.fullest_buffer);

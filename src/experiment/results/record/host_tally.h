@@ -21,6 +21,7 @@ class HostTally {
   // The fullest buffer seen since the last call.
   Bytes take_fullest() { return std::exchange(fullest_, Bytes()); }
   [[nodiscard]] Bytes peak_buffer() const;
+  [[nodiscard]] Bytes guessed() const { return guessed_; }
   [[nodiscard]] double waited_byte_nanos() const { return queueing_mib_us_ * 0x1p20 * 1000; }
   // Null if nothing was delivered.
   [[nodiscard]] Json mean_queueing_us(Bytes delivered) const;
@@ -32,6 +33,7 @@ class HostTally {
     Bytes buffered;
     std::uint64_t queueing_mib_us = 0;
     std::vector<TorTotals> tors;
+    ByteCounter guessed;
   };
   struct Tor {
     Bytes accepted;
@@ -45,6 +47,7 @@ class HostTally {
   IdVector<TorId, Tor> tors_;
   Bytes fullest_;
   Bytes fullest_ever_;
+  Bytes guessed_;
   double queueing_mib_us_ = 0;
 };
 
