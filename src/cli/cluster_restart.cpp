@@ -1,5 +1,6 @@
 #include "cli/cluster_option.h"
 #include "deploy/readiness.h"
+#include "deploy/rewiring.h"
 #include "deploy/setting_clash.h"
 #include "runtime/clients/token_permission.h"
 #include "runtime/http/endpoint.h"
@@ -48,6 +49,8 @@ class ClusterRestart : public Command {
     RestartPatience waits{.ready = timeout_s_.value_or(60) * 1s};
     if (!force_) waits.room = timeout_s_.value_or(10) * 1s;
     const SettingClash clash = HELIO_TRY(find_setting_clash(cluster, serving));
+    if (const Result<> safe = check_edit(cluster, clash); !safe)
+      return failed("nothing was restarted: {}", safe.error().message);
     if (!clash.nodes.empty()) {
       const std::string why =
           fmt::format("old and new processes cannot work together after this change of {}", clash.keys);
@@ -71,6 +74,14 @@ class ClusterRestart : public Command {
   }
 
  private:
+  [[nodiscard]] Result<> check_edit(const Cluster& cluster, const SettingClash& clash) const {
+    if (!clash.disagreement.empty() && !force_)
+      return failed("{}. Give every machine the same file", clash.disagreement);
+    if (!clash.rewires) return {};
+    // A clash under traffic needs --force anyway.
+    return check_rewiring(cluster, clash.next, clash.nodes.empty() && !clash.idle && !force_);
+  }
+
   ClusterOption cluster_;
   std::vector<std::string> chosen_;
   std::optional<std::int64_t> timeout_s_;

@@ -1,4 +1,4 @@
-// Whether the processes that run could work beside ones that start from the folder as it is now.
+// Whether the processes that run could work beside ones that start from their folders as those are now.
 #pragma once
 
 #include "runtime/cluster/cluster.h"
@@ -9,6 +9,9 @@ struct SettingClash {
   std::vector<NodeId> nodes;  // Those that could not.
   std::string_view keys;      // The cause, at one of them.
   bool idle = false;          // The fabric is known to have carried nothing of late.
+  JointSettings next;         // By the fabric file that a controller would start with.
+  bool rewires = false;       // That file gives a controller other wiring, or changes `duplex`.
+  std::string disagreement;   // Names a process whose file clashes with that one. Empty if none does.
 };
 
 Result<SettingClash> find_setting_clash(const Cluster& cluster, const std::vector<NodeId>& nodes);

@@ -170,6 +170,9 @@ struct RecordRequest {
   ReplicaSet logs_of;
   LogPosition logs_after;
   std::optional<std::uint64_t> next_pair_note;  // As `next_event`, if the observer wants Record::pairs.
+  // The runtime then answers, with nothing but the Record::joint of the fabric file as it is now, if that
+  // loads.
+  bool next_start = false;
 };
 
 // One consistent snapshot.

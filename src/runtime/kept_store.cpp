@@ -44,7 +44,9 @@ KeptRecord read_kept_record(const std::filesystem::path& path, ClusterId cluster
     return {.damaged = true};
   }
   const bool ours = file->cluster == cluster || (file->cluster == ClusterId() && may_have_run_0_5);
-  return ours ? KeptRecord{std::move(file->bytes)} : KeptRecord();
+  // Whether a ToR has an outside agent is a fact about its machine, which a clone does not change.
+  const bool of_machine = path.filename() == name_of(KeptPart::kOutsideAgent);
+  return ours || of_machine ? KeptRecord{std::move(file->bytes)} : KeptRecord();
 }
 
 std::filesystem::path keyring_in(const std::filesystem::path& folder) {

@@ -4,6 +4,7 @@
 #include <random>
 
 #include "base/check.h"
+#include "fabric/fabric_file.h"
 #include "runtime/system/log.h"
 #include "runtime/system/process.h"
 
@@ -36,6 +37,7 @@ Result<std::unique_ptr<Runtime>> Runtime::create(const Cluster& cluster, NodeId 
   Runtime& runtime = *made;
   runtime.may_have_run_0_5_ = cluster.site->may_have_run_0_5;
   runtime.joint_ = JointSettings::of(cluster.site->fabric);
+  runtime.fabric_file_ = cluster.folder / Cluster::kFabricFileName;
   runtime.credentials_ = cluster.credentials();
   const Member* own = cluster.find(self);
   for (const Member& member : cluster.members) {
@@ -69,9 +71,23 @@ void Runtime::deliver(NodeId from, Message message) {
       post([this, from, found] { outbox_.send(from, Record{.later_logs = found}); });
     });
   }
+  if (const auto* request = std::get_if<RecordRequest>(&message); request && request->next_start)
+    return tell_of_next_start(from);
   stay_awake_for(message);
   node_->receive(clock_now(), from, std::move(message), outbox_);
   tick_at_ = kAtOnce;
+}
+
+// A large fabric takes long to load, so another thread does that, once for all who ask meanwhile.
+void Runtime::tell_of_next_start(NodeId client) {
+  if (!asking_of_next_start_.insert(client).second || asking_of_next_start_.size() > 1) return;
+  reading_fabric_ = std::async(std::launch::async, [this] {
+    const Result<Fabric> fabric = load_fabric(fabric_file_);
+    post([this, joint = fabric ? std::optional(JointSettings::of(*fabric)) : std::nullopt] {
+      for (const NodeId each : std::exchange(asking_of_next_start_, {}))
+        transport_->send(each, Record{.joint = joint});
+    });
+  });
 }
 
 Result<DiskImage> Runtime::open_disk(const std::filesystem::path& folder) {

@@ -10,7 +10,9 @@
 
 #include <atomic>
 #include <functional>
+#include <future>
 #include <memory>
+#include <set>
 
 #include "runtime/cluster/cluster.h"
 #include "runtime/data_folder.h"
@@ -98,6 +100,7 @@ class Runtime {
   void send_control();
   void spread_keyring();
   void review_token_files();
+  void tell_of_next_start(NodeId client);
   void send(Envelope& envelope);
 
   NodeId self_;
@@ -109,6 +112,9 @@ class Runtime {
   std::optional<KeptStore> store_;
   std::optional<LogFinder> logs_;
   JointSettings joint_;
+  std::filesystem::path fabric_file_;
+  std::set<NodeId> asking_of_next_start_;
+  std::future<void> reading_fabric_;
   std::filesystem::path credentials_;
   ReplicaSet controllers_here_;
   std::optional<TokenFileWatch> token_files_;

@@ -134,3 +134,17 @@ def test_a_drained_tor_that_sends_is_not_safe_once_its_agent_goes(start_agent, h
     time.sleep(1)  # The switches' word that the ToR is off may come later.
     if drain()["safe"]:
         raise CalledSafeError
+
+
+def test_a_clone_remembers_that_an_agent_has_gone(start_agent, heliostat, binary, tmp_path):
+    folder = tmp_path / "heliostat-cluster"
+    agent, printed = start_agent(3, "--to", 4)
+    wait_until(lambda: "to ToR 4" in printed() and any(folder.glob("data/tor-*/outside-agent")))
+    agent.kill()
+    heliostat("down")
+    old = folder.rename(tmp_path / "old")
+    heliostat("cluster", "clone", folder, "--cluster", old, "--replicas", 3)
+    for kept in old.glob("data/tor-*"):  # On several machines, only the replicas get new data.
+        kept.rename(folder / "data" / kept.name)
+    heliostat("up")
+    wait_until(lambda: b"has gone" in subprocess.run([binary, "status"], cwd=tmp_path, capture_output=True).stdout)

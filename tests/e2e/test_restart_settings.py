@@ -1,5 +1,6 @@
 """`cluster restart` after an edit that leaves old and new processes unable to work together."""
 
+import shutil
 import signal
 import subprocess
 
@@ -15,14 +16,18 @@ EDITS = {
 }
 
 
-@pytest.mark.parametrize("name", EDITS)
-def test_under_traffic_nothing_restarts_until_it_is_forced(heliostat, start, tmp_path, name):
-    fabric, edit = EDITS[name]
-    rig = start(fabric)
+def play_traffic(rig, tmp_path):
     (tmp_path / "t.csv").write_text(f"start_us,src,dst,bytes,duration_us\n0,0,5,{10**11},{100 * 10**6}\n")
     replay = subprocess.Popen([rig.binary, "replay", "t.csv"], cwd=tmp_path)
     rig.started[replay.pid] = replay
     wait_until(lambda: any(rig.curl("/v1/live").body["bytes"]["delivered"].values()))
+
+
+@pytest.mark.parametrize("name", EDITS)
+def test_under_traffic_nothing_restarts_until_it_is_forced(heliostat, start, tmp_path, name):
+    fabric, edit = EDITS[name]
+    rig = start(fabric)
+    play_traffic(rig, tmp_path)
     rig.edit_fabric(**edit)
     error = heliostat("cluster", "restart", "--timeout-s", 5, status=1).stderr
     assert next(iter(edit)) in error and "--force" in error and pids(rig.folder) == rig.pids
@@ -45,3 +50,46 @@ def test_status_names_a_process_that_cannot_work_with_the_leader(start):
     for replica in range(3):
         rig.signal(f"controller:{replica}", signal.SIGKILL)
     rig.status_when(lambda status: any("duplex" in each and "collector:0" in each for each in status["troubles"]))
+
+
+def test_duplex_removes_circuits_under_traffic_only_when_forced(heliostat, start, tmp_path):
+    rig = start(SMALL_FABRIC)
+    heliostat("schedule", "pause")
+    heliostat("schedule", "pin", 6, 0, 5)
+    play_traffic(rig, tmp_path)
+    rig.edit_fabric(duplex=True)
+    error = heliostat("cluster", "restart", "controller", status=1).stderr
+    assert "ToR 0 to ToR 5" in error and "--force" in error and pids(rig.folder) == rig.pids
+    heliostat("schedule", "pin", 6, 5, 0)
+    heliostat("cluster", "restart", "controller")
+    assert (6, 0, 5) in rig.circuits("lit")
+
+
+def test_the_files_that_the_processes_read_decide_how_they_restart(heliostat, start):
+    rig = start(SMALL_FABRIC + "quiet_after_ms = 900\n")
+    shutil.copytree(rig.folder, rig.folder.parent / "desk", ignore=shutil.ignore_patterns("data", "nodes.*"))
+    rig.edit_fabric(quiet_after_ms=250)
+    assert "at once" in heliostat("cluster", "restart", "--cluster", "desk").stdout
+    assert not heliostat("cluster", "restart", "collector:0", "--cluster", "desk").stderr
+
+
+def test_nothing_restarts_while_one_share_has_missed_an_edit(heliostat, machines):
+    machines.start()
+    heliostat("cluster", "wait")
+    for host in machines.hosts[1:]:
+        file = machines.share(host) / "fabric.toml"
+        file.write_text(file.read_text().replace("duplex = false", "duplex = true"))
+    assert "Give every machine the same file" in heliostat("cluster", "restart", status=1).stderr
+
+
+def test_new_wiring_must_leave_a_path_beside_the_drains(heliostat, start):
+    rig = start(SMALL_FABRIC.replace("spines = 3\n[rotor]\nspines = 3", "spines = 2\n[rotor]\nspines = 0"))
+    heliostat("drain", "--spine", 0)
+    file = rig.folder / "fabric.toml"
+    before = file.read_text()
+    for stride, status in [(4, 1), (3, 0)]:
+        wiring = [[(tor + step) % 16 for tor in range(16)] for step in (1, stride)]
+        file.write_text(before.replace("[static]\n", f"[static]\nmatchings = {wiring}\n"))
+        done = heliostat("cluster", "restart", "--force", status=status)
+        assert ("192 pairs" in done.stderr) == (stride == 4)
+    rig.healthy()
