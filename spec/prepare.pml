@@ -2,7 +2,7 @@
  * Turning mirrors while their stage commits, in one demand-aware switch (src/agents/switch/mover.cpp, prepared.cpp).
  *
  * Checked at every step: only a committed circuit is unblocked or confirmed; what a ToR sends on is lit; no
- * committed circuit goes dark; only a commit or a prepare takes a circuit from a ToR; no prepare
+ * committed circuit goes dark; only a commit, a prepare or a rest takes a circuit from a ToR; no prepare or rest
  * outlasts its token or its timeout.
  * Checked whenever the messages stop: every committed circuit is lit, whatever is still prepared; and once the
  * prepares have timed out, the mirrors hold nothing else and every ToR has its circuit back.
@@ -10,6 +10,9 @@
  * Any commit, and any prepare with any token, may come at any time. That
  * covers loss, repeats, reordering and stages that never commit. Ports step in any order. Leases and sessions
  * are in handshake.pml, whose switch may recall, confirm again or move any port at any time.
+ *
+ * With RESTS, the leader may also rest committed circuits (rests.cpp). Each message names all that are to rest, and has a
+ * number. A message that comes late must not rest again what a later one has given back.
  *
  * With DUPLEX, port s is the ToR of receive port s + 1. Commits and prepares name whole links, a circuit counts as lit
  * only while its reverse is, and one direction may lose its light by a fault. With N=4 a move displaces two links.
@@ -31,6 +34,11 @@ bool blocked[N], turning[N];
 mtype grant[N] = none;
 byte prepared_under[N], evicted_under[N];  /* For the checks alone: the token, */
 bool overdue[N];                          /* and whether the prepare's time is up. */
+byte rests[N];  /* The receive port of the circuit that is not to be granted. */
+byte rest_number;
+byte rested_under, newest_rest;  /* For the checks alone, as above. */
+bool rests_overdue;
+#define WITHHELD(s) (evicted[s] || rests[s] != 0 && rests[s] == target[s])
 
 hidden byte i, j, round, rival, wanted, far, other;
 
@@ -73,8 +81,14 @@ inline commit(s, d) {
   target[s] = d
 }
 
+inline end_rests() { for (i : 0 .. N - 1) { rests[i] = 0 }; rested_under = 0; rests_overdue = false }
+
 inline new_leader() {
   token++;
+  rest_number = 0; newest_rest = 0;
+#ifndef REST_SURVIVES_ITS_LEADER
+  end_rests();
+#endif
 #ifndef PREPARE_SURVIVES_ITS_LEADER
   for (i : 0 .. N - 1) { forget(i); spare(i) }
 #endif
@@ -99,6 +113,33 @@ inline prepare(s, d, t) {
     }
   :: else
   fi
+}
+
+#ifdef ANY_TOKEN_RESTS
+#define MAY_REST(t, n) (n >= rest_number)
+#elif defined(A_LATE_REST_COUNTS)
+#define MAY_REST(t, n) (t == token)
+#else
+#define MAY_REST(t, n) (t == token && n >= rest_number)
+#endif
+
+/* Ports rest independently, so a message here names one circuit, or none. */
+inline rest(s, d, t, n) {
+  if
+  :: MAY_REST(t, n) ->
+    assert(n >= newest_rest);
+    end_rests();
+    rests[s] = d; rested_under = (d != 0 -> t : 0); rest_number = n; newest_rest = n
+  :: else
+  fi
+}
+
+inline rests_lapse() {
+#ifdef RESTS_NEVER_LAPSE
+  rests_overdue = true
+#else
+  end_rests()
+#endif
 }
 
 #ifdef DUPLEX
@@ -134,7 +175,7 @@ inline time_out(s) {
 
 inline recall(s) {
   if
-  :: grant[s] == held -> assert(target[s] != sends_to[s] || evicted[s] || !CARRIES(s)); grant[s] = recalled
+  :: grant[s] == held -> assert(target[s] != sends_to[s] || WITHHELD(s) || !CARRIES(s)); grant[s] = recalled
   :: else
   fi
 }
@@ -221,12 +262,12 @@ inline step_committed_port(s) {
   :: else ->
     blocked[s] = false;
     if
-    :: evicted[s] ->
+    :: WITHHELD(s) ->
       recall(s);
 #ifdef MOVE_ON_THE_RELEASE_ALONE
       if :: grant[s] == none -> disconnect(s) :: else fi
 #endif
-    :: !evicted[s] && MAY_BEGIN(s) && grant[s] == none && MAY_CONFIRM(s) -> confirm(s)
+    :: !WITHHELD(s) && MAY_BEGIN(s) && grant[s] == none && MAY_CONFIRM(s) -> confirm(s)
     :: else
     fi
   fi
@@ -262,7 +303,8 @@ inline check_every_port() {
   for (j : 0 .. N - 1) {
     assert(sends_to[j] == 0 || sends_to[j] == mirror[j] && CARRIES(j));
     assert(prepared[j] == 0 || prepared_under[j] == token && !overdue[j]);
-    assert(!evicted[j] || evicted_under[j] == token)
+    assert(!evicted[j] || evicted_under[j] == token);
+    assert(rests[j] == 0 || rested_under == token && !rests_overdue)
   }
 }
 
@@ -270,7 +312,7 @@ inline come_to_rest() {
   for (round : 1 .. 5) { for (j : 0 .. N - 1) { step(j); release(j); turning[j] = false } };
   for (j : 0 .. N - 1) {
     if
-    :: target[j] != 0 -> assert(mirror[j] == target[j] && !blocked[j] && (sends_to[j] != 0 || evicted[j]))
+    :: target[j] != 0 -> assert(mirror[j] == target[j] && !blocked[j] && (sends_to[j] != 0 || WITHHELD(j)))
     :: else -> assert(sends_to[j] == 0 && (mirror[j] == 0 || mirror[j] == prepared[j] && blocked[j]))
     fi
   }
@@ -286,6 +328,12 @@ active proctype agent() {
       :: d_step { commit_stage(port, receiver); skip }
       :: d_step { prepare_stage(port, receiver, 1); skip }
       :: d_step { prepare_stage(port, receiver, TOKENS); skip }
+#ifdef RESTS
+      :: d_step { rest(port, receiver, 1, 0); skip }
+      :: d_step { rest(port, receiver, 1, 1); skip }
+      :: d_step { rest(port, receiver, TOKENS, 0); skip }
+      :: d_step { receiver == 0 && port == 0; rests_lapse(); skip }
+#endif
       :: d_step { receiver == 0 && token < TOKENS; new_leader(); skip }
       :: d_step { receiver == 0; WITH_ITS_REVERSE(prepared, time_out, port) }
       :: d_step { receiver == 0; WITH_ITS_REVERSE(target, spare, port) }

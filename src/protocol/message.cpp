@@ -40,8 +40,8 @@ bool may_send(Role role, const Message& message) {
   if (is_one_of<RecordRequest, Record>(message)) return true;
   switch (role) {
     case Role::kController:
-      return is_one_of<DemandInterest, SwitchCommand, SwitchPrepare, RaftMessage, OperatorReply, NoticeSync,
-                       Echo>(message);
+      return is_one_of<DemandInterest, SwitchCommand, SwitchPrepare, SwitchRest, RaftMessage, OperatorReply,
+                       NoticeSync, Echo>(message);
     case Role::kCollector:
       return is_one_of<ReportsHeard, DemandUpdate, DemandView, Echo, RevocationsStored>(message);
     case Role::kSwitch:

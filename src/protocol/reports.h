@@ -6,6 +6,7 @@
 
 #include "base/prefetch.h"
 #include "fabric/demand.h"
+#include "fabric/overflow.h"
 #include "protocol/host_orders.h"
 #include "protocol/peer_clock.h"
 
@@ -31,6 +32,7 @@ struct Reports {
   DemandRows rows;
   std::optional<OrderProgress> progress;  // Unless it is urgent, or the host has had no orders.
   std::optional<Time> dated;  // When it was sent, by the collector's clock, once that has answered.
+  Overflow overflow;          // Of this boot.
 };
 
 // Collector to host, about once a period, to show that it is alive.
@@ -63,6 +65,7 @@ struct HostAge {
   ReportStamp stamp;  // Of the host's newest report.
   Duration age{};     // Of the host's oldest row, by the collector's clock.
   std::optional<OrderProgress> progress;
+  Overflow overflow;  // As in that report.
 
   [[nodiscard]] bool well_formed() const { return age >= 0s && age <= 24h; }
 };

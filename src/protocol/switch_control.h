@@ -55,6 +55,17 @@ struct SwitchPrepare {
   std::vector<Circuit> circuits;
 };
 
+// All the committed circuits of a spine that are to rest: they stay lit, but their ToRs are not granted them.
+// That shows what removing them would do, and is undone within a round trip. It is no epoch, and is not
+// logged. The switch forgets it when a newer token comes, or unless it is repeated within `quiet_after`.
+struct SwitchRest {
+  Token token;               // As in a prepare.
+  std::uint64_t number = 0;  // Rises when the circuits change. Ignored if the token has had a higher one.
+  std::vector<Circuit> circuits;
+
+  [[nodiscard]] bool well_formed() const { return std::ranges::is_sorted(circuits); }
+};
+
 // From an experiment to the switch that emulates this device: its agent loses contact with it.
 struct DeviceFault {
   DeviceId device;
@@ -119,6 +130,7 @@ struct SwitchStatus {
   std::vector<TorId> unrouted;  // Senders, as of `applied`, for whose circuits no working fibre is left.
   Branch applied_on;            // That of the command which brought `applied`.
   bool blank = false;           // It began with no record of its leaders, and none has vouched for it since.
+  std::uint64_t rested = 0;     // The number of the SwitchRest in force, once no ToR holds its circuits.
 
   [[nodiscard]] bool well_formed() const {
     return lease >= 0s && lease <= kLongestLease && std::ranges::is_sorted(unreached) &&

@@ -93,6 +93,10 @@ class PlannerThread {
     const std::lock_guard lock(mutex_);
     return sparing_;
   }
+  [[nodiscard]] Rests rests() const {
+    const std::lock_guard lock(mutex_);
+    return rests_;
+  }
   [[nodiscard]] HeldChanges held() const {
     const std::lock_guard lock(mutex_);
     return held_;
@@ -280,10 +284,11 @@ class PlannerThread {
       if (next <= now || taken_.size() > 0 || news_.rows() >= kRowsOfBurst) asked_ = true;
       if (active) stages_.push_back(std::move(plan));
       held_ = planner_->held();
+      const bool new_rests = std::exchange(rests_, planner_->rests()) != planner_->rests();
       const bool counted_targets = count_targets();
       lock.unlock();
       changed_.notify_all();
-      if (active || next > now || counted_targets) wake_();
+      if (active || next > now || counted_targets || new_rests) wake_();
       home.review(now);
       if (!active || !linger.until([&] { return asked_ && lock.try_lock(); }, kLinger)) lock.lock();
     }
@@ -317,6 +322,7 @@ class PlannerThread {
   bool earlier_moves_ = false;
   HeldChanges held_ = std::make_shared<const std::vector<HeldChange>>();
   Sparing sparing_;
+  Rests rests_;
   std::jthread thread_;
 };
 
@@ -401,12 +407,17 @@ class ThreadedPlanner final : public Planner {
   void force(std::span<const Circuit> circuits) override {
     thread_->add_input(&Planner::force, std::vector(circuits.begin(), circuits.end()));
   }
+  void enable_trials() override { thread_->add_input(&Planner::enable_trials); }
+  void set_trial_news(Time now, const TrialNews& news) override {
+    thread_->add_input(&Planner::set_trial_news, now, news);
+  }
   void follow(Time now, std::span<const Change> changes) override {
     thread_->add_input(&Planner::follow, now, std::vector(changes.begin(), changes.end()));
   }
 
   [[nodiscard]] Sparing sparing() const override { return thread_->sparing(); }
   [[nodiscard]] HeldChanges held() const override { return thread_->held(); }
+  [[nodiscard]] Rests rests() const override { return thread_->rests(); }
   [[nodiscard]] Explanation explain(Time now, TorId src, TorId dst) override {
     return thread_->explain(now, src, dst);
   }

@@ -31,6 +31,7 @@ void SwitchAgent::receive(Time now, NodeId from, Message message, Outbox& out) {
                  [&](Uplink& uplink) { take(now, HostId(from.index), uplink, out); },
                  [&](SwitchCommand& command) { obey(now, from, std::move(command), out); },
                  [&](SwitchPrepare& hint) { prepare(now, hint); },
+                 [&](SwitchRest& resting) { rest(now, resting); },
                  [&](Echo& echo) { out.send(from, echo.answer()); },
                  [&](ReadOptics&) { optics_readers_.push_back(from); },
                  [&](RecordRequest& request) { observers_.emplace_back(from, request); },
@@ -63,7 +64,7 @@ void SwitchAgent::obey(Time now, NodeId from, SwitchCommand command, Outbox& out
     return;
   const Token token_before = gate_.token();
   const EpochGate::Verdict verdict = gate_.judge(command);
-  if (gate_.token() > token_before) mover_.undo_prepares();
+  if (gate_.token() > token_before) mover_.leader_changed();
   if (auto bytes = gate_.take_bytes_to_keep()) out.keep[KeptPart::kGeneration] = std::move(bytes);
   if (verdict == EpochGate::Verdict::kFenced) {
     ++fenced_;
@@ -87,6 +88,12 @@ void SwitchAgent::prepare(Time now, const SwitchPrepare& prepare) {
   const auto ours = [&](const Circuit& circuit) { return circuit.spine == spine_; };
   if (serving(now) && gate_.lets_through(prepare) && std::ranges::all_of(prepare.circuits, ours))
     mover_.prepare(now, prepare.circuits);
+}
+
+void SwitchAgent::rest(Time now, const SwitchRest& rest) {
+  if (rest.token != gate_.token()) return;
+  mover_.rest(now, rest);
+  owes_answer_ = true;
 }
 
 void SwitchAgent::remember(Time began, SwitchCommand command) {

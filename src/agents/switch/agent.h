@@ -35,6 +35,7 @@ class SwitchAgent final : public Node {
  private:
   void obey(Time now, NodeId from, SwitchCommand command, Outbox& out);
   void prepare(Time now, const SwitchPrepare& prepare);
+  void rest(Time now, const SwitchRest& rest);
   void take(Time now, HostId host, const Uplink& uplink, Outbox& out);
   Time report(Time now, Outbox& out);
   void answer_observers(Time now, Outbox& out);

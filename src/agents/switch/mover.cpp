@@ -136,7 +136,7 @@ void Mover::intake_changed(HostId host) {
 void Mover::free_port(TorId src) {
   ports_[src].grant = Grant::kNone;
   to_step_.add(src);
-  if (stuck_.erase(src) > 0) news_ = true;
+  if (stuck_.erase(src) > 0 || rests(src)) news_ = true;
   step_claimants(mirrors_.dst_of(src));
   if (duplex_) step_claimants(src);
 }
@@ -151,6 +151,7 @@ void Mover::step_claimants(TorId dst) {
 
 void Mover::advance(Time now, Authority authority) {
   prepared_.expire(now);
+  rests_.expire(now);
   if (now >= moves_from_) awaiting_leases_.drain([&](TorId src) { to_step_.add(src); });
   const auto step_all = [&] {
     drain_ahead(to_step_, [&](TorId src) { prefetch(src); }, [&](TorId src) { step(now, src); });
@@ -179,7 +180,7 @@ void Mover::step_far_ends() {
 
 Time Mover::tidy(Time now) {
   if (device_.take_failures_changed()) news_ = true;
-  return std::min({prepared_.next_overdue(), device_.due(), find_stuck(now),
+  return std::min({prepared_.next_overdue(), rests_.lapses_at(), device_.due(), find_stuck(now),
                    awaiting_leases_.empty() ? kNever : moves_from_});
 }
 
@@ -241,7 +242,7 @@ inline void Mover::step_connected_port(Time now, TorId src, TorId dst) {
   settle(src, Progress::kSettled);
   const Intake intake = intake_of(dst);
   if (!intake.any()) unreceived_.insert(src);
-  if (prepared_.evicts(src, dst) || (port.grant == Grant::kHeld && intake != port.intake)) {
+  if (prepared_.evicts(src, dst) || rests(src) || (port.grant == Grant::kHeld && intake != port.intake)) {
     recall(now, src);  // The circuit stays lit, and may be confirmed again.
   } else if (port.grant == Grant::kNone && intake.any()) {
     confirm(now, src, dst);
@@ -408,6 +409,10 @@ void Mover::take_news(Time now, SwitchStatus& status) {
       std::ranges::none_of(ports_, [](const Port& port) { return port.grant != Grant::kNone; });
   status.settled = unsettled_.empty() ? status.applied.epoch : Epoch(unsettled_.begin()->first.value - 1);
   status.moving = moving_;
+  const auto in_use = [&](const Circuit& each) {
+    return rests(each.src) && ports_[each.src].grant != Grant::kNone;
+  };
+  status.rested = std::ranges::any_of(rests_.circuits(), in_use) ? 0 : rests_.number();
   status.lit = std::exchange(lit_, {});
   for (const auto& [holder, circuit] : stuck_) status.stuck.push_back(circuit);
   std::ranges::sort(status.stuck);
@@ -434,6 +439,9 @@ void Mover::measure(Time now, std::vector<Metric>& metrics) const {
   prepared_.measure(metrics);
   const auto lit = std::ranges::count_if(target_.tors(), [&](TorId src) { return carries(now, src); });
   metrics.push_back(Metric::gauge("switch_lit_circuits", "Circuits that the device vouches for", lit));
+  metrics.push_back(Metric::gauge("switch_resting_circuits",
+                                  "Lit circuits that are kept out of use, to try their removal",
+                                  rests_.circuits().size()));
   metrics.push_back(Metric::counter("switch_moves_total", "Circuits moved", moves_));
   metrics.push_back(Metric::gauge("switch_moving_ports", "Ports that do not hold their target yet", moving_));
   metrics.push_back(

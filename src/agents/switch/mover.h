@@ -5,6 +5,7 @@
 
 #include "agents/switch/host_sessions.h"
 #include "agents/switch/prepared.h"
+#include "agents/switch/rests.h"
 #include "agents/switch/spine_view.h"
 #include "base/work_list.h"
 #include "protocol/switch_control.h"
@@ -35,7 +36,12 @@ class Mover : public SessionListener {
   Time retarget(Time now, const SwitchCommand& command);
   // Takes a prepare that has passed it too.
   void prepare(Time now, std::span<const Circuit> circuits);
-  void undo_prepares() { prepared_.undo_all(); }
+  void rest(Time now, const SwitchRest& rest) { rests_.take(now, rest); }
+  // Undoes all that the last leader asked for and did not commit.
+  void leader_changed() {
+    prepared_.undo_all();
+    rests_.leader_changed();
+  }
   void released(HostId host, std::span<const PortGrant> releases);
   // The ToR has had too many bad packets from this spine.
   void note_loss(Time now, TorId dst);
@@ -114,6 +120,7 @@ class Mover : public SessionListener {
   [[nodiscard]] bool carries(Time now, TorId src) const;
   [[nodiscard]] bool wanted_both_ways(TorId src, TorId dst) const;
   [[nodiscard]] bool barred(TorId src, TorId dst) const;
+  [[nodiscard]] bool rests(TorId src) const { return rests_.has({spine_, src, target_.dst_of(src)}); }
   void recall(Time now, TorId src);
   void request_release(Time now, TorId src);
   bool vacate(Time now, TorId src);
@@ -140,6 +147,7 @@ class Mover : public SessionListener {
   SpineView& device_ = *view_;
   const Matching& mirrors_ = view_->matching();
   PreparedCircuits prepared_;
+  RestingCircuits rests_{site_.fabric.control.quiet_after, to_step_};
   PortTimers recalls_;
   boost::container::flat_map<Epoch, std::uint32_t> unsettled_;  // Ports by `unsettled_since`.
   boost::container::flat_map<TorId, Circuit> stuck_;            // By the ToR that owes a release.

@@ -198,6 +198,8 @@ void Reporter::send(Reports reports, std::uint32_t collector, Outbox& out) {
   reports.stamp = stamp_;
   reports.dated = clocks_[collector].at(stamp_.sent_at);
   reports.told_others = told_others_;
+  reports.overflow = queues_.overflow();
+  reports.overflow.queued = std::clamp(reports.overflow.queued, Bytes(), Overflow::kMostQueued);
   if (!reports.urgent) reports.progress = progress();
   if (reports.copied) {
     out.send(node_of(*leader_), reports);

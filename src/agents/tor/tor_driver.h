@@ -84,6 +84,8 @@ class TorDriver : public TorQueues {
   virtual Time advance(Time now, Outbox& out) = 0;
   // Whether it cannot read the counters, so that the ToRs may be sending though it tells of no traffic.
   [[nodiscard]] virtual bool unmetered() const { return false; }
+  // Of all its ToRs. A driver that cannot count drops shows none.
+  [[nodiscard]] virtual Overflow overflow() const { return {}; }
   // Those that have been counted since the last call.
   virtual std::vector<BadPackets> take_bad_packets() { return {}; }
 

@@ -86,6 +86,7 @@ class Collector final : public Node {
     Time heard_at = kLongAgo;
     Time answered_at = kLongAgo;
     std::optional<OrderProgress> progress;
+    Overflow overflow;
   };
 
   // What one replica has yet to be sent.
@@ -116,6 +117,7 @@ class Collector final : public Node {
       for (const TorId tor : site_.layout.tors_of(id)) rows_[tor].refresh_at = kLongAgo;
     }
     host.stamp = reports.stamp;
+    host.overflow = reports.overflow;
     if (!reports.urgent || !same_boot) host.progress = reports.progress;
     const Time measured_at = time_sent(now, reports.dated);
     if (reports.dated) distance_.note(now, now - measured_at);
@@ -269,7 +271,7 @@ class Collector final : public Node {
       Time oldest = now;
       for (const TorId tor : site_.layout.tors_of(host)) oldest = std::min(oldest, rows_[tor].heard_at);
       if (now <= oldest + stale_after())
-        all.push_back({host, hosts_[host].stamp, now - oldest, hosts_[host].progress});
+        all.push_back({host, hosts_[host].stamp, now - oldest, hosts_[host].progress, hosts_[host].overflow});
     }
     return all;
   }

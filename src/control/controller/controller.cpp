@@ -157,6 +157,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
       next = std::min(next, rollout_at);
       leader_->notices.propose(now, turn_.staged, rollout_at, leader_->rollout.busy());
       send_proposals(out);
+      next = std::min(next, leader_->rollout.send_rests(now, out));
       if (leader_->drains.advance(now)) give_orders();
       if (keyring_.settle(raft_, state_, *this)) next = std::min(next, leader_->operators.advance(now, out));
     }

@@ -140,6 +140,7 @@ class DryLeader final : private Proposer {
     for (; !log_.empty() && log_.front().first <= now_; log_.pop_front()) commit(log_.front().second);
     changed_ |= switches_.advance(now_);
     Time next = std::min(rollout_.advance(now_), now_ + site_.fabric.control.report_period);
+    follow_rests();
     drains_.advance(now_);
     // Jobs are taken to go on renewing.
     if (open_.phase >= OpenRequest::Phase::kRollingOut)
@@ -158,6 +159,14 @@ class DryLeader final : private Proposer {
                           : site_.fabric.planner.work_per_stage;
     work_ += kWorkOfTurn + static_cast<std::int64_t>(site_.fabric.tors) / 8;
     now_ = next;
+  }
+
+  void follow_rests() {
+    Outbox out;
+    rollout_.send_rests(now_, out);
+    for (const auto& [to, message] : out.messages)
+      switches_.rest(now_, SpineId(to.index), std::get<SwitchRest>(message));
+    if (!out.messages.empty()) progress_at_ = now_;
   }
 
   void commit(const Entry& entry) {

@@ -16,6 +16,12 @@ class IdealSwitches {
 
   // Call before the state applies the stage.
   void move(Time now, const Stage& stage);
+  // It only answers, as no host of a dry run counts drops. So every trial passes, in the time that it takes.
+  void rest(Time now, SpineId spine, const SwitchRest& rest) {
+    switches_[spine].status.token = rest.token;
+    switches_[spine].status.rested = rest.number;
+    switches_[spine].report_at = now;
+  }
   // Reports to the links. Returns whether a circuit has lit.
   bool advance(Time now);
   [[nodiscard]] Time next() const { return lighting_.empty() ? kNever : lighting_.front().first; }

@@ -310,6 +310,7 @@ void Board::connect_half(CrossConnect circuit, Worth worth) {
   if (ports_.has(circuit)) return;
   const auto displace = [&](Side side) {
     const std::optional<CrossConnect> old = ports_.holder(side, spine);
+    if (old) senders_[old->src].resting &= ~only(spine);
     if (!old || is_spare(ports_.own_cost(side, spine))) return;
     senders_[old->src].pinned &= ~only(spine);
     senders_[old->src].ordered &= ~only(spine);

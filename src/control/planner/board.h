@@ -90,6 +90,8 @@ class Board {
   [[nodiscard]] bool pinned(CrossConnect circuit) const {
     return holds(senders_[circuit.src].pinned, circuit.spine);
   }
+  // See trials.h.
+  [[nodiscard]] SpineSet resting(TorId src) const { return senders_[src].resting; }
   // The spines on which a sender has circuits that work, or will.
   [[nodiscard]] SpineSet working(TorId src) const;
   [[nodiscard]] int circuits(TorPair pair) const { return count(ports_.spines_of(pair) & working(pair.src)); }
@@ -145,6 +147,11 @@ class Board {
   // Both lock a circuit: a pinned one for good, and one that an operator ordered until it is lit.
   void set_pinned(CrossConnect circuit, bool pinned);
   void set_ordered(CrossConnect circuit);
+  // A resting circuit keeps its ports, but counts for nothing. This is for one half of a link.
+  void set_resting(CrossConnect circuit, bool resting) {
+    assign(senders_[circuit.src].resting, circuit.spine, resting);
+    mark(circuit.src);
+  }
   // Nobody waits for it to light any more.
   void end_order(CrossConnect circuit);
   // Has the advisers look at the pairs that wait there, if the side is watched.
@@ -236,6 +243,7 @@ class Board {
  private:
   struct Sender {
     SpineSet pinned = 0;
+    SpineSet resting = 0;
     SpineSet ordered = 0;       // With an operator's circuit that is not lit yet.
     bool awaits_light = false;  // Some price will change when a circuit is lit.
   };
@@ -302,6 +310,7 @@ class Board {
 [[gnu::always_inline]] inline SpineSet Board::working(TorId src) const {
   SpineSet spines =
       all_spines_ & ~ports_.empty(sender(src)) & ~conditions_.down & (~conditions_.stalled | draft_.lit(src));
+  spines &= ~resting(src);
   for_each_spine(spines & conditions_.ever_barred, [&](Spine spine) {
     const Side far = receiver(ports_.peer(sender(src), spine));
     if (conditions_.barred(sender(src), spine) || conditions_.barred(far, spine)) spines &= ~only(spine);

@@ -110,7 +110,10 @@ bool DrainedPorts::may_go(Effort& effort, Leaving& leaving) {
   }
   leaving.wait = Wait::kTurn;
   leaving.spare_since = std::min(leaving.spare_since, now);
-  return now >= leaving.spare_since + control.report_period;
+  if (now < leaving.spare_since + control.report_period) return false;
+  if (staging_.passes_trial({&leaving.circuit, 1}, leaving.asked_at)) return true;
+  leaving.wait = staging_.refusal();
+  return false;
 }
 
 bool DrainedPorts::is_spare(Effort& effort, Leaving& leaving) {

@@ -21,6 +21,8 @@ enum class Wait : std::uint8_t {
   kSwitchAway,   // The switch does not answer.
   kNoFibre,      // The cabling has no fibre left for it.
   kDrained,      // One of its ports is.
+  kTrial,        // `darkens` rests, or soon will, to show whether the fabric can do without it.
+  kDropped,      // Traffic was dropped in such trials.
 };
 
 // As a clause that can follow "because".
@@ -44,6 +46,10 @@ constexpr std::string_view reason_of(Wait wait) {
       return "no fibre is left between its two devices";
     case Wait::kDrained:
       return "one of its ports is drained";
+    case Wait::kTrial:
+      return "the fabric is first being tried without the circuit";
+    case Wait::kDropped:
+      return "traffic was dropped when the fabric was tried without such circuits";
     case Wait::kTurn:
       break;
   }

@@ -36,7 +36,7 @@ class StagedPlanner final : public Planner {
       : fabric_(fabric),
         board_(fabric),
         ledger_(board_),
-        staging_(board_, ledger_, peaks_, faults_),
+        staging_(board_, ledger_, peaks_, faults_, trials_),
         drained_(board_, ledger_, staging_, peaks_, faults_),
         targets_(board_, ledger_, staging_, faults_),
         strategy_(make_strategy(board_, ledger_, staging_)),
@@ -157,6 +157,9 @@ class StagedPlanner final : public Planner {
   }
   void force(std::span<const Circuit> circuits) override { staging_.set_forced(cross_connects(circuits)); }
   [[nodiscard]] HeldChanges held() const override { return held_; }
+  void enable_trials() override { trials_.enable(); }
+  [[nodiscard]] Rests rests() const override { return trials_.rests(); }
+  void set_trial_news(Time now, const TrialNews& news) override { trials_.hear(now, news); }
   void follow(Time now, std::span<const Change> changes) override {
     board_.flush(now, board_.all_spines(), unreturned_);
     for (const CrossConnect& circuit : cross_connects(changes)) board_.connect(circuit);
@@ -178,7 +181,7 @@ class StagedPlanner final : public Planner {
     board_.parts().advance(effort);
     faults_.advance(now);
     peaks_.advance(now);
-    peaks_.set_oldest_wait(std::min({targets_.oldest_wait(), drained_.oldest_wait(), restart_.asked_at()}));
+    note_waits(now);
     targets_.advance(effort, paused_);
     drained_.advance(effort);
     restart_.advance(effort);
@@ -200,6 +203,7 @@ class StagedPlanner final : public Planner {
     if (spines != 0) board_.flush(now, spines, plan);
     targets_.flushed(spines);
     list_held(effort);
+    trials_.publish();
     plan.stage.blackout =
         !plan.stage.changes.empty() && (plan.stage.blackout || fabric_.planner.by_whole_spines());
     last_work_ = effort.work + ((std::exchange(items_, 0) + std::ssize(plan.stage.changes)) / kItemsPerWork);
@@ -238,6 +242,16 @@ class StagedPlanner final : public Planner {
       if (steered(circuit.spine)) all.push_back({index_of(circuit.spine), circuit.src, circuit.dst});
     }
     return all;
+  }
+
+  void note_waits(Time now) {
+    const Time oldest = std::min({targets_.oldest_wait(), drained_.oldest_wait(), restart_.asked_at()});
+    peaks_.set_oldest_wait(oldest);
+    trials_.advance(now, oldest, [this](CrossConnect circuit) {
+      const auto& drained = board_.conditions().drained;
+      return holds(drained[sender(circuit.src)] | drained[receiver(circuit.dst)], circuit.spine) ||
+             targets_.displaces(circuit);
+    });
   }
 
   // Whatever waits has a timer, so the list is never much older than its period.
@@ -324,6 +338,7 @@ class StagedPlanner final : public Planner {
   Ledger ledger_;
   PeakRows peaks_{board_, ledger_};
   CircuitFaults faults_{board_};
+  Trials trials_{board_, peaks_};
   Staging staging_;
   DrainedPorts drained_;
   Targets targets_;

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "control/planner/held.h"
+#include "control/planner/rests.h"
 #include "fabric/cabling.h"
 #include "fabric/demand_peaks.h"
 #include "fabric/drain.h"
@@ -132,6 +133,11 @@ class Planner {
   virtual void force(std::span<const Circuit> circuits) = 0;
   // The changes of targets, pins and drains that wait, as of a few milliseconds ago.
   [[nodiscard]] virtual HeldChanges held() const = 0;
+  // From now on, a circuit in use goes for good only after a trial. The caller must have the switches follow
+  // rests(), and bring news in each report period while that is not null.
+  virtual void enable_trials() {}
+  [[nodiscard]] virtual Rests rests() const { return nullptr; }
+  virtual void set_trial_news(Time /*now*/, const TrialNews& /*news*/) {}
   // A stage that was not this planner's has committed. Its circuits are dark until lit() names them. Stages
   // that plan() has yet to return may not allow for it, so the caller must check those.
   virtual void follow(Time now, std::span<const Change> changes) = 0;

@@ -75,6 +75,7 @@ Rate RelayedLoads::room_of(TorPair pair, SpineSet spines) const {
   if (is_out(pair.src) || is_out(pair.dst)) return {};
   spines &= board_.ports().spines_of(pair) & board_.draft().lit(pair.src) & ~conditions.down &
             ~conditions.failed[sender(pair.src)] & ~conditions.failed[receiver(pair.dst)];
+  spines &= ~board_.resting(pair.src);
   return std::max(board_.fabric().link * count(spines) - rows_[pair.src].find(pair.dst).demand().mean(),
                   Rate());
 }

@@ -15,7 +15,7 @@ void RestartRoom::forget() {
   found_ = {};
   counting_ = {.asked_at = counting_.asked_at};
   next_ = 0;
-  clear_before_ = false;
+  clear_before_ = tried_ = false;
 }
 
 void RestartRoom::look(Effort& effort) {
@@ -31,7 +31,8 @@ void RestartRoom::look(Effort& effort) {
   }
   // One look may have met a lull, so it takes two in a row to say that there is room.
   const bool clear = counting_.senders == 0;
-  if (std::exchange(clear_before_, clear) || !clear) found_ = counting_;
+  if ((std::exchange(clear_before_, clear) && clear && passes_trial()) || counting_.senders > 0)
+    found_ = counting_;
   counting_ = {.asked_at = counting_.asked_at};
   next_ = 0;
   effort.resume_at(next_pass_ = effort.now + board_.fabric().control.report_period);
@@ -39,10 +40,33 @@ void RestartRoom::look(Effort& effort) {
 
 bool RestartRoom::can_spare(Effort& effort, TorId src) {
   if (board_.fabric().kind_of(*spine_) != SpineKind::kDemandAware) return staging_.carries(src, crowded_);
-  const Spine spine = board_.draft().index_of(*spine_);
-  const std::optional<CrossConnect> circuit = board_.ports().holder(sender(src), spine);
-  if (!circuit || !board_.lit(*circuit) || faults_.is_dead(*circuit, asked_at())) return true;
+  const std::optional<CrossConnect> circuit = live_circuit(src);
+  if (!circuit) return true;
   return drained_.is_spare(effort, *circuit) && staging_.carries(circuit->pair(), crowded_);
+}
+
+std::optional<CrossConnect> RestartRoom::live_circuit(TorId src) const {
+  if (!spine_ || board_.fabric().kind_of(*spine_) != SpineKind::kDemandAware) return std::nullopt;
+  const std::optional<CrossConnect> circuit =
+      board_.ports().holder(sender(src), board_.draft().index_of(*spine_));
+  return circuit && board_.lit(*circuit) && !faults_.is_dead(*circuit, asked_at()) ? circuit : std::nullopt;
+}
+
+// A restart takes all of the circuits at once, so they are tried together.
+bool RestartRoom::passes_trial() {
+  if (tried_) return true;
+  std::vector<CrossConnect> circuits;
+  for (const TorId src : board_.rows().ids()) {
+    if (const std::optional<CrossConnect> circuit = live_circuit(src)) circuits.push_back(*circuit);
+  }
+  tried_ = staging_.passes_trial(circuits, asked_at());
+  if (tried_) {
+    staging_.end_trial(circuits);
+  } else if (staging_.refusal() == Wait::kDropped) {
+    counting_.senders = circuits.size();
+    counting_.example = circuits.front().src;
+  }
+  return tried_;
 }
 
 }  // namespace heliostat::planning

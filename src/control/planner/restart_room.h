@@ -29,6 +29,8 @@ class RestartRoom {
  private:
   void look(Effort& effort);
   bool can_spare(Effort& effort, TorId src);
+  [[nodiscard]] std::optional<CrossConnect> live_circuit(TorId src) const;
+  bool passes_trial();
 
   Board& board_;
   Ledger& ledger_;
@@ -42,6 +44,7 @@ class RestartRoom {
   std::size_t next_ = 0;
   Time next_pass_;
   bool clear_before_ = false;  // The last pass found nothing either.
+  bool tried_ = false;
 };
 
 }  // namespace heliostat::planning

@@ -370,7 +370,7 @@ bool Room::fits_static_links(const Claim& claim, std::int64_t percent) {
 // How many of a pair's circuits, which are on `spines`, carry its traffic.
 inline int Room::carrying(TorPair pair, SpineSet spines, const Case& terms) const {
   const Conditions& conditions = board_.conditions();
-  spines &= ~(conditions.down | conditions.restarting);
+  spines &= ~(conditions.down | conditions.restarting | board_.resting(pair.src));
   if (!terms.once_lit) spines &= board_.draft().lit(pair.src);
   if ((spines & conditions.ever_barred) != 0)
     spines &= ~conditions.failed[sender(pair.src)] & ~conditions.failed[receiver(pair.dst)];

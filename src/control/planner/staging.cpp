@@ -2,11 +2,13 @@
 
 namespace heliostat::planning {
 
-Staging::Staging(const Board& board, const Ledger& ledger, PeakRows& peaks, const CircuitFaults& faults)
+Staging::Staging(const Board& board, const Ledger& ledger, PeakRows& peaks, const CircuitFaults& faults,
+                 Trials& trials)
     : board_(board),
       settings_(board.fabric().planner),
       peaks_(peaks),
       faults_(faults),
+      trials_(trials),
       topology_(board.fabric()),
       for_now_(board, {board.rows(), board.bound_for(), ledger.loads()}, topology_,
                board.parts().for_planning()),
@@ -153,21 +155,70 @@ bool Staging::is_overdue(Duration waited, std::span<const Victim> victims) const
   const auto fits_now = [&] { return present.victims.empty() || has_room(for_now(), present); };
   const std::vector<Victim> victims = find_victims_at_peak(move, order.asked_at);
   const bool can_light = move.back().dst == kNoTor || !faults_.is_broken(move.back());
-  if (victims.empty() || (can_light && is_brief(move, victims))) return fits_now();
+  if (victims.empty() || (can_light && is_brief(move, victims)))
+    return fits_now() && try_move(move, present, order);
   const bool all_well =
       can_light && board_.parts().settled() && std::ranges::none_of(victims, [&](const Victim& victim) {
         return board_.conditions().stale(victim.circuit.pair()) || faults_.is_broken(victim.circuit) ||
                holds(board_.conditions().down, victim.circuit.spine);
       });
   // Traffic that is being dropped does not wait for traffic that may return.
-  if (all_well && (order.follows_own_step || (present.gainer && loses_traffic(*present.gainer))))
-    return fits_now();
+  if (all_well && present.gainer && loses_traffic(*present.gainer)) return fits_now();
+  if (all_well && order.follows_own_step) return fits_now() && try_move(move, present, order);
   Room::Claim claim = present;
   claim.victims = victims;
   claim.overdue = is_overdue(waited, victims);
   claim.brief = false;
   if (claim.gainer) claim.gainer = gainer(move, victims, Mover::kOperator);
-  return has_room(for_good(), claim);
+  return has_room(for_good(), claim) && try_move(move, claim, order);
+}
+
+// A rest shows only what a move takes away. Where traffic drops anyway, that is no measure of one that gains.
+bool Staging::try_move(std::span<const CrossConnect> move, const Room::Claim& claim, Order order) {
+  if (claim.gainer && trials_.drops_anyway()) return true;
+  std::vector<CrossConnect> in_use;
+  for (const CrossConnect circuit : move) {
+    for (const CrossConnect old : board_.ports().at_ports_of(circuit)) {
+      const auto replaces = [&](CrossConnect made) {
+        return serves(made, old.pair()) && !faults_.is_broken(made);
+      };
+      if (forced(old) || std::ranges::any_of(move, replaces)) continue;
+      const bool loaded = std::ranges::count(claim.victims, old, &Victim::circuit) > 0;
+      const bool paused = order.follows_own_step && peaks_.peak_of(old.pair()) > Rate() &&
+                          board_.row(old.src).find(old.dst).mean() == Rate();
+      if (loaded ||
+          (rests(old) ? !paused : (claim.removes || order.empties_a_port) && for_good().may_relay(old)))
+        in_use.push_back(old);
+    }
+  }
+  if (mover_ == Mover::kOperator) return try_without(std::move(in_use), {order.asked_at});
+  const auto made = std::ranges::find_if(
+      move, [&](CrossConnect each) { return each.dst != kNoTor && board_.on_drained_port(each.pair()); });
+  return made == move.end() || try_without(std::move(in_use), {drained_at_, made->pair()});
+}
+
+// Which circuits relay is an estimate too, so all are tried while any traffic lacks circuits of its own.
+bool Staging::passes_trial(std::span<const CrossConnect> circuits, Time asked_at) {
+  peaks_.refresh();
+  const Loads& loads = peaks_.offered().loads;
+  const bool any_relays = board_.fabric().relays_over_circuits() && board_.conditions().tors_unheard == 0 &&
+                          loads.total_unplanned + loads.total_remainder > Rate();
+  const auto is_needed = [&](CrossConnect half) {
+    return peaks_.peak_of(half.pair()) > board_.fabric().link * board_.circuits(half.pair());
+  };
+  std::vector<CrossConnect> in_use;
+  std::ranges::copy_if(circuits, std::back_inserter(in_use), [&](CrossConnect circuit) {
+    return any_relays || std::ranges::any_of(board_.ports().halves(circuit), is_needed);
+  });
+  return try_without(std::move(in_use), {asked_at});
+}
+
+// A circuit that is dark or broken is out of use already, so resting it would show nothing.
+bool Staging::try_without(std::vector<CrossConnect> circuits, const Trials::Request& request) {
+  if (!trials_.is_held(request.asked_at))
+    std::erase_if(circuits, [&](CrossConnect each) { return !board_.lit(each) || faults_.is_broken(each); });
+  const std::optional<Wait> wait = trials_.ask(circuits, request);
+  return !wait || refuse(*wait);
 }
 
 // Whether the move lights every victim's pair again.
@@ -252,6 +303,15 @@ bool Staging::misses_demand() {
 // What an operator moves for good shares its links with every ToR's traffic, so all of that must be known.
 bool Staging::has_room(Room& room, const Room::Claim& claim) {
   if (claim.ordered && !claim.brief && misses_demand()) return refuse(Wait::kUnheard);
+  // The estimate let a resting circuit go when its trial began, and has counted it as gone since.
+  const auto is_resting = [&](const Victim& victim) { return rests(victim.circuit); };
+  if (claim.ordered && std::ranges::any_of(claim.victims, is_resting)) {
+    std::vector<Victim> others;
+    std::ranges::remove_copy_if(claim.victims, std::back_inserter(others), is_resting);
+    Room::Claim lesser = claim;
+    lesser.victims = others;
+    return others.empty() || has_room(room, lesser);
+  }
   if (!room.admits(claim)) return refuse(Wait::kNoRoom);
   return !room.is_in_doubt(claim) || refuse(Wait::kRoomInDoubt);
 }
@@ -296,6 +356,7 @@ void Staging::refill(Time now) {
 }
 
 void Staging::find_victims(std::span<const CrossConnect> move, Mover mover) {
+  mover_ = mover;
   victims_.clear();
   const PortTable& ports = board_.ports();
   const auto add = [&](Side side, Spine spine) {

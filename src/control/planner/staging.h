@@ -7,6 +7,7 @@
 #include "control/planner/circuit_faults.h"
 #include "control/planner/peak_rows.h"
 #include "control/planner/room.h"
+#include "control/planner/trials.h"
 
 namespace heliostat::planning {
 
@@ -29,12 +30,16 @@ struct Order {
 class Staging {
  public:
   // The arguments outlive this.
-  Staging(const Board& board, const Ledger& ledger, PeakRows& peaks, const CircuitFaults& faults);
+  Staging(const Board& board, const Ledger& ledger, PeakRows& peaks, const CircuitFaults& faults,
+          Trials& trials);
 
   // Whether a move that has been wanted `since` may be made now. If so, the caller must make it.
   bool admit(Time now, std::span<const CrossConnect> move, Time since, Mover mover, Order order = {});
   // Whether a circuit on a drained port may go for good. The ledger already counts it as gone.
   bool admit_drained(CrossConnect circuit);
+  // The last step for circuits on drained ports that the estimate lets go. Ask until they have passed.
+  bool passes_trial(std::span<const CrossConnect> circuits, Time asked_at);
+  void end_trial(std::span<const CrossConnect> circuits) { trials_.give_back(circuits); }
   // Whether all that a ToR sends fits as things stand, or all of one pair's traffic.
   bool carries(TorId src, std::span<const TorPair> crowded);
   bool carries(TorPair pair, std::span<const TorPair> crowded) { return for_good().carries(pair, crowded); }
@@ -74,6 +79,11 @@ class Staging {
   bool refuse(Wait wait);
   bool misses_demand();
   bool has_room(Room& room, const Room::Claim& claim);
+  [[nodiscard]] bool rests(CrossConnect circuit) const {
+    return holds(board_.resting(circuit.src), circuit.spine);
+  }
+  bool try_without(std::vector<CrossConnect> circuits, const Trials::Request& request);
+  bool try_move(std::span<const CrossConnect> move, const Room::Claim& claim, Order order);
   bool has_room_for_good(Duration waited, std::span<const CrossConnect> move, const Room::Claim& present,
                          Order order);
   std::vector<Victim> find_victims_at_peak(std::span<const CrossConnect> move, Time asked_at);
@@ -96,12 +106,14 @@ class Staging {
   const PlannerSettings& settings_;
   PeakRows& peaks_;
   const CircuitFaults& faults_;
+  Trials& trials_;
   Topology topology_;
   Room for_now_;
   Room for_good_;
   std::int64_t fabric_cap_;
 
-  std::vector<Victim> victims_;  // Of the move in hand.
+  std::vector<Victim> victims_;   // Of the move in hand.
+  Mover mover_ = Mover::kPolicy;  // Likewise.
   Wait refusal_ = Wait::kTurn;
   std::vector<CrossConnect> forced_;  // Sorted.
   std::vector<Hold> holds_;

@@ -157,6 +157,13 @@ bool Targets::awaits(TorPair pair) const {
   });
 }
 
+bool Targets::displaces(CrossConnect old) const {
+  return std::ranges::any_of(board_.ports().halves(old), [&](CrossConnect half) {
+    const auto found = pending_.find(Port{sender(half.src), half.spine});
+    return found != pending_.end() ? found->second.dst != half.dst : claimant(half.dst, half.spine) != kNoTor;
+  });
+}
+
 void Targets::list(std::vector<HeldChange>& held) const {
   for (const auto& [port, pending] : pending_) {
     const Change change{board_.draft().id_of(port.spine), tor_of(port.side), pending.dst};

@@ -34,6 +34,8 @@ class Targets {
   // Those on which the draft holds such a change.
   [[nodiscard]] SpineSet drafted_spines() const;
   [[nodiscard]] bool awaits(TorPair pair) const;
+  // Whether a change that waits takes one of the circuit's ports.
+  [[nodiscard]] bool displaces(CrossConnect old) const;
   [[nodiscard]] bool waits() const { return !pending_.empty(); }
   // No later than when the oldest of those that wait was asked for, or kNever.
   [[nodiscard]] Time oldest_wait() const { return waits() ? oldest_wait_ : kNever; }

@@ -109,6 +109,8 @@ class LinuxDriver final : public TorDriver {
     return bytes;
   }
 
+  [[nodiscard]] Overflow overflow() const override { return {dropped_, fabric_.buffer - free_buffer(self_)}; }
+
   [[nodiscard]] std::vector<std::string> faults() const override {
     std::vector<std::string> found = steering_.faults();
     if (!dead_statics_excused())
@@ -187,11 +189,22 @@ class LinuxDriver final : public TorDriver {
     queues_due_ = before + fabric_.control.report_period;
     Result<std::map<unsigned, QueueState>> states = read_queue_states(route_);
     if (!states) return;
+    count_drops(*states);
     queues_ = *std::move(states);
     for (std::uint32_t uplink = 0; uplink < drains_.size(); ++uplink) {
       std::optional<Stopping>& drain = drains_[uplink];
       if (drain && has_drained(before, uplink, *drain)) drain.reset();
       if (drain) queues_due_ = std::min(queues_due_, before + drain_ / 4);
+    }
+  }
+
+  // The kernel counts packets, which are taken to have been full. A count that has fallen is of a new queue.
+  void count_drops(const std::map<unsigned, QueueState>& states) {
+    for (const unsigned interface : steering_.links().indexes()) {
+      const LinkState* link = steering_.links().find(interface);
+      if (link == nullptr || !states.contains(interface) || !queues_.contains(interface)) continue;
+      const std::int64_t packets = std::int64_t{states.at(interface).drops} - queue_of(interface).drops;
+      if (packets > 0) dropped_ += Bytes(packets * link->mtu);
     }
   }
 
@@ -235,6 +248,7 @@ class LinuxDriver final : public TorDriver {
   Duration read_gap_{};
   CounterSteps steps_;
   std::map<unsigned, QueueState> queues_;
+  ByteCounter dropped_;
   Time queues_due_ = kLongAgo;
   std::optional<FirstHops> first_hops_;
   DrainSet drained_;

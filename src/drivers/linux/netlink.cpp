@@ -240,7 +240,7 @@ Result<std::map<unsigned, QueueState>> read_queue_states(Netlink& route) {
     std::memcpy(&stats, mnl_attr_get_payload(found),
                 std::min<std::size_t>(sizeof(stats), mnl_attr_get_payload_len(found)));
     // Some count only the packets that wait.
-    states[queue->tcm_ifindex] = {Bytes(std::max(stats.backlog, stats.qlen)), stats.bytes};
+    states[queue->tcm_ifindex] = {Bytes(std::max(stats.backlog, stats.qlen)), stats.bytes, stats.drops};
   }));
   return states;
 }

@@ -50,7 +50,8 @@ std::string text_in(const nlattr* attribute);
 
 struct QueueState {
   Bytes waiting;
-  std::uint64_t sent = 0;  // Bytes that have left it.
+  std::uint64_t sent = 0;   // Bytes that have left it.
+  std::uint32_t drops = 0;  // Packets.
 
   friend bool operator==(const QueueState&, const QueueState&) = default;
 };

@@ -133,6 +133,7 @@ class OutsideDriver final : public TorDriver {
     return steps_.sending() && queued_ > Bytes();
   }
   [[nodiscard]] Bytes free_buffer(TorId /*tor*/) const override { return fabric_.buffer - queued_; }
+  [[nodiscard]] Overflow overflow() const override { return {dropped_, queued_}; }
 
  private:
   // All times are by our clock.
@@ -239,6 +240,7 @@ class OutsideDriver final : public TorDriver {
     asked_ = true;
     steps_.end_read(now_, std::min<Duration>(std::chrono::microseconds(demand.clock_us - before), 24h));
     queued_ = Bytes(std::min<std::uint64_t>(demand.queued_bytes, fabric_.buffer.value));
+    dropped_.value += demand.dropped_bytes;
     return {};
   }
 
@@ -272,6 +274,7 @@ class OutsideDriver final : public TorDriver {
   std::optional<std::uint64_t> agent_clock_;  // In its last Demand.
   bool asked_ = false;                        // A Demand has come since leases were last granted.
   Bytes queued_;
+  ByteCounter dropped_;
   std::vector<BadPackets> bad_packets_;
 };
 

@@ -33,7 +33,7 @@ FromAgent read_body(protozero::pbf_tag_type kind, pbf_reader body) {
     return release;
   }
   Demand demand;
-  read_numbers(body, {&demand.clock_us, nullptr, &demand.queued_bytes});
+  read_numbers(body, {&demand.clock_us, nullptr, &demand.queued_bytes, nullptr, &demand.dropped_bytes});
   for (pbf_reader rest = body; rest.next(2, pbf_wire_type::length_delimited);) {
     Demand::Pair& pair = demand.pairs.emplace_back();
     read_numbers(rest.get_message(), {&pair.dst, &pair.bytes});

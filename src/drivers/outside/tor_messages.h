@@ -28,6 +28,7 @@ struct Demand {
   std::uint64_t clock_us = 0;
   std::vector<Pair> pairs;
   std::uint64_t queued_bytes = 0;
+  std::uint64_t dropped_bytes = 0;
   std::vector<BadPackets> bad_packets;
 };
 struct Release {

@@ -58,6 +58,10 @@ class EmulatedDriver final : public TorDriver {
   [[nodiscard]] Bytes free_buffer(TorId tor) const override {
     return queues(tor).free_buffer.load(std::memory_order_relaxed);
   }
+  [[nodiscard]] Overflow overflow() const override {
+    return {channel_.dropped.load(std::memory_order_relaxed),
+            channel_.queued.load(std::memory_order_relaxed)};
+  }
 
  private:
   [[nodiscard]] const HostChannel::Queues& queues(TorId tor) const {

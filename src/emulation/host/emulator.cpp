@@ -144,6 +144,8 @@ void Emulator::follow_orders(Time now) {
 void Emulator::show_queues(Time now) {
   if (now < show_queues_at_) return;
   show_queues_at_ = now + site_.fabric.data_plane.longest_step() / 2;
+  channel_.dropped.store(ledger_.dropped[DropCause::kBufferOverflow], std::memory_order_relaxed);
+  channel_.queued.store(plane_.buffered(), std::memory_order_relaxed);
   for (TorId tor = site_.layout.first_tor(host_); HostChannel::Queues & queues : channel_.queues) {
     queues.free_buffer.store(plane_.free_buffer(tor), std::memory_order_relaxed);
     queues.backlogged.store(plane_.backlogged(tor), std::memory_order_relaxed);

@@ -39,7 +39,9 @@ struct HostChannel {
   Handoff<Event> events;
   Handoff<OrderProgress> progress;
   Handoff<BadPackets> bad_packets;
-  std::vector<Queues> queues;  // By ToR. As old as the emulator is behind.
+  std::vector<Queues> queues;        // By ToR. As old as the emulator is behind.
+  std::atomic<ByteCounter> dropped;  // These two are likewise, and as in Overflow.
+  std::atomic<Bytes> queued;
 };
 
 }  // namespace heliostat

@@ -67,6 +67,9 @@ Result<> Cluster::advance(Time latest) {
     host.hear_of_losses(window_);
   });
   receive();
+  if (leader_.may_try()) {
+    for (const HostId id : hosts_.ids()) leader_.hear_overflow(id, hosts_[id]->overflow());
+  }
   return {};
 }
 

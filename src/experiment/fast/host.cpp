@@ -97,6 +97,14 @@ void Host::receive(Window& window) {
   receivers_.run_until(window.end, window.sent_until, stepped_until);
 }
 
+Overflow Host::overflow() const {
+  Overflow all{sent_.dropped[DropCause::kBufferOverflow]};
+  all.dropped += received_.dropped[DropCause::kBufferOverflow] - ByteCounter();
+  for (const TorId tor : site_.layout.tors_of(id_))
+    all.queued += site_.fabric.buffer - senders_.free_buffer(tor);
+  return all;
+}
+
 void Host::record_sent(Window& window, bool is_last) {
   Record& record = window.hosts[id_].record;
   senders_.take_events(record.events);

@@ -34,6 +34,7 @@ class Host {
     return std::min({outlook_.next_due(), agent_.next_due(), senders_.next_due()});
   }
   [[nodiscard]] Time last_news_of_queues() const { return agent_.last_news_of_queues(); }
+  [[nodiscard]] Overflow overflow() const;
   Outlook& outlook() { return outlook_; }
   RowPlayer& rows() { return outlook_.rows(); }
   SendingTors& senders() { return senders_; }

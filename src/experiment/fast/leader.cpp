@@ -137,8 +137,9 @@ Result<> Leader::tick(Time now) {
   HELIO_TRY(requests_.advance(now));
   send_proposals(now);
   send_to_switches();
+  const Time rests_due = send_rests(now);
   try_links(now, idle_since);
-  look_due_ = requests_.next_due();
+  look_due_ = std::min(rests_due, requests_.next_due());
   if (requests_.any_open() || orders_.any_in_use())
     look_due_ = std::min(look_due_, next_multiple(now, site_.fabric.control.report_period));
   idle_turn_due_ = next_idle_turn(now);
@@ -318,6 +319,14 @@ void Leader::send_to_switches() {
   if (!commands_.empty()) send_commands_through(commands_.back().spine);
   commands_.clear();
   prepares_.clear();
+}
+
+Time Leader::send_rests(Time now) {
+  const Time due = rollout_.send_rests(now, out_);
+  for (auto& [to, message] : out_.messages)
+    switches_.rest(send(), SpineId(to.index), std::get<SwitchRest>(std::move(message)));
+  out_.messages.clear();
+  return due;
 }
 
 Time Leader::send() { return (free_at_ += costs_.message) + costs_.hop; }

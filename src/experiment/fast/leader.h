@@ -31,6 +31,12 @@ class Leader final : private Proposer {
   // Fails if the controller refuses the experiment's schedule or recorded state.
   Result<> run_until(Time end);
 
+  // While this holds, it must hear of drops as they happen.
+  [[nodiscard]] bool may_try() const { return rollout_.may_try(); }
+  void hear_overflow(HostId host, Overflow overflow) {
+    demand_.note_overflow(host, {kBoot, ++overflows_heard_}, overflow);
+  }
+
   DrainOrders& orders() { return orders_; }
   // Takes the events since the last call.
   Record record(Time now);
@@ -75,6 +81,7 @@ class Leader final : private Proposer {
   void apply(Time now, Proposal proposal);
   void queue_commands(std::span<const std::pair<SpineId, Time>> prepares);
   void send_to_switches();
+  Time send_rests(Time now);
   // Returns when the message arrives.
   Time send();
 
@@ -101,6 +108,7 @@ class Leader final : private Proposer {
   // Of all entries so far.
   std::uint64_t appended_ = 0;
   std::uint64_t applied_ = 0;
+  std::uint64_t overflows_heard_ = 0;
   LogDisk disk_;
   Outbox out_;
   // For the switches, at the end of this turn.

@@ -33,6 +33,29 @@ void Switches::prepare(Time at, std::span<const Circuit> circuits) {
   }
 }
 
+// No message is lost and no leader dies here, so no rest has to lapse.
+void Switches::rest(Time at, SpineId spine, SwitchRest rest) {
+  Spine& all = state(spine);
+  begin_messages();
+  for (const Circuit& circuit : all.rests.circuits) {
+    Port& port = all.ports[circuit.src];
+    if (port.grant != Grant::kResting || all.committed.dst_of(circuit.src) != circuit.dst ||
+        std::ranges::binary_search(rest.circuits, circuit))
+      continue;
+    port.confirm_at = std::max(at, port.released_at);
+    port.way = way_to(circuit.src);
+    confirm(spine, circuit.src);
+  }
+  for (const Circuit& circuit : rest.circuits) {
+    Port& port = all.ports[circuit.src];
+    if (port.grant != Grant::kHeld || all.committed.dst_of(circuit.src) != circuit.dst) continue;
+    recall(at, spine, circuit.src);
+    port.grant = Grant::kResting;
+  }
+  all.rests = std::move(rest);
+  set_timer(at, spine, kNoTor, Timer::Kind::kAnswer);
+}
+
 // A port has left the cache since its last move, and fetching it takes longer than the move.
 void Switches::expect_move(SpineId spine, TorId src, TorId dst) {
   const Spine& all = state(spine);
@@ -214,7 +237,8 @@ SwitchStatus Switches::report(Time now, SpineId spine) {
                       .settled = all.applied.epoch,
                       .serving = now >= serve_from_,
                       .lit = std::exchange(all.lit, {}),
-                      .lease = site_.fabric.control.lease};
+                      .lease = site_.fabric.control.lease,
+                      .rested = all.rests.number};
   if (!all.unsettled.empty())
     status.settled = std::min(status.settled, Epoch(all.unsettled.front().first.value - 1));
   if (!lists_ports_) return status;

@@ -33,8 +33,9 @@ class Switches {
   // Call it first. Only requests need statuses that list the ports which are dark.
   void start(Time serve_from, bool lists_ports);
 
-  // Both take the time at which the message reaches the switch.
+  // These take the time at which the message reaches the switch.
   void prepare(Time at, std::span<const Circuit> circuits);
+  void rest(Time at, SpineId spine, SwitchRest rest);
   // `prepared_at` is kNever if it was not prepared.
   void command(Time at, Time prepared_at, SpineId spine, const SwitchCommand& command);
 
@@ -57,7 +58,7 @@ class Switches {
   void take_changes(Time end, HostId host, std::vector<CircuitChange>& changes);
 
  private:
-  enum class Grant : std::uint8_t { kNone, kAwaited, kHeld };
+  enum class Grant : std::uint8_t { kNone, kAwaited, kHeld, kResting };
 
   struct alignas(kCacheLineBytes) Port {
     Grant grant = Grant::kNone;
@@ -83,6 +84,7 @@ class Switches {
     EpochStamp applied;
     std::deque<std::pair<Time, EpochStamp>> commands;  // That had not arrived by the last status.
     std::deque<std::pair<Epoch, TorId>> unsettled;     // Some may have settled since.
+    SwitchRest rests;
   };
   // For a device that makes one batch of moves at a time.
   struct Device {

@@ -16,12 +16,17 @@ void PrepareCheck::received(Time now, Life to, NodeId /*from*/, const Message& m
   if (const auto* command = std::get_if<SwitchCommand>(&message)) {
     if (command->token <= state.token) return;
     state.token = command->token;
+    if (!std::exchange(state.rest, {}).circuits.empty()) ++coverage_.rare[Rare::kRestOutlived];
     if (!std::exchange(state.prepares, {}).empty()) ++coverage_.rare[Rare::kPrepareOutlived];
   } else if (const auto* prepare = std::get_if<SwitchPrepare>(&message)) {
     if (prepare->token < state.token) ++coverage_.rare[Rare::kStalePrepare];
     if (prepare->token != state.token) return;
     const Time until = now + site_.fabric.control.stuck_after * 102 / 100;  // The switch's clock may be slow.
     for (const Circuit& circuit : prepare->circuits) state.prepares.push_back({circuit, until});
+  } else if (const auto* rest = std::get_if<SwitchRest>(&message)) {
+    if (rest->token != state.token || rest->number < state.rest.number) return;
+    state.rest = *rest;
+    state.rests_until = now + site_.fabric.control.quiet_after * 102 / 100;
   } else if (const auto* uplink = std::get_if<Uplink>(&message)) {
     take_releases(state, *uplink);
   }
@@ -42,6 +47,8 @@ void PrepareCheck::sent(Time now, Life from, NodeId to, const Message& message) 
   if (from.node.role != Role::kSwitch) return;
   Switch& state = switches_[from];
   std::erase_if(state.prepares, [&](const Prepare& each) { return each.until < now; });
+  if (state.rests_until < now && !std::exchange(state.rest.circuits, {}).empty())
+    ++coverage_.rare[Rare::kRestLapsed];
   if (const auto* downlink = std::get_if<Downlink>(&message); downlink != nullptr && !downlink->closed) {
     note_open_session(state.hosts[HostId(to.index)], *downlink);
     told_host(from, state, *downlink);
@@ -72,8 +79,9 @@ void PrepareCheck::told_host(Life from, Switch& state, const Downlink& downlink)
     if (each.times.prepared) ++coverage_.rare[Rare::kTurnedAhead];
   }
   const auto may_be_withheld = [&](const Port& port) {
-    return state.leader_needs_ports_of(port.circuit) || !history_.keeps(port.circuit, port.epoch) ||
-           devices_.harmed(port.circuit.spine, port.circuit.src);
+    return state.leader_needs_ports_of(port.circuit) ||
+           std::ranges::binary_search(state.rest.circuits, port.circuit) ||
+           !history_.keeps(port.circuit, port.epoch) || devices_.harmed(port.circuit.spine, port.circuit.src);
   };
   const auto blame_receiver = [&](const Port& port, Check check, std::string text) {
     state.hosts[site_.layout.host_of(port.circuit.dst)].unless_ended = {check, std::move(text)};
@@ -81,15 +89,16 @@ void PrepareCheck::told_host(Life from, Switch& state, const Downlink& downlink)
   for (const PortGrant& request : downlink.release_requests) {
     const Port& port = state.ports[request.src];
     if (may_be_withheld(port)) continue;
-    blame_receiver(port, Check::kNoMajority,
-                   fmt::format("{} recalled {}->{} with no committed change, and no prepare from its leader",
-                               from.node, request.src, port.circuit.dst));
+    blame_receiver(
+        port, Check::kNoMajority,
+        fmt::format("{} recalled {}->{} with no committed change, and no prepare or rest from its leader",
+                    from.node, request.src, port.circuit.dst));
   }
   for (const auto& [src, port] : state.ports) {
     if (!port.released || port.session != session || may_be_withheld(port)) continue;
     blame_receiver(port, Check::kPrepares,
-                   fmt::format("{} has not given {}->{} back, though no prepare is in force", from.node, src,
-                               port.circuit.dst));
+                   fmt::format("{} has not given {}->{} back, though no prepare or rest is in force",
+                               from.node, src, port.circuit.dst));
   }
 }
 

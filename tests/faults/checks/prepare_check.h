@@ -9,9 +9,9 @@
 
 namespace heliostat::faults {
 
-// Promises 2 and 4, for prepares. One has an effect only until its timeout, and while its token is the
-// highest that the switch has heard. It may take a committed circuit from its ToR, which gets it
-// back afterwards. The other checks see to it that what is lit or confirmed has committed, and stays lit.
+// Promises 2 and 4, for prepares and rests. One has an effect only until its timeout, and while its token is
+// the highest that the switch has heard. It may take a committed circuit from its ToR, which gets it back
+// afterwards. The other checks see to it that what is lit or confirmed has committed, and stays lit.
 class PrepareCheck : public Witness {
  public:
   PrepareCheck(const Site& site, const History& history, const Devices& devices, Coverage& coverage)
@@ -45,6 +45,8 @@ class PrepareCheck : public Witness {
     std::map<HostId, Host> hosts;
     Token token;
     std::vector<Prepare> prepares;  // Under that token.
+    SwitchRest rest;                // Likewise, the newest.
+    Time rests_until = kLongAgo;
     std::map<TorId, Port> ports;
     std::map<Session, std::uint64_t> next_uplink;
 

@@ -102,6 +102,7 @@ void DemandTable::take_age(Time now, Time sent_at, const HostAge& report, Source
     return;
   }
   host.vouched = report.stamp;
+  note_overflow(report.host, report.stamp, report.overflow);
   host.progress = report.progress.value_or(OrderProgress());
   host.vouched_for = sent_at - report.age;
   host.rows_from = std::max(host.rows_from, host.vouched_for);
@@ -120,6 +121,7 @@ void DemandTable::take(Time now, HostId host, const Reports& reports) {
   if (reports.urgent || host.value >= hosts_.size() ||
       reports.stamp.incarnation != hosts_[host].vouched.incarnation)
     return;
+  note_overflow(host, reports.stamp, reports.overflow);
   // The host does not know our clock, but its collector has dated an earlier report. Clocks may differ by 1%.
   const Host& known = hosts_[host];
   const Duration since = std::min<Duration>(reports.stamp.sent_at - known.vouched.sent_at, 24h);
@@ -133,6 +135,25 @@ void DemandTable::take(Time now, HostId host, const Reports& reports) {
   hosts_[host].rows_from = std::max(hosts_[host].rows_from, oldest);
   if (now <= oldest + stale_after()) set_stale(now, host, known.progress.unmetered);
   tell_planner(now);
+}
+
+// Nothing says when the drops in the first report of a boot happened, so they are not counted.
+void DemandTable::note_overflow(HostId host, ReportStamp stamp, Overflow overflow) {
+  Host& known = hosts_[host];
+  if (stamp.incarnation == known.overflow_from.incarnation) {
+    if (stamp.sequence <= known.overflow_from.sequence) return;
+    dropped_ += std::clamp(overflow.dropped - known.overflow.dropped, Bytes(), Overflow::kMostQueued);
+  }
+  known.overflow = overflow;
+  known.overflow_from = stamp;
+}
+
+Overflow DemandTable::overflow() const {
+  Overflow all{dropped_};
+  for (const Host& host : hosts_) {
+    if (!host.gone) all.queued += host.overflow.queued;
+  }
+  return all;
 }
 
 // The first boot that is heard of becomes the one that is followed.

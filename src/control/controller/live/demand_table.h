@@ -79,6 +79,11 @@ class DemandTable {
     return collector < collectors_.size() && now <= collectors_[collector].heard_at + stale_after();
   }
 
+  // Of all hosts. The count of drops never falls, whichever of them restart.
+  [[nodiscard]] Overflow overflow() const;
+  // Call it with each report that has been heard of, in any order.
+  void note_overflow(HostId host, ReportStamp stamp, Overflow overflow);
+
   [[nodiscard]] RowAges row_ages() const { return row_ages_; }
   // Sets the fields about hosts and collectors.
   void describe(Time now, ControllerStatus& status) const;
@@ -97,6 +102,8 @@ class DemandTable {
     // The newest report with a change that started from a row that we lack, or 0. No age counts until it has
     // come in a whole update.
     std::uint64_t missed = 0;
+    Overflow overflow;
+    ReportStamp overflow_from;
   };
 
   struct Source {
@@ -153,6 +160,7 @@ class DemandTable {
   Time next_sweep_ = kLongAgo;
   Time first_sweep_ = kNever;  // The silence of a host that was never heard counts from here.
   RowAges row_ages_;
+  ByteCounter dropped_;
 };
 
 }  // namespace heliostat

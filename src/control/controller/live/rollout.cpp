@@ -168,6 +168,7 @@ Time Rollout::advance(Time now) {
   const Time stage_first_until = steps_yield_until(now);
   const Time step_due = now < stage_first_until ? stage_first_until : start_due_steps(now);
   if (!planner_) return step_due;
+  rests_.inform(now, *planner_);
   // Stages that are ready together share their messages and their sync.
   Time next = plan(now);
   while (std::exchange(more_ready_, false)) next = plan(plan_from_);
@@ -372,6 +373,7 @@ void Rollout::start_planner(Time now) {
   if (site_.real_tors) planned_with_.data_plane.relay_over_circuits = false;
   planner_ = planners_(planned_with_, state_.wiring(), now);
   planner_->set_paused(following_ || state_.facts().paused);
+  planner_->enable_trials();
   knows_switches_ = false;
   restart_.planner_started();
   demand_.feed(now, planner_.get());

@@ -5,6 +5,7 @@
 
 #include "control/controller/live/demand_table.h"
 #include "control/controller/live/overload_watch.h"
+#include "control/controller/live/rest_keeper.h"
 #include "control/controller/live/restart_hold.h"
 #include "control/controller/requests/equipment.h"
 #include "control/controller/requests/executor.h"
@@ -34,6 +35,12 @@ class Rollout {
   // Plan::unneeded, once, for a stage that has committed.
   std::vector<Circuit> take_unneeded(Time planned_at);
   Time advance(Time now);
+  // Call after advance(). Returns when to call both again.
+  Time send_rests(Time now, Outbox& out) {
+    return rests_.send(now, planner_ ? planner_->rests() : nullptr, out);
+  }
+  // Whether a removal is being tried, or one that waits may be at any moment.
+  [[nodiscard]] bool may_try() const { return rests_.watches() || (planner_ && !planner_->held()->empty()); }
   // Starts no step until the state has left this revision. So none follows the entry that replaces its
   // schedule into the log.
   void hold_steps_during(std::uint64_t revision) { held_during_ = revision; }
@@ -123,6 +130,7 @@ class Rollout {
   SchedulePlayer player_;
   StagedSteps staged_;
   RestartHold restart_;
+  RestKeeper rests_{site_.fabric, demand_, switches_};
   OverloadWatch overload_;
 };
 

@@ -89,6 +89,11 @@ class SwitchLinks {
   // The switches' newest statuses, but with what the leader has concluded about their spines and ports.
   [[nodiscard]] std::vector<SwitchStatus> as_planned_by() const;
   [[nodiscard]] bool usable(SpineId spine) const { return links_[spine].usable; }
+  // As in SwitchStatus, or 0 unless the switch serves this leader.
+  [[nodiscard]] std::uint64_t rested(SpineId spine) const {
+    return usable(spine) && links_[spine].status.token == token_ ? links_[spine].status.rested : 0;
+  }
+  [[nodiscard]] Token token() const { return token_; }
 
  private:
   struct Link {

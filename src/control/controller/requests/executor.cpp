@@ -192,7 +192,7 @@ void Executor::list_blocked(Time now, bool of_drains, BlockedChanges& blocked) c
   if (planner_ == nullptr) return;
   const HeldChanges all = planner_->held();
   for (const HeldChange& held : *all) {
-    if (held.for_drain != of_drains || !is_blocked(now, held)) continue;
+    if (held.for_drain != of_drains || held.wait == Wait::kTrial || !is_blocked(now, held)) continue;
     blocked.add(held.change, [&] {
       if (!held.darkens) return std::string(reason_of(held.wait));
       return fmt::format("it would remove the circuit from ToR {} to ToR {}, but {}", held.darkens->src,

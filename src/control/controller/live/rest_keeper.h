@@ -1,0 +1,41 @@
+#pragma once
+
+#include <map>
+
+#include "control/controller/live/demand_table.h"
+#include "control/controller/live/switch_links.h"
+
+namespace heliostat {
+
+// One leader's part in its planners' trials: it has the switches rest what the planner lists, and tells the
+// planner what the fabric drops. A rest lasts only while it is repeated, so none outlives this for long.
+class RestKeeper {
+ public:
+  // The arguments outlive this.
+  RestKeeper(const Fabric& fabric, const DemandTable& demand, const SwitchLinks& switches)
+      : control_(fabric.control), demand_(demand), switches_(switches) {}
+
+  // Call before the planner's turn.
+  void inform(Time now, Planner& planner);
+  // Call after it. Null ends all rests. Returns when to call both again.
+  Time send(Time now, Rests rests, Outbox& out);
+  [[nodiscard]] bool watches() const { return rests_ != nullptr; }
+
+ private:
+  struct AtSpine {
+    SwitchRest message;
+    Time sent_at = kLongAgo;
+  };
+
+  void take(Rests rests);
+
+  const ControlSettings& control_;
+  const DemandTable& demand_;
+  const SwitchLinks& switches_;
+  Rests rests_;
+  std::map<SpineId, AtSpine> spines_;  // Those on which something rests.
+  std::uint64_t number_ = 0;           // Planners come and go within a term, so this is not theirs.
+  Time inform_at_ = kLongAgo;
+};
+
+}  // namespace heliostat

@@ -1,0 +1,209 @@
+#include "control/planner/trials.h"
+
+#include "control/planner/packet_paths.h"
+
+namespace heliostat::planning {
+namespace {
+
+constexpr int kMostFailures = 3;
+constexpr int kWindowsUnasked = 4;     // After which a rest, or a pass, is forgotten.
+constexpr int kWindowsToForgive = 16;  // A failure.
+// By then a pause has outlasted its peak, and a queue that still grows is not the trial's doing.
+constexpr Duration kLongestTrial = DemandPeaks::kSpan;
+
+// A drop takes several frames to happen, and a few reports to be heard of.
+Duration window_of_trials(const Fabric& fabric) {
+  return std::max(std::min(fabric.control.quiet_after, ControlSettings().quiet_after),
+                  (8 * fabric.data_plane.frame_period) + (4 * fabric.control.report_period));
+}
+
+}  // namespace
+
+Trials::Trials(Board& board, PeakRows& peaks)
+    : board_(board), peaks_(peaks), window_(window_of_trials(board.fabric())) {}
+
+std::optional<Wait> Trials::ask(std::span<const CrossConnect> circuits, const Request& request) {
+  if (!enabled_) return std::nullopt;
+  std::vector<CrossConnect> untried;
+  bool passed = true;
+  for (const CrossConnect circuit : circuits) {
+    for (const CrossConnect half : board_.ports().halves(circuit)) {
+      if (const auto found = resting_.find(half); found != resting_.end()) {
+        found->second.asked_at = now_;
+        passed = passed && found->second.passed;
+      } else if (!passed_.contains(half)) {
+        untried.push_back(half);
+      }
+    }
+  }
+  if (untried.empty()) return passed ? std::nullopt : std::optional(Wait::kTrial);
+  if (is_held(request.asked_at)) return Wait::kDropped;
+  const Conditions& conditions = board_.conditions();
+  if (conditions.tors_unheard > 0) return Wait::kUnheard;
+  if (std::ranges::any_of(untried, [&](CrossConnect each) { return !conditions.usable(each.spine); }))
+    return Wait::kSwitchAway;
+  const auto serves_pair = [&](const auto& each) { return each.second.for_pair == request.for_pair; };
+  if (drops_.ready() && unproven_ < limit_ &&
+      !(request.for_pair && std::ranges::any_of(resting_, serves_pair))) {
+    for (const CrossConnect circuit : untried) begin(circuit, request);
+  }
+  return Wait::kTrial;
+}
+
+void Trials::begin(CrossConnect circuit, const Request& request) {
+  if (resting_.empty()) drops_.trial_began(now_);
+  if (!resting_.emplace(circuit, Rest{number_ + 1, now_, request.for_pair}).second) return;
+  board_.set_resting(circuit, true);
+  ++unproven_;
+  changed_ = watching_ = true;
+}
+
+void Trials::end_where(const std::function<bool(CrossConnect, const Rest&)>& ends) {
+  std::erase_if(resting_, [&](const auto& each) {
+    const auto& [circuit, rest] = each;
+    if (!ends(circuit, rest)) return false;
+    if (board_.ports().has(circuit)) {
+      board_.set_resting(circuit, false);
+    } else {
+      removed_[circuit] = now_;
+    }
+    unproven_ -= rest.passed ? 0 : 1;
+    changed_ = true;
+    return true;
+  });
+}
+
+void Trials::give_back(std::span<const CrossConnect> circuits) {
+  const std::set<CrossConnect> named(circuits.begin(), circuits.end());
+  end_where([&](CrossConnect circuit, const Rest&) { return named.contains(circuit); });
+}
+
+void Trials::hear(Time now, const TrialNews& news) {
+  if (!watching_) return;
+  now_ = std::max(now_, now);
+  drops_.note(now, news.overflow);
+  // A leader that was held up has not watched meanwhile.
+  const Duration time =
+      now - std::max(std::exchange(heard_at_, now), now - (2 * board_.fabric().control.report_period));
+  if (resting_.empty()) return;
+  if (drops_.drops_more()) return fail();
+  if (board_.conditions().tors_unheard == 0) count_quiet(time, news);
+  end_where([&](CrossConnect circuit, const Rest& rest) {
+    if (!rest.passed || !rest.for_pair) return now > rest.watched_at + window_;
+    passed_[circuit] = now;
+    return true;
+  });
+}
+
+void Trials::count_quiet(Duration time, const TrialNews& news) {
+  peaks_.refresh();
+  const bool queues_grow = drops_.queues_grow();
+  for (auto& [circuit, rest] : resting_) {
+    if (news.number < rest.number ||
+        std::ranges::binary_search(news.behind, board_.draft().id_of(circuit.spine)))
+      continue;
+    const bool was_in_force = std::exchange(rest.watched_at, now_) != rest.since;
+    if (was_in_force && !is_in_lull(circuit.pair())) rest.quiet += time;
+    if (rest.passed || ((rest.quiet < window_ || queues_grow) && now_ < rest.since + window_ + kLongestTrial))
+      continue;
+    rest.passed = true;
+    --unproven_;
+    ++limit_;
+  }
+}
+
+// A pause shows nothing of what the peak would do. But waiting for it to end takes seconds, which is not
+// worth it for a load that is nowhere near the room.
+bool Trials::is_in_lull(TorPair pair) const {
+  if (Rate(board_.row(pair.src).find(pair.dst).rate) >= peaks_.peak_of(pair) * 3 / 4) return false;
+  if (failures_ > 0 || shortest_hold_ > 0s) return true;
+  const Loads& loads = peaks_.offered().loads;
+  const PacketPaths paths(board_.parts().for_removals());
+  const Rate room = (paths.rotors / 2) + (paths.statics * 100 / paths.static_hops_percent) + paths.core_share;
+  const Rate named = std::max(loads.unplanned[sender(pair.src)], loads.unplanned[receiver(pair.dst)]);
+  return named + Rate(loads.senders[pair.src].remainder) > room / 4;
+}
+
+void Trials::fail() {
+  constexpr Duration kLongestHold = 10min;
+  limit_ = std::max<std::size_t>(unproven_ / 2, 1);
+  end_where([](CrossConnect, const Rest&) { return true; });
+  passed_.clear();
+  drops_.trial_failed(now_);
+  if (std::exchange(failed_at_, now_) < now_ - (kWindowsToForgive * window_) - kLongestTrial) failures_ = 0;
+  if (++failures_ < kMostFailures) return;
+  failures_ = 0;
+  limit_ = kNoLimit;
+  shortest_hold_ = std::min(std::max(2 * shortest_hold_, 2 * window_), kLongestHold);
+  hold_ = {.since = now_, .look_at = now_ + window_};
+}
+
+void Trials::advance(Time now, Time oldest_wait, const Wanted& wanted) {
+  now_ = std::max(now_, now);
+  if (!watching_) return;
+  const Time forgotten = now - (kWindowsUnasked * window_);
+  end_where([&](CrossConnect circuit, const Rest& rest) {
+    if (!board_.ports().has(circuit) || !holds(board_.resting(circuit.src), circuit.spine) ||
+        board_.pinned(circuit))
+      return true;
+    if (rest.for_pair) return !board_.on_drained_port(*rest.for_pair);
+    // One that is to go for its fibre is known only by being asked about.
+    return rest.asked_at < (wanted(circuit) ? forgotten : std::min(planned_at_, now - board_.flight_time()));
+  });
+  planned_at_ = now;
+  std::erase_if(passed_,
+                [&](const auto& each) { return each.second < forgotten || !board_.ports().has(each.first); });
+  changed_ |= std::erase_if(removed_, [&](const auto& each) {
+                return each.second < now - window_ || board_.ports().has(each.first);
+              }) > 0;
+  if (hold_ && oldest_wait > hold_->since) hold_.reset();
+  review_hold();
+  if (oldest_wait != kNever || !resting_.empty() || !removed_.empty()) return;
+  watching_ = false;
+  drops_ = DropWatch(window_);
+  limit_ = kNoLimit;
+  failures_ = 0;
+  shortest_hold_ = {};
+}
+
+// Where the fabric drops anyway, the failures may have been chance.
+void Trials::review_hold() {
+  if (!hold_ || now_ < hold_->look_at) return;
+  Hold& hold = *hold_;
+  hold.look_at = std::max(now_ + window_, hold.since + shortest_hold_);
+  const IdVector<TorId, Rate> loads = peak_loads();
+  const std::uint64_t version = board_.parts().for_removals().version();
+  if (hold.loads.size() == 0) {
+    hold.loads = loads;
+    hold.version = version;
+    return;
+  }
+  const auto has_fallen = [&](TorId src) { return loads[src] < hold.loads[src] * 15 / 16; };
+  if (version != hold.version || drops_.drops_anyway() || std::ranges::any_of(loads.ids(), has_fallen))
+    hold_.reset();
+}
+
+// What has no circuit counts twice, so a sender's figure falls with its traffic, and when it gets a circuit.
+IdVector<TorId, Rate> Trials::peak_loads() {
+  peaks_.refresh();
+  const Offered offered = peaks_.offered();
+  IdVector<TorId, Rate> loads(board_.fabric().tors);
+  for (const TorId src : loads.ids())
+    loads[src] = offered.rows[src].named_rate() + Rate(offered.rows[src].remainder) +
+                 offered.loads.unplanned[sender(src)];
+  return loads;
+}
+
+void Trials::publish() {
+  if (!watching_) return published_.reset();
+  if (!std::exchange(changed_, false)) return;
+  RestList list{++number_};
+  for (const CrossConnect circuit : resting_ | std::views::keys)
+    list.circuits.push_back(board_.draft().circuit_of(circuit));
+  for (const CrossConnect circuit : removed_ | std::views::keys)
+    list.circuits.push_back(board_.draft().circuit_of(circuit));
+  std::ranges::sort(list.circuits);
+  published_ = std::make_shared<const RestList>(std::move(list));
+}
+
+}  // namespace heliostat::planning

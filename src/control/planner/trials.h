@@ -1,0 +1,99 @@
+// Tries a removal before it is made, since the estimate of room can err.
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "control/planner/drop_watch.h"
+#include "control/planner/peak_rows.h"
+#include "control/planner/rests.h"
+
+namespace heliostat::planning {
+
+// A circuit that the estimate would let go for good first *rests*: it stays lit, but carries nothing, and the
+// board counts it as gone. It passes once it has rested for a window with no new drops in the fabric. Each
+// has its own clock, as what passed beside other resting circuits is safe without those too.
+//
+// At the first new drop all are given back, and half as many may rest next. After three failures the changes
+// that wait are *held*, or the trials themselves would drop for ever. They are tried again when the load has
+// fallen or the fabric has changed. See journal/try-before-removing.md.
+class Trials {
+ public:
+  struct Request {
+    Time asked_at = kLongAgo;
+    // If the policy wants the ports for this pair. It never asks for a resting circuit, so one that passes is
+    // given back for it to take.
+    std::optional<TorPair> for_pair;
+  };
+  using Wanted = std::function<bool(CrossConnect)>;
+
+  // The arguments outlive this.
+  Trials(Board& board, PeakRows& peaks);
+
+  // Until then nobody would rest a circuit, and all pass untried.
+  void enable() { enabled_ = true; }
+  // Empty if the circuits may go now. Otherwise it rests them if it can, and the caller must ask again.
+  std::optional<Wait> ask(std::span<const CrossConnect> circuits, const Request& request);
+  void give_back(std::span<const CrossConnect> circuits);
+  [[nodiscard]] bool is_held(Time asked_at) const { return hold_ && asked_at <= hold_->since; }
+  [[nodiscard]] bool drops_anyway() const { return drops_.drops_anyway(); }
+
+  void hear(Time now, const TrialNews& news);
+  // `oldest_wait` is as in PeakRows. `wanted` says whether some change that waits would remove a circuit.
+  void advance(Time now, Time oldest_wait, const Wanted& wanted);
+  // Call at the end of each plan.
+  void publish();
+  [[nodiscard]] const Rests& rests() const { return published_; }
+
+ private:
+  static constexpr std::size_t kNoLimit = std::numeric_limits<std::size_t>::max() / 2;
+
+  struct Rest {
+    std::uint64_t number = 0;  // Of the first list that has it.
+    Time since;
+    std::optional<TorPair> for_pair;
+    Time asked_at = since;    // Last.
+    Time watched_at = since;  // When it last was in force, with every host reporting.
+    Duration quiet{};
+    bool passed = false;
+  };
+  struct Hold {
+    Time since;
+    Time look_at;
+    std::uint64_t version = 0;    // Of what works.
+    IdVector<TorId, Rate> loads;  // By sender. Empty until the circuits are back.
+  };
+
+  void begin(CrossConnect circuit, const Request& request);
+  void end_where(const std::function<bool(CrossConnect, const Rest&)>& ends);
+  void count_quiet(Duration time, const TrialNews& news);
+  [[nodiscard]] bool is_in_lull(TorPair pair) const;
+  void fail();
+  void review_hold();
+  [[nodiscard]] IdVector<TorId, Rate> peak_loads();
+
+  Board& board_;
+  PeakRows& peaks_;
+  Duration window_;
+  DropWatch drops_{window_};
+  bool enabled_ = false;
+  bool watching_ = false;  // From the first rest until no change waits.
+  Time now_ = kLongAgo;
+  Time heard_at_ = kLongAgo;
+  Time planned_at_ = kLongAgo;
+  std::map<CrossConnect, Rest> resting_;
+  std::size_t unproven_ = 0;  // Those of them that have yet to pass.
+  std::size_t limit_ = kNoLimit;
+  std::map<CrossConnect, Time> passed_;  // For the policy, and when.
+  // These have been removed at that time. They rest a little longer, while their stages commit.
+  std::map<CrossConnect, Time> removed_;
+  int failures_ = 0;
+  Time failed_at_ = kLongAgo;
+  std::optional<Hold> hold_;
+  Duration shortest_hold_{};
+  bool changed_ = false;
+  std::uint64_t number_ = 0;
+  Rests published_;
+};
+
+}  // namespace heliostat::planning

@@ -1,0 +1,17 @@
+#pragma once
+
+#include "base/units.h"
+
+namespace heliostat {
+
+// The traffic for which some ToRs' links have had no room.
+struct Overflow {
+  static constexpr Bytes kMostQueued{std::int64_t{1} << 46};  // In one report, so that sums cannot wrap.
+
+  ByteCounter dropped;  // For a full buffer, since the count began.
+  Bytes queued;         // Now.
+
+  [[nodiscard]] bool well_formed() const { return queued >= Bytes() && queued <= kMostQueued; }
+};
+
+}  // namespace heliostat
