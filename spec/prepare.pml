@@ -2,7 +2,7 @@
  * Turning mirrors while their stage commits, in one demand-aware switch (src/agents/switch/mover.cpp, prepared.cpp).
  *
  * Checked at every step: only a committed circuit is unblocked or confirmed; what a ToR sends on is lit; no
- * committed circuit goes dark; only a commit, a prepare or a rest takes a circuit from a ToR; no prepare or rest
+ * committed circuit goes dark; only a commit or a prepare takes a circuit from a ToR; no prepare or rest
  * outlasts its token or its timeout.
  * Checked whenever the messages stop: every committed circuit is lit, whatever is still prepared; and once the
  * prepares have timed out, the mirrors hold nothing else and every ToR has its circuit back.
@@ -11,8 +11,9 @@
  * covers loss, repeats, reordering and stages that never commit. Ports step in any order. Leases and sessions
  * are in handshake.pml, whose switch may recall, confirm again or move any port at any time.
  *
- * With RESTS, the leader may also rest committed circuits (rests.cpp). Each message names all that are to rest, and has a
- * number. A message that comes late must not rest again what a later one has given back.
+ * With RESTS, the leader may also rest committed circuits (rests.cpp). Their ToRs keep the grants, and are told to send
+ * nothing. Each message names all that are to rest, and has a number.
+ * A message that comes late must not rest again what a later one has given back.
  *
  * With DUPLEX, port s is the ToR of receive port s + 1. Commits and prepares name whole links, a circuit counts as lit
  * only while its reverse is, and one direction may lose its light by a fault. With N=4 a move displaces two links.
@@ -34,11 +35,12 @@ bool blocked[N], turning[N];
 mtype grant[N] = none;
 byte prepared_under[N], evicted_under[N];  /* For the checks alone: the token, */
 bool overdue[N];                          /* and whether the prepare's time is up. */
-byte rests[N];  /* The receive port of the circuit that is not to be granted. */
+byte rests[N];  /* The receive port of the circuit that is to rest. */
+bool told_to_rest[N];  /* Under its present grant. */
 byte rest_number;
 byte rested_under, newest_rest;  /* For the checks alone, as above. */
 bool rests_overdue;
-#define WITHHELD(s) (evicted[s] || rests[s] != 0 && rests[s] == target[s])
+#define RESTS_NOW(s) (rests[s] != 0 && rests[s] == target[s])
 
 hidden byte i, j, round, rival, wanted, far, other;
 
@@ -175,7 +177,7 @@ inline time_out(s) {
 
 inline recall(s) {
   if
-  :: grant[s] == held -> assert(target[s] != sends_to[s] || WITHHELD(s) || !CARRIES(s)); grant[s] = recalled
+  :: grant[s] == held -> assert(target[s] != sends_to[s] || evicted[s] || !CARRIES(s)); grant[s] = recalled
   :: else
   fi
 }
@@ -262,12 +264,12 @@ inline step_committed_port(s) {
   :: else ->
     blocked[s] = false;
     if
-    :: WITHHELD(s) ->
+    :: evicted[s] ->
       recall(s);
 #ifdef MOVE_ON_THE_RELEASE_ALONE
       if :: grant[s] == none -> disconnect(s) :: else fi
 #endif
-    :: !WITHHELD(s) && MAY_BEGIN(s) && grant[s] == none && MAY_CONFIRM(s) -> confirm(s)
+    :: !evicted[s] && MAY_BEGIN(s) && grant[s] == none && MAY_CONFIRM(s) -> confirm(s)
     :: else
     fi
   fi
@@ -277,7 +279,12 @@ inline withdraw_if_dark(s) { if :: !MAY_GO_ON(s) -> recall(s) :: else fi }
 
 inline step(s) {
   withdraw_if_dark(s);
-  if :: target[s] == 0 -> step_free_port(s) :: else -> step_committed_port(s) fi
+  if :: target[s] == 0 -> step_free_port(s) :: else -> step_committed_port(s) fi;
+#ifdef NO_WORD_OF_THE_END
+  told_to_rest[s] = told_to_rest[s] || grant[s] == held && RESTS_NOW(s)
+#else
+  told_to_rest[s] = (grant[s] == held -> RESTS_NOW(s) : told_to_rest[s])
+#endif
 }
 
 inline release(s) {
@@ -286,7 +293,7 @@ inline release(s) {
 #ifdef NO_SECOND_CONFIRMATION
     was_released[s] = sends_to[s] == target[s];
 #endif
-    grant[s] = none; sends_to[s] = 0
+    grant[s] = none; sends_to[s] = 0; told_to_rest[s] = false
   :: else
   fi
 }
@@ -311,8 +318,9 @@ inline check_every_port() {
 inline come_to_rest() {
   for (round : 1 .. 5) { for (j : 0 .. N - 1) { step(j); release(j); turning[j] = false } };
   for (j : 0 .. N - 1) {
+    assert(told_to_rest[j] == (grant[j] == held && RESTS_NOW(j)));
     if
-    :: target[j] != 0 -> assert(mirror[j] == target[j] && !blocked[j] && (sends_to[j] != 0 || WITHHELD(j)))
+    :: target[j] != 0 -> assert(mirror[j] == target[j] && !blocked[j] && (sends_to[j] != 0 || evicted[j]))
     :: else -> assert(sends_to[j] == 0 && (mirror[j] == 0 || mirror[j] == prepared[j] && blocked[j]))
     fi
   }

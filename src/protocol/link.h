@@ -51,6 +51,14 @@ struct Confirmation {
   [[nodiscard]] bool well_formed() const { return is_tor(src) && is_tor(dst) && src != dst; }
 };
 
+// The port's present circuit is to carry nothing, or to carry traffic again. See SwitchRest.
+struct PortRest {
+  TorId src;
+  bool rests = false;
+
+  [[nodiscard]] bool well_formed() const { return is_tor(src); }
+};
+
 // Host to switch. Nothing is sent under a released grant after `header.host_time`.
 struct Uplink {
   LinkHeader header;
@@ -64,7 +72,7 @@ struct Uplink {
   [[nodiscard]] bool well_formed() const { return std::ranges::all_of(lossy, is_tor); }
 };
 
-// Switch to host. The confirmations come before the release requests.
+// Switch to host. The confirmations come first, then the rests, and then the release requests.
 struct Downlink {
   LinkHeader header;
   bool closed = false;  // The switch does not have this session open, and never will.
@@ -73,6 +81,7 @@ struct Downlink {
   std::vector<PortGrant> release_requests;
   bool leaderless =
       false;  // The switch may have missed a drain, as no leader has lately vouched for its wiring.
+  std::vector<PortRest> rests;
 
   [[nodiscard]] bool well_formed() const { return lease >= 0s && lease <= 1h; }
 };

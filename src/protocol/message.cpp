@@ -77,14 +77,16 @@ bool is_burst(const Message& message) {
 }
 
 bool is_urgent(const Message& message) {
-  return std::visit(
-      Overloaded{
-          [](const Uplink& up) { return !up.releases.empty(); },
-          [](const Downlink& down) { return !down.confirmations.empty() || !down.release_requests.empty(); },
-          [](const Frames& frames) { return frames.traffic.urgent(); },
-          [](const auto& /*other*/) { return true; },
-      },
-      message);
+  return std::visit(Overloaded{
+                        [](const Uplink& up) { return !up.releases.empty(); },
+                        [](const Downlink& down) {
+                          return !down.confirmations.empty() || !down.release_requests.empty() ||
+                                 !down.rests.empty();
+                        },
+                        [](const Frames& frames) { return frames.traffic.urgent(); },
+                        [](const auto& /*other*/) { return true; },
+                    },
+                    message);
 }
 
 }  // namespace heliostat

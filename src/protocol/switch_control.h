@@ -55,7 +55,7 @@ struct SwitchPrepare {
   std::vector<Circuit> circuits;
 };
 
-// All the committed circuits of a spine that are to rest: they stay lit, but their ToRs are not granted them.
+// All the committed circuits of a spine that are to rest: they stay lit and granted, but carry nothing.
 // That shows what removing them would do, and is undone within a round trip. It is no epoch, and is not
 // logged. The switch forgets it when a newer token comes, or unless it is repeated within `quiet_after`.
 struct SwitchRest {
@@ -130,7 +130,7 @@ struct SwitchStatus {
   std::vector<TorId> unrouted;  // Senders, as of `applied`, for whose circuits no working fibre is left.
   Branch applied_on;            // That of the command which brought `applied`.
   bool blank = false;           // It began with no record of its leaders, and none has vouched for it since.
-  std::uint64_t rested = 0;     // The number of the SwitchRest in force, once no ToR holds its circuits.
+  std::uint64_t rested = 0;     // The number of the SwitchRest in force, or 0.
 
   [[nodiscard]] bool well_formed() const {
     return lease >= 0s && lease <= kLongestLease && std::ranges::is_sorted(unreached) &&

@@ -408,6 +408,9 @@ class ThreadedPlanner final : public Planner {
     thread_->add_input(&Planner::force, std::vector(circuits.begin(), circuits.end()));
   }
   void enable_trials() override { thread_->add_input(&Planner::enable_trials); }
+  void skip_trial(Time now, std::span<const Circuit> circuits) override {
+    thread_->add_input(&Planner::skip_trial, now, std::vector(circuits.begin(), circuits.end()));
+  }
   void set_trial_news(Time now, const TrialNews& news) override {
     thread_->add_input(&Planner::set_trial_news, now, news);
   }

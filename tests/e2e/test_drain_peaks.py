@@ -105,7 +105,6 @@ def test_a_held_connect_takes_no_lull_for_room(rehearse, tmp_path):
     expect_no_drops_at_the_end(tmp_path)
 
 
-@pytest.mark.xfail(strict=True, raises=DropsForGood, reason="bug 2308: the estimate of room errs on steady traffic")
 def test_a_drain_drops_nothing_on_eight_busy_tors(rehearse, tmp_path):
     pairs = [(6, 2, 157), (0, 1, 50), (5, 1, 136), (4, 3, 50), (4, 6, 53), (3, 4, 51), (4, 2, 95), (6, 1, 156),
              (2, 3, 91), (1, 3, 89), (0, 6, 136), (5, 3, 54), (2, 6, 53), (1, 4, 73), (0, 7, 118)]

@@ -67,6 +67,9 @@ void Narrator::sent(Time now, Life from, NodeId to, const Message& message) {
                    tell(fmt::format("token {}, {}epoch {}:{}", command.token, command.whole ? "whole " : "",
                                     command.stamp.epoch, describe(command.changes)));
                  },
+                 [&](const SwitchRest& rest) {
+                   tell(fmt::format("token {}, rests {} circuits", rest.token, rest.circuits.size()));
+                 },
                  [&](const SwitchPrepare& prepare) {
                    for (const Circuit& each : prepare.circuits)
                      tell(fmt::format("token {}, prepares {}->{}", prepare.token, each.src, each.dst));

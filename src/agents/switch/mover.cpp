@@ -136,7 +136,7 @@ void Mover::intake_changed(HostId host) {
 void Mover::free_port(TorId src) {
   ports_[src].grant = Grant::kNone;
   to_step_.add(src);
-  if (stuck_.erase(src) > 0 || rests(src)) news_ = true;
+  if (stuck_.erase(src) > 0) news_ = true;
   step_claimants(mirrors_.dst_of(src));
   if (duplex_) step_claimants(src);
 }
@@ -242,11 +242,19 @@ inline void Mover::step_connected_port(Time now, TorId src, TorId dst) {
   settle(src, Progress::kSettled);
   const Intake intake = intake_of(dst);
   if (!intake.any()) unreceived_.insert(src);
-  if (prepared_.evicts(src, dst) || rests(src) || (port.grant == Grant::kHeld && intake != port.intake)) {
+  if (prepared_.evicts(src, dst) || (port.grant == Grant::kHeld && intake != port.intake)) {
     recall(now, src);  // The circuit stays lit, and may be confirmed again.
   } else if (port.grant == Grant::kNone && intake.any()) {
     confirm(now, src, dst);
   }
+  if (port.grant == Grant::kHeld) tell_of_rest(src, rests_.has({spine_, src, dst}));
+}
+
+// A host whose session has closed loses the circuit anyway.
+void Mover::tell_of_rest(TorId src, bool rests) {
+  if (std::exchange(ports_[src].told_to_rest, rests) == rests) return;
+  const HostId host = site_.layout.host_of(src);
+  if (sessions_.speaks_for_circuits(host)) sessions_.pending(host).rests.push_back({src, rests});
 }
 
 void Mover::step_free_port(Time now, TorId src) {
@@ -350,6 +358,7 @@ void Mover::confirm(Time now, TorId src, TorId dst) {
   if (!sessions_.speaks_for_circuits(host)) return;
   Port& port = ports_[src];
   port.grant = Grant::kHeld;
+  port.told_to_rest = false;
   port.intake = intake_of(dst);
   port.grant_id = sessions_.new_grant();
   const bool prepared = port.turned_ahead && port.prepared_at != kNever;
@@ -409,10 +418,7 @@ void Mover::take_news(Time now, SwitchStatus& status) {
       std::ranges::none_of(ports_, [](const Port& port) { return port.grant != Grant::kNone; });
   status.settled = unsettled_.empty() ? status.applied.epoch : Epoch(unsettled_.begin()->first.value - 1);
   status.moving = moving_;
-  const auto in_use = [&](const Circuit& each) {
-    return rests(each.src) && ports_[each.src].grant != Grant::kNone;
-  };
-  status.rested = std::ranges::any_of(rests_.circuits(), in_use) ? 0 : rests_.number();
+  status.rested = rests_.number();
   status.lit = std::exchange(lit_, {});
   for (const auto& [holder, circuit] : stuck_) status.stuck.push_back(circuit);
   std::ranges::sort(status.stuck);

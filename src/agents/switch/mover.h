@@ -93,6 +93,7 @@ class Mover : public SessionListener {
     Way lacks = Way::kOpen;     // What its target cannot be connected without, if waiting will not bring it.
     bool turned_ahead = false;  // The mirror was on its way when the command came.
     bool must_move = false;     // Even if it already points at its target.
+    bool told_to_rest = false;  // Under its present grant.
   };
 
   struct Losses {
@@ -120,7 +121,7 @@ class Mover : public SessionListener {
   [[nodiscard]] bool carries(Time now, TorId src) const;
   [[nodiscard]] bool wanted_both_ways(TorId src, TorId dst) const;
   [[nodiscard]] bool barred(TorId src, TorId dst) const;
-  [[nodiscard]] bool rests(TorId src) const { return rests_.has({spine_, src, target_.dst_of(src)}); }
+  void tell_of_rest(TorId src, bool rests);
   void recall(Time now, TorId src);
   void request_release(Time now, TorId src);
   bool vacate(Time now, TorId src);

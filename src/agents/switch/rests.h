@@ -5,7 +5,7 @@
 
 namespace heliostat {
 
-// The circuits that a switch has been told to keep lit, but not to grant. See SwitchRest for the rules, and
+// The circuits that a switch has been told to keep lit, but out of use. See SwitchRest for the rules, and
 // spec/prepare.pml for the model.
 class RestingCircuits {
  public:

@@ -15,6 +15,7 @@ CircuitTable::CircuitTable(const Site& site, HostId host, TorDriver& driver, Dem
       meter_(meter),
       events_(events),
       dsts_(tors_ * site.fabric.demand_aware.spines, kNoTor),
+      grants_(dsts_.size()),
       ports_(dsts_.size()) {}
 
 std::optional<std::uint32_t> CircuitTable::port_of(SpineId spine, TorId src) const {
@@ -28,6 +29,7 @@ void CircuitTable::install(Time now, SpineId spine, const Confirmation& confirma
   if (!port) return;
   if (dsts_[*port] != kNoTor) remove(now, spine, confirmation.src);
   dsts_[*port] = confirmation.dst;
+  grants_[*port] = {confirmation.grant, confirmation.intake};
   const Circuit circuit{spine, confirmation.src, confirmation.dst};
   driver_.expect_receiver(circuit, confirmation.intake);
   const Time up_at = driver_.circuit_up(now, circuit, confirmation.grant);
@@ -38,12 +40,22 @@ void CircuitTable::remove(Time at, SpineId spine, TorId src) {
   const std::optional<std::uint32_t> port = port_of(spine, src);
   if (!port || dsts_[*port] == kNoTor) return;
   const Circuit circuit{spine, src, std::exchange(dsts_[*port], kNoTor)};
-  driver_.circuit_down(at, circuit);
+  if (!grants_[*port].rests) driver_.circuit_down(at, circuit);
   unbooked_.push_back({*port, false, {.circuit = circuit, .at = at}});
 }
 
 void CircuitTable::remove_all(Time at, SpineId spine) {
   for (const TorId src : id_range<TorId>(first_.value, first_.value + tors_)) remove(at, spine, src);
+}
+
+void CircuitTable::set_resting(Time now, SpineId spine, PortRest rest) {
+  const std::optional<std::uint32_t> port = port_of(spine, rest.src);
+  if (!port || dsts_[*port] == kNoTor || std::exchange(grants_[*port].rests, rest.rests) == rest.rests)
+    return;
+  const Circuit circuit{spine, rest.src, dsts_[*port]};
+  if (rest.rests) return driver_.circuit_down(now, circuit);
+  driver_.expect_receiver(circuit, grants_[*port].intake);
+  driver_.circuit_up(now, circuit, grants_[*port].grant);
 }
 
 TorId CircuitTable::dst_of(SpineId spine, TorId src) const {

@@ -18,6 +18,8 @@ class CircuitTable {
   // A release may follow once the driver has drained the port.
   void remove(Time at, SpineId spine, TorId src);
   void remove_all(Time at, SpineId spine);
+  // A resting circuit stays installed, but the driver is without it.
+  void set_resting(Time now, SpineId spine, PortRest rest);
   // kNoTor if the port has no circuit.
   [[nodiscard]] TorId dst_of(SpineId spine, TorId src) const;
   // Tells the meter and the event log of those changes. Comes before the meter's next reading, and before the
@@ -35,6 +37,13 @@ class CircuitTable {
     CircuitUp event;  // If it is not `up`, only the circuit and the time count.
   };
 
+  // What it takes to give the driver a circuit again.
+  struct Granted {
+    GrantId grant;
+    Intake intake;
+    bool rests = false;
+  };
+
   // Empty if the port is not a demand-aware one of this host.
   [[nodiscard]] std::optional<std::uint32_t> port_of(SpineId spine, TorId src) const;
   void book_up(const PortChange& change);
@@ -46,7 +55,8 @@ class CircuitTable {
   TorDriver& driver_;
   DemandMeter& meter_;
   EventLog& events_;
-  std::vector<TorId> dsts_;  // As the driver has them. By spine, then ToR.
+  std::vector<TorId> dsts_;      // As installed. By spine, then ToR.
+  std::vector<Granted> grants_;  // Likewise.
   std::vector<PortChange> unbooked_;
   std::vector<std::optional<CircuitUp>> ports_;  // As booked, in the same order.
   RetargetHistogram waits_;                      // Of the needs that a new circuit met.

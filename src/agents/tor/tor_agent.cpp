@@ -109,6 +109,7 @@ void TorAgent::take(Time now, SpineId spine, const Downlink& downlink) {
   if (!sessions_.admit(now, spine, downlink)) return;
   const bool led_again = drains_.note_leaderless(spine, downlink.leaderless);
   for (const Confirmation& confirmation : downlink.confirmations) drains_.install(now, spine, confirmation);
+  for (const PortRest rest : downlink.rests) circuits_.set_resting(now, spine, rest);
   for (const PortGrant& request : downlink.release_requests) {
     drains_.remove(now, spine, request.src);
     if (!release(spine, request)) unreleased_.emplace_back(spine, request);

@@ -160,6 +160,9 @@ class StagedPlanner final : public Planner {
   void enable_trials() override { trials_.enable(); }
   [[nodiscard]] Rests rests() const override { return trials_.rests(); }
   void set_trial_news(Time now, const TrialNews& news) override { trials_.hear(now, news); }
+  void skip_trial(Time now, std::span<const Circuit> circuits) override {
+    trials_.excuse(now, cross_connects(circuits));
+  }
   void follow(Time now, std::span<const Change> changes) override {
     board_.flush(now, board_.all_spines(), unreturned_);
     for (const CrossConnect& circuit : cross_connects(changes)) board_.connect(circuit);

@@ -138,6 +138,8 @@ class Planner {
   virtual void enable_trials() {}
   [[nodiscard]] virtual Rests rests() const { return nullptr; }
   virtual void set_trial_news(Time /*now*/, const TrialNews& /*news*/) {}
+  // These need none if they go within a moment, as a schedule will soon light them again.
+  virtual void skip_trial(Time /*now*/, std::span<const Circuit> /*circuits*/) {}
   // A stage that was not this planner's has committed. Its circuits are dark until lit() names them. Stages
   // that plan() has yet to return may not allow for it, so the caller must check those.
   virtual void follow(Time now, std::span<const Change> changes) = 0;

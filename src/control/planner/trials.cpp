@@ -28,15 +28,17 @@ std::optional<Wait> Trials::ask(std::span<const CrossConnect> circuits, const Re
   bool passed = true;
   for (const CrossConnect circuit : circuits) {
     for (const CrossConnect half : board_.ports().halves(circuit)) {
+      if (passed_.contains(half)) continue;
       if (const auto found = resting_.find(half); found != resting_.end()) {
         found->second.asked_at = now_;
         passed = passed && found->second.passed;
-      } else if (!passed_.contains(half)) {
+      } else {
         untried.push_back(half);
       }
     }
   }
-  if (untried.empty()) return passed ? std::nullopt : std::optional(Wait::kTrial);
+  if (untried.empty() || (!watching_ && fits_on_one_link(untried)))
+    return passed ? std::nullopt : std::optional(Wait::kTrial);
   if (is_held(request.asked_at)) return Wait::kDropped;
   const Conditions& conditions = board_.conditions();
   if (conditions.tors_unheard > 0) return Wait::kUnheard;
@@ -48,6 +50,25 @@ std::optional<Wait> Trials::ask(std::span<const CrossConnect> circuits, const Re
     for (const CrossConnect circuit : untried) begin(circuit, request);
   }
   return Wait::kTrial;
+}
+
+// If all the traffic that would lack circuits does, no link can overflow, whichever routes it takes.
+bool Trials::fits_on_one_link(std::span<const CrossConnect> going) {
+  const WorkingFabric& working = board_.parts().for_removals();
+  if (working.spines(SpineKind::kStatic) == 0 || !working.tors_out().empty()) return false;
+  peaks_.refresh();
+  Rate total = peaks_.offered().loads.total_unplanned + peaks_.offered().loads.total_remainder;
+  for (const CrossConnect circuit : going) {
+    if (holds(board_.working(circuit.src), circuit.spine))
+      total += std::min(peaks_.peak_of(circuit.pair()), board_.fabric().link);
+  }
+  return total < board_.fabric().link;
+}
+
+void Trials::excuse(Time now, std::span<const CrossConnect> circuits) {
+  for (const CrossConnect circuit : circuits) {
+    for (const CrossConnect half : board_.ports().halves(circuit)) passed_[half] = now;
+  }
 }
 
 void Trials::begin(CrossConnect circuit, const Request& request) {
@@ -140,19 +161,18 @@ void Trials::fail() {
 
 void Trials::advance(Time now, Time oldest_wait, const Wanted& wanted) {
   now_ = std::max(now_, now);
-  if (!watching_) return;
   const Time forgotten = now - (kWindowsUnasked * window_);
+  std::erase_if(passed_,
+                [&](const auto& each) { return each.second < forgotten || !board_.ports().has(each.first); });
+  if (!watching_) return;
   end_where([&](CrossConnect circuit, const Rest& rest) {
-    if (!board_.ports().has(circuit) || !holds(board_.resting(circuit.src), circuit.spine) ||
-        board_.pinned(circuit))
-      return true;
+    if (!board_.ports().has(circuit) || !holds(board_.resting(circuit.src), circuit.spine)) return true;
+    if (board_.pinned(circuit) && !holds(board_.conditions().restarting, circuit.spine)) return true;
     if (rest.for_pair) return !board_.on_drained_port(*rest.for_pair);
     // One that is to go for its fibre is known only by being asked about.
     return rest.asked_at < (wanted(circuit) ? forgotten : std::min(planned_at_, now - board_.flight_time()));
   });
   planned_at_ = now;
-  std::erase_if(passed_,
-                [&](const auto& each) { return each.second < forgotten || !board_.ports().has(each.first); });
   changed_ |= std::erase_if(removed_, [&](const auto& each) {
                 return each.second < now - window_ || board_.ports().has(each.first);
               }) > 0;

@@ -34,6 +34,7 @@ class Trials {
   void enable() { enabled_ = true; }
   // Empty if the circuits may go now. Otherwise it rests them if it can, and the caller must ask again.
   std::optional<Wait> ask(std::span<const CrossConnect> circuits, const Request& request);
+  void excuse(Time now, std::span<const CrossConnect> circuits);  // As the planner's skip_trial().
   void give_back(std::span<const CrossConnect> circuits);
   [[nodiscard]] bool is_held(Time asked_at) const { return hold_ && asked_at <= hold_->since; }
   [[nodiscard]] bool drops_anyway() const { return drops_.drops_anyway(); }
@@ -64,6 +65,7 @@ class Trials {
     IdVector<TorId, Rate> loads;  // By sender. Empty until the circuits are back.
   };
 
+  bool fits_on_one_link(std::span<const CrossConnect> going);
   void begin(CrossConnect circuit, const Request& request);
   void end_where(const std::function<bool(CrossConnect, const Rest&)>& ends);
   void count_quiet(Duration time, const TrialNews& news);
@@ -84,7 +86,7 @@ class Trials {
   std::map<CrossConnect, Rest> resting_;
   std::size_t unproven_ = 0;  // Those of them that have yet to pass.
   std::size_t limit_ = kNoLimit;
-  std::map<CrossConnect, Time> passed_;  // For the policy, and when.
+  std::map<CrossConnect, Time> passed_;  // Those that may go without resting, and since when.
   // These have been removed at that time. They rest a little longer, while their stages commit.
   std::map<CrossConnect, Time> removed_;
   int failures_ = 0;

@@ -40,6 +40,8 @@ struct CircuitChange {
   bool up = false;
   Epoch epoch;
   MoveTimes times;
+  bool of_grant = true;    // False if a rest begins or ends, which concerns only the traffic.
+  bool of_traffic = true;  // False if a resting circuit is released.
 };
 
 // What all hosts and collectors follow from that time on.

@@ -53,9 +53,10 @@ void Host::follow(Window& window) {
   const auto expect = [&](const CircuitChange& change) { agent_.expect(change.circuit.src); };
   for_each_ahead<4>(std::span(own.circuits), expect, [&](const CircuitChange& change) {
     const auto [spine, src, dst] = change.circuit;
-    loads_.change_circuit(change.at, src, spine, change.up ? dst : kNoTor);
-    agent_.follow(change);
+    if (change.of_traffic) loads_.change_circuit(change.at, src, spine, change.up ? dst : kNoTor);
+    if (change.of_grant) agent_.follow(change);
   });
+  std::erase_if(own.circuits, [](const CircuitChange& change) { return !change.of_traffic; });
   // A real host keeps back the last read, of which it may have more to hear.
   LoadReport report = loads_.report(window.end, window.end + site_.fabric.data_plane.counter_period(), false);
   own.loads = std::move(report.changes);

@@ -18,7 +18,7 @@ class NeedTimes {
               std::vector<Event>& events) {
     for (const CircuitChange& change : circuits) {
       for (; !needs.empty() && needs.front().at <= change.at; needs = needs.subspan(1)) take(needs.front());
-      events.push_back(take(change));
+      if (change.of_grant) events.push_back(take(change));
     }
     for (const DemandMeter::NeedChange& need : needs) take(need);
   }

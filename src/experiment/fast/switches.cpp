@@ -37,23 +37,25 @@ void Switches::prepare(Time at, std::span<const Circuit> circuits) {
 void Switches::rest(Time at, SpineId spine, SwitchRest rest) {
   Spine& all = state(spine);
   begin_messages();
-  for (const Circuit& circuit : all.rests.circuits) {
-    Port& port = all.ports[circuit.src];
-    if (port.grant != Grant::kResting || all.committed.dst_of(circuit.src) != circuit.dst ||
-        std::ranges::binary_search(rest.circuits, circuit))
-      continue;
-    port.confirm_at = std::max(at, port.released_at);
-    port.way = way_to(circuit.src);
-    confirm(spine, circuit.src);
-  }
-  for (const Circuit& circuit : rest.circuits) {
-    Port& port = all.ports[circuit.src];
-    if (port.grant != Grant::kHeld || all.committed.dst_of(circuit.src) != circuit.dst) continue;
-    recall(at, spine, circuit.src);
-    port.grant = Grant::kResting;
-  }
+  for (const Circuit& circuit : all.rests.circuits)
+    set_resting(at, circuit, std::ranges::binary_search(rest.circuits, circuit));
+  for (const Circuit& circuit : rest.circuits) set_resting(at, circuit, true);
   all.rests = std::move(rest);
   set_timer(at, spine, kNoTor, Timer::Kind::kAnswer);
+}
+
+// It does not wait behind messages to other hosts, so that no later recall can overtake it.
+void Switches::set_resting(Time at, const Circuit& circuit, bool rests) {
+  Spine& all = state(circuit.spine);
+  Port& port = all.ports[circuit.src];
+  if (port.grant != Grant::kHeld || all.committed.dst_of(circuit.src) != circuit.dst ||
+      std::exchange(port.rests, rests) == rests)
+    return;
+  changes_[site_.layout.host_of(circuit.src)].push_back(
+      {.at = std::max(at + costs_.message + costs_.hop, port.confirm_at + port.way),
+       .circuit = circuit,
+       .up = !rests,
+       .of_grant = false});
 }
 
 // A port has left the cache since its last move, and fetching it takes longer than the move.
@@ -118,7 +120,9 @@ void Switches::recall(Time at, SpineId spine, TorId src) {
   if (std::exchange(port.grant, Grant::kNone) != Grant::kHeld) return;
   const Time down_at = std::max(at + costs_.message + way_to(src), port.confirm_at + port.way);
   port.released_at = down_at + 2 * costs_.message + costs_.hop;
-  changes_[site_.layout.host_of(src)].push_back({down_at, {spine, src, state(spine).committed.dst_of(src)}});
+  changes_[site_.layout.host_of(src)].push_back({.at = down_at,
+                                                 .circuit = {spine, src, state(spine).committed.dst_of(src)},
+                                                 .of_traffic = !std::exchange(port.rests, false)});
 }
 
 void Switches::vacate(Time at, SpineId spine, TorId src) {

@@ -58,10 +58,11 @@ class Switches {
   void take_changes(Time end, HostId host, std::vector<CircuitChange>& changes);
 
  private:
-  enum class Grant : std::uint8_t { kNone, kAwaited, kHeld, kResting };
+  enum class Grant : std::uint8_t { kNone, kAwaited, kHeld };
 
   struct alignas(kCacheLineBytes) Port {
     Grant grant = Grant::kNone;
+    bool rests = false;
     std::optional<Time> fibre_from;  // When its fibre's last holder lets go. Empty if it has no fibre.
     Epoch epoch;
     Epoch unsettled_since;  // The epoch with which it last began to move.
@@ -113,6 +114,7 @@ class Switches {
   Duration way_to(TorId tor);
   void expect_move(SpineId spine, TorId src, TorId dst);
   void recall(Time at, SpineId spine, TorId src);
+  void set_resting(Time at, const Circuit& circuit, bool rests);
   void vacate(Time at, SpineId spine, TorId src);
   void rewire(Time at, Time prepared_at, SpineId spine, const SwitchCommand& command);
   void move(Time at, Time prepared_at, Epoch epoch, const Circuit& circuit);

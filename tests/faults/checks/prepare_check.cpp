@@ -52,6 +52,7 @@ void PrepareCheck::sent(Time now, Life from, NodeId to, const Message& message) 
   if (const auto* downlink = std::get_if<Downlink>(&message); downlink != nullptr && !downlink->closed) {
     note_open_session(state.hosts[HostId(to.index)], *downlink);
     told_host(from, state, *downlink);
+    check_rests(from, state, *downlink);
   } else if (const auto* view = std::get_if<OpticsView>(&message)) {
     for (const Circuit& circuit : view->blocked) {
       require(std::ranges::count(state.prepares, circuit, &Prepare::circuit) > 0, Check::kPrepares,
@@ -79,9 +80,8 @@ void PrepareCheck::told_host(Life from, Switch& state, const Downlink& downlink)
     if (each.times.prepared) ++coverage_.rare[Rare::kTurnedAhead];
   }
   const auto may_be_withheld = [&](const Port& port) {
-    return state.leader_needs_ports_of(port.circuit) ||
-           std::ranges::binary_search(state.rest.circuits, port.circuit) ||
-           !history_.keeps(port.circuit, port.epoch) || devices_.harmed(port.circuit.spine, port.circuit.src);
+    return state.leader_needs_ports_of(port.circuit) || !history_.keeps(port.circuit, port.epoch) ||
+           devices_.harmed(port.circuit.spine, port.circuit.src);
   };
   const auto blame_receiver = [&](const Port& port, Check check, std::string text) {
     state.hosts[site_.layout.host_of(port.circuit.dst)].unless_ended = {check, std::move(text)};
@@ -89,16 +89,27 @@ void PrepareCheck::told_host(Life from, Switch& state, const Downlink& downlink)
   for (const PortGrant& request : downlink.release_requests) {
     const Port& port = state.ports[request.src];
     if (may_be_withheld(port)) continue;
-    blame_receiver(
-        port, Check::kNoMajority,
-        fmt::format("{} recalled {}->{} with no committed change, and no prepare or rest from its leader",
-                    from.node, request.src, port.circuit.dst));
+    blame_receiver(port, Check::kNoMajority,
+                   fmt::format("{} recalled {}->{} with no committed change, and no prepare from its leader",
+                               from.node, request.src, port.circuit.dst));
   }
   for (const auto& [src, port] : state.ports) {
     if (!port.released || port.session != session || may_be_withheld(port)) continue;
     blame_receiver(port, Check::kPrepares,
-                   fmt::format("{} has not given {}->{} back, though no prepare or rest is in force",
-                               from.node, src, port.circuit.dst));
+                   fmt::format("{} has not given {}->{} back, though no prepare is in force", from.node, src,
+                               port.circuit.dst));
+  }
+}
+
+void PrepareCheck::check_rests(Life from, Switch& state, const Downlink& downlink) {
+  for (const PortRest each : downlink.rests) state.ports[each.src].rests = each.rests;
+  for (const PortGrant& request : downlink.release_requests) state.ports[request.src].rests = false;
+  const Session session{downlink.header.receiver, downlink.header.session};
+  for (const auto& [src, port] : state.ports) {
+    require(!port.rests || port.session != session ||
+                std::ranges::binary_search(state.rest.circuits, port.circuit),
+            Check::kPrepares, "{} keeps {}->{} out of use, though no rest is in force", from.node, src,
+            port.circuit.dst);
   }
 }
 

@@ -34,6 +34,7 @@ class PrepareCheck : public Witness {
     GrantId grant;
     Session session;
     bool released = false;
+    bool rests = false;
   };
 
   struct Host {
@@ -55,6 +56,7 @@ class PrepareCheck : public Witness {
 
   static void take_releases(Switch& state, const Uplink& uplink);
   static void note_open_session(Host& host, const Downlink& downlink);
+  static void check_rests(Life from, Switch& state, const Downlink& downlink);
   void told_host(Life from, Switch& state, const Downlink& downlink);
 
   const Site& site_;

@@ -29,6 +29,7 @@ void Executor::attach(Planner* planner) {
 // Every port is named, since the planner adds disconnects of its own when one change replaces another.
 bool Executor::schedule_began() {
   gate_.schedule_began();
+  coming_ = {};
   withheld_.clear();
   forced_.schedule = false;
   if (planner_ != nullptr) planner_->begin_targets({});
@@ -46,6 +47,7 @@ bool Executor::schedule_began() {
 void Executor::step_committed(Time now, const TargetEntry& step) {
   gate_.step_committed(now, step.step.step);
   if (!offered_) return;
+  planner_->skip_trial(now, coming_.soon_replaced(state_, step));
   if (withheld_.empty()) return planner_->add_target(now, step.changes);
   const Intents& intents = state_.intents();
   for (const Intent& intent : intents.open()) {

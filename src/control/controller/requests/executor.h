@@ -1,5 +1,6 @@
 #pragma once
 
+#include "control/controller/requests/coming_steps.h"
 #include "control/controller/requests/removal_gate.h"
 #include "control/controller/requests/staged_steps.h"
 
@@ -71,6 +72,7 @@ class Executor {
 
   const CommittedState& state_;
   RemovalGate gate_;
+  ComingSteps coming_;
   Planner* planner_ = nullptr;
   bool offered_ = false;  // The planner has been given the table, but for `withheld_`.
   RemovalGate::Ports withheld_;
