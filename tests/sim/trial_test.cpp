@@ -84,7 +84,7 @@ TEST_F(Trying, AHarmfulDrainEndsOnceTheLoadHasFallen) {
 TEST_F(Trying, DropsElsewhereDoNotHoldAHarmlessDrain) {
   ASSERT_EQ(outcome_of(connect(circuit(4, 0, 2))), Outcome::kDone);
   ASSERT_EQ(outcome_of(connect(circuit(5, 0, 2))), Outcome::kDone);
-  send({{0, 2, gbps(100)}, {6, 7, gbps(330)}});
+  send({{0, 2, gbps(100)}, {6, 7, gbps(500)}});
   wait(1s);
   ASSERT_GT(during(300ms).dropped, Bytes());
   EXPECT_EQ(end(drain()).outcome, Outcome::kDone);

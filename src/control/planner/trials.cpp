@@ -44,12 +44,20 @@ std::optional<Wait> Trials::ask(std::span<const CrossConnect> circuits, const Re
   if (conditions.tors_unheard > 0) return Wait::kUnheard;
   if (std::ranges::any_of(untried, [&](CrossConnect each) { return !conditions.usable(each.spine); }))
     return Wait::kSwitchAway;
-  const auto serves_pair = [&](const auto& each) { return each.second.for_pair == request.for_pair; };
-  if (drops_.ready() && unproven_ < limit_ &&
-      !(request.for_pair && std::ranges::any_of(resting_, serves_pair))) {
+  if (may_begin(untried.front(), request)) {
     for (const CrossConnect circuit : untried) begin(circuit, request);
   }
   return Wait::kTrial;
+}
+
+// The circuits of a failed trial let others go first, or one of them could use up every try.
+bool Trials::may_begin(CrossConnect circuit, const Request& request) const {
+  if (!drops_.ready() || unproven_ >= limit_) return false;
+  if (failures_ > 1 && std::ranges::binary_search(suspects_, circuit) &&
+      now_ < turn_ended_at_ + board_.flight_time())
+    return false;
+  return !request.for_pair ||
+         std::ranges::count(resting_ | std::views::values, request.for_pair, &Rest::for_pair) == 0;
 }
 
 // If all the traffic that would lack circuits does, no link can overflow, whichever routes it takes.
@@ -102,7 +110,10 @@ void Trials::give_back(std::span<const CrossConnect> circuits) {
 void Trials::hear(Time now, const TrialNews& news) {
   if (!watching_) return;
   now_ = std::max(now_, now);
+  if (!drops_.ready() || unproven_ >= limit_) turn_ended_at_ = now;
+  const bool knew_of_drops = drops_.drops_anyway();
   drops_.note(now, news.overflow);
+  if (drops_.drops_anyway() && !knew_of_drops) forgive();  // The failures so far have shown nothing.
   // A leader that was held up has not watched meanwhile.
   const Duration time =
       now - std::max(std::exchange(heard_at_, now), now - (2 * board_.fabric().control.report_period));
@@ -148,15 +159,22 @@ bool Trials::is_in_lull(TorPair pair) const {
 void Trials::fail() {
   constexpr Duration kLongestHold = 10min;
   limit_ = std::max<std::size_t>(unproven_ / 2, 1);
+  suspects_.clear();
+  std::ranges::copy(resting_ | std::views::keys, std::back_inserter(suspects_));
   end_where([](CrossConnect, const Rest&) { return true; });
   passed_.clear();
   drops_.trial_failed(now_);
   if (std::exchange(failed_at_, now_) < now_ - (kWindowsToForgive * window_) - kLongestTrial) failures_ = 0;
   if (++failures_ < kMostFailures) return;
-  failures_ = 0;
-  limit_ = kNoLimit;
+  forgive();
   shortest_hold_ = std::min(std::max(2 * shortest_hold_, 2 * window_), kLongestHold);
   hold_ = {.since = now_, .look_at = now_ + window_};
+}
+
+void Trials::forgive() {
+  failures_ = 0;
+  limit_ = kNoLimit;
+  suspects_.clear();
 }
 
 void Trials::advance(Time now, Time oldest_wait, const Wanted& wanted) {
@@ -181,8 +199,7 @@ void Trials::advance(Time now, Time oldest_wait, const Wanted& wanted) {
   if (oldest_wait != kNever || !resting_.empty() || !removed_.empty()) return;
   watching_ = false;
   drops_ = DropWatch(window_);
-  limit_ = kNoLimit;
-  failures_ = 0;
+  forgive();
   shortest_hold_ = {};
 }
 

@@ -66,11 +66,13 @@ class Trials {
   };
 
   bool fits_on_one_link(std::span<const CrossConnect> going);
+  [[nodiscard]] bool may_begin(CrossConnect circuit, const Request& request) const;
   void begin(CrossConnect circuit, const Request& request);
   void end_where(const std::function<bool(CrossConnect, const Rest&)>& ends);
   void count_quiet(Duration time, const TrialNews& news);
   [[nodiscard]] bool is_in_lull(TorPair pair) const;
   void fail();
+  void forgive();
   void review_hold();
   [[nodiscard]] IdVector<TorId, Rate> peak_loads();
 
@@ -91,6 +93,8 @@ class Trials {
   std::map<CrossConnect, Time> removed_;
   int failures_ = 0;
   Time failed_at_ = kLongAgo;
+  std::vector<CrossConnect> suspects_;  // Those that rested then. Sorted.
+  Time turn_ended_at_ = kLongAgo;       // When no more circuits could last begin to rest.
   std::optional<Hold> hold_;
   Duration shortest_hold_{};
   bool changed_ = false;
