@@ -91,7 +91,7 @@ void SwitchAgent::prepare(Time now, const SwitchPrepare& prepare) {
 }
 
 void SwitchAgent::rest(Time now, const SwitchRest& rest) {
-  if (rest.token != gate_.token()) return;
+  if (!gate_.admitted() || rest.token != gate_.token()) return;
   mover_.rest(now, rest);
   owes_answer_ = true;
 }

@@ -48,14 +48,14 @@ void CircuitTable::remove_all(Time at, SpineId spine) {
   for (const TorId src : id_range<TorId>(first_.value, first_.value + tors_)) remove(at, spine, src);
 }
 
-void CircuitTable::set_resting(Time now, SpineId spine, PortRest rest) {
+void CircuitTable::set_resting(Time from, SpineId spine, PortRest rest) {
   const std::optional<std::uint32_t> port = port_of(spine, rest.src);
   if (!port || dsts_[*port] == kNoTor || std::exchange(grants_[*port].rests, rest.rests) == rest.rests)
     return;
   const Circuit circuit{spine, rest.src, dsts_[*port]};
-  if (rest.rests) return driver_.circuit_down(now, circuit);
+  if (rest.rests) return driver_.circuit_down(from, circuit);
   driver_.expect_receiver(circuit, grants_[*port].intake);
-  driver_.circuit_up(now, circuit, grants_[*port].grant);
+  driver_.circuit_up(from, circuit, grants_[*port].grant);
 }
 
 TorId CircuitTable::dst_of(SpineId spine, TorId src) const {
