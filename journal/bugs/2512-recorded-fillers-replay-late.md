@@ -1,4 +1,4 @@
-# 2512. With `fill_from_percent = 0`, a recorded schedule gives other circuits (open)
+# 2512. With `fill_from_percent = 0`, a recorded schedule gives other circuits
 
 **Found by** a model that tested rehearsals.
 
@@ -6,7 +6,14 @@
 
 **Cause.** A schedule has no times before zero, so `ScheduleLog` writes such circuits at zero.
 
-**Options, none of them tried.** The header could say how long before the trace the first step was made. But the planner may fill before the cluster is ready for a schedule, so the first run
-would also have to wait for that, and both runs for the mirrors. Starting every rehearsal dark would hide what the setting is for.
+The fast engine also started its leader too late for the first fillers to be lit by time zero, and so did the full one with slow mirrors.
 
-**Test.** `test_a_recorded_schedule_lights_the_circuits_that_were_lit_before_the_trace` is expected to fail.
+**Fix.** With that setting, both engines leave time to fill before the trace, the same in a run and its replay. A staged schedule's step at zero is set up beforehand, as a recording's wiring is.
+How long before the trace a circuit came up is an accident of the set-up, so a rehearsal writes -1 for all of them.
+With `--from`, the step that restates the recording takes no epoch. The fast engine moves duplex links in order of ToR, whichever half a stage names first.
+
+**Options not taken.** A header that says when the first step was made would change the format, and is written before that is known. Letting the planner fill again in the replay gives the same circuits only under the same policy.
+
+**Cost.** With that setting, a full rehearsal plays about a quarter of a second more before its trace.
+
+**Test.** `test_a_recorded_schedule_lights_the_circuits_that_were_lit_before_the_trace`, which was the expected failure. It now compares every circuit, in both engines.

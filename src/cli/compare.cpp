@@ -138,6 +138,7 @@ class Compare final : public Command {
       experiment.fabric.planner.policy = Policy::kNone;
       experiment.schedule = std::move(schedule);
       experiment.await_demand();
+      experiment.light_first_step_ahead();
     }
     return {};
   }

@@ -46,6 +46,7 @@ Result<Experiment> ExperimentOptions::read(Layout (*layout_for)(const Fabric&)) 
   Experiment experiment = HELIO_TRY(read(std::move(loaded), layout));
   experiment.plans_beside_schedule = !schedule.empty() && !policy.empty();
   from.start(experiment);
+  if (rehearses) experiment.light_first_step_ahead();
   if (!policy.empty()) experiment.choose_policy(experiment.fabric.planner.policy);
   if (fabric.empty() && !tors) suggest_size(experiment);
   return experiment;

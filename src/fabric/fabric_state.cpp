@@ -73,8 +73,7 @@ void find_waiting_pins(const Fabric& fabric, FabricState& state) {
   std::ranges::set_union(std::exchange(state.circuits, {}), state.pins, std::back_inserter(state.circuits));
 }
 
-void leave_to_waiting_requests(const FabricState& state, Schedule& staged) {
-  if (!state.has_waiting_requests()) return;
+void leave_to_state(const FabricState& state, Schedule& staged) {
   using Port = std::pair<SpineId, TorId>;
   std::set<Port> claimed;
   for (const Circuit& pin : state.waiting_pins) claimed.emplace(pin.spine, pin.src);

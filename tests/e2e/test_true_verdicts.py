@@ -90,22 +90,18 @@ def test_a_circuit_that_comes_up_after_the_last_byte_draws_no_warning(play, star
     assert summary["warnings"] == []
 
 
-class FillersReplayedLate(AssertionError):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=FillersReplayedLate,
-                   reason="bug 2512: circuits from before the trace are recorded at its start")
-def test_a_recorded_schedule_lights_the_circuits_that_were_lit_before_the_trace(play, tmp_path):
-    def lit_at_start(out, *more):
-        play("rehearse", [(0, 0, 1, 10**9, 50_000)], *more, out=out, fabric="planner.fill_from_percent = 0\n")
+@pytest.mark.parametrize("engine", ["full", "fast"])
+@pytest.mark.parametrize("optics", ["reconfiguration_us = 25000", "reconfiguration_us = 200000", "duplex = true"])
+def test_a_recorded_schedule_lights_the_circuits_that_were_lit_before_the_trace(play, tmp_path, engine, optics):
+    def circuits(out, *more):
+        play("rehearse", [(0, 0, 1, 10**10, 50_000)], "--engine", engine, *more, out=out,
+             fabric=f"planner.fill_from_percent = 0\ndemand_aware.{optics}\n")
         with open(tmp_path / out / "circuits.csv") as file:
-            return {(row["spine"], row["src"], row["dst"]) for row in csv.DictReader(file) if int(row["up_us"]) <= 0}
+            return sorted([int(row[key]) for key in ("up_us", "spine", "src", "dst")] for row in csv.DictReader(file))
 
-    first, again = lit_at_start("first"), lit_at_start("again", "--schedule", "first/schedule.jsonl")
-    assert first and again <= first
-    if again != first:
-        raise FillersReplayedLate(len(first - again))
+    first = circuits("first")
+    assert first[0][0] < 0
+    assert circuits("again", "--schedule", "first/schedule.jsonl") == first
 
 
 def test_a_run_says_that_the_link_model_gave_no_answer(play):

@@ -34,7 +34,7 @@ Leader::Leader(const Site& site, const Experiment& experiment, Switches& switche
     : site_(site),
       costs_(site.fabric.rehearsal),
       switches_(switches),
-      elected_at_(kElectedAt - (experiment.from ? kTimeToSetState : 0s)),
+      elected_at_(kElectedAt - (experiment.from || experiment.starts_lit() ? kTimeToSetState : 0s)),
       state_(site.fabric),
       demand_(site),
       links_(site, elected_at_, kTerm, state_, *this),

@@ -100,8 +100,9 @@ void Switches::rewire(Time at, Time prepared_at, SpineId spine, const SwitchComm
       moving_.push_back({spine, src, committed.dst_of(src)});
     }
   }
-  begin_messages();
-  for (const Circuit& circuit : moving_) {
+  // A stage may name either half of a link first, and its recording the other.
+  if (site_.fabric.demand_aware.duplex) std::ranges::sort(moving_);
+  begin_messages(); for (const Circuit& circuit : moving_) {
     if (committed.dst_of(circuit.src) == circuit.dst) move(at, prepared_at, command.stamp.epoch, circuit);
   }
 }

@@ -10,6 +10,7 @@
 #include "fabric/fabric_state.h"
 #include "fabric/layout.h"
 #include "fabric/schedule.h"
+#include "fabric/wiring.h"
 #include "formats/notice_file.h"
 #include "formats/trace.h"
 #include "protocol/node.h"
@@ -60,8 +61,19 @@ struct Experiment {
     for (Fault& fault : faults) fault.at = fault.is_request() ? std::max(fault.at, heard) : fault.at;
     std::ranges::stable_sort(faults, {}, &Fault::at);
     if (!schedule) return;
-    if (schedule->staged) return leave_to_waiting_requests(*from, *schedule);
+    if (schedule->staged) return leave_to_state(*from, *schedule);
     for (ScheduleStep& step : schedule->steps) step.at = std::max(step.at, heard);
+  }
+  // Such a fabric has its circuits lit before any traffic comes.
+  [[nodiscard]] bool starts_lit() const { return fabric.planner.fill_from_percent == 0; }
+  // A schedule that was recorded there has those circuits as its first step.
+  void light_first_step_ahead() {
+    if (!starts_lit() || from || plans_beside_schedule || !schedule || !schedule->staged) return;
+    if (schedule->steps.empty() || schedule->steps.front().at > 0s) return;
+    Wiring wiring(fabric);
+    for (const Change& change : schedule->steps.front().stage.changes) wiring.apply(change);
+    from = FabricState{.circuits = wiring.circuits()};
+    schedule->steps.erase(schedule->steps.begin());
   }
   [[nodiscard]] bool resumes_planning() const {
     return from && !from->paused && (!schedule || plans_beside_schedule);

@@ -17,6 +17,7 @@ constexpr Duration kLongestWaitForCluster = 120s;
 constexpr Duration kRoundInstant = 100ms;
 constexpr Duration kLiveLead = 300ms;  // For the feeders to start and greet their hosts.
 constexpr Duration kVirtualLead = 20ms;
+constexpr Duration kTimeToFill = 200ms;  // Besides the mirrors' time.
 constexpr Duration kLookBeforeFault = 2ms;
 constexpr Duration kProgressPeriod = 100ms;
 constexpr Duration kStatusPeriod = 1s;
@@ -179,6 +180,7 @@ class PollingRunner final : public ExperimentRunner {
       if (!target.ready && !members_.leave_out(target.id)) late.push_back(target.id.name());
     }
     const bool has_leader = observed().control.leader().has_value();
+    if (late.empty() && has_leader) ready_at_ = std::min(ready_at_, now);
     if (late.empty() && has_leader && experiment_.from && !setter_)
       return void(setter_.emplace(site_.fabric, *experiment_.from, experiment_.controllers));
     if (late.empty() && has_leader) return begin_trace(experiment_.start.value_or(choose_start(now)));
@@ -204,7 +206,11 @@ class PollingRunner final : public ExperimentRunner {
 
   // In a rehearsal it does not depend on the schedule, so that a recorded one meets the same conditions.
   [[nodiscard]] Time choose_start(Time now) const {
-    if (site_.virtual_time) return next_multiple(now + kVirtualLead, kRoundInstant);
+    if (site_.virtual_time) {
+      const Duration to_fill =
+          experiment_.starts_lit() ? kTimeToFill + 4 * site_.fabric.demand_aware.longest_dark() : 0s;
+      return next_multiple(std::max(now, std::min(ready_at_, now) + to_fill) + kVirtualLead, kRoundInstant);
+    }
     const Duration for_schedule =
         experiment_.schedule ? ScheduleSender::lead_time(*experiment_.schedule) : 0s;
     return next_multiple(now + kLiveLead + for_schedule, kRoundInstant);
@@ -407,6 +413,7 @@ class PollingRunner final : public ExperimentRunner {
 
   Phase phase_ = Phase::kWaiting;
   Time created_at_;
+  Time ready_at_ = kNever;
   Time next_review_;
   Time next_progress_;
   const Fault* looked_before_ = nullptr;

@@ -43,7 +43,9 @@ std::vector<OperatorRequest> requests_that_set(const Fabric& fabric, const Fabri
   const auto add = [&](auto body) { requests.push_back({.body = std::move(body)}); };
   add(SetPaused{true});
   // Such a planner has lit circuits already, on ports and fibres that the state needs or leaves dark.
-  if (fabric.planner.fill_from_percent == 0 && fabric.demand_aware.spines > 0) add(darken_all(fabric));
+  if (fabric.planner.fill_from_percent == 0 && fabric.planner.policy != Policy::kNone &&
+      fabric.demand_aware.spines > 0)
+    add(darken_all(fabric));
   ScheduleStep step;
   for (const auto [spine, src, dst] : state.circuits) step.stage.changes.push_back({spine, src, dst});
   if (!state.circuits.empty()) add(ApplySchedule{.schedule = {.staged = true, .steps = {std::move(step)}}});

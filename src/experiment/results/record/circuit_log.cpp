@@ -10,8 +10,9 @@ constexpr std::int64_t kLongestWaitForStageUs = 1'000'000;
 
 }  // namespace
 
-CircuitLog::CircuitLog(const std::filesystem::path& path, const Layout& layout, const IdleCuts& cuts)
-    : cuts_(cuts), hosts_(layout.hosts), file_(path), rows_(kRowsPerSortedRun) {
+CircuitLog::CircuitLog(const std::filesystem::path& path, const Layout& layout, const IdleCuts& cuts,
+                       bool rehearsed)
+    : cuts_(cuts), rehearsed_(rehearsed), hosts_(layout.hosts), file_(path), rows_(kRowsPerSortedRun) {
   file_.write(kCircuitsHeader);
 }
 
@@ -112,6 +113,7 @@ void CircuitLog::add_row(Time origin, const CircuitUp& event, Time down_at) {
   const auto [spine, src, dst] = event.circuit;
   const auto trace_us = [&](Time at) { return whole_us(cuts_.traced(at - origin)); };
   CircuitRow row{trace_us(event.at), trace_us(down_at), spine, src, dst, event.epoch};
+  if (rehearsed_) row.up_us = std::max<std::int64_t>(row.up_us, -1);
   if (event.needed_at != kNever) row.needed_us = trace_us(event.needed_at);
   unsorted_.push_back(row);
   sort_rows(row.down_us - kLongestWaitForStageUs);

@@ -16,7 +16,8 @@ namespace heliostat {
 class CircuitLog {
  public:
   // `cuts` outlives the log.
-  CircuitLog(const std::filesystem::path& path, const Layout& layout, const IdleCuts& cuts);
+  CircuitLog(const std::filesystem::path& path, const Layout& layout, const IdleCuts& cuts,
+             bool rehearsed = false);
 
   // Rows count from here. Until it is set, and before it, circuits that end are passed over.
   void set_origin(HostId host, Time trace_start) { hosts_[host].origin = trace_start; }
@@ -55,6 +56,7 @@ class CircuitLog {
   void sort_rows(std::int64_t give_up_before_us);
 
   const IdleCuts& cuts_;
+  bool rehearsed_;  // Times before the trace are then an accident of the set-up.
   IdVector<HostId, Host> hosts_;
   std::optional<std::vector<CircuitUp>> early_{std::in_place};  // In order on each port. Until inherited().
   boost::unordered_flat_set<std::pair<Epoch, Port>> unneeded_;

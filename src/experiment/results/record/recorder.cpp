@@ -14,7 +14,7 @@ constexpr Duration kLastBaselineLead = 20ms;
 
 Observations::Observations(const Site& site, const Experiment& experiment)
     : accounts(site),
-      circuits(experiment.result(kCircuitsFile), site.layout, experiment.cuts),
+      circuits(experiment.result(kCircuitsFile), site.layout, experiment.cuts, site.virtual_time),
       stages(experiment.result(kScheduleFile), site.fabric, experiment.cuts),
       delays(experiment),
       flows(experiment.result(kFlowsFile), site.layout),
