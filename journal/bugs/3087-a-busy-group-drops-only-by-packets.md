@@ -14,6 +14,8 @@
 **Cause.** Not traced. In the mean the load fits: at 64 ToRs, each idle relay's link to a member is 76% full. The share is the same over 4 ms and 20, so it is no effect of the start.
 A guess is that a source sends each relay the queue that is longest at that slot, which is the same in every cycle. Some second hops would then be overfull for good, where the model spreads each queue over all relays.
 
+The tester guessed that packets go to busy members. Barring those as relays changed no figure.
+
 **Fix.** None was tried.
 
 **Test.** `tests/e2e/test_rotor_groups.py`, a strict expected failure.

@@ -104,6 +104,16 @@ def test_a_recorded_schedule_lights_the_circuits_that_were_lit_before_the_trace(
     assert circuits("again", "--schedule", "first/schedule.jsonl") == first
 
 
+def test_the_fast_engine_replays_a_duplex_schedule_to_the_same_times(heliostat, tmp_path):
+    def circuits(out, *more):
+        heliostat("rehearse", "--trace", "t.csv", "--fabric", "f.toml", "--engine", "fast", "--out", out, *more)
+        return (tmp_path / out / "circuits.csv").read_text()
+
+    heliostat("trace", "generate", "squeeze", "--tors", 32, "--seconds", 0.5, "--out", "t.csv")
+    (tmp_path / "f.toml").write_text("tors = 32\ndemand_aware.duplex = true\n")
+    assert circuits("first") == circuits("again", "--schedule", "first/schedule.jsonl")
+
+
 def test_a_run_says_that_the_link_model_gave_no_answer(play):
     pause = "".join(f'[[fault]]\nat_ms = {at}\naction = "{action}"\ntarget = "switch:0"\n'
                     for at, action in [(100, "pause"), (350, "resume")])

@@ -25,12 +25,22 @@ void Switches::start(Time serve_from, bool lists_ports) {
 void Switches::prepare(Time at, std::span<const Circuit> circuits) {
   begin_messages();
   for (const auto& [spine, src, dst] : circuits) expect_move(spine, src, dst);
-  for (const auto& [spine, src, dst] : circuits) {
-    const Matching& committed = state(spine).committed;
-    if (committed.dst_of(src) == dst) continue;
-    recall(at, spine, src);
-    recall(at, spine, committed.src_of(dst));
-  }
+  for (const auto& [spine, src, dst] : circuits) list_displaced(spine, src, dst);
+  recall_displaced(at);
+}
+
+void Switches::list_displaced(SpineId spine, TorId src, TorId dst) {
+  const Matching& committed = state(spine).committed;
+  if (committed.dst_of(src) == dst) return;
+  displaced_.emplace_back(spine, src);
+  if (dst != kNoTor) displaced_.emplace_back(spine, committed.src_of(dst));
+}
+
+// A stage may name either half of a duplex link first, and its recording the other.
+void Switches::recall_displaced(Time at) {
+  if (site_.fabric.demand_aware.duplex) std::ranges::sort(displaced_);
+  for (const auto& [spine, src] : displaced_) recall(at, spine, src);
+  displaced_.clear();
 }
 
 // No message is lost and no leader dies here, so no rest has to lapse.
@@ -83,6 +93,10 @@ void Switches::rewire(Time at, Time prepared_at, SpineId spine, const SwitchComm
   begin_messages();
   moving_.clear();
   for (const Change& change : command.changes) expect_move(spine, change.src, change.dst);
+  if (site_.fabric.demand_aware.duplex) {
+    for (const Change& change : command.changes) list_displaced(spine, change.src, change.dst);
+    recall_displaced(at);
+  }
   for (const Change& change : command.changes) {
     if (committed.dst_of(change.src) == change.dst) continue;
     vacate(at, spine, change.src);
@@ -100,9 +114,9 @@ void Switches::rewire(Time at, Time prepared_at, SpineId spine, const SwitchComm
       moving_.push_back({spine, src, committed.dst_of(src)});
     }
   }
-  // A stage may name either half of a link first, and its recording the other.
   if (site_.fabric.demand_aware.duplex) std::ranges::sort(moving_);
-  begin_messages(); for (const Circuit& circuit : moving_) {
+  begin_messages();
+  for (const Circuit& circuit : moving_) {
     if (committed.dst_of(circuit.src) == circuit.dst) move(at, prepared_at, command.stamp.epoch, circuit);
   }
 }

@@ -113,6 +113,8 @@ class Switches {
   // How long a message of this turn takes to the ToR's host, behind those to other hosts.
   Duration way_to(TorId tor);
   void expect_move(SpineId spine, TorId src, TorId dst);
+  void list_displaced(SpineId spine, TorId src, TorId dst);
+  void recall_displaced(Time at);
   void recall(Time at, SpineId spine, TorId src);
   void set_resting(Time at, const Circuit& circuit, bool rests);
   void vacate(Time at, SpineId spine, TorId src);
@@ -143,6 +145,7 @@ class Switches {
   Agenda<Timer> timers_;
   std::deque<Status> statuses_;
   IdVector<HostId, std::vector<CircuitChange>> changes_;
+  std::vector<std::pair<SpineId, TorId>> displaced_;
   std::vector<Circuit> moving_;  // Scratch.
   // For each host, the last turn in which it was sent a message, and its place in that.
   IdVector<HostId, std::pair<std::uint64_t, std::int64_t>> places_;
