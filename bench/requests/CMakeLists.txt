@@ -1,2 +1,2 @@
 add_executable(request_bench request_bench.cpp)
-target_link_libraries(request_bench PRIVATE heliostat_dry_run)
+target_link_libraries(request_bench PRIVATE heliostat_dry_run heliostat_link_model)

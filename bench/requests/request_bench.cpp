@@ -6,6 +6,7 @@
 #include "control/controller/live/rollout.h"
 #include "control/controller/reservations/reservation_checks.h"
 #include "control/dry_run/dry_run_view.h"
+#include "emulation/link_model/steady_losses.h"
 #include "fabric/fabric_file.h"
 
 namespace heliostat {
@@ -101,7 +102,8 @@ class FullFabric final : private Proposer {
     std::string bytes;
     encode_message(shown, bytes);
     const double read = cpu_ms();
-    const DryAnswer answer = answer_dry_run(site_, std::get<OperatorReply>(shown), std::move(request));
+    const DryAnswer answer =
+        answer_dry_run(site_, std::get<OperatorReply>(shown), std::move(request), steady_losses);
     bytes = answer.json().dump();
     const DryRun result = answer.result.value_or(DryRun());
     fmt::print(
@@ -156,6 +158,10 @@ void run(const Fabric& fabric, std::optional<Drain> drained) {
     full.time_dry_run("move every circuit", {.body = apply(full.draw(fabric.tors))});
     full.time_dry_run("the same, forced", {.body = apply(full.draw(fabric.tors)), .force = true});
     full.time_dry_run("the same, staged", {.body = apply(full.draw(fabric.tors), true)});
+    ApplySchedule day;
+    for (int minute = 0; minute < 24 * 60; ++minute)
+      day.schedule.steps.push_back({minute * 1min, stage_of(full.draw(64, 1))});
+    full.time_dry_run("move 64 each minute for a day", {.body = std::move(day), .force = true});
   }
   FullFabric full(site, 10);
   for (const std::size_t tors : {std::size_t{64}, fabric.tors}) {

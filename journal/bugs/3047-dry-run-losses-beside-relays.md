@@ -1,11 +1,21 @@
 # 3047. Beside relays, a dry run can misjudge the losses
 
-**Open.** It is what is left of bug 2213.
+**Mostly fixed, and still open** for about one request in a hundred. It is what is left of bug 2213.
 
 **Found by** a model that tested the core, and measured by turning relays on in `RandomDryRuns`.
 
-**How it shows.** In 400 random requests the outcome was always right. In 16 the bytes dropped were off by more than a factor of three. In 2 others the dry run let a circuit go that the leader kept.
+**How it showed.** In 600 random requests the outcome was always right. In 26 the bytes dropped were off by more than a factor of three, and 8 of those said 0.
 
-**Cause.** Not traced. The estimate places traffic in one pass and leaves out some routes over circuits, where the link model iterates. No fix was tried.
+**Cause.** The planner's estimate places traffic in one pass. ToRs move what a full rotor relay loses onto circuits, in three rounds, which leaves about a third of it. And such routes overfill other slots, which sums for each ToR do not show.
 
-**Test.** `RandomDryRuns` has relays on from seed 40, and there holds only the outcome. Seed 90 is expected to fail on the bytes.
+**Fix.** Up to 128 ToRs, the first wiring, the last, and any that lasts 100 ms are put to the link model of rehearsals. The command line hands it to the dry run, as it lies in a higher layer.
+A dry run of real ToRs no longer counts on relays, as their planner does not.
+
+**Not taken.** A factor for those rounds in the estimate would have mended only the figures that were too high.
+
+**What is left.** Of the same 600, two are still off threefold: 22 Gb/s for 6, and 0 for a passing loss of 45 MB. Neither was traced. The model is known to have several solutions at the limit.
+In five, all duplex, the dry run lets a link go that the leader keeps. I guessed that the leader's peaks were the cause. That found [3090](3090-a-dry-run-had-no-peaks.md), but these five stayed.
+
+**Cost.** Up to about half a second more of processor time for a dry run with many steps.
+
+**Tests.** `RandomDryRuns` now holds bytes, circuits and reasons with relays on too. Seed 90 failed before. Seed 361 is expected to fail. `DryRuns.ItCountsOnNoRealTorToRelay` was not seen to fail first.

@@ -4,6 +4,7 @@
 #include "control/operator/operator_call.h"
 #include "deploy/new_mark.h"
 #include "deploy/seen_log.h"
+#include "emulation/link_model/steady_losses.h"
 
 namespace heliostat {
 
@@ -42,8 +43,8 @@ Usage OperatorCommand::with_dry_run(Usage usage) {
 Result<> OperatorCommand::change(const Cluster& cluster, Body body, std::string_view done) const {
   if (dry_run_) {
     OperatorReply shown = HELIO_TRY(call_controller(cluster, ShowSituation{}, call_));
-    const DryAnswer answer =
-        answer_dry_run(*cluster.site, std::move(shown), {.body = std::move(body), .force = call_.force});
+    const DryAnswer answer = answer_dry_run(*cluster.site, std::move(shown),
+                                            {.body = std::move(body), .force = call_.force}, steady_losses);
     if (json_) fmt::print("{}\n", answer.json().dump());
     if (!json_ && answer.result) fmt::print("{}\n", dry_run_text(*answer.result));
     return check_outcome(answer.reply);

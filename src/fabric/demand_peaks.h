@@ -52,6 +52,7 @@ class DemandPeaks {
   bool advance(Time now, const std::function<bool(TorId)>& is_silent);
 
   [[nodiscard]] OfSender of(TorId src) const;
+  void recall(TorId src, const OfSender& peaks) { periods_.front()[src].raise(peaks); }
   [[nodiscard]] Rate of(TorId src, TorId dst) const;
 
  private:

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/enum_names.h"
+#include "fabric/demand_peaks.h"
 #include "fabric/drain.h"
 #include "fabric/joint_settings.h"
 #include "fabric/link_fault.h"
@@ -295,6 +296,7 @@ struct Situation {
   LinkFaults faults;
   std::vector<OrderProgress> progress;  // The last word of each host.
   std::vector<Setting> settings;
+  std::vector<DemandPeaks::OfSender> peaks;  // By sender.
 };
 
 struct PairCircuit {

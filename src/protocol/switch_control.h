@@ -131,6 +131,7 @@ struct SwitchStatus {
   Branch applied_on;            // That of the command which brought `applied`.
   bool blank = false;           // It began with no record of its leaders, and none has vouched for it since.
   std::uint64_t rested = 0;     // The number of the SwitchRest in force, or 0.
+  std::vector<TorId> narrow;    // Sorted. Their interfaces to this spine are so, as in Intake.
 
   [[nodiscard]] bool well_formed() const {
     return lease >= 0s && lease <= kLongestLease && std::ranges::is_sorted(unreached) &&
@@ -139,7 +140,7 @@ struct SwitchStatus {
            std::ranges::is_sorted(shut) && std::ranges::is_sorted(no_carrier) &&
            std::ranges::is_sorted(unusable) && std::ranges::is_sorted(lost_devices) &&
            std::ranges::is_sorted(failed_fibres) && std::ranges::is_sorted(unrouted) &&
-           std::ranges::all_of(unrouted, is_tor) && is_plausible(sent_at);
+           std::ranges::all_of(unrouted, is_tor) && std::ranges::is_sorted(narrow) && is_plausible(sent_at);
   }
 };
 

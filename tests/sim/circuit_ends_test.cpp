@@ -51,6 +51,26 @@ auto at_one_spine() {
   return testing::Values(EndFault::kNoCarrier, EndFault::kInterfaceDown, EndFault::kLinkBroken);
 }
 
+using SmallMtu = FaultyEnd;
+INSTANTIATE_TEST_SUITE_P(All, SmallMtu, at_either_end(testing::Values(EndFault()), testing::Values(false)));
+
+TEST_P(SmallMtu, ItsCircuitIsLitButReplacesNoBetterOne) {
+  ASSERT_EQ(outcome_of(connect(circuit(2, 0, 1))), Outcome::kDone);
+  intakes_[{3, std::get<1>(GetParam())}] = {.mtu = 1500, .narrow = true};
+  EXPECT_EQ(outcome_of(connect(circuit(3, 0, 1))), Outcome::kDone);
+  EXPECT_EQ(outcome_of(move(3, 2)), Outcome::kDone);
+  EXPECT_EQ(outcome_of(move(2, 3)), Outcome::kCommitted);
+  EXPECT_TRUE(carries(2, 0, 1));
+  mend();
+  EXPECT_FALSE(carries(2, 0, 1));
+}
+
+TEST_P(SmallMtu, ItsCircuitReplacesOneThatIsNoBetter) {
+  for (const int id : {2, 3}) intakes_[{id, std::get<1>(GetParam())}] = {.mtu = 1500, .narrow = true};
+  ASSERT_EQ(outcome_of(connect(circuit(2, 0, 1))), Outcome::kDone);
+  EXPECT_EQ(outcome_of(move(2, 3)), Outcome::kDone);
+}
+
 using SpoiltSpine = FaultyEnd;
 INSTANTIATE_TEST_SUITE_P(All, SpoiltSpine, at_either_end(at_one_spine(), testing::Bool()));
 

@@ -3,6 +3,7 @@
 
 #include <gtest/gtest-spi.h>
 
+#include "emulation/link_model/steady_losses.h"
 #include "sim/carrying.h"
 
 namespace heliostat::operating {
@@ -17,7 +18,7 @@ class DryRuns : public Carrying {
   using Carrying::Carrying;
 
   Checked<DryRun> foresee(const OperatorRequest& request) {
-    return dry_run(site_, end(begin(ShowSituation{})).situation.value(), request);
+    return dry_run(site_, end(begin(ShowSituation{})).situation.value(), request, steady_losses);
   }
   std::vector<Circuit> committed() { return end(begin(ShowWiring{})).wiring.value().committed; }
   void load_two_circuits(Rate rate) {
@@ -111,6 +112,34 @@ TEST_F(DryRuns, ACircuitIsListedWithTheTrafficThatItRelays) {
   EXPECT_GT(foresee({.body = connect(circuit(4, 0, 2), true)}).value().dark.at(0).rate, gbps(50));
 }
 
+TEST_F(DryRuns, InALullItGoesByTheLeadersPeaks) {
+  load_two_circuits(gbps(10));
+  send({{0, 5, gbps(260)}}, 300ms);
+  wait(600ms);
+  EXPECT_EQ(foresee({.body = connect(circuit(4, 0, 2))}).value().end, DryRun::End::kBlocked);
+  EXPECT_EQ(outcome_of(connect(circuit(4, 0, 2))), Outcome::kCommitted);
+}
+
+TEST_F(DryRuns, ItEndsWhenItsTimeIsUp) {
+  const Situation situation = end(begin(ShowSituation{})).situation.value();
+  const auto result =
+      dry_run(site_, situation, {.body = connect(circuit(4, 0, 2))}, nullptr, [] { return true; });
+  EXPECT_EQ(result.value().end, DryRun::End::kTooLong);
+}
+
+TEST_F(DryRuns, ItCountsOnNoRealTorToRelay) {
+  for (const Circuit& each : {circuit(4, 0, 5), circuit(5, 0, 1), circuit(5, 1, 5)})
+    ASSERT_EQ(outcome_of(connect(each)), Outcome::kDone);
+  send({{0, 5, gbps(200)}});
+  wait(300ms);
+  const Situation situation = end(begin(ShowSituation{})).situation.value();
+  const OperatorRequest request{.body = connect(circuit(4, 0, 2), true)};
+  Site site(site_.fabric, site_.layout);
+  const Rate with_relays = dry_run(site, situation, request, steady_losses).value().dropping;
+  site.real_tors = true;
+  EXPECT_GT(dry_run(site, situation, request, steady_losses).value().dropping, with_relays);
+}
+
 // The parameters choose a process to kill, and a request.
 class DryRunsBesideFaults : public DryRuns, public testing::WithParamInterface<std::tuple<int, int>> {};
 INSTANTIATE_TEST_SUITE_P(Each, DryRunsBesideFaults,
@@ -202,6 +231,9 @@ class RandomDryRuns : public DryRuns, public testing::WithParamInterface<int> {
   Random random_{static_cast<std::uint64_t>(GetParam())};
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomDryRuns, testing::Range(0, 100));
+// Expected to fail (bug 3047).
+constexpr int kSeedOfWrongLosses = 361;
+INSTANTIATE_TEST_SUITE_P(Open, RandomDryRuns, testing::Values(kSeedOfWrongLosses));
 
 TEST_P(RandomDryRuns, TheRequestDoesJustThat) {
   if (random_.chance(0.5)) {
@@ -227,10 +259,10 @@ TEST_P(RandomDryRuns, TheRequestDoesJustThat) {
   const auto [less, more] =
       std::minmax({static_cast<double>(foreseen->dropped.value), std::max(dropped, 0.0)});
   const double most = (3 * less) + (usual_loss * 1000);
-  // Expected to fail (bug 3047): the estimates leave out some routes over circuits, so beside relays only the
-  // outcome is held.
-  if (GetParam() == 90) EXPECT_NONFATAL_FAILURE(EXPECT_LE(more, most), "more");
-  if (site_.fabric.data_plane.relay_over_circuits) return;
+  if (GetParam() == kSeedOfWrongLosses) {
+    EXPECT_NONFATAL_FAILURE(EXPECT_LE(more, most), "more");
+    return;
+  }
   EXPECT_LE(more, most);
 
   std::set<Circuit> gone(before.begin(), before.end());

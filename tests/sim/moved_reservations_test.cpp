@@ -179,6 +179,37 @@ TEST_F(JobInItsOwnWay, ItStaysLitUnderAnyLeaderWhileTrafficHoldsUpTheFirstMove) 
   EXPECT_THAT(view_of("a").placed, ElementsAre(circuit(5, 0, 1), circuit(6, 0, 2)));
 }
 
+TEST_F(JobInItsOwnWay, AnUndrainOrTheEndOfARestartCallsTheFirstMoveOff) {
+  load_the_way_out();
+  EXPECT_EQ(outcome_of(kDrainFirst), Outcome::kCommitted);
+  EXPECT_EQ(outcome_of(SetDrained{kDrainFirst.part, false}), Outcome::kDone);
+  ask<OperatorReply>(leader().first, OperatorRequest{.body = SpareSwitch{SpineId(4)}});
+  wait(300ms);
+  simulator_.restart(spine(4));
+  wait(3s);
+  EXPECT_THAT(all_lit(), testing::IsSupersetOf({circuit(4, 0, 1), circuit(5, 0, 2), circuit(6, 0, 8)}));
+  EXPECT_THAT(leader().second.blocked, IsEmpty());
+}
+
+TEST_F(JobInItsOwnWay, AMoveThatTrafficHoldsUpTakesRoomThatComesLater) {
+  ASSERT_EQ(outcome_of(job("a", {})), Outcome::kDone);
+  place("a", {circuit(4, 0, 2)});
+  ASSERT_EQ(outcome_of(SetPins{.pin = {circuit(5, 11, 2), circuit(5, 12, 8)}}), Outcome::kDone);
+  load_the_way_out();
+  EXPECT_EQ(outcome_of(kDrainFirst), Outcome::kCommitted);
+  ASSERT_EQ(outcome_of(SetPins{.unpin = {circuit(5, 11, 2)}}), Outcome::kDone);
+  wait(2s);
+  EXPECT_THAT(lit(6), Contains(circuit(6, 0, 8)));
+  EXPECT_THAT(view_of("a").placed, ElementsAre(circuit(5, 0, 2)));
+}
+
+TEST_F(JobInItsOwnWay, ADryRunListsTheIdleCircuitsOfASwap) {
+  place("a", {circuit(4, 0, 1), circuit(5, 0, 2), circuit(6, 3, 2)});
+  const Situation situation = end(begin(ShowSituation{})).situation.value();
+  EXPECT_THAT(dry_run(site_, situation, {.body = kDrainFirst}).value().dark,
+              Contains(testing::Field(&DarkCircuit::circuit, circuit(5, 0, 2))));
+}
+
 // With 3->2 on spine 6 as well, the two circuits to ToR 2 must swap spines, which no order does in the light.
 TEST_F(JobInItsOwnWay, ASwapThatTrafficHoldsUpLeavesItLit) {
   place("a", {circuit(4, 0, 1), circuit(5, 0, 2), circuit(6, 3, 2)});
@@ -200,6 +231,32 @@ TEST_F(JobInItsOwnWay, ForceEndsTheWaitOfASwap) {
   EXPECT_EQ(forced(kDrainFirst), Outcome::kDone);
   wait(3s);
   EXPECT_EQ(view_of("a").dark, 0);
+}
+
+class ManyRivals : public Reserving {
+ protected:
+  ManyRivals() : Reserving(wide_fabric()) {}
+
+  static Fabric wide_fabric() {
+    Fabric fabric = without_relays(16);
+    fabric.tors = 512;
+    return fabric;
+  }
+};
+
+TEST_F(ManyRivals, ALargeJobEndsThemWithoutASearchForEach) {
+  Reserve large = job("large", {}, 1);
+  for (int src = 0; src < 512; ++src) {
+    Reserve small = job(fmt::format("small{}", src), {});
+    for (int step = 1; step <= 16; ++step)
+      small.pairs.push_back({TorId(src), TorId((src + step) % 512), gbps(100)});
+    std::ranges::sort(small.pairs);
+    std::ranges::copy(small.pairs, std::back_inserter(large.pairs));
+    if (src < 300) {
+      ASSERT_EQ(outcome_of(small), Outcome::kDone);
+    }
+  }
+  EXPECT_EQ(outcome_of(large), Outcome::kDone);
 }
 
 class MovingJobs : public Reserving {

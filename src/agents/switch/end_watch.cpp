@@ -12,6 +12,7 @@ void EndWatch::report(Time now, const Matching& target, std::span<const Circuit>
     const bool in_touch = sessions_.in_touch(now, host);
     if (!in_touch || sessions_.said_down(host)) status.unreached.push_back(host);
     if (in_touch && sessions_.said_down(host)) status.shut.push_back(host);
+    if (intake.narrow) std::ranges::copy(layout_.tors_of(host), std::back_inserter(status.narrow));
     const bool unlisted = intake.interface == InterfaceState::kUnlisted;
     const bool up = intake.interface == InterfaceState::kUp;
     const bool sends = in_touch && (unlisted || (up && sessions_.speaks_for_circuits(host)));

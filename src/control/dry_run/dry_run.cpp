@@ -38,13 +38,16 @@ DemandTable& filled(DemandTable& demand, const Site& site, const Situation& situ
     reports[host].urgent = std::ranges::binary_search(situation.stale_hosts, host);
     if (is_reached(host)) demand.take(kDryStart, host, reports[host]);
   }
+  demand.peaks().advance(kDryStart, [](TorId) { return false; });
+  for (const TorId tor : id_range<TorId>(0, std::min(site.fabric.tors, situation.peaks.size())))
+    demand.peaks().recall(tor, situation.peaks[tor.value]);
   demand.set_faults(situation.faults);
   return demand;
 }
 
 class DryLeader final : private Proposer {
  public:
-  DryLeader(const Site& site, CommittedState& state, const Situation& situation)
+  DryLeader(const Site& site, CommittedState& state, const Situation& situation, SteadyModel model)
       : site_(site),
         state_(state),
         situation_(situation),
@@ -52,13 +55,14 @@ class DryLeader final : private Proposer {
         // Its survey of the switches is over, so the planner knows of faults before it hears of the request.
         links_(site, now_ - site.fabric.control.stuck_after, kDryTerm, state, *this),
         switches_(site, state, links_, situation, now_),
-        loss_(state, filled(demand_, site, situation), switches_),
+        loss_(site, state, filled(demand_, site, situation), switches_, model),
         rollout_(site, now_, state, demand_, links_, *this, planners_),
         drains_(site, state, demand_, links_, rollout_, *this),
         watch_(state, links_, rollout_, drains_, *this),
         reservations_({site, state, demand_, links_}, *this, now_) {}
 
-  Checked<DryRun> run(OperatorRequest asked) {
+  Checked<DryRun> run(OperatorRequest asked, std::function<bool()> is_out_of_time) {
+    is_out_of_time_ = std::move(is_out_of_time);
     OperatorRequest& request = open_.request = std::move(asked);
     follow_orders();
     rollout_.advance(now_);
@@ -158,6 +162,7 @@ class DryLeader final : private Proposer {
       work_ += is_charged ? (next - now_) / site_.fabric.rehearsal.planning_step
                           : site_.fabric.planner.work_per_stage;
     work_ += kWorkOfTurn + static_cast<std::int64_t>(site_.fabric.tors) / 8;
+    if (is_out_of_time_ && is_out_of_time_()) work_ = kMostWork;
     now_ = next;
   }
 
@@ -222,7 +227,8 @@ class DryLeader final : private Proposer {
       const bool carries_back =
           site_.fabric.demand_aware.duplex && demand_.rate(circuit.dst, circuit.src) > Rate();
       const bool plans = !state_.facts().paused && state_.fabric().planner.policy != Policy::kNone;
-      if ((asked || rate > Rate() || carries_back || !plans) && dark_.size() < DryRun::kMostListed)
+      if ((asked || is_swapped(circuit) || rate > Rate() || carries_back || !plans) &&
+          dark_.size() < DryRun::kMostListed)
         dark_.try_emplace(circuit, circuit, rate, elapsed());
     };
     std::optional<SpineId> last;
@@ -278,6 +284,12 @@ class DryLeader final : private Proposer {
     return "a switch has yet to make its moves";
   }
 
+  [[nodiscard]] bool is_swapped(const Circuit& circuit) const {
+    return std::ranges::any_of(state_.reservations().standing(), [&](const Reservation& job) {
+      return !job.moving_to.empty() && std::ranges::binary_search(job.circuits, circuit);
+    });
+  }
+
   [[nodiscard]] bool is_planned_move(const Change& change) const {
     const Circuit circuit{change.spine, change.src, change.dst};
     const Reservation* job = state_.reservations().holder_of(circuit);
@@ -327,13 +339,15 @@ class DryLeader final : private Proposer {
   Time counted_at_ = kDryStart;
   Time progress_at_ = kDryStart;
   Time look_at_ = kDryStart;
+  std::function<bool()> is_out_of_time_;
   std::int64_t work_ = 0;
   std::int64_t loss_work_ = 0;  // A part of that.
 };
 
 }  // namespace
 
-Checked<DryRun> dry_run(const Site& local, const Situation& situation, OperatorRequest request) {
+Checked<DryRun> dry_run(const Site& local, const Situation& situation, OperatorRequest request,
+                        SteadyModel model, const std::function<bool()>& is_out_of_time) {
   const auto* drain = std::get_if<SetDrained>(&request.body);
   if (drain != nullptr ? !drain->drained : !std::holds_alternative<ApplySchedule>(request.body))
     return bad_input("only a schedule or a drain has a dry run");
@@ -353,7 +367,7 @@ Checked<DryRun> dry_run(const Site& local, const Situation& situation, OperatorR
     return bad_input("the leader has other hosts than this cluster file");
   request.id =
       RequestId(state.facts().orders_id == RequestId(1) ? 2 : 1);  // Hosts tell orders apart by their ids.
-  return DryLeader(site, state, situation).run(std::move(request));
+  return DryLeader(site, state, situation, model).run(std::move(request), is_out_of_time);
 }
 
 }  // namespace heliostat

@@ -5,7 +5,9 @@
 // is one read.
 #pragma once
 
-#include "protocol/node.h"
+#include <functional>
+
+#include "protocol/steady_model.h"
 
 namespace heliostat {
 
@@ -37,7 +39,9 @@ constexpr auto enum_names(DryRun::End) {
 }
 
 // It goes by the leader's settings where those of `local` differ, and fails as the leader would. It gives up
-// after some seconds' work, which is counted and not timed.
-Checked<DryRun> dry_run(const Site& local, const Situation& situation, OperatorRequest request);
+// after some seconds' work, by its own count, or when it is out of time. Without a `model`, its losses are
+// rougher.
+Checked<DryRun> dry_run(const Site& local, const Situation& situation, OperatorRequest request,
+                        SteadyModel model = nullptr, const std::function<bool()>& is_out_of_time = {});
 
 }  // namespace heliostat

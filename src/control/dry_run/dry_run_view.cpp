@@ -1,5 +1,7 @@
 #include "control/dry_run/dry_run_view.h"
 
+#include <ctime>
+
 #include "control/operator/health.h"
 #include "control/operator/views.h"
 #include "fabric/key_units.h"
@@ -26,11 +28,20 @@ std::string verdict_of(const DryRun& result) {
                      in_ms(result.takes), steps);
 }
 
+Duration thread_time() {
+  timespec used{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &used);
+  return std::chrono::seconds(used.tv_sec) + std::chrono::nanoseconds(used.tv_nsec);
+}
+
 }  // namespace
 
-DryAnswer answer_dry_run(const Site& site, OperatorReply shown, OperatorRequest request) {
+DryAnswer answer_dry_run(const Site& site, OperatorReply shown, OperatorRequest request, SteadyModel model) {
   if (!shown.situation) return {std::move(shown)};
-  Checked<DryRun> result = dry_run(site, *shown.situation, std::move(request));
+  // The planner does not count all of its work, and on many spines misses most of it.
+  const Duration give_up_at = thread_time() + 5s;
+  Checked<DryRun> result =
+      dry_run(site, *shown.situation, std::move(request), model, [&] { return thread_time() > give_up_at; });
   DryAnswer answer =
       result ? DryAnswer{.result = *std::move(result)} : DryAnswer{refusal_for(result.error())};
   answer.reply.id = shown.id;

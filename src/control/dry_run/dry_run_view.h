@@ -15,7 +15,7 @@ struct DryAnswer {
 };
 
 // `shown` is the outcome of a ShowSituation request.
-DryAnswer answer_dry_run(const Site& site, OperatorReply shown, OperatorRequest request);
+DryAnswer answer_dry_run(const Site& site, OperatorReply shown, OperatorRequest request, SteadyModel model);
 
 std::string dry_run_text(const DryRun& result);
 

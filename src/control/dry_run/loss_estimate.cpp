@@ -8,18 +8,31 @@ double bytes_in(Rate rate, Duration span) {
   return static_cast<double>((Rate(1) * 1s).value) * static_cast<double>(rate.value) * in_ms(span) / 1000;
 }
 
+// Each real ToR chooses for itself whether it relays, so none is counted on.
+Fabric as_counted_on(Fabric fabric, const Site& site) {
+  if (site.real_tors) fabric.data_plane.relay_over_circuits = false;
+  return fabric;
+}
+
+Rate beyond_first(std::optional<Rate>& first, Rate rate) {
+  if (!first) first = rate;
+  return std::max(rate - *first, Rate());
+}
+
 }  // namespace
 
-LossEstimate::LossEstimate(const CommittedState& state, const DemandTable& demand,
-                           const IdealSwitches& switches)
-    : state_(state),
-      fabric_(state.fabric()),
+LossEstimate::LossEstimate(const Site& site, const CommittedState& state, const DemandTable& demand,
+                           const IdealSwitches& switches, SteadyModel model)
+    : site_(site),
+      state_(state),
+      fabric_(as_counted_on(state.fabric(), site)),
       demand_(demand),
       switches_(switches),
+      model_(site.real_tors || fabric_.tors > kMostExactTors ? nullptr : model),
       filling_(fabric_.tors),
       buffered_bytes_(fabric_.tors) {
   renew();
-  losing_at_start_ = losing_;
+  ask_model();
   for (const TorId tor : filling_.ids())
     buffered_bytes_[tor] = filling_[tor] > Rate() ? static_cast<double>(fabric_.buffer.value) : 0;
 }
@@ -29,27 +42,55 @@ std::int64_t LossEstimate::renew() {
   paths_.refresh();
   planning::Shortfall& shortfall = shortfall_.emplace(fabric_, paths_, planning::Shortfall::Margins());
   std::vector<TorId> peers;
+  loads_.clear();
   for (const TorId src : filling_.ids()) {
     peers.clear();
     for (const SpineId spine : state_.wiring().spines()) {
       if (const TorId dst = switches_.reached_by(spine, src); dst != kNoTor) peers.push_back(dst);
     }
     shortfall.add(src, demand_.row(src), peers);
+    if (model_ != nullptr) add_loads(src, peers);
   }
   shortfall.place();
   for (const TorId src : filling_.ids()) filling_[src] = shortfall.filling(src);
-  losing_ = shortfall.total();
+  dropping_ = beyond_first(estimated_at_start_, shortfall.total());
   return shortfall.work() + paths_.take_work();
 }
 
+void LossEstimate::add_loads(TorId src, std::span<const TorId> peers) {
+  std::map<TorId, std::pair<Rate, std::uint16_t>> pairs;  // Each with its circuits.
+  for (const TorId dst : peers) ++pairs[dst].second;
+  for (const auto& pair : demand_.row(src).pairs) pairs[pair.dst].first = pair.demand().mean();
+  if (const Rate spread = demand_.row(src).remainder; spread > Rate()) pairs[kAllTors].first = spread;
+  for (const auto& [dst, pair] : pairs) {
+    const auto [rate, circuits] = pair;
+    const Rate beyond = rate - fabric_.link * std::int64_t{circuits};
+    LoadChange& load = loads_.emplace_back(src, dst, Time(), std::clamp(beyond, Rate(), kMostLoad), circuits);
+    if (beyond < Rate() && fabric_.relays_over_circuits())
+      load.spare = static_cast<std::uint16_t>((Rate() - beyond) * LoadChange::kPartsOfLink / fabric_.link);
+  }
+}
+
+void LossEstimate::ask_model() {
+  if (loads_.empty()) return;
+  const SteadyLosses losses = model_(site_, working_.outages(), std::exchange(loads_, {}));
+  model_work_ += losses.work;
+  dropping_ = beyond_first(modelled_at_start_, losses.total);
+  for (const TorId src : filling_.ids())
+    filling_[src] = losses.unsent[src] > Rate() ? losses.unsent[src] : std::min(filling_[src], Rate());
+}
+
 void LossEstimate::pass(Duration span) {
+  constexpr Duration kLasting = 100ms;
+  constexpr Duration kMostModelWork = 500ms;
+  if (span >= kLasting && model_work_ < kMostModelWork) ask_model();
   const auto buffer = static_cast<double>(fabric_.buffer.value);
   double absorbed = 0;
   for (const TorId tor : filling_.ids()) {
     const double after = std::clamp(buffered_bytes_[tor] + bytes_in(filling_[tor], span), 0.0, buffer);
     absorbed += std::max(after - std::exchange(buffered_bytes_[tor], after), 0.0);
   }
-  dropped_bytes_ += std::max(bytes_in(dropping(), span) - absorbed, 0.0);
+  dropped_bytes_ += std::max(bytes_in(dropping_, span) - absorbed, 0.0);
 }
 
 Bytes LossEstimate::dropped() const {
@@ -57,6 +98,9 @@ Bytes LossEstimate::dropped() const {
   return Bytes(static_cast<std::int64_t>(std::min(dropped_bytes_, kMostBytes)));
 }
 
-Rate LossEstimate::dropping() const { return std::max(losing_ - losing_at_start_, Rate()); }
+Rate LossEstimate::dropping() {
+  ask_model();
+  return dropping_;
+}
 
 }  // namespace heliostat

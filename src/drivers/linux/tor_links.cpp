@@ -51,12 +51,14 @@ Intake TorLinks::judge(const RealTor& tor, const Link& link) {
     return holds;
   };
   const LinkState& state = link.state;
-  limited(state.mtu < static_mtu_, true, fmt::format("has an MTU of {}, not {}", state.mtu, static_mtu_));
+  const bool narrow =
+      limited(state.mtu < static_mtu_, true, fmt::format("has an MTU of {}, not {}", state.mtu, static_mtu_));
   Intake intake{.mtu = static_cast<std::uint16_t>(std::min<std::uint32_t>(state.mtu, Intake::kAnySize)),
                 .ipv4 = !limited(state.rp_filter, has_ipv4, "has rp_filter on") &&
                         !limited(forwards_ipv4_ && !state.forwards_ipv4, has_ipv4, "does not forward IPv4"),
                 .ipv6 = !limited(!state.ipv6, has_ipv6, "has IPv6 off") &&
                         !limited(forwards_ipv6_ && !state.forwards_ipv6, has_ipv6, "does not forward IPv6")};
+  intake.narrow = narrow;
   intake.transit =
       tor.relay &&
       !limited(intake.ipv4 && !state.forwards_ipv4, true, "relays nothing, as it does not forward IPv4") &&

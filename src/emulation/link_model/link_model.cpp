@@ -89,7 +89,7 @@ bool LinkModel::run_until(Time horizon) {
   if (horizon <= clock_) return true;
   horizon_ = horizon;
   clock_ = std::max(clock_, horizon - kFarthestBehind);
-  for (work_in_slice_ = 0; clock_ < horizon;) {
+  for (earlier_work_ += std::exchange(work_in_slice_, 0); clock_ < horizon;) {
     if (work_in_slice_ > kWorkInSlice) return false;
     const Duration shortest = shortest_stretch();
     if (longest_stretch_ && paid_until_ > clock_) {
@@ -107,6 +107,23 @@ Bytes LinkModel::take_relay_waiting() {
   const double whole = std::floor(std::min(relay_waiting_ / kByteMs, 1e18));
   relay_waiting_ -= whole * kByteMs;
   return Bytes(static_cast<std::int64_t>(std::max(whole, 0.0)));
+}
+
+Rate LinkModel::add_losses(IdVector<TorId, Rate>& unsent) const {
+  float lost = 0;
+  for (const float rate : rotors_->unshared_losses() | std::views::values) lost += rate;
+  for (const TorId src : detailed_.ids()) {
+    float arriving = 0;
+    float sent = 0;
+    for (std::size_t queue = 0; queue < sources_[src].queue_count(); ++queue) {
+      const PairRates& demand = demands_[src][queue];
+      arriving += sources_[src].arriving(queue);
+      sent += demand.sent() + demand.over_circuits;
+      lost += demand.relayed.lost + demand.statics.lost + demand.packet.lost;
+    }
+    if (sent < arriving * (1 - kRounding)) unsent[src] += rounded_up(arriving - sent);
+  }
+  return rounded_up(std::floor(lost));
 }
 
 // Flows go by the last solution until the next stretch has been solved. If that were much longer than the

@@ -45,6 +45,10 @@ class LinkModel {
   LoadAnswer take_news(HostId host) { return news_.take(host); }
   // Since the last call, as in an answer.
   Bytes take_relay_waiting();
+  // Of the streams in the last solution: adds what each source cannot send, and returns what is lost on the
+  // way.
+  Rate add_losses(IdVector<TorId, Rate>& unsent) const;
+  [[nodiscard]] Duration work_so_far() const { return Duration(earlier_work_ + work_in_slice_); }
 
  private:
   // Of one host.
@@ -99,6 +103,7 @@ class LinkModel {
   Time next_early_end_ = kLongAgo;
   Time paid_until_ = kLongAgo;  // The work so far, at the pace that is allowed.
   std::size_t work_in_slice_ = 0;
+  std::size_t earlier_work_ = 0;
   double relay_waiting_ = 0;    // In bits times microseconds.
   double flows_queued_ = 0;     // In bits, at relays, in the last solution.
   bool any_flows_ = false;      // In the last solution.

@@ -126,15 +126,16 @@ HttpResponse outcome_response(const OperatorReply& reply) {
   return {status_of(reply.outcome), to_text(outcome_json(reply), -1)};
 }
 
-Result<HttpResponse> dry_run_response(const Cluster& cluster, Body body, const CallOptions& options) {
+Result<HttpResponse> dry_run_response(const Cluster& cluster, Body body, const CallOptions& options,
+                                      SteadyModel model) {
   // Each builds a planner of its own, and may keep a core busy for seconds.
   constexpr Duration kLongestWait = 10s;
   static std::timed_mutex running;
   const std::unique_lock turn(running, std::chrono::system_clock::now() + kLongestWait);
   if (!turn) return too_many_requests("this replica is busy with other dry runs");
   OperatorReply shown = HELIO_TRY(call_controller(cluster, ShowSituation{}, options));
-  const DryAnswer answer =
-      answer_dry_run(*cluster.site, std::move(shown), {.body = std::move(body), .force = options.force});
+  const DryAnswer answer = answer_dry_run(*cluster.site, std::move(shown),
+                                          {.body = std::move(body), .force = options.force}, model);
   return HttpResponse{status_of(answer.reply.outcome), to_text(answer.json(), -1)};
 }
 
@@ -363,16 +364,17 @@ Route with_body(Route route) {
 }  // namespace
 
 std::vector<Route> api_routes(const Cluster& cluster, const KeptKeyring& keyring,
-                              const std::shared_ptr<Observer>& observer) {
+                              const std::shared_ptr<Observer>& observer, SteadyModel model) {
   const auto idle = std::make_shared<IdleRuntimes>(cluster);
   const auto notices = std::make_shared<NoticeClient>(cluster);
   const auto calling = [&](auto read) {
-    return [&cluster, idle, read](const HttpRequest& request) -> Result<HttpResponse> {
+    return [&cluster, idle, read, model](const HttpRequest& request) -> Result<HttpResponse> {
       CallOptions options = HELIO_TRY(call_options(request, *idle));
       const auto turn = HELIO_TRY(idle->admit(request.by.value_or(Requester())));
       options.leaderless = turn.leaderless;
       Body body = HELIO_TRY(read(cluster.site->fabric, request));
-      if (HELIO_TRY(flag(request, "dry_run"))) return dry_run_response(cluster, std::move(body), options);
+      if (HELIO_TRY(flag(request, "dry_run")))
+        return dry_run_response(cluster, std::move(body), options, model);
       return outcome_response(HELIO_TRY(call_controller(cluster, std::move(body), options)));
     };
   };

@@ -53,8 +53,8 @@ Route health_route(std::string_view method, std::shared_ptr<Observer> observer) 
           .own_allowance = true};
 }
 
-Result<std::unique_ptr<HttpServer>> start_server(const Cluster& cluster, const Member& self,
-                                                 Runtime& runtime) {
+Result<std::unique_ptr<HttpServer>> start_server(const Cluster& cluster, const Member& self, Runtime& runtime,
+                                                 SteadyModel model) {
   for (const Credential kind : kFolderCredentials) {
     const Result<std::string> token = read_token(cluster.credentials(), kind);
     if (std::error_code ignored; !token && exists(token_file(cluster.credentials(), kind), ignored))
@@ -64,7 +64,7 @@ Result<std::unique_ptr<HttpServer>> start_server(const Cluster& cluster, const M
   std::shared_ptr<Observer> observer;
   if (self.id.role == Role::kController) {
     observer = std::make_shared<Observer>(cluster);
-    routes = api_routes(cluster, runtime.keyring(), observer);
+    routes = api_routes(cluster, runtime.keyring(), observer, model);
     routes.push_back(page_route(cluster, self.id));
     routes.push_back(proof_route(cluster, self.id));
     // HAProxy asks with OPTIONS unless it is told otherwise.
@@ -80,13 +80,13 @@ Result<std::unique_ptr<HttpServer>> start_server(const Cluster& cluster, const M
 
 }  // namespace
 
-Result<> run_with_http(const Cluster& cluster, NodeId id, Runtime& runtime, Node& node) {
+Result<> run_with_http(const Cluster& cluster, NodeId id, Runtime& runtime, Node& node, SteadyModel model) {
   const Member& self = *cluster.find(id);
   if (self.http_port == 0) return runtime.run(node);
   // With the replica's own key, the API outlives the revocation of any operator's.
   Cluster as_replica = cluster;
   as_replica.serving = id;
-  const Result<std::unique_ptr<HttpServer>> server = start_server(as_replica, self, runtime);
+  const Result<std::unique_ptr<HttpServer>> server = start_server(as_replica, self, runtime, model);
   if (!server) log_line(id.name(), "serves no HTTP: " + server.error().message);
   return runtime.run(node);
 }

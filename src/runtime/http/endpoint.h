@@ -1,13 +1,14 @@
 // What each process of a cluster serves over HTTP, and where. docs/monitoring.md describes it.
 #pragma once
 
+#include "protocol/steady_model.h"
 #include "runtime/runtime.h"
 
 namespace heliostat {
 
 // Runs the node. Meanwhile other threads serve its metrics, and a controller's API and live page. If they
-// cannot, that is logged, and the node runs all the same.
-Result<> run_with_http(const Cluster& cluster, NodeId id, Runtime& runtime, Node& node);
+// cannot, that is logged, and the node runs all the same. `model` is for dry runs.
+Result<> run_with_http(const Cluster& cluster, NodeId id, Runtime& runtime, Node& node, SteadyModel model);
 
 // Whether processes speak HTTPS, as they do if they listen beyond loopback.
 bool uses_https(const Cluster& cluster);

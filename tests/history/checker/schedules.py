@@ -199,7 +199,9 @@ def rollouts_inherited_soon(history):
         waits += [(each["start"], each["end"]) for each in attempts if each["through"] == outage.node]
         waited = sum(max(0, min(end, last) - max(outage.hit, first)) for first, last in waits)
         due_s = attempts[0]["request"]["steps"][-1]["at_us"] / 1e6
-        took = end - outage.hit - due_s - waited - history.stalled_s(outage.hit, end)
+        last_begun = next((status["end"] for status in statuses if outage.hit < status["start"]
+                           and status["reply"]["schedule_steps_left"] == 0), end)
+        took = end - min(outage.hit + due_s, last_begun) - waited - history.stalled_s(outage.hit, end)
         yield expect(took <= INHERIT_S, attempts[0], f"nothing explains {took:.1f} s after {outage.node} was hit")
 
 

@@ -39,6 +39,7 @@ class DemandTable {
 
   // Tells the planner all that is known, and from then on every change. Null detaches it.
   void feed(Time now, Planner* planner);
+  [[nodiscard]] DemandPeaks& peaks() { return peaks_; }
 
   // What a leader's collectors pass on to the hosts.
   void set_orders(HostOrders orders);

@@ -446,6 +446,7 @@ Situation Rollout::situation() const {
     if (demand_.gone(host)) now.gone_hosts.push_back(host);
     for (const TorId tor : site_.layout.tors_of(host)) {
       if (demand_.row(tor).src == tor) now.rows.add(demand_.row(tor));
+      now.peaks.push_back(demand_.peaks().of(tor));
     }
   }
   return now;

@@ -56,6 +56,10 @@ class SwitchLinks {
   [[nodiscard]] bool carries(const Circuit& circuit) const {
     return lit(circuit) && !std::ranges::binary_search(links_[circuit.spine].status.unusable, circuit.src);
   }
+  // The ToRs whose circuits there take only smaller packets than their always-on network does. Sorted.
+  [[nodiscard]] std::span<const TorId> narrow_ends(SpineId spine) const {
+    return links_[spine].status.narrow;
+  }
   // Includes the sender of every circuit that has been lit(), has not been moved since, and is not lit() now.
   [[nodiscard]] std::vector<TorId> doubtful_senders(SpineId spine) const;
   // Whether one of its ports or devices has failed, no fibre is left for it, or it is of a ToR that waiting

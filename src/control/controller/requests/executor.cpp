@@ -170,9 +170,7 @@ std::size_t Executor::left() const {
 std::string Executor::why_withheld() const {
   const std::optional<Circuit>& dark = gate_.withheld_for().circuit;
   if (!dark || withheld_.empty()) return "";
-  return fmt::format(
-      "a step that has begun removes circuits, and waits until spine {} has lit those of the steps before it",
-      dark->spine);
+  return "a step that has begun removes circuits, and waits until " + gate_.awaited_of(*dark);
 }
 
 bool Executor::has_judged_all() const {
@@ -186,8 +184,8 @@ void Executor::list_blocked(Time now, bool of_drains, BlockedChanges& blocked) c
     const Circuit dark = *obstacle.circuit;
     for (const Change& change : open_at(withheld_)) {
       blocked.add(change, [&] {
-        return fmt::format("an earlier step's circuit from ToR {} to ToR {} on spine {} is dark", dark.src,
-                           dark.dst, dark.spine);
+        return fmt::format("an earlier step's circuit from ToR {} to ToR {} on spine {} {}", dark.src,
+                           dark.dst, dark.spine, gate_.is_only_narrow(dark) ? "has a small MTU" : "is dark");
       });
     }
   }

@@ -8,9 +8,13 @@ namespace heliostat {
 
 inline constexpr Duration kLongJobPause = 500ms;
 inline constexpr std::size_t kManyChanges = 100'000;
+inline constexpr std::size_t kManyLocked = 16'384;
 
 // To check and log. A rollback or a restore names every port.
 inline bool is_long_job(const CommittedState& state, const OperatorRequest& request) {
+  const bool reads_all_locked =
+      restates_wiring(request) || asks_for<TakeBackup>(request) || asks_for<ShowSituation>(request);
+  if (reads_all_locked && state.locked().size() > kManyLocked) return true;
   if (restates_wiring(request)) return state.facts().shape.tors * state.facts().shape.spines > kManyChanges;
   constexpr std::size_t kManyRequests = 32'768;
   if (asks_for<TakeBackup>(request))
@@ -27,7 +31,6 @@ inline bool is_long_job(const CommittedState& state, const OperatorRequest& requ
 inline bool is_long_job(const CommittedState& state, const Entry& entry) {
   if (const auto* step = std::get_if<TargetEntry>(&entry)) return step->changes.size() > kManyChanges;
   // Any change of a reservation gives the planner all locked circuits anew.
-  constexpr std::size_t kManyLocked = 16'384;
   if (const auto* reserved = std::get_if<ReservationEntry>(&entry)) {
     std::size_t circuits = state.locked().size();
     for (const Reservation& job : reserved->change.standing) circuits += job.circuits.size();

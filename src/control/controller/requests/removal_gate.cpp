@@ -61,7 +61,45 @@ bool RemovalGate::weigh(const Stage& step) {
 
 std::optional<Circuit> RemovalGate::judge_step(Time now, const Stage& step) {
   if (!weighed_) weigh(step);
-  return note(now, of_step_, find_obstacle_of_step(now)) ? of_step_.circuit : std::nullopt;
+  std::optional<Circuit> found = find_obstacle_of_step(now);
+  const std::vector<SpineId> narrow = narrow_spines();
+  for (auto change = step.changes.begin(); !found && !narrow.empty() && change != step.changes.end();
+       ++change)
+    found = narrower_successor(*change, std::numeric_limits<std::uint32_t>::max(), narrow);
+  return note(now, of_step_, found) ? of_step_.circuit : std::nullopt;
+}
+
+bool RemovalGate::is_narrow(const Circuit& circuit) const {
+  const std::span<const TorId> ends = switches_.narrow_ends(circuit.spine);
+  return std::ranges::binary_search(ends, circuit.src) || std::ranges::binary_search(ends, circuit.dst);
+}
+
+std::vector<SpineId> RemovalGate::narrow_spines() const {
+  std::vector<SpineId> spines;
+  std::ranges::copy_if(state_.wiring().spines(), std::back_inserter(spines),
+                       [&](SpineId spine) { return !switches_.narrow_ends(spine).empty(); });
+  return spines;
+}
+
+std::optional<Circuit> RemovalGate::narrower_successor(const Change& change, std::uint32_t step,
+                                                       std::span<const SpineId> spines) const {
+  std::optional<Circuit> found;
+  for_each_displaced(state_.wiring(), change, [&](const Circuit& old) {
+    for (const SpineId spine : spines) {
+      const Circuit next{spine, old.src, old.dst};
+      if (intents_.asks_for(next) && intents_.at(spine, old.src)->step < step && state_.wiring().has(next) &&
+          is_narrow(next) && !is_narrow(old) && switches_.lit(old))
+        found = next;
+    }
+  });
+  return found;
+}
+
+std::string RemovalGate::awaited_of(const Circuit& obstacle) const {
+  if (!is_only_narrow(obstacle))
+    return fmt::format("spine {} has lit those of the steps before it", obstacle.spine);
+  return fmt::format("the circuit from ToR {} to ToR {} on spine {} has the MTU of the one that it replaces",
+                     obstacle.src, obstacle.dst, obstacle.spine);
 }
 
 bool RemovalGate::note(Time now, Obstacle& obstacle, std::optional<Circuit> found) const {
@@ -128,6 +166,7 @@ std::optional<Circuit> RemovalGate::find_withheld(Time now) {
   if (intents_.open_count() == 0 || !intents_.has_dependent_steps()) return std::nullopt;
   std::optional<std::vector<Intent>> dark;  // The one of the earliest step on each spine.
   std::optional<Circuit> obstacle;
+  const std::vector<SpineId> narrow = narrow_spines();
   for (const auto& [change, step, state] : intents_.open()) {
     const bool young = !young_steps_.empty() && step >= young_steps_.front().second;
     if (young || !intents_.has_circuits_before(step) || !intents_.waits(change.spine, change.src) ||
@@ -140,13 +179,15 @@ std::optional<Circuit> RemovalGate::find_withheld(Time now) {
           *dark, {}, [&](const Intent& each) { return std::tuple(spine_of(each), each.step, each.change); });
       dark->erase(std::ranges::unique(*dark, {}, spine_of).begin(), dark->end());
     }
+    std::optional<Circuit> own = narrower_successor(change, step, narrow);
     for (const Intent& earlier : *dark) {
       const SpineId spine = earlier.change.spine;
       if (earlier.step >= step || (spine == change.spine && switches_.down(now, spine))) continue;
-      withheld_.emplace_back(change.spine, change.src);
-      if (!obstacle) obstacle = circuit_of(earlier.change);
+      own = circuit_of(earlier.change);
       break;
     }
+    if (own) withheld_.emplace_back(change.spine, change.src);
+    if (!obstacle) obstacle = own;
   }
   return obstacle;
 }

@@ -10,6 +10,7 @@ namespace heliostat {
 inline constexpr Duration kBlockedAfter = 1s;
 
 // Keeps the rule that a step removes a circuit only while the circuits of the steps before it are lit.
+// Nor does a circuit with a small MTU replace a better one of its pair.
 //
 // It is asked twice: before a step starts, and from then on for each of its intents that still waits, as the
 // planner may hold one back for the sake of traffic without limit. Its verdicts rest only on the intents and
@@ -47,10 +48,22 @@ class RemovalGate {
   // The ports whose intents the planner must not have now.
   const Ports& withheld(Time now);
   [[nodiscard]] const Obstacle& withheld_for() const { return of_intents_; }
+  // Of an obstacle: whether it has light, and so is one only for its MTU.
+  [[nodiscard]] bool is_only_narrow(const Circuit& circuit) const {
+    return switches_.lit(circuit) && is_narrow(circuit);
+  }
+  // What a removal waits for, to follow "waits until".
+  [[nodiscard]] std::string awaited_of(const Circuit& obstacle) const;
 
  private:
   [[nodiscard]] bool is_lit_or_gone(const Circuit& circuit) const;
   [[nodiscard]] std::vector<Intent> dark_circuits() const;
+  [[nodiscard]] bool is_narrow(const Circuit& circuit) const;
+  [[nodiscard]] std::vector<SpineId> narrow_spines() const;
+  // A narrow circuit of a step before `step`, on one of `spines`, if the change removes a better one of its
+  // pair.
+  [[nodiscard]] std::optional<Circuit> narrower_successor(const Change& change, std::uint32_t step,
+                                                          std::span<const SpineId> spines) const;
   std::optional<Circuit> find_obstacle_of_step(Time now);
   std::optional<Circuit> find_withheld(Time now);
   // Returns whether it holds anything up.

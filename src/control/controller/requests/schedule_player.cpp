@@ -169,9 +169,8 @@ void SchedulePlayer::log_progress(Time now, Duration elapsed) {
 
 std::string SchedulePlayer::why_held() const {
   if (waits_for_) {
-    return fmt::format(
-        "step {} removes circuits, and waits until spine {} has lit those of the steps before it",
-        next_step_ + 1, waits_for_->spine);
+    return fmt::format("step {} removes circuits, and waits until {}", next_step_ + 1,
+                       gate_.awaited_of(*waits_for_));
   }
   if (!unanswered_) return "";
   return fmt::format("step {} waits until spine {} has taken the steps before it", next_step_ + 1,

@@ -24,6 +24,12 @@ class GrantSearch final : public SpineSearch {
     }
     std::ranges::stable_sort(lower_, std::greater(), [](const Rival& each) { return each.ended.priority; });
     room_.unfix(yielding_);
+    if (lower_.empty()) return;
+    sent_ = received_ = IdVector<TorId, std::size_t>(view.site.fabric.tors);
+    for (const auto& [src, dst] : links_) {
+      ++sent_[src];
+      ++(view.site.fabric.demand_aware.duplex ? sent_ : received_)[dst];
+    }
   }
 
   std::optional<Checked<ReservationBook>> advance(SearchWork& work) override {
@@ -63,13 +69,20 @@ class GrantSearch final : public SpineSearch {
   // Each walk that leads nowhere shortens the later ones, so a thousand take only eight times as long as one.
   [[nodiscard]] std::size_t most_steps() const { return Placement::kMostSteps / (1 + exhausted_); }
 
-  // A rival that fits beside the best choice so far needs no attempt.
+  // A rival that fits beside the best choice so far needs no attempt. Nor does one that leaves a ToR too few
+  // ports.
   void prepare_attempt(SearchWork& work) {
     if (best_) {
       const std::vector<Circuit>& circuits = lower_[next_].circuits;
       work -= 8 * std::ssize(circuits);
       room_.fix(circuits);
       if (best_->fix_if_all_fit(circuits)) return judge_rival(true);
+      work -= 2 * std::ssize(circuits) * static_cast<SearchWork>(view_.site.fabric.demand_aware.spines);
+      const auto takes_a_needed_port = [&](const Circuit& each) {
+        return room_.most_circuits_at({each.src, false}) < sent_[each.src] ||
+               room_.most_circuits_at({each.dst, true}) < received_[each.dst];
+      };
+      if (std::ranges::any_of(circuits, takes_a_needed_port)) return judge_rival(false);
     }
     work -= room_.size();
     attempt_.emplace(room_).begin({.missing = links_, .most_steps = most_steps()});
@@ -99,6 +112,8 @@ class GrantSearch final : public SpineSearch {
   LeaderView view_;
   std::string job_;
   std::vector<JobLink> links_;
+  IdVector<TorId, std::size_t> sent_;  // These two count them, if the job has rivals.
+  IdVector<TorId, std::size_t> received_;
   Placement room_;  // Each attempt starts from a copy.
   std::optional<Placement> attempt_;
   std::optional<Placement> best_;  // The last attempt that succeeded, which chose `circuits_`.

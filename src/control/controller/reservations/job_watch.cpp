@@ -103,18 +103,23 @@ void JobWatch::judge(Time now, const Reservation& job, Findings& findings) const
   const auto before = std::exchange(findings.dark_since, {});
   std::vector<Circuit> broken;
   std::vector<Circuit> leaving;
+  const bool swaps = job.is_rearranging();
   for (const Circuit& link : first_halves(view_.site.fabric, job.held())) {
     bool is_broken = false;
+    bool is_held_up = false;
     if (!is_lit(link)) {
       const auto known = std::ranges::lower_bound(before, std::pair(link, Time::min()));
       const Time since = known != before.end() && known->first == link ? known->second : now;
       findings.dark_since.emplace_back(link, since);
       // A new leader has heard every switch that works within two heartbeats.
       is_broken = now >= since + 2 * view_.site.fabric.control.heartbeat() && is_beyond_waiting(link);
+      // Another spine may have room by now. A move that is forced has gone ahead before this.
+      is_held_up = now >= since + 2 * kBlockedAfter && !swaps && !view_.state.wiring().has(link) &&
+                   !std::ranges::binary_search(job.circuits, link);
     }
     if (is_broken && std::ranges::binary_search(job.circuits, link)) {
       broken.push_back(link);
-    } else if ((is_broken || is_leaving(link)) && has_no_move_ahead(job, link)) {
+    } else if ((is_broken || is_held_up || is_leaving(link)) && has_no_move_ahead(job, link)) {
       leaving.push_back(link);
     }
   }

@@ -9,7 +9,8 @@ namespace heliostat {
 // Tells one leader which reserved circuits should move, and when a move is over.
 //
 // A circuit is *broken* if it is dark, and waiting will not light it. It is *leaving* if it is in the way of
-// something planned: a drain, the restart of its switch, or a step of the running schedule.
+// something planned: a drain, the restart of its switch, or a step of the running schedule. So is
+// the new circuit of such a move, while traffic holds it up.
 class JobWatch {
  public:
   JobWatch(const LeaderView& view, Time now);

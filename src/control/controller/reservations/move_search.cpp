@@ -43,7 +43,8 @@ class MoveSearch final : public SpineSearch {
  private:
   bool takes_goal(const Reservation& job) {
     const auto is_usable = [&](const Circuit& circuit) { return placement_.is_usable(circuit); };
-    return cause_ != MoveCause::kFault && !job.goal.empty() && std::ranges::all_of(job.goal, is_usable) &&
+    return cause_ != MoveCause::kFault && (job.moving_to.empty() || cause_ == MoveCause::kDrain) &&
+           !job.goal.empty() && std::ranges::all_of(job.goal, is_usable) &&
            placement_.fix_if_all_fit(job.goal);
   }
 
@@ -59,6 +60,9 @@ class MoveSearch final : public SpineSearch {
       for (const Circuit& link : own) had.emplace(link.src, link.dst);
       std::ranges::set_difference(links_for(fabric_, move.job.pairs), had, std::back_inserter(task.missing));
     }
+    // A circuit that is making way gains nothing by going back.
+    if (cause_ == MoveCause::kPlanned && !move.job.goal.empty())
+      placement_.fix(both_halves(fabric_, links_only_in(fabric_, move.job.circuits, move.job.wanted())));
     placement_.begin(std::move(task));
   }
 

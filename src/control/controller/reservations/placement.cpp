@@ -143,6 +143,15 @@ std::vector<Circuit> Placement::finish() {
   return placed;
 }
 
+std::size_t Placement::most_circuits_at(SwitchPort port) const {
+  return std::ranges::count_if(fixed_.wiring().spines(), [&](SpineId spine) {
+    const Matching& matching = fixed_.wiring()[spine];
+    const TorId peer = port.receives ? matching.src_of(port.tor) : matching.dst_of(port.tor);
+    return peer == kNoTor || operators_.wiring().has(port.receives ? Circuit{spine, peer, port.tor}
+                                                                   : Circuit{spine, port.tor, peer});
+  });
+}
+
 bool Placement::is_usable(const Circuit& circuit) const {
   return view_.can_light(circuit) && !closed_.covering(view_.site.cabling, circuit) &&
          !(spares_schedule_ && scheduled_->disturbs(circuit));
@@ -231,6 +240,13 @@ void Placement::begin_walk(const Circuit& from) {
   if (from.spine != kNowhere) {
     unfix(both_halves(view_.site.fabric, {from}));
     open_.clear();
+    // Until it is built, staying where it is displaces something too.
+    for (const auto& [spine, src, dst] : both_halves(view_.site.fabric, {from})) {
+      if (!view_.state.wiring().has({spine, src, dst})) wired_.remove(std::array{Circuit{spine, src, dst}});
+      for_each_displaced(view_.state.wiring(), {spine, src, dst}, [&](const Circuit& old) {
+        if (all_.has_ports_for(old)) wired_.apply({old.spine, old.src, old.dst});
+      });
+    }
   }
   all_.begin_trial();
   // It may take half of the steps that are left, so that one hopeless link leaves the others some.
