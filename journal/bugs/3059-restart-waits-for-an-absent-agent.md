@@ -6,6 +6,10 @@
 
 **Cause.** Since the fix of bug 3023 such a ToR is stale, and unknown traffic is taken not to fit.
 
-**Open.** A drained ToR may still send (bug 3048), so a drain alone cannot excuse it. Start the agent, or use `--force`.
+A dead host is given up after a lease, but this one's empty reports kept that from happening.
 
-**Test.** `test_a_drained_tor_with_no_agent_holds_up_no_restart`, an expected failure.
+**Fix.** Reports without counters are no sign of life, so such a ToR is treated as one whose host is dead. A change that was waiting when it went still keeps its peaks, which is what bug 3023 needed: a waiting drain kept its circuit for 16 s after the agent was killed.
+
+**Cost.** As beside a dead host, a change that is asked for later leaves no room for what that ToR may still send.
+
+**Test.** `test_tors_with_no_agent_hold_up_no_restart_and_an_idle_one_stays_safe`, seen to fail first. It replaces the expected failure, which waited for the wrong answer of bug 3048.

@@ -79,6 +79,12 @@ class CounterSteps {
   [[nodiscard]] bool has_rates() const { return has_rates_; }
   [[nodiscard]] bool sending() const { return !runs_.empty(); }
 
+  // The ToR's own drain counts as in use if its counters were lost before they showed that it sent nothing.
+  [[nodiscard]] DrainBits drains_in_use(const DrainSet& drains) const {
+    const std::optional<std::size_t> own = drains.index_of({.tor = self_});
+    return own && !has_rates_ && (sending() || measured_at_ == kLongAgo) ? drain_bit(*own) : DrainBits();
+  }
+
  private:
   // TCP hands over up to 64 KiB at once, which on a slow link is much of a step. So a count is spread over
   // the time that the link takes for several such lumps. From 10 Gb/s up, that is within one step.

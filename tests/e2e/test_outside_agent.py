@@ -23,12 +23,13 @@ def start_agent(heliostat, tmp_path, request):
     heliostat("up", "--fabric", "f.toml", "--tor-hosts", 5)
     agents = []
 
-    def start(tor, *options):
+    def start(tor, *options, program=(ROOT / "examples/tor_agent.py",)):
         output = tmp_path / f"agent{len(agents)}.txt"
         with output.open("w") as file:
             agents.append(subprocess.Popen(
-                [sys.executable, ROOT / "examples/tor_agent.py", f"heliostat-cluster/{tor}.sock", *map(str, options)],
-                cwd=tmp_path, stdout=file, stderr=file, env={**os.environ, "PYTHONPATH": str(tmp_path)}))
+                [sys.executable, "-B", *program, f"heliostat-cluster/{tor}.sock", *map(str, options)],
+                cwd=tmp_path, stdout=file, stderr=file,
+                env={**os.environ, "PYTHONPATH": f"{tmp_path}:{ROOT / 'examples'}"}))
         return agents[-1], output.read_text
 
     try:
@@ -116,11 +117,6 @@ def test_a_tor_whose_agent_is_away_is_unheard_and_not_idle(start_agent, heliosta
     wait_until(lambda: not unheard())
 
 
-class CalledSafeError(Exception):
-    pass
-
-
-@pytest.mark.xfail(reason="bug 3048: a drained ToR whose agent goes counts as off", strict=True, raises=CalledSafeError)
 def test_a_drained_tor_that_sends_is_not_safe_once_its_agent_goes(start_agent, heliostat):
     def drain():
         return json.loads(heliostat("status", "--json").stdout)["drains"][0]
@@ -132,8 +128,7 @@ def test_a_drained_tor_that_sends_is_not_safe_once_its_agent_goes(start_agent, h
     agent.kill()
     wait_until(lambda: drain()["safe"] or "does not report" in drain()["waits"])
     time.sleep(1)  # The switches' word that the ToR is off may come later.
-    if drain()["safe"]:
-        raise CalledSafeError
+    assert not drain()["safe"]
 
 
 def test_a_clone_remembers_that_an_agent_has_gone(start_agent, heliostat, binary, tmp_path):

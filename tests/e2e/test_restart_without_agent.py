@@ -1,25 +1,26 @@
-"""A rolling restart beside a ToR whose outside agent has gone."""
+"""Maintenance beside a ToR whose outside agent has gone."""
 
-import subprocess
+import json
+import time
 
-import pytest
 from live_support import wait_until
 from test_outside_agent import start_agent  # noqa: F401
 
-
-class RestartIsHeldUp(Exception):
-    pass
+IDLE_AGENT = "import sys; from tor_agent import Agent, PretendTor; Agent(sys.argv[1]).run(PretendTor([2], 500, 0))"
 
 
-@pytest.mark.xfail(strict=True, raises=RestartIsHeldUp, reason="bug 3059: a restart waits for an unmetered ToR")
-def test_a_drained_tor_with_no_agent_holds_up_no_restart(start_agent, heliostat, binary, tmp_path):  # noqa: F811
-    agent, printed = start_agent(3, "--to", 4)
-    wait_until(lambda: "to ToR 4" in printed())
-    heliostat("drain", "--tor", 3)
-    agent.kill()
+def test_tors_with_no_agent_hold_up_no_restart_and_an_idle_one_stays_safe(start_agent, heliostat):  # noqa: F811
+    def unheard():
+        return json.loads(heliostat("demand", "--json").stdout)["unheard_tors"]
+
+    idle, _ = start_agent(1, program=["-c", IDLE_AGENT])
+    busy, printed = start_agent(3, "--to", 4)
+    wait_until(lambda: "to ToR 4" in printed() and "connected for ToR 1" not in heliostat("status", "--json").stdout)
+    heliostat("drain", "--tor", 1)
+    idle.kill()
+    wait_until(lambda: unheard() == 1)
+    time.sleep(0.5)
     wait_until(lambda: "Drained, and safe" in heliostat("status").stdout)
-    done = subprocess.run([binary, "cluster", "restart", "switch:0", "--timeout-s", "3"], cwd=tmp_path,
-                          capture_output=True, text=True)
-    if "was not restarted" in done.stderr:
-        raise RestartIsHeldUp(done.stderr)
-    assert done.returncode == 0, done.stderr
+    busy.kill()
+    wait_until(lambda: unheard() == 2)
+    heliostat("cluster", "restart", "switch:0", "--timeout-s", 20)

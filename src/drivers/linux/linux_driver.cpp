@@ -64,6 +64,9 @@ class LinuxDriver final : public TorDriver {
   }
 
   void follow(const HostOrders& orders) override { drained_ = orders.drains; }
+  [[nodiscard]] std::optional<DrainBits> drains_in_use() const override {
+    return steps_.drains_in_use(drained_);
+  }
 
   [[nodiscard]] std::vector<SpineId> lost_spines() const override {
     std::vector<SpineId> lost;

@@ -111,8 +111,9 @@ class OutsideDriver final : public TorDriver {
   [[nodiscard]] std::optional<DrainBits> drains_in_use() const override {
     if (now_ < started_at_ + ControlSettings::honoured(std::max(longest_lease_, inherited_lease_)))
       return std::nullopt;
-    return DrainBits();
+    return had_agent_ ? steps_.drains_in_use(drained_) : DrainBits();
   }
+  void follow(const HostOrders& orders) override { drained_ = orders.drains; }
 
   [[nodiscard]] bool unmetered() const override { return had_agent_ && !steps_.has_rates(); }
 
@@ -261,6 +262,7 @@ class OutsideDriver final : public TorDriver {
   TorId self_;
   AgentSocket socket_;
   CounterSteps steps_;
+  DrainSet drained_;
   std::vector<Port> ports_;
   Time started_at_;
   Duration longest_lease_;

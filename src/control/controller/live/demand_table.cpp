@@ -254,7 +254,9 @@ bool DemandTable::is_gone(Time now, HostId id, const SwitchesOn& switches) {
   // stuck.
   const Duration gone_after =
       std::max(control_.lease_at_switch() - control_.stuck_after / 2, control_.lease / 2);
-  return reached == false && now >= std::max({host.rows_from, host.alive_at, first_sweep_}) + gone_after;
+  // A host without its counters tells no more of its traffic than a dead one, and must hold up no more.
+  const Time measured_at = host.progress.unmetered ? kLongAgo : host.rows_from;
+  return reached == false && now >= std::max({measured_at, host.alive_at, first_sweep_}) + gone_after;
 }
 
 void DemandTable::find_stale(Time now, const SwitchesOn& switches) {

@@ -163,6 +163,12 @@ std::optional<bool> SwitchLinks::reach(HostId host) const {
   return reached;
 }
 
+bool SwitchLinks::shut(HostId host) const {
+  return std::ranges::any_of(state_.wiring().spines(), [&](SpineId spine) {
+    return links_[spine].usable && std::ranges::binary_search(links_[spine].status.shut, host);
+  });
+}
+
 void SwitchLinks::tell_failed_fibres(SpineId spine, std::span<const FailedFibres> before) {
   std::map<BundleId, std::size_t> counts;
   for (const FailedFibres fibres : before) counts[fibres.bundle] = 0;

@@ -38,6 +38,8 @@ class SwitchLinks {
   void hear_hosts(Time now, const std::function<bool(HostId, SpineId)>& has_lost);
   // Whether some serving switch reaches the host. Empty if none serves.
   [[nodiscard]] std::optional<bool> reach(HostId host) const;
+  // Whether a switch has the host's own word that it takes no circuits, which shows that it runs.
+  [[nodiscard]] bool shut(HostId host) const;
 
   // Tells the planner all that is known, and from then on every change. Null detaches it.
   void feed(Time now, Planner* planner);

@@ -64,7 +64,12 @@ std::vector<HostId> DrainWatch::unheard_hosts() const {
   std::vector<HostId> unheard;
   for (const HostId host : site_.layout.all_hosts()) {
     if (!demand_.stale(host)) continue;
-    if (!(off ? std::ranges::binary_search(*off, host) : switches_.reach(host) == false))
+    // One that runs without its counters passes for off only if they last showed it idle, and it is drained.
+    const OrderProgress& progress = demand_.progress_of(host);
+    const bool may_send =
+        progress.unmetered && switches_.shut(host) &&
+        !clears({progress.orders, progress.drains_in_use}, {.tor = site_.layout.first_tor(host)});
+    if (may_send || !(off ? std::ranges::binary_search(*off, host) : switches_.reach(host) == false))
       unheard.push_back(host);
   }
   return unheard;
