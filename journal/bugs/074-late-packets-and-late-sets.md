@@ -59,3 +59,7 @@ At the higher load, circuits added less throughput than in 0.6.0: 1.1 times agai
 | Both of the last two | 30 and 32 | 4.5 and 4.4 |
 
 None was kept. The low throughput is the senders' lack of cores. Even with no node waiting for a core, p99 stays over 20 ms, so how the nodes are scheduled is not the whole cause. The rest was not traced.
+
+## A test of the dead agent's case
+
+`LinuxDriverTest.SendsNothingThatWasHeldUpBeyondTheLeaseOfADeadAgent` is expected to fail. No test can stop a core, so a queue holds the packet after the rule has checked its lease. A later check would only move the place at which a core can stop.

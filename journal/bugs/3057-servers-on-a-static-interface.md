@@ -6,6 +6,11 @@
 
 **Cause.** The fix of bug 2402 takes any packet from the rack's own networks that enters by a static interface for one that a relay sent back.
 
-**Open.** Both kinds have the same addresses and interface. Telling them apart needs a record of what was lent, and a mistake there would bring the loops back. Give the servers an interface of their own.
+**Fix.** Both kinds have the same addresses and interface, but a packet that has been to a relay has a lower hop limit. The rules note the limits with which each server's packets enter while none of its packets has been on a circuit for a second. Only another limit counts as a return.
+If a return passes for a server's packet, it has a yet lower limit the next time, so no loop lasts.
 
-**Test.** `test_the_flows_of_a_server_on_the_static_link_take_a_relay`, an expected failure.
+**Not chosen.** A mark does not outlast the wire, and a bit of the header is the sender's. The frame's source address is the same for both if one router brings them.
+
+**Cost.** With `relay`, one more update of a set for each packet on a circuit. A server on a static interface that begins to use a second hop limit while its packets take circuits is still taken for a return, and its destination then gets no relay.
+
+**Tests.** `test_the_flows_of_a_server_on_the_static_link_take_a_relay`, which was an expected failure. `StopsLendingToARelayThatSendsItsPacketsBack` had returned a packet that was never lent, and now lends it first.

@@ -49,7 +49,7 @@ Result<std::unique_ptr<Node>> make_live_tor(const Cluster& cluster, HostId host,
       return make_outside_driver(site, self, std::move(socket), agent.arrivals, boot);
     });
   }
-  tors[self].cluster_endpoints = find_cluster_endpoints(cluster);
+  tors[self].new_endpoints = watch_cluster_endpoints(cluster);
   const StartLinuxDriver start = HELIO_TRY(open_linux_driver(site, tors, self, {clock_now}));
   return make_tor_agent(site, host, boot, [&](const TorAgentParts& agent) { return start(agent.arrivals); });
 }

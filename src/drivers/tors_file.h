@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <set>
 
 #include "base/result.h"
@@ -30,6 +31,7 @@ struct RealTor {
   // Not from the file. TCP to or from these stays off circuits, so that news of a failed circuit is not sent
   // into it. An empty host stands for any.
   std::set<Address> cluster_endpoints;
+  std::function<std::set<Address>()> new_endpoints;  // If set, it gives more of those as they appear.
 };
 using RealTors = IdVector<TorId, RealTor>;
 

@@ -1,9 +1,13 @@
 // The Linux driver against the kernel, in a network namespace of the test's own.
 #include "drivers/linux/linux_driver.h"
 
+#include <arpa/inet.h>
 #include <fcntl.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
+#include <libmnl/libmnl.h>
 #include <linux/if_tun.h>
+#include <linux/xfrm.h>
 #include <net/if.h>
 #include <netdb.h>
 #include <netpacket/packet.h>
@@ -154,12 +158,13 @@ class LinuxDriverTest : public testing::Test, public ArrivalListener {
   }
   // The link by which a packet from ToR 5 leaves, that came by the first circuit interface unless `by` says
   // otherwise.
-  std::string link_of_transit(std::uint16_t dst, const std::string& by = "first", std::uint16_t src = 5) {
+  std::string link_of_transit(std::uint16_t dst, const std::string& by = "first", std::uint16_t src = 5,
+                              std::uint16_t hops = 64) {
     std::array<std::uint16_t, (kPayload / 2) + 10> words{0x4500,
                                                          kPayload + 20,
                                                          0,
                                                          0,
-                                                         0x40fd,
+                                                         static_cast<std::uint16_t>((hops * 256) + 0xfd),
                                                          0,
                                                          static_cast<std::uint16_t>(0x0a00 + src),
                                                          2,
@@ -863,6 +868,8 @@ TEST_F(LinuxDriverTest, StopsLendingToARelayThatSendsItsPacketsBack) {
   light(kFirst, 1h, {.transit = true});
   crowd_static_link();
   EXPECT_THAT(links_of_burst("10.2.0.1"), testing::ElementsAre("first"));
+  for (int packet = 0; packet < 3; ++packet) EXPECT_EQ(link_of_transit(2, "static", 0), "first");
+  EXPECT_EQ(link_of_transit(2, "static", 0, 62), "static");  // It has passed this ToR and the relay.
   EXPECT_EQ(link_of_transit(2, "static", 0), "static");
   shell("nft list ruleset | nft -f -");
 }
@@ -883,6 +890,8 @@ TEST_F(LinuxDriverTest, ARelaySaysWhichRacksItHasNoRouteToAndIsLentNothingForTho
 
 TEST_F(LinuxDriverTest, KeepsTheClustersOwnConnectionsOffCircuits) {
   tors_[TorId(0)].cluster_endpoints = {{"10.1.0.9", 9339}, {"10.0.0.1", 7400}, {"", 7401}};
+  std::set<Address> moved;
+  tors_[TorId(0)].new_endpoints = [&] { return std::exchange(moved, {}); };
   restart();
   light(kFirst);
   const auto takes_circuit = [&](std::uint16_t from, std::uint32_t host, std::uint16_t port) {
@@ -901,6 +910,76 @@ TEST_F(LinuxDriverTest, KeepsTheClustersOwnConnectionsOffCircuits) {
   EXPECT_FALSE(takes_circuit(0, 8, 7401));
   EXPECT_TRUE(takes_circuit(0, 8, 9339));
   EXPECT_TRUE(takes_circuit(0, 9, 80));
+  moved = {{"10.1.0.8", 9339}};
+  pass(100ms);
+  EXPECT_FALSE(takes_circuit(0, 8, 9339));
+  EXPECT_FALSE(takes_circuit(0, 9, 9339));
+  EXPECT_TRUE(takes_circuit(0, 9, 80));
+}
+
+// Expected to fail (bug 74): nothing checks the lease of a packet that has passed the rules. A queue holds it
+// here, as a stopped core would.
+TEST_F(LinuxDriverTest, SendsNothingThatWasHeldUpBeyondTheLeaseOfADeadAgent) {
+  shell("tc qdisc add dev first root tbf rate 8bit burst 1100 limit 10000");
+  light(kFirst);
+  ASSERT_EQ(link_to("10.1.0.1"), "first");
+  send("10.1.0.1");
+  shell("nft flush set netdev heliostat_tor0 leases");
+  ASSERT_EQ(link_to("10.1.0.1"), "static");
+  shell("tc qdisc change dev first root tbf rate 1gbit burst 10000 limit 10000");
+  shell("ip route add 192.0.2.0/24 dev first");
+  send("192.0.2.1", 1);  // It wakes the queue.
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(next_link(), "first") << "it was sent late", "it was sent late");
+}
+
+// Expected to fail (bug 2819).
+TEST_F(LinuxDriverTest, TakesNoCircuitWhosePacketsItsFirewallDrops) {
+  shell("sysctl -qw net.ipv4.conf.all.forwarding=1");
+  shell(
+      "echo 'table inet walls { chain in { type filter hook prerouting priority 0; "
+      "iifname first counter drop; }; }' | nft -f -");
+  shell("ip route add 192.0.2.0/24 dev first-far");
+  for (int packet = 0; packet < 20; ++packet) {
+    send("192.0.2.1");
+    pass(100ms);
+  }
+  shell("nft list table inet walls | grep -q 'packets [1-9]'");
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(driver_->intake(kFirst.spine).ipv4) << "it goes unseen",
+                          "it goes unseen");
+}
+
+// No virtual interface does IPsec itself, so the kernel's word on the card is made up here.
+TEST_F(LinuxDriverTest, DivertsNothingPastACardThatDoesIpsecItself) {
+  bridge_static_link();
+  const xfrm_user_offload offload{.ifindex = static_cast<int>(interface_index("more").value())};
+  Netlink route = Netlink::open(NETLINK_ROUTE).value();
+  EgressFilters filters = EgressFilters::open().value();
+  for (const auto& [type, size] : {std::pair{XFRM_MSG_NEWSA, sizeof(xfrm_usersa_info)},
+                                   {XFRM_MSG_NEWPOLICY, sizeof(xfrm_userpolicy_info)}}) {
+    alignas(nlmsghdr) std::array<char, 512> bytes{};
+    nlmsghdr* message = mnl_nlmsg_put_header(bytes.data());
+    message->nlmsg_type = type;
+    mnl_nlmsg_put_extra_header(message, size);
+    EXPECT_EQ(offloading_card(*message), 0);
+    mnl_attr_put(message, XFRMA_OFFLOAD_DEV, sizeof(offload), &offload);
+    const StaticExits exits = choose_exits({.static_interfaces = {"over"}}, TorId(0),
+                                           read_links(route).value(), {offloading_card(*message)}, filters)
+                                  .value();
+    EXPECT_THAT(exits.names, testing::IsEmpty());
+    EXPECT_THAT(exits.limits, testing::ElementsAre(testing::HasSubstr("IPsec that more does itself")));
+  }
+}
+
+TEST_F(LinuxDriverTest, KeepsItsCircuitsBesideIpsecThatTheKernelDoes) {
+  if (!Netlink::open(NETLINK_XFRM)) GTEST_SKIP() << "this kernel has no IPsec";
+  IpsecOffloads offloads = IpsecOffloads::open().value();
+  EXPECT_THAT(offloads.cards().value(), testing::IsEmpty());
+  EXPECT_FALSE(offloads.changed());
+  light(kFirst);
+  shell("ip xfrm policy add dst 10.1.0.0/16 dir out");
+  EXPECT_TRUE(offloads.changed());
+  pass(1ms);
+  EXPECT_EQ(link_to("10.1.0.1"), "first");
 }
 
 TEST_F(LinuxDriverTest, NamesAStaticLinkThatIsBrokenAndCountsItsSpinesAsLost) {

@@ -4,7 +4,6 @@ import json
 import sys
 import time
 
-import pytest
 from test_unusable_circuits import TORS, racks  # noqa: F401
 
 # Each sends about 10 Mb/s to 10.2.1.1 for two seconds, in many flows.
@@ -35,10 +34,6 @@ tc qdisc add dev static0 root tbf rate 1mbit burst 8k limit 50k
 """
 
 
-class RelayIsUnused(Exception):
-    pass
-
-
 def expect_relaying(racks, program):  # noqa: F811
     """ToR 1 is the relay, and shares ToR 0's routes."""
     racks.run("sh", "-ec", SLOW_STATIC_LINK)
@@ -50,8 +45,7 @@ def expect_relaying(racks, program):  # noqa: F811
     racks.heliostat("schedule", "pin", 2, 0, 1)
     racks.run(sys.executable, "-c", program)
     (link,) = json.loads(racks.run("ip", "-json", "-stats", "link", "show", "ocs2"))
-    if link["stats64"]["tx"]["packets"] < 100:
-        raise RelayIsUnused
+    assert link["stats64"]["tx"]["packets"] >= 100
 
 
 def test_a_drained_tor_that_sends_through_a_tc_filter_is_not_safe(racks):  # noqa: F811
@@ -72,6 +66,5 @@ def test_a_relay_needs_no_route_to_the_unused_part_of_a_prefix(racks):  # noqa: 
     expect_relaying(racks, FROM_THE_TOR)
 
 
-@pytest.mark.xfail(strict=True, raises=RelayIsUnused, reason="bug 3057: a server's packets pass for returned ones")
 def test_the_flows_of_a_server_on_the_static_link_take_a_relay(racks):  # noqa: F811
     expect_relaying(racks, FROM_A_SERVER_ON_THE_STATIC_LINK)

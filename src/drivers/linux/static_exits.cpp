@@ -40,10 +40,12 @@ std::vector<const LinkState*> way_out(const LinkState& exit, const LinkStates& l
 
 // What a packet that is diverted at `exit` would bypass without the operator's leave. Empty if nothing.
 Result<std::string> find_protection(const LinkState& exit, const RealTor& tor, const LinkStates& links,
-                                    EgressFilters& filters) {
+                                    const std::set<unsigned>& enciphering, EgressFilters& filters) {
   for (const LinkState* link : way_out(exit, links)) {
     if (is_tunnel(*link) && !tor.bypass_tunnels)
       return fmt::format("the tunnel {}, and bypass_tunnels is not set", link->name);
+    // No key gives this up: such a packet may have its IPsec header already, and its receiver would drop it.
+    if (enciphering.contains(link->index)) return fmt::format("the IPsec that {} does itself", link->name);
     if (tor.bypass_filters) continue;
     const std::string filter = HELIO_TRY(filters.find(*link, link == &exit));
     if (!filter.empty()) return fmt::format("{} on {}, and bypass_filters is not set", filter, link->name);
@@ -54,7 +56,7 @@ Result<std::string> find_protection(const LinkState& exit, const RealTor& tor, c
 }  // namespace
 
 Result<StaticExits> choose_exits(const RealTor& tor, TorId self, const LinkStates& links,
-                                 EgressFilters& filters) {
+                                 const std::set<unsigned>& enciphering, EgressFilters& filters) {
   HELIO_TRY(filters.read_chains());
   StaticExits exits;
   std::set<unsigned> judged;
@@ -62,7 +64,7 @@ Result<StaticExits> choose_exits(const RealTor& tor, TorId self, const LinkState
     if (!links.contains(name)) continue;
     const LinkState& exit = exit_of(links.at(name), tor, links);
     if (!judged.insert(exit.index).second) continue;
-    const std::string protection = HELIO_TRY(find_protection(exit, tor, links, filters));
+    const std::string protection = HELIO_TRY(find_protection(exit, tor, links, enciphering, filters));
     if (protection.empty()) {
       exits.names.push_back(exit.name);
     } else {

@@ -13,7 +13,8 @@ struct StaticExits {
   std::vector<std::string> limits;   // A clause for each of those.
 };
 
+// `enciphering` has the indexes of the cards that do IPsec themselves.
 Result<StaticExits> choose_exits(const RealTor& tor, TorId self, const LinkStates& links,
-                                 EgressFilters& filters);
+                                 const std::set<unsigned>& enciphering, EgressFilters& filters);
 
 }  // namespace heliostat

@@ -35,6 +35,11 @@ Result<Steering> Steering::create(const RealTors& tors, TorId self, TorClocks cl
   const TorLinks links(tors[self], self, HELIO_TRY(read_links(steering.route_)), {});
   if (std::ranges::max(links.indexes()) == 0)
     HELIO_TRY(interface_index(tors[self].static_interfaces.front()));
+  Result<IpsecOffloads> offloads = IpsecOffloads::open();
+  if (!offloads)
+    return failed("cannot follow the host's IPsec, which needs CAP_NET_ADMIN: {}", offloads.error().message);
+  steering.offloads_ = *std::move(offloads);
+  steering.take_new_endpoints();
   steering.reload();
   if (steering.failure_) return std::unexpected(*steering.failure_);
   return steering;
@@ -85,7 +90,7 @@ void Steering::lease(std::uint32_t uplink, Time end, Duration least_gain) {
 void Steering::mend() {
   if (clocks_.agent() >= reload_at_) reload();
   if (failure_) return;
-  if (link_events_.take_any_events() || clocks_.agent() >= links_due_) follow_links();
+  if (link_events_.take_any_events() || offloads_.changed() || clocks_.agent() >= links_due_) follow_links();
   if (tors_[self_].relay) routes_.advance(clocks_.agent(), tors_, links_);
   if (!failure_ && table_.disturbed()) check(failed("another program has changed its nftables table"));
 }
@@ -95,7 +100,7 @@ void Steering::follow_links() {
   links_due_ = clocks_.agent() + kLinksPeriod;
   Result<TorLinks> links = read_tor_links();
   if (!links) return check(std::unexpected(links.error()));
-  if (!links->same_interfaces(links_)) return reload();
+  if (take_new_endpoints() || !links->same_interfaces(links_)) return reload();
   links_ = *std::move(links);
   check_routes();
   if (const Result<> done = limit(); !done) return check(done);
@@ -106,9 +111,18 @@ void Steering::follow_links() {
   }
 }
 
+// Returns whether there were any.
+bool Steering::take_new_endpoints() {
+  RealTor& tor = tors_[self_];
+  const std::size_t before = tor.cluster_endpoints.size();
+  if (tor.new_endpoints) tor.cluster_endpoints.merge(tor.new_endpoints());
+  return tor.cluster_endpoints.size() > before;
+}
+
 Result<TorLinks> Steering::read_tor_links() {
   LinkStates found = HELIO_TRY(read_links(route_));
-  Result<StaticExits> exits = choose_exits(tors_[self_], self_, found, filters_);
+  const std::set<unsigned> enciphering = HELIO_TRY(offloads_.cards());
+  Result<StaticExits> exits = choose_exits(tors_[self_], self_, found, enciphering, filters_);
   if (!exits)
     return failed("cannot list the host's filters, which needs CAP_NET_ADMIN: {}", exits.error().message);
   return TorLinks(tors_[self_], self_, std::move(found), *std::move(exits));

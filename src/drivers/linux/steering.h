@@ -1,6 +1,7 @@
 #pragma once
 
 #include "drivers/linux/grace_period.h"
+#include "drivers/linux/ipsec_offloads.h"
 #include "drivers/linux/route_watch.h"
 #include "drivers/linux/steering_rules.h"
 
@@ -44,7 +45,7 @@ class Steering {
   std::vector<TorId> read_returned();
   // The kernel diverts nothing to the uplink after `end`. It is told only when that gains `least_gain`.
   void lease(std::uint32_t uplink, Time end, Duration least_gain);
-  // Follows what has happened to the table and the interfaces. It mostly costs two system calls if nothing
+  // Follows what has happened to the table and the interfaces. It mostly costs three system calls if nothing
   // has.
   void mend();
   // Passes on the bytes sent since the last call, by any path, to each ToR that has a counter, and to
@@ -83,6 +84,7 @@ class Steering {
 
   Steering(const RealTors& tors, TorId self, TorClocks clocks, CounterRule counting);
   void follow_links();
+  bool take_new_endpoints();
   Result<TorLinks> read_tor_links();
   void check_routes();
   Result<> load();
@@ -103,6 +105,7 @@ class Steering {
   Netlink route_;
   Netlink link_events_;
   EgressFilters filters_;
+  IpsecOffloads offloads_;
   RouteWatch routes_;
   TorLinks links_;
   Time links_due_ = kLongAgo;

@@ -75,10 +75,13 @@ set {ip}_own {{ type {address}; flags interval; {own} }}
 set {ip}_cluster {{ type {address} . inet_service; {cluster} }}
 set {ip}_passing {{ type {address} . {address}; size {pairs}; flags dynamic, timeout; timeout 1s; }}
 set {ip}_relayed {{ type {address} . {address}; size {pairs}; flags dynamic, timeout; timeout 1s; }}
+set {ip}_diverted {{ type {address}; size {pairs}; flags dynamic, timeout; timeout 1s; }}
+set {ip}_servers {{ typeof {ip} saddr . {ip} {hops}; size {pairs}; flags dynamic, timeout; timeout 2s; }}
 )",
-                     fmt::arg("ip", family.word), fmt::arg("address", family.address_type),
-                     fmt::arg("others", elements_clause(others)), fmt::arg("own", elements_clause(own)),
-                     fmt::arg("cluster", elements_clause(cluster)), fmt::arg("pairs", kMostTransitPairs));
+                     fmt::arg("hops", family.hop_limit), fmt::arg("ip", family.word),
+                     fmt::arg("address", family.address_type), fmt::arg("others", elements_clause(others)),
+                     fmt::arg("own", elements_clause(own)), fmt::arg("cluster", elements_clause(cluster)),
+                     fmt::arg("pairs", kMostTransitPairs));
 }
 
 // An egress hook cannot see where a packet came in. So the addresses of what other racks send through this
@@ -86,6 +89,9 @@ set {ip}_relayed {{ type {address} . {address}; size {pairs}; flags dynamic, tim
 //
 // Only a packet from the rack's own networks takes a relay, since only such a one is recognised if it comes
 // back. It takes none if it can hardly spare the hop, or if its limit of 255 is to prove that it had none.
+//
+// The rack's servers may enter by a static interface too. So the hop limits with which a server's packets
+// enter are noted while none of them is on a circuit. One that comes back from a relay has a lower limit.
 std::string family_chains(const IpFamily& family) {
   return fmt::format(R"(
 chain {ip}_divert {{ }}
@@ -107,9 +113,15 @@ chain {ip}_meter {{
   {ip} saddr . {ip} daddr @{ip}_relayed accept
   {ip} saddr . {ip} daddr @{ip}_passing accept
 }}
+chain {ip}_own_entry {{
+  {ip} saddr @{ip}_diverted {ip} saddr . {ip} {hops} != @{ip}_servers goto {ip}_returned
+  update @{ip}_servers {{ {ip} saddr . {ip} {hops} }} accept
+  goto {ip}_returned
+}}
+chain {ip}_leave {{ {ip} saddr @{ip}_own update @{ip}_diverted {{ {ip} saddr }}; }}
 chain {ip}_enter {{
   {ip} daddr @{ip}_own accept
-  {ip} saddr @{ip}_own goto {ip}_returned
+  {ip} saddr @{ip}_own goto {ip}_own_entry
   update @{ip}_passing {{ {ip} saddr . {ip} daddr }}
 }}
 chain {ip}_receive {{ {ip} daddr != @{ip}_own update @{ip}_relayed {{ {ip} saddr . {ip} daddr }}; }}
@@ -120,7 +132,7 @@ chain {ip}_receive {{ {ip} daddr != @{ip}_own update @{ip}_relayed {{ {ip} saddr
 // A circuit runs one way, so no neighbour can be resolved over it. Frames go to the broadcast address, and
 // the receiver takes them as its own. The multicast of an interface with IPv6 on would enter dark links.
 // A VLAN tag would cross the circuit too, and the receiver would discard its frame.
-std::string hooks(const TorLinks& links) {
+std::string hooks(const TorLinks& links, bool relay) {
   std::string text;
   const auto hook = [&](std::string_view job, const std::vector<std::string>& names, std::string_view kind,
                         int priority, std::string_view body) {
@@ -134,7 +146,7 @@ std::string hooks(const TorLinks& links) {
   };
   const TorLinks::Hooks& at = links.hooks();
   hook("receive", at.circuits, "ingress", 0, "meta pkttype set host\n" + by_family("receive"));
-  hook("hush", at.circuits, "egress", 0, "ip6 daddr ff00::/8 drop\n");
+  hook("hush", at.circuits, "egress", 0, "ip6 daddr ff00::/8 drop\n" + (relay ? by_family("leave") : ""));
   hook("enter", at.entrances, "ingress", kLastPriority, by_family("enter"));
   const std::string exempt = fmt::format(
       "meta oiftype ether @ll,96,16 {{ {}, {} }} accept\n"
@@ -171,7 +183,7 @@ set cluster_ports {{ type inet_service; {ports} }}
                       fmt::arg("life", counting.life / 1ms), fmt::arg("uplinks", elements_clause(uplinks)),
                       fmt::arg("ports", elements_clause(ports)));
   for (const IpFamily& family : kIpFamilies) text += address_sets(tors, self, family) + family_chains(family);
-  return text + hooks(links);
+  return text + hooks(links, tors[self].relay);
 }
 
 // Into kNumberRegister. The rule ends unless the packet is for another rack.
