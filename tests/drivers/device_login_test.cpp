@@ -83,6 +83,19 @@ TEST_F(DeviceLoginTest, APasswordThatIsRefusedAsUnknownBehindOpenCapabilitiesIsT
   EXPECT_LE(tries, 12);
 }
 
+TEST_F(DeviceLoginTest, SoIsOneThatEachKindOfCallRefusesInWordsOfItsOwn) {
+  int tries = 0;
+  for (const Time end = now_ + 10min; now_ < end; now_ += 500ms) {
+    if (login_.admit(now_, Call::kCapabilities)) login_.succeeded(Call::kCapabilities);
+    for (const Call call : {Call::kGet, Call::kEmptySet, Call::kSet, Call::kEmptySet, Call::kSet}) {
+      if (!login_.admit(now_, call)) continue;
+      login_.failed(now_, call, {Code::kUnknown, call == Call::kGet ? "cannot read" : "cannot write"});
+      ++tries;
+    }
+  }
+  EXPECT_LE(tries, 16);
+}
+
 TEST_F(DeviceLoginTest, NeitherALockNorATerseServerPassesForAWrongPassword) {
   for (int round = 0; round < 3; ++round) {
     login_.succeeded(Call::kGet);

@@ -547,6 +547,18 @@ TEST_F(DriverAndDevice, ASetThatIsLaterThanTheTimeoutLeavesAnAdoptedCircuitLit) 
                           "it went dark");
 }
 
+// Expected to fail (bug 2809): only a Set can show that a device has another master.
+TEST_F(DriverAndDevice, AnIdleAgentLetsGoBeforeAnotherClusterCanMoveItsCircuits) {
+  power_on();
+  const auto ours = claim_and_light(kOld);
+  settings_.timeout = 1500ms;
+  const auto theirs = claim(kNew);
+  await(*theirs, has_contents);
+  DeviceNews news;
+  ours->poll(clock_now(), news);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(news.lost) << "it holds on", "it holds on");
+}
+
 TEST_F(DriverAndDevice, AnAgentThatStopsInGoodOrderSparesTheNextOneTheWait) {
   power_on("slow-sets+needs-wrapping");
   auto earlier = claim_and_light(kOld);

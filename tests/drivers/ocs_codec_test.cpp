@@ -202,5 +202,14 @@ TEST_F(OcsCodecTest, ReadsAPathThatHasItsKeysAsElements) {
               ElementsAre(Pair(kPort, PortStatus::kAbsent)));
 }
 
+TEST_F(OcsCodecTest, ADeletionOfTheTableThatNamesOneRowTakesOnlyThatPort) {
+  const StateChanges changes =
+      read({.deletes = {"/OCS_PORT_TABLE"}, .updates = {{"/OCS_PORT_TABLE", R"({"2A":{}})"}}});
+  EXPECT_FALSE(changes.all_gone);
+  EXPECT_THAT(changes.statuses,
+              testing::ElementsAre(std::pair{SwitchPort{TorId(1), false}, PortStatus::kAbsent}));
+  EXPECT_TRUE(read({.deletes = {"/OCS_PORT_TABLE"}, .updates = {{"/OCS_PORT_TABLE", "{}"}}}).all_gone);
+}
+
 }  // namespace
 }  // namespace heliostat

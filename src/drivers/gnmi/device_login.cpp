@@ -130,6 +130,7 @@ void DeviceLogin::succeeded(Call call) {
   gists_.erase(call);
   if (call == Call::kCapabilities) return;  // A server may ask no login for that.
   gists_.clear();
+  failed_sets_ = 0;
   for (Refusal& refusal : refusals_) {
     if (refusal.error.code != GnmiError::Code::kPermissionDenied) refusal = {};
   }
@@ -150,6 +151,14 @@ bool DeviceLogin::fails_like_another_kind(Call call, const GnmiError& error) {
   });
 }
 
+// Whatever its words, a server that has refused a reading and every form of a claim, and has granted nothing
+// since, may be refusing the password. A lock on the configuration would let the reading through.
+bool DeviceLogin::fails_whatever_it_asks(Call call, const GnmiError& error) {
+  constexpr int kSetsInClaim = 2;
+  if (call != Call::kSet || !may_be_wording(error) || !gists_.contains(Call::kGet)) return false;
+  return ++failed_sets_ > kSetsInClaim;
+}
+
 GnmiError DeviceLogin::failed(Time now, Call call, GnmiError error) {
   using enum GnmiError::Code;
   const std::scoped_lock lock(mutex_);
@@ -160,7 +169,7 @@ GnmiError DeviceLogin::failed(Time now, Call call, GnmiError error) {
   // Some servers give this code for a wrong password. To a Set that writes, it may concern only one path.
   const bool denied = error.code == kPermissionDenied && call != Call::kSet && !is_outranked(error);
   // Others give any code.
-  const bool alike = fails_like_another_kind(call, error);
+  const bool alike = fails_like_another_kind(call, error) || fails_whatever_it_asks(call, error);
   const bool of_login =
       error.code == kUnauthenticated || (alike && (call == Call::kEmptySet || call == Call::kSet));
   if (of_login || denied || alike) {

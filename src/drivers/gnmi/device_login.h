@@ -36,6 +36,7 @@ class DeviceLogin {
 
   [[nodiscard]] const Refusal* holding_back(Time now, Call call) const;
   bool fails_like_another_kind(Call call, const GnmiError& error);
+  bool fails_whatever_it_asks(Call call, const GnmiError& error);
   Result<> read_password_locked();
 
   const std::filesystem::path file_;
@@ -43,6 +44,7 @@ class DeviceLogin {
   std::string password_;
   std::string earlier_password_;     // A call that is under way may still have it.
   std::map<Call, GnmiError> gists_;  // Of each kind's last error, since the password last worked.
+  int failed_sets_ = 0;              // Likewise.
   std::array<Refusal, static_cast<std::size_t>(Call::kSet) + 1> refusals_;
 };
 

@@ -99,6 +99,20 @@ void keep_last(std::vector<std::pair<Port, Value>>& changes) {
   changes.erase(std::ranges::unique(changes, {}, &std::pair<Port, Value>::first).begin(), changes.end());
 }
 
+// When a row of its database goes, SONiC deletes the whole table, and gives just that row, with no fields, as
+// the table's value. The other rows are still there.
+std::vector<std::string> deleted_paths(const GnmiNotification& notification, const OcsModel& model) {
+  if (!model.is_sonic() || notification.atomic || notification.deletes.size() != 1 ||
+      notification.updates.size() != 1)
+    return notification.deletes;
+  const GnmiUpdate& table = notification.updates.front();
+  if (table.path != notification.deletes.front() || table.path != branch_of(model.status_path))
+    return notification.deletes;
+  const Json rows = Json::parse(table.value, nullptr, false);
+  if (!rows.is_object() || rows.size() != 1 || rows.front() != Json::object()) return notification.deletes;
+  return {table.path + '/' + rows.begin().key()};
+}
+
 struct NameHash : std::hash<std::string_view> {
   using is_transparent = void;
 };
@@ -146,7 +160,7 @@ class Codec final : public OcsCodec {
       for_ports_named(name,
                       [&](SwitchPort port) { changes.statuses.emplace_back(port, status_named(status)); });
     };
-    for (const std::string& path : notification.deletes) {
+    for (const std::string& path : deleted_paths(notification, model_)) {
       peers_.find_deleted(path, take_peer);
       statuses_.find_deleted(path, take_status);
     }

@@ -1,0 +1,18 @@
+# 2815. A locked device kept a new agent out, and a wrong password was tried twice a second
+
+**Found by** reading bugs 432 and 541.
+
+## The password
+
+**Cause.** A failed login was recognised by its code, or by unlike calls failing in the same words. A server that did neither was taken to be locked.
+
+**Fix.** A server that has refused a reading and more Sets than one claim has, and has granted nothing since, is tried less and less often, whatever its words. A lock lets the reading through.
+
+**Cost.** A locked device that also fails its Gets, with another code than UNIMPLEMENTED, may be claimed up to five minutes after the lock ends.
+
+**Test.** `DeviceLoginTest.SoIsOneThatEachKindOfCallRefusesInWordsOfItsOwn`, seen to fail first.
+
+## The lock
+
+No fix keeps promise 1. Only a Set can give the device a higher election id, and a lock refuses every Set. A predecessor that did not stop in good order may be only paused, so its Set can be the first to land when the lock ends,
+and darken a circuit that the new agent has confirmed. So the new agent waits, traffic takes other paths, and `status` says why. `ALockKeepsOutAnAgentWhosePredecessorMayStillRun` holds that.
