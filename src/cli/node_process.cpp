@@ -87,10 +87,8 @@ Result<std::unique_ptr<Node>> make_live_switch(const Cluster& cluster, SpineId s
   for (const DeviceId id : site.cabling.devices(spine)) {
     std::unique_ptr<SwitchDriver>& driver = drivers.emplace_back();
     const auto device = listed.find(id);
-    if (device == listed.end() && !site.layout.emulated()) {
-      return bad_input("{} lists no device {}for spine {}, and real ToRs cannot send through emulated optics",
-                       file.string(), site.cabling.plain() ? "" : fmt::format("{} ", id), spine);
-    }
+    if (device == listed.end() && !site.layout.emulated())
+      return std::unexpected(unlisted_device(file, site.cabling, id));
     if (device == listed.end()) continue;
     ConnectToDevice connect = HELIO_TRY(connect_by_grpc(device->second));
     if (!stops) stops = take_clean_stops(cluster, node_of(spine), data_folder);

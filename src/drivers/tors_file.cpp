@@ -40,6 +40,8 @@ void read_prefixes(const TomlValue& list, RealTor& tor, std::map<std::string, st
     item.read(prefix);
     const std::optional<std::string> bits = prefix_bits(prefix);
     if (!bits) return item.reject(fmt::format("\"{}\" is not a network, such as 10.1.0.0/16", prefix));
+    if (bits->starts_with("41110") || bits->starts_with("611111111"))
+      return item.reject(fmt::format("{} is for multicast, and so is no rack's network", prefix));
     const auto refuse = [&](auto other) {
       item.reject(fmt::format("{} overlaps {}", prefix, other->second));
     };

@@ -62,6 +62,8 @@ TEST(DevicesFile, WhatDoesNotFitTheCablingIsRefused) {
   EXPECT_THAT(refusal("spine = 5"), HasSubstr("spine 5 has 4 devices, from 4 to 7"));
   EXPECT_THAT(refusal("device = 8"), HasSubstr("there is no device 8"));
   EXPECT_THAT(refusal("device = 1\nspine = 5"), HasSubstr("device 1 is in spine 4"));
+  EXPECT_THAT(refusal("device = 1", "model.block_value = 'off'"), HasSubstr("must be JSON"));
+  EXPECT_THAT(refusal("device = 1", "model.unblock_value = 'on'"), HasSubstr("must be JSON"));
   EXPECT_THAT(refusal(""), HasSubstr("give `device`"));
   EXPECT_THAT(refusal("device = 1", "[[device]]\ndevice = 1\naddress = 'localhost:2'"),
               HasSubstr("listed twice"));

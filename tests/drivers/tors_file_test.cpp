@@ -56,6 +56,8 @@ TEST(TorsFile, NamesEachMistake) {
       {"10.3.0.0/16", "10.1.7.0/24", "10.1.7.0/24 overlaps 10.1.0.0/16"},
       {"10.3.0.0/16", "10.0.0.0/15", "10.0.0.0/15 overlaps 10.0.0.0/16"},
       {"'10.3.0.0/16'", "", "needs at least one network"},
+      {"10.3.0.0/16", "239.1.0.0/16", "is for multicast"},
+      {"10.3.0.0/16", "ff02::/16", "is for multicast"},
       {"id = 3", "id = 2", "ToR 2 is listed twice"},
       {"[[tor]]\nid = 7\nprefixes = ['10.7.0.0/16']", "", "ToR 7 is not listed"},
       {", 'ocs1'", "", "one for each of the 2 demand-aware spines"},

@@ -9,6 +9,7 @@
 #include "base/files.h"
 #include "drivers/host_names.h"
 #include "fabric/toml_file.h"
+#include "formats/text/json_text.h"
 
 namespace heliostat {
 namespace {
@@ -41,6 +42,8 @@ void read_model(const TomlValue& table, OcsModel& model) {
     if (!field.contains(needed)) table[key].reject(fmt::format("must contain {}", needed));
     if (key.ends_with("_path") && !field.empty() && !field.starts_with('/'))
       table[key].reject("must start with /");
+    if (key.ends_with("block_value") && !model.block_path.empty() && !Json::accept(field))
+      table[key].reject("must be JSON, in which text has quotes of its own");
   });
 }
 
@@ -221,6 +224,13 @@ Result<std::map<DeviceId, DeviceSettings>> load_devices(const fs::path& path, co
   refuse_shared_addresses(root["device"], addresses);
   HELIO_TRY(file.finish());
   return devices;
+}
+
+Error unlisted_device(const fs::path& path, const Cabling& cabling, DeviceId id) {
+  return bad_input("{} lists no device {}for spine {}, and real ToRs cannot send through emulated optics",
+                   path.string(), cabling.plain() ? "" : fmt::format("{} ", id),
+                   cabling.spine_of(id).value_or(SpineId()))
+      .error();
 }
 
 Result<GnmiEndpoint> load_endpoint(const DeviceSettings& device) {

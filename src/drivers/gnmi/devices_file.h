@@ -54,6 +54,8 @@ struct DeviceSettings {
 // Empty if there is no such file. The files that it names are not read, since only one agent may have them.
 Result<std::map<DeviceId, DeviceSettings>> load_devices(const std::filesystem::path& path,
                                                         const Fabric& fabric, const Cabling& cabling);
+// Why a cluster of real ToRs cannot do with a file that lacks this device.
+Error unlisted_device(const std::filesystem::path& path, const Cabling& cabling, DeviceId id);
 // Without the password.
 Result<GnmiEndpoint> load_endpoint(const DeviceSettings& device);
 
