@@ -2,6 +2,7 @@
 
 import csv
 
+import pytest
 from live_support import kept_promises
 
 
@@ -74,12 +75,26 @@ def test_a_pair_with_no_other_spine_tries_its_lossy_port_less_and_less_often(hel
     assert lossy_seconds < 0.8
 
 
-def test_a_lossy_port_is_set_aside_though_all_its_circuits_are_short(heliostat, tmp_path):
-    """One ToR sends 100 Gb/s for 6 s, to another peer every 100 ms. Its only port loses a twentieth."""
+def seconds_on_a_lossy_port(heliostat, tmp_path, turn_us):
+    """One ToR sends 100 Gb/s to 60 peers in turn. Its only port loses a twentieth."""
     (tmp_path / "f.toml").write_text("tors = 64\n[demand_aware]\nspines = 1\n")
     (tmp_path / "t.csv").write_text("start_us,src,dst,bytes,duration_us\n" + "".join(
-        f"{turn * 100_000},0,{turn + 1},1250000000,100000\n" for turn in range(60)))
+        f"{turn * turn_us},0,{turn + 1},{12_500 * turn_us},{turn_us}\n" for turn in range(60)))
     (tmp_path / "faults.toml").write_text(
         '[[fault]]\nat_ms = 0\naction = "lose-packets"\npercent = 5\ntarget = "port:48:0"\n')
     heliostat("rehearse", "--trace", "t.csv", "--fabric", "f.toml", "--faults", "faults.toml", "--out", "r")
-    assert kept_promises(tmp_path / "r")["bytes"]["dropped"]["link_lost"] / (0.05 * 12.5e9) < 0.5
+    return kept_promises(tmp_path / "r")["bytes"]["dropped"]["link_lost"] / (0.05 * 12.5e9)
+
+
+def test_a_lossy_port_is_set_aside_though_all_its_circuits_are_short(heliostat, tmp_path):
+    assert seconds_on_a_lossy_port(heliostat, tmp_path, 100_000) < 0.5
+
+
+class LossGoesOn(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=LossGoesOn, reason="bug 2808: the bad packets may have come with the light")
+def test_a_lossy_port_is_set_aside_though_its_circuits_last_under_40_ms(heliostat, tmp_path):
+    if (seconds := seconds_on_a_lossy_port(heliostat, tmp_path, 35_000)) >= 0.5:
+        raise LossGoesOn(seconds)

@@ -123,6 +123,11 @@ TEST_P(OrderBesideSparseSteps, OutlastsARebootOfEitherEnd) {
     EXPECT_TRUE(waits());
     simulator_.restart(host(id));
   }
+  send({{0, 5, gbps(560)}}, 3s);  // The sender has lost what it had been given to send.
+  wait(2500ms);
+  EXPECT_TRUE(waits());
+  wait(4s + DemandPeaks::kSpan);
+  EXPECT_FALSE(waits());
 }
 
 TEST_P(OrderBesideSparseSteps, EndsWithTheTrafficThoughTheStepsAreJustOverASecondApart) {
