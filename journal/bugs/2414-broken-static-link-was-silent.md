@@ -13,3 +13,4 @@
 **Test.** `LinuxDriverTest.NamesAStaticLinkThatIsBrokenAndCountsItsSpinesAsLost`, `LinuxDriverTest.NamesADeadNextHopToACircuitsEnd`.
 
 **Still open.** Traffic that is routed to a dead static link is lost beside its lit circuit. `test_a_lit_circuit_carries_what_is_routed_to_a_dead_static_link` is expected to fail.
+Neither way out was built. A neighbour entry of our own would hide the dead next hop from the ToR's routing. A second set of rules at `postrouting`, for interfaces with no egress chain, needs its own tables of circuits and leases.
