@@ -1,6 +1,38 @@
 #include "cli/recording_option.h"
 
 namespace heliostat {
+namespace {
+
+bool lists_as_absent(const Fabric& fabric, TorId tor) {
+  const auto range = std::ranges::lower_bound(fabric.absent, tor, {}, &TorRange::last);
+  return range != fabric.absent.end() && range->first <= tor;
+}
+
+bool has_drain_of(const FabricState& state, TorId tor) {
+  return std::ranges::count(state.drains.parts, Drain{.tor = tor}) > 0;
+}
+
+// A cluster's file, and so a copy of it, may still list racks that an undrain has brought in.
+void bring_in_racks(const Recording& recording, Fabric& fabric) {
+  std::size_t brought_in = 0;
+  for (const TorRange& range : std::exchange(fabric.absent, {})) {
+    for (const TorId tor : range.tors()) {
+      if (lists_as_absent(recording.fabric, tor) && !has_drain_of(recording.state, tor)) {
+        ++brought_in;
+      } else if (!fabric.absent.empty() && fabric.absent.back().last.value + 1 == tor.value) {
+        fabric.absent.back().last = tor;
+      } else {
+        fabric.absent.push_back({tor, tor});
+      }
+    }
+  }
+  if (brought_in > 0)
+    fmt::print(stderr,
+               "note: the recorded cluster had brought in {} of the absent_tors, so they are present\n",
+               brought_in);
+}
+
+}  // namespace
 
 Result<> RecordingOption::load(std::string& trace, std::string& fabric) {
   if (folder_.empty()) return trace.empty() ? bad_input("--trace is required, or else --from") : Result<>();
@@ -12,13 +44,15 @@ Result<> RecordingOption::load(std::string& trace, std::string& fabric) {
 
 void RecordingOption::start(Experiment& experiment) const {
   if (!recording_) return;
-  // The recorded drains say which of its racks were absent. A fabric file may still list those that have
-  // come.
-  const std::size_t recorded = recording_->fabric.tors;
-  std::erase_if(experiment.fabric.absent, [&](TorRange range) { return range.last.value < recorded; });
-  for (TorRange& range : experiment.fabric.absent) range.first = std::max(range.first, TorId(recorded));
+  bring_in_racks(*recording_, experiment.fabric);
   const FabricState& whole = recording_->state;
-  const FabricState& kept = experiment.from.emplace(carry_over(whole, recording_->fabric, experiment.fabric));
+  FabricState& kept = experiment.from.emplace(carry_over(whole, recording_->fabric, experiment.fabric));
+  const auto is_taken_out = [&](TorId tor) {
+    return lists_as_absent(experiment.fabric, tor) && !has_drain_of(whole, tor);
+  };
+  for (std::vector<Circuit>* circuits : {&kept.circuits, &kept.pins, &kept.waiting_pins})
+    std::erase_if(*circuits,
+                  [&](const Circuit& each) { return is_taken_out(each.src) || is_taken_out(each.dst); });
   if (kept != whole) {
     fmt::print(stderr,
                "note: a fabric differs from the recorded one, so it starts with {} circuits, {} pins and {} "

@@ -73,7 +73,7 @@ class TraceImport final : public Command {
               {{1, ServerEnds::kMostPerTor}}},
              {"--sampling-rate",
               &sampling_rate_,
-              "For goflow2 records whose rate is 0",
+              "For goflow2 records whose rate is 0, or nfdump's counters that wrap",
               false,
               {},
               {{1, 1e9}}},

@@ -214,3 +214,11 @@ def test_a_fabric_with_no_prices_is_not_taken_to_be_free(heliostat, tmp_path):
     shown = heliostat(*CAPACITY, "priced.toml").stdout
     assert "gives no price, so nothing is ranked for the money" in shown and "The most" not in shown
     assert "6,656" in shown
+
+
+def test_a_flow_that_is_never_sent_does_not_hide_drops(heliostat, tmp_path):
+    def scale(more):
+        (tmp_path / "t.csv").write_text(HEADER + "0,2,3,1000000000,100000\n" + more)
+        return found(heliostat, "--policy", "none")["candidates"][0]["scale"]
+
+    assert scale("0,4,5,8000000000000,\n") <= 1.01 * scale("")

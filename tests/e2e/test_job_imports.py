@@ -291,3 +291,53 @@ def test_chakra_names_what_it_cannot_read(heliostat, schema, tmp_path, first, se
     assert message in heliostat(*command, status=2).stderr
     (tmp_path / "j.0.et").write_bytes((tmp_path / "j.0.et").read_bytes()[:12])
     assert "j.0.et: after 0 nodes, it is cut short" in heliostat(*command, status=2).stderr
+
+
+@pytest.mark.parametrize("call, number, ranks_per_tor, ms", [
+    ("all_reduce", 0, 4, 48), ("all_reduce", 0, 2, 48), ("broadcast", 5, 4, 32), ("broadcast", 5, 2, 32),
+    ("all_to_all", 6, 4, 24), ("all_to_all", 6, 2, 8), ("scatter", 4, 4, 24), ("scatter", 4, 2, 8),
+    ("all_reduce", 0, 1, 6)])
+def test_no_rank_outruns_its_local_speed(imported, schema, tmp_path, call, number, ranks_per_tor, ms):
+    options = ("--ranks-per-tor", ranks_per_tor, "--local-gbps", 1)
+    stage = [f"{call},dp_group,4,{4 * MB}", "all_reduce,pp_group,2,8"]
+    assert imported(*calls(tmp_path, stage, stage)[:2], *options).ms["w"] == approx(ms, abs=0.01)
+    (tmp_path / "g.json").write_text('{"1": [0, 1, 2, 3]}')
+    graph = [node(1, COLLECTIVE, comm_type=number, comm_size=4 * MB, pg_name="1"), node(2, COLLECTIVE, [1], **SUM)]
+    ranks(schema, tmp_path, *[graph] * 4, [node(1, COLLECTIVE, **SUM)])
+    assert imported("j", "chakra", *options, "--comm-groups", "g.json").ms["j"] == approx(ms, abs=0.01)
+
+
+def test_local_speed_limits_an_uneven_exchange_and_a_receive_that_has_no_size(imported, schema, tmp_path):
+    def exchange(size, after=()):
+        return node(3, COLLECTIVE, after, comm_type=ALL_TO_ALL, comm_size=size)
+
+    ranks(schema, tmp_path, [node(1, SEND, comm_dst=1, comm_size=MB), exchange(3 * MB)],
+          [node(1, RECEIVE, comm_src=0), exchange(9, [1])], [exchange(9)])
+    assert imported("j", "chakra", "--ranks-per-tor", 2, "--local-gbps", 1).ms["j"] == approx(8 + 8, abs=0.01)
+
+
+@pytest.mark.parametrize("ids", [[1, 2, 3, 4, 5], [5, 4, 3, 2, 1], [3, 1, 5, 2, 4]])
+def test_a_chain_of_control_parents_with_a_back_edge_still_runs_in_turn(imported, schema, tmp_path, ids):
+    graph = [{**node(each, COMPUTE, us=4000), "control_parents": [ids[place - 1]]} for place, each in enumerate(ids)]
+    ranks(schema, tmp_path, *[[*graph, node(6, COLLECTIVE, ids, **SUM)]] * 2)
+    assert imported("j", "chakra", "--ranks-per-tor", 1).ms["j"] == approx(20, abs=0.1)
+
+
+def test_roots_may_be_written_as_pandas_does(imported, tmp_path):
+    plain = imported(*calls(tmp_path, ["reduce,dp_group,4,1000000,2", "broadcast,dp_group,4,2000000"])).mb
+    floats = ["reduce,dp_group,4.0,1000000,2.0,nan", "broadcast,dp_group,4.0,2000000,nan,nan"]
+    assert imported(*calls(tmp_path, floats)).mb == plain
+
+
+def test_roots_may_be_ranks_of_the_whole_job(imported, tmp_path):
+    def sent(*roots):
+        stages = (["all_reduce,tp_group,2,8", f"reduce,dp_group,2,1000000,{a}", f"reduce,dp_group,2,3000000,{b}"]
+                  for a, b in roots)
+        return imported(*calls(tmp_path, *stages)).mb
+
+    assert sent((1, 3), (6, 4)) == sent((0, 1), (1, 0))
+
+
+def test_too_many_iterations_are_refused_after_the_first(heliostat, tmp_path):
+    source = calls(tmp_path, ["all_reduce,dp_group,4,8"] * 4094)
+    assert "--iterations may be at most 4096" in refusal(heliostat, *source, "--iterations", 4097)

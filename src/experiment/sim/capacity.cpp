@@ -50,10 +50,11 @@ Result<Trial> try_scale(const CapacitySearch& search, const CapacityCandidate& c
   options.name = fmt::format("{} at {} times", candidate.name, scale);
   options.stop_when = [&](Duration elapsed, const ByteTotals& totals) {
     const Bytes dropped = totals.all_dropped();
-    const bool flows_overdue = search.load.flow_share > 0 && in_ms(elapsed) > overdue_ms &&
-                               totals.all_delivered() + dropped < offered;
-    trial.dropped_share = fraction(dropped, totals.accepted);
-    if (fraction(dropped, offered) > limits.most_dropped_share) {
+    const Bytes sent = totals.all_delivered() + dropped;
+    const bool flows_overdue = search.load.flow_share > 0 && in_ms(elapsed) > overdue_ms && sent < offered;
+    // An overdue trial ends here, so what still waits is never sent, and must not thin out the drops.
+    trial.dropped_share = fraction(dropped, flows_overdue ? sent : totals.accepted);
+    if (fraction(dropped, flows_overdue ? sent : offered) > limits.most_dropped_share) {
       trial.verdict = Trial::Verdict::kDrops;
     } else if (flows_overdue && limits.most_completion_ms) {
       trial.verdict = Trial::Verdict::kSlowFlows;
@@ -69,7 +70,9 @@ Result<Trial> try_scale(const CapacitySearch& search, const CapacityCandidate& c
 
   if (const Result<> kept = check_promises(trial.summary); !kept)
     return failed("{}: {}", options.name, kept.error().message);
-  trial.dropped_share = fraction(Bytes(dropped_bytes(trial.summary)), offered);
+  const Bytes dropped(dropped_bytes(trial.summary));
+  const Bytes delivered(trial.summary.at("bytes").at("delivered").get<std::int64_t>());
+  trial.dropped_share = fraction(dropped, delivered + dropped);
   const Json& flows = trial.summary.at("flows");
   if (trial.dropped_share > limits.most_dropped_share) {
     trial.verdict = Trial::Verdict::kDrops;

@@ -122,6 +122,15 @@ Result<CollectiveTraffic> traffic_of(Collective kind, const TorGroup& group, Byt
   }
 }
 
+Bytes most_local_bytes(Collective kind, const TorGroup& group, Bytes buffer) {
+  const std::int64_t most_ranks = std::ranges::max(group.members(), {}, &TorGroup::Member::ranks).ranks;
+  if (most_ranks == 1 || buffer == Bytes()) return {};
+  if (kind == Collective::kAllToAll) return part_for_rank(group, buffer) * (most_ranks - 1);
+  if (kind == Collective::kScatter || kind == Collective::kGather)
+    return part_for_rank(group, buffer) * (group.members().front().ranks - 1);
+  return passed_on(kind, group, buffer);
+}
+
 void for_each_flow(Collective kind, const TorGroup& group, Bytes buffer,
                    const std::function<void(TorId src, TorId dst, Bytes)>& visit) {
   const std::span<const TorGroup::Member> members = group.members();

@@ -69,6 +69,8 @@ struct CollectiveTraffic {
 };
 // Takes constant time. An error names the limit that the collective would pass.
 Result<CollectiveTraffic> traffic_of(Collective kind, const TorGroup& group, Bytes buffer);
+// The most that one rank sends, or receives, within its rack.
+Bytes most_local_bytes(Collective kind, const TorGroup& group, Bytes buffer);
 // The collective must be within those limits.
 void for_each_flow(Collective kind, const TorGroup& group, Bytes buffer,
                    const std::function<void(TorId src, TorId dst, Bytes)>& visit);

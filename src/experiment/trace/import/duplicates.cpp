@@ -23,6 +23,14 @@ std::string_view question_about(RecordInDoubt::Kind kind) {
     case RecordInDoubt::Kind::kFall:
       return "this record's total is below the one before it. Give --falls wrap if its counter has 32 bits, "
              "or --falls restart if it began again from zero";
+    case RecordInDoubt::Kind::kScaledFall:
+      return "this record's total is below the one before it, and nfdump may have multiplied both by a "
+             "sampling rate. Give --falls wrap with that --sampling-rate if its counter has 32 bits, or "
+             "--falls restart if it began again from zero";
+    case RecordInDoubt::Kind::kShift:
+      return "another exporter has as much of this record's connection, for as long, but over 2 s earlier, "
+             "so one of their clocks may be wrong. Name one exporter for each prefix in the map, or give "
+             "--repeats keep if the traffic was sent twice";
     case RecordInDoubt::Kind::kRepeat:
       return "this record may repeat another of its connection. Give --repeats skip if the same traffic was "
              "recorded twice, or --repeats keep if each record or sample has its own";
@@ -135,7 +143,25 @@ Result<> DuplicateFilter::finish() {
   HELIO_TRY(check_counters());
   exporters_known_ = true;
   HELIO_TRY(postponed_.drain([&](const Sighting& sighting) { return add(sighting); }));
-  return flush();
+  HELIO_TRY(flush());
+  if (intake_.options().repeats != Repeats::kKeep)
+    HELIO_TRY(weigh(RecordInDoubt::Kind::kShift, shifted_.finish()));
+  return weigh(RecordInDoubt::Kind::kPart, sprayed_);
+}
+
+Result<> DuplicateFilter::weigh(RecordInDoubt::Kind kind, const BytesInDoubt& doubt) {
+  if (!doubt.first) return {};
+  Result<> stop = stop_at({kind, *doubt.first});
+  if (!nearly_equal(kept_, kept_ - doubt.bytes)) return stop;
+  intake_.report().warnings.push_back(
+      fmt::format("{} bytes are in doubt, as at {}", doubt.bytes.value, stop.error().message));
+  return {};
+}
+
+Result<> DuplicateFilter::keep(const Sighting& sighting) {
+  shifted_.add(sighting, true);
+  kept_ += sighting.row.bytes;
+  return intake_.keep(sighting.row);
 }
 
 Result<> DuplicateFilter::check_counters() const {
@@ -153,7 +179,7 @@ Result<> DuplicateFilter::stop_at(const RecordInDoubt& doubt) const {
 
 Result<> DuplicateFilter::flush() {
   if (episode_.size() == 1) {
-    HELIO_TRY(intake_.keep(episode_.front().row));
+    HELIO_TRY(keep(episode_.front()));
   } else if (!episode_.empty() && !HELIO_TRY(settle_episode())) {
     for (const Sighting& sighting : episode_) HELIO_TRY(postponed_.add(sighting));
   }
@@ -186,6 +212,7 @@ Result<bool> DuplicateFilter::settle_episode() {
     HELIO_TRY(stop_at({tangled ? RecordInDoubt::Kind::kTangle : RecordInDoubt::Kind::kRepeat, misfit->row}));
   }
   HELIO_TRY(join_parts(by_crossing));
+  join_sprayed_parts();
   if (const Sighting* mixed = unnamed && !intake_.options().fullest_view ? may_be_mixed(observed_) : nullptr)
     HELIO_TRY(stop_at({RecordInDoubt::Kind::kBlend, mixed->row}));
   HELIO_TRY(keep_best_observers());
@@ -238,6 +265,20 @@ Result<> DuplicateFilter::join_parts(bool by_crossing) {
   return {};
 }
 
+void DuplicateFilter::join_sprayed_parts() {
+  const std::optional<Repeats> repeats = intake_.options().repeats;
+  if (repeats == Repeats::kSkip || !episode_.front().has_ports()) return;
+  const Sighting* part = sprayed_part(accounts_of(observed_));
+  if (part == nullptr) return;
+  std::vector<Sighting> joined = observed_;
+  for (Sighting& each : joined) each.observer = part->observer;
+  if (repeats) {
+    observed_ = std::move(joined);
+  } else {
+    sprayed_.add(bytes_that_count(joined) - bytes_that_count(observed_), part->row);
+  }
+}
+
 Result<bool> DuplicateFilter::resolve_overlaps() {
   const std::optional<Counters> given = intake_.options().counters;
   OverlapOutcome all;
@@ -260,7 +301,8 @@ Result<> DuplicateFilter::keep_best_observers() {
     HELIO_TRY(intake_.count_bytes(sighting.row, std::max(Bytes(0) - sighting.repeated, Bytes(0))));
   }
   return judge_sightings(observed_, [&](const Sighting& sighting, bool counts) -> Result<> {
-    if (counts) return intake_.keep(sighting.row);
+    if (counts) return keep(sighting);
+    shifted_.add(sighting, false);
     skipped_samples_ |= sighting.sampling_rate > 1 && sighting.row.bytes > Bytes(0);
     intake_.skip(SkipCause::kDuplicate, sighting.row.bytes);
     return {};

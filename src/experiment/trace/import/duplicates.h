@@ -14,6 +14,7 @@
 #include <map>
 
 #include "experiment/trace/import/intake.h"
+#include "experiment/trace/import/named_views.h"
 #include "experiment/trace/import/overlaps.h"
 
 namespace heliostat {
@@ -50,6 +51,11 @@ class DuplicateFilter {
   Result<> check_other_reading();
   // Where observers may each have seen a part of the traffic, makes them one if the user says so, or stops.
   Result<> join_parts(bool by_crossing);
+  // The same for different exporters, but the stop waits for the end of the file.
+  void join_sprayed_parts();
+  // Stops if so many bytes would change the file's total, and otherwise warns.
+  Result<> weigh(RecordInDoubt::Kind kind, const BytesInDoubt& doubt);
+  Result<> keep(const Sighting& sighting);
   [[nodiscard]] Counters counters() const;
   Result<> keep_best_observers();
 
@@ -59,6 +65,9 @@ class DuplicateFilter {
   std::vector<Sighting> observed_;  // The episode, by observer.
   // Episodes that wait until every exporter has shown what it counts.
   ExternalSorter<Sighting, ByFlowThenTime> postponed_{std::size_t{1} << 17};
+  ShiftedViews shifted_;
+  BytesInDoubt sprayed_;
+  Bytes kept_;  // Of the episodes.
   bool skipped_samples_ = false;
   bool exporters_known_ = false;
   boost::unordered_flat_map<std::uint64_t, Overlaps> overlaps_;  // By exporter.

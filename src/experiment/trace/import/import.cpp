@@ -47,8 +47,11 @@ Result<> check_options(const ImportOptions& options) {
   if ((has_addresses || options.format == ImportFormat::kTrace) && options.hosts_per_tor != 1) {
     return bad_input("--hosts-per-tor does not apply: {} files do not number hosts", format);
   }
-  if (options.sampling_rate && options.format != ImportFormat::kGoflow2) {
-    return bad_input("--sampling-rate is for goflow2 only: the bytes in {} files are scaled already", format);
+  const bool sizes_wraps = options.format == ImportFormat::kNfdump && options.falls == Falls::kWrap;
+  if (options.sampling_rate && options.format != ImportFormat::kGoflow2 && !sizes_wraps) {
+    return bad_input(
+        "--sampling-rate is for goflow2 only, or for --falls wrap: the bytes in {} files are scaled already",
+        format);
   }
   for (const auto& [given, name] : {std::pair(options.counters.has_value(), "counters"),
                                     {options.falls.has_value(), "falls"},

@@ -162,9 +162,11 @@ bool is_trailer(const CsvReader& csv) {
   return totals || first == "flows" || first.starts_with("Summary") || first.starts_with("No match");
 }
 
-Result<> parse_chunk(CsvReader csv, RecordBatch& batch) {
+Result<> parse_chunk(CsvReader csv, std::int64_t sampling_rate, RecordBatch& batch) {
   while (HELIO_TRY(csv.next_of_any_width())) {
-    if (const Result<BothWays> both = parse_record(csv)) {
+    if (Result<BothWays> both = parse_record(csv)) {
+      // nfdump has multiplied the bytes already. Other counts are of an exporter that does not sample so.
+      if (both->request.bytes.value % sampling_rate == 0) both->request.multiplier = sampling_rate;
       HELIO_TRY(add_both_ways(csv, *both, batch));
     } else if (!is_trailer(csv)) {
       batch.add_malformed(both.error());
@@ -179,7 +181,7 @@ Result<> read(ImportIntake& intake) {
     return csv.lines().error("the header has no column td, duration, te or lastSeen");
   }
   const auto parse = [&](LineReader chunk, RecordBatch& batch) {
-    return parse_chunk(csv.reader_of(std::move(chunk)), batch);
+    return parse_chunk(csv.reader_of(std::move(chunk)), intake.options().sampling_rate.value_or(1), batch);
   };
   return read_flow_records(csv.lines(), parse, intake);
 }

@@ -1,6 +1,7 @@
 #include "experiment/trace/import/overlaps.h"
 
 #include <boost/container/small_vector.hpp>
+#include <numeric>
 
 namespace heliostat {
 namespace {
@@ -68,6 +69,13 @@ Bytes counter_range(const Sighting& record) {
 bool may_have_wrapped(const Sighting& record, const Counted& covered) {
   const Bytes range = counter_range(record);
   return covered.stated < range && covered.stated - record.row.bytes >= range / 16;
+}
+
+// nfdump multiplies counts by a sampling rate that it does not print, but which must divide them all.
+bool may_have_wrapped_before_scaling(const Sighting& record, const Counted& covered) {
+  const Bytes before = covered.stated;
+  return before >= counter_range(record) && before - record.row.bytes >= before / 16 &&
+         std::gcd(before.value, record.row.bytes.value) > before.value >> 32;
 }
 
 // Whether the records that are read with this one are known to be of one exporter, and not only inferred to
@@ -226,6 +234,9 @@ class OverlapRemover {
     whole.side_by_side = false;
     if (is_update) weigh(record, covered, whole);
     if (totals_ && !options_.falls && may_have_wrapped(record, covered)) doubt(kFall, record);
+    if (totals_ && options_.format == ImportFormat::kNfdump && options_.falls != Falls::kRestart &&
+        may_have_wrapped_before_scaling(record, covered))
+      doubt(kScaledFall, record);
     // An exporter updates by a timer, so an early update that is not the last may be another's. That is
     // harmless while totals rise, but a count that is added whole would hold the other's bytes again.
     const bool added_whole = as_update(record, covered) == stated;

@@ -47,12 +47,14 @@ constexpr bool alike(Bytes a, Bytes b) { return std::max(a, b) - std::min(a, b) 
 // A record that can be read in two ways.
 struct RecordInDoubt {
   enum class Kind : std::uint8_t {
-    kCounters,  // It may or may not count earlier records' bytes again.
-    kFall,      // Its counter has wrapped or restarted.
-    kRepeat,    // It may be a copy.
-    kPart,      // It may be another view of the same packets, or of others that took another way.
-    kBlend,     // It is of one of several unnamed views, which differ a little and so may be mixed.
-    kTangle     // If it is another exporter's, there is no telling which other records are.
+    kCounters,    // It may or may not count earlier records' bytes again.
+    kFall,        // Its counter has wrapped or restarted.
+    kScaledFall,  // Likewise, but it may have been multiplied by a sampling rate that is not known.
+    kShift,       // It may be another exporter's view of the same packets, by another clock.
+    kRepeat,      // It may be a copy.
+    kPart,        // It may be another view of the same packets, or of others that took another way.
+    kBlend,       // It is of one of several unnamed views, which differ a little and so may be mixed.
+    kTangle       // If it is another exporter's, there is no telling which other records are.
   };
 
   Kind kind;

@@ -33,6 +33,11 @@ Result<Collective> parse_call(std::string_view name) {
   return parse_collective(name);
 }
 
+std::int64_t place_in_group(std::int64_t rank, const RankGroups& groups, std::int64_t stage_ranks) {
+  const std::int64_t in_earlier_stages = groups.across_stages ? rank / stage_ranks * groups.size : 0;
+  return in_earlier_stages + (rank / groups.stride % groups.size);
+}
+
 class CallReader {
  public:
   explicit CallReader(ImportIntake& intake) : intake_(intake) {}
@@ -90,8 +95,10 @@ class CallReader {
     return stages_.try_emplace(stage_).second ? Result<>() : bad_input("stage {} is listed twice", stage_);
   }
 
+  // pandas turns None into nan in a column of numbers.
   static bool is_none(const CsvReader& csv, CallColumn column) {
-    return csv.text(column).empty() || plain_name(csv.text(column)) == "none";
+    const std::string word = plain_name(csv.text(column));
+    return csv.text(column).empty() || word == "none" || word == "nan";
   }
 
   // A workload counts nanoseconds. The log of a run, which also gives each call's speed, counts milliseconds.
@@ -150,6 +157,8 @@ class CallReader {
       action.groups.root = HELIO_TRY(number(kReceiver, kMaxRanks, 0));
     std::int64_t& largest = group_sizes_[word(kGroup)];
     largest = std::max(largest, action.groups.size);
+    std::int64_t& highest = highest_roots_[word(kGroup)];
+    highest = std::max(highest, action.groups.root);
     stage.calls.push_back({action, word(kGroup)});
     return {};
   }
@@ -182,9 +191,11 @@ class CallReader {
     }
     if (size == 1 && group_sizes_[call.group] == 0 && !call.group.starts_with("ep"))
       return bad_input("no comm_group_size says how many ranks a {} has", call.group);
-    if (groups.root >= size)
-      return bad_input("its root is {}, but src and dst count within its group of {} ranks", groups.root,
-                       size);
+    if (const std::int64_t ranks = stage_ranks * std::ssize(stages_); groups.root >= ranks)
+      return bad_input("its root is {}, but the job has only {} ranks", groups.root, ranks);
+    // A root that is no place in its group shows that such groups' roots are ranks of the job, as PyTorch's
+    // are.
+    if (highest_roots_[call.group] >= size) groups.root = place_in_group(groups.root, groups, stage_ranks);
     return groups;
   }
 
@@ -232,6 +243,7 @@ class CallReader {
   std::optional<std::int64_t> ranks_;
   bool computes_ = false;
   std::map<std::string, std::int64_t> group_sizes_;
+  std::map<std::string, std::int64_t> highest_roots_;
 };
 
 }  // namespace

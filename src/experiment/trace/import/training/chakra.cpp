@@ -254,11 +254,6 @@ class ChakraReader {
     const Bytes buffer = kind ? HELIO_TRY(size_of(node, gathers ? std::ssize(ranks) : 1)) : Bytes();
     meeting.callers.emplace_back(rank_, buffer);
     meeting.start.wait_for(std::exchange(moment, JobMoment::end_of(meeting.step)));
-    if (!kind || std::ranges::any_of(
-                     ranks, [&](std::int64_t rank) { return job_.tors()[rank] != job_.tors()[rank_]; }))
-      return {};
-    moment.pass(job_.local_time(HELIO_TRY(traffic_of(*kind, job_.group_of(ranks), buffer)).local_bytes /
-                                std::ssize(ranks)));
     return {};
   }
 
@@ -280,25 +275,38 @@ class ChakraReader {
       if (place == ranks.end()) return bad_input("its root, rank {}, is not in its group", *root);
       std::ranges::rotate(ranks, place);
     }
-    job_.step(meeting.step) = job_.collective(*kind, job_.group_of(ranks), buffer);
-    return job_.start(meeting.step, meeting.start);
+    const TorGroup group = job_.group_of(ranks);
+    return job_.fill(meeting.step, job_.collective(*kind, group, buffer), meeting.start,
+                     job_.local_time(most_local_bytes(*kind, group, buffer)));
   }
 
   // In an all-to-all whose ranks have different amounts, each ToR scatters its own.
   Result<> finish_uneven(const Meeting& meeting, const Ranks& ranks) {
     std::map<TorId, Bytes> sent;
+    std::map<TorId, Bytes> largest;  // Of one rank.
     for (const auto& [rank, buffer] : meeting.callers) {
       Bytes& sum = sent[job_.tors()[rank]];
       sum = std::min(sum + buffer, kMaxRowBytes + Bytes(1));
+      Bytes& most = largest[job_.tors()[rank]];
+      most = std::max(most, buffer);
     }
     const TorGroup group = job_.group_of(ranks);
     std::vector members(group.members().begin(), group.members().end());
     JobMoment end;
+    Duration longest_local{};
     for (std::size_t turn = 0; turn < members.size(); ++turn) {
-      end.wait_for(HELIO_TRY(
-          job_.add(job_.collective(Collective::kScatter, TorGroup(members), sent[members.front().tor]),
-                   meeting.start)));
+      const TorGroup rooted(members);
+      const TorId root = members.front().tor;
+      end.wait_for(
+          HELIO_TRY(job_.add(job_.collective(Collective::kScatter, rooted, sent[root]), meeting.start)));
+      longest_local = std::max(
+          longest_local, job_.local_time(most_local_bytes(Collective::kScatter, rooted, largest[root])));
       std::ranges::rotate(members, members.begin() + 1);
+    }
+    if (longest_local > 0s) {
+      JobMoment local_end = meeting.start;
+      local_end.pass(longest_local);
+      end.wait_for(local_end);
     }
     return job_.start(meeting.step, end);
   }
@@ -322,12 +330,10 @@ class ChakraReader {
     Message& message = messages[number];
     ++message.ends;
     if (sends) {
-      job_.step(message.step) = job_.transfer(src, dst, bytes);
-      HELIO_TRY(job_.start(message.step, std::exchange(moment, {})));
+      HELIO_TRY(job_.fill(message.step, job_.transfer(src, dst, bytes), std::exchange(moment, {}),
+                          job_.local_time(src == dst ? bytes : Bytes())));
     }
-    JobMoment arrival = JobMoment::end_of(message.step);
-    if (src == dst) arrival.pass(job_.local_time(bytes));
-    moment.wait_for(arrival);
+    moment.wait_for(JobMoment::end_of(message.step));
     return {};
   }
 

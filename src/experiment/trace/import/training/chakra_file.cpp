@@ -231,23 +231,37 @@ std::optional<std::size_t> place_of(std::span<const ChakraNode> nodes, std::uint
   return found.empty() ? std::nullopt : std::optional<std::size_t>(found.begin() - nodes.begin());
 }
 
-// The places of the nodes, each after its data parents. Fails with the id of a node that can never run.
+// The places of the nodes, each after its data parents. One comes before a control parent only when no other
+// node can run. Fails with the id of a node that can never run.
 std::expected<std::vector<std::size_t>, std::uint64_t> running_order(std::span<const ChakraNode> nodes) {
-  std::vector<std::vector<std::size_t>> children(nodes.size());
+  using Entry =
+      std::pair<bool, std::size_t>;  // Whether it waits as for a control parent, and a node's place.
+  std::vector<std::vector<Entry>> children(nodes.size());
   std::vector<std::size_t> unmet(nodes.size());
-  std::priority_queue<std::size_t, std::vector<std::size_t>, std::greater<>> ready;
+  std::vector<std::size_t> unmet_control(nodes.size());
+  std::priority_queue<Entry, std::vector<Entry>, std::greater<>> ready;
+  const auto offer = [&](std::size_t index) {
+    if (unmet[index] == 0) ready.emplace(unmet_control[index] > 0, index);
+  };
   for (std::size_t index = 0; index < nodes.size(); ++index) {
     for (const std::uint64_t parent : nodes[index].data_parents)
-      children[place_of(nodes, parent).value_or(index)].push_back(index);
+      children[place_of(nodes, parent).value_or(index)].emplace_back(false, index);
+    for (const std::uint64_t parent : nodes[index].control_parents)
+      children[place_of(nodes, parent).value_or(index)].emplace_back(true, index);
     unmet[index] = nodes[index].data_parents.size();
-    if (unmet[index] == 0) ready.push(index);
+    unmet_control[index] = nodes[index].control_parents.size();
+    offer(index);
   }
   std::vector<std::size_t> order;
+  std::vector<bool> has_run(nodes.size());
   while (!ready.empty()) {
-    order.push_back(ready.top());
+    const std::size_t index = ready.top().second;
     ready.pop();
-    for (const std::size_t child : children[order.back()]) {
-      if (--unmet[child] == 0) ready.push(child);
+    if (has_run[index]) continue;
+    has_run[index] = true;
+    order.push_back(index);
+    for (const auto& [by_control, child] : children[index]) {
+      if (--(by_control ? unmet_control : unmet)[child] == 0) offer(child);
     }
   }
   const auto stuck = std::ranges::find_if(unmet, [](std::size_t parents) { return parents > 0; });
@@ -267,6 +281,26 @@ std::vector<std::size_t> number_cycles(std::span<const ChakraNode> nodes) {
   std::vector<std::size_t> cycles(nodes.size());
   boost::strong_components(waits, cycles.data());
   return cycles;
+}
+
+// Turns control parents into data parents, but for those at which a cycle has to be cut.
+void adopt_control_parents(std::span<ChakraNode> nodes) {
+  const std::vector<std::size_t> cycles = number_cycles(nodes);
+  for (std::size_t index = 0; index < nodes.size(); ++index) {
+    ChakraNode& node = nodes[index];
+    for (const std::uint64_t parent : std::exchange(node.control_parents, {})) {
+      const std::size_t place = place_of(nodes, parent).value_or(index);
+      if (place != index)
+        (cycles[place] == cycles[index] ? node.control_parents : node.data_parents).push_back(parent);
+    }
+  }
+  std::vector<bool> has_run(nodes.size());
+  for (const std::size_t index : running_order(nodes).value_or(std::vector<std::size_t>())) {
+    for (const std::uint64_t parent : std::exchange(nodes[index].control_parents, {})) {
+      if (has_run[place_of(nodes, parent).value_or(index)]) nodes[index].data_parents.push_back(parent);
+    }
+    has_run[index] = true;
+  }
 }
 
 // A GPU runs what is launched on one stream in turn, but the converter from PyTorch ties a kernel only to the
@@ -289,13 +323,7 @@ Result<std::vector<ChakraNode>> in_running_order(std::vector<ChakraNode> nodes) 
         return bad_input("node {} waits for node {}, which the file lacks", node.id, parent);
     }
   }
-  const std::vector<std::size_t> cycles = number_cycles(nodes);
-  for (std::size_t index = 0; index < nodes.size(); ++index) {
-    for (const std::uint64_t parent : nodes[index].control_parents) {
-      if (cycles[place_of(nodes, parent).value_or(index)] != cycles[index])
-        nodes[index].data_parents.push_back(parent);
-    }
-  }
+  adopt_control_parents(nodes);
   const auto order = running_order(nodes);
   if (!order) return bad_input("node {} is in a cycle, or waits for one", order.error());
   std::vector<ChakraNode> ordered;

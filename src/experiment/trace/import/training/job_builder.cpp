@@ -72,6 +72,18 @@ Result<> JobBuilder::start(StepIndex step, const JobMoment& at) {
   return {};
 }
 
+Result<> JobBuilder::fill(StepIndex reserved, const JobStep& traffic, JobMoment at, Duration least) {
+  if (least == 0s) {
+    graph_.steps()[reserved] = traffic;
+  } else {
+    HELIO_TRY(simplify(at));
+    const JobMoment sent = HELIO_TRY(add(traffic, at));
+    at.pass(least);
+    at.wait_for(sent);
+  }
+  return start(reserved, at);
+}
+
 Result<> JobBuilder::simplify(JobMoment& moment, std::size_t most_rows) {
   if (moment.after.size() > most_rows) moment = HELIO_TRY(add({}, moment));
   return {};

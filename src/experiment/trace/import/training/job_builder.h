@@ -46,7 +46,9 @@ class JobBuilder {
   // The same in two parts, for a row whose start is known only later.
   Result<StepIndex> reserve(JobStep step);
   Result<> start(StepIndex step, const JobMoment& at);
-  JobStep& step(StepIndex index) { return graph_.steps()[index]; }
+  // Makes a reserved row end when `traffic` has, and no sooner than `least` after its start.
+  Result<> fill(StepIndex reserved, const JobStep& traffic, JobMoment at, Duration least);
+  [[nodiscard]] std::size_t rows() { return graph_.steps().size(); }
   // Makes it the end of one row, if it depends on more than `most_rows`.
   Result<> simplify(JobMoment& moment, std::size_t most_rows = 1);
 

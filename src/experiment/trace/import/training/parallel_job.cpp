@@ -175,9 +175,10 @@ class PipelineRun {
     for (const auto& [group, copies] : groups) {
       const Bytes buffer = HELIO_TRY(for_all_ranks(action.bytes, copies));
       const CollectiveTraffic traffic = HELIO_TRY(traffic_of(action.collective, group, buffer));
+      local_time =
+          std::max(local_time, job_.local_time(most_local_bytes(action.collective, group, action.bytes)));
       if (traffic.flows == 0) {
         HELIO_TRY(job_.count_local(traffic.local_bytes));
-        local_time = job_.local_time(traffic.local_bytes / (copies * group.ranks()));
         continue;
       }
       if (groups.size() > 1) HELIO_TRY(job_.simplify(clock));
@@ -234,8 +235,16 @@ Result<> add_parallel_job(ImportIntake& intake, std::vector<TorId> tors_of_ranks
   };
   if (!setup.empty()) HELIO_TRY(run(".setup", setup));
   const std::size_t iterations = intake.options().training.iterations;
-  for (std::size_t number = 1; number <= iterations; ++number)
+  for (std::size_t number = 1; number <= iterations; ++number) {
+    const std::size_t before = job.rows();
     HELIO_TRY(run(iterations == 1 ? "" : fmt::format(".{}", number), iteration));
+    const std::size_t each = job.rows() - before;
+    if (const std::size_t most = number + ((kMaxJobSteps - job.rows()) / each); iterations > most)
+      return bad_input(
+          "--iterations may be at most {} here: each takes {} rows, and a trace may have at most {} that "
+          "wait",
+          most, each, kMaxJobSteps);
+  }
   // Every row waits only for earlier ones, so there is no cycle.
   return intake.keep(*job.finish());
 }
