@@ -18,7 +18,7 @@ class Bench final : DownlinkPorts {
   explicit Bench(SpineId spine) : crossbar_(site, spine, *this, ledger) {}
 
   void forward(int from, Traffic traffic) {
-    crossbar_.forward(HostId(from), std::move(traffic));
+    crossbar_.forward(Time(), HostId(from), std::move(traffic));
     for (Time now = kStart; now != kNever;) now = crossbar_.advance(now);
     EXPECT_EQ(crossbar_.held(), Bytes());
   }

@@ -324,7 +324,7 @@ void Rig::tick(Host& host) {
       on_others_circuits_ += frame.bytes;
       circuit_relays_.insert(frame.dst == frame.transit.receiver ? frame.src : frame.dst);
     }
-    spines_[spine]->crossbar.forward(host.id, std::move(sent.traffic));
+    spines_[spine]->crossbar.forward(now_, host.id, std::move(sent.traffic));
     spines_[spine]->due = now_;
   }
 }
