@@ -8,7 +8,7 @@
 
 **Fix.** While the file holds a token that the process has never seen there, it refuses the rotated one too. That is neither kept nor passed on, so undoing the edit undoes it. An old share still changes nothing.
 
-**Cost.** Once one of the folder's credentials has been rotated, each process reads its file once a second. The refusal takes two looks, since a command may write its new token there just before it shows the old one.
+**Cost.** Once one of the folder's credentials has been rotated, each process reads its file once a second. Its first form also counted a command's own new token: see bug 3100.
 
 **Test.** `test_status_fails_while_a_rotated_credentials_file_holds_a_new_token` in `tests/e2e/test_cluster_commands.py`, seen to fail first.
 

@@ -49,7 +49,7 @@ class ClusterRestart : public Command {
     RestartPatience waits{.ready = timeout_s_.value_or(60) * 1s};
     if (!force_) waits.room = timeout_s_.value_or(10) * 1s;
     const SettingClash clash = HELIO_TRY(find_setting_clash(cluster, serving));
-    if (const Result<> safe = check_edit(cluster, clash); !safe)
+    if (const Result<> safe = check_edit(cluster, nodes, clash); !safe)
       return failed("nothing was restarted: {}", safe.error().message);
     if (!clash.nodes.empty()) {
       const std::string why =
@@ -74,7 +74,11 @@ class ClusterRestart : public Command {
   }
 
  private:
-  [[nodiscard]] Result<> check_edit(const Cluster& cluster, const SettingClash& clash) const {
+  [[nodiscard]] Result<> check_edit(const Cluster& cluster, const std::vector<NodeId>& nodes,
+                                    const SettingClash& clash) const {
+    for (const auto& [id, why] : clash.cannot_return) {
+      if (std::ranges::count(nodes, id) > 0) return failed("{} would not come back: {}", id.name(), why);
+    }
     if (!clash.disagreement.empty() && !force_)
       return failed("{}. Give every machine the same file", clash.disagreement);
     if (!clash.rewires) return {};

@@ -1,14 +1,11 @@
 #include "deploy/setting_clash.h"
 
-#include <algorithm>
-
 #include "runtime/clients/operator_client.h"
 
 namespace heliostat {
 namespace {
 
-// The command's own folder may be a copy, so it counts only if no controller answers. `nodes` has the
-// controllers first.
+// The command's own folder may be a copy, so it counts only if no controller answers.
 Result<> ask_for_next_settings(const Cluster& cluster, const std::vector<NodeId>& nodes,
                                SettingClash& clash) {
   constexpr Duration kTimeToLoad = 10s;
@@ -16,17 +13,21 @@ Result<> ask_for_next_settings(const Cluster& cluster, const std::vector<NodeId>
   for (const NodeId id : nodes) survey.ask(id, RecordRequest{.events = false, .next_start = true});
   HELIO_TRY(conduct(cluster, survey));
   clash.next = JointSettings::of(cluster.site->fabric);
-  std::optional<NodeId> reader;
+  std::map<NodeId, JointSettings> controllers;  // Any of them may come to lead.
   for (const NodeId id : nodes) {
     const auto* record = survey.answer<Record>(id);
+    if (record != nullptr && record->joint && id.role == Role::kController) controllers[id] = *record->joint;
+  }
+  if (!controllers.empty()) clash.next = controllers.begin()->second;
+  for (const NodeId id : nodes) {
+    const auto* record = survey.answer<Record>(id);
+    if (record != nullptr && !record->faults.empty()) clash.cannot_return[id] = record->faults.front();
     if (record == nullptr || !record->joint) continue;
-    if (!reader && id.role == Role::kController) {
-      reader = id;
-      clash.next = *record->joint;
+    for (const auto& [controller, settings] : controllers) {
+      if (const std::string_view keys = clashing_keys(settings, *record->joint); !keys.empty())
+        clash.disagreement =
+            fmt::format("the fabric files of {} and {} differ in {}", controller.name(), id.name(), keys);
     }
-    if (const std::string_view keys = clashing_keys(clash.next, *record->joint); reader && !keys.empty())
-      clash.disagreement =
-          fmt::format("the fabric files of {} and {} differ in {}", reader->name(), id.name(), keys);
   }
   return {};
 }
@@ -40,7 +41,6 @@ Result<SettingClash> find_setting_clash(const Cluster& cluster, const std::vecto
   SettingClash clash{.idle = !cluster.site->real_tors};
   std::vector<NodeId> running = nodes;
   std::erase_if(running, [&](NodeId id) { return survey.answer<Record>(id) == nullptr; });
-  std::ranges::stable_partition(running, [](NodeId id) { return id.role == Role::kController; });
   HELIO_TRY(ask_for_next_settings(cluster, running, clash));
   const JointSettings& next = clash.next;
   for (const NodeId id : nodes) {

@@ -170,8 +170,8 @@ struct RecordRequest {
   ReplicaSet logs_of;
   LogPosition logs_after;
   std::optional<std::uint64_t> next_pair_note;  // As `next_event`, if the observer wants Record::pairs.
-  // The runtime then answers, with nothing but the Record::joint of the fabric file as it is now, if that
-  // loads.
+  // The runtime then answers for the fabric file as it is now: with only its Record::joint, or with a fault
+  // if the process could not rejoin with it.
   bool next_start = false;
 };
 

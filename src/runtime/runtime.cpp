@@ -19,6 +19,21 @@ constexpr Duration kRestOfBurst = 2500us;
 constexpr Duration kTimeToRetire = 250ms;
 constexpr Duration kTimeToShedTraffic = 2s;
 
+// Processes that differ in any of these do not connect.
+std::vector<std::size_t> sizes_in(const Fabric& fabric) {
+  return {fabric.tors, fabric.statics.spines, fabric.rotors.spines, fabric.demand_aware.spines};
+}
+
+// As RecordRequest::next_start asks.
+Record next_start_with(const std::filesystem::path& fabric_file,
+                       const std::vector<std::size_t>& present_sizes) {
+  const Result<Fabric> fabric = load_fabric(fabric_file);
+  if (!fabric) return {.faults = {fabric.error().message}};
+  if (sizes_in(*fabric) == present_sizes) return {.joint = JointSettings::of(*fabric)};
+  return {.faults = {"its fabric file has another number of ToRs or spines. To grow, stop the whole cluster "
+                     "and start it again"}};
+}
+
 }  // namespace
 
 Result<std::unique_ptr<Runtime>> Runtime::create(const Cluster& cluster, NodeId self,
@@ -37,6 +52,7 @@ Result<std::unique_ptr<Runtime>> Runtime::create(const Cluster& cluster, NodeId 
   Runtime& runtime = *made;
   runtime.may_have_run_0_5_ = cluster.site->may_have_run_0_5;
   runtime.joint_ = JointSettings::of(cluster.site->fabric);
+  runtime.sizes_ = sizes_in(cluster.site->fabric);
   runtime.fabric_file_ = cluster.folder / Cluster::kFabricFileName;
   runtime.credentials_ = cluster.credentials();
   const Member* own = cluster.find(self);
@@ -82,10 +98,8 @@ void Runtime::deliver(NodeId from, Message message) {
 void Runtime::tell_of_next_start(NodeId client) {
   if (!asking_of_next_start_.insert(client).second || asking_of_next_start_.size() > 1) return;
   reading_fabric_ = std::async(std::launch::async, [this] {
-    const Result<Fabric> fabric = load_fabric(fabric_file_);
-    post([this, joint = fabric ? std::optional(JointSettings::of(*fabric)) : std::nullopt] {
-      for (const NodeId each : std::exchange(asking_of_next_start_, {}))
-        transport_->send(each, Record{.joint = joint});
+    post([this, answer = next_start_with(fabric_file_, sizes_)] {
+      for (const NodeId each : std::exchange(asking_of_next_start_, {})) transport_->send(each, answer);
     });
   });
 }

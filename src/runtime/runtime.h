@@ -112,6 +112,7 @@ class Runtime {
   std::optional<KeptStore> store_;
   std::optional<LogFinder> logs_;
   JointSettings joint_;
+  std::vector<std::size_t> sizes_;
   std::filesystem::path fabric_file_;
   std::set<NodeId> asking_of_next_start_;
   std::future<void> reading_fabric_;

@@ -21,17 +21,20 @@ const NamedCredential* rotated_credential(const Keyring& keyring, Credential kin
                                                                                                     : nullptr;
 }
 
+// Even a token that is too short to be read counts, as it was meant to end the old one.
+std::optional<PublicKey> key_of_text(const std::string& text) {
+  const Result<PublicKey> key = public_key_of(text);
+  return key && !text.empty() ? std::optional(*key) : std::nullopt;
+}
+
 }  // namespace
 
 TokenFileWatch::TokenFileWatch(std::filesystem::path credentials, std::string_view record)
     : credentials_(std::move(credentials)),
       noted_(decode<decltype(noted_)>(record).value_or(decltype(noted_)())) {}
 
-// Even a token that is too short to be read counts, as it was meant to end the old one.
-std::optional<PublicKey> TokenFileWatch::key_in_file(Credential kind) const {
-  const std::string text = boost::trim_copy(read_whole_file(token_file(credentials_, kind)).value_or(""));
-  const Result<PublicKey> key = public_key_of(text);
-  return key && !text.empty() ? std::optional(*key) : std::nullopt;
+std::string TokenFileWatch::text_of_file(Credential kind) const {
+  return boost::trim_copy(read_whole_file(token_file(credentials_, kind)).value_or(""));
 }
 
 std::optional<std::string> TokenFileWatch::review(const Keyring& keyring) {
@@ -44,7 +47,7 @@ std::optional<std::string> TokenFileWatch::review(const Keyring& keyring) {
     if (listed == nullptr || std::exchange(noted.rotated_to, listed->holder.key) == listed->holder.key)
       continue;
     changed = true;
-    const std::optional<PublicKey> key = key_in_file(kind);
+    const std::optional<PublicKey> key = key_of_text(text_of_file(kind));
     if (!key) continue;
     std::erase(noted.in_file, *key);
     if (noted.in_file.size() >= kRotationsNoted) noted.in_file.erase(noted.in_file.begin());
@@ -57,11 +60,17 @@ const std::vector<Credential>& TokenFileWatch::ignored(Time now) {
   if (now < read_at_ + kReadFilesEvery) return ignored_;
   read_at_ = now;
   ignored_.clear();
+  overwritten_.clear();
   for (const Credential kind : kFolderCredentials) {
     const NamedCredential* listed = rotated_credential(keyring_, kind);
-    const std::optional<PublicKey> key = listed != nullptr ? key_in_file(kind) : std::nullopt;
+    if (listed == nullptr) continue;
+    const std::string text = text_of_file(kind);
+    const std::optional<PublicKey> key = key_of_text(text);
     if (!key || key == listed->holder.key || keyring_.has_revoked(Requester{.key = *key})) continue;
-    if (std::ranges::count(noted_[std::to_underlying(kind)].in_file, *key) == 0) ignored_.push_back(kind);
+    if (std::ranges::count(noted_[std::to_underlying(kind)].in_file, *key) > 0) continue;
+    ignored_.push_back(kind);
+    if (!was_made_for_a_request(text) && keyring_.find_key(*key) == nullptr)
+      overwritten_.push_back({listed->holder});
   }
   return ignored_;
 }
@@ -70,13 +79,8 @@ std::vector<Revocation> TokenFileWatch::look(Time now) {
   const bool any_rotated = std::ranges::any_of(
       kFolderCredentials, [&](Credential kind) { return rotated_credential(keyring_, kind) != nullptr; });
   look_at_ = any_rotated ? now + kLookAtFilesEvery : kNever;
-  std::vector<Revocation> refused;
-  for (const Credential kind : ignored(now)) {
-    if (std::ranges::count(ignored_before_, kind) > 0)
-      refused.push_back({rotated_credential(keyring_, kind)->holder});
-  }
-  ignored_before_ = ignored_;
-  return refused;
+  ignored(now);
+  return overwritten_;
 }
 
 }  // namespace heliostat

@@ -19,8 +19,8 @@ class TokenFileWatch {
   std::optional<std::string> review(const Keyring& keyring);
   // The credentials whose files hold a token that will never be accepted. Cheap to call often.
   const std::vector<Credential>& ignored(Time now);
-  // The rotated tokens of those, once their files have been so at two looks. A command may write its new
-  // token there just before it shows the old one for the rotation.
+  // The rotated tokens of those whose files were edited by hand. A command writes its new token before it
+  // asks for the rotation, and needs the old one for that and for any repeat.
   std::vector<Revocation> look(Time now);
   [[nodiscard]] Time next_look() const { return look_at_; }
 
@@ -30,13 +30,13 @@ class TokenFileWatch {
     std::vector<PublicKey> in_file;  // At the last few rotations.
   };
 
-  [[nodiscard]] std::optional<PublicKey> key_in_file(Credential kind) const;
+  [[nodiscard]] std::string text_of_file(Credential kind) const;
 
   std::filesystem::path credentials_;
   std::array<Noted, kEnumCount<Credential>> noted_;
   Keyring keyring_;
   std::vector<Credential> ignored_;
-  std::vector<Credential> ignored_before_{kFolderCredentials.begin(), kFolderCredentials.end()};
+  std::vector<Revocation> overwritten_;
   Time look_at_ = kNever;
   Time read_at_ = kLongAgo;
 };

@@ -1,6 +1,8 @@
 """A named token is judged by the keyring, and only by a replica that has it."""
 
 import shutil
+import signal
+import time
 
 from live_support import wait_until
 from test_access import REPLICAS, issue, token_path
@@ -52,3 +54,19 @@ def test_a_replica_that_has_lost_its_disk_calls_no_token_wrong(heliostat, rig):
         rig.start(name)
     assert wait_until(lambda: (answer := code("ana")) not in (429, 503) and answer) == 200
     wait_until(lambda: code("nobody") == 401)
+
+
+def test_a_rotation_into_the_folders_file_can_be_repeated(rig, heliostat):
+    file = rig.folder / "credentials" / "operator.token"
+    heliostat("credential", "rotate", "operator", "--out", "first")
+    file.unlink()
+    rotate = ["credential", "rotate", "operator", "--out", file, "--token-file", "first", "--request-id", "7"]
+    for replica in 0, 1:
+        rig.signal(f"controller:{replica}", signal.SIGSTOP)
+    time.sleep(1)
+    assert "safe to repeat" in heliostat(*rotate, "--timeout", 2, status=1).stderr
+    for replica in 0, 1:
+        rig.signal(f"controller:{replica}", signal.SIGCONT)
+    time.sleep(3)  # Each process looks at the file once a second.
+    heliostat(*rotate)
+    heliostat("schedule", "pause")

@@ -73,13 +73,18 @@ def test_the_files_that_the_processes_read_decide_how_they_restart(heliostat, st
     assert not heliostat("cluster", "restart", "collector:0", "--cluster", "desk").stderr
 
 
-def test_nothing_restarts_while_one_share_has_missed_an_edit(heliostat, machines):
+def test_nothing_restarts_while_a_share_has_missed_an_edit_or_cannot_serve(heliostat, machines):
     machines.start()
     heliostat("cluster", "wait")
-    for host in machines.hosts[1:]:
-        file = machines.share(host) / "fabric.toml"
-        file.write_text(file.read_text().replace("duplex = false", "duplex = true"))
-    assert "Give every machine the same file" in heliostat("cluster", "restart", status=1).stderr
+    before = (machines.folder / "fabric.toml").read_text()
+    cases = [("duplex = false", "duplex = true", host, "Give every machine the same file")
+             for host in map(machines.host_of, ["controller:0", "controller:1"])]
+    cases += [("duplex = false", "duplex = True", None, "would not come back"),
+              ("tors = 16", "tors = 24", None, "another number of ToRs")]
+    for old, new, missed, error in cases:
+        for host in machines.hosts:
+            (machines.share(host) / "fabric.toml").write_text(before if host == missed else before.replace(old, new))
+        assert error in heliostat("cluster", "restart", "--timeout-s", 5, status=1).stderr
 
 
 def test_new_wiring_must_leave_a_path_beside_the_drains(heliostat, start):

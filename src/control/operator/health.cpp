@@ -160,10 +160,9 @@ void judge_voters(const Json& view, Findings& verdict) {
 void judge_token_files(const Json& view, Findings& verdict) {
   for (const auto& [name, nodes] : view.at("ignored_token_files").items()) {
     verdict.troubles[Trouble::kTokenFile].push_back(fmt::format(
-        "The new token in {0}.token does not work, as {0} has been rotated, and the rotated token is refused "
-        "while it is there. Put that one back, or run `heliostat credential rotate {0} --out FILE` with "
-        "another "
-        "credential. The file is read by {1}",
+        "{0}.token does not hold the token that {0} was rotated to. If it was written by hand, neither "
+        "works. Put that one back, or run `heliostat credential rotate {0} --out FILE`, with --as-replica ID "
+        "if no operator is left. The file is read by {1}",
         name, first_names(nodes, 2)));
   }
 }

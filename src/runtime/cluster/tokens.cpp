@@ -21,6 +21,13 @@ std::string tagged(std::string_view token, std::string_view purpose) {
   return fmt::format("{}{:016x}", secret, XXH3_64bits(both.data(), both.size()));
 }
 
+// The first 160 bits, and a checksum of them.
+std::string marked(std::string_view token) {
+  const std::string_view secret = token.substr(0, kDigitsBeforeTag - 8);
+  return fmt::format("{}{:08x}", secret,
+                     static_cast<std::uint32_t>(XXH3_64bits(secret.data(), secret.size())));
+}
+
 }  // namespace
 
 std::filesystem::path token_file(const std::filesystem::path& credentials, Credential kind) {
@@ -35,8 +42,10 @@ Result<std::string> fresh_token() {
 }
 
 Result<std::string> fresh_token_for(std::string_view purpose) {
-  return tagged(HELIO_TRY(fresh_token()), purpose);
+  return tagged(marked(HELIO_TRY(fresh_token())), purpose);
 }
+
+bool was_made_for_a_request(std::string_view token) { return token.starts_with(marked(token)); }
 
 bool was_made_for(std::string_view token, std::string_view purpose) {
   return token == tagged(token, purpose);
