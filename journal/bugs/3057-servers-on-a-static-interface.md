@@ -14,3 +14,4 @@ If a return passes for a server's packet, it has a yet lower limit the next time
 **Cost.** With `relay`, one more update of a set for each packet on a circuit. A server on a static interface that begins to use a second hop limit while its packets take circuits is still taken for a return, and its destination then gets no relay.
 
 **Tests.** `test_the_flows_of_a_server_on_the_static_link_take_a_relay`, which was an expected failure. `StopsLendingToARelayThatSendsItsPacketsBack` had returned a packet that was never lent, and now lends it first.
+`GoesOnLendingWhenAServerOnAStaticLinkChangesItsHopLimit` shows what is left, and is expected to fail.

@@ -638,7 +638,10 @@ TEST_F(DriverAndDevice, ALockKeepsOutAnAgentWhosePredecessorMayStillRun) {
   const auto earlier = claim_and_light(kOld);
   locked_ = true;
   const auto settles = [](const DeviceNews& news) { return news.contents || !news.trouble.empty(); };
-  EXPECT_THAT(await(*claim(kNew), settles).trouble, testing::HasSubstr("holds the configuration"));
+  const DeviceNews news = await(*claim(kNew), settles);
+  EXPECT_THAT(news.trouble, testing::HasSubstr("holds the configuration"));
+  // Expected to fail (bug 2815): the circuit is still lit, but nothing shuts the predecessor out.
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(news.contents) << "it goes unused", "it goes unused");
 }
 
 TEST_F(DriverAndDevice, ACrossConnectThatIsRefusedWithAnyCodeCostsOnlyItsOwnPort) {

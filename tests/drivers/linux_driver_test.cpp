@@ -874,6 +874,16 @@ TEST_F(LinuxDriverTest, StopsLendingToARelayThatSendsItsPacketsBack) {
   shell("nft list ruleset | nft -f -");
 }
 
+// Expected to fail (bug 3057).
+TEST_F(LinuxDriverTest, GoesOnLendingWhenAServerOnAStaticLinkChangesItsHopLimit) {
+  start_relaying();
+  light(kFirst, 1h, {.transit = true});
+  crowd_static_link();
+  ASSERT_THAT(links_of_burst("10.2.0.1"), testing::ElementsAre("first"));
+  ASSERT_EQ(link_of_transit(2, "static", 0), "first");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(link_of_transit(2, "static", 0, 128), "first") << "no relay", "no relay");
+}
+
 TEST_F(LinuxDriverTest, ARelaySaysWhichRacksItHasNoRouteToAndIsLentNothingForThose) {
   start_relaying();
   EXPECT_EQ(driver_->intake(kFirst.spine).unrouted, 0);
