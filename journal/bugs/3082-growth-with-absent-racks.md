@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** The last of `tests/e2e/test_restore_after_growth.py`. The tester's form of it failed before.
+**Test.** `test_a_growth_drains_the_absent_racks_...` in `tests/e2e/test_restore_after_growth.py`. The tester's form of it failed before.

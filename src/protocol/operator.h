@@ -134,7 +134,7 @@ void serialize(Archive& archive, SetDrained& change) {
 struct ApplyFabric {
   std::vector<Setting> settings;
   std::string
-      fabric_file;  // Only for more ToRs with matchings of their own, which the settings do not spell out.
+      fabric_file;  // Only for a growth with matchings or absent ToRs, which the settings do not spell out.
   bool keeps_size = false;  // Its file left `tors` out, so the settings have the cluster's.
 
   struct Absence {

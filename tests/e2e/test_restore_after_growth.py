@@ -50,3 +50,13 @@ def test_a_growth_drains_the_absent_racks_that_it_adds_and_only_once(heliostat, 
     heliostat("down")
     heliostat("up")
     assert drained() == [23]
+
+
+def test_a_drain_must_fit_the_absent_racks_of_a_growth(heliostat, start, tmp_path):
+    rig = start("tors = 16\n" + SPINES, "--tor-hosts", 2)
+    (tmp_path / "larger.toml").write_text("tors = 18\nabsent_tors = [[17, 17]]\n" + SPINES)
+    heliostat("drain", "--tor", 1)
+    assert "30 pairs" in rig.curl("/v1/fabric", "--data-binary", "@larger.toml").body["text"]
+    heliostat("undrain", "--tor", 1)
+    assert rig.curl("/v1/fabric", "--data-binary", "@larger.toml").body["outcome"] == "done"
+    assert "30 pairs" in heliostat("drain", "--tor", 1, status=2).stderr

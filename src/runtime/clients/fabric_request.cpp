@@ -50,7 +50,9 @@ Result<ApplyFabric> fabric_request(const Cluster& cluster, const NextFabric& fil
     return bad_input("nothing was applied: only emulated ToRs can be added, on emulated switches");
   HELIO_TRY(check_losses_after_growth(cluster, next));
   HELIO_TRY(check_budget_after_growth(cluster.site->fabric, next, cluster.packet_budget));
-  if (!next.statics.matchings.empty() || !next.rotors.matchings.empty()) request.fabric_file = to_toml(next);
+  const bool adds_absent = !absent.empty() && absent.parts.back().tor->value >= cluster.site->fabric.tors;
+  if (adds_absent || !next.statics.matchings.empty() || !next.rotors.matchings.empty())
+    request.fabric_file = to_toml(next);
   return request;
 }
 

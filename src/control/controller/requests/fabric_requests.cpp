@@ -24,7 +24,8 @@ std::uint64_t tors_of(const ApplyFabric& request) {
 // How many pairs the drains leave with no static or rotor path after the growth.
 Result<std::uint64_t> pairs_stranded(const Site& site, PathCounts& counts, const Growth& growth,
                                      const DrainSet& drains) {
-  if (std::ranges::none_of(drains.parts, [&](const Drain& part) { return takes_paths(site.fabric, part); }))
+  if (growth.fabric_file.empty() &&
+      std::ranges::none_of(drains.parts, [&](const Drain& part) { return takes_paths(site.fabric, part); }))
     return 0;
   return counts.cut_off_after(growth, drains);
 }
@@ -132,19 +133,11 @@ Result<> check_absent_tors(const CommittedState& state, const ApplyFabric& reque
   return {};
 }
 
-Result<> check_new_absences(const Site& site, PathCounts& counts, const DrainSet& drains,
-                            const Growth& growth, const ApplyFabric& request) {
-  DrainSet all = drains;
-  for (const auto [tor, absent] : request.absences) all.set({.tor = TorId(tor)}, absent);
-  if (all == drains) return {};
-  if (all.parts.size() > kMostDrains)
-    return bad_input("nothing was applied: with its absent ToRs, more than {} parts would be drained",
-                     kMostDrains);
-  const std::uint64_t pairs = HELIO_TRY(pairs_stranded(site, counts, growth, all));
-  if (pairs == 0) return {};
-  return bad_input(
-      "nothing was applied: its absent ToRs and the drains would leave {} pairs with no path. Undrain first",
-      pairs);
+Result<> check_new_absences(DrainSet drains, const ApplyFabric& request) {
+  for (const auto [tor, absent] : request.absences) drains.set({.tor = TorId(tor)}, absent);
+  if (drains.parts.size() <= kMostDrains) return {};
+  return bad_input("nothing was applied: with its absent ToRs, more than {} parts would be drained",
+                   kMostDrains);
 }
 
 }  // namespace
@@ -173,7 +166,7 @@ Result<FabricEntry> fabric_entry(const Site& site, PathCounts& counts, const Com
   if (!grows) return entry;
   const Growth growth{entry.tors, request.fabric_file};
   HELIO_TRY(add_growth(site, counts, state.facts().drains, growth, entry.growths));
-  HELIO_TRY(check_new_absences(site, counts, state.facts().drains, growth, request));
+  HELIO_TRY(check_new_absences(state.facts().drains, request));
   return entry;
 }
 
@@ -243,7 +236,7 @@ Result<> check_hosts_fit_growths(const Site& site, const CommittedFacts& facts, 
 
 bool weighs_growth(const Site& site, const CommittedFacts& facts, const OperatorRequest& request) {
   if (const auto* apply = std::get_if<ApplyFabric>(&request.body))
-    return tors_of(*apply) > site.fabric.tors && !facts.drains.empty();
+    return tors_of(*apply) > site.fabric.tors && !(facts.drains.empty() && apply->fabric_file.empty());
   if (std::holds_alternative<Restore>(request.body)) return true;  // It may bring growths and drains.
   return std::holds_alternative<SetDrained>(request.body) && !growths_ahead(facts).empty();
 }

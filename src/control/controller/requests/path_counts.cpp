@@ -1,5 +1,6 @@
 #include "control/controller/requests/path_counts.h"
 
+#include "fabric/absent_tors.h"
 #include "fabric/fabric_file.h"
 
 namespace heliostat {
@@ -51,7 +52,11 @@ std::uint64_t PathCounts::start(Size size, std::unique_ptr<const Site> grown) {
   counted_ = std::move(size);
   grown_ = std::move(grown);
   const Site& site = grown_ ? *grown_ : site_;
-  if (!site.real_tors) count_.emplace(site.topology, Outages().with(site.fabric, drains_));
+  // The absent ToRs that a growth adds will start drained.
+  DrainSet drains = absent_tors_of(site.fabric);
+  std::erase_if(drains.parts, [&](const Drain& part) { return part.tor->value < site_.fabric.tors; });
+  drains.add(drains_);
+  if (!site.real_tors) count_.emplace(site.topology, Outages().with(site.fabric, drains));
   check_is_void_ = !advance();
   const auto known = known_.find(counted_);
   return known != known_.end() ? known->second : 0;

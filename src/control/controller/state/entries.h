@@ -124,7 +124,7 @@ struct CredentialEntry {
 // A larger size with which the cluster may be restarted.
 struct Growth {
   std::uint64_t tors = 0;
-  std::string fabric_file;  // Only if it has matchings of its own.
+  std::string fabric_file;  // Only if it has matchings of its own, or adds absent ToRs.
 };
 
 // The drains and live settings of a backup.
