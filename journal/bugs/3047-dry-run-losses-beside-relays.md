@@ -13,9 +13,11 @@ A dry run of real ToRs no longer counts on relays, as their planner does not.
 
 **Not taken.** A factor for those rounds in the estimate would have mended only the figures that were too high.
 
-**What is left.** Of the same 600, two are still off threefold: 22 Gb/s for 6, and 0 for a passing loss of 45 MB. Neither was traced. The model is known to have several solutions at the limit.
-In five, all duplex, the dry run lets a link go that the leader keeps. I guessed that the leader's peaks were the cause. That found [3090](3090-a-dry-run-had-no-peaks.md), but these five stayed.
+A first version still said 22 Gb/s for 6. I blamed the model's several solutions. In fact I had left out the spare room that a sender takes when it is behind.
+
+**What is left.** Passing losses of under 150 MB still go by the estimate, and were off threefold in 3 of 400.
+In five of the 600, all duplex, the dry run lets a link go that the leader keeps. I guessed that the leader's peaks were the cause. That found [3090](3090-a-dry-run-had-no-peaks.md), but these five stayed.
 
 **Cost.** Up to about half a second more of processor time for a dry run with many steps.
 
-**Tests.** `RandomDryRuns` now holds bytes, circuits and reasons with relays on too. Seed 90 failed before. Seed 361 is expected to fail. `DryRuns.ItCountsOnNoRealTorToRelay` was not seen to fail first.
+**Tests.** `RandomDryRuns` now holds bytes, circuits and reasons with relays on too. Seed 90 failed before. Seed 291 is expected to fail. `DuplexDryRuns` failed on the first version. `DryRuns.ItCountsOnNoRealTorToRelay` was not seen to fail first.

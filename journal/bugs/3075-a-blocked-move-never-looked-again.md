@@ -8,6 +8,8 @@
 
 **Fix.** A new circuit that is still unbuilt after two seconds is placed again, about once a second, and its present place is priced like any other.
 
+The same tester suspected that `pin --force` of such a circuit forced nothing. It was so: only the job's right to force was asked. Now the pin's is too, as `JobBesideTraffic.APinOfTheCircuitThatAMoveWaitsForCanBeForced` shows, which failed first.
+
 **Cost.** Those searches, within the tenth of the leader's time that hopeless ones may take.
 
 **Test.** `JobInItsOwnWay.AMoveThatTrafficHoldsUpTakesRoomThatComesLater`, seen to fail first.

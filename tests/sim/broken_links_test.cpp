@@ -1,4 +1,6 @@
 // Single links between switches and hosts that break and return, and nodes that stall.
+#include <gtest/gtest-spi.h>
+
 #include "emulation/feeders/pinger.h"
 #include "sim/carrying.h"
 
@@ -110,6 +112,17 @@ TEST_P(CutOffEnd, ItsCircuitReplacesNoOtherAndIsNotDoneUnderAnyLeader) {
   conditions_.cut.clear();
   wait(2s);
   EXPECT_THAT(lit(4), testing::IsEmpty());
+}
+
+// Expected to fail (bug 2807): the switch has yet to miss the receiver.
+TEST_F(Links, ACircuitThatHasJustBrokenReplacesNoOther) {
+  ASSERT_EQ(outcome_of(connect(circuit(4, 0, 5))), Outcome::kDone);
+  cut(spine(5), host(1));
+  begin(ApplySchedule{
+      {.steps = {{0s, {{{SpineId(5), TorId(0), TorId(5)}}}}, {50ms, {{{SpineId(4), TorId(0), kNoTor}}}}}}});
+  wait(1s);
+  const std::vector<Circuit> kept = lit(4);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(kept.size(), 1), "kept");
 }
 
 TEST_F(Links, ACircuitToAHostThatIsOffIsDoneWhenItIsLit) {

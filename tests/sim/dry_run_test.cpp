@@ -192,6 +192,35 @@ Fabric equipment_of_case(int seed) {
   return fabric;
 }
 
+class DuplexDryRuns : public DryRuns {
+ protected:
+  DuplexDryRuns() : DryRuns(equipment_of_case(41)) {}
+};
+
+TEST_F(DuplexDryRuns, ItKnowsWhatIsStillLostOnceCircuitsRelay) {
+  ASSERT_EQ(outcome_of(SetPaused{true}), Outcome::kDone);
+  const auto wiring = [](const std::vector<std::array<int, 3>>& links) {
+    ApplySchedule apply{{.staged = true, .steps = {{}}}};
+    for (const auto& [id, src, dst] : links)
+      apply.schedule.steps[0].stage.changes.push_back({SpineId(id), TorId(src), TorId(dst)});
+    return apply;
+  };
+  ASSERT_EQ(
+      outcome_of(wiring({{4, 3, 8}, {4, 4, 13}, {4, 6, 11}, {4, 9, 14}, {5, 8, 13}, {5, 6, 11}, {6, 6, 11}})),
+      Outcome::kDone);
+  std::vector<Stream> streams{{11, 6, gbps(280)}};
+  for (const int src : {2, 4, 6, 8, 13, 14, 15}) streams.push_back({src, (src + 11) % 16, gbps(80)});
+  send(streams);
+  wait(1s);
+  const Bytes before = during(1s).dropped;
+  const OperatorRequest request{.body = wiring({{5, 6, 15}, {6, 6, 15}})};
+  const Bytes foreseen = foresee(request).value().dropping * 1s;
+  ASSERT_EQ(outcome_of(request.body), Outcome::kDone);
+  wait(1s);
+  const Bytes lost = during(1s).dropped - before;
+  EXPECT_LT(std::abs(foreseen.value - lost.value), lost.value / 10);
+}
+
 class RandomDryRuns : public DryRuns, public testing::WithParamInterface<int> {
  protected:
   RandomDryRuns() : DryRuns(equipment_of_case(GetParam())) {
@@ -231,9 +260,9 @@ class RandomDryRuns : public DryRuns, public testing::WithParamInterface<int> {
   Random random_{static_cast<std::uint64_t>(GetParam())};
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomDryRuns, testing::Range(0, 100));
-// Expected to fail (bug 3047).
-constexpr int kSeedOfWrongLosses = 361;
-INSTANTIATE_TEST_SUITE_P(Open, RandomDryRuns, testing::Values(kSeedOfWrongLosses));
+// Expected to fail (bug 3047): the dry run lets a link go that the leader keeps.
+constexpr int kSeedOfKeptLink = 291;
+INSTANTIATE_TEST_SUITE_P(Open, RandomDryRuns, testing::Values(kSeedOfKeptLink));
 
 TEST_P(RandomDryRuns, TheRequestDoesJustThat) {
   if (random_.chance(0.5)) {
@@ -259,10 +288,6 @@ TEST_P(RandomDryRuns, TheRequestDoesJustThat) {
   const auto [less, more] =
       std::minmax({static_cast<double>(foreseen->dropped.value), std::max(dropped, 0.0)});
   const double most = (3 * less) + (usual_loss * 1000);
-  if (GetParam() == kSeedOfWrongLosses) {
-    EXPECT_NONFATAL_FAILURE(EXPECT_LE(more, most), "more");
-    return;
-  }
   EXPECT_LE(more, most);
 
   std::set<Circuit> gone(before.begin(), before.end());
@@ -271,6 +296,10 @@ TEST_P(RandomDryRuns, TheRequestDoesJustThat) {
   for (const DarkCircuit& each : foreseen->dark) dark.insert(each.circuit);
   // A policy that runs may choose otherwise among equally good ways to replace a drained circuit.
   if (!leader().second.paused) return;
+  if (GetParam() == kSeedOfKeptLink) {
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(dark, gone), "gone");
+    return;
+  }
   EXPECT_EQ(dark, gone);
   if (std::holds_alternative<SetDrained>(request.body)) {
     const auto stays = [&](const Circuit& each) {

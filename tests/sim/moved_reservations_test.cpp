@@ -51,6 +51,11 @@ TEST_F(JobBesideTraffic, ADryRunForeseesThatWaitAndWhatForcingCosts) {
   EXPECT_GT(with_force.dropping, Rate());
 }
 
+TEST_F(JobBesideTraffic, APinOfTheCircuitThatAMoveWaitsForCanBeForced) {
+  EXPECT_EQ(outcome_of(kDrainFirst), Outcome::kCommitted);
+  EXPECT_EQ(forced(SetPins{.pin = {circuit(5, 0, 1)}}), Outcome::kDone);
+}
+
 TEST_F(JobBesideTraffic, AnUndrainCallsTheMoveOff) {
   EXPECT_EQ(outcome_of(kDrainFirst), Outcome::kCommitted);
   EXPECT_EQ(outcome_of(SetDrained{kDrainFirst.part, false}), Outcome::kDone);

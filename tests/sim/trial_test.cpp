@@ -1,5 +1,7 @@
 // A circuit in use rests before it goes for good, and is given back if the fabric then drops traffic.
+#include "control/dry_run/dry_run.h"
 #include "control/operator/sparing_probe.h"
+#include "emulation/link_model/steady_losses.h"
 #include "sim/carrying.h"
 
 namespace heliostat::operating {
@@ -73,6 +75,15 @@ TEST_F(Trying, AHarmfulDrainIsTriedNoMoreUntilItIsForced) {
   EXPECT_EQ(end(drain()).outcome, Outcome::kCommitted);
   EXPECT_EQ(during(10s).dropped, Bytes());
   EXPECT_EQ(end(drain(4s, true)).outcome, Outcome::kDone);
+}
+
+TEST_F(Trying, ADryRunForeseesThatItsTrialsFail) {
+  send_deceiving_traffic();
+  const Situation situation = end(begin(ShowSituation{})).situation.value();
+  const OperatorRequest request{.body = SetDrained{{.spine = SpineId(4)}, true}};
+  const DryRun result = dry_run(site_, situation, request, steady_losses).value();
+  EXPECT_EQ(result.end, DryRun::End::kBlocked);
+  EXPECT_EQ(result.dropping, Rate());
 }
 
 TEST_F(Trying, AHarmfulDrainEndsOnceTheLoadHasFallen) {

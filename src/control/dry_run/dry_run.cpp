@@ -17,6 +17,7 @@ namespace {
 constexpr Time kDryStart{24h};
 constexpr Token kDryTerm{1};
 constexpr Duration kTimeToCommit = 1ms;
+constexpr Duration kTimeToDrop = 80ms;  // From a harmful rest until the leader hears of it.
 // Work is counted in the planner's units, of about 20 ns.
 constexpr Duration kUnitOfWork = 20ns;
 constexpr std::int64_t kMostWork = 3s / kUnitOfWork;
@@ -169,9 +170,20 @@ class DryLeader final : private Proposer {
   void follow_rests() {
     Outbox out;
     rollout_.send_rests(now_, out);
-    for (const auto& [to, message] : out.messages)
-      switches_.rest(now_, SpineId(to.index), std::get<SwitchRest>(message));
-    if (!out.messages.empty()) progress_at_ = now_;
+    for (const auto& [to, message] : out.messages) {
+      const auto& rest = std::get<SwitchRest>(message);
+      for (const Circuit& each : rest.circuits) {
+        if (!switches_.rests(each)) relayed_before_rest_[each] = loss_.relayed_by(each.src, each.dst);
+      }
+      changed_ |= switches_.rest(now_, SpineId(to.index), rest);
+    }
+    if (!switches_.any_rests()) return;
+    progress_at_ = now_;
+    // Where the fabric drops anyway, the leader tries again and again, so a trial is taken to pass.
+    if (!changed_ && now_ >= counted_at_ + kTimeToDrop && loss_.losing_at_start() == Rate())
+      overflow_.dropped += loss_.dropping() * (now_ - overflow_at_);
+    overflow_at_ = now_;
+    demand_.note_overflow(HostId(0), {Incarnation(1), ++reports_, now_}, overflow_);
   }
 
   void commit(const Entry& entry) {
@@ -221,9 +233,9 @@ class DryLeader final : private Proposer {
           static_cast<std::int64_t>(std::ranges::count_if(state_.wiring().spines(), [&](SpineId spine) {
             return switches_.reached_by(spine, circuit.src) == circuit.dst;
           }));
-      const Rate rate = std::min(
-          (demand_.rate(circuit.src, circuit.dst) + loss_.relayed_by(circuit.src, circuit.dst)) / lit,
-          site_.fabric.link);
+      const Rate relayed = switches_.rests(circuit) ? relayed_before_rest_[circuit]
+                                                    : loss_.relayed_by(circuit.src, circuit.dst);
+      const Rate rate = std::min((demand_.rate(circuit.src, circuit.dst) + relayed) / lit, site_.fabric.link);
       const bool carries_back =
           site_.fabric.demand_aware.duplex && demand_.rate(circuit.dst, circuit.src) > Rate();
       const bool plans = !state_.facts().paused && state_.fabric().planner.policy != Policy::kNone;
@@ -335,6 +347,10 @@ class DryLeader final : private Proposer {
   std::vector<Duration> skips_;  // Before each step.
   Duration skipped_{};
   std::map<Circuit, DarkCircuit> dark_;
+  std::map<Circuit, Rate> relayed_before_rest_;
+  Overflow overflow_;
+  Time overflow_at_ = kDryStart;
+  std::uint64_t reports_ = 1;
   bool changed_ = false;  // Circuits or drains, since the losses were last estimated.
   Time counted_at_ = kDryStart;
   Time progress_at_ = kDryStart;

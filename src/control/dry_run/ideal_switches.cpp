@@ -40,6 +40,14 @@ void IdealSwitches::move(Time now, const Stage& stage) {
   }
 }
 
+bool IdealSwitches::rest(Time now, SpineId spine, const SwitchRest& rest) {
+  Switch& own = switches_[spine];
+  own.status.token = rest.token;
+  own.status.rested = rest.number;
+  own.report_at = now;
+  return std::exchange(own.resting, rest.circuits) != rest.circuits;
+}
+
 void IdealSwitches::darken(Time now, const Circuit& circuit) {
   if (circuit.dst == kNoTor) return;
   Switch& own = switches_[circuit.spine];
@@ -60,7 +68,7 @@ bool IdealSwitches::advance(Time now) {
     own.report_at = now;
   }
   for (const SpineId spine : state_.wiring().spines()) {
-    auto& [status, lit_at, report_at] = switches_[spine];
+    auto& [status, lit_at, report_at, resting] = switches_[spine];
     if (now < report_at || !(status.serving || status.device_lost)) continue;
     report_at = now + state_.fabric().control.heartbeat();
     ++status.sequence;

@@ -16,17 +16,19 @@ class IdealSwitches {
 
   // Call before the state applies the stage.
   void move(Time now, const Stage& stage);
-  // It only answers, as no host of a dry run counts drops. So every trial passes, in the time that it takes.
-  void rest(Time now, SpineId spine, const SwitchRest& rest) {
-    switches_[spine].status.token = rest.token;
-    switches_[spine].status.rested = rest.number;
-    switches_[spine].report_at = now;
+  // Returns whether other circuits rest than before.
+  bool rest(Time now, SpineId spine, const SwitchRest& rest);
+  [[nodiscard]] bool any_rests() const {
+    return std::ranges::any_of(switches_, [](const Switch& each) { return !each.resting.empty(); });
+  }
+  [[nodiscard]] bool rests(const Circuit& circuit) const {
+    return std::ranges::binary_search(switches_[circuit.spine].resting, circuit);
   }
   // Reports to the links. Returns whether a circuit has lit.
   bool advance(Time now);
   [[nodiscard]] Time next() const { return lighting_.empty() ? kNever : lighting_.front().first; }
 
-  // The receiver of the sender's circuit, if that carries traffic now. Else kNoTor.
+  // The receiver of the sender's circuit, if that carries traffic now, or only rests. Else kNoTor.
   [[nodiscard]] TorId reached_by(SpineId spine, TorId src) const;
 
  private:
@@ -34,6 +36,7 @@ class IdealSwitches {
     SwitchStatus status;
     IdVector<TorId, Time> lit_at;  // By sender. kLongAgo unless its circuit is dark.
     Time report_at = kLongAgo;
+    std::vector<Circuit> resting;
   };
 
   void darken(Time now, const Circuit& circuit);

@@ -46,7 +46,9 @@ std::int64_t LossEstimate::renew() {
   for (const TorId src : filling_.ids()) {
     peers.clear();
     for (const SpineId spine : state_.wiring().spines()) {
-      if (const TorId dst = switches_.reached_by(spine, src); dst != kNoTor) peers.push_back(dst);
+      if (const TorId dst = switches_.reached_by(spine, src);
+          dst != kNoTor && !switches_.rests({spine, src, dst}))
+        peers.push_back(dst);
     }
     shortfall.add(src, demand_.row(src), peers);
     if (model_ != nullptr) add_loads(src, peers);

@@ -26,6 +26,9 @@ class LossEstimate {
   // Both are beyond what was being lost at the start.
   [[nodiscard]] Bytes dropped() const;
   Rate dropping();
+  [[nodiscard]] Rate losing_at_start() const {
+    return modelled_at_start_.value_or(estimated_at_start_.value_or(Rate()));
+  }
   // Other pairs' traffic on the circuits of this one, as of the last renew().
   [[nodiscard]] Rate relayed_by(TorId src, TorId dst) const {
     return shortfall_ ? shortfall_->relayed_by({src, dst}) : Rate();

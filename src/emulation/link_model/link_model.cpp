@@ -115,12 +115,16 @@ Rate LinkModel::add_losses(IdVector<TorId, Rate>& unsent) const {
   for (const TorId src : detailed_.ids()) {
     float arriving = 0;
     float sent = 0;
+    float spare = 0;  // A sender that is behind takes this too. Its queues may all see the same.
     for (std::size_t queue = 0; queue < sources_[src].queue_count(); ++queue) {
       const PairRates& demand = demands_[src][queue];
       arriving += sources_[src].arriving(queue);
       sent += demand.sent() + demand.over_circuits;
+      spare = std::max(spare, std::min(demand.relayed.spare + demand.statics.spare + demand.packet.spare,
+                                       demand.wanted - demand.sent()));
       lost += demand.relayed.lost + demand.statics.lost + demand.packet.lost;
     }
+    sent += spare;
     if (sent < arriving * (1 - kRounding)) unsent[src] += rounded_up(arriving - sent);
   }
   return rounded_up(std::floor(lost));

@@ -112,9 +112,9 @@ void Executor::force(Forced forced) {
 bool Executor::is_forced(const HeldChange& held) const {
   const auto [spine, src, dst] = held.change;
   if (held.for_drain) return held.darkens && forced_.drains.covering(state_.cabling(), *held.darkens);
-  if (const Reservation* job = state_.reservations().holder_of({spine, src, dst}))
-    return is_forced_for(*job, {spine, src, dst});
-  if (!state_.is_pinned({spine, src, dst})) return forced_.schedule;
+  const Reservation* job = state_.reservations().holder_of({spine, src, dst});
+  if (job != nullptr && is_forced_for(*job, {spine, src, dst})) return true;
+  if (!state_.is_pinned({spine, src, dst})) return job == nullptr && forced_.schedule;
   if (forced_.schedule && state_.intents().asks_for({spine, src, dst})) return true;
   return std::ranges::count(forced_.pins, Circuit{spine, src, dst}) > 0 ||
          (state_.fabric().demand_aware.duplex &&
