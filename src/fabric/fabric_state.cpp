@@ -1,6 +1,5 @@
 #include "fabric/fabric_state.h"
 
-#include <map>
 #include <set>
 
 #include "fabric/cabling.h"
@@ -73,19 +72,19 @@ void find_waiting_pins(const Fabric& fabric, FabricState& state) {
   std::ranges::set_union(std::exchange(state.circuits, {}), state.pins, std::back_inserter(state.circuits));
 }
 
-void leave_to_state(const FabricState& state, Schedule& staged) {
-  using Port = std::pair<SpineId, TorId>;
-  std::set<Port> claimed;
+void leave_to_state(const Fabric& fabric, const FabricState& state, Schedule& staged) {
+  std::set<std::pair<SpineId, TorId>> claimed;
   for (const Circuit& pin : state.waiting_pins) claimed.emplace(pin.spine, pin.src);
-  std::map<Port, TorId> unmoved;
-  for (const auto [spine, src, dst] : state.circuits) unmoved[{spine, src}] = dst;
+  Wiring unmoved(fabric);
+  for (const auto [spine, src, dst] : state.circuits) unmoved.apply({spine, src, dst});
   for (ScheduleStep& step : staged.steps) {
     std::erase_if(step.stage.changes, [&](const Change& change) {
-      const auto lit = unmoved.find({change.spine, change.src});
-      if (lit == unmoved.end()) return false;
-      if (lit->second == change.dst && !step.stage.blackout) return true;
-      unmoved.erase(lit);
-      return change.dst == kNoTor && claimed.contains({change.spine, change.src});
+      const auto [spine, src, dst] = change;
+      const TorId recorded = unmoved[spine].dst_of(src);
+      if (dst != kNoTor && dst == recorded && !step.stage.blackout) return true;
+      unmoved.apply(change);
+      unmoved.apply({spine, src, kNoTor});
+      return dst == kNoTor && recorded != kNoTor && claimed.contains({spine, src});
     });
   }
   std::erase_if(staged.steps, [](const ScheduleStep& step) {

@@ -28,7 +28,7 @@ void find_waiting_pins(const Fabric& fabric, FabricState& state);
 
 // A schedule that was recorded from this state restates its circuits, and frees the ports of its waiting
 // pins. A leader that holds the waiting requests would refuse both, so this takes them out.
-void leave_to_state(const FabricState& state, Schedule& staged);
+void leave_to_state(const Fabric& fabric, const FabricState& state, Schedule& staged);
 
 // As much of the state as another fabric can hold. A spine keeps its place among those of its kind.
 FabricState carry_over(const FabricState& state, const Fabric& from, const Fabric& to);

@@ -65,6 +65,7 @@ Result<> spread_row(const TraceRow& row, std::span<const TorId> present, const R
     part.dst = dst;
     part.bytes = share_of(number + 1) - share_of(number);
     part.line += static_cast<std::uint64_t>(number++) << kLineBits;
+    if (part.duration > 0s) part.line |= kPartOfSpreadLine;
     HELIO_TRY(sink(part));
   }
   return {};

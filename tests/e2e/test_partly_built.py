@@ -83,3 +83,31 @@ def test_a_row_to_all_that_waits_goes_to_the_installed_racks(rehearsed):
                      for rows in ("".join(f"0,0,{dst},{10**9},,a\n" for dst in range(1, 8)), f"0,0,*,{7 * 10**9},,a\n"))
     if spread < 0.9 * named:
         raise AbsentRacksReceive(spread, named)
+
+
+class RetargetsSlower(AssertionError):
+    pass
+
+
+@pytest.fixture
+def scores(heliostat, tmp_path):
+    """Of a whole fabric, and of the same racks with room for one more."""
+    def score(fabric):
+        (tmp_path / "f.toml").write_text(fabric)
+        done = heliostat("rehearse", "--trace", "t.csv", "--fabric", "f.toml", "--out", "r", "--json")
+        return json.loads(done.stdout)["score"]
+
+    heliostat("trace", "generate", "squeeze", "--tors", 63, "--seconds", 0.3, "--out", "t.csv")
+    return score("tors = 63\n"), score("tors = 64\nabsent_tors = [[63, 63]]\n")
+
+
+def test_one_absent_rack_does_not_make_named_pairs_of_spread_rows(scores):
+    whole, partial = scores
+    assert partial["direct_share"] >= whole["direct_share"] - 0.03
+
+
+@pytest.mark.xfail(strict=True, raises=RetargetsSlower, reason="bug 3108: the planner sees spread rows as pairs")
+def test_one_absent_rack_does_not_slow_retargeting(scores):
+    whole, partial = (score["p99_ms"] for score in scores)
+    if partial > 1.2 * whole:
+        raise RetargetsSlower(partial, whole)

@@ -58,3 +58,19 @@ def test_a_drain_without_a_majority_is_refused_in_a_rehearsal_from_a_recording(h
     done = heliostat("rehearse", "--from", "rec", "--faults", "f.toml", "--engine", "full", "--out", "r", "--json")
     (drain,) = json.loads(done.stdout)["drains"]
     assert drain["outcome"] == "refused"
+
+
+@both_engines
+def test_a_schedule_puts_back_a_recorded_circuit_that_it_displaced(heliostat, tmp_path, engine):
+    (tmp_path / "rec").mkdir()
+    for name, text in {
+        "rec/settings.toml": "tors = 16\n",
+        "rec/state.toml": "version = 1\n",
+        "rec/wiring.jsonl": '{"version": 1}\n{"at_us": 0, "spine": 48, "connect": [[0, 1]]}\n',
+        "rec/trace.csv": "start_us,src,dst,bytes,duration_us\n0,0,1,1000000000,300000\n",
+        "s.jsonl": '{"version": 1, "staged": true}\n{"at_us": 50000, "spine": 48, "connect": [[2, 1]]}\n'
+                   '{"at_us": 100000, "spine": 48, "connect": [[0, 1]]}\n',
+    }.items():
+        (tmp_path / name).write_text(text)
+    heliostat("rehearse", "--from", "rec", "--schedule", "s.jsonl", "--engine", engine, "--out", "r")
+    assert [row["src"] for row in rows_of(tmp_path / "r/circuits.csv")] == ["0", "2", "0"]

@@ -62,7 +62,7 @@ struct Experiment {
     for (Fault& fault : faults) fault.at = fault.is_request() ? std::max(fault.at, heard) : fault.at;
     std::ranges::stable_sort(faults, {}, &Fault::at);
     if (!schedule) return;
-    if (schedule->staged) return leave_to_state(*from, *schedule);
+    if (schedule->staged) return leave_to_state(fabric, *from, *schedule);
     for (ScheduleStep& step : schedule->steps) step.at = std::max(step.at, heard);
   }
   // Such a fabric has its circuits lit before any traffic comes.
