@@ -11,7 +11,7 @@ namespace heliostat::faults {
 // The part of the history that is about reservations. Each job holds exactly the circuits that its client's
 // rates call for, on ports of its own. Only a release or a higher priority ends one for a request's sake. And
 // once a job has been told that it is done, no stage takes a circuit that it holds, unless a planned move
-// can begin in no other way.
+// has no new circuit that fits beside the old ones. Whether a better move existed is not judged.
 class ReservationCheck {
  public:
   explicit ReservationCheck(const Site& site) : fabric_(site.fabric), cabling_(site.cabling) {}
