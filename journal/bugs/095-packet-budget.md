@@ -65,9 +65,17 @@ At an MTU of 1,500, rehearsed `squeeze` brought one of five collectors 26,800 pa
 Live over loopback, with 1,024 ToRs of `drift`, two collectors and a budget of 5,000, the busier one's packets in and out fell from 3,983 and 5,459 to 1,476 and 2,013.
 In the same runs an emulating host took 13,500 and the link model's switch 12,900, which is the open part below.
 
+## A budget or `stale_after_ms` that is lowered later: fixed
+
+Only `cluster init` made rows last as long as the budget needs. Collectors and replicas now make the same calculation when they start, and refuse nothing.
+
+**Cost.** Such a cluster notices a silent host as late as if `cluster init` had been given that budget.
+
+**Test.** `UpdatePace.ABudgetTooSmallForFreshRowsIsKeptToo`, which was an expected failure.
+
 ## Still open
 
 | Part | Why | Expected to fail |
 |---|---|---|
-| A budget or `stale_after_ms` that is lowered later | They change by an edit and a restart, and not by `fabric apply`, so only `cluster split` sees the change, and it prints a note. No pace can keep such a budget and fresh rows too. Refusing at a node's start would keep existing clusters from starting | `UpdatePace.ABudgetTooSmallForFreshRowsIsKeptToo` |
 | Emulated traffic: the switch that runs the link model took over 50,000 packets a second, and hosts over 25,000 | The trace sets how many bytes those messages have each second, and it is not known when the cluster is laid out. If they fill more packets than the budget, a pace can only queue them without end or drop them. Either falsifies the run. Real ToRs send none | `BudgetedHost.EmulatedTrafficKeepsToTheBudgetToo` |
+| A budget that is edited so low that rows would have to last over 2 s | The cluster would stop planning, or lose its leader. `cluster split` names the budget that it needs | |

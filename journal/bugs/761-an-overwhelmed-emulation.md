@@ -1,4 +1,4 @@
-# 761. An overwhelmed emulation does not settle, and reports broken promises (open)
+# 761. An overwhelmed emulation does not settle, and reports broken promises (partly fixed)
 
 **Found by** running the layout for 1,000 machines as processes on 16, with default settings and a quarter of `drift`. The leader's machine was cut off, a replica lost power, and a machine with 67 hosts and five switches was destroyed.
 
@@ -25,4 +25,22 @@ Those [later runs](../faults-between-machines.md#after-the-gateways-patience-was
 With periods five times as long, on twice the machines, the same layout had kept every promise.
 
 **Tests.** `test_a_starved_host_gives_up_on_a_silent_switch` and `SpineLinks.AHostThatSeldomRunsGivesUpOnASilentSpineInFiveTurns`.
-`tests/e2e/test_crowded_start.py` is expected to fail: its cluster does not become ready. No test shows the broken promise, but `bench/crowded-faults` did with 20 hosts, on 32 cores at a load of 110.
+`tests/e2e/test_crowded_start.py` was expected to fail, as its cluster did not become ready. No test shows the broken promise, but `bench/crowded-faults` did with 20 hosts, on 32 cores at a load of 110.
+
+## A network that is short of packets: fixed
+
+| Cause | Fix |
+|---|---|
+| Nothing slowed enough, and dials that timed out filled the network by themselves | Connections [take turns](../taking-turns.md), which also has the cost |
+| After a silence any other gateway's heartbeat won, however old | Questions are numbered, and a gateway says how long ago it heard each switch. A prompt answer wins at once. A late one wins once the doubt has lasted four times its lateness, and any does after a lease |
+| A frame that the old gateway had held up drew the switch back | Frames carry the number of the host's last move |
+| A handover was given up after 250 ms, though its answer was only queued | It lasts while the old way delivers, up to 1 s |
+
+**Cost.** If the other gateways answer over 62 to 125 ms late, a silent one is left up to 750 ms later. Hosts still avoid the silent links after `quiet_after_ms`.
+
+**Tests.** `test_crowded_start.py` passes unchanged, and its case was seen to fail first. `GatewayChoice.StopsMovingWhenEveryGatewayIsSlow` has its limit of five moves again. Its other gateways are now slow too: a host must leave for a prompt one each time.
+That test, `CrowdingTest.*` and `GatewayTest.FramesThatWereHeldUpInTheOldGatewayDoNotDrawTheSwitchBack` were not run on the old code.
+
+## Too few processors: open
+
+190 hosts need about 13 quiet cores at rest. On 10 that compilers shared, at a load average of 240 and 100,000 packets a second, they were not ready in 30 s, and made 6,785 moves; on 80,000, they made 25,521. No test shows this.

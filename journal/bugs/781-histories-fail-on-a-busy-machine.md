@@ -19,3 +19,8 @@ The checker had two errors of its own. Each of its new excuses has records that 
 
 **Still seen.** At a load average near 100, `test_history_gateways.py` failed 1 of 9 runs: 6 pairs had no path. Its record was not kept, so the cause is not known. My guess is that a host's
 links came back over more than a heartbeat after it changed gateway, which is all that the judge of promise 3 allows.
+
+## Another try: still open
+
+It did not come back in 7 runs of the test at load averages of 30 to 75. Nor did it in 12 recordings with four gateway faults each, on one or two cores at loads of 60 to 180, whose recorder was made to print any state with a pair cut off.
+Those 12 had the fixes of gateways in [bug 761](761-an-overwhelmed-emulation.md), so a switch that was drawn back to a woken gateway is one possible cause. Ten of them failed otherwise; the ones that I read, because the starved feeder had stopped for over a second.

@@ -8,6 +8,13 @@ namespace {
 constexpr Duration kProbePause = 50ms;
 constexpr Duration kProbeAgainAfter = 1s;  // With no answer.
 
+// Answers that come slowly show a cluster that has no packets or processors to spare for our questions.
+// `again_at` is when the question would have been repeated.
+Time next_question(Time now, Time again_at) {
+  const Duration took = now - (again_at - kProbeAgainAfter);
+  return now + std::clamp<Duration>(4 * took, kProbePause, kProbeAgainAfter / 2);
+}
+
 }  // namespace
 
 ReadinessProbe::ReadinessProbe(const Site& site, const std::vector<NodeId>& replicas, const Boots& excluded)
@@ -21,7 +28,7 @@ ReadinessProbe::ReadinessProbe(const Site& site, const std::vector<NodeId>& repl
 
 void ReadinessProbe::receive(Time now, NodeId from, Message message, Outbox& /*out*/) {
   if (const auto* reply = std::get_if<OperatorReply>(&message); reply != nullptr && reply->status) {
-    status_due_[from] = now + kProbePause;
+    status_due_[from] = next_question(now, status_due_[from]);
     reply->status->disk_stalled ? void(hung_.insert(from)) : void(hung_.erase(from));
     if (reply->status->leading && !reply->fenced) {
       committed_ = reply->committed;
@@ -35,7 +42,7 @@ void ReadinessProbe::receive(Time now, NodeId from, Message message, Outbox& /*o
   const auto found = awaited_.find(from);
   if (record == nullptr || found == awaited_.end()) return;
   Awaited& node = found->second;
-  node.ask_at = now + kProbePause;
+  node.ask_at = next_question(now, node.ask_at);
   if (record->incarnation == node.excluded) return;
   answered_[from] = record->incarnation;
   const bool detours_matter = hosts_at_home_ && record->ready;

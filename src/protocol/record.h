@@ -73,6 +73,13 @@ struct HostStalled {
   Duration span{};
 };
 inline constexpr Duration kShortestStall = 50ms;
+// From a host, whenever the list of the static and rotor spines that it cannot use changes.
+struct SpinesLost {
+  Time at;
+  std::vector<SpineId> spines;
+
+  [[nodiscard]] bool well_formed() const { return is_plausible(at); }
+};
 inline constexpr Bytes kMostBytesMoved{std::int64_t{1} << 60};
 // From an emulated host: bytes of its ledger that moved between two times. More may follow for the same
 // times.
@@ -88,8 +95,8 @@ struct BytesMoved {
     return fits && accepted >= Bytes() && accepted <= kMostBytesMoved;
   }
 };
-using Event =
-    std::variant<CircuitUp, CircuitDown, StageCommitted, FlowFinished, StageApplied, HostStalled, BytesMoved>;
+using Event = std::variant<CircuitUp, CircuitDown, StageCommitted, FlowFinished, StageApplied, HostStalled,
+                           BytesMoved, SpinesLost>;
 
 // Totals since the process started.
 struct TorTotals {

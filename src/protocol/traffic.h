@@ -291,6 +291,7 @@ struct Frames {
   // Parts whose process is about to restart, and which traffic is to avoid as if they were drained. A host
   // names its ToRs. A spine names itself, and what its hosts have named.
   DrainSet leaving;
+  std::uint64_t heard = 0;  // The `sequence` of the last message that `sender` took from `receiver`.
 
   [[nodiscard]] bool well_formed() const {
     return sender != Incarnation() && is_plausible(sent_at) && std::ranges::is_sorted(silent_spines);

@@ -1,5 +1,4 @@
 // What a collector sends to the leader while every ToR's demand changes in every period.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "collector/update_reader.h"
@@ -72,10 +71,10 @@ TEST(UpdatePace, NoBudgetIsLowEnoughToMakeRowsStale) {
   EXPECT_TRUE(starved.newest_arrived);
 }
 
-// Expected to fail: what is left of bug 95. `cluster init` allows no such budget, but a later edit can.
+// Bug 95. `cluster init` allows no such budget, but a later edit can.
 TEST(UpdatePace, ABudgetTooSmallForFreshRowsIsKeptToo) {
   const std::int64_t packets = flood(5'000, 1448).packets;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(packets, 5'000), "packets");
+  EXPECT_LE(packets, 5'000);
 }
 
 }  // namespace

@@ -12,7 +12,6 @@ class NotReadyError(Exception):
     pass
 
 
-@pytest.mark.xfail(reason="bug 761: heartbeats alone fill the network", strict=True, raises=NotReadyError)
 def test_a_cluster_becomes_ready_on_a_network_that_is_short_of_packets(binary):
     shape = "unshare --net tc qdisc add dev lo root tbf rate 1mbit burst 1mb limit 1mb"
     if subprocess.run(shape.split(), capture_output=True).returncode:

@@ -3,6 +3,7 @@
 import json
 import signal
 import subprocess
+import time
 from contextlib import contextmanager
 
 from live_support import wait_until, write_inputs
@@ -37,4 +38,18 @@ def test_switches_that_restart_in_turn_while_the_recorder_stalls_cut_no_pair_off
 def test_switches_that_die_together_cut_every_pair_off(rig, tmp_path):
     with replaying(rig, 4):
         rig.kill(*STATIC_AND_ROTOR)
+    assert unreachable_pairs(tmp_path) == 16 * 15
+
+
+def test_so_do_switches_that_fall_silent_together_while_the_recorder_stalls(rig, tmp_path):
+    """Bug 2810."""
+    with replaying(rig, 4) as replay:
+        replay.send_signal(signal.SIGSTOP)
+        for node in STATIC_AND_ROTOR:
+            rig.signal(node, signal.SIGRTMIN + 1)
+        rig.status_when(lambda status: status["unreachable_pairs"] == 16 * 15)
+        time.sleep(0.3)
+        for node in STATIC_AND_ROTOR:
+            rig.signal(node, signal.SIGRTMIN + 2)
+        rig.status_when(lambda status: status["unreachable_pairs"] == 0)
     assert unreachable_pairs(tmp_path) == 16 * 15

@@ -78,6 +78,49 @@ TEST(GatewayChoice, LeavesEachGatewayThatLosesTheSwitchAsSoonAsTheFirst) {
   }
 }
 
+// In 40 s in which the gateway in use fails to vouch for the switch for 0.4 s of each second, and what any
+// other says is `late_checks` old.
+int forced_moves_under_overload(GatewayChoice& choice, bool says_it_lacks, int late_checks) {
+  int moves = 0;
+  for (int check = 0; check < 640; ++check) {
+    const NodeId before = choice.current();
+    choice.check();
+    if (check % 16 >= 6) choice.heard(before);
+    if (check % 16 < 2 && says_it_lacks) choice.lacks(before);
+    if (const std::optional<NodeId> other = choice.candidate()) choice.heard(*other, late_checks);
+    moves += choice.current() != before ? 1 : 0;
+  }
+  return moves;
+}
+
+// Bug 761.
+TEST(GatewayChoice, StopsMovingWhenEveryGatewayIsSlow) {
+  for (const bool says_it_lacks : {false, true}) {
+    for (const int late_checks : {2, 6, 100}) {
+      GatewayChoice choice = at_home();
+      EXPECT_LE(forced_moves_under_overload(choice, says_it_lacks, late_checks), 5);
+    }
+  }
+}
+
+TEST(GatewayChoice, AfterOverloadStillLeavesADeadGatewayAtOnceAndASilentOneOnTime) {
+  GatewayChoice choice = at_home();
+  forced_moves_under_overload(choice, false, 6);
+  choice.lost(gateway(0));
+  choice.heard(gateway(1), 6);
+  EXPECT_EQ(choice.current(), gateway(1));
+  check_times(choice, GatewayChoice::kSilentChecks);
+  choice.heard(gateway(2));
+  EXPECT_EQ(choice.current(), gateway(2));
+}
+
+TEST(GatewayChoice, TakesEvenTheSlowestGatewayOnceItsOwnHasBeenSilentForALease) {
+  GatewayChoice choice = at_home();
+  check_times(choice, GatewayChoice::kSilentChecks + GatewayChoice::kMostChecksInDoubt);
+  choice.heard(gateway(1), 100);
+  EXPECT_EQ(choice.current(), gateway(1));
+}
+
 TEST(GatewayChoice, AsksSeldomWhileGatewaysAreTooBusyToAnswer) {
   GatewayChoice choice(HostId(0), 45);
   std::set<std::optional<NodeId>> asked;
@@ -279,6 +322,20 @@ TEST_F(GatewayTest, AHostMovesWhenItsGatewayFallsSilent) {
   expect_exchange_through(home_);
   home_.paused = true;
   expect_exchange_through(other_);
+}
+
+// Bug 761.
+TEST_F(GatewayTest, FramesThatWereHeldUpInTheOldGatewayDoNotDrawTheSwitchBack) {
+  expect_exchange_through(home_);
+  ASSERT_TRUE(eventually([&] { return host_.transport->detours().empty(); }));
+  home_.paused = true;
+  host_.transport->send(kSwitch, numbered<Uplink>(7));
+  connect(host_, spine_);
+  home_.paused = false;
+  ASSERT_TRUE(eventually([&] { return !spine_.heard.empty(); }));
+  home_.paused = true;
+  spine_.transport->send(kHost, numbered<Downlink>(5));
+  EXPECT_TRUE(eventually([&] { return !host_.heard.empty(); }));
 }
 
 }  // namespace

@@ -1,6 +1,4 @@
 // Retargeting while a leader's links, or those of every replica, are slow, lossy, cut or flapping.
-#include <gtest/gtest-spi.h>
-
 #include "sim/carrying.h"
 
 namespace heliostat::operating {
@@ -55,6 +53,27 @@ class BadLinks : public Carrying {
         }
       }
     }
+  }
+  // On a crowded machine, every replica's answers often wait for a processor. The kernels of those that are
+  // `lossy` also send a fifth of their packets again.
+  void stall_for(Duration span, const std::vector<NodeId>& lossy, double stalling = 0.5) {
+    for (const Time end = simulator_.now() + span; simulator_.now() < end; wait(5ms)) {
+      conditions_.resending.clear();
+      for (const NodeId id : replicas_) {
+        for (const NodeId peer : timed_nodes()) {
+          const auto resend = [&](NodeId from, NodeId to) {
+            if (std::ranges::count(lossy, id) == 0 || !resent_.chance(0.2)) return 0ms;
+            conditions_.resending.emplace(from, to);
+            return 12ms;
+          };
+          conditions_.slow[{id, peer}] = resent_.chance(stalling) ? 10ms : 0ms;
+          conditions_.slow[{id, peer}] += resend(id, peer);
+          conditions_.slow[{peer, id}] = resend(peer, id);
+        }
+      }
+    }
+    conditions_.slow.clear();
+    conditions_.resending.clear();
   }
   // Asks again if the lead moves meanwhile.
   NodeId next_leader() {
@@ -121,20 +140,24 @@ TEST_F(BadLinks, SoDoesEachWhoseLostPacketsAreSentAgain) {
   }
 }
 
-// Bug 970 is open. On a crowded machine, every replica's answers often wait for a processor.
-TEST_F(BadLinks, SoShouldOneWhoseLossesHideAmongEveryonesStalls) {
-  for (const Time end = simulator_.now() + 500ms; simulator_.now() < end; wait(5ms)) {
-    for (const NodeId id : replicas_) {
-      for (const NodeId peer : timed_nodes()) {
-        const auto resend = [&] { return id == first_ && resent_.chance(0.2) ? 12ms : 0ms; };
-        conditions_.slow[{id, peer}] = resent_.chance(0.5) ? 10ms : 0ms;
-        conditions_.slow[{id, peer}] += resend();
-        conditions_.slow[{peer, id}] = resend();
-      }
-    }
+// Bug 970.
+TEST_F(BadLinks, SoDoesEachWhoseLossesHideAmongEveryonesStalls) {
+  for (int turn = 0; turn < 10; ++turn) {
+    const NodeId lossy = next_leader();
+    stall_for(500ms, {lossy});
+    ASSERT_NE(next_leader(), lossy) << turn;
+    wait(2s);
   }
-  conditions_.slow.clear();
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(next_leader(), first_), "next_leader");
+}
+
+TEST_F(BadLinks, CountedLossesThatEveryReplicaHasMoveNothing) {
+  stall_for(10s, replicas_, 1);
+  EXPECT_EQ(term(), first_term_);
+}
+
+TEST_F(BadLinks, CountedLossesThatComeWithTheLeadMoveItOnce) {
+  for (int look = 0; look < 200; ++look) stall_for(20ms, {next_leader()}, 1);
+  EXPECT_EQ(term(), first_term_ + 1);
 }
 
 TEST_F(BadLinks, BriefLossesMoveNothing) {
@@ -241,6 +264,9 @@ TEST_F(BadLinks, ASilenceThatComesWithTheLeadMovesItOnceInASecond) {
     conditions_.cut.clear();
     cut_from(leading, switches());
   }
+  EXPECT_EQ(term(), first_term_ + 1);
+  conditions_.cut.clear();
+  wait(2s);
   EXPECT_EQ(term(), first_term_ + 1);
 }
 

@@ -40,6 +40,9 @@ class Partition : public Conditions {
 
   Delays carry(Time /*now*/, NodeId from, NodeId to, const Message* /*message*/) override {
     if (cut.contains({from, to})) return {};
+    ConnectionState& state = connections_[std::minmax(from, to)];
+    const std::uint32_t copies = resending.contains({from, to}) ? 1 : 0;
+    state = {state.packets + 1 + copies, state.resent + copies};
     const bool with_client = from.role == Role::kClient || to.role == Role::kClient;
     if ((lossy.contains(from) || lossy.contains(to)) && !with_client && losses_.chance(0.2)) return {};
     if (const auto link = slow.find({from, to}); link != slow.end()) return {link->second};
@@ -51,6 +54,11 @@ class Partition : public Conditions {
                                                                                       : Delays{0ns};
   }
 
+  [[nodiscard]] std::optional<ConnectionState> connection(NodeId from, NodeId to) const override {
+    const auto found = connections_.find(std::minmax(from, to));
+    return found != connections_.end() ? std::optional(found->second) : std::nullopt;
+  }
+
   Duration sync_time(Time now, NodeId node) override {
     return hung_disks.contains(node) ? 1h : Conditions::sync_time(now, node);
   }
@@ -60,9 +68,11 @@ class Partition : public Conditions {
   bool from_switches = false;
   std::set<std::pair<NodeId, NodeId>> cut;  // Single links besides, each from a sender to a receiver.
   std::map<std::pair<NodeId, NodeId>, Duration> slow;
-  std::set<NodeId> lossy;  // Their links lose a fifth of the messages, each way.
+  std::set<NodeId> lossy;                         // Their links lose a fifth of the messages, each way.
+  std::set<std::pair<NodeId, NodeId>> resending;  // Each message on these counts as sent twice.
 
  private:
+  std::map<std::pair<NodeId, NodeId>, ConnectionState> connections_;
   Random losses_{1};
 };
 

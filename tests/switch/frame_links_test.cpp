@@ -199,6 +199,26 @@ TEST_F(HostsEnd, DoesNotDeliverWhatASpineWroteOffDuringItsPause) {
   EXPECT_EQ(record.recent.dropped[DropCause::kLinkLost], ByteCounter()) << "the spine has shown them";
 }
 
+// Bug 2810.
+TEST_F(HostsEnd, NorIfItTakesLongToReadWhatWaited) {
+  const Duration lease = site_.fabric.control.lease;
+  const Time woken = kStart + (2 * lease);
+  Outbox out;
+  links_.sweep(kStart + site_.fabric.control.heartbeat(), kSpine);
+  links_.flush(woken, {}, {}, out);
+  const std::uint64_t first_since = take_sent<Frames>(out, node_of(SpineId(0))).at(0).sequence;
+
+  Frames frames{.sender = kSpineBoot,
+                .receiver = Incarnation(1),
+                .sequence = 3,
+                .sent_at = Time(10ms),
+                .heard = first_since - 1};
+  frames.traffic.add_spread(Round(), Bytes(500));
+  EXPECT_FALSE(links_.admit(woken + (lease * 3 / 4), kSpine, frames));
+  frames.heard = first_since;
+  EXPECT_TRUE(links_.admit(woken + (lease * 3 / 4), kSpine, frames));
+}
+
 TEST_F(HostsEnd, HearsASpineAgainSoonAfterItsOwnClockHasJumped) {
   const Duration lease = site_.fabric.control.lease;
   const Time jumped = kStart + (100 * lease);

@@ -5,6 +5,7 @@ namespace {
 
 constexpr Duration kProbeEvery = 1s;
 constexpr Duration kCalmAfter = 5s;
+constexpr int kTripsBetweenSearches = 16;
 
 // How long a collector may take over its first answer, for which a connection may have to be opened.
 Duration patience(const ControlSettings& control) {
@@ -54,6 +55,8 @@ void Reporter::follow(const HostOrders& orders) {
 void Reporter::heard_by(Time now, std::uint32_t collector, const ReportsHeard& heard) {
   if (collector >= clocks_.size()) return;
   if (heard.clock) clocks_[collector].take(now, *heard.clock);
+  if (heard.clock && heard.clock->echo)
+    trip_ = std::clamp<Duration>(now - *heard.clock->echo, 0s, control_.quiet_after);
   if (collector == home_ && collector_ != home_ && !(heard.cut_off && connected_)) move_to(now, home_);
   if (collector != collector_) {
     if (search_ && !search_->found && !heard.cut_off) {
@@ -71,7 +74,8 @@ void Reporter::heard_by(Time now, std::uint32_t collector, const ReportsHeard& h
 
 void Reporter::consider_leaving(Time now, bool cut_off) {
   if (!cut_off) return search_.reset();
-  if (!search_) search_ = Search{.ask_at = now};
+  // On a slow network every collector finds reports too old now and then, and each search slows it more.
+  if (!search_) search_ = Search{.ask_at = std::max(now, searched_at_ + kTripsBetweenSearches * trip_)};
   // A new leader may just have reached the other first.
   if (!search_->found || now < search_->found_at + control_.heartbeat()) return;
   move_to(now, *search_->found);
@@ -87,6 +91,7 @@ void Reporter::search(Time now, Outbox& out) {
   send({}, static_cast<std::uint32_t>((collector_ + 1 + (nth % (collectors - 1))) % collectors), out);
   search_->pause = std::min(search_->pause + patience(control_), longest_pause(site_.layout));
   search_->ask_at = now + search_->pause;
+  searched_at_ = now;
 }
 
 void Reporter::disconnected(Time now, NodeId peer) {
@@ -176,7 +181,8 @@ void Reporter::report_periodic(Time now, Outbox& out) {
   // Counted in reports sent, so that a host that was itself held up does not blame its collector.
   unanswered_ += interval;
   // If the last move did not help, all collectors are probably slow, and handshakes would slow them more.
-  const Duration borne = now < moved_at_ + kCalmAfter ? patience(control_) : longest_silence(control_);
+  const Duration borne =
+      now < moved_at_ + kCalmAfter ? std::max(patience(control_), 2 * trip_) : longest_silence(control_);
   if (connected_ && unanswered_ >= borne) give_up_at_ = now;
   slice_due_ = slices_.next_after(now);
 }

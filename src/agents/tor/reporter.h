@@ -70,6 +70,8 @@ class Reporter {
   Time moved_at_ = kLongAgo;
   Duration extra_patience_{};
   Duration unanswered_{};  // The time that the periodic reports since the last answer stand for.
+  Duration trip_{};        // Of the last answer, from whichever collector.
+  Time searched_at_ = kLongAgo;
   Time probe_at_;
   std::optional<Search> search_;
 };

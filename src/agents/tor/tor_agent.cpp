@@ -69,6 +69,10 @@ Time TorAgent::tick(Time now, Outbox& out) {
   out.flush();
   circuits_.keep_books();
   const Time driver_due = driver_->advance(now, out);
+  if (std::vector<SpineId> lost = driver_->lost_spines(); lost != lost_spines_) {
+    lost_spines_ = std::move(lost);
+    events_.add(SpinesLost{now, lost_spines_});
+  }
   read_intakes();
   for (const BadPackets& bad : driver_->take_bad_packets()) {
     if (bad_packets_.add(now, bad)) sessions_.pending(bad.spine).lossy.push_back(bad.tor);

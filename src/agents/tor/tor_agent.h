@@ -67,6 +67,7 @@ class TorAgent final : public Node, private LeaseListener {
   BadPacketWatch bad_packets_;
   std::vector<std::pair<NodeId, RecordRequest>> observers_;
   std::vector<std::pair<SpineId, PortGrant>> unreleased_;  // Asked for, and still draining.
+  std::vector<SpineId> lost_spines_;                       // As in the last such event.
   Time due_ = kNever;                                      // Of the next tick.
 };
 

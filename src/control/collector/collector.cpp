@@ -6,6 +6,7 @@
 #include "control/collector/row_change.h"
 #include "control/collector/unsent_rows.h"
 #include "control/collector/update_pace.h"
+#include "protocol/row_life.h"
 
 namespace heliostat {
 namespace {
@@ -124,7 +125,7 @@ class Collector final : public Node {
     if (!reports.rows.empty()) host.heard_at = std::max(host.heard_at, measured_at);
     if (now >= host.answered_at + control_.report_period * 3 / 4) {
       host.answered_at = now;
-      const bool useless = cut_off(now, !reports.rows.empty()) || now > measured_at + control_.stale_after;
+      const bool useless = cut_off(now, !reports.rows.empty()) || now > measured_at + row_life_;
       out.send(node_of(id),
                ReportsHeard{leader_, useless, orders_for(host), orders_.has_value(),
                             ClockReading{now, reports.stamp.sent_at}, orders_are_old(now), unconfirmed_});
@@ -217,7 +218,7 @@ class Collector final : public Node {
     }
   }
 
-  [[nodiscard]] Duration stale_after() const { return control_.stale_after + distance_.get(); }
+  [[nodiscard]] Duration stale_after() const { return row_life_ + distance_.get(); }
 
   [[nodiscard]] bool is_fresh(Time now, const Row& row) const { return now <= row.heard_at + stale_after(); }
 
@@ -290,6 +291,7 @@ class Collector final : public Node {
   const ControlSettings& control_;
   Duration pause_;  // Between two updates to the leader.
   Incarnation boot_;
+  Duration row_life_ = row_life(site_);
   Distance distance_{control_.quiet_after};
   IdVector<TorId, Row> rows_;
   IdVector<TorId, StampedRow> passed_on_;

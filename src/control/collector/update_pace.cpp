@@ -1,5 +1,7 @@
 #include "control/collector/update_pace.h"
 
+#include "protocol/row_life.h"
+
 namespace heliostat {
 namespace {
 
@@ -13,7 +15,7 @@ constexpr Duration kSavedFor = 80ms;
 // A longer wait would make the rows stale, and so stop the planning that the budget is there to protect.
 UpdatePace::UpdatePace(const Site& site, std::size_t packet_bytes)
     : packet_bytes_(static_cast<std::int64_t>(packet_bytes)),
-      longest_wait_((site.fabric.control.stale_after - site.fabric.control.report_period) / 2) {
+      longest_wait_((row_life(site) - site.fabric.control.report_period) / 2) {
   if (site.packet_budget == 0) return;
   const auto collectors = static_cast<std::int64_t>(site.layout.collectors);
   per_packet_ = Duration(1s) * collectors * 100 / (kRowsPercent * site.packet_budget);

@@ -71,10 +71,20 @@ bool FrameLinks::admit(Time now, Peer peer, Frames& frames) {
 // Each end writes off what it has sent to one that is silent for a lease. If that was only paused, it must
 // not pass those bytes on too. The next message then shows them as lost.
 bool FrameLinks::is_written_off(Time now, Link& link, const Frames& frames) const {
-  if (link.peer == Incarnation()) return false;
-  if (was_silent(now, link)) link.woke_at = now;
-  // What waited is read at once. If the clock only jumped, `lag` is wrong, and all frames would seem old.
-  return now < link.woke_at + (control_.lease / 2) && link.woke_at > frames.sent_at + link.lag;
+  const bool open = link.peer != Incarnation();
+  if (open) note_waking(now, link);
+  if (link.woke_at <= frames.sent_at + link.lag) return false;
+  // If the clock only jumped, `lag` is wrong, and all frames seem old. But the peer then soon shows that it
+  // has heard us since, however long we take to read what came before.
+  if ((open || calls()) && frames.receiver == boot_ && frames.heard != 0)
+    return frames.heard <= link.last_before_waking;
+  return open && now < link.woke_at + (control_.lease / 2);
+}
+
+void FrameLinks::note_waking(Time now, Link& link) const {
+  if (!was_silent(now, link)) return;
+  link.woke_at = now;
+  link.last_before_waking = link.last_sequence;
 }
 
 bool FrameLinks::was_silent(Time now, const Link& link) const {
@@ -172,7 +182,7 @@ void FrameLinks::flush(Time now, std::span<const HostId> quiet_hosts, std::span<
       drop_pending(now, link);
       if (!calls()) return;
     }
-    if (was_silent(now, link)) link.woke_at = now;
+    note_waking(now, link);
     link.sent_at = now;
     out.send({peer_role_, peer.value}, Frames{boot_,
                                               link.peer,
@@ -186,7 +196,8 @@ void FrameLinks::flush(Time now, std::span<const HostId> quiet_hosts, std::span<
                                               now,
                                               {silent_spines.begin(), silent_spines.end()},
                                               relay_.news_for(peer.value),
-                                              leaving_});
+                                              leaving_,
+                                              before.last_sequence});
   });
   recent_.note(now, shown());
 }

@@ -86,7 +86,8 @@ class FrameLinks {
     std::uint64_t last_sequence = 0;
     Time heard_at = kLongAgo;
     Time sent_at = kLongAgo;
-    Time woke_at = kLongAgo;  // When we last ended a silence of a lease or more.
+    Time woke_at = kLongAgo;               // When we last ended a silence of a lease or more.
+    std::uint64_t last_before_waking = 0;  // As `last_sequence`.
     Duration lag{};  // Of the last message: from when it was sent, by the peer's clock, until it came.
     std::optional<Duration> excused;  // Of our last stall, unless the peer has been heard since.
     Traffic pending;
@@ -96,6 +97,7 @@ class FrameLinks {
   Account& account(Peer peer, Incarnation incarnation);
   void close(Peer peer, DropCause cause);
   bool is_written_off(Time now, Link& link, const Frames& frames) const;
+  void note_waking(Time now, Link& link) const;
   [[nodiscard]] bool was_silent(Time now, const Link& link) const;
   void show_lost_held(Account& sender, const Frames& frames);
   void drop_pending(Time now, Link& link);

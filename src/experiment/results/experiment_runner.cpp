@@ -67,8 +67,10 @@ class PollingRunner final : public ExperimentRunner {
     if (record->leading && std::exchange(revision_, record->revision) != record->revision) next_status_ = now;
     if (phase_ == Phase::kClosing && from.role == Role::kSwitch)
       return recorder_.take_stages(now, from, *arrival, *record);
-    if (from.role == Role::kTor && record->host)
+    if (from.role == Role::kTor && record->host) {
       outages_.take(HostId(from.index), record->as_of, *record->host);
+      if (phase_ != Phase::kWaiting) outages_.take_events(HostId(from.index), *record, arrival->clock_ahead);
+    }
     recorder_.take(now, from, *arrival, std::move(*record));
   }
 

@@ -43,6 +43,9 @@ class Conditions {
   [[nodiscard]] virtual Pace pace(NodeId /*from*/, NodeId /*to*/) const { return {}; }
   // A further delay for one write. Unlike those of carry(), it also holds up the writes behind it.
   [[nodiscard]] virtual Duration jitter(Time /*now*/, NodeId /*from*/, NodeId /*to*/) const { return {}; }
+  [[nodiscard]] virtual std::optional<ConnectionState> connection(NodeId /*from*/, NodeId /*to*/) const {
+    return std::nullopt;
+  }
 
   virtual Duration sync_time(Time /*now*/, NodeId /*node*/) { return settings_.disk_sync; }
   // Gives an operation its lasting effect. Returns the error to report, or nothing.

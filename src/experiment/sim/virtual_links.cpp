@@ -36,6 +36,8 @@ void VirtualLinks::queue(NodeId to, Message message, Bytes size) {
     link.packer.pack(*reports, packed);
     size = Bytes(std::ssize(packed));
   }
+  if (auto* echo = std::get_if<Echo>(&message); echo != nullptr && echo->is_answer)
+    echo->connection = conditions_.connection(owner_, to);
   if (link.queued.empty()) waiting_.push_back(to);
   link.open = true;
   link.urgent |= is_urgent(message);

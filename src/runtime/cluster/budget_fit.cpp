@@ -2,22 +2,10 @@
 
 #include "fabric/toml_file.h"
 #include "protocol/report_routes.h"
-#include "protocol/row_changes.h"
+#include "protocol/row_life.h"
 
 namespace heliostat {
 namespace {
-
-// Of the budget. The leader's other connections need the rest at their slowest.
-constexpr std::int64_t kUnslowedPercent = 80;
-constexpr Duration kMostStaleAfter = 2s;
-
-// One from every ToR.
-std::int64_t packets_of_full_rows(const Fabric& fabric) {
-  const std::size_t pairs = most_row_entries(fabric.demand_aware.spines);
-  // A pair that pauses takes one byte more.
-  const auto row_bytes = static_cast<std::int64_t>(whole_row_bytes(pairs) + pairs);
-  return 1 + (static_cast<std::int64_t>(fabric.tors) * row_bytes / kOrdinaryPacketBytes);
-}
 
 struct BudgetShortfall {
   std::int64_t needed = 0;
@@ -26,20 +14,9 @@ struct BudgetShortfall {
 
 std::optional<BudgetShortfall> shortfall_of(const Fabric& fabric, std::int64_t packet_budget) {
   if (packet_budget == 0) return std::nullopt;
-  const ControlSettings& control = fabric.control;
-  const std::int64_t rows = packets_of_full_rows(fabric);
-  // The longest waits are those of Pace and UpdatePace.
-  const std::int64_t heartbeats = static_cast<std::int64_t>(fabric.consensus.replicas - 1) * Duration(12s) /
-                                  fabric.consensus.election_timeout;
-  const auto budget_for = [&](Duration stale_after) {
-    const Duration round = std::max(control.report_period, (stale_after - control.report_period) / 2);
-    return 1 + ((heartbeats + 1 + rows * Duration(1s) / round) * 100 / kUnslowedPercent);
-  };
-  const std::int64_t needed = budget_for(control.stale_after);
+  const std::int64_t needed = budget_for_rows(fabric, fabric.control.stale_after);
   if (needed <= packet_budget) return std::nullopt;
-  Duration enough = control.stale_after;
-  while (budget_for(enough) > packet_budget && enough <= kMostStaleAfter) enough += 1ms;
-  return BudgetShortfall{needed, enough <= kMostStaleAfter ? std::optional(enough) : std::nullopt};
+  return BudgetShortfall{needed, least_row_life(fabric, packet_budget)};
 }
 
 // Whether hosts still hear their collectors and switches in time when every connection is at its slowest.

@@ -7,11 +7,11 @@
 namespace heliostat {
 
 enum class FrameKind : std::uint8_t {
-  kMessage,    // An encoded Message.
-  kRelayed,    // The same, between a host and a switch by way of a gateway.
-  kPeerGone,   // From a gateway: its connection to `far_end` broke.
-  kHeartbeat,  // A gateway's to its hosts has a byte for each spine: whether it hears that. Others are empty.
-  kHandover,   // Between a host and a switch by way of a gateway: see gateway_route.h.
+  kMessage,       // An encoded Message.
+  kRelayed,       // The same, between a host and a switch by way of a gateway.
+  kPeerGone,      // From a gateway: its connection to `far_end` broke.
+  kHeartbeat,     // To or from a gateway: see routing.cpp.
+  kHandover,      // Between a host and a switch by way of a gateway: see gateway_route.h.
   kUsageRequest,  // From a client: the time by its clock.
   kUsage,         // An encoded ProcessUsage.
   kRestart,       // From a client: exit, for the supervisor to start the process again.
@@ -25,8 +25,9 @@ enum class FrameKind : std::uint8_t {
 struct FrameHeader {
   std::uint32_t payload_bytes = 0;
   FrameKind kind = FrameKind::kMessage;
-  std::uint8_t urgent = 1;    // If 0, it may wait to share a packet.
-  std::uint16_t far_end = 0;  // The host or switch on the other side of the gateway.
+  std::uint8_t urgent : 1 = 1;  // If 0, it may wait to share a packet.
+  std::uint8_t move : 7 = 0;    // Of a host's relayed frame: see gateway_route.h.
+  std::uint16_t far_end = 0;    // The host or switch on the other side of the gateway.
 };
 static_assert(sizeof(FrameHeader) == 8);
 

@@ -13,11 +13,15 @@ std::optional<NodeId> GatewayChoice::candidate() const {
   return gateway_of(host_, candidate_, gateways_);
 }
 
-void GatewayChoice::heard(NodeId gateway) {
-  ever_heard_ = true;
+void GatewayChoice::heard(NodeId gateway, int late_checks) {
+  constexpr int kChecksPerLateCheck = 4;
+  const bool has_session = std::exchange(ever_heard_, true);
   if (gateway == home()) home_silent_checks_ = 0;
   if (gateway == current()) return settle_on(current_);
   if (!candidate() && (gateway != home() || home_well_checks_ < kChecksOfProbation)) return;
+  if (candidate() && has_session &&
+      checks_in_doubt_ < std::min(kChecksPerLateCheck * late_checks, kMostChecksInDoubt))
+    return;
   for (std::size_t preference = 0; preference < gateways_; ++preference) {
     if (gateway_of(host_, preference, gateways_) != gateway) continue;
     forced_ = candidate().has_value();
@@ -38,6 +42,7 @@ void GatewayChoice::lacks_all(NodeId gateway) {
 
 void GatewayChoice::lost(NodeId gateway) {
   if (gateway == home()) home_well_checks_ = 0;
+  if (gateway == current()) checks_in_doubt_ = kMostChecksInDoubt;
   if (gateway == candidate().value_or(current())) try_next();
 }
 
@@ -46,6 +51,7 @@ void GatewayChoice::check() {
   home_silent_checks_ = std::min(home_silent_checks_ + 1, kSilentChecks);
   home_well_checks_ =
       home_silent_checks_ < kSilentChecks ? std::min(home_well_checks_ + 1, kChecksOfProbation) : 0;
+  if (candidate()) checks_in_doubt_ = std::min(checks_in_doubt_ + 1, kMostChecksInDoubt);
   if (--checks_left_ > 0) return;
   if (!ever_heard_ && candidate()) trial_ = std::max(trial_, kChecksPerTrialAtStart);
   try_next();
@@ -70,6 +76,7 @@ void GatewayChoice::settle_on(std::size_t preference) {
   checks_left_ = kSilentChecks;
   trial_ = kChecksPerTrial;
   refusals_ = 0;
+  checks_in_doubt_ = 0;
   candidate_lacks_ = false;
 }
 

@@ -12,10 +12,16 @@ NodeId gateway_of(HostId host, std::size_t preference, std::size_t gateways);
 // Which gateway a host uses for one switch. A forced move costs the host its session, so it leaves a gateway
 // only for one that has said that it hears the switch. It returns home once home has said so for a while,
 // which keeps the load even.
+//
+// Under overload every gateway seems silent now and then, and moves add to the load. So a silence counts
+// against a gateway only as far as another does better: one that answers promptly is taken at once, and one
+// that is itself late only when the silence has gone on for several times as long.
 class GatewayChoice {
  public:
   // Silence is counted in checks, not in time, so that a host which stalls does not blame its gateway.
   static constexpr int kSilentChecks = 4;
+  // After these too, a lease has passed by default. The session is then lost anyway, and any gateway will do.
+  static constexpr int kMostChecksInDoubt = 12;
   static constexpr int kChecksPerTrial = 8;
   static constexpr int kMostChecksPerTrial = 512;
   static constexpr int kChecksOfProbation = 16;
@@ -28,8 +34,9 @@ class GatewayChoice {
 
   GatewayChoice(HostId host, std::size_t gateways) : host_(host), gateways_(gateways) {}
 
-  // The gateway has said that it hears the switch, or that it does not.
-  void heard(NodeId gateway);
+  // The gateway has said that it hears the switch, or that it does not. `late_checks` is how much older that
+  // news is than a gateway with nothing queued would have given.
+  void heard(NodeId gateway, int late_checks = 0);
   void lacks(NodeId gateway);
   // It hears no switch at all, which says nothing against this one. So the next gateway is asked sooner.
   void lacks_all(NodeId gateway);
@@ -55,6 +62,7 @@ class GatewayChoice {
   std::size_t candidate_ = 0;
   std::size_t refusals_ = 0;           // Trials of this search whose candidate lacked the switch.
   int checks_left_ = kChecksPerTrial;  // Until the next candidate is tried.
+  int checks_in_doubt_ = 0;
   int trial_ = kChecksPerTrial;
   int checks_of_start_ = kChecksAtStart;
   int home_silent_checks_ = 0;

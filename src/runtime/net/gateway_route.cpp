@@ -1,11 +1,14 @@
 #include "runtime/net/gateway_route.h"
 
 #include "base/codec.h"
+#include "runtime/net/gateway_choice.h"
 
 namespace heliostat {
 namespace {
 
-constexpr int kChecksPerHandover = 4;
+// A handover is given up once the old way falls silent, and not while its answer may only be queued there.
+constexpr int kMostChecksPerHandover = 16;
+constexpr int kMoveNumbers = 128;  // As many as a frame's header holds.
 
 }  // namespace
 
@@ -17,24 +20,36 @@ void GatewayRoute::send_handover() const {
 
 void GatewayRoute::hand_over(NodeId gateway) {
   next_ = gateway;
-  checks_left_ = kChecksPerHandover;
+  checks_left_ = kMostChecksPerHandover;
+  silent_checks_ = 0;
   send_handover();
 }
 
 void GatewayRoute::move_to(NodeId gateway) {
+  if (!at_switch()) move_ = (move_ + 1) % kMoveNumbers;
   in_ = out_ = gateway;
   next_.reset();
   for (const std::string& payload : std::exchange(early_, {})) ports_->deliver(far_end_, payload);
 }
 
+// A host that has restarted counts its moves afresh, but then the way that it last used is gone or silent.
+void GatewayRoute::follow_host(NodeId gateway, std::uint8_t move) {
+  const bool is_older = (move + kMoveNumbers - move_) % kMoveNumbers > kMoveNumbers / 2;
+  if (gateway != in_) {
+    if (is_older && in_ != far_end_ && silent_checks_ < GatewayChoice::kSilentChecks) return;
+    move_to(gateway);
+  }
+  move_ = move;
+}
+
 bool GatewayRoute::take(NodeId gateway, const Frame& frame) {
-  const bool at_switch = far_end_.role == Role::kTor;
   if (frame.header.kind == FrameKind::kRelayed) {
     if (gateway == next_) {
       early_.emplace_back(frame.payload);
       return true;
     }
-    if (at_switch && gateway != in_) move_to(gateway);  // A switch follows the host.
+    if (at_switch()) follow_host(gateway, frame.header.move);
+    if (gateway == in_) silent_checks_ = 0;
     ports_->deliver(far_end_, frame.payload);
     return true;
   }
@@ -43,9 +58,9 @@ bool GatewayRoute::take(NodeId gateway, const Frame& frame) {
   const NodeId named{Role::kGateway, *index};
   if (gateway != in_ || named == in_) return true;
   if (named == next_) {
-    if (!at_switch) send_handover();
+    if (!at_switch()) send_handover();
     move_to(named);
-  } else if (at_switch) {
+  } else if (at_switch()) {
     hand_over(named);
     out_ = named;
   }
@@ -59,7 +74,8 @@ bool GatewayRoute::lost(NodeId gateway) {
 }
 
 void GatewayRoute::check() {
-  if (next_ && --checks_left_ == 0) move_to(*next_);
+  silent_checks_ = std::min(silent_checks_ + 1, GatewayChoice::kSilentChecks);
+  if (next_ && (--checks_left_ == 0 || silent_checks_ == GatewayChoice::kSilentChecks)) move_to(*next_);
 }
 
 }  // namespace heliostat

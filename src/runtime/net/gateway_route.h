@@ -16,6 +16,9 @@ namespace heliostat {
 //   3. The host answers, and does the same.
 //
 // Until an end has had the other's answer, it holds back what comes by the new gateway.
+//
+// A host may also move with no handover, and the switch then follows its frames. Those carry the number of
+// the host's last move, so that one which was held up in the old gateway does not draw the switch back.
 class GatewayRoute {
  public:
   // `ports` outlives this. `via` is the first gateway, or `far_end` itself.
@@ -23,6 +26,7 @@ class GatewayRoute {
       : ports_(&ports), far_end_(far_end), in_(via), out_(via) {}
 
   [[nodiscard]] NodeId next_hop() const { return out_; }
+  [[nodiscard]] std::uint8_t move_number() const { return move_; }
   [[nodiscard]] NodeId target() const { return next_.value_or(in_); }
   [[nodiscard]] bool uses(NodeId gateway) const { return gateway == in_ || gateway == next_; }
   [[nodiscard]] bool handing_over() const { return next_.has_value(); }
@@ -40,6 +44,8 @@ class GatewayRoute {
 
  private:
   void send_handover() const;
+  void follow_host(NodeId gateway, std::uint8_t move);
+  [[nodiscard]] bool at_switch() const { return far_end_.role == Role::kTor; }
 
   const Routing::Ports* ports_;
   NodeId far_end_;
@@ -48,6 +54,8 @@ class GatewayRoute {
   std::optional<NodeId> next_;
   std::vector<std::string> early_;  // No more than comes in `checks_left_`.
   int checks_left_ = 0;
+  int silent_checks_ = 0;  // Of `in_`.
+  std::uint8_t move_ = 0;
 };
 
 }  // namespace heliostat

@@ -64,4 +64,19 @@ Pace pace_between(const Cluster& cluster, Role one, Role other) {
   return {budget_of(cluster), cluster.site->fabric, one, other};
 }
 
+Crowding::Limits crowding_limits(const Cluster& cluster, Role one, Role other) {
+  const Fabric& fabric = cluster.site->fabric;
+  const auto joins = [&](Role role) { return one == role || other == role; };
+  const Duration heartbeat = fabric.control.heartbeat();
+  if (cluster.packet_budget == 0 || joins(Role::kClient)) return {};
+  if (one == Role::kController && other == Role::kController) return {fabric.consensus.election_timeout / 3};
+  const Duration turn = fabric.control.lease / 2;
+  if (joins(Role::kCollector)) return {std::min(fabric.control.stale_after / 2, 2 * heartbeat), turn};
+  // A host's reports reach the leader through its collector too.
+  if (joins(Role::kTor) && joins(Role::kController)) return {4 * heartbeat, turn};
+  // A heartbeat may wait on both sides of a gateway, and a silence of four is a failure. Switches get most of
+  // that, as they have most of the connections.
+  return {joins(Role::kSwitch) ? heartbeat * 9 / 4 : heartbeat, turn};
+}
+
 }  // namespace heliostat

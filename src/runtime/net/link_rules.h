@@ -6,6 +6,7 @@
 
 #include "protocol/pace.h"
 #include "runtime/cluster/cluster.h"
+#include "runtime/net/crowding.h"
 
 namespace heliostat {
 
@@ -23,5 +24,7 @@ PacketBudget budget_of(const Roster& roster);
 // Both as in protocol/pace.h, for the cluster's packet budget.
 Duration write_gap(const Roster& roster, const Fabric& fabric, Role role);
 Pace pace_between(const Cluster& cluster, Role one, Role other);
+// How far a connection may slow down on a crowded network before one end would seem silent to the other.
+Crowding::Limits crowding_limits(const Cluster& cluster, Role one, Role other);
 
 }  // namespace heliostat

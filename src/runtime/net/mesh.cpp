@@ -10,8 +10,12 @@
 namespace heliostat {
 namespace {
 
-// Under the kernel's own 1 s wait for an answer, so that a healed partition is found sooner.
-constexpr Duration kConnectPatience = 500ms;
+// Under the kernel's own 1 s wait for an answer, so that a healed partition is found sooner. But if many
+// peers stay out of reach the network may be full, and then no such dial would ever be answered in time.
+Duration connect_patience(Duration down_for, std::int64_t dials) {
+  constexpr Duration kLeast = 500ms;
+  return std::clamp(down_for, kLeast, kLeast * std::clamp<std::int64_t>(dials / 4, 1, 8));
+}
 
 // Short while a peer may be restarting, and longer once it has stayed away.
 Duration pause_between_dials(Duration down_for) { return std::clamp<Duration>(down_for / 100, 10ms, 250ms); }
@@ -48,7 +52,11 @@ Result<> Mesh::listen(const Address& address) {
 
 Mesh::Peer& Mesh::peer_of(NodeId id) {
   std::unique_ptr<Peer>& peer = peers_[id];
-  if (!peer) peer = std::make_unique<Peer>(id, pace_between(cluster_, self_.role, id.role));
+  if (!peer) {
+    peer = std::make_unique<Peer>(
+        id, pace_between(cluster_, self_.role, id.role),
+        Crowding(network_, crowding_limits(cluster_, self_.role, id.role), dials(self_, id)));
+  }
   return *peer;
 }
 
@@ -77,9 +85,18 @@ bool Mesh::connected(NodeId id) const {
   return found != peers_.end() && found->second->established;
 }
 
-Duration Mesh::trip(NodeId id) const {
+Duration Mesh::trip(Time now, NodeId id) const {
   const auto found = peers_.find(id);
-  return found != peers_.end() && found->second->established ? found->second->gauge.trip() : 0s;
+  if (found == peers_.end() || !found->second->established) return 0s;
+  return found->second->crowding.active(now) ? 0s : found->second->gauge.trip();
+}
+
+ConnectionState Mesh::complete(NodeId id, ConnectionState state) const {
+  const auto found = peers_.find(id);
+  if (found == peers_.end() || !found->second->established) return state;
+  const TcpState own = tcp_state(found->second->connection->socket());
+  return {state.packets + own.packets, state.resent + own.resent,
+          std::max(state.write_cycle, found->second->crowding.cycle(clock_now()))};
 }
 
 std::vector<NodeId> Mesh::connected_processes() const {
@@ -207,7 +224,7 @@ Time Mesh::settle(Peer& peer, Time now) {
 Time Mesh::write(Peer& peer, Time now) {
   if (peer.queued.empty() || peer.write_error) return kNever;
   peer.pace.restrain(std::max(budget_.restraint_percent(), peer.restraint_percent));
-  const Time due = peer.pace.due(peer.queued_urgent);
+  const Time due = std::max(peer.pace.due(peer.queued_urgent), peer.crowding.due(now));
   if (now < due) return due;
   if (const auto times = peer.pace.adapts() ? peer.gauge.stamp(now) : std::nullopt) {
     peer.queued += bytes_of(FrameHeader{sizeof(PaceStamp), FrameKind::kStamp});
@@ -219,6 +236,10 @@ Time Mesh::write(Peer& peer, Time now) {
     return now;
   }
   peer.pace.wrote(now, static_cast<std::int64_t>(1 + (peer.queued.size() / peer.packet_bytes)));
+  peer.crowding.wrote(now);
+  if (peer.crowding.wants_look_unanswered(now))
+    peer.crowding.note_unanswered(now, tcp_state(peer.connection->socket()));
+  if (peer.patient != peer.crowding.active(now)) set_resend_wait(peer, !peer.patient);
   recycle(peer.queued);
   peer.queued_urgent = false;
   if (peer.connection->unsent_bytes() == 0) peer.largest_frame = 0;
@@ -227,15 +248,18 @@ Time Mesh::write(Peer& peer, Time now) {
 
 void Mesh::dial(Peer& peer, bool may_move_to_local) {
   peer.dialling = true;
+  ++dials_;
   const auto on_done = [this, &peer, may_move_to_local](Result<Descriptor> socket) {
     peer.dialling = false;
+    --dials_;
     if (!socket || !may_move_to_local || !is_within_machine(*socket)) return open(peer, std::move(socket));
     peer.query = std::make_unique<LocalQuery>(loop_, *std::move(socket),
                                               std::bind_front(&Mesh::open, this, std::ref(peer)));
     peer.deadline = clock_now() + Acceptor::kHandshakePatience;
     list(peer);
   };
-  loop_.connect(cluster_.present_address(peer.id), kConnectPatience, on_done);
+  const Duration down_for = peer.down_since == kNever ? 0s : clock_now() - peer.down_since;
+  loop_.connect(cluster_.present_address(peer.id), connect_patience(down_for, dials_), on_done);
 }
 
 void Mesh::open(Peer& peer, Result<Descriptor> socket) {
@@ -300,13 +324,20 @@ void Mesh::attach(Peer& peer, std::unique_ptr<Connection> connection) {
   peer.connection->on_ready(on_ready);
   peer.packet_bytes = bytes_per_packet(peer.connection->socket());
   if (!peer.client) listener_.on_packet_size(peer.id, peer.packet_bytes);
-  const bool small_packets = has_small_packets(peer.connection->socket());
-  if (const auto wait = resend_floor(cluster_.site->fabric, self_.role, peer.id.role, small_packets))
-    peer.connection->resend_after(*wait);
+  peer.crowding.opened(clock_now(), tcp_state(peer.connection->socket()));
+  set_resend_wait(peer, peer.crowding.active(clock_now()));
   if (self_.role == Role::kClient || peer.id.role == Role::kClient) probe_seldom(peer.connection->socket());
   peer.deadline = clock_now() + Acceptor::kHandshakePatience;
   list(peer);
   on_ready();  // The dialler speaks first, and frames may have come in with the end of the handshake.
+}
+
+void Mesh::set_resend_wait(Peer& peer, bool patient) const {
+  peer.patient = patient;
+  if (patient) return resend_patiently(peer.connection->socket());
+  const bool small_packets = has_small_packets(peer.connection->socket());
+  peer.connection->resend_after(resend_floor(cluster_.site->fabric, self_.role, peer.id.role, small_packets)
+                                    .value_or(kUsualResendWait));
 }
 
 Result<> Mesh::serve(Peer& peer) {
@@ -353,7 +384,11 @@ void Mesh::take_stamp(Peer& peer, std::string_view bytes) {
   --counters_.frames_in;  // It is no message.
   bytes.copy(raw.data(), raw.size());
   const auto stamp = std::bit_cast<PaceStamp>(raw);
-  peer.gauge.take(clock_now(), stamp.times);
+  const Time now = clock_now();
+  const std::optional<Duration> trip = peer.gauge.take(now, stamp.times);
+  peer.crowding.heard(now, stamp.times.echo);
+  if (trip && peer.crowding.wants_look(now, *trip))
+    peer.crowding.note_trip(now, *trip, tcp_state(peer.connection->socket()));
   peer.restraint_percent = std::clamp<std::int64_t>(stamp.restraint_percent, 0, 100);
   peer.pace.yield_to(peer.gauge.queueing());
   peer.pace.await_trips_of(peer.gauge.trip());

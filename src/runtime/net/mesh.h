@@ -3,6 +3,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <cstring>
 
+#include "protocol/echo.h"
 #include "runtime/net/acceptor.h"
 #include "runtime/net/budget_gauge.h"
 #include "runtime/net/link_rules.h"
@@ -64,8 +65,11 @@ class Mesh {
   void write_urgent(Time now);
 
   [[nodiscard]] bool connected(NodeId id) const;
-  // What round trips have lately taken, queues at both ends included. Zero without a packet budget.
-  [[nodiscard]] Duration trip(NodeId id) const;
+  // What round trips have lately taken, queues at both ends included. Zero without a packet budget, and
+  // while the two ends take turns, as nothing then piles up.
+  [[nodiscard]] Duration trip(Time now, NodeId id) const;
+  // Adds what this end knows to what the other has said.
+  [[nodiscard]] ConnectionState complete(NodeId id, ConnectionState state) const;
   [[nodiscard]] std::vector<NodeId> connected_processes() const;
   [[nodiscard]] std::optional<ClientProof> client(NodeId id) const;
   // Whether the peer is a client whose credential allows it.
@@ -81,6 +85,8 @@ class Mesh {
   struct Peer {
     NodeId id;
     Pace pace;
+    Crowding crowding;
+    bool patient = false;  // Its socket is set for a crowded network.
     std::size_t packet_bytes = 1;
     QueueGauge gauge;
     std::int64_t restraint_percent = 0;  // Its own, by its last stamp.
@@ -121,6 +127,7 @@ class Mesh {
   bool redial_if_overslept(Peer& peer);
   bool try_next_identity(Peer& peer, std::string& why);
   void take_stamp(Peer& peer, std::string_view bytes);
+  void set_resend_wait(Peer& peer, bool patient) const;
   void reset(Peer& peer);
   void lose(Peer& peer, std::string why);
 
@@ -131,10 +138,12 @@ class Mesh {
   Listener& listener_;
   NetCounters counters_;
   BudgetGauge budget_;
+  Crowding::Network network_;
   Acceptor acceptor_;
   boost::unordered_flat_map<NodeId, std::unique_ptr<Peer>> peers_;
   std::vector<Peer*> unsettled_;  // Those that flush() has to look at.
   std::vector<Peer*> settling_;
+  std::int64_t dials_ = 0;  // Under way.
   std::uint32_t next_client_ = 0;
   bool isolated_ = false;
   std::optional<Credential> kind_at_replicas_;

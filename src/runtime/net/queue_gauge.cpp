@@ -18,11 +18,11 @@ std::optional<QueueGauge::Stamp> QueueGauge::stamp(Time now) {
   return Stamp{now, std::exchange(echo_, Time()), now - echo_came_at_};
 }
 
-void QueueGauge::take(Time now, const Stamp& stamp) {
+std::optional<Duration> QueueGauge::take(Time now, const Stamp& stamp) {
   echo_ = stamp.sent_at;
   echo_came_at_ = now;
   if (stamp.echo > now || stamp.echo < now - kLongestTrip || stamp.held < 0s || stamp.held > now - stamp.echo)
-    return;
+    return std::nullopt;
   const Duration trip = now - stamp.echo - stamp.held;
   if (now >= window_end_) {
     quickest_ = {trip, quickest_[0]};
@@ -32,6 +32,7 @@ void QueueGauge::take(Time now, const Stamp& stamp) {
   // The least of a few, since one late packet is noise, and only a standing queue shrinks with the pace.
   recent_[samples_++ % recent_.size()] = trip - std::ranges::min(quickest_);
   excess_ += (std::ranges::min(recent_) - excess_) / 4;
+  return trip;
 }
 
 }  // namespace heliostat

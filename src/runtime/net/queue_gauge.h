@@ -21,7 +21,8 @@ class QueueGauge {
 
   // What to add to a write that is made now.
   std::optional<Stamp> stamp(Time now);
-  void take(Time now, const Stamp& stamp);
+  // Returns the round trip that the stamp shows, if any.
+  std::optional<Duration> take(Time now, const Stamp& stamp);
   // Each way: half of what round trips have lately taken beyond the quickest.
   [[nodiscard]] Duration queueing() const { return excess_ / 2; }
 

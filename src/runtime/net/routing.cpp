@@ -19,6 +19,12 @@ bool is_relayed(const Frame& frame) {
   return frame.header.kind == FrameKind::kRelayed || frame.header.kind == FrameKind::kHandover;
 }
 
+// A gateway's heartbeat to a host has a byte for each spine: 0 if it does not hear that, and otherwise one
+// more than the beats since it last did. A host asks for one with a heartbeat of its own, whose `far_end` is
+// a number that the answer repeats. Those that nobody asked for have 0. All other heartbeats are empty.
+constexpr int kUsualSilentBeats = 2;
+constexpr int kQuestionNumbers = 0xffff;
+
 // Says when the next heartbeat has come.
 class Beat {
  public:
@@ -52,19 +58,14 @@ class HostRouting : public Routing {
     return way != ways_.end() ? way->second.route.next_hop() : to;
   }
 
+  [[nodiscard]] std::uint8_t move_number(NodeId to) const override {
+    return ways_.at(to).route.move_number();
+  }
+
   bool take(NodeId from, const Frame& frame) override {
     if (from.role != Role::kGateway) return false;
     if (frame.header.kind == FrameKind::kHeartbeat) {
-      const bool hears_some = frame.payload.find_first_not_of('\0') != std::string_view::npos;
-      for (auto& [spine, way] : ways_) {
-        if (spine.index < frame.payload.size() && frame.payload[spine.index] != 0) {
-          way.choice.heard(from);
-        } else if (hears_some) {
-          way.choice.lacks(from);
-        } else {
-          way.choice.lacks_all(from);
-        }
-      }
+      take_heartbeat(from, frame);
       return news_ = true;
     }
     const auto found = ways_.find({Role::kSwitch, frame.header.far_end});
@@ -98,6 +99,7 @@ class HostRouting : public Routing {
   Time tick(Time now) override {
     const bool check_due = checks_.due(now);
     if (!std::exchange(news_, false) && !check_due) return checks_.next();
+    if (check_due) question_ = 1 + (question_ % kQuestionNumbers);
     std::map<NodeId, int> moves;
     std::set<NodeId> candidates;
     for (auto& [spine, way] : ways_) {
@@ -110,7 +112,8 @@ class HostRouting : public Routing {
       log_line(node_of(host_).name(), fmt::format("moved to {} for {} switches", gateway.name(), count));
     for (const NodeId gateway : candidates) {
       if (gateway != home_) idle_checks_[gateway] = 0;
-      if (check_due || !asked_.contains(gateway)) ports_.mesh.send(gateway, {.kind = FrameKind::kHeartbeat});
+      if (check_due || !asked_.contains(gateway))
+        ports_.mesh.send(gateway, {.kind = FrameKind::kHeartbeat, .far_end = question_});
     }
     asked_ = std::move(candidates);
     if (check_due) hang_up_on_idle();
@@ -124,6 +127,24 @@ class HostRouting : public Routing {
     GatewayChoice choice;
     GatewayRoute route;
   };
+
+  void take_heartbeat(NodeId from, const Frame& frame) {
+    // Nothing says for how long one that was not asked for has been on its way. Even a prompt answer may
+    // cross one check.
+    const int checks_since = (question_ + kQuestionNumbers - frame.header.far_end) % kQuestionNumbers;
+    const int late =
+        frame.header.far_end == 0 ? GatewayChoice::kMostChecksInDoubt : std::max(checks_since - 1, 0);
+    const bool hears_some = frame.payload.find_first_not_of('\0') != std::string_view::npos;
+    for (auto& [spine, way] : ways_) {
+      if (spine.index < frame.payload.size() && frame.payload[spine.index] != 0) {
+        way.choice.heard(from, late + std::max(frame.payload[spine.index] - 1 - kUsualSilentBeats, 0));
+      } else if (hears_some) {
+        way.choice.lacks(from);
+      } else {
+        way.choice.lacks_all(from);
+      }
+    }
+  }
 
   // Returns whether a move has begun.
   bool follow_choice(NodeId spine, Way& way) const {
@@ -162,6 +183,7 @@ class HostRouting : public Routing {
   std::set<NodeId> asked_;                        // The candidates of the last tick.
   std::map<NodeId, int> idle_checks_;             // Of each other gateway that we have called.
   int most_idle_checks_ = GatewayChoice::kChecksPerTrial;
+  std::uint16_t question_ = 1;  // It changes at each check.
   bool news_ = false;
 };
 
@@ -230,7 +252,7 @@ class GatewayRouting : public Routing {
     if (!upward && from.role != Role::kSwitch) return false;
     if (!upward) set_silence(from.index, 0);
     if (frame.header.kind == FrameKind::kHeartbeat) {
-      if (upward) mesh_.send(from, {.kind = FrameKind::kHeartbeat}, hears_);
+      if (upward) mesh_.send(from, {.kind = FrameKind::kHeartbeat, .far_end = frame.header.far_end}, hears_);
       return true;
     }
     if (!is_relayed(frame)) return false;
@@ -267,7 +289,7 @@ class GatewayRouting : public Routing {
 
   void set_silence(std::size_t spine, int beats) {
     silent_beats_.at(spine) = beats;
-    hears_[spine] = beats < kSilentBeats ? 1 : 0;
+    hears_[spine] = static_cast<char>(beats < kSilentBeats ? 1 + beats : 0);
   }
 
   // The mesh drops frames for hosts that are not connected here.

@@ -22,6 +22,8 @@ class Routing {
   virtual ~Routing() = default;
 
   virtual NodeId next_hop(NodeId to) { return to; }
+  // For the header of a frame that is relayed to `to`.
+  [[nodiscard]] virtual std::uint8_t move_number(NodeId /*to*/) const { return 0; }
   // Sees every message that arrives directly.
   virtual void heard_directly(NodeId /*from*/) {}
   // Handles a relayed frame, a notice or a heartbeat. Returns false if the sender had no right to send it.

@@ -39,6 +39,8 @@ class MeshTransport final : public Transport, private Mesh::Listener {
       return mesh_.send(to, {.kind = FrameKind::kPackedReports},
                         [&](std::string& out) { packers_[to].pack(*reports, out); });
     }
+    if (const auto* echo = std::get_if<Echo>(&message); echo != nullptr && echo->is_answer)
+      return route(to, with_connection(to, *echo));
     // A host's state machine knows nothing of gateways.
     const auto* record = std::get_if<Record>(&message);
     if (record == nullptr) return route(to, message);
@@ -52,10 +54,14 @@ class MeshTransport final : public Transport, private Mesh::Listener {
   void route(NodeId to, const Message& message) {
     const NodeId hop = routing_->next_hop(to);
     const auto* frames = site_->packet_budget > 0 ? std::get_if<Frames>(&message) : nullptr;
-    if (frames != nullptr && !heartbeats_.passes(clock_now(), to, *frames, mesh_.trip(hop))) return;
+    if (frames != nullptr) {
+      const Time now = clock_now();
+      if (!heartbeats_.passes(now, to, *frames, mesh_.trip(now, hop))) return;
+    }
     FrameHeader header{.urgent = is_urgent(message)};
     if (hop != to) {
       header.kind = FrameKind::kRelayed;
+      header.move = routing_->move_number(to);
       header.far_end = static_cast<std::uint16_t>(to.index);
     }
     mesh_.send(hop, header, [&](std::string& out) { encode_message(message, out); });
@@ -179,7 +185,14 @@ class MeshTransport final : public Transport, private Mesh::Listener {
     if (!may_send(from.id.role, *message)) return mesh_.refuse(Refusal::kForbidden);
     if (from.id.role == Role::kClient && !(from.client && admit(from.id, *from.client, *message)))
       return mesh_.refuse(Refusal::kForbidden);
+    if (auto* echo = std::get_if<Echo>(&*message); echo != nullptr && echo->is_answer)
+      *echo = with_connection(from.id, *echo);
     handlers.message(from.id, *std::move(message));
+  }
+
+  [[nodiscard]] Echo with_connection(NodeId peer, Echo answer) const {
+    answer.connection = mesh_.complete(peer, answer.connection.value_or(ConnectionState()));
+    return answer;
   }
 
   void unpack(NodeId host, std::string_view bytes) {

@@ -6,6 +6,7 @@
 #include <sys/socket.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <limits>
 #include <optional>
 
@@ -47,6 +48,18 @@ void resend_soon(int socket, Duration least_wait) {
   set_option(socket, IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1);  // The first few waits do not double.
   set_option(socket, IPPROTO_TCP, kTcpRtoMinUs, static_cast<int>(least_wait / 1us));
   set_option(socket, IPPROTO_TCP, kTcpRtoMaxMs, 1000);
+}
+
+void resend_patiently(int socket) {
+  set_option(socket, IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 0);
+  set_option(socket, IPPROTO_TCP, kTcpRtoMinUs, 200'000);  // The most that the kernel takes.
+}
+
+TcpState tcp_state(int socket) {
+  const std::optional<tcp_info> info = read_info(socket);
+  if (!info) return {};
+  return {1us * info->tcpi_rtt, 1us * std::min(info->tcpi_min_rtt, info->tcpi_rtt), info->tcpi_data_segs_out,
+          info->tcpi_total_retrans};
 }
 
 bool has_small_packets(int socket) {

@@ -21,11 +21,23 @@ bool has_given_up(int socket);
 // Shortens the wait before a lost packet is sent again. Call it before connecting or listening, or the kernel
 // starts from its own 200 ms and takes many round trips to come down. The wait also bounds the delay of
 // acknowledgements: under the default, they could not ride on 10 ms traffic.
-void resend_soon(int socket, Duration least_wait = 20ms);
+inline constexpr Duration kUsualResendWait = 20ms;
+void resend_soon(int socket, Duration least_wait = kUsualResendWait);
+// For a network whose queues hold packets for longer than that wait, where copies would only add to them.
+void resend_patiently(int socket);
 // Whether it is TCP, on a path with an ordinary MTU.
 bool has_small_packets(int socket);
 // The most that one packet carries. Huge for a Unix socket.
 std::size_t bytes_per_packet(int socket);
+
+// What the kernel has measured of a connection. All zero for a Unix socket.
+struct TcpState {
+  Duration trip{};  // The smoothed round trip, with the time for which the peer held its acknowledgements.
+  Duration quickest_trip{};
+  std::uint32_t packets = 0;  // Sent with data,
+  std::uint32_t resent = 0;   // and of those, the copies.
+};
+TcpState tcp_state(int socket);
 
 // Such as AF_UNIX.
 int domain_of(int socket);

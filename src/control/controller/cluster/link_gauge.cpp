@@ -5,6 +5,14 @@
 #include <utility>
 
 namespace heliostat {
+namespace {
+
+Duration lower_median(std::vector<Duration> spans) {
+  std::ranges::sort(spans);
+  return spans.empty() ? 0s : spans[(spans.size() - 1) / 2];
+}
+
+}  // namespace
 
 LinkGauge::LinkGauge(const Site& site, ReplicaId self) : self_(node_of(self)) {
   for (const ReplicaId id : id_range<ReplicaId>(0, kMaxReplicas)) links_.push_back({node_of(id)});
@@ -34,6 +42,15 @@ void LinkGauge::take(Time now, NodeId from, const Echo& answer) {
     return;
   link->silent_rounds = 0;
   link->last_took = now - answer.asked_at;
+  if (answer.connection) {
+    std::deque<ConnectionState>& states = link->states;
+    // A new connection counts afresh.
+    if (!states.empty() && (answer.connection->packets < states.back().packets ||
+                            answer.connection->resent < states.back().resent))
+      states.clear();
+    states.push_back(*answer.connection);
+    if (std::ssize(states) > kRounds + 1) states.pop_front();
+  }
   const auto round = std::ranges::find(rounds_, answer.asked_at, &Round::at);
   if (round == rounds_.end()) return;
   Duration& took = round->took[link - links_.begin()];
@@ -70,7 +87,29 @@ Reach LinkGauge::reach(Time now, int patience, Duration tolerance) const {
   const Duration sum = std::reduce(delays.begin(), delays.end()) - std::ranges::max(delays);
   reach.delay = to_majority() + sum / (rounds() - 1);
   reach.straggling_percent = straggling_percent(now, bases, tolerance);
+  reach.resent_percent = resent_percent(bases);
   return reach;
+}
+
+// It is a share of the packets, since a leader's connections carry more of them than a voter's. As with
+// stragglers, the worst link is left out.
+std::uint8_t LinkGauge::resent_percent(Bases bases) const {
+  constexpr std::int64_t kPacketsPerTrip = 2;
+  std::int64_t links = 0;
+  std::int64_t all = 0;
+  std::int64_t most = 0;
+  for (std::size_t link = 0; link < bases.size(); ++link) {
+    const std::deque<ConnectionState>& states = links_[link].states;
+    if (!bases[link] || links_[link].node.role == Role::kController || states.empty()) continue;
+    const std::int64_t packets = states.back().packets - states.front().packets;
+    const std::int64_t resent = states.back().resent - states.front().resent;
+    const std::int64_t percent = std::min<std::int64_t>(
+        100 * kPacketsPerTrip * resent / std::max(packets, kPacketsPerTrip * kRounds), 100);
+    ++links;
+    all += percent;
+    most = std::max(most, percent);
+  }
+  return static_cast<std::uint8_t>(links < 2 ? 0 : (all - most) / (links - 1));
 }
 
 Duration LinkGauge::Round::excess(Time now, std::size_t link, Duration base) const {
@@ -164,8 +203,16 @@ Duration LinkGauge::distance_to_switches() const {
         links_[link].node.role == Role::kSwitch ? quickest(link) : std::nullopt;
     if (trip) trips.push_back(*trip);
   }
-  std::ranges::sort(trips);
-  return trips.empty() ? 0s : trips[(trips.size() - 1) / 2];
+  return lower_median(std::move(trips));
+}
+
+Duration LinkGauge::write_cycle() const {
+  std::vector<Duration> cycles;
+  for (const Link& link : links_) {
+    if (link.node.role == Role::kSwitch && !link.states.empty())
+      cycles.push_back(link.states.back().write_cycle);
+  }
+  return lower_median(std::move(cycles));
 }
 
 }  // namespace heliostat

@@ -37,6 +37,8 @@ class LinkGauge {
   [[nodiscard]] Lateness lateness(Time now, Duration limit) const;
   // The median of the switches' quickest round trips.
   [[nodiscard]] Duration distance_to_switches() const;
+  // The median over the switches, as in ConnectionState.
+  [[nodiscard]] Duration write_cycle() const;
 
  private:
   static constexpr Duration kOpen = Duration::max();
@@ -49,6 +51,7 @@ class LinkGauge {
     bool asked = true;  // A replica is only while it is another voter.
     int silent_rounds = 0;
     std::optional<Duration> last_took;
+    std::deque<ConnectionState> states;  // By its last few answers.
   };
   struct Round {
     Time at;
@@ -61,6 +64,7 @@ class LinkGauge {
   // Empty if it has never answered.
   [[nodiscard]] std::optional<Duration> quickest(std::size_t link) const;
   [[nodiscard]] Duration to_majority() const;
+  [[nodiscard]] std::uint8_t resent_percent(Bases bases) const;
   [[nodiscard]] Duration to_fabric(Time now, const Round& round, Bases bases) const;
   [[nodiscard]] std::uint8_t straggling_percent(Time now, Bases bases, Duration tolerance) const;
 

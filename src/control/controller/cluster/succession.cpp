@@ -75,8 +75,8 @@ std::optional<Reach> Succession::worst() const {
   Reach worst = recent_.front().second;
   for (const Reach& reach : recent_ | std::views::values) {
     worst = {std::min(worst.switches, reach.switches), std::min(worst.collectors, reach.collectors),
-             std::max(worst.delay, reach.delay),
-             std::max(worst.straggling_percent, reach.straggling_percent)};
+             std::max(worst.delay, reach.delay), std::max(worst.straggling_percent, reach.straggling_percent),
+             std::max(worst.resent_percent, reach.resent_percent)};
   }
   return worst;
 }
@@ -93,10 +93,10 @@ void Succession::take_office(Time now, Token term) {
   compare_until_ = hurry_until_ = kLongAgo;
   asked_.clear();
   better_since_.clear();
-  more_straggling_.clear();
   const Reach left_for = takes_over ? leaders_reach_ : Reach();
   inherited_delay_ = {left_for.delay, now};
-  inherited_straggling_ = {left_for.straggling_percent, now};
+  straggling_ = {{left_for.straggling_percent, now}};
+  resending_ = {{left_for.resent_percent, now}};
   slow_since_ = kNever;
 }
 
@@ -104,14 +104,22 @@ Time Succession::advance(Time now, const Raft& raft, Outbox& out) {
   if (raft.term() != term_) take_office(now, raft.term());
   if (now < gauge_.asked_at() + round_) return gauge_.asked_at() + round_;
   if (!std::exchange(judged_, true)) judge_round(now);
-  const Time due = now < hurry_until_ ? now : gauge_.asked_at() + link_rounds::kUsualPause * round_;
+  // On a crowded network every link is late, and each round takes packets on all the voters' connections too.
+  constexpr int kCyclesPerRound = 3;
+  const Duration spared =
+      std::min(kCyclesPerRound * write_cycle_, link_rounds::kHurriedRounds * round_ * 4 / 5);
+  // A leader that must stay hurries too, or it would leave afterwards for a silence that had long been over.
+  const bool hurries = now < std::max(hurry_until_, stays_until_);
+  const Duration pause = hurries ? round_ : link_rounds::kUsualPause * round_;
+  const Time due = gauge_.asked_at() + std::max(pause, spared);
   if (now < due) return due;
   const bool compares = now < compare_until_;
   if (compares) asked_.emplace_back(now, own_);
   if (asked_.size() > kQuestionsKept) asked_.pop_front();
   if (!compares) {
     better_since_.clear();
-    more_straggling_.clear();
+    straggling_.sums.clear();
+    resending_.sums.clear();
   }
   gauge_.ask(now, raft.latest_members().voters, compares ? std::optional(own_) : std::nullopt, out);
   judged_ = false;
@@ -133,9 +141,11 @@ void Succession::judge_round(Time now) {
   own_ = gauge_.reach(now, LinkGauge::kRounds, tolerance_ + 2 * own_lag_);
   note(now, own_);
   distance_ = gauge_.distance_to_switches();
+  write_cycle_ = gauge_.write_cycle();
   slow_since_ = own_.delay > too_slow_ ? std::min(slow_since_, now) : kNever;
   inherited_delay_.compare(now, own_.delay);
-  inherited_straggling_.compare(now, own_.straggling_percent);
+  straggling_.inherited.compare(now, own_.straggling_percent);
+  resending_.inherited.compare(now, own_.resent_percent);
 }
 
 bool Succession::is_slower(Duration one, Duration other) const {
@@ -159,18 +169,24 @@ std::optional<Duration> Succession::proof_needed(Reach own, Reach rival) const {
 
 // Losses hold up most retargets, as each takes several trips, and yet may not double the mean trip. They come
 // by chance, so the evidence is summed, and one good round does not undo it.
-bool Succession::proves_less_lossy(ReplicaId id, Reach own, Reach rival) {
+bool Succession::LossEvidence::add(ReplicaId rival, int own_percent, int rivals_percent) {
   constexpr int kNoisePercent = 5;
   // A hiccup of the machine stays in the gauge for all its rounds, so a proof takes longer than that.
   constexpr int kMostPercentARound = 16;
   constexpr int kProofPercent = (LinkGauge::kRounds + 1) * kMostPercentARound;
-  const int excused =
-      std::max<int>(rival.straggling_percent, 2 * inherited_straggling_.figure) + kNoisePercent;
-  int& sum = more_straggling_[id];
-  sum = std::clamp(sum + std::min(own.straggling_percent - excused, kMostPercentARound), 0, kProofPercent);
+  const int excused = std::max(rivals_percent, 2 * inherited.figure) + kNoisePercent;
+  int& sum = sums[rival];
+  sum = std::clamp(sum + std::min(own_percent - excused, kMostPercentARound), 0, kProofPercent);
+  return sum == kProofPercent;
+}
+
+bool Succession::proves_less_lossy(ReplicaId id, Reach own, Reach rival) {
+  const bool straggles = straggling_.add(id, own.straggling_percent, rival.straggling_percent);
+  const bool resends = resending_.add(id, own.resent_percent, rival.resent_percent);
   const bool comes_with_lead = is_slower(inherited_delay_.figure, rival.delay);
-  return sum == kProofPercent && rank_of(rival, switches_, term_) >= rank_of(own, switches_, term_) &&
-         !is_slower(rival.delay, own.delay) && !comes_with_lead;
+  return (resends || (straggles && !comes_with_lead)) &&
+         rank_of(rival, switches_, term_) >= rank_of(own, switches_, term_) &&
+         !is_slower(rival.delay, own.delay);
 }
 
 // The voter's figures are later than those with which the leader asked, so they miss no fault that both
@@ -181,7 +197,7 @@ void Succession::weigh(Time now, ReplicaId rival, const Echo& answer, Raft& raft
   if (!answer.reach || question == asked_.end() || now < stays_until_) return;
   const Reach then = question->second;
   const Reach own{std::max(then.switches, own_.switches), std::max(then.collectors, own_.collectors),
-                  std::min(then.delay, own_.delay), then.straggling_percent};
+                  std::min(then.delay, own_.delay), then.straggling_percent, then.resent_percent};
   const std::optional<Duration> proof = proof_needed(own, *answer.reach);
   if (!proof) better_since_.erase(rival);
   const bool proven = proof && now >= better_since_.try_emplace(rival, now).first->second + *proof;

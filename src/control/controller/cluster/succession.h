@@ -10,8 +10,8 @@ namespace heliostat {
 
 // A leader cannot tell a slow or dead node from a bad link of its own. So it times its links, and while any
 // is late it has every voter do the same. The rule: it hands over to a voter whose worst of the last second
-// is clearly better than what the leader has now: it reaches more nodes, or much sooner, or fewer of its
-// answers straggle.
+// is clearly better than what the leader has now: it reaches more nodes, or much sooner, or loses fewer
+// packets. Losses show in the kernels' counts, and, if something on the way makes up for them, as stragglers.
 //
 // A node that is itself slow or down is so for every replica, and moves nothing. A replica that has given up
 // the lead takes its bad figures with it, so two never alternate. Only liveness rests on any of this, as a
@@ -39,6 +39,15 @@ class Succession {
     Time did_no_better_at;
 
     void compare(Time now, Figure own);
+  };
+
+  // For one sign of losses: by how many percent this leader was worse than each voter, summed over rounds.
+  struct LossEvidence {
+    Inherited<int> inherited;
+    std::map<ReplicaId, int> sums;
+
+    // Returns whether the sum is now a proof.
+    bool add(ReplicaId rival, int own_percent, int rivals_percent);
   };
 
   void take_office(Time now, Token term);
@@ -70,13 +79,13 @@ class Succession {
   Time hurry_until_ = kLongAgo;
   std::deque<std::pair<Time, Reach>> asked_;  // Its own, when it asked each of the last questions.
   std::map<ReplicaId, Time> better_since_;
-  std::map<ReplicaId, int>
-      more_straggling_;  // By how many percent it was worse than each, summed over rounds.
+  LossEvidence straggling_;
+  LossEvidence resending_;
   Inherited<Duration> inherited_delay_;
-  Inherited<int> inherited_straggling_;
   Time stays_until_ = kLongAgo;
   Time slow_since_ = kNever;
   Duration distance_{};
+  Duration write_cycle_{};
   Duration own_lag_{};  // How late its turns have lately been, which delays answers as a link would.
 };
 

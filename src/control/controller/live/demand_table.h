@@ -5,6 +5,7 @@
 #include "control/forecast/standing_guesses.h"
 #include "control/planner/planner.h"
 #include "protocol/node.h"
+#include "protocol/row_life.h"
 
 namespace heliostat {
 
@@ -121,7 +122,7 @@ class DemandTable {
     return [this](TorId tor) { return rows_[tor].row.view(); };
   }
   // Where every collector is far away, rows that are no later than that are as fresh as any can be.
-  [[nodiscard]] Duration stale_after() const { return control_.stale_after + distance_.get(); }
+  [[nodiscard]] Duration stale_after() const { return row_life_ + distance_.get(); }
   bool take_changes(const DemandUpdate& update);
   bool is_newest(ReportStamp stamp, TorId tor);
   bool keep_row(ReportStamp stamp, const RowView& row);
@@ -144,6 +145,7 @@ class DemandTable {
   IdVector<TorId, Time> heard_directly_;  // Of the boot that is followed.
   IdVector<HostId, Host> hosts_;
   std::vector<Source> collectors_;
+  Duration row_life_ = row_life(site_);
   Distance distance_{control_.quiet_after};
   std::unique_ptr<Forecasts> forecasts_;
   StandingGuesses guesses_;

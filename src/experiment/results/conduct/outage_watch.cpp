@@ -4,7 +4,8 @@
 
 namespace heliostat {
 
-OutageWatch::OutageWatch(const Site& site) : site_(site), hosts_(site.layout.hosts) {}
+OutageWatch::OutageWatch(const Site& site)
+    : site_(site), hosts_(site.layout.hosts), lost_since_(site.layout.hosts) {}
 
 void OutageWatch::take(HostId host, Time as_of, const HostRecord& record) {
   const Host before = std::exchange(hosts_[host], {as_of});
@@ -14,6 +15,47 @@ void OutageWatch::take(HostId host, Time as_of, const HostRecord& record) {
     const auto since = before.unusable_since.find(spine);
     hosts_[host].unusable_since[spine] = since != before.unusable_since.end() ? since->second : as_of;
   }
+}
+
+void OutageWatch::take_events(HostId host, const Record& record, Duration ahead) {
+  auto& [boot, since] = lost_since_[host];
+  if (std::exchange(boot, record.incarnation) != record.incarnation) since.clear();
+  for (const Event& event : record.events) {
+    const auto* lost = std::get_if<SpinesLost>(&event);
+    if (lost == nullptr) continue;
+    for (const SpineId spine : lost->spines) since.try_emplace(spine, lost->at);
+    std::erase_if(since, [&](const auto& entry) {
+      if (std::ranges::count(lost->spines, entry.first) > 0) return false;
+      // As in a record, a loss counts once it has lasted for more than a moment.
+      const Time settled = entry.second + site_.fabric.control.heartbeat();
+      if (settled < lost->at) losses_.push_back({entry.first, settled - ahead, lost->at - ahead});
+      return true;
+    });
+  }
+}
+
+// Each largest set of switches that most hosts could not use at one time.
+std::set<std::vector<NodeId>> OutageWatch::switches_lost_together() const {
+  std::vector<std::tuple<Time, int, SpineId>> steps;
+  for (const Loss& loss : losses_) {
+    steps.emplace_back(loss.from, 1, loss.spine);
+    steps.emplace_back(loss.until, -1, loss.spine);
+  }
+  std::ranges::sort(steps);
+  std::set<std::vector<NodeId>> sets;
+  std::map<SpineId, std::int64_t> hosts_without;
+  bool growing = false;
+  for (const auto& [at, step, spine] : steps) {
+    if (std::exchange(growing, step > 0) && step < 0) {
+      std::vector<NodeId> down;
+      for (const auto& [each, hosts] : hosts_without) {
+        if (2 * hosts > std::ssize(hosts_)) down.push_back(node_of(each));
+      }
+      if (!down.empty()) sets.insert(std::move(down));
+    }
+    hosts_without[spine] += step;
+  }
+  return sets;
 }
 
 bool OutageWatch::shunned(NodeId node, Duration least, const std::function<bool(NodeId)>& is_down) const {
@@ -50,6 +92,8 @@ std::uint64_t OutageWatch::most_unreachable_pairs() const {
     for (const BrokenLinks::Run& run : runs) links.add(run);
     most = std::max(most, site_.unreachable_pairs(down, links));
   }
+  for (const std::vector<NodeId>& down : switches_lost_together())
+    most = std::max(most, site_.unreachable_pairs(down, {}));
   return most;
 }
 

@@ -2,6 +2,7 @@
 
 #include <boost/container/flat_map.hpp>
 #include <functional>
+#include <map>
 #include <set>
 #include <vector>
 
@@ -18,6 +19,8 @@ class OutageWatch {
   explicit OutageWatch(const Site& site);
 
   void take(HostId host, Time as_of, const HostRecord& record);
+  // A host's events also tell what it lost between two records. `ahead` is how far its clock is.
+  void take_events(HostId host, const Record& record, Duration ahead);
   // Whether most hosts last said that they could not use this switch, and have said so for `least` or more.
   // Those that `is_down` have no say.
   [[nodiscard]] bool shunned(NodeId node, Duration least, const std::function<bool(NodeId)>& is_down) const;
@@ -34,8 +37,19 @@ class OutageWatch {
     boost::container::flat_map<SpineId, Time> unusable_since;
   };
 
+  // A span, by the observer's clock, in which one host could not use a spine.
+  struct Loss {
+    SpineId spine;
+    Time from;
+    Time until;
+  };
+
+  [[nodiscard]] std::set<std::vector<NodeId>> switches_lost_together() const;
+
   const Site& site_;
   IdVector<HostId, Host> hosts_;
+  IdVector<HostId, std::pair<Incarnation, std::map<SpineId, Time>>> lost_since_;
+  std::vector<Loss> losses_;  // Those that have ended. Records show the others.
   std::set<std::pair<std::vector<NodeId>, std::vector<BrokenLinks::Run>>> seen_;
 };
 
