@@ -19,7 +19,8 @@ void DemandPeaks::OfSender::raise(const OfSender& other) {
 
 DemandPeaks::DemandPeaks(const Fabric& fabric)
     : period_(std::min<Duration>(fabric.control.lease, 1s)),
-      most_pairs_(2 * most_row_entries(fabric.demand_aware.spines)) {
+      most_pairs_(2 * most_row_entries(fabric.demand_aware.spines)),
+      tors_(fabric.tors) {
   periods_.fill(IdVector<TorId, OfSender>(fabric.tors));
 }
 
@@ -27,7 +28,7 @@ bool DemandPeaks::advance(Time now, const std::function<bool(TorId)>& is_silent)
   // Periods count from the first traffic, so that a trace gives the same waits however long the cluster ran
   // before it. The first is short, or traffic that ends after whole seconds would fall on either side of a
   // boundary.
-  if (!has_traffic_) period_ends_ = now + period_ / 3;
+  if (period_ends_ == kLongAgo || !(has_traffic_ || begun_late_)) period_ends_ = now + period_ / 3;
   if (now < period_ends_) return false;
   for (period_ends_ = std::max(period_ends_, now - period_ * kSpan.count()); now >= period_ends_;
        period_ends_ += period_)
@@ -42,7 +43,9 @@ void DemandPeaks::begin_period(const std::function<bool(TorId)>& is_silent) {
   bool any_silent = false;
   for (const TorId tor : silent.ids()) {
     if (is_silent(tor)) silent[tor] = any_silent = true;
+    if (!silent[tor] && tors_[tor].periods_heard < kSpan.count()) ++tors_[tor].periods_heard;
   }
+  if (periods_ended_ < kSpan.count()) ++periods_ended_;
   for (const TorId src : silent.ids()) {
     OfSender& peaks = periods_[0][src];
     const OfSender& last = periods_[1][src];

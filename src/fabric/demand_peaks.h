@@ -51,17 +51,37 @@ class DemandPeaks {
   // Call before any other use at a later time. Returns whether any peak may have been forgotten.
   bool advance(Time now, const std::function<bool(TorId)>& is_silent);
 
+  // The fabric ran before this record began, so an empty record does not mean that nothing was sent.
+  void set_begun_late() { begun_late_ = true; }
+  // Whether the record reaches back a whole span, or to the fabric's start. For one sender, only the time in
+  // which it has reported counts.
+  [[nodiscard]] bool is_complete() const { return !begun_late_ || periods_ended_ == kSpan.count(); }
+  [[nodiscard]] bool is_complete(TorId src) const {
+    return !begun_late_ || tors_[src].periods_heard == kSpan.count();
+  }
+  // Whether the ToR has been silent since a moment at which no change was waiting.
+  void set_silent_before_waits(TorId tor, bool silent) { tors_[tor].silent_before_waits = silent; }
+  [[nodiscard]] bool was_silent_before_waits(TorId tor) const { return tors_[tor].silent_before_waits; }
+
   [[nodiscard]] OfSender of(TorId src) const;
   void recall(TorId src, const OfSender& peaks) { periods_.front()[src].raise(peaks); }
   [[nodiscard]] Rate of(TorId src, TorId dst) const;
 
  private:
+  struct Tor {
+    std::uint8_t periods_heard = 0;  // Up to those of a span.
+    bool silent_before_waits = false;
+  };
+
   void begin_period(const std::function<bool(TorId)>& is_silent);
   void trim(OfSender& peaks) const;
 
   Duration period_;
   std::size_t most_pairs_;                                        // Of one sender in one period.
   std::array<IdVector<TorId, OfSender>, kSpan.count()> periods_;  // The present one comes first.
+  IdVector<TorId, Tor> tors_;
+  std::uint8_t periods_ended_ = 0;  // Up to those of a span.
+  bool begun_late_ = false;
   bool has_traffic_ = false;
   Time period_ends_ = kLongAgo;
 };

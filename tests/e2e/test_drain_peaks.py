@@ -77,7 +77,6 @@ def test_a_drain_of_one_spine_ends_under_light_flows(heliostat, tmp_path):
         raise DrainNeverEnds(drain)
 
 
-@pytest.mark.xfail(strict=True, raises=DrainNeverEnds, reason="bug 3061: a new leader counts a dead host's last rates")
 def test_a_drain_ends_after_an_election_beside_a_host_that_is_long_dead(rehearse):
     election = fault(7500, "kill", "leader")
     summary = rehearse(stream(0, 9, 0, 600), stream(4, 9, 6000, 8000), stream(5, 6, 0, 20_000, gbps=1),
@@ -86,19 +85,20 @@ def test_a_drain_ends_after_an_election_beside_a_host_that_is_long_dead(rehearse
         raise DrainNeverEnds(summary["drains"])
 
 
-@pytest.mark.xfail(strict=True, raises=DropsForGood, reason="bug 3062: restarted controllers know no peaks")
-@pytest.mark.parametrize("rows, outage", [
-    pytest.param([stream(0, 9, 0, 1400), stream(0, 9, 3000, 6000)], "", id="lull"),
-    pytest.param([stream(0, 9, 0, 6000)], fault(1200, "pause", "tor:0") + fault(3400, "resume", "tor:0"), id="stall"),
+@pytest.mark.parametrize("rows, outage, asked_ms", [
+    pytest.param([stream(0, 9, 0, 1400), stream(0, 9, 3000, 6000)], "", 500, id="lull"),
+    pytest.param([stream(0, 9, 0, 1490), stream(0, 9, 3000, 6000)], "", 2500, id="asked afterwards"),
+    pytest.param([stream(0, 9, 0, 6000)], fault(1200, "pause", "tor:0") + fault(3400, "resume", "tor:0"), 500,
+                 id="stall"),
 ])
-def test_a_drain_outlasts_a_restart_of_the_controllers(rehearse, tmp_path, rows, outage):
+def test_a_drain_outlasts_a_restart_of_the_controllers(rehearse, tmp_path, rows, outage, asked_ms):
     restart = "".join(fault(at_ms, action, f"controller:{index}")
                       for index in range(5) for at_ms, action in [(1500, "kill"), (1600, "restart")])
-    rehearse(*rows, faults=drains(500) + outage + restart)
+    lit = {"schedule": schedule(*(connect(spine, [0, 9]) for spine in SPINES))} if asked_ms > 1500 else {}
+    rehearse(*rows, faults=drains(asked_ms) + outage + restart, **lit)
     expect_no_drops_at_the_end(tmp_path)
 
 
-@pytest.mark.xfail(strict=True, raises=DropsForGood, reason="bug 3063: such a connect is judged by present rates")
 def test_a_held_connect_takes_no_lull_for_room(rehearse, tmp_path):
     steps = [connect(spine, [0, dst], at_us=at_us) for at_us, dst in [(0, 9), (600_000, 3)] for spine in SPINES]
     rehearse(stream(0, 9, 0, 1000), stream(0, 9, 1100, 6000), schedule=schedule(*steps))

@@ -68,6 +68,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
         id_(id),
         boot_(boot.incarnation),
         date_(boot.date),
+        boot_date_(date_(boot.now)),
         raft_(std::move(raft)),
         founding_(site.fabric, boot),
         upkeep_(site.fabric.consensus, boot),
@@ -146,6 +147,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
     }
     const auto reach = [&](HostId host) { return leader_ ? leader_->switches.reach(host) : std::nullopt; };
     next = std::min(next, demand_.advance(now, leader_.has_value(), out, reach));
+    demand_.note_silent_hosts(now, raft_.leader().has_value(), [&] { return state_.has_waiting_changes(); });
     if (leader_) {
       next = std::min(next, leader_->switches.advance(now, out));
       leader_->switches.find_cut_hosts(now, [&](HostId host) { return !demand_.stale(host); });
@@ -448,6 +450,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
                          position.term,
                          std::holds_alternative<ClearHaltEntry>(entry)};
     const Time date = event.proposed_at + state_.date_ahead(position.term);
+    if (date < boot_date_) demand_.set_begun_late();
     applied_.push_back({std::move(event), leader_ && staged != nullptr, date});
     return {};
   }
@@ -467,6 +470,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
     progress_at_ = turn_.now;
     settings_ = list_settings(state_.fabric());
     notices_.restored();
+    demand_.set_begun_late();
     return {};
   }
 
@@ -602,6 +606,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
   ReplicaId id_;
   Incarnation boot_;
   DateReader date_;
+  Time boot_date_;
   Raft raft_;
   Founding founding_;
   VoterUpkeep upkeep_;

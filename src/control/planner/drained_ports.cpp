@@ -125,6 +125,8 @@ bool DrainedPorts::is_spare(Effort& effort, Leaving& leaving) {
     if (board_.conditions().stale(half.src) &&
         !(board_.conditions().gone(half.src) && faults_.is_broken(half)))
       return false;
+    leaving.wait = Wait::kUnwatched;
+    if (!peaks_.is_complete(half.src)) return false;
     const SpineSet others = board_.ports().spines_of(half.pair()) & board_.working(half.src);
     const SpineSet carrying = faults_.reaching(half.pair(), others & board_.draft().lit(half.src));
     if (count(carrying) >= board_.scale().claim({peaks_.put_at_stake(half.pair()).rate}).in_use()) continue;

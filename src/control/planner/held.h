@@ -17,6 +17,7 @@ enum class Wait : std::uint8_t {
   kDarkPorts,    // As many loaded ports are dark as the settings allow.
   kReplacement,  // The pair of `darkens` is about to get another circuit.
   kUnheard,      // Some ToR does not report, so its traffic is unknown.
+  kUnwatched,    // The leader started so lately that it may have seen only a lull.
   kFault,        // `darkens` is out of use, but may soon carry traffic again.
   kSwitchAway,   // The switch does not answer.
   kNoFibre,      // The cabling has no fibre left for it.
@@ -24,6 +25,11 @@ enum class Wait : std::uint8_t {
   kTrial,        // `darkens` rests, or soon will, to show whether the fabric can do without it.
   kDropped,      // Traffic was dropped in such trials.
 };
+
+// Whether the wait is only that of a large rollout as it goes on.
+constexpr bool ends_by_itself(Wait wait) {
+  return wait == Wait::kTurn || wait == Wait::kDarkPorts || wait == Wait::kReplacement;
+}
 
 // As a clause that can follow "because".
 constexpr std::string_view reason_of(Wait wait) {
@@ -38,6 +44,8 @@ constexpr std::string_view reason_of(Wait wait) {
       return "the pair's new circuit has yet to light";
     case Wait::kUnheard:
       return "a ToR does not report, so its traffic is unknown";
+    case Wait::kUnwatched:
+      return "the leader has not yet watched its sender's traffic for five seconds";
     case Wait::kFault:
       return "the circuit is out of use, but may soon carry traffic again";
     case Wait::kSwitchAway:

@@ -75,7 +75,8 @@ bool PeakRows::keeps_peaks(TorId tor) const {
   const ControlSettings& control = board_.fabric().control;
   if (!conditions.gone(tor)) return true;
   const Time heard_at = conditions.gone_at[tor] - control.lease;
-  return now_ < heard_at + longest_restart(control) || !predates(heard_at, oldest_wait_, control);
+  if (now_ < heard_at + longest_restart(control)) return true;
+  return !predates(heard_at, oldest_wait_, control) && !peaks_.was_silent_before_waits(tor);
 }
 
 // With the newest row.

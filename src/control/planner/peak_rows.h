@@ -23,8 +23,13 @@ class PeakRows {
   void advance(Time now);
   // Call just before the board takes the row.
   void note(const RowView& row);
+  void note_heard(TorId tor) { peaks_.set_silent_before_waits(tor, false); }
   // When the oldest change that waits was asked for, or kNever.
   void set_oldest_wait(Time asked_at);
+
+  // As in DemandPeaks. Where a record is not complete, a low peak is no sign of room.
+  [[nodiscard]] bool is_complete() const { return peaks_.is_complete(); }
+  [[nodiscard]] bool is_complete(TorId src) const { return peaks_.is_complete(src); }
 
   // Marks the pair as at stake, and returns its peak.
   Demand put_at_stake(TorPair pair);

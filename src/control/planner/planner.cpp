@@ -71,6 +71,7 @@ class StagedPlanner final : public Planner {
     items_ += kItemsPerWork * std::ssize(guesses);
   }
   void set_stale(TorId tor, bool stale) override {
+    if (!stale) peaks_.note_heard(tor);
     board_.set_freshness(kLongAgo, tor, stale ? Freshness::kStale : Freshness::kFresh);
   }
   void set_gone(Time now, TorId tor) override {

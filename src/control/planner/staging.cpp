@@ -153,6 +153,10 @@ bool Staging::is_overdue(Duration waited, std::span<const Victim> victims) const
 [[gnu::noinline]] bool Staging::has_room_for_good(Duration waited, std::span<const CrossConnect> move,
                                                   const Room::Claim& present, Order order) {
   const auto fits_now = [&] { return present.victims.empty() || has_room(for_now(), present); };
+  // Traffic that is being dropped does not wait for traffic that may return.
+  const auto relieves = [&] { return present.gainer && loses_traffic(*present.gainer); };
+  if (takes_unwatched(move, order.asked_at) && !order.follows_own_step && !relieves())
+    return refuse(Wait::kUnwatched);
   const std::vector<Victim> victims = find_victims_at_peak(move, order.asked_at);
   const bool can_light = move.back().dst == kNoTor || !faults_.is_broken(move.back());
   if (victims.empty() || (can_light && is_brief(move, victims)))
@@ -162,8 +166,7 @@ bool Staging::is_overdue(Duration waited, std::span<const Victim> victims) const
         return board_.conditions().stale(victim.circuit.pair()) || faults_.is_broken(victim.circuit) ||
                holds(board_.conditions().down, victim.circuit.spine);
       });
-  // Traffic that is being dropped does not wait for traffic that may return.
-  if (all_well && present.gainer && loses_traffic(*present.gainer)) return fits_now();
+  if (all_well && relieves()) return fits_now();
   if (all_well && order.follows_own_step) return fits_now() && try_move(move, present, order);
   Room::Claim claim = present;
   claim.victims = victims;
@@ -230,11 +233,23 @@ bool Staging::is_brief(std::span<const CrossConnect> move, std::span<const Victi
 }
 
 // A circuit that is out of use counts too, since its traffic may soon be back.
+bool Staging::is_at_stake(CrossConnect old, Time asked_at) const {
+  return !forced(old) && board_.lit(old) && !faults_.is_dead(old, asked_at);
+}
+
+bool Staging::takes_unwatched(std::span<const CrossConnect> move, Time asked_at) const {
+  return std::ranges::any_of(move, [&](CrossConnect circuit) {
+    return std::ranges::any_of(board_.ports().at_ports_of(circuit), [&](CrossConnect old) {
+      return !peaks_.is_complete(old.src) && is_at_stake(old, asked_at);
+    });
+  });
+}
+
 std::vector<Victim> Staging::find_victims_at_peak(std::span<const CrossConnect> move, Time asked_at) {
   std::vector<Victim> victims = victims_;
   for (const CrossConnect circuit : move) {
     for (const CrossConnect old : board_.ports().at_ports_of(circuit)) {
-      if (forced(old) || !board_.lit(old) || faults_.is_dead(old, asked_at)) continue;
+      if (!is_at_stake(old, asked_at)) continue;
       const TorPair pair = old.pair();
       const SpineSet others = board_.ports().spines_of(pair) & board_.working(old.src) &
                               board_.draft().lit(old.src) & ~only(old.spine);
@@ -271,7 +286,7 @@ bool Staging::admit_drained(CrossConnect circuit) {
 // A sender relays over circuits only what its own links cannot take, so that is no help where a link further
 // on is full.
 bool Staging::carries(TorId src, std::span<const TorPair> crowded) {
-  if (misses_demand()) return false;
+  if (misses_demand() || !peaks_.is_complete()) return false;
   return for_good().carries(src, crowded) || (!std::ranges::binary_search(crowded, src, {}, &TorPair::src) &&
                                               for_good().with_relays().carries(src));
 }

@@ -86,6 +86,8 @@ class Staging {
   bool try_move(std::span<const CrossConnect> move, const Room::Claim& claim, Order order);
   bool has_room_for_good(Duration waited, std::span<const CrossConnect> move, const Room::Claim& present,
                          Order order);
+  [[nodiscard]] bool is_at_stake(CrossConnect old, Time asked_at) const;
+  [[nodiscard]] bool takes_unwatched(std::span<const CrossConnect> move, Time asked_at) const;
   std::vector<Victim> find_victims_at_peak(std::span<const CrossConnect> move, Time asked_at);
   [[nodiscard]] bool is_overdue(Duration waited, std::span<const Victim> victims) const;
   void find_victims(std::span<const CrossConnect> move, Mover mover);

@@ -104,6 +104,7 @@ void Targets::advance(Effort& effort, bool paused) {
   constexpr std::int64_t kWorkPerTurn = 5;
   constexpr Duration kLongestPause = 200ms;
   paused_ = paused;
+  has_advanced_ = true;
   if (queue_.empty()) return;
   if (effort.now >= next_pass_) {
     turns_left_ = queued_before_pass_ = queue_.size();
@@ -252,7 +253,9 @@ bool Targets::leaves_a_port_empty(CrossConnect old) const {
 void Targets::enqueue(Time now, CrossConnect circuit) {
   const Port key = Port{sender(circuit.src), circuit.spine};
   oldest_wait_ = std::min(oldest_wait(), now);
-  if (pending_.insert_or_assign(key, Pending{circuit.dst, now}).second) queue_.push_back(key);
+  const bool inherited = now == kLongAgo && !has_advanced_;
+  if (pending_.insert_or_assign(key, Pending{.dst = circuit.dst, .since = now, .was_held = inherited}).second)
+    queue_.push_back(key);
   next_pass_ = Time::min();
 }
 
@@ -273,11 +276,15 @@ bool Targets::may_carry_unheard(CrossConnect old) const {
 // Empty if the change must wait, and then the reason is left in `pending`. Otherwise the caller must make the
 // move.
 Move Targets::admit(Effort& effort, CrossConnect circuit, Pending& pending) {
+  if (pending.since == kLongAgo) pending.since = effort.now;
+  const PlannerSettings& settings = board_.fabric().planner;
+  const Duration waited = effort.now - pending.since;
+  const bool on_time = waited < settings.stage_deadline + 2 * board_.flight_time();
   const auto wait = [&](Wait reason) {
     pending.wait = reason;
+    pending.was_held |= !on_time && !ends_by_itself(reason);
     return Move();
   };
-  if (pending.since == kLongAgo) pending.since = effort.now;
   // A drain may have overtaken a job's circuit.
   const Conditions& conditions = board_.conditions();
   if (circuit.dst != kNoTor && !holds(conditions.restarting, circuit.spine) &&
@@ -285,12 +292,9 @@ Move Targets::admit(Effort& effort, CrossConnect circuit, Pending& pending) {
             circuit.spine))
     return wait(Wait::kDrained);
   PortTable::Displaced displaced = displaced_by(circuit);
-  const PlannerSettings& settings = board_.fabric().planner;
   if (settings.rollout == RolloutMode::kLoadAware &&
       std::ranges::any_of(displaced, [&](CrossConnect old) { return may_carry_unheard(old); }))
     return wait(Wait::kUnheard);
-  const Duration waited = effort.now - pending.since;
-  const bool on_time = waited < settings.stage_deadline + 2 * board_.flight_time();
   const bool overdue = waited >= settings.stage_deadline;
   if (circuit.dst != kNoTor && !board_.conditions().usable(circuit.spine)) return wait(Wait::kSwitchAway);
   // The load of a stale ToR is unknown, so it is taken not to fit.
@@ -310,8 +314,8 @@ Move Targets::admit(Effort& effort, CrossConnect circuit, Pending& pending) {
   Move move;
   for (const CrossConnect evicted : fibres.evicted) move.push_back({evicted.spine, evicted.src, kNoTor});
   move.push_back(circuit);
-  // A removal that its traffic has held up was evidently not timed for a pause.
-  const bool own = (circuit.dst != kNoTor || on_time) && !is_pin(circuit) &&
+  // A step that its traffic has held up was evidently not timed for a pause.
+  const bool own = (circuit.dst != kNoTor || on_time) && !pending.was_held && !is_pin(circuit) &&
                    std::ranges::all_of(displaced, [&](CrossConnect old) { return is_scheduled(old); });
   const bool empties =
       std::ranges::any_of(displaced, [&](CrossConnect old) { return leaves_a_port_empty(old); });

@@ -51,6 +51,7 @@ class Targets {
     Time asked_at = since;  // kLongAgo if that was before this planner began.
     Wait wait = Wait::kTurn;
     bool is_target = false;  // A target has asked for it, and not only a pin.
+    bool was_held = false;   // By its traffic or a fault, for longer than a step may be late.
   };
 
   [[nodiscard]] bool is_pin(CrossConnect circuit) const;
@@ -74,6 +75,7 @@ class Targets {
   Staging& staging_;
   const CircuitFaults& faults_;
   bool paused_ = true;
+  bool has_advanced_ = false;
   std::vector<CrossConnect> pins_;
   PortMap<TorId> pinned_peer_;  // For both ports of each pin.
   PortMap<TorId> scheduled_;    // By transmit port: what the schedule has made.

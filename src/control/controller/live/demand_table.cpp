@@ -218,6 +218,17 @@ Time DemandTable::advance(Time now, bool leading, Outbox& out, const SwitchesOn&
   return next_sweep_;
 }
 
+void DemandTable::note_silent_hosts(Time now, bool has_leader, const std::function<bool()>& changes_wait) {
+  if (now < next_note_) return;
+  const bool was_paused = now > std::exchange(next_note_, now + control_.heartbeat()) + control_.quiet_after;
+  const bool in_touch = has_leader && !was_paused && !std::ranges::all_of(hosts_, &Host::stale);
+  in_touch_since_ = in_touch ? std::min(in_touch_since_, now) : kNever;
+  // A replica that has only just found its leader may have yet to hear of a change.
+  if (in_touch_since_ > now - control_.lease || std::ranges::none_of(hosts_, &Host::stale) || changes_wait())
+    return;
+  for (const TorId tor : rows_.ids()) peaks_.set_silent_before_waits(tor, stale(site_.layout.host_of(tor)));
+}
+
 void DemandTable::set_orders(HostOrders orders) {
   orders_ = std::move(orders);
   for (Source& source : collectors_) source.asked_at = kLongAgo;
@@ -323,7 +334,9 @@ void DemandTable::set_faults(LinkFaults faults) {
 void DemandTable::set_stale(Time now, HostId host, bool stale) {
   if (hosts_[host].stale) hosts_[host].stale_at = now;
   if (!stale) hosts_[host].gone = false;
-  if (std::exchange(hosts_[host].stale, stale) != stale) tell_freshness(host);
+  if (std::exchange(hosts_[host].stale, stale) == stale) return;
+  for (const TorId tor : site_.layout.tors_of(host)) peaks_.set_silent_before_waits(tor, false);
+  tell_freshness(host);
 }
 
 void DemandTable::set_gone(Time now, HostId host, bool gone) {

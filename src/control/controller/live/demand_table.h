@@ -42,6 +42,12 @@ class DemandTable {
   void feed(Time now, Planner* planner);
   [[nodiscard]] DemandPeaks& peaks() { return peaks_; }
 
+  // The log has stages from before this process began, so traffic may have run that it has not seen.
+  void set_begun_late() { peaks_.set_begun_late(); }
+  // A new leader does not know when the changes that it inherits were asked for. So each replica notes the
+  // hosts that it finds silent while none waits. `has_leader` says whether its log is being kept up to date.
+  void note_silent_hosts(Time now, bool has_leader, const std::function<bool()>& changes_wait);
+
   // What a leader's collectors pass on to the hosts.
   void set_orders(HostOrders orders);
   void withhold_orders(bool withheld);
@@ -161,7 +167,9 @@ class DemandTable {
   bool unconfirmed_ = false;
   bool exact_ = false;
   Time next_sweep_ = kLongAgo;
-  Time first_sweep_ = kNever;  // The silence of a host that was never heard counts from here.
+  Time first_sweep_ = kNever;     // The silence of a host that was never heard counts from here.
+  Time in_touch_since_ = kNever;  // With a leader and a collector.
+  Time next_note_ = kLongAgo;
   RowAges row_ages_;
   ByteCounter dropped_;
 };

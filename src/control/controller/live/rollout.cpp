@@ -188,12 +188,6 @@ bool Rollout::scripted(Time now) {
   return player_.due(now) <= now + (stays ? 0s : kShortestPlanning);
 }
 
-bool Rollout::drain_awaits_circuits() const {
-  return std::ranges::any_of(state_.facts().drains.parts, [&](const Drain& part) {
-    return (!part.spine || state_.steers(*part.spine)) && !state_.facts().emptied.has(part);
-  });
-}
-
 bool Rollout::pin_waits() const {
   return std::ranges::any_of(locked_, [&](const Circuit& pin) { return !state_.wiring().has(pin); });
 }
@@ -202,7 +196,7 @@ bool Rollout::pin_waits() const {
 // that follows a staged schedule hears of its steps as they commit, and so need not wait for those.
 void Rollout::choose_planner(Time now, bool by_script) {
   const bool wanted = state_.facts().halted.empty() &&
-                      (!by_script || drain_awaits_circuits() || pin_waits() || restart_.is_held());
+                      (!by_script || state_.drain_awaits_planner() || pin_waits() || restart_.is_held());
   if (!wanted || following_ != by_script) stop_planner();
   if (!wanted || planner_) return;
   if (by_script ? orphans_ > 0 || player_.due(now) > now + kShortestPlanning : uncommitted_ > 0) return;

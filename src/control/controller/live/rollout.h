@@ -82,7 +82,6 @@ class Rollout {
   void take_schedule(Time now, const ScheduleEntry& entry);
   void renew_locked(Time now);
   bool scripted(Time now);
-  [[nodiscard]] bool drain_awaits_circuits() const;
   [[nodiscard]] bool pin_waits() const;
   void choose_planner(Time now, bool by_script);
   std::optional<Stage> stage_of(Time now, const ScheduleStep& step);

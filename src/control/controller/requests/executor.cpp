@@ -5,10 +5,8 @@
 namespace heliostat {
 namespace {
 
-// The other waits end by themselves, as a large rollout goes on.
 bool is_blocked(Time now, const HeldChange& held) {
-  return held.wait != Wait::kTurn && held.wait != Wait::kDarkPorts && held.wait != Wait::kReplacement &&
-         now >= held.since + kBlockedAfter;
+  return !ends_by_itself(held.wait) && now >= held.since + kBlockedAfter;
 }
 
 RemovalGate::Ports ports_only_in(const RemovalGate::Ports& one, const RemovalGate::Ports& other) {

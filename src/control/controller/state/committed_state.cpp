@@ -307,6 +307,17 @@ std::size_t CommittedState::circuits_on(const Drain& part) const {
   return circuits;
 }
 
+bool CommittedState::drain_awaits_planner() const {
+  return std::ranges::any_of(facts_.drains.parts, [&](const Drain& part) {
+    return (!part.spine || steers(*part.spine)) && !facts_.emptied.has(part);
+  });
+}
+
+bool CommittedState::has_waiting_changes() const {
+  return intents_.open_count() > 0 || drain_awaits_planner() ||
+         !std::ranges::all_of(locked_, [&](const Circuit& circuit) { return wiring_.has(circuit); });
+}
+
 bool CommittedState::contains(EpochStamp stamp) const {
   if (stamp.epoch > facts_.epoch) return false;
   const auto after = std::ranges::upper_bound(facts_.term_starts, stamp.epoch, {}, &EpochStamp::epoch);

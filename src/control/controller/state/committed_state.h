@@ -150,6 +150,9 @@ class CommittedState {
   }
   // Whether it has steps to come, or intents that are open.
   [[nodiscard]] bool schedule_runs() const { return facts_.schedule || intents_.open_count() > 0; }
+  // Whether a drain, a pin, a reservation or a step that is due has yet to get its way.
+  [[nodiscard]] bool has_waiting_changes() const;
+  [[nodiscard]] bool drain_awaits_planner() const;
   // Whether the last schedule still waits for its first step.
   [[nodiscard]] bool schedule_waits() const { return facts_.schedule && facts_.schedule->next_step == 0; }
   [[nodiscard]] const RememberedRequest* find_request(RequestId id) const;
