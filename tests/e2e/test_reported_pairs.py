@@ -8,10 +8,6 @@ import pytest
 HEADER = "start_us,src,dst,bytes,duration_us\n"
 
 
-class PairIsHidden(AssertionError):
-    pass
-
-
 def row(start_us, dst, gbps, duration_us):
     return f"{start_us},0,{dst},{int(gbps * 125 * duration_us)},{duration_us}\n"
 
@@ -59,16 +55,7 @@ def test_pairs_that_no_circuit_can_join_hide_none_that_one_can(heliostat, tmp_pa
     assert lit_at(tmp_path / "r", 350_000) == {5, 10, 15, 20}
 
 
-def hidden(why):
-    return pytest.mark.xfail(strict=True, raises=PairIsHidden, reason=f"bug 2313: {why}")
-
-
-@pytest.mark.parametrize("heavier, relays", [
-    (2, "true"),
-    (47, "false"),
-    pytest.param(48, "false", marks=hidden("48 heavier pairs fill the report")),
-    pytest.param(10, "true", marks=hidden("a filler on the last free port keeps the report short")),
-])
+@pytest.mark.parametrize("heavier, relays", [(2, "true"), (47, "false"), (48, "false"), (10, "true"), (100, "true")])
 def test_pairs_to_drained_ports_hide_none_that_can_have_a_circuit(heliostat, tmp_path, heavier, relays):
     (tmp_path / "f.toml").write_text("tors = 128\nstatic.spines = 0\nrotor.spines = 0\ndemand_aware.spines = 1\n"
                                      f"packet.gbps = {45 * heavier + 10}\ndata_plane.relay_over_circuits = {relays}\n")
@@ -78,5 +65,4 @@ def test_pairs_to_drained_ports_hide_none_that_can_have_a_circuit(heliostat, tmp
     unserved = "".join(row(100_000, dst, 45, 1_400_000) for dst in drained)
     (tmp_path / "t.csv").write_text(HEADER + unserved + row(100_000, 1, 38, 1_400_000))
     heliostat("rehearse", "--trace", "t.csv", "--fabric", "f.toml", "--faults", "faults.toml", "--out", "r")
-    if 1 not in lit_at(tmp_path / "r", 1_400_000):
-        raise PairIsHidden
+    assert 1 in lit_at(tmp_path / "r", 1_400_000)

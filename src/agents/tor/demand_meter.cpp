@@ -16,6 +16,8 @@ constexpr std::int64_t kMostHeldReads = 16;
 constexpr std::size_t kChangesAhead = 12;
 constexpr std::size_t kVisitsAhead = 4;
 constexpr std::size_t kMostCounted = 32;
+constexpr std::int64_t kPlacesTakenInTurn = 16;
+constexpr std::int64_t kFlightsInTurn = 16;  // Long enough for a light pair to earn a circuit.
 
 // Rates within about 6% of each other get the same rank.
 std::uint64_t coarse(Rate rate) {
@@ -240,8 +242,9 @@ void DemandMeter::Source::count_light(Time until) {
 //
 // Light pairs are named only so that they can fill the ports. A pair that no cabling joins cannot, so it
 // takes none of their places. Other receivers may be drained, dead or full, which a ToR cannot see. So while
-// it is congested and has a port free, it names as many as a row holds.
-void DemandMeter::name_heaviest(TorId src, Source& source, bool congested) const {
+// it is congested, it names every pair that would make much better use of one of its ports. If a row cannot
+// hold those, they take turns at its last places.
+void DemandMeter::name_heaviest(Time now, TorId src, Source& source, bool congested) const {
   std::vector<std::pair<std::tuple<bool, bool, std::uint64_t, std::uint64_t>, Pair*>> ranked;
   for (Pair& pair : source.pairs) {
     const Rate weight = Rate(pair.reported) * (std::exchange(pair.named, false) ? 5 : 4);
@@ -251,17 +254,39 @@ void DemandMeter::name_heaviest(TorId src, Source& source, bool congested) const
     ranked.push_back({{has_circuit, can_be_joined(src, pair.dst), coarse(weight), lot}, &pair});
   }
   std::ranges::sort(ranked, std::greater{}, [](const auto& entry) { return entry.first; });
-  const bool wants_more = congested && source.circuits.size() < site_.fabric.demand_aware.spines;
-  const std::size_t most_light = wants_more ? most_named_ : most_light_;
+  const Rate deserves_port = congested ? least_on_a_port(source) * 2 : kMaxDemand;
+  const auto deserving = std::ranges::find_if(ranked, [&](const auto& entry) {
+    const auto [has_circuit, joined, weight, lot] = entry.first;
+    return !has_circuit && !(joined && Rate(entry.second->reported) > deserves_port);
+  });
+  if (std::cmp_greater(deserving - ranked.begin(), most_named_)) {
+    const auto first = ranked.begin() + static_cast<std::ptrdiff_t>(most_named_) - kPlacesTakenInTurn;
+    const std::int64_t turn = (now - source.backlog_since) / (kFlightsInTurn * rules_.flight);
+    std::rotate(first, first + (turn * kPlacesTakenInTurn % (deserving - first)), deserving);
+  }
   std::size_t named = 0;
   std::size_t named_apart = 0;
   for (const auto& [rank, pair] : ranked) {
     const auto [has_circuit, joined, weight, lot] = rank;
     const bool light = !has_circuit && pair->demand().circuits_wanted(rules_.link, threshold_) == 0;
-    pair->named = named < most_named_ && (!light || (joined ? named : named_apart) < most_light);
+    pair->named = named < most_named_ && (!light || Rate(pair->reported) > deserves_port ||
+                                          (joined ? named : named_apart) < most_light_);
     named += pair->named ? 1 : 0;
     named_apart += pair->named && !joined ? 1 : 0;
   }
+}
+
+// Of the ToR's own traffic, so it is nothing on a port that is free or only relays.
+Rate DemandMeter::least_on_a_port(const Source& source) const {
+  if (source.circuits.size() < site_.fabric.demand_aware.spines) return {};
+  Rate least = rules_.link;
+  for (const TorId dst : source.circuits) {
+    const auto pair = first_from(source.pairs, dst, &Pair::dst);
+    if (pair == source.pairs.end() || pair->dst != dst) return {};
+    const Rate on_others = rules_.link * (std::ranges::count(source.circuits, dst) - 1);
+    least = std::clamp(Rate(pair->reported) - on_others, Rate(), least);
+  }
+  return least;
 }
 
 bool DemandMeter::can_be_joined(TorId src, TorId dst) const {
@@ -290,7 +315,7 @@ DemandRow DemandMeter::row(Time now, TorId src, const TorQueues& queues) {
   source.backlog_since = queues.backlogged(src) ? std::min(source.backlog_since, now) : kNever;
   // A pair that only waits for its circuit has cleared its queue by then.
   const bool congested = source.backlog_since <= now - 2 * rules_.flight;
-  if (crowded) name_heaviest(src, source, congested);
+  if (crowded) name_heaviest(now, src, source, congested);
 
   DemandRow row{src, source.light_mean, std::max(queues.free_buffer(src), Bytes())};
   for (Pair& pair : source.pairs) {

@@ -123,7 +123,8 @@ class DemandMeter : public CounterListener {
   void take_turn(Time now, Turn& turn);
   void expect(const Visit& visit) const;
   void forget(const Visit& visit);
-  void name_heaviest(TorId src, Source& source, bool congested) const;
+  void name_heaviest(Time now, TorId src, Source& source, bool congested) const;
+  [[nodiscard]] Rate least_on_a_port(const Source& source) const;
   [[nodiscard]] bool can_be_joined(TorId src, TorId dst) const;
   [[nodiscard]] std::size_t index(TorId src) const { return src.value - first_.value; }
 
