@@ -16,8 +16,7 @@ def rows(path):
 
 @pytest.mark.parametrize("spines", [
     pytest.param((0, 1, 2), id="no other far end"),
-    pytest.param((0, 1), id="far ends that are cut off", marks=pytest.mark.xfail(
-        strict=True, raises=FillerRelaysNothing, reason="bug 2312: a filler's far end is drawn at random")),
+    pytest.param((0, 1), id="far ends that are cut off"),
 ])
 def test_a_filler_comes_from_a_tor_that_the_traffic_can_reach(heliostat, tmp_path, spines):
     """One pod sends to ToR 15. Of the other ToRs in its pod, only ToR 14 is still on the rotors."""

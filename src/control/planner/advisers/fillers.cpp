@@ -10,6 +10,7 @@ constexpr Duration kRestPerFillerWork = 16 * kTimePerWork;
 constexpr std::int64_t kSidesPerWork = 16;
 // Most sides need nothing, and choosing the next task costs more than a look at one.
 constexpr std::int64_t kWorkPerFillerStep = 64;
+constexpr int kFlightsBetweenReviews = 8;  // Of the fillers' far ends.
 
 int even_share(const Fabric& fabric) {
   return static_cast<int>((fabric.demand_aware.spines + fabric.tors - 2) / (fabric.tors - 1));
@@ -21,6 +22,7 @@ Fillers::Fillers(Board& board, Ledger& ledger, const PeakRows& peaks)
     : board_(board),
       ports_(board.ports()),
       bars_(ledger.bars()),
+      loads_(ledger.loads()),
       peaks_(peaks),
       most_for_pair_(2 * even_share(board.fabric())),
       free_(std::size_t{2} * board.spines()) {}
@@ -40,6 +42,7 @@ HELIO_INNER_LOOP void Fillers::step(Effort& effort) {
     pass_.pop_back();
     if (!board_.conditions().stale(tor_of(side))) {
       if (board_.conditions().tors_gone > 0) free_from_the_dead(side);
+      if (reviews_ends_) replace_dead_ends(side, effort);
       thin_out(side, effort);
       for_each_spine(free_ports(side), [&](Spine spine) { fill({side, spine}, effort); });
     }
@@ -60,6 +63,8 @@ void Fillers::begin_pass(Effort& effort) {
   });
   effort.work += static_cast<std::int64_t>(sides.size()) / kSidesPerWork;
   listed_ = false;
+  reviews_ends_ = effort.now >= next_review_;
+  if (reviews_ends_) next_review_ = effort.now + kFlightsBetweenReviews * board_.flight_time();
   pass_work_ = 0;
   next_pass_ = effort.now + board_.flight_time() / 2;
 }
@@ -89,6 +94,36 @@ void Fillers::free_from_the_dead(Side side) {
     const TorPair pair = pair_of(side, peer);
     if (board_.conditions().gone(peer) && (!peaks_.keeps_peaks(peer) || peaks_.peak_of(pair) == Rate()))
       board_.connect({spine, pair.src, kNoTor});
+  });
+}
+
+// What the ToR at a filler's far end can take over its rotors, beside its own traffic.
+Rate Fillers::room_beyond(Side far) const {
+  const WorkingFabric& working = board_.parts().for_planning();
+  const TorId tor = tor_of(far);
+  const Rate own =
+      loads_.unplanned[opposite(far)] + (sends(far) ? Rate() : Rate(loads_.senders[tor].remainder));
+  const Rate elsewhere = working.rate(SpineKind::kStatic, tor) + working.rate(SpineKind::kPacket, tor);
+  return working.rate(SpineKind::kRotor, tor) - std::max(own - elsewhere, Rate());
+}
+
+// A side that overflows gives up a filler whose far end can pass little on, but only for one that can pass on
+// much. So where no ToR has room, the fillers stay, and serve as one of two circuits in a row.
+[[gnu::noinline]] void Fillers::replace_dead_ends(Side side, Effort& effort) {
+  const Rate most = std::min(board_.fabric().link, board_.parts().for_planning().rate(SpineKind::kRotor));
+  if (most == Rate() || fillers_at(side) == 0 || !bars_.is_overfull(side, loads_)) return;
+  for_each_spine(fillers_at(side), [&](Spine spine) {
+    const Side far = facing(side, ports_.peer(side, spine));
+    if (room_beyond(far) > most / 4 || bars_.is_overfull(far, loads_)) return;
+    if (!std::exchange(listed_, true)) list_free_ports(effort);
+    const std::vector<TorId>& peers = free_peers({side, spine});
+    for (std::size_t tried = 0; tried < std::min(4 * peers.size(), kMostPeersTried); ++tried, ++effort.work) {
+      const Side other = facing(side, peers[random_.below(peers.size())]);
+      const TorPair pair = pair_of(side, tor_of(other));
+      if (is_free(other, spine) && room_beyond(other) >= most * 3 / 4 && can_join(spine, pair) &&
+          spare_circuits(pair) < most_for_pair_)
+        return board_.connect({spine, pair.src, pair.dst}, kFreed);
+    }
   });
 }
 

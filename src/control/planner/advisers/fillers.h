@@ -23,6 +23,8 @@ class Fillers {
   void begin_pass(Effort& effort);
   void list_free_ports(Effort& effort);
   void free_from_the_dead(Side side);
+  void replace_dead_ends(Side side, Effort& effort);
+  [[nodiscard]] Rate room_beyond(Side far) const;
   void thin_out(Side side, Effort& effort);
   void fill(Port port, Effort& effort);
   void splice(Port port, TorId free_peer, Effort& effort);
@@ -39,12 +41,15 @@ class Fillers {
   Board& board_;
   const PortTable& ports_;
   Bars& bars_;
+  const Loads& loads_;
   const PeakRows& peaks_;
   int most_for_pair_;
   std::vector<Side> pass_;  // The sides that it has yet to visit.
   // For each spine, the ToRs whose transmit ports were free earlier in this pass, and then the receivers.
   std::vector<std::vector<TorId>> free_;
   bool listed_ = false;
+  bool reviews_ends_ = false;  // In this pass.
+  Time next_review_ = kLongAgo;
   std::int64_t pass_work_ = 0;
   Time next_pass_ = kLongAgo;
   Time rested_at_ = kLongAgo;
