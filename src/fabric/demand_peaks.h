@@ -53,6 +53,9 @@ class DemandPeaks {
 
   // The fabric ran before this record began, so an empty record does not mean that nothing was sent.
   void set_begun_late() { begun_late_ = true; }
+  // Whether any ToR is known to have sent anything, however long ago.
+  void note_traffic() { has_traffic_ = true; }
+  [[nodiscard]] bool has_traffic() const { return has_traffic_; }
   // Whether the record reaches back a whole span, or to the fabric's start. For one sender, only the time in
   // which it has reported counts.
   [[nodiscard]] bool is_complete() const { return !begun_late_ || periods_ended_ == kSpan.count(); }

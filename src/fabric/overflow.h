@@ -8,8 +8,9 @@ namespace heliostat {
 struct Overflow {
   static constexpr Bytes kMostQueued{std::int64_t{1} << 46};  // In one report, so that sums cannot wrap.
 
-  ByteCounter dropped;  // For a full buffer, since the count began.
-  Bytes queued;         // Now.
+  ByteCounter dropped;    // For a full buffer, since the count began.
+  Bytes queued;           // Now.
+  bool has_sent = false;  // Whether they have had any traffic at all since the count began.
 
   [[nodiscard]] bool well_formed() const { return queued >= Bytes() && queued <= kMostQueued; }
 };

@@ -206,6 +206,10 @@ void Reporter::send(Reports reports, std::uint32_t collector, Outbox& out) {
   reports.told_others = told_others_;
   reports.overflow = queues_.overflow();
   reports.overflow.queued = std::clamp(reports.overflow.queued, Bytes(), Overflow::kMostQueued);
+  has_sent_ =
+      has_sent_ || !reports.rows.pairs.empty() ||
+      std::ranges::any_of(reports.rows.heads, [](const auto& head) { return head.remainder != ShortRate(); });
+  reports.overflow.has_sent = has_sent_;
   if (!reports.urgent) reports.progress = progress();
   if (reports.copied) {
     out.send(node_of(*leader_), reports);

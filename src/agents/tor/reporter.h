@@ -62,6 +62,7 @@ class Reporter {
   std::vector<PeerClock> clocks_;    // By collector.
   ReportStamp stamp_;
   std::uint64_t told_others_ = 0;
+  bool has_sent_ = false;      // As in Overflow.
   std::vector<Reports> held_;  // Sent to the leader, and not yet to the collector.
   std::size_t next_slice_ = 0;
   Time slice_due_;

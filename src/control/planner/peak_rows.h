@@ -28,8 +28,8 @@ class PeakRows {
   void set_oldest_wait(Time asked_at);
 
   // As in DemandPeaks. Where a record is not complete, a low peak is no sign of room.
-  [[nodiscard]] bool is_complete() const { return peaks_.is_complete(); }
-  [[nodiscard]] bool is_complete(TorId src) const { return peaks_.is_complete(src); }
+  [[nodiscard]] bool is_complete() const { return peaks_.is_complete() || is_unused(); }
+  [[nodiscard]] bool is_complete(TorId src) const { return peaks_.is_complete(src) || is_unused(); }
 
   // Marks the pair as at stake, and returns its peak.
   Demand put_at_stake(TorPair pair);
@@ -42,6 +42,9 @@ class PeakRows {
   std::int64_t take_work() { return std::exchange(work_, 0); }
 
  private:
+  // Whether the fabric has had no traffic yet. Hosts forget theirs when they restart, so a change that waited
+  // under an earlier planner is a sign of some.
+  [[nodiscard]] bool is_unused() const { return !peaks_.has_traffic() && oldest_wait_ != kLongAgo; }
   [[nodiscard]] DemandPeaks::OfSender peaks_of(TorId src) const;
   void rebuild(TorId src);
   void count_loads(TorId src, std::int64_t sign);

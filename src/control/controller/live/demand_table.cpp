@@ -144,6 +144,7 @@ void DemandTable::note_overflow(HostId host, ReportStamp stamp, Overflow overflo
     if (stamp.sequence <= known.overflow_from.sequence) return;
     dropped_ += std::clamp(overflow.dropped - known.overflow.dropped, Bytes(), Overflow::kMostQueued);
   }
+  if (overflow.has_sent) peaks_.note_traffic();
   known.overflow = overflow;
   known.overflow_from = stamp;
 }
