@@ -51,6 +51,7 @@ class DemandPeaks {
   // Call before any other use at a later time. Returns whether any peak may have been forgotten.
   bool advance(Time now, const std::function<bool(TorId)>& is_silent);
 
+  [[nodiscard]] Duration span() const { return period_ * kSpan.count(); }
   // The fabric ran before this record began, so an empty record does not mean that nothing was sent.
   void set_begun_late() { begun_late_ = true; }
   // Whether any ToR is known to have sent anything, however long ago.

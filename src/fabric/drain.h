@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/enum_names.h"
 #include "base/result.h"
 #include "fabric/circuit.h"
 
@@ -76,6 +77,30 @@ struct DrainSet {
     return parts.size() <= kMostDrains && std::ranges::is_sorted(parts);
   }
   friend bool operator==(const DrainSet&, const DrainSet&) = default;
+};
+
+// Hosts route around a static or rotor part, or a ToR, as soon as they hear of its drain. So they hear of it
+// only once the leader expects the traffic to fit.
+enum class RoomState : std::uint8_t { kAwaited, kOnTrial, kFound };
+constexpr auto enum_names(RoomState) { return std::to_array<std::string_view>({"awaited", "on_trial", "found"}); }
+
+// The drains whose room has yet to be found.
+struct RoomWaits {
+  DrainSet awaited;   // The hosts go on using these.
+  DrainSet on_trial;  // They get these back if traffic drops.
+
+  [[nodiscard]] bool empty() const { return awaited.empty() && on_trial.empty(); }
+  [[nodiscard]] bool has(const Drain& part) const { return awaited.has(part) || on_trial.has(part); }
+  void set(const Drain& part, RoomState state) {
+    awaited.set(part, state == RoomState::kAwaited);
+    on_trial.set(part, state == RoomState::kOnTrial);
+  }
+  friend bool operator==(const RoomWaits&, const RoomWaits&) = default;
+};
+
+struct RoomVerdict {
+  DrainSet parts;
+  RoomState state = RoomState::kAwaited;
 };
 
 }  // namespace heliostat

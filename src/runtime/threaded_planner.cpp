@@ -391,6 +391,9 @@ class ThreadedPlanner final : public Planner {
   void set_drained(Time now, const DrainSet& drains) override {
     thread_->add_orders(1, &Planner::set_drained, now, drains);
   }
+  void set_room_waits(Time now, std::uint64_t orders_count, const RoomWaits& waits) override {
+    thread_->add_input(&Planner::set_room_waits, now, orders_count, waits);
+  }
   void set_restarting(Time now, std::optional<SpineId> spine) override {
     thread_->add_input(&Planner::set_restarting, now, spine);
   }

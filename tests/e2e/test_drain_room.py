@@ -176,13 +176,11 @@ def test_a_drain_drops_nothing_among_many_pairs_of_few_tors(heliostat, tmp_path)
     expect_no_drops_from_draining(heliostat, tmp_path, fabric, pairs, "spine = 4")
 
 
-@pytest.mark.xfail(strict=True, raises=DropsForGood, reason="bug 2311: a static or rotor drain does not wait for room")
 def test_a_drain_waits_while_its_rotor_is_needed(heliostat, tmp_path):
     fabric = "tors = 9\nstatic.spines = 2\nrotor.spines = 2\ndemand_aware.spines = 1\n"
     expect_no_drops_from_draining(heliostat, tmp_path, fabric, [(0, 2, 360)], "spine = 2")
 
 
-@pytest.mark.xfail(strict=True, raises=DropsForGood, reason="bug 3014: a drained ToR stops relaying at once")
 def test_a_drain_waits_while_its_tor_is_needed_as_a_relay(heliostat, tmp_path):
     fabric = "tors = 16\nstatic.spines = 2\nrotor.spines = 2\ndemand_aware.spines = 2\n"
     (tmp_path / "s.jsonl").write_text('{"version": 1}\n' + "".join(

@@ -352,7 +352,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
 
   void give_orders() {
     const CommittedFacts& facts = state_.facts();
-    HostOrders orders{facts.orders_id, raft_.term(), facts.orders_count, facts.drains};
+    HostOrders orders{facts.orders_id, raft_.term(), facts.orders_count, state_.ordered_drains()};
     if (!facts.settings.empty()) orders.in_rounds = state_.fabric().planner.plans_in_rounds();
     if (leader_) orders.waiting = leader_->drains.waiting();
     demand_.set_orders(std::move(orders));

@@ -200,8 +200,9 @@ class DryLeader final : private Proposer {
     HELIO_CHECK(applied);
     rollout_.committed(now_, entry);
     if (Outbox unsent; staged != nullptr) links_.committed(staged->stage, unsent);
-    if (std::holds_alternative<DrainEntry>(entry)) follow_orders();
-    changed_ |= staged != nullptr || std::holds_alternative<DrainEntry>(entry);
+    const bool orders = std::holds_alternative<DrainEntry>(entry) || std::holds_alternative<RoomEntry>(entry);
+    if (orders) follow_orders();
+    changed_ |= staged != nullptr || orders;
   }
 
   void begin_step(std::uint64_t step) {
@@ -259,6 +260,7 @@ class DryLeader final : private Proposer {
     if (now_ < look_at_) return std::nullopt;
     look_at_ = now_ + site_.fabric.flight_time() / 2;
     if (watch_.outcome(now_, open_)) return DryRun::End::kDone;
+    if (!state_.room_waits().on_trial.empty()) progress_at_ = now_;
     const ControlSettings& control = site_.fabric.control;
     const Duration patience = kBlockedAfter + 2 * (control.stuck_after + site_.fabric.flight_time()) +
                               (steps_left() > 0 ? longest_wait() : 0s) +

@@ -38,7 +38,7 @@ LossEstimate::LossEstimate(const Site& site, const CommittedState& state, const 
 }
 
 std::int64_t LossEstimate::renew() {
-  working_.set(demand_.faults(), state_.facts().drains);
+  working_.set(demand_.faults(), state_.ordered_drains());
   paths_.refresh();
   planning::Shortfall& shortfall = shortfall_.emplace(fabric_, paths_, planning::Shortfall::Margins());
   std::vector<TorId> peers;

@@ -79,6 +79,10 @@ bool PeakRows::keeps_peaks(TorId tor) const {
   return !predates(heard_at, oldest_wait_, control) && !peaks_.was_silent_before_waits(tor);
 }
 
+bool PeakRows::any_frozen() const {
+  return std::ranges::any_of(rows_.ids(), [&](TorId tor) { return board_.conditions().stale(tor) && keeps_peaks(tor); });
+}
+
 // With the newest row.
 DemandPeaks::OfSender PeakRows::peaks_of(TorId src) const {
   if (!keeps_peaks(src)) return {};

@@ -36,6 +36,9 @@ class PeakRows {
   [[nodiscard]] Rate peak_of(TorPair pair) const;
   // Whether the ToR is alive, or fell silent only after some change had begun to wait.
   [[nodiscard]] bool keeps_peaks(TorId tor) const;
+  // Whether the peaks of some ToR that does not report still count. No trial can show whether those fit.
+  [[nodiscard]] bool any_frozen() const;
+  [[nodiscard]] Duration span() const { return peaks_.span(); }
   // Brings offered() up to date with the rows, and with the circuits as the ledger has booked them.
   void refresh();
   [[nodiscard]] Offered offered() const { return {rows_, bound_for_, loads_}; }

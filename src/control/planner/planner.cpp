@@ -8,6 +8,7 @@
 #include "control/planner/drained_ports.h"
 #include "control/planner/explain.h"
 #include "control/planner/pace.h"
+#include "control/planner/rerouting_drains.h"
 #include "control/planner/restart_room.h"
 #include "control/planner/targets.h"
 
@@ -147,7 +148,16 @@ class StagedPlanner final : public Planner {
     restart_.set(now, spine);
     drained_.set(now, now, drains_, restart_.spine());
   }
-  [[nodiscard]] Sparing sparing() const override { return restart_.found(); }
+  void set_room_waits(Time now, std::uint64_t orders_count, const RoomWaits& waits) override {
+    orders_count_ = orders_count;
+    reroutes_.set(now, has_planned_ ? now : kLongAgo, drains_, waits);
+  }
+  [[nodiscard]] Sparing sparing() const override {
+    Sparing found = restart_.found();
+    found.orders_count = orders_count_;
+    found.room = reroutes_.verdict();
+    return found;
+  }
   void add_target(Time now, std::span<const Change> changes) override {
     for (const CrossConnect& circuit : cross_connects(changes)) targets_.add(now, circuit);
   }
@@ -160,9 +170,12 @@ class StagedPlanner final : public Planner {
   [[nodiscard]] HeldChanges held() const override { return held_; }
   void enable_trials() override { trials_.enable(); }
   [[nodiscard]] Rests rests() const override { return trials_.rests(); }
-  void set_trial_news(Time now, const TrialNews& news) override { trials_.hear(now, news); }
   void skip_trial(Time now, std::span<const Circuit> circuits) override {
     trials_.excuse(now, cross_connects(circuits));
+  }
+  void set_trial_news(Time now, const TrialNews& news) override {
+    trials_.hear(now, news);
+    reroutes_.hear(now, news.overflow);
   }
   void follow(Time now, std::span<const Change> changes) override {
     board_.flush(now, board_.all_spines(), unreturned_);
@@ -189,6 +202,7 @@ class StagedPlanner final : public Planner {
     targets_.advance(effort, paused_);
     drained_.advance(effort);
     restart_.advance(effort);
+    reroutes_.advance(effort);
     const bool ordered = effort.urgent;
     effort.limit += effort.allowed / 2;
     Plan plan = std::exchange(unreturned_, {});
@@ -249,7 +263,7 @@ class StagedPlanner final : public Planner {
   }
 
   void note_waits(Time now) {
-    const Time oldest = std::min({targets_.oldest_wait(), drained_.oldest_wait(), restart_.asked_at()});
+    const Time oldest = std::min({targets_.oldest_wait(), drained_.oldest_wait(), restart_.asked_at(), reroutes_.oldest_wait()});
     peaks_.set_oldest_wait(oldest);
     trials_.advance(now, oldest, [this](CrossConnect circuit) {
       const auto& drained = board_.conditions().drained;
@@ -348,6 +362,8 @@ class StagedPlanner final : public Planner {
   Targets targets_;
   DrainSet drains_;
   RestartRoom restart_{board_, ledger_, staging_, drained_, faults_};
+  ReroutingDrains reroutes_{board_, ledger_, peaks_, staging_.outlook(), trials_.window()};
+  std::uint64_t orders_count_ = 0;
   std::unique_ptr<Strategy> strategy_;
   WholeSpines whole_spines_;
   Pace pace_{fabric_};

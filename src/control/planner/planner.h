@@ -57,11 +57,13 @@ struct Expectation {
   std::uint8_t confidence = 0;  // Percent.
 };
 
-// What the planner last found of the traffic of a switch that is to restart.
+// What the planner last found of the traffic of a switch that is to restart, and of drains that await room.
 struct Sparing {
   Time asked_at = kNever;   // As given to set_restarting(), once there is a finding.
   std::size_t senders = 0;  // Those whose traffic does not fit without the switch, or is not known,
   TorId example;            // and one of them.
+  std::uint64_t orders_count = 0;  // As last given to set_room_waits().
+  RoomVerdict room;
 };
 
 // Has no I/O, clock or randomness, and is not thread-safe. A new leader builds one from the committed
@@ -119,6 +121,8 @@ class Planner {
   // The switch that is about to restart, if any. Its spine counts as drained, so its pairs get other
   // circuits, but its own stay.
   virtual void set_restarting(Time /*now*/, std::optional<SpineId> /*spine*/) {}
+  // Those of the drains for which the planner is to find room. Its verdict stands until the next call.
+  virtual void set_room_waits(Time /*now*/, std::uint64_t /*orders_count*/, const RoomWaits& /*waits*/) {}
   [[nodiscard]] virtual Sparing sparing() const { return {}; }
   // An operator's changes, to be rolled out in stages. They replace earlier targets for the same ports.
   // Here and for pins, kLongAgo says that an earlier planner may have held them back.

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "control/planner/circuit_faults.h"
+#include "control/planner/outlook.h"
 #include "control/planner/peak_rows.h"
 #include "control/planner/room.h"
 #include "control/planner/trials.h"
@@ -45,6 +46,7 @@ class Staging {
   bool carries(TorPair pair, std::span<const TorPair> crowded) { return for_good().carries(pair, crowded); }
   void note_drain(Time now) { drained_at_ = now; }
   [[nodiscard]] const PeakRows& peaks() const { return peaks_; }
+  [[nodiscard]] Outlook& outlook() { return outlook_; }
   // Why the last move that was refused has to wait.
   [[nodiscard]] Wait refusal() const { return refusal_; }
   // An operator's move counts these as carrying nothing.
@@ -112,6 +114,7 @@ class Staging {
   Topology topology_;
   Room for_now_;
   Room for_good_;
+  Outlook outlook_{board_, peaks_, faults_, topology_};
   std::int64_t fabric_cap_;
 
   std::vector<Victim> victims_;   // Of the move in hand.

@@ -37,6 +37,7 @@ class Trials {
   void excuse(Time now, std::span<const CrossConnect> circuits);  // As the planner's skip_trial().
   void give_back(std::span<const CrossConnect> circuits);
   [[nodiscard]] bool is_held(Time asked_at) const { return hold_ && asked_at <= hold_->since; }
+  [[nodiscard]] Duration window() const { return window_; }
   [[nodiscard]] bool drops_anyway() const { return drops_.drops_anyway(); }
 
   void hear(Time now, const TrialNews& news);

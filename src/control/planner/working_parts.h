@@ -15,6 +15,8 @@ class WorkingParts {
 
   void set_faults(LinkFaults faults);
   [[nodiscard]] bool has(const LinkFault& fault) const { return std::ranges::binary_search(present_, fault); }
+  [[nodiscard]] const LinkFaults& faults() const { return present_; }
+  [[nodiscard]] const DrainSet& closed() const { return closed_; }
   void set_closed(DrainSet closed);
   // Finds the faults that have lasted.
   void advance(Effort& effort);

@@ -17,7 +17,7 @@ void DrainOrders::send(Time now) {
   const Fabric& fabric = site_.fabric;
   const Duration period = fabric.control.report_period;
   const Time at = next_multiple(now, period) + period / 4 + 2 * fabric.rehearsal.hop;
-  const DrainSet& drains = state_.facts().drains;
+  const DrainSet drains = state_.ordered_drains();
   const DrainSet added = drains.without(use_.drains());
   const DrainSet waited = std::exchange(waiting_, watch_.waiting());
   use_.set(at + period, drains);

@@ -42,7 +42,9 @@ Requests::Requests(const LeaderView& view, const Experiment& experiment, Time re
     add_schedule(experiment.has_waiting_requests() ? whole_at : kTraceStart - kScheduleLead,
                  *experiment.schedule);
   for (const Fault& fault : experiment.faults) {
-    add(start + fault.at, request_of(fault)).fault = &fault;
+    Call& call = add(start + fault.at, request_of(fault));
+    call.fault = &fault;
+    call.open.request.force = fault.force;
     judged_at_.push_back(start + fault.at);
   }
   std::ranges::stable_sort(calls_, {}, &Call::at);

@@ -108,7 +108,7 @@ bool read_action(const TomlValue& entry, FaultAction& action) {
   entry["action"].read(action);
   if (parse_enum<FaultAction>(boost::to_lower_copy(word))) return true;
   for (const char* key :
-       {"target", "percent", "spine", "tor", "device", "job", "priority", "ttl_ms", "pairs"})
+       {"target", "percent", "spine", "tor", "device", "force", "job", "priority", "ttl_ms", "pairs"})
     std::ignore = entry[key];
   return false;
 }
@@ -125,6 +125,7 @@ Fault read_fault(const TomlValue& entry, const Fabric& fabric, const Cabling& ca
   }
   if (fault.action == FaultAction::kDrain || fault.action == FaultAction::kUndrain) {
     fault.part = read_part(entry, fabric, cabling);
+    if (fault.action == FaultAction::kDrain) entry["force"].read(fault.force);
     return fault;
   }
   std::string target = "leader";

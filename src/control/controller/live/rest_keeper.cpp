@@ -2,10 +2,10 @@
 
 namespace heliostat {
 
-void RestKeeper::inform(Time now, Planner& planner) {
-  if (!rests_ || now < inform_at_) return;
+void RestKeeper::inform(Time now, Planner& planner, bool drain_awaits_room) {
+  if (!(rests_ || drain_awaits_room) || now < inform_at_) return;
   inform_at_ = next_multiple(now, control_.report_period);
-  TrialNews news{.number = rests_->number, .overflow = demand_.overflow()};
+  TrialNews news{.number = rests_ ? rests_->number : 0, .overflow = demand_.overflow()};
   for (const auto& [spine, state] : spines_) {
     if (switches_.rested(spine) != state.message.number) news.behind.push_back(spine);
   }

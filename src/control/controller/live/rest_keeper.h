@@ -16,7 +16,7 @@ class RestKeeper {
       : control_(fabric.control), demand_(demand), switches_(switches) {}
 
   // Call before the planner's turn.
-  void inform(Time now, Planner& planner);
+  void inform(Time now, Planner& planner, bool drain_awaits_room);
   // Call after it. Null ends all rests. Returns when to call both again.
   Time send(Time now, Rests rests, Outbox& out);
   [[nodiscard]] bool watches() const { return rests_ != nullptr; }

@@ -72,18 +72,20 @@ void Rollout::committed(Time now, const Entry& entry) {
                  [&](const RestoreEntry& restore) {
                    if (planned_with_.planner != state_.fabric().planner) stop_planner();
                    renew_locked(now);
-                   if (planner_) planner_->set_drained(now, state_.facts().drains);
+                   tell_drains(now);
                    drain_earlier_moves();
                    take_schedule(now, restore.wiring);
                  },
                  [&](const DrainEntry& drain) {
                    if (drain.change.drained) drain_earlier_moves();
-                   if (planner_) planner_->set_drained(now, state_.facts().drains);
+                   tell_drains(now);
                    // A forced drain may have removed a job's circuit that had nowhere else to go.
                    if (planner_ && !drain.change.drained && pin_waits()) planner_->set_pins(now, locked_);
                  },
+                 [&](const RoomEntry&) { tell_room_waits(now); },
                  [&](const FabricEntry&) {
                    if (planned_with_.planner != state_.fabric().planner) stop_planner();
+                   tell_room_waits(now);
                  },
                  [](const auto&) {},
              },
@@ -101,6 +103,21 @@ void Rollout::take_schedule(Time now, const ScheduleEntry& entry) {
   player_.begin(now, entry);
   no_fibre_.reset();
   job_in_way_.reset();
+}
+
+void Rollout::tell_drains(Time now) {
+  if (planner_) planner_->set_drained(now, state_.facts().drains);
+  tell_room_waits(now);
+}
+
+void Rollout::tell_room_waits(Time now) {
+  if (planner_) planner_->set_room_waits(now, state_.facts().orders_count, state_.room_waits());
+}
+
+RoomVerdict Rollout::room_verdict() const {
+  if (!planner_) return {};
+  Sparing found = planner_->sparing();
+  return found.orders_count == state_.facts().orders_count ? std::move(found.room) : RoomVerdict();
 }
 
 void Rollout::renew_locked(Time now) {
@@ -162,13 +179,13 @@ Time Rollout::advance(Time now) {
     return now;
   }
   restart_.advance(now, planner_.get());
-  demand_.want_exact_rates(restart_.is_held() || now < exact_from_);
+  demand_.want_exact_rates(restart_.is_held() || !state_.room_waits().empty() || now < exact_from_);
   if (planner_ && !std::exchange(knows_switches_, true)) switches_.feed(now, planner_.get());
   if (!facts.halted.empty() || (!by_script && !planner_)) return kNever;
   const Time stage_first_until = steps_yield_until(now);
   const Time step_due = now < stage_first_until ? stage_first_until : start_due_steps(now);
   if (!planner_) return step_due;
-  rests_.inform(now, *planner_);
+  rests_.inform(now, *planner_, !state_.room_waits().empty());
   // Stages that are ready together share their messages and their sync.
   Time next = plan(now);
   while (std::exchange(more_ready_, false)) next = plan(plan_from_);
@@ -373,7 +390,7 @@ void Rollout::start_planner(Time now) {
   demand_.feed(now, planner_.get());
   locked_ = locked_but_for(state_, misfits_);
   planner_->set_pins(kLongAgo, locked_);
-  if (!state_.facts().drains.empty()) planner_->set_drained(now, state_.facts().drains);
+  if (!state_.facts().drains.empty()) tell_drains(now);
   executor_.attach(planner_.get());
   target_open_ = state_.intents().open_count() > 0;
 }

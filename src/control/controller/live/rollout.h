@@ -40,7 +40,7 @@ class Rollout {
     return rests_.send(now, planner_ ? planner_->rests() : nullptr, out);
   }
   // Whether a removal is being tried, or one that waits may be at any moment.
-  [[nodiscard]] bool may_try() const { return rests_.watches() || (planner_ && !planner_->held()->empty()); }
+  [[nodiscard]] bool may_try() const { return rests_.watches() || !state_.room_waits().empty() || (planner_ && !planner_->held()->empty()); }
   // Starts no step until the state has left this revision. So none follows the entry that replaces its
   // schedule into the log.
   void hold_steps_during(std::uint64_t revision) { held_during_ = revision; }
@@ -51,6 +51,9 @@ class Rollout {
     return restart_.ask(now, client, spine, planner_.get());
   }
   void client_left(NodeId client) { restart_.client_left(client); }
+
+  // What the planner has found of the state's room_waits(), if anything.
+  [[nodiscard]] RoomVerdict room_verdict() const;
 
   // Collectors keep small changes of rate back. This asks for them, and returns whether they have had time to
   // come.
@@ -80,6 +83,8 @@ class Rollout {
   Time steps_yield_until(Time now);
   void drain_earlier_moves();
   void take_schedule(Time now, const ScheduleEntry& entry);
+  void tell_drains(Time now);
+  void tell_room_waits(Time now);
   void renew_locked(Time now);
   bool scripted(Time now);
   [[nodiscard]] bool pin_waits() const;

@@ -7,7 +7,7 @@
 namespace heliostat {
 namespace {
 
-constexpr std::size_t kOrdersKept = 16;
+constexpr std::size_t kOrdersKept = 48;  // A drain that is tried makes three.
 
 }  // namespace
 
@@ -40,14 +40,17 @@ bool DrainWatch::advance(Time now) {
   if (std::exchange(orders_count_, facts.orders_count) != facts.orders_count) {
     note_new_orders();
   } else if (now < look_at_ || views_.empty()) {
+    propose_room();
     return false;
   }
   look_at_ = now + site_.fabric.control.report_period;
   const bool vacated = find_vacated();
+  propose_room();
   gather_words();
   views_.clear();
   for (const Drain& part : facts.drains.parts) {
     std::string waits = wait_for_circuits(now, part);
+    if (waits.empty()) waits = wait_for_room(part);
     if (waits.empty()) waits = wait_for_hosts(part);
     record_clearance(part, waits.empty());
     if (waits.empty() && clearances_.contains(part) && !facts.cleared.has(part))
@@ -141,8 +144,9 @@ void DrainWatch::note_new_orders() {
   const CommittedFacts& facts = state_.facts();
   std::erase_if(awaited_, [&](const auto& entry) { return !facts.drains.has(entry.first); });
   proposed_.clear();
+  room_proposed_ = false;
   clearances_.clear();
-  recent_orders_.emplace_front(facts.orders_id, facts.drains);
+  recent_orders_.emplace_front(facts.orders_id, state_.ordered_drains());
   if (recent_orders_.size() > kOrdersKept) recent_orders_.pop_back();
 }
 
@@ -191,6 +195,20 @@ bool DrainWatch::clears(const Word& word, const Drain& part) const {
     if (id == word.orders) return !word.in_use.has(*index);
   }
   return false;
+}
+
+void DrainWatch::propose_room() {
+  if (room_proposed_ || state_.room_waits().empty()) return;
+  RoomVerdict verdict{rollout_.executor().forced_drains(), RoomState::kFound};
+  std::erase_if(verdict.parts.parts, [&](const Drain& part) { return !state_.room_waits().has(part); });
+  if (verdict.parts.empty()) verdict = rollout_.room_verdict();
+  room_proposed_ = !verdict.parts.empty();
+  if (room_proposed_) proposer_.propose(RoomEntry{std::move(verdict), orders_count_});
+}
+
+std::string DrainWatch::wait_for_room(const Drain& part) const {
+  if (state_.room_waits().awaited.has(part)) return "the traffic that crosses it has no other room yet";
+  return state_.room_waits().on_trial.has(part) ? "the leader is watching whether traffic drops without it" : "";
 }
 
 std::string DrainWatch::wait_for_circuits(Time now, const Drain& part) {

@@ -60,6 +60,8 @@ class DrainWatch {
   [[nodiscard]] std::vector<HostId> unheard_hosts() const;
   [[nodiscard]] std::optional<std::vector<HostId>> hosts_off() const;
   [[nodiscard]] bool clears(const Word& word, const Drain& part) const;
+  void propose_room();
+  [[nodiscard]] std::string wait_for_room(const Drain& part) const;
   std::string wait_for_circuits(Time now, const Drain& part);
   [[nodiscard]] std::string wait_for_switch(Time now, const Drain& part, SpineId spine) const;
   [[nodiscard]] bool is_lost(HostId host) const;
@@ -81,6 +83,7 @@ class DrainWatch {
   std::map<Word, HostId> words_;                              // Each with the first host that gave it.
   std::vector<DrainView> views_;
   std::uint64_t orders_count_ = 0;
+  bool room_proposed_ = false;  // Under the present orders.
   Time look_at_ = kLongAgo;
 };
 

@@ -47,6 +47,7 @@ class Executor {
   bool unpinned(std::span<const Circuit> pins);
   void force(Forced forced);
   [[nodiscard]] bool forces_schedule() const { return forced_.schedule; }
+  [[nodiscard]] const DrainSet& forced_drains() const { return forced_.drains; }
   // Returns the same. `fibres` says what is in the way of a forced change.
   bool advance(Time now, const StagedSteps& fibres);
 

@@ -185,14 +185,25 @@ Result<> CommittedState::take(Token /*term*/, const DrainEntry& entry) {
   change_orders(entry.request);
   for (const Drain& part : entry.change.parts().parts) {
     if (entry.change.drained && (!entry.checked_at || partial_ports_.uses(part))) drop_partial();
+    if (!entry.awaits_room || !facts_.drains.has(part))
+      room_waits_.set(part, entry.awaits_room ? RoomState::kAwaited : RoomState::kFound);
     facts_.drains.set(part, entry.change.drained);
   }
   forget_undrained();
   return {};
 }
 
+Result<> CommittedState::take(Token /*term*/, const RoomEntry& entry) {
+  if (entry.orders_count != facts_.orders_count) return {};
+  for (const Drain& part : entry.verdict.parts.parts) {
+    if (room_waits_.has(part)) room_waits_.set(part, entry.verdict.state);
+  }
+  change_orders(RequestId());
+  return {};
+}
+
 void CommittedState::forget_undrained() {
-  for (DrainSet* known : {&facts_.emptied, &facts_.cleared})
+  for (DrainSet* known : {&facts_.emptied, &facts_.cleared, &room_waits_.awaited, &room_waits_.on_trial})
     std::erase_if(known->parts, [&](const Drain& part) { return !facts_.drains.has(part); });
 }
 
@@ -286,6 +297,8 @@ Result<> CommittedState::restore_tail(CommittedTail tail) {
   lasting_ = std::move(tail.lasting);
   lasting_.fill_in(facts_.keyring, facts_.history);
   date_ = tail.date;
+  room_waits_ = std::move(tail.room_waits);
+  forget_undrained();
   faults_.clear();
   for (const FaultsEntry& entry : tail.faults) HELIO_TRY(take(Token(), entry));
   return replace_reservations(std::move(tail.reservations));
@@ -308,7 +321,7 @@ std::size_t CommittedState::circuits_on(const Drain& part) const {
 }
 
 bool CommittedState::drain_awaits_planner() const {
-  return std::ranges::any_of(facts_.drains.parts, [&](const Drain& part) {
+  return !room_waits_.empty() || std::ranges::any_of(facts_.drains.parts, [&](const Drain& part) {
     return (!part.spine || steers(*part.spine)) && !facts_.emptied.has(part);
   });
 }

@@ -97,6 +97,7 @@ struct CommittedTail {
   RequestTrail trail;
   LastingFacts lasting;
   TermsDate date;
+  RoomWaits room_waits;
 };
 
 // What the committed entries add up to. The same on every replica.
@@ -119,6 +120,9 @@ class CommittedState {
   [[nodiscard]] const Wiring& wiring() const { return wiring_; }
   [[nodiscard]] const Cabling& cabling() const { return cabling_; }
   [[nodiscard]] std::size_t circuits_on(const Drain& part) const;
+  [[nodiscard]] const RoomWaits& room_waits() const { return room_waits_; }
+  // Those that the hosts are told of.
+  [[nodiscard]] DrainSet ordered_drains() const { return facts_.drains.without(room_waits_.awaited); }
   [[nodiscard]] const Reservations& reservations() const { return reservations_; }
   // The circuits that neither planning nor a schedule may move: those pinned, and those reserved. Sorted.
   [[nodiscard]] const std::vector<Circuit>& locked() const { return locked_; }
@@ -208,6 +212,7 @@ class CommittedState {
   Result<> take(Token term, const DateEntry& entry);
   Result<> take(Token term, const ReservationEntry& entry);
   Result<> take(Token term, const RunEntry& entry);
+  Result<> take(Token term, const RoomEntry& entry);
 
   Result<> begin_schedule(const ScheduleEntry& entry, bool restores);
   Result<> await_schedule(const ScheduleEntry& entry, bool restates);
@@ -245,6 +250,7 @@ class CommittedState {
   std::vector<FaultsEntry> faults_;
   LastingFacts lasting_;
   TermsDate date_;
+  RoomWaits room_waits_;
   PortsUsed partial_ports_;
   FinalPorts partial_ends_;
   std::vector<UnheldRequest> followed_;

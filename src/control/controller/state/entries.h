@@ -157,6 +157,7 @@ struct DrainEntry {
   RequestId request;
   SetDrained change;
   CheckedAt checked_at;
+  bool awaits_room = false;  // As in RoomWaits.
 };
 
 // No ToR can send on a circuit of this drained part. Later leaders cannot ask a switch that is off.
@@ -251,11 +252,16 @@ struct DateEntry {
   [[nodiscard]] bool well_formed() const { return is_plausible(clock) && is_plausible(date); }
 };
 
+struct RoomEntry {
+  RoomVerdict verdict;
+  std::uint64_t orders_count = 0;  // As in EmptiedEntry.
+};
+
 using Entry = std::variant<StageEntry, AdmitEntry, TargetEntry, TargetReachedEntry, ScheduleEntry,
                            SettingEntry, HaltEntry, ClearHaltEntry, ProgressEntry, MembersEntry, PartEntry,
                            RecordEntry, CredentialEntry, RestoreEntry, DrainEntry, FabricEntry, EmptiedEntry,
                            KeyringEntry, NoticeEntry, HeldEntry, ClearedEntry, UndoneEntry, FaultsEntry,
-                           ReservationEntry, RunEntry, DateEntry>;
+                           ReservationEntry, RunEntry, DateEntry, RoomEntry>;
 
 // Null for an entry that rests on no such check.
 auto* checked_at_of(std::convertible_to<const Entry&> auto& entry) {

@@ -54,6 +54,15 @@ void serialize(Decoder& in, RequestTrail& trail) {
   if (in.left() > 0) tagged::load_message(in, trail);
 }
 
+void serialize(Encoder& out, DrainEntry& entry) {
+  out(entry.request, entry.change, entry.checked_at);
+  if (entry.awaits_room) out(entry.awaits_room);
+}
+void serialize(Decoder& in, DrainEntry& entry) {
+  in(entry.request, entry.change, entry.checked_at);
+  if (in.left() > 0) in(entry.awaits_room);
+}
+
 namespace {
 
 constexpr char kVersion = 4;
@@ -109,7 +118,7 @@ FrozenState freeze(const CommittedState& state) {
       StoredState{.facts = state.facts(),
                   .notices = state.notices().stored(),
                   .tail = {state.intents().all(), state.faults(), state.followed(), state.member_changes(),
-                           state.reservations().book(), state.trail(), state.lasting(), state.date()}},
+                           state.reservations().book(), state.trail(), state.lasting(), state.date(), state.room_waits()}},
       state.wiring());
   return {snapshot_bytes_of(state), [copy] {
             StoredState whole = copy->first;
@@ -135,7 +144,7 @@ std::string encode_outline(const CommittedState& state) {
                                 .growths = facts.growths,
                                 .cleared = facts.cleared},
                       .circuits = state.wiring().circuits(),
-                      .tail = {.reservations = state.reservations().book()}};
+                      .tail = {.reservations = state.reservations().book(), .room_waits = state.room_waits()}};
   if (state.schedule_runs())
     outline.facts.schedule.emplace().schedule.steps.append({{.at = kMaxScheduleLength}});
   return encode_versioned(outline);

@@ -18,7 +18,7 @@ decltype(OperatorRequest::body) request_of(const Fault& fault) {
 }
 
 OperatorCall DrainSender::call_for(RequestId id, const Fault& fault) const {
-  return {replicas_, {id, request_of(fault)}, kAskAgainAfter};
+  return {replicas_, {.id = id, .body = request_of(fault), .force = fault.force}, kAskAgainAfter};
 }
 
 void DrainSender::start(Time now, const Fault& fault) {

@@ -1,0 +1,45 @@
+// The best guess of what the whole fabric would drop at the traffic's peaks.
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "control/planner/circuit_faults.h"
+#include "control/planner/peak_rows.h"
+#include "control/planner/shortfall.h"
+
+namespace heliostat::planning {
+
+// Room keeps margins, so that its yes can be trusted. This keeps none, and so errs both ways: it says what is
+// worth a trial.
+class Outlook {
+ public:
+  using CountsOn = std::function<bool(CrossConnect)>;
+
+  // The arguments outlive this.
+  Outlook(const Board& board, PeakRows& peaks, const CircuitFaults& faults, const Topology& topology)
+      : board_(board), peaks_(peaks), faults_(faults), topology_(topology) {}
+
+  // What works if these parts are closed, beside the present faults. It holds for the calls that follow.
+  const WorkingFabric& suppose(const DrainSet& closed);
+  // With those of the working circuits that `counts_on` accepts, and so many times the traffic beyond them.
+  Rate shortfall(const CountsOn& counts_on, std::int64_t times = 1);
+  std::int64_t take_work() { return std::exchange(work_, 0); }
+
+ private:
+  struct Paths {
+    Paths(const Fabric& fabric, const Topology& topology) : working(fabric), pairs(topology, working) {}
+
+    WorkingFabric working;
+    PairPaths pairs;
+  };
+
+  const Board& board_;
+  PeakRows& peaks_;
+  const CircuitFaults& faults_;
+  const Topology& topology_;
+  std::unique_ptr<Paths> paths_;  // Most planners never need them.
+  std::int64_t work_ = 0;
+};
+
+}  // namespace heliostat::planning

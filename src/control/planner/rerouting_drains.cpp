@@ -1,0 +1,134 @@
+#include "control/planner/rerouting_drains.h"
+
+namespace heliostat::planning {
+namespace {
+
+bool is_out(const WorkingFabric& working, const Drain& part) {
+  const Outages& outages = working.outages();
+  if (!part.spine) return part.tor && outages.down(*part.tor);
+  return outages.down(*part.spine) ||
+         (part.tor && (outages.down(*part.tor) || outages.bars(*part.spine, *part.tor, *part.tor)));
+}
+
+bool hears_any(const Conditions& conditions) {
+  return conditions.tors_unheard + conditions.tors_gone < conditions.freshness.size();
+}
+
+}  // namespace
+
+void ReroutingDrains::set(Time now, Time asked_at, const DrainSet& drains, const RoomWaits& waits) {
+  if (waits_.empty()) {
+    drops_ = DropWatch(window_);
+    pause_ = {};
+    next_trial_ = next_look_ = kLongAgo;
+  }
+  if (!waits.on_trial.without(waits_.on_trial).empty()) {
+    drops_.trial_began(now);
+    watched_ = {};
+    at_peak_ = IdVector<TorId, Duration>(board_.fabric().tors);
+  }
+  waits_ = waits;
+  ordered_ = drains.without(waits.awaited);
+  verdict_ = {};
+  std::erase_if(waiting_, [&](const auto& each) { return !waits.has(each.first); });
+  oldest_wait_ = kNever;
+  for (const Drain& part : drains.parts) {
+    if (!waits.has(part)) continue;
+    const Waiting fresh{now, asked_at, part.tor && board_.conditions().stale(*part.tor)};
+    oldest_wait_ = std::min(oldest_wait_, waiting_.try_emplace(part, fresh).first->second.asked_at);
+  }
+}
+
+// An outage that begins during the wait does not end it. Hosts take a while to notice a silent spine.
+bool ReroutingDrains::was_dead_already(Time now, const Drain& part) const {
+  const Waiting& waiting = waiting_.at(part);
+  return waiting.was_silent || now <= waiting.since + board_.fabric().control.quiet_after;
+}
+
+void ReroutingDrains::look(Effort& effort) {
+  constexpr std::int64_t kRestPerLook = 8;  // Times its own work.
+  const Time now = effort.now;
+  if (now < next_look_) return effort.resume_at(next_look_);
+  board_.review(effort);
+  ledger_.catch_up(effort);
+  DrainSet dead = waits_.awaited;
+  const WorkingFabric& working = outlook_.suppose(ordered_);
+  std::erase_if(dead.parts, [&](const Drain& part) { return !is_out(working, part); });
+  const bool all_well = dead.empty() && board_.parts().settled() && !peaks_.any_frozen();
+  std::erase_if(dead.parts, [&](const Drain& part) { return !was_dead_already(now, part); });
+  verdict_ = {std::move(dead), RoomState::kFound};
+  if (verdict_.parts.empty() && peaks_.is_complete() && hears_any(board_.conditions())) {
+    const std::vector<Drain>& parts = waits_.awaited.parts;
+    judge(now, waits_.awaited, all_well);
+    if (verdict_.parts.empty() && parts.size() > 1) judge(now, {{parts[turn_++ % parts.size()]}}, all_well);
+  }
+  const std::int64_t work = outlook_.take_work();
+  effort.work += work;
+  next_look_ = now + (kRestPerLook * work * kTimePerWork);
+  if (verdict_.parts.empty()) effort.resume_at(next_look_ += board_.fabric().control.report_period);
+}
+
+void ReroutingDrains::judge(Time now, const DrainSet& parts, bool all_well) {
+  const Outlook::CountsOn all = [](CrossConnect) { return true; };
+  DrainSet closed = ordered_;
+  closed.add(parts);
+  outlook_.suppose(closed);
+  const Rate pressure = outlook_.shortfall(all, 2);
+  if (pressure == Rate()) {
+    verdict_ = {parts, RoomState::kFound};
+    return;
+  }
+  // The policy has the first turn, and the collectors pass on the small changes that they had held back.
+  const Duration first_turn = (3 * board_.flight_time()) + (3 * board_.fabric().control.report_period);
+  const auto is_due = [&](const Drain& part) {
+    const Waiting& waiting = waiting_.at(part);
+    return now >= waiting.since + first_turn &&
+           (!waiting.failed_at || pressure < *waiting.failed_at * 7 / 8 || drops_.drops_anyway());
+  };
+  if (now < next_trial_ || !drops_.ready() || !std::ranges::all_of(parts.parts, is_due)) return;
+  if (outlook_.shortfall(all) > Rate()) {
+    // Peaks that do not fit even with the parts say nothing: they may be of flows, which only slow down.
+    outlook_.suppose(ordered_);
+    if (!all_well || outlook_.shortfall(all) == Rate()) return;
+  }
+  pressure_ = pressure;
+  verdict_ = {parts, RoomState::kOnTrial};
+}
+
+void ReroutingDrains::hear(Time now, Overflow overflow) {
+  if (waits_.empty()) return;
+  drops_.note(now, overflow);
+  // A leader that was held up has not watched meanwhile.
+  const Duration time =
+      now - std::max(std::exchange(heard_at_, now), now - (2 * board_.fabric().control.report_period));
+  if (waits_.on_trial.empty() || !verdict_.parts.empty()) return;
+  if (drops_.drops_more()) return fail(now);
+  if (!hears_any(board_.conditions())) return;
+  watched_ += time;
+  if ((has_seen_peaks(time) && !drops_.queues_grow()) || watched_ >= window_ + peaks_.span())
+    verdict_ = {waits_.on_trial, RoomState::kFound};
+}
+
+// A pause shows nothing of what the peak would do.
+bool ReroutingDrains::has_seen_peaks(Duration time) {
+  peaks_.refresh();
+  const auto total = [](const Row& row) { return row.named_rate() + Rate(row.remainder); };
+  bool seen = peaks_.is_complete();
+  for (const TorId src : at_peak_.ids()) {
+    const Rate sent = board_.conditions().stale(src) ? Rate() : total(board_.row(src));
+    if (sent >= total(peaks_.offered().rows[src]) * 7 / 8) at_peak_[src] += time;
+    seen = seen && at_peak_[src] >= window_;
+  }
+  return seen;
+}
+
+void ReroutingDrains::fail(Time now) {
+  constexpr Duration kLongestPause = 10min;
+  drops_.trial_failed(now);
+  for (const Drain& part : waits_.on_trial.parts) waiting_.at(part).failed_at = pressure_;
+  pause_ = std::min(std::max(2 * pause_, 2 * window_), kLongestPause);
+  next_trial_ = now + pause_;
+  verdict_ = {waits_.on_trial, RoomState::kAwaited};
+}
+
+}  // namespace heliostat::planning
