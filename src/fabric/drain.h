@@ -82,7 +82,9 @@ struct DrainSet {
 // Hosts route around a static or rotor part, or a ToR, as soon as they hear of its drain. So they hear of it
 // only once the leader expects the traffic to fit.
 enum class RoomState : std::uint8_t { kAwaited, kOnTrial, kFound };
-constexpr auto enum_names(RoomState) { return std::to_array<std::string_view>({"awaited", "on_trial", "found"}); }
+constexpr auto enum_names(RoomState) {
+  return std::to_array<std::string_view>({"awaited", "on_trial", "found"});
+}
 
 // The drains whose room has yet to be found.
 struct RoomWaits {

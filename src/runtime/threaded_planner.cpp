@@ -410,9 +410,11 @@ class ThreadedPlanner final : public Planner {
   void force(std::span<const Circuit> circuits) override {
     thread_->add_input(&Planner::force, std::vector(circuits.begin(), circuits.end()));
   }
-  void enable_trials() override { thread_->add_input(&Planner::enable_trials); }
   void skip_trial(Time now, std::span<const Circuit> circuits) override {
     thread_->add_input(&Planner::skip_trial, now, std::vector(circuits.begin(), circuits.end()));
+  }
+  void enable_trials(bool sees_all_drops) override {
+    thread_->add_input(&Planner::enable_trials, sees_all_drops);
   }
   void set_trial_news(Time now, const TrialNews& news) override {
     thread_->add_input(&Planner::set_trial_news, now, news);

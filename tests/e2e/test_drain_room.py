@@ -31,8 +31,8 @@ def drain_all(heliostat, tmp_path, tors, statics, rotors, pairs, spread_gbps, po
     end_ms = at_ms + SETTLES_MS
     fabric = f"tors = {tors}\nstatic.spines = {statics}\nrotor.spines = {rotors}\ndemand_aware.spines = {steered}\n"
     streams = pairs + [(src, "*", spread_gbps) for src in range(tors) if spread_gbps]
-    drains = ["at_ms = 60\n" + "".join(f"{key} = {n}\n" for key, n in zip(("spine", "tor"), part) if n is not None)
-              for part in ports]
+    drains = ["at_ms = 60\nforce = true\n" + "".join(
+        f"{key} = {n}\n" for key, n in zip(("spine", "tor"), part) if n is not None) for part in ports]
     drains += [f"at_ms = {at_ms}\nspine = {statics + rotors + index}\n" for index in range(steered)]
     rows = rehearse_drains(heliostat, tmp_path, fabric, streams, drains, end_ms)
     late = [row for row in rows if end_ms - 200 < float(row["time_ms"]) < end_ms]

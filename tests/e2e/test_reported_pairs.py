@@ -55,7 +55,7 @@ def test_pairs_that_no_circuit_can_join_hide_none_that_one_can(heliostat, tmp_pa
     assert lit_at(tmp_path / "r", 350_000) == {5, 10, 15, 20}
 
 
-@pytest.mark.parametrize("heavier, relays", [(2, "true"), (47, "false"), (48, "false"), (10, "true"), (100, "true")])
+@pytest.mark.parametrize("heavier, relays", [(2, "true"), (47, "false"), (48, "false"), (10, "true"), (64, "true")])
 def test_pairs_to_drained_ports_hide_none_that_can_have_a_circuit(heliostat, tmp_path, heavier, relays):
     (tmp_path / "f.toml").write_text("tors = 128\nstatic.spines = 0\nrotor.spines = 0\ndemand_aware.spines = 1\n"
                                      f"packet.gbps = {45 * heavier + 10}\ndata_plane.relay_over_circuits = {relays}\n")

@@ -27,4 +27,39 @@ Rate Outlook::shortfall(const CountsOn& counts_on, std::int64_t times) {
   return found.total();
 }
 
+bool Outlook::fits_without(CrossConnect circuit) {
+  asked_[circuit].at = board_.reviewed_at();
+  renew();
+  return fits_without_ && asked_[circuit].left_out;
+}
+
+bool Outlook::peaks_mislead() {
+  renew();
+  return misled_since_ != kNever;
+}
+
+bool Outlook::allows_restart() { return peaks_mislead() && estimated_at_ >= misled_since_ + peaks_.span(); }
+
+void Outlook::renew() {
+  constexpr Duration kRemembered = 500ms;  // Longer than the pause between two looks at a blocked change.
+  constexpr std::int64_t kRestPerWork = 8;
+  const Time now = board_.reviewed_at();
+  if (now < renew_at_) return;
+  if (now > std::exchange(estimated_at_, now) + peaks_.span()) misled_since_ = kNever;
+  std::erase_if(asked_, [&](const auto& each) { return now > each.second.at + kRemembered; });
+  for (Asked& asked : asked_ | std::views::values) asked.left_out = true;
+  const CountsOn stays = [&](CrossConnect circuit) {
+    return holds(board_.working(circuit.src), circuit.spine) && !asked_.contains(circuit);
+  };
+  const std::int64_t work_before = work_;
+  // During an outage, no trial would meet the traffic that comes back after it.
+  const bool all_well = board_.parts().settled() && !peaks_.any_frozen();
+  suppose(board_.parts().closed());
+  fits_without_ = all_well && shortfall(stays) == Rate();
+  const bool misled = all_well && !fits_without_ && shortfall([](CrossConnect) { return true; }) > Rate();
+  misled_since_ = misled ? std::min(misled_since_, now) : kNever;
+  renew_at_ =
+      now + board_.fabric().control.report_period + (kRestPerWork * (work_ - work_before) * kTimePerWork);
+}
+
 }  // namespace heliostat::planning

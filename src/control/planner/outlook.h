@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 
 #include "control/planner/circuit_faults.h"
@@ -24,6 +25,18 @@ class Outlook {
   const WorkingFabric& suppose(const DrainSet& closed);
   // With those of the working circuits that `counts_on` accepts, and so many times the traffic beyond them.
   Rate shortfall(const CountsOn& counts_on, std::int64_t times = 1);
+
+  // Whether the peaks fit if the circuit goes, with all that are drained and all that were lately asked
+  // about. An estimate serves many questions, so the answer is no until the next one has left the circuit
+  // out.
+  bool fits_without(CrossConnect circuit);
+  // Whether they do not fit even as things are, and so say nothing of a change. They may be those of flows,
+  // which only slow down, or of pairs that take turns.
+  bool peaks_mislead();
+  // The same of the restart of a static or rotor switch, which cannot be tried. So the peaks must have misled
+  // for a whole span, and not only in a pause in which the policy had taken their circuits.
+  bool allows_restart();
+
   std::int64_t take_work() { return std::exchange(work_, 0); }
 
  private:
@@ -33,12 +46,23 @@ class Outlook {
     WorkingFabric working;
     PairPaths pairs;
   };
+  struct Asked {
+    Time at;  // Last.
+    bool left_out = false;
+  };
+
+  void renew();
 
   const Board& board_;
   PeakRows& peaks_;
   const CircuitFaults& faults_;
   const Topology& topology_;
   std::unique_ptr<Paths> paths_;  // Most planners never need them.
+  std::map<CrossConnect, Asked> asked_;
+  Time estimated_at_ = kLongAgo;
+  Time renew_at_ = kLongAgo;
+  bool fits_without_ = false;
+  Time misled_since_ = kNever;
   std::int64_t work_ = 0;
 };
 

@@ -80,7 +80,8 @@ bool PeakRows::keeps_peaks(TorId tor) const {
 }
 
 bool PeakRows::any_frozen() const {
-  return std::ranges::any_of(rows_.ids(), [&](TorId tor) { return board_.conditions().stale(tor) && keeps_peaks(tor); });
+  return std::ranges::any_of(rows_.ids(),
+                             [&](TorId tor) { return board_.conditions().stale(tor) && keeps_peaks(tor); });
 }
 
 // With the newest row.

@@ -50,6 +50,7 @@ class StagedPlanner final : public Planner {
 
   void set_demand(Time now, std::span<const RowView> rows) override {
     peaks_.advance(now);
+    targets_.note_pauses(now, rows);
     for_each_ahead<6>(
         rows, [&](const RowView& row) { board_.row(row.src).prefetch(); },
         [&](const RowView& row) {
@@ -168,7 +169,7 @@ class StagedPlanner final : public Planner {
   }
   void force(std::span<const Circuit> circuits) override { staging_.set_forced(cross_connects(circuits)); }
   [[nodiscard]] HeldChanges held() const override { return held_; }
-  void enable_trials() override { trials_.enable(); }
+  void enable_trials(bool sees_all_drops) override { trials_.enable(sees_all_drops); }
   [[nodiscard]] Rests rests() const override { return trials_.rests(); }
   void skip_trial(Time now, std::span<const Circuit> circuits) override {
     trials_.excuse(now, cross_connects(circuits));
@@ -263,7 +264,8 @@ class StagedPlanner final : public Planner {
   }
 
   void note_waits(Time now) {
-    const Time oldest = std::min({targets_.oldest_wait(), drained_.oldest_wait(), restart_.asked_at(), reroutes_.oldest_wait()});
+    const Time oldest = std::min(
+        {targets_.oldest_wait(), drained_.oldest_wait(), restart_.asked_at(), reroutes_.oldest_wait()});
     peaks_.set_oldest_wait(oldest);
     trials_.advance(now, oldest, [this](CrossConnect circuit) {
       const auto& drained = board_.conditions().drained;

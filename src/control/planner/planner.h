@@ -59,9 +59,9 @@ struct Expectation {
 
 // What the planner last found of the traffic of a switch that is to restart, and of drains that await room.
 struct Sparing {
-  Time asked_at = kNever;   // As given to set_restarting(), once there is a finding.
-  std::size_t senders = 0;  // Those whose traffic does not fit without the switch, or is not known,
-  TorId example;            // and one of them.
+  Time asked_at = kNever;          // As given to set_restarting(), once there is a finding.
+  std::size_t senders = 0;         // Those whose traffic does not fit without the switch, or is not known,
+  TorId example;                   // and one of them.
   std::uint64_t orders_count = 0;  // As last given to set_room_waits().
   RoomVerdict room;
 };
@@ -139,7 +139,8 @@ class Planner {
   [[nodiscard]] virtual HeldChanges held() const = 0;
   // From now on, a circuit in use goes for good only after a trial. The caller must have the switches follow
   // rests(), and bring news in each report period while that is not null.
-  virtual void enable_trials() {}
+  // Real ToRs do not see the drops inside their always-on network.
+  virtual void enable_trials(bool /*sees_all_drops*/) {}
   [[nodiscard]] virtual Rests rests() const { return nullptr; }
   virtual void set_trial_news(Time /*now*/, const TrialNews& /*news*/) {}
   // These need none if they go within a moment, as a schedule will soon light them again.

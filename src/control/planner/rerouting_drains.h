@@ -8,10 +8,10 @@
 
 namespace heliostat::planning {
 
-// The board counts such a part as gone from the start, so the policy lights the circuits that the traffic will
-// need. The part is let go at once if it was dead already, or if twice the peaks would fit without it. If the
-// peaks themselves may fit, it is tried: the hosts route around it, and get it back at the first new drop.
-// See journal/room-for-rerouting.md.
+// The board counts such a part as gone from the start, so the policy lights the circuits that the traffic
+// will need. The part is let go at once if it was dead already, or if twice the peaks would fit without it.
+// If the peaks themselves may fit, it is tried: the hosts route around it, and get it back at the first new
+// drop. See journal/room-for-rerouting.md.
 class ReroutingDrains {
  public:
   // The references outlive this. A trial must see no new drop for `window`.

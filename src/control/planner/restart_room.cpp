@@ -42,7 +42,7 @@ bool RestartRoom::can_spare(Effort& effort, TorId src) {
   if (board_.fabric().kind_of(*spine_) != SpineKind::kDemandAware) return staging_.carries(src, crowded_);
   const std::optional<CrossConnect> circuit = live_circuit(src);
   if (!circuit) return true;
-  return drained_.is_spare(effort, *circuit) && staging_.carries(circuit->pair(), crowded_);
+  return drained_.is_spare(effort, *circuit) && staging_.carries(*circuit, crowded_);
 }
 
 std::optional<CrossConnect> RestartRoom::live_circuit(TorId src) const {

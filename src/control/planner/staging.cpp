@@ -68,8 +68,19 @@ bool Staging::admit(Time now, std::span<const CrossConnect> move, Time since, Mo
 
 bool Staging::is_needed_as_relay(CrossConnect circuit, bool replaced) {
   if (!for_good().may_relay(circuit)) return false;
-  RelayRoom& relays = for_good_.with_relays();
-  return misses_demand() || !(replaced ? relays.can_spare(circuit) : relays.can_spare_with_others(circuit));
+  if (misses_demand()) return true;
+  const auto can_spare = [&](RelayRoom& relays) {
+    return replaced ? relays.can_spare(circuit) : relays.can_spare_with_others(circuit);
+  };
+  if (can_spare(for_good_.with_relays()) || rests(circuit)) return false;
+  return (for_now().may_relay(circuit) && !can_spare(for_now_.with_relays())) || !is_worth_a_trial(circuit);
+}
+
+// Of a circuit that the present traffic can surely do without, but perhaps not its peaks. The margins of Room
+// would hold many such changes that are harmless. A trial tells them apart when the traffic is back.
+bool Staging::is_worth_a_trial(CrossConnect circuit) {
+  if (!trials_.sees_all_drops() || !board_.lit(circuit) || faults_.is_broken(circuit)) return false;
+  return outlook_.fits_without(circuit) || outlook_.peaks_mislead();
 }
 
 // Each is asked about, so that one estimate leaves out all of them.
@@ -167,6 +178,7 @@ bool Staging::is_overdue(Duration waited, std::span<const Victim> victims) const
                holds(board_.conditions().down, victim.circuit.spine);
       });
   if (all_well && relieves()) return fits_now();
+  if (order.follows_own_step && order.has_resumed) order.follows_own_step = outlook_.peaks_mislead();
   if (all_well && order.follows_own_step) return fits_now() && try_move(move, present, order);
   Room::Claim claim = present;
   claim.victims = victims;
@@ -287,8 +299,15 @@ bool Staging::admit_drained(CrossConnect circuit) {
 // on is full.
 bool Staging::carries(TorId src, std::span<const TorPair> crowded) {
   if (misses_demand() || !peaks_.is_complete()) return false;
-  return for_good().carries(src, crowded) || (!std::ranges::binary_search(crowded, src, {}, &TorPair::src) &&
-                                              for_good().with_relays().carries(src));
+  return for_good().carries(src, crowded) ||
+         (!std::ranges::binary_search(crowded, src, {}, &TorPair::src) &&
+          for_good().with_relays().carries(src)) ||
+         (outlook_.allows_restart() && for_now().carries(src, {}));
+}
+
+bool Staging::carries(CrossConnect circuit, std::span<const TorPair> crowded) {
+  return rests(circuit) || for_good().carries(circuit.pair(), crowded) ||
+         (for_now().carries(circuit.pair(), {}) && is_worth_a_trial(circuit));
 }
 
 void Staging::set_forced(std::span<const CrossConnect> circuits) {
@@ -327,8 +346,17 @@ bool Staging::has_room(Room& room, const Room::Claim& claim) {
     lesser.victims = others;
     return others.empty() || has_room(room, lesser);
   }
-  if (!room.admits(claim)) return refuse(Wait::kNoRoom);
-  return !room.is_in_doubt(claim) || refuse(Wait::kRoomInDoubt);
+  const bool admitted = room.admits(claim);
+  if (admitted && !room.is_in_doubt(claim)) return true;
+  return (&room == &for_good_ && may_try(claim)) || refuse(admitted ? Wait::kRoomInDoubt : Wait::kNoRoom);
+}
+
+[[gnu::noinline]] bool Staging::may_try(const Room::Claim& claim) {
+  if (claim.gainer && trials_.drops_anyway()) return false;  // It would not be tried.
+  if (!for_now().admits(claim) || for_now_.is_in_doubt(claim)) return false;
+  bool worth = true;
+  for (const Victim& victim : claim.victims) worth &= is_worth_a_trial(victim.circuit);
+  return worth;
 }
 
 bool Staging::serves(CrossConnect circuit, TorPair pair) const {

@@ -21,6 +21,8 @@ struct Order {
   Time asked_at = kLongAgo;
   // It takes back circuits of the same schedule, whose author knows when their traffic pauses.
   bool follows_own_step = false;
+  // One of their pairs has lately come back from a pause, so the present one may not be its last.
+  bool has_resumed = false;
   // A circuit that it displaces leaves a port which neither another change nor the policy will fill.
   bool empties_a_port = false;
 };
@@ -41,9 +43,9 @@ class Staging {
   // The last step for circuits on drained ports that the estimate lets go. Ask until they have passed.
   bool passes_trial(std::span<const CrossConnect> circuits, Time asked_at);
   void end_trial(std::span<const CrossConnect> circuits) { trials_.give_back(circuits); }
-  // Whether all that a ToR sends fits as things stand, or all of one pair's traffic.
+  // Whether all that a ToR sends fits as things stand, or all the traffic of one circuit's pair.
   bool carries(TorId src, std::span<const TorPair> crowded);
-  bool carries(TorPair pair, std::span<const TorPair> crowded) { return for_good().carries(pair, crowded); }
+  bool carries(CrossConnect circuit, std::span<const TorPair> crowded);
   void note_drain(Time now) { drained_at_ = now; }
   [[nodiscard]] const PeakRows& peaks() const { return peaks_; }
   [[nodiscard]] Outlook& outlook() { return outlook_; }
@@ -63,7 +65,9 @@ class Staging {
   void survey_next(Room::Survey& survey) { for_now().survey_next(survey); }
   // How many loaded circuits may be dark at once, in the whole fabric.
   [[nodiscard]] std::int64_t most_dark() const { return fabric_cap_; }
-  std::int64_t take_work() { return for_now_.take_work() + for_good_.take_work() + peaks_.take_work(); }
+  std::int64_t take_work() {
+    return for_now_.take_work() + for_good_.take_work() + peaks_.take_work() + outlook_.take_work();
+  }
   // How soon a refused move is worth offering again.
   [[nodiscard]] Duration retry_after() const { return board_.flight_time() / 12; }
 
@@ -80,6 +84,8 @@ class Staging {
   Room& for_good();
   bool refuse(Wait wait);
   bool misses_demand();
+  bool is_worth_a_trial(CrossConnect circuit);
+  bool may_try(const Room::Claim& claim);
   bool has_room(Room& room, const Room::Claim& claim);
   [[nodiscard]] bool rests(CrossConnect circuit) const {
     return holds(board_.resting(circuit.src), circuit.spine);

@@ -10,7 +10,32 @@ void Targets::begin(std::span<const CrossConnect> earlier) {
     if (dst != kNoTor) board_.end_order({port.spine, tor_of(port.side), dst});
   }
   scheduled_.clear();
-  for (const auto [spine, src, dst] : earlier) scheduled_[Port{sender(src), spine}] = dst;
+  pauses_.clear();
+  for (const auto [spine, src, dst] : earlier) {
+    scheduled_[Port{sender(src), spine}] = dst;
+    pauses_[{src, dst}] = {};
+  }
+}
+
+void Targets::note_pauses(Time now, std::span<const RowView> rows) {
+  if (pauses_.empty()) return;
+  for (const RowView& row : rows) {
+    for (auto each = pauses_.lower_bound({row.src, TorId(0)});
+         each != pauses_.end() && each->first.src == row.src;) {
+      auto& [pair, pauses] = *each;
+      const auto named = std::ranges::find(row.pairs, pair.dst, &PairDemand::dst);
+      const Rate rate = named != row.pairs.end() ? named->demand().mean() : Rate();
+      pauses.most = std::max(pauses.most, rate);
+      if (rate < pauses.most / 4) pauses.paused = true;
+      if (rate > pauses.most / 2 && std::exchange(pauses.paused, false)) pauses.resumed_at = now;
+      each = board_.ports().spines_of(pair) == 0 ? pauses_.erase(each) : std::next(each);
+    }
+  }
+}
+
+bool Targets::has_resumed(Time now, TorPair pair) const {
+  const auto found = pauses_.find(pair);
+  return found != pauses_.end() && now < found->second.resumed_at + staging_.peaks().span();
 }
 
 void Targets::add(Time now, CrossConnect circuit) {
@@ -317,10 +342,12 @@ Move Targets::admit(Effort& effort, CrossConnect circuit, Pending& pending) {
   // A step that its traffic has held up was evidently not timed for a pause.
   const bool own = (circuit.dst != kNoTor || on_time) && !pending.was_held && !is_pin(circuit) &&
                    std::ranges::all_of(displaced, [&](CrossConnect old) { return is_scheduled(old); });
+  const bool resumed =
+      std::ranges::any_of(displaced, [&](CrossConnect old) { return has_resumed(effort.now, old.pair()); });
   const bool empties =
       std::ranges::any_of(displaced, [&](CrossConnect old) { return leaves_a_port_empty(old); });
   const bool admitted = staging_.admit(effort.now, {move.data(), move.size()}, pending.since,
-                                       Mover::kOperator, {pending.asked_at, own, empties});
+                                       Mover::kOperator, {pending.asked_at, own, resumed, empties});
   effort.work += staging_.take_work();
   if (admitted) return move;
   const bool broken =
@@ -341,6 +368,7 @@ bool Targets::try_draft(Effort& effort, CrossConnect circuit, Pending& pending) 
     board_.set_pinned(circuit, true);
   } else {
     scheduled_[Port{sender(circuit.src), circuit.spine}] = circuit.dst;
+    if (circuit.dst != kNoTor) pauses_[circuit.pair()] = {};
   }
   return true;
 }

@@ -3,6 +3,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
+#include <map>
 #include <span>
 #include <vector>
 
@@ -25,6 +26,8 @@ class Targets {
   // Forgets the changes that wait at these transmit ports, but no pins.
   void withdraw(std::span<const CrossConnect> ports);
   void set_pins(Time now, std::vector<CrossConnect> pins);
+  // Call just before the board takes the rows.
+  void note_pauses(Time now, std::span<const RowView> rows);
   // Drafts what staging admits.
   void advance(Effort& effort, bool paused);
   void flushed(SpineSet spines);
@@ -54,6 +57,14 @@ class Targets {
     bool was_held = false;   // By its traffic or a fault, for longer than a step may be late.
   };
 
+  // Of a pair, since the schedule last gave it a circuit.
+  struct Pauses {
+    Rate most;
+    bool paused = false;
+    Time resumed_at = kLongAgo;
+  };
+
+  [[nodiscard]] bool has_resumed(Time now, TorPair pair) const;
   [[nodiscard]] bool is_pin(CrossConnect circuit) const;
   [[nodiscard]] bool is_scheduled(CrossConnect circuit) const;
   [[nodiscard]] bool crosses_pin(CrossConnect circuit) const;
@@ -83,6 +94,7 @@ class Targets {
   PortMap<TorId> claimed_by_;   // The sender of the pending change that wants a receive port.
   std::deque<Port> queue_;      // The keys of `pending_`, in the order of their next turn.
   std::size_t turns_left_ = 0;  // In this pass over the queue.
+  std::map<TorPair, Pauses> pauses_;
   Time next_pass_ = Time::min();
   Time pass_began_;
   std::size_t queued_before_pass_ = 0;

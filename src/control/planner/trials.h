@@ -31,7 +31,11 @@ class Trials {
   Trials(Board& board, PeakRows& peaks);
 
   // Until then nobody would rest a circuit, and all pass untried.
-  void enable() { enabled_ = true; }
+  void enable(bool sees_all_drops) {
+    enabled_ = true;
+    sees_all_drops_ = sees_all_drops;
+  }
+  [[nodiscard]] bool sees_all_drops() const { return sees_all_drops_; }
   // Empty if the circuits may go now. Otherwise it rests them if it can, and the caller must ask again.
   std::optional<Wait> ask(std::span<const CrossConnect> circuits, const Request& request);
   void excuse(Time now, std::span<const CrossConnect> circuits);  // As the planner's skip_trial().
@@ -82,6 +86,7 @@ class Trials {
   Duration window_;
   DropWatch drops_{window_};
   bool enabled_ = false;
+  bool sees_all_drops_ = false;
   bool watching_ = false;  // From the first rest until no change waits.
   Time now_ = kLongAgo;
   Time heard_at_ = kLongAgo;

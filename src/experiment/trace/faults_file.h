@@ -45,7 +45,7 @@ struct Fault {
   std::optional<TorId> port;                   // Likewise: the port that this ToR transmits to.
   Factor percent;                              // Of that port's packets, for kLosePackets.
   std::shared_ptr<const Reserve> reservation;  // To make or release. Its repeats share it.
-  bool force = false;  // Of a drain.
+  bool force = false;                          // Of a drain.
 
   [[nodiscard]] bool is_request() const { return part || reservation; }
 };

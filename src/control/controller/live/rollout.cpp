@@ -384,7 +384,7 @@ void Rollout::start_planner(Time now) {
   if (site_.real_tors) planned_with_.data_plane.relay_over_circuits = false;
   planner_ = planners_(planned_with_, state_.wiring(), now);
   planner_->set_paused(following_ || state_.facts().paused);
-  planner_->enable_trials();
+  planner_->enable_trials(!site_.real_tors);
   knows_switches_ = false;
   restart_.planner_started();
   demand_.feed(now, planner_.get());

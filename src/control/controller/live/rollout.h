@@ -40,7 +40,9 @@ class Rollout {
     return rests_.send(now, planner_ ? planner_->rests() : nullptr, out);
   }
   // Whether a removal is being tried, or one that waits may be at any moment.
-  [[nodiscard]] bool may_try() const { return rests_.watches() || !state_.room_waits().empty() || (planner_ && !planner_->held()->empty()); }
+  [[nodiscard]] bool may_try() const {
+    return rests_.watches() || !state_.room_waits().empty() || (planner_ && !planner_->held()->empty());
+  }
   // Starts no step until the state has left this revision. So none follows the entry that replaces its
   // schedule into the log.
   void hold_steps_during(std::uint64_t revision) { held_during_ = revision; }

@@ -208,7 +208,8 @@ void DrainWatch::propose_room() {
 
 std::string DrainWatch::wait_for_room(const Drain& part) const {
   if (state_.room_waits().awaited.has(part)) return "the traffic that crosses it has no other room yet";
-  return state_.room_waits().on_trial.has(part) ? "the leader is watching whether traffic drops without it" : "";
+  return state_.room_waits().on_trial.has(part) ? "the leader is watching whether traffic drops without it"
+                                                : "";
 }
 
 std::string DrainWatch::wait_for_circuits(Time now, const Drain& part) {

@@ -118,7 +118,8 @@ FrozenState freeze(const CommittedState& state) {
       StoredState{.facts = state.facts(),
                   .notices = state.notices().stored(),
                   .tail = {state.intents().all(), state.faults(), state.followed(), state.member_changes(),
-                           state.reservations().book(), state.trail(), state.lasting(), state.date(), state.room_waits()}},
+                           state.reservations().book(), state.trail(), state.lasting(), state.date(),
+                           state.room_waits()}},
       state.wiring());
   return {snapshot_bytes_of(state), [copy] {
             StoredState whole = copy->first;
@@ -129,22 +130,23 @@ FrozenState freeze(const CommittedState& state) {
 
 std::string encode_outline(const CommittedState& state) {
   const CommittedFacts& facts = state.facts();
-  StoredState outline{.facts = {.shape = facts.shape,
-                                .epoch = facts.epoch,
-                                .spines = facts.spines,
-                                .pins = facts.pins,
-                                .paused = facts.paused,
-                                .halted = facts.halted,
-                                .drains = facts.drains,
-                                .settings = facts.settings,
-                                .orders_id = facts.orders_id,
-                                .orders_count = facts.orders_count,
-                                .tors_applied = facts.tors_applied,
-                                .emptied = facts.emptied,
-                                .growths = facts.growths,
-                                .cleared = facts.cleared},
-                      .circuits = state.wiring().circuits(),
-                      .tail = {.reservations = state.reservations().book(), .room_waits = state.room_waits()}};
+  StoredState outline{
+      .facts = {.shape = facts.shape,
+                .epoch = facts.epoch,
+                .spines = facts.spines,
+                .pins = facts.pins,
+                .paused = facts.paused,
+                .halted = facts.halted,
+                .drains = facts.drains,
+                .settings = facts.settings,
+                .orders_id = facts.orders_id,
+                .orders_count = facts.orders_count,
+                .tors_applied = facts.tors_applied,
+                .emptied = facts.emptied,
+                .growths = facts.growths,
+                .cleared = facts.cleared},
+      .circuits = state.wiring().circuits(),
+      .tail = {.reservations = state.reservations().book(), .room_waits = state.room_waits()}};
   if (state.schedule_runs())
     outline.facts.schedule.emplace().schedule.steps.append({{.at = kMaxScheduleLength}});
   return encode_versioned(outline);

@@ -97,10 +97,12 @@ void Fillers::free_from_the_dead(Side side) {
   });
 }
 
-// What the ToR at a filler's far end can take over its rotors, beside its own traffic.
+// What the ToR at a filler's far end can take over its rotors, beside its own traffic. One that lacks a
+// rotor port may have no slot with the ToRs that matter.
 Rate Fillers::room_beyond(Side far) const {
   const WorkingFabric& working = board_.parts().for_planning();
   const TorId tor = tor_of(far);
+  if (working.ports(SpineKind::kRotor, tor) < working.spines(SpineKind::kRotor)) return {};
   const Rate own =
       loads_.unplanned[opposite(far)] + (sends(far) ? Rate() : Rate(loads_.senders[tor].remainder));
   const Rate elsewhere = working.rate(SpineKind::kStatic, tor) + working.rate(SpineKind::kPacket, tor);
