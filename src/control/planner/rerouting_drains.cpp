@@ -3,6 +3,8 @@
 namespace heliostat::planning {
 namespace {
 
+constexpr int kWindowsAtPeak = 3;
+
 bool is_out(const WorkingFabric& working, const Drain& part) {
   const Outages& outages = working.outages();
   if (!part.spine) return part.tor && outages.down(*part.tor);
@@ -80,16 +82,23 @@ void ReroutingDrains::judge(Time now, const DrainSet& parts, bool all_well) {
   }
   // The policy has the first turn, and the collectors pass on the small changes that they had held back.
   const Duration first_turn = (3 * board_.flight_time()) + (3 * board_.fabric().control.report_period);
+  // The pressure moves with the policy's circuits, so only less than its least since a failure is news.
+  for (const Drain& part : parts.parts) {
+    std::optional<Rate>& failed_at = waiting_.at(part).failed_at;
+    if (failed_at && now < next_trial_ && parts == waits_.awaited) failed_at = std::min(*failed_at, pressure);
+  }
   const auto is_due = [&](const Drain& part) {
     const Waiting& waiting = waiting_.at(part);
     return now >= waiting.since + first_turn &&
            (!waiting.failed_at || pressure < *waiting.failed_at * 7 / 8 || drops_.drops_anyway());
   };
   if (now < next_trial_ || !drops_.ready() || !std::ranges::all_of(parts.parts, is_due)) return;
-  if (outlook_.shortfall(all) > Rate()) {
-    // Peaks that do not fit even with the parts say nothing: they may be of flows, which only slow down.
+  if (const Rate without = outlook_.shortfall(all); without > Rate()) {
     outlook_.suppose(ordered_);
-    if (!all_well || outlook_.shortfall(all) == Rate()) return;
+    const Rate with = outlook_.shortfall(all);
+    // Past peaks that do not fit even with the parts say nothing: they may be of flows, which only slow down.
+    const bool steady = std::ranges::all_of(board_.rows().ids(), [&](TorId src) { return is_near_peak(src); });
+    if (!all_well || with == Rate() || (steady && without > with + with / 32)) return;
   }
   pressure_ = pressure;
   verdict_ = {parts, RoomState::kOnTrial};
@@ -109,15 +118,20 @@ void ReroutingDrains::hear(Time now, Overflow overflow) {
     verdict_ = {waits_.on_trial, RoomState::kFound};
 }
 
-// A pause shows nothing of what the peak would do.
+bool ReroutingDrains::is_near_peak(TorId src) const {
+  const auto total = [](const Row& row) { return row.named_rate() + Rate(row.remainder); };
+  const Rate sent = board_.conditions().stale(src) ? Rate() : total(board_.row(src));
+  return sent >= total(peaks_.offered().rows[src]) * 7 / 8;
+}
+
+// A pause shows nothing of what the peak would do. These paths also carry each burst until its circuits are lit,
+// so the trial lasts long enough to see one begin.
 bool ReroutingDrains::has_seen_peaks(Duration time) {
   peaks_.refresh();
-  const auto total = [](const Row& row) { return row.named_rate() + Rate(row.remainder); };
   bool seen = peaks_.is_complete();
   for (const TorId src : at_peak_.ids()) {
-    const Rate sent = board_.conditions().stale(src) ? Rate() : total(board_.row(src));
-    if (sent >= total(peaks_.offered().rows[src]) * 7 / 8) at_peak_[src] += time;
-    seen = seen && at_peak_[src] >= window_;
+    if (is_near_peak(src)) at_peak_[src] += time;
+    seen = seen && at_peak_[src] >= kWindowsAtPeak * window_;
   }
   return seen;
 }
@@ -126,7 +140,7 @@ void ReroutingDrains::fail(Time now) {
   constexpr Duration kLongestPause = 10min;
   drops_.trial_failed(now);
   for (const Drain& part : waits_.on_trial.parts) waiting_.at(part).failed_at = pressure_;
-  pause_ = std::min(std::max(2 * pause_, 2 * window_), kLongestPause);
+  pause_ = std::min(std::max(2 * pause_, peaks_.span()), kLongestPause);
   next_trial_ = now + pause_;
   verdict_ = {waits_.on_trial, RoomState::kAwaited};
 }

@@ -14,7 +14,7 @@ namespace heliostat::planning {
 // drop. See journal/room-for-rerouting.md.
 class ReroutingDrains {
  public:
-  // The references outlive this. A trial must see no new drop for `window`.
+  // The references outlive this. `window` is as in Trials.
   ReroutingDrains(Board& board, Ledger& ledger, PeakRows& peaks, Outlook& outlook, Duration window)
       : board_(board), ledger_(ledger), peaks_(peaks), outlook_(outlook), window_(window) {}
 
@@ -38,6 +38,7 @@ class ReroutingDrains {
   void look(Effort& effort);
   void judge(Time now, const DrainSet& parts, bool all_well);
   [[nodiscard]] bool was_dead_already(Time now, const Drain& part) const;
+  [[nodiscard]] bool is_near_peak(TorId src) const;
   [[nodiscard]] bool has_seen_peaks(Duration time);
   void fail(Time now);
 
