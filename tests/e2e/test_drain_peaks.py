@@ -67,7 +67,6 @@ def test_a_disconnect_outlasts_a_short_outage_of_the_sender(rehearse, tmp_path):
     expect_no_drops_at_the_end(tmp_path)
 
 
-@pytest.mark.xfail(strict=True, raises=DrainNeverEnds, reason="bug 3060: a flow's peak must fit, as a stream's does")
 def test_a_drain_of_one_spine_ends_under_light_flows(heliostat, tmp_path):
     heliostat("trace", "generate", "flows", "--tors", 16, "--seconds", 12, "--load", 0.2, "--out", "t.csv")
     (tmp_path / "faults").write_text(drains(500, [48]))

@@ -146,6 +146,39 @@ TEST(Peaks, TrafficThatIsBeingDroppedDoesNotWaitForTrafficThatMayReturn) {
   EXPECT_TRUE(rig.has({0, 0, 3}));
 }
 
+TEST(Peaks, AScheduleTakesNoLullForTheEndOfTrafficThatHasComeBackBefore) {
+  Rig rig(two_rotors());
+  rig.target({{0, 0, 2}});
+  for (const int rate : {250, 0, 250, 0}) {
+    rig.run(100ms);
+    rig.demand(0, 2, gbps(rate));
+  }
+  rig.target({{0, 0, 3}});
+  rig.run(3s);
+  EXPECT_TRUE(rig.has({0, 0, 2}));
+  rig.run(3s);
+  EXPECT_TRUE(rig.has({0, 0, 3}));
+}
+
+TEST(WaitingPins, OneOutlastsAFaultForWhichThePolicyClearsItsPort) {
+  Fabric fabric = two_rotors();
+  fabric.planner.policy = Policy::kAdaptive;
+  for (const SwitchPort port : {SwitchPort{TorId(0), false}, SwitchPort{TorId(2), true}}) {
+    Rig rig(fabric, {{0, 0, 2}});
+    rig.demand(0, 2, gbps(250));
+    rig.pin({{0, 0, 5}});
+    for (const bool failed : {true, false}) {
+      rig.run(500ms);
+      rig.planner().set_failed(rig.spine(0), port, failed);
+    }
+    rig.run(500ms);
+    EXPECT_TRUE(rig.has({0, 0, 2}));
+    rig.demand(0, 2, Rate());
+    rig.run(6s);
+    EXPECT_TRUE(rig.has({0, 0, 5}));
+  }
+}
+
 TEST(WaitingPins, OneThatIsReplacedLeavesNoDisconnectBehind) {
   Rig rig(two_rotors(), {{0, 3, 1}});
   rig.demand(3, 1, gbps(250));

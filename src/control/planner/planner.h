@@ -134,6 +134,7 @@ class Planner {
   // drafted already.
   virtual void withdraw_target(std::span<const Change> changes) = 0;
   // All the circuits that a target, pin or drain may take dark at once, whatever becomes of their traffic.
+  // A target or pin that is named itself does not wait for a circuit that the policy has cleared away.
   virtual void force(std::span<const Circuit> circuits) = 0;
   // The changes of targets, pins and drains that wait, as of a few milliseconds ago.
   [[nodiscard]] virtual HeldChanges held() const = 0;

@@ -97,7 +97,8 @@ void ReroutingDrains::judge(Time now, const DrainSet& parts, bool all_well) {
     outlook_.suppose(ordered_);
     const Rate with = outlook_.shortfall(all);
     // Past peaks that do not fit even with the parts say nothing: they may be of flows, which only slow down.
-    const bool steady = std::ranges::all_of(board_.rows().ids(), [&](TorId src) { return is_near_peak(src); });
+    const bool steady =
+        std::ranges::all_of(board_.rows().ids(), [&](TorId src) { return is_near_peak(src); });
     if (!all_well || with == Rate() || (steady && without > with + with / 32)) return;
   }
   pressure_ = pressure;
@@ -124,8 +125,8 @@ bool ReroutingDrains::is_near_peak(TorId src) const {
   return sent >= total(peaks_.offered().rows[src]) * 7 / 8;
 }
 
-// A pause shows nothing of what the peak would do. These paths also carry each burst until its circuits are lit,
-// so the trial lasts long enough to see one begin.
+// A pause shows nothing of what the peak would do. These paths also carry each burst until its circuits are
+// lit, so the trial lasts long enough to see one begin.
 bool ReroutingDrains::has_seen_peaks(Duration time) {
   peaks_.refresh();
   bool seen = peaks_.is_complete();

@@ -310,6 +310,11 @@ bool Staging::carries(CrossConnect circuit, std::span<const TorPair> crowded) {
          (for_now().carries(circuit.pair(), {}) && is_worth_a_trial(circuit));
 }
 
+bool Staging::carries_peak(TorPair pair) {
+  peaks_.put_at_stake(pair);
+  return for_good().carries(pair, {});
+}
+
 void Staging::set_forced(std::span<const CrossConnect> circuits) {
   forced_.clear();
   for (const CrossConnect circuit : circuits)

@@ -46,6 +46,7 @@ class Staging {
   // Whether all that a ToR sends fits as things stand, or all the traffic of one circuit's pair.
   bool carries(TorId src, std::span<const TorPair> crowded);
   bool carries(CrossConnect circuit, std::span<const TorPair> crowded);
+  bool carries_peak(TorPair pair);
   void note_drain(Time now) { drained_at_ = now; }
   [[nodiscard]] const PeakRows& peaks() const { return peaks_; }
   [[nodiscard]] Outlook& outlook() { return outlook_; }

@@ -130,7 +130,7 @@ void Targets::advance(Effort& effort, bool paused) {
   constexpr Duration kLongestPause = 200ms;
   paused_ = paused;
   has_advanced_ = true;
-  if (queue_.empty()) return;
+  if (queue_.empty()) return obstacles_.clear();
   if (effort.now >= next_pass_) {
     turns_left_ = queued_before_pass_ = queue_.size();
     pass_began_ = effort.now;
@@ -298,6 +298,35 @@ bool Targets::may_carry_unheard(CrossConnect old) const {
          board_.circuits(old.pair()) <= 1;
 }
 
+void Targets::note_obstacles(CrossConnect circuit, const PortTable::Fibres& fibres, Pending& pending) {
+  const PortTable& ports = board_.ports();
+  pending.obstacles.clear();
+  const auto note = [&](CrossConnect old) {
+    pending.obstacles.push_back({old, count(ports.spines_of(old.pair()))});
+    obstacles_.insert(old);
+  };
+  std::ranges::for_each(ports.at_ports_of(circuit), note);
+  for (const CrossConnect evicted : fibres.evicted) {
+    ports.bundles()->for_each_sender(ports.bundles()->of(evicted), [&](TorId src) {
+      std::ranges::for_each(ports.halves({evicted.spine, src, ports.peer(sender(src), evicted.spine)}), note);
+      return true;
+    });
+  }
+}
+
+// The policy clears a circuit away in a fault or a lull, and means to put it back. So the change that waited for
+// it must go on waiting, though its ports are free.
+bool Targets::owes_a_circuit(const Pending& pending) {
+  const auto& drained = board_.conditions().drained;
+  return std::ranges::any_of(pending.obstacles, [&](const Obstacle& obstacle) {
+    const auto& [old, of_pair] = obstacle;
+    const SpineSet lit = board_.ports().spines_of(old.pair()) & board_.draft().lit(old.src);
+    if (count(lit) >= of_pair || holds(lit, old.spine) || !obstacles_.contains(old)) return false;
+    return !holds(drained[sender(old.src)] | drained[receiver(old.dst)], old.spine) &&
+           !faults_.is_dead(old, pending.asked_at) && !staging_.carries_peak(old.pair());
+  });
+}
+
 // Empty if the change must wait, and then the reason is left in `pending`. Otherwise the caller must make the
 // move.
 Move Targets::admit(Effort& effort, CrossConnect circuit, Pending& pending) {
@@ -335,7 +364,8 @@ Move Targets::admit(Effort& effort, CrossConnect circuit, Pending& pending) {
   if (darkens && settings.rollout == RolloutMode::kLoadAware && on_time &&
       std::ranges::any_of(displaced, [&](CrossConnect old) { return awaits_replacement(old); }))
     return wait(Wait::kReplacement);
-  if (!displaced.empty()) ledger_.catch_up(effort);
+  if (!displaced.empty() || !pending.obstacles.empty()) ledger_.catch_up(effort);
+  if (!staging_.forced(circuit) && owes_a_circuit(pending)) return wait(Wait::kNoRoom);
   Move move;
   for (const CrossConnect evicted : fibres.evicted) move.push_back({evicted.spine, evicted.src, kNoTor});
   move.push_back(circuit);
@@ -349,7 +379,11 @@ Move Targets::admit(Effort& effort, CrossConnect circuit, Pending& pending) {
   const bool admitted = staging_.admit(effort.now, {move.data(), move.size()}, pending.since,
                                        Mover::kOperator, {pending.asked_at, own, resumed, empties});
   effort.work += staging_.take_work();
-  if (admitted) return move;
+  if (admitted) {
+    for (const CrossConnect old : displaced) obstacles_.erase(old);
+    return move;
+  }
+  if (!paused_ && circuit.dst != kNoTor && !ends_by_itself(staging_.refusal())) note_obstacles(circuit, fibres, pending);
   const bool broken =
       std::ranges::any_of(displaced, [&](CrossConnect old) { return faults_.is_broken(old); });
   return wait(broken && staging_.refusal() != Wait::kDarkPorts ? Wait::kFault : staging_.refusal());

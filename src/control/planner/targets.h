@@ -4,6 +4,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 #include <map>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -48,6 +49,10 @@ class Targets {
   template <class T>
   using PortMap = boost::unordered_flat_map<Port, T>;
 
+  struct Obstacle {
+    CrossConnect circuit;
+    int of_pair = 0;  // How many circuits its pair had.
+  };
   struct Pending {
     TorId dst;
     Time since;
@@ -55,6 +60,7 @@ class Targets {
     Wait wait = Wait::kTurn;
     bool is_target = false;  // A target has asked for it, and not only a pin.
     bool was_held = false;   // By its traffic or a fault, for longer than a step may be late.
+    std::vector<Obstacle> obstacles;  // Those that held its ports or fibres when it last found no room.
   };
 
   // Of a pair, since the schedule last gave it a circuit.
@@ -78,6 +84,8 @@ class Targets {
   void add_half(Time now, CrossConnect circuit);
   void enqueue(Time now, CrossConnect circuit);
   [[nodiscard]] bool may_carry_unheard(CrossConnect old) const;
+  void note_obstacles(CrossConnect circuit, const PortTable::Fibres& fibres, Pending& pending);
+  bool owes_a_circuit(const Pending& pending);
   Move admit(Effort& effort, CrossConnect circuit, Pending& pending);
   bool try_draft(Effort& effort, CrossConnect circuit, Pending& pending);
 
@@ -95,6 +103,7 @@ class Targets {
   std::deque<Port> queue_;      // The keys of `pending_`, in the order of their next turn.
   std::size_t turns_left_ = 0;  // In this pass over the queue.
   std::map<TorPair, Pauses> pauses_;
+  std::set<CrossConnect> obstacles_;  // Of all pending changes, but for those that a change has displaced.
   Time next_pass_ = Time::min();
   Time pass_began_;
   std::size_t queued_before_pass_ = 0;

@@ -156,6 +156,9 @@ void Executor::renew_forced(Time now, const StagedSteps& fibres) {
   }
   forcing_ = std::move(forcing);
   std::vector<Circuit> let_go = fibres.in_way_of(forcing_);
+  for (const auto& [spine, src, dst] : forcing_) {
+    if (dst != kNoTor) let_go.push_back({spine, src, dst});
+  }
   std::ranges::sort(let_go);
   let_go.erase(std::ranges::unique(let_go).begin(), let_go.end());
   if (std::exchange(let_go_, let_go) != let_go) planner_->force(let_go);
