@@ -18,6 +18,16 @@ A ToR that does not report still holds such changes up, since it may have begun 
 | A schedule takes back its own circuits by present rates | It would otherwise fall five seconds behind the phases that it was written for |
 | So does a move for a pair that is losing traffic | Sure loss outweighs possible loss |
 
+## What is worth a trial
+
+The cautious estimate, applied to peaks, held a third of the harmless drains under pausing traffic, and all under flows ([3060](bugs/3060-drain-under-flows-never-ends.md)).
+A change that it refuses is now tried if the present rates surely fit, as they do in a lull, and `Outlook`, which keeps no margins, finds one of two things:
+
+- The peaks fit without the circuit.
+- They do not fit even with it. Then they are those of flows, or of pairs that take turns, and say nothing.
+
+So steady traffic is judged as strictly as before, and a trial risks only what 0.7.0 lost for good. None begins this way while a silent ToR keeps its peaks, or with real ToRs.
+
 ## What failed
 
 - **Five seconds on every fabric.** The fault simulation has leases of 33 to 50 ms, and 13 of its first 24 seeds did not converge in their second. The span is now five leases where those are under a second. The simulation is unchanged.
@@ -27,7 +37,7 @@ A ToR that does not report still holds such changes up, since it may have begun 
 
 ## Cost
 
-`bench/search/lulls.py --seeds 400` against 0.7.0, on 12 to 32 ToRs, before the fixes to the emulation in the same release. 173 cases dropped nothing before their drain.
+Before there were trials, 400 seeds of a search that is now part of `bench/search/changes.py` were run against 0.7.0, on 12 to 32 ToRs, before the fixes to the emulation in the same release. 173 cases dropped nothing before their drain.
 
 | In 0.7.0 | Now | Steady | Pausing |
 |---|---|---|---|

@@ -19,7 +19,7 @@ With 16 ToRs that each relayed 100 Gb/s over 1,600 of fillers, no spine could be
 
 ## Each step's gain
 
-`bench/search/drains.py` drains spines at 60 to 100% of the most that a random small fabric carries. A drain *fits* if a build that skips the check drops nothing afterwards.
+A search, since replaced by `bench/search/changes.py`, drained spines at 60 to 100% of the most that a random small fabric carries. A drain *fits* if a build that skips the check drops nothing afterwards.
 These are its first 300 seeds, of which 157 with one drained spine fit. Margins are in percent: of the traffic, of the circuits' room, and of the static hops.
 
 | | Done | Cases that drop |

@@ -10,4 +10,8 @@
 
 **Tests.** `Fillers.ThoseOfADeadTorAreReplaced`.
 
-**Still open.** A live filler that relays nothing keeps its port. A later rehearsal shows one way to that, which may not be the tester's. Six of a receiver's seven possible far ends have their rotor ports drained, and the filler comes from one of those: 8% drops. With the seventh as the only choice, nothing does. The first of these cases of `test_a_filler_comes_from_a_tor_that_the_traffic_can_reach` is expected to fail.
+**A live filler that relayed nothing** also kept its port. Six of a receiver's seven possible far ends had lost a rotor port, the filler came from one of those, and 8% dropped.
+A side that overflows now looks at its fillers every eight moves' time. It gives up one whose far end lacks a rotor port or has full rotors, but only for a free one with room. That costs the filler one dark time.
+Drawing far ends by room from the start was not done, since it would change every filler of fabrics that have no such trouble.
+
+`test_a_filler_comes_from_a_tor_that_the_traffic_can_reach` failed before. Whether this was the tester's 11% is not known.

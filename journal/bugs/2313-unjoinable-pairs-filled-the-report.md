@@ -8,8 +8,11 @@
 
 **Fix.** Pairs that the cabling can join rank first. A congested ToR with a free port names as many light pairs as a report holds, which covers receivers that are drained, dead or full.
 
-**Cost.** Longer reports from such ToRs. More than 48 heavier pairs to such receivers can still hide one.
+**Cost.** Longer reports from such ToRs.
 
 **Test.** `test_pairs_that_no_circuit_can_join_hide_none_that_one_can`.
 
-**Still open.** With relays off, 48 heavier pairs to drained ports hide a pair that could have a circuit, and 47 do not. With relays on, as by default, the limit is lower than was thought: on one spine, ten hide it, and 28 Gb/s drop. A filler takes the free port, and a ToR with none free goes back to the short report. Those two cases of `test_pairs_to_drained_ports_hide_none_that_can_have_a_circuit` are expected to fail.
+**What that left.** 48 heavier pairs still hid one. So did ten on a single spine, where a filler took the free port and the ToR went back to the short report.
+A congested ToR now names every pair with over twice the traffic of its least used port. If a row cannot hold those, they take turns at its last 16 places, for 16 moves' time each. So each further 16 such pairs can delay a circuit by about 0.2 s.
+
+The cases of 48 and of 10 in `test_pairs_to_drained_ports_hide_none_that_can_have_a_circuit` failed before.

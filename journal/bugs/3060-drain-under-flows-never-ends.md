@@ -6,6 +6,12 @@
 
 **Cause,** by reading. The fix of 2301 wants room for each pair's peak. A flow sends as fast as it can, so its peak is high, though it would only slow down on a narrower path.
 
-**Open.** No fix has been tried. The fix of 2301 stays, since a drain that waits loses nothing, and the old bug dropped traffic for good. A trial with the circuit still lit would tell the two apart.
+**Fix.** Peaks that do not fit even with the circuit say nothing of it. If the present rates surely fit without it, it is tried until the traffic is back, or for five seconds: see [demand by its peak](../demand-by-its-peak.md#what-is-worth-a-trial).
 
-**Test.** The expected failure `test_a_drain_of_one_spine_ends_under_light_flows` in `tests/e2e/test_drain_peaks.py`.
+**Cost.** Such a drain takes about five seconds, where 0.7.0 took 0.3.
+
+**Wrong guesses.** Counting only rates that last would take a stream's short bursts for room. Nothing in a row tells a flow from a stream.
+
+**Left over.** With real ToRs the estimate alone decides, as no trial sees the drops inside their always-on network.
+
+**Test.** `test_a_drain_of_one_spine_ends_under_light_flows`, which failed before.

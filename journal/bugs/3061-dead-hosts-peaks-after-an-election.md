@@ -6,6 +6,10 @@
 
 **Cause,** by reading. A new planner does not know when a drain was asked for, and takes it for older than every outage. So a host that died long before keeps its peaks.
 
-**Open.** No fix has been tried. Each replica could note when it applied the drain, and hand that over with the peaks.
+**Fix.** Each replica notes the hosts that it finds silent while no change waits, and hands that over with the peaks. It notes none until it has followed a leader for a lease.
 
-**Test.** The expected failure `test_a_drain_ends_after_an_election_beside_a_host_that_is_long_dead` in `tests/e2e/test_drain_peaks.py`.
+**Wrong guess.** The time at which a replica applied the drain will not do. One that replays its log applies every drain at its start, after every outage.
+
+**Cost.** The drain ends three seconds after the election, as only a leader can call a host dead.
+
+**Test.** `test_a_drain_ends_after_an_election_beside_a_host_that_is_long_dead`, which failed before.

@@ -314,8 +314,8 @@ void Targets::note_obstacles(CrossConnect circuit, const PortTable::Fibres& fibr
   }
 }
 
-// The policy clears a circuit away in a fault or a lull, and means to put it back. So the change that waited for
-// it must go on waiting, though its ports are free.
+// The policy clears a circuit away in a fault or a lull, and means to put it back. So the change that waited
+// for it must go on waiting, though its ports are free.
 bool Targets::owes_a_circuit(const Pending& pending) {
   const auto& drained = board_.conditions().drained;
   return std::ranges::any_of(pending.obstacles, [&](const Obstacle& obstacle) {
@@ -383,7 +383,8 @@ Move Targets::admit(Effort& effort, CrossConnect circuit, Pending& pending) {
     for (const CrossConnect old : displaced) obstacles_.erase(old);
     return move;
   }
-  if (!paused_ && circuit.dst != kNoTor && !ends_by_itself(staging_.refusal())) note_obstacles(circuit, fibres, pending);
+  if (!paused_ && circuit.dst != kNoTor && !ends_by_itself(staging_.refusal()))
+    note_obstacles(circuit, fibres, pending);
   const bool broken =
       std::ranges::any_of(displaced, [&](CrossConnect old) { return faults_.is_broken(old); });
   return wait(broken && staging_.refusal() != Wait::kDarkPorts ? Wait::kFault : staging_.refusal());

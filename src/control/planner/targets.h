@@ -58,8 +58,8 @@ class Targets {
     Time since;
     Time asked_at = since;  // kLongAgo if that was before this planner began.
     Wait wait = Wait::kTurn;
-    bool is_target = false;  // A target has asked for it, and not only a pin.
-    bool was_held = false;   // By its traffic or a fault, for longer than a step may be late.
+    bool is_target = false;           // A target has asked for it, and not only a pin.
+    bool was_held = false;            // By its traffic or a fault, for longer than a step may be late.
     std::vector<Obstacle> obstacles;  // Those that held its ports or fibres when it last found no room.
   };
 

@@ -1,0 +1,13 @@
+# 3089. A waiting pin took a needed circuit after a brief fault
+
+**Found by** a model that tested with a record of requests. A pin waited for a circuit, whose port failed for a moment. The pin was then lit, and 9% dropped for good.
+
+**Cause.** The policy clears a circuit off a failed port or fibre, and means to put it back. The pin found the port free first. An idle circuit that the policy removes in a lull is lost in the same way.
+
+**Fix.** A change that finds no room remembers the circuits that hold its ports and fibres. If one of them goes by no operator's change, it waits until that pair has as many again, or its peak fits. `--force` ends that wait.
+
+**Not chosen.** Keeping the broken circuit would leave an overfull bundle, and would not cover the lull.
+
+**Limit.** Only the leader remembers this, so an election during the fault lets the pin go.
+
+**Test.** `WaitingPins.OneOutlastsAFaultForWhichThePolicyClearsItsPort`, which was not run without the fix.
