@@ -160,6 +160,31 @@ TEST(Peaks, AScheduleTakesNoLullForTheEndOfTrafficThatHasComeBackBefore) {
   EXPECT_TRUE(rig.has({0, 0, 3}));
 }
 
+TEST(Peaks, AStepLeavesAnUnheardPairAllOfItsCircuits) {
+  Rig rig(two_rotors(2), {{0, 0, 2}, {1, 0, 2}});
+  rig.run(10ms);
+  rig.report(DemandRow{.src = TorId(0)});
+  rig.planner().set_stale(TorId(0), true);
+  rig.target({{0, 0, kNoTor.value}});
+  rig.run(2s);
+  EXPECT_EQ(rig.circuits(0, 2), 2);
+  rig.planner().set_stale(TorId(0), false);
+  rig.run(500ms);
+  EXPECT_EQ(rig.circuits(0, 2), 1);
+}
+
+TEST(Peaks, ADrainLetsACircuitLightThatIsNeededAsARelay) {
+  Fabric fabric = two_rotors();
+  fabric.data_plane.relay_over_circuits = true;
+  Rig rig(fabric);
+  rig.report(DemandRow{.src = TorId(0), .remainder = gbps(220)});
+  rig.target({{0, 0, 2}});
+  rig.run(1ms);
+  rig.planner().set_drained(rig.now(), {{{.spine = rig.spine(0)}}});
+  rig.run(1s);
+  EXPECT_TRUE(rig.has({0, 0, 2}));
+}
+
 TEST(WaitingPins, OneOutlastsAFaultForWhichThePolicyClearsItsPort) {
   Fabric fabric = two_rotors();
   fabric.planner.policy = Policy::kAdaptive;

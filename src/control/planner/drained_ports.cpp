@@ -67,7 +67,8 @@ bool DrainedPorts::is_counted_on(Time now, CrossConnect circuit) {
       board_.draft().age(now, circuit) >= kFlightsToLight * board_.flight_time())
     return false;
   return std::ranges::any_of(board_.ports().halves(circuit), [&](CrossConnect half) {
-    return board_.row(half.src).find(half.dst).demand().mean() > Rate() && !staging_.admit_drained(half);
+    return (board_.row(half.src).find(half.dst).demand().mean() > Rate() && !staging_.admit_drained(half)) ||
+           staging_.is_needed_as_relay(half);
   });
 }
 

@@ -11,6 +11,7 @@ void Targets::begin(std::span<const CrossConnect> earlier) {
   }
   scheduled_.clear();
   pauses_.clear();
+  taken_unheard_.clear();
   for (const auto [spine, src, dst] : earlier) {
     scheduled_[Port{sender(src), spine}] = dst;
     pauses_[{src, dst}] = {};
@@ -292,10 +293,26 @@ bool Targets::may_carry_unheard(CrossConnect old) const {
   if (!(end_gone || conditions.stale(old.src)) || staging_.forced(old) || !board_.lit(old) ||
       faults_.reaching(old.pair(), only(old.spine)) == 0)
     return false;
-  // An operator can still take one of an idle pair's circuits while no reports come.
+  // An operator can still move an idle pair's circuit while no reports come. The pair must be left as many, as it
+  // may have begun to send.
   const Row& row = board_.row(old.src);
   return end_gone || row.heard_at == Row().heard_at || row.find(old.dst).mean() > Rate() ||
-         board_.circuits(old.pair()) <= 1;
+         !is_replaced(old);
+}
+
+bool Targets::is_replaced(CrossConnect old) const {
+  const auto age = [&](CrossConnect circuit) { return board_.draft().age(board_.reviewed_at(), circuit); };
+  std::size_t newer = 0;
+  for_each_spine(board_.ports().spines_of(old.pair()) & board_.working(old.src), [&](Spine spine) {
+    const CrossConnect other{spine, old.src, old.dst};
+    if (is_scheduled(other) && (!is_scheduled(old) || age(other) < age(old))) ++newer;
+  });
+  return newer > taken_unheard_.count(old.pair());
+}
+
+void Targets::note_taken(CrossConnect old) {
+  obstacles_.erase(old);
+  if (board_.conditions().stale(old.src)) taken_unheard_.insert(old.pair());
 }
 
 void Targets::note_obstacles(CrossConnect circuit, const PortTable::Fibres& fibres, Pending& pending) {
@@ -380,7 +397,7 @@ Move Targets::admit(Effort& effort, CrossConnect circuit, Pending& pending) {
                                        Mover::kOperator, {pending.asked_at, own, resumed, empties});
   effort.work += staging_.take_work();
   if (admitted) {
-    for (const CrossConnect old : displaced) obstacles_.erase(old);
+    std::ranges::for_each(displaced, [&](CrossConnect old) { note_taken(old); });
     return move;
   }
   if (!paused_ && circuit.dst != kNoTor && !ends_by_itself(staging_.refusal()))
@@ -396,6 +413,7 @@ bool Targets::try_draft(Effort& effort, CrossConnect circuit, Pending& pending) 
     if (move.empty()) return false;
     for (const CrossConnect each : move) board_.connect(each);
     effort.urgent = true;
+    for (const CrossConnect half : board_.ports().halves(circuit)) taken_unheard_.erase(half.pair());
   }
   if (circuit.dst != kNoTor) board_.set_ordered(circuit);
   if (holds(board_.draft().drafted(circuit.src), circuit.spine)) ++drafted_[circuit.spine];

@@ -84,6 +84,8 @@ class Targets {
   void add_half(Time now, CrossConnect circuit);
   void enqueue(Time now, CrossConnect circuit);
   [[nodiscard]] bool may_carry_unheard(CrossConnect old) const;
+  [[nodiscard]] bool is_replaced(CrossConnect old) const;
+  void note_taken(CrossConnect old);
   void note_obstacles(CrossConnect circuit, const PortTable::Fibres& fibres, Pending& pending);
   bool owes_a_circuit(const Pending& pending);
   Move admit(Effort& effort, CrossConnect circuit, Pending& pending);
@@ -104,6 +106,7 @@ class Targets {
   std::size_t turns_left_ = 0;  // In this pass over the queue.
   std::map<TorPair, Pauses> pauses_;
   std::set<CrossConnect> obstacles_;  // Of all pending changes, but for those that a change has displaced.
+  std::multiset<TorPair> taken_unheard_;  // Once for each circuit, since the pair last got one.
   Time next_pass_ = Time::min();
   Time pass_began_;
   std::size_t queued_before_pass_ = 0;
