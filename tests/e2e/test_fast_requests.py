@@ -97,7 +97,7 @@ def test_drained_rotors_carry_nothing(both):
     fabric = "static.spines = 0\nrotor.spines = 6\ndemand_aware.spines = 1\n"
     trace = "".join(f"0,{tor},*,{450 * 10**9 // 8},{SECOND}\n" for tor in range(TORS))
     full, fast = both(trace=trace, fabric=fabric,
-                      faults=drains((300, "drain", "spine = 0"), (300, "drain", "spine = 1")))
+                      faults=drains(*((300, "drain", f"spine = {spine}\nforce = true") for spine in (0, 1))))
     assert_same_drains(full, fast)
     assert sum(fast["bytes"]["dropped"].values()) > 0.1 * fast["bytes"]["accepted"]
 

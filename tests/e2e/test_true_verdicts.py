@@ -47,7 +47,8 @@ def test_refused_bytes_count_against_the_limit_on_drops(play):
     (600, 2_100_000, False, "only after the traffic had ended"), (600, 900_000, True, "late"),
     (80, 2_100_000, True, "")])
 def test_a_step_that_the_traffic_held_back_is_named(play, gbps, until_us, passes, warning):
-    rows = [(100_000, 0, 1, gbps * 125 * (until_us - 100_000), until_us - 100_000), (0, 5, 6, 10**9, 2_100_000)]
+    end_us = until_us + 6_000_000 if warning == "late" else until_us  # A held step outwaits the pair's peak.
+    rows = [(100_000, 0, 1, gbps * 125 * (until_us - 100_000), until_us - 100_000), (0, 5, 6, 10**9, end_us)]
     steps = [(at_us, spine, [0, dst]) for at_us, dst in [(0, 1), (300_000, 2)] for spine in range(4, 12)]
     fabric = "[static]\nspines = 2\n[rotor]\nspines = 2\n[demand_aware]\nspines = 8\n"
     (candidate,) = play("compare", rows, schedule=plan(*steps), fabric=fabric, status=0 if passes else 1)["candidates"]

@@ -293,11 +293,10 @@ bool Targets::may_carry_unheard(CrossConnect old) const {
   if (!(end_gone || conditions.stale(old.src)) || staging_.forced(old) || !board_.lit(old) ||
       faults_.reaching(old.pair(), only(old.spine)) == 0)
     return false;
-  // An operator can still move an idle pair's circuit while no reports come. The pair must be left as many, as it
-  // may have begun to send.
+  // An operator can still move an idle pair's circuit while no reports come. The pair must be left as many,
+  // as it may have begun to send.
   const Row& row = board_.row(old.src);
-  return end_gone || row.heard_at == Row().heard_at || row.find(old.dst).mean() > Rate() ||
-         !is_replaced(old);
+  return end_gone || row.heard_at == Row().heard_at || row.find(old.dst).mean() > Rate() || !is_replaced(old);
 }
 
 bool Targets::is_replaced(CrossConnect old) const {
