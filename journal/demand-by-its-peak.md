@@ -26,7 +26,7 @@ A change that it refuses is now tried if the present rates surely fit, as they d
 - The peaks fit without the circuit.
 - They do not fit even with it. Then they are those of flows, or of pairs that take turns, and say nothing.
 
-So steady traffic is judged as strictly as before, and a trial risks only what 0.7.0 lost for good. None begins this way while a silent ToR keeps its peaks, or with real ToRs.
+So steady traffic is judged as strictly as before, and a trial risks only what 0.7.0 lost for good. None begins this way while a silent ToR keeps its peaks, with real ToRs, or after a failure: trying again in each lull lost a burst every second.
 
 ## What failed
 

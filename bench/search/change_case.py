@@ -45,9 +45,9 @@ class ChangeCase:
         first = self.statics + self.rotors
         self.steered = range(first, first + rng.choice([2, 3, 4, 8]))
         self.equipment = rng.choice(["plain"] * 4 + ["duplex", "duplex", "cabled"] + ["matchings"] * (packet > 0))
-        self.fabric = {"tors": self.tors, "static.spines": self.statics, "rotor.spines": self.rotors,
-                       "packet.gbps": packet, "demand_aware.spines": len(self.steered), "servers_gbps": 20_000,
-                       **self.draw_equipment()}
+        self.fabric: dict[str, object] = {
+            "tors": self.tors, "static.spines": self.statics, "rotor.spines": self.rotors, "packet.gbps": packet,
+            "demand_aware.spines": len(self.steered), "servers_gbps": 20_000, **self.draw_equipment()}
         self.trouble = rng.choice(["sound"] * 5 + ["absent ToRs", "dead host", "cut-off host", "dead switch"])
         # The last ToRs have no traffic if they may be missing.
         lacks_tors = self.trouble not in ("sound", "dead switch")
@@ -108,7 +108,7 @@ class ChangeCase:
         """Its first step lights `wiring`, and its second empties or turns a spine. Returns the circuits that go."""
         spine = self.rng.choice(self.steered[1:])  # The first may be dead.
         going = {port: dst for port, dst in sorted(wiring.items()) if port[0] == spine}
-        steps: list[object] = [{"version": 1}]
+        steps: list[dict[str, object]] = [{"version": 1}]
         steps += [{"at_us": 0, "spine": on, "connect": [[src, dst]]} for (on, src), dst in sorted(wiring.items())]
         pairs = [[src, dst] for (_, src), dst in going.items()]
         step = {"disconnect": pairs}
@@ -117,6 +117,7 @@ class ChangeCase:
             step = {"connect": [[tor, tors[index ^ 1]] for index, tor in enumerate(tors)]}
             going = {port: dst for port, dst in going.items()
                      if port[1] in tors and [port[1], dst] not in step["connect"]}
-        steps += [{"at_us": self.change_ms * 1000, "spine": spine, **step}] * bool(going)
+        if going:
+            steps.append({"at_us": self.change_ms * 1000, "spine": spine, **step})
         (folder / "schedule.jsonl").write_text("".join(json.dumps(each) + "\n" for each in steps))
         return going

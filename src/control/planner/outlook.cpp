@@ -33,12 +33,12 @@ bool Outlook::fits_without(CrossConnect circuit) {
   return fits_without_ && asked_[circuit].left_out;
 }
 
-bool Outlook::peaks_mislead() {
+bool Outlook::peaks_mislead(Rate by_more_than) {
   renew();
-  return misled_since_ != kNever;
+  return misled_by_ > by_more_than;
 }
 
-bool Outlook::allows_restart() { return peaks_mislead() && estimated_at_ >= misled_since_ + peaks_.span(); }
+bool Outlook::allows_restart() { return peaks_mislead(board_.fabric().link) && estimated_at_ >= misled_since_ + peaks_.span(); }
 
 void Outlook::renew() {
   constexpr Duration kRemembered = 500ms;  // Longer than the pause between two looks at a blocked change.
@@ -56,8 +56,8 @@ void Outlook::renew() {
   const bool all_well = board_.parts().settled() && !peaks_.any_frozen();
   suppose(board_.parts().closed());
   fits_without_ = all_well && shortfall(stays) == Rate();
-  const bool misled = all_well && !fits_without_ && shortfall([](CrossConnect) { return true; }) > Rate();
-  misled_since_ = misled ? std::min(misled_since_, now) : kNever;
+  misled_by_ = all_well && !fits_without_ ? shortfall([](CrossConnect) { return true; }) : Rate();
+  misled_since_ = misled_by_ > Rate() ? std::min(misled_since_, now) : kNever;
   renew_at_ =
       now + board_.fabric().control.report_period + (kRestPerWork * (work_ - work_before) * kTimePerWork);
 }

@@ -32,7 +32,7 @@ class Outlook {
   bool fits_without(CrossConnect circuit);
   // Whether they do not fit even as things are, and so say nothing of a change. They may be those of flows,
   // which only slow down, or of pairs that take turns.
-  bool peaks_mislead();
+  bool peaks_mislead(Rate by_more_than = {});
   // The same of the restart of a static or rotor switch, which cannot be tried. So the peaks must have misled
   // for a whole span, and not only in a pause in which the policy had taken their circuits.
   bool allows_restart();
@@ -62,6 +62,7 @@ class Outlook {
   Time estimated_at_ = kLongAgo;
   Time renew_at_ = kLongAgo;
   bool fits_without_ = false;
+  Rate misled_by_;
   Time misled_since_ = kNever;
   std::int64_t work_ = 0;
 };

@@ -73,7 +73,9 @@ Rate RelayedLoads::room_of(TorPair pair, SpineSet spines) const {
   const Conditions& conditions = board_.conditions();
   const auto is_out = [&](TorId tor) { return conditions.gone(tor) || pairs_.is_drained(tor); };
   if (is_out(pair.src) || is_out(pair.dst)) return {};
-  spines &= board_.ports().spines_of(pair) & board_.draft().lit(pair.src) & ~conditions.down &
+  // A dark one on a drained port counts too, as nothing could replace it.
+  const SpineSet drained = conditions.drained[sender(pair.src)] | conditions.drained[receiver(pair.dst)];
+  spines &= board_.ports().spines_of(pair) & (board_.draft().lit(pair.src) | drained) & ~conditions.down &
             ~conditions.failed[sender(pair.src)] & ~conditions.failed[receiver(pair.dst)];
   spines &= ~board_.resting(pair.src);
   return std::max(board_.fabric().link * count(spines) - rows_[pair.src].find(pair.dst).demand().mean(),

@@ -78,8 +78,9 @@ bool Staging::is_needed_as_relay(CrossConnect circuit, bool replaced) {
 
 // Of a circuit that the present traffic can surely do without, but perhaps not its peaks. The margins of Room
 // would hold many such changes that are harmless. A trial tells them apart when the traffic is back.
+// A failure can cost a whole burst, so there is only one.
 bool Staging::is_worth_a_trial(CrossConnect circuit) {
-  if (!trials_.sees_all_drops() || !board_.lit(circuit) || faults_.is_broken(circuit)) return false;
+  if (!trials_.sees_all_drops() || trials_.has_failed() || !board_.lit(circuit) || faults_.is_broken(circuit)) return false;
   return outlook_.fits_without(circuit) || outlook_.peaks_mislead();
 }
 
@@ -178,7 +179,7 @@ bool Staging::is_overdue(Duration waited, std::span<const Victim> victims) const
                holds(board_.conditions().down, victim.circuit.spine);
       });
   if (all_well && relieves()) return fits_now();
-  if (order.follows_own_step && order.has_resumed) order.follows_own_step = outlook_.peaks_mislead();
+  if (order.follows_own_step && order.has_resumed) order.follows_own_step = outlook_.peaks_mislead(board_.fabric().link);
   if (all_well && order.follows_own_step) return fits_now() && try_move(move, present, order);
   Room::Claim claim = present;
   claim.victims = victims;

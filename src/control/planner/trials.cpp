@@ -164,6 +164,7 @@ void Trials::fail() {
   end_where([](CrossConnect, const Rest&) { return true; });
   passed_.clear();
   drops_.trial_failed(now_);
+  has_failed_ = true;
   if (std::exchange(failed_at_, now_) < now_ - (kWindowsToForgive * window_) - kLongestTrial) failures_ = 0;
   if (++failures_ < kMostFailures) return;
   forgive();
@@ -197,7 +198,7 @@ void Trials::advance(Time now, Time oldest_wait, const Wanted& wanted) {
   if (hold_ && oldest_wait > hold_->since) hold_.reset();
   review_hold();
   if (oldest_wait != kNever || !resting_.empty() || !removed_.empty()) return;
-  watching_ = false;
+  watching_ = has_failed_ = false;
   drops_ = DropWatch(window_);
   forgive();
   shortest_hold_ = {};

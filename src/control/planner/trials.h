@@ -41,6 +41,8 @@ class Trials {
   void excuse(Time now, std::span<const CrossConnect> circuits);  // As the planner's skip_trial().
   void give_back(std::span<const CrossConnect> circuits);
   [[nodiscard]] bool is_held(Time asked_at) const { return hold_ && asked_at <= hold_->since; }
+  // Since no change last waited.
+  [[nodiscard]] bool has_failed() const { return has_failed_; }
   [[nodiscard]] Duration window() const { return window_; }
   [[nodiscard]] bool drops_anyway() const { return drops_.drops_anyway(); }
 
@@ -97,6 +99,7 @@ class Trials {
   std::map<CrossConnect, Time> passed_;  // Those that may go without resting, and since when.
   // These have been removed at that time. They rest a little longer, while their stages commit.
   std::map<CrossConnect, Time> removed_;
+  bool has_failed_ = false;
   int failures_ = 0;
   Time failed_at_ = kLongAgo;
   std::vector<CrossConnect> suspects_;  // Those that rested then. Sorted.
