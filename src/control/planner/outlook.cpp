@@ -38,7 +38,9 @@ bool Outlook::peaks_mislead(Rate by_more_than) {
   return misled_by_ > by_more_than;
 }
 
-bool Outlook::allows_restart() { return peaks_mislead(board_.fabric().link) && estimated_at_ >= misled_since_ + peaks_.span(); }
+bool Outlook::allows_restart() {
+  return peaks_mislead(board_.fabric().link) && estimated_at_ >= misled_since_ + peaks_.span();
+}
 
 void Outlook::renew() {
   constexpr Duration kRemembered = 500ms;  // Longer than the pause between two looks at a blocked change.

@@ -28,7 +28,7 @@ void RelayedLoads::for_each_peer(Side side, const auto& visit) const {
 bool RelayedLoads::may_use(CrossConnect circuit, bool fabric_fits) const {
   const SpineSet all = board_.all_spines();
   if (!board_.fabric().relays_over_circuits() ||
-      room_of(circuit.pair(), all & ~only(circuit.spine)) == room_of(circuit.pair(), all))
+      (board_.lit(circuit) && room_of(circuit.pair(), all & ~only(circuit.spine)) == room_of(circuit.pair(), all)))
     return false;
   return std::ranges::any_of(std::array{sender(circuit.src), receiver(circuit.dst)}, [&](Side side) {
     bool relays = leads_on(sends(side) ? sender(circuit.dst) : receiver(circuit.src)) &&
@@ -73,9 +73,7 @@ Rate RelayedLoads::room_of(TorPair pair, SpineSet spines) const {
   const Conditions& conditions = board_.conditions();
   const auto is_out = [&](TorId tor) { return conditions.gone(tor) || pairs_.is_drained(tor); };
   if (is_out(pair.src) || is_out(pair.dst)) return {};
-  // A dark one on a drained port counts too, as nothing could replace it.
-  const SpineSet drained = conditions.drained[sender(pair.src)] | conditions.drained[receiver(pair.dst)];
-  spines &= board_.ports().spines_of(pair) & (board_.draft().lit(pair.src) | drained) & ~conditions.down &
+  spines &= board_.ports().spines_of(pair) & board_.draft().lit(pair.src) & ~conditions.down &
             ~conditions.failed[sender(pair.src)] & ~conditions.failed[receiver(pair.dst)];
   spines &= ~board_.resting(pair.src);
   return std::max(board_.fabric().link * count(spines) - rows_[pair.src].find(pair.dst).demand().mean(),

@@ -80,7 +80,8 @@ bool Staging::is_needed_as_relay(CrossConnect circuit, bool replaced) {
 // would hold many such changes that are harmless. A trial tells them apart when the traffic is back.
 // A failure can cost a whole burst, so there is only one.
 bool Staging::is_worth_a_trial(CrossConnect circuit) {
-  if (!trials_.sees_all_drops() || trials_.has_failed() || !board_.lit(circuit) || faults_.is_broken(circuit)) return false;
+  if (!trials_.sees_all_drops() || trials_.has_failed() || !board_.lit(circuit) || faults_.is_broken(circuit))
+    return false;
   return outlook_.fits_without(circuit) || outlook_.peaks_mislead();
 }
 
@@ -89,7 +90,7 @@ bool Staging::takes_needed_relay(std::span<const CrossConnect> move) {
   bool needed = false;
   for (const CrossConnect circuit : move) {
     for (const CrossConnect old : board_.ports().at_ports_of(circuit))
-      needed |= !forced(old) && is_needed_as_relay(old, move.back().dst != kNoTor);
+      needed |= !forced(old) && board_.lit(old) && is_needed_as_relay(old, move.back().dst != kNoTor);
   }
   return needed;
 }
@@ -99,7 +100,7 @@ std::vector<Victim> Staging::find_relays(std::span<const CrossConnect> move) {
   for (const CrossConnect circuit : move) {
     for (const CrossConnect old : board_.ports().at_ports_of(circuit)) {
       // A loaded circuit counts toward the allowance already.
-      if (board_.load(old) == Rate() && for_good().may_relay(old)) relays.push_back({old});
+      if (board_.lit(old) && board_.load(old) == Rate() && for_good().may_relay(old)) relays.push_back({old});
     }
   }
   return relays;
@@ -179,7 +180,8 @@ bool Staging::is_overdue(Duration waited, std::span<const Victim> victims) const
                holds(board_.conditions().down, victim.circuit.spine);
       });
   if (all_well && relieves()) return fits_now();
-  if (order.follows_own_step && order.has_resumed) order.follows_own_step = outlook_.peaks_mislead(board_.fabric().link);
+  if (order.follows_own_step && order.has_resumed)
+    order.follows_own_step = outlook_.peaks_mislead(board_.fabric().link);
   if (all_well && order.follows_own_step) return fits_now() && try_move(move, present, order);
   Room::Claim claim = present;
   claim.victims = victims;
