@@ -6,6 +6,8 @@
 
 **Fix.** A change that finds no room remembers the circuits that hold its ports and fibres. If one of them goes by no operator's change, it waits until that pair has as many again, or its peak fits. `--force` ends that wait.
 
+**What failed.** At first that wait had no other end, and the fault simulation found a step that waited for a circuit which the policy no longer wanted. It now ends eight moves' time after the fault or the lull.
+
 **Not chosen.** Keeping the broken circuit would leave an overfull bundle, and would not cover the lull.
 
 **Limit.** Only the leader remembers this, so an election during the fault lets the pin go.

@@ -29,6 +29,7 @@ class Bundles {
   [[nodiscard]] std::size_t size() const { return bundles_.size(); }
   // Below zero if it holds more circuits than it has fibres that work.
   [[nodiscard]] int free(BundleId bundle) const { return bundles_[bundle].free; }
+  [[nodiscard]] bool has_failed_fibres(BundleId bundle) const { return bundles_[bundle].failed > 0; }
   // Visits the sender of each circuit in the bundle, in rising order, for as long as `visit` returns true.
   void for_each_sender(BundleId bundle, auto&& visit) const {
     const Bundle& known = bundles_[bundle];

@@ -28,7 +28,8 @@ void RelayedLoads::for_each_peer(Side side, const auto& visit) const {
 bool RelayedLoads::may_use(CrossConnect circuit, bool fabric_fits) const {
   const SpineSet all = board_.all_spines();
   if (!board_.fabric().relays_over_circuits() ||
-      (board_.lit(circuit) && room_of(circuit.pair(), all & ~only(circuit.spine)) == room_of(circuit.pair(), all)))
+      (board_.lit(circuit) &&
+       room_of(circuit.pair(), all & ~only(circuit.spine)) == room_of(circuit.pair(), all)))
     return false;
   return std::ranges::any_of(std::array{sender(circuit.src), receiver(circuit.dst)}, [&](Side side) {
     bool relays = leads_on(sends(side) ? sender(circuit.dst) : receiver(circuit.src)) &&

@@ -318,7 +318,8 @@ void Targets::note_obstacles(CrossConnect circuit, const PortTable::Fibres& fibr
   const PortTable& ports = board_.ports();
   pending.obstacles.clear();
   const auto note = [&](CrossConnect old) {
-    pending.obstacles.push_back({old, count(ports.spines_of(old.pair()))});
+    pending.obstacles.push_back(
+        {old, board_.reviewed_at() + policys_turn(), count(ports.spines_of(old.pair()))});
     obstacles_.insert(old);
   };
   std::ranges::for_each(ports.at_ports_of(circuit), note);
@@ -330,12 +331,21 @@ void Targets::note_obstacles(CrossConnect circuit, const PortTable::Fibres& fibr
   }
 }
 
+// Whether a lull or a fault keeps the policy from putting the circuit back.
+bool Targets::awaits_its_return(CrossConnect old) const {
+  const Bundles* bundles = board_.ports().bundles();
+  return board_.row(old.src).find(old.dst).rate < staging_.peaks().peak_of(old.pair()) * 3 / 4 ||
+         board_.conditions().stale(old.pair()) || !board_.conditions().usable(old.spine) ||
+         faults_.is_broken(old) || (bundles != nullptr && bundles->has_failed_fibres(bundles->of(old)));
+}
+
 // The policy clears a circuit away in a fault or a lull, and means to put it back. So the change that waited
 // for it must go on waiting, though its ports are free.
-bool Targets::owes_a_circuit(const Pending& pending) {
+bool Targets::owes_a_circuit(Time now, Pending& pending) {
   const auto& drained = board_.conditions().drained;
   return std::ranges::any_of(pending.obstacles, [&](const Obstacle& obstacle) {
-    const auto& [old, of_pair] = obstacle;
+    const auto& [old, missed_until, of_pair] = obstacle;
+    if (now >= missed_until && !awaits_its_return(old)) return false;
     const SpineSet lit = board_.ports().spines_of(old.pair()) & board_.draft().lit(old.src);
     if (count(lit) >= of_pair || holds(lit, old.spine) || !obstacles_.contains(old)) return false;
     return !holds(drained[sender(old.src)] | drained[receiver(old.dst)], old.spine) &&
@@ -353,6 +363,9 @@ Move Targets::admit(Effort& effort, CrossConnect circuit, Pending& pending) {
   const auto wait = [&](Wait reason) {
     pending.wait = reason;
     pending.was_held |= !on_time && !ends_by_itself(reason);
+    for (Obstacle& obstacle : pending.obstacles) {
+      if (awaits_its_return(obstacle.circuit)) obstacle.missed_until = effort.now + policys_turn();
+    }
     return Move();
   };
   // A drain may have overtaken a job's circuit.
@@ -381,7 +394,7 @@ Move Targets::admit(Effort& effort, CrossConnect circuit, Pending& pending) {
       std::ranges::any_of(displaced, [&](CrossConnect old) { return awaits_replacement(old); }))
     return wait(Wait::kReplacement);
   if (!displaced.empty() || !pending.obstacles.empty()) ledger_.catch_up(effort);
-  if (!staging_.forced(circuit) && owes_a_circuit(pending)) return wait(Wait::kNoRoom);
+  if (!staging_.forced(circuit) && owes_a_circuit(effort.now, pending)) return wait(Wait::kNoRoom);
   Move move;
   for (const CrossConnect evicted : fibres.evicted) move.push_back({evicted.spine, evicted.src, kNoTor});
   move.push_back(circuit);

@@ -51,7 +51,8 @@ class Targets {
 
   struct Obstacle {
     CrossConnect circuit;
-    int of_pair = 0;  // How many circuits its pair had.
+    Time missed_until;  // By then the policy has had its turn to put it back.
+    int of_pair = 0;    // How many circuits its pair had.
   };
   struct Pending {
     TorId dst;
@@ -87,7 +88,11 @@ class Targets {
   [[nodiscard]] bool is_replaced(CrossConnect old) const;
   void note_taken(CrossConnect old);
   void note_obstacles(CrossConnect circuit, const PortTable::Fibres& fibres, Pending& pending);
-  bool owes_a_circuit(const Pending& pending);
+  bool owes_a_circuit(Time now, Pending& pending);
+  [[nodiscard]] bool awaits_its_return(CrossConnect old) const;
+  [[nodiscard]] Duration policys_turn() const {
+    return board_.fabric().planner.stage_deadline + (8 * board_.flight_time());
+  }
   Move admit(Effort& effort, CrossConnect circuit, Pending& pending);
   bool try_draft(Effort& effort, CrossConnect circuit, Pending& pending);
 
