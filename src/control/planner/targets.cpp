@@ -334,7 +334,7 @@ void Targets::note_obstacles(CrossConnect circuit, const PortTable::Fibres& fibr
 // Whether a lull or a fault keeps the policy from putting the circuit back.
 bool Targets::awaits_its_return(CrossConnect old) const {
   const Bundles* bundles = board_.ports().bundles();
-  return board_.row(old.src).find(old.dst).rate < staging_.peaks().peak_of(old.pair()) * 3 / 4 ||
+  return Rate(board_.row(old.src).find(old.dst).rate) < staging_.peaks().peak_of(old.pair()) * 3 / 4 ||
          board_.conditions().stale(old.pair()) || !board_.conditions().usable(old.spine) ||
          faults_.is_broken(old) || (bundles != nullptr && bundles->has_failed_fibres(bundles->of(old)));
 }
