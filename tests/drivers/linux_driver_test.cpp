@@ -633,14 +633,14 @@ TEST_F(LinuxDriverTest, SaysWhatEachInterfaceCanReceiveAndWhy) {
   const auto says = [](const char* why) { return testing::Contains(testing::EndsWith(why)); };
   EXPECT_EQ(after("true"), Intake{.mtu = 1500});
   EXPECT_THAT(driver_->limits(), testing::IsEmpty());
-  EXPECT_EQ(after("ip link set first mtu 1400"), Intake{.mtu = 1400});
+  EXPECT_EQ(after("ip link set first mtu 1400"), (Intake{.mtu = 1400, .narrow = true}));
   EXPECT_THAT(driver_->limits(), says("first of ToR 0 has an MTU of 1400, not 1500"));
   EXPECT_FALSE(after("sysctl -qw net.ipv4.conf.all.rp_filter=2").ipv4);
   EXPECT_THAT(driver_->limits(), says("first of ToR 0 has rp_filter on"));
   EXPECT_TRUE(after("sysctl -qw net.ipv4.conf.all.rp_filter=0 net.ipv4.conf.all.forwarding=1").ipv4);
   EXPECT_FALSE(after("sysctl -qw net.ipv4.conf.first.forwarding=0 net.ipv4.conf.static.forwarding=1").ipv4);
   EXPECT_EQ(after("sysctl -qw net.ipv4.conf.first.forwarding=1 net.ipv6.conf.first.disable_ipv6=1"),
-            (Intake{.mtu = 1400, .ipv6 = false}));
+            (Intake{.mtu = 1400, .ipv6 = false, .narrow = true}));
   EXPECT_THAT(driver_->limits(), says("first of ToR 0 has IPv6 off"));
   EXPECT_EQ(after("sysctl -qw net.ipv4.conf.first.rp_filter=1"), Intake::nothing(InterfaceState::kUp));
   shell("sysctl -qw net.ipv4.conf.first.rp_filter=0");

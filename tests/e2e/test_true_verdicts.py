@@ -105,6 +105,16 @@ def test_a_recorded_schedule_lights_the_circuits_that_were_lit_before_the_trace(
     assert circuits("again", "--schedule", "first/schedule.jsonl") == first
 
 
+def test_a_bad_first_step_is_blamed_on_its_schedule_where_the_fabric_starts_lit(heliostat, tmp_path):
+    (tmp_path / "f.toml").write_text("tors = 16\nabsent_tors = [[15, 15]]\nplanner.fill_from_percent = 0\n")
+    (tmp_path / "t.csv").write_text("start_us,src,dst,bytes\n0,0,1,1000\n")
+    (tmp_path / "s.jsonl").write_text('{"version": 1, "staged": true}\n'
+                                      '{"at_us": 0, "spine": 48, "connect": [[0, 15]]}\n')
+    done = heliostat("rehearse", "--trace", "t.csv", "--fabric", "f.toml", "--schedule", "s.jsonl", "--out", "r",
+                     status=2)
+    assert "rejected the schedule" in done.stderr
+
+
 def test_the_fast_engine_replays_a_duplex_schedule_to_the_same_times(heliostat, tmp_path):
     def circuits(out, *more):
         heliostat("rehearse", "--trace", "t.csv", "--fabric", "f.toml", "--engine", "fast", "--out", out, *more)

@@ -73,7 +73,14 @@ struct Experiment {
     if (schedule->steps.empty() || schedule->steps.front().at > 0s) return;
     Wiring wiring(fabric);
     for (const Change& change : schedule->steps.front().stage.changes) wiring.apply(change);
-    from = FabricState{.circuits = wiring.circuits()};
+    std::vector<Circuit> circuits = wiring.circuits();
+    // The leader refuses such a step, and its words should be about the schedule.
+    for (const TorRange& absent : fabric.absent) {
+      const auto has = [&](TorId tor) { return absent.first <= tor && tor <= absent.last; };
+      if (std::ranges::any_of(circuits, [&](const Circuit& each) { return has(each.src) || has(each.dst); }))
+        return;
+    }
+    from = FabricState{.circuits = std::move(circuits)};
     schedule->steps.erase(schedule->steps.begin());
   }
   [[nodiscard]] bool resumes_planning() const {
