@@ -96,3 +96,14 @@ def test_a_bad_port_costs_the_pair_whose_circuit_it_carries(rehearse, tmp_path):
     assert lost > 0
     assert pairs["2", "3"]["dropped"] == 0
     assert pairs["0", "1"]["dropped"] >= lost
+
+
+def test_no_pair_has_negative_bytes_beside_a_lossy_port(heliostat, tmp_path):
+    heliostat("trace", "generate", "squeeze", "--tors", 16, "--seconds", 0.4, "--out", "t.csv")
+    (tmp_path / "f.toml").write_text("tors = 16\nstatic.spines = 2\nrotor.spines = 2\n")
+    (tmp_path / "x.toml").write_text(
+        '[[fault]]\nat_ms = 100\naction = "lose-packets"\npercent = 60\ntarget = "port:5:0"\n')
+    heliostat("rehearse", "--trace", "t.csv", "--fabric", "f.toml", "--faults", "x.toml", "--out", "r")
+    with open(tmp_path / "r/pairs.csv") as file:
+        wrong = [row for row in csv.reader(file) if row[0] != "*" and any(cell.startswith("-") for cell in row)]
+    assert wrong == []

@@ -28,7 +28,7 @@ class PairTable {
   explicit PairTable(std::size_t tors, std::size_t most_pairs = std::size_t{1} << 20);
 
   // In order of key. A pair may come in several parts.
-  void add(const PairRow& row);
+  void add(PairRow row);
   // Call it once, after all rows. Makes each column add up to the run's total.
   void balance(const ByteAudit& audit, double waited_byte_nanos);
 
