@@ -73,7 +73,7 @@ Result<std::string> call_for_operator(const Cluster& cluster) {
   for (const NodeId replica : replicas) {
     const auto* reply = survey.answer<OperatorReply>(replica);
     if (reply != nullptr && reply->status && reply->status->misfit)
-      return failed("{}", reply->status->refusal);
+      return failed("{}: {}", replica.name(), reply->status->refusal);
   }
   if (!survey.silent().empty()) return "";
   const std::string why = why_resume_is_needed(replicas, survey);
