@@ -1,5 +1,6 @@
 """pairs.csv says whose traffic suffered, and adds up to the summary."""
 
+import csv
 import json
 
 import pytest
