@@ -71,16 +71,17 @@ PairTable::PairTable(std::size_t tors, std::size_t most_pairs) : most_pairs_(mos
   rows_.reserve(std::min(tors * tors, most_pairs + (most_pairs / 2)) + tors + 1);  // Growing would copy them.
 }
 
-void PairTable::add(PairRow row) { if (row.dst == kAllTors) return to_all_[row.src].add(row);
-// A frame names its receiver even if its bytes were for all ToRs. What a pair never sent, it did not lose.
-for (const Path path : all_values<Path>()) {
-  if (row.by_path[path] >= Bytes()) continue;
-  const Bytes excess = Bytes() - std::exchange(row.by_path[path], Bytes());
-  row.dropped -= excess;
-  to_all_[row.src].dropped += excess;
-  to_all_[row.src].by_path[path] -= excess;
-  if (row.offered == Bytes() && row.dropped == Bytes()) return;
-}
+void PairTable::add(PairRow row) {
+  if (row.dst == kAllTors) return to_all_[row.src].add(row);
+  // A frame names its receiver even if its bytes were for all ToRs. What a pair never sent, it did not lose.
+  for (const Path path : all_values<Path>()) {
+    if (row.by_path[path] >= Bytes()) continue;
+    const Bytes excess = Bytes() - std::exchange(row.by_path[path], Bytes());
+    row.dropped -= excess;
+    to_all_[row.src].dropped += excess;
+    to_all_[row.src].by_path[path] -= excess;
+    if (row.offered == Bytes() && row.dropped == Bytes()) return;
+  }
   if (!rows_.empty() && rows_.back().key() == row.key()) return rows_.back().add(row);
   if (least_kept_ && rank_of(rows_.back()) < *least_kept_) {
     to_all_[rows_.back().src].add(rows_.back());
