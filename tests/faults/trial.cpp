@@ -205,7 +205,8 @@ class Trial {
       run_until(simulator().now() + Inspector::kPeriod);
       require_no_node_gave_up();
       if (history_.waits_for_fibre()) {
-        if ((stopped[history_.epoch()] += Inspector::kPeriod) <= 1s) deadline += Inspector::kPeriod;
+        stopped[history_.epoch()] += Inspector::kPeriod;
+        if (stopped[history_.epoch()] <= 1s) deadline += Inspector::kPeriod;
         if (convergence_.was_told_of_no_fibre() && !std::exchange(unblocking, true)) unblock();
       }
       left = difference();
