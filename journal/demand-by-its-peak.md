@@ -35,6 +35,24 @@ So steady traffic is judged as strictly as before, and a trial risks only what 0
 - **Judging a schedule's own disconnects by peaks.** The manual's example took 4.9 s for a step that is due at 250 ms.
 - **Periods that counted from the planner's start.** The two engines then ended one drain at different times. They now count from the first traffic. The fast engine also assumed that a drained part is in use until its last circuit goes, which made 250 ms of the difference.
 
+## Against 0.7.0
+
+`bench/search/changes.py --first 10000 --seeds 2250` draws fabrics of 8 to 136 ToRs, and lowers each load by quarters until 0.7.0 drops nothing in the half second before the change. It looks again 3.5 to 4 s after it.
+A case that either program drops in before the change is left out. The first 400 seeds had been run once before, and led to the limit of one failed trial. The run was made before the last mends of trials.
+
+| Cases | How many | Left dropping by 0.7.0 | Now | Still done, of those that 0.7.0 ends with no loss |
+|---|---|---|---|---|
+| All | 2098 | 332 | 30 | 1114 of 1245 |
+| Steady | 1052 | 65 | 6 | 474 of 529 |
+| Pausing | 1046 | 267 | 24 | 640 of 716 |
+| 136 ToRs | 91 | 18 | 1 | 50 of 54 |
+| A static or rotor spine | 223 | 52 | 2 | 114 of 131 |
+| A ToR | 253 | 46 | 4 | 124 of 136 |
+| A step that disconnects | 219 | 41 | 0 | 100 of 111 |
+| A step that connects | 206 | 18 | 2 | 110 of 136 |
+
+So both aims are missed: 1.4% are left dropping ([3116](bugs/3116-some-changes-still-drop.md)), and 89.5% of the harmless changes end. A rehearsal cannot ask for a pin or a restart, so the search has none. No case was run on real processes.
+
 ## Cost
 
 Before there were trials, 400 seeds of a search that is now part of `bench/search/changes.py` were run against 0.7.0, on 12 to 32 ToRs, before the fixes to the emulation in the same release. 173 cases dropped nothing before their drain.
@@ -47,11 +65,11 @@ Before there were trials, 400 seeds of a search that is now part of `bench/searc
 | Left dropping | Left dropping | 0 | 1 |
 | Waits | Waits | 46 | 0 |
 
-**So only 58 of 89 harmless drains still end without force, where the aim was nine in ten.** In 0.7.0 every drain under pausing traffic went ahead, and 37 of 100 did harm. They now meet the same cautious estimate as steady ones.
-The four steady cases are beside a dead host. Only a trial of the lit circuit can tell the harmless ones apart, and that has not been built.
+**So only 58 of 89 harmless drains ended without force, where the aim was nine in ten.** In 0.7.0 every drain under pausing traffic went ahead, and 37 of 100 did harm. They now meet the same cautious estimate as steady ones.
+The four steady cases are beside a dead host. Only a trial of the lit circuit can tell the harmless ones apart.
 In the case that still drops, seed 344, the drain waits and removes nothing. The policy moves the other spine's links in each pause, and about 7 Gb/s drop for one 20 ms sample of each burst.
 
-The sweep has only drains of demand-aware spines. It has no cablings, no matchings of the operator's own and no cut links.
+That search had only drains of demand-aware spines. It had no cablings, no matchings of the operator's own and no cut links.
 
 Retarget time, by `bench/measure.py --runs 1 --seconds 1 --seed 9301` in rehearsal, is the same to the last digit:
 

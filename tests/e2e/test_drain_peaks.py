@@ -98,6 +98,20 @@ def test_a_drain_outlasts_a_restart_of_the_controllers(rehearse, tmp_path, rows,
     expect_no_drops_at_the_end(tmp_path)
 
 
+@pytest.mark.xfail(strict=True, raises=DropsForGood, reason="bug 3116: later bursts get other circuits than were tried")
+def test_a_drain_leaves_room_for_later_bursts(rehearse, tmp_path):
+    fabric = "tors = 17\nstatic.spines = 4\nrotor.spines = 0\ndemand_aware = { spines = 2, ports = 9 }\n"
+    sizes = {6: 4912499700, 10: 5212651050, 4: 2574545850, 11: 4686185250}
+    bursts = [f"{at_us},{src},5,{size},450000\n" for at_us in range(0, 7_500_000, 500_000)
+              for src, size in sizes.items()]
+    rehearse(*bursts, fabric=fabric, faults=fault(200, "kill", "tor:16") + drains(3712, [5]))
+    dropped = {float(row["time_ms"]): float(row["dropped_buffer_overflow_gbps"])
+               for row in rows_of(tmp_path / "r/timeseries.csv")}
+    assert dropped[3300] == 0
+    if dropped[7300] > 0:
+        raise DropsForGood(dropped[7300])
+
+
 def test_a_held_connect_takes_no_lull_for_room(rehearse, tmp_path):
     steps = [connect(spine, [0, dst], at_us=at_us) for at_us, dst in [(0, 9), (600_000, 3)] for spine in SPINES]
     rehearse(stream(0, 9, 0, 1000), stream(0, 9, 1100, 6000), schedule=schedule(*steps))
