@@ -120,7 +120,8 @@ def test_a_drain_ends_if_the_relays_have_room(heliostat, tmp_path, tors, statics
             raise HoldsACircuit(row)
 
 
-@pytest.mark.parametrize("action", ['"drain"\nspine = 1', '"kill"\ntarget = "switch:1"'], ids=["drained", "dead"])
+@pytest.mark.parametrize("action", ['"drain"\nspine = 1\nforce = true', '"kill"\ntarget = "switch:1"'],
+                         ids=["drained", "dead"])
 def test_a_drain_leaves_the_relays_that_stand_in_for_a_rotor(heliostat, tmp_path, action):
     (tmp_path / "f.toml").write_text(
         "tors = 17\nstatic.spines = 0\nrotor.spines = 4\ndemand_aware.spines = 8\nplanner.fill_from_percent = 0\n")
