@@ -1,4 +1,4 @@
-# 971. Under a ring of heavy pairs, a drain took too many circuits (partly open)
+# 971. Under a ring of heavy pairs, a drain took too many circuits
 
 **Found by** a model that tested the fix of [816](816-drain-among-many-pairs-overfilled-relays.md) on steady traffic of other shapes, at 20 to 210 ToRs. It drained every demand-aware spine, without `--force`.
 The drains waited, but too late: with each of 70 ToRs sending 1,184 Gb/s to the one 57 ahead, relays dropped 2.5% of all traffic for good. 0.6.0 also drops on such rings.
@@ -30,6 +30,8 @@ The options are in [a patch](../paths/relay-room-under-rings.patch).
 
 **Cost.** 137 of those drains are done, where 144 were. The others wait for `--force`.
 
-**Open.** Above 128 ToRs, a ring near the limit can still lose 0.01%.
+**What that left.** Above 128 ToRs, a ring near the limit can still lose 0.01%.
 
-**Test.** `test_a_drain_overfills_no_relay_under_a_ring`. Its last case is expected to fail.
+**Second fix.** The estimate is unchanged, but what it lets go is now [tried first](../try-before-removing.md), and kept if traffic drops. That file has the costs. The case that was a strict expected failure now passes.
+
+**Test.** `test_a_drain_overfills_no_relay_under_a_ring`.

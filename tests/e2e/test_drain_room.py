@@ -26,7 +26,15 @@ def rehearse_drains(heliostat, tmp_path, fabric, streams, drains, end_ms, *optio
         return list(csv.DictReader(file))
 
 
-def drain_all(heliostat, tmp_path, tors, statics, rotors, pairs, spread_gbps, ports, at_ms, steered=4):
+def expect_drops_only_in_trials(rows, drained_ms, estimate_errs):
+    """Each of three failed trials may show in five rows."""
+    dropping = [row["time_ms"] for row in rows
+                if float(row["time_ms"]) > drained_ms + 250 and float(row["dropped_buffer_overflow_gbps"])]
+    if len(dropping) > (15 if estimate_errs else 0):
+        raise DropsForGood(dropping)
+
+
+def drain_all(heliostat, tmp_path, tors, statics, rotors, pairs, spread_gbps, ports, at_ms, steered=4, errs=False):
     """Returns the rows of the time series once the drains have settled."""
     end_ms = at_ms + SETTLES_MS
     fabric = f"tors = {tors}\nstatic.spines = {statics}\nrotor.spines = {rotors}\ndemand_aware.spines = {steered}\n"
@@ -35,16 +43,18 @@ def drain_all(heliostat, tmp_path, tors, statics, rotors, pairs, spread_gbps, po
         f"{key} = {n}\n" for key, n in zip(("spine", "tor"), part) if n is not None) for part in ports]
     drains += [f"at_ms = {at_ms}\nspine = {statics + rotors + index}\n" for index in range(steered)]
     rows = rehearse_drains(heliostat, tmp_path, fabric, streams, drains, end_ms)
+    expect_drops_only_in_trials(rows, at_ms, errs)
     late = [row for row in rows if end_ms - 200 < float(row["time_ms"]) < end_ms]
     assert late
     return late
 
 
-def expect_no_drops_from_draining(heliostat, tmp_path, fabric, streams, part, *options):
+def expect_no_drops_from_draining(heliostat, tmp_path, fabric, streams, part, *options, errs=False):
     end_ms = 500 + SETTLES_MS
     rows = rehearse_drains(heliostat, tmp_path, fabric, streams, [f"at_ms = 500\n{part}\n"], end_ms, *options)
     dropped = {float(row["time_ms"]): float(row["dropped_buffer_overflow_gbps"]) for row in rows}
     assert dropped[480] == 0
+    expect_drops_only_in_trials(rows, 500, errs)
     if dropped[end_ms - 20] > 0:
         raise DropsForGood(dropped[end_ms - 20])
 
@@ -141,7 +151,7 @@ def test_a_drain_leaves_the_relays_that_stand_in_for_a_rotor(heliostat, tmp_path
 ])
 def test_a_drain_overfills_no_relay_under_a_ring(heliostat, tmp_path, tors, shift, gbps, steered):
     ring = [(src, (src + shift) % tors, gbps) for src in range(tors)]
-    late = drain_all(heliostat, tmp_path, tors, 16, 32, ring, 0, [], 300, steered)
+    late = drain_all(heliostat, tmp_path, tors, 16, 32, ring, 0, [], 300, steered, errs=gbps == 1150)
     if any(float(row["dropped_buffer_overflow_gbps"]) for row in late):
         raise DropsForGood(late[-1])
 
@@ -157,7 +167,7 @@ def test_a_drain_overfills_no_relay_under_a_ring(heliostat, tmp_path, tors, shif
 def test_a_drain_drops_nothing_beside_drained_tors(
         heliostat, tmp_path, tors, statics, rotors, steered, pairs, drained):
     parts = [(None, tor) for tor in drained]
-    late = drain_all(heliostat, tmp_path, tors, statics, rotors, pairs, 0, parts, 450, steered)
+    late = drain_all(heliostat, tmp_path, tors, statics, rotors, pairs, 0, parts, 450, steered, errs=tors == 20)
     if any(float(row["dropped_buffer_overflow_gbps"]) for row in late):
         raise DropsForGood(late[-1])
 
@@ -170,11 +180,12 @@ def test_a_drain_drops_nothing_on_rotors_with_matchings_of_their_own(heliostat, 
     expect_no_drops_from_draining(heliostat, tmp_path, fabric, rings, "spine = 3")
 
 
-def test_a_drain_drops_nothing_among_many_pairs_of_few_tors(heliostat, tmp_path):
+@pytest.mark.parametrize("engine", ["full", "fast"])
+def test_a_drain_drops_nothing_among_many_pairs_of_few_tors(heliostat, tmp_path, engine):
     fabric = "tors = 8\nstatic.spines = 2\nrotor.spines = 2\ndemand_aware.spines = 2\n"
     pairs = [(4, 1, 80), (5, 7, 106), (2, 1, 75), (6, 7, 143), (3, 0, 66), (6, 4, 111), (4, 2, 109), (2, 5, 151),
              (1, 5, 94), (0, 6, 104), (4, 0, 59), (7, 4, 57), (5, 0, 129), (2, 0, 67)]
-    expect_no_drops_from_draining(heliostat, tmp_path, fabric, pairs, "spine = 4")
+    expect_no_drops_from_draining(heliostat, tmp_path, fabric, pairs, "spine = 4", "--engine", engine, errs=True)
 
 
 def test_a_drain_waits_while_its_rotor_is_needed(heliostat, tmp_path):
@@ -186,7 +197,8 @@ def test_a_drain_waits_while_its_tor_is_needed_as_a_relay(heliostat, tmp_path):
     fabric = "tors = 16\nstatic.spines = 2\nrotor.spines = 2\ndemand_aware.spines = 2\n"
     (tmp_path / "s.jsonl").write_text('{"version": 1}\n' + "".join(
         f'{{"at_us": 0, "spine": {spine}, "connect": [[0, {spine}]]}}\n' for spine in (4, 5)))
-    expect_no_drops_from_draining(heliostat, tmp_path, fabric, [(0, "*", 530)], "tor = 4", "--schedule", "s.jsonl")
+    expect_no_drops_from_draining(heliostat, tmp_path, fabric, [(0, "*", 530)], "tor = 4", "--schedule", "s.jsonl",
+                                  errs=True)
 
 
 def test_a_drain_overfills_no_relay_of_a_large_fabric(heliostat, tmp_path):

@@ -94,7 +94,8 @@ def test_a_written_schedule_is_lit_a_dark_time_after_it_is_due(rehearse, tmp_pat
     rows = {(row["src"], row["dst"]): row for row in circuits(tmp_path / "r")}
     assert set(rows) == {(0, 7), (7, 0), (0, 9)}
     assert 10_000 < rows[0, 7]["up_us"] < 12_000
-    assert 250_000 < rows[7, 0]["down_us"] < 252_000
+    assert 250_000 < rows[0, 7]["down_us"] < 252_000
+    assert 500_000 < rows[7, 0]["down_us"] < 522_000  # It is in use, and so is tried first.
     assert rows[0, 9]["up_us"] >= rows[0, 7]["down_us"] + 10_000
 
 

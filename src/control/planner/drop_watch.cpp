@@ -16,7 +16,10 @@ void DropWatch::note(Time now, Overflow overflow) {
 void DropWatch::end_span(Time now) {
   constexpr int kMostWindowsInSpan = 16;
   usual_ = std::min(worst_, worst_before_.value_or(Bytes()));
-  if (ready_) span_ = std::min(2 * span_, kMostWindowsInSpan * window_);
+  // Where the fabric has been seen to drop nothing, only drops that outlast a brief outage become usual.
+  was_clean_ = was_clean_ || worst_ == Bytes();
+  if (was_clean_ && span_ < kMostWindowsInSpan * window_) usual_ = {};
+  if (ready_ || was_clean_) span_ = std::min(2 * span_, kMostWindowsInSpan * window_);
   ready_ = ready_ || worst_ == Bytes() || drops_anyway();
   worst_before_ = worst_;
   worst_ = {};

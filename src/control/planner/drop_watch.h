@@ -44,6 +44,7 @@ class DropWatch {
   std::optional<Bytes> worst_before_;
   Bytes usual_;
   bool ready_ = true;
+  bool was_clean_ = false;
 };
 
 }  // namespace heliostat::planning

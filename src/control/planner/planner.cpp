@@ -176,6 +176,7 @@ class StagedPlanner final : public Planner {
   }
   void set_trial_news(Time now, const TrialNews& news) override {
     trials_.hear(now, news);
+    if (trials_.any_passed()) targets_.look_again();
     reroutes_.hear(now, news.overflow);
   }
   void follow(Time now, std::span<const Change> changes) override {

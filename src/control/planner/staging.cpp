@@ -231,10 +231,12 @@ bool Staging::passes_trial(std::span<const CrossConnect> circuits, Time asked_at
   return try_without(std::move(in_use), {asked_at});
 }
 
-// A circuit that is dark or broken is out of use already, so resting it would show nothing.
+// A circuit that is dark or broken is out of use already, so resting it would show nothing. It goes untried
+// only while the estimate has not been caught out.
 bool Staging::try_without(std::vector<CrossConnect> circuits, const Trials::Request& request) {
-  if (!trials_.is_held(request.asked_at))
-    std::erase_if(circuits, [&](CrossConnect each) { return !board_.lit(each) || faults_.is_broken(each); });
+  const auto is_broken = [&](CrossConnect each) { return faults_.is_broken(each); };
+  if (trials_.is_wary() && std::ranges::any_of(circuits, is_broken)) return refuse(Wait::kFault);
+  std::erase_if(circuits, [&](CrossConnect each) { return !board_.lit(each) || faults_.is_broken(each); });
   const std::optional<Wait> wait = trials_.ask(circuits, request);
   return !wait || refuse(*wait);
 }

@@ -31,6 +31,7 @@ class Targets {
   void note_pauses(Time now, std::span<const RowView> rows);
   // Drafts what staging admits.
   void advance(Effort& effort, bool paused);
+  void look_again() { next_pass_ = turns_left_ > 0 ? next_pass_ : Time::min(); }
   void flushed(SpineSet spines);
 
   // Changes that no stage has carried yet.

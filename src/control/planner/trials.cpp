@@ -130,14 +130,18 @@ void Trials::hear(Time now, const TrialNews& news) {
 void Trials::count_quiet(Duration time, const TrialNews& news) {
   peaks_.refresh();
   const bool queues_grow = drops_.queues_grow();
+  // Drops begin early in a window. The remainder is for word of them, and needs no traffic.
+  const Duration least_loaded = is_wary() ? window_ : window_ / 3;
   for (auto& [circuit, rest] : resting_) {
     if (news.number < rest.number ||
         std::ranges::binary_search(news.behind, board_.draft().id_of(circuit.spine)))
       continue;
     const bool was_in_force = std::exchange(rest.watched_at, now_) != rest.since;
-    if (was_in_force && !is_in_lull(circuit.pair())) rest.quiet += time;
-    if (rest.passed || ((rest.quiet < window_ || queues_grow) && now_ < rest.since + window_ + kLongestTrial))
-      continue;
+    if (!was_in_force || rest.passed) continue;
+    rest.quiet += time;
+    if (!is_in_lull(circuit.pair())) rest.loaded += time;
+    const bool proven = rest.quiet >= window_ && rest.loaded >= least_loaded && !queues_grow;
+    if (!proven && now_ < rest.since + window_ + kLongestTrial) continue;
     rest.passed = true;
     --unproven_;
     ++limit_;
@@ -148,7 +152,7 @@ void Trials::count_quiet(Duration time, const TrialNews& news) {
 // worth it for a load that is nowhere near the room.
 bool Trials::is_in_lull(TorPair pair) const {
   if (Rate(board_.row(pair.src).find(pair.dst).rate) >= peaks_.peak_of(pair) * 3 / 4) return false;
-  if (failures_ > 0 || shortest_hold_ > 0s) return true;
+  if (is_wary()) return true;
   const Loads& loads = peaks_.offered().loads;
   const PacketPaths paths(board_.parts().for_removals());
   const Rate room = (paths.rotors / 2) + (paths.statics * 100 / paths.static_hops_percent) + paths.core_share;

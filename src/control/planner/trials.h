@@ -44,6 +44,9 @@ class Trials {
   // Since no change last waited.
   [[nodiscard]] bool has_failed() const { return has_failed_; }
   [[nodiscard]] Duration window() const { return window_; }
+  [[nodiscard]] bool any_passed() const { return resting_.size() > unproven_; }
+  // Whether a trial has failed in this wait.
+  [[nodiscard]] bool is_wary() const { return failures_ > 0 || shortest_hold_ > 0s; }
   [[nodiscard]] bool drops_anyway() const { return drops_.drops_anyway(); }
 
   void hear(Time now, const TrialNews& news);
@@ -63,6 +66,7 @@ class Trials {
     Time asked_at = since;    // Last.
     Time watched_at = since;  // When it last was in force, with every host reporting.
     Duration quiet{};
+    Duration loaded{};  // The part of that which was in no lull.
     bool passed = false;
   };
   struct Hold {

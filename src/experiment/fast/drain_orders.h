@@ -16,8 +16,9 @@ class DrainOrders {
   DrainOrders(const Site& site, const CommittedState& state, const DrainWatch& watch, DemandTable& demand)
       : site_(site), state_(state), watch_(watch), demand_(demand), use_(site) {}
 
-  // Call it in each of the leader's turns, after the watch, with what that returned.
-  void advance(Time now, bool vacated);
+  // Call it in each of the leader's turns, after the watch, with what that returned. `rested` says whether
+  // the circuits that have just gone were tried first, and so have long carried nothing.
+  void advance(Time now, bool vacated, bool rested);
   // Whether the hosts have yet to say that some part is clear.
   [[nodiscard]] bool any_in_use() const { return !use_.in_use().empty(); }
 
@@ -27,7 +28,7 @@ class DrainOrders {
   void take(Time end, std::vector<Orders>& orders);
 
  private:
-  void send(Time now);
+  void send(Time now, bool rested);
   void report_progress(Time now);
 
   const Site& site_;

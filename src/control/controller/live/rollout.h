@@ -39,6 +39,7 @@ class Rollout {
   Time send_rests(Time now, Outbox& out) {
     return rests_.send(now, planner_ ? planner_->rests() : nullptr, out);
   }
+  [[nodiscard]] bool is_trying() const { return rests_.watches(); }
   // Whether a removal is being tried, or one that waits may be at any moment.
   [[nodiscard]] bool may_try() const {
     return rests_.watches() || !state_.room_waits().empty() || (planner_ && !planner_->held()->empty());

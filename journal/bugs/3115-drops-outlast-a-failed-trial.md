@@ -1,0 +1,7 @@
+# 3115. Drops outlast a failed trial (open)
+
+**Found by** a model that tested the [trials](../try-before-removing.md). With the traffic of 2308, 0.05 Gb/s dropped for as long as the drain waited: live, and in rehearsals under `greedy` and `helios`.
+
+**Cause.** Forwarding has two steady states on one wiring, and 40 ms of overload tips it into the one that drops, also with no drain. By reading, those drops then pass for usual, so trials go on past three. No fix was tried.
+
+**Test.** `test_drops_end_with_a_failed_trial` is expected to fail.
