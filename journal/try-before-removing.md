@@ -51,7 +51,7 @@ The estimate stays as it was. What it lets go first rests, while the leader watc
 - A rise of under an eighth in drops that the fabric has anyway.
 - Drops inside a real always-on network, or at an outside agent that reports none.
 - Traffic that is absent during the trial. The estimate by peaks guards that.
-- A dry run has no queues, so its trials all pass. It can say `done` of a change that is then held.
+- A dry run has no queues, so at first its trials all passed (bug 3101). They now go by the link model.
 
 ## Tests
 
