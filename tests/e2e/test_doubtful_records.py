@@ -1,6 +1,7 @@
 """Flow records that have two readings: an import counts them rightly, or stops and names what settles them."""
 
 import json
+import random
 
 import pytest
 
@@ -44,6 +45,37 @@ def test_exporters_that_count_unlike_parts_are_read_as_the_user_says(imported, s
 @pytest.mark.parametrize("options", [(), ("--repeats", "keep")])
 def test_an_exporter_that_saw_the_sum_of_the_parts_settles_them(imported, options):
     assert kept(imported(views(4, 3, 1, 4), *options)) == 8 * GB
+
+
+def sampled(packets, rates, sizes):
+    """Views of 50 connections. Each exporter sees that many packets of each, and samples at its rate."""
+    chance = random.Random(1)
+    return [(0, 10, rate * sum(chance.choice(sizes) for _ in range(seen * 10 // rate) if chance.random() < 0.1),
+             exporter, port) for port in range(1, 51) for exporter, (seen, rate) in enumerate(zip(packets, rates), 1)]
+
+
+@pytest.mark.parametrize("sizes", [(1500,), (52, 577, 1500)])
+@pytest.mark.parametrize("packets, rates", [(100_000, (1000, 1000)), (3000, (1000, 1000, 1000)), (500, (10, 10)),
+                                            (100_000, (1000, 4096))])
+def test_exporters_that_sample_one_path_count_once(imported, packets, rates, sizes):
+    records = sampled([packets] * len(rates), rates, sizes)
+    once = kept(imported(records, "--repeats", "skip"))
+    assert kept(imported(records, "--repeats", "keep")) == once
+    assert kept(imported(records)) == once
+
+
+def test_samples_that_differ_by_more_than_chance_are_parts(imported):
+    records = sampled((600_000, 200_000), (1000, 1000), (52, 577, 1500))
+    assert "--repeats keep if the traffic was split" in imported(records, status=2)
+    assert kept(imported(records, "--repeats", "keep")) == sum(record[2] for record in records)
+
+
+@pytest.mark.xfail(strict=True, raises=PartsTakenForCopies, reason="bug 2813: packets of one size look sampled")
+def test_small_parts_in_packets_of_one_size_can_be_summed(imported):
+    records = [(0, 10, 9000 * packets, exporter, port)
+               for port, parts in enumerate([(300, 100), (301, 101)], 1) for exporter, packets in enumerate(parts, 1)]
+    if kept(imported(records, "--repeats", "keep")) == 9000 * 601:
+        raise PartsTakenForCopies
 
 
 @pytest.mark.xfail(strict=True, raises=PartsTakenForCopies, reason="bug 2813: even parts look like copies")

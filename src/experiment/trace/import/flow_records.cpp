@@ -50,7 +50,11 @@ class FlowCollector {
     HELIO_TRY(check_sampling());
     DuplicateFilter filter(intake_);
     HELIO_TRY(sightings_.drain([&](Sighting sighting) {
-      sighting.exact_start = sighting.names_exporter() && observers_.at(sighting.observer).gives_fractions;
+      if (sighting.names_exporter()) {
+        const Observer& observer = observers_.at(sighting.observer);
+        sighting.exact_start = observer.gives_fractions;
+        sighting.unstated_rate = observer.unstated_rate.highest();
+      }
       return filter.add(sighting);
     }));
     HELIO_TRY(filter.finish());
@@ -73,7 +77,8 @@ class FlowCollector {
  private:
   // What the records that may count say about one observer.
   struct Observer {
-    bool gives_fractions = false;                     // Of a second, in some start.
+    bool gives_fractions = false;  // Of a second, in some start.
+    UnstatedRate unstated_rate;
     std::int64_t sampling_rate = 1;                   // The highest.
     std::optional<std::uint64_t> first_without_rate;  // A line.
   };
@@ -158,6 +163,7 @@ class FlowCollector {
     const Sighting& sighting = record.sighting;
     Observer& observer = observers_[sighting.observer];
     observer.gives_fractions |= sighting.row.start % 1s != 0s;
+    observer.unstated_rate.add(sighting.row.bytes);
     observer.sampling_rate = std::max(observer.sampling_rate, sighting.sampling_rate);
     if (record.lacks_rate && !observer.first_without_rate) observer.first_without_rate = sighting.row.line;
     records_without_rate_ += record.lacks_rate ? 1 : 0;

@@ -1,12 +1,17 @@
 #include "experiment/trace/import/named_views.h"
 
+#include <cmath>
+#include <limits>
+#include <numeric>
 #include <utility>
 
 namespace heliostat {
 namespace {
 
 constexpr std::size_t kMostViewsCompared = 64;
-constexpr Bytes kMissedPacket{1500};  // Views of even the smallest connection may differ by so much.
+constexpr Bytes kFullPacket{1500};
+constexpr Bytes kLeastPacket{28};
+constexpr double kDeviationsByChance = 4;
 
 // Samples differ by chance, and a lone packet is like any other.
 bool is_comparable(const Account& account) {
@@ -14,6 +19,13 @@ bool is_comparable(const Account& account) {
              account.sightings,
              [](const Sighting& each) { return each.names_exporter() && each.sampling_rate == 1; }) &&
          std::ranges::any_of(account.sightings, [](const Sighting& each) { return each.row.duration > 0s; });
+}
+
+// A count of n samples varies by the root of n.
+bool differ_by_chance(Bytes a, Bytes b, int sampling_rate) {
+  const double variance =
+      static_cast<double>((a + b).value) * static_cast<double>(kFullPacket.value * (sampling_rate - 1));
+  return std::abs(static_cast<double>((a - b).value)) <= kDeviationsByChance * std::sqrt(variance);
 }
 
 TraceRow whole_of(const Account& account) {
@@ -46,23 +58,41 @@ void NamedView::add(const Sighting& record, bool counts) {
   row.bytes += record.row.bytes;
 }
 
+void UnstatedRate::add(Bytes count) {
+  if (count == Bytes()) return;
+  divisor_ = std::gcd(divisor_, count.value);
+  least_ = std::min(least_, count);
+  most_ = std::max(most_, count);
+}
+
+std::uint16_t UnstatedRate::highest() const {
+  constexpr std::int64_t kHighest = std::numeric_limits<std::uint16_t>::max();
+  if (least_ >= most_ || divisor_ > kHighest * kFullPacket.value) return 1;
+  // Unsampled packets of one size have a divisor too.
+  const bool is_a_packet = divisor_ == kFullPacket.value ||
+                           (divisor_ < kFullPacket.value && least_.value < divisor_ * kLeastPacket.value);
+  return static_cast<std::uint16_t>(is_a_packet ? 1 : std::min(divisor_, kHighest));
+}
+
 const Sighting* sprayed_part(const Accounts& accounts) {
   if (!is_comparable(accounts.front())) return nullptr;
   const TraceRow fullest = whole_of(accounts.front());
   const Sighting* part = nullptr;
   Bytes parts;
+  int rate = accounts.front().sightings.front().unstated_rate;
   for (const Account& account : accounts) {
-    if (alike(account.bytes, fullest.bytes) || fullest.bytes - account.bytes <= kMissedPacket ||
+    if (alike(account.bytes, fullest.bytes) || fullest.bytes - account.bytes <= kFullPacket ||
         !is_comparable(account))
       continue;
     const TraceRow own = whole_of(account);
     if (!within_slack(own.start, fullest.start) ||
         !within_slack(own.start + own.duration, fullest.start + fullest.duration))
       continue;
-    part = &account.sightings.front();
+    rate = std::max<int>(rate, account.sightings.front().unstated_rate);
+    if (!differ_by_chance(own.bytes, fullest.bytes, rate)) part = &account.sightings.front();
     parts += own.bytes;
   }
-  return alike(parts, fullest.bytes) ? nullptr : part;
+  return alike(parts, fullest.bytes) || differ_by_chance(parts, fullest.bytes, rate) ? nullptr : part;
 }
 
 void ShiftedViews::add(const Sighting& record, bool counts) {

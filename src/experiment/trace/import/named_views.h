@@ -29,6 +29,20 @@ struct NamedView {
   void add(const Sighting& record, bool counts);
 };
 
+// nfdump multiplies an exporter's counts by a sampling rate that it does not print, but which divides them
+// all.
+class UnstatedRate {
+ public:
+  void add(Bytes count);
+  // 1 if the counts show no sampling.
+  [[nodiscard]] std::uint16_t highest() const;
+
+ private:
+  std::int64_t divisor_ = 0;
+  Bytes least_ = kMaxTraceBytes;
+  Bytes most_;
+};
+
 // A record of an exporter that counted much less than the fullest over the same time, as if the connection
 // was sprayed over them. Null if there is none, or if such parts add up to the fullest.
 const Sighting* sprayed_part(const Accounts& accounts);

@@ -29,6 +29,7 @@ struct Sighting {
   Crossing crossing;
   std::uint32_t chassis = 0;  // A hash of the exporter without its domain, which its line cards share.
   bool exact_start = false;   // Its exporter gives fractions of a second, so a whole start was not rounded.
+  std::uint16_t unstated_rate = 1;  // The most by which its exporter's counts may have come multiplied.
 
   [[nodiscard]] Duration end() const { return row.start + row.duration; }
   [[nodiscard]] bool has_ports() const { return flow % 2 == 1; }
