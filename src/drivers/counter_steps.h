@@ -17,11 +17,13 @@ class CounterSteps {
       : schedule_(site, site.layout.host_of(self)),
         smoothing_(kSmoothedOver / site.fabric.link),
         longest_pause_(longest_counter_gap(site.fabric) / 4),
+        quiet_after_(site.fabric.control.quiet_after),
         self_(self),
         arrivals_(arrivals),
         told_until_(step_end(now)),
         all_tors_(site.fabric.tors),
         counted_(site.fabric.tors + 1),
+        idle_from_(site.fabric.tors + 1),
         active_(site.fabric.tors + 1) {}
 
   [[nodiscard]] const ReadSchedule& schedule() const { return schedule_; }
@@ -41,12 +43,14 @@ class CounterSteps {
     // After a silence, what has been counted is not stretched over it.
     const Duration told = std::min(end - start, measured_ + 2 * schedule_.period());
     runs_.clear();
+    measured_in_all_ += told;
     std::vector<TorId> unfinished;
     active_.drain([&](TorId dst) {
       Bytes& left = counted_[dst];
       const bool whole = measured_ >= smoothing_ || left < kLeastHeldBack;
       const Bytes bytes = whole ? left : Bytes(mul_div(left.value, measured_.count(), smoothing_.count()));
       left -= bytes;
+      if (bytes > Bytes()) idle_from_[dst] = measured_in_all_ + quiet_after_;
       if (left > Bytes()) unfinished.push_back(dst);
       const __int128 scaled = static_cast<__int128>(bytes.value) * told.count() / measured_.count();
       runs_.push_back({dst == all_tors_ ? kAllTors : dst,
@@ -72,6 +76,14 @@ class CounterSteps {
     runs_.clear();
     for (const auto& [dst, rate] : rates_)
       runs_.push_back({dst, std::min(rate * (end - start), kMaxRunBytes)});
+    // A pair that may only have paused is kept alive, but too thinly to earn a circuit.
+    for (const TorId dst : idle_from_.ids()) {
+      if (!may_send_to(dst)) continue;
+      const TorId named = dst == all_tors_ ? kAllTors : dst;
+      auto run = std::ranges::lower_bound(runs_, named, {}, &ArrivalRun::dst);
+      if (run == runs_.end() || run->dst != named) run = runs_.insert(run, {named, Bytes()});
+      if (run->bytes == Bytes()) run->bytes = kSignOfLife * (end - start);
+    }
     tell(start, end);
   }
 
@@ -82,7 +94,9 @@ class CounterSteps {
   // The ToR's own drain counts as in use if its counters were lost before they showed that it sent nothing.
   [[nodiscard]] DrainBits drains_in_use(const DrainSet& drains) const {
     const std::optional<std::size_t> own = drains.index_of({.tor = self_});
-    return own && !has_rates_ && (sending() || measured_at_ == kLongAgo) ? drain_bit(*own) : DrainBits();
+    if (!own || has_rates_) return {};
+    const bool sent = std::ranges::any_of(idle_from_.ids(), [&](TorId dst) { return may_send_to(dst); });
+    return sent || measured_at_ == kLongAgo ? drain_bit(*own) : DrainBits();
   }
 
  private:
@@ -90,6 +104,10 @@ class CounterSteps {
   // the time that the link takes for several such lumps. From 10 Gb/s up, that is within one step.
   static constexpr Bytes kSmoothedOver{256 << 10};
   static constexpr Bytes kLeastHeldBack{4 << 10};
+  static constexpr Rate kSignOfLife{8};  // Each stage up to a report rounds down to whole Mb/s.
+
+  // One empty read may lie between two bursts. Only time that was measured shows a pair to be idle.
+  [[nodiscard]] bool may_send_to(TorId dst) const { return measured_in_all_ < idle_from_[dst]; }
 
   [[nodiscard]] Time step_end(Time now) const { return schedule_.read_after(now) - schedule_.period(); }
 
@@ -112,12 +130,15 @@ class CounterSteps {
   ReadSchedule schedule_;
   Duration smoothing_;
   Duration longest_pause_;
+  Duration quiet_after_;
   TorId self_;
   ArrivalListener& arrivals_;
   Time told_until_;
-  TorId all_tors_;  // The place of kAllTors in these two.
+  TorId all_tors_;  // The place of kAllTors in these three.
   IdVector<TorId, Bytes> counted_;
+  IdVector<TorId, Duration> idle_from_;  // By `measured_in_all_`.
   WorkList<TorId> active_;
+  Duration measured_in_all_{};
   Duration measured_{};
   std::vector<ArrivalRun> runs_;  // Of the last step.
   Time measured_at_ = kLongAgo;
