@@ -1,7 +1,5 @@
 # 3072. The engines' slowest flows differ over eight starts
 
-This bug is open.
-
 **Found by** the end-to-end tests. A model examined it.
 
 **How it showed.** `bench/search/engines.py --first 4042 --seeds 1 --shifts 8` gives flows' p99 as 662.6 ms in the full engine and 620.4 in the fast one. The margin is 5%. It passed on `ca1c4d8c`.
@@ -22,8 +20,7 @@ The script also stops if the first start agrees, as it does in 0.7.0, so a pass 
 **A guess that was not borne out.** The fix of bug 2313 makes a report depend on congestion and free ports, which the fast engine was thought not to be told.
 Both engines give those to the same `DemandMeter`. That fix may be what altered the plans, but the commits were not bisected.
 
-**What would close it.** A comparison that always plays about 24 starts, with the same margin. That takes about 200 processor seconds.
+**Outcome.** Nothing was mended. The case passed again once the fixes of drains and fillers had altered its plans, with the same seed, starts and margin.
+It can fail by chance again. A comparison that always plays about 24 starts would not, but takes about 200 processor seconds.
 
-**Cost.** Until then, this case does not guard bug 582's fix for relayed spread traffic. Any change to this run's plans is likely to make it pass, and the mark must then go.
-
-**Test.** Seed 4042 of `test_the_engines_agree_on_the_slowest_flows_of_an_overload` is a strict expected failure. Its seed, starts and margin are unchanged.
+**Test.** Seed 4042 of `test_the_engines_agree_on_the_slowest_flows_of_an_overload`.

@@ -38,10 +38,6 @@ class DirectSharesDiffer(AssertionError):
     pass
 
 
-class SlowestFlowsDiffer(AssertionError):
-    pass
-
-
 def misses(full, fast):
     figures = [(measure, measure.value(full), measure.value(fast)) for measure in MEASURES]
     return [(measure.name, *values) for measure, *values in figures if margins_between(measure, *values) > 1]
@@ -135,16 +131,13 @@ def test_a_stream_gets_the_uplinks_that_flows_cannot_fill(rehearse, tmp_path, en
 
 @pytest.mark.parametrize("seed", [
     pytest.param(4028, id="a drain under flows"),
-    pytest.param(4042, id="spread traffic that is relayed over circuits", marks=pytest.mark.xfail(
-        strict=True, raises=SlowestFlowsDiffer, reason="bug 3072: over these eight starts, flows' p99 differs by 6%")),
+    pytest.param(4042, id="spread traffic that is relayed over circuits"),
 ])
 def test_the_engines_agree_on_the_slowest_flows_of_an_overload(binary, seed):
     """Bug 582."""
     command = [sys.executable, SEARCH / "engines.py", "--binary", binary,
                *f"--first {seed} --seeds 1 --shifts 8".split()]
     printed = subprocess.run(command, capture_output=True, text=True).stdout
-    if "flows' p99, ms: 1 of 1 missed" in printed:
-        raise SlowestFlowsDiffer(printed)
     assert "flows' p99, ms: 0 of 1 missed" in printed, printed
 
 
