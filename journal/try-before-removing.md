@@ -57,3 +57,15 @@ The estimate stays as it was. What it lets go first rests, while the leader watc
 
 Four rehearsals that were strict expected failures, and `tests/sim/trial_test.cpp`, which was written with the fix and not run without it.
 The fault simulation checks that no rest outlasts its token or its time.
+
+## The live loop, with this and the fixes beside it
+
+`d3d8db60` ran in turn with 0.7.0, at 4,096 ToRs. No run left a need unmet. The host was noisier than for [the peaks](demand-by-its-peak.md), most of all in the first run of the new code.
+Each new median lies within the old range, but `shift`'s p50 rose in every run, from 14.9 to 15.6 ms to 16.7 to 18.3. No fix was timed by itself.
+
+| Trace | p99 ms, 0.7.0 | p99 ms, with the fixes |
+|---|---|---|
+| `drift` | 12.43, 14.37, 13.16 | 14.12, 13.64, 12.72 |
+| `squeeze` | 17.55, 27.41, 20.00 | 25.84, 21.38, 24.35 |
+| `shift` | 22.63, 19.43, 18.57 | 26.88, 21.33, 21.10 |
+| `squeeze` beside six busy programs | 26.32, 38.84, 28.68 | 65.20, 30.50, 27.86 |
