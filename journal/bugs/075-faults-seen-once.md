@@ -12,6 +12,8 @@
 
 Nor did it come back when [86 of 865 hosts were cut off and destroyed](../faults-between-machines.md#faults) on 32 machines, with logs kept. It has not been tried on 260 again.
 
+In one run of an idle cluster on one machine, a firewall cut off 16 of 40 hosts, and their 160 connections timed out together. No election, change of gateway or other lost connection followed.
+
 No test shows the stall, as it cannot be made to happen on demand. The nearest is `tests/e2e/test_lost_hosts.py`, which passes: two of four hosts lose their link under traffic, the kernel times
 their connections out, and the others must go on moving circuits and receiving over them. It would show a stall that lasts, but not one of a few seconds, or one that needs hundreds of machines.
 

@@ -12,3 +12,4 @@
 
 **The elections** in three of five runs were at a load average of 135 with a timeout of 30 ms, and with no run at full speed beside them. The planner has its own thread, and the same page shows that stalls of 700 ms on it
 caused none at a timeout of 200. So I take them for the machine's, but did not show it.
+Two runs of `bench/overload/overload.py --live 35` at a load average of 62, one of them before the fix, had no election. That overload was not mild, and every status showed it.

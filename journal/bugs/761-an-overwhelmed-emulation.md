@@ -44,3 +44,5 @@ That test, `CrowdingTest.*` and `GatewayTest.FramesThatWereHeldUpInTheOldGateway
 ## Too few processors: open
 
 190 hosts need about 13 quiet cores at rest. On 10 that compilers shared, at a load average of 240 and 100,000 packets a second, they were not ready in 30 s, and made 6,785 moves; on 80,000, they made 25,521. No test shows this.
+
+One run of `bench/crowded-faults` with 20 hosts and 256 ToRs, at a load average of 59, reported no promise broken. It was not run at the load of 110 again.
