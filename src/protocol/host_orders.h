@@ -49,8 +49,8 @@ struct OrderProgress {
   // from a broken link of its own, and has no other of static and rotor ones.
   std::vector<SpineId> lost_spines;
   bool unmetered = false;  // It cannot read its counters, so its rows count as stale.
-  // The drained ToRs to which its servers have lately sent, with kAllTors for evenly spread traffic. Sorted.
-  std::vector<TorId> sends_to;
+  // The drained ToRs from or to which its servers have lately sent, with kAllTors for spread traffic. Sorted.
+  std::vector<TorId> busy_tors;
 
   friend bool operator==(const OrderProgress&, const OrderProgress&) = default;
 };

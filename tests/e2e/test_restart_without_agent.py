@@ -61,4 +61,4 @@ def test_a_drained_tor_that_was_sending_holds_up_no_restart(start_agent, heliost
     heliostat("drain", "--tor", 3)
     agent.kill()
     wait_until(lambda: "tor:3 may run but does not report" in heliostat("status", "--json").stdout)
-    heliostat("cluster", "restart", "switch:0", "--timeout-s", 3)
+    heliostat("cluster", "restart", "switch:0", "--timeout-s", 5)  # It may be restarting, for 3 s.

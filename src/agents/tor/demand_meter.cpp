@@ -40,13 +40,13 @@ DemandMeter::DemandMeter(const Site& site, HostId host)
       first_(site.layout.first_tor(host)),
       sources_(site.layout.tors_of(host).size()),
       changed_(site.fabric.tors),
-      receivers_(site.fabric) {
+      own_traffic_(site.fabric) {
   meters_.reserve(sources_.size() * 2 *
                   kUsualPairs);  // Growing would copy them all, in the middle of a burst.
 }
 
 void DemandMeter::read(Time end, std::span<const RateChange> changes) {
-  receivers_.count(changes);
+  own_traffic_.count(changes);
   // After a stall, only the newest rows are worth sending.
   while (!held_.empty() && end > held_.front().end + kMostHeldReads * rules_.period) take_range_of_burst();
   if (held_.empty()) visit_until(end - 1ns);

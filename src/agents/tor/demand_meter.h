@@ -5,8 +5,8 @@
 #include <deque>
 #include <vector>
 
+#include "agents/tor/own_traffic_watch.h"
 #include "agents/tor/pair_meter.h"
-#include "agents/tor/receiver_watch.h"
 #include "agents/tor/tor_driver.h"
 #include "base/prefetch.h"
 #include "base/work_list.h"
@@ -60,7 +60,7 @@ class DemandMeter : public CounterListener {
   [[nodiscard]] const UntimedNeeds& untimed_needs() const { return untimed_; }  // Since the start.
   // For a caller that hears of circuits late. The list must last until the next call.
   void log_needs_in(std::vector<NeedChange>& log) { need_log_ = &log; }
-  ReceiverWatch& receivers() { return receivers_; }
+  OwnTrafficWatch& own_traffic() { return own_traffic_; }
 
  private:
   static constexpr std::size_t kUsualPairs = 24;
@@ -150,7 +150,7 @@ class DemandMeter : public CounterListener {
   UntimedNeeds untimed_;
   std::vector<NeedChange>* need_log_ = nullptr;
   WorkList<TorId> changed_;
-  ReceiverWatch receivers_;
+  OwnTrafficWatch own_traffic_;
 };
 
 }  // namespace heliostat

@@ -189,7 +189,7 @@ void Reporter::report_periodic(Time now, Outbox& out) {
 
 std::optional<OrderProgress> Reporter::progress() {
   std::optional<OrderProgress> progress = drains_.progress();
-  if (progress) progress->sends_to = meter_.receivers().among(stamp_.sent_at, drains_.drains());
+  if (progress) progress->busy_tors = meter_.own_traffic().among(stamp_.sent_at, drains_.drains());
   std::vector<SpineId> lost = queues_.lost_spines();
   std::ranges::copy(sessions_.unusable_spines(stamp_.sent_at), std::back_inserter(lost));
   if (lost.empty() && !queues_.unmetered()) return progress;

@@ -100,18 +100,18 @@ std::vector<DrainView> DrainWatch::views_for_status() const {
     if (const auto [sent, received] = traffic[*tor]; sent + received > Rate()) {
       view.own_traffic = fmt::format("its own servers still send {:g} Gb/s and receive {:g}", in_gbps(sent),
                                      in_gbps(received));
-    } else if (is_sent_to(*tor)) {
-      view.own_traffic = "its own servers still receive light or evenly spread traffic";
+    } else if (is_busy(*tor)) {
+      view.own_traffic = "its own servers still have light, pausing or evenly spread traffic";
     }
   }
   return views;
 }
 
-bool DrainWatch::is_sent_to(TorId tor) const {
+bool DrainWatch::is_busy(TorId tor) const {
   return std::ranges::any_of(site_.layout.all_hosts(), [&](HostId host) {
-    const std::vector<TorId>& receivers = demand_.progress_of(host).sends_to;
+    const std::vector<TorId>& busy = demand_.progress_of(host).busy_tors;
     return !demand_.stale(host) &&
-           (std::ranges::binary_search(receivers, tor) || std::ranges::binary_search(receivers, kAllTors));
+           (std::ranges::binary_search(busy, tor) || std::ranges::binary_search(busy, kAllTors));
   });
 }
 

@@ -53,7 +53,7 @@ class DrainWatch {
   };
 
   void note_new_orders();
-  [[nodiscard]] bool is_sent_to(TorId tor) const;
+  [[nodiscard]] bool is_busy(TorId tor) const;
   [[nodiscard]] bool may_have_circuits(const Drain& part) const;
   bool find_vacated();
   void gather_words();
