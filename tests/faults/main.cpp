@@ -19,7 +19,7 @@ namespace {
 
 // Fewer seeds than this need not reach every rare path.
 constexpr std::uint64_t kSeedsForFullCoverage = 5000;
-// A seed takes a tenth of a second, and some seconds under a sanitizer.
+// A seed takes up to 2 s, and ten times as long under the address sanitizer.
 constexpr rlim_t kCpuSecondsForOneSeed = 60;
 
 struct Options {
