@@ -9,6 +9,7 @@ compute() and exchange() stand in for the job's own work. Notices are hints, so 
 import argparse
 import http.client
 import json
+import secrets
 import ssl
 import sys
 import time
@@ -29,7 +30,7 @@ class Transfer(NamedTuple):
 
 
 class Notices:
-    """One job's notices. Any replica will do, so it moves on to the next when one does not answer."""
+    """One job's notices. Any replica will do, so it moves on to the next when one is silent or has no leader."""
 
     def __init__(self, urls: list[str], credentials: Path, job: str) -> None:
         self.urls = urls
@@ -44,7 +45,7 @@ class Notices:
     def announce(self, transfers: list[Transfer], starts_in_s: float, lasts_s: float) -> None:
         start_us, duration_us = round(starts_in_s * 1e6), round(lasts_s * 1e6)
         rows = "".join(f"{start_us},{src},{dst},{size},{duration_us}\n" for src, dst, size in transfers)
-        # Replacing drops what is left of the last phase's notices, and makes a second try harmless.
+        # Replacing drops what is left of the last phase's notices.
         self.call("/v1/notices", "start_us,src,dst,bytes,duration_us\n" + rows, replace="true")
 
     def await_circuits(self, seconds: float) -> str:
@@ -60,6 +61,9 @@ class Notices:
         self.call("/v1/notices/withdraw", "")
 
     def call(self, path: str, body: str | None = None, **parameters: str) -> dict[str, Any]:
+        if body is not None:
+            # Every try has the same id, so one that a frozen replica passes on later has no effect.
+            parameters["request_id"] = str(1 + secrets.randbelow(2**53 - 1))
         query = urllib.parse.urlencode({"job": self.job, **parameters})
         data = None if body is None else body.encode()
         for _ in range(len(self.urls)):
@@ -69,10 +73,11 @@ class Notices:
                     return dict(json.load(response))
             except urllib.error.HTTPError as refusal:
                 print(f"{path}: {refusal.code} {refusal.read().decode().strip()}", file=sys.stderr)
-                break
+                if refusal.code < 500:
+                    break
             except (OSError, http.client.HTTPException) as error:
                 print(f"{self.urls[0]}: {error}", file=sys.stderr)
-                self.urls = self.urls[1:] + self.urls[:1]
+            self.urls = self.urls[1:] + self.urls[:1]
         return {}
 
 

@@ -6,9 +6,11 @@ import re
 import signal
 import subprocess
 import sys
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
+from http.server import BaseHTTPRequestHandler, HTTPServer
 
 import pytest
 from conftest import ROOT
@@ -286,6 +288,32 @@ def test_the_example_announces_its_phases_and_finds_them_ready(slow_rig):
     assert done.stdout == "step 0: ready\nstep 1: ready\n", done.stderr
     assert {(3, 5), (4, 3), (5, 4)} <= {circuit[1:] for circuit in rig.circuits("lit")}
     assert ask(rig, "example", node=alive).body["state"] == "idle"
+
+
+def test_the_example_repeats_a_call_elsewhere_if_a_replica_has_no_leader(tmp_path):
+    posts = []
+
+    class Replicas(BaseHTTPRequestHandler):
+        def do_GET(self):
+            self.send_response(503 if self.path.startswith("/cut-off/") else 200)
+            self.end_headers()
+            self.wfile.write(b'{"state": "ready"}')
+
+        def do_POST(self):
+            self.rfile.read(int(self.headers["Content-Length"]))
+            posts.append(self.path)
+            self.do_GET()
+
+    (tmp_path / "scheduler.token").write_text("token")
+    with HTTPServer(("127.0.0.1", 0), Replicas) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        urls = [f"http://127.0.0.1:{server.server_port}/{name}" for name in ["cut-off", "sound"]]
+        done = subprocess.run(
+            [sys.executable, ROOT / "examples" / "training_loop.py", "--url", *urls, "--credentials", tmp_path,
+             "--tors", "3", "4", "--compute-s", "0"], capture_output=True, text=True, timeout=60, check=True)
+        server.shutdown()
+    assert done.stdout == "step 0: ready\nstep 1: ready\n", done.stderr
+    assert "request_id=" in posts[0] and posts[1] == posts[0].replace("cut-off", "sound")
 
 
 @pytest.mark.parametrize("fault", ["pause", "restart"])

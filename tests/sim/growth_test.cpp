@@ -151,6 +151,14 @@ TEST_F(Growing, ReplicasWhoseFileHasTheWrongSizeStayUpAndSayWhy) {
   }
 }
 
+TEST_F(Growing, ARepeatedCancelIsReplacedOnceAnotherGrowthStands) {
+  ApplyFabric cancel = sized(16);
+  cancel.cancels_growths = true;
+  for (int round = 0; round < 2; ++round) EXPECT_EQ(call(1001, cancel).outcome, Outcome::kDone);
+  ASSERT_EQ(call(1002, sized(18)).outcome, Outcome::kDone);
+  EXPECT_EQ(call(1001, cancel).outcome, Outcome::kReplaced);
+}
+
 TEST_F(Growing, AGrowthThatWasWithdrawnHoldsUpNoDrainAndAllowsNoStart) {
   ASSERT_EQ(call(1001, sized(18)).outcome, Outcome::kDone);
   ASSERT_EQ(outcome_of(drain_tor(4)), Outcome::kDone);

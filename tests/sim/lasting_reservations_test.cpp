@@ -110,6 +110,18 @@ TEST_F(OtherEquipment, PinsThatMisfitAreBlockedUntilEachIsUnpinnedAndJobsArePlac
   EXPECT_THAT(leader().second.blocked, IsEmpty());
 }
 
+TEST_F(OtherEquipment, AOneWayPinHoldsOnceAScheduleHasMadeItsLink) {
+  ASSERT_EQ(outcome_of(SetPins{.pin = {circuit(4, 0, 1)}}), Outcome::kDone);
+  restart_with([](Fabric& fabric) { fabric.demand_aware.duplex = true; });
+  ApplySchedule link = connect(circuit(4, 0, 1));
+  link.pause_planning = false;
+  ASSERT_EQ(outcome_of(link), Outcome::kDone);
+  EXPECT_THAT(leader().second.blocked, IsEmpty());
+  send({{0, 2, gbps(400)}});
+  wait(2s);
+  EXPECT_THAT(lit(4), testing::Contains(circuit(4, 0, 1)));
+}
+
 TEST_F(OtherEquipment, AStepWithNoFibreIsBlockedUnderAnyLeaderUntilItIsCancelled) {
   ApplySchedule apply = connect(circuit(4, 2, 12));
   apply.schedule.steps[0].at = 1s;

@@ -228,6 +228,39 @@ TEST_F(JobInItsOwnWay, ASwapThatTrafficHoldsUpLeavesItLit) {
   EXPECT_EQ(view_of("a").dark, 0);
 }
 
+// The swap frees the transmit port of ToR 3 on spine 6, and the parameter chooses who then asks for that.
+class SwapThatIsHeldUp : public JobInItsOwnWay, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(PinScheduleOrJob, SwapThatIsHeldUp, testing::Range(0, 3));
+
+TEST_P(SwapThatIsHeldUp, NoRequestTakesItsWayBack) {
+  place("a", {circuit(4, 0, 1), circuit(5, 0, 2), circuit(6, 3, 2)});
+  send({{3, 7, gbps(250)}});
+  wait(300ms);
+  begin(kDrainFirst);
+  wait(300ms);
+  ASSERT_GT(view_of("a").dark, 0);
+  const auto rivals = std::to_array<decltype(OperatorRequest::body)>(
+      {SetPins{.pin = {circuit(6, 3, 11)}}, connect(circuit(6, 3, 11)), job("b", {{3, 10, 100}})});
+  EXPECT_EQ(outcome_of(rivals.at(GetParam())), GetParam() < 2 ? Outcome::kInvalid : Outcome::kDone);
+  wait(2s);
+  EXPECT_EQ(view_of("a").dark, 0);
+}
+
+TEST_F(JobInItsOwnWay, ABackupFromTheMiddleOfASwapRestoresIt) {
+  place("a", {circuit(4, 0, 1), circuit(5, 0, 2), circuit(6, 3, 2)});
+  send({{3, 7, gbps(250)}}, 2s);
+  wait(300ms);
+  begin(kDrainFirst);
+  wait(300ms);
+  const OperatorReply saved = end(begin(TakeBackup{}));
+  ASSERT_EQ(saved.outcome, Outcome::kDone) << saved.text;
+  wait(20s);
+  ASSERT_EQ(outcome_of(job("a", {})), Outcome::kDone);
+  EXPECT_EQ(outcome_of(Restore{saved.backup, true}), Outcome::kDone);
+  EXPECT_THAT(view_of("a").placed, ElementsAre(circuit(5, 0, 1), circuit(5, 3, 2), circuit(6, 0, 2)));
+  EXPECT_EQ(view_of("a").dark, 0);
+}
+
 TEST_F(JobInItsOwnWay, ForceEndsTheWaitOfASwap) {
   place("a", {circuit(4, 0, 1), circuit(5, 0, 2), circuit(6, 3, 2)});
   send({{3, 7, gbps(250)}});

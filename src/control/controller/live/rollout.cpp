@@ -51,6 +51,7 @@ void Rollout::committed(Time now, const Entry& entry) {
                  [&](const StageEntry& staged) {
                    count_committed();
                    if (following_) planner_->follow(now, staged.stage.changes);
+                   if (builds_a_misfit(staged.stage)) renew_locked(now);
                    staged.step ? player_.step_committed(now, staged.stage.changes, true)
                                : player_.stage_committed(now, staged.stage.changes);
                  },
@@ -68,6 +69,7 @@ void Rollout::committed(Time now, const Entry& entry) {
                  },
                  [&](const ReservationEntry& reserved) {
                    if (!reserved.change.empty()) renew_locked(now);
+                   if (!reserved.change.empty()) held_for_jobs_ = false;
                  },
                  [&](const RestoreEntry& restore) {
                    if (planned_with_.planner != state_.fabric().planner) stop_planner();
@@ -128,8 +130,17 @@ void Rollout::renew_locked(Time now) {
   std::ranges::set_difference(locked_, locked, std::back_inserter(freed));
   const bool gains = locked.size() + freed.size() > locked_.size();
   locked_ = std::move(locked);
+  executor_.locked_changed();
   if (planner_) planner_->set_pins(now, locked_);
   if ((!freed.empty() && executor_.unpinned(freed)) || gains) drain_earlier_moves();
+}
+
+// A one-way pin fits a duplex fabric once a step has made its link.
+bool Rollout::builds_a_misfit(const Stage& stage) const {
+  return !misfits_.empty() && std::ranges::any_of(stage.changes, [&](const Change& change) {
+    const Circuit made{change.spine, change.src, change.dst};
+    return std::ranges::binary_search(misfits_, made, {}, &Misfit::circuit);
+  });
 }
 
 void Rollout::count_committed() {
@@ -262,7 +273,7 @@ bool Rollout::owes_jobs_circuits() const {
 
 Time Rollout::start_due_steps(Time now) {
   const std::optional<RunningSchedule>& running = state_.facts().schedule;
-  while (uncommitted_ < kMostUncommitted && held_during_ != state_.facts().revision) {
+  while (uncommitted_ < kMostUncommitted && held_during_ != state_.facts().revision && !held_for_jobs_) {
     std::optional<Stage> stage;
     const std::optional<std::uint64_t> due = player_.take_due(now, [&](const ScheduleStep& step) {
       if (!spares_jobs(now, step)) return false;

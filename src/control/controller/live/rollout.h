@@ -47,6 +47,9 @@ class Rollout {
   // Starts no step until the state has left this revision. So none follows the entry that replaces its
   // schedule into the log.
   void hold_steps_during(std::uint64_t revision) { held_during_ = revision; }
+  // Likewise until the next change of the reservations has committed, which takes ports that steps need.
+  void hold_steps_for_jobs() { held_for_jobs_ = true; }
+  [[nodiscard]] bool has_steps_in_flight() const { return player_.has_steps_in_flight(); }
   void set_cut_off(Time now, bool cut_off) { player_.set_cut_off(now, cut_off); }  // See StepDeliveries.
 
   // As RestartHold's.
@@ -89,6 +92,7 @@ class Rollout {
   void tell_drains(Time now);
   void tell_room_waits(Time now);
   void renew_locked(Time now);
+  [[nodiscard]] bool builds_a_misfit(const Stage& stage) const;
   bool scripted(Time now);
   [[nodiscard]] bool pin_waits() const;
   void choose_planner(Time now, bool by_script);
@@ -133,6 +137,7 @@ class Rollout {
   std::vector<Misfit> misfits_ = locked_misfits(site_, state_);  // Likewise. The planner never hears of them.
   std::vector<Circuit> locked_ = locked_but_for(state_, misfits_);
   std::optional<std::uint64_t> held_during_;
+  bool held_for_jobs_ = false;
   Executor executor_;
   SchedulePlayer player_;
   StagedSteps staged_;

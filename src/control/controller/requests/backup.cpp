@@ -68,8 +68,11 @@ Backup back_up(const CommittedState& state, const BackupOrigin& origin) {
     if (change.dst != kNoTor) scheduled.push_back({change.spine, change.src, change.dst});
   }
   for (const Circuit& pin : facts.pins) wanted.apply({pin.spine, pin.src, pin.dst});
-  // A job's planned move may still be called off, so it displaces nothing here.
-  for (const Reservation& job : state.reservations().standing()) {
+  // A job's planned move may still be called off, so it displaces nothing here. But a swap has given up the
+  // old circuits already.
+  ReservationBook book = state.reservations().book();
+  for (Reservation& job : book.standing) {
+    if (job.is_rearranging()) job = job.arrived();
     for (const Reservation rested = job.at_rest(); const auto& [spine, src, dst] : rested.circuits)
       wanted.apply({spine, src, dst});
   }
@@ -85,7 +88,7 @@ Backup back_up(const CommittedState& state, const BackupOrigin& origin) {
                 .running = lacks_steps ? facts.last_schedule : RequestId(),
                 .older_requests = facts.older_requests,
                 .growths = growths_ahead(facts),
-                .reservations = state.reservations().book(),
+                .reservations = std::move(book),
                 .scheduled = std::move(scheduled),
                 .trail = state.trail()};
   // Wherever this is restored, that schedule has been cut short, and what the others ask for is in the

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "control/controller/requests/request_checks.h"
+
 namespace heliostat {
 namespace {
 
@@ -15,6 +17,12 @@ RemovalGate::Ports ports_only_in(const RemovalGate::Ports& one, const RemovalGat
   return ports;
 }
 
+RemovalGate::Ports ports_in_either(const RemovalGate::Ports& one, const RemovalGate::Ports& other) {
+  RemovalGate::Ports ports;
+  std::ranges::set_union(one, other, std::back_inserter(ports));
+  return ports;
+}
+
 }  // namespace
 
 void Executor::attach(Planner* planner) {
@@ -22,6 +30,7 @@ void Executor::attach(Planner* planner) {
   offered_ = false;
   forcing_.clear();
   let_go_.clear();
+  find_those_behind_jobs();
 }
 
 // Every port is named, since the planner adds disconnects of its own when one change replaces another.
@@ -29,6 +38,7 @@ bool Executor::schedule_began() {
   gate_.schedule_began();
   coming_ = {};
   withheld_.clear();
+  behind_jobs_.clear();
   forced_.schedule = false;
   if (planner_ != nullptr) planner_->begin_targets({});
   if (planner_ == nullptr || planner_->target_left() == 0) return false;
@@ -44,9 +54,11 @@ bool Executor::schedule_began() {
 // know. So all others that wait are taken back, and advance() offers what the gate then passes.
 void Executor::step_committed(Time now, const TargetEntry& step) {
   gate_.step_committed(now, step.step.step);
+  const auto crosses_job = [&](const Change& change) { return clash_with_jobs(state_, change).has_value(); };
+  if (!behind_jobs_.empty() || std::ranges::any_of(step.changes, crosses_job)) find_those_behind_jobs();
   if (!offered_) return;
   planner_->skip_trial(now, coming_.soon_replaced(state_, step));
-  if (withheld_.empty()) return planner_->add_target(now, step.changes);
+  if (withheld_.empty() && behind_jobs_.empty()) return planner_->add_target(now, step.changes);
   const Intents& intents = state_.intents();
   for (const Intent& intent : intents.open()) {
     const auto [spine, src, dst] = intent.change;
@@ -67,8 +79,31 @@ bool Executor::unpinned(std::span<const Circuit> pins) {
   return true;
 }
 
+void Executor::find_those_behind_jobs() {
+  behind_jobs_.clear();
+  const Intents& intents = state_.intents();
+  if (intents.open_count() == 0 || state_.reservations().standing().empty()) return;
+  for (const auto& [change, step, progress] : intents.open()) {
+    if (intents.waits(change.spine, change.src) && clash_with_jobs(state_, change))
+      behind_jobs_.emplace_back(change.spine, change.src);
+  }
+}
+
+void Executor::locked_changed() {
+  find_those_behind_jobs();
+  if (!offered_ || behind_jobs_.empty()) return;
+  planner_->withdraw_target(open_at(behind_jobs_));
+  withheld_ = ports_in_either(withheld_, behind_jobs_);
+}
+
+RemovalGate::Ports Executor::ports_to_withhold(Time now) {
+  std::erase_if(behind_jobs_,
+                [&](const auto& port) { return !state_.intents().waits(port.first, port.second); });
+  return ports_in_either(gate_.withheld(now), behind_jobs_);
+}
+
 bool Executor::advance(Time now, const StagedSteps& fibres) {
-  const RemovalGate::Ports& withheld = gate_.withheld(now);
+  RemovalGate::Ports withheld = ports_to_withhold(now);
   bool withdrew = false;
   if (planner_ != nullptr && !std::exchange(offered_, true)) {
     std::vector<Change> changes;
@@ -84,7 +119,7 @@ bool Executor::advance(Time now, const StagedSteps& fibres) {
     planner_->withdraw_target(stopped);
     planner_->add_target(kLongAgo, open_at(ports_only_in(withheld_, withheld)));
   }
-  if (withheld != withheld_) withheld_ = withheld;
+  withheld_ = std::move(withheld);
   if (planner_ != nullptr &&
       (forced_ != Forced() || !forcing_.empty() || !state_.reservations().standing().empty()))
     renew_forced(now, fibres);
@@ -169,6 +204,10 @@ std::size_t Executor::left() const {
 }
 
 std::string Executor::why_withheld() const {
+  for (const Change& change : open_at(behind_jobs_)) {
+    if (const std::optional<BlockedChange> clash = clash_with_jobs(state_, change))
+      return "a change is blocked: " + clash->why;
+  }
   const std::optional<Circuit>& dark = gate_.withheld_for().circuit;
   if (!dark || withheld_.empty()) return "";
   return "a step that has begun removes circuits, and waits until " + gate_.awaited_of(*dark);
@@ -183,12 +222,16 @@ void Executor::list_blocked(Time now, bool of_drains, BlockedChanges& blocked) c
   if (const RemovalGate::Obstacle& obstacle = gate_.withheld_for();
       !of_drains && obstacle.circuit && obstacle.blocks(now)) {
     const Circuit dark = *obstacle.circuit;
-    for (const Change& change : open_at(withheld_)) {
+    for (const Change& change : open_at(ports_only_in(withheld_, behind_jobs_))) {
       blocked.add(change, [&] {
         return fmt::format("an earlier step's circuit from ToR {} to ToR {} on spine {} {}", dark.src,
                            dark.dst, dark.spine, gate_.is_only_narrow(dark) ? "has a small MTU" : "is dark");
       });
     }
+  }
+  for (const Change& change : of_drains ? std::vector<Change>() : open_at(behind_jobs_)) {
+    if (const std::optional<BlockedChange> clash = clash_with_jobs(state_, change))
+      blocked.add(change, [&] { return clash->why; });
   }
   if (planner_ == nullptr) return;
   const HeldChanges all = planner_->held();

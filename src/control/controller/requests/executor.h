@@ -28,10 +28,11 @@ struct BlockedChanges {
 
 // Carries out the committed intents for one leader.
 //
-// An intent passes two gates on its way into a stage. RemovalGate says whether the circuits that it counts on
-// are lit, and the planner whether the traffic that it displaces has another way. The planner is offered only
-// intents that have committed and that the first gate passes, and is made to forget any that stop doing so.
-// It thus holds nothing that the table lacks, and a new one can take over at any moment.
+// An intent passes two gates on its way into a stage. At the first, RemovalGate says whether the circuits
+// that it counts on are lit, and no job may hold one of its ports. At the second, the planner says whether
+// the traffic that it displaces has another way. The planner is offered only intents that have committed and
+// that the first gate passes, and is made to forget any that stop doing so. It thus holds nothing that the
+// table lacks, and a new one can take over at any moment.
 class Executor {
  public:
   // The arguments outlive this.
@@ -45,6 +46,8 @@ class Executor {
   bool schedule_began();
   void step_committed(Time now, const TargetEntry& step);
   bool unpinned(std::span<const Circuit> pins);
+  // Call before the planner hears of other locked circuits, as it would drop the intents that they cross.
+  void locked_changed();
   void force(Forced forced);
   [[nodiscard]] bool forces_schedule() const { return forced_.schedule; }
   [[nodiscard]] const DrainSet& forced_drains() const { return forced_.drains; }
@@ -59,12 +62,15 @@ class Executor {
   [[nodiscard]] std::size_t left() const;
   // Adds those of them that are blocked, or else the circuits that drains cannot remove.
   void list_blocked(Time now, bool of_drains, BlockedChanges& blocked) const;
-  // Empty unless some of them wait for the circuits of earlier steps.
+  // Empty unless some of them wait for the circuits of earlier steps, or for a job.
   [[nodiscard]] std::string why_withheld() const;
   // Why the first of a drained part's circuits has not gone. Empty if the planner does not say.
   [[nodiscard]] std::string why_drain_waits(const Drain& part) const;
 
  private:
+  void find_those_behind_jobs();
+  // Those that the first gate holds back now.
+  RemovalGate::Ports ports_to_withhold(Time now);
   [[nodiscard]] std::vector<Change> open_at(const RemovalGate::Ports& ports) const;
   [[nodiscard]] bool is_forced(const HeldChange& held) const;
   [[nodiscard]] bool is_forced_for(const Reservation& job, const Circuit& circuit) const;
@@ -77,6 +83,7 @@ class Executor {
   Planner* planner_ = nullptr;
   bool offered_ = false;  // The planner has been given the table, but for `withheld_`.
   RemovalGate::Ports withheld_;
+  RemovalGate::Ports behind_jobs_;  // Their intents wait, and cross a job's circuit.
   Forced forced_;
   Time forced_at_ = kLongAgo;    // When that last changed.
   std::vector<Change> forcing_;  // Those that have waited enough. Sorted.

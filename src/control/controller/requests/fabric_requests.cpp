@@ -191,8 +191,12 @@ OperatorReply fabric_outcome(const CommittedState& state, const ApplyFabric& req
   if (!changes_asked_for(state.fabric(), request).empty() || !check_absent_tors(state, request))
     return {.outcome = Outcome::kReplaced, .text = "a later request or restart has changed the fabric again"};
   const std::uint64_t tors = tors_of(request);
+  const std::vector<Growth> ahead = growths_ahead(state.facts());
+  const std::ptrdiff_t own = std::ranges::count(ahead, tors, &Growth::tors);
+  if (request.cancels_growths && own < std::ssize(ahead))
+    return {.outcome = Outcome::kReplaced, .text = "a later request has made the log ready for another size"};
   if (tors <= state.fabric().tors) return {};
-  if (std::ranges::count(growths_ahead(state.facts()), tors, &Growth::tors) == 0) {
+  if (own == 0) {
     return {.outcome = Outcome::kReplaced,
             .text = fmt::format(
                 "the log is no longer ready for {} ToRs. Apply the file under a new request id", tors)};

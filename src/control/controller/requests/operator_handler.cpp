@@ -130,12 +130,14 @@ void OperatorHandler::keep_reservations(Time now) {
     reservations_.drop_search();
   const bool any = !state_.reservations().standing().empty();
   reservations_.note_turn(now, !any || (state_.facts().halted.empty() && quorum_.refusal(now).empty()));
+  reservations_.set_steps_in_flight(rollout_.has_steps_in_flight());
   reservations_.advance(now, [&](const Reservation& job) {
     return std::ranges::any_of(open_, [&](const OpenRequest& open) {
       return open.renews && open.phase == Phase::kConfirming &&
              std::get<Reserve>(open.request.body).job == job.job;
     });
   });
+  if (reservations_.is_taking_steps_ports()) rollout_.hold_steps_for_jobs();
 }
 
 Forced OperatorHandler::forced() const {

@@ -152,6 +152,11 @@ Checked<> check_drain(const Site& site, PathCounts& counts, const CommittedState
                                             name_of_parts(request), pairs));
 }
 
+BlockedChange blocked_by(const Reservation& job, const Circuit& held, const Change& change) {
+  return {change, fmt::format("job {} has had to move its circuit from ToR {} to ToR {} there", job.job,
+                              held.src, held.dst)};
+}
+
 }  // namespace
 
 Checked<ScheduleEntry> schedule_entry(const CommittedState& state, Time now, RequestId id,
@@ -177,9 +182,7 @@ std::optional<BlockedChange> clash_with_jobs(const CommittedState& state, const 
         if (!held) held = in_way_of(jobs.wiring(), {change.spine, src, kNoTor});
       }
     }
-    if (!held) return std::nullopt;
-    return BlockedChange{change, fmt::format("job {} has had to move its circuit from ToR {} to ToR {} there",
-                                             jobs.holder_of(*held)->job, held->src, held->dst)};
+    return held ? std::optional(blocked_by(*jobs.holder_of(*held), *held, change)) : std::nullopt;
   };
   for (const Change& change : step.stage.changes) {
     if (std::optional<BlockedChange> clash = clash_of(change, true)) return clash;
@@ -187,7 +190,21 @@ std::optional<BlockedChange> clash_with_jobs(const CommittedState& state, const 
   for (const SpineId spine : step.only_named) {
     if (std::optional<BlockedChange> clash = clash_of({spine, TorId(0), kNoTor}, false)) return clash;
   }
+  for (const Reservation& job : jobs.standing()) {
+    if (!job.is_rearranging()) continue;
+    const Wiring way_back = wiring_of(state, job.swapped());
+    for (const Change& change : step.stage.changes) {
+      if (const std::optional<Circuit> old = in_way_of(way_back, change))
+        return blocked_by(job, *old, change);
+    }
+  }
   return std::nullopt;
+}
+
+std::optional<BlockedChange> clash_with_jobs(const CommittedState& state, const Change& change) {
+  const std::optional<Circuit> held = in_way_of(state.reservations().wiring(), change);
+  if (!held) return std::nullopt;
+  return blocked_by(*state.reservations().holder_of(*held), *held, change);
 }
 
 Checked<PartEntry> part_entry(const CommittedState& state, const SchedulePart& request) {

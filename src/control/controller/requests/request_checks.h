@@ -13,6 +13,7 @@ Checked<ScheduleEntry> schedule_entry(const CommittedState& state, Time now, Req
 Checked<PartEntry> part_entry(const CommittedState& state, const SchedulePart& request);
 // A change of a committed schedule's step that would now take a reserved circuit dark.
 std::optional<BlockedChange> clash_with_jobs(const CommittedState& state, const ScheduleStep& step);
+std::optional<BlockedChange> clash_with_jobs(const CommittedState& state, const Change& change);
 // For a schedule, pins, a pause, a drain or settings. It takes a schedule's steps out of the request.
 Checked<Entry> steering_entry(const Site& site, PathCounts& counts, const CommittedState& state, Time now,
                               OperatorRequest& request);

@@ -32,20 +32,32 @@ JobWatch::JobWatch(const LeaderView& view, Time now)
   }
 }
 
-void JobWatch::read_schedule() {
+bool JobWatch::read_schedule() {
   const std::optional<RunningSchedule>& running = view_.state.facts().schedule;
-  const RequestId id = running && !all_.standing().empty() ? running->request : RequestId();
-  if (std::exchange(schedule_, id) != id) {
+  const bool matters = view_.state.schedule_runs() && !all_.standing().empty();
+  const RequestId id = matters ? view_.state.facts().last_schedule : RequestId();
+  const bool is_another = std::exchange(schedule_, id) != id;
+  if (is_another) {
     scheduled_.clear();
     steps_read_ = 0;
   }
-  if (!running || id == RequestId()) return;
+  if (matters && (is_another || (running && steps_read_ < running->next_step))) read_waiting_steps();
+  if (!running || !matters) return is_another;
   const StepList& steps = running->schedule.steps;
   steps_read_ = std::max<std::size_t>(steps_read_, running->next_step);
   for (std::size_t changes = 0; steps_read_ < steps.size() && changes < kChangesReadPerTurn; ++steps_read_) {
     scheduled_.add(steps[steps_read_]);
     changes += 1 + steps[steps_read_].stage.changes.size();
   }
+  return is_another;
+}
+
+void JobWatch::read_waiting_steps() {
+  ScheduleStep waiting;
+  for (const auto& [change, step, progress] : view_.state.intents().open()) {
+    if (view_.state.intents().waits(change.spine, change.src)) waiting.stage.changes.push_back(change);
+  }
+  scheduled_.add(waiting);
 }
 
 void JobWatch::note_restart(Time now, SpineId spine) {
@@ -161,19 +173,28 @@ std::optional<Reservation> JobWatch::after_ended_moves(const Reservation& job) c
   return after;
 }
 
+std::ptrdiff_t JobWatch::unbuilt_in(const Reservation& job) const {
+  return std::ranges::count_if(job.moving_to,
+                               [&](const Circuit& each) { return !view_.state.wiring().has(each); });
+}
+
+bool JobWatch::may_go_back(const Reservation& job) const {
+  return job.is_rearranging() && unbuilt_in(job) > 0 && !is_on(forced_, job.circuits);
+}
+
 // A swap of the job's own circuits leaves it dark until the last is lit, and other traffic may hold that up
-// for good. So the job goes back. Each try costs it light, so it waits longer before each.
+// for good. So the job goes back. Each try costs it light, so it waits longer before each. Its old ports are
+// kept for it, but another job may have had to take a fibre. It has then lost a circuit as by a fault.
 std::optional<Reservation> JobWatch::after_stuck_swap(Time now, const Reservation& job, Swap& swap) const {
-  const auto unbuilt = std::ranges::count_if(
-      job.moving_to, [&](const Circuit& each) { return !view_.state.wiring().has(each); });
-  if (std::exchange(swap.unbuilt, unbuilt) != unbuilt || is_on(forced_, job.circuits)) swap.progress_at = now;
-  if (unbuilt == 0 || now < swap.progress_at + kBlockedAfter) return std::nullopt;
+  const std::ptrdiff_t unbuilt = unbuilt_in(job);
+  if (std::exchange(swap.unbuilt, unbuilt) != unbuilt || !may_go_back(job)) swap.progress_at = now;
+  if (now < swap.progress_at + kBlockedAfter) return std::nullopt;
   FibreCount others(view_.site);
   others.add(view_.state.locked());
   others.remove(job.held());
   others.add(view_.state.facts().pins);
   for (const Circuit& old : first_halves(view_.site.fabric, job.circuits)) {
-    if (!others.wiring().has(old) && !others.has_room_for(old)) return std::nullopt;
+    if (!others.wiring().has(old) && !others.has_room_for(old)) return job.arrived();
     others.apply({old.spine, old.src, old.dst});
   }
   swap.rest = std::clamp(2 * swap.rest, kShortestSwapRest, kLongestSwapRest);

@@ -15,8 +15,8 @@ class JobWatch {
  public:
   JobWatch(const LeaderView& view, Time now);
 
-  // Call in every turn. A long schedule takes many to read.
-  void read_schedule();
+  // Call in every turn. A long schedule takes many to read. Returns whether one has begun or ended.
+  bool read_schedule();
   [[nodiscard]] const PortsUsed& scheduled() const { return scheduled_; }
   // A client has asked whether this switch may restart. For a while, its silence is then no fault.
   void note_restart(Time now, SpineId spine);
@@ -31,6 +31,9 @@ class JobWatch {
   std::unique_ptr<SpineSearch> later_search(Time now) { return search(now, true); }
   // Call when the last of those has run to its end.
   void search_ended(Time now);
+
+  // Whether the job is in a swap that may yet be undone.
+  [[nodiscard]] bool may_go_back(const Reservation& job) const;
 
   // For a drain that has yet to commit: its search, and whether it needs one.
   [[nodiscard]] std::unique_ptr<SpineSearch> drain_search(const SetDrained& drain) const;
@@ -63,6 +66,7 @@ class JobWatch {
     Swap swap;
   };
 
+  void read_waiting_steps();
   void forget_restarts(Time now);
   [[nodiscard]] bool is_lit(const Circuit& link) const;
   [[nodiscard]] bool is_beyond_waiting(const Circuit& link) const;
@@ -70,6 +74,7 @@ class JobWatch {
   [[nodiscard]] bool has_any_leaving(const Reservation& job) const;
   void judge(Time now, const Reservation& job, Findings& findings) const;
   [[nodiscard]] std::optional<Reservation> after_ended_moves(const Reservation& job) const;
+  [[nodiscard]] std::ptrdiff_t unbuilt_in(const Reservation& job) const;
   std::optional<Reservation> after_stuck_swap(Time now, const Reservation& job, Swap& swap) const;
   std::unique_ptr<SpineSearch> search(Time now, bool again);
   [[nodiscard]] bool is_on(const DrainSet& parts, std::span<const Circuit> circuits) const;

@@ -19,6 +19,8 @@ class MoveSearch final : public SpineSearch {
       Reservation& job = moves_[next_].job;
       if (!std::exchange(begun_, true)) {
         placement_.unfix(moves_[next_].held);
+        if (const Reservation* logged = state_.reservations().find_standing(job.job))
+          placement_.stop_sparing(logged->swapped());
         if (takes_goal(job)) {
           std::vector<Circuit> goal = job.goal;
           record(std::move(job), std::move(goal));
@@ -106,8 +108,9 @@ class MoveSearch final : public SpineSearch {
     }
     std::vector<Circuit> displaces = placement_.fix_those_that_fit(moves_[next_].held);
     const Reservation* logged = state_.reservations().find_standing(job.job);
-    if (logged == nullptr || placed == (cause_ == MoveCause::kFault ? logged->circuits : logged->wanted()))
-      return;
+    if (logged == nullptr) return;
+    if (placed == (cause_ == MoveCause::kFault ? logged->circuits : logged->wanted()))
+      return placement_.spare_ports_of(logged->swapped());
     if (cause_ == MoveCause::kFault) {
       job.lacks -= placed.size() - job.circuits.size();
       job.circuits = std::move(placed);
@@ -122,6 +125,7 @@ class MoveSearch final : public SpineSearch {
     displaces.erase(std::ranges::unique(displaces).begin(), displaces.end());
     job.displaces.clear();
     std::ranges::set_difference(displaces, job.wanted(), std::back_inserter(job.displaces));
+    placement_.spare_ports_of(job.swapped());
     change_.standing.push_back(std::move(job));
   }
 

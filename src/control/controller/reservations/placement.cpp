@@ -29,6 +29,7 @@ Placement::Placement(const LeaderView& view, DrainSet closed, const PortsUsed& s
   };
   const std::vector<Circuit> wiring = state.wiring().circuits();
   fixed_.add(state.locked());
+  for (const Reservation& job : state.reservations().standing()) spare_ports_of(job.swapped());
   if (state.facts().paused) add_operators(wiring);
   if (state.schedule_runs()) add_operators(state.intents().circuits().circuits());
   all_ = fixed_;

@@ -48,6 +48,8 @@ class Placement {
   std::vector<Circuit> fix_those_that_fit(std::span<const Circuit> circuits);
   // Places nothing more on the ports of these circuits, though fixed ones may hold some of those.
   void spare_ports_of(std::span<const Circuit> circuits) { operators_.add(circuits); }
+  // The inverse, for the old circuits of a swap. Those of all jobs are spared at first.
+  void stop_sparing(std::span<const Circuit> circuits) { operators_.remove(circuits); }
   // On how many spines the port is free, or has a circuit that a job may adopt.
   [[nodiscard]] std::size_t most_circuits_at(SwitchPort port) const;
   [[nodiscard]] bool is_usable(const Circuit& circuit) const;

@@ -33,16 +33,43 @@ void ReservationKeeper::advance(Time now, const std::function<bool(const Reserva
   if (!std::exchange(are_refitted_, true)) {
     if (ReservationBook change = refitted(view_); !change.empty()) return log(now, std::move(change));
   }
-  watch_.read_schedule();
+  if (watch_.read_schedule() && search_ && !search_->request) search_.reset();
   if (now >= look_at_) look(now, is_renewing);
   if (is_changing() || !search_ || search_->request) return;
   Search& own = *search_;
+  own.outlasted_a_step |= steps_in_flight_;
   take_slice(now, own);
   if (!own.result) return;
-  watch_.search_ended(now);
   ReservationBook change = brought_up_to_date(all_, std::move(*own.result).value_or(ReservationBook()));
+  // That step may have had the very ports, so the next look searches again.
+  const bool is_stale = own.outlasted_a_step && takes_steps_ports(change);
   search_.reset();
+  if (is_stale) return;
+  watch_.search_ended(now);
   if (!change.empty()) log(now, std::move(change));
+}
+
+bool ReservationKeeper::takes_steps_ports(const ReservationBook& change) const {
+  return std::ranges::any_of(change.standing, [&](const Reservation& job) {
+    return std::ranges::any_of(job.wanted(), [&](const Circuit& circuit) {
+      return watch_.scheduled().disturbs(circuit) && all_.holder_of(circuit) == nullptr;
+    });
+  });
+}
+
+// A swap ends, or is undone, within a second of its last progress.
+bool ReservationKeeper::awaits_swap(const OperatorRequest& request) const {
+  const auto* asked = std::get_if<Reserve>(&request.body);
+  const auto* drain = std::get_if<SetDrained>(&request.body);
+  const auto* pins = std::get_if<SetPins>(&request.body);
+  const auto* apply = std::get_if<ApplySchedule>(&request.body);
+  const bool takes_ports =
+      (asked != nullptr && needs_spines(all_, *asked)) || (drain != nullptr && watch_.is_moved_by(*drain)) ||
+      (pins != nullptr && !pins->pin.empty()) || (apply != nullptr && !apply->schedule.steps.empty()) ||
+      std::holds_alternative<RollBack>(request.body);
+  return takes_ports && view_.state.facts().halted.empty() &&
+         std::ranges::any_of(all_.standing(),
+                             [&](const Reservation& job) { return watch_.may_go_back(job); });
 }
 
 void ReservationKeeper::look(Time now, const std::function<bool(const Reservation&)>& is_renewing) {
@@ -86,6 +113,7 @@ Time ReservationKeeper::next_slice(Time now) const {
 void ReservationKeeper::log(Time now, ReservationBook change) {
   change.clock = logged_ = std::max({clock(now), logged_ + 1ns, all_.book().clock + 1ns});
   if (!change.empty()) changed_ = logged_;
+  if (!change.empty()) takes_steps_ports_ = takes_steps_ports(change);
   if (!change.standing.empty()) search_.reset();
   for (Reservation& moved : change.standing) {
     if (const Reservation* before = all_.find_standing(moved.job)) note_circuits_left(*before, moved);
@@ -94,6 +122,7 @@ void ReservationKeeper::log(Time now, ReservationBook change) {
 }
 
 bool ReservationKeeper::prepare(Time now, const OperatorRequest& request) {
+  if (awaits_swap(request)) return false;
   if (!search_ || !search_->request || !needs_same_search(*search_->request, request)) {
     const auto* asked = std::get_if<Reserve>(&request.body);
     const auto* drain = std::get_if<SetDrained>(&request.body);

@@ -30,6 +30,10 @@ class ReservationKeeper {
   void advance(Time now, const std::function<bool(const Reservation&)>& is_renewing = {});
   // Whether a change of its own is. No request may be checked until then.
   [[nodiscard]] bool is_changing() const { return all_.book().clock < changed_; }
+  // A job that has nowhere else to go takes ports that a later step needs. Neither may then overtake the
+  // other on its way into the log, so no step may start while the second holds.
+  void set_steps_in_flight(bool any) { steps_in_flight_ = any; }
+  [[nodiscard]] bool is_taking_steps_ports() const { return takes_steps_ports_ && is_changing(); }
   // When a search wants its next turn, or kNever.
   [[nodiscard]] Time next_slice(Time now) const;
   void note_restart(Time now, SpineId spine) { watch_.note_restart(now, spine); }
@@ -59,11 +63,15 @@ class ReservationKeeper {
     std::optional<OperatorRequest> request;  // Empty if it is the keeper's own.
     bool is_urgent = false;
     std::optional<Checked<ReservationBook>> result;
+    bool outlasted_a_step = false;
   };
 
   [[nodiscard]] Time clock(Time now) const { return clock_.read(now); }
   void log(Time now, ReservationBook change);
   void look(Time now, const std::function<bool(const Reservation&)>& is_renewing);
+  [[nodiscard]] bool takes_steps_ports(const ReservationBook& change) const;
+  // Whether the request must wait, as it could take the ports to which a job would go back.
+  [[nodiscard]] bool awaits_swap(const OperatorRequest& request) const;
   void take_slice(Time now, Search& search);
   // Of the request's search, which `start` makes if prepare() has not.
   Checked<ReservationBook> result_for(RequestId request,
@@ -80,6 +88,8 @@ class ReservationKeeper {
   Time look_at_ = kLongAgo;
   Time slice_at_ = kLongAgo;
   bool are_refitted_ = false;  // To this leader's equipment.
+  bool steps_in_flight_ = false;
+  bool takes_steps_ports_ = false;  // The last change of its own.
   std::optional<Search> search_;
 };
 

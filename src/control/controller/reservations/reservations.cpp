@@ -17,6 +17,12 @@ bool Reservation::is_rearranging() const {
   });
 }
 
+std::vector<Circuit> Reservation::swapped() const {
+  std::vector<Circuit> old;
+  if (!moving_to.empty()) std::ranges::set_intersection(circuits, displaces, std::back_inserter(old));
+  return old;
+}
+
 Reservation Reservation::arrived() const {
   Reservation after = *this;
   if (!moving_to.empty()) after.circuits = std::exchange(after.moving_to, {});

@@ -39,6 +39,8 @@ struct Reservation {
   [[nodiscard]] std::vector<Circuit> held() const;
   // Whether its move displaces circuits of its own, as no order would light each new one first.
   [[nodiscard]] bool is_rearranging() const;
+  // Those circuits. It does not hold them, but goes back to them if the move is held up. Sorted.
+  [[nodiscard]] std::vector<Circuit> swapped() const;
   // With its move completed; and with it called off instead, where that can be.
   [[nodiscard]] Reservation arrived() const;
   [[nodiscard]] Reservation at_rest() const;
