@@ -34,5 +34,5 @@ receiver's limits in three new fields. One that ignores those keeps its circuits
 
 ## What is not covered
 
-A firewall that drops what circuits bring is invisible here. The planner does not learn that a circuit is unused, so the pair stays on the always-on network even if another
+A firewall that drops what circuits bring is invisible here, and has [counts of its own](bugs/2819-receivers-firewall.md). The planner does not learn that a circuit is unused, so the pair stays on the always-on network even if another
 spine would serve.

@@ -8,9 +8,18 @@
 
 **Fix.** A static interface with no carrier is a trouble, and so is a dead next hop to a circuit's end. A ToR with no working static interface tells the leader that it has lost those spines.
 
-**Cost.** The traffic is still lost until routing avoids the link. Taking packets before the next hop is resolved would take them before the egress firewall, which is bug 2410.
+**Second fix.** The agent enters a stand-in link address for a dead next hop, so the packet goes on through the firewall to the rules. They drop it if it has no circuit.
 
-**Test.** `LinuxDriverTest.NamesAStaticLinkThatIsBrokenAndCountsItsSpinesAsLost`, `LinuxDriverTest.NamesADeadNextHopToACircuitsEnd`.
+| Option | Verdict |
+|---|---|
+| Rules at `postrouting` | They come before the egress firewall, which is bug 2410 |
+| `dup` to a multicast group on the static interface | By reading, the kernel still resolves the packet's own destination |
+| A route of our own | IPv4 routes do not expire, so a dead agent would leave a black hole |
+| The broadcast address as the stand-in | It floods a live segment, and by reading an IPv6 neighbour would confirm it for good |
+| A stale entry with an address of our own | Built. It expires by itself. A gateway that the kernel would avoid gets none, which was the objection to this way |
 
-**Still open.** Traffic that is routed to a dead static link is lost beside its lit circuit. `test_a_lit_circuit_carries_what_is_routed_to_a_dead_static_link` is expected to fail.
-Neither way out was built. A neighbour entry of our own would hide the dead next hop from the ToR's routing. A second set of rules at `postrouting`, for interfaces with no egress chain, needs its own tables of circuits and leases.
+The kernel ignores an answer to ARP within a second of a change to the entry, so a rule notes the answers, and the agent makes way. A wrong first try deleted the unresolved entry, and with it the packets that waited there.
+
+**Cost.** Traffic with no circuit gets no ICMP error. A repair is followed up to 100 ms later, or about 8 s if the agent has died. The agent lists the static interfaces' neighbours every 100 ms.
+
+**Tests.** `test_a_lit_circuit_carries_what_is_routed_to_a_dead_static_link`, which was an expected failure. In `LinuxDriverTest`: `NamesAStaticLinkThatIsBroken...`, `NamesADeadNextHop...`, and the new `ACircuitCarriesWhatIsRouted...` and `HidesNoDeadNextHop...`.

@@ -11,7 +11,15 @@ If a return passes for a server's packet, it has a yet lower limit the next time
 
 **Not chosen.** A mark does not outlast the wire, and a bit of the header is the sender's. The frame's source address is the same for both if one router brings them.
 
-**Cost.** With `relay`, one more update of a set for each packet on a circuit. A server on a static interface that begins to use a second hop limit while its packets take circuits is still taken for a return, and its destination then gets no relay.
+**Cost.** With `relay`, one more update of a set for each packet on a circuit.
 
 **Tests.** `test_the_flows_of_a_server_on_the_static_link_take_a_relay`, which was an expected failure. `StopsLendingToARelayThatSendsItsPacketsBack` had returned a packet that was never lent, and now lends it first.
-`GoesOnLendingWhenAServerOnAStaticLinkChangesItsHopLimit` shows what is left, and is expected to fail.
+
+## A server that changes its hop limit
+
+A second limit was still taken for a return. Now the packet must also be of a flow that has just left by a circuit, with a limit in the same range: up to 64, up to 128, or above. That costs one more set update for each packet on a circuit.
+Masking the limit's low bits would not do: the ToR's own packets leave with 64 and return with 63.
+
+A flow that lowers its own limit within its range, while it is on a circuit, sends the very bytes that a relay would send back, by the same interface. Only a record of every packet could tell them apart. It loses its relay for a minute, and no packet.
+
+**Test.** `GoesOnLendingWhenAServerOnAStaticLinkChangesItsHopLimit`, which was an expected failure.

@@ -22,7 +22,7 @@
 #include <thread>
 
 #include "base/files.h"
-#include "drivers/linux/netlink.h"
+#include "drivers/linux/neighbours.h"
 #include "support/driver.h"
 
 namespace heliostat {
@@ -141,6 +141,15 @@ class LinuxDriverTest : public testing::Test, public ArrivalListener {
     return links;
   }
 
+  // Since the last call.
+  int packets_on(const std::string& link) {
+    const Descriptor& tap = taps_.at(std::ranges::find(kLinks, link) - kLinks.begin());
+    int count = 0;
+    for (ssize_t size = 0; (size = recv(tap.get(), nullptr, 0, MSG_TRUNC | MSG_DONTWAIT)) >= 0;)
+      count += std::cmp_greater(size, kPayload) ? 1 : 0;
+    return count;
+  }
+
   // The links by which many flows leave at once. A veth passes a packet on within the call that sends it.
   std::set<std::string> links_of_burst(const char* address) {
     const auto used_links = [&] {
@@ -159,7 +168,12 @@ class LinuxDriverTest : public testing::Test, public ArrivalListener {
   // The link by which a packet from ToR 5 leaves, that came by the first circuit interface unless `by` says
   // otherwise.
   std::string link_of_transit(std::uint16_t dst, const std::string& by = "first", std::uint16_t src = 5,
-                              std::uint16_t hops = 64) {
+                              std::uint16_t hops = 64, std::uint16_t port = 0) {
+    bring(dst, by, src, hops, port);
+    return next_link();
+  }
+  void bring(std::uint16_t dst, const std::string& by, std::uint16_t src = 5, std::uint16_t hops = 64,
+             std::uint16_t port = 0) {
     std::array<std::uint16_t, (kPayload / 2) + 10> words{0x4500,
                                                          kPayload + 20,
                                                          0,
@@ -171,6 +185,7 @@ class LinuxDriverTest : public testing::Test, public ArrivalListener {
                                                          static_cast<std::uint16_t>(0x0a00 + dst),
                                                          1};
     words[5] = static_cast<std::uint16_t>(~std::reduce(words.begin(), words.end()));  // The checksum.
+    words[10] = port;
     std::ranges::transform(words, words.begin(), [](std::uint16_t word) { return htons(word); });
     const sockaddr_ll to{
         AF_PACKET, htons(0x0800), static_cast<int>(interface_index(by + "-far").value()), 0, 0, 6, {2}};
@@ -178,7 +193,23 @@ class LinuxDriverTest : public testing::Test, public ArrivalListener {
     EXPECT_GT(
         sendto(tap.get(), words.data(), sizeof(words), 0, reinterpret_cast<const sockaddr*>(&to), sizeof(to)),
         0);
-    return next_link();
+  }
+  // Sends the ToR's own address a packet each period, by the first circuit interface while it takes them.
+  // Returns how many went that way.
+  int bring_for(Duration span) {
+    int by_circuit = 0;
+    for (const Time end = now_ + span; now_ < end; pass(100ms)) {
+      const bool takes = driver_->intake(kFirst.spine).ipv4;
+      by_circuit += takes ? 1 : 0;
+      bring(0, takes ? "first" : "static");
+    }
+    return by_circuit;
+  }
+  // Nothing answers for these gateways.
+  static void route_by_gateway() {
+    shell(
+        "ip link set static arp on && ip link set static-far arp on && for tor in 1 2; do "
+        "ip route add 10.$tor.0.0/16 via 10.200.0.1 && ip route add fd00:$tor::/32 via fd00:200::1; done");
   }
 
   // Keeps a queue for ToR 2 on the static link for long enough that all its flows go to any relay.
@@ -874,14 +905,17 @@ TEST_F(LinuxDriverTest, StopsLendingToARelayThatSendsItsPacketsBack) {
   shell("nft list ruleset | nft -f -");
 }
 
-// Expected to fail (bug 3057).
 TEST_F(LinuxDriverTest, GoesOnLendingWhenAServerOnAStaticLinkChangesItsHopLimit) {
   start_relaying();
   light(kFirst, 1h, {.transit = true});
   crowd_static_link();
   ASSERT_THAT(links_of_burst("10.2.0.1"), testing::ElementsAre("first"));
   ASSERT_EQ(link_of_transit(2, "static", 0), "first");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(link_of_transit(2, "static", 0, 128), "first") << "no relay", "no relay");
+  for (int packet = 0; packet < 2; ++packet) {
+    EXPECT_EQ(link_of_transit(2, "static", 0, 128), "first");
+    EXPECT_EQ(link_of_transit(2, "static", 0, 60, 7), "first") << "a lower one, in another flow";
+  }
+  EXPECT_EQ(link_of_transit(2, "static", 0, 126), "static") << "a true return";
 }
 
 TEST_F(LinuxDriverTest, ARelaySaysWhichRacksItHasNoRouteToAndIsLentNothingForThose) {
@@ -942,20 +976,85 @@ TEST_F(LinuxDriverTest, SendsNothingThatWasHeldUpBeyondTheLeaseOfADeadAgent) {
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(next_link(), "first") << "it was sent late", "it was sent late");
 }
 
-// Expected to fail (bug 2819).
 TEST_F(LinuxDriverTest, TakesNoCircuitWhosePacketsItsFirewallDrops) {
-  shell("sysctl -qw net.ipv4.conf.all.forwarding=1");
+  for (const auto& [family, hook] :
+       {std::pair{"inet", "prerouting"}, {"ip", "input"}, {"netdev", "ingress device first"}}) {
+    restart();
+    shell(
+        fmt::format("echo 'table {} walls {{ chain in {{ type filter hook {} priority 0; iifname first drop; "
+                    "}}; }}' | nft -f -",
+                    family, hook));
+    EXPECT_LE(bring_for(3s), 5) << hook;
+    EXPECT_FALSE(driver_->intake(kFirst.spine).any());
+    EXPECT_TRUE(driver_->intake(kSecond.spine).ipv4);
+    EXPECT_THAT(
+        faults(),
+        testing::ElementsAre("circuit interface first of ToR 0 brings IPv4 packets that the firewall drops"));
+    shell(fmt::format("nft delete table {} walls", family));
+  }
+  bring_for(3s);
+  EXPECT_EQ(bring_for(1s), 10);
+  EXPECT_THAT(faults(), testing::IsEmpty());
+}
+
+TEST_F(LinuxDriverTest, KeepsACircuitWhosePacketsItsFirewallDropsFromAnywhere) {
   shell(
-      "echo 'table inet walls { chain in { type filter hook prerouting priority 0; "
-      "iifname first counter drop; }; }' | nft -f -");
-  shell("ip route add 192.0.2.0/24 dev first-far");
-  for (int packet = 0; packet < 20; ++packet) {
-    send("192.0.2.1");
+      "echo 'table inet walls { chain in { type filter hook input priority 0; policy drop; }; }' | nft -f -");
+  EXPECT_GE(bring_for(3s), 28);
+  EXPECT_THAT(faults(), testing::IsEmpty());
+  EXPECT_THAT(driver_->limits(), testing::IsEmpty());
+}
+
+TEST_F(LinuxDriverTest, RelaysNothingThatItsFirewallWouldDropEvenAfterAFlush) {
+  start_relaying();
+  shell(
+      "echo 'flush ruleset; table inet walls { chain on { type filter hook forward priority 0; policy drop; "
+      "}; }' | nft -f -");
+  pass(300ms);
+  for (int packet = 0; packet < 4; ++packet) {
+    bring(2, "first");
     pass(100ms);
   }
-  shell("nft list table inet walls | grep -q 'packets [1-9]'");
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(driver_->intake(kFirst.spine).ipv4) << "it goes unseen",
-                          "it goes unseen");
+  EXPECT_FALSE(driver_->intake(kFirst.spine).transit);
+  EXPECT_TRUE(driver_->intake(kFirst.spine).ipv4);
+}
+
+TEST_F(LinuxDriverTest, ShowsWhatItsQueuesDropOnEveryPath) {
+  light(kFirst);
+  shell("for link in static first; do tc qdisc add dev $link root tbf rate 8bit burst 1100 limit 1100; done");
+  pass(100ms);
+  for (const char* address : {"10.1.0.1", "10.2.0.1"}) {
+    const ByteCounter before = driver_->overflow().dropped;
+    for (int packet = 0; packet < 2; ++packet) send(address);  // One leaves, and one waits.
+    pass(100ms);
+    EXPECT_EQ(driver_->overflow().dropped, before);
+    for (int packet = 0; packet < 5; ++packet) send(address);
+    pass(100ms);
+    EXPECT_EQ(driver_->overflow().dropped - before, Bytes(5 * 1500));
+  }
+  const ByteCounter before = driver_->overflow().dropped;
+  shell("tc qdisc delete dev first root");
+  pass(100ms);
+  EXPECT_EQ(driver_->overflow().dropped, before) << "a new queue counts from zero";
+}
+
+TEST_F(LinuxDriverTest, SeesTheQueuesOfTheCardsBeneathItsInterfaces) {
+  bridge_static_link();
+  shell("ip link add upper up arp off link first type macvlan");
+  tors_[TorId(0)].static_interfaces = {"over"};
+  tors_[TorId(0)].circuit_interfaces = {"upper", "second"};
+  restart();
+  shell("for link in static first; do tc qdisc add dev $link root tbf rate 8bit burst 1100 limit 1100; done");
+  pass(100ms);
+  for (int packet = 0; packet < 7; ++packet) send("10.1.0.1");
+  pass(100ms);
+  EXPECT_GE(driver_->overflow().dropped - ByteCounter(), Bytes(5 * 1500));
+  EXPECT_GT(driver_->overflow().queued, Bytes());
+  light(kFirst);
+  for (int packet = 0; packet < 2; ++packet) send("10.1.0.1");
+  driver_->circuit_down(now_, kFirst);
+  pass(100ms);
+  EXPECT_TRUE(driver_->draining(kFirst.spine, kFirst.src));
 }
 
 // No virtual interface does IPsec itself, so the kernel's word on the card is made up here.
@@ -1009,6 +1108,58 @@ TEST_F(LinuxDriverTest, NamesADeadNextHopToACircuitsEnd) {
   shell("ip neighbour replace 10.200.0.1 lladdr 02:00:00:00:00:09 dev static");
   pass(100ms);
   EXPECT_THAT(faults(), testing::IsEmpty());
+}
+
+TEST_F(LinuxDriverTest, ACircuitCarriesWhatIsRoutedToAStaticLinkWithNoCarrier) {
+  light(kFirst);
+  add_firewall("static", "ip daddr 10.1.0.9 drop");
+  shell("ip link set static arp on && ip link set static-far down");
+  for (const char* address : {"10.1.0.9", "10.1.0.1", "fd00:1::1"}) send(address);
+  pass(200ms);
+  EXPECT_EQ(packets_on("first"), 2) << "all but the forbidden one";
+  pass(2s);
+  send("10.1.0.1");
+  EXPECT_EQ(packets_on("first"), 1);
+  shell("ip link set static-far up");
+  pass(200ms);
+  shell("! ip neighbour | grep lladdr");
+}
+
+TEST_F(LinuxDriverTest, ACircuitCarriesWhatIsRoutedToADeadNextHopUntilThatAnswers) {
+  route_by_gateway();
+  light(kFirst);
+  for (const char* address : {"10.1.0.1", "fd00:1::1", "10.2.0.1", "fd00:2::1"}) send(address);
+  pass(3s);
+  EXPECT_EQ(packets_on("first"), 2);
+  EXPECT_EQ(packets_on("static"), 0) << "a switch would flood them";
+  EXPECT_THAT(faults(), testing::ElementsAre(testing::HasSubstr("next hop")));
+
+  // An answer to ARP, which the kernel would ignore just now.
+  constexpr auto kAnswer = std::to_array<std::uint8_t>(
+      {0, 1, 8, 0, 6, 4, 0, 2, 2, 0, 0, 0, 0, 9, 10, 200, 0, 1, 2, 0, 0, 0, 0, 0, 10, 0, 0, 1});
+  const sockaddr_ll to{
+      AF_PACKET, htons(0x0806), static_cast<int>(interface_index("static-far").value()), 0, 0, 6, {2}};
+  const auto resolved = [] {
+    Netlink route = Netlink::open(NETLINK_ROUTE).value();
+    return !retry_unresolved_gateway(route, find_route(route, "10.2.0.0/16"));
+  };
+  for (int tries = 0; tries < 4 && !resolved(); ++tries) {
+    sendto(taps_[0].get(), kAnswer.data(), kAnswer.size(), 0, reinterpret_cast<const sockaddr*>(&to),
+           sizeof(to));
+    pass(100ms);
+  }
+  ASSERT_TRUE(resolved());
+  EXPECT_EQ(link_to("10.2.0.1"), "static");
+}
+
+TEST_F(LinuxDriverTest, HidesNoDeadNextHopThatTheKernelWouldAvoid) {
+  shell(
+      "ip link set static arp on && ip neighbour add 10.200.0.2 lladdr 02:00:00:00:00:09 dev static && "
+      "ip route add 10.2.0.0/16 nexthop via 10.200.0.1 nexthop via 10.200.0.2 && "
+      "ip route add 10.1.0.0/16 via 10.200.0.1 && sysctl -qw net.ipv4.fib_multipath_use_neigh=1");
+  send("10.1.0.1");
+  pass(1s);
+  shell("! ip neighbour show 10.200.0.1 | grep lladdr");
 }
 
 TEST_F(LinuxDriverTest, AsksTheBridgeOfAStaticPortWhetherTheToRForwards) {

@@ -55,10 +55,6 @@ while True:
 """
 
 
-class CircuitCarriesNothing(AssertionError):
-    pass
-
-
 class Racks:
     """A cluster in a network namespace of its own. ToR 0 is a Linux ToR, and the others have sockets."""
 
@@ -177,8 +173,6 @@ def test_an_interface_that_is_down_or_missing_is_no_fault_while_its_port_or_spin
     wait_for_faults(missing)
 
 
-@pytest.mark.xfail(strict=True, raises=CircuitCarriesNothing,
-                   reason="bug 2414: circuits get a packet only once its static next hop has answered")
 def test_a_lit_circuit_carries_what_is_routed_to_a_dead_static_link(racks):
     def crossed():
         return json.loads(racks.run("ip", "-s", "-j", "link", "show", "far-ocs2"))[0]["stats64"]["rx"]["bytes"]
@@ -196,9 +190,7 @@ def test_a_lit_circuit_carries_what_is_routed_to_a_dead_static_link(racks):
     racks.run("ip", "neighbour", "flush", "dev", "static0", "nud", "all")  # A learnt entry would go with the carrier.
     wait_until(lambda: "static0 of ToR 0 has no carrier" in racks.heliostat("status", "--json", check=False))
     with racks.sending_to_tor_1():
-        if not carries(2):
-            assert racks.spines_of(0, 1) == {2}
-            raise CircuitCarriesNothing
+        assert carries(2)
 
 
 @pytest.fixture

@@ -107,8 +107,7 @@ class LinuxDriver final : public TorDriver {
 
   [[nodiscard]] Bytes free_buffer(TorId /*tor*/) const override {
     Bytes bytes = fabric_.buffer - static_queued();
-    for (std::uint32_t uplink = 0; uplink < drains_.size(); ++uplink)
-      bytes -= queued(steering_.links().uplink(uplink).index);
+    for (std::uint32_t uplink = 0; uplink < drains_.size(); ++uplink) bytes -= uplink_queue(uplink).waiting;
     return bytes;
   }
 
@@ -153,14 +152,20 @@ class LinuxDriver final : public TorDriver {
     return static_cast<std::uint32_t>(spine.value - fabric_.first_spine(SpineKind::kDemandAware));
   }
 
-  [[nodiscard]] QueueState queue_of(unsigned interface) const {
-    return queues_.contains(interface) ? queues_.at(interface) : QueueState();
+  [[nodiscard]] QueueState sum_of_queues(const std::set<unsigned>& interfaces) const {
+    QueueState sum;
+    for (const unsigned interface : interfaces) {
+      if (!queues_.contains(interface)) continue;
+      const QueueState& queue = queues_.at(interface);
+      sum = {sum.waiting + queue.waiting, sum.sent + queue.sent, sum.drops + queue.drops};
+    }
+    return sum;
   }
-  [[nodiscard]] Bytes queued(unsigned interface) const { return queue_of(interface).waiting; }
+  [[nodiscard]] QueueState uplink_queue(std::uint32_t uplink) const {
+    return sum_of_queues(steering_.links().uplink_queues(uplink));
+  }
   [[nodiscard]] Bytes static_queued() const {
-    Bytes bytes;
-    for (const unsigned interface : steering_.links().static_indexes()) bytes += queued(interface);
-    return bytes;
+    return sum_of_queues(steering_.links().static_queues()).waiting;
   }
 
   // A read that follows a late one too closely would show mostly noise.
@@ -203,10 +208,10 @@ class LinuxDriver final : public TorDriver {
 
   // The kernel counts packets, which are taken to have been full. A count that has fallen is of a new queue.
   void count_drops(const std::map<unsigned, QueueState>& states) {
-    for (const unsigned interface : steering_.links().indexes()) {
+    for (const unsigned interface : steering_.links().dropping_queues()) {
       const LinkState* link = steering_.links().find(interface);
       if (link == nullptr || !states.contains(interface) || !queues_.contains(interface)) continue;
-      const std::int64_t packets = std::int64_t{states.at(interface).drops} - queue_of(interface).drops;
+      const std::int64_t packets = std::int64_t{states.at(interface).drops} - queues_.at(interface).drops;
       if (packets > 0) dropped_ += Bytes(packets * link->mtu);
     }
   }
@@ -216,8 +221,7 @@ class LinuxDriver final : public TorDriver {
     for (std::uint32_t index = 0; index < uplinks.size(); ++index) {
       const TorId dst = steering_.far_end(index);
       uplinks[index] = {dst, steering_.leads_to_relay(index) && !drained_.has({.tor = dst}),
-                        queued(steering_.links().uplink(index).index) > Bytes(),
-                        steering_.unrouted_beyond(index)};
+                        uplink_queue(index).waiting > Bytes(), steering_.unrouted_beyond(index)};
     }
     if (first_hops_->wants_returns()) first_hops_->take_returns(now, steering_.read_returned());
     steering_.lend(first_hops_->review(now, uplinks, static_queued() > Bytes()));
@@ -227,7 +231,7 @@ class LinuxDriver final : public TorDriver {
   // card. So the queue must be empty and idle for a whole grace period, and then for the time that the card
   // may take. `before` is no later than the reading of the queues.
   bool has_drained(Time before, std::uint32_t uplink, Stopping& drain) const {
-    const QueueState queue = queue_of(steering_.links().uplink(uplink).index);
+    const QueueState queue = uplink_queue(uplink);
     const bool may_send = steering_.out_of_hand(uplink) || queue.waiting > Bytes();
     if (may_send || queue != drain.queue) drain = {queue};
     if (may_send) return false;

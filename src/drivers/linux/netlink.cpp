@@ -35,11 +35,6 @@ auto of_type(int type) {
   return [type](const nlattr* attribute) { return mnl_attr_get_type(attribute) == type; };
 }
 
-std::string bytes_in(const nlattr* attribute) {
-  if (attribute == nullptr) return {};
-  return {static_cast<const char*>(mnl_attr_get_payload(attribute)), mnl_attr_get_payload_len(attribute)};
-}
-
 std::string kind_of_link(const nlmsghdr& link) {
   const nlattr* info = find_attribute(link, sizeof(ifinfomsg), IFLA_LINKINFO);
   return info == nullptr ? "" : text_in(find_attribute(*info, {IFLA_INFO_KIND}));
@@ -199,6 +194,10 @@ const nlattr* find_attribute(const nlmsghdr& message, std::size_t header_bytes, 
                     mnl_nlmsg_get_payload_len(&message) - MNL_ALIGN(header_bytes), of_type(type));
 }
 
+const nlattr* find_attribute(std::string_view attributes, int type) {
+  return find_among(attributes.data(), attributes.size(), of_type(type));
+}
+
 const nlattr* find_attribute(const nlattr& nest, std::initializer_list<int> path) {
   const nlattr* found = &nest;
   for (const int type : path) {
@@ -218,6 +217,11 @@ void for_each_attribute(const nlattr* nest, const std::function<void(const nlatt
 
 std::uint32_t number_in(const nlattr* attribute) {
   return attribute == nullptr ? 0 : mnl_attr_get_u32(attribute);
+}
+
+std::string bytes_in(const nlattr* attribute) {
+  if (attribute == nullptr) return {};
+  return {static_cast<const char*>(mnl_attr_get_payload(attribute)), mnl_attr_get_payload_len(attribute)};
 }
 
 std::string text_in(const nlattr* attribute) {
@@ -283,6 +287,11 @@ const LinkState* find_link(const LinkStates& links, unsigned index) {
   return found == links.end() ? nullptr : &found->second;
 }
 
+// A gateway of the other family comes with that family's number first.
+std::string gateway_in(const nlattr* gateway, const nlattr* via) {
+  return via == nullptr ? bytes_in(gateway) : bytes_in(via).substr(sizeof(sa_family_t));
+}
+
 KernelRoute find_route(Netlink& route, const std::string& prefix) {
   const bool six = prefix.contains(':');
   const std::uint8_t family = six ? AF_INET6 : AF_INET;
@@ -297,10 +306,8 @@ KernelRoute find_route(Netlink& route, const std::string& prefix) {
   KernelRoute way;
   const Result<> found = route.dump(*request, [&](const nlmsghdr& message) {
     way.interface = number_in(find_attribute(message, sizeof(rtmsg), RTA_OIF));
-    // A gateway of the other family comes with that family's number first.
-    const std::string via = bytes_in(find_attribute(message, sizeof(rtmsg), RTA_VIA));
-    way.gateway = via.empty() ? bytes_in(find_attribute(message, sizeof(rtmsg), RTA_GATEWAY))
-                              : via.substr(sizeof(sa_family_t));
+    way.gateway = gateway_in(find_attribute(message, sizeof(rtmsg), RTA_GATEWAY),
+                             find_attribute(message, sizeof(rtmsg), RTA_VIA));
   });
   return found ? way : KernelRoute();
 }
@@ -358,28 +365,6 @@ std::vector<std::string> edges_within(const RouteEdges& edges, const std::string
     found.emplace_back(text.data());
   }
   return found;
-}
-
-bool retry_unresolved_gateway(Netlink& route, const KernelRoute& way) {
-  if (way.gateway.empty()) return false;
-  unsigned state = NUD_NONE;
-  const auto ask = [&](std::uint16_t type, std::uint8_t flags) {
-    alignas(nlmsghdr) std::array<char, 64> bytes{};
-    nlmsghdr* request = mnl_nlmsg_put_header(bytes.data());
-    request->nlmsg_type = type;
-    request->nlmsg_flags = NLM_F_REQUEST | NLM_F_ACK;
-    const std::uint8_t family = way.gateway.size() == sizeof(in_addr) ? AF_INET : AF_INET6;
-    *static_cast<ndmsg*>(mnl_nlmsg_put_extra_header(request, sizeof(ndmsg))) = {
-        .ndm_family = family, .ndm_ifindex = static_cast<int>(way.interface), .ndm_flags = flags};
-    mnl_attr_put(request, NDA_DST, way.gateway.size(), way.gateway.data());
-    // It fails for a neighbour that the kernel has never asked for.
-    std::ignore = route.dump(*request, [&](const nlmsghdr& message) {
-      state = static_cast<const ndmsg*>(mnl_nlmsg_get_payload(&message))->ndm_state;
-    });
-  };
-  ask(RTM_GETNEIGH, 0);
-  if (state == NUD_FAILED) ask(RTM_NEWNEIGH, NTF_USE);
-  return state == NUD_FAILED || state == NUD_INCOMPLETE;
 }
 
 bool is_interface_name(std::string_view name) {

@@ -40,12 +40,14 @@ class Netlink {
   std::vector<char> answer_;
 };
 
-// Both return null if there is none. `header_bytes` is the size of the bus's own header.
+// These three return null if there is none. `header_bytes` is the size of the bus's own header.
 const nlattr* find_attribute(const nlmsghdr& message, std::size_t header_bytes, int type);
 const nlattr* find_attribute(const nlattr& nest, std::initializer_list<int> path);
-// These three take null for an attribute with nothing in it.
+const nlattr* find_attribute(std::string_view attributes, int type);
+// These four take null for an attribute with nothing in it.
 void for_each_attribute(const nlattr* nest, const std::function<void(const nlattr*)>& each);
 std::uint32_t number_in(const nlattr* attribute);
+std::string bytes_in(const nlattr* attribute);
 std::string text_in(const nlattr* attribute);
 
 struct QueueState {
@@ -86,6 +88,8 @@ struct KernelRoute {
 
   friend auto operator<=>(const KernelRoute&, const KernelRoute&) = default;
 };
+// From a route's attributes RTA_GATEWAY and RTA_VIA, either of which may be null.
+std::string gateway_in(const nlattr* gateway, const nlattr* via);
 // How the ToR would send to the first address of a network, such as 10.1.0.0/16.
 KernelRoute find_route(Netlink& route, const std::string& prefix);
 
@@ -95,10 +99,6 @@ using RouteEdges = std::set<std::vector<std::uint8_t>>;
 RouteEdges read_route_edges(Netlink& route);
 // The first few of those that lie in a network, in the form that find_route() takes.
 std::vector<std::string> edges_within(const RouteEdges& edges, const std::string& prefix);
-
-// Returns whether the kernel has asked for the gateway's link address, and had no answer. If it has given up,
-// it is made to ask again, since it would otherwise notice a repair only when traffic comes.
-bool retry_unresolved_gateway(Netlink& route, const KernelRoute& way);
 
 // Whether Linux would take the name, and it needs no escaping in a rule.
 bool is_interface_name(std::string_view name);

@@ -7,6 +7,8 @@
 
 #include <array>
 #include <charconv>
+#include <cstring>
+#include <utility>
 
 #include "base/files.h"
 #include "drivers/linux/nft_message.h"
@@ -51,18 +53,19 @@ Result<> check_kernel(std::string_view release) {
                    kOldestKernel.second, release);
 }
 
-Result<NftTable> NftTable::create(std::string name, std::string_view body) {
+Result<NftTable> NftTable::create(std::string name, std::string_view body, Family family) {
   utsname system{};
   uname(&system);
   HELIO_TRY(check_kernel(system.release));
-  HELIO_TRY(run_nft(
-      fmt::format("table netdev {0}\ndelete table netdev {0}\ntable netdev {0} {{\n{1}}}\n", name, body)));
-  return extend(std::move(name));
+  HELIO_TRY(run_nft(fmt::format("table {2} {0}\ndelete table {2} {0}\ntable {2} {0} {{\n{1}}}\n", name, body,
+                                family == Family::kInet ? "inet" : "netdev")));
+  return extend(std::move(name), family);
 }
 
-Result<NftTable> NftTable::extend(std::string name) {
+Result<NftTable> NftTable::extend(std::string name, Family family) {
   NftTable table;
   table.name_ = std::move(name);
+  table.family_ = std::to_underlying(family);
   table.link_ = HELIO_TRY(Netlink::open(NETLINK_NETFILTER));
   return table;
 }
@@ -74,7 +77,7 @@ void NftTable::change(int type, const char* map, const Element& element) {
   const bool adds = type == NFT_MSG_NEWSETELEM;
   if (const auto count = expected_.elements.find(map); count != expected_.elements.end())
     adds ? ++count->second : --count->second;
-  NftMessage message(nft_message_type(type), adds ? NLM_F_CREATE : 0);
+  NftMessage message(nft_message_type(type), adds ? NLM_F_CREATE : 0, family_);
   message.put_name(NFTA_SET_ELEM_LIST_TABLE, name_.c_str());
   message.put_name(NFTA_SET_ELEM_LIST_SET, map);
   message.nest(NFTA_SET_ELEM_LIST_ELEMENTS, [&] {
@@ -91,7 +94,7 @@ void NftTable::change(int type, const char* map, const Element& element) {
 
 void NftTable::add_rule(const char* chain, const std::function<void(NftMessage&)>& put_expressions) {
   ++expected_.rules[chain];
-  NftMessage message(nft_message_type(NFT_MSG_NEWRULE), NLM_F_CREATE | NLM_F_APPEND);
+  NftMessage message(nft_message_type(NFT_MSG_NEWRULE), NLM_F_CREATE | NLM_F_APPEND, family_);
   message.put_name(NFTA_RULE_TABLE, name_.c_str());
   message.put_name(NFTA_RULE_CHAIN, chain);
   message.nest(NFTA_RULE_EXPRESSIONS, [&] { put_expressions(message); });
@@ -100,17 +103,17 @@ void NftTable::add_rule(const char* chain, const std::function<void(NftMessage&)
 
 void NftTable::remove_rules(const char* chain) {
   expected_.rules.erase(chain);
-  NftMessage message(nft_message_type(NFT_MSG_DELRULE), 0);
+  NftMessage message(nft_message_type(NFT_MSG_DELRULE), 0, family_);
   message.put_name(NFTA_RULE_TABLE, name_.c_str());
   message.put_name(NFTA_RULE_CHAIN, chain);
   queue(message);
 }
 
 void NftTable::add_ingress_chain(const char* chain, const char* interface) {
-  NftMessage table(nft_message_type(NFT_MSG_NEWTABLE), NLM_F_CREATE);
+  NftMessage table(nft_message_type(NFT_MSG_NEWTABLE), NLM_F_CREATE, family_);
   table.put_name(NFTA_TABLE_NAME, name_.c_str());
   queue(table);
-  NftMessage message(nft_message_type(NFT_MSG_NEWCHAIN), NLM_F_CREATE);
+  NftMessage message(nft_message_type(NFT_MSG_NEWCHAIN), NLM_F_CREATE, family_);
   message.put_name(NFTA_CHAIN_TABLE, name_.c_str());
   message.put_name(NFTA_CHAIN_NAME, chain);
   message.nest(NFTA_CHAIN_HOOK, [&] {
@@ -147,7 +150,7 @@ Result<NftTable::Census> NftTable::take_census() {
     return find_attribute(message, sizeof(nfgenmsg), type);
   };
   const auto list = [&](int type, const std::string& set, const auto& each) {
-    NftMessage request(nft_message_type(type), NLM_F_DUMP);
+    NftMessage request(nft_message_type(type), NLM_F_DUMP, family_);
     request.put_name(NFTA_TABLE_NAME, name_.c_str());
     if (!set.empty()) request.put_name(NFTA_SET_ELEM_LIST_SET, set.c_str());
     return link_.dump(*request.get(), [&](const nlmsghdr& message) {
@@ -183,7 +186,16 @@ bool NftTable::disturbed() {
 
 Result<> NftTable::read_counters(const char* set,
                                  const std::function<void(std::uint32_t, ByteCounter)>& each) {
-  NftMessage request(nft_message_type(NFT_MSG_GETSETELEM), NLM_F_DUMP);
+  return read_keys(set, [&](std::string_view key, ByteCounter bytes) {
+    std::uint32_t number = 0;
+    std::memcpy(&number, key.data(), std::min(sizeof(number), key.size()));
+    each(number, bytes);
+  });
+}
+
+Result<> NftTable::read_keys(const char* set,
+                             const std::function<void(std::string_view, ByteCounter)>& each) {
+  NftMessage request(nft_message_type(NFT_MSG_GETSETELEM), NLM_F_DUMP, family_);
   request.put_name(NFTA_SET_ELEM_LIST_TABLE, name_.c_str());
   request.put_name(NFTA_SET_ELEM_LIST_SET, set);
   return link_.dump(*request.get(), [&](const nlmsghdr& message) {
@@ -196,7 +208,7 @@ Result<> NftTable::read_counters(const char* set,
       const nlattr* key = find_attribute(*element, {NFTA_SET_ELEM_KEY, NFTA_DATA_VALUE});
       const nlattr* bytes =
           find_attribute(*element, {NFTA_SET_ELEM_EXPR, NFTA_EXPR_DATA, NFTA_COUNTER_BYTES});
-      if (key != nullptr && bytes != nullptr) each(mnl_attr_get_u32(key), {be64toh(mnl_attr_get_u64(bytes))});
+      if (key != nullptr && bytes != nullptr) each(bytes_in(key), {be64toh(mnl_attr_get_u64(bytes))});
     }
   });
 }

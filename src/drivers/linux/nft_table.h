@@ -13,10 +13,11 @@ class NftMessage;
 // Refuses a kernel that is too old. `release` is as `uname -r` prints it.
 Result<> check_kernel(std::string_view release);
 
-// A table of nftables' netdev family, whose maps change often. The `nft` program loads
-// it; changes go straight over netlink. The table outlives the process. One thread at a time.
+// A table of nftables, whose maps change often. The `nft` program loads it;
+// changes go straight over netlink. The table outlives the process. One thread at a time.
 class NftTable {
  public:
+  enum class Family : std::uint8_t { kInet = 1, kNetdev = 5 };  // The values are the kernel's.
   struct Element {
     boost::container::static_vector<std::uint32_t, 4> key;
     boost::container::static_vector<std::uint32_t, 2> value;  // In a map.
@@ -24,10 +25,10 @@ class NftTable {
   };
 
   // Replaces any table of that name, in one step. `body` is what nft takes between the table's braces.
-  static Result<NftTable> create(std::string name, std::string_view body);
+  static Result<NftTable> create(std::string name, std::string_view body, Family family = Family::kNetdev);
 
   // Adds to the table of that name as it is. If there is none, adding a chain makes it.
-  static Result<NftTable> extend(std::string name);
+  static Result<NftTable> extend(std::string name, Family family = Family::kNetdev);
 
   // These five wait for commit(). An element that is removed must be there, and one that is added must not
   // be there with another value.
@@ -47,6 +48,8 @@ class NftTable {
 
   // Passes on the key and the bytes of each element of a set whose elements have counters.
   Result<> read_counters(const char* set, const std::function<void(std::uint32_t, ByteCounter)>& each);
+  // The same for keys of any size.
+  Result<> read_keys(const char* set, const std::function<void(std::string_view, ByteCounter)>& each);
 
  private:
   struct Census {
@@ -63,6 +66,7 @@ class NftTable {
   void queue(const NftMessage& message);
 
   std::string name_;
+  std::uint8_t family_ = 0;
   Netlink link_;
   std::optional<Netlink> events_;
   Census expected_;

@@ -2,10 +2,11 @@
 
 #include <linux/rtnetlink.h>
 
+#include "drivers/linux/neighbours.h"
+
 namespace heliostat {
 namespace {
 
-constexpr Duration kTimeToResolve = 500ms;
 // A lookup takes a few microseconds. So a step holds the agent up for a fraction of a millisecond, and rounds
 // take a few percent of its time.
 constexpr int kLookupsInStep = 64;
@@ -43,9 +44,8 @@ void RouteWatch::check_ends(Time now, const RealTors& tors, const TorLinks& link
     const std::string network = fmt::format("{}, of ToR {}", prefix, dst);
     if (by != nullptr && well_routed != prefixes.end()) {
       if (by->carrier && !next_hop_is_dead(now, route)) continue;
-      faults_.push_back(fmt::format(
-          "ToR {} cannot reach its next hop on {} to {}, so not even their circuit carries that traffic",
-          self_, by->name, network));
+      faults_.push_back(
+          fmt::format("ToR {} cannot reach its next hop on {} to {}", self_, by->name, network));
     } else if (!counted) {
       limits_.push_back(by == nullptr
                             ? fmt::format("ToR {} has no route to {}", self_, network)

@@ -5,14 +5,6 @@
 namespace heliostat {
 namespace {
 
-// Nothing tells whether a tunnel enciphers, or runs inside something that does. So any interface counts as
-// one unless its kind is known to send frames as they are. A card has no kind.
-bool is_tunnel(const LinkState& link) {
-  constexpr auto kPlain = std::to_array<std::string_view>(
-      {"", "bond", "bridge", "dsa", "dummy", "ipvlan", "macvlan", "netkit", "team", "veth", "vlan"});
-  return !link.ethernet || std::ranges::count(kPlain, link.kind) == 0;
-}
-
 // A bridge may flood a packet to several ports, so it is taken before that.
 const LinkState& exit_of(const LinkState& port, const RealTor& tor, const LinkStates& links) {
   const LinkState* master = find_link(links, port.master);
@@ -22,20 +14,6 @@ const LinkState& exit_of(const LinkState& port, const RealTor& tor, const LinkSt
   const bool floods = master != nullptr && master->kind == "bridge" &&
                       std::ranges::count_if(tor.static_interfaces, is_sibling) > 1;
   return floods ? *master : port;
-}
-
-// The interface, and all that its frames may pass on their way out, as far as any tunnel.
-std::vector<const LinkState*> way_out(const LinkState& exit, const LinkStates& links) {
-  std::vector<const LinkState*> way{&exit};
-  for (std::size_t next = 0; next < way.size(); ++next) {
-    const LinkState& upper = *way[next];
-    if (is_tunnel(upper)) continue;
-    for (const auto& [name, link] : links) {
-      const bool beneath = link.master == upper.index || link.index == upper.lower;
-      if (beneath && std::ranges::count(way, link.index, &LinkState::index) == 0) way.push_back(&link);
-    }
-  }
-  return way;
 }
 
 // What a packet that is diverted at `exit` would bypass without the operator's leave. Empty if nothing.
@@ -54,6 +32,27 @@ Result<std::string> find_protection(const LinkState& exit, const RealTor& tor, c
 }
 
 }  // namespace
+
+// Nothing tells whether a tunnel enciphers, or runs inside something that does. So any interface counts as
+// one unless its kind is known to send frames as they are. A card has no kind.
+bool is_tunnel(const LinkState& link) {
+  constexpr auto kPlain = std::to_array<std::string_view>(
+      {"", "bond", "bridge", "dsa", "dummy", "ipvlan", "macvlan", "netkit", "team", "veth", "vlan"});
+  return !link.ethernet || std::ranges::count(kPlain, link.kind) == 0;
+}
+
+std::vector<const LinkState*> way_out(const LinkState& exit, const LinkStates& links) {
+  std::vector<const LinkState*> way{&exit};
+  for (std::size_t next = 0; next < way.size(); ++next) {
+    const LinkState& upper = *way[next];
+    if (is_tunnel(upper)) continue;
+    for (const auto& [name, link] : links) {
+      const bool beneath = link.master == upper.index || link.index == upper.lower;
+      if (beneath && std::ranges::count(way, link.index, &LinkState::index) == 0) way.push_back(&link);
+    }
+  }
+  return way;
+}
 
 Result<StaticExits> choose_exits(const RealTor& tor, TorId self, const LinkStates& links,
                                  const std::set<unsigned>& enciphering, EgressFilters& filters) {

@@ -13,6 +13,10 @@ struct StaticExits {
   std::vector<std::string> limits;   // A clause for each of those.
 };
 
+bool is_tunnel(const LinkState& link);
+// The interface, and all that its frames may pass on their way out, as far as any tunnel.
+std::vector<const LinkState*> way_out(const LinkState& exit, const LinkStates& links);
+
 // `enciphering` has the indexes of the cards that do IPsec themselves.
 Result<StaticExits> choose_exits(const RealTor& tor, TorId self, const LinkStates& links,
                                  const std::set<unsigned>& enciphering, EgressFilters& filters);

@@ -13,6 +13,8 @@ constexpr Duration kLinksPeriod = 100ms;  // The kernel does not announce every 
 constexpr Duration kTrustInCount = 10s;
 constexpr int kLoadsAtOnce = 3;
 constexpr Duration kReloadPause = 500ms;
+constexpr Duration kFirewallPeriod = 100ms;
+constexpr Duration kFirewallReloadPause = 10s;
 
 }  // namespace
 
@@ -23,6 +25,7 @@ Steering::Steering(const RealTors& tors, TorId self, TorClocks clocks, CounterRu
       self_(self),
       clocks_(std::move(clocks)),
       counting_(counting),
+      firewall_(tors[self].circuit_interfaces.size()),
       uplinks_(tors[self].circuit_interfaces.size()),
       counters_(tors.size() + 1) {}
 
@@ -32,6 +35,7 @@ Result<Steering> Steering::create(const RealTors& tors, TorId self, TorClocks cl
   steering.link_events_ = HELIO_TRY(Netlink::open(NETLINK_ROUTE, {RTNLGRP_LINK, RTNLGRP_TC}));
   steering.filters_ = HELIO_TRY(EgressFilters::open());
   steering.routes_ = HELIO_TRY(RouteWatch::open(self, tors[self].relay));
+  steering.stand_ins_ = HELIO_TRY(StandIns::open());
   const TorLinks links(tors[self], self, HELIO_TRY(read_links(steering.route_)), {});
   if (std::ranges::max(links.indexes()) == 0)
     HELIO_TRY(interface_index(tors[self].static_interfaces.front()));
@@ -42,6 +46,7 @@ Result<Steering> Steering::create(const RealTors& tors, TorId self, TorClocks cl
   steering.take_new_endpoints();
   steering.reload();
   if (steering.failure_) return std::unexpected(*steering.failure_);
+  steering.watch_firewall();
   return steering;
 }
 
@@ -91,6 +96,7 @@ void Steering::mend() {
   if (clocks_.agent() >= reload_at_) reload();
   if (failure_) return;
   if (link_events_.take_any_events() || offloads_.changed() || clocks_.agent() >= links_due_) follow_links();
+  if (!failure_ && clocks_.agent() >= firewall_due_) watch_firewall();
   if (tors_[self_].relay) routes_.advance(clocks_.agent(), tors_, links_);
   if (!failure_ && table_.disturbed()) check(failed("another program has changed its nftables table"));
 }
@@ -103,6 +109,7 @@ void Steering::follow_links() {
   if (take_new_endpoints() || !links->same_interfaces(links_)) return reload();
   links_ = *std::move(links);
   check_routes();
+  review_stand_ins();
   if (const Result<> done = limit(); !done) return check(done);
   for (const Uplink& uplink : uplinks_) {
     steer(uplink.dst);
@@ -136,6 +143,32 @@ void Steering::check_routes() {
       ends.push_back({uplink.dst, counters_[uplink.dst].changed_at > now - kTrustInCount});
   }
   routes_.check_ends(now, tors_, links_, ends);
+}
+
+void Steering::review_stand_ins() {
+  stand_ins_.review(clocks_.agent(), links_, [this] {
+    std::set<std::string> addresses;
+    // A table that cannot be read is loaded again by whatever uses it next.
+    std::ignore = table_.read_keys(
+        kAnsweredSet, [&](std::string_view address, ByteCounter /*bytes*/) { addresses.emplace(address); });
+    return addresses;
+  });
+}
+
+// Circuits work without this table. It is loaded a period after it went, so that the agent is not held up by
+// two loads at once.
+void Steering::watch_firewall() {
+  firewall_due_ = clocks_.agent() + kFirewallPeriod;
+  if (firewall_counts_) {
+    const Result<FirewallCounts::Period> period = firewall_counts_->read(links_);
+    if (period) firewall_.take(clocks_.agent(), period->uplinks, period->statics);
+    if (!period) firewall_counts_.reset();
+    return;
+  }
+  Result<FirewallCounts> loaded = FirewallCounts::load(tors_[self_], self_, links_);
+  if (!loaded && firewall_failure_) firewall_due_ = clocks_.agent() + kFirewallReloadPause;
+  firewall_failure_ = loaded ? std::nullopt : std::optional(loaded.error());
+  if (loaded) firewall_counts_ = *std::move(loaded);
 }
 
 void Steering::check(const Result<>& outcome) {
@@ -263,13 +296,38 @@ std::vector<TorId> Steering::read_returned() {
 
 Intake Steering::intake(std::uint32_t uplink) const {
   Intake intake = failure_ ? Intake::nothing() : links_.intake(uplink);
+  const FirewallWatch::Closure closure = firewall_.closure(clocks_.agent(), uplink);
+  intake.ipv4 = intake.ipv4 && !closure.ipv4;
+  intake.ipv6 = intake.ipv6 && !closure.ipv6;
+  intake.transit = intake.transit && !closure.transit;
   if (intake.transit) intake.unrouted = routes_.unrouted(intake);
-  return intake;
+  return unless_useless(tors_[self_], intake);
+}
+
+std::optional<std::string> Steering::firewall_clause(std::uint32_t uplink, bool certain) const {
+  const FirewallWatch::Closure closure = firewall_.closure(clocks_.agent(), uplink);
+  const bool own = closure.ipv4 || closure.ipv6;
+  if (closure.certain != certain || !(own || (closure.transit && tors_[self_].relay))) return std::nullopt;
+  const std::string_view family = closure.ipv4 ? "IPv4" : "IPv6";
+  return fmt::format("{} brings {} packets that the firewall {}", links_.title(uplink),
+                     own ? family : "relayed", certain ? "drops" : "may be dropping");
+}
+
+std::optional<std::string> Steering::fault(std::uint32_t uplink) const {
+  std::optional<std::string> clause = links_.fault(uplink, uplinks_[uplink].dst != kNoTor);
+  return clause ? clause : firewall_clause(uplink, true);
 }
 
 std::vector<std::string> Steering::limits() const {
   std::vector<std::string> found = links_.limits();
   std::ranges::copy(routes_.limits(), std::back_inserter(found));
+  for (std::uint32_t uplink = 0; uplink < uplinks_.size(); ++uplink) {
+    if (std::optional<std::string> clause = firewall_clause(uplink, false))
+      found.push_back(*std::move(clause));
+  }
+  if (firewall_failure_)
+    found.push_back(
+        fmt::format("ToR {} cannot count what its firewall drops: {}", self_, firewall_failure_->message));
   return found;
 }
 

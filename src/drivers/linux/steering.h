@@ -1,8 +1,10 @@
 #pragma once
 
+#include "drivers/linux/firewall_counts.h"
 #include "drivers/linux/grace_period.h"
 #include "drivers/linux/ipsec_offloads.h"
 #include "drivers/linux/route_watch.h"
+#include "drivers/linux/stand_ins.h"
 #include "drivers/linux/steering_rules.h"
 
 namespace heliostat {
@@ -63,9 +65,7 @@ class Steering {
   [[nodiscard]] std::vector<std::string> faults() const;
   // Why some traffic stays off the circuits, a clause each.
   [[nodiscard]] std::vector<std::string> limits() const;
-  [[nodiscard]] std::optional<std::string> fault(std::uint32_t uplink) const {
-    return links_.fault(uplink, uplinks_[uplink].dst != kNoTor);
-  }
+  [[nodiscard]] std::optional<std::string> fault(std::uint32_t uplink) const;
   std::vector<std::string> take_notes() { return std::exchange(notes_, {}); }
 
  private:
@@ -87,6 +87,9 @@ class Steering {
   bool take_new_endpoints();
   Result<TorLinks> read_tor_links();
   void check_routes();
+  void review_stand_ins();
+  void watch_firewall();
+  [[nodiscard]] std::optional<std::string> firewall_clause(std::uint32_t uplink, bool certain) const;
   Result<> load();
   void reload();
   void check(const Result<>& outcome);
@@ -107,6 +110,11 @@ class Steering {
   EgressFilters filters_;
   IpsecOffloads offloads_;
   RouteWatch routes_;
+  StandIns stand_ins_;
+  std::optional<FirewallCounts> firewall_counts_;
+  std::optional<Error> firewall_failure_;  // Of the last load of its table.
+  FirewallWatch firewall_;
+  Time firewall_due_ = kLongAgo;
   TorLinks links_;
   Time links_due_ = kLongAgo;
   std::optional<Error> failure_;  // Of the last load. The rules are then unknown.

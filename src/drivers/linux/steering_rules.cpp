@@ -6,6 +6,7 @@
 
 #include <bit>
 
+#include "drivers/linux/neighbours.h"
 #include "drivers/linux/nft_steps.h"
 
 namespace heliostat {
@@ -84,19 +85,55 @@ set {ip}_servers {{ typeof {ip} saddr . {ip} {hops}; size {pairs}; flags dynamic
                      fmt::arg("pairs", kMostTransitPairs));
 }
 
+// The rack's servers may enter by a static interface, as a packet does that comes back from a relay. That one
+// is of a flow that has just left by a circuit, and has a slightly lower hop limit than its server gives.
+// Rules cannot compare two limits, so flows are noted by which of the usual first limits theirs lies below.
+//
+// A packet that cannot be noted, as when a set is full, counts as a return. A return that passes for a
+// server's packet has a yet lower limit the next time, so no loop lasts.
+std::string return_rules(const IpFamily& family) {
+  std::string sets;
+  std::string leaving;
+  std::string entering;
+  const std::string flow = fmt::format("{0} saddr . {0} daddr . @th,0,32", family.word);
+  const std::string limit = fmt::format("{} {}", family.word, family.hop_limit);
+  const std::string note =
+      fmt::format("update @{0}_servers {{ {0} saddr . {1} }} accept", family.word, limit);
+  for (const auto& [least, most] : {std::pair{0, 64}, {65, 128}, {129, 255}}) {
+    const std::string set = family.named(fmt::format("flows_{}", most));
+    const std::string within = fmt::format("{} {}-{}", limit, least, most);
+    sets += fmt::format("set {} {{ typeof {}; size {}; flags dynamic, timeout; timeout 1s; }}\n", set, flow,
+                        kMostTransitPairs);
+    leaving += fmt::format("{} update @{} {{ {} }}\n", within, set, flow);
+    entering += fmt::format("{0} {1} != @{2} update @{2} {{ {1} }} {3}\n", within, flow, set, note);
+  }
+  return fmt::format(R"({sets}
+chain {ip}_returned {{ }}
+chain {ip}_leave {{
+  {ip} saddr != @{ip}_own return
+  update @{ip}_diverted {{ {ip} saddr }}
+  {leaving}
+}}
+chain {ip}_own_entry {{
+  {ip} saddr != @{ip}_diverted {note}
+  {ip} saddr . {limit} @{ip}_servers {note}
+  {entering}
+  goto {ip}_returned
+}}
+)",
+                     fmt::arg("ip", family.word), fmt::arg("sets", sets), fmt::arg("leaving", leaving),
+                     fmt::arg("entering", entering), fmt::arg("note", note), fmt::arg("limit", limit));
+}
+
 // An egress hook cannot see where a packet came in. So the addresses of what other racks send through this
 // one are noted as it enters, by a static interface or by a circuit.
 //
 // Only a packet from the rack's own networks takes a relay, since only such a one is recognised if it comes
 // back. It takes none if it can hardly spare the hop, or if its limit of 255 is to prove that it had none.
-//
-// The rack's servers may enter by a static interface too. So the hop limits with which a server's packets
-// enter are noted while none of them is on a circuit. One that comes back from a relay has a lower limit.
 std::string family_chains(const IpFamily& family) {
   return fmt::format(R"(
 chain {ip}_divert {{ }}
 chain {ip}_count {{ }}
-chain {ip}_returned {{ }}
 chain {ip}_borrow {{
   {ip} saddr != @{ip}_own goto {ip}_divert
   {ip} {hops} != 8-254 goto {ip}_divert
@@ -113,12 +150,6 @@ chain {ip}_meter {{
   {ip} saddr . {ip} daddr @{ip}_relayed accept
   {ip} saddr . {ip} daddr @{ip}_passing accept
 }}
-chain {ip}_own_entry {{
-  {ip} saddr @{ip}_diverted {ip} saddr . {ip} {hops} != @{ip}_servers goto {ip}_returned
-  update @{ip}_servers {{ {ip} saddr . {ip} {hops} }} accept
-  goto {ip}_returned
-}}
-chain {ip}_leave {{ {ip} saddr @{ip}_own update @{ip}_diverted {{ {ip} saddr }}; }}
 chain {ip}_enter {{
   {ip} daddr @{ip}_own accept
   {ip} saddr @{ip}_own goto {ip}_own_entry
@@ -131,7 +162,8 @@ chain {ip}_receive {{ {ip} daddr != @{ip}_own update @{ip}_relayed {{ {ip} saddr
 
 // A circuit runs one way, so no neighbour can be resolved over it. Frames go to the broadcast address, and
 // the receiver takes them as its own. The multicast of an interface with IPv6 on would enter dark links.
-// A VLAN tag would cross the circuit too, and the receiver would discard its frame.
+// A VLAN tag would cross the circuit too, and the receiver would discard its frame. A switch would flood a
+// frame for a stand-in's address.
 std::string hooks(const TorLinks& links, bool relay) {
   std::string text;
   const auto hook = [&](std::string_view job, const std::vector<std::string>& names, std::string_view kind,
@@ -142,17 +174,21 @@ std::string hooks(const TorLinks& links, bool relay) {
     }
   };
   const auto by_family = [](std::string_view job) {
-    return fmt::format("meta protocol ip goto ip_{0}\nmeta protocol ip6 goto ip6_{0}\n", job);
+    return fmt::format("meta protocol ip jump ip_{0}\nmeta protocol ip6 jump ip6_{0}\n", job);
   };
   const TorLinks::Hooks& at = links.hooks();
   hook("receive", at.circuits, "ingress", 0, "meta pkttype set host\n" + by_family("receive"));
   hook("hush", at.circuits, "egress", 0, "ip6 daddr ff00::/8 drop\n" + (relay ? by_family("leave") : ""));
-  hook("enter", at.entrances, "ingress", kLastPriority, by_family("enter"));
+  hook("enter", at.entrances, "ingress", kLastPriority,
+       by_family("enter") +
+           fmt::format("arp operation reply update @{} {{ arp saddr ip counter }}\n", kAnsweredSet));
   const std::string exempt = fmt::format(
       "meta oiftype ether @ll,96,16 {{ {}, {} }} accept\n"
       "tcp sport @cluster_ports accept\ntcp dport @cluster_ports accept\n",
       ETH_P_8021Q, ETH_P_8021AD);
-  hook("send", at.exits, "egress", kLastPriority, exempt + by_family("send"));
+  hook("send", at.exits, "egress", kLastPriority,
+       exempt + by_family("send") +
+           fmt::format("meta oiftype ether @ll,0,48 0x{:02x} drop\n", fmt::join(kStandInAddress, "")));
   hook("meter", at.guarded_exits, "egress", kLastPriority, exempt + by_family("meter"));
   return text;
 }
@@ -168,21 +204,23 @@ std::string fixed_rules(const RealTors& tors, TorId self, const TorLinks& links,
   for (const auto& [host, port] : tors[self].cluster_endpoints) {
     if (host.empty()) ports += fmt::format("{}, ", port);
   }
-  text += fmt::format(R"(
+  text += fmt::format(
+      R"(
 map {circuits} {{ typeof meta time . meta mark . meta mark : meta mark . meta mark; }}
 set {leases} {{ typeof meta time . meta mark; flags timeout; }}
 set {counters} {{ type mark; size {entries}; flags dynamic, timeout; timeout {life}ms; gc-interval 100ms; }}
 set recent {{ type mark; size {entries}; flags dynamic, timeout; timeout {life}ms; gc-interval 100ms; }}
 set {returned} {{ type mark; size {entries}; flags dynamic, timeout; timeout 1s; }}
+set {answered} {{ type ipv4_addr; size 65535; flags dynamic, timeout; timeout 500ms; }}
 map uplinks {{ type mark : verdict; {uplinks} }}
 set cluster_ports {{ type inet_service; {ports} }}
 )",
-                      fmt::arg("circuits", kCircuitsMap), fmt::arg("leases", kLeasesSet),
-                      fmt::arg("counters", kCountersSet), fmt::arg("returned", kReturnedSet),
-                      fmt::arg("entries", kRecentEntriesPerTor * tors.size()),
-                      fmt::arg("life", counting.life / 1ms), fmt::arg("uplinks", elements_clause(uplinks)),
-                      fmt::arg("ports", elements_clause(ports)));
-  for (const IpFamily& family : kIpFamilies) text += address_sets(tors, self, family) + family_chains(family);
+      fmt::arg("circuits", kCircuitsMap), fmt::arg("leases", kLeasesSet), fmt::arg("counters", kCountersSet),
+      fmt::arg("returned", kReturnedSet), fmt::arg("answered", kAnsweredSet),
+      fmt::arg("entries", kRecentEntriesPerTor * tors.size()), fmt::arg("life", counting.life / 1ms),
+      fmt::arg("uplinks", elements_clause(uplinks)), fmt::arg("ports", elements_clause(ports)));
+  for (const IpFamily& family : kIpFamilies)
+    text += address_sets(tors, self, family) + return_rules(family) + family_chains(family);
   return text + hooks(links, tors[self].relay);
 }
 

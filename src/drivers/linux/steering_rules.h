@@ -50,6 +50,8 @@ inline constexpr const char* kLeasesSet = "leases";
 inline constexpr const char* kCountersSet = "sent";  // By ToR.
 // The ToRs for which the rack's own packets have just come back to it. The kernel lends no flows to those.
 inline constexpr const char* kReturnedSet = "returned";
+// The IPv4 addresses that have just answered ARP on a static interface.
+inline constexpr const char* kAnsweredSet = "answered";
 
 // Uplinks are numbered as in RealTor::circuit_interfaces.
 NftTable::Element circuit_element(TorId dst, std::uint32_t bucket, std::uint32_t uplink);

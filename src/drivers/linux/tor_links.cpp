@@ -3,6 +3,11 @@
 #include <algorithm>
 
 namespace heliostat {
+namespace {
+
+bool is_ipv6_prefix(const std::string& prefix) { return prefix.contains(':'); }
+
+}  // namespace
 
 TorLinks::TorLinks(const RealTor& tor, TorId self, LinkStates links, StaticExits exits)
     : links_(std::move(links)),
@@ -12,7 +17,8 @@ TorLinks::TorLinks(const RealTor& tor, TorId self, LinkStates links, StaticExits
     const LinkState state = links_.contains(name) ? links_.at(name) : LinkState();
     indexes_.push_back(state.index);
     if (state.index != 0) hooked.push_back(state.name);
-    return Link{fmt::format("{} interface {} of ToR {}", kind, name, self), state, Intake::nothing()};
+    return Link{fmt::format("{} interface {} of ToR {}", kind, name, self), state, Intake::nothing(),
+                find_queues(state)};
   };
   for (const std::string& name : tor.static_interfaces) {
     const Link link = take("static", name, hooks_.entrances);
@@ -24,6 +30,8 @@ TorLinks::TorLinks(const RealTor& tor, TorId self, LinkStates links, StaticExits
       routed = master;
       over_statics_.push_back(routed->index);
     }
+    if (routed->index != 0) routed_statics_.insert(routed->index);
+    static_queues_.insert(link.queues.begin(), link.queues.end());
     static_mtu_ = std::max(static_mtu_, link.state.mtu);
     forwards_ipv4_ = forwards_ipv4_ || routed->forwards_ipv4;
     forwards_ipv6_ = forwards_ipv6_ || routed->forwards_ipv6;
@@ -40,12 +48,37 @@ TorLinks::TorLinks(const RealTor& tor, TorId self, LinkStates links, StaticExits
   }
 }
 
+std::set<unsigned> TorLinks::find_queues(const LinkState& link) {
+  std::set<unsigned> queues;
+  if (link.index == 0) return queues;
+  for (const LinkState* passed : way_out(link, links_)) {
+    queues.insert(passed->index);
+    if (!is_tunnel(*passed)) continue;
+    for (const auto& [name, any] : links_) dropping_queues_.insert(any.index);
+  }
+  dropping_queues_.insert(queues.begin(), queues.end());
+  return queues;
+}
+
+std::vector<const LinkState*> TorLinks::routed_statics() const {
+  std::vector<const LinkState*> found;
+  found.reserve(routed_statics_.size());
+  for (const unsigned index : routed_statics_) found.push_back(find(index));
+  return found;
+}
+
+// A bridge would send a frame for an unknown address to all its ports, the servers' too.
+bool TorLinks::diverts_from(const LinkState& routed) const {
+  return std::ranges::any_of(hooks_.exits, [&](const std::string& name) {
+    return name == routed.name || (links_.at(name).master == routed.index && routed.kind != "bridge");
+  });
+}
+
 // A family in which the ToR has no network is not worth a note. But it is judged too, as a sender may have
 // read a later tors.toml.
 Intake TorLinks::judge(const RealTor& tor, const Link& link) {
-  const auto six = [](const std::string& prefix) { return prefix.contains(':'); };
-  const bool has_ipv6 = std::ranges::any_of(tor.prefixes, six);
-  const bool has_ipv4 = !std::ranges::all_of(tor.prefixes, six);
+  const bool has_ipv6 = std::ranges::any_of(tor.prefixes, is_ipv6_prefix);
+  const bool has_ipv4 = !std::ranges::all_of(tor.prefixes, is_ipv6_prefix);
   const auto limited = [&](bool holds, bool matters, std::string_view why) {
     if (holds && matters) limits_.push_back(fmt::format("{} {}", link.title, why));
     return holds;
@@ -63,8 +96,13 @@ Intake TorLinks::judge(const RealTor& tor, const Link& link) {
       tor.relay &&
       !limited(intake.ipv4 && !state.forwards_ipv4, true, "relays nothing, as it does not forward IPv4") &&
       !limited(intake.ipv6 && !state.forwards_ipv6, true, "relays nothing, as it does not forward IPv6");
-  // A circuit that brings anything counts as lit, and so may replace one that works. Only IPv6 is optional.
-  return (has_ipv4 ? intake.ipv4 : has_ipv6 && intake.ipv6) ? intake : Intake::nothing(InterfaceState::kUp);
+  return unless_useless(tor, intake);
+}
+
+Intake unless_useless(const RealTor& tor, Intake intake) {
+  const bool has_ipv4 = !std::ranges::all_of(tor.prefixes, is_ipv6_prefix);
+  const bool useful = has_ipv4 ? intake.ipv4 : !tor.prefixes.empty() && intake.ipv6;
+  return useful ? intake : Intake::nothing(intake.interface);
 }
 
 Intake TorLinks::sendable(std::uint32_t index, Intake receiver) const {

@@ -7,6 +7,10 @@
 
 namespace heliostat {
 
+// A circuit that brings anything counts as lit, and so may replace one that works. So a ToR takes nothing
+// unless it takes IPv4, or has only IPv6 networks and takes that.
+Intake unless_useless(const RealTor& tor, Intake intake);
+
 // One reading of a Linux ToR's interfaces, and what follows from it for circuits. Uplinks are numbered as in
 // RealTor::circuit_interfaces.
 class TorLinks {
@@ -29,6 +33,7 @@ class TorLinks {
   // Any interface of the machine, or null.
   [[nodiscard]] const LinkState* find(unsigned index) const { return find_link(links_, index); }
 
+  [[nodiscard]] std::size_t uplink_count() const { return uplinks_.size(); }
   [[nodiscard]] const LinkState& uplink(std::uint32_t index) const { return uplinks_[index].state; }
   // The indexes of the static interfaces, and then those of the uplinks. 0 stands for a missing one.
   [[nodiscard]] const std::vector<unsigned>& indexes() const { return indexes_; }
@@ -40,10 +45,24 @@ class TorLinks {
     return std::span(indexes_).first(indexes_.size() - uplinks_.size());
   }
 
+  // The interfaces in whose queues packets may wait or be dropped. A VLAN or a bridge has no queue of its
+  // own, so these include all that lie beneath.
+  [[nodiscard]] const std::set<unsigned>& static_queues() const { return static_queues_; }
+  [[nodiscard]] const std::set<unsigned>& uplink_queues(std::uint32_t index) const {
+    return uplinks_[index].queues;
+  }
+  // All of those. Nothing says which card a tunnel uses, so then every interface is among them.
+  [[nodiscard]] const std::set<unsigned>& dropping_queues() const { return dropping_queues_; }
+
   // Whether what is routed to this interface passes a static one.
   [[nodiscard]] bool leads_to_static(unsigned index) const {
     return index != 0 && std::ranges::count(over_statics_, index) > 0;
   }
+  // The interfaces that routes to other racks name: the static ones, or the bonds and bridges that they are
+  // in.
+  [[nodiscard]] std::vector<const LinkState*> routed_statics() const;
+  // Whether all that one of those sends reaches rules that may divert it, whatever its link address.
+  [[nodiscard]] bool diverts_from(const LinkState& routed) const;
   [[nodiscard]] bool can_send(std::uint32_t index) const {
     return uplink(index).carrier && uplink(index).ethernet;
   }
@@ -52,6 +71,7 @@ class TorLinks {
   [[nodiscard]] Intake intake(std::uint32_t index) const { return uplinks_[index].intake; }
   // What may be sent on the uplink to such a receiver. It limits the size only if a larger packet can occur.
   [[nodiscard]] Intake sendable(std::uint32_t index, Intake receiver) const;
+  [[nodiscard]] const std::string& title(std::uint32_t index) const { return uplinks_[index].title; }
   // These are clauses for `status`. A port with no circuit may well have no carrier.
   [[nodiscard]] const std::vector<std::string>& limits() const { return limits_; }
   [[nodiscard]] const std::vector<std::string>& missing_statics() const { return missing_statics_; }
@@ -66,8 +86,10 @@ class TorLinks {
     std::string title;
     LinkState state;
     Intake intake;
+    std::set<unsigned> queues;
   };
 
+  std::set<unsigned> find_queues(const LinkState& link);
   Intake judge(const RealTor& tor, const Link& link);
 
   LinkStates links_;
@@ -76,8 +98,11 @@ class TorLinks {
   std::vector<unsigned> indexes_;
 
   std::vector<unsigned> over_statics_;  // The static interfaces, and the bonds and bridges that they are in.
-  std::uint32_t static_mtu_ = 0;        // The largest.
-  bool forwards_ipv4_ = false;          // These two are from some static interface.
+  std::set<unsigned> routed_statics_;
+  std::set<unsigned> static_queues_;
+  std::set<unsigned> dropping_queues_;
+  std::uint32_t static_mtu_ = 0;  // The largest.
+  bool forwards_ipv4_ = false;    // These two are from some static interface.
   bool forwards_ipv6_ = false;
   std::vector<std::string> dead_statics_;
   std::vector<std::string> missing_statics_;

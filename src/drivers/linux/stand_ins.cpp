@@ -1,0 +1,71 @@
+#include "drivers/linux/stand_ins.h"
+
+#include <linux/rtnetlink.h>
+
+#include <optional>
+#include <utility>
+
+namespace heliostat {
+namespace {
+
+constexpr Duration kStandInRenewal = 1s;  // As often as the kernel would ask.
+constexpr Duration kLeastGatewayRest = 100ms;
+constexpr Duration kRestPerGateway = 10ms;
+
+}  // namespace
+
+Result<StandIns> StandIns::open() {
+  StandIns made;
+  made.route_ = HELIO_TRY(Netlink::open(NETLINK_ROUTE));
+  made.route_events_ =
+      HELIO_TRY(Netlink::open(NETLINK_ROUTE, {RTNLGRP_LINK, RTNLGRP_IPV4_ROUTE, RTNLGRP_IPV6_ROUTE}));
+  return made;
+}
+
+void StandIns::review(Time now, const TorLinks& links,
+                      const std::function<std::set<std::string>()>& answered) {
+  gateways_stale_ = route_events_.take_any_events() || gateways_stale_;
+  std::optional<std::set<std::string>> answers;
+  const std::map<KernelRoute, Silent> before = std::exchange(silent_, {});
+  for (const LinkState* link : links.routed_statics()) {
+    for (const auto& [way, state] : read_unresolved(route_, link->index)) {
+      Silent silent = before.contains(way) ? before.at(way) : Silent{now, link->carrier};
+      const bool stands = state == NeighbourState::kStandIn;
+      if (stands && !answers) answers = answered();
+      const bool carrier_is_back = !std::exchange(silent.carrier, link->carrier) && link->carrier;
+      if (carrier_is_back || (stands && answers->contains(way.gateway))) silent.since = now;
+      if (!links.diverts_from(*link) || !is_needed(now, way, link->carrier, silent.since)) {
+        if (stands) forget_neighbour(route_, way);
+        // A gateway that has been given up may only have been idle since.
+        if (stands || (silent.since == now && gateways_.contains(way))) ask_for_neighbour(route_, way);
+      } else if (!stands || now >= silent.renew_at) {
+        renew(way, stands && link->carrier);
+        silent.renew_at = now + kStandInRenewal;
+      }
+      silent_[way] = silent;
+    }
+  }
+}
+
+// With no carrier, nothing can answer. Otherwise a neighbour that is no gateway is just a host that is down.
+bool StandIns::is_needed(Time now, const KernelRoute& way, bool carrier, Time silent_since) {
+  if (gateways_stale_ && now >= gateways_due_) {
+    gateways_ = read_gateways(route_);
+    gateways_stale_ = false;
+    gateways_due_ = now + std::max(kLeastGatewayRest, std::ssize(gateways_) * kRestPerGateway);
+  }
+  const auto gateway = gateways_.find(way);
+  if (gateway == gateways_.end()) return !carrier;
+  return !gateway->second && (!carrier || now >= silent_since + kTimeToResolve);
+}
+
+// The kernel asks everybody only for a neighbour that it has no address of. It queues packets meanwhile.
+void StandIns::renew(const KernelRoute& way, bool asks) {
+  if (asks) {
+    forget_neighbour(route_, way);
+    ask_for_neighbour(route_, way);
+  }
+  enter_stand_in(route_, way);
+}
+
+}  // namespace heliostat
