@@ -145,7 +145,6 @@ class CapacityCommand final : public Command {
                              .controllers = first_replicas(fabric.consensus.replicas)}});
       Experiment& experiment = candidates.back().experiment;
       from_.start(experiment);
-      HELIO_TRY(leave_out_absent_tors(experiment));
       if (!policies_.empty() || sweep_.key == "planner.policy")
         experiment.choose_policy(fabric.planner.policy);
     }

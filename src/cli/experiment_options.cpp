@@ -1,7 +1,6 @@
 #include "cli/experiment_options.h"
 
 #include "formats/schedule_file.h"
-#include "formats/spread_rows.h"
 
 namespace heliostat {
 
@@ -10,19 +9,6 @@ void suggest_size(const Experiment& experiment) {
   if (named < 2 || named > experiment.fabric.tors / 2) return;
   fmt::print(stderr, "note: the default fabric has {} ToRs, and the trace names {}; --tors {} would fit it\n",
              experiment.fabric.tors, named, named);
-}
-
-Result<> leave_out_absent_tors(Experiment& experiment) {
-  const FittedTrace fitted = HELIO_TRY(spread_over_present_tors(experiment.trace, experiment.fabric));
-  if (fitted.trace.digest() != experiment.trace.digest())
-    experiment.written_digest = experiment.trace.digest();
-  experiment.trace = fitted.trace;
-  if (fitted.reaches_absent_tors) {
-    fmt::print(stderr,
-               "warning: the rows to * are too many, or have an id or wait, so absent racks get a share of "
-               "them, and the fabric may seem to carry more than it can\n");
-  }
-  return {};
 }
 
 std::vector<Option> ExperimentOptions::options() {
@@ -61,7 +47,6 @@ Result<Experiment> ExperimentOptions::read(Layout (*layout_for)(const Fabric&)) 
   experiment.plans_beside_schedule = !schedule.empty() && !policy.empty();
   from.start(experiment);
   if (rehearses) experiment.light_first_step_ahead();
-  HELIO_TRY(leave_out_absent_tors(experiment));
   if (!policy.empty()) experiment.choose_policy(experiment.fabric.planner.policy);
   if (fabric.empty() && !tors) suggest_size(experiment);
   return experiment;

@@ -14,8 +14,6 @@ inline Layout on_one_machine(const Fabric& fabric) { return live_layout(fabric.t
 
 // Idle ToRs still report, so a small trace on the default fabric takes far longer than it need. Says so.
 void suggest_size(const Experiment& experiment);
-// Keeps the trace's rows to `*` from the fabric's absent racks, or warns that it cannot.
-Result<> leave_out_absent_tors(Experiment& experiment);
 
 inline Option notices_option(std::string& path) {
   return {"--notices", &path, "What job schedulers announce of the trace, and when (CSV)"};

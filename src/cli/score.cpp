@@ -2,7 +2,6 @@
 #include "experiment/results/result_files.h"
 #include "experiment/results/score/circuits_file.h"
 #include "fabric/fabric_file.h"
-#include "formats/spread_rows.h"
 #include "runtime/system/process.h"
 
 namespace heliostat {
@@ -38,8 +37,7 @@ class ScoreCommand final : public Command {
   Result<> run() override {
     const ScoreOptions options = HELIO_TRY(score_options());
     const Fabric fabric = HELIO_TRY(load_fabric(fabric_path_, tors_));
-    const Trace written = HELIO_TRY(Trace::load(trace_path_, fabric.tors));
-    const Trace trace = HELIO_TRY(spread_over_present_tors(written, fabric)).trace;
+    const Trace trace = HELIO_TRY(Trace::load(trace_path_, fabric.tors));
     CircuitSorter circuits;
     HELIO_TRY(read_circuits_file(circuits_path_, circuits));
     HELIO_TRY(check_complete());

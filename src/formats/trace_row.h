@@ -32,8 +32,6 @@ struct TraceRow {
 
 // The flows of a collective share its line, so each has its number among them in the high bits of its own.
 inline constexpr unsigned kLineBits = 39;
-// Marks a stream that is one receiver's part of a row to all ToRs.
-inline constexpr std::uint64_t kPartOfSpreadLine = std::uint64_t{1} << 63U;
 constexpr std::uint64_t line_in_file(std::uint64_t line) { return line % (std::uint64_t{1} << kLineBits); }
 
 // One more than the highest ToR that the row names.

@@ -66,6 +66,7 @@ struct FlowFinished {
   // When its last byte arrived, by its source's clock and in the model: the batching of frames is not
   // counted.
   Time at;
+  std::uint8_t of_parts = 1;  // A flow to all ToRs has such an event for each of its parts.
 };
 // From a host that missed a deadline by kShortestStall or more, as when its process was stopped.
 struct HostStalled {

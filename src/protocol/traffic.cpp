@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <iterator>
+#include <utility>
 
 namespace heliostat {
 namespace {
@@ -52,6 +53,7 @@ void Traffic::take(Traffic& other) {
   move_all(other.circuit_frames, circuit_frames);
   move_all(other.rotor_frames, rotor_frames);
   move_all(other.static_frames, static_frames);
+  if (!other.spread_frames.empty()) absent_tors = std::exchange(other.absent_tors, {});
   move_all(other.spread_frames, spread_frames);
   move_all(other.flow_notes, flow_notes);
   move_all(other.circuit_notes, circuit_notes);

@@ -11,6 +11,7 @@
 #include "base/server_ends.h"
 #include "base/units.h"
 #include "fabric/port_set.h"
+#include "fabric/tor_range.h"
 #include "protocol/flow_id.h"
 #include "protocol/grant.h"
 #include "protocol/host_orders.h"
@@ -189,6 +190,7 @@ struct FlowNote {
       false;       // It tells of this receiver's part of the flows to all ToRs, and not of the pair's own.
   FlowRun before;  // So that a receiver can tell what the notes that it missed told of.
   Duration clock_ahead{};  // Of the source, against the spine that carries the note.
+  std::uint8_t parts = 1;  // That each of its flows is cut into.
 
   [[nodiscard]] bool well_formed() const {
     const auto within = [&](const FlowMark& mark) { return mark.at >= from && mark.at <= until; };
@@ -198,9 +200,9 @@ struct FlowNote {
   }
 };
 
-// A flow to all ToRs is cut into so many parts, each for one receiver, and is finished when all of them are.
+// A flow to all ToRs is cut into parts, each for one receiver, and is finished when all of them are.
 // In a large fabric, some evenly spaced receivers stand for all.
-constexpr std::size_t parts_of_flow_to_all(std::size_t tors) { return std::min<std::size_t>(tors - 1, 128); }
+inline constexpr std::int64_t kMostPartsOfFlow = 128;
 
 // From a source that has had flows, since their receiver may serve them for longer than it sends them.
 struct CircuitNote {
@@ -259,6 +261,7 @@ struct Traffic {
   std::vector<Probe> probes;
   std::vector<LoadReport> load_reports;
   std::vector<LoadAnswer> load_answers;
+  std::vector<TorRange> absent_tors;  // Going up, those that get no part of the spread frames.
 
   [[nodiscard]] bool empty() const;
   // Of every kind of frame.

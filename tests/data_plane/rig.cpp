@@ -252,7 +252,8 @@ std::map<std::uint64_t, Duration> Rig::finish_times() const {
     ends[finished.flow.line].push_back(finished.at);
   }
   for (const auto& [line, of_parts] : ends) {
-    const std::size_t parts = lines_to_all_.contains(line) ? parts_of_flow_to_all(site_.fabric.tors) : 1;
+    const std::size_t parts =
+        lines_to_all_.contains(line) ? std::min<std::size_t>(site_.fabric.tors - 1, kMostPartsOfFlow) : 1;
     HELIO_CHECK(of_parts.size() <= parts);
     if (of_parts.size() == parts) times.emplace(line, std::ranges::max(of_parts) - trace_start_);
   }

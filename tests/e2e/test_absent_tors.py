@@ -17,8 +17,10 @@ def test_absent_racks_are_no_trouble_and_join_with_no_restart(heliostat, binary,
         assert [drain["tor"] for drain in rig.healthy()["drains"]] == [12, 13, 14, 15]
         assert rig.post("/v1/pin?spine=6&src=0&dst=13").body["reason"] == "drained"
         assert rig.post("/v1/undrain?tor=13&last_tor=12").code == 400
-        (tmp_path / "t.csv").write_text("start_us,src,dst,bytes,duration_us\n0,0,5,1000000000,200000\n")
-        assert json.loads(heliostat("replay", "t.csv", "--out", "r", "--json").stdout)["complete"]
+        (tmp_path / "t.csv").write_text(
+            "start_us,src,dst,bytes,duration_us\n0,0,5,1000000000,200000\n0,1,*,1000000000,200000\n0,2,*,11000000,\n")
+        summary = json.loads(heliostat("replay", "t.csv", "--out", "r", "--json").stdout)
+        assert summary["complete"] and summary["bytes"]["dropped"]["tor_down"] == summary["flows"]["unfinished"] == 0
         assert json.loads(heliostat("record", "--seconds", 0.1, "--out", "kept", "--json").stdout)["unheard_share"] == 0
         rig.start("tor:3")
         assert "ToRs 12 to 13" in heliostat("undrain", "--tor", 12, "--last-tor", 13).stdout

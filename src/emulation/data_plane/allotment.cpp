@@ -13,18 +13,19 @@ Bytes part_of(Bytes whole, std::int64_t parts, std::int64_t of) {
 
 // Returns how much of the rotor budget is left.
 Bytes send_direct(std::span<Allotment> queues, const UplinkBudget& budget) {
-  const RotorReach& reach = budget.reach;
+  const RotorReach& reach = budget.spread_reach;
   Bytes left = budget.rotor;
   Bytes spread_each;
-  if (Allotment& spread = queues.back(); spread.spread) {
+  if (Allotment& spread = queues.back(); spread.spread && reach.peers > 0) {
     // Where slots do not divide evenly, the peers with the fewest run short first.
-    const Bytes offered = part_of(spread.unserved, reach.peers, budget.other_tors);
+    const Bytes offered = part_of(spread.unserved, reach.peers, budget.spread_over);
     const Bytes for_poorest = part_of(offered, reach.poorest, reach.peers);
-    const Bytes room_for_poorest = part_of(budget.rotor, reach.fewest_slots * reach.poorest, reach.slots);
+    const Bytes room_for_all = std::max(budget.rotor - budget.to_absent, Bytes());
+    const Bytes room_for_poorest = part_of(room_for_all, reach.fewest_slots * reach.poorest, reach.slots);
     const Bytes room = spread.share != nullptr
                            ? std::min(Rate(spread.share->direct) * budget.span, left)
                            : std::min(for_poorest, room_for_poorest) +
-                                 std::min(offered - for_poorest, budget.rotor - room_for_poorest);
+                                 std::min(offered - for_poorest, room_for_all - room_for_poorest);
     left -= spread.send(Path::kRotorDirect, room);
     spread_each = (spread.share != nullptr ? room : offered) / reach.peers;
     queues = queues.first(queues.size() - 1);
@@ -143,6 +144,7 @@ void allot(std::span<Allotment> queues, const UplinkBudget& budget) {
     statics = send_assured(queues, Path::kStatic, statics, budget.span);
     if (packet > Bytes()) packet = send_assured(queues, Path::kPacket, packet, budget.span);
   }
+  rotors = std::max(rotors - budget.to_absent, Bytes());
   const auto most = [&](const Allotment& /*queue*/) { return budget.pair_relayed; };
   if (budget.other_tors > 1 && share(queues, Path::kRotorRelayed, rotors, budget, most)) return;
   share(queues, Path::kStatic, statics, budget, [&](const Allotment& queue) {

@@ -35,11 +35,14 @@ struct UplinkBudget {
   Bytes rotor;
   Bytes statics;
   Bytes packet;
+  Bytes to_absent;     // The part of `rotor` that leads to absent racks, which relay nothing.
   Bytes each_slot;     // What one slot of each cycle carries, less what transit is taken to need of it.
   Bytes pair_relayed;  // The most for any one pair.
   Bytes pair_statics;  // Unless its own routes are known.
   Bytes static_link;
   RotorReach reach;
+  RotorReach spread_reach;       // The part of that which leads to the receivers of spread traffic.
+  std::int64_t spread_over = 1;  // How many of those there are.
   std::int64_t other_tors = 1;
   Duration span{};
   std::span<const PairShare> shares;        // All of the ToR's, also those of pairs that have no queue now.

@@ -38,6 +38,7 @@ void Dispatcher::send(TorId src, Path path, Cargo cargo) {
     if (!spine) spine = paths_.spread_spine(kind);
     if (spine) {
       Traffic& traffic = batcher_[*spine];
+      traffic.absent_tors = paths_.installed().absent();
       cargo.rounds.divide(cargo.bytes, [&](Round round, Bytes part) { traffic.add_spread(round, part); });
       return;
     }

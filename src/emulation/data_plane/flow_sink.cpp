@@ -58,6 +58,7 @@ void FlowSink::note(Time now, Duration skew, const FlowNote& note) {
     if (mark.kind != FlowMark::Kind::kProgress) {
       Flow& flow = pair.flows[mark.flow];
       flow.size = mark.size;
+      flow.of_parts = note.parts;
       if (mark.kind == FlowMark::Kind::kEnded) {
         flow.sent_at = mark.at;
         flow.travel = mark.travel;
@@ -191,8 +192,8 @@ void FlowSink::pass_marks(Pair& pair, FlowGroup& group, Time end) {
 
 void FlowSink::finish_if_done(Pair& pair, FlowId id, const Flow& flow) const {
   if (!flow.served_at || !flow.sent_at) return;
-  pair.arrivals.flow_served(now_, id, flow.size, *flow.sent_at,
-                            std::max(*flow.served_at, *flow.sent_at) + flow.travel);
+  const Time at = std::max(*flow.served_at, *flow.sent_at) + flow.travel;
+  pair.arrivals.flow_served(now_, {id, at, flow.of_parts}, flow.size, *flow.sent_at);
   pair.flows.erase(id);
 }
 

@@ -78,6 +78,7 @@ class FlowSink {
     std::optional<Time> served_at;  // Both by its source's clock.
     std::optional<Time> sent_at;
     Duration travel{};
+    std::uint8_t of_parts = 1;
   };
   struct PortChange {
     PortSet ports;

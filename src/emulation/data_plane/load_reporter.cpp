@@ -70,6 +70,7 @@ void LoadReporter::change_circuit(Time at, TorId src, SpineId spine, TorId dst) 
 }
 
 void LoadReporter::restate(const Outages& outages) {
+  if (outages.drains != outages_.drains) installed_ = InstalledTors(site_.fabric, outages.drains);
   outages_ = outages;
   restates_ = true;
   owes_report_ |= std::ranges::any_of(ports_, [](TorId dst) { return dst != kNoTor; });
@@ -191,7 +192,7 @@ void LoadReporter::change_rate(const Event& edge, std::vector<LoadChange>& chang
 // Streams that are too much for a ToR's servers share them fairly, as its sender has them do.
 void LoadReporter::follow_servers(Time at, TorId src, std::vector<LoadChange>& changes) {
   const std::vector<FeedRate>& rates = rates_[src.value - first_.value];
-  const auto others = static_cast<std::int64_t>(site_.fabric.tors) - 1;
+  const std::int64_t others = installed_.others(src);
   Rate all;
   for (const FeedRate& pair : rates) all += pair.rate;
   Rate level = kMostLoad;
@@ -257,7 +258,7 @@ LoadChange LoadReporter::load_of(Time at, TorId src, TorId dst) {
   Rate rate;
   for (auto pair = first_from(rates, dst, &FeedRate::dst); pair != rates.end() && pair->dst == dst; ++pair)
     rate += pair->rate;
-  const std::int64_t queues = dst == kAllTors ? static_cast<std::int64_t>(site_.fabric.tors) - 1 : 1;
+  const std::int64_t queues = dst == kAllTors ? installed_.others(src) : 1;
   rate =
       std::min(rate, levels_[src.value - first_.value] * queues) - (site_.fabric.link * std::int64_t{count});
   LoadChange change{src, dst, at, rate > kRoundedAway ? std::min(rate, kMostLoad) : Rate(), count};

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "emulation/data_plane/pair_flows.h"
+#include "fabric/installed_tors.h"
 #include "protocol/ingress.h"
 #include "protocol/node.h"
 
@@ -74,6 +75,7 @@ class LoadReporter {
   TorId first_;
   Duration period_;
   Outages outages_;
+  InstalledTors installed_{site_.fabric.tors};
   std::vector<Feed> feeds_;
   std::vector<std::vector<FeedRate>> rates_;  // For each ToR, in order of destination.
   std::vector<Rate> levels_;                  // The most that each ToR's servers bring for one destination.

@@ -89,8 +89,8 @@ void PairArrivals::keep_to_rotors(Bytes bytes) {
   late_[Path::kRotorRelayed] += bytes;
 }
 
-void PairArrivals::flow_served(Time now, FlowId flow, Bytes size, Time sent_at, Time at) {
-  flows_.push_back({{flow, at}, size, sent_at, now});
+void PairArrivals::flow_served(Time now, const FlowFinished& flow, Bytes size, Time sent_at) {
+  flows_.push_back({flow, size, sent_at, now});
   changed_ = true;
 }
 

@@ -28,7 +28,7 @@ class PairArrivals {
   // Of the bytes that were served late, up to so many would have kept to the rotors.
   void keep_to_rotors(Bytes bytes);
   // Its source was done at `sent_at`, and it ends at `at` if its bytes come.
-  void flow_served(Time now, FlowId flow, Bytes size, Time sent_at, Time at);
+  void flow_served(Time now, const FlowFinished& flow, Bytes size, Time sent_at);
 
   // With `all_served`, nothing that the source has told of still waits for the ToR.
   void deliver(Time now, std::int64_t round, bool all_served, ByteTimeline& timeline, EventLog& events);

@@ -7,6 +7,8 @@
 #include "base/recycled.h"
 #include "base/server_ends.h"
 #include "emulation/data_plane/flow_share.h"
+#include "fabric/installed_tors.h"
+#include "protocol/traffic.h"
 
 namespace heliostat {
 
@@ -19,9 +21,14 @@ struct WaitingFlow {
   Bytes bytes;
 };
 
-// Of a flow from `src` to all ToRs.
-inline TorId receiver_of_part(TorId src, std::size_t part, std::size_t tors) {
-  return TorId((src.value + 1 + (part * (tors - 1) / parts_of_flow_to_all(tors))) % tors);
+// The receivers of the parts of a flow from `src` to all ToRs.
+inline std::vector<TorId> receivers_of_parts(const InstalledTors& installed, TorId src) {
+  const std::int64_t others = installed.others(src);
+  const std::int64_t parts = std::min(others, kMostPartsOfFlow);
+  std::vector<TorId> receivers;
+  for (std::int64_t part = 0; part < parts; ++part)
+    receivers.push_back(installed.other(src, static_cast<std::uint64_t>(part * others / parts)));
+  return receivers;
 }
 
 // The flows that wait at one ToR's servers for one destination. All of a server's flows, to any destination,

@@ -26,11 +26,32 @@ std::size_t golden_stride(std::size_t places) {
   return stride;
 }
 
+RotorReach reach_of(auto&& slots_to_each) {
+  RotorReach reach;
+  for (const std::int64_t slots : slots_to_each) {
+    if (slots == 0) continue;
+    if (reach.peers++ == 0 || slots < reach.fewest_slots) {
+      reach.fewest_slots = slots;
+      reach.poorest = 0;
+    }
+    reach.poorest += slots == reach.fewest_slots ? 1 : 0;
+    reach.slots += slots;
+  }
+  return reach;
+}
+
+RotorReach reach_among(const InstalledTors& installed, TorId src, const std::vector<std::int64_t>& slots_on) {
+  return reach_of(installed.ids() | std::views::transform([&](TorId dst) {
+                    return slots_on[dst.value + (dst < src ? slots_on.size() : 0) - src.value];
+                  }));
+}
+
 }  // namespace
 
 Paths::Paths(const Site& site, HostId host)
     : site_(site),
       first_(site.layout.first_tor(host)),
+      installed_(site.fabric.tors),
       router_(site.topology),
       uplinks_(site.layout.tors_of(host).size()),
       turn_(first_.value * 0x85ebca6bU) {
@@ -42,6 +63,8 @@ Paths::Paths(const Site& site, HostId host)
 void Paths::set_outages(const Outages& outages) {
   const bool same_spines = outages.spines == outages_.spines && outages.drains == outages_.drains &&
                            outages.links == outages_.links;
+  if (outages.drains != outages_.drains && !site_.fabric.absent.empty())
+    installed_ = InstalledTors(site_.fabric, outages.drains);
   outages_ = outages;
   router_.set_outages(outages);
   fans_.clear();
@@ -162,8 +185,9 @@ std::optional<SpineId> Paths::spread_spine(SpineKind kind) {
 }
 
 TorId Paths::any_tor_but(TorId tor) {
-  const std::uint32_t drawn = draw(site_.fabric.tors - 1);
-  return TorId(drawn < tor.value ? drawn : drawn + 1);
+  const std::vector<TorId>& tors = installed_.ids();
+  const std::uint32_t drawn = draw(static_cast<std::size_t>(installed_.others(tor)));
+  return tors[tors[drawn] >= tor && installed_.has(tor) ? drawn + 1 : drawn];
 }
 
 TorId Paths::any_rotor_peer(TorId tor) {
@@ -173,23 +197,16 @@ TorId Paths::any_rotor_peer(TorId tor) {
   return peer;
 }
 
-RotorReach Paths::survey_rotors(TorId tor) const {
-  IdVector<TorId, std::int64_t> slots_to(site_.fabric.tors);
+std::vector<std::int64_t> Paths::survey_rotors(TorId tor) const {
+  const std::size_t tors = site_.fabric.tors;
+  std::vector<std::int64_t> slots_to(tors);
   for (const SpineId spine : working_[SpineKind::kRotor]) {
     for (std::size_t slot = 0; slot < site_.topology.rotor_slots(); ++slot) {
       const TorId dst = site_.topology.rotor_dst(spine, slot, tor);
-      if (dst != kNoTor && !outages_.bars(spine, tor, dst)) ++slots_to[dst];
+      if (dst != kNoTor && !outages_.bars(spine, tor, dst)) ++slots_to[(dst.value + tors - tor.value) % tors];
     }
   }
-  RotorReach reach;
-  for (const std::int64_t slots : slots_to) {
-    if (slots == 0) continue;
-    reach.fewest_slots = reach.peers == 0 ? slots : std::min(reach.fewest_slots, slots);
-    reach.slots += slots;
-    ++reach.peers;
-  }
-  reach.poorest = reach.peers == 0 ? 0 : std::ranges::count(slots_to, reach.fewest_slots);
-  return reach;
+  return slots_to;
 }
 
 Duration Paths::relay_wait(TorId src, TorId dst) {
@@ -269,11 +286,16 @@ void Paths::survey_uplinks() {
   const Rate buffer_allows = fabric.buffer / (cycle / 2);
   TorId tor = first_;
   // Generated rotors give all ToRs the same, but for a few slots to the ports of others that are out.
-  std::optional<RotorReach> usual;
+  std::vector<std::int64_t> usual_slots;
+  RotorReach usual;
   for (Uplinks& uplinks : uplinks_) {
     const bool unusual = !site_.topology.rotors_generated() || has_own_outage(tor);
-    if (!unusual && !usual) usual = survey_rotors(tor);
-    uplinks.reach = unusual ? survey_rotors(tor) : *usual;
+    if (!unusual && usual_slots.empty()) usual = reach_of(usual_slots = survey_rotors(tor));
+    const std::vector<std::int64_t> own_slots = unusual ? survey_rotors(tor) : std::vector<std::int64_t>();
+    uplinks.reach = unusual ? reach_of(own_slots) : usual;
+    uplinks.spread_reach =
+        installed_.all() ? uplinks.reach : reach_among(installed_, tor, unusual ? own_slots : usual_slots);
+    uplinks.spread_over = installed_.others(tor);
     uplinks.rotor = std::min(buffer_allows, fabric.rotor_link() * uplinks.reach.slots /
                                                 static_cast<std::int64_t>(site_.topology.rotor_slots()));
     uplinks.statics = fabric.link * std::ranges::count_if(working_[SpineKind::kStatic], [&](SpineId spine) {

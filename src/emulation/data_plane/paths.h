@@ -5,6 +5,7 @@
 
 #include "emulation/data_plane/allotment.h"
 #include "emulation/data_plane/pair_cache.h"
+#include "fabric/installed_tors.h"
 #include "fabric/static_router.h"
 #include "protocol/node.h"
 
@@ -17,6 +18,8 @@ class Paths {
   // What one ToR's working uplinks offer.
   struct Uplinks {
     RotorReach reach;
+    RotorReach spread_reach;       // The part of that which leads to installed ToRs.
+    std::int64_t spread_over = 1;  // How many others of those there are.
     Rate rotor;
     Rate statics;
     Rate pair_relayed;  // What an average pair can get of each.
@@ -46,6 +49,7 @@ class Paths {
 
   void set_outages(const Outages& outages);
   [[nodiscard]] const Outages& outages() const { return outages_; }
+  [[nodiscard]] const InstalledTors& installed() const { return installed_; }
   [[nodiscard]] const Uplinks& uplinks(TorId tor) const { return uplinks_[tor.value - first_.value]; }
   [[nodiscard]] Downlinks downlinks(TorId tor) const;
   // The part of those that comes straight from `src`.
@@ -89,6 +93,7 @@ class Paths {
   [[nodiscard]] std::optional<SpineId> model_spine() const { return model_spine_; }
   // A rotor spine or packet switch for evenly spread traffic, which uses all of its ports.
   std::optional<SpineId> spread_spine(SpineKind kind);
+  // An installed one.
   TorId any_tor_but(TorId tor);
   // One to which it has a working rotor slot, unless hardly any ToR is such.
   TorId any_rotor_peer(TorId tor);
@@ -98,7 +103,8 @@ class Paths {
 
   [[nodiscard]] std::optional<SpineId> reaching(SpineKind kind, TorId dst,
                                                 std::optional<SpineId> other_than = {}) const;
-  [[nodiscard]] RotorReach survey_rotors(TorId tor) const;
+  // Working slots a cycle, by how much higher the number of the ToR is that they lead to, going round.
+  [[nodiscard]] std::vector<std::int64_t> survey_rotors(TorId tor) const;
   StaticFan find_static_fan(TorId src, TorId dst);
   void sample_static_routes();
   [[nodiscard]] bool on_some_rotor(TorId tor) const;
@@ -113,6 +119,7 @@ class Paths {
   const Site& site_;
   TorId first_;
   Outages outages_;
+  InstalledTors installed_;
   StaticRouter router_;
   PairCache<StaticFan> fans_;
   PairCache<Duration> relay_waits_;

@@ -1,6 +1,7 @@
 #include "emulation/data_plane/receivers.h"
 
 #include <algorithm>
+#include <iterator>
 
 #include "emulation/data_plane/stream_tally.h"
 #include "protocol/frame_batcher.h"
@@ -68,6 +69,7 @@ Receivers::Receivers(const Site& site, HostId host, Bytes piece, FrameOutlet& di
       relayed_(book_of(site.fabric, dropped_.size(), site.fabric.all_links(), Bytes())),
       to_servers_(site.fabric, dropped_.size(), timeline) {
   sink_of_.resize(dropped_.size());
+  std::ranges::copy(site.layout.tors_of(host), std::back_inserter(spread_over_));
 }
 
 void Receivers::arrive(Time now, SpineKind kind, const ClockOffset& clock, Traffic& traffic) {
@@ -101,6 +103,10 @@ void Receivers::arrive(Time now, SpineKind kind, const ClockOffset& clock, Traff
 
 void Receivers::paths_changed(Time now, const Paths& paths) {
   paths_ = &paths;
+  // A sender may know before this host that its racks have been brought in.
+  if (const std::span own = paths.installed().between(first_, TorId(first_.value + dropped_.size()));
+      !own.empty())
+    spread_over_.assign(own.begin(), own.end());
   without_transit_.assign(dropped_.size(), std::nullopt);
   const Duration on_route =
       message_period(site_, SpineKind::kStatic) * 2 * (paths.static_hops() - 1000) / 1000;
@@ -316,9 +322,9 @@ Time Receivers::deal_spread(Time now) {
 }
 
 void Receivers::take_spread(std::int64_t round, Bytes bytes) {
-  const Bytes each = bytes / std::ssize(dropped_);
+  const Bytes each = bytes / std::ssize(spread_over_);
   Bytes rest = bytes;
-  for (const TorId tor : id_range<TorId>(first_.value, first_.value + dropped_.size())) {
+  for (const TorId tor : spread_over_) {
     Cargo part{.dst = tor, .rounds = {Round(round)}, .bytes = each};
     const Bytes lost = at_relays_.take(tor, round, each);
     lost_by_spread_.add(tor, round, lost);
@@ -336,11 +342,10 @@ void Receivers::take_spread(std::int64_t round, Bytes bytes) {
 }
 
 void Receivers::take_spread_from_packets(std::int64_t round, Bytes bytes) {
-  const auto tors = std::ssize(dropped_);
-  for (std::int64_t index = 0; index < tors; ++index) {
-    take_from_packets({.dst = TorId(first_.value + index),
-                       .rounds = {Round(round)},
-                       .bytes = (bytes + Bytes(index)) / tors});
+  for (Bytes rounding; const TorId tor : spread_over_) {
+    take_from_packets(
+        {.dst = tor, .rounds = {Round(round)}, .bytes = (bytes + rounding) / std::ssize(spread_over_)});
+    rounding += Bytes(1);
   }
 }
 

@@ -36,6 +36,8 @@ class Receivers {
   // Serves one ToR's flows right up to `now`, and lists those that are left. All their notes must have come.
   void serve_flows_now(Time now, TorId tor, std::vector<FlowLeft>& left);
 
+  // Our ToRs among which spread frames are dealt. There is always one.
+  [[nodiscard]] std::span<const TorId> spread_over() const { return spread_over_; }
   [[nodiscard]] ByteCounter dropped(TorId tor) const { return dropped_[index_of(tor)]; }
   // For the links to the servers, and for downlinks that flows fill. The link model counts the rest.
   [[nodiscard]] Queueing queueing() const;
@@ -124,6 +126,7 @@ class Receivers {
   // By round. Each frame is for all our ToRs, and a round's bytes come in many, so they are dealt out
   // together.
   std::map<std::pair<std::int64_t, SpineKind>, Bytes> spread_;
+  std::vector<TorId> spread_over_;
   Time deal_at_ = kLongAgo;
   std::optional<NoteCopies> notes_ = NoteCopies();
   Queueing of_flows_;

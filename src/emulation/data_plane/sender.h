@@ -224,6 +224,8 @@ class alignas(64) Sender {
   Queueing queueing_;
   CircuitPorts ports_;
   std::unique_ptr<PairFlows::FlowCounts> flow_counts_;  // From the first flow on.
+  // Of its flows to all ToRs. They stay the same until it has none, as each must be sent all of its part.
+  std::vector<TorId> receivers_of_parts_;
 };
 
 }  // namespace heliostat

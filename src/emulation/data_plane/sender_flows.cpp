@@ -15,6 +15,7 @@ FlowBatch part_for(TorId dst, FlowBatch batch, std::int64_t index, std::int64_t 
   FlowNote& note = batch.note;
   note.dst = dst;
   note.to_all = true;
+  note.parts = static_cast<std::uint8_t>(parts);
   const auto own = [&](ByteCounter all) {
     return ByteCounter{(all.value + static_cast<std::uint64_t>(index)) / static_cast<std::uint64_t>(parts)};
   };
@@ -81,6 +82,8 @@ Time Sender::begin_flows(Time step_start, Time at) {
 void Sender::admit(Time start, const ArrivalFlow& flow) {
   SendQueue* queue = find_queue(flow.dst);
   if (!flow_counts_) flow_counts_ = std::make_unique<PairFlows::FlowCounts>();
+  if (flow.dst == kAllTors && !queue->flows && !queue->batch)
+    receivers_of_parts_ = receivers_of_parts(context_.paths.installed(), tor_);
   if (!queue->flows) queue->flows = std::make_unique<PairFlows>(*flow_counts_);
   totals_.accepted += flow.bytes;
   if (queue->flows->full()) {
@@ -170,13 +173,8 @@ void Sender::send_batch(SendQueue& queue) {
   if (queue.dst != kAllTors) {
     send_flow_frames(std::move(batch));
   } else {
-    const std::size_t tors = context_.site.fabric.tors;
-    const std::size_t parts = parts_of_flow_to_all(tors);
-    for (std::size_t index = 0; index < parts; ++index) {
-      const TorId dst = receiver_of_part(tor_, index, tors);
-      send_flow_frames(
-          part_for(dst, batch, static_cast<std::int64_t>(index), static_cast<std::int64_t>(parts)));
-    }
+    for (std::int64_t index = 0; const TorId dst : receivers_of_parts_)
+      send_flow_frames(part_for(dst, batch, index++, std::ssize(receivers_of_parts_)));
   }
   queue.batch.reset();
 }

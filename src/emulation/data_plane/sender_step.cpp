@@ -195,7 +195,7 @@ void Sender::bridge_dark_time(Duration span) {
   for (const Allotment& allotment : context_.allotments) room -= allotment.sent[Path::kStatic];
   for (std::size_t index = 0; room > Bytes() && index < queues_.size(); ++index) {
     const SendQueue& queue = queues_[index];
-    const std::int64_t own_slots = queue.dst == kAllTors ? uplinks_.reach.slots : queue.rotor_slots;
+    const std::int64_t own_slots = queue.dst == kAllTors ? uplinks_.spread_reach.slots : queue.rotor_slots;
     if (!queue.flows || queue.flows->waiting() <= fabric.rotor_link() * fabric.rotors.slot * own_slots)
       continue;
     Allotment& allotment = context_.allotments[index];
@@ -306,16 +306,15 @@ void Sender::count_slot_waits(Duration span) {
   }
 }
 
-// Spread traffic has a queue for each other ToR.
+// Spread traffic has a queue for each of its receivers.
 Bytes Sender::queue_level(std::vector<Bytes> amounts, Bytes room) const {
-  const auto others = static_cast<std::int64_t>(context_.site.fabric.tors) - 1;
+  const std::int64_t others = uplinks_.spread_over;
   const Bytes spread = queues_.back().dst == kAllTors ? std::exchange(amounts.back(), {}) : Bytes();
   return fair_level(amounts, room, (spread + Bytes(others - 1)) / others, others);
 }
 
 Bytes Sender::cut_to(Bytes level, const SendQueue& queue, Bytes amount) const {
-  const auto others = static_cast<std::int64_t>(context_.site.fabric.tors) - 1;
-  return std::min(amount, level * (queue.dst == kAllTors ? others : 1));
+  return std::min(amount, level * (queue.dst == kAllTors ? uplinks_.spread_over : 1));
 }
 
 // Bytes that wait for a rotor slot hold their room: half a cycle's worth, once that much has come. What else

@@ -24,15 +24,22 @@ Rate packet_room(const Fabric& fabric, Rate link, const TorRates& rates) {
 
 UplinkBudget uplink_budget(const Fabric& fabric, const Paths::Uplinks& uplinks, const TorRates& rates,
                            Duration span) {
+  const std::int64_t slots = std::max<std::int64_t>(uplinks.reach.slots, 1);
+  const std::int64_t to_installed = std::max<std::int64_t>(uplinks.spread_reach.slots, 1);
+  const bool whole = to_installed == slots;
+  const Rate even_transit =
+      whole ? Rate(rates.even_transit) : Rate(rates.even_transit) * slots / to_installed;
   return {.rotor = std::max(uplinks.rotor - rates.rotor_transit, Rate()) * span,
           .statics = std::max(uplinks.statics - rates.static_transit, Rate()) * span,
           .packet = packet_room(fabric, uplinks.packet, rates) * span,
-          .each_slot = std::max(uplinks.rotor - rates.even_transit, Rate()) * span /
-                       std::max<std::int64_t>(uplinks.reach.slots, 1),
+          .to_absent = whole ? Bytes() : uplinks.rotor * (slots - to_installed) / slots * span,
+          .each_slot = std::max(uplinks.rotor - even_transit, Rate()) * span / slots,
           .pair_relayed = uplinks.pair_relayed * span,
           .pair_statics = uplinks.pair_statics * span,
           .static_link = fabric.link * span,
           .reach = uplinks.reach,
+          .spread_reach = uplinks.spread_reach,
+          .spread_over = uplinks.spread_over,
           .other_tors = static_cast<std::int64_t>(fabric.tors) - 1,
           .span = span,
           .shares = rates.shares};

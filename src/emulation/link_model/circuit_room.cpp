@@ -69,7 +69,7 @@ float CircuitRoom::reach(TorId src) const {
   for (const Link& link : std::span(links_).subspan(from_[src].first, from_[src].count))
     ways += may_relay_[link.peer] ? from_[link.peer].count : 0;
   // A product, since exp() may differ between machines.
-  float missed = 1 - (1 / static_cast<float>(tors_ - 1));
+  float missed = 1 - (1 / static_cast<float>(installed_.others(src)));
   float by_all = 1;
   for (; ways > 0; ways /= 2, missed *= missed) by_all *= ways % 2 == 1 ? missed : 1;
   return 1 - by_all;
@@ -169,7 +169,7 @@ void CircuitRoom::list_with_rotors(Ask& ask, std::size_t most) {
       list(ask, {ask.dst, first->peer, last->peer, ask.dst},
            {first->place, last->place, out, rotors_in(last->peer)});
     } else {
-      const TorId any((ask.src.value + 1 + (any_turn_++ * 7919 % (tors_ - 1))) % tors_);
+      const TorId any = installed_.other(ask.src, any_turn_++ * 7919);
       list(ask, {kAllTors, first->peer, any, any}, {first->place, 0, out});
     }
   }

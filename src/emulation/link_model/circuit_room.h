@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "emulation/link_model/pair_rates.h"
+#include "fabric/installed_tors.h"
 
 namespace heliostat {
 
@@ -43,6 +44,7 @@ class CircuitRoom {
 
   // ToRs that are down, or drained, relay for nobody.
   void set_relays(IdVector<TorId, bool> may_relay) { may_relay_ = std::move(may_relay); }
+  void set_installed(const InstalledTors& installed) { installed_ = installed; }
   void clear();
   void add(TorId src, TorId dst, float spare);
   // Returns whether any circuit has room.
@@ -94,6 +96,7 @@ class CircuitRoom {
   float link_;
   float least_;  // Less room than this is not worth a route.
   IdVector<TorId, bool> may_relay_;
+  InstalledTors installed_{tors_};
   std::vector<float> room_;
   std::vector<float> asked_;  // Of each place. Between calls of place(), it is what sample() owes.
   std::vector<Link> links_;   // By source, and then again by destination.

@@ -52,6 +52,7 @@ void CircuitSolver::set_outages(const Outages& outages) {
   IdVector<TorId, bool> relays(fabric_.tors);
   for (const TorId tor : relays.ids()) relays[tor] = may_relay(outages, tor);
   room_.set_relays(std::move(relays));
+  room_.set_installed(rotors_.installed());
 }
 
 void CircuitSolver::forget() {

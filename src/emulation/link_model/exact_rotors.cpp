@@ -55,6 +55,7 @@ void ExactRotors::set_outages(const Outages& outages) {
   const bool whole = all_linked_ && drained_.empty() && std::cmp_equal(up, tors_);
   by_slot_ = !whole && fabric_.rotors.spines * topology_.rotor_slots() <= kMostSlotsFollowed;
   outages_ = outages;
+  installed_ = InstalledTors(fabric_, outages.drains);
   std::ranges::fill(in_two_hops_, -1.0F);
 }
 
@@ -156,9 +157,9 @@ void ExactRotors::send_direct(TorId src, std::span<PairRates> demands, std::vect
 
 // In a large fabric, what its links do not take stays one queue.
 void ExactRotors::send_spread(TorId src, PairRates& demand, std::vector<Excess>& left) {
-  const float each = demand.wanted / static_cast<float>(tors_ - 1);
+  const float each = demand.wanted / static_cast<float>(installed_.others(src));
   const auto room = [&](std::size_t dst) { return dst == src.value ? each : free_[dst]; };
-  if (all_linked_ && least_of(tors_, room) >= each) {
+  if (all_linked_ && installed_.all() && least_of(tors_, room) >= each) {
     for (float& free : free_) free -= each;
     free_[src.value] = 0;
     demand.direct = demand.wanted;
@@ -168,7 +169,7 @@ void ExactRotors::send_spread(TorId src, PairRates& demand, std::vector<Excess>&
   demand.direct = 0;
   demand.has_path = false;
   for (const std::size_t uplink : links_.uplinks(src)) {
-    if (links_.peer(uplink) == src) continue;
+    if (links_.peer(uplink) == src || !installed_.has(links_.peer(uplink))) continue;
     const float direct = std::min(each, room_[uplink]);
     room_[uplink] -= direct;
     demand.direct += direct;

@@ -17,16 +17,20 @@ constexpr std::size_t kRelayedBins = (2 * kRelayedSteps) + 1;
 void LinkClasses::Tors::reset(std::size_t places) {
   for (auto* each : {&count, &own, &spread, &sent, &relayed_to, &direct_to, &transit, &direct, &pool})
     each->assign(places, 0);
-  for (auto* each : {&relays, &to_relays, &served, &weight}) each->assign(places, 1);
+  for (auto* each : {&relays, &installed, &to_relays, &served, &weight}) each->assign(places, 1);
 }
 
-LinkClasses::LinkClasses(const Fabric& fabric, const Topology& topology, const WorkingRotors& working)
+LinkClasses::LinkClasses(const Fabric& fabric, const Topology& topology, const WorkingRotors& working,
+                         const InstalledTors& installed)
     : tors_(static_cast<std::int64_t>(fabric.tors)) {
   const auto others = static_cast<float>(tors_ - 1);
   const float slot = in_mbps(fabric.rotor_link()) / static_cast<float>(topology.rotor_slots());
   const float slots = working.mean_slots();
   const float peers = working.mean_peers();
   rotors_ = slot * slots;
+  spread_density_ = others / static_cast<float>(installed.ids().size() - 1);
+  const auto down = std::ranges::count_if(installed.ids(), [&](TorId tor) { return working.down(tor); });
+  installed_down_ = static_cast<float>(down) / static_cast<float>(tors_);
   for (const SpineId spine : topology.static_spines())
     statics_ += working.outages().down(spine) ? 0 : in_mbps(fabric.link);
   statics_ *= working.relay_count() / static_cast<float>(tors_);
@@ -47,7 +51,8 @@ bool LinkClasses::uneven() const {
 
 float LinkClasses::pair_room(float transit, float spread) const {
   const float link = narrowest() > 0 ? rotors_ : capacity(true);
-  return std::max(link - (transit * named_density_[0]) - spread, 0.0F) / static_cast<float>(tors_ - 1);
+  return std::max(link - (transit * named_density_[0]) - (spread * spread_density_), 0.0F) /
+         static_cast<float>(tors_ - 1);
 }
 
 void LinkClasses::find_weights(Tors& tors) const {
@@ -83,12 +88,13 @@ std::size_t LinkClasses::share_links(Tors& tors) {
   float* __restrict const pool = tors.pool.data();
   for (const Term term : terms_) {
     const float density = named_density_[term.drained];
+    const float spread_density = spread_density_ * term.installed;
     // Returns what stays idle of the links, which are so many times as many as usual.
     const auto fill = [&](std::size_t place, float links) {
       const float relayed = std::min(term.relayed_to * weight[place], term.capacity) * links;
       const float room = (term.capacity * links) - relayed;
-      const float own =
-          std::min((tors.own[place] * density) + (tors.spread[place] * (links - density)), room);
+      const float own = std::min(
+          (tors.own[place] * density) + (tors.spread[place] * ((links * spread_density) - density)), room);
       transit[place] += term.share * relayed;
       direct[place] += term.share * own;
       return term.share * (room - own);
@@ -101,7 +107,6 @@ std::size_t LinkClasses::share_links(Tors& tors) {
     }
   }
   const auto all_tors = static_cast<float>(tors_);
-  const float down = std::max(1 - relaying_ - drained_, 0.0F);
   for (std::size_t place = 0; place < places; ++place) {
     const float links = rotors_ * ((relaying_ * tors.to_relays[place]) + drained_);
     // It relays neither what it sends nor what it is sent.
@@ -114,7 +119,7 @@ std::size_t LinkClasses::share_links(Tors& tors) {
     direct[place] = std::min(direct[place], room);
     pool[place] = std::max(pool[place] + room - direct[place], 0.0F);
     // Senders do not know that their links to a ToR that is down lead nowhere.
-    direct[place] += down * std::min(tors.spread[place], rotors_);
+    direct[place] += installed_down_ * std::min(tors.spread[place] * spread_density_, rotors_);
   }
   return (places * (4 + terms_.size())) + (terms_.size() * terms_.size() * 16);
 }
@@ -134,6 +139,7 @@ void LinkClasses::classify(const Tors& tors) {
                       bin_of(tors.relayed_to[place], kRelayedSteps, kRelayedBins)];
     bin.drained = drained;
     bin.count += count;
+    bin.installed += count * tors.installed[place];
     bin.as_relays += count * tors.relays[place] * tors.to_relays[place];
     bin.own += count * tors.own[place];
     bin.spread += count * tors.spread[place];
@@ -148,7 +154,8 @@ void LinkClasses::classify(const Tors& tors) {
   for (Class& bin : bins) {
     if (bin.count <= 0) continue;
     bin.served = bin.spread > 0 ? bin.served / bin.spread : 1;
-    for (float* sum : {&bin.own, &bin.spread, &bin.relayed_to, &bin.weight}) *sum /= bin.count;
+    for (float* sum : {&bin.own, &bin.spread, &bin.relayed_to, &bin.weight, &bin.installed})
+      *sum /= bin.count;
     classes_.push_back(bin);
     counts[bin.drained] += bin.count;
     as_relays += bin.as_relays;
@@ -204,12 +211,14 @@ void LinkClasses::make_terms(std::span<const float> weights) {
   terms_.clear();
   for (std::size_t index = 0; index < classes_.size(); ++index) {
     const Class& tors = classes_[index];
-    const float own = tors.own + ((tors.own - tors.spread) * (named_density_[0] - 1));
+    const float spread = tors.spread * spread_density_;
+    const float own =
+        tors.own + ((tors.own - tors.spread) * (named_density_[0] - 1)) + (spread - tors.spread);
     for (const Width& width : widths_) {
       if (width.share == 0) continue;
-      terms_.push_back({width.share * tors.count / static_cast<float>(tors_), width.capacity, own,
-                        tors.spread, tors.served, tors.relayed_to / linked, weights[index] / linked, 0,
-                        &width == &widths_[1], 0, tors.drained});
+      terms_.push_back({width.share * tors.count / static_cast<float>(tors_), width.capacity, own, spread,
+                        tors.served, tors.relayed_to / linked, weights[index] / linked, 0,
+                        &width == &widths_[1], 0, tors.drained, tors.installed});
     }
   }
   const std::size_t widths = terms_.size() / std::max<std::size_t>(classes_.size(), 1);
@@ -240,11 +249,11 @@ float LinkClasses::weight_of(float relayed_to) const {
   return weight;
 }
 
-std::size_t LinkClasses::add_displaced(std::span<float> relayed_to, std::span<const float> weights) const {
+std::size_t LinkClasses::add_displaced(std::span<float> relayed_to, const Tors& tors) const {
   std::size_t work = 0;
   for (std::size_t place = 0; place < relayed_to.size(); ++place) {
-    if (relayed_to[place] <= never_displaces_) continue;
-    relayed_to[place] = with_displaced(relayed_to[place], weights[place]);
+    if (relayed_to[place] <= never_displaces_ || tors.installed[place] == 0) continue;
+    relayed_to[place] = with_displaced(relayed_to[place], tors.weight[place]);
     work += 16 * terms_.size();
   }
   return work;

@@ -6,6 +6,7 @@
 
 #include "emulation/link_model/relay_queues.h"
 #include "emulation/link_model/working_rotors.h"
+#include "fabric/installed_tors.h"
 
 namespace heliostat {
 
@@ -18,6 +19,7 @@ class LinkClasses {
   struct Tors {
     std::vector<float> count;      // Of those that are up.
     std::vector<float> relays;     // 1 if it does, and else 0.
+    std::vector<float> installed;  // The share of them that is.
     std::vector<float> to_relays;  // How many links it has to those, where 1 is usual.
     std::vector<float> own;        // What it would send straight to its destinations.
     std::vector<float> spread;     // The part of that which is for all alike.
@@ -47,7 +49,8 @@ class LinkClasses {
   // The links into a ToR that have too much transit, in groups from the most overloaded down.
   using Overload = std::array<RelayQueues::Overloaded, 10>;
 
-  LinkClasses(const Fabric& fabric, const Topology& topology, const WorkingRotors& working);
+  LinkClasses(const Fabric& fabric, const Topology& topology, const WorkingRotors& working,
+              const InstalledTors& installed);
 
   [[nodiscard]] float rotors() const { return rotors_; }
   [[nodiscard]] float narrowest() const { return widths_[0].capacity; }
@@ -74,7 +77,7 @@ class LinkClasses {
   // Forms the classes, which the rest then use. Like the next, it returns a measure of the work.
   std::size_t share_links(Tors& tors);
   // Transit takes the place of spread traffic, part of which then comes by relays too.
-  std::size_t add_displaced(std::span<float> relayed_to, std::span<const float> weights) const;
+  std::size_t add_displaced(std::span<float> relayed_to, const Tors& tors) const;
   [[nodiscard]] float with_displaced(float relayed_to, float weight) const;
   [[nodiscard]] Overload overload(const Inflow& inflow) const;
   // Of the spread traffic that so much transit displaces, what is too much for the ToR's static downlinks.
@@ -97,6 +100,7 @@ class LinkClasses {
     float relayed_to = 0;
     float weight = 0;
     float as_relays = 0;  // The count, with each by its links to other relays.
+    float installed = 0;  // The share that is.
     bool drained = false;
   };
   // The links of one width to or from one class.
@@ -112,6 +116,7 @@ class LinkClasses {
     bool wide = false;
     float on_statics = 0;  // The share of displaced traffic, which takes them if no rotor is free.
     bool drained = false;
+    float installed = 1;
 
     // For first hops on such a link to a ToR.
     [[nodiscard]] float room(float relayed_to_end) const {
@@ -143,6 +148,9 @@ class LinkClasses {
   // Named pairs load only some of a ToR's links, and those so many times as much. This is for the links to
   // relays, and for those to drained ToRs.
   std::array<float, 2> named_density_{1, 1};
+  // Likewise, spread traffic loads only the links to installed ToRs.
+  float spread_density_ = 1;
+  float installed_down_ = 0;  // The share of all ToRs.
   float statics_ = 0;
   float rotors_ = 0;
   std::array<Width, 2> widths_;

@@ -56,8 +56,8 @@ LinkModel::LinkModel(const Site& site)
 
 void LinkModel::set_outages(const Outages& outages) {
   rotors_->set_outages(outages);
-  statics_.set_outages(outages);
-  packets_.set_outages(outages);
+  statics_.set_outages(outages, rotors_->installed());
+  packets_.set_outages(outages, rotors_->installed());
   circuits_.set_outages(outages);
   changed_ = true;
   uncrowded_ = false;

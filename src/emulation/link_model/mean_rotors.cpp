@@ -25,7 +25,7 @@ MeanRotors::MeanRotors(const Fabric& fabric, const Topology& topology)
       // Bytes wait half a cycle for their slot.
       buffer_allows_(2 * in_bits(fabric.buffer) /
                      in_us(fabric.rotors.slot * static_cast<std::int64_t>(topology.rotor_slots()))),
-      classes_(fabric, topology, working_),
+      classes_(fabric, topology, working_, installed_),
       wide_links_(topology, classes_.uneven()),
       sending_(fabric.tors, {.pair_room = classes_.pair_room(0, 0)}),
       receiving_(fabric.tors),
@@ -36,7 +36,8 @@ MeanRotors::MeanRotors(const Fabric& fabric, const Topology& topology)
 
 void MeanRotors::set_outages(const Outages& outages) {
   working_ = WorkingRotors(topology_, outages);
-  classes_ = LinkClasses(fabric_, topology_, working_);
+  installed_ = InstalledTors(fabric_, outages.drains);
+  classes_ = LinkClasses(fabric_, topology_, working_, installed_);
   wide_links_.set_outages(outages);
   must_recount_ = true;
   tors_.clear();
@@ -124,14 +125,14 @@ std::size_t MeanRotors::solve(Demands& demands, Duration span, Detailed& detaile
   FixedPoint search;
   do {
     work_ += classes_.share_links(loads_) + (tors_.size() * kWorkForTor);
-    follow_pair_rooms(demands, detailed);
+    if (follow_pair_rooms(demands, detailed)) work_ += classes_.share_links(loads_);
     send_all(demands, detailed, left);
     outcome_ = offered_to_;
     for (const std::size_t place : corrected_) {
       outcome_[place] =
           std::max(offered_to_[place] - static_cast<float>(withheld_[place]), 0.0F) + flows_to_[place];
     }
-    work_ += classes_.add_displaced(outcome_, loads_.weight);
+    work_ += classes_.add_displaced(outcome_, loads_);
     const float flooded = classes_.flooded();
     for (std::size_t place = 0; place < tors_.size(); ++place)
       outcome_[place] = std::min(std::max(outcome_[place] - loads_.direct_to[place], 0.0F), flooded);
@@ -148,9 +149,10 @@ void MeanRotors::gather(const Demands& demands, const Detailed& detailed) {
       if (demand.elastic && demand.dst != kAllTors) loaded_[demand.dst] = 1;
     }
   }
-  // A ToR with a drained port relays less than the others, so it needs a place of its own.
+  // A ToR with a drained port relays less than the others, so it needs a place of its own. So does a drained
+  // one beside absent ones, which get no spread traffic.
   for (const Drain& part : working_.outages().drains.parts) {
-    if (part.spine && part.tor) loaded_[*part.tor] = 1;
+    if (part.tor && (part.spine || (!installed_.all() && installed_.has(*part.tor)))) loaded_[*part.tor] = 1;
   }
   for (const TorId tor : tors_ | std::views::drop(kFirstLoaded))
     place_[tor] = working_.relays(tor) ? kIdleRelays : kIdleDrained;
@@ -163,12 +165,14 @@ void MeanRotors::gather(const Demands& demands, const Detailed& detailed) {
   withheld_.resize(tors_.size());
   loads_.count[kIdleRelays] = working_.relay_count();
   loads_.count[kIdleDrained] = working_.drained_count();
+  loads_.installed[kIdleDrained] = installed_.all() ? 1 : 0;
   loads_.relays[kIdleDrained] = loads_.weight[kIdleDrained] = 0;
   for (std::uint32_t place = kFirstLoaded; place < tors_.size(); ++place) {
     const TorId tor = tors_[place];
     loads_.count[place] = working_.down(tor) ? 0 : 1;
     loads_.count[std::exchange(place_[tor], place)] -= loads_.count[place];
     loads_.relays[place] = working_.relays(tor) ? 1 : 0;
+    loads_.installed[place] = installed_.has(tor) ? 1 : 0;
     loads_.to_relays[place] = against_usual(working_.share_from(tor)) * working_.width_from(tor);
     read_sums(place);
     loads_.sent[place] = std::min(wants_relayed_[place], classes_.rotors());
@@ -191,10 +195,10 @@ void MeanRotors::read_sums(std::size_t place) {
 
 // Named pairs have what transit and spread traffic leave of their own links. That matters only to a ToR with
 // very many of them.
-void MeanRotors::follow_pair_rooms(const Demands& demands, Detailed& detailed) {
+bool MeanRotors::follow_pair_rooms(const Demands& demands, Detailed& detailed) {
   const auto others = static_cast<float>(fabric_.tors - 1);
   const float tolerance = kTorTolerance * classes_.rotors();
-  if (most_pairs_ * classes_.rotors() / others <= 2 * tolerance) return;
+  if (most_pairs_ * classes_.rotors() / others <= 2 * tolerance) return false;
   bool any = false;
   for (std::size_t place = kFirstLoaded; place < tors_.size(); ++place) {
     const TorId tor = tors_[place];
@@ -206,6 +210,7 @@ void MeanRotors::follow_pair_rooms(const Demands& demands, Detailed& detailed) {
     any = true;
   }
   for (std::size_t place = kFirstLoaded; any && place < tors_.size(); ++place) read_sums(place);
+  return any;
 }
 
 void MeanRotors::send_all(Demands& demands, Detailed& detailed, Excesses& left) {
@@ -298,7 +303,8 @@ void MeanRotors::find_losses(Duration span) {
         !queues_.holds_any(dst.value))
       return;
     const float relayed = narrow(receiving_[dst].relayed - withheld_[place]);
-    if (outcome_[place] == classes_.flooded())
+    const bool gets_spread = loads_.installed[place] > 0;
+    if (outcome_[place] == classes_.flooded() && gets_spread)
       all = classes_.with_displaced(relayed + loads_.direct_to[place], loads_.weight[place]);
     inflow_.weight = loads_.weight[place];
     work_ += wide_links_.find_loads(dst, all, classes_, inflow_);
@@ -306,14 +312,14 @@ void MeanRotors::find_losses(Duration span) {
     float lost = std::ranges::any_of(over, [](const auto& group) { return group.links > 0; })
                      ? queues_.set_overload(dst.value, over, span)
                      : queues_.set_load(dst.value, all, std::max(all, classes_.rotors()), span, others);
-    lost += classes_.lost_on_statics(all, loads_.weight[place]);
+    if (gets_spread) lost += classes_.lost_on_statics(all, loads_.weight[place]);
     if (lost > 0 && !working_.down(dst)) unshared_losses_.emplace_back(dst, lost);
     work_ += classes_.size() * 16;
   };
   for (std::size_t place = kFirstLoaded; place < tors_.size(); ++place) find(tors_[place], place);
   if (outcome_[kIdleRelays] < classes_.always_carried()) return;
   for (const TorId dst : place_.ids()) {
-    if (place_[dst] < kFirstLoaded) find(dst, place_[dst]);
+    if (place_[dst] < kFirstLoaded && installed_.has(dst)) find(dst, place_[dst]);
   }
 }
 

@@ -58,7 +58,8 @@ class MeanRotors final : public RotorSolver {
 
   void gather(const Demands& demands, const Detailed& detailed);
   void read_sums(std::size_t place);
-  void follow_pair_rooms(const Demands& demands, Detailed& detailed);
+  // Returns whether the ToRs' sums have changed, so that the links must be shared anew.
+  bool follow_pair_rooms(const Demands& demands, Detailed& detailed);
   void send_all(Demands& demands, Detailed& detailed, Excesses& left);
   void forget_corrections();
   void send_each(TorId src, std::span<PairRates> demands, std::vector<Excess>& left);

@@ -137,7 +137,7 @@ float PacketSolver::survey(std::span<const TorId> tors, const Demands& demands) 
       if (demand.dst != kAllTors) asked_to_[demand.dst] += to_leave_rotors(demand) + to_leave_statics(demand);
     }
   }
-  for (float& sent : sent_to_) sent += spread / static_cast<float>(fabric_.tors);
+  for (float& sent : sent_to_) sent += spread / spread_over_;
   return std::max(core() - all, 0.0F);
 }
 
@@ -154,8 +154,7 @@ void PacketSolver::find_losses(std::span<const TorId> tors, Demands& demands) {
   for_each_stream([&](PairRates& demand) {
     (demand.dst == kAllTors ? spread : sent_to_[demand.dst]) += demand.packet.sent;
   });
-  const float room =
-      std::max(in_mbps(fabric_.packet.speed) - (spread / static_cast<float>(fabric_.tors)), 0.0F);
+  const float room = std::max(in_mbps(fabric_.packet.speed) - (spread / spread_over_), 0.0F);
   for_each_stream([&](PairRates& demand) {
     if (demand.dst != kAllTors && sent_to_[demand.dst] > room * (1 + kRounding))
       demand.packet.lost = demand.packet.sent * (1 - (room / sent_to_[demand.dst]));

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "emulation/link_model/pair_rates.h"
+#include "fabric/installed_tors.h"
 #include "fabric/topology.h"
 
 namespace heliostat {
@@ -18,7 +19,10 @@ class PacketSolver {
   explicit PacketSolver(const Fabric& fabric)
       : fabric_(fabric), sent_to_(fabric.tors), lost_share_(fabric.tors), asked_to_(fabric.tors) {}
 
-  void set_outages(const Outages& outages) { outages_ = outages; }
+  void set_outages(const Outages& outages, const InstalledTors& installed) {
+    outages_ = outages;
+    spread_over_ = static_cast<float>(installed.ids().size());
+  }
   // Fills in what these ToRs' demands get. Returns a measure of the work.
   std::size_t solve(std::span<const TorId> tors, Demands& demands);
   // After that, moves what full relays would drop or refuse into the room that is left, and lowers the losses
@@ -38,6 +42,7 @@ class PacketSolver {
 
   const Fabric& fabric_;
   Outages outages_;
+  float spread_over_ = static_cast<float>(fabric_.tors);
   std::vector<float> wanted_;  // By each of the ToRs.
   IdVector<TorId, float> sent_to_;
   IdVector<TorId, float> lost_share_;  // Of the streams that rotors relay to each ToR, its unshared losses.

@@ -7,6 +7,7 @@
 
 #include "base/work_list.h"
 #include "emulation/link_model/relay_queues.h"
+#include "fabric/installed_tors.h"
 #include "fabric/topology.h"
 
 namespace heliostat {
@@ -40,8 +41,9 @@ class RotorSolver {
   }
   [[nodiscard]] float streams_to(TorId dst) const { return static_cast<float>(streams_to_[dst]); }
   [[nodiscard]] float spread_to_each() const {
-    return static_cast<float>(spread_) / static_cast<float>(streams_to_.size());
+    return static_cast<float>(spread_) / static_cast<float>(installed_.ids().size());
   }
+  [[nodiscard]] const InstalledTors& installed() const { return installed_; }
   // Whether no link can have filled since the last solution.
   [[nodiscard]] virtual bool far_from_full() const = 0;
 
@@ -61,7 +63,8 @@ class RotorSolver {
 
  protected:
   RotorSolver(const Fabric& fabric, std::size_t queues)
-      : queues_(queues, fabric.relay_queue()),
+      : installed_(fabric.tors),
+        queues_(queues, fabric.relay_queue()),
         tor_transit_(fabric.tors),
         tor_spare_(fabric.tors),
         tor_queued_(fabric.tors),
@@ -70,6 +73,7 @@ class RotorSolver {
 
   virtual void note_offer(TorId src, TorId dst, bool elastic, float from, float to) = 0;
 
+  InstalledTors installed_;  // It follows the outages.
   RelayQueues queues_;
   IdVector<TorId, float> tor_transit_;
   IdVector<TorId, float> tor_spare_;

@@ -186,7 +186,7 @@ bool SourceQueues::review(Duration span, RotorSolver& rotors, bool lends_circuit
     if (queue.arriving > 0 && demands_[index].dst != kAllTors) demands_[index].spread = 0;
   }
   spread_parted_ &= crowded_ || spread_overflows_;
-  if (spread_parted_) part_spread();
+  if (spread_parted_) part_spread(rotors.installed());
   if (crowded_) share_servers();
   bool changed = false;
   bool any_empty = false;
@@ -395,13 +395,13 @@ SourceQueues::Queue& SourceQueues::queue_for(TorId dst, bool elastic) {
 }
 
 // Some destinations get all their part, and others little, so their backlogs differ.
-void SourceQueues::part_spread() {
+void SourceQueues::part_spread(const InstalledTors& installed) {
   Queue& all = queue_for(kAllTors, false);
-  const auto others = static_cast<float>(fabric_.tors - 1);
+  const auto others = static_cast<float>(installed.others(tor_));
   const float arriving = std::exchange(all.arriving, 0) / others;
   const double backlog = std::exchange(all.backlog, 0) / others;
   if (arriving == 0 && backlog == 0) return;
-  for (const TorId dst : id_range<TorId>(0, fabric_.tors)) {
+  for (const TorId dst : installed.ids()) {
     if (dst == tor_) continue;
     Queue& queue = queue_for(dst, false);
     queue.arriving += arriving;

@@ -117,7 +117,7 @@ class alignas(kCacheLineBytes) SourceQueues {
   // Returns whether the stretch has another mean.
   bool set_rate(TorId dst, float rate, float before, RotorSolver& rotors);
   Queue& queue_for(TorId dst, bool elastic);
-  void part_spread();
+  void part_spread(const InstalledTors& installed);
   void share_servers();
   [[nodiscard]] float find_offer(std::size_t index, Duration span);
   void drop_empty_queues();

@@ -206,20 +206,23 @@ void ExactRotors::send_by(TorId src, const Excess& queue, std::span<const float>
       pass_on(links_.link(relay, queue.dst), rates[index]);
       continue;
     }
-    for (const std::size_t onward : links_.uplinks(relay))
-      pass_on(links_.link(onward), rates[index] / static_cast<float>(links_.uplinks(relay).size()));
+    const auto is_receiver = [&](std::size_t onward) { return installed_.has(links_.peer(onward)); };
+    const auto receivers = static_cast<float>(std::ranges::count_if(links_.uplinks(relay), is_receiver));
+    for (const std::size_t onward : links_.uplinks(relay) | std::views::filter(is_receiver))
+      pass_on(links_.link(onward), rates[index] / receivers);
   }
 }
 
 float ExactRotors::share_in_two_hops(TorId src) const {
   IdVector<TorId, bool> reached(tors_);
   for (const std::size_t first : links_.uplinks(src)) {
+    if (!installed_.has(links_.peer(first))) continue;
     for (const std::size_t second : links_.uplinks(links_.peer(first))) {
       if (capacity_[links_.link(first)] > 0 && capacity_[links_.link(second)] > 0)
-        reached[links_.peer(second)] = true;
+        reached[links_.peer(second)] = installed_.has(links_.peer(second));
     }
   }
-  return static_cast<float>(std::ranges::count(reached, true)) / static_cast<float>(tors_);
+  return static_cast<float>(std::ranges::count(reached, true)) / static_cast<float>(installed_.ids().size());
 }
 
 }  // namespace heliostat

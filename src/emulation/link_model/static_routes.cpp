@@ -19,10 +19,10 @@ StaticRoutes::StaticRoutes(const Topology& topology)
       router_(topology),
       spines_(topology.static_spines().size()),
       numbers_(topology.tors() * spines_) {
-  set_outages({});
+  set_outages({}, InstalledTors(topology.tors()));
 }
 
-void StaticRoutes::set_outages(const Outages& outages) {
+void StaticRoutes::set_outages(const Outages& outages, const InstalledTors& installed) {
   outages_ = outages;
   router_.set_outages(outages);
   first_known_.clear();
@@ -38,19 +38,19 @@ void StaticRoutes::set_outages(const Outages& outages) {
     }
     shared_links_ += shared_uplinks_[src];
   }
-  sample_routes();
+  sample_routes(installed);
 }
 
 // A last hop to a drained ToR takes a link that no other route has.
-void StaticRoutes::sample_routes() {
+void StaticRoutes::sample_routes(const InstalledTors& installed) {
   constexpr std::size_t kSamples = 128;
-  const std::size_t tors = topology_.tors();
+  const std::size_t tors = installed.ids().size();
   float routes = 0;
   float relays = 0;
   for (std::size_t sample = 0; spines_ > 0 && sample < kSamples; ++sample) {
-    const std::size_t src = sample * 7919 % tors;
-    const TorId dst((src + 1 + (((2 * sample) + 1) * (tors - 1) / (2 * kSamples))) % tors);
-    const StaticRoute route = router_.route_via(TorId(src), SpineId(sample % spines_), dst);
+    const TorId src = installed.ids()[sample * 7919 % tors];
+    const TorId dst = installed.other(src, ((2 * sample) + 1) * (tors - 1) / (2 * kSamples));
+    const StaticRoute route = router_.route_via(src, SpineId(sample % spines_), dst);
     if (route.empty()) continue;
     ++routes;
     relays += static_cast<float>(route.size() - (may_relay_[dst] || route.size() == 1 ? 1 : 2));

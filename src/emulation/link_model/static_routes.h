@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "emulation/link_model/pair_rates.h"
+#include "fabric/installed_tors.h"
 #include "fabric/static_router.h"
 
 namespace heliostat {
@@ -34,7 +35,7 @@ class StaticRoutes {
   // The topology outlives this.
   explicit StaticRoutes(const Topology& topology);
 
-  void set_outages(const Outages& outages);
+  void set_outages(const Outages& outages, const InstalledTors& installed);
   // The uplinks of the sources come first, in order. `kept` are links to number even if nothing uses them.
   // Returns a measure of the work.
   std::size_t lay_out(std::span<const TorId> tors, const Excesses& excesses, std::span<const Link> kept);
@@ -79,7 +80,7 @@ class StaticRoutes {
   [[nodiscard]] const std::vector<float>& shared() const { return shared_; }
 
  private:
-  void sample_routes();
+  void sample_routes(const InstalledTors& installed);
   [[nodiscard]] float lightest_routed() const;
   void add_routes(TorId src, const Excess& queue, bool wanted);
   std::uint32_t find(TorId src, TorId dst);

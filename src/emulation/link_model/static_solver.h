@@ -17,7 +17,9 @@ class StaticSolver {
   // The topology outlives the solver.
   StaticSolver(const Fabric& fabric, const Topology& topology);
 
-  void set_outages(const Outages& outages) { routes_.set_outages(outages); }
+  void set_outages(const Outages& outages, const InstalledTors& installed) {
+    routes_.set_outages(outages, installed);
+  }
 
   // Fills in what the demands behind these ToRs' `excesses` get. Returns a measure of the work.
   std::size_t solve(std::span<const TorId> tors, const Excesses& excesses, Duration span);

@@ -68,6 +68,7 @@ std::size_t WideLinks::find_loads(TorId dst, float all, const LinkClasses& class
   float even = all;
   for (const Spraying& source : spraying_) even -= source.sent;
   even = std::max(even, 0.0F);
+  guess_direct_rates(even, all);
   // What a source sends straight depends on the others' transit through it, so the first sweep finds that.
   sweep(even, classes, [](float /*relays*/, bool /*wide*/, float /*load*/) {});
   std::array<std::array<LinkClasses::Links, kLoadBins>, 2> bins{};
@@ -93,6 +94,23 @@ std::size_t WideLinks::find_loads(TorId dst, float all, const LinkClasses& class
     }
   }
   return (edges_.size() * kWorkForEdge) + kLoadBins;
+}
+
+// As if all links had the same transit. Each byte of it displaces at most one direct byte, so there is one
+// answer. Thin pairs mostly fit their own links, and must not be taken to crowd each other off those.
+void WideLinks::guess_direct_rates(float even, float all) {
+  constexpr int kHalvings = 10;
+  float low = 0;
+  float high = all;
+  for (int step = 0; step < kHalvings; ++step) {
+    const float load = (low + high) / 2;
+    float relayed = even;
+    for (Spraying& source : spraying_) {
+      source.direct = direct_beside(source, load);
+      relayed += source.sent - source.direct;
+    }
+    (relayed > load ? low : high) = load;
+  }
 }
 
 void WideLinks::Ripple::add(float share, float change) {
@@ -178,9 +196,8 @@ void WideLinks::list_edges(TorId dst, const LinkClasses& classes) {
     }
     const float own = own_is_wide ? wide : narrow;
     const float sent = source.limited_in == solution_ ? source.limit : source.offered;
-    spraying_.push_back({source.src, sent, classes.capacity(own_is_wide),
-                         others / std::max(weights - own, kRounding),
-                         sent * own / std::max(weights, kRounding)});
+    spraying_.push_back(
+        {source.src, sent, classes.capacity(own_is_wide), others / std::max(weights - own, kRounding)});
   }
   std::ranges::sort(
       edges_, {}, [](const Edge& edge) { return std::tuple(edge.place, edge.kind, edge.source, edge.sign); });
@@ -199,7 +216,7 @@ void WideLinks::sweep(float even, const LinkClasses& classes, auto&& visit) {
     if (next <= place) return;
     visit(static_cast<float>(next - std::exchange(place, next)), wide_onward > 0, load);
     if (here == nullptr) return;
-    here->direct = std::clamp((here->own_link - load) / static_cast<float>(tors_ - 1), 0.0F, here->sent);
+    here->direct = direct_beside(*here, load);
     here = nullptr;
   };
   for (const Edge& edge : edges_) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <vector>
 
@@ -70,6 +71,11 @@ class WideLinks {
   // Returns whether the run has the receiver in it.
   bool add_edges(std::size_t origin, Run run, Edge edge);
   void list_edges(TorId dst, const LinkClasses& classes);
+  // What the source's own link takes of it, beside so much transit.
+  [[nodiscard]] float direct_beside(const Spraying& source, float load) const {
+    return std::clamp((source.own_link - load) / static_cast<float>(tors_ - 1), 0.0F, source.sent);
+  }
+  void guess_direct_rates(float even, float all);
   // Calls `visit(relays, wide_onward, load)` for each stretch of like relays, and finds each source's direct
   // rate anew.
   void sweep(float even, const LinkClasses& classes, auto&& visit);

@@ -53,7 +53,8 @@ void Servers::schedule_stream(std::size_t subject) {
 void Servers::send_stream_packet(std::size_t subject) {
   auto& [row, sent, turn] = streams_[subject];
   const bool spread = row.dst == kAllTors;
-  const Packet packet = accept(row.src, spread ? other_tor(row.src, turn++) : row.dst, row.bytes - sent);
+  const Packet packet =
+      accept(row.src, spread ? installed_.other(row.src, turn++) : row.dst, row.bytes - sent);
   sent += packet.bytes();
   send_up(row.src, packet, spread);
   if (sent < row.bytes) {
@@ -76,9 +77,9 @@ void Servers::start_flow(const TraceRow& row) {
   flows_.push_back({row, row.bytes, row.bytes, rows_started_});
   if (row.servers.named()) return queue_for_server_links(flow);
   if (row.dst != kAllTors) return hold(row.src, row.dst, {flow, row.bytes});
-  const auto others = static_cast<std::int64_t>(fabric_.tors - 1);
+  const std::int64_t others = installed_.others(row.src);
   for (std::int64_t turn = 0; turn < std::min(others, row.bytes.value); ++turn) {
-    hold(row.src, other_tor(row.src, rows_started_ + turn),
+    hold(row.src, installed_.other(row.src, rows_started_ + turn),
          {flow, (row.bytes + Bytes(others - 1 - turn)) / others});
   }
 }
@@ -99,7 +100,7 @@ void Servers::leave_server(std::uint32_t flow) {
   const Bytes bytes = std::min(at_server, fabric_.data_plane.packet);
   const std::uint64_t turn = first_turn + at_server / fabric_.data_plane.packet;
   at_server -= bytes;
-  hold(row.src, row.dst == kAllTors ? other_tor(row.src, turn) : row.dst, {flow, bytes});
+  hold(row.src, row.dst == kAllTors ? installed_.other(row.src, turn) : row.dst, {flow, bytes});
   if (at_server > Bytes()) queue_for_server_links(flow);
 }
 
@@ -151,10 +152,6 @@ void Servers::send_server_packet(TorId src) {
   events_.add(events_.now() + time_to_send(packet.bytes(), fabric_.servers), EventKind::kServersReady,
               src.value);
   network_.accept(src, packet, false);
-}
-
-TorId Servers::other_tor(TorId src, std::uint64_t turn) const {
-  return TorId((src.value + 1 + turn % (fabric_.tors - 1)) % fabric_.tors);
 }
 
 Packet Servers::accept(TorId src, TorId dst, Bytes unsent) {

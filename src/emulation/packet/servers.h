@@ -7,6 +7,7 @@
 #include "emulation/packet/grants.h"
 #include "emulation/packet/network.h"
 #include "emulation/packet/waiting_streams.h"
+#include "fabric/installed_tors.h"
 
 namespace heliostat::packet {
 
@@ -61,7 +62,6 @@ class Servers final : private PacketListener {
   void start_flow(const TraceRow& row);
   void queue_for_server_links(std::uint32_t flow);
   void hold(TorId src, TorId dst, Unsent unsent);
-  [[nodiscard]] TorId other_tor(TorId src, std::uint64_t turn) const;
   [[nodiscard]] Packet accept(TorId src, TorId dst, Bytes unsent);
 
   void pull_flows(TorId src) override;
@@ -69,6 +69,7 @@ class Servers final : private PacketListener {
   void dropped(const Packet& packet) override;
 
   const Fabric& fabric_;
+  InstalledTors installed_{fabric_.tors, fabric_.absent};
   EventQueue& events_;
   Network network_;
   std::vector<Stream> streams_;

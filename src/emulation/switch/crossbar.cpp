@@ -56,6 +56,8 @@ void Crossbar::forward(Time now, HostId from, Traffic traffic) {
       meet_dark(frame.cargo.bytes);
     }
   }
+  if (!traffic.spread_frames.empty() && traffic.absent_tors != installed_.absent())
+    installed_ = InstalledTors(layout.tors, traffic.absent_tors);
   for (const SpreadFrame& frame : traffic.spread_frames) gather(from, frame);
   for (FlowNote& note : traffic.flow_notes)
     batcher_[layout.host_of(note.dst)].flow_notes.push_back(std::move(note));
@@ -152,16 +154,26 @@ void Crossbar::gather(HostId from, const SpreadFrame& frame) {
   if (spread->total > kMostGathered || spreads_.size() > kMostOpenRounds) deal_spread();
 }
 
-// Each ToR gets an equal part of what every other ToR sent. Rounding the running sum loses no byte.
+// Each installed ToR gets an equal part of what every other ToR sent. Rounding the running sums loses no
+// byte.
 void Crossbar::deal_spread() {
   const Layout& layout = site_.layout;
+  const auto tors_of = [&](HostId host) {
+    return std::ssize(installed_.between(layout.first_tor(host), layout.end_tor(host)));
+  };
+  const std::int64_t all = std::ssize(installed_.ids());
   for (const Spread& spread : spreads_) {
+    Bytes from_absent;  // These have no part of their own to leave out.
+    for (const HostId host : layout.all_hosts())
+      from_absent += tors_of(host) == 0 ? spread.from[host] : Bytes();
     Bytes claims;
     Bytes dealt;
-    for (const HostId host : layout.all_hosts()) {
-      claims +=
-          spread.total * (layout.end_tor(host).value - layout.first_tor(host).value) - spread.from[host];
-      const Bytes part = claims / static_cast<std::int64_t>(layout.tors - 1) - dealt;
+    for (std::int64_t so_far = 0; const HostId host : layout.all_hosts()) {
+      const std::int64_t tors = tors_of(host);
+      if (tors == 0) continue;
+      so_far += tors;
+      claims += (spread.total - from_absent) * tors - spread.from[host];
+      const Bytes part = claims / (all - 1) + from_absent * so_far / all - dealt;
       if (part > Bytes()) batcher_[host].add_spread(spread.round, part);
       dealt += part;
     }

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "emulation/link_model/link_solver.h"
+#include "fabric/installed_tors.h"
 #include "protocol/frame_batcher.h"
 #include "protocol/node.h"
 
@@ -74,6 +75,7 @@ class Crossbar {
   FrameBatcher<HostId> batcher_;
   std::map<TorId, std::int64_t> losses_;
   std::vector<Spread> spreads_;
+  InstalledTors installed_{site_.fabric.tors};  // As the last host to send any had them.
   Time deal_at_ = kNever;
   std::unique_ptr<LinkSolver> solver_;
 };

@@ -5,7 +5,6 @@
 #include "experiment/results/figures.h"
 #include "experiment/results/result_files.h"
 #include "fabric/fabric_file.h"
-#include "formats/spread_rows.h"
 
 namespace heliostat::packet {
 namespace {
@@ -82,8 +81,7 @@ Result<Json> crosscheck(const std::filesystem::path& trace_file, const std::file
   if (fabric.demand_aware.port_failure_period > 0s)
     return bad_input("{}: ports fail in this fabric, and the packet engine models no faults",
                      results.string());
-  const Trace written = HELIO_TRY(Trace::load(trace_file, fabric.tors));
-  const Trace trace = HELIO_TRY(spread_over_present_tors(written, fabric)).trace;
+  const Trace trace = HELIO_TRY(Trace::load(trace_file, fabric.tors));
   const Measures rate = HELIO_TRY(read_measures(results, trace));
   const std::vector<LitCircuit> circuits = HELIO_TRY(read_circuits(results, fabric));
   const Outcome outcome = HELIO_TRY(simulate(fabric, trace, circuits, [&](Bytes accepted) {

@@ -43,14 +43,12 @@ void Outlet::send(FlowNote note) { frames_for(note.dst).by_spines.flow_notes.pus
 void Outlet::send(const InflowChange& change) {
   has_news_ = true;
   if (change.dst != kAllTors) return deliveries_[site_.layout.host_of(change.dst)].inflow.push_back(change);
-  const EnumArray<Path, BitRate> before = spread_rates_;
   for (const Path path : all_values<Path>()) spread_rates_[path] += change.by[path];
   for (const HostId host : deliveries_.ids()) {
     InflowChange& part = deliveries_[host].inflow.emplace_back(change.at, kAllTors);
     for (const Path path : all_values<Path>()) {
-      if (change.by[path] != BitRate())
-        part.by[path] =
-            BitRate(share_of(host, spread_rates_[path].value) - share_of(host, before[path].value));
+      const BitRate share(spread_rates_[path] == BitRate() ? 0 : share_of(host, spread_rates_[path].value));
+      part.by[path] = share - std::exchange(spread_to_[host][path], share);
     }
   }
 }
@@ -66,9 +64,13 @@ void Outlet::flush() {
 }
 
 std::int64_t Outlet::share_of(HostId host, std::int64_t amount) const {
+  const Layout& layout = site_.layout;
+  const InstalledTors& installed = paths_.installed();
+  const std::int64_t sender =
+      installed.between(layout.first_tor(host_), layout.end_tor(host_)).empty() ? 0 : 1;
   const auto for_hosts_before = [&](HostId end) {
-    const std::int64_t others = site_.layout.first_tor(end).value - (end > host_ ? 1 : 0);
-    return mul_div(amount, others, static_cast<std::int64_t>(site_.fabric.tors) - 1);
+    const auto before = static_cast<std::int64_t>(installed.before(layout.first_tor(end)));
+    return mul_div(amount, before - (end > host_ ? sender : 0), std::ssize(installed.ids()) - sender);
   };
   return for_hosts_before(host.next()) - for_hosts_before(host);
 }

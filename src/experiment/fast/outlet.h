@@ -29,6 +29,8 @@ class Outlet final : public FrameOutlet {
   void send(const CircuitNote& note) { frames_for(note.dst).by_spines.circuit_notes.push_back(note); }
   // The rate of a steady pair changes on some of its paths.
   void send(const InflowChange& change);
+  // Call it when the paths have changed. It spreads the steady ToRs' rates anew.
+  void paths_changed(Time at) { send(InflowChange{at, kAllTors}); }
   // Call it when the ToRs have done for now.
   void flush();
 
@@ -47,7 +49,7 @@ class Outlet final : public FrameOutlet {
   void relay(TorId here, Cargo cargo) override;
 
   LastHops& frames_for(TorId dst);
-  // Of an amount that one of our ToRs spreads over all others, the part for that host's.
+  // Of an amount that one of our ToRs spreads over the other installed ones, the part for that host's.
   [[nodiscard]] std::int64_t share_of(HostId host, std::int64_t amount) const;
 
   const Site& site_;
@@ -56,8 +58,9 @@ class Outlet final : public FrameOutlet {
   Paths& paths_;
   RelayPorts relays_{site_, host_};  // Only for their routes.
   IdVector<HostId, Delivery> deliveries_;
-  LastHops spread_;                        // Since the last flush.
-  EnumArray<Path, BitRate> spread_rates_;  // Of the steady ToRs.
+  LastHops spread_;                                                           // Since the last flush.
+  EnumArray<Path, BitRate> spread_rates_;                                     // Of the steady ToRs.
+  IdVector<HostId, EnumArray<Path, BitRate>> spread_to_{site_.layout.hosts};  // Each host's part of those.
   bool has_news_ = false;
 };
 

@@ -127,7 +127,7 @@ bool ReceivingTors::may_lack_room() {
   for (const InflowChange& change : changes_) {
     if (change.dst != kAllTors) rises_[index_of(change.dst)] = {};
   }
-  const auto tors = std::ssize(by_tor_);
+  const auto tors = std::ssize(receivers_.spread_over());
   const Load most =
       peak_ + Load{spread.rotors / tors, spread.statics / tors, spread.packets / tors, spread.all / tors};
   return most.rotors > room_.rotors || most.statics > room_.statics || most.packets > room_.packets ||
@@ -184,8 +184,12 @@ void ReceivingTors::book_round() {
       for (Inflow& inflow : by_tor_) inflow[path].take_rounded_down(clock_);
       continue;
     }
+    std::span<const TorId> spread_over = receivers_.spread_over();
+    const Bytes each = spread / std::ssize(spread_over);
     for (TorId dst = first_; Inflow & inflow : by_tor_) {
-      const Bytes bytes = inflow[path].take_rounded_down(clock_) + (spread / std::ssize(by_tor_));
+      const bool has_part = !spread_over.empty() && spread_over.front() == dst;
+      spread_over = spread_over.subspan(has_part ? 1 : 0);
+      const Bytes bytes = inflow[path].take_rounded_down(clock_) + (has_part ? each : Bytes());
       if (bytes > Bytes() && add_frame(path, {.dst = dst, .rounds = round, .bytes = bytes}))
         sums[path] -= bytes;
       dst = dst.next();

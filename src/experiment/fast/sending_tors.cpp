@@ -57,7 +57,9 @@ void SendingTors::run_until(Time end) {
 }
 
 void SendingTors::set_outages(const Outages& outages) {
+  const std::vector<TorRange> absent = paths_.installed().absent();
   paths_.set_outages(outages);
+  if (absent != paths_.installed().absent()) outlet_.paths_changed(clock_);
   for (const TorId tor : id_range<TorId>(first_.value, first_.value + tors_.size())) {
     senders_[index_of(tor)].paths_changed();
     for (Pair& pair : state(tor).pairs) {

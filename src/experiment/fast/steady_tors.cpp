@@ -38,7 +38,7 @@ bool SendingTors::allot_rates(Time at, TorId tor) {
   }
   const UplinkBudget budget = uplink_budget(fabric, paths_.uplinks(tor), *rates_, kBitRateSpan);
   BitRate& room = state(tor).rotor_room =
-      BitRate(circuits_fit_ && budget.shares.empty() ? budget.rotor.value : -1);
+      BitRate(circuits_fit_ && budget.shares.empty() ? (budget.rotor - budget.to_absent).value : -1);
   for (const Allotment& queue : allotments_) room -= BitRate(queue.unserved.value);
   allot(allotments_, budget);
   return std::ranges::none_of(allotments_, [](const Allotment& queue) {

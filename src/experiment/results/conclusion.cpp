@@ -276,7 +276,6 @@ Result<Json> write_results(const Experiment& experiment, Observations& observed,
   const bool has_jobs = !experiment.trace.jobs().empty() && findings.gaps.empty();
   if (has_jobs) summary["jobs"] = jobs.summary();
   if (!ending.graph_digest.empty()) summary["setup"]["input_digest"] = ending.graph_digest;
-  if (!experiment.written_digest.empty()) summary["setup"]["written_digest"] = experiment.written_digest;
   if (!findings.gaps.empty()) withhold_score(summary, scored.charts);
   if (ending.engine == Engine::kFast) withhold_unchecked(summary);
   if (extras.is_object()) summary.update(extras);

@@ -37,7 +37,6 @@ struct Experiment {
   std::optional<FabricState> from;  // How the fabric stands as the trace begins, if not dark.
   bool plans_beside_schedule = false;
   std::shared_ptr<class PairLog> pairs;  // A run sets it for itself.
-  std::string written_digest;            // Of the user's trace, if its rows to `*` have been replaced.
 
   // The leader has heard of all heavy traffic this long after it began. Planning from a recorded state waits
   // for that.

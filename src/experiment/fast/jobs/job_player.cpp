@@ -122,7 +122,8 @@ Result<> JobPlayer::start(StepIndex index) {
   Bytes bytes;
   Result<> kept;
   graph_.for_each_row(graph_.steps()[index], steps_[index].start, [&](const TraceRow& row) {
-    cluster_.host(site_.layout.host_of(row.src)).rows().offer(row);
+    Host& host = cluster_.host(site_.layout.host_of(row.src));
+    host.rows().offer(row);
     if (kept) kept = played_.add(row);
     if (row.duration > 0s) return;
     watch_.expect(row.src, row.dst);
@@ -130,11 +131,9 @@ Result<> JobPlayer::start(StepIndex index) {
     ++running.flows;
     running.senders.push_back(row.src);
     if (row.dst != kAllTors) return running.receivers.push_back(row.dst);
-    for (std::size_t part = 0; part < parts_of_flow_to_all(site_.fabric.tors); ++part)
-      running.receivers.push_back(receiver_of_part(row.src, part, site_.fabric.tors));
+    running.receivers = receivers_of_parts(host.senders().paths().installed(), row.src);
   });
   if (running.flows == 0) return kept;
-  running.ends_left = std::ssize(running.receivers);
   keep_distinct(running.senders);
   keep_distinct(running.receivers);
   running.least_time =
@@ -167,7 +166,7 @@ void JobPlayer::note_finished(const FlowFinished& flow) {
   if (found == running_.end()) return;
   Running& running = found->second;
   running.last_end = std::max(running.last_end, in_whole_us(flow.at - kTraceStart));
-  if (--running.ends_left > 0) return;
+  if (++running.ends < running.flows * flow.of_parts) return;
   running_flows_ -= running.flows;
   their_least_times_ -= running.least_time * running.flows;
   note_ended(running.step, running.last_end);

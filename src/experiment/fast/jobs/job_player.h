@@ -47,7 +47,7 @@ class JobPlayer {
   struct Running {
     StepIndex step = 0;
     std::int64_t flows = 0;
-    std::int64_t ends_left = 0;
+    std::int64_t ends = 0;  // Of its flows, or of the parts of one to all ToRs.
     Duration last_end{};
     Duration least_time{};
     std::vector<TorId> senders;  // Both have those that may not be done with it.

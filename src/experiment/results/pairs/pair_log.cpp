@@ -1,5 +1,7 @@
 #include "experiment/results/pairs/pair_log.h"
 
+#include "fabric/installed_tors.h"
+
 namespace heliostat {
 namespace {
 
@@ -8,7 +10,10 @@ constexpr std::size_t kPassagesInBlock = 4096;
 
 }  // namespace
 
-PairLog::PairLog(const Fabric& fabric) : tors_(fabric.tors), circuits_can_lose_(!fabric.servers_keep_up()) {
+PairLog::PairLog(const Fabric& fabric)
+    : tors_(fabric.tors),
+      installed_(InstalledTors(fabric.tors, fabric.absent).ids().size()),
+      circuits_can_lose_(!fabric.servers_keep_up()) {
   for (const TorId tor : id_range<TorId>(0, tors_)) {
     Shard& shard = shard_of(tor);
     shard.first = std::min(shard.first, tor);
@@ -98,7 +103,7 @@ void PairLog::for_each_stream(const Shard& shard, auto&& take) const {
 
 void PairLog::share_losses(ThreadPool& threads) {
   for (Shard& shard : shards_) shard.flush_losses();
-  LossShares shares(tors_);
+  LossShares shares(installed_);
   const auto count = [&](const Passage& passage) { shares.count(passage); };
   for_each_loss([&](const Passage& loss) { shares.survey(loss); });
   for_each_loss(count);

@@ -52,6 +52,7 @@ class PairLog final : public PairBook {
   void share_losses(ThreadPool& threads);
 
   std::size_t tors_;
+  std::size_t installed_;  // At the start.
   bool circuits_can_lose_;
   std::array<Shard, kShards> shards_;
 };

@@ -58,11 +58,6 @@ void list_troubles(const Candidate& candidate, const std::string& prefix, Judgem
 
 // Results before 0.6.0 have no digest.
 bool ran_same_trace(const Json& setup, const Json& other) {
-  const auto as_written = [](const Json& each) {
-    return each.value("written_digest", each.value("input_digest", each.value("trace_digest", "")));
-  };
-  if (setup.contains("written_digest") || other.contains("written_digest"))
-    return as_written(setup) == as_written(other);
   if (setup.contains("input_digest") && other.contains("input_digest"))
     return setup.at("input_digest") == other.at("input_digest");
   return std::ranges::all_of(

@@ -5,12 +5,11 @@
 #include "base/id_limits.h"
 #include "experiment/results/distribution.h"
 #include "experiment/results/pairs/pair_log.h"
-#include "protocol/traffic.h"
 
 namespace heliostat {
 
-void FlowLog::finished(FlowId flow, Duration taken) {
-  file_.fail_if(entries_.add({.line = flow.line, .at = taken, .began = flow.began}));
+void FlowLog::finished(FlowId flow, Duration taken, std::size_t of_parts) {
+  file_.fail_if(entries_.add({.line = flow.line, .at = taken, .began = flow.began, .of_parts = of_parts}));
 }
 
 Result<Json> FlowLog::commit(const Trace& trace, JobLog& jobs, PairLog* pairs) {
@@ -32,7 +31,7 @@ Result<Json> FlowLog::commit(const Trace& trace, JobLog& jobs, PairLog* pairs) {
     std::erase_if(finishes, [&](const Entry& finish) {
       return finish.began < earlier_until_[layout_.host_of(entry.src)];
     });
-    const bool done = finishes.size() >= (is_tor(entry.dst) ? 1 : parts_of_flow_to_all(layout_.tors));
+    const bool done = !finishes.empty() && finishes.size() >= finishes.back().of_parts;
     const std::int64_t taken_us = done ? whole_us(finishes.back().at) : Distribution::kInfinite;
     completions.add(taken_us);
     if (pairs != nullptr) pairs->offered(entry.src, entry.dst, entry.bytes, taken_us);

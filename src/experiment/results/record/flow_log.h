@@ -16,7 +16,7 @@ class FlowLog {
 
   // Flows that began at this host before `at`, by its clock, are an earlier replay's.
   void set_baseline(HostId host, Time at) { earlier_until_[host] = at; }
-  void finished(FlowId flow, Duration taken);
+  void finished(FlowId flow, Duration taken, std::size_t of_parts);
   // Returns the "flows" part of the summary. Tells `pairs`, if any, of every row of the trace.
   Result<Json> commit(const Trace& trace, JobLog& jobs, class PairLog* pairs);
 
@@ -31,6 +31,7 @@ class FlowLog {
     TorId dst;
     std::uint32_t job = kNoJob;
     Time began;
+    std::size_t of_parts = 1;
 
     friend auto operator<=>(const Entry&, const Entry&) = default;
   };

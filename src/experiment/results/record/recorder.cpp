@@ -182,7 +182,7 @@ void Recorder::take_host_events(HostId host, Time origin, const std::vector<Even
         // where alone there are cuts.
         const Duration taken = experiment_.cuts.traced(finished.at - origin) -
                                experiment_.cuts.traced(finished.flow.began - origin);
-        observed_.flows.finished(finished.flow, taken);
+        observed_.flows.finished(finished.flow, taken, finished.of_parts);
         // Its source was done a little sooner.
         observed_.delays.note_traffic(finished.at - origin - experiment_.fabric.data_plane.frame_period);
         cuts_were_wrong_ |= taken > finished.at - finished.flow.began;

@@ -61,8 +61,7 @@ void Sweep::start_traffic_up_to(std::int64_t at_us) {
     const TraceRow& row = *next_traffic_;
     const Pair pair(row.src, row.dst);
     if (row.duration == 0s) ++tally_.flows;
-    const bool is_spread = row.dst == kAllTors || (row.line & kPartOfSpreadLine) != 0;
-    if (row.duration == 0s || is_spread || excluded(pair)) continue;
+    if (row.duration == 0s || row.dst == kAllTors || excluded(pair)) continue;
     const FineRate rate = fine_rate(row);
     open(pair, whole_us(row.start)).rate += rate;
     endings_.push({.at = key_of(whole_us(row.start + row.duration)), .amount = rate, .pair = pair});
