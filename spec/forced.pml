@@ -12,6 +12,8 @@
  * The replicas that were given up keep running, with their disks and their old membership. Their restarts and old disks are
  * left to restart.pml, so an election is one step here, and so is a commit. A write's round to the switches is not.
  *
+ * A forced generation needs more than half of the switches until that many have once accepted it, and then half.
+ *
  * With EMPTIED one replica loses its disk. It takes any token, but passes on no generation, and gives one up for an earlier one
  * that comes with a log. Its votes in ordinary elections are left to restart.pml.
  *
@@ -59,6 +61,7 @@ byte fence[SWITCHES], kept;                   /* Tokens, and the generation on t
 byte date[N], fence_date[SWITCHES], kept_date; /* Of the last forced resume. */
 byte heard_of[N], obeyed[SWITCHES], kept_obeyed; /* The branches that a log's resumes heard of, and that of a switch. */
 byte writer = N, accepted;                    /* The leader with a write under way, and who has answered its round. */
+byte confirmed;                               /* The branches that may go on with half. All their leaders know at once. */
 
 /* Known only to the checker. */
 byte branch[N], acknowledged[FORCES + 1], active_branches, retired, elections, forces, written;
@@ -207,10 +210,11 @@ inline answer(s) {
     fence[s] = token[writer];
     fence_date[s] = date[writer];
 #ifndef COUNT_BEFORE_KEEPING
-    accepted = accepted | (s != 0 || kept == GENERATION(fence[0])) << s
+    accepted = accepted | (s != 0 || kept == GENERATION(fence[0])) << s;
 #else
-    accepted = accepted | BIT(s)
+    accepted = accepted | BIT(s);
 #endif
+    confirmed = confirmed | (2 * SIZE(accepted) > SWITCHES && branch[writer] != 0) << branch[writer]
   }
 }
 
@@ -225,7 +229,7 @@ inline answer(s) {
 #elif defined(HALF_AFTER_FORCING)
 #define ENOUGH(l) (2 * SIZE(accepted) >= SWITCHES)
 #else
-#define ENOUGH(l) (2 * SIZE(accepted) >= SWITCHES + (GENERATION(token[l]) != 0))
+#define ENOUGH(l) (2 * SIZE(accepted) >= SWITCHES + (GENERATION(token[l]) != 0 && !HAS(confirmed, branch[l])))
 #endif
 #define STORES(f, l, set) (f == l || !HAS(set, f) || FOLLOWS(f, l))
 

@@ -16,7 +16,16 @@
 
 **Tests.** `AllGivenUp.TheyUndoNoDrainAtTheHosts`, seen to fail first. `KeptOrders.ALeaderThatNoSwitchConfirms...` needs the new field, so it was not.
 
-## The reads: open, and no fix keeps promise 4
+## The reads: fixed beside a collector that heard the successor
 
-Promise 4 says that reads go on without the switches if every replica follows the leader. Replicas that were all given up, and reach only each other, have the same disks and messages as that cluster.
-Asking collectors too would only move the partition. For the same reason, a host that has lost its folder takes their orders. `AllGivenUp.TheyAnswerNoRead` is the expected failure.
+Each update from a collector names the generation of the last leader that the switches confirmed. A leader that hears of a later one than its own reads nothing without the switches, and gives no orders.
+The hosts' kept orders would outlast a collector's restart. But they may be of a resume that was never accepted, and would then stop the true leader's reads for good.
+
+**Cost.** Four bytes in each update.
+
+**Test.** `AllGivenUp.TheyAnswerNoReadBesideACollector...`, which was the expected failure.
+
+## What is left: no fix keeps promise 4
+
+Promise 4 says that reads go on without the switches if every replica follows the leader. Replicas that were all given up, and reach only each other, have the same disks and messages as a sound cluster whose other processes are off.
+So any rule answers both or neither. For the same reason, a host that has lost its folder takes their orders. `AllGivenUp.TheyAnswerNoRead` is the expected failure.

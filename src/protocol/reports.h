@@ -9,6 +9,7 @@
 #include "fabric/overflow.h"
 #include "protocol/host_orders.h"
 #include "protocol/peer_clock.h"
+#include "protocol/resume.h"
 
 namespace heliostat {
 
@@ -83,6 +84,7 @@ struct DemandUpdate {
   Time sent_at;               // By the collector's clock.
   std::optional<Time> dated;  // The same by the replica's.
   Duration distance{};        // From the collector's hosts to it.
+  Generation confirmed;       // Of the last leader that it has heard the switches confirm.
 
   [[nodiscard]] bool well_formed() const {
     return std::ranges::is_sorted(stamps, {}, &HostStamp::host) && is_plausible(sent_at) && distance >= 0s &&

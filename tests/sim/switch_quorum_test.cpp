@@ -95,6 +95,13 @@ TEST_F(SwitchRounds, TheLogCanBeReadWithoutThemWhileEveryMemberFollows) {
   EXPECT_EQ(outcome_of(TakeBackup{}), Outcome::kDone);
 }
 
+TEST_F(SwitchRounds, SoCanThatOfAForcedResume) {
+  force_out_a_working_majority();
+  for (const NodeId id : {replica(0), replica(1), spine(2), spine(3), spine(4)}) simulator_.kill(id);
+  wait(1s);
+  EXPECT_EQ(outcome_of(ShowWiring{}), Outcome::kDone);
+}
+
 TEST_F(SwitchRounds, TheyStillRefuseALeaderThatWasForcedOutAfterAllHaveRestarted) {
   force_out_a_working_majority();
   simulator_.kill(replica(2));
@@ -326,6 +333,38 @@ TEST_F(TwoSwitches, NorDoesAnOldCopyWhileTheOtherReportsTheResume) {
   EXPECT_EQ(pin_at({replica(0), replica(1)}, circuit(2, 2, 3)).outcome, Outcome::kRefused);
 }
 
+TEST_F(TwoSwitches, OneIsEnoughOnceBothHaveAcceptedAResumeButNotForThoseGivenUp) {
+  force_out_a_working_majority();
+  simulator_.kill(spine(3));
+  simulator_.restart(replica(2));
+  simulator_.restart(spine(2));
+  wait(1s);
+  EXPECT_EQ(pin_at({replica(2)}, circuit(2, 2, 3)).outcome, Outcome::kDone);
+  simulator_.restart(spine(3));
+  simulator_.kill(spine(2));
+  EXPECT_EQ(pin_at({replica(0), replica(1)}, circuit(3, 2, 3)).outcome, Outcome::kRefused);
+}
+
+TEST_F(TwoSwitches, ASecondResumeNeedsBothAgain) {
+  force_out_a_working_majority();
+  ASSERT_EQ(force(0, {ReplicaId(2)}), Outcome::kDone);
+  ASSERT_EQ(outcome_of(ClearHalt{}), Outcome::kDone);
+  simulator_.kill(spine(3));
+  conditions_.side = {replica(0)};
+  wait(1s);
+  ASSERT_EQ(force(1, {ReplicaId(0)}), Outcome::kDone);
+  EXPECT_THAT(pin_at({replica(1)}, circuit(2, 2, 3)).text, HasSubstr("and 2 must"));
+}
+
+TEST_F(TwoSwitches, OneIsEnoughForAResumeThatTheOtherNeverHeardOf) {
+  for (const NodeId id : {replica(0), replica(1), spine(3)}) simulator_.kill(id);
+  wait(1s);
+  ASSERT_EQ(force(2, {ReplicaId(0), ReplicaId(1)}), Outcome::kDone);
+  const Outcome outcome = pin_at({replica(2)}, circuit(2, 0, 1)).outcome;
+  // Bug 243: those three may as well be cut off, and serving.
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(outcome, Outcome::kRefused), "outcome");
+}
+
 TEST_F(TwoSwitches, OneThatHasLostItsFolderCountsOnceTheOtherHasAnswered) {
   simulator_.kill(replica(2));
   restart_with(2, {});
@@ -374,10 +413,18 @@ TEST_F(AllGivenUp, TheyUndoNoDrainAtTheHosts) {
   EXPECT_EQ(simulator_.disk(node_of(HostId(0))), drained);
 }
 
+TEST_F(AllGivenUp, TheyAnswerNoReadBesideACollectorThatHeardTheirSuccessor) {
+  wait(2s);
+  EXPECT_EQ(outcome_of(ShowWiring{}), Outcome::kRefused);
+  EXPECT_EQ(outcome_of(TakeBackup{}), Outcome::kRefused);
+}
+
 TEST_F(AllGivenUp, TheyAnswerNoRead) {
+  for (std::uint32_t index = 0; index < site_.layout.collectors; ++index)
+    simulator_.kill({Role::kCollector, index});
   wait(2s);
   const Outcome outcome = outcome_of(ShowWiring{});
-  // Bug 2818: they hear just what a cluster does whose switches are off.
+  // Bug 2818: they hear just what a cluster does whose switches and collectors are off.
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(outcome, Outcome::kDone), "outcome");
 }
 

@@ -6,6 +6,7 @@
 #include "control/collector/row_change.h"
 #include "control/collector/unsent_rows.h"
 #include "control/collector/update_pace.h"
+#include "protocol/generation.h"
 #include "protocol/row_life.h"
 
 namespace heliostat {
@@ -201,6 +202,7 @@ class Collector final : public Node {
       }
       orders_ = interest.orders;
       unconfirmed_ = interest.unconfirmed;
+      if (!unconfirmed_) confirmed_ = generation_of(orders_->term);
       ordered_at_ = now;
       orders_given_after_ = interest.clock ? interest.clock->echo.value_or(kLongAgo) : kLongAgo;
     }
@@ -239,6 +241,7 @@ class Collector final : public Node {
     DemandUpdate update{
         .collector = boot_, .sequence = ++feed.sequence, .whole = std::exchange(feed.whole, false)};
     update.sent_at = now;
+    update.confirmed = confirmed_;
     update.distance = distance_.get();
     update.dated = feed.clock.at(now);
     update.stamps = stamps_for(feed.unsent.tors());
@@ -302,6 +305,7 @@ class Collector final : public Node {
   std::optional<HostOrders> orders_;
   bool exact_ = false;  // These two are as in DemandInterest.
   bool unconfirmed_ = false;
+  Generation confirmed_;  // As in DemandUpdate.
   Time ordered_at_ = kLongAgo;
   Time orders_given_after_ = kLongAgo;  // They may have been long on their way.
   Time booted_at_;

@@ -140,7 +140,6 @@ class Controller final : public Node, private StateMachine, private Proposer {
       leader_->switches.set_round_trip(succession_.distance_to_switches());
       leader_->quorum.set_origin(raft_.origin());
       leader_->quorum.vouch(now, raft_, state_);
-      if (leader_->quorum.accepted(now)) raft_.confirm_resume();
       // The log of replicas that a forced resume gave up may lack a drain.
       demand_.withhold_orders(may_be_superseded(now, raft_, leader_->quorum));
       demand_.set_unconfirmed(!leader_->quorum.accepted(now));
@@ -161,7 +160,10 @@ class Controller final : public Node, private StateMachine, private Proposer {
       send_proposals(out);
       next = std::min(next, leader_->rollout.send_rests(now, out));
       if (leader_->drains.advance(now)) give_orders();
-      if (keyring_.settle(raft_, state_, *this)) next = std::min(next, leader_->operators.advance(now, out));
+      const bool settled = keyring_.settle(raft_, state_, *this);
+      // Later leaders may hear only half of the switches, so the revocations of these are logged first.
+      if (settled && leader_->quorum.accepted(now)) raft_.confirm_resume();
+      if (settled) next = std::min(next, leader_->operators.advance(now, out));
     }
     next = std::min(next, notices_.advance(now, raft_, out));
     if (leader_) {
@@ -237,7 +239,10 @@ class Controller final : public Node, private StateMachine, private Proposer {
                      if (from.index < kMaxReplicas)
                        raft_.receive(now, ReplicaId(from.index), std::move(raft));
                    },
-                   [&](DemandUpdate& update) { demand_.take(now, from.index, update); },
+                   [&](DemandUpdate& update) {
+                     if (leader_) leader_->quorum.take_confirmed(from, update.confirmed);
+                     demand_.take(now, from.index, update);
+                   },
                    [&](Reports& reports) { demand_.take(now, HostId(from.index), reports); },
                    [&](SwitchStatus& status) { hear_switch(now, SpineId(from.index), status, out); },
                    [&](Record& answer) {

@@ -42,7 +42,7 @@ void KeyringKeeper::publish(const Raft& raft, const Keyring& keyring, Outbox& ou
   const bool forgets = caught_up && !std::exchange(unapplied_, {}).empty();
 
   const bool led = raft.leader().has_value();
-  const bool pending = raft.log().members_at(raft.applied_index()).resume.pending;
+  const bool pending = raft.log().members_at(raft.applied_index()).resume.pending();
   const std::tuple version(raft.log_id(), generation_of(applied_term(raft)), applied_resume(raft),
                            keyring.cluster, keyring.term, keyring.changes, pending);
   const bool changed = booting || forgets || version != published_;

@@ -15,8 +15,7 @@ constexpr Duration kLeastPatience = 400ms;  // A client that hears nothing for 5
 SwitchQuorum::SwitchQuorum(const Fabric& fabric, Time now, Token token)
     : token_(token),
       heartbeat_(fabric.control.heartbeat()),
-      patience_(std::max(kLeastPatience, fabric.control.quiet_after)),
-      needed_(switches_needed(fabric.demand_aware.spines, token)) {
+      patience_(std::max(kLeastPatience, fabric.control.quiet_after)) {
   for (const SpineId spine : fabric.spines(SpineKind::kDemandAware)) answers_[spine].at = now;
 }
 
@@ -39,8 +38,8 @@ void SwitchQuorum::vouch(Time now, Raft& raft, const CommittedState& state) {
   const std::size_t witnesses =
       count([&](const Answer& answer) { return obeys(answer) && !answer.in_doubt(); });
   const bool unopposed = outranked_by() == Token();
-  // A later generation needs more than half of the switches, and keeps a member unless it gives up the whole
-  // log.
+  // A later generation begins with more than half of the switches, and keeps a member unless it gives up the
+  // whole log.
   const bool stands = 2 * witnesses >= answers_.size() || (unopposed && 2 * count(obeys) > answers_.size() &&
                                                            raft.confirmed_by_all(inquiry_->ticket));
   for (auto& [spine, answer] : answers_) {
@@ -85,9 +84,9 @@ std::optional<Result<>> SwitchQuorum::outcome(Time now, Round round) const {
     accepting += accepts(answer) && answer.round >= round.number ? 1 : 0;
     possible += outranks(answer) ? 0 : 1;
   }
-  if (accepting >= needed_) return Result<>();
-  if (possible >= needed_ && now < round.deadline) return std::nullopt;
-  return Result<>(failed("{}", why_too_few(possible < needed_ ? possible : accepting)));
+  if (accepting >= needed()) return Result<>();
+  if (possible >= needed() && now < round.deadline) return std::nullopt;
+  return Result<>(failed("{}", why_too_few(possible < needed() ? possible : accepting)));
 }
 
 std::string SwitchQuorum::refusal(Time now) const {
@@ -96,14 +95,19 @@ std::string SwitchQuorum::refusal(Time now) const {
            now < (answer.in_doubt() ? std::min(answer.at, doubted_at_) : answer.at) + patience_;
   };
   const std::size_t accepting = count(would_accept);
-  return accepting >= needed_ && !vetoed() ? "" : why_too_few(accepting);
+  return accepting >= needed() && !vetoed() ? "" : why_too_few(accepting);
 }
 
 bool SwitchQuorum::accepted(Time now) const {
   const auto has_accepted = [&](const Answer& answer) {
     return accepts(answer) && now < answer.at + patience_;
   };
-  return count(has_accepted) >= needed_ && !vetoed();
+  return count(has_accepted) >= needed() && !vetoed();
+}
+
+bool SwitchQuorum::later_generation_has_served() const {
+  return std::ranges::any_of(confirmed_at_ | std::views::values,
+                             [&](Generation confirmed) { return confirmed > generation_of(token_); });
 }
 
 bool SwitchQuorum::vetoed() const {
@@ -172,9 +176,9 @@ std::string SwitchQuorum::why_too_few(std::size_t accepting) const {
               "use those. If those are gone for good, as after going back to an earlier release, run "
               "`heliostat replica force-resume`. It keeps this log, and gives up what only they committed";
   }
-  if (accepting >= needed_) return fmt::format("a demand-aware switch refuses this leader. {}", remedy);
+  if (accepting >= needed()) return fmt::format("a demand-aware switch refuses this leader. {}", remedy);
   return fmt::format("only {} of {} demand-aware switches accept this leader, and {} must. {}", accepting,
-                     answers_.size(), needed_, remedy);
+                     answers_.size(), needed(), remedy);
 }
 
 }  // namespace heliostat

@@ -6,15 +6,16 @@
 
 #include "control/consensus/raft.h"
 #include "control/controller/state/committed_state.h"
+#include "protocol/generation.h"
 #include "protocol/node.h"
 
 namespace heliostat {
 
 // The replicas that a forced resume gave up may be a majority, and still elect and confirm a leader. Only the
 // demand-aware switches hear both sides. So before each request, enough of them must say that they still
-// accept this leader's token: half in a cluster that was never forced, and more than half otherwise. Any two
-// generations then share a switch, which refuses the earlier. It counts for the later only once that is on
-// its disk.
+// accept this leader's token: more than half until the log says that so many have accepted its forced resume,
+// and otherwise half. An earlier generation then cannot do without a switch that refuses it. A switch counts
+// for a generation only once that is on its disk.
 //
 // A blank switch may have forgotten a later generation, so it counts only once the leader has vouched for it
 // (spec/vouching.pml).
@@ -29,6 +30,9 @@ class SwitchQuorum {
 
   void set_origin(const Origin& origin) { origin_ = origin; }
   void take(Time now, SpineId spine, const SwitchStatus& status);
+  // A collector's word, as in DemandUpdate, matters while the switches are silent.
+  void take_confirmed(NodeId collector, Generation confirmed) { confirmed_at_[collector] = confirmed; }
+  [[nodiscard]] bool later_generation_has_served() const;
   // Whether that switch belongs to a later generation, another log or later voters.
   [[nodiscard]] bool is_refused_by(SpineId spine) const { return outranks(answers_.at(spine)); }
   // Vouches for the blank switches, once something shows that this leader has not been given up.
@@ -78,6 +82,9 @@ class SwitchQuorum {
   [[nodiscard]] std::size_t count(const auto& test) const {
     return static_cast<std::size_t>(std::ranges::count_if(answers_ | std::views::values, test));
   }
+  [[nodiscard]] std::size_t needed() const {
+    return switches_needed(answers_.size(), token_, origin_.resume);
+  }
   // One switch that has seen this leader's successors serve outweighs any number that have not.
   [[nodiscard]] bool vetoed() const;
   [[nodiscard]] bool accepts(const Answer& answer) const;
@@ -88,8 +95,8 @@ class SwitchQuorum {
   Origin origin_;
   Duration heartbeat_;
   Duration patience_;
-  std::size_t needed_;
   std::map<SpineId, Answer> answers_;
+  std::map<NodeId, Generation> confirmed_at_;
   Round last_;
   std::optional<Inquiry> inquiry_;
   Time doubted_at_ = kLongAgo;  // When the last blank boot was first heard.
