@@ -39,7 +39,7 @@ class Server:
     It takes a leaf only with its own type. An `old` one knows only the fields of gNMI 0.2.2.
     """
 
-    def __init__(self, folder, old=False, credentials=None):
+    def __init__(self, folder, old=False, credentials=None, options=()):
         self.gnmi = gnmi = generate("gnmi", folder)
         self.old, self.password, self.failed_logins = old, None, 0
         self.links, self.streams, self.lock, self.leaves_sent = {}, [], threading.Lock(), 0
@@ -52,7 +52,8 @@ class Server:
         }
         handlers = {name: kind(self.after_login(call), request.FromString, lambda answer: answer.SerializeToString())
                     for name, (kind, call, request) in methods.items()}
-        self.server = grpc.server(ThreadPoolExecutor(16), [grpc.method_handlers_generic_handler("gnmi.gNMI", handlers)])
+        self.server = grpc.server(ThreadPoolExecutor(16), [grpc.method_handlers_generic_handler("gnmi.gNMI", handlers)],
+                                  options=options)
         self.knocks = []
         health = {"Check": grpc.unary_unary_rpc_method_handler(self.knock)}
         self.server.add_generic_rpc_handlers([grpc.method_handlers_generic_handler("grpc.health.v1.Health", health)])
@@ -219,3 +220,25 @@ def test_a_server_that_takes_no_new_call_but_keeps_the_subscription_is_a_trouble
         server.server.stop(grace=600)
         rig.status_when(lambda status: "can move no circuit" in str(status["troubles"]))
         assert rig.circuits("lit") == CIRCUITS
+
+
+def test_a_renewed_certificate_is_used_after_a_goaway_and_the_subscription_runs_on(rig, tmp_path, capfd):
+    def renew():
+        make_certificates(tmp_path, "device", known_as="DNS:ocs-1")
+        keys = [(tmp_path / f"device.{kind}").read_bytes() for kind in ("key", "pem")]
+        return grpc.ssl_server_certificate_configuration([keys])
+
+    def present():
+        shown.append(len(issued))
+        return issued[-1]
+
+    issued, shown = [renew()], []
+    keys = grpc.dynamic_ssl_server_credentials(issued[0], present)
+    with Server(tmp_path, credentials=keys, options=[("grpc.max_connection_age_ms", 1000)]) as server:
+        attach(rig, server, f'server_name = "ocs-1"\nca = "../device.pem"\n{MODEL}')
+        light(rig)
+        assert "is in contact" in capfd.readouterr().err
+        issued.append(renew())
+        wait_until(lambda: shown.count(2) >= 3)
+        rig.heliostat("schedule", "pin", SPINE, 0, 5)
+        assert server.links == {"1": 106, "3": 104} and "is in contact" not in capfd.readouterr().err

@@ -29,6 +29,13 @@ Result<ConnectToDevice> connect_by_grpc(const DeviceSettings& device) {
   return [grpc, login](const DeviceSettings& settings) -> Result<std::unique_ptr<GnmiTarget>> {
     GnmiEndpoint endpoint = HELIO_TRY(load_endpoint(settings));
     HELIO_TRY(check_certificate_dates(settings, endpoint));
+    endpoint.renew = [settings](GnmiEndpoint& held) {
+      const Result<GnmiEndpoint> present = load_endpoint(settings);
+      if (!present) return;
+      held.authority = present->authority;
+      held.certificate = present->certificate;
+      held.key = present->key;
+    };
     if (settings.username.empty()) return grpc.connect(endpoint);
     HELIO_TRY(login->read_password());
     endpoint.password = [login] { return login->password(); };

@@ -162,6 +162,9 @@ struct GnmiEndpoint {
   std::string username;
   std::function<std::string()> password;    // Asked before each call, from any thread.
   std::chrono::milliseconds timeout{5000};  // Of a keepalive, and the longest that a call should take.
+  // Puts the present certificates and key in its argument. Asked when the server is unavailable, from any
+  // thread.
+  std::function<void(GnmiEndpoint&)> renew;
 };
 
 // Serves until it is destroyed.

@@ -2,6 +2,8 @@
 
 #include <array>
 #include <functional>
+#include <mutex>
+#include <tuple>
 
 #include "drivers/grpc/event_thread.h"
 #include "drivers/grpc/messages.h"
@@ -45,7 +47,7 @@ class Call {
 
 class ClientStream final : public GnmiStream {
  public:
-  ClientStream(gnmi::gNMI::Stub& stub, grpc::CompletionQueue& queue, const GnmiEndpoint& endpoint,
+  ClientStream(gnmi::gNMI::Stub stub, grpc::CompletionQueue& queue, const GnmiEndpoint& endpoint,
                const GnmiSubscription& wanted, const GnmiPatience& patience, OnNotification each)
       : call_(endpoint, patience),
         each_(std::move(each)),
@@ -114,37 +116,39 @@ struct BytesCall : Call {
   grpc::Status status;
 };
 
+std::shared_ptr<grpc::Channel> open_channel(const GnmiEndpoint& endpoint) {
+  grpc::ChannelArguments arguments;
+  arguments.SetMaxReceiveMessageSize(kMostMessageBytes);
+  arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
+  arguments.SetInt(GRPC_ARG_ENABLE_RETRIES, 0);
+  arguments.SetInt(GRPC_ARG_ENABLE_CHANNELZ, 0);
+  arguments.SetInt(GRPC_ARG_MINIMAL_STACK, 1);
+  arguments.SetInt(GRPC_ARG_ENABLE_DEADLINE_CHECKS, 1);
+  arguments.SetInt(GRPC_ARG_USE_LOCAL_SUBCHANNEL_POOL, 1);
+  arguments.SetInt(GRPC_ARG_HTTP2_BDP_PROBE, 0);
+  arguments.SetInt(GRPC_ARG_HTTP2_STREAM_LOOKAHEAD_BYTES, kWindowBytes);
+  arguments.SetInt(GRPC_ARG_HTTP2_MAX_FRAME_SIZE, kWindowBytes);
+  arguments.SetInt(GRPC_ARG_KEEPALIVE_TIME_MS, keepalive_ms(endpoint));
+  arguments.SetInt(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, static_cast<int>(endpoint.timeout.count()));
+  // After a GOAWAY, calls take a new connection. More pings on the old one would end its subscription.
+  arguments.SetInt(GRPC_ARG_HTTP2_MAX_PINGS_WITHOUT_DATA, 2);
+  arguments.SetInt(GRPC_ARG_MAX_RECONNECT_BACKOFF_MS, kLongestReconnectPauseMs);
+  if (!endpoint.server_name.empty()) arguments.SetSslTargetNameOverride(endpoint.server_name);
+  const auto credentials =
+      endpoint.tls ? grpc::SslCredentials({endpoint.authority, endpoint.key, endpoint.certificate})
+                   : grpc::InsecureChannelCredentials();
+  return grpc::CreateCustomChannel(endpoint.address, credentials, arguments);
+}
+
 class Client final : public GnmiTarget {
  public:
-  explicit Client(GnmiEndpoint endpoint) : endpoint_(std::move(endpoint)) {
-    grpc::ChannelArguments arguments;
-    arguments.SetMaxReceiveMessageSize(kMostMessageBytes);
-    arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
-    arguments.SetInt(GRPC_ARG_ENABLE_RETRIES, 0);
-    arguments.SetInt(GRPC_ARG_ENABLE_CHANNELZ, 0);
-    arguments.SetInt(GRPC_ARG_MINIMAL_STACK, 1);
-    arguments.SetInt(GRPC_ARG_ENABLE_DEADLINE_CHECKS, 1);
-    arguments.SetInt(GRPC_ARG_USE_LOCAL_SUBCHANNEL_POOL, 1);
-    arguments.SetInt(GRPC_ARG_HTTP2_BDP_PROBE, 0);
-    arguments.SetInt(GRPC_ARG_HTTP2_STREAM_LOOKAHEAD_BYTES, kWindowBytes);
-    arguments.SetInt(GRPC_ARG_HTTP2_MAX_FRAME_SIZE, kWindowBytes);
-    arguments.SetInt(GRPC_ARG_KEEPALIVE_TIME_MS, keepalive_ms(endpoint_));
-    arguments.SetInt(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, static_cast<int>(endpoint_.timeout.count()));
-    // After a GOAWAY, calls take a new connection. More pings on the old one would end its subscription.
-    arguments.SetInt(GRPC_ARG_HTTP2_MAX_PINGS_WITHOUT_DATA, 2);
-    arguments.SetInt(GRPC_ARG_MAX_RECONNECT_BACKOFF_MS, kLongestReconnectPauseMs);
-    if (!endpoint_.server_name.empty()) arguments.SetSslTargetNameOverride(endpoint_.server_name);
-    const auto credentials =
-        endpoint_.tls ? grpc::SslCredentials({endpoint_.authority, endpoint_.key, endpoint_.certificate})
-                      : grpc::InsecureChannelCredentials();
-    channel_ = grpc::CreateCustomChannel(endpoint_.address, credentials, arguments);
-    stub_ = gnmi::gNMI::NewStub(channel_);
-  }
+  explicit Client(GnmiEndpoint endpoint)
+      : endpoint_(std::move(endpoint)), opened_with_(endpoint_), channel_(open_channel(endpoint_)) {}
 
   void start_set(GnmiSet set, const GnmiPatience& patience, OnSetDone done) override {
     const auto call = std::make_shared<BytesCall>(endpoint_, patience);
     call->reader =
-        grpc::GenericStub(channel_).PrepareUnaryCall(call->get(), kSetMethod, encode_set(set), &queue_);
+        grpc::GenericStub(channel()).PrepareUnaryCall(call->get(), kSetMethod, encode_set(set), &queue_);
     call->reader->StartCall();
     call->reader->Finish(&call->response, &call->status, tag_of([call, done = std::move(done)](bool /*ok*/) {
       done(call->status.ok() ? decode_set_answer(call->response) : error_of(call->status));
@@ -156,8 +160,8 @@ class Client final : public GnmiTarget {
     const auto call = std::make_shared<BytesCall>(GnmiEndpoint(), patience);
     const auto answered = std::make_shared<std::promise<void>>();
     const grpc::Slice nothing;
-    call->reader = grpc::GenericStub(channel_).PrepareUnaryCall(call->get(), "/grpc.health.v1.Health/Check",
-                                                                grpc::ByteBuffer(&nothing, 1), &queue_);
+    call->reader = grpc::GenericStub(channel()).PrepareUnaryCall(call->get(), "/grpc.health.v1.Health/Check",
+                                                                 grpc::ByteBuffer(&nothing, 1), &queue_);
     call->reader->StartCall();
     call->reader->Finish(&call->response, &call->status,
                          tag_of([call, answered](bool /*ok*/) { answered->set_value(); }));
@@ -167,8 +171,8 @@ class Client final : public GnmiTarget {
   GnmiResult<GnmiCapabilities> capabilities(const GnmiPatience& patience) override {
     Call call(endpoint_, patience);
     gnmi::CapabilityResponse response;
-    if (const grpc::Status status = stub_->Capabilities(call.get(), {}, &response); !status.ok())
-      return error_of(status);
+    if (const grpc::Status status = stub().Capabilities(call.get(), {}, &response); !status.ok())
+      return after_failure(status);
     GnmiCapabilities found{.old_fields = std::ranges::any_of(
                                std::array{"0.1.", "0.2.", "0.3."},
                                [&](const char* old) { return response.gnmi_version().starts_with(old); })};
@@ -185,8 +189,8 @@ class Client final : public GnmiTarget {
     request.set_encoding(static_cast<gnmi::Encoding>(scope.encoding));
     Call call(endpoint_, patience);
     gnmi::GetResponse response;
-    if (const grpc::Status status = stub_->Get(call.get(), request, &response); !status.ok())
-      return error_of(status);
+    if (const grpc::Status status = stub().Get(call.get(), request, &response); !status.ok())
+      return after_failure(status);
     if (const std::optional<GnmiError> error = decode(response.error())) return std::unexpected(*error);
     GnmiNotification all;
     for (const gnmi::Notification& each : response.notification()) decode_changes(each, all);
@@ -195,13 +199,39 @@ class Client final : public GnmiTarget {
 
   std::unique_ptr<GnmiStream> subscribe(const GnmiSubscription& request, const GnmiPatience& patience,
                                         OnNotification each) override {
-    return std::make_unique<ClientStream>(*stub_, queue_, endpoint_, request, patience, std::move(each));
+    return std::make_unique<ClientStream>(stub(), queue_, endpoint_, request, patience, std::move(each));
   }
 
  private:
-  GnmiEndpoint endpoint_;
+  // A call keeps its channel alive.
+  std::shared_ptr<grpc::Channel> channel() {
+    const std::scoped_lock lock(mutex_);
+    return channel_;
+  }
+  gnmi::gNMI::Stub stub() { return {channel()}; }
+
+  // After a GOAWAY a channel connects again by itself, but with the certificates that it was opened with. So
+  // renewed ones get a new channel, while a subscription runs on in the old.
+  std::unexpected<GnmiError> after_failure(const grpc::Status& status) {
+    if (status.error_code() != grpc::UNAVAILABLE || !endpoint_.tls || !endpoint_.renew)
+      return error_of(status);
+    GnmiEndpoint present = endpoint_;
+    endpoint_.renew(present);
+    const auto files_of = [](const GnmiEndpoint& each) {
+      return std::tie(each.authority, each.certificate, each.key);
+    };
+    const std::scoped_lock lock(mutex_);
+    if (files_of(present) != files_of(opened_with_)) {
+      channel_ = open_channel(present);
+      opened_with_ = std::move(present);
+    }
+    return error_of(status);
+  }
+
+  const GnmiEndpoint endpoint_;
+  std::mutex mutex_;  // Guards the next two.
+  GnmiEndpoint opened_with_;
   std::shared_ptr<grpc::Channel> channel_;
-  std::unique_ptr<gnmi::gNMI::Stub> stub_;
   grpc::CompletionQueue queue_;
   EventThread thread_{queue_};
 };
