@@ -18,12 +18,20 @@ refusal stays, and the tester's script, which keeps the switches' folders, still
 **A second attempt.** A switch could forget the log if it saw that 0.5.0 had run in its place. A switch of 0.5.0 never opens its data folder, so it leaves no trace there. With no trace at all,
 any rule that ends the refusal loses a write: `THE_LATER_UPGRADE_WINS` fails in `spec/upgrades.pml`.
 
-**That does not show that no fix is possible,** as this file once said. The log of 0.5.0 admits each boot of a switch, and the model has no such step. Copies that are started by mistake are
-a prefix of the log that was upgraded. So an admission of this switch beyond the end of that prefix shows that 0.5.0 ran in its place afterwards, and the switch could then forget.
-An admission at an earlier position shows nothing, so going back to an older copy would still be refused.
+**A third attempt.** The log of 0.5.0 admits each boot of a switch. So an admission beyond the point at which the log was first upgraded shows that 0.5.0 ran in the switch's place afterwards, and the switch could forget on that evidence.
+In the model that is `A_LATER_ADMISSION_WINS`. It holds if going back is final (`NO_RETURN`), and loses an acknowledged write once the operator may return to the upgraded folders. So it was not built.
 
-That design was not built. The switch would have to keep the position at which its log was upgraded, and the log that of each admission, so two stored formats would change.
-It would also be the only rule by which a switch lowers its fence, and all to save one command after a step of the manual was skipped.
+**Why no fix is possible.** Its counterexample gives two histories:
+
+| | First | Second |
+|---|---|---|
+| 1 | Upgrade, and stop | Upgrade, and stop |
+| 2 | Start the upgraded folders again, and write | Run 0.5.0 on the copies |
+| 3 | Run 0.5.0 on the copies | Start the upgraded folders again, and write |
+| 4 | Upgrade the copies: the write was given up on purpose | Upgrade the copies by mistake: the write must last |
+
+Steps 2 and 3 change no file in common, so their order leaves no trace but dates, which the promises do not trust. At step 4 every process has the same disk in both. A rule that serves in the first loses a confirmed write in the second.
+The same holds for any evidence that 0.5.0 could leave.
 
 **Cost.** One command, if the steps were not followed.
 

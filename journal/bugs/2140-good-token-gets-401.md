@@ -16,3 +16,10 @@
 
 **The rest, fixed later.** Any replica that has no leader now answers 503 to a token that it does not know, whether its disk is empty or old, or it is cut off. What those tests of upgrades need is narrower:
 0.5.0 kept no list of revocations, so a keyring that it changed cannot tell a revoked token from a newer one, and keeps to 401. `test_a_replica_that_hears_no_leader_calls_no_newer_token_wrong` was seen to fail first.
+
+**After an upgrade from 0.5.0.** That exception lasted for the cluster's life, since the keyring never learns what 0.5.0 revoked. It now ends with the first leader of a later release. Before that, a token whose form shows
+that this release's command made it gets 503 too. So a token that 0.5.0 revoked may get 503 from a replica with no leader; it is refused all the same.
+`test_a_replica_that_starts_alone_calls_no_newer_token_wrong` was seen to fail first in both cases.
+
+**What is left, and why no fix is possible.** A folder that 0.5.0 last ran on has no record of either a token that 0.5.0 revoked, or one that 0.6.0, 0.7.0 or the API issued later. Both are 64 random digits, so one answer must do for both.
+0.7.0 gives the first 401, and its tests hold it to that. The third case of that test is the expected failure.

@@ -17,6 +17,9 @@
 Such a clone has its parent's entries, rewritten under its own name, and no mark. An upgraded cluster that issued the same tokens itself has the same files, and must keep them.
 The one hint is that the tokens are older than the authority's certificate. That compares two machines' dates, and the history drops its records. A wrong guess, or even a right one where the parent had rotated `operator`, would end the only operator at an upgrade.
 
+Even an exact mark would not decide it. Such a clone has listed and accepted these tokens ever since, so its people may be using them, and what an earlier release stored must open whole.
+Two clones have the same files where one's operator relies on a token and the other's believes it dead. Only the operator can say which.
+
 `credential list` shows these tokens, and `credential revoke` or a new clone ends them. The last test of `tests/e2e/test_upgrade_from_0_5.py` is the expected failure.
 
 ## One feeder's key feeds every rack: refuted

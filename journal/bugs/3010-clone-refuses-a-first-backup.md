@@ -11,3 +11,6 @@
 **Cost.** Eight bytes for each ancestor. A clone whose snapshot 0.7.0 wrote has lost the name, and still needs `--other-cluster`.
 
 **Tests.** `Restores.ACloneTakesItsParentsFirstBackup...`, seen to fail first, and `test_a_clone_takes_a_backup_from_before_any_request`, which was the expected failure.
+
+**What is left, and why no fix is possible.** That snapshot and the new credentials are all that such a clone has. A backup with no requests differs from a stranger's only in the name that was lost, and taking a stranger's would undo
+every pin and drain. `Restores.SoDoesACloneThatHasLostItsParentsName` is the expected failure.

@@ -11,3 +11,6 @@
 **Cost.** None.
 
 **Test.** `tests/e2e/test_spare_of_a_clone.py`, the tester's, which failed before.
+
+**The same for a replaced first voter.** It is no spare in the cluster file, so nothing looked at its folder, and it exited at every start after the voters had been adopted. Once a controller keeps exiting, its supervisor now asks the leader,
+and sets a foreign folder aside if that controller is no voter. A voter's folder is never touched. The second test of that file was seen to fail first.

@@ -35,10 +35,7 @@ Result<> check_stopped(const Cluster& old) {
 }
 
 // Old copies of all voters agree with each other, so only the operator may know that later data exists.
-void print_last_request(const Site& site, const Recovered& disk) {
-  const Result<std::optional<StoredRequest>> found = last_request_in(site, disk);
-  if (!found) return fmt::print("Note: {}.\n", found.error().message);
-  const std::optional<StoredRequest>& last = *found;
+void print_last_request(const std::optional<StoredRequest>& last) {
   fmt::print(
       "{}. If the old cluster took a later one, gather its data again.\n",
       last ? fmt::format("Its last request is number {}, `{}` by {}", last->number, last->what, last->by)
@@ -71,6 +68,11 @@ class ClusterClone : public Command {
         clone_log(disks, old.site->fabric.consensus.replicas, replicas, LogId(fresh_incarnation().value)));
     const Recovered cloned = HELIO_TRY(recover(disk, {}));
     HELIO_TRY(check_has_all_seen(old.folder, {members.log, cloned.log.last()}));
+    const Result<std::optional<StoredRequest>> last = last_request_in(*old.site, cloned);
+    if (!last) {
+      return bad_input("{}: {}. Put the file with which the replicas last ran there",
+                       (old.folder / Cluster::kFabricFileName).string(), last.error().message);
+    }
     disk[kInheritedLogFile] = "";
     std::error_code ignored;
     if (fs::exists(folder_, ignored) && !fs::is_empty(folder_, ignored))
@@ -92,7 +94,7 @@ class ClusterClone : public Command {
         "{} is a new cluster of {} replica{}, with the old one's state and new credentials.\n"
         "Start it as you did the old one, and use it from now on.\n",
         clone.folder.string(), replicas, replicas == 1 ? "" : "s");
-    print_last_request(*old.site, cloned);
+    print_last_request(*last);
     for (const NodeId id : first_replicas(std::min(replicas, old.count(Role::kController)))) {
       if (const std::string& host = clone.find(id)->address.host; host != old.find(id)->address.host)
         fmt::print("Note: {} is now on {}.\n", id.name(), host);

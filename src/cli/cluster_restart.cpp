@@ -2,6 +2,8 @@
 #include "deploy/readiness.h"
 #include "deploy/rewiring.h"
 #include "deploy/setting_clash.h"
+#include "runtime/clients/operator_client.h"
+#include "runtime/clients/revocation_probe.h"
 #include "runtime/clients/token_permission.h"
 #include "runtime/http/endpoint.h"
 
@@ -28,6 +30,7 @@ class ClusterRestart : public Command {
 
   Result<> run() override {
     const Cluster cluster = HELIO_TRY(cluster_.load());
+    HELIO_TRY(check_not_revoked(cluster, Permission::kOperate, replicas_of(cluster)));
     HELIO_TRY(check_token_allows(cluster, Permission::kOperate));
     const std::vector<NodeId> serving = HELIO_TRY(serving_nodes(cluster));
     std::vector<NodeId> nodes = chosen_.empty() ? serving : std::vector<NodeId>();

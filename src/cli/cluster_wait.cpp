@@ -1,10 +1,37 @@
 #include "cli/cluster_option.h"
 #include "deploy/new_mark.h"
 #include "deploy/readiness.h"
+#include "runtime/clients/operator_client.h"
+#include "runtime/clients/revocation_probe.h"
 #include "runtime/clients/token_permission.h"
+#include "runtime/net/tls.h"
 
 namespace heliostat {
 namespace {
+
+// A replica with an old disk refuses a newer token until a peer has told it. So the wait ends only once most
+// replicas have gone on refusing for a while.
+class RefusalWatch {
+ public:
+  RefusalWatch(const Cluster& cluster, Runtime& runtime) : cluster_(cluster), runtime_(runtime) {}
+
+  Result<> check() {
+    constexpr Duration kTimeToLearn = 3s;
+    const Duration now = runtime_.time_listened();
+    const auto refuses = [&](NodeId id) { return runtime_.transport().trouble(id) == kRevoked; };
+    if (std::cmp_less_equal(2 * std::ranges::count_if(replicas_, refuses),
+                            cluster_.site->fabric.consensus.replicas))
+      hopeful_at_ = now;
+    if (now < hopeful_at_ + kTimeToLearn) return {};
+    return failed("{}", why_turned_away(cluster_));
+  }
+
+ private:
+  const Cluster& cluster_;
+  Runtime& runtime_;
+  std::vector<NodeId> replicas_ = replicas_of(cluster_);
+  Duration hopeful_at_ = runtime_.time_listened();
+};
 
 class ClusterWait : public Command {
  public:
@@ -22,7 +49,9 @@ class ClusterWait : public Command {
     const Cluster cluster = HELIO_TRY(cluster_.load());
     const std::unique_ptr<Runtime> runtime = HELIO_TRY(Runtime::create(cluster, Permission::kView));
     // The cluster may start during the wait, and only then can a replica say what the token is.
+    RefusalWatch refusals(cluster, *runtime);
     const auto attend = [&, found = attend_founding(cluster)]() -> Result<> {
+      HELIO_TRY(refusals.check());
       HELIO_TRY(check_token_allows(cluster, runtime->transport(), Permission::kView));
       return found ? found() : Result<>();
     };

@@ -6,6 +6,7 @@
 
 #include <condition_variable>
 #include <mutex>
+#include <sstream>
 
 #include "deploy/shares.h"
 #include "runtime/clients/member_key.h"
@@ -62,6 +63,17 @@ void spend_mark_in(const fs::path& folder, const Result<fs::path>& founded) {
   }
 }
 
+// The date at which this machine started.
+std::optional<Time> date_of_boot() {
+  constexpr std::string_view kKey = "\nbtime ";
+  const std::string text = read_whole_file("/proc/stat").value_or("");
+  const std::size_t at = text.find(kKey);
+  std::int64_t seconds = 0;
+  if (at == std::string::npos || !(std::istringstream(text.substr(at + kKey.size())) >> seconds))
+    return std::nullopt;
+  return Time(std::chrono::seconds(seconds));
+}
+
 // Returns whether a replica knows of a log.
 bool give_leave_to_found(const Cluster& cluster) {
   const std::vector<NodeId> founders = first_replicas(cluster.site->fabric.consensus.replicas);
@@ -115,7 +127,8 @@ bool can_unmark_new(const Cluster& cluster) {
 
 bool needs_leave_to_found(const Cluster& cluster) {
   const std::optional<Time> issued = date_of_issue(cluster.credentials());
-  return !can_unmark_new(cluster) || !issued || std::chrono::abs(date_now() - *issued) > kMarkLasts;
+  return !can_unmark_new(cluster) || !issued || std::chrono::abs(date_now() - *issued) > kMarkLasts ||
+         date_of_boot() > issued;
 }
 
 void keep_founding_recorded(const fs::path& folder, ClusterId id, const std::stop_token& stop) {

@@ -24,8 +24,9 @@ bool is_marked_new(const Cluster& cluster);
 // For a cluster whose log has been founded: spends the mark of its folder, and of the shares in it.
 void unmark_new(const Cluster& cluster);
 bool can_unmark_new(const Cluster& cluster);
-// Whether a replica needs that leave. It also does once the mark is an hour old, as it may then be in a copy
-// that was saved before the first start.
+// Whether a replica needs that leave. It also does once the mark is an hour old, or the machine has started
+// since it was made. The mark may then be in a copy that was saved before the first start, and no memo would
+// show that.
 bool needs_leave_to_found(const Cluster& cluster);
 // For a replica that knows of a log of the cluster `id`. Until it is stopped, writes the record in `folder`
 // whenever it is missing: a share may have lost its mark without one, and a copy may delete it.

@@ -2,11 +2,14 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <csignal>
+#include <future>
 #include <thread>
 
+#include "deploy/foreign_data.h"
 #include "deploy/log_limit.h"
 #include "deploy/node_pool.h"
 #include "deploy/spare_watch.h"
@@ -59,6 +62,7 @@ class Supervisor {
         say(limited.error().message);
     }
     say(stopping_ ? "stopping" : "stopping, as its folder has been removed");
+    end_looks_.request_stop();
     retire_nodes();
   }
 
@@ -173,8 +177,19 @@ class Supervisor {
         slots_[exit.node] = {};  // An operator asked for a restart.
       } else if (options_.revive) {
         back_off(slots_[exit.node]);
+        if (exit.node.role == Role::kController && WIFEXITED(exit.wait_status)) look_at_folder(exit.node);
       }
     }
+  }
+
+  // That takes the folder's lock, so it waits until the pauses between the controller's starts are long.
+  void look_at_folder(NodeId id) {
+    constexpr Duration kLeastPause = 800ms;
+    std::future<Result<>>& look = looks_[id];
+    if (slots_[id].pause < kLeastPause || (look.valid() && look.wait_for(0s) != std::future_status::ready))
+      return;
+    look = std::async(std::launch::async, set_foreign_data_aside_unless_voter, cluster_.folder, id,
+                      pool_.data_folder(id), end_looks_.get_token());
   }
 
   static void back_off(Slot& slot) {
@@ -233,6 +248,8 @@ class Supervisor {
   std::map<NodeId, Slot> slots_;
   bool changed_ = false;  // Since nodes.json was written.
   bool stopping_ = false;
+  std::stop_source end_looks_;
+  std::map<NodeId, std::future<Result<>>> looks_;
   std::set<NodeId> called_;          // The spares that it runs.
   std::vector<SpareWatch> watches_;  // Of all its spares. Last, as they post to the loop.
 };

@@ -292,5 +292,13 @@ TEST(Restores, ACloneTakesItsParentsFirstBackupAndNoOtherClusters) {
   EXPECT_FALSE(clone.restore(parent.backup()));
 }
 
+// Bug 3010. A snapshot of 0.7.0 kept only the clone's own name.
+TEST(Restores, SoDoesACloneThatHasLostItsParentsName) {
+  SavedLog clone(2, 2);
+  clone.commit(KeyringEntry{.start = Keyring{.cluster = ClusterId(2)}});
+  const bool taken = clone.restore(SavedLog(1, 1).backup()).has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(taken), "taken");
+}
+
 }  // namespace
 }  // namespace heliostat

@@ -26,12 +26,16 @@ def test_data_gathered_before_the_last_run_is_not_cloned(heliostat, machines, tm
         for replica in range(3):
             shutil.copytree(machines.log_of(replica), tmp_path / f"after-{src}/data/controller-{replica}")
 
+    def folder():
+        return {file: file.read_bytes() for file in machines.folder.rglob("*") if file.is_file()}
+
     run(1)
+    before = folder()
     run(3)
     clone = ("cluster", "clone", "new", "--replicas", "3", "--data")
     old = subprocess.run([machines.binary, *clone, "after-1"], cwd=tmp_path, capture_output=True, text=True)
     if old.returncode == 0:
-        assert "last request is number 1," in old.stdout
+        assert "last request is number 1," in old.stdout and folder() == before
         raise OldDataCloned
     assert "Gather" in old.stderr and not (tmp_path / "new").exists()
     assert "last request is number 2," in heliostat(*clone, "after-3").stdout
@@ -46,6 +50,16 @@ def test_up_names_a_size_that_does_not_fit_the_log_and_leaves_nothing_running(he
         assert "the log is for 16 ToRs" in heliostat("up", status=1).stderr
     (local / "fabric.toml").write_text(right)
     heliostat("up")
+
+
+def test_a_clone_needs_the_fabric_that_fits_the_log(heliostat, local, tmp_path):
+    heliostat("schedule", "pin", 6, 0, 1)
+    heliostat("down")
+    right = (local / "fabric.toml").read_text()
+    for tors in 12, 20:
+        (local / "fabric.toml").write_text(right.replace("tors = 16", f"tors = {tors}"))
+        assert "the log is for 16 ToRs" in heliostat("cluster", "clone", "new", "--replicas", 3, status=2).stderr
+        assert not (tmp_path / "new").exists()
 
 
 def test_a_share_has_the_fibres_that_the_fabric_file_names(heliostat, tmp_path):

@@ -1,6 +1,8 @@
 """The shares of a new cluster let it found one log, and never a second."""
 
 import shutil
+import subprocess
+import time
 
 import pytest
 from live_support import FAKETIME, wait_until
@@ -161,19 +163,28 @@ class SecondLog(AssertionError):
     pass
 
 
-NO_TRACE = pytest.mark.xfail(strict=True, raises=SecondLog, reason="bug 2115: a mark under an hour old needs no leave")
+NO_TRACE = pytest.mark.xfail(strict=True, raises=SecondLog, reason="bug 2115: nothing differs from a first start")
 
 
-@pytest.mark.parametrize("rebooted", [False, pytest.param(True, marks=NO_TRACE)])
-def test_saved_shares_found_no_second_log_within_their_first_hour(machines, rebooted):
+def just_booted():
+    """Runs a command on a machine that has been up for no time."""
+    return ["unshare", "--time", f"--boottime=-{int(time.clock_gettime(time.CLOCK_BOOTTIME))}"]
+
+
+@pytest.mark.parametrize("machine", ["kept", "rebooted", pytest.param("replaced", marks=NO_TRACE)])
+def test_saved_shares_found_no_second_log_within_their_first_hour(machines, machine):
+    if machine == "rebooted" and subprocess.run([*just_booted(), "true"], capture_output=True).returncode != 0:
+        pytest.skip("needs a time namespace")
+    issued = time.time()
     saved = shutil.copytree(machines.folder / "machines", machines.root / "saved")
     machines.start()
     machines.heliostat("cluster", "wait")
-    lose_every_disk(machines, rebooted)
+    lose_every_disk(machines, rebooted=machine != "kept")
     for host in machines.hosts:
         shutil.rmtree(machines.share(host))
         shutil.copytree(saved / host, machines.share(host))
-    machines.start()
+    wait_until(lambda: machine != "rebooted" or time.time() > issued + 3)  # The dates are in whole seconds.
+    machines.start(through=just_booted() if machine == "rebooted" else ())
     status = machines.status_when(lambda status: status["accepting_schedules"] or "is missing" in status["refusal"])
     if status["accepting_schedules"]:
         raise SecondLog

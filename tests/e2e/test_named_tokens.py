@@ -18,6 +18,15 @@ def test_demand_does_not_fall_back_on_the_folders_key(heliostat, rig):
     assert "revoked" in heliostat("demand", "--token-file", "ana.token", status=1).stderr
 
 
+def test_waits_end_early_on_a_revoked_token(heliostat, rig):
+    as_ana = issue(rig, "ana")
+    heliostat("credential", "revoke", "ana")
+    await_metrics(rig, "ana", 401, list(rig.pids))
+    for command in ["wait", "restart"]:
+        said = heliostat("cluster", command, "--timeout-s", 30, *as_ana, status=1).stderr
+        assert "revoked" in said and "not ready after" not in said
+
+
 def test_demand_has_its_token_judged_while_no_replica_runs(heliostat, rig):
     as_ana, as_bo = issue(rig, "ana"), issue(rig, "bo", "--kind", "viewer")
     heliostat("credential", "revoke", "ana")

@@ -4,6 +4,7 @@ import re
 import shutil
 
 import pytest
+from live_support import wait_until
 from machines_support import Machines
 from test_spare_upkeep import QUICK_SWAPS, stall_until_replaced, voters
 
@@ -41,3 +42,25 @@ def test_a_spare_that_ran_in_the_old_cluster_serves_its_clone(heliostat, machine
     heliostat("cluster", "wait")
     machines.stop(machines.host_of("controller:1"))
     machines.status_when(lambda status: status["leader"] is not None and 1 not in voters(status))
+
+
+def test_a_first_voter_that_was_replaced_starts_after_the_voters_are_adopted(heliostat, machines, tmp_path):
+    machines.start()
+    heliostat("cluster", "wait")
+    stall_until_replaced(machines, 0)
+    machines.status_when(lambda status: voters(status) == [1, 2, 3] and status["accepting_schedules"])
+    machines.stop()
+    heliostat("cluster", "init", "hosts", "--fabric", "f.toml", "--first-port", 23800, "--cluster", "other",
+              "--spare-controllers", 1)
+    for host in machines.hosts:
+        shutil.rmtree(machines.share(host) / "credentials")
+        shutil.copytree(tmp_path / "other/machines" / host / "credentials", machines.share(host) / "credentials")
+    shutil.rmtree(machines.folder / "credentials")
+    shutil.copytree(tmp_path / "other/credentials", machines.folder / "credentials")
+    for replica in 1, 2, 3:
+        host = machines.host_of(f"controller:{replica}")
+        heliostat("replica", "adopt", replica, "--cluster", machines.share(host), "--data", machines.data(host))
+    machines.start()
+    machines.serving()
+    wait_until(lambda: list(machines.log_of(0).parent.glob("other-cluster-*-controller-0")), 30)
+    heliostat("replica", "add", 0)

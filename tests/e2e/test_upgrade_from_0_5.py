@@ -94,6 +94,41 @@ def test_a_replica_that_starts_alone_judges_tokens_by_its_keyring(heliostat, sto
         rig.close()
 
 
+class GoodTokenCalledWrong(AssertionError):
+    pass
+
+
+@pytest.mark.parametrize("disk, issuer", [("upgraded", "0.7.0"), ("0.5.0", "this"), pytest.param(
+    "0.5.0", "0.7.0", marks=pytest.mark.xfail(strict=True, raises=GoodTokenCalledWrong, reason="bug 2140"))])
+def test_a_replica_that_starts_alone_calls_no_newer_token_wrong(heliostat, stored, tmp_path, disk, issuer):
+    data = tmp_path / "heliostat-cluster/data/controller-0"
+    old = shutil.copytree(data, tmp_path / "old")
+    rig = stored()
+    rig.healthy()
+    heliostat("credential", "issue", "early", "--out", rig.folder / "credentials/early.token")
+    if disk == "upgraded":
+        wait_until(lambda: rig.curl("/metrics", holder="early").code == 200)
+        rig.kill("controller:0")
+        shutil.rmtree(old)
+        shutil.copytree(data, old)
+        rig.start("controller:0")
+    if issuer == "this":
+        heliostat("credential", "issue", "late", "--out", "late.token")
+        token = (tmp_path / "late.token").read_text().strip()
+    else:  # The API's tokens have the form that 0.7.0 gave all.
+        issue = ("/v1/credentials/issue?name=late&request_id=9001", "-X", "POST")
+        token = wait_until(lambda: rig.curl(*issue, node="controller:1").body.get("token"))
+    rig.kill(*rig.pids)
+    shutil.rmtree(data)
+    shutil.copytree(old, data)
+    rig.start("controller:0")
+    wait_until(lambda: rig.curl("/metrics", holder="viewer").code == 200)
+    code = rig.curl("/metrics", "-H", f"Authorization: Bearer {token}", holder=None).code
+    if code == 401:
+        raise GoodTokenCalledWrong
+    assert code == 503
+
+
 def test_its_backups_go_back_into_its_own_log(heliostat, stored):
     rig = stored()
     rig.healthy()

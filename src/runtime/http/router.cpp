@@ -6,6 +6,7 @@
 
 #include "formats/notice_file.h"
 #include "runtime/cluster/token_key.h"
+#include "runtime/cluster/tokens.h"
 #include "runtime/system/clock.h"
 
 namespace heliostat {
@@ -137,9 +138,11 @@ bool Router::cannot_judge(std::string_view authorization) const {
   const std::string_view shown = authorization.substr(kScheme.size());
   const Result<PublicKey> key = public_key_of(shown);
   const std::shared_ptr<const Keyring> keyring = keyring_.current();
-  // 0.5.0 kept no list of the tokens that it revoked, and those must not be told to try again.
-  return key && keyring->changes_traced == keyring->changes &&
-         !keyring->has_revoked(Requester{.key = *key}) && !kind_of_original(shown);
+  // 0.5.0 kept no list of the tokens that it revoked. Until a later release has led, those are the unknown
+  // ones, unless a token's form shows that it is newer.
+  const bool may_be_newer = keyring->cluster != ClusterId() || keyring->changes_traced == keyring->changes ||
+                            was_made_for_a_request(shown);
+  return key && may_be_newer && !keyring->has_revoked(Requester{.key = *key}) && !kind_of_original(shown);
 }
 
 std::optional<NamedCredential> Router::credential_in(std::string_view authorization) const {

@@ -53,10 +53,10 @@ std::vector<SpineId> Founding::silent(Time now) const {
 std::string Founding::why_waiting(Time now) const {
   if (!seems_new_) return "";
   if (now >= leave_until_) {
-    return "the log is missing from this replica's data folder, and its share is read-only or over an hour "
-           "old. If the cluster is new, run `heliostat cluster wait` in the folder that `cluster init` "
-           "wrote, and not in a "
-           "copy. If it is not new, put the data back; or if it is gone, run `heliostat replica "
+    return "the log is missing from this replica's data folder, and its share is read-only, over an hour "
+           "old, or from before its machine started. If the cluster is new, run `heliostat cluster wait` in "
+           "the folder that `cluster init` wrote, and not in a copy. If it is not new, put the data back; or "
+           "if it is gone, run `heliostat replica "
            "force-resume`";
   }
   if (silent(now).empty()) return "";

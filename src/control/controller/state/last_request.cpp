@@ -11,13 +11,14 @@ class LogReplay final : public StateMachine {
   explicit LogReplay(const Site& site) : limits_(site.id_limits()), state_(site.fabric) {}
 
   Result<> apply(LogPosition position, std::string_view payload) override {
-    return state_.apply(position.term, HELIO_TRY(decode_entry(payload, limits_)));
+    const Entry entry = HELIO_TRY(decode_entry(payload, limits_));
+    return state_.admits(entry) ? state_.apply(position.term, entry) : Result<>();
   }
   [[nodiscard]] FrozenState snapshot() const override { return freeze(state_); }
   [[nodiscard]] std::size_t snapshot_bytes() const override { return snapshot_bytes_of(state_); }
   Result<> restore(std::string_view snapshot) override { return restore_snapshot(snapshot, limits_, state_); }
 
-  [[nodiscard]] const std::vector<StoredRequest>& records() const { return state_.facts().history.records; }
+  [[nodiscard]] const CommittedState& state() const { return state_; }
 
  private:
   IdLimits limits_;
@@ -30,7 +31,9 @@ Result<std::optional<StoredRequest>> last_request_in(const Site& site, const Rec
   LogReplay replay(site);
   HELIO_TRY(
       Applier(0).apply_through(disk.log.last().index, disk.log, FrozenSnapshot::of(disk.snapshot), replay));
-  return replay.records().empty() ? std::nullopt : std::optional(replay.records().back());
+  HELIO_TRY(replay.state().check_growth());
+  const std::vector<StoredRequest>& records = replay.state().facts().history.records;
+  return records.empty() ? std::nullopt : std::optional(records.back());
 }
 
 }  // namespace heliostat
