@@ -10,6 +10,18 @@
 
 **Test.** `OverloadWatch.*`, which was not run on the old code.
 
-**The elections** in three of five runs were at a load average of 135 with a timeout of 30 ms, and with no run at full speed beside them. The planner has its own thread, and the same page shows that stalls of 700 ms on it
-caused none at a timeout of 200. So I take them for the machine's, but did not show it.
-Two runs of `bench/overload/overload.py --live 35` at a load average of 62, one of them before the fix, had no election. That overload was not mild, and every status showed it.
+## The elections
+
+They came in three of five runs at a load average of 135, with a timeout of 30 ms, and with no run at full speed beside them. Two later runs at a load average of 62 had none.
+So the question is whether the leader's loop ever waits for the planner's thread.
+
+**It did, in one place.** Once 65,536 rows had come during one turn of the planner, the loop waited for that turn to end, and then took all the rows in itself. At 4,096 ToRs whose demand all changes, that is a turn of 160 ms.
+
+**Fix.** Past that many rows, each ToR keeps only its last, in its place among the other inputs. The loop still waits after 65,536 inputs that are not rows, which takes a planner that has hung.
+
+**Cost.** A planner that is so far behind misses peaks that lasted less than its turn.
+
+**Tests.** `HeldThreadedPlanner.NeverKeepsItsCallerWaiting...`, seen to fail first, and `PlannerNews.KeepsEachTorsLastRowInItsPlace`.
+
+**Those three runs** had 256 ToRs, which send too few rows for that. Otherwise the two threads share only a lock that is not held during a turn, and the test shows the loop going on while the thread stands still.
+The timer that slowed the thread also stopped it under that lock, and at that load the machine alone causes elections. Neither is overload of the planner.

@@ -1,5 +1,7 @@
 #include "runtime/planner_news.h"
 
+#include <ranges>
+
 namespace heliostat {
 
 void PlannerNews::make_room(std::size_t rows) {
@@ -13,6 +15,22 @@ void PlannerNews::make_room(std::size_t rows) {
 void PlannerNews::add(Time now, std::span<const RowView> rows) {
   for (const RowView& row : rows) rows_.add(row);
   heard_at_ = now;
+}
+
+void PlannerNews::drop_outdated_rows(std::size_t tors) {
+  IdVector<TorId, std::size_t> last(tors);
+  for (std::size_t index = given_rows_; index < rows_.size(); ++index) last[rows_[index].src] = index;
+  DemandRows kept;
+  const auto keep_rows = [&](std::size_t end) {
+    for (; given_rows_ < end; ++given_rows_) {
+      if (const RowView row = rows_[given_rows_]; last[row.src] == given_rows_) kept.add(row);
+    }
+    return kept.size();
+  };
+  for (auto& [after, input] : inputs_ | std::views::drop(given_inputs_)) after = keep_rows(after);
+  keep_rows(rows_.size());
+  rows_ = std::move(kept);
+  given_rows_ = 0;
 }
 
 void PlannerNews::move_into(Planner& planner, std::size_t most_rows) {

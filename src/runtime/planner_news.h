@@ -22,6 +22,9 @@ class PlannerNews {
   void add(Input input) { inputs_.emplace_back(rows_.size(), std::move(input)); }
   void add(Time now, std::span<const RowView> rows);
 
+  // Keeps only the last row of each of the `tors`, in its place among the inputs.
+  void drop_outdated_rows(std::size_t tors);
+
   // Keeps what comes after about `most_rows` rows for the next call.
   void move_into(Planner& planner, std::size_t most_rows = kAllRows);
 

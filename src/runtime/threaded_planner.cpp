@@ -22,7 +22,8 @@ constexpr std::size_t kRowsOfBurst = 256;
 // These take about as long to plan as a stage takes to commit, so the two overlap through a burst.
 constexpr std::size_t kRowsPerStage = 1024;
 constexpr std::size_t kMostRowsATor = 3;
-// Past this much news the caller takes it in itself, and so stops reading.
+// Past so many rows, each ToR keeps only its last. Past so many other inputs, the planner has hung for a long
+// time, and the caller waits for it.
 constexpr std::size_t kMostNews = 1 << 16;
 constexpr std::size_t kMostStagesAhead = 8;
 // After a stage, the thread keeps its core for about two batches.
@@ -200,7 +201,8 @@ class PlannerThread {
   void add_news(const auto& add) {
     std::unique_lock lock(mutex_);
     add();
-    const bool too_much = news_.size() > kMostNews;
+    if (news_.rows() > kMostNews + fabric_.tors) news_.drop_outdated_rows(fabric_.tors);
+    const bool too_much = news_.size() - news_.rows() > kMostNews;
     const bool burst = news_.rows() >= kRowsOfBurst && !asked_.exchange(true);
     lock.unlock();
     if (burst) changed_.notify_all();

@@ -91,7 +91,11 @@ TEST(BusyThreadedPlanner, IsDroppedWithoutWaitingForItsThread) {
 // start.
 class HeldThreadedPlanner : public testing::Test {
  protected:
-  void TearDown() override { ended_.set_value(); }
+  void TearDown() override { release(); }
+
+  void release() {
+    if (!std::exchange(released_, true)) ended_.set_value();
+  }
 
   void await_hold() { ASSERT_EQ(held_.get_future().wait_for(30s), std::future_status::ready); }
   void add_row() {
@@ -105,6 +109,7 @@ class HeldThreadedPlanner : public testing::Test {
   const Fabric fabric_;
   std::promise<void> held_;
   std::promise<void> ended_;
+  bool released_ = false;
   int wakes_ = 0;
   const PlannerMaker planners_ = planners_on_own_threads(fabric_, [this] {
     if (++wakes_ != 2) return;
@@ -121,6 +126,22 @@ TEST_F(HeldThreadedPlanner, IsOverloadedWhileALongTurnKeepsARowWaiting) {
   EXPECT_FALSE(is_overloaded_a_dark_time_later());
   add_row();
   EXPECT_TRUE(is_overloaded_a_dark_time_later());
+}
+
+// Bug 2814. The caller is the leader's loop, which would lose its term.
+TEST_F(HeldThreadedPlanner, NeverKeepsItsCallerWaitingHoweverManyRowsCome) {
+  planner_->can_explain(clock_now(), TorId(0), TorId(1));
+  await_hold();
+  const std::future<void> loop = std::async(std::launch::async, [&] {
+    const DemandRow early{TorId(5), Rate(), fabric_.buffer, {{TorId(6), gbps(80)}}};
+    planner_->set_demand(clock_now(), std::array{early.view()});
+    for (int rows = 0; rows < 200'000; ++rows) add_row();
+    planner_->plan(clock_now());
+  });
+  EXPECT_EQ(loop.wait_for(20s), std::future_status::ready);
+  release();
+  loop.wait();
+  EXPECT_THAT(planner_->explain(clock_now(), TorId(5), TorId(6)).text, testing::HasSubstr("80.0 Gb/s"));
 }
 
 TEST_F(HeldThreadedPlanner, IsNotOverloadedWhileItOnlyWaitsForACore) {
@@ -205,6 +226,26 @@ TEST_F(ThreadedPlannerTest, AnInterruptionSeesTheRowsBeforeIt) {
   demand_ring(3);
   EXPECT_THAT(planner_->explain(clock_now(), TorId(kTors - 1), TorId(2)).text,
               testing::HasSubstr("190.0 Gb/s"));
+}
+
+TEST(PlannerNews, KeepsEachTorsLastRowInItsPlace) {
+  Fabric fabric;
+  fabric.tors = 32;
+  const std::unique_ptr<Planner> planner = make_planner(fabric, Wiring(fabric), Time());
+  PlannerNews news;
+  std::vector<std::string> seen;
+  for (const auto& [src, rate] : {std::pair(0, 110), {1, 120}, {0, 130}, {1, 140}, {1, 150}}) {
+    const DemandRow row{TorId(src), Rate(), fabric.buffer, {{TorId(31), gbps(rate)}}};
+    news.add(Time(), std::array{row.view()});
+    news.add([&](Planner& given) { seen.push_back(given.explain(Time(), TorId(0), TorId(31)).text); });
+  }
+  news.drop_outdated_rows(fabric.tors);
+  EXPECT_EQ(news.rows(), 2);
+  news.move_into(*planner);
+  ASSERT_EQ(seen.size(), 5);
+  EXPECT_THAT(seen[1], testing::Not(testing::ContainsRegex("1[13]0.0 Gb/s")));
+  EXPECT_THAT(seen[2], testing::HasSubstr("130.0 Gb/s"));
+  EXPECT_THAT(planner->explain(Time(), TorId(1), TorId(31)).text, testing::HasSubstr("150.0 Gb/s"));
 }
 
 TEST(PlannerNews, KeepsItsOrderWhenItIsTakenInParts) {
