@@ -50,5 +50,5 @@ reported it. That finds six circuits in the same history, and none with the real
 
 ## What is still lost
 
-If a stage's switch dies within three polls of the replicas, the stage cannot be had, and the summary names its epoch. If a forced
-resume then uses that number again, not even that is known.
+If a stage's switch dies within three polls of the replicas, the stage cannot be had, and the summary names its epoch. It does so even if a forced
+resume uses that number again (bug 2812).

@@ -78,4 +78,4 @@ Only `cluster init` made rows last as long as the budget needs. Collectors and r
 | Part | Why | Expected to fail |
 |---|---|---|
 | Emulated traffic: the switch that runs the link model took over 50,000 packets a second, and hosts over 25,000 | The trace sets how many bytes those messages have each second, and it is not known when the cluster is laid out. If they fill more packets than the budget, a pace can only queue them without end or drop them. Either falsifies the run. Real ToRs send none | `BudgetedHost.EmulatedTrafficKeepsToTheBudgetToo` |
-| A budget that is edited so low that rows would have to last over 2 s | The cluster would stop planning, or lose its leader. `cluster split` names the budget that it needs | |
+| A budget that is edited so low that rows would have to last over 2 s | The cluster would stop planning, or lose its leader. `cluster split` names the budget that it needs | `UpdatePace.SoIsOneTooSmallForAnyRows` |

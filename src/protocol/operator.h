@@ -72,6 +72,7 @@ struct ShowStatus {
   RequestId about;                    // See OperatorReply::remembered.
   std::vector<RequestId> former_ids;  // See OperatorReply::former_id.
   bool tries_disks = false;  // A leader first logs an entry that changes nothing. See ReplicaView::stored.
+  std::optional<std::uint64_t> orders_after;  // See ControllerStatus::earlier_orders.
 
   static constexpr std::size_t kMostFormerIds = 8;
   [[nodiscard]] bool well_formed() const { return former_ids.size() <= kMostFormerIds; }
@@ -234,6 +235,13 @@ struct ReservationView {
 };
 
 // Any replica gives one. Only the leader's covers the switches.
+// What a request left in force. `count` is as in HostOrders.
+struct EarlierOrders {
+  std::uint64_t count = 0;
+  std::vector<Drain> drains;
+  std::vector<Setting> settings;
+};
+
 struct ControllerStatus {
   ReplicaId replica;
   Token term;
@@ -276,6 +284,10 @@ struct ControllerStatus {
   ReplicaSet on_its_machine;                    // As in Record.
   std::vector<std::string> replica_machines;    // Where its cluster file now places each controller.
   bool misfit = false;                          // Its fabric file does not fit the log, as `refusal` says.
+  std::uint64_t orders_count = 0;
+  // Those after ShowStatus::orders_after, oldest first, for an observer who must miss no brief drain or
+  // setting.
+  std::vector<EarlierOrders> earlier_orders;
 };
 
 // From a leader that has confirmed its majority since the request arrived.

@@ -1,4 +1,5 @@
 // What a collector sends to the leader while every ToR's demand changes in every period.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "collector/update_reader.h"
@@ -75,6 +76,12 @@ TEST(UpdatePace, NoBudgetIsLowEnoughToMakeRowsStale) {
 TEST(UpdatePace, ABudgetTooSmallForFreshRowsIsKeptToo) {
   const std::int64_t packets = flood(5'000, 1448).packets;
   EXPECT_LE(packets, 5'000);
+}
+
+// Expected to fail: what is left of bug 95.
+TEST(UpdatePace, SoIsOneTooSmallForAnyRows) {
+  const std::int64_t packets = flood(100, 1448).packets;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(packets, 100), "packets");
 }
 
 }  // namespace

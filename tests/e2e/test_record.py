@@ -169,6 +169,24 @@ def test_a_recording_names_a_pause_and_a_drain_that_come_during_it(heliostat, st
     assert "drained" in heliostat("crosscheck", "--trace", "t.csv", "--results", "r", status=2).stderr
 
 
+def test_a_recording_that_was_held_up_names_the_drain_and_policy_of_that_time(heliostat, start, tmp_path):
+    (tmp_path / "t.csv").write_text("start_us,src,dst,bytes,duration_us\n1000,0,1,50000000000,4000000\n")
+    settings = heliostat("fabric", "show", "heliostat-cluster/fabric.toml").stdout
+    replay = start("replay", "t.csv", "--out", "r")
+    show = ["schedule", "show", "--json"]
+    wait_until(lambda: any(each["lit"] for each in json.loads(heliostat(*show).stdout)["spines"]))
+    replay.send_signal(signal.SIGSTOP)
+    for policy in ["greedy", "adaptive"]:
+        (tmp_path / "new.toml").write_text(settings.replace('policy = "adaptive"', f'policy = "{policy}"'))
+        heliostat("fabric", "apply", "new.toml")
+    heliostat("drain", "--spine", 5)
+    heliostat("undrain", "--spine", 5)
+    replay.send_signal(signal.SIGCONT)
+    replay.wait()
+    setup = json.loads((tmp_path / "r/summary.json").read_text())["setup"]
+    assert (setup["policy"], setup["drained_later"]) == ("adaptive, greedy, adaptive", ["spine 5"])
+
+
 def test_a_recording_names_drains_and_policies_that_last_under_a_second(heliostat, start, tmp_path):
     (tmp_path / "t.csv").write_text("start_us,src,dst,bytes,duration_us\n1000,0,1,150000000000,12000000\n")
     settings = heliostat("fabric", "show", "heliostat-cluster/fabric.toml").stdout

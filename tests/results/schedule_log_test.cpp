@@ -82,6 +82,18 @@ TEST_F(ScheduleLogTest, ALateStageOfALeaderThatWasGivenUpDoesNotMoveTheOthers) {
                                                   testing::Not(testing::HasSubstr("2990000"))));
 }
 
+// Bug 2812.
+TEST_F(ScheduleLogTest, NamesALitStageThatNobodyReportedThoughAResumeUsesItsNumberAgain) {
+  const Token resumed = start_generation(Token(1), ReplicaId(0), 0);
+  hear(20ms, 1, 1ms);
+  log_.expect_lit(Epoch(2), 30ms);
+  log_.expect_lit(Epoch(3), 2020ms);
+  hear(2s, 2, 1990ms, resumed);
+  hear(2030ms, 3, 2010ms, resumed);
+  ASSERT_TRUE(log_.commit(kStart + 4s));
+  EXPECT_EQ(log_.missing().describe(), "epoch 2");
+}
+
 TEST_F(ScheduleLogTest, NamesALitStageOfALeaderThatWasGivenUpIfItComesTooLate) {
   const Token resumed = start_generation(Token(1), ReplicaId(0), 0);
   hear(20ms, 1, 1ms);

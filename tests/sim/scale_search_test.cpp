@@ -1,5 +1,6 @@
 #include "experiment/sim/scale_search.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <cmath>
@@ -43,6 +44,19 @@ TEST(ScaleSearch, FindsAKneeOfAnySizeAndSharpness) {
     expect_within_one_percent(trials);
     EXPECT_LE(trials.all.size(), 22);
   }
+}
+
+// Expected to fail: what is left of bug 2812.
+TEST(ScaleSearch, FindsALighterLoadThatDropsHoweverNarrowItsBand) {
+  const auto rehearse = [](double scale) {
+    return dropping(scale, scale > 1 || (scale > 0.9041 && scale < 0.9049) ? 1 : 0);
+  };
+  const Trials trials = search_curve(rehearse);
+  std::vector<double> lighter = lighter_scales(trials.scale(), kWideRange);
+  std::ranges::copy(untried_scales_below(trials.scale(), trials, kWideRange), std::back_inserter(lighter));
+  const bool found = std::ranges::any_of(
+      lighter, [&](double scale) { return rehearse(scale).verdict == Trial::Verdict::kDrops; });
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(found), "found");
 }
 
 TEST(ScaleSearch, EndsWhenTheSharesAreNoise) {

@@ -20,6 +20,7 @@
 #include "control/controller/requests/operator_handler.h"
 #include "control/controller/requests/request_fence.h"
 #include "control/controller/requests/request_text.h"
+#include "control/controller/state/recent_orders.h"
 #include "control/controller/state/stored_form.h"
 #include "protocol/event_log.h"
 
@@ -440,6 +441,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
     }
     if (state_.facts().orders_count != orders_before) {
       settings_ = list_settings(state_.fabric());
+      recent_orders_.add({state_.facts().orders_count, state_.facts().drains.parts, settings_});
       give_orders();
     }
     if (const auto* halt = std::get_if<HaltEntry>(&entry))
@@ -485,6 +487,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
       if (show->tries_disks && leads())
         raft_.propose(encode_entry(DateEntry{now, now + leader_->date_ahead}));
       reply.status = status(now);
+      if (show->orders_after) reply.status->earlier_orders = recent_orders_.after(*show->orders_after);
       reply.remembered = show->about != RequestId() && state_.stands(show->about);
       for (const RequestId id : show->former_ids) {
         if (state_.find_request(id) != nullptr) reply.former_id = id;
@@ -571,6 +574,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
     view.voters_changing = !members.former.empty();
     view.member_changes = founding_.member_changes();
     view.settings = settings_;
+    view.orders_count = facts.orders_count;
     view.replica_machines = upkeep_.present_machines();
     view.voters_wanted = site_.fabric.consensus.replicas;
     demand_.describe(now, view);
@@ -619,6 +623,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
   std::vector<Setting> settings_ = list_settings(site_.fabric);
   CommittedState state_;
   CircuitHistory history_;
+  RecentOrders recent_orders_;
   DemandTable demand_;
   NoticeKeeper notices_;
   KeyringKeeper keyring_;

@@ -50,11 +50,7 @@ class PollingRunner final : public ExperimentRunner {
   void receive(Time now, NodeId from, Message message, Outbox& out) override {
     if (const auto* reply = std::get_if<OperatorReply>(&message)) {
       if (schedule_ && !reply->status) schedule_->receive(now, *reply);
-      if (reply->status && reply->status->leading && !reply->log_in_doubt) {
-        may_be_off_.merge(drained_nodes(site_, reply->status->drains));
-        note_drained(now, reply->status->drains);
-        settings_.take(reply->status->settings);
-      }
+      if (reply->status && reply->status->leading && !reply->log_in_doubt) take_status(now, *reply->status);
       drains_.receive(now, from, *reply, out);
       if (setter_) setter_->receive(now, from, *reply, out);
     }
@@ -83,7 +79,7 @@ class PollingRunner final : public ExperimentRunner {
     if (experiment_.standing_cluster && now >= next_status_) {
       next_status_ = now + kStatusPeriod;
       for (const NodeId replica : experiment_.controllers)
-        out.send(replica, OperatorRequest{.body = ShowStatus{}});
+        out.send(replica, OperatorRequest{.body = ShowStatus{.orders_after = orders_count_}});
     }
     if (!finished() && now >= next_review_) review(now);
     if (finished()) return kNever;
@@ -142,6 +138,20 @@ class PollingRunner final : public ExperimentRunner {
   }
 
   [[nodiscard]] Duration trace_time(Time now) const { return experiment_.cuts.traced(now - ending_.start); }
+
+  void take_status(Time now, const ControllerStatus& status) {
+    for (const EarlierOrders& orders : status.earlier_orders) {
+      if (orders.count <= orders_count_) continue;
+      std::vector<DrainView> drains;
+      for (const Drain& part : orders.drains) drains.push_back({part});
+      note_drained(now, drains);
+      settings_.take(orders.settings);
+    }
+    orders_count_ = status.orders_count;
+    may_be_off_.merge(drained_nodes(site_, status.drains));
+    note_drained(now, status.drains);
+    settings_.take(status.settings);
+  }
 
   void note_drained(Time now, const std::vector<DrainView>& drains) {
     const bool before = phase_ == Phase::kWaiting || now < ending_.start;
@@ -405,7 +415,8 @@ class PollingRunner final : public ExperimentRunner {
   FaultInjector faults_;
   DrainSender drains_;
   Time next_status_ = kLongAgo;
-  std::uint64_t revision_ = 0;  // The leader's.
+  std::uint64_t revision_ = 0;                 // The leader's.
+  std::optional<std::uint64_t> orders_count_;  // Likewise.
   std::set<NodeId> may_be_off_;
   OutageWatch outages_;
   SettingsWatch settings_;

@@ -169,7 +169,7 @@ void Recorder::take_host_events(HostId host, Time origin, const std::vector<Even
       [&](const CircuitUp& up) {
         observed_.circuits.up(host, up);
         if (up.at < origin) return;
-        observed_.stages.expect(up.epoch);
+        observed_.stages.expect_lit(up.epoch, up.at - origin);
         observed_.guessed.add(up);
         cuts_were_wrong_ |= !experiment_.cuts.allows_circuit_at(up.at - origin);
         if (up.needed_at > first_seen) observed_.steps.add(host, up);

@@ -33,6 +33,13 @@ void ScheduleLog::add(Time now, Duration ahead, const StageApplied& event) {
   write_due();
 }
 
+void ScheduleLog::expect_lit(Epoch epoch, Duration after) {
+  expect(epoch);
+  if (epoch <= last_.second) return;
+  Duration& first = first_lit_.try_emplace(epoch, after).first->second;
+  first = std::min(first, after);
+}
+
 ScheduleLog::Held* ScheduleLog::hold(Time now, Key key, Time applied_at) {
   if (key <= last_) return nullptr;
   busy_ += now - std::max(heard_at_, now - kLongestLull);
@@ -76,6 +83,16 @@ bool ScheduleLog::is_fenced(Key key, const Held& held) const {
   return later != held_.end() && time_of(later->second) < time_of(held);
 }
 
+// A circuit does not say in which term it was committed. But one that was lit before a generation began is of
+// an earlier one, even if the new one uses its number again.
+void ScheduleLog::note_given_up(Epoch previous, Time at) {
+  constexpr Duration kClockError = 100ms;
+  for (const auto& [epoch, lit] : first_lit_) {
+    const bool is_reused = epoch > previous && epoch >= last_.second;
+    if (is_reused && lit + kClockError < at - start_) missing_.add(epoch, epoch);
+  }
+}
+
 void ScheduleLog::note_freed(const Stage& stage) {
   for (const auto& [spine, src, dst] : stage.changes)
     dst == kNoTor ? void(freed_.emplace(spine, src)) : void(freed_.erase({spine, src}));
@@ -105,9 +122,12 @@ void ScheduleLog::write_first() {
   if (is_fenced(first.key(), held)) return;
   const Epoch epoch = first.key().second;
   last_of_term_[first.key().first] = epoch;
-  const Epoch previous = std::exchange(last_, first.key()).second;
+  const auto [earlier_term, previous] = std::exchange(last_, first.key());
   const Epoch highest = std::exchange(highest_, std::max(highest_, epoch));
   const Time at = time_of(held);
+  if (at >= start_ && previous != Epoch() && generation_of(earlier_term) != generation_of(last_.first))
+    note_given_up(previous, at);
+  first_lit_.erase(first_lit_.begin(), first_lit_.upper_bound(epoch));
   if (epoch != previous.next()) freed_.clear();
   if (at < start_) return note_freed(held.committed ? held.committed->stage : held.applied);
   write_inherited(epoch);

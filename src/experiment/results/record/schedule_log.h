@@ -35,6 +35,8 @@ class ScheduleLog {
   void add(Time now, Duration ahead, const StageApplied& event);
   // A switch or a ToR has acted on this epoch within the recording.
   void expect(Epoch epoch) { expected_ = std::max(expected_, epoch); }
+  // A ToR has lit a circuit of this epoch, so long after the trace began.
+  void expect_lit(Epoch epoch, Duration after);
   // Leaves out what was proposed after `end`, unless it is expected.
   Result<> commit(Time end);
 
@@ -60,6 +62,8 @@ class ScheduleLog {
   void write_due();
   // Whether a leader that a forced resume had given up committed it afterwards, so that no switch obeyed.
   [[nodiscard]] bool is_fenced(Key key, const Held& held) const;
+  // The first stage of a new generation is of that time, and the last one before it was `previous`.
+  void note_given_up(Epoch previous, Time at);
   void note_freed(const Stage& stage);
   void write_inherited(Epoch first);
   void write_first();
@@ -80,7 +84,8 @@ class ScheduleLog {
   std::map<Token, Epoch> last_of_term_;
   Epoch highest_;  // Of those written, or left out as too early.
   Epoch expected_;
-  bool unbroken_ = true;  // Each epoch so far was the next, came from a replica, and was kept.
+  std::map<Epoch, Duration> first_lit_;  // Of the epochs that have yet to be written.
+  bool unbroken_ = true;                 // Each epoch so far was the next, came from a replica, and was kept.
   Duration last_at_{};
   std::int64_t stages_ = 0;
   EpochRanges missing_;
