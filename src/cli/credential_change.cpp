@@ -63,16 +63,30 @@ class CredentialChange final : public OperatorCommand {
     if (!was_made_for(token, purpose))
       return bad_input("{}: exists already, and is not from this request. Name a new file", out_);
     request.key = HELIO_TRY(public_key_of(token));
-    const Result<OperatorReply> reply = call_controller(cluster, std::move(request), call_);
+    const Result<OperatorReply> reply =
+        repeat ? call_again(cluster, request, token) : call_controller(cluster, request, call_);
     const bool no_effect =
         !reply || reply->outcome == Outcome::kInvalid || reply->outcome == Outcome::kRefused;
     if (no_effect && !repeat) unlink(out_.c_str());
     if (!reply) return std::unexpected(reply.error());
+    if (reply->outcome == Outcome::kCommitted)
+      fmt::print(stderr, "note: the token of {} is in {}, and is in force\n", name_, out_);
     return present(*reply,
                    fmt::format("The token of {} is in {}. Commands take it with --token-file.", name_, out_));
   }
 
  private:
+  // The first call may have rotated the very credential that it showed. Only the new token can then ask.
+  Result<OperatorReply> call_again(Cluster cluster, const ChangeCredential& request,
+                                   const std::string& new_token) const {
+    Result<OperatorReply> reply = call_controller(cluster, request, call_);
+    if (kIssues || (reply && reply->reason != Reason::kCredential)) return reply;
+    cluster.token = new_token;
+    cluster.serving.reset();
+    Result<OperatorReply> as_new = call_controller(cluster, request, call_);
+    return as_new && as_new->reason != Reason::kCredential ? as_new : reply;
+  }
+
   static constexpr bool kIssues = kAction == CredentialAction::kIssue;
   static constexpr bool kRevokes = kAction == CredentialAction::kRevoke;
 

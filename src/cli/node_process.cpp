@@ -17,6 +17,7 @@
 #include "deploy/voter_record.h"
 #include "drivers/gnmi/gnmi_driver.h"
 #include "drivers/gnmi/load_grpc.h"
+#include "drivers/tors_file.h"
 #include "emulation/roles/make_node.h"
 #include "emulation/switch/switch_node.h"
 #include "runtime/cluster/credentials.h"
@@ -138,7 +139,16 @@ Result<> open_log(const Cluster& cluster, NodeId id, const std::filesystem::path
   return {};
 }
 
+Result<> check_driver_files(NodeId id, const Cluster& cluster) {
+  const Site& site = *cluster.site;
+  if (id.role == Role::kTor) HELIO_TRY(load_tors(cluster.folder / kTorsFileName, site));
+  if (id.role == Role::kSwitch && site.fabric.kind_of(SpineId(id.index)) == SpineKind::kDemandAware)
+    HELIO_TRY(load_devices(cluster.folder / kDevicesFileName, site.fabric, site.cabling));
+  return {};
+}
+
 void obey_operators(NodeId id, Runtime& runtime, const std::function<void(bool)>& set_isolated) {
+  runtime.check_next_start_by(std::bind_front(check_driver_files, id));
   runtime.on_signal(isolate_signal(), [set_isolated] { set_isolated(true); });
   runtime.on_signal(heal_signal(), [set_isolated] { set_isolated(false); });
   runtime.transport().handlers.restart = [id, &runtime] {

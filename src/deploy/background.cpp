@@ -76,7 +76,8 @@ Result<std::string> call_for_operator(const Cluster& cluster) {
       return failed("{}: {}", replica.name(), reply->status->refusal);
   }
   if (!survey.silent().empty()) return "";
-  const std::string why = why_resume_is_needed(replicas, survey);
+  const ReplicaSet coming = cluster.started_controllers() | called_spares(cluster.folder);
+  const std::string why = why_resume_is_needed(replicas, coming, survey);
   if (why.empty()) return "";
   Survey everyone(500ms);
   ask_before_resume(*cluster.site, replicas, everyone, neighbours_of_controllers(cluster));

@@ -41,6 +41,10 @@ bool is_removed(const Descriptor& lock) {
   return fstat(lock.get(), &status) == 0 && status.st_nlink == 0;
 }
 
+fs::path call_mark_in(const fs::path& state_folder, NodeId spare) {
+  return state_folder / fmt::format("called-spare-{}", spare.index);
+}
+
 void say(std::string_view text) { log_line("supervisor", text); }
 
 class Supervisor {
@@ -95,9 +99,7 @@ class Supervisor {
     want(nodes);
   }
 
-  [[nodiscard]] fs::path call_mark(NodeId spare) const {
-    return options_.state_folder / fmt::format("called-spare-{}", spare.index);
-  }
+  [[nodiscard]] fs::path call_mark(NodeId spare) const { return call_mark_in(options_.state_folder, spare); }
 
   void note_call(NodeId id) {
     if (const Result<> marked = save_whole_file(call_mark(id), "", kPublicFile); !marked)
@@ -261,6 +263,14 @@ Result<> supervise(const Cluster& cluster, const SupervisorOptions& options) {
   Supervisor(cluster, options, lock).run();
   if (!is_removed(lock)) unlink((options.state_folder / "nodes.json").c_str());
   return {};
+}
+
+ReplicaSet called_spares(const fs::path& state_folder) {
+  ReplicaSet called;
+  for (const ReplicaId id : ReplicaSet::first(kMaxReplicas).ids()) {
+    if (std::error_code ignored; exists(call_mark_in(state_folder, node_of(id)), ignored)) called.add(id);
+  }
+  return called;
 }
 
 std::optional<pid_t> find_supervisor(const fs::path& state_folder) {

@@ -21,6 +21,8 @@ struct SupervisorOptions {
 // It starts a spare when the replicas need it.
 Result<> supervise(const Cluster& cluster, const SupervisorOptions& options);
 
+// The spares that a supervisor has started from this folder, and not dismissed since.
+ReplicaSet called_spares(const std::filesystem::path& state_folder);
 // The process that supervises from this folder, if one does.
 std::optional<pid_t> find_supervisor(const std::filesystem::path& state_folder);
 // Returns once it and its nodes are gone.

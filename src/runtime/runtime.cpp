@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "fabric/fabric_file.h"
+#include "runtime/net/tls.h"
 #include "runtime/system/log.h"
 #include "runtime/system/process.h"
 
@@ -25,13 +26,22 @@ std::vector<std::size_t> sizes_in(const Fabric& fabric) {
 }
 
 // As RecordRequest::next_start asks.
-Record next_start_with(const std::filesystem::path& fabric_file,
-                       const std::vector<std::size_t>& present_sizes) {
-  const Result<Fabric> fabric = load_fabric(fabric_file);
-  if (!fabric) return {.faults = {fabric.error().message}};
-  if (sizes_in(*fabric) == present_sizes) return {.joint = JointSettings::of(*fabric)};
-  return {.faults = {"its fabric file has another number of ToRs or spines. To grow, stop the whole cluster "
-                     "and start it again"}};
+Result<JointSettings> next_start_with(const std::filesystem::path& folder, NodeId self,
+                                      const std::vector<std::size_t>& present_sizes,
+                                      const Runtime::FileCheck& check) {
+  const Result<Cluster> cluster = load_cluster(folder);
+  const Fabric fabric =
+      cluster ? cluster->site->fabric : HELIO_TRY(load_fabric(folder / Cluster::kFabricFileName));
+  if (sizes_in(fabric) != present_sizes) {
+    return failed(
+        "its fabric file has another number of ToRs or spines. To grow, stop the whole cluster and start it "
+        "again");
+  }
+  if (!cluster) return std::unexpected(cluster.error());
+  if (cluster->find(self) == nullptr) return failed("its cluster file no longer lists it");
+  HELIO_TRY(TlsContext::create(*cluster, self));
+  if (check) HELIO_TRY(check(*cluster));
+  return JointSettings::of(fabric);
 }
 
 }  // namespace
@@ -53,7 +63,7 @@ Result<std::unique_ptr<Runtime>> Runtime::create(const Cluster& cluster, NodeId 
   runtime.may_have_run_0_5_ = cluster.site->may_have_run_0_5;
   runtime.joint_ = JointSettings::of(cluster.site->fabric);
   runtime.sizes_ = sizes_in(cluster.site->fabric);
-  runtime.fabric_file_ = cluster.folder / Cluster::kFabricFileName;
+  runtime.folder_ = cluster.folder;
   runtime.credentials_ = cluster.credentials();
   const Member* own = cluster.find(self);
   for (const Member& member : cluster.members) {
@@ -98,7 +108,8 @@ void Runtime::deliver(NodeId from, Message message) {
 void Runtime::tell_of_next_start(NodeId client) {
   if (!asking_of_next_start_.insert(client).second || asking_of_next_start_.size() > 1) return;
   reading_fabric_ = std::async(std::launch::async, [this] {
-    post([this, answer = next_start_with(fabric_file_, sizes_)] {
+    const Result<JointSettings> next = next_start_with(folder_, self_, sizes_, check_files_);
+    post([this, answer = next ? Record{.joint = *next} : Record{.faults = {next.error().message}}] {
       for (const NodeId each : std::exchange(asking_of_next_start_, {})) transport_->send(each, answer);
     });
   });

@@ -82,6 +82,10 @@ class Runtime {
   // For a client's deadlines: its time inside run(), without the hold-ups. See Node::held_up().
   [[nodiscard]] Duration time_listened() const { return listened_; }
 
+  // Whether the files that only this node's role reads would let it start again. Called on another thread.
+  using FileCheck = std::function<Result<>(const Cluster&)>;
+  void check_next_start_by(FileCheck check) { check_files_ = std::move(check); }
+
   // The node's metrics and the runtime's own. Only inside run().
   std::vector<Metric> measure();
   [[nodiscard]] const KeptKeyring& keyring() const { return keyrings_->keyring(); }
@@ -113,7 +117,8 @@ class Runtime {
   std::optional<LogFinder> logs_;
   JointSettings joint_;
   std::vector<std::size_t> sizes_;
-  std::filesystem::path fabric_file_;
+  std::filesystem::path folder_;
+  FileCheck check_files_;
   std::set<NodeId> asking_of_next_start_;
   std::future<void> reading_fabric_;
   std::filesystem::path credentials_;

@@ -1,10 +1,12 @@
 """What `up`, `cluster init`, `split` and `clone` make of unusual fabrics and of old data."""
 
+import re
 import shutil
 import subprocess
 
 import pytest
 from live_support import SMALL_FABRIC
+from operator_support import delete_memos
 
 
 class OldDataCloned(AssertionError):
@@ -91,3 +93,15 @@ def test_up_starts_the_most_replicas_that_a_fabric_may_have(start):
 def test_ping_takes_a_path_that_the_fabric_has(start):
     rig = start(SMALL_FABRIC.replace("[static]\nspines = 3", "[static]\nspines = 0"))
     assert rig.json("ping", 0, 9)["via"] == "rotor"
+
+
+def test_up_asks_for_a_resume_though_a_first_voter_no_longer_starts(heliostat, local):
+    heliostat("replica", "remove", 2)
+    heliostat("down")
+    delete_memos(local / "data")
+    for folder in local.glob("data/controller-*"):
+        shutil.rmtree(folder)
+    advice = heliostat("up", status=1).stderr
+    assert "left running" in advice and "force-resume 2" in advice
+    heliostat(*re.search(r"`heliostat (replica force-resume[^`]*)`", advice)[1].split())
+    heliostat("cluster", "wait")

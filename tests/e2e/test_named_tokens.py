@@ -79,3 +79,10 @@ def test_a_rotation_into_the_folders_file_can_be_repeated(rig, heliostat):
     time.sleep(3)  # Each process looks at the file once a second.
     heliostat(*rotate)
     heliostat("schedule", "pause")
+
+
+def test_an_operator_can_repeat_the_rotation_of_their_own_token(heliostat, rig):
+    rotate = ["credential", "rotate", "operator", "--out", "new.token", "--request-id", 5]
+    heliostat(*rotate)
+    heliostat(*rotate)
+    assert len(rig.json("history", "--token-file", "new.token")["requests"]) == 1

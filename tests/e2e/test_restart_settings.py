@@ -98,3 +98,17 @@ def test_new_wiring_must_leave_a_path_beside_the_drains(heliostat, start):
         done = heliostat("cluster", "restart", "--force", status=status)
         assert ("192 pairs" in done.stderr) == (stride == 4)
     rig.healthy()
+
+
+def test_nothing_restarts_into_another_file_that_does_not_load(heliostat, machines):
+    machines.start()
+    heliostat("cluster", "wait")
+    for node, name, text in [("controller:1", "cluster.toml", "packet_budgt = 1"), ("tor:0", "tors.toml", "[["),
+                             ("switch:6", "devices.toml", "[["), ("collector:0", "credentials/collector-0.pem", "")]:
+        file = machines.share(machines.host_of(node)) / name
+        sound = file.read_text() if file.exists() else None
+        file.write_text(text)
+        refusal = heliostat("cluster", "restart", node, "--timeout-s", 5, status=1).stderr
+        assert f"nothing was restarted: {node} would not come back" in refusal and name in refusal
+        file.unlink() if sound is None else file.write_text(sound)
+    heliostat("cluster", "wait")

@@ -330,12 +330,18 @@ std::string with_warnings(const std::string& refusal, const Site& site, std::spa
                      may_hold_the_log(doubtful));
 }
 
-std::string why_resume_is_needed(std::span<const NodeId> replicas, const Survey& survey) {
+std::string why_resume_is_needed(std::span<const NodeId> replicas, ReplicaSet coming, const Survey& survey) {
   const std::vector<const OperatorReply*> replies = statuses_of(replicas, survey);
   if (replies.empty()) return "";
-  const std::string& refusal = with_best_log(replies).refusal;
+  const ControllerStatus& best = with_best_log(replies);
+  const std::string& refusal = best.refusal;
+  ReplicaSet silent;
+  for (const ReplicaView& member : best.replicas) {
+    if (member.voter && !member.heard) silent.add(member.id);
+  }
   // One that says what to start may only be early.
-  const bool waits = refusal.contains("Start or reconnect");
+  const bool in_vain = !best.leading && !silent.empty() && (silent & coming).empty();
+  const bool waits = refusal.contains("Start or reconnect") && !in_vain;
   return refusal.contains("different histories") || (refusal.contains("force-resume") && !waits) ? refusal
                                                                                                  : "";
 }

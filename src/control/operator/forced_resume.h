@@ -37,7 +37,7 @@ std::string with_warnings(const std::string& refusal, const Site& site, std::spa
                           const Survey& survey);
 
 // From the replicas' statuses: why the one with the best log says that only an operator can have it lead.
-// Empty if it does not.
-std::string why_resume_is_needed(std::span<const NodeId> replicas, const Survey& survey);
+// Empty if it does not, or if it may only be waiting for one of those that are `coming`.
+std::string why_resume_is_needed(std::span<const NodeId> replicas, ReplicaSet coming, const Survey& survey);
 
 }  // namespace heliostat
