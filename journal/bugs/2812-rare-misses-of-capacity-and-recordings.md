@@ -26,7 +26,7 @@
 
 ## A recording from a busy machine rehearses to another share: refuted
 
-Emulating hosts that wait for a processor really do get their circuits late, and the live run's figures say so. A rehearsal has no such wait. Neither is wrong, and [on a quiet machine](../recording.md#flows-that-showed-late) they agree.
+Emulating hosts that wait for a processor really do get their circuits late, and the live run's figures say so. A rehearsal has no such wait. Neither is wrong, and [on a quiet machine](../recording.md#flows-that-showed-late) they agree within 0.025.
 To match, it would have to record a delay that no real ToR has.
 
 ## `capacity` can name a load above one that fails: open, and no fix is possible
