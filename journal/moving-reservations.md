@@ -27,6 +27,6 @@ None of these was built.
 
 ## What is left
 
-A job that fits only if its own circuits are rearranged cannot keep them all meanwhile. If other traffic then blocks one of the new ones, the job stays partly dark until that clears or the drain is forced.
+A job that fits only if its own circuits are rearranged cannot keep them all meanwhile. If other traffic then blocks one of the new ones, the job is partly dark for a second, and goes back.
 
 The search is a random walk with a limit. On duplex or cabled fabrics it can miss a placement that exists.

@@ -16,5 +16,4 @@ Holding the goal's ports as well as the job's needs two holders for one port. So
 **Cost.** A rearrangement takes one move's time for each step. A swap is still dark for one move, and for a second at each try that fails. Two circuits that need each other's ports cannot do better than the first.
 What happened if an old port was taken during that second is [3119](3119-a-swap-cannot-be-undone.md).
 
-**Tests.** `JobInItsOwnWay.*`, of which three were seen to fail first. They need no seed, and `test_failing_seeds.py` still runs that one. The simulation's check now allows a swap, but only if every new circuit shares a port or a bundle with an old one.
-That is looser than before: it judges neither whether a better move existed, nor how long the swap is dark. `JobInItsOwnWay.*` holds both for its cases.
+**Tests.** `JobInItsOwnWay.*`, of which three were seen to fail first. They need no seed, and `test_failing_seeds.py` still runs that one. How the simulation judges a swap is in [3149](3149-a-job-swapped-needlessly.md).

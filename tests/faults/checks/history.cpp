@@ -24,7 +24,8 @@ std::vector<Circuit> final_circuits(const Fabric& fabric, const Schedule& schedu
 
 History::History(const Site& site) : site_(site), steps_{{.wiring = Wiring(site.fabric)}} {}
 
-void History::received(Time /*now*/, Life /*to*/, NodeId /*from*/, const Message& message) {
+void History::received(Time now, Life to, NodeId from, const Message& message) {
+  steady_.received(now, to, from, message);
   const auto* request = std::get_if<OperatorRequest>(&message);
   if (request != nullptr && is_write(*request)) {
     ++unrefused_attempts_[request->id];
@@ -41,7 +42,8 @@ bool History::is_write(const OperatorRequest& request) {
          std::holds_alternative<Reserve>(body);
 }
 
-void History::sent(Time /*now*/, Life /*from*/, NodeId /*to*/, const Message& message) {
+void History::sent(Time now, Life from, NodeId to, const Message& message) {
+  steady_.sent(now, from, to, message);
   const auto* reply = std::get_if<OperatorReply>(&message);
   if (reply == nullptr || !needs_commit(reply->id)) return;
   for (const ReservationView& view : reply->reservations) reservations_.told_done(view);
@@ -66,65 +68,83 @@ void History::forbid_refilling(RequestId id) {
 void History::commit(Token term, std::string_view payload) {
   const Result<Entry> entry = decode_entry(payload, site_.id_limits());
   require(entry.has_value(), Check::kLog, "an entry that cannot be read has committed");
-  std::visit(
-      Overloaded{
-          [&](const StageEntry& staged) {
-            if (staged.step) require_current(staged.step->schedule);
-            Step& step = next_epoch(term);
-            step.stage = staged.stage;
-            for (const Change& change : staged.stage.changes) {
-              step.wiring.apply(change);
-              require(change.dst == kNoTor ||
-                          !called_safe_.covering(site_.cabling, {change.spine, change.src, change.dst}),
-                      Check::kLog, "a drained port of spine {} was given a circuit", change.spine);
-            }
-            reservations_.require_kept_by(step.wiring);
-          },
-          [&](const ReservationEntry& reserved) {
-            const bool asked = reserved.request != RequestId();
-            if (asked) add_request(reserved.request, term, {});
-            reservations_.commit(reserved.change,
-                                 asked ? &std::get<Reserve>(sent_.at(reserved.request).body) : nullptr);
-            last_schedule_stands_ &= reserved.change.standing.empty();
-          },
-          [&](const DrainEntry& drain) {
-            add_request(drain.request, term, {});
-            const auto& [part, drained, last_tor] = drain.change;
-            last_schedule_stands_ &= !drained;
-            drains_[part] = drain.request;
-            if (drained) return;
-            drains_.erase(part);
-            called_safe_.set(part, false);
-          },
-          [&](const AdmitEntry& admit) { next_epoch(term).admitted[admit.spine] = admit.boot; },
-          [&](const TargetEntry& target) { require_current(target.step.schedule); },
-          [&](const ScheduleEntry& apply) {
-            const Schedule whole = whole_schedule(apply.request, apply.schedule);
-            require_clear_of_orders(apply.request, whole);
-            add_request(apply.request, term, final_circuits(site_.fabric, whole));
-            last_schedule_ = apply.request;
-            last_steps_ = whole;
-            paused_ |= apply.pause_planning;
-            last_schedule_stands_ = paused_;
-          },
-          [&](const SettingEntry& setting) {
-            add_request(setting.request, term, {});
-            if (const auto* set = std::get_if<SetPaused>(&setting.change)) paused_ = set->paused;
-            const auto* change = std::get_if<SetPins>(&setting.change);
-            last_schedule_stands_ &= paused_ && (change == nullptr || change->pin.empty());
-            if (change == nullptr) return;
-            for (const Circuit& circuit : change->unpin) pins_.erase(circuit);
-            pins_.insert(change->pin.begin(), change->pin.end());
-          },
-          [&](const HeldEntry& held) {
-            if (held.request == last_schedule_) last_steps_ = {};
-          },
-          [](const HaltEntry& halt) {
-            require(false, Check::kLog, "the controller halted: {}", halt.reason);
-          },
-          [](const auto& /*progress of a target*/) {},
-      },
-      *entry);
+  std::visit(Overloaded{
+                 [&](const StageEntry& staged) {
+                   if (staged.step) require_current(staged.step->schedule);
+                   Step& step = next_epoch(term);
+                   step.stage = staged.stage;
+                   for (const Change& change : staged.stage.changes) {
+                     step.wiring.apply(change);
+                     require(
+                         change.dst == kNoTor ||
+                             !called_safe_.covering(site_.cabling, {change.spine, change.src, change.dst}),
+                         Check::kLog, "a drained port of spine {} was given a circuit", change.spine);
+                   }
+                   reservations_.require_kept_by(step.wiring);
+                 },
+                 [&](const ReservationEntry& reserved) {
+                   const bool asked = reserved.request != RequestId();
+                   if (asked) add_request(reserved.request, term, {});
+                   reservations_.commit(reserved.change,
+                                        asked ? &std::get<Reserve>(sent_.at(reserved.request).body) : nullptr,
+                                        limits_of_jobs(term));
+                   last_schedule_stands_ &= reserved.change.standing.empty();
+                 },
+                 [&](const DrainEntry& drain) {
+                   add_request(drain.request, term, {});
+                   const auto& [part, drained, last_tor] = drain.change;
+                   last_schedule_stands_ &= !drained;
+                   drains_[part] = drain.request;
+                   if (drained) return;
+                   drains_.erase(part);
+                   called_safe_.set(part, false);
+                 },
+                 [&](const AdmitEntry& admit) { next_epoch(term).admitted[admit.spine] = admit.boot; },
+                 [&](const TargetEntry& target) { require_current(target.step.schedule); },
+                 [&](const ScheduleEntry& apply) {
+                   const Schedule whole = whole_schedule(apply.request, apply.schedule);
+                   require_clear_of_orders(apply.request, whole);
+                   add_request(apply.request, term, final_circuits(site_.fabric, whole));
+                   last_schedule_ = apply.request;
+                   last_steps_ = whole;
+                   paused_ |= apply.pause_planning;
+                   last_schedule_stands_ = paused_;
+                 },
+                 [&](const SettingEntry& setting) {
+                   add_request(setting.request, term, {});
+                   if (const auto* set = std::get_if<SetPaused>(&setting.change)) paused_ = set->paused;
+                   const auto* change = std::get_if<SetPins>(&setting.change);
+                   last_schedule_stands_ &= paused_ && (change == nullptr || change->pin.empty());
+                   if (change == nullptr) return;
+                   for (const Circuit& circuit : change->unpin) pins_.erase(circuit);
+                   pins_.insert(change->pin.begin(), change->pin.end());
+                 },
+                 [&](const HeldEntry& held) {
+                   if (held.request == last_schedule_) last_steps_ = {};
+                 },
+                 [](const HaltEntry& halt) {
+                   require(false, Check::kLog, "the controller halted: {}", halt.reason);
+                 },
+                 [](const auto& /*progress of a target*/) {},
+             },
+             *entry);
+}
+
+// A drain's moves commit ahead of it, so every drain that may yet commit counts.
+ReservationCheck::Limits History::limits_of_jobs(Token term) const {
+  const auto is_open = [this, term](const Circuit& circuit) {
+    const auto drains_it = [&](const OperatorRequest& request) {
+      const auto* drain = std::get_if<SetDrained>(&request.body);
+      return drain != nullptr && drain->drained && drain->part.covers(site_.cabling, circuit) &&
+             (has(request.id) ? drains_.contains(drain->part) : unrefused_attempts_.at(request.id) > 0);
+    };
+    const auto changes_its_spine = [&](const ScheduleStep& step) {
+      return std::ranges::count(step.stage.changes, circuit.spine, &Change::spine) > 0 || step.stage.blackout;
+    };
+    return steady_.has(term, circuit.spine) && std::ranges::none_of(sent_ | std::views::values, drains_it) &&
+           std::ranges::none_of(last_steps_.steps, changes_its_spine);
+  };
+  return {steps_.back().wiring, pins_, paused_, is_open};
 }
 
 Schedule History::whole_schedule(RequestId id, const Schedule& last_steps) const {

@@ -5,6 +5,7 @@
 
 #include "fabric/wiring.h"
 #include "faults/checks/reservation_check.h"
+#include "faults/checks/steady_spines.h"
 #include "faults/witness.h"
 
 namespace heliostat::faults {
@@ -66,6 +67,7 @@ class History : public Witness {
     std::vector<Circuit> circuits;
   };
 
+  [[nodiscard]] ReservationCheck::Limits limits_of_jobs(Token term) const;
   Step& next_epoch(Token term);
   [[nodiscard]] Schedule whole_schedule(RequestId id, const Schedule& last_steps) const;
   void require_clear_of_orders(RequestId id, const Schedule& schedule) const;
@@ -85,6 +87,7 @@ class History : public Witness {
   std::set<Circuit> pins_;
   std::map<Drain, RequestId> drains_;
   DrainSet called_safe_;
+  SteadySpines steady_{site_.fabric.control};
   ReservationCheck reservations_{site_};
 };
 

@@ -1,10 +1,13 @@
 #include "faults/checks/reservation_check.h"
 
 #include "faults/violation.h"
+#include "support/lit_order.h"
 
 namespace heliostat::faults {
 
-void ReservationCheck::commit(const ReservationBook& change, const Reserve* asked) {
+void ReservationCheck::commit(const ReservationBook& change, const Reserve* asked, const Limits& limits) {
+  const std::map<std::string, Job> before = jobs_;
+  clock_ = change.clock;
   for (const Reservation& ended : change.ended) {
     require(jobs_.contains(ended.job), Check::kRequests, "job {} ended, but had no reservation", ended.job);
     if (asked != nullptr && asked->job != ended.job) {
@@ -21,9 +24,14 @@ void ReservationCheck::commit(const ReservationBook& change, const Reserve* aske
     asked != nullptr ? void(job.asked = *asked) : void(++moved_);
     job.circuits = made.circuits;
     job.awaited = made.moving_to;
-    job.swapped = must_swap(made) ? made.displaces : std::vector<Circuit>();
-    std::erase_if(job.promised, [&](const Circuit& old) { return !job.keeps(old); });
+    job.goal = made.goal;
     require_whole(job);
+  }
+  for (const Reservation& made : change.standing) excuse_swap(made, before, limits);
+  for (const auto& [name, job] : jobs_) {
+    const auto is_built = [&](const Circuit& fresh) { return limits.wiring.has(fresh); };
+    require(job.swapped.empty() || clock_ < job.swapped_at + 3s || std::ranges::all_of(job.awaited, is_built),
+            Check::kRequests, "the swap of job {} is neither built nor undone", name);
   }
   std::set<std::tuple<SpineId, bool, TorId>> ports;
   for (const auto& [spine, src, dst] : circuits()) {
@@ -32,16 +40,51 @@ void ReservationCheck::commit(const ReservationBook& change, const Reserve* aske
   }
 }
 
-// Whether every new circuit of a planned move shares a port or a bundle with an old one.
-bool ReservationCheck::must_swap(const Reservation& job) const {
-  const auto is_in_way = [&](const Circuit& old, const Circuit& fresh) {
-    return old.spine == fresh.spine &&
-           (old.src == fresh.src || old.dst == fresh.dst ||
-            (!cabling_.plain() && cabling_.bundle(old) == cabling_.bundle(fresh)));
+// A swap that has begun stays excused, even if its new circuits are chosen anew.
+void ReservationCheck::excuse_swap(const Reservation& made, const std::map<std::string, Job>& before,
+                                   const Limits& limits) {
+  Job& job = jobs_.at(made.job);
+  const std::vector<Circuit> earlier = std::exchange(job.swapped, {});
+  for (const Circuit& old : made.moving_to.empty() ? std::vector<Circuit>() : made.displaces) {
+    const auto needs_it = [&](const Circuit& fresh) { return !job.has(fresh) && is_in_way(old, fresh); };
+    if (job.has(old) &&
+        (std::ranges::count(earlier, old) > 0 || std::ranges::any_of(made.moving_to, needs_it)))
+      job.swapped.push_back(old);
+  }
+  if (earlier.empty() && !job.swapped.empty()) {
+    require(must_swap(made, before, limits), Check::kRequests, "job {} swaps ports, though it need not",
+            made.job);
+    job.swapped_at = clock_;
+  }
+  std::erase_if(job.promised, [&](const Circuit& old) { return !job.keeps(old); });
+}
+
+bool ReservationCheck::is_in_way(const Circuit& old, const Circuit& fresh) const {
+  return old.spine == fresh.spine && (old.src == fresh.src || old.dst == fresh.dst ||
+                                      (!cabling_.plain() && cabling_.bundle(old) == cabling_.bundle(fresh)));
+}
+
+bool ReservationCheck::must_swap(const Reservation& made, const std::map<std::string, Job>& before,
+                                 const Limits& limits) const {
+  const auto is_blocked = [&](const Circuit& fresh) {
+    return std::ranges::any_of(made.circuits, [&](const Circuit& old) { return is_in_way(old, fresh); });
   };
-  return !job.moving_to.empty() && std::ranges::all_of(job.moving_to, [&](const Circuit& fresh) {
-    return std::ranges::any_of(job.circuits, [&](const Circuit& old) { return is_in_way(old, fresh); });
-  });
+  if (!std::ranges::all_of(made.moving_to, is_blocked)) return false;
+  LitOrderCase given{{made.circuits.begin(), made.circuits.end()}, limits.pins, {}, limits.is_open};
+  for (const auto* jobs : {&before, &jobs_}) {
+    for (const auto& [name, other] : *jobs) {
+      if (name == made.job) continue;
+      for (const auto* circuits : {&other.circuits, &other.awaited, &other.goal})
+        given.others.insert(circuits->begin(), circuits->end());
+    }
+  }
+  for (const Circuit& wired : limits.wiring.circuits()) {
+    if (limits.paused && !given.own.contains(wired)) given.others.insert(wired);
+  }
+  for (const Circuit& old : made.circuits) {
+    if (!limits.is_open(old) && std::ranges::count(made.moving_to, old) == 0) given.leaving.insert(old);
+  }
+  return !has_lit_order(site_, given);
 }
 
 void ReservationCheck::require_whole(const Job& job) const {

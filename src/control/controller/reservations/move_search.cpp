@@ -17,13 +17,12 @@ class MoveSearch final : public SpineSearch {
   std::optional<Checked<ReservationBook>> advance(SearchWork& work) override {
     for (; next_ < moves_.size(); ++next_, begun_ = false) {
       Reservation& job = moves_[next_].job;
+      if (work <= 0) return std::nullopt;
       if (!std::exchange(begun_, true)) {
-        placement_.unfix(moves_[next_].held);
-        if (const Reservation* logged = state_.reservations().find_standing(job.job))
-          placement_.stop_sparing(logged->swapped());
+        free_own_ports(moves_[next_]);
         if (takes_goal(job)) {
           std::vector<Circuit> goal = job.goal;
-          record(std::move(job), std::move(goal));
+          record(std::move(job), std::move(goal), work);
           continue;
         }
         begin(moves_[next_]);
@@ -37,12 +36,33 @@ class MoveSearch final : public SpineSearch {
                                  job.job, placed->error().message));
       }
       steps_left_ -= placement_.steps_taken();
-      record(std::move(job), **std::move(placed));
+      prefer_lit_goal(job, **placed, work);
+      record(std::move(job), **std::move(placed), work);
     }
     return std::move(change_);
   }
 
  private:
+  // While planning is paused, the circuits that a job has left stay lit, and pass for the operator's. But the
+  // later steps of a drain that has been accepted count on their ports.
+  void free_own_ports(JobMove& move) {
+    const auto is_drained = [&](const Circuit& own) {
+      return state_.facts().drains.covering(state_.cabling(), own).has_value();
+    };
+    if (cause_ != MoveCause::kFault && state_.facts().paused &&
+        std::ranges::any_of(move.job.circuits, is_drained)) {
+      std::vector<Circuit> left;
+      std::ranges::copy_if(move.job.moved_from, std::back_inserter(left), [&](const Circuit& old) {
+        return state_.wiring().has(old) && !state_.is_locked(old) && !state_.intents().asks_for(old);
+      });
+      placement_.stop_sparing(left);
+      std::ranges::copy(left, std::back_inserter(move.held));
+    }
+    placement_.unfix(move.held);
+    if (const Reservation* logged = state_.reservations().find_standing(move.job.job))
+      placement_.stop_sparing(logged->swapped());
+  }
+
   bool takes_goal(const Reservation& job) {
     const auto is_usable = [&](const Circuit& circuit) { return placement_.is_usable(circuit); };
     return cause_ != MoveCause::kFault && (job.moving_to.empty() || cause_ == MoveCause::kDrain) &&
@@ -98,13 +118,33 @@ class MoveSearch final : public SpineSearch {
     return goal;
   }
 
-  void record(Reservation job, std::vector<Circuit> placed) {
+  // The walk takes no heed of the order of its moves, so its goal may call for a swap where another does not.
+  void prefer_lit_goal(const Reservation& job, std::vector<Circuit>& goal, SearchWork& work) {
+    if (!keeps_old_circuits(job) || placement_.fix_those_that_fit(job.circuits).empty()) return;
+    if (std::optional<std::vector<Circuit>> lit = placement_.lit_goal(job.circuits, goal, work))
+      goal = *std::move(lit);
+  }
+
+  [[nodiscard]] bool keeps_old_circuits(const Reservation& job) const {
+    return cause_ != MoveCause::kFault && !job.is_rearranging();
+  }
+
+  // Makes `placed` the first step, if it takes several to get there. Returns whether that step is a swap.
+  bool divide_into_steps(Reservation& job, std::vector<Circuit>& placed) {
     job.goal.clear();
-    if (cause_ != MoveCause::kFault && !job.is_rearranging()) {
-      if (const std::vector<Circuit> in_way = placement_.fix_those_that_fit(job.circuits); !in_way.empty()) {
-        std::vector<Circuit> step = step_toward(job, placed, in_way);
-        if (step != placed) job.goal = std::exchange(placed, std::move(step));
-      }
+    if (!keeps_old_circuits(job)) return false;
+    const std::vector<Circuit> in_way = placement_.fix_those_that_fit(job.circuits);
+    if (in_way.empty()) return false;
+    std::vector<Circuit> step = step_toward(job, placed, in_way);
+    if (step == placed) return true;
+    job.goal = std::exchange(placed, std::move(step));
+    return false;
+  }
+
+  void record(Reservation job, std::vector<Circuit> placed, SearchWork& work) {
+    if (divide_into_steps(job, placed)) {
+      prefer_lit_goal(job, placed, work);
+      divide_into_steps(job, placed);
     }
     std::vector<Circuit> displaces = placement_.fix_those_that_fit(moves_[next_].held);
     const Reservation* logged = state_.reservations().find_standing(job.job);

@@ -3,7 +3,8 @@
 namespace heliostat {
 namespace {
 
-constexpr std::size_t kStepsForEachLink = 1000;
+constexpr std::size_t kStepsForEachLink = 4000;
+constexpr std::size_t kStepsOfSpellForEachLink = 100;
 constexpr SearchWork kWorkToWeigh = 12;  // To judge or price one circuit.
 
 }  // namespace
@@ -142,6 +143,46 @@ std::vector<Circuit> Placement::finish() {
   placed = both_halves(view_.site.fabric, std::move(placed));
   fix(placed);
   return placed;
+}
+
+std::optional<std::vector<Circuit>> Placement::lit_goal(std::span<const Circuit> own,
+                                                        std::span<const Circuit> goal, SearchWork& work) {
+  const Fabric& fabric = view_.site.fabric;
+  const CommittedState& state = view_.state;
+  LitOrderTask task{.price = [&](const Circuit& fresh) -> std::optional<Rate> {
+    if (!is_usable(fresh) || !operators_.has_ports_for(fresh)) return std::nullopt;
+    Rate load;
+    for_each_displaced(state.wiring(), {fresh.spine, fresh.src, fresh.dst}, [&](const Circuit& old) {
+      if (!state.is_locked(old)) load += view_.load_of(old);
+    });
+    return load;
+  }};
+  std::vector<Circuit> pinned;
+  for (const Circuit& link : first_halves(fabric, own)) {
+    (state.is_pinned(link) ? pinned : task.movable).push_back(link);
+    if (!is_usable(link) && !std::ranges::binary_search(goal, link)) task.leaving.push_back(link);
+  }
+  // A circuit that the goal has adopted would no longer be known for the operator's.
+  const auto is_adopted = [&](const Circuit& link) {
+    return (state.facts().paused && state.wiring().has(link)) || state.intents().asks_for(link);
+  };
+  if (task.leaving.empty() || std::ranges::any_of(links_only_in(fabric, goal, own), is_adopted))
+    return std::nullopt;
+  std::vector<Circuit> in_way;
+  std::ranges::copy_if(own, std::back_inserter(in_way), [&](auto& old) { return !fixed_.wiring().has(old); });
+  unfix(goal);
+  fix(own);
+  std::optional<std::vector<Circuit>> found = find_lit_order(view_.site, fixed_, task, work);
+  if (!found) {
+    unfix(in_way);
+    fix(goal);
+    return std::nullopt;
+  }
+  std::ranges::copy(pinned, std::back_inserter(*found));
+  found = both_halves(fabric, *std::move(found));
+  unfix(own);
+  fix(*found);
+  return found;
 }
 
 std::size_t Placement::most_circuits_at(SwitchPort port) const {
@@ -315,8 +356,10 @@ std::optional<Circuit> Placement::cheapest_free(JobLink link) {
 Circuit Placement::choose_taken(const Circuit& from) {
   const Spines& open = open_to({from.src, from.dst});
   const auto spines = all_.wiring().spines();
-  // A walk may pass every link, and must seldom start another on its way, or they would multiply.
-  const std::uint64_t odds_of_progress = std::max<std::size_t>(links_, 1000) * spines.size();
+  // A walk may pass every link, and must seldom start another on its way, or they would multiply. But a
+  // small job's could then circle for all of its steps, so it is bolder in every other spell.
+  const bool is_bold = steps_ / (kStepsOfSpellForEachLink * links_) % 2 == 1;
+  const std::uint64_t odds_of_progress = std::max<std::size_t>(links_, is_bold ? 1 : 1000) * spines.size();
   const auto odds_of = [&](SpineId spine) -> std::uint64_t {
     if (!open[spine.value]) return 0;
     const Matching& matching = all_.wiring()[spine];

@@ -7,11 +7,9 @@
 #include "base/random.h"
 #include "control/controller/requests/leader_view.h"
 #include "control/controller/reservations/job_links.h"
+#include "control/controller/reservations/lit_order.h"
 
 namespace heliostat {
-
-// What is left of one turn's share of a search. A unit is one look at a spine, or about 10 ns.
-using SearchWork = std::int64_t;
 
 // Chooses spines for one job's circuits at a time, a slice in each of the leader's turns.
 //
@@ -58,6 +56,10 @@ class Placement {
   // Empty until the task has ended. Then all of the job's circuits: sorted, with both halves of each link,
   // and fixed. After a failure, this object is of no more use.
   std::optional<Checked<std::vector<Circuit>>> advance(SearchWork& work);
+  // Another goal for a job that has `own`, which it can reach with no circuit going dark. `goal` must be
+  // fixed. If there is one, that is fixed in its place, and no other of `own` is.
+  std::optional<std::vector<Circuit>> lit_goal(std::span<const Circuit> own, std::span<const Circuit> goal,
+                                               SearchWork& work);
   [[nodiscard]] std::size_t steps_taken() const { return steps_; }
   // What it takes to make or copy one.
   [[nodiscard]] SearchWork size() const;
