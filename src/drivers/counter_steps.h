@@ -16,7 +16,7 @@ class CounterSteps {
   CounterSteps(const Site& site, TorId self, ArrivalListener& arrivals, Time now)
       : schedule_(site, site.layout.host_of(self)),
         smoothing_(kSmoothedOver / site.fabric.link),
-        longest_pause_(longest_counter_gap(site.fabric) / 4),
+        longest_pause_(std::max(longest_counter_gap(site.fabric) / 4, 2 * schedule_.period())),
         quiet_after_(site.fabric.control.quiet_after),
         self_(self),
         arrivals_(arrivals),
@@ -70,7 +70,7 @@ class CounterSteps {
   // rates are repeated until they are `longest` old. Call it at each tick.
   void bridge_silence(Time now, Duration longest) {
     has_rates_ = now < measured_at_ + longest;
-    if (now < told_until_ + std::max(longest_pause_, 2 * schedule_.period()) || !has_rates_) return;
+    if (!overdue(now, told_until_) || !has_rates_) return;
     const Time end = step_end(now);
     const Time start = std::exchange(told_until_, end);
     runs_.clear();
@@ -89,6 +89,9 @@ class CounterSteps {
 
   // Whether it has rates that are new enough to be repeated.
   [[nodiscard]] bool has_rates() const { return has_rates_; }
+  // Whether something that was due at that time has taken too long.
+  [[nodiscard]] bool overdue(Time now, Time due) const { return now >= due + longest_pause_; }
+  [[nodiscard]] bool late(Time now) const { return has_rates_ && overdue(now, measured_at_); }
   [[nodiscard]] bool sending() const { return !runs_.empty(); }
 
   // The ToR's own drain counts as in use if its counters were lost before they showed that it sent nothing.

@@ -11,6 +11,7 @@ struct Overflow {
   ByteCounter dropped;    // For a full buffer, since the count began.
   Bytes queued;           // Now.
   bool has_sent = false;  // Whether they have had any traffic at all since the count began.
+  bool late = false;      // Some ToR's count is overdue, or it has yet to give up a circuit.
 
   [[nodiscard]] bool well_formed() const { return queued >= Bytes() && queued <= kMostQueued; }
 };

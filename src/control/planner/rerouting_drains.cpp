@@ -113,7 +113,7 @@ void ReroutingDrains::hear(Time now, Overflow overflow) {
       now - std::max(std::exchange(heard_at_, now), now - (2 * board_.fabric().control.report_period));
   if (waits_.on_trial.empty() || !verdict_.parts.empty()) return;
   if (drops_.drops_more()) return fail(now);
-  if (!hears_any(board_.conditions())) return;
+  if (!hears_any(board_.conditions()) || overflow.late) return;
   watched_ += time;
   if ((has_seen_peaks(time) && !drops_.queues_grow()) || watched_ >= window_ + peaks_.span())
     verdict_ = {waits_.on_trial, RoomState::kFound};

@@ -41,7 +41,7 @@ std::optional<Wait> Trials::ask(std::span<const CrossConnect> circuits, const Re
     return passed ? std::nullopt : std::optional(Wait::kTrial);
   if (is_held(request.asked_at)) return Wait::kDropped;
   const Conditions& conditions = board_.conditions();
-  if (conditions.tors_unheard > 0) return Wait::kUnheard;
+  if (conditions.tors_unheard > 0 || (watching_ && counts_late_)) return Wait::kUnheard;
   if (std::ranges::any_of(untried, [&](CrossConnect each) { return !conditions.usable(each.spine); }))
     return Wait::kSwitchAway;
   if (may_begin(untried.front(), request)) {
@@ -117,9 +117,10 @@ void Trials::hear(Time now, const TrialNews& news) {
   // A leader that was held up has not watched meanwhile.
   const Duration time =
       now - std::max(std::exchange(heard_at_, now), now - (2 * board_.fabric().control.report_period));
+  counts_late_ = news.overflow.late;
   if (resting_.empty()) return;
   if (drops_.drops_more()) return fail();
-  if (board_.conditions().tors_unheard == 0) count_quiet(time, news);
+  if (board_.conditions().tors_unheard == 0 && !counts_late_) count_quiet(time, news);
   end_where([&](CrossConnect circuit, const Rest& rest) {
     if (!rest.passed || !rest.for_pair) return now > rest.watched_at + window_;
     passed_[circuit] = now;

@@ -96,6 +96,7 @@ class Trials {
   bool watching_ = false;  // From the first rest until no change waits.
   Time now_ = kLongAgo;
   Time heard_at_ = kLongAgo;
+  bool counts_late_ = false;  // Then.
   Time planned_at_ = kLongAgo;
   std::map<CrossConnect, Rest> resting_;
   std::size_t unproven_ = 0;  // Those of them that have yet to pass.

@@ -111,7 +111,11 @@ class LinuxDriver final : public TorDriver {
     return bytes;
   }
 
-  [[nodiscard]] Overflow overflow() const override { return {dropped_, fabric_.buffer - free_buffer(self_)}; }
+  [[nodiscard]] Overflow overflow() const override {
+    return {.dropped = dropped_,
+            .queued = fabric_.buffer - free_buffer(self_),
+            .late = queues_unread_ || steps_.late(clock_())};
+  }
 
   [[nodiscard]] std::vector<std::string> faults() const override {
     std::vector<std::string> found = steering_.faults();
@@ -196,6 +200,7 @@ class LinuxDriver final : public TorDriver {
     const Time before = clock_();
     queues_due_ = before + fabric_.control.report_period;
     Result<std::map<unsigned, QueueState>> states = read_queue_states(route_);
+    queues_unread_ = !states;
     if (!states) return;
     count_drops(*states);
     queues_ = *std::move(states);
@@ -256,6 +261,7 @@ class LinuxDriver final : public TorDriver {
   CounterSteps steps_;
   std::map<unsigned, QueueState> queues_;
   ByteCounter dropped_;
+  bool queues_unread_ = false;
   Time queues_due_ = kLongAgo;
   std::optional<FirstHops> first_hops_;
   DrainSet drained_;

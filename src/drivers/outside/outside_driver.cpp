@@ -63,9 +63,10 @@ class OutsideDriver final : public TorDriver {
   }
 
   // A lease that is granted later follows the request on the socket, and so cannot prolong this circuit.
-  void circuit_down(Time /*at*/, const Circuit& circuit) override {
+  void circuit_down(Time at, const Circuit& circuit) override {
     Port& port = ports_[port_of(circuit.spine)];
     port.dst = kNoTor;
+    port.down_at = at;
     port.unreleased_until = port.granted_until;
     port.earlier_until = port.earlier_granted_until;
     if (greeted_) socket_.send(encode(ToAgent::kReleaseRequest, {port_of(circuit.spine), port.circuit}));
@@ -73,8 +74,7 @@ class OutsideDriver final : public TorDriver {
 
   [[nodiscard]] bool draining(SpineId spine, TorId src) const override {
     if (src != self_ || port_of(spine) >= ports_.size()) return false;
-    const Port& port = ports_[port_of(spine)];
-    return now_ < std::max(port.unreleased_until, port.earlier_until);
+    return ports_[port_of(spine)].is_draining(now_);
   }
 
   Time advance(Time now, Outbox& out) override {
@@ -134,7 +134,14 @@ class OutsideDriver final : public TorDriver {
     return steps_.sending() && queued_ > Bytes();
   }
   [[nodiscard]] Bytes free_buffer(TorId /*tor*/) const override { return fabric_.buffer - queued_; }
-  [[nodiscard]] Overflow overflow() const override { return {dropped_, queued_}; }
+  [[nodiscard]] Overflow overflow() const override {
+    const auto keeps_circuit = [&](const Port& port) {
+      return port.is_draining(now_) && steps_.overdue(now_, port.down_at);
+    };
+    return {.dropped = dropped_,
+            .queued = queued_,
+            .late = steps_.late(now_) || std::ranges::any_of(ports_, keeps_circuit)};
+  }
 
  private:
   // All times are by our clock.
@@ -149,6 +156,9 @@ class OutsideDriver final : public TorDriver {
     // How long each of those two may still send on a circuit that is down.
     Time unreleased_until = kLongAgo;
     Time earlier_until = kLongAgo;
+    Time down_at = kLongAgo;
+
+    [[nodiscard]] bool is_draining(Time now) const { return now < std::max(unreleased_until, earlier_until); }
   };
 
   // Out of range for a spine of another kind.

@@ -153,6 +153,7 @@ Overflow DemandTable::overflow() const {
   Overflow all{dropped_};
   for (const Host& host : hosts_) {
     if (!host.gone) all.queued += host.overflow.queued;
+    all.late = all.late || (!host.stale && host.overflow.late);
   }
   return all;
 }

@@ -1,0 +1,51 @@
+"""A trial while the sender's outside agent is held up for less than a lease."""
+
+import json
+import subprocess
+import time
+
+import pytest
+from live_support import wait_until
+from test_outside_agent import start_agent  # noqa: F401
+
+# Sends 105 Gb/s to ToR 1, of which its always-on links hold 60. As its second rest begins, it takes 0.4 s
+# to give up the circuit, and meanwhile is silent or goes on reporting.
+AGENT = """
+import sys, time
+from tor_agent import Agent, PretendTor
+class Tor(PretendTor):
+    rests = held_until = 0
+    def stop(self, port):
+        super().stop(port)
+        self.rests += 1
+        if self.rests == 2:
+            self.held_until = time.monotonic() + 0.4
+            time.sleep(0.4 if sys.argv[2] == "silent" else 0)
+class Dropping(Agent):
+    unsent = []
+    def send(self, **body):
+        held_up = time.monotonic() < tor.held_until
+        if "release" in body and held_up:
+            return self.unsent.append(body)
+        while self.unsent and not held_up:
+            super().send(**self.unsent.pop())
+        if "demand" in body and not self.circuits and not held_up:
+            body["demand"].dropped_bytes = body["demand"].pairs[0].bytes * 45 // 105
+        super().send(**body)
+tor = Tor([1], 500, 105000)
+Dropping(sys.argv[1]).run(tor)
+"""
+
+
+@pytest.mark.parametrize("how", ["silent", "late"])
+def test_no_trial_passes_while_an_agent_is_held_up(start_agent, heliostat, binary, tmp_path, how):  # noqa: F811
+    def drain():
+        return json.loads(heliostat("status", "--json").stdout)["drains"][0]
+
+    _, printed = start_agent(0, how, program=["-c", AGENT])
+    wait_until(lambda: "to ToR 1" in printed())
+    time.sleep(1)
+    subprocess.run([binary, "drain", "--spine", "6", "--timeout", "0.1"], cwd=tmp_path, check=False)
+    wait_until(lambda: drain()["safe"] or "was dropped" in drain()["waits"], seconds=8)
+    assert printed().count("has stopped") >= 2
+    assert not drain()["safe"]
