@@ -42,7 +42,7 @@ class Controller:
             except urllib.error.HTTPError as refusal:
                 got = refusal
             with got:
-                return dict(json.load(got))
+                return dict(json.load(got), http_status=got.status)
         except (OSError, ValueError, http.client.HTTPException) as error:
             return {"outcome": "unknown", "text": str(error)}
 
@@ -57,6 +57,17 @@ class Controller:
             answers.append(answer)
             self.urls = self.urls[1:] + self.urls[:1]
         return next((answer for answer in answers if answer.get("outcome") == "unknown"), answers[0])
+
+    def time_left(self, job: str, wait: float) -> float | None:
+        """Of the job's reservation, or 0 if it has none. None if no leader has answered."""
+        until = time.monotonic() + wait
+        while "reservations" not in (answer := self.ask_any("/v1/reservations")):
+            if time.monotonic() >= until or answer.get("http_status") in (401, 403):
+                print(f"the job may lack circuits: {answer.get('text') or answer.get('error')}", file=sys.stderr)
+                return None
+            time.sleep(0.1)
+        own = [each for each in answer["reservations"] if each["job"] == job and not each["ended"]]
+        return float(own[0]["ttl_s"]) if own else 0
 
     def post(self, path: str, body: str = "", wait: float = 0, **parameters: object) -> dict[str, Any]:
         """Every attempt has the same id, so one that a frozen replica passes on later has no effect."""
@@ -100,15 +111,21 @@ def main() -> int:
     ring = zip(args.tors, args.tors[1:] + args.tors[:1])
     pairs = "src,dst,gbps\n" + "".join(f"{src},{dst},{args.gbps:.6f}\n" for src, dst in ring)
 
+    # A reservation that an earlier step of the job has made is that step's to release, and keeps its time.
+    is_ours = False
+
     def reserve(wait: float = 0) -> str:
-        answer = controller.post("/v1/reservations", pairs, wait, job=args.job, ttl=args.ttl, priority=args.priority)
+        nonlocal is_ours
+        left = 0 if is_ours else controller.time_left(args.job, wait)
+        if left is None:
+            return "refused"
+        is_ours = left == 0
+        answer = controller.post("/v1/reservations", pairs, wait, job=args.job, ttl=max(args.ttl, left),
+                                 priority=args.priority)
         if answer.get("outcome") != "done":
             print(f"the job lacks circuits: {answer.get('text') or answer.get('error')}", file=sys.stderr)
         return str(answer.get("outcome", "refused"))
 
-    # A reservation that an earlier step of the job has made is that step's to release.
-    listed = controller.ask_any("/v1/reservations").get("reservations")
-    is_ours = listed is not None and all(each["job"] != args.job or each["ended"] for each in listed)
     signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))
     try:
         if (outcome := reserve(wait=30)) != "done":

@@ -106,6 +106,8 @@ def test_mistakes_are_named_and_change_nothing(rig):
         (rig.post("/v1/pause?%ff=1"), 400, "no parameter"),
         (rig.post("/v1/credentials/issue?name=x", "kind=viewer"), 400, "takes no body"),
         (rig.post("/v1/drain?spine=6", '{"tor": 3}'), 400, "takes no body"),
+        (rig.post("/v1/drain?device=0&last_tor=3"), 400, "by itself"),
+        (rig.post("/v1/fabric", '# Next week.tors = 16[planner]policy = "greedy"'), 400, "--data-binary"),
         (rig.curl("/v1/pause", "-H", "Transfer-Encoding: chunked", "-d", "request_id=1"), 400, "takes no body"),
         (rig.curl("/v1/history", "-X", "GET", "-d", "last=1"), 400, "takes no body"),
         (rig.curl("/v1/explain?src=0&dst=16"), 400, "no ToR 16"),

@@ -3,6 +3,8 @@
 import socket
 import subprocess
 import sys
+import threading
+from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
 
 from live_support import wait_until
@@ -79,6 +81,30 @@ def test_the_example_passes_over_a_silent_replica_and_releases_only_what_it_made
                 wait_until((tmp_path / "began").exists)
                 second = subprocess.run([*step, "--url", rig.url(), "--gbps", "900", "--", "true"], check=False)
                 assert second.returncode == 1 and not ended()
+                subprocess.run([*step, "--url", rig.url(), "--ttl", "3", "--", "true"], check=True)
+                assert rig.json("reservation", "list")["reservations"][0]["ttl_s"] > 3
             finally:
                 first.terminate()
     assert first.returncode == 143 and ended() == "operator released it"
+
+
+def test_the_example_releases_what_it_made_though_it_began_in_an_outage(tmp_path):
+    paths = []
+
+    class Replica(BaseHTTPRequestHandler):
+        def do_GET(self):
+            self.rfile.read(int(self.headers.get("Content-Length", 0)))
+            self.send_response(200 if paths else 503)
+            self.end_headers()
+            self.wfile.write(b'{"outcome": "done", "reservations": []}' if paths else b'{"outcome": "refused"}')
+            paths.append(self.path.partition("?")[0])
+
+        do_POST = do_GET
+
+    (tmp_path / "token").write_text("token")
+    with HTTPServer(("127.0.0.1", 0), Replica) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        subprocess.run([sys.executable, EXAMPLE, "--url", f"http://127.0.0.1:{server.server_port}", "--token-file",
+                        tmp_path / "token", "--job", "ring", "--tors", "0", "1", "--", "true"], timeout=60, check=True)
+        server.shutdown()
+    assert paths[-1] == "/v1/reservations/release"

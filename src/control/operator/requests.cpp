@@ -66,7 +66,7 @@ Result<SetPins> pin_request(const Fabric& fabric, bool pin, std::int64_t spine, 
 Result<SetDrained> drain_request(const Site& site, bool drained, std::optional<std::int64_t> spine,
                                  std::optional<std::int64_t> tor, std::optional<std::int64_t> device,
                                  std::optional<std::int64_t> last_tor) {
-  if (device && (spine || tor)) return bad_input("name a device by itself, with no spine or ToR");
+  if (device && (spine || tor || last_tor)) return bad_input("name a device by itself, with no spine or ToR");
   if (device) return SetDrained{HELIO_TRY(Drain::of_device(site.cabling, *device)), drained};
   if (!spine && !tor) return bad_input("name a spine, a device, a ToR, or a spine and a ToR for one port");
   const Fabric& fabric = site.fabric;

@@ -274,6 +274,8 @@ Result<HttpResponse> show_reservations(const Cluster& cluster, const std::shared
 
 Result<Body> apply_fabric(const Cluster& cluster, const HttpRequest& request) {
   if (request.body.empty()) return bad_input("the body must be a fabric file");
+  if (!request.body.contains('\n') && request.body.find('=', request.body.find('#')) != std::string::npos)
+    return bad_input("the body has no line breaks, so a comment hides its settings. Give curl --data-binary");
   static std::mutex parsing;  // It can take 40 times the body's size in memory.
   const std::scoped_lock one_at_a_time(parsing);
   const NextFabric file = HELIO_TRY(parse_next_fabric(request.body, "body", cluster.site->fabric));
