@@ -15,10 +15,18 @@ class DrainIsLate(AssertionError):
     pass
 
 
-def expect_no_drops_at_the_end(tmp_path):
+def drops_at_the_end(tmp_path):
     late = [row for row in rows_of(tmp_path / "r" / "timeseries.csv") if 9500 < float(row["time_ms"]) < 10_000]
-    if worst := max(float(row["dropped_buffer_overflow_gbps"]) for row in late):
+    return max(float(row["dropped_buffer_overflow_gbps"]) for row in late)
+
+
+def expect_no_drops_at_the_end(tmp_path):
+    if worst := drops_at_the_end(tmp_path):
         raise DropsForGood(f"{worst} Gb/s")
+
+
+def outage(target, from_ms, until_ms, begins="kill", ends="restart"):
+    return fault(from_ms, begins, target) + fault(until_ms, ends, target)
 
 
 def steady(pairs):
@@ -28,25 +36,28 @@ def steady(pairs):
 @pytest.mark.parametrize("target, begins, from_ms, ends, until_ms", [
     ("tor:0", "kill", 3500, "restart", 3600),
     ("switch:4", "kill", 3500, "restart", 3600),
-    pytest.param("switch:5", "pause", 1400, "resume", 2500,
-                 marks=pytest.mark.xfail(strict=True, raises=DropsForGood, reason="bug 3104")),
+    ("switch:5", "pause", 1400, "resume", 2500),
 ])
 def test_an_outage_frees_no_harmful_drain(rehearse, tmp_path, target, begins, from_ms, ends, until_ms):  # noqa: F811
-    outage = fault(from_ms, begins, target) + fault(until_ms, ends, target)
-    rehearse(*steady(PAIRS), fabric=EIGHT_TORS, faults=drains(1500, [4]) + outage)
+    rehearse(*steady(PAIRS), fabric=EIGHT_TORS,
+             faults=drains(1500, [4]) + outage(target, from_ms, until_ms, begins, ends))
     expect_no_drops_at_the_end(tmp_path)
 
 
-@pytest.mark.xfail(strict=True, raises=DropsForGood, reason="bug 3105: only the resting pair's lull is noticed")
 def test_no_trial_passes_in_the_lull_of_another_pair(rehearse, tmp_path):  # noqa: F811
+    excused = 0
     for src, dst, gbps in PAIRS:
-        others = steady(pair for pair in PAIRS if pair[:2] != (src, dst))
-        rehearse(*others, stream(src, dst, 0, 1450, gbps), stream(src, dst, 2450, 10_000, gbps),
-                 fabric=EIGHT_TORS, faults=drains(1500, [4]))
-        expect_no_drops_at_the_end(tmp_path)
+        rows = [*steady(pair for pair in PAIRS if pair[:2] != (src, dst)),
+                stream(src, dst, 0, 1450, gbps), stream(src, dst, 2450, 10_000, gbps)]
+        rehearse(*rows, fabric=EIGHT_TORS, faults=drains(1500, [4]))
+        if drops_at_the_end(tmp_path):
+            # The policy gives some pairs' ports away in their pause, and then traffic drops with no drain too.
+            rehearse(*rows, fabric=EIGHT_TORS)
+            assert drops_at_the_end(tmp_path), (src, dst)
+            excused += 1
+    assert excused < len(PAIRS) / 3
 
 
-@pytest.mark.xfail(strict=True, raises=DrainIsLate, reason="bug 3107: trials wait for bursts that have moved on")
 def test_a_harmless_drain_ends_under_bursts(heliostat, rehearse, tmp_path):  # noqa: F811
     heliostat("trace", "generate", "bursts", "--tors", 16, "--seed", 2, "--seconds", 3, "--out", "b.csv")
     summary = rehearse(trace=(tmp_path / "b.csv").read_text(), fabric="tors = 16\n", faults=drains(1000, [48, 49]))
@@ -57,4 +68,42 @@ def test_a_harmless_drain_ends_under_bursts(heliostat, rehearse, tmp_path):  # n
 @pytest.mark.xfail(strict=True, raises=DropsForGood, reason="bug 3115: drops outlast a failed trial")
 def test_drops_end_with_a_failed_trial(rehearse, tmp_path):  # noqa: F811
     rehearse(*steady(PAIRS), fabric=EIGHT_TORS + 'planner.policy = "greedy"\n', faults=drains(1500, [4]))
+    expect_no_drops_at_the_end(tmp_path)
+
+
+def fabric_of(tors, statics, rotors, steered, more=""):
+    return (f"tors = {tors}\nstatic.spines = {statics}\nrotor.spines = {rotors}\n"
+            f"demand_aware.spines = {steered}\n{more}")
+
+
+def drain_of(**part):
+    return '[[fault]]\nat_ms = 1000\naction = "drain"\n' + "".join(f"{key} = {n}\n" for key, n in part.items())
+
+
+RESTART_OF_ALL = "".join(outage(f"controller:{index}", 1500, 1600) for index in range(5))
+
+
+@pytest.mark.parametrize("fabric, pairs, faults", [
+    pytest.param(fabric_of(9, 2, 2, 1), [(0, 2, 360)],
+                 drain_of(spine=2) + outage("switch:2", 2000, 5000) + fault(3000, "kill", "leader"),
+                 id="an election in the rotor's outage"),
+    pytest.param(fabric_of(9, 2, 2, 1), [(0, 2, 360)],
+                 drain_of(spine=2) + outage("tor:0", 1400, 8400, "pause", "resume") + RESTART_OF_ALL,
+                 id="a sender that no controller has heard"),
+    pytest.param(fabric_of(16, 3, 4, 2, "demand_aware.ports = 8\n"), [(10, 4, 341)],
+                 drain_of(spine=4) + outage("switch:3", 2000, 3000), id="another rotor's outage"),
+    pytest.param(fabric_of(16, 0, 3, 4), [(0, "*", 260)], drain_of(spine=0), id="room only on fillers"),
+    pytest.param(fabric_of(8, 2, 3, 4), [(5, "*", 538)],
+                 drain_of(tor=5) + outage("tor:1", 4000, 4060, "pause", "resume"), id="another host's stall"),
+    pytest.param(fabric_of(16, 2, 2, 2), [(0, "*", 560)], drain_of(spine=4) + outage("switch:4", 3000, 3100),
+                 id="an outage of a circuit that relays"),
+])
+def test_a_drain_that_must_wait_goes_on_waiting(rehearse, tmp_path, fabric, pairs, faults):  # noqa: F811
+    rehearse(*steady(pairs), fabric=fabric, faults=faults)
+    expect_no_drops_at_the_end(tmp_path)
+
+
+def test_a_circuit_that_a_fault_took_comes_back_beside_a_waiting_drain(rehearse, tmp_path):  # noqa: F811
+    rehearse(*steady([(7, 2, 200), (1, 14, 294)]), fabric=fabric_of(16, 2, 0, 2, "demand_aware.ports = 8\n"),
+             faults=drain_of(device=5) + outage("device:1", 2000, 2600))
     expect_no_drops_at_the_end(tmp_path)

@@ -1,6 +1,8 @@
 // The board's inputs and moves. pricing.cpp has its reviews.
 #include "control/planner/board.h"
 
+#include <numeric>
+
 namespace heliostat::planning {
 
 Board::Board(const Fabric& fabric)
@@ -57,8 +59,14 @@ Rate Board::most_left_by(std::span<const CrossConnect> move) const {
 void Board::assign_row(Time now, const RowView& row) {
   Row& known = rows_[row.src];
   for (const PairEntry& entry : known.pairs) bound_for_[entry.dst] -= entry.mean();
+  total_remainder_ -= known.remainder;
   known.assign(now, row);
+  total_remainder_ += known.remainder;
   for (const PairEntry& entry : known.pairs) bound_for_[entry.dst] += entry.mean();
+}
+
+Rate Board::total_traffic() const {
+  return std::accumulate(bound_for_.begin(), bound_for_.end(), total_remainder_);
 }
 
 void Board::admit_rows(std::size_t most) {

@@ -59,6 +59,7 @@ class Board {
   [[nodiscard]] const IdVector<TorId, Row>& rows() const { return rows_; }
   // What all rows have for each ToR, on average.
   [[nodiscard]] const IdVector<TorId, Rate>& bound_for() const { return bound_for_; }
+  [[nodiscard]] Rate total_traffic() const;
   [[nodiscard]] const Conditions& conditions() const { return conditions_; }
   [[nodiscard]] const WorkingParts& parts() const { return parts_; }
   [[nodiscard]] WorkingParts& parts() { return parts_; }
@@ -294,6 +295,7 @@ class Board {
   WorkingParts parts_{fabric_};
   IdVector<TorId, Row> rows_;
   IdVector<TorId, Rate> bound_for_;
+  Rate total_remainder_;
   IdVector<TorId, Sender> senders_;
   IdVector<TorId, std::uint8_t> reviews_;
   IdVector<Side, std::uint8_t> watched_;

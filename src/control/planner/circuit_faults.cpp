@@ -10,6 +10,10 @@ void CircuitFaults::set_unreached(Spine spine, std::vector<TorId> tors) {
 
 void CircuitFaults::advance(Time now) {
   now_ = now;
+  const Conditions& conditions = board_.conditions();
+  const std::tuple outages{conditions.stalled, conditions.tors_gone, board_.parts().changes()};
+  if (std::exchange(outages_, outages) != outages || changed_ != 0 || conditions.tors_unheard > 0)
+    disturbed_at_ = now;
   for_each_spine(std::exchange(changed_, 0), [&](Spine spine) {
     IdVector<Side, Time>& since = spines_[spine].broken_since;
     if (since.empty()) since = IdVector<Side, Time>(2 * board_.fabric().tors, kNever);

@@ -1,6 +1,8 @@
 // Which circuits are out of use, and which of those an operator's change may take for dead.
 #pragma once
 
+#include <tuple>
+
 #include "control/planner/board.h"
 
 namespace heliostat::planning {
@@ -25,6 +27,13 @@ class CircuitFaults {
   // takes. An outage that begins during a wait never ends it, since the circuit is needed again afterwards.
   [[nodiscard]] bool is_dead(CrossConnect circuit, Time asked_at) const;
 
+  // When an outage of any part of the fabric last began or ended, as far as is known.
+  [[nodiscard]] Time disturbed_at() const { return disturbed_at_; }
+  // Until then the fabric may yet go back to how it was before.
+  [[nodiscard]] Time unsettled_until() const {
+    return disturbed_at_ + longest_restart(board_.fabric().control);
+  }
+
  private:
   struct AtSpine {
     std::vector<TorId> unreached;
@@ -36,6 +45,8 @@ class CircuitFaults {
   const Board& board_;
   std::vector<AtSpine> spines_;
   SpineSet changed_ = 0;
+  std::tuple<SpineSet, std::size_t, std::uint64_t> outages_;  // Differs after any that `changed_` misses.
+  Time disturbed_at_ = kLongAgo;
   Time now_;
 };
 

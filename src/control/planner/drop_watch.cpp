@@ -19,11 +19,16 @@ void DropWatch::end_span(Time now) {
   // Where the fabric has been seen to drop nothing, only drops that outlast a brief outage become usual.
   was_clean_ = was_clean_ || worst_ == Bytes();
   if (was_clean_ && span_ < kMostWindowsInSpan * window_) usual_ = {};
+  if (now < doubted_until_) usual_ = {};
   if (ready_ || was_clean_) span_ = std::min(2 * span_, kMostWindowsInSpan * window_);
   ready_ = ready_ || worst_ == Bytes() || drops_anyway();
   worst_before_ = worst_;
   worst_ = {};
   span_from_ = now;
+}
+
+void DropWatch::doubt_until(Time until) {
+  if (std::exchange(doubted_until_, until) != until) usual_ = {};
 }
 
 void DropWatch::trial_began(Time now) {

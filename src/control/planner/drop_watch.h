@@ -16,6 +16,8 @@ class DropWatch {
   explicit DropWatch(Duration window) : window_(window), span_(window) {}
 
   void note(Time now, Overflow overflow);
+  // An outage has begun or ended, so the drops so far say nothing, and none becomes usual before that time.
+  void doubt_until(Time until);
   void trial_began(Time now);
   void trial_failed(Time now);
 
@@ -38,6 +40,7 @@ class DropWatch {
   Duration window_;
   std::deque<Sample> samples_;  // Those of the window, and the last before it.
   Time trial_from_ = kLongAgo;
+  Time doubted_until_ = kLongAgo;
   Duration span_;
   Time span_from_ = kNever;
   Bytes worst_;

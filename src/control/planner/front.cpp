@@ -190,7 +190,9 @@ HELIO_INNER_LOOP std::int64_t Front::advance(Effort& effort) {
   // A review lists the needs of one pair together.
   for (auto need = found.begin(), end = need; need != found.end(); ++need) {
     while (end != found.end() && end->pair == need->pair) ++end;
-    if (ledger_.wait_to_connect(need->pair) == 0s)
+    // A port that looks spare may be that of a pair in a pause. So staging judges what replaces a drained
+    // circuit.
+    if (ledger_.wait_to_connect(need->pair) == 0s && !board_.on_drained_port(need->pair))
       queue_.push(*need, backlog_.priority(*need, static_cast<int>(end - need - 1)));
   }
   // Where ports are short, each review finds the same needs again. That is no burst, so few circuits fall

@@ -8,10 +8,15 @@ const WorkingFabric& Outlook::suppose(const DrainSet& closed) {
   return paths_->working;
 }
 
-Rate Outlook::shortfall(const CountsOn& counts_on, std::int64_t times) {
+void Outlook::suppose_mended(const DrainSet& closed) {
+  if (!paths_) paths_ = std::make_unique<Paths>(board_.fabric(), topology_);
+  paths_->working.set({}, closed);
+}
+
+Rate Outlook::shortfall(const CountsOn& counts_on, Shortfall::Margins margins) {
   paths_->pairs.refresh();
   peaks_.refresh();
-  Shortfall found(board_.fabric(), paths_->pairs, {.traffic_percent = 100 * times});
+  Shortfall found(board_.fabric(), paths_->pairs, margins);
   std::vector<TorId> peers;
   for (const TorId src : board_.rows().ids()) {
     peers.clear();
@@ -38,7 +43,7 @@ bool Outlook::peaks_mislead(Rate by_more_than) {
   return misled_by_ > by_more_than;
 }
 
-bool Outlook::allows_restart() {
+bool Outlook::allows_untried() {
   return peaks_mislead(board_.fabric().link) && estimated_at_ >= misled_since_ + peaks_.span();
 }
 

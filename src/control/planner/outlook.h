@@ -23,8 +23,10 @@ class Outlook {
 
   // What works if these parts are closed, beside the present faults. It holds for the calls that follow.
   const WorkingFabric& suppose(const DrainSet& closed);
-  // With those of the working circuits that `counts_on` accepts, and so many times the traffic beyond them.
-  Rate shortfall(const CountsOn& counts_on, std::int64_t times = 1);
+  // The same once all those faults have ended.
+  void suppose_mended(const DrainSet& closed);
+  // With those of the working circuits that `counts_on` accepts.
+  Rate shortfall(const CountsOn& counts_on, Shortfall::Margins margins = {});
 
   // Whether the peaks fit if the circuit goes, with all that are drained and all that were lately asked
   // about. An estimate serves many questions, so the answer is no until the next one has left the circuit
@@ -33,9 +35,9 @@ class Outlook {
   // Whether they do not fit even as things are, and so say nothing of a change. They may be those of flows,
   // which only slow down, or of pairs that take turns.
   bool peaks_mislead(Rate by_more_than = {});
-  // The same of the restart of a static or rotor switch, which cannot be tried. So the peaks must have misled
-  // for a whole span, and not only in a pause in which the policy had taken their circuits.
-  bool allows_restart();
+  // The same for a change that no trial can judge, such as the restart of a rotor switch. So the peaks must
+  // have misled for a whole span, and not only in a pause in which the policy had taken their circuits.
+  bool allows_untried();
 
   std::int64_t take_work() { return std::exchange(work_, 0); }
 

@@ -24,16 +24,19 @@ PeakRows::PeakRows(const Board& board, Ledger& ledger)
       outdated_(board.fabric().tors),
       rows_(board.rows()),
       uncarried_(board.fabric().tors),
+      sum_of_peaks_(board.fabric().tors),
       bound_for_(board.fabric().tors),
       loads_(board.fabric().tors) {}
 
 void PeakRows::recall(DemandPeaks peaks) {
   peaks_ = std::move(peaks);
+  if (peaks_.has_traffic()) history_.set_past_unknown();
   outdate_all();
 }
 
 void PeakRows::advance(Time now) {
   now_ = std::max(now_, now);
+  history_.advance(now_, [&] { return board_.total_traffic(); });
   if (!peaks_.advance(now_, [&](TorId tor) { return board_.conditions().stale(tor); })) return;
   erase_if(at_stake_, [&](const auto& each) { return now_ > each.second + DemandPeaks::kSpan; });
   outdate_all();
@@ -84,6 +87,18 @@ bool PeakRows::any_frozen() const {
                              [&](TorId tor) { return board_.conditions().stale(tor) && keeps_peaks(tor); });
 }
 
+// The peaks bound the history, which may be unknown, or include a ToR that has died since.
+bool PeakRows::in_lull() const {
+  if (history_.is_busy()) return false;
+  Rate sent;
+  Rate at_peak;
+  for (const TorId src : rows_.ids()) {
+    sent += board_.row(src).named_rate() + Rate(board_.row(src).remainder);
+    at_peak += sum_of_peaks_[src];
+  }
+  return sent < at_peak * 63 / 64;
+}
+
 // With the newest row.
 DemandPeaks::OfSender PeakRows::peaks_of(TorId src) const {
   if (!keeps_peaks(src)) return {};
@@ -108,7 +123,9 @@ void PeakRows::rebuild(TorId src) {
   row.congested = newest.congested;
   row.pairs.clear();
   Rate may_add = peaks.uncarried;
+  sum_of_peaks_[src] = peaks.remainder;
   for (const PairDemand& peak : peaks.pairs) {
+    sum_of_peaks_[src] += peak.rate;
     const TorPair pair{src, peak.dst};
     Rate rate = peak.rate;
     if (!at_stake_.contains(pair) && !board_.on_drained_port(pair)) {

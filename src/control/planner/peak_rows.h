@@ -4,6 +4,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "control/planner/advisers/ledger.h"
+#include "control/planner/traffic_history.h"
 #include "fabric/demand_peaks.h"
 
 namespace heliostat::planning {
@@ -38,6 +39,9 @@ class PeakRows {
   [[nodiscard]] bool keeps_peaks(TorId tor) const;
   // Whether the peaks of some ToR that does not report still count. No trial can show whether those fit.
   [[nodiscard]] bool any_frozen() const;
+  // Whether the fabric as a whole is offered less than it lately was. Call refresh() first.
+  [[nodiscard]] bool in_lull() const;
+  [[nodiscard]] Time resumed_at() const { return history_.resumed_at(); }
   [[nodiscard]] Duration span() const { return peaks_.span(); }
   // Brings offered() up to date with the rows, and with the circuits as the ledger has booked them.
   void refresh();
@@ -56,12 +60,14 @@ class PeakRows {
   const Board& board_;
   Ledger& ledger_;
   DemandPeaks peaks_;
+  TrafficHistory history_{peaks_.span()};
   boost::unordered_flat_map<TorPair, Time> at_stake_;  // With when each last was.
   Time now_ = kLongAgo;
   Time oldest_wait_ = kNever;
   WorkList<TorId> outdated_;
   IdVector<TorId, Row> rows_;
   IdVector<TorId, std::vector<ShortRate>> uncarried_;  // Of each pair of a row.
+  IdVector<TorId, Rate> sum_of_peaks_;
   IdVector<TorId, Rate> bound_for_;
   Loads loads_;
   std::int64_t work_ = 0;

@@ -359,13 +359,13 @@ class StagedPlanner final : public Planner {
   Ledger ledger_;
   PeakRows peaks_{board_, ledger_};
   CircuitFaults faults_{board_};
-  Trials trials_{board_, peaks_};
+  Trials trials_{board_, peaks_, faults_};
   Staging staging_;
   DrainedPorts drained_;
   Targets targets_;
   DrainSet drains_;
   RestartRoom restart_{board_, ledger_, staging_, drained_, faults_};
-  ReroutingDrains reroutes_{board_, ledger_, peaks_, staging_.outlook(), trials_.window()};
+  ReroutingDrains reroutes_{board_, ledger_, peaks_, faults_, staging_.outlook(), trials_.window()};
   std::uint64_t orders_count_ = 0;
   std::unique_ptr<Strategy> strategy_;
   WholeSpines whole_spines_;

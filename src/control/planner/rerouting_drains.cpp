@@ -44,6 +44,7 @@ void ReroutingDrains::set(Time now, Time asked_at, const DrainSet& drains, const
 // An outage that begins during the wait does not end it. Hosts take a while to notice a silent spine.
 bool ReroutingDrains::was_dead_already(Time now, const Drain& part) const {
   const Waiting& waiting = waiting_.at(part);
+  if (waiting.asked_at == kLongAgo) return false;  // This planner cannot tell which came first.
   return waiting.was_silent || now <= waiting.since + board_.fabric().control.quiet_after;
 }
 
@@ -59,7 +60,7 @@ void ReroutingDrains::look(Effort& effort) {
   const bool all_well = dead.empty() && board_.parts().settled() && !peaks_.any_frozen();
   std::erase_if(dead.parts, [&](const Drain& part) { return !was_dead_already(now, part); });
   verdict_ = {std::move(dead), RoomState::kFound};
-  if (verdict_.parts.empty() && peaks_.is_complete() && hears_any(board_.conditions())) {
+  if (verdict_.parts.empty() && knows_all_peaks() && hears_any(board_.conditions())) {
     const std::vector<Drain>& parts = waits_.awaited.parts;
     judge(now, waits_.awaited, all_well);
     if (verdict_.parts.empty() && parts.size() > 1) judge(now, {{parts[turn_++ % parts.size()]}}, all_well);
@@ -70,13 +71,40 @@ void ReroutingDrains::look(Effort& effort) {
   if (verdict_.parts.empty()) effort.resume_at(next_look_ += board_.fabric().control.report_period);
 }
 
+// A replica that has just started knows nothing of a sender that it has yet to hear.
+bool ReroutingDrains::knows_all_peaks() const {
+  const DrainSet& closed = board_.parts().closed();
+  return peaks_.is_complete() && std::ranges::all_of(board_.rows().ids(), [&](TorId src) {
+           return peaks_.is_complete(src) || !peaks_.keeps_peaks(src) || closed.has({.tor = src});
+         });
+}
+
+// Whether other pairs' circuits relay as the estimate has it, only a trial shows. And a fault can make room,
+// as routes then differ, so the traffic must also fit once that is over.
+bool ReroutingDrains::fits_twice(const DrainSet& closed) {
+  const auto fits = [&] {
+    return outlook_.shortfall([](CrossConnect) { return true; },
+                              {.traffic_percent = 200, .spare_percent = 0}) == Rate();
+  };
+  outlook_.suppose(closed);
+  if (!fits()) return false;
+  outlook_.suppose_mended(closed);
+  return board_.parts().faults().empty() || fits();
+}
+
+bool ReroutingDrains::overflows_once_mended(const DrainSet& closed) {
+  if (board_.parts().faults().empty()) return false;
+  outlook_.suppose_mended(closed);
+  return outlook_.shortfall([](CrossConnect) { return true; }) > Rate();
+}
+
 void ReroutingDrains::judge(Time now, const DrainSet& parts, bool all_well) {
   const Outlook::CountsOn all = [](CrossConnect) { return true; };
   DrainSet closed = ordered_;
   closed.add(parts);
   outlook_.suppose(closed);
-  const Rate pressure = outlook_.shortfall(all, 2);
-  if (pressure == Rate()) {
+  const Rate pressure = outlook_.shortfall(all, {.traffic_percent = 200});
+  if (pressure == Rate() && fits_twice(closed)) {
     verdict_ = {parts, RoomState::kFound};
     return;
   }
@@ -93,6 +121,7 @@ void ReroutingDrains::judge(Time now, const DrainSet& parts, bool all_well) {
            (!waiting.failed_at || pressure < *waiting.failed_at * 7 / 8 || drops_.drops_anyway());
   };
   if (now < next_trial_ || !drops_.ready() || !std::ranges::all_of(parts.parts, is_due)) return;
+  outlook_.suppose(closed);
   if (const Rate without = outlook_.shortfall(all); without > Rate()) {
     outlook_.suppose(ordered_);
     const Rate with = outlook_.shortfall(all);
@@ -100,6 +129,8 @@ void ReroutingDrains::judge(Time now, const DrainSet& parts, bool all_well) {
     const bool steady =
         std::ranges::all_of(board_.rows().ids(), [&](TorId src) { return is_near_peak(src); });
     if (!all_well || with == Rate() || (steady && without > with + with / 32)) return;
+  } else if (overflows_once_mended(closed)) {
+    return;
   }
   pressure_ = pressure;
   verdict_ = {parts, RoomState::kOnTrial};
@@ -107,6 +138,7 @@ void ReroutingDrains::judge(Time now, const DrainSet& parts, bool all_well) {
 
 void ReroutingDrains::hear(Time now, Overflow overflow) {
   if (waits_.empty()) return;
+  drops_.doubt_until(faults_.unsettled_until());
   drops_.note(now, overflow);
   // A leader that was held up has not watched meanwhile.
   const Duration time =
@@ -114,6 +146,10 @@ void ReroutingDrains::hear(Time now, Overflow overflow) {
   if (waits_.on_trial.empty() || !verdict_.parts.empty()) return;
   if (drops_.drops_more()) return fail(now);
   if (!hears_any(board_.conditions()) || overflow.late) return;
+  // An outage that began during the wait may soon end, and the routes would then be others.
+  if (faults_.disturbed_at() > oldest_wait_ && now < faults_.unsettled_until() &&
+      !board_.parts().faults().empty())
+    return;
   watched_ += time;
   if ((has_seen_peaks(time) && !drops_.queues_grow()) || watched_ >= window_ + peaks_.span())
     verdict_ = {waits_.on_trial, RoomState::kFound};

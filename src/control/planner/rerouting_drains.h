@@ -15,8 +15,9 @@ namespace heliostat::planning {
 class ReroutingDrains {
  public:
   // The references outlive this. `window` is as in Trials.
-  ReroutingDrains(Board& board, Ledger& ledger, PeakRows& peaks, Outlook& outlook, Duration window)
-      : board_(board), ledger_(ledger), peaks_(peaks), outlook_(outlook), window_(window) {}
+  ReroutingDrains(Board& board, Ledger& ledger, PeakRows& peaks, const CircuitFaults& faults,
+                  Outlook& outlook, Duration window)
+      : board_(board), ledger_(ledger), peaks_(peaks), faults_(faults), outlook_(outlook), window_(window) {}
 
   // `asked_at` is of the waits that are new.
   void set(Time now, Time asked_at, const DrainSet& drains, const RoomWaits& waits);
@@ -38,6 +39,9 @@ class ReroutingDrains {
   void look(Effort& effort);
   void judge(Time now, const DrainSet& parts, bool all_well);
   [[nodiscard]] bool was_dead_already(Time now, const Drain& part) const;
+  [[nodiscard]] bool knows_all_peaks() const;
+  bool fits_twice(const DrainSet& closed);
+  bool overflows_once_mended(const DrainSet& closed);
   [[nodiscard]] bool is_near_peak(TorId src) const;
   [[nodiscard]] bool has_seen_peaks(Duration time);
   void fail(Time now);
@@ -45,6 +49,7 @@ class ReroutingDrains {
   Board& board_;
   Ledger& ledger_;
   PeakRows& peaks_;
+  const CircuitFaults& faults_;
   Outlook& outlook_;
   Duration window_;
   RoomWaits waits_;

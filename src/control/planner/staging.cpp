@@ -6,6 +6,7 @@ Staging::Staging(const Board& board, const Ledger& ledger, PeakRows& peaks, cons
                  Trials& trials)
     : board_(board),
       settings_(board.fabric().planner),
+      bars_(ledger.bars()),
       peaks_(peaks),
       faults_(faults),
       trials_(trials),
@@ -32,12 +33,11 @@ Room& Staging::for_good() {
 // fills both of its ports again, the new circuits relay as well as the old, and wait only for the allowance
 // of dark ports.
 bool Staging::admit(Time now, std::span<const CrossConnect> move, Time since, Mover mover, Order order) {
-  // Replacing a drained circuit gains nothing, as that still carries its traffic.
   const auto replaces_drained = [&](CrossConnect each) {
     return each.dst != kNoTor && board_.on_drained_port(each.pair());
   };
   if (mover != Mover::kOperator && std::ranges::any_of(move, replaces_drained)) {
-    if (takes_needed_relay(move)) return refuse(Wait::kNoRoom);
+    if (only_replaces_drained(move) && takes_needed_relay(move)) return refuse(Wait::kNoRoom);
     // The other rollouts accept the losses of a dark time, but a drain may cause no lasting ones.
     if (settings_.rollout != RolloutMode::kLoadAware) {
       find_victims(move, mover);
@@ -73,16 +73,34 @@ bool Staging::is_needed_as_relay(CrossConnect circuit, bool replaced) {
     return replaced ? relays.can_spare(circuit) : relays.can_spare_with_others(circuit);
   };
   if (can_spare(for_good_.with_relays()) || rests(circuit)) return false;
-  return (for_now().may_relay(circuit) && !can_spare(for_now_.with_relays())) || !is_worth_a_trial(circuit);
+  return !is_worth_a_trial(circuit, !for_now().may_relay(circuit) || can_spare(for_now_.with_relays()));
 }
 
-// Of a circuit that the present traffic can surely do without, but perhaps not its peaks. The margins of Room
-// would hold many such changes that are harmless. A trial tells them apart when the traffic is back.
-// A failure can cost a whole burst, so there is only one.
-bool Staging::is_worth_a_trial(CrossConnect circuit) {
-  if (!trials_.sees_all_drops() || trials_.has_failed() || !board_.lit(circuit) || faults_.is_broken(circuit))
-    return false;
-  return outlook_.fits_without(circuit) || outlook_.peaks_mislead();
+// The margins of Room would hold many changes that are harmless, and a trial tells those apart. Peaks that
+// mislead leave nothing to go by but the present rates, so those must surely fit. A failure can cost a whole
+// burst, so there is only one. A trial of real ToRs may miss drops, and so counts for no more than none.
+bool Staging::is_worth_a_trial(CrossConnect circuit, bool fits_now) {
+  if (trials_.has_failed() || !board_.lit(circuit) || faults_.is_broken(circuit)) return false;
+  if (!trials_.sees_all_drops()) return fits_now && trials_.is_enabled() && outlook_.allows_untried();
+  return outlook_.fits_without(circuit) || (fits_now && outlook_.peaks_mislead());
+}
+
+// Whether the circuit would carry traffic that has none as things are, with the drained ones still in use.
+bool Staging::adds_to_drained(CrossConnect made) const {
+  const Conditions& conditions = board_.conditions();
+  return std::ranges::any_of(board_.ports().halves(made), [&](CrossConnect half) {
+    const SpineSet drained = conditions.drained[sender(half.src)] | conditions.drained[receiver(half.dst)];
+    const int circuits = count(board_.ports().spines_of(half.pair()) & (board_.working(half.src) | drained));
+    return board_.next_worth(board_.row(half.src).find(half.dst), circuits, bars_.of(half.pair())) >=
+           kLeastTraffic;
+  });
+}
+
+// A policy's move that gains nothing, as the drained circuit still carries the traffic.
+bool Staging::only_replaces_drained(std::span<const CrossConnect> move) const {
+  return std::ranges::any_of(move, [&](CrossConnect made) {
+    return made.dst != kNoTor && board_.on_drained_port(made.pair()) && !adds_to_drained(made);
+  });
 }
 
 // Each is asked about, so that one estimate leaves out all of them.
@@ -194,6 +212,7 @@ bool Staging::is_overdue(Duration waited, std::span<const Victim> victims) const
 // A rest shows only what a move takes away. Where traffic drops anyway, that is no measure of one that gains.
 bool Staging::try_move(std::span<const CrossConnect> move, const Room::Claim& claim, Order order) {
   if (claim.gainer && trials_.drops_anyway()) return true;
+  const bool minds_relays = mover_ == Mover::kOperator || only_replaces_drained(move);
   std::vector<CrossConnect> in_use;
   for (const CrossConnect circuit : move) {
     for (const CrossConnect old : board_.ports().at_ports_of(circuit)) {
@@ -204,9 +223,8 @@ bool Staging::try_move(std::span<const CrossConnect> move, const Room::Claim& cl
       const bool loaded = std::ranges::count(claim.victims, old, &Victim::circuit) > 0;
       const bool paused = order.follows_own_step && peaks_.peak_of(old.pair()) > Rate() &&
                           board_.row(old.src).find(old.dst).mean() == Rate();
-      if (loaded ||
-          (rests(old) ? !paused : (claim.removes || order.empties_a_port) && for_good().may_relay(old)))
-        in_use.push_back(old);
+      const bool relays = minds_relays && (faults_.is_broken(old) ? any_relays() : for_good().may_relay(old));
+      if (loaded || (rests(old) ? !paused : relays)) in_use.push_back(old);
     }
   }
   if (mover_ == Mover::kOperator) return try_without(std::move(in_use), {order.asked_at});
@@ -216,26 +234,31 @@ bool Staging::try_move(std::span<const CrossConnect> move, const Room::Claim& cl
 }
 
 // Which circuits relay is an estimate too, so all are tried while any traffic lacks circuits of its own.
-bool Staging::passes_trial(std::span<const CrossConnect> circuits, Time asked_at) {
+bool Staging::any_relays() {
   peaks_.refresh();
   const Loads& loads = peaks_.offered().loads;
-  const bool any_relays = board_.fabric().relays_over_circuits() && board_.conditions().tors_unheard == 0 &&
-                          loads.total_unplanned + loads.total_remainder > Rate();
+  return board_.fabric().relays_over_circuits() && loads.total_unplanned + loads.total_remainder > Rate();
+}
+
+bool Staging::passes_trial(std::span<const CrossConnect> circuits, Time asked_at) {
+  const bool relays = any_relays();
   const auto is_needed = [&](CrossConnect half) {
     return peaks_.peak_of(half.pair()) > board_.fabric().link * board_.circuits(half.pair());
   };
   std::vector<CrossConnect> in_use;
   std::ranges::copy_if(circuits, std::back_inserter(in_use), [&](CrossConnect circuit) {
-    return any_relays || std::ranges::any_of(board_.ports().halves(circuit), is_needed);
+    return relays || std::ranges::any_of(board_.ports().halves(circuit), is_needed);
   });
   return try_without(std::move(in_use), {asked_at});
 }
 
-// A circuit that is dark or broken is out of use already, so resting it would show nothing. It goes untried
-// only while the estimate has not been caught out.
+// A circuit that is dark or broken is out of use already, so resting it would show nothing. One that may
+// mend waits for its trial, unless the load is nowhere near the room.
 bool Staging::try_without(std::vector<CrossConnect> circuits, const Trials::Request& request) {
-  const auto is_broken = [&](CrossConnect each) { return faults_.is_broken(each); };
-  if (trials_.is_wary() && std::ranges::any_of(circuits, is_broken)) return refuse(Wait::kFault);
+  const auto may_mend = [&](CrossConnect each) {
+    return faults_.is_broken(each) && !faults_.is_dead(each, request.asked_at);
+  };
+  if (std::ranges::any_of(circuits, may_mend) && trials_.needs_traffic()) return refuse(Wait::kFault);
   std::erase_if(circuits, [&](CrossConnect each) { return !board_.lit(each) || faults_.is_broken(each); });
   const std::optional<Wait> wait = trials_.ask(circuits, request);
   return !wait || refuse(*wait);
@@ -249,9 +272,10 @@ bool Staging::is_brief(std::span<const CrossConnect> move, std::span<const Victi
   });
 }
 
-// A circuit that is out of use counts too, since its traffic may soon be back.
+// A circuit that is out of use counts too, since its traffic may soon be back. So does one that the policy
+// has yet to light, against the policy: it would not undo the replacement of a drained circuit.
 bool Staging::is_at_stake(CrossConnect old, Time asked_at) const {
-  return !forced(old) && board_.lit(old) && !faults_.is_dead(old, asked_at);
+  return !forced(old) && (board_.lit(old) || mover_ != Mover::kOperator) && !faults_.is_dead(old, asked_at);
 }
 
 bool Staging::takes_unwatched(std::span<const CrossConnect> move, Time asked_at) const {
@@ -307,12 +331,13 @@ bool Staging::carries(TorId src, std::span<const TorPair> crowded) {
   return for_good().carries(src, crowded) ||
          (!std::ranges::binary_search(crowded, src, {}, &TorPair::src) &&
           for_good().with_relays().carries(src)) ||
-         (outlook_.allows_restart() && for_now().carries(src, {}));
+         (outlook_.allows_untried() && for_now().carries(src, {}));
 }
 
 bool Staging::carries(CrossConnect circuit, std::span<const TorPair> crowded) {
-  return rests(circuit) || for_good().carries(circuit.pair(), crowded) ||
-         (for_now().carries(circuit.pair(), {}) && is_worth_a_trial(circuit));
+  if (rests(circuit) || for_good().carries(circuit.pair(), crowded)) return true;
+  trials_.doubt(circuit);
+  return is_worth_a_trial(circuit, for_now().carries(circuit.pair(), {}));
 }
 
 bool Staging::carries_peak(TorPair pair) {
@@ -363,9 +388,12 @@ bool Staging::has_room(Room& room, const Room::Claim& claim) {
 
 [[gnu::noinline]] bool Staging::may_try(const Room::Claim& claim) {
   if (claim.gainer && trials_.drops_anyway()) return false;  // It would not be tried.
-  if (!for_now().admits(claim) || for_now_.is_in_doubt(claim)) return false;
+  const bool fits_now = for_now().admits(claim) && !for_now_.is_in_doubt(claim);
   bool worth = true;
-  for (const Victim& victim : claim.victims) worth &= is_worth_a_trial(victim.circuit);
+  for (const Victim& victim : claim.victims) {
+    worth &= is_worth_a_trial(victim.circuit, fits_now);
+    if (worth) trials_.doubt(victim.circuit);
+  }
   return worth;
 }
 

@@ -4,6 +4,7 @@
 #include <span>
 #include <vector>
 
+#include "control/planner/advisers/bars.h"
 #include "control/planner/circuit_faults.h"
 #include "control/planner/outlook.h"
 #include "control/planner/peak_rows.h"
@@ -85,7 +86,10 @@ class Staging {
   Room& for_good();
   bool refuse(Wait wait);
   bool misses_demand();
-  bool is_worth_a_trial(CrossConnect circuit);
+  bool is_worth_a_trial(CrossConnect circuit, bool fits_now);
+  [[nodiscard]] bool adds_to_drained(CrossConnect made) const;
+  [[nodiscard]] bool only_replaces_drained(std::span<const CrossConnect> move) const;
+  bool any_relays();
   bool may_try(const Room::Claim& claim);
   bool has_room(Room& room, const Room::Claim& claim);
   [[nodiscard]] bool rests(CrossConnect circuit) const {
@@ -115,6 +119,7 @@ class Staging {
 
   const Board& board_;
   const PlannerSettings& settings_;
+  const Bars& bars_;
   PeakRows& peaks_;
   const CircuitFaults& faults_;
   Trials& trials_;

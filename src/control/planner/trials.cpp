@@ -8,6 +8,8 @@ namespace {
 constexpr int kMostFailures = 3;
 constexpr int kWindowsUnasked = 4;     // After which a rest, or a pass, is forgotten.
 constexpr int kWindowsToForgive = 16;  // A failure.
+// If the fabric stays as busy for so long without a pair, others have taken its place.
+constexpr int kWindowsToMoveOn = 3;
 // By then a pause has outlasted its peak, and a queue that still grows is not the trial's doing.
 constexpr Duration kLongestTrial = DemandPeaks::kSpan;
 
@@ -19,8 +21,8 @@ Duration window_of_trials(const Fabric& fabric) {
 
 }  // namespace
 
-Trials::Trials(Board& board, PeakRows& peaks)
-    : board_(board), peaks_(peaks), window_(window_of_trials(board.fabric())) {}
+Trials::Trials(Board& board, PeakRows& peaks, const CircuitFaults& faults)
+    : board_(board), peaks_(peaks), faults_(faults), window_(window_of_trials(board.fabric())) {}
 
 std::optional<Wait> Trials::ask(std::span<const CrossConnect> circuits, const Request& request) {
   if (!enabled_) return std::nullopt;
@@ -61,9 +63,11 @@ bool Trials::may_begin(CrossConnect circuit, const Request& request) const {
 }
 
 // If all the traffic that would lack circuits does, no link can overflow, whichever routes it takes.
+// Real ToRs also send traffic that is in no report.
 bool Trials::fits_on_one_link(std::span<const CrossConnect> going) {
   const WorkingFabric& working = board_.parts().for_removals();
-  if (working.spines(SpineKind::kStatic) == 0 || !working.tors_out().empty()) return false;
+  if (!sees_all_drops_ || working.spines(SpineKind::kStatic) == 0 || !working.tors_out().empty())
+    return false;
   peaks_.refresh();
   Rate total = peaks_.offered().loads.total_unplanned + peaks_.offered().loads.total_remainder;
   for (const CrossConnect circuit : going) {
@@ -112,6 +116,7 @@ void Trials::hear(Time now, const TrialNews& news) {
   now_ = std::max(now_, now);
   if (!drops_.ready() || unproven_ >= limit_) turn_ended_at_ = now;
   const bool knew_of_drops = drops_.drops_anyway();
+  drops_.doubt_until(faults_.unsettled_until());
   drops_.note(now, news.overflow);
   if (drops_.drops_anyway() && !knew_of_drops) forgive();  // The failures so far have shown nothing.
   // A leader that was held up has not watched meanwhile.
@@ -133,6 +138,9 @@ void Trials::count_quiet(Duration time, const TrialNews& news) {
   const bool queues_grow = drops_.queues_grow();
   // Drops begin early in a window. The remainder is for word of them, and needs no traffic.
   const Duration least_loaded = is_wary() ? window_ : window_ / 3;
+  const bool awaits_traffic = needs_traffic();
+  const bool in_lull = awaits_traffic && peaks_.in_lull();
+  const Time resumed_at = awaits_traffic ? peaks_.resumed_at() : kLongAgo;
   for (auto& [circuit, rest] : resting_) {
     if (news.number < rest.number ||
         std::ranges::binary_search(news.behind, board_.draft().id_of(circuit.spine)))
@@ -140,8 +148,16 @@ void Trials::count_quiet(Duration time, const TrialNews& news) {
     const bool was_in_force = std::exchange(rest.watched_at, now_) != rest.since;
     if (!was_in_force || rest.passed) continue;
     rest.quiet += time;
-    if (!is_in_lull(circuit.pair())) rest.loaded += time;
-    const bool proven = rest.quiet >= window_ && rest.loaded >= least_loaded && !queues_grow;
+    // The policy may give each burst other circuits, and they take time to light, so one must begin anew.
+    const bool saw_start = resumed_at == kLongAgo || resumed_at > rest.since;
+    if (saw_start && !in_lull) {
+      rest.busy += time;
+      const bool needs_own = awaits_traffic && (doubted_.contains(circuit) || is_wary());
+      if (!needs_own || !has_paused(circuit.pair())) rest.loaded += time;
+    }
+    const bool has_moved_on = !is_wary() && rest.busy >= kWindowsToMoveOn * window_;
+    const bool proven =
+        rest.quiet >= window_ && (rest.loaded >= least_loaded || has_moved_on) && !queues_grow;
     if (!proven && now_ < rest.since + window_ + kLongestTrial) continue;
     rest.passed = true;
     --unproven_;
@@ -151,14 +167,20 @@ void Trials::count_quiet(Duration time, const TrialNews& news) {
 
 // A pause shows nothing of what the peak would do. But waiting for it to end takes seconds, which is not
 // worth it for a load that is nowhere near the room.
-bool Trials::is_in_lull(TorPair pair) const {
-  if (Rate(board_.row(pair.src).find(pair.dst).rate) >= peaks_.peak_of(pair) * 3 / 4) return false;
+bool Trials::needs_traffic() {
   if (is_wary()) return true;
+  peaks_.refresh();
   const Loads& loads = peaks_.offered().loads;
   const PacketPaths paths(board_.parts().for_removals());
   const Rate room = (paths.rotors / 2) + (paths.statics * 100 / paths.static_hops_percent) + paths.core_share;
-  const Rate named = std::max(loads.unplanned[sender(pair.src)], loads.unplanned[receiver(pair.dst)]);
-  return named + Rate(loads.senders[pair.src].remainder) > room / 4;
+  return std::ranges::any_of(board_.rows().ids(), [&](TorId tor) {
+    const Rate named = std::max(loads.unplanned[sender(tor)], loads.unplanned[receiver(tor)]);
+    return named + Rate(loads.senders[tor].remainder) > room / 4;
+  });
+}
+
+bool Trials::has_paused(TorPair pair) const {
+  return Rate(board_.row(pair.src).find(pair.dst).rate) < peaks_.peak_of(pair) * 3 / 4;
 }
 
 void Trials::fail() {
@@ -188,6 +210,8 @@ void Trials::advance(Time now, Time oldest_wait, const Wanted& wanted) {
   const Time forgotten = now - (kWindowsUnasked * window_);
   std::erase_if(passed_,
                 [&](const auto& each) { return each.second < forgotten || !board_.ports().has(each.first); });
+  std::erase_if(doubted_,
+                [&](const auto& each) { return each.second < forgotten && !resting_.contains(each.first); });
   if (!watching_) return;
   end_where([&](CrossConnect circuit, const Rest& rest) {
     if (!board_.ports().has(circuit) || !holds(board_.resting(circuit.src), circuit.spine)) return true;
@@ -222,7 +246,8 @@ void Trials::review_hold() {
     return;
   }
   const auto has_fallen = [&](TorId src) { return loads[src] < hold.loads[src] * 15 / 16; };
-  if (version != hold.version || drops_.drops_anyway() || std::ranges::any_of(loads.ids(), has_fallen))
+  if (version != hold.version || faults_.disturbed_at() > hold.since || drops_.drops_anyway() ||
+      std::ranges::any_of(loads.ids(), has_fallen))
     hold_.reset();
 }
 

@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 
+#include "control/planner/circuit_faults.h"
 #include "control/planner/drop_watch.h"
 #include "control/planner/peak_rows.h"
 #include "control/planner/rests.h"
@@ -28,17 +29,22 @@ class Trials {
   using Wanted = std::function<bool(CrossConnect)>;
 
   // The arguments outlive this.
-  Trials(Board& board, PeakRows& peaks);
+  Trials(Board& board, PeakRows& peaks, const CircuitFaults& faults);
 
   // Until then nobody would rest a circuit, and all pass untried.
   void enable(bool sees_all_drops) {
     enabled_ = true;
     sees_all_drops_ = sees_all_drops;
   }
+  [[nodiscard]] bool is_enabled() const { return enabled_; }
   [[nodiscard]] bool sees_all_drops() const { return sees_all_drops_; }
   // Empty if the circuits may go now. Otherwise it rests them if it can, and the caller must ask again.
   std::optional<Wait> ask(std::span<const CrossConnect> circuits, const Request& request);
   void excuse(Time now, std::span<const CrossConnect> circuits);  // As the planner's skip_trial().
+  // The estimate does not vouch for the circuit's peak, so its trial must see that.
+  void doubt(CrossConnect circuit) { doubted_[circuit] = now_; }
+  // Whether the load is so near the room that a trial without it would prove nothing.
+  bool needs_traffic();
   void give_back(std::span<const CrossConnect> circuits);
   [[nodiscard]] bool is_held(Time asked_at) const { return hold_ && asked_at <= hold_->since; }
   // Since no change last waited.
@@ -66,7 +72,8 @@ class Trials {
     Time asked_at = since;    // Last.
     Time watched_at = since;  // When it last was in force, with every host reporting.
     Duration quiet{};
-    Duration loaded{};  // The part of that which was in no lull.
+    Duration busy{};    // The part of that in which the fabric had its traffic,
+    Duration loaded{};  // and the part of that in which the circuit's pair had too.
     bool passed = false;
   };
   struct Hold {
@@ -81,7 +88,7 @@ class Trials {
   void begin(CrossConnect circuit, const Request& request);
   void end_where(const std::function<bool(CrossConnect, const Rest&)>& ends);
   void count_quiet(Duration time, const TrialNews& news);
-  [[nodiscard]] bool is_in_lull(TorPair pair) const;
+  [[nodiscard]] bool has_paused(TorPair pair) const;
   void fail();
   void forgive();
   void review_hold();
@@ -89,6 +96,7 @@ class Trials {
 
   Board& board_;
   PeakRows& peaks_;
+  const CircuitFaults& faults_;
   Duration window_;
   DropWatch drops_{window_};
   bool enabled_ = false;
@@ -102,6 +110,7 @@ class Trials {
   std::size_t unproven_ = 0;  // Those of them that have yet to pass.
   std::size_t limit_ = kNoLimit;
   std::map<CrossConnect, Time> passed_;  // Those that may go without resting, and since when.
+  std::map<CrossConnect, Time> doubted_;
   // These have been removed at that time. They rest a little longer, while their stages commit.
   std::map<CrossConnect, Time> removed_;
   bool has_failed_ = false;

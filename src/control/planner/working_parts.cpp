@@ -3,6 +3,7 @@
 namespace heliostat::planning {
 
 void WorkingParts::set_faults(LinkFaults faults) {
+  changes_ += faults != present_ ? 1 : 0;
   present_ = std::move(faults);
   std::erase_if(unbroken_, [&](const LinkFault& fault) { return !has(fault); });
   renew();

@@ -23,6 +23,8 @@ class WorkingParts {
 
   [[nodiscard]] const WorkingFabric& for_planning() const { return for_planning_; }
   [[nodiscard]] const WorkingFabric& for_removals() const { return for_removals_; }
+  // Rises whenever faults() changes.
+  [[nodiscard]] std::uint64_t changes() const { return changes_; }
   // Whether the two agree.
   [[nodiscard]] bool settled() const { return present_ == lasting_; }
 
@@ -33,6 +35,7 @@ class WorkingParts {
   LinkFaults present_;
   LinkFaults unbroken_;  // Those that have held all the time since a lease before `judge_at_`.
   LinkFaults lasting_;
+  std::uint64_t changes_ = 0;
   Time judge_at_ = kNever;
   WorkingFabric for_planning_;
   WorkingFabric for_removals_;
