@@ -243,7 +243,9 @@ bool Staging::any_relays() {
 bool Staging::passes_trial(std::span<const CrossConnect> circuits, Time asked_at) {
   const bool relays = any_relays();
   const auto is_needed = [&](CrossConnect half) {
-    return peaks_.peak_of(half.pair()) > board_.fabric().link * board_.circuits(half.pair());
+    // A real ToR's other circuits may not take the pair's packets.
+    const int others = trials_.sees_all_drops() ? board_.circuits(half.pair()) : 0;
+    return peaks_.peak_of(half.pair()) > board_.fabric().link * others;
   };
   std::vector<CrossConnect> in_use;
   std::ranges::copy_if(circuits, std::back_inserter(in_use), [&](CrossConnect circuit) {
