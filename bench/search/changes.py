@@ -29,17 +29,12 @@ LOADS_TRIED = 5
 LOAD_STEP = 0.75
 
 
-class Rehearsal:
-    def __init__(self, program: Path, folder: Path, *options: str):
-        with tempfile.TemporaryDirectory() as scratch:
-            out = Path(scratch) / "result"
-            subprocess.run([program.resolve(), "rehearse", "--trace", "trace.csv", "--fabric", "fabric.toml",
-                            "--faults", "faults.toml", "--threads", "1", "--out", out, *options],
-                           cwd=folder, check=True, capture_output=True)
-            with open(out / "timeseries.csv") as file:
-                self.rows = [{name: float(value) for name, value in row.items()} for row in csv.DictReader(file)]
-            self.drains = json.loads((out / "summary.json").read_text())["drains"]
-            self.stages = [json.loads(line) for line in (out / "schedule.jsonl").read_text().splitlines()[1:]]
+class Results:
+    def __init__(self, out: Path):
+        with open(out / "timeseries.csv") as file:
+            self.rows = [{name: float(value) for name, value in row.items()} for row in csv.DictReader(file)]
+        self.drains = json.loads((out / "summary.json").read_text())["drains"]
+        self.stages = [json.loads(line) for line in (out / "schedule.jsonl").read_text().splitlines()[1:]]
 
     def lost_share(self, until_ms: int) -> float:
         """Of the traffic of one cycle before then: what is dropped, or piles up in buffers."""
@@ -60,24 +55,40 @@ class Rehearsal:
         return wiring
 
 
-def prepare(case: ChangeCase, program: Path, folder: Path) -> list[list[int]] | None:
-    """Writes the case's files. Returns the circuits that its schedule removes, or None if it is of no use."""
+def rehearse(program: Path, folder: Path, *options: str) -> Results:
+    with tempfile.TemporaryDirectory() as scratch:
+        out = Path(scratch) / "result"
+        subprocess.run([program.resolve(), "rehearse", "--trace", "trace.csv", "--fabric", "fabric.toml",
+                        "--faults", "faults.toml", "--threads", "1", "--out", out, *options],
+                       cwd=folder, check=True, capture_output=True)
+        return Results(out)
+
+
+def lower_load(case: ChangeCase, program: Path, folder: Path) -> Results | None:
+    """Writes the case's files without the change. Returns a rehearsal of the time before it, in which nothing drops."""
     for load in (case.first_load * LOAD_STEP**step for step in range(LOADS_TRIED)):
         case.write_start(folder, load, case.change_ms)
-        before = Rehearsal(program, folder)
-        if before.lost_share(case.change_ms) > TRACE_OF_DROPS:
-            continue
-        case.write_start(folder, load, case.end_ms)
-        if not case.change.endswith("connect"):
-            case.write_drains(folder)
-            return []
-        going = case.write_schedule(folder, before.wiring(CYCLE_MS // 3))
-        return [[*port, dst] for port, dst in going.items()] or None
+        before = rehearse(program, folder)
+        if before.lost_share(case.change_ms) <= TRACE_OF_DROPS:
+            case.write_start(folder, load, case.end_ms)
+            return before
     return None
 
 
+def prepare(case: ChangeCase, program: Path, folder: Path) -> list[list[int]] | None:
+    """Writes the case's files. Returns the circuits that its schedule removes, or None if it is of no use."""
+    before = lower_load(case, program, folder)
+    if before is None:
+        return None
+    if not case.change.endswith("connect"):
+        case.write_drains(folder)
+        return []
+    going = case.write_schedule(folder, before.wiring(CYCLE_MS // 3))
+    return [[*port, dst] for port, dst in going.items()] or None
+
+
 def end_of(case: ChangeCase, program: Path, folder: Path, going: list[list[int]]) -> tuple[str, float]:
-    run = Rehearsal(program, folder, *(["--schedule", "schedule.jsonl"] if going else []))
+    run = rehearse(program, folder, *(["--schedule", "schedule.jsonl"] if going else []))
     if run.lost_share(case.change_ms) > TRACE_OF_DROPS or any(each["outcome"] == "invalid" for each in run.drains):
         return "unfit", 0
     wiring = run.wiring(case.end_ms) if going else {}
