@@ -1,9 +1,11 @@
-# 3107. Trials hold a harmless drain under changing traffic (open)
+# 3107. Trials held a harmless drain under changing traffic
 
-**Found by** a model that tested the [trials](../try-before-removing.md). It is a regression. Under `bursts`, a drain of two spines outlasted the traffic, where it took 0.35 s. Under other changing traffic it took 5.3 s.
+**Found by** a model that tested the [trials](../try-before-removing.md). It was a regression. Under `bursts`, a drain of two spines outlasted the traffic, where it took 0.35 s. Under other changing traffic it took 5.3 s.
 
-**Cause, by reading.** A trial waits for a pair whose burst has moved on.
+**Cause.** A trial waited for a pair whose burst had moved on.
 
-**Tried.** Asking for load in only a third of the window cured one case of moving hot spots, and stays. Not asking the estimate again about a resting circuit did not cure the bursts, and was undone.
+**Fix.** It waits for the fabric's total instead: see [when a trial counts](../when-a-trial-counts.md).
 
-**Test.** `test_a_harmless_drain_ends_under_bursts` is expected to fail.
+**What failed.** Not asking the estimate again about a resting circuit did not cure the bursts. Nor did ending the wait for a pair once the estimate came to vouch for it, since peaks pile up and it never did.
+
+**Test.** `test_a_harmless_drain_ends_under_bursts`, which failed before.

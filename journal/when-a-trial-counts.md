@@ -1,0 +1,42 @@
+# When a trial counts
+
+## The problem
+
+A [trial](try-before-removing.md) watched only its own circuit's pair. So it passed in another pair's pause (3105) or in an outage (3104, 3135, 3136, 3140), and it waited seconds for a pair whose burst had moved on (3107).
+Watching every pair would cure the first and worsen the last.
+
+## The rule
+
+A trial is evidence only about the fabric and the traffic that it saw.
+
+| Must hold | Judged by |
+|---|---|
+| The traffic is there | The fabric's total, against the busiest tenth of the last five seconds. A pair that takes over from another leaves the total alone, and one that pauses lowers it |
+| Traffic that pauses has been seen to start | The same record. The policy may give each burst other circuits |
+| The circuit works | A broken one waits, unless it was dead before the request |
+| The drops that excuse it are not an outage's | None is usual until three seconds after any outage began or ended |
+
+With that, the trial can be trusted with more. Steady traffic is now tried wherever the estimate without margins finds room, and so are relaying circuits that a step only replaces.
+
+## Options
+
+These ran on 276 seeds from 10000 to 11019, which had been picked for their trouble. 0.7.0 ends 188 of them with no loss.
+
+| Option | Left dropping | Done of 188 | Kept |
+|---|---|---|---|
+| Before | 10 | 150 | |
+| The total, the start of a burst, and outages | 10 | 152 | Yes |
+| That, and trying steady traffic too | 9 | 158 | Yes |
+| That, and beginning no trial in a lull if the peaks mislead | 9 | 149 | No |
+| That, trying replaced relays, and staging for all that replaces a drained circuit | 6 | 151 | Yes |
+
+Not built:
+
+- **Judging on after the removal, and taking it back.** The drain has been called safe by then, and nothing may be built on a drained part.
+- **Letting the policy use drained ports while their drain waits.** That breaks the same promise.
+- **The mean of the total.** It lies below the present total in any pause of a job that began less than five seconds ago.
+
+## Wrong guesses
+
+- That most of the drops came from trials that passed. In six of ten cases nothing harmful had been removed, and the drain was waiting.
+  The planner's front gave the ports of pairs in a pause to pairs whose circuits were drained but still lit. The policy counts those circuits as gone, so it never took the ports back.
