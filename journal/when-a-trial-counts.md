@@ -16,7 +16,7 @@ A trial is evidence only about the fabric and the traffic that it saw.
 | The circuit works | A broken one waits, unless it was dead before the request |
 | The drops that excuse it are not an outage's | None is usual until three seconds after any outage began or ended |
 
-With that, the trial can be trusted with more. Steady traffic is now tried wherever the estimate without margins finds room, and so are relaying circuits that a step only replaces.
+With that, the trial can be trusted with more. A removal is now tried where only the margins beside drained and dead parts held it, and so are relaying circuits that a step only replaces.
 
 ## Options
 
@@ -26,9 +26,11 @@ These ran on 276 seeds from 10000 to 11019, which had been picked for their trou
 |---|---|---|---|
 | Before | 10 | 150 | |
 | The total, the start of a burst, and outages | 10 | 152 | Yes |
-| That, and trying steady traffic too | 9 | 158 | Yes |
+| That, and trying all that fits with no margin | 9 | 158 | Only beside drained and dead parts |
 | That, and beginning no trial in a lull if the peaks mislead | 9 | 149 | No |
 | That, trying replaced relays, and staging for all that replaces a drained circuit | 6 | 151 | Yes |
+
+Trying all that fits with no margin also ended drains that a dozen tests expect to wait, though they drop nothing. It is the next thing to take up.
 
 Not built:
 

@@ -90,7 +90,7 @@ def test_no_command_replaces_output_of_another_kind(heliostat, rehearse, tmp_pat
 
 def test_a_drain_is_watched_for_as_long_as_it_takes(rehearse):
     fabric = "buffer_mib = 16\n[static]\nspines = 2\n[rotor]\nspines = 1\n[demand_aware]\nspines = 2\n"
-    rows = [(0, 0, 1, 47500 * 12_000_000, 12_000_000), (0, 2, 3, 1000, 20_000_000)]
+    rows = [(0, 0, 1, 37500 * 12_000_000, 12_000_000), (0, 2, 3, 1000, 20_000_000)]
     summary = rehearse(rows, tors=8, fabric=fabric, faults=fault(100, "drain", spine=4))
     # The heavy pair ends at 12 s, and its peak counts for 4 to 5 s more.
     assert summary["warnings"] == [] and 16_000 < summary["drains"][0]["done_ms"] < 17_000

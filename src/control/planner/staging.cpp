@@ -73,16 +73,18 @@ bool Staging::is_needed_as_relay(CrossConnect circuit, bool replaced) {
     return replaced ? relays.can_spare(circuit) : relays.can_spare_with_others(circuit);
   };
   if (can_spare(for_good_.with_relays()) || rests(circuit)) return false;
-  return !is_worth_a_trial(circuit, !for_now().may_relay(circuit) || can_spare(for_now_.with_relays()));
+  return (for_now().may_relay(circuit) && !can_spare(for_now_.with_relays())) ||
+         !is_worth_a_trial(circuit, true);
 }
 
-// The margins of Room would hold many changes that are harmless, and a trial tells those apart. Peaks that
-// mislead leave nothing to go by but the present rates, so those must surely fit. A failure can cost a whole
+// Of a circuit that the present traffic can do without, but perhaps not its peaks, or not `surely`. The
+// margins of Room would hold many such changes that are harmless, and a trial tells those apart. Peaks that
+// mislead leave nothing to go by but the present rates. A failure can cost a whole
 // burst, so there is only one. A trial of real ToRs may miss drops, and so counts for no more than none.
-bool Staging::is_worth_a_trial(CrossConnect circuit, bool fits_now) {
+bool Staging::is_worth_a_trial(CrossConnect circuit, bool surely) {
   if (trials_.has_failed() || !board_.lit(circuit) || faults_.is_broken(circuit)) return false;
-  if (!trials_.sees_all_drops()) return fits_now && trials_.is_enabled() && outlook_.allows_untried();
-  return outlook_.fits_without(circuit) || (fits_now && outlook_.peaks_mislead());
+  if (!trials_.sees_all_drops()) return surely && trials_.is_enabled() && outlook_.allows_untried();
+  return outlook_.fits_without(circuit) || (surely && outlook_.peaks_mislead());
 }
 
 // Whether the circuit would carry traffic that has none as things are, with the drained ones still in use.
@@ -212,7 +214,7 @@ bool Staging::is_overdue(Duration waited, std::span<const Victim> victims) const
 // A rest shows only what a move takes away. Where traffic drops anyway, that is no measure of one that gains.
 bool Staging::try_move(std::span<const CrossConnect> move, const Room::Claim& claim, Order order) {
   if (claim.gainer && trials_.drops_anyway()) return true;
-  const bool minds_relays = mover_ == Mover::kOperator || only_replaces_drained(move);
+  const bool minds_relays = (mover_ == Mover::kOperator || only_replaces_drained(move)) && any_relays();
   std::vector<CrossConnect> in_use;
   for (const CrossConnect circuit : move) {
     for (const CrossConnect old : board_.ports().at_ports_of(circuit)) {
@@ -223,7 +225,7 @@ bool Staging::try_move(std::span<const CrossConnect> move, const Room::Claim& cl
       const bool loaded = std::ranges::count(claim.victims, old, &Victim::circuit) > 0;
       const bool paused = order.follows_own_step && peaks_.peak_of(old.pair()) > Rate() &&
                           board_.row(old.src).find(old.dst).mean() == Rate();
-      const bool relays = minds_relays && (faults_.is_broken(old) ? any_relays() : for_good().may_relay(old));
+      const bool relays = minds_relays && (faults_.is_broken(old) || for_good().may_relay(old));
       if (loaded || (rests(old) ? !paused : relays)) in_use.push_back(old);
     }
   }
@@ -339,7 +341,7 @@ bool Staging::carries(TorId src, std::span<const TorPair> crowded) {
 bool Staging::carries(CrossConnect circuit, std::span<const TorPair> crowded) {
   if (rests(circuit) || for_good().carries(circuit.pair(), crowded)) return true;
   trials_.doubt(circuit);
-  return is_worth_a_trial(circuit, for_now().carries(circuit.pair(), {}));
+  return for_now().carries(circuit.pair(), {}) && is_worth_a_trial(circuit, true);
 }
 
 bool Staging::carries_peak(TorPair pair) {
@@ -390,10 +392,11 @@ bool Staging::has_room(Room& room, const Room::Claim& claim) {
 
 [[gnu::noinline]] bool Staging::may_try(const Room::Claim& claim) {
   if (claim.gainer && trials_.drops_anyway()) return false;  // It would not be tried.
-  const bool fits_now = for_now().admits(claim) && !for_now_.is_in_doubt(claim);
+  if (!for_now().admits(claim)) return false;
+  const bool surely = !for_now_.is_in_doubt(claim);
   bool worth = true;
   for (const Victim& victim : claim.victims) {
-    worth &= is_worth_a_trial(victim.circuit, fits_now);
+    worth &= is_worth_a_trial(victim.circuit, surely);
     if (worth) trials_.doubt(victim.circuit);
   }
   return worth;

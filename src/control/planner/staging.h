@@ -86,7 +86,7 @@ class Staging {
   Room& for_good();
   bool refuse(Wait wait);
   bool misses_demand();
-  bool is_worth_a_trial(CrossConnect circuit, bool fits_now);
+  bool is_worth_a_trial(CrossConnect circuit, bool surely);
   [[nodiscard]] bool adds_to_drained(CrossConnect made) const;
   [[nodiscard]] bool only_replaces_drained(std::span<const CrossConnect> move) const;
   bool any_relays();
