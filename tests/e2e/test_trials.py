@@ -107,3 +107,12 @@ def test_a_circuit_that_a_fault_took_comes_back_beside_a_waiting_drain(rehearse,
     rehearse(*steady([(7, 2, 200), (1, 14, 294)]), fabric=fabric_of(16, 2, 0, 2, "demand_aware.ports = 8\n"),
              faults=drain_of(device=5) + outage("device:1", 2000, 2600))
     expect_no_drops_at_the_end(tmp_path)
+
+
+def test_a_job_that_a_drain_moves_takes_no_relay_that_is_needed(rehearse, tmp_path):  # noqa: F811
+    links = [(0, 7), (4, 0), (7, 4), (4, 5), (0, 3), (3, 6), (7, 6)]
+    (tmp_path / "job.csv").write_text("src,dst,gbps\n" + "".join(f"{src},{dst},100\n" for src, dst in links))
+    job = '[[fault]]\nat_ms = 1\naction = "reserve"\njob = "j"\nttl_ms = 60000\npairs = "job.csv"\n'
+    rehearse(*steady([(5, 1, 370), (2, 5, 370)]), faults=job + drain_of(spine=3, tor=4),
+             fabric=fabric_of(8, 2, 0, 4, "demand_aware.duplex = true\nconsensus.replicas = 3\n"))
+    expect_no_drops_at_the_end(tmp_path)
