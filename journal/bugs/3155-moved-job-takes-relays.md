@@ -1,4 +1,4 @@
-# 3155. A job that a drain moved took needed relays, untried
+# 3155. A job that a drain moved took needed relays, untried (partly open)
 
 **Found by** a model that tested drains on real processes. The drain was safe in 0.3 s, and 7% of steady traffic dropped for good.
 
@@ -8,4 +8,6 @@
 
 **Cost.** Such a change takes 260 ms longer while traffic is relayed. A trial shows only what is taken away, so one that would be harmless may wait.
 
-**Test.** `test_a_job_that_a_drain_moves_takes_no_relay_that_is_needed`, which failed before.
+**Open.** In the first case the trial now fails, as it should. But the job's swap is half done by then, and its last circuit is forced.
+
+**Test.** `test_a_job_that_a_drain_moves_takes_no_relay_that_is_needed` is expected to fail.
