@@ -12,10 +12,18 @@
 
 **Test.** `DevicesFile.OneDeviceUnderTwoNamesIsRefused`.
 
-**Still open.** Given a second IP address of one spine's device, another spine's agent claims it and calls its circuits lit. `status` says only that the first agent is denied. `test_a_spine_lights_nothing_on_the_device_of_another_under_a_second_address` is expected to fail.
+**What that left.** Given a second IP address of one spine's device, another spine's agent claims it and calls its circuits lit. `status` says only that the first agent is denied. `test_a_spine_lights_nothing_on_the_device_of_another_under_a_second_address` showed it.
 
-| Option, none of them built | Why not |
+| Option | Verdict |
 |---|---|
 | Mark the device with its number | The model has room only in a port's label, which anyone may edit (bug 404). A mark would also outlast a change of addresses, and lock out the right agent |
 | Try an election id at the other address | It is refused by another device as by the same, or it deposes a sound agent |
-| Compare an identity from outside the model, such as SONiC's MAC address | The likeliest. It needs a field in the switches' status and a rule at the leader, and helps only on devices that have one |
+| Let the deposed agent claim the device back | After a cold start the wrong one may be the first, and would then defend itself |
+| Compare an identity from outside the model, such as SONiC's MAC address | Built |
+
+**Second fix.** Each agent reads its device's identity before it claims it, and tells the leader. If two are equal, neither is used, as nothing says which entry is wrong. The verdict comes well within the claim's wait.
+It stands until both are known to differ, so an election or a dead agent does not lift it.
+
+**Cost.** One Get for each contact. The right agent has been deposed by then, so it needs a restart too. A device that gives no identity still passes: two such devices answer just as one does, until a circuit is moved.
+
+**Tests.** That test, which was an expected failure. `DeviceTwins.*` and `UsesNoDeviceWhileItHasATwin...` need the new fields, so they were not seen to fail.

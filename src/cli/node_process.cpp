@@ -72,9 +72,12 @@ std::shared_ptr<CleanStops> take_clean_stops(const Cluster& cluster, NodeId id,
                                              const std::filesystem::path& data_folder) {
   const auto memo = std::make_shared<Result<MemoFile>>(open_memo_file(cluster, id, data_folder));
   const bool emptied = *memo && (*memo)->write("");
-  return std::make_shared<CleanStops>(emptied ? (*memo)->found() : "", [memo](const std::string& stops) {
-    if (*memo) std::ignore = (*memo)->write(stops);
-  });
+  return std::make_shared<CleanStops>(
+      emptied ? (*memo)->found() : "",
+      [memo](const std::string& stops) {
+        if (*memo) std::ignore = (*memo)->write(stops);
+      },
+      emptied && (*memo)->was_abandoned());
 }
 
 // A device that the devices file does not list has emulated optics.

@@ -27,7 +27,8 @@ struct Intake {
   // The ToRs that it has no working route to. ToRs share these bits, so that the size of a message stays
   // fixed.
   std::uint64_t unrouted = 0;
-  bool narrow = false;  // Its always-on network takes larger packets than `mtu`.
+  bool narrow =
+      false;  // Its always-on network brings it larger packets than `mtu`, or IPv6 that this refuses.
 
   static constexpr std::uint64_t bit_of(TorId tor) { return std::uint64_t{1} << (tor.value % 64U); }
 

@@ -59,17 +59,23 @@ struct PortRest {
   [[nodiscard]] bool well_formed() const { return is_tor(src); }
 };
 
+// A ToR has just had too many bad packets from a spine.
+struct Loss {
+  TorId tor;
+  Time since = kLongAgo;  // They came no earlier than this, by the switch's clock.
+
+  [[nodiscard]] bool well_formed() const { return is_tor(tor) && is_plausible(since); }
+};
+
 // Host to switch. Nothing is sent under a released grant after `header.host_time`.
 struct Uplink {
   LinkHeader header;
   std::vector<PortGrant> releases;
-  Intake intake;             // What the host's ToRs can take from this spine now.
-  std::vector<TorId> lossy;  // Those that have just had too many bad packets from it.
+  Intake intake;  // What the host's ToRs can take from this spine now.
+  std::vector<Loss> lossy;
 
   // The packets that put a ToR among those came no longer than this before the message.
   static constexpr Duration kOldestBadPacket = 200ms;
-
-  [[nodiscard]] bool well_formed() const { return std::ranges::all_of(lossy, is_tor); }
 };
 
 // Switch to host. The confirmations come first, then the rests, and then the release requests.
@@ -82,8 +88,9 @@ struct Downlink {
   bool leaderless =
       false;  // The switch may have missed a drain, as no leader has lately vouched for its wiring.
   std::vector<PortRest> rests;
+  Time sent_at = kLongAgo;  // By the switch's clock.
 
-  [[nodiscard]] bool well_formed() const { return lease >= 0s && lease <= 1h; }
+  [[nodiscard]] bool well_formed() const { return lease >= 0s && lease <= 1h && is_plausible(sent_at); }
 };
 
 }  // namespace heliostat

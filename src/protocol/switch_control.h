@@ -21,6 +21,17 @@ struct EpochStamp {
   friend bool operator==(const EpochStamp&, const EpochStamp&) = default;
 };
 
+// Which physical device an agent has found at the address that it was given for one of its own.
+struct DeviceIdentity {
+  static constexpr std::uint64_t kUnread = 0;
+
+  DeviceId device;
+  std::uint64_t hash = kUnread;  // Of what the device calls itself.
+  std::optional<DeviceId> twin;  // A leader has found that this is the same device.
+
+  friend bool operator==(const DeviceIdentity&, const DeviceIdentity&) = default;
+};
+
 // Moves only by committed state. If it has no changes and `stamp.epoch` is `previous`, it is a heartbeat.
 struct SwitchCommand {
   Token token;
@@ -37,6 +48,7 @@ struct SwitchCommand {
   Incarnation
       earlier_boot;     // The one that the log admitted just before `boot`. 0 if the leader does not know.
   Incarnation vouched;  // This boot of the switch is blank no longer.
+  std::vector<DeviceIdentity> twinned;  // The spine's devices that have a twin, and so must not be used.
 
   [[nodiscard]] bool well_formed() const {
     return earlier_lease >= 0s && earlier_lease <= kLongestLease && is_plausible(echo);
@@ -132,6 +144,7 @@ struct SwitchStatus {
   bool blank = false;           // It began with no record of its leaders, and none has vouched for it since.
   std::uint64_t rested = 0;     // The number of the SwitchRest in force, or 0.
   std::vector<TorId> narrow;    // Sorted. Their interfaces to this spine are so, as in Intake.
+  std::vector<DeviceIdentity> identities;  // Without the devices that are known to give none.
 
   [[nodiscard]] bool well_formed() const {
     return lease >= 0s && lease <= kLongestLease && std::ranges::is_sorted(unreached) &&

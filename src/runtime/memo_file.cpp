@@ -49,12 +49,16 @@ Result<> make_folder_in_memory(const fs::path& folder) {
   return {};
 }
 
+bool is_open_elsewhere(const fs::path& path) {
+  const Result<Descriptor> file = open_file(path, O_RDONLY | O_NONBLOCK);
+  return !file || flock(file->get(), LOCK_EX | LOCK_NB) != 0;
+}
+
 // A replica in a container may share this folder, and keep its data where this process cannot see it.
 bool may_be_in_use(const fs::path& path) {
   constexpr Duration kTimeToRestart = 1h;
   std::error_code ignored;
-  const Result<Descriptor> file = open_file(path, O_RDONLY | O_NONBLOCK);
-  return !file || flock(file->get(), LOCK_EX | LOCK_NB) != 0 ||
+  return is_open_elsewhere(path) ||
          fs::last_write_time(path, ignored) > fs::file_time_type::clock::now() - kTimeToRestart;
 }
 
@@ -81,6 +85,8 @@ Result<MemoFile> MemoFile::open(const fs::path& folder, std::string_view identit
   made.data_folder_ = fs::absolute(data_folder);
   made.machine_boot_ = machine_boot_for(spare);
   delete_orphans(folder, made.path_);
+  // First, as a process that still runs may change what it has written.
+  made.abandoned_ = !is_open_elsewhere(made.path_);
   const std::optional<MemoRecord> record = read_memo_record(made.path_);
   if (record &&
       (record->machine_boot == made.machine_boot_ || record->machine_boot == machine_boot_for(true)))

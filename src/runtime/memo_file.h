@@ -23,6 +23,8 @@ class MemoFile {
 
   // As the last process left it. Empty if there was none since the machine started.
   [[nodiscard]] const std::string& found() const { return found_; }
+  // Whether no other process had it open by then, not even one that is paused.
+  [[nodiscard]] bool was_abandoned() const { return abandoned_; }
   // In one step, even if the process is killed.
   Result<> write(std::string_view memo) const;
   // Makes it the memo of a process that was started with this mark. Only for a replica that is no member.
@@ -34,6 +36,7 @@ class MemoFile {
   std::string data_folder_;
   std::string machine_boot_;
   std::string found_;
+  bool abandoned_ = false;
 };
 
 }  // namespace heliostat

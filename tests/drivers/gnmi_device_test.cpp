@@ -11,6 +11,7 @@
 #include <thread>
 
 #include "base/random.h"
+#include "drivers/gnmi/device_claim.h"
 #include "drivers/gnmi/device_reading.h"
 #include "drivers/gnmi/gnmi_driver.h"
 #include "drivers/gnmi/ocs_codec.h"
@@ -152,6 +153,11 @@ class SharedTarget final : public GnmiTarget {
   }
 
   GnmiResult<GnmiTime> carry(const GnmiSet& request, const GnmiPatience& patience) {
+    if (request.deletes == DeviceClaim::check().deletes) {
+      const GnmiResult<GnmiTime> answer = target_.set(request, patience);
+      EXPECT_FALSE(answer) << "a device may save its configuration after a Set that succeeds";
+      return answer;
+    }
     ++mishaps_.sets;
     mishaps_.election_high = request.election.value_or(ElectionId()).high;
     mishaps_.election_low = request.election.value_or(ElectionId()).low;
@@ -193,13 +199,21 @@ class DriverAndDevice : public testing::TestWithParam<std::string_view>, public 
     return std::exchange(forwarded_, {});
   }
 
+  std::string memo() {
+    const std::scoped_lock lock(mutex_);
+    return memo_;
+  }
   bool forwarded_empty() {
     const std::scoped_lock lock(mutex_);
     return forwarded_.empty();
   }
   std::shared_ptr<CleanStops> stops() {
-    return std::make_shared<CleanStops>(std::exchange(memo_, {}),
-                                        [this](const std::string& left) { memo_ = left; });
+    const auto keep = [this](const std::string& left) {
+      const std::scoped_lock lock(mutex_);
+      memo_ = left;
+    };
+    const std::scoped_lock lock(mutex_);
+    return std::make_shared<CleanStops>(std::exchange(memo_, {}), keep, predecessor_ended_);
   }
 
   // As the last boot before kOld has left it, in good order. With habits that are joined by "+".
@@ -314,6 +328,7 @@ class DriverAndDevice : public testing::TestWithParam<std::string_view>, public 
   Mishaps mishaps_;
   std::atomic<bool> locked_ = false;
   std::string memo_;
+  bool predecessor_ended_ = false;
 };
 
 TEST_F(DriverAndDevice, ForwardsFromBeforeItSaysTunedUntilItMoves) {
@@ -547,7 +562,6 @@ TEST_F(DriverAndDevice, ASetThatIsLaterThanTheTimeoutLeavesAnAdoptedCircuitLit) 
                           "it went dark");
 }
 
-// Expected to fail (bug 2809): only a Set can show that a device has another master.
 TEST_F(DriverAndDevice, AnIdleAgentLetsGoBeforeAnotherClusterCanMoveItsCircuits) {
   power_on();
   const auto ours = claim_and_light(kOld);
@@ -556,7 +570,25 @@ TEST_F(DriverAndDevice, AnIdleAgentLetsGoBeforeAnotherClusterCanMoveItsCircuits)
   await(*theirs, has_contents);
   DeviceNews news;
   ours->poll(clock_now(), news);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(news.lost) << "it holds on", "it holds on");
+  EXPECT_TRUE(news.lost);
+}
+
+TEST_F(DriverAndDevice, UsesNoDeviceWhileItHasATwinAndKnowsItByEveryAddress) {
+  power_on();
+  const auto driver = claim_and_light(kOld);
+  driver->set_twin(DeviceId(3));
+  EXPECT_THAT(await(*driver, is_lost).trouble, testing::HasSubstr("same identity as device 3"));
+  const int sets = mishaps_.sets;
+  for (const int before = mishaps_.connections; mishaps_.connections < before + 4;)
+    std::this_thread::sleep_for(1ms);
+  EXPECT_EQ(mishaps_.sets, sets);
+  driver->set_twin(std::nullopt);
+  EXPECT_THAT(*await(*driver, has_contents).contents, ElementsAre(kCircuit));
+  settings_.address = "another name";
+  const auto second = claim(kNew);
+  waits(*second);
+  EXPECT_EQ(second->identity(), driver->identity());
+  EXPECT_THAT(second->identity(), testing::Optional(testing::Ne(0)));
 }
 
 TEST_F(DriverAndDevice, AnAgentThatStopsInGoodOrderSparesTheNextOneTheWait) {
@@ -601,7 +633,7 @@ TEST_F(DriverAndDevice, AnAgentThatStopsWhileItWaitsPassesTheWaitOn) {
   EXPECT_TRUE(waits(*claim(kNew)));
 }
 
-TEST_F(DriverAndDevice, AnIdleAgentSendsNoSetAndOutlivesAnyFailureOfItsChecks) {
+TEST_F(DriverAndDevice, AnIdleAgentWritesNothingAndOutlivesAnyFailureOfItsChecks) {
   power_on();
   const auto driver = claim_and_light(kOld);
   const int sets = mishaps_.sets;
@@ -633,9 +665,26 @@ TEST_F(DriverAndDevice, ALockOnTheConfigurationStopsOnlyMovesEvenOverAnOrderlyRe
   EXPECT_THAT(last.ports, ElementsAre(PortReport{TorId(2), true}));
 }
 
+TEST_F(DriverAndDevice, ALockKeepsOutNoAgentWhosePredecessorWasKilledWithEverySetAnswered) {
+  power_on();
+  settings_.timeout = 200ms;
+  auto earlier = claim_and_light(kOld);
+  await(*earlier, [&](const DeviceNews& /*news*/) { return !memo().empty(); });
+  const std::string when_killed = memo();
+  mishaps_.sets_hang = true;
+  earlier->apply({}, kOld, std::array{PortSetting{TorId(2), TorId(3)}});
+  EXPECT_EQ(memo(), "") << "a Set is under way";
+  earlier.reset();
+  memo_ = when_killed;
+  predecessor_ended_ = locked_ = true;
+  const auto driver = claim(kNew);
+  EXPECT_THAT(*await(*driver, has_contents).contents, ElementsAre(kCircuit));
+}
+
 TEST_F(DriverAndDevice, ALockKeepsOutAnAgentWhosePredecessorMayStillRun) {
   power_on();
   const auto earlier = claim_and_light(kOld);
+  await(*earlier, [&](const DeviceNews& /*news*/) { return !memo().empty(); });
   locked_ = true;
   const auto settles = [](const DeviceNews& news) { return news.contents || !news.trouble.empty(); };
   const DeviceNews news = await(*claim(kNew), settles);

@@ -433,6 +433,13 @@ TEST(LinuxKernel, EndsGracePeriodsThatOverlap) {
     EXPECT_EQ(period.wait_for(5min), std::future_status::ready);
 }
 
+// No virtual interface can be made to count one.
+TEST_F(LinuxDriverTest, ReadsTheKernelsCountOfBadPackets) {
+  Netlink route = Netlink::open(NETLINK_ROUTE).value();
+  EXPECT_EQ(read_bad_packets(route, interface_index("first").value()), 0);
+  EXPECT_EQ(read_bad_packets(route, 0), std::nullopt);
+}
+
 TEST(LinuxKernel, MustHaveASoundEgressHook) {
   EXPECT_THAT(check_kernel("5.18.19-arch1").error().message, testing::HasSubstr("needs Linux 5.19"));
   EXPECT_TRUE(check_kernel("5.19.0"));
@@ -633,6 +640,25 @@ TEST_F(LinuxDriverTest, KeepsPacketsThatAreTooLargeForEitherEndOffTheCircuit) {
   EXPECT_EQ(link_to("10.1.0.1", 1300 - kHeaders), "first");
   EXPECT_EQ(link_to("10.1.0.1", 1301 - kHeaders), "static");
   shell("nft list ruleset | nft -f -");
+}
+
+TEST_F(LinuxDriverTest, GivesWhatOneOfAPairsCircuitsRefusesToAnother) {
+  light(kFirst, 1h, {.mtu = 900});
+  light(kSecond, 1h, {.ipv6 = false});
+  EXPECT_THAT(links_to("10.1.0.1"), testing::ElementsAre("second"));
+  light(kFirst);
+  EXPECT_THAT(links_to("fd00:1::1"), testing::ElementsAre("first"));
+  EXPECT_THAT(links_to("10.1.0.1"), testing::ElementsAre("first", "second"));
+  driver_->circuit_down(now_, kFirst);
+  EXPECT_THAT(links_to("fd00:1::1"), testing::ElementsAre("static"));
+}
+
+TEST_F(LinuxDriverTest, IsNarrowWhereItRefusesSomeOfWhatItsRackIsSent) {
+  EXPECT_FALSE(driver_->intake(kFirst.spine).narrow);
+  shell("ip link set first mtu 1400 && sysctl -qw net.ipv6.conf.second.disable_ipv6=1");
+  pass(100ms);
+  EXPECT_TRUE(driver_->intake(kFirst.spine).narrow);
+  EXPECT_TRUE(driver_->intake(kSecond.spine).narrow);
 }
 
 TEST_F(LinuxDriverTest, ANewReceiversLimitsHoldForPacketsThatAreAlreadyPassingTheRules) {

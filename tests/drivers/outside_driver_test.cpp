@@ -97,7 +97,8 @@ TEST_F(OutsideDriverTest, PassesOnCountsOfBadPackets) {
   say(kHello);
   say("120622040801100C");  // 12 on port 1.
   say("120622040802100C");  // There is no port 2.
-  EXPECT_THAT(driver_->take_bad_packets(), ElementsAre(testing::FieldsAre(kCircuit.spine, kCircuit.src, 12)));
+  EXPECT_THAT(driver_->take_bad_packets(),
+              ElementsAre(testing::FieldsAre(kCircuit.spine, kCircuit.src, 12, testing::_)));
   EXPECT_THAT(out_.notes, testing::Contains(HasSubstr("there is no port 2")));
 }
 

@@ -5,13 +5,8 @@ import subprocess
 import time
 from contextlib import closing
 
-import pytest
 from gnmi_support import Device, Relay, attach, write_devices
 from operator_support import connect, delete_memos, schedule
-
-
-class LitOnAnotherSpinesDevice(AssertionError):
-    pass
 
 
 def test_a_device_takes_the_agents_of_a_log_that_was_put_back_once_restarted(rig, heliostat, tmp_path):
@@ -37,8 +32,6 @@ def test_a_device_takes_the_agents_of_a_log_that_was_put_back_once_restarted(rig
         device.holder.close()
 
 
-@pytest.mark.xfail(strict=True, raises=LitOnAnotherSpinesDevice,
-                   reason="bug 2415: one device passes for two under different IP addresses")
 def test_a_spine_lights_nothing_on_the_device_of_another_under_a_second_address(rig, tmp_path):
     device = Device(rig.binary, tmp_path)
     device.start()
@@ -50,12 +43,17 @@ def test_a_spine_lights_nothing_on_the_device_of_another_under_a_second_address(
             write_devices(rig.folder, device, f"timeout_ms = 2000\n{second}timeout_ms = 2000\n")
             rig.kill("switch:7")
             rig.start("switch:7")
-            rig.post("/v1/schedule?timeout=30", schedule(connect(7, [0, 1])))
-            deadline = time.monotonic() + 30
+            rig.post("/v1/schedule?timeout=1", schedule(connect(7, [0, 1])))
+            rig.status_when(lambda status: str(status["troubles"]).count("same identity") == 2)
+            deadline = time.monotonic() + 3  # Longer than a claim waits.
             while time.monotonic() < deadline:
-                if (7, 0, 1) in rig.circuits("lit"):
-                    raise LitOnAnotherSpinesDevice
+                assert (7, 0, 1) not in rig.circuits("lit")
                 time.sleep(0.1)
+            write_devices(rig.folder, device, "timeout_ms = 2000\n")
+            for agent in ("switch:7", "switch:6"):
+                rig.kill(agent)
+                rig.start(agent)
+            rig.healthy()
     finally:
         device.kill()
         device.holder.close()

@@ -90,11 +90,6 @@ def test_a_lossy_port_is_set_aside_though_all_its_circuits_are_short(heliostat, 
     assert seconds_on_a_lossy_port(heliostat, tmp_path, 100_000) < 0.5
 
 
-class LossGoesOn(Exception):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=LossGoesOn, reason="bug 2808: the bad packets may have come with the light")
-def test_a_lossy_port_is_set_aside_though_its_circuits_last_under_40_ms(heliostat, tmp_path):
-    if (seconds := seconds_on_a_lossy_port(heliostat, tmp_path, 35_000)) >= 0.5:
-        raise LossGoesOn(seconds)
+@pytest.mark.parametrize("turn_us", [35_000, 20_000])
+def test_a_lossy_port_is_set_aside_though_its_circuits_last_under_40_ms(heliostat, tmp_path, turn_us):
+    assert seconds_on_a_lossy_port(heliostat, tmp_path, turn_us) < 0.5 * turn_us / 35_000

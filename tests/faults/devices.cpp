@@ -111,7 +111,7 @@ void Devices::received(Time now, Life to, NodeId /*from*/, const Message& messag
              uplink != nullptr && !uplink->lossy.empty()) {
     for (const TorId src : id_range<TorId>(0, site_->fabric.tors)) {
       const TorId dst = follow(spine, src).dst;
-      if (std::ranges::count(uplink->lossy, dst) == 0) continue;
+      if (std::ranges::count(uplink->lossy, dst, &Loss::tor) == 0) continue;
       lossy_.insert({spine, src});
       if (duplex()) lossy_.insert({spine, dst});
     }

@@ -137,7 +137,7 @@ TEST_F(Cabled, LostPacketsSetAsideTheCircuitsFibreToo) {
   run(200ms);
   for (int count = 0; count < 3; ++count) {
     run(100ms);
-    send(1, {.lossy = {TorId(4)}});
+    send(1, {.lossy = {{TorId(4)}}});
   }
   EXPECT_THAT(recalled(), ElementsAre(0));
   run(20ms);

@@ -155,7 +155,7 @@ class WithLossyPort : public WithDevice {
  protected:
   void report_loss(int dst, int times = 1, Duration gap = 100ms) {
     for (; times > 0; --times) {
-      send(dst / 4, {.lossy = {TorId(dst)}});
+      send(dst / 4, {.lossy = {{TorId(dst)}}});
       if (times > 1) run(gap);
     }
   }
@@ -193,7 +193,7 @@ TEST_F(WithLossyPort, BadPacketsFromALightThatHasJustComeOrIsAbsentBlameNoPort) 
   light({{0, 1}});
   report_loss(1, 2, 10ms);
   report_loss(2, 5);
-  send(1, {.lossy = {TorId(1)}});  // Another host's ToR.
+  send(1, {.lossy = {{TorId(1)}}});  // Another host's ToR.
   run(100ms);
   report_loss(1, 2);  // If any of the others had counted, these would make three.
   EXPECT_THAT(recalled(), IsEmpty());

@@ -24,7 +24,9 @@ SwitchAgent::SwitchAgent(const Site& site, SpineId spine, const Boot& boot, Swit
       mover_(site, spine, drivers_, sessions_),
       sessions_(site, boot.incarnation, mover_),
       gate_(boot.incarnation, boot.kept[KeptPart::kGeneration]),
-      events_(kCommandsKept) {}
+      events_(kCommandsKept) {
+  for (const DeviceId device : site.cabling.devices(spine)) devices_.push_back({device});
+}
 
 void SwitchAgent::receive(Time now, NodeId from, Message message, Outbox& out) {
   std::visit(Overloaded{
@@ -54,8 +56,8 @@ void SwitchAgent::kept(Time /*now*/, KeptPart part, std::string_view bytes) {
 void SwitchAgent::take(Time now, HostId host, const Uplink& uplink, Outbox& out) {
   if (host.value >= layout_.hosts || !sessions_.admit(now, host, uplink, out)) return;
   mover_.released(host, uplink.releases);
-  for (const TorId dst : uplink.lossy) {
-    if (layout_.host_of(dst) == host) mover_.note_loss(now, dst);
+  for (const Loss loss : uplink.lossy) {
+    if (layout_.host_of(loss.tor) == host) mover_.note_loss(now, loss);
   }
 }
 
@@ -72,6 +74,7 @@ void SwitchAgent::obey(Time now, NodeId from, SwitchCommand command, Outbox& out
     return;
   }
   leader_ = from;
+  if (command.boot == boot_) take_twins(command.twinned);
   // A command may have been on its way since before a drain.
   if (command.boot == boot_ && !gate_.wants_whole()) led_at_ = std::max(led_at_, std::min(command.echo, now));
   if (verdict != EpochGate::Verdict::kApply || command.whole) owes_answer_ = true;
@@ -82,6 +85,23 @@ void SwitchAgent::obey(Time now, NodeId from, SwitchCommand command, Outbox& out
   mover_.move_nothing_before(booted_at_ + ControlSettings::honoured(longest_lease));
   const Time began = mover_.retarget(now, command);
   remember(began, std::move(command));
+}
+
+void SwitchAgent::take_twins(std::span<const DeviceIdentity> twinned) {
+  for (std::size_t place = 0; place < devices_.size(); ++place) {
+    const auto found = std::ranges::find(twinned, devices_[place].device, &DeviceIdentity::device);
+    const std::optional<DeviceId> twin = found == twinned.end() ? std::nullopt : found->twin;
+    if (std::exchange(devices_[place].twin, twin) != twin) drivers_[place]->set_twin(twin);
+  }
+}
+
+std::vector<DeviceIdentity> SwitchAgent::identities() const {
+  std::vector<DeviceIdentity> found;
+  for (std::size_t place = 0; place < devices_.size(); ++place) {
+    if (const std::optional<std::uint64_t> hash = drivers_[place]->identity())
+      found.push_back({devices_[place].device, *hash, devices_[place].twin});
+  }
+  return found;
 }
 
 void SwitchAgent::prepare(Time now, const SwitchPrepare& prepare) {
@@ -192,7 +212,8 @@ SwitchStatus SwitchAgent::status(Time now) const {
           .remembers = gate_.remembers(),
           .sent_at = now,
           .applied_on = gate_.applied_on(),
-          .blank = gate_.blank()};
+          .blank = gate_.blank(),
+          .identities = identities()};
 }
 
 void SwitchAgent::measure(Time now, std::vector<Metric>& metrics) const {

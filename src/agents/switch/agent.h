@@ -33,6 +33,8 @@ class SwitchAgent final : public Node {
   }
 
  private:
+  void take_twins(std::span<const DeviceIdentity> twinned);
+  [[nodiscard]] std::vector<DeviceIdentity> identities() const;
   void obey(Time now, NodeId from, SwitchCommand command, Outbox& out);
   void prepare(Time now, const SwitchPrepare& prepare);
   void rest(Time now, const SwitchRest& rest);
@@ -53,6 +55,7 @@ class SwitchAgent final : public Node {
   Incarnation boot_;
   Time booted_at_;
   SwitchDrivers drivers_;
+  std::vector<DeviceIdentity> devices_;  // One for each driver, without its hash.
   Mover mover_;
   HostSessions sessions_;
   EndWatch ends_{layout_, sessions_};

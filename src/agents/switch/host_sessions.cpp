@@ -128,6 +128,7 @@ void HostSessions::send(Time now, HostId host, Outbox& out) {
   if (session.state != State::kOpen) return;
   downlink.header = {boot_, session.host, session.number, session.next_out++, session.asked_at};
   downlink.lease = control_.lease;
+  downlink.sent_at = now;
   downlink.leaderless = leaderless_;
   session.granted_at = session.asked_at;
   session.sent_at = now;

@@ -105,14 +105,15 @@ void Mover::released(HostId host, std::span<const PortGrant> releases) {
 }
 
 // A transceiver also counts bad packets as its light comes and goes, so only a circuit that was lit before
-// the first of them is to blame. A report's packets all came after the ToR's last report, so a loss that goes
-// on is noticed even on a short circuit.
-void Mover::note_loss(Time now, TorId dst) {
+// the first of them is to blame. Their report dates them, and they also came after the ToR's last report.
+void Mover::note_loss(Time now, Loss loss) {
   constexpr Duration kTimeOnTheWay = 20ms;
   constexpr Duration kOneLossLasts = 100ms;
+  const TorId dst = loss.tor;
   Losses& losses = losses_[dst];
   const Time since =
-      std::max(now - Uplink::kOldestBadPacket, std::exchange(losses.reported_at, now) - kTimeOnTheWay);
+      std::max({now - Uplink::kOldestBadPacket, std::exchange(losses.reported_at, now) - kTimeOnTheWay,
+                std::min(loss.since, now)});
   const TorId src = mirrors_.src_of(dst);
   if (src == kNoTor || !carries(since, src) || now < losses.counted_at + kOneLossLasts) return;
   losses.counted_at = now;

@@ -44,7 +44,7 @@ class Mover : public SessionListener {
   }
   void released(HostId host, std::span<const PortGrant> releases);
   // The ToR has had too many bad packets from this spine.
-  void note_loss(Time now, TorId dst);
+  void note_loss(Time now, Loss loss);
   void session_opened(HostId host) override;
   void session_voided(HostId host) override;
   void intake_changed(HostId host) override;

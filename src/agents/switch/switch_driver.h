@@ -78,6 +78,11 @@ class SwitchDriver {
   virtual void apply(Time now, Authority authority, std::span<const PortSetting> batch) = 0;
   // Adds to `news`, and returns when to poll again. A driver that cannot know wakes its caller instead.
   virtual Time poll(Time now, DeviceNews& news) = 0;
+
+  // As DeviceIdentity::hash. Empty if the device gives none.
+  [[nodiscard]] virtual std::optional<std::uint64_t> identity() const { return std::nullopt; }
+  // While the device has a twin, the driver has no contact with it, and only follows its identity.
+  virtual void set_twin(std::optional<DeviceId> /*twin*/) {}
 };
 
 }  // namespace heliostat

@@ -15,22 +15,29 @@ class BadPacketWatch {
   static constexpr Duration kWindow = Uplink::kOldestBadPacket / 2;
   static constexpr Duration kBetweenReports = 10ms;
 
-  // Returns true if it is time to report. A window starts with a port's first bad packet since its last
-  // report.
-  bool add(Time now, const BadPackets& bad) {
+  // If it is time to report, returns a time since which there have been too many. That is as late as it can
+  // be, so that a short circuit is not taken to have lost them as its light came.
+  std::optional<Time> add(Time now, const BadPackets& bad) {
     Window& window = windows_[{bad.spine, bad.tor}];
     if (now >= window.end) window = {now + kWindow, window.reported_at};
+    if (window.count == 0 || bad.count >= kTooMany) window.since = bad.since;
     window.count += std::min(bad.count, kTooMany);
-    if (window.count < kTooMany || now < window.reported_at + kBetweenReports) return false;
-    window = {.reported_at = now};
-    return true;
+    if (window.count >= kTooMany) {
+      window.too_many_since = window.since;
+      window.count = 0;
+    }
+    if (!window.too_many_since || now < window.reported_at + kBetweenReports) return std::nullopt;
+    return std::exchange(window, {.reported_at = now}).too_many_since;
   }
 
  private:
+  // It starts with a port's first bad packet since its last report.
   struct Window {
     Time end = kLongAgo;
     Time reported_at = kLongAgo;
     std::uint64_t count = 0;
+    Time since = kLongAgo;  // Of those that are counted.
+    std::optional<Time> too_many_since;
   };
 
   std::map<std::pair<SpineId, TorId>, Window> windows_;

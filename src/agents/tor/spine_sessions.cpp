@@ -39,6 +39,7 @@ bool SpineSessions::admit(Time now, SpineId spine, const Downlink& downlink) {
     session.spine_boot = header.sender;
     ++session.next_in;
     session.heard_at = now;
+    session.switch_sent_at = downlink.sent_at;
     session.lease_end = lease_end;
     session.patience = {};
     earliest_lease_end_ = std::min(earliest_lease_end_, lease_end);
@@ -101,6 +102,14 @@ void SpineSessions::send(Time now, SpineId spine, Outbox& out) {
   uplink.intake = intakes_[spine];
   session.sent_at = now;
   out.send(node_of(spine), std::move(uplink));
+}
+
+// Each of the two clocks may be 1% off.
+Time SpineSessions::switch_time(SpineId spine, Time at) const {
+  const Session& session = sessions_[spine];
+  if (session.switch_sent_at == kLongAgo || at < session.heard_at - Uplink::kOldestBadPacket) return kLongAgo;
+  const Duration later = at - session.heard_at;
+  return session.switch_sent_at + later - (std::chrono::abs(later) / 50);
 }
 
 std::vector<SpineId> SpineSessions::unusable_spines(Time now) const {

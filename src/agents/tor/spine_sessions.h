@@ -41,6 +41,8 @@ class SpineSessions {
     to_send_.add(spine);
     return sessions_[spine].pending;
   }
+  // The earliest that the switch's clock can have shown at that time of ours.
+  [[nodiscard]] Time switch_time(SpineId spine, Time at) const;
   // Those that have no open session, or have gone quiet.
   [[nodiscard]] std::vector<SpineId> unusable_spines(Time now) const;
 
@@ -54,6 +56,7 @@ class SpineSessions {
     Duration lease = Duration::max();  // As the switch has stated it.
     Time lease_end = kNever;
     Time heard_at = kLongAgo;
+    Time switch_sent_at = kLongAgo;  // Of what was heard then.
     Time sent_at = kLongAgo;
     Time ask_at = kLongAgo;  // When to ask again, if not open.
     Duration patience{};

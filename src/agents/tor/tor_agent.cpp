@@ -75,7 +75,8 @@ Time TorAgent::tick(Time now, Outbox& out) {
   }
   read_intakes();
   for (const BadPackets& bad : driver_->take_bad_packets()) {
-    if (bad_packets_.add(now, bad)) sessions_.pending(bad.spine).lossy.push_back(bad.tor);
+    if (const std::optional<Time> since = bad_packets_.add(now, bad))
+      sessions_.pending(bad.spine).lossy.push_back({bad.tor, sessions_.switch_time(bad.spine, *since)});
   }
   std::erase_if(unreleased_, [&](const auto& port) { return release(port.first, port.second); });
   const Time sessions_due = sessions_.flush(now, out);

@@ -60,6 +60,7 @@ struct BadPackets {
   SpineId spine;
   TorId tor;
   std::uint64_t count = 0;
+  Time since = kLongAgo;  // None came earlier.
 };
 
 // A driver starts with no circuits. No call waits for a queue to drain. One thread at a time.

@@ -20,7 +20,26 @@ bool CleanStops::left_by_predecessor(const std::string& address, const Authority
 
 void CleanStops::leave(const std::string& address, const Authority& authority) {
   const std::scoped_lock lock(mutex_);
-  keep_(left_ += stop_line(authority.boot, authority.token, address));
+  left_ += stop_line(authority.boot, authority.token, address);
+  idle_.erase(address);
+  write_locked();
+}
+
+bool CleanStops::predecessor_died_idle(const std::string& address, const Authority& authority) const {
+  return ended_ && authority.earlier_boot != Incarnation() &&
+         found_.contains("\nidle " + stop_line(authority.earlier_boot, authority.token, address));
+}
+
+void CleanStops::set_idle(const std::string& address, const Authority& authority, bool idle) {
+  const std::scoped_lock lock(mutex_);
+  if (idle) idle_[address] = "idle " + stop_line(authority.boot, authority.token, address);
+  if (idle || idle_.erase(address) > 0) write_locked();
+}
+
+void CleanStops::write_locked() {
+  std::string text = left_;
+  for (const auto& [address, line] : idle_) text += line;
+  keep_(text);
 }
 
 }  // namespace heliostat

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <mutex>
 #include <string>
 
@@ -13,18 +14,28 @@ namespace heliostat {
 // Otherwise some other boot may have driven the device in between. Any thread may call it.
 class CleanStops {
  public:
-  // `found` is what `keep` was last given on this machine, or empty.
-  CleanStops(std::string found, std::function<void(const std::string&)> keep)
-      : found_('\n' + std::move(found)), keep_(std::move(keep)) {}
+  // `found` is what `keep` was last given on this machine, or empty. `ended` is whether whoever gave it has
+  // ended.
+  CleanStops(std::string found, std::function<void(const std::string&)> keep, bool ended = false)
+      : found_('\n' + std::move(found)), ended_(ended), keep_(std::move(keep)) {}
 
   [[nodiscard]] bool left_by_predecessor(const std::string& address, const Authority& authority) const;
   void leave(const std::string& address, const Authority& authority);
 
+  // The same for a boot that is killed. Its successor then has nobody to shut out, and so can use a device
+  // whose configuration is locked. The mark must be taken back before a Set is sent.
+  [[nodiscard]] bool predecessor_died_idle(const std::string& address, const Authority& authority) const;
+  void set_idle(const std::string& address, const Authority& authority, bool idle);
+
  private:
+  void write_locked();
+
   const std::string found_;
+  const bool ended_;
   const std::function<void(const std::string&)> keep_;
   std::mutex mutex_;
   std::string left_;
+  std::map<std::string, std::string> idle_;  // A line for each address.
 };
 
 }  // namespace heliostat

@@ -32,6 +32,12 @@ class DeviceClaim {
     return takes_empty_sets_ ? codec_.write({}) : codec_.write_nothing();
   }
 
+  // A Set that shows whether the device still obeys an id. It names a module that no device has, so it is
+  // refused either way, but only a deposed agent is refused for its id. SONiC may save its configuration
+  // after any Set that succeeds.
+  static GnmiSet check() { return {.deletes = {kMasterCheckPath}}; }
+  static constexpr const char* kMasterCheckPath = "/heliostat-master-check:nothing";
+
   void note_answer(ElectionId id, const GnmiResult<GnmiTime>& answer);
   // A Set that changes circuits has been sent, or has ended, and the device may act on it until then.
   void note_set(Time now, Time lands_by);

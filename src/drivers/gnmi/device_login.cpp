@@ -38,7 +38,8 @@ class GuardedConnection final : public GnmiTarget {
       : login_(std::move(login)), inner_(std::move(inner)) {}
 
   void start_set(GnmiSet request, const GnmiPatience& patience, OnSetDone done) override {
-    const Call call = request.empty() ? Call::kEmptySet : Call::kSet;
+    const Call kind = request.empty() ? Call::kEmptySet : Call::kSet;
+    const Call call = patience.optional ? Call::kOptional : kind;
     if (const GnmiResult<> admitted = login_->admit(clock_now(), call); !admitted)
       return done(std::unexpected(admitted.error()));
     inner_->start_set(std::move(request), patience,
@@ -69,8 +70,9 @@ class GuardedConnection final : public GnmiTarget {
 
   GnmiResult<GnmiNotification> get(const GnmiScope& scope, const std::string& path,
                                    const GnmiPatience& patience) override {
-    HELIO_TRY(login_->admit(clock_now(), Call::kGet));
-    return judged(Call::kGet, inner_->get(scope, path, patience));
+    const Call call = patience.optional ? Call::kOptional : Call::kGet;
+    HELIO_TRY(login_->admit(clock_now(), call));
+    return judged(call, inner_->get(scope, path, patience));
   }
 
  private:
@@ -120,6 +122,13 @@ GnmiResult<> DeviceLogin::admit(Time now, Call call) {
   const auto stands = [](const Refusal& refusal) { return refusal.pause > 0s; };
   // A file that cannot be read now leaves the password as it was.
   if (std::ranges::any_of(refusals_, stands)) std::ignore = read_password_locked();
+  const auto unexplained = [](const auto& gist) {
+    return (gist.first == Call::kGet || gist.first == Call::kSubscribe) &&
+           gist.second.code != GnmiError::Code::kNotFound;
+  };
+  if (call == Call::kOptional &&
+      (std::ranges::any_of(refusals_, stands) || std::ranges::any_of(gists_, unexplained)))
+    return std::unexpected(GnmiError{GnmiError::Code::kUnavailable, "the login is in doubt"});
   if (const Refusal* refusal = holding_back(now, call)) return std::unexpected(refusal->error);
   return {};
 }
@@ -166,6 +175,7 @@ GnmiError DeviceLogin::failed(Time now, Call call, GnmiError error) {
   // An echo may be spelt in ways that we cannot foresee, and is likeliest here.
   if (error.code == kUnauthenticated)
     error.message = fmt::format("check the username and {}", file_.string());
+  if (call == Call::kOptional && error.code != kUnauthenticated) return error;
   // Some servers give this code for a wrong password. To a Set that writes, it may concern only one path.
   const bool denied = error.code == kPermissionDenied && call != Call::kSet && !is_outranked(error);
   // Others give any code.

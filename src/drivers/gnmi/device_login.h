@@ -13,7 +13,7 @@ namespace heliostat {
 // unless the password file changes. Any thread may call it.
 class DeviceLogin {
  public:
-  enum class Call : std::uint8_t { kCapabilities, kGet, kSubscribe, kEmptySet, kSet };
+  enum class Call : std::uint8_t { kCapabilities, kGet, kSubscribe, kEmptySet, kSet, kOptional };
 
   explicit DeviceLogin(std::filesystem::path password_file) : file_(std::move(password_file)) {}
 
@@ -45,7 +45,7 @@ class DeviceLogin {
   std::string earlier_password_;     // A call that is under way may still have it.
   std::map<Call, GnmiError> gists_;  // Of each kind's last error, since the password last worked.
   int failed_sets_ = 0;              // Likewise.
-  std::array<Refusal, static_cast<std::size_t>(Call::kSet) + 1> refusals_;
+  std::array<Refusal, static_cast<std::size_t>(Call::kOptional) + 1> refusals_;
 };
 
 // The same connection, with every call put to `login`. One that is held back fails at once, on the caller's

@@ -6,6 +6,7 @@
 #include <mutex>
 
 #include "drivers/gnmi/gnmi_errors.h"
+#include "formats/text/json_text.h"
 #include "runtime/system/clock.h"
 
 namespace heliostat {
@@ -90,6 +91,25 @@ DeviceReader::DeviceReader(GnmiTarget& target, const OcsCodec& codec, const Devi
       }
     }
   }
+}
+
+// Only a single leaf will do. A server that ignores the path could answer what all of its kind do.
+GnmiResult<std::string> DeviceReader::identity() {
+  const OcsModel& model = device_.model;
+  if (model.identity_path.empty()) return "";
+  std::vector<GnmiEncoding> encodings = encodings_;
+  const GnmiResult<GnmiNotification> answer = try_each(encodings, [&](GnmiEncoding encoding) {
+    return target_.get({model.identity_target, model.identity_origin, encoding, config_scope_.old_fields},
+                       model.identity_path, {patience_.timeout, patience_.stop, true});
+  });
+  if (!answer && !may_be_wording(answer.error()) && answer.error().code != GnmiError::Code::kPermissionDenied)
+    return std::unexpected(answer.error());
+  if (!answer || answer->updates.size() != 1) return "";
+  const Json value = Json::parse(answer->updates.front().value, nullptr, false);
+  if (value.is_discarded()) return "";
+  const Json leaves = value.flatten();
+  if (leaves.size() != 1 || leaves.front().is_null()) return "";
+  return leaves.front().is_string() ? leaves.front().get<std::string>() : leaves.front().dump();
 }
 
 GnmiScope DeviceReader::scope_of_sets() const {

@@ -39,6 +39,8 @@ class DeviceReader {
   // Reads something, and ignores the answer. If Sets then fail, DeviceLogin can tell a lock, which lets this
   // pass, from a wrong password.
   void try_login() { std::ignore = target_.get(config_scope_, codec_.connections_branch(), patience_); }
+  // What the device calls itself. Empty text if it does not say. It fails if asking again may help.
+  GnmiResult<std::string> identity();
   // Through a subscription of its own. The first call tries each encoding, mode and path until one works.
   GnmiResult<FirstValues> first_values();
   // These two need that to have succeeded once.

@@ -36,6 +36,11 @@ void read_model(const TomlValue& table, OcsModel& model) {
     model.state_target.clear();
     model.state_origin = model.origin;
   }
+  // So is an identity elsewhere than SONiC has it, unless its target is given too.
+  if (table["identity_path"].present()) {
+    model.identity_target.clear();
+    model.identity_origin = model.origin;
+  }
   OcsModel::keys(model,
                  [&](std::string_view key, std::string& field, std::string_view) { table[key].read(field); });
   OcsModel::keys(model, [&](std::string_view key, const std::string& field, std::string_view needed) {

@@ -12,6 +12,7 @@
 #include "drivers/gnmi/set_wording.h"
 #include "drivers/gnmi/state_audit.h"
 #include "protocol/generation.h"
+#include "protocol/switch_control.h"
 #include "runtime/system/clock.h"
 
 namespace heliostat {
@@ -96,6 +97,17 @@ class GnmiDriver final : public SwitchDriver {
     return next_poll_ = std::min(next_poll_, now < late_at ? late_at : kNever);
   }
 
+  [[nodiscard]] std::optional<std::uint64_t> identity() const override {
+    const Lock lock(mutex_);
+    return identity_;
+  }
+
+  void set_twin(std::optional<DeviceId> twin) override {
+    const Lock lock(mutex_);
+    twin_ = twin;
+    if (const Result<> alone = check_twin(lock); !alone) end_contact(alone.error());
+  }
+
  private:
   using Lock = std::unique_lock<std::mutex>;
 
@@ -111,6 +123,10 @@ class GnmiDriver final : public SwitchDriver {
     Lock lock(mutex_);
     if (!keeper_wakes_.wait(lock, stop, [&] { return authority_ != Authority(); })) return;
     if (stops_->left_by_predecessor(device_.address, authority_)) claim_.inherit(clock_now());
+    if (stops_->predecessor_died_idle(device_.address, authority_)) {
+      claim_.inherit(clock_now());
+      claim_.note_set(clock_now(), clock_now() + device_.timeout);
+    }
     for (Duration backoff = kRetryPause; !stop.stop_requested();) {
       const Time began = clock_now();
       contact_ = {};
@@ -139,13 +155,30 @@ class GnmiDriver final : public SwitchDriver {
     DeviceReader reader(**second, *codec_, device_, contact_.get_token(),
                         offered.value_or(GnmiCapabilities()));
     if (offered && !device_.username.empty()) reader.try_login();
-    if (holds(claim(**target, reader.scope_of_sets()))) {
-      holds(hold_session(**target, reader));
+    if (holds(identify(reader)) && holds(claim(**target, reader.scope_of_sets()))) {
+      // The first try is left out while the login is in doubt.
+      if (identity() != DeviceIdentity::kUnread || holds(identify(reader)))
+        holds(hold_session(**target, reader));
       Lock lock(mutex_);
       keeper_wakes_.wait(lock, [&] { return sets_unfinished_ == 0; });
       ++contacts_;
     }
     return offered || offered.error().code != GnmiError::Code::kUnavailable;
+  }
+
+  Result<> identify(DeviceReader& reader) {
+    const GnmiResult<std::string> name = reader.identity();
+    const Lock lock(mutex_);
+    identity_ = name ? std::hash<std::string>()(*name) | 1U : DeviceIdentity::kUnread;
+    if (name && name->empty()) identity_.reset();
+    return check_twin(lock);
+  }
+
+  Result<> check_twin(const Lock& /*held*/) const {
+    if (!twin_ || !identity_) return {};
+    return failed(
+        "it has the same identity as device {}; correct an address in devices.toml, and restart both agents",
+        *twin_);
   }
 
   Result<> claim(GnmiTarget& target, const GnmiScope& scope) {
@@ -205,6 +238,7 @@ class GnmiDriver final : public SwitchDriver {
         HELIO_TRY(reader.first_config(claim_.last_set_at() + settings_.patience));
     const std::unique_ptr<Feed> feed = HELIO_TRY(open_feed(target, reader, config));
     const std::jthread prober([&] { keep_probing(target); });
+    const std::jthread checker([&] { keep_checking_claim(target); });
     holds(watch(reader));
     holds(Result<>(failed("stopped")));
     return {};
@@ -276,6 +310,7 @@ class GnmiDriver final : public SwitchDriver {
     const bool moves = !changes.empty();
     session_->set_sent(now);
     if (moves) claim_.note_set(now, now);
+    if (moves) stops_->set_idle(device_.address, authority_, false);
     sets_unfinished_ += 2;  // Its start and its answer, in either order.
     starting_set_ = true;
     const GnmiPatience patience{device_.timeout * kTimeoutsForLateSet,
@@ -304,6 +339,7 @@ class GnmiDriver final : public SwitchDriver {
     if (!done && moves) take_failure(now, contents, done.error());
     if (!done && is_outranked(done.error())) end_contact(failed("{}", explain(done.error())).error());
     if (session_) session_->set_done(now);
+    if (!done) note_if_idle();
     follow_up(lock);
     finish_set();
   }
@@ -317,6 +353,13 @@ class GnmiDriver final : public SwitchDriver {
       note(fmt::format("the device at {} refuses to change {}: {}", device_.address,
                        device_.numbering.describe({*src}), explain(error)));
     keeper_wakes_.notify_one();
+  }
+
+  // Not after each Set that succeeds, as the next may follow within microseconds.
+  void note_if_idle() {
+    if (session_ && session_->set_sent_at() == kNever && session_->rests_until() == kLongAgo &&
+        claim_.at_rest(clock_now()))
+      stops_->set_idle(device_.address, authority_, true);
   }
 
   void finish_set() {
@@ -348,6 +391,25 @@ class GnmiDriver final : public SwitchDriver {
       if (!session_) return;
       take_probe(clock_now() - sent_at, heard_at_ >= sent_at, answer);
       unlocked(lock, wake_);
+    }
+  }
+
+  // Whoever claims the device waits for its timeout before it moves a circuit. By then ours must have
+  // stopped.
+  void keep_checking_claim(GnmiTarget& target) {
+    while (pause(contact_.get_token(), std::clamp(device_.timeout / 3, kRetryPause, kProbePeriod))) {
+      Lock lock(mutex_);
+      const ElectionId id = rank(claimed_, contacts_);
+      if (!claim_.arbitrates() || !claim_.holds(id)) continue;
+      GnmiSet check = DeviceClaim::check();
+      check.scope = wording_.scope();
+      check.election = id;
+      GnmiResult<GnmiTime> answer;
+      unlocked(lock, [&] { answer = target.set(check, {device_.timeout, contact_.get_token(), true}); });
+      // A later id of our own outranks it too.
+      if (answer || !is_outranked(answer.error()) || id != rank(claimed_, contacts_)) continue;
+      claim_.note_answer(id, answer);
+      end_contact(failed("{}", explain(answer.error())).error());
     }
   }
 
@@ -419,6 +481,7 @@ class GnmiDriver final : public SwitchDriver {
 
   Result<> audit(DeviceReader& reader, Lock& lock) {
     session_->end_refusals(clock_now());
+    note_if_idle();
     claim_wanted_ = !claim_.holds(rank(authority_, contacts_));
     if (!HELIO_TRY(audit_.begin_round())) return {};
     GnmiResult<DeviceState> state;
@@ -492,10 +555,12 @@ class GnmiDriver final : public SwitchDriver {
   std::stop_source out_of_time_;
   DeviceClaim claim_{*codec_, device_};  // The keeper's between sessions. The mutex guards it during one.
 
-  std::mutex mutex_;  // Guards all that follows.
+  mutable std::mutex mutex_;  // Guards all that follows.
   std::condition_variable_any keeper_wakes_;
   Authority authority_;
   Authority claimed_;
+  std::optional<std::uint64_t> identity_ = DeviceIdentity::kUnread;
+  std::optional<DeviceId> twin_;
   std::uint32_t contacts_ = 0;
   std::stop_source contact_;  // The keeper replaces it while no other thread of a contact runs.
   std::unique_ptr<OcsSession> session_;

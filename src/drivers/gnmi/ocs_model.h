@@ -31,6 +31,10 @@ struct OcsModel {
   std::string tuning = "tuning";
   std::string tuned = "connected";
   std::string failed = "failed";
+  // A leaf that no other device has the same value in. Empty if there is none.
+  std::string identity_path = "/DEVICE_METADATA/localhost/mac";
+  std::string identity_target = "CONFIG_DB";
+  std::string identity_origin;
 
   // The same leaves in the YANG model.
   static constexpr const char* kYangStatusPath =
@@ -57,6 +61,9 @@ struct OcsModel {
     key("tuning", self.tuning, "");
     key("tuned", self.tuned, "");
     key("failed", self.failed, "");
+    key("identity_path", self.identity_path, "");
+    key("identity_target", self.identity_target, "");
+    key("identity_origin", self.identity_origin, "");
   }
 };
 

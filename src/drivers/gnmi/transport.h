@@ -84,6 +84,7 @@ struct GnmiScope {
 struct GnmiPatience {
   std::chrono::nanoseconds timeout = std::chrono::nanoseconds::max();
   std::stop_token stop;
+  bool optional = false;  // The call may well be refused, and is not worth a failed login.
 };
 
 // To every value at or below the paths, and then to their changes.

@@ -18,6 +18,10 @@ constexpr int kGapsPerLongRead = 3;
 constexpr Duration kTimeToEarnCounter = 2ms;
 // A ToR that has had no rules for so long gives up its circuits, which carry nothing meanwhile.
 constexpr Duration kLongestWithoutCounters = 60s;
+// Between readings of an uplink's count of bad packets, and for how long the shorter gap holds.
+constexpr Duration kBadCountGap = 50ms;
+constexpr Duration kCloseWatchGap = 2ms;
+constexpr Duration kCloseWatch = 500ms;
 
 class LinuxDriver final : public TorDriver {
  public:
@@ -88,13 +92,20 @@ class LinuxDriver final : public TorDriver {
     return std::min(counters_due(), queues_due_);
   }
 
-  // A count that has fallen is that of a new interface.
+  // A count that has fallen is that of a new interface. One that has lately risen is read often, so that a
+  // loss on a short circuit can be told from the errors of its start.
   std::vector<BadPackets> take_bad_packets() override {
     std::vector<BadPackets> found;
+    const Time now = clock_();
     for (const SpineId spine : fabric_.spines(SpineKind::kDemandAware)) {
-      const std::uint64_t count = steering_.links().uplink(uplink_of(spine)).bad_packets;
-      const std::uint64_t before = std::exchange(bad_packets_[uplink_of(spine)], count);
-      if (count > before) found.push_back({spine, self_, count - before});
+      BadCount& bad = bad_counts_[uplink_of(spine)];
+      if (now < bad.read_at + (now < bad.rose_at + kCloseWatch ? kCloseWatchGap : kBadCountGap)) continue;
+      const std::optional<std::uint64_t> count =
+          read_bad_packets(route_, steering_.links().uplink(uplink_of(spine)).index);
+      const BadCount before = std::exchange(bad, {count.value_or(UINT64_MAX), now, bad.rose_at});
+      if (!count || *count <= before.count) continue;
+      bad.rose_at = now;
+      found.push_back({spine, self_, *count - before.count, before.read_at});
     }
     return found;
   }
@@ -140,6 +151,11 @@ class LinuxDriver final : public TorDriver {
   }
 
  private:
+  struct BadCount {
+    std::uint64_t count = UINT64_MAX;
+    Time read_at = kLongAgo;
+    Time rose_at = kLongAgo;
+  };
   struct Stopping {
     QueueState queue;  // As it has been since `grace` began.
     std::shared_future<void> grace;
@@ -253,9 +269,8 @@ class LinuxDriver final : public TorDriver {
   Netlink route_;
   std::function<Time()> clock_;
   std::function<std::shared_future<void>()> grace_period_;
-  std::vector<std::optional<Stopping>> drains_;  // By uplink.
-  std::vector<std::uint64_t> bad_packets_ =
-      std::vector(drains_.size(), UINT64_MAX);  // Likewise, as last taken.
+  std::vector<std::optional<Stopping>> drains_;       // By uplink.
+  std::vector<BadCount> bad_counts_{drains_.size()};  // Likewise.
   Time read_at_;
   Duration read_gap_{};
   CounterSteps steps_;

@@ -64,15 +64,6 @@ std::optional<bool> ipv6_setting(const nlmsghdr& link, std::size_t index) {
   return value != 0;
 }
 
-// The count of all errors would also have packets that were only too long, or found the card busy.
-std::uint64_t checksum_errors(const nlmsghdr& link) {
-  rtnl_link_stats64 counts{};
-  if (const nlattr* found = find_attribute(link, sizeof(ifinfomsg), IFLA_STATS64))
-    std::memcpy(&counts, mnl_attr_get_payload(found),
-                std::min<std::size_t>(sizeof(counts), mnl_attr_get_payload_len(found)));
-  return counts.rx_crc_errors;
-}
-
 // An interface filters by its own rp_filter or by that of "all", whichever is higher.
 struct FamilySettings {
   bool rp_filter = false;
@@ -271,8 +262,7 @@ Result<LinkStates> read_links(Netlink& route) {
                           .master = number_in(find_attribute(message, sizeof(ifinfomsg), IFLA_MASTER)),
                           .lower = lower_link(message),
                           .kind = kind_of_link(message),
-                          .name = mnl_attr_get_str(name),
-                          .bad_packets = checksum_errors(message)};
+                          .name = mnl_attr_get_str(name)};
     links[state.name] = state;
     for_each_attribute(find_attribute(message, sizeof(ifinfomsg), IFLA_PROP_LIST), [&](const nlattr* other) {
       if (mnl_attr_get_type(other) == IFLA_ALT_IFNAME) links[text_in(other)] = state;
@@ -280,6 +270,24 @@ Result<LinkStates> read_links(Netlink& route) {
   }));
   HELIO_TRY(read_ip_settings(route, links));
   return links;
+}
+
+// The count of all errors would also have packets that were only too long, or found the card busy.
+std::optional<std::uint64_t> read_bad_packets(Netlink& route, unsigned interface) {
+  struct Request {
+    nlmsghdr header{sizeof(Request), RTM_GETSTATS, NLM_F_REQUEST | NLM_F_ACK};
+    if_stats_msg filter{};
+  };
+  const Request request{
+      .filter = {.ifindex = interface, .filter_mask = IFLA_STATS_FILTER_BIT(IFLA_STATS_LINK_64)}};
+  std::optional<std::uint64_t> count;
+  std::ignore = route.dump(request.header, [&](const nlmsghdr& message) {
+    const std::string bytes = bytes_in(find_attribute(message, sizeof(if_stats_msg), IFLA_STATS_LINK_64));
+    rtnl_link_stats64 counts{};
+    std::memcpy(&counts, bytes.data(), std::min(sizeof(counts), bytes.size()));
+    if (!bytes.empty()) count = counts.rx_crc_errors;
+  });
+  return count;
 }
 
 const LinkState* find_link(const LinkStates& links, unsigned index) {

@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <set>
 #include <span>
 #include <vector>
@@ -70,15 +71,16 @@ struct LinkState {
   bool forwards_ipv4 = false;
   bool forwards_ipv6 = false;
   bool ethernet = false;
-  unsigned master = 0;            // The index of the bond or bridge that it is a port of.
-  unsigned lower = 0;             // The index of the interface that it sends through, as a VLAN does.
-  std::string kind;               // Such as "bridge". A card has none.
-  std::string name;               // Its first, which is the one that rules must use.
-  std::uint64_t bad_packets = 0;  // All that it has received with a wrong checksum.
+  unsigned master = 0;  // The index of the bond or bridge that it is a port of.
+  unsigned lower = 0;   // The index of the interface that it sends through, as a VLAN does.
+  std::string kind;     // Such as "bridge". A card has none.
+  std::string name;     // Its first, which is the one that rules must use.
 };
 using LinkStates = std::map<std::string, LinkState>;  // By each of its names.
 // `route` is on NETLINK_ROUTE.
 Result<LinkStates> read_links(Netlink& route);
+// All that the interface has received with a wrong checksum. Empty if there is no such interface.
+std::optional<std::uint64_t> read_bad_packets(Netlink& route, unsigned interface);
 // Null if there is none.
 const LinkState* find_link(const LinkStates& links, unsigned index);
 

@@ -231,19 +231,44 @@ std::vector<std::uint32_t> Steering::uplinks_to(TorId dst) const {
   return found;
 }
 
+// Where a pair's circuits have unlike limits, those that take the most of a family get what the others
+// refuse.
+Steering::Shares Steering::share_out(TorId dst) const {
+  const std::vector<std::uint32_t> uplinks = uplinks_to(dst);
+  if (uplinks.size() == 1) return {{kAllFlows, uplinks.front()}};
+  Shares shares;
+  const auto spread = [&](std::uint32_t first, const std::vector<std::uint32_t>& over) {
+    for (std::uint32_t bucket = 0; bucket < kFlowBuckets && !over.empty(); ++bucket)
+      shares[first + bucket] = over[bucket % over.size()];
+  };
+  spread(0, uplinks);
+  for (const bool six : {false, true}) {
+    const auto largest = [&](std::uint32_t uplink) {
+      const Intake limit = limits_[uplink].value_or(Intake::nothing());
+      return (six ? limit.ipv6 : limit.ipv4) ? limit.mtu : 0;
+    };
+    std::vector<std::uint32_t> best = uplinks;
+    std::erase_if(best, [&](std::uint32_t uplink) {
+      return std::ranges::any_of(uplinks,
+                                 [&](std::uint32_t other) { return largest(other) > largest(uplink); });
+    });
+    if (best.size() < uplinks.size()) spread(kFirstRefusedBucket + (six ? kFlowBuckets : 0), best);
+  }
+  return shares;
+}
+
 void Steering::steer(TorId dst) {
   if (dst == kNoTor) return;
-  const std::vector<std::uint32_t> wanted = uplinks_to(dst);
-  const std::vector<std::uint32_t> before = std::exchange(steered_[dst], wanted);
-  const auto share = [](const std::vector<std::uint32_t>& uplinks, std::uint32_t bucket) {
-    const bool used = bucket == kAllFlows ? uplinks.size() == 1 : uplinks.size() > 1;
-    return used ? std::optional(uplinks[bucket % uplinks.size()]) : std::nullopt;
+  const Shares before = std::exchange(steered_[dst], share_out(dst));
+  const Shares& wanted = steered_[dst];
+  const auto has = [](const Shares& shares, const auto& share) {
+    return shares.contains(share.first) && shares.at(share.first) == share.second;
   };
-  for (std::uint32_t bucket = 0; bucket <= kAllFlows; ++bucket) {
-    const std::optional<std::uint32_t> from = share(before, bucket);
-    const std::optional<std::uint32_t> to = share(wanted, bucket);
-    if (from && from != to) table_.remove(kCircuitsMap, circuit_element(dst, bucket, *from));
-    if (to && from != to) table_.add(kCircuitsMap, circuit_element(dst, bucket, *to));
+  for (const auto& share : before) {
+    if (!has(wanted, share)) table_.remove(kCircuitsMap, circuit_element(dst, share.first, share.second));
+  }
+  for (const auto& share : wanted) {
+    if (!has(before, share)) table_.add(kCircuitsMap, circuit_element(dst, share.first, share.second));
   }
 }
 

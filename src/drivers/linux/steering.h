@@ -76,6 +76,7 @@ class Steering {
     Time written_end = kLongAgo;  // No lease that the kernel was given ends later.
     std::int64_t slots_end = 0;   // The kernel has the lease's slots before this one.
   };
+  using Shares = std::map<std::uint32_t, std::uint32_t>;  // The uplink of each bucket that has one.
   struct Counter {
     ByteCounter bytes;
     Time changed_at = kLongAgo;
@@ -95,6 +96,7 @@ class Steering {
   void check(const Result<>& outcome);
   // Those that work.
   [[nodiscard]] std::vector<std::uint32_t> uplinks_to(TorId dst) const;
+  [[nodiscard]] Shares share_out(TorId dst) const;
   Result<> limit();
   void steer(TorId dst);
   void change_loan(std::uint32_t uplink, const Loan& loan);
@@ -121,10 +123,10 @@ class Steering {
   Time loaded_at_;
   Time reload_at_ = kNever;
   std::vector<Uplink> uplinks_;
-  std::vector<std::optional<Intake>> limits_;            // As the kernel has them.
-  std::map<TorId, std::vector<std::uint32_t>> steered_;  // As the kernel has it.
-  std::vector<Loan> loans_;                              // Likewise.
-  IdVector<TorId, Counter> counters_;                    // The last is the shared one.
+  std::vector<std::optional<Intake>> limits_;  // As the kernel has them.
+  std::map<TorId, Shares> steered_;            // As the kernel has it.
+  std::vector<Loan> loans_;                    // Likewise.
+  IdVector<TorId, Counter> counters_;          // The last is the shared one.
   std::uint64_t reads_ = 0;
 
   std::vector<std::string> notes_;

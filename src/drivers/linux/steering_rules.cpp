@@ -198,7 +198,7 @@ std::string fixed_rules(const RealTors& tors, TorId self, const TorLinks& links,
   std::string uplinks;
   for (std::size_t uplink = 0; uplink < tors[self].circuit_interfaces.size(); ++uplink) {
     text += fmt::format("chain {} {{ }}\n", uplink_chain(uplink));
-    uplinks += fmt::format("{} : goto {}, ", uplink, uplink_chain(uplink));
+    uplinks += fmt::format("{} : jump {}, ", uplink, uplink_chain(uplink));
   }
   std::string ports;
   for (const auto& [host, port] : tors[self].cluster_endpoints) {
@@ -239,7 +239,7 @@ void load_date(NftMessage& rule, std::uint64_t set_bits) {
   load_meta(rule, NFT_META_TIME_NS, kDateRegister, ~set_bits, set_bits);
 }
 
-// Goes to the chain of the uplink, if any, that has the packet's bucket of flows to its ToR.
+// Calls the chain of the uplink, if any, that has the packet's bucket of flows to its ToR.
 void choose_uplink(NftMessage& rule, std::uint32_t first, std::uint32_t buckets) {
   load_date(rule, kAnyDate);
   put_step(rule, "hash",
@@ -284,6 +284,9 @@ void add_rules_by_tor(NftTable& table, const IpFamily& family, bool relay, Count
   });
   add("divert", [](NftMessage& rule) { choose_uplink(rule, kAllFlows, 1); });
   add("divert", [](NftMessage& rule) { choose_uplink(rule, 0, kFlowBuckets); });
+  add("divert", [&](NftMessage& rule) {
+    choose_uplink(rule, kFirstRefusedBucket + (family.six ? kFlowBuckets : 0), kFlowBuckets);
+  });
   if (!relay) return;
   add("returned", [](NftMessage& rule) { count_in(rule, kNumberRegister, kReturnedSet); });
   add("borrow", [](NftMessage& rule) {

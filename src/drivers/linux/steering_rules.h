@@ -24,6 +24,8 @@ inline constexpr std::uint32_t kFlowBuckets = 64;
 inline constexpr std::uint32_t kAllFlows = kFlowBuckets;
 // From here on, buckets are of flows that take another pair's circuit.
 inline constexpr std::uint32_t kFirstLentBucket = kAllFlows + 1;
+// From here on, of the packets that their flow's circuit refuses: those of IPv4, and then those of IPv6.
+inline constexpr std::uint32_t kFirstRefusedBucket = kFirstLentBucket + kFlowBuckets;
 using FlowBuckets = std::bitset<kFlowBuckets>;
 
 // The flows that an uplink carries for `relay` to send on to `dst`.
@@ -58,7 +60,8 @@ NftTable::Element circuit_element(TorId dst, std::uint32_t bucket, std::uint32_t
 // `slot` is a Unix time divided by kLeaseSlot.
 NftTable::Element lease_element(std::int64_t slot, std::uint32_t uplink, Duration timeout);
 
-// From the next commit on, the uplink carries only such packets. The others stay on their static interface.
+// From the next commit on, the uplink carries only such packets. The others take another of their pair's
+// circuits, or stay on their static interface.
 void limit_uplink(NftTable& table, const RealTor& tor, const TorLinks& links, std::uint32_t uplink,
                   Intake limit);
 

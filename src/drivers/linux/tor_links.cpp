@@ -91,7 +91,7 @@ Intake TorLinks::judge(const RealTor& tor, const Link& link) {
                         !limited(forwards_ipv4_ && !state.forwards_ipv4, has_ipv4, "does not forward IPv4"),
                 .ipv6 = !limited(!state.ipv6, has_ipv6, "has IPv6 off") &&
                         !limited(forwards_ipv6_ && !state.forwards_ipv6, has_ipv6, "does not forward IPv6")};
-  intake.narrow = narrow;
+  intake.narrow = narrow || (has_ipv6 && !intake.ipv6);
   intake.transit =
       tor.relay &&
       !limited(intake.ipv4 && !state.forwards_ipv4, true, "relays nothing, as it does not forward IPv4") &&

@@ -78,7 +78,7 @@ class OutsideDriver final : public TorDriver {
   }
 
   Time advance(Time now, Outbox& out) override {
-    now_ = now;
+    read_before_ = std::exchange(now_, now);
     record_agent(out);
     if (std::exchange(asked_, false) && agent_clock_) grant_leases(*agent_clock_);
     socket_.flush();
@@ -243,13 +243,15 @@ class OutsideDriver final : public TorDriver {
       if (agent_clock_ && pair.bytes > 0)
         steps_.count(TorId(pair.dst), Bytes(std::min<std::uint64_t>(pair.bytes, kMaxRunBytes.value)));
     }
+    const auto span = std::min<Duration>(std::chrono::microseconds(demand.clock_us - before), 24h);
     for (const auto [port, count] : demand.bad_packets) {
       if (port >= ports_.size()) return bad_input("there is no port {}", port);
-      bad_packets_.push_back({SpineId(fabric_.first_spine(SpineKind::kDemandAware) + port), self_, count});
+      bad_packets_.push_back(
+          {SpineId(fabric_.first_spine(SpineKind::kDemandAware) + port), self_, count, read_before_ - span});
     }
     agent_clock_ = demand.clock_us;
     asked_ = true;
-    steps_.end_read(now_, std::min<Duration>(std::chrono::microseconds(demand.clock_us - before), 24h));
+    steps_.end_read(now_, span);
     queued_ = Bytes(std::min<std::uint64_t>(demand.queued_bytes, fabric_.buffer.value));
     dropped_.value += demand.dropped_bytes;
     return {};
@@ -281,6 +283,7 @@ class OutsideDriver final : public TorDriver {
   std::uint64_t last_circuit_;
   bool had_agent_;  // In this boot or an earlier one.
   Time now_ = kLongAgo;
+  Time read_before_ = kLongAgo;  // What is read from the agent now was sent after this.
   Time heard_at_ = kLongAgo;
   bool greeted_ = false;
   std::optional<std::uint64_t> agent_clock_;  // In its last Demand.

@@ -7,6 +7,7 @@
 #include <list>
 #include <map>
 #include <mutex>
+#include <random>
 #include <thread>
 
 #include "base/work_list.h"
@@ -32,6 +33,14 @@ Time steady_now() { return Time(std::chrono::steady_clock::now().time_since_epoc
 
 std::unexpected<GnmiError> unimplemented(std::string message) {
   return std::unexpected(GnmiError{GnmiError::Code::kUnimplemented, std::move(message)});
+}
+
+// As JSON. It does not come from the seed, which many devices share.
+std::string made_up_address() {
+  std::random_device random;
+  std::string text = "\"02";
+  for (int byte = 1; byte < 6; ++byte) text += fmt::format(":{:02x}", random() % 256);
+  return text + '"';
 }
 
 struct Subscriber {
@@ -103,6 +112,8 @@ class GnmiDevice final : public GnmiTarget {
 
   GnmiResult<GnmiNotification> get(const GnmiScope& scope, const std::string& path,
                                    const GnmiPatience& /*patience*/) override {
+    if (scope.target == model_.identity_target && path == model_.identity_path)
+      return GnmiNotification{.time = stamp(), .updates = {{path, identity_}}};
     const GnmiResult<StateView> view = StateView::of(scope, {path}, false, names_);
     const std::scoped_lock lock(mutex_);
     if (!view && !check_model_scope(scope)) return std::unexpected(view.error());
@@ -380,6 +391,7 @@ class GnmiDevice final : public GnmiTarget {
   }
 
   const OcsModel model_;
+  const std::string identity_ = made_up_address();
   const PortNames names_;
   const Habits habits_;
   const bool one_command_;

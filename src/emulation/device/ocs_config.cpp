@@ -54,6 +54,9 @@ GnmiResult<> OcsConfig::admit(const GnmiSet& set) {
     return std::unexpected(
         GnmiError{GnmiError::Code::kPermissionDenied, "a higher election_id has been seen"});
   master_ = set.election;
+  // SONiC looks for a path's module before it waits for its turn to write.
+  if (set.deletes.size() == 1 && !without_modules(set.deletes.front()).starts_with("/sonic-ocs"))
+    return no_such_path(set.deletes.front());
   return check_model_scope(set.scope);
 }
 

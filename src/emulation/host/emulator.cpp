@@ -35,7 +35,7 @@ void Emulator::receive(Time now, NodeId from, Message message, Outbox& out) {
                    if (!is_spine(from) || !links_.admit(now, spine, frames) || frames.traffic.empty()) return;
                    for (const CircuitFrame& frame : frames.traffic.circuit_frames) {
                      if (frame.bad_packets > 0)
-                       channel_.bad_packets.put({spine, frame.dst, frame.bad_packets});
+                       channel_.bad_packets.put({spine, frame.dst, frame.bad_packets, now - frame.span});
                    }
                    plane_.arrive(now, spine, std::move(frames.traffic), out);
                  },

@@ -17,6 +17,8 @@ class ReportedLight final : public SwitchDriver, public Light {
 
   void apply(Time now, Authority authority, std::span<const PortSetting> batch) override;
   Time poll(Time now, DeviceNews& news) override;
+  [[nodiscard]] std::optional<std::uint64_t> identity() const override { return driver_->identity(); }
+  void set_twin(std::optional<DeviceId> twin) override { driver_->set_twin(twin); }
 
   [[nodiscard]] bool carried(TorId src, TorId dst, Time since) const override {
     return matching_.dst_of(src) == dst && lit_at_[src] <= since;

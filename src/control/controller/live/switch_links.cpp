@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "control/controller/live/device_twins.h"
 #include "control/controller/live/stage_order.h"
 #include "protocol/generation.h"
 
@@ -47,6 +48,7 @@ void SwitchLinks::take(Time now, SpineId spine, const SwitchStatus& status) {
   link.broken = false;
   if (status.serving) link.served = status.boot;
   verify(spine, link);
+  if (before.identities != status.identities || (before.sequence == 0 && !twins_.empty())) update_twins();
   update_usable(now, spine);
   if (before.failed != status.failed || before.deaf != status.deaf ||
       before.lost_devices != status.lost_devices || before.unrouted != status.unrouted)
@@ -93,6 +95,14 @@ void SwitchLinks::verify(SpineId spine, Link& link) {
 
 bool SwitchLinks::believable(Epoch epoch) const {
   return epoch <= state_.facts().epoch || epoch.value - state_.facts().epoch.value <= kMostLostEpochs;
+}
+
+void SwitchLinks::update_twins() {
+  std::vector<SpineId> spines;
+  std::ranges::copy(state_.wiring().spines(), std::back_inserter(spines));
+  twins_ = find_twins(cabling_, spines, [&](SpineId spine) {
+    return links_[spine].status.sequence == 0 ? nullptr : &links_[spine].status;
+  });
 }
 
 void SwitchLinks::pass_on_news(Time now, SpineId spine, const SwitchStatus& before,
@@ -256,6 +266,10 @@ bool SwitchLinks::commandable(SpineId spine) const {
 SwitchCommand SwitchLinks::command_for(SpineId spine) const {
   if (!commandable(spine)) return {.token = token_, .origin = origin_};
   const SpineState& state = state_.spine(spine);
+  std::vector<DeviceIdentity> twinned;
+  for (const DeviceIdentity& each : links_[spine].status.identities) {
+    if (twins_.contains(each.device)) twinned.push_back({each.device, each.hash, twins_.at(each.device)});
+  }
   return {
       .token = token_,
       .boot = state.boot,
@@ -264,7 +278,8 @@ SwitchCommand SwitchLinks::command_for(SpineId spine) const {
       .earlier_lease = state.earlier_lease,
       .origin = origin_,
       .echo = links_[spine].status.sent_at,
-      .earlier_boot = links_[spine].last_proposed == state.boot ? links_[spine].earlier_boot : Incarnation()};
+      .earlier_boot = links_[spine].last_proposed == state.boot ? links_[spine].earlier_boot : Incarnation(),
+      .twinned = std::move(twinned)};
 }
 
 void SwitchLinks::proposed(Time now, const Stage& stage, Outbox& out) {

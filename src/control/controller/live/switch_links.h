@@ -58,7 +58,7 @@ class SwitchLinks {
   [[nodiscard]] bool carries(const Circuit& circuit) const {
     return lit(circuit) && !std::ranges::binary_search(links_[circuit.spine].status.unusable, circuit.src);
   }
-  // The ToRs whose circuits there take only smaller packets than their always-on network does. Sorted.
+  // The ToRs whose circuits there take only some of the packets that their always-on network does. Sorted.
   [[nodiscard]] std::span<const TorId> narrow_ends(SpineId spine) const {
     return links_[spine].status.narrow;
   }
@@ -125,6 +125,7 @@ class SwitchLinks {
 
   void verify(SpineId spine, Link& link);
   [[nodiscard]] bool believable(Epoch epoch) const;
+  void update_twins();
   void pass_on_news(Time now, SpineId spine, const SwitchStatus& before, const SwitchStatus& status);
   void update_unreached(SpineId spine);
   void set_unreached(SpineId spine, std::vector<TorId> tors);
@@ -157,6 +158,7 @@ class SwitchLinks {
   StallWatch stalls_;
   CutHosts cut_;
   MuteSenders mute_;
+  std::map<DeviceId, DeviceId> twins_;
   Time survey_deadline_;
   Time ends_due_ = kLongAgo;
   Time hosts_due_ = kLongAgo;

@@ -225,7 +225,8 @@ void Executor::list_blocked(Time now, bool of_drains, BlockedChanges& blocked) c
     for (const Change& change : open_at(ports_only_in(withheld_, behind_jobs_))) {
       blocked.add(change, [&] {
         return fmt::format("an earlier step's circuit from ToR {} to ToR {} on spine {} {}", dark.src,
-                           dark.dst, dark.spine, gate_.is_only_narrow(dark) ? "has a small MTU" : "is dark");
+                           dark.dst, dark.spine,
+                           gate_.is_only_narrow(dark) ? "has a small MTU or no IPv6" : "is dark");
       });
     }
   }

@@ -98,8 +98,9 @@ std::optional<Circuit> RemovalGate::narrower_successor(const Change& change, std
 std::string RemovalGate::awaited_of(const Circuit& obstacle) const {
   if (!is_only_narrow(obstacle))
     return fmt::format("spine {} has lit those of the steps before it", obstacle.spine);
-  return fmt::format("the circuit from ToR {} to ToR {} on spine {} has the MTU of the one that it replaces",
-                     obstacle.src, obstacle.dst, obstacle.spine);
+  return fmt::format(
+      "the circuit from ToR {} to ToR {} on spine {} has the MTU and IPv6 of the one that it replaces",
+      obstacle.src, obstacle.dst, obstacle.spine);
 }
 
 bool RemovalGate::note(Time now, Obstacle& obstacle, std::optional<Circuit> found) const {

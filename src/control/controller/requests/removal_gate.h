@@ -10,7 +10,7 @@ namespace heliostat {
 inline constexpr Duration kBlockedAfter = 1s;
 
 // Keeps the rule that a step removes a circuit only while the circuits of the steps before it are lit.
-// Nor does a circuit with a small MTU replace a better one of its pair.
+// Nor does a circuit with a small MTU, or with no IPv6, replace a better one of its pair.
 //
 // It is asked twice: before a step starts, and from then on for each of its intents that still waits, as the
 // planner may hold one back for the sake of traffic without limit. Its verdicts rest only on the intents and
