@@ -36,7 +36,7 @@ With periods five times as long, on twice the machines, the same layout had kept
 | A frame that the old gateway had held up drew the switch back | Frames carry the number of the host's last move |
 | A handover was given up after 250 ms, though its answer was only queued | It lasts while the old way delivers, up to 1 s |
 
-**Cost.** If the other gateways answer over 62 to 125 ms late, a silent one is left up to 750 ms later. Hosts still avoid the silent links after `quiet_after_ms`.
+**Cost.** If the other gateways answer over 62 to 125 ms late, a silent one was left up to 750 ms later. That is [bug 3154](3154-a-silent-gateway-was-left-late.md). Hosts still avoid the silent links after `quiet_after_ms`.
 
 **Tests.** `test_crowded_start.py` passes unchanged, and its case was seen to fail first. `GatewayChoice.StopsMovingWhenEveryGatewayIsSlow` has its limit of five moves again. Its other gateways are now slow too: a host must leave for a prompt one each time.
 That test, `CrowdingTest.*` and `GatewayTest.FramesThatWereHeldUpInTheOldGatewayDoNotDrawTheSwitchBack` were not run on the old code.

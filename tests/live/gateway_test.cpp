@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "live/live_fixture.h"
 #include "runtime/net/gateway_choice.h"
 
@@ -119,6 +121,45 @@ TEST(GatewayChoice, TakesEvenTheSlowestGatewayOnceItsOwnHasBeenSilentForALease) 
   check_times(choice, GatewayChoice::kSilentChecks + GatewayChoice::kMostChecksInDoubt);
   choice.heard(gateway(1), 100);
   EXPECT_EQ(choice.current(), gateway(1));
+}
+
+// The gateway in use falls silent, and another answers the first question after `checks`.
+bool leaves_on_first_answer(GatewayChoice& choice, int checks) {
+  check_times(choice, GatewayChoice::kSilentChecks);
+  const NodeId asked = choice.candidate().value();
+  check_times(choice, checks);
+  choice.heard(asked, checks - 1);
+  return choice.current() == asked;
+}
+
+// Bug 3154.
+TEST(GatewayChoice, LeavesASilentGatewayOnTheFirstAnswerHoweverSlow) {
+  for (int checks = 1; checks < GatewayChoice::kMostChecksInDoubt; ++checks) {
+    GatewayChoice choice = at_home();
+    EXPECT_TRUE(leaves_on_first_answer(choice, checks)) << checks;
+  }
+}
+
+TEST(GatewayChoice, DoesSoAgainOnceOverloadHasPassed) {
+  GatewayChoice choice = at_home();
+  forced_moves_under_overload(choice, false, 2);
+  check_times(choice, 200, choice.current());
+  EXPECT_TRUE(leaves_on_first_answer(choice, 3));
+}
+
+// Bug 3154, what is left of it.
+TEST(GatewayChoice, DoesSoTwiceInARow) {
+  GatewayChoice choice = at_home();
+  ASSERT_TRUE(leaves_on_first_answer(choice, 3));
+  const bool left = leaves_on_first_answer(choice, 3);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(left), "left");
+}
+
+TEST(GatewayChoice, TakesNoAnswerFromBeforeTheSilence) {
+  GatewayChoice choice = at_home();
+  check_times(choice, GatewayChoice::kSilentChecks + 2);
+  choice.heard(gateway(1), 3);
+  EXPECT_EQ(choice.current(), gateway(0));
 }
 
 TEST(GatewayChoice, AsksSeldomWhileGatewaysAreTooBusyToAnswer) {

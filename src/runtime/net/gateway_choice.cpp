@@ -14,14 +14,15 @@ std::optional<NodeId> GatewayChoice::candidate() const {
 }
 
 void GatewayChoice::heard(NodeId gateway, int late_checks) {
-  constexpr int kChecksPerLateCheck = 4;
   const bool has_session = std::exchange(ever_heard_, true);
   if (gateway == home()) home_silent_checks_ = 0;
   if (gateway == current()) return settle_on(current_);
   if (!candidate() && (gateway != home() || home_well_checks_ < kChecksOfProbation)) return;
-  if (candidate() && has_session &&
-      checks_in_doubt_ < std::min(kChecksPerLateCheck * late_checks, kMostChecksInDoubt))
-    return;
+  constexpr int kChecksPerLateCheck = 4;
+  if (candidate() && has_session && !doubt_has_lasted(kChecksPerLateCheck * late_checks)) {
+    if (wary_checks_ > 0 || !doubt_has_lasted(late_checks)) return;
+    wary_checks_ = kWaryChecks;
+  }
   for (std::size_t preference = 0; preference < gateways_; ++preference) {
     if (gateway_of(host_, preference, gateways_) != gateway) continue;
     forced_ = candidate().has_value();
@@ -52,6 +53,7 @@ void GatewayChoice::check() {
   home_well_checks_ =
       home_silent_checks_ < kSilentChecks ? std::min(home_well_checks_ + 1, kChecksOfProbation) : 0;
   if (candidate()) checks_in_doubt_ = std::min(checks_in_doubt_ + 1, kMostChecksInDoubt);
+  if (wary_checks_ > 0) wary_checks_ = candidate() ? kWaryChecks : wary_checks_ - 1;
   if (--checks_left_ > 0) return;
   if (!ever_heard_ && candidate()) trial_ = std::max(trial_, kChecksPerTrialAtStart);
   try_next();

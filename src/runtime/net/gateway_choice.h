@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 
 #include "fabric/layout.h"
@@ -13,15 +14,17 @@ NodeId gateway_of(HostId host, std::size_t preference, std::size_t gateways);
 // only for one that has said that it hears the switch. It returns home once home has said so for a while,
 // which keeps the load even.
 //
-// Under overload every gateway seems silent now and then, and moves add to the load. So a silence counts
-// against a gateway only as far as another does better: one that answers promptly is taken at once, and one
-// that is itself late only when the silence has gone on for several times as long.
+// It takes the first gateway that has heard the switch since the doubt began. But under overload every
+// gateway seems silent now and then, and moves add to the load. So a move to one that answered late makes the
+// host wary, until the doubts have stopped. It still takes a prompt gateway at once, but a late one only when
+// the doubt has lasted several times as long as the answer took.
 class GatewayChoice {
  public:
   // Silence is counted in checks, not in time, so that a host which stalls does not blame its gateway.
   static constexpr int kSilentChecks = 4;
   // After these too, a lease has passed by default. The session is then lost anyway, and any gateway will do.
   static constexpr int kMostChecksInDoubt = 12;
+  static constexpr int kWaryChecks = 128;  // With no doubt in them.
   static constexpr int kChecksPerTrial = 8;
   static constexpr int kMostChecksPerTrial = 512;
   static constexpr int kChecksOfProbation = 16;
@@ -54,6 +57,9 @@ class GatewayChoice {
  private:
   void try_next();
   void settle_on(std::size_t preference);
+  [[nodiscard]] bool doubt_has_lasted(int checks) const {
+    return checks_in_doubt_ >= std::min(checks, kMostChecksInDoubt);
+  }
   [[nodiscard]] bool asked_all() const { return refusals_ + 1 >= gateways_; }
 
   HostId host_;
@@ -63,6 +69,7 @@ class GatewayChoice {
   std::size_t refusals_ = 0;           // Trials of this search whose candidate lacked the switch.
   int checks_left_ = kChecksPerTrial;  // Until the next candidate is tried.
   int checks_in_doubt_ = 0;
+  int wary_checks_ = 0;  // That are left.
   int trial_ = kChecksPerTrial;
   int checks_of_start_ = kChecksAtStart;
   int home_silent_checks_ = 0;
