@@ -13,6 +13,7 @@
  * left to restart.pml, so an election is one step here, and so is a commit. A write's round to the switches is not.
  *
  * A forced generation needs more than half of the switches until that many have once accepted it, and then half.
+ * From then on any switch with a lower token follows it.
  *
  * With EMPTIED one replica loses its disk. It takes any token, but passes on no generation, and gives one up for an earlier one
  * that comes with a log. Its votes in ordinary elections are left to restart.pml.
@@ -198,9 +199,9 @@ inline begin(l) {
 #endif
 
 #ifdef UNLISTED
-#define FOLLOWS_ON(s) (DATE_FITS(s) && !IS_RIVAL(s))
+#define FOLLOWS_ON(s) (DATE_FITS(s) && !IS_RIVAL(s) || HAS(confirmed, branch[writer]))
 #else
-#define FOLLOWS_ON(s) (obeyed[s] == 0 || HAS(heard_of[writer], obeyed[s]))
+#define FOLLOWS_ON(s) (obeyed[s] == 0 || HAS(heard_of[writer], obeyed[s]) || HAS(confirmed, branch[writer]))
 #endif
 
 inline answer(s) {

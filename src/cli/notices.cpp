@@ -2,6 +2,7 @@
 #include <thread>
 
 #include "cli/cluster_option.h"
+#include "deploy/seen_log.h"
 #include "runtime/clients/notice_client.h"
 #include "runtime/clients/operator_client.h"
 #include "runtime/clients/revocation_probe.h"
@@ -16,6 +17,7 @@ class NoticeCommand : public Command {
     const Cluster cluster = HELIO_TRY(cluster_.load());
     NoticeClient client(cluster);
     const NoticeAnswer answer = HELIO_TRY(ask(client));
+    note_seen(cluster.folder, answer.committed);
     if (json_) fmt::print("{}\n", answer.json.dump());
     if (answer.outcome != Outcome::kDone) {
       HELIO_TRY(check_not_revoked(cluster, Permission::kNotify, replicas_of(cluster)));

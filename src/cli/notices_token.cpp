@@ -1,5 +1,6 @@
 #include "cli/cluster_option.h"
 #include "deploy/node_pool.h"
+#include "deploy/seen_log.h"
 #include "deploy/shares.h"
 #include "runtime/clients/operator_client.h"
 #include "runtime/cluster/credentials.h"
@@ -37,7 +38,8 @@ Result<> replace_in_keyring(const Cluster& cluster, const Keyring& keyring) {
   const std::string token = HELIO_TRY(fresh_token());
   const ChangeCredential change{listed != nullptr ? kRotate : kIssue, std::string(kSchedulers),
                                 Credential::kScheduler, HELIO_TRY(public_key_of(token))};
-  if (const OperatorReply reply = HELIO_TRY(call_controller(cluster, change, {}));
+  const CallOptions noting{.on_committed = std::bind_front(note_seen, cluster.folder)};
+  if (const OperatorReply reply = HELIO_TRY(call_controller(cluster, change, noting));
       reply.outcome != Outcome::kDone)
     return failed("the schedulers' token may not have been replaced, so repeat the command: {}", reply.text);
   return save_token(cluster.credentials(), Credential::kScheduler, token);

@@ -8,6 +8,12 @@
 
 namespace heliostat {
 
+OperatorCommand::OperatorCommand() {
+  call_.on_committed = [this](const LogMark& mark) {
+    if (const auto folder = find_cluster_folder(cluster_.path)) note_seen(*folder, mark);
+  };
+}
+
 Usage OperatorCommand::reading(Usage usage) {
   usage.options.push_back(cluster_.option());
   usage.options.push_back(cluster_.token_option());
@@ -55,7 +61,6 @@ Result<> OperatorCommand::change(const Cluster& cluster, Body body, std::string_
 }
 
 Result<> OperatorCommand::present(const OperatorReply& reply, std::string_view done) const {
-  if (const auto folder = find_cluster_folder(cluster_.path)) note_seen(*folder, reply.committed);
   if (json_) fmt::print("{}\n", outcome_json(reply).dump());
   HELIO_TRY(check_outcome(reply));
   if (json_) return {};

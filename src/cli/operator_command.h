@@ -10,6 +10,8 @@ class OperatorCommand : public Command {
  protected:
   using Body = decltype(OperatorRequest::body);
 
+  OperatorCommand();
+
   // Appends --cluster, --token-file and --json.
   Usage reading(Usage usage);
   // Appends --timeout and --request-id too.

@@ -284,6 +284,7 @@ struct ControllerStatus {
   ReplicaSet on_its_machine;                    // As in Record.
   std::vector<std::string> replica_machines;    // Where its cluster file now places each controller.
   bool misfit = false;                          // Its fabric file does not fit the log, as `refusal` says.
+  ReplicaSet revoked;                           // The replicas whose keys it refuses.
   std::uint64_t orders_count = 0;
   // Those after ShowStatus::orders_after, oldest first, for an observer who must miss no brief drain or
   // setting.
@@ -332,6 +333,8 @@ struct PairFacts {
 struct LogMark {
   LogId log;
   LogPosition position;
+
+  friend bool operator==(const LogMark&, const LogMark&) = default;
 };
 
 struct OperatorReply {

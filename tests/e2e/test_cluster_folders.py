@@ -3,10 +3,11 @@
 import re
 import shutil
 import subprocess
+import time
 
 import pytest
-from live_support import SMALL_FABRIC
-from operator_support import delete_memos
+from live_support import SMALL_FABRIC, wait_until
+from operator_support import connect, delete_memos, schedule
 
 
 class OldDataCloned(AssertionError):
@@ -105,3 +106,27 @@ def test_up_asks_for_a_resume_though_a_first_voter_no_longer_starts(heliostat, l
     assert "left running" in advice and "force-resume 2" in advice
     heliostat(*re.search(r"`heliostat (replica force-resume[^`]*)`", advice)[1].split())
     heliostat("cluster", "wait")
+
+
+@pytest.mark.parametrize("request_made", ["interrupted", "notices"])
+def test_a_clone_refuses_data_that_lacks_any_request_of_its_folder(heliostat, binary, local, tmp_path, request_made):
+    (tmp_path / "n.csv").write_text("start_us,src,dst,bytes,duration_us\n600000000,0,1,1200000000,100000\n")
+    (tmp_path / "s.jsonl").write_text(schedule(connect(6, [0, 1])))
+    heliostat("down")
+    shutil.copytree(local / "data", tmp_path / "gathered/data")
+    heliostat("up")
+    if request_made == "notices":
+        heliostat("notices", "send", "n.csv", "--job", "train")
+        heliostat("status")
+    else:
+        for note in local.glob("founding/seen-*"):
+            note.unlink()
+        with subprocess.Popen([binary, "schedule", "apply", "s.jsonl", "--at", str(time.time() + 3600)],
+                              cwd=tmp_path) as waiting:
+            try:
+                wait_until(lambda: [note for note in local.glob("founding/seen-*") if not note.suffix])
+            finally:
+                waiting.kill()
+    heliostat("down")
+    clone = heliostat("cluster", "clone", "new", "--replicas", 3, "--data", "gathered", status=1)
+    assert "lacks entries" in clone.stderr

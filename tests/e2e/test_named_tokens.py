@@ -86,3 +86,19 @@ def test_an_operator_can_repeat_the_rotation_of_their_own_token(heliostat, rig):
     heliostat(*rotate)
     heliostat(*rotate)
     assert len(rig.json("history", "--token-file", "new.token")["requests"]) == 1
+
+
+def test_no_advice_gives_up_sound_replicas_for_a_revoked_one(heliostat, rig):
+    heliostat("replica", "remove", 2)
+    heliostat("credential", "revoke", "controller:2")
+    rig.cut_power(*REPLICAS)
+    for index, replica in enumerate(REPLICAS):
+        for name in ["log-0", "log-1", "snapshot", "synced"]:
+            (rig.folder / f"data/controller-{index}" / name).unlink(missing_ok=True)
+        rig.start(replica)
+    rig.status_when(lambda status: "force-resume 2" in status["refusal"] and not status["missing"])
+    assert "force-resume 0 1" not in heliostat("schedule", "pause", status=1).stderr
+    assert "controller 2 is revoked" in heliostat("replica", "force-resume", status=1).stderr
+    rig.kill("controller:2")
+    heliostat("replica", "force-resume", 2)
+    rig.status_when(lambda status: status["accepting_schedules"])

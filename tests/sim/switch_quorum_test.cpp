@@ -139,6 +139,20 @@ TEST_F(SwitchRounds, ASingleSwitchThatAnAbandonedResumeTookCanBeForcedBack) {
   EXPECT_EQ(outcome_of(connect(circuit(4, 0, 1))), Outcome::kDone);
 }
 
+TEST_F(SwitchRounds, ASwitchServesAfterItHasMissedMoreResumesThanOneCanList) {
+  force_out_a_working_majority();
+  for (const NodeId id : {replica(0), replica(1), spine(4)}) simulator_.kill(id);
+  for (std::size_t missed = 0; missed <= Resume::kMostHeardOf; ++missed) {
+    simulator_.cut_power(replica(2));
+    simulator_.restart(replica(2));
+    wait(1s);
+    ASSERT_EQ(force(2, {}), Outcome::kDone);
+  }
+  simulator_.restart(spine(4));
+  wait(1s);
+  EXPECT_EQ(pin_at({replica(2)}, circuit(4, 0, 1)).outcome, Outcome::kDone);
+}
+
 // Replica 2 was forced while it was alone, and then given up. It is back, with the higher token.
 class ForcedAndGivenUp : public SwitchRounds {
  protected:

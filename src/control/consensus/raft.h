@@ -177,6 +177,7 @@ class Raft {
   // By the last entry that names them, committed or not.
   [[nodiscard]] const Membership& latest_members() const { return log_.members(); }
   // As far as it has committed.
+  [[nodiscard]] ReplicaSet revoked() const { return revoked_; }
   [[nodiscard]] Origin origin() const {
     Origin origin = Origin::of(log_.members_at(commit_));
     origin.log = log_id();

@@ -429,6 +429,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
     if (state_.facts().revision != revision_before) last_request_ = position;
     if (const auto* notice = std::get_if<NoticeEntry>(&entry)) {
       notices_.committed(*notice);
+      if (notice->part) last_request_ = position;
       if (leader_ && notice->part)
         leader_->notices.committed(turn_.now, position.index, state_.notices().last_effect());
       return {};
@@ -574,6 +575,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
     view.voters_changing = !members.former.empty();
     view.member_changes = founding_.member_changes();
     view.settings = settings_;
+    view.revoked = raft_.revoked();
     view.orders_count = facts.orders_count;
     view.replica_machines = upkeep_.present_machines();
     view.voters_wanted = site_.fabric.consensus.replicas;

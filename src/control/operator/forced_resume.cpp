@@ -106,6 +106,20 @@ std::optional<ReplicaId> awaited_voter(const ControllerStatus& best, const std::
   return std::nullopt;
 }
 
+// It answers an operator, but no other replica, so an election would wait for it in vain.
+Result<> check_no_revoked_voter(const ControllerStatus& best,
+                                const std::vector<const OperatorReply*>& replies, ReplicaSet revoked) {
+  for (const OperatorReply* reply : replies) {
+    const ReplicaId id = reply->status->replica;
+    if (best.leading || !revoked.has(id) || !best.origin.voters.has(id)) continue;
+    return failed(
+        "controller {0} is revoked, so no election can have its vote. Switch it off, and add {0} to the "
+        "command",
+        id);
+  }
+  return {};
+}
+
 // It may have a leader, and be taking writes.
 Result<> check_none_out_of_reach(std::span<const NodeId> replicas, const Survey& survey) {
   for (const NodeId replica : replicas) {
@@ -230,6 +244,12 @@ std::string also_naming(std::string advice, ReplicaSet gone) {
 
 }  // namespace
 
+ReplicaSet revoked_replicas(std::span<const NodeId> replicas, const Survey& survey) {
+  ReplicaSet revoked;
+  for (const OperatorReply* reply : statuses_of(replicas, survey)) revoked = revoked | reply->status->revoked;
+  return revoked;
+}
+
 bool most_switches_obey(const Site& site, const Survey& survey, const ControllerStatus& status) {
   std::size_t obeying = 0;
   for (const SpineId spine : site.fabric.spines(SpineKind::kDemandAware)) {
@@ -277,6 +297,7 @@ Result<PlannedResume> plan_resume(const Site& site, std::span<const NodeId> repl
   const std::vector<const OperatorReply*> candidates = without_shut_out(replies, site, survey);
   const ControllerStatus& best = with_best_log(candidates);
   HELIO_TRY(check_no_rival(best, candidates));
+  HELIO_TRY(check_no_revoked_voter(best, replies, revoked_replicas(replicas, survey)));
   if (!unaccounted.empty() && !best.leading) {
     auto silent = unaccounted.ids();
     return failed(

@@ -12,6 +12,9 @@ struct PlannedResume {
   ForceResume request;
 };
 
+// Those whose keys any replica that has answered refuses.
+ReplicaSet revoked_replicas(std::span<const NodeId> replicas, const Survey& survey);
+
 // Whether more than half of the demand-aware switches have answered that they obey that replica's log.
 bool most_switches_obey(const Site& site, const Survey& survey, const ControllerStatus& status);
 

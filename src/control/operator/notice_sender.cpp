@@ -69,7 +69,10 @@ void NoticeSender::take_answer(Time now, OperatorReply reply) {
     open.result.replicas = reply.receipt->replicas;
     open.result.readiness = std::move(reply.receipt->readiness);
   }
-  if (reply.outcome == Outcome::kDone) open.result.accepted = part.end;
+  if (reply.outcome == Outcome::kDone) {
+    open.result.accepted = part.end;
+    open.result.committed = reply.committed;
+  }
   if (reply.outcome != Outcome::kDone || part.end == open.call.notices.size())
     end(open, reply.outcome, std::move(reply.text));
 }

@@ -28,6 +28,7 @@ struct NoticeResult {
   std::uint64_t withdrawn = 0;
   std::size_t replicas = 0;  // At least so many have stored it.
   std::optional<JobReadiness> readiness;
+  LogMark committed;  // Of the last part that was taken.
 };
 
 // A client that takes the calls of any number of jobs to the leader, and to the next one if that falls. Jobs

@@ -107,7 +107,10 @@ void OperatorCall::take_status(Time now, NodeId from, const OperatorReply& reply
     fenced_.erase(from);
     turned_down_by_.erase(from);
   }
-  if (!status.refusal.empty() && turned_down_by_.empty()) refusal_ = status.refusal;
+  // A revoked replica hears nobody, and would advise giving up all the others.
+  revoked_ = revoked_ | status.revoked;
+  if (!status.refusal.empty() && turned_down_by_.empty() && !revoked_.has(status.replica))
+    refusal_ = status.refusal;
   if (const auto* change = std::get_if<SetDrained>(&request_.body); change != nullptr && status.leading) {
     const auto drain = std::ranges::find_if(status.drains, [own = change->parts()](const DrainView& each) {
       return !each.waits.empty() && own.has(each.part);
@@ -182,6 +185,7 @@ bool OperatorCall::passes_over(NodeId from, OperatorReply& reply) {
 
 void OperatorCall::take_answer(NodeId from, OperatorReply reply) {
   if (passes_over(from, reply)) reply.outcome = Outcome::kNotLeader;
+  if (reply.committed != LogMark()) mark_ = reply.committed;
   switch (reply.outcome) {
     case Outcome::kCommitted:
       committed_ = true;

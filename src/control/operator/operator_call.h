@@ -50,6 +50,8 @@ class OperatorCall : public Node {
 
   // Set once the call has ended. Never kNotLeader; kCommitted if time ran out before the switches held it.
   [[nodiscard]] const std::optional<OperatorReply>& result() const { return result_; }
+  // Where its request is in the log, from the moment that a leader says that it has committed.
+  [[nodiscard]] const LogMark& mark() const { return mark_; }
   [[nodiscard]] bool found_no_leader() const { return found_no_leader_; }
 
  private:
@@ -101,6 +103,8 @@ class OperatorCall : public Node {
   std::set<NodeId> turned_down_by_;  // Fenced leaders that have refused it.
   std::size_t unanswered_ = 0;
   bool committed_ = false;
+  LogMark mark_;
+  ReplicaSet revoked_;  // By any replica's word.
   CommitEvidence evidence_;
   bool log_in_doubt_ = false;
   std::string refusal_ = "no controller replica answers";

@@ -236,10 +236,11 @@ const ControllerStatus* best_status(const Site& site, std::span<const NodeId> re
   const bool disputed = std::ranges::any_of(replicas, [&](NodeId replica) {
     return status_of(survey, replica) != nullptr && survey.answer<OperatorReply>(replica)->fenced;
   });
+  const ReplicaSet revoked = revoked_replicas(replicas, survey);
   const auto rank = [&](const ControllerStatus& status) {
     return std::tuple(disputed && most_switches_obey(site, survey, status), status.origin.resumed_at,
-                      generation_of(status.last_entry.term), status.leading, !status.refusal.empty(),
-                      status.term, status.last_entry, status.epoch);
+                      generation_of(status.last_entry.term), status.leading, !revoked.has(status.replica),
+                      !status.refusal.empty(), status.term, status.last_entry, status.epoch);
   };
   const ControllerStatus* best = nullptr;
   for (const NodeId replica : replicas) {

@@ -35,6 +35,7 @@ NoticeAnswer answer_of(const std::string& job, const NoticeResult& result, const
   answer.json = {{"outcome", name_of(answer.outcome)}, {"job", job}};
   answer.json.update(facts);
   answer.json["text"] = answer.text;
+  answer.committed = result.committed;
   return answer;
 }
 

@@ -23,6 +23,7 @@ struct NoticeAnswer {
   Outcome outcome = Outcome::kDone;
   std::string text;  // For people.
   nlohmann::ordered_json json;
+  LogMark committed;  // As in NoticeResult.
 };
 
 // Any number of threads may call it at once. They share one connection to each replica, and so one pace. An

@@ -13,9 +13,13 @@
 namespace heliostat {
 namespace {
 
-Result<OperatorReply> await_reply(Runtime& runtime, OperatorCall& call, const std::stop_token& abandoned) {
-  const std::stop_callback abandon(abandoned, [&] { runtime.stop(); });
-  HELIO_TRY(runtime.run(call, [&] { return call.result().has_value(); }));
+Result<OperatorReply> await_reply(Runtime& runtime, OperatorCall& call, const CallOptions& options) {
+  const std::stop_callback abandon(options.abandoned, [&] { runtime.stop(); });
+  LogMark told;
+  HELIO_TRY(runtime.run(call, [&] {
+    if (std::exchange(told, call.mark()) != call.mark() && options.on_committed) options.on_committed(told);
+    return call.result().has_value();
+  }));
   return call.result().value_or(
       OperatorReply{.outcome = Outcome::kUnknown, .text = "the call was abandoned"});
 }
@@ -65,7 +69,7 @@ Result<OperatorReply> call_controller(const Cluster& cluster, decltype(OperatorR
 
   std::unique_ptr<Runtime> runtime =
       HELIO_TRY(options.idle != nullptr ? options.idle->take() : Runtime::create(cluster, needed));
-  OperatorReply reply = HELIO_TRY(await_reply(*runtime, call, options.abandoned));
+  OperatorReply reply = HELIO_TRY(await_reply(*runtime, call, options));
   if (call.found_no_leader() && options.idle != nullptr) options.idle->note_no_leader();
   if (reply.outcome == Outcome::kRefused || (reply.outcome == Outcome::kUnknown && may_repeat)) {
     const auto turned_away = [&](NodeId replica) {

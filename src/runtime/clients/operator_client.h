@@ -1,6 +1,7 @@
 // An operator's requests to a running cluster, for the command line and the HTTP API alike.
 #pragma once
 
+#include <functional>
 #include <stop_token>
 
 #include "control/operator/views.h"
@@ -27,6 +28,7 @@ struct CallOptions {
   bool key_may_differ = false;             // A change of credentials is a repeat whatever its key.
   Duration leaderless{};  // How long other calls found no leader while this one waited for its turn.
   bool force = false;     // As in OperatorRequest.
+  std::function<void(const LogMark&)> on_committed;  // Called as soon as that is known, and at the end.
 };
 
 // Every controller in the cluster file, spares included.

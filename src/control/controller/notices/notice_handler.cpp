@@ -199,6 +199,7 @@ std::optional<OperatorReply> NoticeHandler::reply_to(Time now, Waiting& waiting)
   } else {
     reply.outcome = waiting.effect->outcome;
     reply.text = std::move(waiting.effect->text);
+    if (reply.outcome == Outcome::kDone) reply.committed = applied_mark(raft_);
     receipt.withdrawn = waiting.effect->withdrawn;
     receipt.replicas = raft_.committed_members().voters.size() / 2 + 1;
   }

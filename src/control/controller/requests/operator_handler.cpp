@@ -106,8 +106,9 @@ Time OperatorHandler::advance(Time now, Outbox& out) {
     const bool has_turn = open->phase != Phase::kConfirming || !log_busy;
     if (has_turn) reply = progress(now, *open, out);
     const bool answered = reply.has_value();
-    if (reply && reply->outcome == Outcome::kDone && !only_reads(open->request))
-      reply->committed = {raft_.log_id(), raft_.log().position(raft_.applied_index())};
+    if (reply && (reply->outcome == Outcome::kDone || reply->outcome == Outcome::kReplaced) &&
+        !only_reads(open->request))
+      reply->committed = applied_mark(raft_);
     if (reply) answer_client(*open, *std::move(reply), out);
     const bool committing = !answered && in_flight(*open);
     const bool counting = !answered && open->counting;
@@ -187,8 +188,11 @@ std::optional<OperatorReply> OperatorHandler::progress(Time now, OpenRequest& op
   if (reply && reply->outcome == Outcome::kDone && revokes_a_key(open.request) &&
       !revocations_.all_stored(now))
     reply.reset();
-  if (!reply && commits_now && open.client)
-    out.send(*open.client, OperatorReply{open.request.id, Outcome::kCommitted, {}, open.note});
+  if (!reply && commits_now && open.client) {
+    OperatorReply committed{open.request.id, Outcome::kCommitted, {}, open.note};
+    committed.committed = applied_mark(raft_);
+    out.send(*open.client, std::move(committed));
+  }
   if (reply && reply->outcome == Outcome::kDone && !open.note.empty())
     reply->text = reply->text.empty() ? open.note : open.note + "; " + reply->text;
   return reply;

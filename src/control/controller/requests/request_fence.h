@@ -14,6 +14,11 @@ std::optional<Result<>> confirm_leader(Time now, const Raft& raft, const SwitchL
 // The same fence, by recent answers, for what cannot wait for a round.
 bool may_be_superseded(Time now, const Raft& raft, const SwitchQuorum& quorum);
 
+// For the answer to a request that has committed.
+inline LogMark applied_mark(const Raft& raft) {
+  return {raft.log_id(), raft.log().position(raft.applied_index())};
+}
+
 // A log that was founded while the switches were silent may have a lower generation than the one that it
 // replaced. Devices accept no lower token, so its leader repeats the operator's resume above theirs.
 class ResumeFinisher {
