@@ -62,7 +62,6 @@ byte fence[SWITCHES], kept;                   /* Tokens, and the generation on t
 byte date[N], fence_date[SWITCHES], kept_date; /* Of the last forced resume. */
 byte heard_of[N], obeyed[SWITCHES], kept_obeyed; /* The branches that a log's resumes heard of, and that of a switch. */
 byte writer = N, accepted;                    /* The leader with a write under way, and who has answered its round. */
-byte confirmed;                               /* The branches that may go on with half. All their leaders know at once. */
 
 /* Known only to the checker. */
 byte branch[N], acknowledged[FORCES + 1], active_branches, retired, elections, forces, written;
@@ -187,6 +186,9 @@ inline begin(l) {
   }
 }
 
+/* A branch's first write stands for the entry that logs its acceptance. All its leaders know of that at once. */
+#define ACCEPTED(l) (branch[l] != 0 && HAS(active_branches, branch[l]))
+
 #ifdef ANY_DATE
 #define DATE_FITS(s) true
 #else
@@ -199,9 +201,9 @@ inline begin(l) {
 #endif
 
 #ifdef UNLISTED
-#define FOLLOWS_ON(s) (DATE_FITS(s) && !IS_RIVAL(s) || HAS(confirmed, branch[writer]))
+#define FOLLOWS_ON(s) (DATE_FITS(s) && !IS_RIVAL(s) || ACCEPTED(writer))
 #else
-#define FOLLOWS_ON(s) (obeyed[s] == 0 || HAS(heard_of[writer], obeyed[s]) || HAS(confirmed, branch[writer]))
+#define FOLLOWS_ON(s) (obeyed[s] == 0 || HAS(heard_of[writer], obeyed[s]) || ACCEPTED(writer))
 #endif
 
 inline answer(s) {
@@ -211,11 +213,10 @@ inline answer(s) {
     fence[s] = token[writer];
     fence_date[s] = date[writer];
 #ifndef COUNT_BEFORE_KEEPING
-    accepted = accepted | (s != 0 || kept == GENERATION(fence[0])) << s;
+    accepted = accepted | (s != 0 || kept == GENERATION(fence[0])) << s
 #else
-    accepted = accepted | BIT(s);
+    accepted = accepted | BIT(s)
 #endif
-    confirmed = confirmed | (2 * SIZE(accepted) > SWITCHES && branch[writer] != 0) << branch[writer]
   }
 }
 
@@ -230,7 +231,7 @@ inline answer(s) {
 #elif defined(HALF_AFTER_FORCING)
 #define ENOUGH(l) (2 * SIZE(accepted) >= SWITCHES)
 #else
-#define ENOUGH(l) (2 * SIZE(accepted) >= SWITCHES + (GENERATION(token[l]) != 0 && !HAS(confirmed, branch[l])))
+#define ENOUGH(l) (2 * SIZE(accepted) >= SWITCHES + (GENERATION(token[l]) != 0 && !ACCEPTED(l)))
 #endif
 #define STORES(f, l, set) (f == l || !HAS(set, f) || FOLLOWS(f, l))
 

@@ -145,8 +145,12 @@ Result<> open_log(const Cluster& cluster, NodeId id, const std::filesystem::path
 Result<> check_driver_files(NodeId id, const Cluster& cluster) {
   const Site& site = *cluster.site;
   if (id.role == Role::kTor) HELIO_TRY(load_tors(cluster.folder / kTorsFileName, site));
-  if (id.role == Role::kSwitch && site.fabric.kind_of(SpineId(id.index)) == SpineKind::kDemandAware)
-    HELIO_TRY(load_devices(cluster.folder / kDevicesFileName, site.fabric, site.cabling));
+  if (id.role != Role::kSwitch || site.fabric.kind_of(SpineId(id.index)) != SpineKind::kDemandAware)
+    return {};
+  const auto listed = HELIO_TRY(load_devices(cluster.folder / kDevicesFileName, site.fabric, site.cabling));
+  for (const DeviceId device : site.cabling.devices(SpineId(id.index))) {
+    if (listed.contains(device)) HELIO_TRY(check_device_credentials(listed.at(device)));
+  }
   return {};
 }
 

@@ -276,3 +276,15 @@ def test_an_agent_that_lacks_only_a_leader_does_not_meet_the_rule_for_a_lost_dev
     rig.kill("controller:0", "controller:1", "controller:2")
     restart_agent(rig)
     wait_until(lambda: figures() == [0, 0])
+
+
+def test_a_key_that_cannot_be_used_is_named_and_no_restart_walks_into_it(rig, device, tmp_path):
+    make_certificates(tmp_path, "device", "agent", "other")
+    subprocess.run(["openssl", "pkey", "-in", "agent.key", "-aes128", "-passout", "pass:secret", "-out", "locked.key"],
+                   cwd=tmp_path, check=True)
+    for key, why in [("locked", "passphrase"), ("absent", "absent.key"), ("other", "other.key is not the key")]:
+        write_devices(rig.folder, device, f'ca = "../device.pem"\ncert = "../agent.pem"\nkey = "../{key}.key"')
+        refusal = rig.heliostat("cluster", "restart", AGENT, "--timeout-s", 3, status=1).stderr
+        assert "nothing was restarted" in refusal and why in refusal
+    restart_agent(rig)
+    rig.status_when(lambda status: why in str(status["troubles"]))

@@ -21,6 +21,13 @@ Result<GrpcModule> load_grpc() {
   return *static_cast<const GrpcModule*>(entry);
 }
 
+Result<> check_device_credentials(const DeviceSettings& device) {
+  const GnmiEndpoint endpoint = HELIO_TRY(load_endpoint(device));
+  HELIO_TRY(check_key(device, endpoint));
+  if (!device.username.empty()) HELIO_TRY(DeviceLogin(device.password_file).read_password());
+  return {};
+}
+
 Result<ConnectToDevice> connect_by_grpc(const DeviceSettings& device) {
   HELIO_TRY(load_endpoint(device));
   const auto login = std::make_shared<DeviceLogin>(device.password_file);
@@ -29,9 +36,10 @@ Result<ConnectToDevice> connect_by_grpc(const DeviceSettings& device) {
   return [grpc, login](const DeviceSettings& settings) -> Result<std::unique_ptr<GnmiTarget>> {
     GnmiEndpoint endpoint = HELIO_TRY(load_endpoint(settings));
     HELIO_TRY(check_certificate_dates(settings, endpoint));
+    HELIO_TRY(check_key(settings, endpoint));
     endpoint.renew = [settings](GnmiEndpoint& held) {
       const Result<GnmiEndpoint> present = load_endpoint(settings);
-      if (!present) return;
+      if (!present || !check_key(settings, *present)) return;
       held.authority = present->authority;
       held.certificate = present->certificate;
       held.key = present->key;
