@@ -109,7 +109,6 @@ def test_a_circuit_that_a_fault_took_comes_back_beside_a_waiting_drain(rehearse,
     expect_no_drops_at_the_end(tmp_path)
 
 
-@pytest.mark.xfail(strict=True, raises=DropsForGood, reason="bug 3155: a swap that is half done is forced")
 def test_a_job_that_a_drain_moves_takes_no_relay_that_is_needed(rehearse, tmp_path):  # noqa: F811
     links = [(0, 7), (4, 0), (7, 4), (4, 5), (0, 3), (3, 6), (7, 6)]
     (tmp_path / "job.csv").write_text("src,dst,gbps\n" + "".join(f"{src},{dst},100\n" for src, dst in links))

@@ -260,7 +260,7 @@ class RandomDryRuns : public DryRuns, public testing::WithParamInterface<int> {
   Random random_{static_cast<std::uint64_t>(GetParam())};
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomDryRuns, testing::Range(0, 100));
-INSTANTIATE_TEST_SUITE_P(OnceWrong, RandomDryRuns, testing::Values(361));
+INSTANTIATE_TEST_SUITE_P(OnceWrong, RandomDryRuns, testing::Values(137, 143, 361, 573, 781));
 // Expected to fail (bug 3047): the dry run lets a link go that the leader keeps.
 constexpr int kSeedOfKeptLink = 291;
 INSTANTIATE_TEST_SUITE_P(Open, RandomDryRuns, testing::Values(kSeedOfKeptLink));

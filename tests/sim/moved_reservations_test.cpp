@@ -184,6 +184,22 @@ TEST_F(JobInItsOwnWay, ItStaysLitUnderAnyLeaderWhileTrafficHoldsUpTheFirstMove) 
   EXPECT_THAT(view_of("a").placed, ElementsAre(circuit(5, 0, 1), circuit(6, 0, 2)));
 }
 
+TEST_F(JobInItsOwnWay, ASecondDrainMayNotCloseThePortsOfALaterStep) {
+  load_the_way_out();
+  EXPECT_EQ(outcome_of(kDrainFirst), Outcome::kCommitted);
+  EXPECT_EQ(end(begin(SetDrained{{.spine = SpineId(5), .tor = TorId(1)}, true})).reason, Reason::kReserved);
+}
+
+TEST_F(JobInItsOwnWay, ADrainThatAPinHasLeftNoRoomSaysSoAndCanBeForced) {
+  load_the_way_out();
+  EXPECT_EQ(outcome_of(kDrainFirst), Outcome::kCommitted);
+  ASSERT_EQ(outcome_of(SetPins{.pin = {circuit(5, 11, 1)}}), Outcome::kDone);
+  wait(40s);
+  EXPECT_THAT(leader().second.drains.at(0).waits, HasSubstr("job a has yet to find room"));
+  EXPECT_EQ(forced(kDrainFirst), Outcome::kDone);
+  EXPECT_EQ(view_of("a").dark, 1);
+}
+
 TEST_F(JobInItsOwnWay, AnUndrainOrTheEndOfARestartCallsTheFirstMoveOff) {
   load_the_way_out();
   EXPECT_EQ(outcome_of(kDrainFirst), Outcome::kCommitted);

@@ -17,7 +17,7 @@ namespace {
 constexpr Time kDryStart{24h};
 constexpr Token kDryTerm{1};
 constexpr Duration kTimeToCommit = 1ms;
-constexpr Duration kTimeToDrop = 80ms;  // From a harmful rest until the leader hears of it.
+constexpr Duration kTimeToHear = 10ms;  // From a host's report of drops until the leader has it.
 // Work is counted in the planner's units, of about 20 ns.
 constexpr Duration kUnitOfWork = 20ns;
 constexpr std::int64_t kMostWork = 3s / kUnitOfWork;
@@ -146,6 +146,7 @@ class DryLeader final : private Proposer {
     changed_ |= switches_.advance(now_);
     Time next = std::min(rollout_.advance(now_), now_ + site_.fabric.control.report_period);
     follow_rests();
+    report_drops();
     drains_.advance(now_);
     // Jobs are taken to go on renewing.
     if (open_.phase >= OpenRequest::Phase::kRollingOut)
@@ -177,13 +178,17 @@ class DryLeader final : private Proposer {
       }
       changed_ |= switches_.rest(now_, SpineId(to.index), rest);
     }
-    if (!switches_.any_rests()) return;
-    progress_at_ = now_;
-    // Where the fabric drops anyway, the leader tries again and again, so a trial is taken to pass.
-    if (!changed_ && now_ >= counted_at_ + kTimeToDrop && loss_.losing_at_start() == Rate())
-      overflow_.dropped += loss_.dropping() * (now_ - overflow_at_);
-    overflow_at_ = now_;
-    demand_.note_overflow(HostId(0), {Incarnation(1), ++reports_, now_}, overflow_);
+    if (switches_.any_rests()) progress_at_ = now_;
+  }
+
+  // Trials go by these, as a real leader's do.
+  void report_drops() {
+    if (!rollout_.may_try() || now_ < reported_at_ + site_.fabric.control.report_period) return;
+    reported_at_ = now_;
+    loss_.pass(now_ - std::exchange(passed_at_, now_));
+    unheard_.emplace_back(now_ + kTimeToHear, loss_.overflow());
+    for (; unheard_.front().first <= now_; unheard_.pop_front())
+      demand_.note_overflow(HostId(0), {Incarnation(1), ++reports_, now_}, unheard_.front().second);
   }
 
   void commit(const Entry& entry) {
@@ -214,7 +219,8 @@ class DryLeader final : private Proposer {
   }
 
   void count_losses() {
-    loss_.pass(now_ - std::exchange(counted_at_, now_));
+    counted_at_ = now_;
+    loss_.pass(now_ - std::exchange(passed_at_, now_));
     if (!std::exchange(changed_, false)) return;
     const std::int64_t work = loss_.renew();
     loss_work_ += work;
@@ -350,8 +356,9 @@ class DryLeader final : private Proposer {
   Duration skipped_{};
   std::map<Circuit, DarkCircuit> dark_;
   std::map<Circuit, Rate> relayed_before_rest_;
-  Overflow overflow_;
-  Time overflow_at_ = kDryStart;
+  std::deque<std::pair<Time, Overflow>> unheard_;  // Each with when it reaches the leader.
+  Time reported_at_ = kLongAgo;
+  Time passed_at_ = kDryStart;  // The losses are known up to then.
   std::uint64_t reports_ = 1;
   bool changed_ = false;  // Circuits or drains, since the losses were last estimated.
   Time counted_at_ = kDryStart;

@@ -8,6 +8,11 @@ double bytes_in(Rate rate, Duration span) {
   return static_cast<double>((Rate(1) * 1s).value) * static_cast<double>(rate.value) * in_ms(span) / 1000;
 }
 
+Bytes whole_bytes(double bytes) {
+  constexpr double kMostBytes = 0x1p62;
+  return Bytes(static_cast<std::int64_t>(std::min(bytes, kMostBytes)));
+}
+
 // Each real ToR chooses for itself whether it relays, so none is counted on.
 Fabric as_counted_on(Fabric fabric, const Site& site) {
   if (site.real_tors) fabric.data_plane.relay_over_circuits = false;
@@ -43,6 +48,7 @@ std::int64_t LossEstimate::renew() {
   planning::Shortfall& shortfall = shortfall_.emplace(fabric_, paths_, planning::Shortfall::Margins());
   std::vector<TorId> peers;
   loads_.clear();
+  unchanged_for_ = {};
   for (const TorId src : filling_.ids()) {
     peers.clear();
     for (const SpineId spine : state_.wiring().spines()) {
@@ -85,7 +91,11 @@ void LossEstimate::ask_model() {
 void LossEstimate::pass(Duration span) {
   constexpr Duration kLasting = 100ms;
   constexpr Duration kMostModelWork = 500ms;
-  if (span >= kLasting && model_work_ < kMostModelWork) ask_model();
+  elapsed_ += span;
+  unchanged_for_ += span;
+  // Half of the work is kept for wirings that last.
+  if (span > 0s && model_work_ < (unchanged_for_ >= kLasting ? kMostModelWork : kMostModelWork / 2))
+    ask_model();
   const auto buffer = static_cast<double>(fabric_.buffer.value);
   double absorbed = 0;
   for (const TorId tor : filling_.ids()) {
@@ -95,9 +105,15 @@ void LossEstimate::pass(Duration span) {
   dropped_bytes_ += std::max(bytes_in(dropping_, span) - absorbed, 0.0);
 }
 
-Bytes LossEstimate::dropped() const {
-  constexpr double kMostBytes = 0x1p62;
-  return Bytes(static_cast<std::int64_t>(std::min(dropped_bytes_, kMostBytes)));
+Bytes LossEstimate::dropped() const { return whole_bytes(dropped_bytes_); }
+
+Overflow LossEstimate::overflow() const {
+  const Rate usual = modelled_at_start_.value_or(estimated_at_start_.value_or(Rate()));
+  double queued = 0;
+  for (const double bytes : buffered_bytes_) queued += bytes;
+  Overflow all{.queued = whole_bytes(queued)};
+  all.dropped += whole_bytes(dropped_bytes_ + bytes_in(usual, elapsed_));
+  return all;
 }
 
 Rate LossEstimate::dropping() {

@@ -3,6 +3,7 @@
 #include "control/controller/live/demand_table.h"
 #include "control/dry_run/ideal_switches.h"
 #include "control/planner/shortfall.h"
+#include "fabric/overflow.h"
 #include "protocol/steady_model.h"
 
 namespace heliostat {
@@ -26,9 +27,8 @@ class LossEstimate {
   // Both are beyond what was being lost at the start.
   [[nodiscard]] Bytes dropped() const;
   Rate dropping();
-  [[nodiscard]] Rate losing_at_start() const {
-    return modelled_at_start_.value_or(estimated_at_start_.value_or(Rate()));
-  }
+  // What the hosts would report, which includes that.
+  [[nodiscard]] Overflow overflow() const;
   // Other pairs' traffic on the circuits of this one, as of the last renew().
   [[nodiscard]] Rate relayed_by(TorId src, TorId dst) const {
     return shortfall_ ? shortfall_->relayed_by({src, dst}) : Rate();
@@ -53,6 +53,8 @@ class LossEstimate {
   IdVector<TorId, Rate> filling_;  // Of each sender's buffer. Below zero, it empties.
   IdVector<TorId, double> buffered_bytes_;
   double dropped_bytes_ = 0;
+  Duration elapsed_{};
+  Duration unchanged_for_{};
   Rate dropping_;
   std::optional<Rate> estimated_at_start_;
   std::optional<Rate> modelled_at_start_;

@@ -17,6 +17,14 @@ RemovalGate::Ports ports_only_in(const RemovalGate::Ports& one, const RemovalGat
   return ports;
 }
 
+// Of a circuit on a drained part. The planner takes every locked one to be about to get another.
+std::string why_it_stays(const CommittedState& state, const Circuit& circuit, Wait wait) {
+  const Reservation* job = state.reservations().holder_of(circuit);
+  return job != nullptr && job->moving_to.empty()
+             ? fmt::format("job {} has yet to find room for it elsewhere", job->job)
+             : std::string(reason_of(wait));
+}
+
 RemovalGate::Ports ports_in_either(const RemovalGate::Ports& one, const RemovalGate::Ports& other) {
   RemovalGate::Ports ports;
   std::ranges::set_union(one, other, std::back_inserter(ports));
@@ -254,7 +262,8 @@ std::string Executor::why_drain_waits(const Drain& part) const {
         !part.covers(state_.cabling(), *held.darkens))
       continue;
     return fmt::format("that from ToR {} to ToR {} on spine {} stays because {}", held.darkens->src,
-                       held.darkens->dst, held.darkens->spine, reason_of(held.wait));
+                       held.darkens->dst, held.darkens->spine,
+                       why_it_stays(state_, *held.darkens, held.wait));
   }
   return "";
 }

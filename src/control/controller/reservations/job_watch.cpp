@@ -271,17 +271,25 @@ bool JobWatch::is_moved_by(const SetDrained& drain) const {
   if (!drain.drained || all_.standing().empty()) return false;
   const DrainSet parts = drain.parts();
   return std::ranges::any_of(all_.standing(),
-                             [&](const Reservation& job) { return is_on(parts, job.wanted()); });
+                             [&](const Reservation& job) { return is_bound_for(parts, job); });
+}
+
+bool JobWatch::is_bound_for(const DrainSet& parts, const Reservation& job) const {
+  return is_on(parts, job.wanted()) || is_on(parts, job.goal);
 }
 
 std::unique_ptr<SpineSearch> JobWatch::drain_search(const SetDrained& drain) const {
   const DrainSet parts = drain.parts();
   std::vector<JobMove> moves;
   for (const Reservation& job : all_.standing()) {
-    if (!is_on(parts, job.wanted())) continue;
+    if (!is_bound_for(parts, job)) continue;
     JobMove& move = moves.emplace_back(job, job.held(), first_halves(view_.site.fabric, job.wanted()));
-    std::erase_if(move.leaving,
-                  [&](const Circuit& link) { return !parts.covering(view_.site.cabling, link); });
+    // Those that an earlier drain has yet to move must still have somewhere to go.
+    std::erase_if(move.leaving, [&](const Circuit& link) {
+      const bool goes_later = !job.goal.empty() && !std::ranges::binary_search(job.goal, link) &&
+                              view_.state.facts().drains.covering(view_.site.cabling, link);
+      return !goes_later && !parts.covering(view_.site.cabling, link);
+    });
   }
   DrainSet closed = view_.state.facts().drains;
   closed.add(parts);

@@ -78,6 +78,7 @@ class JobWatch {
   std::optional<Reservation> after_stuck_swap(Time now, const Reservation& job, Swap& swap) const;
   std::unique_ptr<SpineSearch> search(Time now, bool again);
   [[nodiscard]] bool is_on(const DrainSet& parts, std::span<const Circuit> circuits) const;
+  [[nodiscard]] bool is_bound_for(const DrainSet& parts, const Reservation& job) const;
 
   LeaderView view_;
   const Reservations& all_;

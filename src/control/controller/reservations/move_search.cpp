@@ -149,7 +149,8 @@ class MoveSearch final : public SpineSearch {
     std::vector<Circuit> displaces = placement_.fix_those_that_fit(moves_[next_].held);
     const Reservation* logged = state_.reservations().find_standing(job.job);
     if (logged == nullptr) return;
-    if (placed == (cause_ == MoveCause::kFault ? logged->circuits : logged->wanted()))
+    const bool has_other_goal = cause_ == MoveCause::kDrain && !job.goal.empty() && job.goal != logged->goal;
+    if (placed == (cause_ == MoveCause::kFault ? logged->circuits : logged->wanted()) && !has_other_goal)
       return placement_.spare_ports_of(logged->swapped());
     if (cause_ == MoveCause::kFault) {
       job.lacks -= placed.size() - job.circuits.size();

@@ -167,8 +167,11 @@ Checked<> ReservationKeeper::make_way_for(Time now, Entry& entry) {
   if (const auto* drain = std::get_if<DrainEntry>(&entry);
       drain != nullptr && watch_.is_moved_by(drain->change)) {
     const auto start = [&] { return watch_.drain_search(drain->change); };
-    ReservationBook found = HELIO_TRY(result_for(drain->request, start));
-    log(now, brought_up_to_date(all_, std::move(found)));
+    Checked<ReservationBook> found = result_for(drain->request, start);
+    // A drain that stands already may be asked for again, as with --force, though its job has lost the room.
+    if (!found && !drain->change.parts().without(view_.state.facts().drains).empty())
+      return std::unexpected(found.error());
+    if (found) log(now, brought_up_to_date(all_, *std::move(found)));
   }
   if (!std::holds_alternative<ReservationEntry>(entry) && !std::holds_alternative<PartEntry>(entry))
     search_.reset();
