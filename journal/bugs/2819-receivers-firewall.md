@@ -14,10 +14,10 @@
 | Note each packet before the firewall, and strike it off after | An allocation for each packet, and NAT changes the key |
 | Count before and after the firewall | Built, in a second table of the `inet` family |
 
-**Fix.** Counts alone would blame a sound port for one forbidden flow. So a suspect port is closed for a second, and is cleared if the static interfaces then lose the same traffic. They would also miss a firewall that lets only known
+**Fix.** Counts alone would blame a sound port for one forbidden flow. So a suspect port is closed for 2 s, and is cleared if the static interfaces then lose the same traffic. They would also miss a firewall that lets only known
 connections in, so packets that open a connection are counted by themselves. [The manual](../../docs/internals/drivers.md#a-receivers-firewall) has the rule.
 
-**Cost.** Two more set updates for each packet from another rack. Forbidden traffic that fills half of its sort keeps a sound port unused for 100 ms to a second in each minute. A bad port loses 300 ms of traffic, and 100 ms at each later try.
+**Cost.** Three more set updates for each packet from another rack. Forbidden traffic that fills half of its sort keeps a sound port unused for 100 ms to 2 s, less and less often. A bad port loses 300 ms of traffic, and 100 ms at each later try.
 
 **Tests.** `LinuxDriverTest.TakesNoCircuitWhosePacketsItsFirewallDrops` was an expected failure. It sent packets for no rack, which now count as relayed ones, so it was rewritten to send the rack's own.
 `KeepsACircuitWhosePacketsItsFirewallDropsFromAnywhere`, `RelaysNothingThatItsFirewallWouldDropEvenAfterAFlush`.

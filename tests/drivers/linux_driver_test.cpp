@@ -1018,7 +1018,7 @@ TEST_F(LinuxDriverTest, TakesNoCircuitWhosePacketsItsFirewallDrops) {
         testing::ElementsAre("circuit interface first of ToR 0 brings IPv4 packets that the firewall drops"));
     shell(fmt::format("nft delete table {} walls", family));
   }
-  bring_for(3s);
+  bring_for(4s);
   EXPECT_EQ(bring_for(1s), 10);
   EXPECT_THAT(faults(), testing::IsEmpty());
 }
@@ -1029,6 +1029,29 @@ TEST_F(LinuxDriverTest, KeepsACircuitWhosePacketsItsFirewallDropsFromAnywhere) {
   EXPECT_GE(bring_for(3s), 28);
   EXPECT_THAT(faults(), testing::IsEmpty());
   EXPECT_THAT(driver_->limits(), testing::IsEmpty());
+}
+
+TEST_F(LinuxDriverTest, KeepsACircuitWhosePacketsAreDroppedAsTheyEnterAnyInterface) {
+  shell(
+      "echo 'table netdev walls { chain in { type filter hook ingress devices = { static, first } priority "
+      "0; policy drop; }; }' | nft -f -");
+  EXPECT_GE(bring_for(3s), 28);
+}
+
+TEST_F(LinuxDriverTest, BlamesNoCircuitForRareDropsWhileOtherTrafficPasses) {
+  shell(
+      "echo 'table inet walls { chain in { type filter hook input priority 0; ip saddr 10.5.0.2 drop; }; }' "
+      "| nft -f -");
+  int closed = 0;
+  for (int period = 0; period < 600; ++period) {
+    const bool takes = driver_->intake(kFirst.spine).ipv4;
+    closed += takes ? 0 : 1;
+    if (period % 55 == 0) bring(0, takes ? "first" : "static");
+    bring(0, "static", 6);
+    pass(100ms);
+    ASSERT_THAT(faults(), testing::IsEmpty());
+  }
+  EXPECT_LE(closed, 21);
 }
 
 TEST_F(LinuxDriverTest, RelaysNothingThatItsFirewallWouldDropEvenAfterAFlush) {
@@ -1183,6 +1206,16 @@ TEST_F(LinuxDriverTest, HidesNoDeadNextHopThatTheKernelWouldAvoid) {
       "ip link set static arp on && ip neighbour add 10.200.0.2 lladdr 02:00:00:00:00:09 dev static && "
       "ip route add 10.2.0.0/16 nexthop via 10.200.0.1 nexthop via 10.200.0.2 && "
       "ip route add 10.1.0.0/16 via 10.200.0.1 && sysctl -qw net.ipv4.fib_multipath_use_neigh=1");
+  send("10.1.0.1");
+  pass(1s);
+  shell("! ip neighbour show 10.200.0.1 | grep lladdr");
+}
+
+TEST_F(LinuxDriverTest, HidesNoDeadMemberOfAGroupOfNextHops) {
+  shell(
+      "ip link set static arp on && ip nexthop add id 1 via 10.200.0.1 dev static && "
+      "ip nexthop add id 2 via 10.200.0.2 dev static && ip nexthop add id 3 group 1/2 && "
+      "ip route add 10.2.0.0/16 nhid 3 && ip route add 10.1.0.0/16 nhid 1");
   send("10.1.0.1");
   pass(1s);
   shell("! ip neighbour show 10.200.0.1 | grep lladdr");

@@ -20,52 +20,66 @@ std::vector<std::pair<std::string, unsigned>> counted_interfaces(const TorLinks&
   return found;
 }
 
-// A rule for each PacketSort of a family, in that order. `accept` ends only this table's part.
-std::string sorting_rules(const RealTor& tor, std::string_view place, bool six) {
-  const std::string_view ip = six ? "ip6" : "ip";
+// The chains for one sort of packet. A static interface counts only the pairs of addresses that circuits have
+// lately brought, since other traffic says nothing of theirs. A connection is known by its port too.
+std::string sort_rules(std::size_t sort) {
+  const bool opening = sort % kSortsInFamily == std::to_underlying(PacketSort::kOpening);
+  const std::string key = fmt::format("{0} saddr . {0} daddr{1}", sort < kSortsInFamily ? "ip" : "ip6",
+                                      opening ? " . tcp dport" : "");
+  return fmt::format(R"(
+set came_{0} {{ type ifname; size 65535; flags dynamic; }}
+set passed_{0} {{ type ifname; size 65535; flags dynamic; }}
+set brought_{0} {{ typeof {1}; size 65535; flags dynamic, timeout; timeout 10s; }}
+chain circuit_came_{0} {{
+  update @came_{0} {{ meta iifname counter }}
+  update @brought_{0} {{ {1} }}
+}}
+chain circuit_passed_{0} {{ update @passed_{0} {{ meta iifname counter }}; }}
+chain static_came_{0} {{ {1} @brought_{0} update @brought_{0} {{ {1} }} update @came_{0} {{ meta iifname counter }}; }}
+chain static_passed_{0} {{ {1} @brought_{0} update @passed_{0} {{ meta iifname counter }}; }}
+)",
+                     sort, key);
+}
+
+// A rule for each PacketSort of a family, in that order.
+std::string sorting_rules(const RealTor& tor, std::string_view chain, bool six) {
   std::vector<std::string> own;
   std::ranges::copy_if(tor.prefixes, std::back_inserter(own),
                        [&](const std::string& prefix) { return prefix.contains(':') == six; });
   const std::array<std::string, kSortsInFamily> tests{
-      own.empty() ? "" : fmt::format("{} daddr != {{ {} }}", ip, fmt::join(own, ", ")),
+      own.empty() ? "" : fmt::format("{} daddr != {{ {} }}", six ? "ip6" : "ip", fmt::join(own, ", ")),
       "tcp flags & (syn | ack) == syn", "meta l4proto tcp", ""};
-  std::string text;
+  std::string text = six ? "ip6 daddr ff00::/8 accept\n" : "ip daddr 224.0.0.0/3 accept\n";
   for (std::size_t sort = 0; sort < tests.size(); ++sort) {
-    text += fmt::format("meta nfproto {} {} update @{} {{ meta iifname counter }} accept\n",
-                        six ? "ipv6" : "ipv4", tests.at(sort),
-                        sort_set(place, sort + (six ? kSortsInFamily : 0)));
+    text += fmt::format("meta nfproto {} {} goto {}\n", six ? "ipv6" : "ipv4", tests.at(sort),
+                        sort_set(chain, sort + (six ? kSortsInFamily : 0)));
   }
   return text;
 }
 
-// An uplink is counted at its ingress hook, so that a netdev table's drops show too. Interfaces go by
-// their names, since a saved index could not be loaded again before its interface is there.
+// Packets are counted at the ingress hook, so that a netdev table's drops show too. Interfaces go by their
+// names, since a saved index could not be loaded again before its interface is there.
 std::string counting_rules(const RealTor& tor, const TorLinks& links) {
   constexpr int kFirstPriority = std::numeric_limits<int>::min() + 1;
   std::string text;
-  for (const std::string_view place : {"came", "passed"}) {
-    for (std::size_t sort = 0; sort < 2 * kSortsInFamily; ++sort)
-      text += fmt::format("set {} {{ type ifname; size 65535; flags dynamic; }}\n", sort_set(place, sort));
-    text += fmt::format("chain {} {{\nip daddr 224.0.0.0/3 accept\nip6 daddr ff00::/8 accept\n{}{}}}\n",
-                        place, sorting_rules(tor, place, false), sorting_rules(tor, place, true));
+  for (std::size_t sort = 0; sort < 2 * kSortsInFamily; ++sort) text += sort_rules(sort);
+  for (const std::string_view chain : {"circuit_came", "circuit_passed", "static_came", "static_passed"}) {
+    text += fmt::format("chain {} {{\n{}{}}}\n", chain, sorting_rules(tor, chain, false),
+                        sorting_rules(tor, chain, true));
   }
-  const auto hook = [&](std::string_view name, std::string_view where, int priority, std::string_view rules) {
-    text += fmt::format("chain {} {{ type filter hook {} priority {};\n{}}}\n", name, where, priority, rules);
-  };
-  std::string entering;
   std::string leaving;
-  for (const LinkState* link : links.routed_statics()) {
-    entering += fmt::format("iifname \"{}\" goto came\n", link->name);
-    leaving += fmt::format("iifname \"{}\" goto passed\n", link->name);
-  }
-  for (const std::string& name : links.hooks().circuits) {
-    hook("circuit_" + std::to_string(text.size()), fmt::format("ingress device \"{}\"", name), kFirstPriority,
-         "goto came\n");
-    leaving += fmt::format("iifname \"{}\" goto passed\n", name);
-  }
-  hook("statics", "prerouting", kFirstPriority, entering);
-  hook("delivered", "input", kLastPriority, leaving);
-  hook("forwarded", "postrouting", kLastPriority, leaving);
+  int hooks = 0;
+  const auto count = [&](std::string_view kind, const std::string& name) {
+    text += fmt::format(
+        "chain enter_{} {{ type filter hook ingress device \"{}\" priority {}; goto {}_came; }}\n", hooks++,
+        name, kFirstPriority, kind);
+    leaving += fmt::format("iifname \"{}\" goto {}_passed\n", name, kind);
+  };
+  for (const std::string& name : links.hooks().circuits) count("circuit", name);
+  for (const LinkState* link : links.routed_statics()) count("static", link->name);
+  for (const std::string_view hook : {"input", "postrouting"})
+    text += fmt::format("chain leave_{0} {{ type filter hook {0} priority {1};\n{2}}}\n", hook, kLastPriority,
+                        leaving);
   return text;
 }
 

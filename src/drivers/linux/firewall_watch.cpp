@@ -7,49 +7,55 @@ namespace heliostat {
 namespace {
 
 constexpr int kBadPeriodsToClose = 3;
-constexpr Duration kFirstClosure = 1s;
-constexpr int kMostLengthenings = 3;  // Each makes it four times as long.
-constexpr Duration kForbiddenFor = 60s;
+// The first outlasts TCP's wait before it tries again to open a connection.
+constexpr std::array<Duration, 4> kClosures{2s, 4s, 16s, 64s};
 constexpr Duration kSuspicionLasts = 10s;  // From the last loss, or from the end of a closure.
-
-bool loses_most(Passage passage) { return passage.lost.value * 2 > passage.came.value; }
+constexpr Duration kShortestExcuse = 1min;
+constexpr Duration kLongestExcuse = 64min;
+constexpr std::int64_t kMostExcusedGrowth = 4;
 
 }  // namespace
 
 void FirewallWatch::take(Time now, const std::vector<BySort<Passage>>& uplinks,
                          const BySort<Passage>& statics) {
   for (std::size_t sort = 0; sort < statics.size(); ++sort) {
+    Excuse& excuse = excuses_[sort];
     for (std::size_t uplink = 0; uplink < uplinks_.size(); ++uplink) {
       Suspicion& suspicion = uplinks_[uplink][sort];
-      if (now < suspicion.closed_until && is_lost_there_too(suspicion, statics[sort])) {
-        excused_until_[sort] = now + kForbiddenFor;
+      if (suspicion.on_trial && is_cleared(now, suspicion, statics[sort])) {
+        const bool again = now < excuse.until + kLongestExcuse;
+        excuse.length = again ? std::min(4 * excuse.length, kLongestExcuse) : kShortestExcuse;
+        excuse.until = now + excuse.length;
+        excuse.most_lost = Bytes(suspicion.lost.value * kMostExcusedGrowth);
         suspicion = {};
       }
-      if (now >= excused_until_[sort]) judge(now, suspicion, uplinks[uplink][sort]);
-      if (suspicion.bad_periods == 0) suspicion.usual_static_loss = statics[sort].lost;
+      Passage passage = uplinks[uplink][sort];
+      if (now < excuse.until && passage.lost <= excuse.most_lost) passage.lost = {};
+      judge(now, suspicion, passage);
     }
   }
 }
 
-// The static interfaces may bring much else, or may be far slower than the circuit.
-bool FirewallWatch::is_lost_there_too(const Suspicion& suspicion, Passage statics) {
-  constexpr std::int64_t kMostSlowing = 16;
-  const Bytes more = statics.lost - suspicion.usual_static_loss;
-  return more.value * (loses_most(statics) ? kMostSlowing : 2) > suspicion.lost.value;
+// The uplink is to blame only if its traffic has come by the static interfaces instead, and has passed.
+bool FirewallWatch::is_cleared(Time now, Suspicion& suspicion, Passage statics) {
+  Passage& sum = suspicion.by_statics;
+  sum = {sum.came + statics.came, sum.lost + statics.lost};
+  suspicion.on_trial = now < suspicion.closed_until;
+  return sum.lost.value * 4 > sum.came.value || (!suspicion.on_trial && sum.came == Bytes());
 }
 
 void FirewallWatch::judge(Time now, Suspicion& suspicion, Passage passage) {
   if (now - kSuspicionLasts >= std::max(suspicion.lost_at, suspicion.closed_until)) suspicion = {};
   if (passage.came == Bytes() || now < suspicion.closed_until) return;
-  if (!loses_most(passage)) {
+  if (passage.lost.value * 2 <= passage.came.value) {
     suspicion = {};
     return;
   }
   suspicion.lost = std::max(suspicion.lost, passage.lost);
   suspicion.lost_at = now;
   if (++suspicion.bad_periods < kBadPeriodsToClose) return;
-  suspicion.closed_until =
-      now + (kFirstClosure * (1 << (2 * std::min(suspicion.closures++, kMostLengthenings))));
+  suspicion.closed_until = now + kClosures.at(std::min(suspicion.closures++, kClosures.size() - 1));
+  suspicion.on_trial = true;
 }
 
 FirewallWatch::Closure FirewallWatch::closure(Time now, std::uint32_t uplink) const {

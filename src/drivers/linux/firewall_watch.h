@@ -24,9 +24,9 @@ struct Passage {
 // Finds the circuit interfaces whose packets the ToR's firewall drops, though it passes them from the static
 // ones. It has no I/O or clock.
 //
-// An uplink that keeps losing most of one sort is closed for a second, so that the traffic comes by the
-// static interfaces. If it is lost there too, it is simply forbidden, and the uplink is opened at once. If
-// not, the uplink is tried again after a longer time each round, until that sort passes.
+// An uplink that keeps losing most of one sort is closed briefly, so that the traffic comes by the static
+// interfaces. If it passes there, the uplink is tried again after a longer time each round, until that sort
+// passes. If it is lost there too, or does not come, so much loss is excused for a longer time each round.
 class FirewallWatch {
  public:
   // What an uplink is not to be sent.
@@ -39,25 +39,31 @@ class FirewallWatch {
 
   explicit FirewallWatch(std::size_t uplinks = 0) : uplinks_(uplinks) {}
 
-  // Takes one period's counts.
+  // Takes one period's counts. Those of `statics` are only of traffic that has lately come by a circuit.
   void take(Time now, const std::vector<BySort<Passage>>& uplinks, const BySort<Passage>& statics);
   [[nodiscard]] Closure closure(Time now, std::uint32_t uplink) const;
 
  private:
   struct Suspicion {
     int bad_periods = 0;  // With no good one between them.
-    int closures = 0;
-    Bytes lost;               // In the worst of those.
-    Bytes usual_static_loss;  // In the period before them.
+    std::size_t closures = 0;
+    Bytes lost;  // In the worst of those periods.
     Time lost_at = kLongAgo;
     Time closed_until = kLongAgo;
+    bool on_trial = false;  // Until the first period after a closure.
+    Passage by_statics;     // During the closures.
+  };
+  struct Excuse {
+    Time until = kLongAgo;
+    Duration length{};
+    Bytes most_lost;  // In a period.
   };
 
-  static bool is_lost_there_too(const Suspicion& suspicion, Passage statics);
+  static bool is_cleared(Time now, Suspicion& suspicion, Passage statics);
   static void judge(Time now, Suspicion& suspicion, Passage passage);
 
   std::vector<BySort<Suspicion>> uplinks_;
-  BySort<Time> excused_until_{kLongAgo, kLongAgo, kLongAgo, kLongAgo, kLongAgo, kLongAgo, kLongAgo, kLongAgo};
+  BySort<Excuse> excuses_;
 };
 
 }  // namespace heliostat

@@ -2,6 +2,7 @@
 
 #include <arpa/inet.h>
 #include <libmnl/libmnl.h>
+#include <linux/nexthop.h>
 #include <linux/rtnetlink.h>
 
 #include <algorithm>
@@ -75,6 +76,32 @@ std::vector<KernelRoute> gateways_of_route(const nlmsghdr& message) {
   return found;
 }
 
+// Routes may name these objects in place of gateways. A group of them always avoids a silent member.
+std::map<KernelRoute, bool> read_next_hop_objects(Netlink& route) {
+  struct Request {
+    nlmsghdr header{sizeof(Request), RTM_GETNEXTHOP, NLM_F_REQUEST | NLM_F_DUMP};
+    nhmsg filter{};
+  };
+  std::map<std::uint32_t, KernelRoute> ways;  // By id.
+  std::set<std::uint32_t> grouped;
+  const Request request;
+  std::ignore = route.dump(request.header, [&](const nlmsghdr& message) {
+    const auto attribute = [&](int type) { return find_attribute(message, sizeof(nhmsg), type); };
+    if (const nlattr* gateway = attribute(NHA_GATEWAY))
+      ways[number_in(attribute(NHA_ID))] = {number_in(attribute(NHA_OIF)), bytes_in(gateway)};
+    const std::string members = bytes_in(attribute(NHA_GROUP));
+    nexthop_grp member{};
+    for (std::size_t at = 0; members.size() > sizeof(member) && at + sizeof(member) <= members.size();
+         at += sizeof(member)) {
+      std::memcpy(&member, &members[at], sizeof(member));
+      grouped.insert(member.id);
+    }
+  });
+  std::map<KernelRoute, bool> gateways;
+  for (const auto& [id, way] : ways) gateways[way] = gateways[way] || grouped.contains(id);
+  return gateways;
+}
+
 bool is_switched_on(std::string_view setting) {
   return !read_whole_file(fmt::format("/proc/sys/net/{}", setting)).value_or("0").starts_with('0');
 }
@@ -133,7 +160,7 @@ std::map<KernelRoute, bool> read_gateways(Netlink& route) {
   };
   const bool multipath_avoids = is_switched_on("ipv4/fib_multipath_use_neigh");
   const bool ipv6_avoids = !is_switched_on("ipv6/conf/all/forwarding");
-  std::map<KernelRoute, bool> gateways;
+  std::map<KernelRoute, bool> gateways = read_next_hop_objects(route);
   std::map<std::string, std::set<KernelRoute>> choices;  // By the table and network that they serve.
   const Request request;
   std::ignore = route.dump(request.header, [&](const nlmsghdr& message) {

@@ -18,7 +18,8 @@ Result<StandIns> StandIns::open() {
   StandIns made;
   made.route_ = HELIO_TRY(Netlink::open(NETLINK_ROUTE));
   made.route_events_ =
-      HELIO_TRY(Netlink::open(NETLINK_ROUTE, {RTNLGRP_LINK, RTNLGRP_IPV4_ROUTE, RTNLGRP_IPV6_ROUTE}));
+      HELIO_TRY(Netlink::open(NETLINK_ROUTE, {RTNLGRP_LINK, RTNLGRP_IPV4_ROUTE, RTNLGRP_IPV6_ROUTE,
+                                              RTNLGRP_NEXTHOP, RTNLGRP_IPV4_NETCONF, RTNLGRP_IPV6_NETCONF}));
   return made;
 }
 
