@@ -18,7 +18,7 @@
 
 ## The reads: fixed beside a collector that heard the successor
 
-Each update from a collector names the generation of the last leader that the switches confirmed. A leader that hears of a later one than its own reads nothing without the switches, and gives no orders.
+Each update from a collector names the generation of the last leader that the switches confirmed. A leader that hears of a later one than its own reads nothing without the switches.
 The hosts' kept orders would outlast a collector's restart. But they may be of a resume that was never accepted, and would then stop the true leader's reads for good.
 
 **Cost.** Four bytes in each update.

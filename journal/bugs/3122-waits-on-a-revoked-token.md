@@ -6,7 +6,7 @@
 
 **Cause.** They took a refusal for an outage.
 
-**Fix.** `restart` first asks the replicas, as `demand` does. `wait` may begin before the cluster runs, and a replica with an old disk refuses a newer token at first. So it gives up once most replicas have refused for three seconds. My first form also required that no connection be open, but processes other than replicas let any token connect, and then ignore it.
+**Fix.** `restart` first asks the replicas, as `demand` does. `wait` may begin before the cluster runs, and a replica with an old disk refuses a newer token at first. So it gives up once every replica has refused for three seconds. My first form also required that no connection be open, but processes other than replicas let any token connect, and then ignore it.
 
 **Cost.** One more handshake with each replica before a restart.
 

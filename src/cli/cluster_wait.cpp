@@ -1,7 +1,6 @@
 #include "cli/cluster_option.h"
 #include "deploy/new_mark.h"
 #include "deploy/readiness.h"
-#include "runtime/clients/operator_client.h"
 #include "runtime/clients/revocation_probe.h"
 #include "runtime/clients/token_permission.h"
 #include "runtime/net/tls.h"
@@ -9,8 +8,8 @@
 namespace heliostat {
 namespace {
 
-// A replica with an old disk refuses a newer token until a peer has told it. So the wait ends only once most
-// replicas have gone on refusing for a while.
+// A replica with an old disk refuses a newer token until a peer has told it. So the wait ends only once every
+// replica that the cluster file starts has gone on refusing for a while.
 class RefusalWatch {
  public:
   RefusalWatch(const Cluster& cluster, Runtime& runtime) : cluster_(cluster), runtime_(runtime) {}
@@ -18,18 +17,17 @@ class RefusalWatch {
   Result<> check() {
     constexpr Duration kTimeToLearn = 3s;
     const Duration now = runtime_.time_listened();
-    const auto refuses = [&](NodeId id) { return runtime_.transport().trouble(id) == kRevoked; };
-    if (std::cmp_less_equal(2 * std::ranges::count_if(replicas_, refuses),
-                            cluster_.site->fabric.consensus.replicas))
-      hopeful_at_ = now;
-    if (now < hopeful_at_ + kTimeToLearn) return {};
+    for (const ReplicaId id : started_.ids()) {
+      if (runtime_.transport().trouble(node_of(id)) != kRevoked) hopeful_at_ = now;
+    }
+    if (started_.empty() || now < hopeful_at_ + kTimeToLearn) return {};
     return failed("{}", why_turned_away(cluster_));
   }
 
  private:
   const Cluster& cluster_;
   Runtime& runtime_;
-  std::vector<NodeId> replicas_ = replicas_of(cluster_);
+  ReplicaSet started_ = cluster_.started_controllers();
   Duration hopeful_at_ = runtime_.time_listened();
 };
 

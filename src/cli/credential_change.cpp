@@ -70,7 +70,7 @@ class CredentialChange final : public OperatorCommand {
     if (no_effect && !repeat) unlink(out_.c_str());
     if (!reply) return std::unexpected(reply.error());
     if (reply->outcome == Outcome::kCommitted)
-      fmt::print(stderr, "note: the token of {} is in {}, and is in force\n", name_, out_);
+      fmt::print(stderr, "note: the token of {} is in {}. Keep that file\n", name_, out_);
     return present(*reply,
                    fmt::format("The token of {} is in {}. Commands take it with --token-file.", name_, out_));
   }

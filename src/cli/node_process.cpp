@@ -149,7 +149,11 @@ Result<> check_driver_files(NodeId id, const Cluster& cluster) {
     return {};
   const auto listed = HELIO_TRY(load_devices(cluster.folder / kDevicesFileName, site.fabric, site.cabling));
   for (const DeviceId device : site.cabling.devices(SpineId(id.index))) {
-    if (listed.contains(device)) HELIO_TRY(check_device_credentials(listed.at(device)));
+    if (listed.contains(device)) {
+      HELIO_TRY(check_device_credentials(listed.at(device)));
+    } else if (!site.layout.emulated()) {
+      return std::unexpected(unlisted_device(cluster.folder / kDevicesFileName, site.cabling, device));
+    }
   }
   return {};
 }

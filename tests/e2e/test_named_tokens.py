@@ -27,6 +27,24 @@ def test_waits_end_early_on_a_revoked_token(heliostat, rig):
         assert "revoked" in said and "not ready after" not in said
 
 
+def test_a_wait_outlasts_replicas_that_have_not_heard_of_its_token(rig):
+    as_ana = issue(rig, "ana")
+    rig.cut_power(*REPLICAS)
+    for index in 0, 1:
+        shutil.rmtree(rig.folder / f"data/controller-{index}")
+        rig.start(REPLICAS[index])
+    assert "not ready after 5 s" in rig.heliostat("cluster", "wait", "--timeout-s", 5, *as_ana, status=1).stderr
+
+
+def test_a_repeat_says_nothing_of_a_token_being_in_force(heliostat, rig):
+    command = ["credential", "issue", "ana", "--out", "ana.token", "--request-id", 5]
+    heliostat(*command)
+    heliostat("credential", "revoke", "ana")
+    rig.kill(*REPLICAS[:2])
+    rig.status_when(lambda status: status["leader"] is None)
+    assert "in force" not in heliostat(*command, status=1).stderr
+
+
 def test_demand_has_its_token_judged_while_no_replica_runs(heliostat, rig):
     as_ana, as_bo = issue(rig, "ana"), issue(rig, "bo", "--kind", "viewer")
     heliostat("credential", "revoke", "ana")

@@ -433,6 +433,25 @@ TEST_F(AllGivenUp, TheyAnswerNoReadBesideACollectorThatHeardTheirSuccessor) {
   EXPECT_EQ(outcome_of(TakeBackup{}), Outcome::kRefused);
 }
 
+TEST_F(AllGivenUp, NorWhileThatSuccessorLeads) {
+  for (const NodeId id : conditions_.side) simulator_.kill(id);
+  simulator_.restart(replica(3));
+  wait(2s);
+  ASSERT_TRUE(status_of(3).leading);
+  const auto links = [&](NodeId id) {
+    for (std::uint32_t index = 0; index < site_.layout.collectors; ++index)
+      conditions_.cut.insert({{Role::kCollector, index}, id});
+  };
+  std::ranges::for_each(conditions_.side, links);
+  for (const NodeId id : conditions_.side) simulator_.restart(id);
+  wait(5s);
+  conditions_.cut.clear();
+  wait(2s);
+  const OperatorCall read({replica(0), replica(1), replica(2)}, {RequestId(clients_ + 1), ShowWiring{}},
+                          kPatience);
+  EXPECT_EQ(end(start(read)).outcome, Outcome::kRefused);
+}
+
 TEST_F(AllGivenUp, TheyAnswerNoRead) {
   for (std::uint32_t index = 0; index < site_.layout.collectors; ++index)
     simulator_.kill({Role::kCollector, index});

@@ -36,7 +36,7 @@ class Collector final : public Node {
   void receive(Time now, NodeId from, Message message, Outbox& out) override {
     std::visit(Overloaded{
                    [&](Reports& reports) { take(now, HostId(from.index), reports, out); },
-                   [&](DemandInterest& interest) { subscribe(now, from, interest); },
+                   [&](DemandInterest& interest) { take_interest(now, from, interest); },
                    [&](ReadDemand&) { out.send(from, fresh_rows(now)); },
                    [&](Echo& echo) { out.send(from, echo.answer()); },
                    [&](RecordRequest&) {
@@ -178,13 +178,23 @@ class Collector final : public Node {
            ((exact_ || (orders_ && !orders_->waiting.empty())) && rates_differ(site_.fabric, before, report));
   }
 
+  // A leader that wakes from a pause speaks before it learns of its successor.
+  // One that was given up may have the higher term, but no switch confirms it.
+  [[nodiscard]] bool is_outranked(Time now, const DemandInterest& interest) const {
+    return interest.orders && orders_ && interest.orders->term != orders_->term &&
+           std::pair(!interest.unconfirmed, interest.orders->term) <
+               std::pair(!unconfirmed_, orders_->term) &&
+           now < ordered_at_ + control_.quiet_after;
+  }
+
+  void take_interest(Time now, NodeId replica, const DemandInterest& interest) {
+    if (!is_outranked(now, interest)) return subscribe(now, replica, interest);
+    // Only our updates may tell it that it was given up, so it gets those of a follower.
+    if (generation_of(interest.orders->term) < confirmed_)
+      subscribe(now, replica, {.wants_whole = interest.wants_whole, .clock = interest.clock});
+  }
+
   void subscribe(Time now, NodeId replica, const DemandInterest& interest) {
-    // A leader that wakes from a pause speaks before it learns of its successor.
-    // One that was given up may have the higher term, but no switch confirms it.
-    if (interest.orders && orders_ && interest.orders->term != orders_->term &&
-        std::pair(!interest.unconfirmed, interest.orders->term) < std::pair(!unconfirmed_, orders_->term) &&
-        now < ordered_at_ + control_.quiet_after)
-      return;
     const bool led = leader_ == ReplicaId(replica.index);
     if (led) leader_.reset();
     if (interest.leading) leader_ = ReplicaId(replica.index);

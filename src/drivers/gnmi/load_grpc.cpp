@@ -25,6 +25,7 @@ Result<> check_device_credentials(const DeviceSettings& device) {
   const GnmiEndpoint endpoint = HELIO_TRY(load_endpoint(device));
   HELIO_TRY(check_key(device, endpoint));
   if (!device.username.empty()) HELIO_TRY(DeviceLogin(device.password_file).read_password());
+  HELIO_TRY(load_grpc());
   return {};
 }
 
