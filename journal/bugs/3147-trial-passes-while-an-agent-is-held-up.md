@@ -6,11 +6,11 @@
 
 **Cause.** A host repeats its last rates through a silence, so it counted as reporting while its count of drops stood still. Nor did the trial know whether the ToR had given up the circuit.
 
-**Fix.** With its drops, a host says whether they are late: no read has come for as long as makes it repeat its rates, a port has been unreleased for that long, or a Linux ToR could not read its queues.
-Such time does not count towards any trial, and no new one begins.
+**Fix.** With its drops, a host says how old the count is, and whether its ToR is slow to give up a circuit. Time in which one is slow does not count.
+A trial passes only once every count is newer than the moment at which it was proven. The first fix was cruder, and caused [3158](3158-slow-agent-holds-a-drain.md).
 
-**Not chosen.** Calling a ToR late whenever a port is unreleased. Among thousands, some port always is.
+**Not chosen.** Calling a ToR slow whenever a port is unreleased. Among thousands, some port always is.
 
-**Cost.** One more byte in a report. A trial takes longer by the time for which some agent is late.
+**Cost.** Nine more bytes in a report. A trial lasts until the slowest agent's next read.
 
 **Test.** `test_no_trial_passes_while_an_agent_is_held_up`, both cases seen to fail first. The Linux ToR's failed read has no test.

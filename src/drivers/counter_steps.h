@@ -91,7 +91,10 @@ class CounterSteps {
   [[nodiscard]] bool has_rates() const { return has_rates_; }
   // Whether something that was due at that time has taken too long.
   [[nodiscard]] bool overdue(Time now, Time due) const { return now >= due + longest_pause_; }
-  [[nodiscard]] bool late(Time now) const { return has_rates_ && overdue(now, measured_at_); }
+  // As in Overflow.
+  [[nodiscard]] Duration age(Time now) const {
+    return has_rates_ && overdue(now, measured_at_) ? now - measured_at_ : Duration();
+  }
   [[nodiscard]] bool sending() const { return !runs_.empty(); }
 
   // The ToR's own drain counts as in use if its counters were lost before they showed that it sent nothing.

@@ -11,9 +11,12 @@ struct Overflow {
   ByteCounter dropped;    // For a full buffer, since the count began.
   Bytes queued;           // Now.
   bool has_sent = false;  // Whether they have had any traffic at all since the count began.
-  bool late = false;      // Some ToR's count is overdue, or it has yet to give up a circuit.
+  bool lingers = false;   // Whether one is slow to give up a circuit, so that no drops mean nothing.
+  Duration age{};         // Of the oldest count, if that is overdue.
 
-  [[nodiscard]] bool well_formed() const { return queued >= Bytes() && queued <= kMostQueued; }
+  [[nodiscard]] bool well_formed() const {
+    return queued >= Bytes() && queued <= kMostQueued && age >= Duration();
+  }
 };
 
 }  // namespace heliostat

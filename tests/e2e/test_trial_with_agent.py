@@ -1,4 +1,4 @@
-"""A trial while the sender's outside agent is held up for less than a lease."""
+"""Trials beside outside agents that are slow, but keep within their leases."""
 
 import json
 import subprocess
@@ -35,6 +35,13 @@ class Dropping(Agent):
 tor = Tor([1], 500, 105000)
 Dropping(sys.argv[1]).run(tor)
 """
+SLOW_AGENT = """
+import sys
+from tor_agent import Agent, PretendTor
+agent = Agent(sys.argv[1])
+agent.welcome.demand_period_us = 450000
+agent.run(PretendTor([3], 500, 0))
+"""
 
 
 @pytest.mark.parametrize("how", ["silent", "late"])
@@ -49,3 +56,11 @@ def test_no_trial_passes_while_an_agent_is_held_up(start_agent, heliostat, binar
     wait_until(lambda: drain()["safe"] or "was dropped" in drain()["waits"], seconds=8)
     assert printed().count("has stopped") >= 2
     assert not drain()["safe"]
+
+
+def test_an_agent_that_reports_seldom_holds_up_no_harmless_drain(start_agent, heliostat):  # noqa: F811
+    _, printed = start_agent(0, "--to", 1)
+    start_agent(2, program=["-c", SLOW_AGENT])
+    wait_until(lambda: "to ToR 1" in printed())
+    time.sleep(1)
+    heliostat("drain", "--spine", 6, "--timeout", 20)

@@ -27,6 +27,7 @@ void ReroutingDrains::set(Time now, Time asked_at, const DrainSet& drains, const
   if (!waits.on_trial.without(waits_.on_trial).empty()) {
     drops_.trial_began(now);
     watched_ = {};
+    proven_at_ = kNever;
     at_peak_ = IdVector<TorId, Duration>(board_.fabric().tors);
   }
   waits_ = waits;
@@ -145,14 +146,15 @@ void ReroutingDrains::hear(Time now, Overflow overflow) {
       now - std::max(std::exchange(heard_at_, now), now - (2 * board_.fabric().control.report_period));
   if (waits_.on_trial.empty() || !verdict_.parts.empty()) return;
   if (drops_.drops_more()) return fail(now);
-  if (!hears_any(board_.conditions()) || overflow.late) return;
+  if (!hears_any(board_.conditions()) || overflow.lingers) return;
   // An outage that began during the wait may soon end, and the routes would then be others.
   if (faults_.disturbed_at() > oldest_wait_ && now < faults_.unsettled_until() &&
       !board_.parts().faults().empty())
     return;
   watched_ += time;
   if ((has_seen_peaks(time) && !drops_.queues_grow()) || watched_ >= window_ + peaks_.span())
-    verdict_ = {waits_.on_trial, RoomState::kFound};
+    proven_at_ = std::min(proven_at_, now);
+  if (now - overflow.age >= proven_at_) verdict_ = {waits_.on_trial, RoomState::kFound};
 }
 
 bool ReroutingDrains::is_near_peak(TorId src) const {

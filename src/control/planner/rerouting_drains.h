@@ -63,6 +63,7 @@ class ReroutingDrains {
   DropWatch drops_{window_};
   std::optional<Rate> pressure_;  // The shortfall of twice the peaks, when this planner last began a trial.
   Time heard_at_ = kLongAgo;
+  Time proven_at_ = kNever;
   Duration watched_{};                 // In this trial,
   IdVector<TorId, Duration> at_peak_;  // and for how much of that each sender was near its peak.
   Duration pause_{};                   // After the last failure.

@@ -122,10 +122,11 @@ void Trials::hear(Time now, const TrialNews& news) {
   // A leader that was held up has not watched meanwhile.
   const Duration time =
       now - std::max(std::exchange(heard_at_, now), now - (2 * board_.fabric().control.report_period));
-  counts_late_ = news.overflow.late;
+  counts_late_ = news.overflow.age > board_.fabric().control.lease;
   if (resting_.empty()) return;
   if (drops_.drops_more()) return fail();
-  if (board_.conditions().tors_unheard == 0 && !counts_late_) count_quiet(time, news);
+  if (board_.conditions().tors_unheard == 0 && !counts_late_)
+    count_quiet(news.overflow.lingers ? Duration() : time, news);
   end_where([&](CrossConnect circuit, const Rest& rest) {
     if (!rest.passed || !rest.for_pair) return now > rest.watched_at + window_;
     passed_[circuit] = now;
@@ -156,9 +157,11 @@ void Trials::count_quiet(Duration time, const TrialNews& news) {
       if (!needs_own || !has_paused(circuit.pair())) rest.loaded += time;
     }
     const bool has_moved_on = !is_wary() && rest.busy >= kWindowsToMoveOn * window_;
-    const bool proven =
-        rest.quiet >= window_ && (rest.loaded >= least_loaded || has_moved_on) && !queues_grow;
-    if (!proven && now_ < rest.since + window_ + kLongestTrial) continue;
+    const bool loaded = rest.loaded >= least_loaded || has_moved_on;
+    const bool proven = (loaded && !queues_grow) || now_ >= rest.since + window_ + kLongestTrial;
+    if (proven && rest.quiet >= window_) rest.proven_at = std::min(rest.proven_at, now_);
+    if (now_ - news.overflow.age < rest.proven_at)
+      continue;  // Some ToR has yet to count its drops until then.
     rest.passed = true;
     --unproven_;
     ++limit_;

@@ -74,6 +74,7 @@ class Trials {
     Duration quiet{};
     Duration busy{};    // The part of that in which the fabric had its traffic,
     Duration loaded{};  // and the part of that in which the circuit's pair had too.
+    Time proven_at = kNever;
     bool passed = false;
   };
   struct Hold {
@@ -104,7 +105,7 @@ class Trials {
   bool watching_ = false;  // From the first rest until no change waits.
   Time now_ = kLongAgo;
   Time heard_at_ = kLongAgo;
-  bool counts_late_ = false;  // Then.
+  bool counts_late_ = false;  // Whether some ToR's count was then over a lease old.
   Time planned_at_ = kLongAgo;
   std::map<CrossConnect, Rest> resting_;
   std::size_t unproven_ = 0;  // Those of them that have yet to pass.

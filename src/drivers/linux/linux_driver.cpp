@@ -123,9 +123,10 @@ class LinuxDriver final : public TorDriver {
   }
 
   [[nodiscard]] Overflow overflow() const override {
+    const Time now = clock_();
     return {.dropped = dropped_,
             .queued = fabric_.buffer - free_buffer(self_),
-            .late = queues_unread_ || steps_.late(clock_())};
+            .age = std::max(now - std::min(queues_unread_since_, now), steps_.age(now))};
   }
 
   [[nodiscard]] std::vector<std::string> faults() const override {
@@ -216,7 +217,7 @@ class LinuxDriver final : public TorDriver {
     const Time before = clock_();
     queues_due_ = before + fabric_.control.report_period;
     Result<std::map<unsigned, QueueState>> states = read_queue_states(route_);
-    queues_unread_ = !states;
+    queues_unread_since_ = states ? kNever : std::min(queues_unread_since_, before);
     if (!states) return;
     count_drops(*states);
     queues_ = *std::move(states);
@@ -276,7 +277,7 @@ class LinuxDriver final : public TorDriver {
   CounterSteps steps_;
   std::map<unsigned, QueueState> queues_;
   ByteCounter dropped_;
-  bool queues_unread_ = false;
+  Time queues_unread_since_ = kNever;
   Time queues_due_ = kLongAgo;
   std::optional<FirstHops> first_hops_;
   DrainSet drained_;

@@ -140,7 +140,8 @@ class OutsideDriver final : public TorDriver {
     };
     return {.dropped = dropped_,
             .queued = queued_,
-            .late = steps_.late(now_) || std::ranges::any_of(ports_, keeps_circuit)};
+            .lingers = std::ranges::any_of(ports_, keeps_circuit),
+            .age = steps_.age(now_)};
   }
 
  private:

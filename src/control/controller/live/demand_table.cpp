@@ -153,7 +153,9 @@ Overflow DemandTable::overflow() const {
   Overflow all{dropped_};
   for (const Host& host : hosts_) {
     if (!host.gone) all.queued += host.overflow.queued;
-    all.late = all.late || (!host.stale && host.overflow.late);
+    if (host.stale) continue;
+    all.lingers = all.lingers || host.overflow.lingers;
+    all.age = std::max(all.age, host.overflow.age);
   }
   return all;
 }
