@@ -64,3 +64,6 @@ A probe is lost if its own host does not run within its timeout, or, until the f
 |---|---|
 | Refusals while most replicas are starved | A client that has listened for 700 ms has had the same input, none, from a starved majority as from a dead one. It must refuse the second within a second, so it refuses both. The refusal is true: nothing was done. A live connection is no sign either, since a frozen process keeps its connections, and promise 4 covers that. Waiting longer would only move the limit, which must stay under a second. So this half is closed as no bug, and `Operating.ARequestIsRefusedAndHasNoEffect...` asserts the refusal |
 | A replica stayed missing for 90 s | Seen once, and not repeated, so no test can show it. "Missing" means that the process did not answer at all. By reading, it is not the recorder's signals reaching a process before its handlers, since each episode first waits for service, nor a port taken by an outgoing connection, since the ports are below that range. A later search found [bug 365](365-cut-overtakes-reconnection.md), which needs a process that does not run, and ends a recording in the same way. But that replica is listed as cut off, so it is not shown to be this one. The test prints the nodes' log if it happens again |
+
+**Another attempt at the missing replica.** A whole cluster ran for eight minutes on one shared core, at low priority, with load averages of 130 to 850. In each of 330 rounds, up to three replicas were killed, paused or isolated.
+Every one answered again, within 5.4 s. So there is still nothing for an expected failure to show. Its harm is now bounded, since a spare replaces a voter that is silent for 20 s, whatever the cause.

@@ -14,6 +14,10 @@ Nor did it come back when [86 of 865 hosts were cut off and destroyed](../faults
 
 In one run of an idle cluster on one machine, a firewall cut off 16 of 40 hosts, and their 160 connections timed out together. No election, change of gateway or other lost connection followed.
 
+**The timeouts are refuted as its cause, as far as their number goes.** Sixteen hosts died in the first case, and a process has one connection to a host. So none saw over 16 time out, however many machines there were,
+and the runs with 16 and 86 dead hosts each gave a process as many. The 122 hosts that stood still have no connection to another host at all, and the timeouts had come 1.5 s before.
+That leaves the machines or their virtual network, which was being changed just then, but does not show it.
+
 No test shows the stall, as it cannot be made to happen on demand. The nearest is `tests/e2e/test_lost_hosts.py`, which passes: two of four hosts lose their link under traffic, the kernel times
 their connections out, and the others must go on moving circuits and receiving over them. It would show a stall that lasts, but not one of a few seconds, or one that needs hundreds of machines.
 

@@ -1,5 +1,6 @@
 #include "protocol/event_log.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "support/driver.h"
@@ -50,6 +51,29 @@ TEST(EventLog, DoesNotWaitForAReaderThatHasGone) {
   for (int i = 0; i < 99; ++i) log.add(CircuitDown{.at = kStart});
   log.add(CircuitDown{.at = kStart + 11s});
   EXPECT_EQ(oldest_kept(log), 90);
+}
+
+// What a replica keeps of so many epochs a second, each of which followed a report from four hosts.
+std::size_t bytes_of_epochs(int each_second, int seconds) {
+  EventLog log;
+  for (int epoch = 0; epoch < each_second * seconds; ++epoch) {
+    log.add(StageCommitted{.applied_at = Time(Duration(1s) * epoch / each_second),
+                           .stage = {std::vector<Change>(4)},
+                           .reports = std::vector<ReportHeard>(4)});
+  }
+  return log.drain().size() * (sizeof(Event) + 4 * sizeof(Change) + 4 * sizeof(ReportHeard));
+}
+
+TEST(EventsOfAReplica, DoNotGrowWithTimeOrPastALimitOnTheRate) {
+  EXPECT_EQ(bytes_of_epochs(500, 240), bytes_of_epochs(500, 120));
+  EXPECT_EQ(bytes_of_epochs(4000, 70), bytes_of_epochs(2500, 70));
+}
+
+// Expected to fail: bug 2803. Memory steps up with each minute that is busier than any before.
+TEST(EventsOfAReplica, TakeNoMoreRoomInABusierMinute) {
+  const std::size_t allowed = bytes_of_epochs(600, 70) + (8 << 20);
+  const std::size_t busier = bytes_of_epochs(1800, 70);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(busier, allowed), "busier");
 }
 
 }  // namespace
