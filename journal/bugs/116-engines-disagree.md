@@ -172,3 +172,18 @@ So the row that gained most was fitted to its seeds. Row 3 is now in, and row 1 
 
 Relayed bytes miss on 91 of those seeds, and are the only miss on 20. That path did not exist in 0.6.0, and without its margin 84 would agree. They are too low twice as often as too high.
 No other path errs mostly one way, for streams, flows or both, in incasts, fan-outs or groups.
+
+## Eighth attempt: grouping by cause
+
+Of the 100 seeds from 3000, 24 miss in drops, delivered bytes or completion time. The fifteen with the widest gaps fall into these groups, by their settings and their bytes on each path. Only the last was traced.
+
+| Likely cause | Seeds | Widest gap |
+|---|---|---|
+| A buffer of less than half a rotor cycle. The model caps all of a source's rotors by it, though first hops wait at other ToRs | 3026, 3051, 3058, 3075, 3084 | 28% dropped, against 9% |
+| A receiver's servers are full. The model then uses circuits or rotors more than packets do | 3023, 3024 | 13% against 16% |
+| Flows into one receiver, or beside streams, share their paths otherwise | 3016, 3041, 3063, 3088, 3089, 3097 | A median 20% off |
+| One rotor, overloaded, with streams alone | 3018, 3070 | 29% against 22% |
+| Streams pause after their own slots ([3087](3087-a-busy-group-dropped-only-by-packets.md)) | Larger groups than these seeds draw | Nothing against 12% |
+
+That last one is mended above 16 ToRs, as are [thin pairs](3132-thin-pairs-dropped-at-idle-relays.md) and losses that outlasted their load above 128. With a first form of those fixes, the count stayed at 24.
+The first group is next: only direct bytes and transit should count against a ToR's buffer. That was not tried.

@@ -1,6 +1,7 @@
 #include "emulation/link_model/exact_rotors.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace heliostat {
 namespace {
@@ -25,7 +26,8 @@ ExactRotors::ExactRotors(const Fabric& fabric, const Topology& topology, RotorLi
       in_two_hops_(tors_),
       rise_from_(tors_),
       rise_to_(tors_) {
-  for (auto* each : {&transit_, &arriving_, &elastic_, &errors_, &loss_}) each->resize(links_.size());
+  for (auto* each : {&transit_, &arriving_, &elastic_, &phased_, &errors_, &loss_})
+    each->resize(links_.size());
   set_outages({});
 }
 
@@ -109,6 +111,7 @@ void ExactRotors::send_all(Demands& demands, Excesses& left) {
   std::ranges::fill(arriving_, 0.0F);
   std::ranges::fill(elastic_, 0.0F);
   sprayed_.clear();
+  relaying_.clear();
   headroom_ = std::numeric_limits<float>::max();
   work_ += capacity_.size() * 4;
   for (std::size_t uplink = 0; uplink < links_.size(); ++uplink)
@@ -132,6 +135,7 @@ void ExactRotors::send_all(Demands& demands, Excesses& left) {
     for (std::size_t index = 0; index < for_statics_.size(); ++index)
       left[src][index].wanted += for_statics_[index];
   }
+  find_phases();
   fit_flows_to_relays();
   for (std::vector<Excess>& queues : left)
     std::erase_if(queues, [](const Excess& queue) { return queue.wanted <= 0; });
@@ -195,6 +199,10 @@ float ExactRotors::spray(TorId src, std::span<Excess> queues) {
     by_slot_&& all > 0 ? add_transit(queue, shares, sent) : add_transit(queue, free_, sent / pool);
     if (!by_slot_ && queue.demand->elastic && sent > 0 && queue.dst != kAllTors)
       sprayed_.push_back({src, &queue, sent / pool});
+    if (!by_slot_ && sent > 0) {
+      const bool keeps_up = std::isinf(level) && !queue.demand->elastic && queue.demand->dst == queue.dst;
+      relaying_.push_back({src, queue.dst, queue.demand->elastic, sent, keeps_up ? queue.demand->direct : 0});
+    }
     queue.demand->relayed.sent += sent;
     queue.wanted -= sent;
     spare -= sent;
@@ -242,12 +250,16 @@ bool ExactRotors::find_losses(Duration span) {
     };
     const float least_room = least_of(links_.into(dst).size(), room);
     headroom_ = std::min(headroom_, least_room * static_cast<float>(tors_ - 2));
-    if (least_room >= 0 && !queued_for_[dst]) continue;
+    if (least_room >= 0 && !queued_for_[dst] && !at_risk_[dst]) continue;
     queued_for_[dst] = false;
+    const bool with_phases = at_risk_[dst] && phases_surely_lose(dst);
     for (const std::size_t link : links_.into(dst)) {
-      const float streams = arriving_[link] - elastic_[link];
+      const float all = arriving_[link] - elastic_[link];
+      const float mean = all - phased_[link];
+      const float streams = with_phases ? all : mean;
       const float lost = queues_.set_load(link, streams, capacity_[link], span);
-      loss_[link] = lost > 0 ? lost / streams : 0;
+      // Demands are charged by their mean rates.
+      loss_[link] = lost > 0 ? lost / std::max(mean, lost) : 0;
       if (lost > 0) lossy_[dst] = any = true;
       if (streams > capacity_[link] || queues_.holds_any(link)) queued_for_[dst] = true;
     }

@@ -52,6 +52,24 @@ class ExactRotors final : public RotorSolver {
   void cut_flows_to_room();
   void offer_flows_again();
 
+  // rotor_phases.cpp.
+  // What a queue sends to relays in the mean.
+  struct Relaying {
+    TorId src;
+    TorId dst;
+    bool elastic = false;
+    float sent = 0;
+    float kept = 0;  // What its own slots take besides, unless it has a backlog even just after those.
+  };
+  void find_phases();
+  // Returns whether there are any.
+  bool find_receivers_at_risk();
+  // Returns what each queue sends to relays, by slot and then queue, if the slots have so much room for that.
+  [[nodiscard]] std::vector<float> send_by_slot(TorId src, std::span<const Relaying> queues,
+                                                std::span<const float> rooms) const;
+  [[nodiscard]] bool phases_surely_lose(TorId dst) const;
+  void add_phases(TorId src, std::span<const Relaying> queues);
+
   // sparse_rotors.cpp.
   // Returns what any pair could send besides.
   float spray_where_links_lead(TorId src, std::span<Excess> queues);
@@ -93,6 +111,7 @@ class ExactRotors final : public RotorSolver {
   std::vector<float> transit_;   // The guess.
   std::vector<float> arriving_;  // The transit that follows from it.
   std::vector<float> elastic_;   // The part of that which would wait at its source.
+  std::vector<float> phased_;    // What streams' pauses add to it, or take from it.
   std::vector<float> errors_;
   std::vector<float> loss_;       // A share of the rest.
   std::vector<float> for_flows_;  // What they may have of it.
@@ -114,9 +133,12 @@ class ExactRotors final : public RotorSolver {
     float part = 0;
     float refused = 0;
   };
-  std::vector<Sprayed> sprayed_;  // In order of source.
-  std::vector<float> unused_;     // Of each uplink, once relays have refused flows.
-  std::vector<float> asked_;      // Of each link, by those flows.
+  std::vector<Sprayed> sprayed_;    // In order of source.
+  std::vector<float> unused_;       // Of each uplink, once relays have refused flows.
+  std::vector<float> asked_;        // Of each link, by those flows.
+  std::vector<Relaying> relaying_;  // In order of source.
+  IdVector<TorId, bool> at_risk_ = IdVector<TorId, bool>(tors_);  // Phases could overfill a link into it.
+  bool any_phased_ = false;
   std::size_t work_ = 0;
 
   // How much more any one ToR could send, or be sent, before some link might be full.

@@ -17,7 +17,7 @@ constexpr std::size_t kRelayedBins = (2 * kRelayedSteps) + 1;
 void LinkClasses::Tors::reset(std::size_t places) {
   for (auto* each : {&count, &own, &spread, &sent, &relayed_to, &direct_to, &transit, &direct, &pool})
     each->assign(places, 0);
-  for (auto* each : {&relays, &installed, &to_relays, &served, &weight}) each->assign(places, 1);
+  for (auto* each : {&relays, &installed, &open, &to_relays, &served, &weight}) each->assign(places, 1);
 }
 
 LinkClasses::LinkClasses(const Fabric& fabric, const Topology& topology, const WorkingRotors& working,
@@ -63,6 +63,7 @@ void LinkClasses::find_weights(Tors& tors) const {
     for (std::size_t place = 0; term.pull > 0 && place < places; ++place)
       weight[place] += term.pull * term.room(tors.relayed_to[place]);
   }
+  for (std::size_t place = 0; place < places; ++place) weight[place] *= tors.open[place];
   const float all = sum_of(places, [&](std::size_t place) {
     return tors.count[place] * tors.relays[place] * tors.to_relays[place] * weight[place];
   });
@@ -139,6 +140,7 @@ void LinkClasses::classify(const Tors& tors) {
                       bin_of(tors.relayed_to[place], kRelayedSteps, kRelayedBins)];
     bin.drained = drained;
     bin.count += count;
+    bin.open += count * tors.open[place];
     bin.installed += count * tors.installed[place];
     bin.as_relays += count * tors.relays[place] * tors.to_relays[place];
     bin.own += count * tors.own[place];
@@ -154,7 +156,7 @@ void LinkClasses::classify(const Tors& tors) {
   for (Class& bin : bins) {
     if (bin.count <= 0) continue;
     bin.served = bin.spread > 0 ? bin.served / bin.spread : 1;
-    for (float* sum : {&bin.own, &bin.spread, &bin.relayed_to, &bin.weight, &bin.installed})
+    for (float* sum : {&bin.own, &bin.spread, &bin.relayed_to, &bin.weight, &bin.installed, &bin.open})
       *sum /= bin.count;
     classes_.push_back(bin);
     counts[bin.drained] += bin.count;
@@ -189,7 +191,8 @@ void LinkClasses::balance() {
     make_terms(weights);
     float all = 0;
     for (std::size_t index = 0; index < classes_.size(); ++index)
-      all += classes_[index].as_relays * (outcome[index] = weight_of(classes_[index].relayed_to));
+      all += classes_[index].as_relays *
+             (outcome[index] = weight_of(classes_[index].relayed_to) * classes_[index].open);
     for (std::size_t index = 0; index < classes_.size(); ++index)
       outcome[index] = classes_[index].drained ? 0 : scaled_weight(outcome[index], all);
   } while (search.improve(weights, outcome, errors, kRounding, 0));

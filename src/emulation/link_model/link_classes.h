@@ -20,6 +20,7 @@ class LinkClasses {
     std::vector<float> count;      // Of those that are up.
     std::vector<float> relays;     // 1 if it does, and else 0.
     std::vector<float> installed;  // The share of them that is.
+    std::vector<float> open;  // The share of all first hops whose sources have not filled their links to it.
     std::vector<float> to_relays;  // How many links it has to those, where 1 is usual.
     std::vector<float> own;        // What it would send straight to its destinations.
     std::vector<float> spread;     // The part of that which is for all alike.
@@ -54,6 +55,7 @@ class LinkClasses {
 
   [[nodiscard]] float rotors() const { return rotors_; }
   [[nodiscard]] float narrowest() const { return widths_[0].capacity; }
+  [[nodiscard]] float narrow_share() const { return widths_[0].share; }
   // The share of pairs that have a link.
   [[nodiscard]] float linked_share() const { return narrowest() > 0 ? 1 : widths_[1].share; }
   // What so much transit and spread traffic at a ToR leave of its link to one peer.
@@ -100,6 +102,7 @@ class LinkClasses {
     float relayed_to = 0;
     float weight = 0;
     float as_relays = 0;  // The count, with each by its links to other relays.
+    float open = 0;
     float installed = 0;  // The share that is.
     bool drained = false;
   };

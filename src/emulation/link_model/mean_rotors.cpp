@@ -77,6 +77,7 @@ void MeanRotors::count(TorId src, TorId dst, float rate, float sign) {
   if (working_.down(dst)) return;
   const float direct = std::min(rate, own_link(src, dst));
   sums.direct += sign * direct;
+  sums.full_links += rate > direct ? sign : 0;
   sums.relayed += sign * (rate - direct);
   all_relayed_ += sign * (rate - direct);
   receiving_[dst].direct += sign * direct;
@@ -109,6 +110,8 @@ void MeanRotors::recount(const Demands& demands, Detailed& detailed) {
 // While relays carry a fifth of what is left on the narrowest links, none has much more than its share. That
 // bounds the ToRs that have changed. The others feel only the rise of the mean.
 bool MeanRotors::far_from_full() const {
+  // Losses must end with the load that causes them.
+  if (!unshared_losses_.empty()) return false;
   const float relays = working_.least_between() * working_.relay_count() / static_cast<float>(fabric_.tors);
   const float room = std::min(classes_.narrowest() * relays, buffer_allows_) - peaks_.own;
   const float mean = narrow(all_relayed_) / static_cast<float>(fabric_.tors);
@@ -122,6 +125,7 @@ std::size_t MeanRotors::solve(Demands& demands, Duration span, Detailed& detaile
   work_ = fabric_.tors;
   if (std::exchange(must_recount_, false)) recount(demands, detailed);
   gather(demands, detailed);
+  find_groups(demands, detailed);
   FixedPoint search;
   do {
     work_ += classes_.share_links(loads_) + (tors_.size() * kWorkForTor);
@@ -181,6 +185,25 @@ void MeanRotors::gather(const Demands& demands, const Detailed& detailed) {
     loads_.weight[place] = last_weight_[tor] * loads_.relays[place];
   }
   work_ += tors_.size() * kWorkForTor;
+}
+
+// Groups matter only if some receiver could be too much for the relays that they leave.
+void MeanRotors::find_groups(const Demands& demands, Detailed& detailed) {
+  const float most_to = std::ranges::max(offered_to_) * static_cast<float>(fabric_.tors);
+  std::vector<TorId> members;
+  float of_others = 0;
+  for (std::size_t place = kFirstLoaded; place < tors_.size(); ++place) {
+    const float full = sending_[tors_[place]].full_links;
+    if (groups_.is_member(full) && classes_.narrowest() > 0 &&
+        2 * most_to > classes_.narrowest() * (working_.relay_count() - full)) {
+      detailed.add(members.emplace_back(tors_[place]));
+    } else {
+      of_others += loads_.sent[place];
+    }
+  }
+  work_ += groups_.take(members, demands, working_, classes_);
+  for (std::size_t place = kFirstLoaded; !members.empty() && place < tors_.size(); ++place)
+    loads_.open[place] = groups_.open_share(tors_[place], of_others);
 }
 
 void MeanRotors::read_sums(std::size_t place) {
@@ -299,7 +322,8 @@ void MeanRotors::find_losses(Duration span) {
   const auto find = [&](TorId dst, std::size_t place) {
     float all = outcome_[place] + loads_.direct_to[place] - flows_to_[place];
     inflow_.from_relays = against_usual(working_.share_into(dst));
-    if (all * classes_.crowding(inflow_.from_relays) < classes_.always_carried() &&
+    const std::optional<LinkClasses::Overload> by_group = groups_.overload(dst, all, classes_);
+    if (!by_group && all * classes_.crowding(inflow_.from_relays) < classes_.always_carried() &&
         !queues_.holds_any(dst.value))
       return;
     const float relayed = narrow(receiving_[dst].relayed - withheld_[place]);
@@ -308,7 +332,7 @@ void MeanRotors::find_losses(Duration span) {
       all = classes_.with_displaced(relayed + loads_.direct_to[place], loads_.weight[place]);
     inflow_.weight = loads_.weight[place];
     work_ += wide_links_.find_loads(dst, all, classes_, inflow_);
-    const LinkClasses::Overload over = classes_.overload(inflow_);
+    const LinkClasses::Overload over = by_group ? *by_group : classes_.overload(inflow_);
     float lost = std::ranges::any_of(over, [](const auto& group) { return group.links > 0; })
                      ? queues_.set_overload(dst.value, over, span)
                      : queues_.set_load(dst.value, all, std::max(all, classes_.rotors()), span, others);

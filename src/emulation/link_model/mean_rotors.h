@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "emulation/link_model/group_loads.h"
 #include "emulation/link_model/link_classes.h"
 #include "emulation/link_model/rotor_solver.h"
 #include "emulation/link_model/wide_links.h"
@@ -28,6 +29,7 @@ class MeanRotors final : public RotorSolver {
     double relayed = 0;
     float pair_room = 0;
     float pairs = 0;
+    float full_links = 0;  // The pairs that need relays.
   };
   struct Receiving {
     double direct = 0;
@@ -63,6 +65,7 @@ class MeanRotors final : public RotorSolver {
   void send_all(Demands& demands, Detailed& detailed, Excesses& left);
   void forget_corrections();
   void send_each(TorId src, std::span<PairRates> demands, std::vector<Excess>& left);
+  void find_groups(const Demands& demands, Detailed& detailed);
   void find_losses(Duration span);
   void sum_up();
 
@@ -73,6 +76,7 @@ class MeanRotors final : public RotorSolver {
   float buffer_allows_;
   LinkClasses classes_;
   WideLinks wide_links_;
+  GroupLoads groups_{topology_};
 
   IdVector<TorId, Sending> sending_;
   IdVector<TorId, Receiving> receiving_;
@@ -92,6 +96,7 @@ class MeanRotors final : public RotorSolver {
   std::vector<float> offered_to_;         // Straight or not.
   std::vector<double> withheld_;          // From relays, by sources that are short of room.
   std::vector<std::uint32_t> corrected_;  // The places that have any of that, or flows.
+  std::vector<TorId> members_;            // Those that may crowd their relays.
   std::vector<float> flows_to_;
   std::vector<float> leading_on_;  // For each demand of one source, the share of its relays.
   std::vector<float> outcome_;

@@ -38,20 +38,24 @@ void Servers::start_stream(const TraceRow& row) {
   }
   const std::size_t subject = ended_streams_.back();
   ended_streams_.pop_back();
-  streams_[subject] = {.row = row, .turn = rows_started_};
+  streams_[subject] = {
+      .row = row, .lead = Bytes(random_.below(fabric_.data_plane.packet.value)), .turn = rows_started_};
   schedule_stream(subject);
 }
 
-// A packet is there once its last byte is.
+// A packet is there once its last byte is, less a lead that is drawn for each stream. Streams of equal rates
+// that start together would otherwise bring their packets at the same instants, and each keep to a few
+// uplinks.
 void Servers::schedule_stream(std::size_t subject) {
-  const auto& [row, sent, turn] = streams_[subject];
-  const Bytes due = std::min(sent + fabric_.data_plane.packet, row.bytes);
+  const auto& [row, sent, lead, turn] = streams_[subject];
+  const Bytes due =
+      sent + fabric_.data_plane.packet < row.bytes ? sent + fabric_.data_plane.packet - lead : row.bytes;
   const Picos since_start(mul_div(Picos(row.duration).count(), due.value, row.bytes.value));
   events_.add(row.start + since_start, EventKind::kStreamPacket, subject);
 }
 
 void Servers::send_stream_packet(std::size_t subject) {
-  auto& [row, sent, turn] = streams_[subject];
+  auto& [row, sent, lead, turn] = streams_[subject];
   const bool spread = row.dst == kAllTors;
   const Packet packet =
       accept(row.src, spread ? installed_.other(row.src, turn++) : row.dst, row.bytes - sent);

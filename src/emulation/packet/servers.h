@@ -32,6 +32,7 @@ class Servers final : private PacketListener {
   struct Stream {
     TraceRow row;
     Bytes sent;
+    Bytes lead;              // By how much its packets are early.
     std::uint64_t turn = 0;  // Picks the destination of a `*` row's next packet.
   };
   struct Flow {

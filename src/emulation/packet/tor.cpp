@@ -217,7 +217,9 @@ std::optional<Packet> Tor::take_spread(TorId dst, Path path) {
 std::optional<Packet> Tor::take_named(TorId dst, Way way, Path path) {
   if (way == Way::kNone) return std::nullopt;
   if (pairs_[dst].crossed.empty()) return take_own(dst, way, path);
-  if (way == Way::kStreamsOnly && buffer_.oldest(pairs_[dst].crossed).of_flow())
+  // What has had a first hop takes only room that is left, or a source's circuits could flood the relays.
+  if (way == Way::kStreamsOnly &&
+      (path == Path::kRotorRelayed || buffer_.oldest(pairs_[dst].crossed).of_flow()))
     return take_own(dst, way, path);
   const std::optional<Packet> packet = take(pairs_[dst].crossed);
   review(dst);
