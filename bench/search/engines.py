@@ -141,6 +141,8 @@ def play_both(options: argparse.Namespace, folder: Path, inputs: list[str]) -> l
         if options.itself and out == "fast":
             delay_inputs(folder)
         words = f"--engine {'full' if options.itself else out} --threads 1 --json --out {out}".split()
+        if options.same_circuits and out == "fast":
+            words += ["--schedule", "full/schedule.jsonl"]
         done = subprocess.run([options.binary, "rehearse", *inputs, *words], cwd=folder, capture_output=True,
                               text=True, check=True)
         figures.append([measure.value(json.loads(done.stdout)) for measure in MEASURES])
@@ -171,7 +173,8 @@ def try_seed(options: argparse.Namespace, seed: int) -> list[Gap]:
         text, inputs = write_case(options.binary, seed, folder)
         try:
             plays = [play_both(options, folder, inputs)]
-            for _ in range(1, options.shifts if max(gaps_between(seed, plays)).margins > 1 else 1):
+            plays_all = options.every_shift or max(gaps_between(seed, plays)).margins > 1
+            for _ in range(1, options.shifts if plays_all else 1):
                 delay_inputs(folder)
                 plays.append(play_both(options, folder, inputs))
         except subprocess.CalledProcessError as error:
@@ -190,6 +193,9 @@ def main() -> None:
     parser.add_argument("--seeds", type=int, default=100)
     parser.add_argument("--jobs", type=int, default=4)
     parser.add_argument("--shifts", type=int, default=1, help="starts, 11.3 ms apart, for a mix that misses")
+    parser.add_argument("--every-shift", action="store_true", help="play those starts even if the first agrees")
+    parser.add_argument("--same-circuits", action="store_true", help="the fast engine follows the schedule of the full "
+                        "one, so that the planner's luck is no part of a gap")
     parser.add_argument("--keep", type=Path, help="a folder for each seed's inputs and results")
     parser.add_argument("--itself", action="store_true", help="in place of the fast engine, the full one with the "
                         "trace 11.3 ms later, which shows how much of a gap is chance")

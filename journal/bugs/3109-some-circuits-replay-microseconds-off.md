@@ -4,6 +4,10 @@
 
 **How it shows.** On `squeeze` at 16 ToRs, three or four seeds of twelve have up to ten circuits that are 6 to 190 µs off. That is with `fill_from_percent = 0` in both engines, and with duplex links in the fast one.
 
-**Cause.** Not traced. Most gaps are multiples of one message's cost. In one case the two runs' schedules were equal, so a guess is that a stage's changes come in another order than its file keeps.
+**Cause.** The time that processes take for their other messages. In seed 2, a stage of one change was proposed at the same microsecond in both runs, and its circuits went down 12 µs apart, which is two messages.
+With `rehearsal.message_us = 0`, ten seeds of each kind replay exactly. So the schedule is right, and the first guess, that it reorders a stage's changes, was wrong.
 
-**Test.** `tests/e2e/test_replayed_times.py`, a strict expected failure.
+**Why it stays.** A schedule says when each stage was proposed. A leader that follows one does not send and receive the same other messages as one that plans, and a stage's messages wait behind those.
+Moving a stage's time cannot mend that, as one of its switches may be late and the others not. It would take a time for each message in the file, or a rehearsal in which a leader's messages cost nothing, and that would make all its figures too good.
+
+**Test.** `tests/e2e/test_replayed_times.py`, a strict expected failure, and the same with messages that take no time, which passes.

@@ -33,3 +33,5 @@ A model that wrote none of them measured these on `17e0d767`, and changed none.
 | Seed 4042, over eight starts | Flows' p99 is 693 against 660 ms over four starts, just within 5%, and 667 against 654 over eight | Four starts again |
 
 The first now has its expected failure. The stricter forms of the other two passed on `7c0fa11e`, but were not restored, as each was within a tenth of its limit.
+
+Both are now restored: `flap` at 2.4 is among the shapes, beside its test of three seeds, and the slowest flows are compared over four starts ([3072](3072-the-slowest-flows-differ-over-eight-starts.md)).

@@ -60,6 +60,7 @@ def assert_every_byte_is_accounted_for(summary):
     pytest.param("flap", 1.2, "", marks=pytest.mark.xfail(
         strict=True, raises=DirectSharesDiffer, reason="bug 582: in one engine, a guess keeps fillers away")),
     ("flap", 1.6, ""),
+    ("flap", 2.4, ""),
     ("flap", 1.4, "data_plane.relay_over_circuits = false"),
     ("alltoall", 1, "servers_gbps = 1200"),
     ("shift", 1, 'planner.policy = "helios"'),
@@ -129,14 +130,15 @@ def test_a_stream_gets_the_uplinks_that_flows_cannot_fill(rehearse, tmp_path, en
     assert summary["flows"]["max_ms"] == pytest.approx(8 * 800 / 70, rel=0.02)
 
 
-@pytest.mark.parametrize("seed", [
-    pytest.param(4028, id="a drain under flows"),
-    pytest.param(4042, id="spread traffic that is relayed over circuits"),
+# On seed 4042, the planner's luck moves one start's gap by 44 ms. On the same circuits that is 20 ms, so the margin is
+# over three deviations of the mean of four (bug 3072).
+@pytest.mark.parametrize("options", [
+    pytest.param("--first 4028", id="a drain under flows"),
+    pytest.param("--first 4042 --same-circuits --every-shift", id="spread traffic that is relayed over circuits"),
 ])
-def test_the_engines_agree_on_the_slowest_flows_of_an_overload(binary, seed):
+def test_the_engines_agree_on_the_slowest_flows_of_an_overload(binary, options):
     """Bug 582."""
-    command = [sys.executable, SEARCH / "engines.py", "--binary", binary,
-               *f"--first {seed} --seeds 1 --shifts 8".split()]
+    command = [sys.executable, SEARCH / "engines.py", "--binary", binary, *f"{options} --seeds 1 --shifts 4".split()]
     printed = subprocess.run(command, capture_output=True, text=True).stdout
     assert "flows' p99, ms: 0 of 1 missed" in printed, printed
 

@@ -7,16 +7,17 @@ class TimesDiffer(Exception):
     pass
 
 
-@pytest.mark.xfail(strict=True, raises=TimesDiffer, reason="bug 3109: some circuits replay microseconds apart")
+@pytest.mark.parametrize("message_us, seeds", [(0, 10), pytest.param(6, 30, marks=pytest.mark.xfail(
+    strict=True, raises=TimesDiffer, reason="bug 3109: a stage waits behind the leader's other messages"))])
 @pytest.mark.parametrize("setting, engine", [("planner.fill_from_percent = 0", "full"),
                                              ("demand_aware.duplex = true", "fast")])
-def test_a_recorded_schedule_replays_to_the_same_times(heliostat, tmp_path, setting, engine):
+def test_a_recorded_schedule_replays_to_the_same_times(heliostat, tmp_path, setting, engine, message_us, seeds):
     def circuits(out, *more):
         heliostat("rehearse", "--trace", "t.csv", "--fabric", "f.toml", "--engine", engine, "--out", out, *more)
         return (tmp_path / out / "circuits.csv").read_text()
 
-    (tmp_path / "f.toml").write_text(f"tors = 16\n{setting}\n")
-    for seed in range(1, 31):
+    (tmp_path / "f.toml").write_text(f"tors = 16\n{setting}\nrehearsal.message_us = {message_us}\n")
+    for seed in range(1, seeds + 1):
         heliostat("trace", "generate", "squeeze", "--tors", 16, "--seed", seed, "--seconds", 0.5, "--out", "t.csv")
         if circuits("first") != circuits("again", "--schedule", "first/schedule.jsonl"):
             raise TimesDiffer(seed)
