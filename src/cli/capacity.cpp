@@ -145,6 +145,8 @@ class CapacityCommand final : public Command {
                              .controllers = first_replicas(fabric.consensus.replicas)}});
       Experiment& experiment = candidates.back().experiment;
       from_.start(experiment);
+      // What is sent to those is lost at any load, and says nothing of the fabric's room.
+      if (experiment.from) experiment.from->dead_tors.clear();
       if (!policies_.empty() || sweep_.key == "planner.policy")
         experiment.choose_policy(fabric.planner.policy);
     }

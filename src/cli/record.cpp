@@ -53,7 +53,8 @@ std::vector<std::string> notes_on(const Json& facts) {
         100 * share, DemandFollower::kLongestBridge / 1s));
   }
   if (const std::size_t count = facts.at("failed_parts"); count > 0) {
-    notes.push_back(fmt::format("{} had failed, and drains stand in for {} of them.", counted(count, "part"),
+    notes.push_back(fmt::format("{} had failed, and the recording has {} of them out of service.",
+                                counted(count, "part"),
                                 count - facts.at("failed_parts_left_out").get<std::size_t>()));
   }
   if (facts.at("schedule_was_running") == true)
@@ -159,7 +160,7 @@ class RecordCommand final : public OperatorCommand {
         {"pins", recording.state.pins.size()},
         {"drains", recording.state.drain_count()},
         {"failed_parts", out_of_order.parts.size() + fibres},
-        {"failed_parts_left_out", out_of_order.without(recording.state.drains).parts.size() + fibres},
+        {"failed_parts_left_out", out_of_order.without(recording.state.drains).parts.size()},
         {"schedule_was_running", status.schedule_steps_left + status.target_changes_left > 0}};
     const std::vector<std::string> notes = notes_on(facts);
     HELIO_TRY(recording.save(notes));

@@ -61,6 +61,7 @@ void RecordingOption::start(Experiment& experiment) const {
                kept.circuits.size(), kept.pin_count(), kept.drain_count(), whole.circuits.size(),
                whole.pin_count(), whole.drain_count());
   }
+  take_out_lost_fibres(experiment.fabric, kept);
   // The set-up only commits these. Asking for them again puts their outcome in the results.
   for (const Drain& part : kept.waiting_drains.parts)
     experiment.faults.insert(experiment.faults.begin(), {.action = FaultAction::kDrain, .part = part});

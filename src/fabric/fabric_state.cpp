@@ -1,5 +1,6 @@
 #include "fabric/fabric_state.h"
 
+#include <map>
 #include <set>
 
 #include "fabric/cabling.h"
@@ -108,7 +109,34 @@ FabricState carry_over(const FabricState& state, const Fabric& from, const Fabri
                               std::back_inserter(carried.waiting_pins));
   carried.drains = counterparts(state.drains, from, to);
   carried.waiting_drains = counterparts(state.waiting_drains, from, to);
+  std::ranges::copy_if(state.dead_tors, std::back_inserter(carried.dead_tors),
+                       [&](TorId tor) { return carried.drains.has({.tor = tor}); });
+  std::ranges::copy_if(
+      state.lost_fibres, std::back_inserter(carried.lost_fibres), [&](const LostFibres& lost) {
+        const std::optional<SpineId> spine = cabling.spine_of(lost.from);
+        return spine && !counterparts({{{.spine = spine, .device = lost.from}}}, to, from).empty();
+      });
   return carried;
+}
+
+void take_out_lost_fibres(Fabric& fabric, FabricState& state) {
+  if (state.lost_fibres.empty()) return;
+  std::map<std::pair<DeviceId, DeviceId>, std::size_t> left;
+  for (const LostFibres& lost : std::exchange(state.lost_fibres, {}))
+    left[{lost.from, lost.to}] += lost.count;
+  std::vector<Fibre> working;
+  for (const SpineId spine : fabric.spines(SpineKind::kDemandAware)) {
+    for (const Fibre& fibre : fibres_of(fabric, spine)) {
+      const auto lost = left.find({fibre.from.at.device, fibre.to.at.device});
+      if (fibre.from.is_tor() || fibre.to.is_tor() || lost == left.end() || lost->second == 0) {
+        working.push_back(fibre);
+      } else {
+        --lost->second;
+      }
+    }
+  }
+  fabric.demand_aware.cabling.own = std::make_shared<const std::vector<Fibre>>(std::move(working));
+  state = carry_over(state, fabric, fabric);
 }
 
 }  // namespace heliostat

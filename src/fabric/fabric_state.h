@@ -8,6 +8,15 @@
 
 namespace heliostat {
 
+// So many of the fibres from one device to another do not work.
+struct LostFibres {
+  DeviceId from;
+  DeviceId to;
+  std::size_t count = 0;
+
+  friend bool operator==(const LostFibres&, const LostFibres&) = default;
+};
+
 // How a running fabric stood at one moment.
 struct FabricState {
   std::vector<Circuit> circuits;  // Sorted. A duplex link is two of them, as it is two pins.
@@ -16,6 +25,8 @@ struct FabricState {
   DrainSet waiting_drains;  // Their parts may still carry traffic.
   bool paused = false;
   std::vector<Circuit> waiting_pins;  // Other circuits hold their ports or fibres. They are not among `pins`.
+  std::vector<TorId> dead_tors;       // Sorted. They are among the drains, and send and receive nothing.
+  std::vector<LostFibres> lost_fibres;
 
   [[nodiscard]] std::size_t pin_count() const { return pins.size() + waiting_pins.size(); }
   [[nodiscard]] std::size_t drain_count() const { return drains.parts.size() + waiting_drains.parts.size(); }
@@ -32,5 +43,8 @@ void leave_to_state(const Fabric& fabric, const FabricState& state, Schedule& st
 
 // As much of the state as another fabric can hold. A spine keeps its place among those of its kind.
 FabricState carry_over(const FabricState& state, const Fabric& from, const Fabric& to);
+
+// Makes the fabric's cabling its own, without the fibres that the state has lost, and fits the state to that.
+void take_out_lost_fibres(Fabric& fabric, FabricState& state);
 
 }  // namespace heliostat

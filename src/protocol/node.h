@@ -135,6 +135,8 @@ struct Site {
   class PairBook* pairs = nullptr;  // Null in a rehearsal that writes no results. It outlives the nodes.
   // Packets a second, each way, that no process should pass. 0 means any. Live, the cluster file sets it.
   std::int64_t packet_budget = fabric.rehearsal.packet_budget;
+  // In a rehearsal from a recording. Sorted. While one is drained, it sends and receives nothing.
+  std::vector<TorId> dead_tors;
   bool real_tors = !layout.emulated();  // Also beside emulated spines, if the cluster has a ToRs file.
   bool may_have_run_0_5 = true;         // False if a later release made the cluster's credentials.
   bool virtual_time = false;            // For observers. No role may behave differently because of it.

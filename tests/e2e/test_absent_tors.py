@@ -1,6 +1,7 @@
 """Racks that are not installed yet."""
 
 import json
+import subprocess
 
 import pytest
 from operator_support import Rig
@@ -55,3 +56,18 @@ def test_no_reports_are_expected_of_absent_racks(heliostat, start, tmp_path):
     summary = rig.json("replay", "t.csv", "--out", "r")
     really_lacks_some = summary["reports_per_second"] < 12 * 20 * 4 / 5
     assert ("reports did not arrive" in str(summary["warnings"])) == really_lacks_some
+
+
+class AbsentRackIsBusy(AssertionError):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=AbsentRackIsBusy, reason="bug 3163: any row to * keeps every drained rack busy")
+def test_an_absent_rack_stays_safe_beside_a_row_to_all(start, binary, tmp_path):
+    rig = start(FABRIC.format("[[12, 15]]"))
+    rig.status_when(lambda status: status["drains"] and all(drain["safe"] for drain in status["drains"]))
+    (tmp_path / "t.csv").write_text("start_us,src,dst,bytes,duration_us\n0,1,*,5000000000,1500000\n")
+    with subprocess.Popen([binary, "replay", "t.csv", "--out", "r"], cwd=tmp_path) as replay:
+        while replay.poll() is None:
+            if not all(drain["safe"] for drain in rig.json("status")["drains"]):
+                raise AbsentRackIsBusy

@@ -1,5 +1,6 @@
 """A rehearsal starts as its recording stood, with the requests that were waiting then."""
 
+import csv
 import json
 import tarfile
 from pathlib import Path
@@ -108,3 +109,27 @@ def test_a_recording_by_0_7_0_opens_whole(heliostat, tmp_path, engine):
     assert [drain["name"] for drain in summary["drains"]] == ["spine 6"]
     (tmp_path / "s.jsonl").write_text(schedule(connect(7, (8, 10))))
     assert "pinned" in heliostat("rehearse", "--from", "rec", "--schedule", "s.jsonl", "--out", "s", status=2).stderr
+
+
+@both_engines
+@pytest.mark.parametrize("equipment", ["ports = 8\n", "ports = 8\nduplex = true\n"])
+def test_no_circuit_takes_a_fibre_that_had_failed(heliostat, tmp_path, engine, equipment):
+    """Bug 3043. Every fibre that could join ToR 0 to ToR 9 has failed."""
+    def pairs_lit():
+        heliostat("rehearse", "--from", "rec", "--engine", engine, "--out", "r")
+        return {(src, dst) for _, src, dst in lit_at(tmp_path, 90)}
+
+    record(tmp_path, equipment=equipment)
+    (tmp_path / "rec/wiring.jsonl").write_text('{"version": 1}\n')
+    (tmp_path / "rec/trace.csv").write_text(
+        "start_us,src,dst,bytes,duration_us\n0,0,9,2000000000,100000\n0,5,14,2000000000,100000\n")
+    assert {(0, 9), (5, 14)} <= pairs_lit()
+    fibres = list(csv.DictReader(heliostat("fabric", "cabling", "rec/settings.toml").stdout.splitlines()))
+    entries = {row["to"] for row in fibres if row["from"] == "tor:0"}
+    exits = {row["from"] for row in fibres if row["to"] == "tor:9"}
+    with open(tmp_path / "rec/state.toml", "a") as state:
+        state.writelines(f"[[failed_fibres]]\nfrom_device = {row['from'][7:]}\nto_device = {row['to'][7:]}\ncount = 1\n"
+                         for row in fibres if row["from"] in entries and row["to"] in exits)
+    lit = pairs_lit()
+    assert (5, 14) in lit and (0, 9) not in lit
+    heliostat("fabric", "check", "r/settings.toml")

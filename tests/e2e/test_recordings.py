@@ -101,16 +101,18 @@ def test_a_spine_that_is_cut_off_and_the_tors_of_a_dead_host_are_recorded_as_dra
     assert all(part in drains for part in [{"spine": 4}, *({"tor": tor} for tor in range(12, 16))])
 
 
-class DeadTorReceived(AssertionError):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=DeadTorReceived, reason="bug 3043: only a drain stands in for a dead ToR")
 def test_a_tor_that_was_dead_receives_nothing_in_the_rehearsal(heliostat, broken_recording, tmp_path):
-    (tmp_path / "t.csv").write_text(HEADER + "0,0,13,1000000,10000\n")
-    heliostat("rehearse", "--from", broken_recording, "--trace", "t.csv", "--out", "r")
-    if summary(tmp_path / "r")["bytes"]["delivered"] > 0:
-        raise DeadTorReceived
+    def play(rows, *options):
+        (tmp_path / "t.csv").write_text(HEADER + rows)
+        heliostat("rehearse", "--from", broken_recording, "--trace", "t.csv", "--out", "r", *options)
+        return summary(tmp_path / "r")["bytes"]
+
+    (tmp_path / "back.toml").write_text('[[fault]]\nat_ms = 50\naction = "undrain"\ntor = 13\n')
+    for engine in ("--engine", "full"), ("--engine", "fast"):
+        counts = play("0,0,13,1000000,10000\n0,1,14,1000000,\n0,12,2,1000000,10000\n", *engine)
+        assert counts["delivered"] < 100 and counts["dropped"]["tor_down"] == pytest.approx(2e6, abs=100)
+        assert play("0,0,*,1500000000,100000\n", *engine)["dropped"]["tor_down"] == pytest.approx(4e8, rel=0.15)
+        assert play("200000,0,13,1000000,10000\n", *engine, "--faults", "back.toml")["delivered"] == 1000000
 
 
 def test_a_reserved_circuit_is_recorded_as_pinned(rig, heliostat, tmp_path):

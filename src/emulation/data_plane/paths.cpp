@@ -305,6 +305,7 @@ void Paths::survey_uplinks() {
     uplinks.pair_relayed = through_relays(uplinks.rotor, uplinks.reach);
     uplinks.pair_statics = uplinks.statics * pair_share_percent_ / 100;
     uplinks.packet = packet_switch(tor) ? fabric.packet.speed : Rate();
+    if (is_dead(tor)) uplinks = {};
     tor = tor.next();
   }
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <vector>
 
@@ -50,6 +51,9 @@ class Paths {
   void set_outages(const Outages& outages);
   [[nodiscard]] const Outages& outages() const { return outages_; }
   [[nodiscard]] const InstalledTors& installed() const { return installed_; }
+  [[nodiscard]] bool is_dead(TorId tor) const {
+    return std::ranges::binary_search(site_.dead_tors, tor) && outages_.drains.has({.tor = tor});
+  }
   [[nodiscard]] const Uplinks& uplinks(TorId tor) const { return uplinks_[tor.value - first_.value]; }
   [[nodiscard]] Downlinks downlinks(TorId tor) const;
   // The part of those that comes straight from `src`.

@@ -90,7 +90,7 @@ void Receivers::arrive(Time now, SpineKind kind, const ClockOffset& clock, Traff
            source_ahead;
   };
   for (const FlowNote& note : traffic.flow_notes) {
-    if (!ours(note.dst, Bytes()) || (notes_ && !notes_->is_first(now, note))) continue;
+    if (!ours(note.dst, Bytes()) || is_dead(note.dst) || (notes_ && !notes_->is_first(now, note))) continue;
     const Duration skew = skew_of(note.clock_ahead, note.until);
     note_delay_ = std::max({note_delay(site_), note_delay_ - note_delay_ / 16,
                             std::min(now - (note.from + skew), FlowSink::kLatestNote)});
@@ -103,6 +103,8 @@ void Receivers::arrive(Time now, SpineKind kind, const ClockOffset& clock, Traff
 
 void Receivers::paths_changed(Time now, const Paths& paths) {
   paths_ = &paths;
+  any_dead_ = std::ranges::any_of(
+      site_.dead_tors, [&](TorId tor) { return index_of(tor) < dropped_.size() && paths.is_dead(tor); });
   // A sender may know before this host that its racks have been brought in.
   if (const std::span own = paths.installed().between(first_, TorId(first_.value + dropped_.size()));
       !own.empty())
@@ -278,7 +280,7 @@ void Receivers::take(StaticFrame frame) {
   if (!ours(frame.to, cargo.bytes)) return;
   if (frame.to != cargo.dst) return dispatcher_.relay(std::move(frame));
   if (cargo.over_circuits()) return take_over_circuits(frame.to, cargo);
-  if (frame.announced) {
+  if (frame.announced && !is_dead(cargo.dst)) {
     for_each_round(cargo, [&](std::int64_t round, Cargo part) {
       drop(Path::kStatic, part, on_long_routes_.take(part.dst, round, part.bytes));
       enter(Path::kStatic, part);
@@ -332,7 +334,7 @@ void Receivers::take_spread(std::int64_t round, Bytes bytes) {
     const Bytes excess = charge_downlinks(part);
     dropped_early_.add(tor, round, excess);
     drop(Path::kRotorDirect, part, excess);
-    if (!servers_keep_up_) {
+    if (!servers_keep_up_ || is_dead(tor)) {
       deliver(Path::kRotorDirect, part);
       part.bytes = Bytes();
     }
@@ -380,10 +382,11 @@ void Receivers::drop(Path path, Cargo& cargo, Bytes bytes) {
   cargo.bytes -= bytes;
   book_loss(site_, path, cargo, bytes, round_);
   dropped_[index_of(cargo.dst)] += bytes;
-  ledger_.dropped[DropCause::kBufferOverflow] += bytes;
+  ledger_.dropped[is_dead(cargo.dst) ? DropCause::kTorDown : DropCause::kBufferOverflow] += bytes;
 }
 
 void Receivers::deliver(Path path, Cargo cargo) {
+  if (is_dead(cargo.dst)) return drop(path, cargo, cargo.bytes);
   if (cargo.of_flows()) {
     sink(cargo.dst).flows.hold(now_, {cargo.src, cargo.to_all}, cargo.batch, path, cargo.bytes);
     return;

@@ -38,6 +38,7 @@ class Receivers {
 
   // Our ToRs among which spread frames are dealt. There is always one.
   [[nodiscard]] std::span<const TorId> spread_over() const { return spread_over_; }
+  [[nodiscard]] bool any_dead() const { return any_dead_; }
   [[nodiscard]] ByteCounter dropped(TorId tor) const { return dropped_[index_of(tor)]; }
   // For the links to the servers, and for downlinks that flows fill. The link model counts the rest.
   [[nodiscard]] Queueing queueing() const;
@@ -82,6 +83,7 @@ class Receivers {
   Bytes charge_downlinks(const Cargo& cargo);
   // Calls `take(round, part)` for the part of the cargo in each of its rounds.
   void for_each_round(const Cargo& cargo, auto&& take);
+  [[nodiscard]] bool is_dead(TorId tor) const { return any_dead_ && paths_->is_dead(tor); }
   void drop(Path path, Cargo& cargo, Bytes bytes);
   // Returns what the book has no room for.
   Bytes charge(TorId tor, CapacityBook& book, const Cargo& cargo);
@@ -107,6 +109,7 @@ class Receivers {
   Duration note_delay_;      // The longest that flows' notes have lately taken.
   Duration static_delay_{};  // By which most static frames have come, whose room flows must not take.
   bool servers_keep_up_;     // Then their book stays empty.
+  bool any_dead_ = false;
   Time now_;
   std::int64_t round_ = 0;
   std::vector<ByteCounter> dropped_;

@@ -155,6 +155,7 @@ Result<Json> rehearse(const Experiment& experiment, std::uint64_t seed, std::siz
   HELIO_TRY(check(experiment));
   Site site(experiment.fabric, experiment.layout);
   site.virtual_time = true;
+  if (experiment.from) site.dead_tors = experiment.from->dead_tors;
   const Experiment logged = with_pair_log(experiment, site);
   return Run(site, logged, seed, threads).play(watcher);
 }

@@ -114,6 +114,7 @@ void ReceivingTors::serve_flows_now(Time now, TorId tor, std::vector<FlowLeft>& 
 
 // It takes every rise to come before any fall, and so errs on the safe side.
 bool ReceivingTors::may_lack_room() {
+  if (receivers_.any_dead()) return true;
   Load spread = Load::of(spread_);
   for (const InflowChange& change : changes_) {
     if (change.dst == kAllTors) {

@@ -85,6 +85,16 @@ FabricState state_of(const Site& site, const ControllerStatus& leader, const Wir
   for (const DrainView& drain : leader.drains)
     (drain.waits.empty() ? state.drains : state.waiting_drains).set(drain.part, true);
   drain_failed(site, failed, state);
+  for (const Drain& part : failed.parts) {
+    if (part.tor && !part.spine && state.drains.has(part)) state.dead_tors.push_back(*part.tor);
+  }
+  for (const SwitchView& view : leader.switches) {
+    for (const auto [bundle, count] : view.failed_fibres) {
+      if (bundle.value >= site.cabling.bundle_count()) continue;
+      const Cabling::Ends ends = site.cabling.ends(bundle);
+      state.lost_fibres.push_back({ends.first, ends.last, count});
+    }
+  }
   const auto is_out = [&](const Circuit& circuit) {
     return state.drains.covering(site.cabling, circuit).has_value();
   };

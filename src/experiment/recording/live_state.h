@@ -10,10 +10,11 @@ namespace heliostat {
 // The spines, devices, ToRs and ports that are out of order or cut off, and whose drain is not done. The
 // survey has asked every node for its status.
 DrainSet failed_parts(const Site& site, const ControllerStatus& leader, const Survey& survey);
-// No drain can stand in for these.
+// No drain can stand in for these, so the state lists them.
 std::size_t count_failed_fibres(const ControllerStatus& leader);
 
-// Failed parts become drains, unless that would leave some pair with no path, which no leader allows.
+// Failed parts become drains, unless that would leave some pair with no path, which no leader allows. Failed
+// ToRs are marked as dead too.
 FabricState state_of(const Site& site, const ControllerStatus& leader, const WiringView& wiring,
                      const DrainSet& failed);
 

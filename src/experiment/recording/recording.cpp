@@ -1,5 +1,6 @@
 #include "experiment/recording/recording.h"
 
+#include <fmt/ranges.h>
 #include <sys/stat.h>
 
 #include "fabric/cabling.h"
@@ -51,6 +52,26 @@ void read_drain(const TomlValue& entry, const Fabric& fabric, const Cabling& cab
   drains.set(*part, true);
 }
 
+void read_failures(const TomlValue& root, const Fabric& fabric, const Cabling& cabling, FabricState& state) {
+  for (const TomlValue& entry : root["dead_tors"].items()) {
+    const TorId tor = read_id<TorId>(entry, 0, fabric.tors).value_or(kNoTor);
+    if (!state.drains.has({.tor = tor})) return entry.reject("a dead ToR needs a drain that is not waiting");
+    state.dead_tors.push_back(tor);
+  }
+  std::ranges::sort(state.dead_tors);
+  for (const TomlValue& entry : root["failed_fibres"].items()) {
+    constexpr std::size_t kDevices = std::numeric_limits<decltype(DeviceId::value)>::max();
+    const auto from = read_id<DeviceId>(entry["from_device"].required(), 0, kDevices);
+    const auto to = read_id<DeviceId>(entry["to_device"].required(), 0, kDevices);
+    std::int64_t count = 1;
+    entry["count"].required().read(count, 1, kMaxDevicePorts);
+    if (!from || !to) continue;
+    if (from == to || !cabling.spine_of(*from) || cabling.spine_of(*from) != cabling.spine_of(*to))
+      return entry.reject("fibres join two devices of one spine");
+    state.lost_fibres.push_back({*from, *to, static_cast<std::size_t>(count)});
+  }
+}
+
 Result<FabricState> load_state(const fs::path& path, const Fabric& fabric) {
   const TomlFile file = HELIO_TRY(TomlFile::load(path));
   std::int64_t version = 0;
@@ -73,6 +94,7 @@ Result<FabricState> load_state(const fs::path& path, const Fabric& fabric) {
   state.pins = pinned.circuits();
   const Cabling cabling(fabric);
   for (const TomlValue& entry : file.root()["drain"].items()) read_drain(entry, fabric, cabling, state);
+  read_failures(file.root(), fabric, cabling, state);
   HELIO_TRY(file.finish());
   return state;
 }
@@ -81,6 +103,10 @@ std::string state_text(const FabricState& state, const std::vector<std::string>&
   std::string text;
   for (const std::string& note : notes) text += fmt::format("# {}\n", note);
   text += fmt::format("version = {}\nplanning_paused = {}\n", kStateVersion, state.paused);
+  if (!state.dead_tors.empty()) text += fmt::format("dead_tors = [{}]\n", fmt::join(state.dead_tors, ", "));
+  for (const auto [from, to, count] : state.lost_fibres)
+    text +=
+        fmt::format("\n[[failed_fibres]]\nfrom_device = {}\nto_device = {}\ncount = {}\n", from, to, count);
   for (const auto [spine, src, dst] : state.pins)
     text += fmt::format("\n[[pin]]\nspine = {}\nsrc = {}\ndst = {}\n", spine, src, dst);
   DrainSet drains = state.drains;

@@ -245,6 +245,7 @@ Result<Json> rehearse(const Experiment& experiment, const RehearsalOptions& opti
     return rehearse_fast(experiment, options);
   Site site(experiment.fabric, experiment.layout);
   site.virtual_time = true;
+  if (experiment.from) site.dead_tors = experiment.from->dead_tors;
   bool is_first = true;
   for (CutAttempts attempts(experiment, site);;) {
     IdleCuts cuts = options.skip_idle_time ? attempts.next() : IdleCuts();
