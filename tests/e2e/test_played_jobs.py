@@ -1,7 +1,11 @@
 """A job's time survives its import and its played trace."""
 
 from jobs_support import ELECTRICAL, play
-from pytest import approx
+from pytest import approx, mark
+
+
+class NetworkTimeIsLost(AssertionError):
+    pass
 
 
 def test_a_faster_fabric_shortens_a_played_job_that_ends_in_a_join(heliostat, tmp_path):
@@ -11,6 +15,14 @@ def test_a_faster_fabric_shortens_a_played_job_that_ends_in_a_join(heliostat, tm
     faster = ELECTRICAL.replace("gbps = 8", "gbps = 80")
     jobs = play(heliostat, tmp_path, trace="r/played-trace.csv", fabric=faster, out="again").summary["jobs"]
     assert (jobs["max_ms"], jobs["mean_network_ms"]) == approx((1, 1), abs=0.02)
+
+
+@mark.xfail(strict=True, raises=NetworkTimeIsLost, reason="bug 3065: the last computing has a fixed end")
+def test_a_played_job_that_computes_last_keeps_its_network_time(heliostat, tmp_path):
+    (tmp_path / "t.csv").write_text("start_us,src,dst,bytes,duration_us,id,after\n0,0,1,10000000,,a,\n0,0,0,0,500,,a\n")
+    assert play(heliostat, tmp_path).summary["jobs"]["mean_network_ms"] == approx(10, abs=0.02)
+    if play(heliostat, tmp_path, trace="r/played-trace.csv", out="again").summary["jobs"]["mean_network_ms"] < 9:
+        raise NetworkTimeIsLost
 
 
 def test_a_single_microbatch_keeps_the_layernorm_of_its_first_block(heliostat, tmp_path):
