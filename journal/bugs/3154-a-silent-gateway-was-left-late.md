@@ -16,5 +16,5 @@ It had no path meanwhile, though only one node had failed and a working gateway 
 ## What is left
 
 - A wary host still leaves a second silent gateway late, if the others are slow again. It cannot tell that from overload, in which it must not keep moving. `GatewayChoice.DoesSoTwiceInARow` is expected to fail.
-- A host dials another gateway only once its own has failed. On one core with 14 busy loops, it moved 270 to 320 ms after a kill, and after 15 to 35 ms if it was still connected to the other.
+- A host dials another gateway only once its own has failed. On one core with 14 busy loops, it moved 240 to 320 ms after it saw its gateway die, and after 20 to 30 ms if it was still connected to the other.
   If most hosts depend on that gateway, the run reports promise 3 broken, and rightly. A standing second connection would shorten this. I did not build it, since it doubles the handshakes and the gateways' heartbeats of a crowded start.
