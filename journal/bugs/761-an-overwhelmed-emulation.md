@@ -43,6 +43,31 @@ That test, `CrowdingTest.*` and `GatewayTest.FramesThatWereHeldUpInTheOldGateway
 
 ## Too few processors: open
 
-190 hosts need about 13 quiet cores at rest. On 10 that compilers shared, at a load average of 240 and 100,000 packets a second, they were not ready in 30 s, and made 6,785 moves; on 80,000, they made 25,521. No test shows this.
+190 hosts need about 13 quiet cores at rest. On 10 that compilers shared, at a load average of 240 and 100,000 packets a second, they were not ready in 30 s, and made 6,785 moves; on 80,000, they made 25,521.
 
-One run of `bench/crowded-faults` with 20 hosts and 256 ToRs, at a load average of 59, reported no promise broken. It was not run at the load of 110 again.
+One run of `bench/crowded-faults` with 20 hosts and 256 ToRs, at a load average of 59, reported no promise broken.
+
+### On 12 cores
+
+With the fix of bug 3154, `bench/crowded-start` with 190 hosts was ready in four runs of four at each rate, on 12 cores that were otherwise nearly idle. It was still ready 10 s later.
+
+| Packets a second | Ready after, s | Moves until then | In the next 10 s |
+|---|---|---|---|
+| 100,000 | 4.0 to 6.0 | 114 to 233 | 18 to 49 |
+| 80,000 | 3.3 to 6.0 | 56 to 273 | 0 to 18 |
+
+While other work shared those cores, one run at each rate was not ready in 30 s. With 95 hosts on one core, `cluster wait --timeout-s 30` had not even ended after ten minutes.
+
+`bench/crowded-faults` had 20 hosts, 2 gateways and a quarter of `drift` for 256 ToRs. Busy loops gave the 12 cores about the load that 110 is for 32. Each row is one run.
+
+| Busy loops | The nodes | Bytes dropped | Promise 3 |
+|---|---|---|---|
+| None | Share one session, as the script starts them | 4% | Kept |
+| 36, in 3 sessions | The same | 32% | Broken |
+| 36, in 6 sessions | The same | 58% | Broken |
+| 36, in 6 sessions | Have a session each, as under a supervisor | 8% | Kept |
+| 36, in 3 sessions | Share one, and all but the gateways have `nice 8` | 5% | Kept |
+
+In the broken runs hosts did not run for over a second. The last row is a lead: a gateway needs about seven times a host's processor time, so under equal shares it starves first, and takes all its hosts' links with it.
+
+**Test.** `test_hosts_that_are_short_of_processor_time_keep_their_paths` is expected to fail. It shows the lost paths in a rehearsal, and not the start.

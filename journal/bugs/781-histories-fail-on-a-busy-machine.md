@@ -25,26 +25,25 @@ links came back over more than a heartbeat after it changed gateway, which is al
 It did not come back in 7 runs of the test at load averages of 30 to 75. Nor did it in 12 recordings with four gateway faults each, on one or two cores at loads of 60 to 180, whose recorder was made to print any state with a pair cut off.
 Those 12 had the fixes of gateways in [bug 761](761-an-overwhelmed-emulation.md), so a switch that was drawn back to a woken gateway is one possible cause. Ten of them failed otherwise; the ones that I read, because the starved feeder had stopped for over a second.
 
-## Traced: the judge hurried a host that was coming back
+## A likely cause: still open
 
 I made the recorder print every change in a host's spines, and killed, paused or cut off a gateway or a host about 400 times. The cluster had one core, which it shared with up to 28 busy loops.
 
 When a gateway fails, its hosts lose every spine, and the judge excuses a host that reaches none. But the links do not return together. Each takes two round trips to its own switch, which must get a processor for both.
 After one kill, a host's first link was back at 0 ms, three of its six static and rotor links were still missing at 39 ms, and its last circuit switch was heard after 95 to 160 ms. They fell silent as unevenly.
-The judge allowed one heartbeat, 62 ms. After that it took the host for a running one with broken links, and a few spines leave a few pairs with no path.
+The judge allows one heartbeat, 62 ms. After that it takes the host for a running one with broken links, and a few spines leave a few pairs with no path.
 
 Load alone did not cross that limit with enough links, in any run whose trace I have. So I made the switches slow on purpose, with the program unchanged but for the printing.
 
-| Fault | Pairs reported | With the fix |
+| Fault | Pairs reported | With the looser judge |
 |---|---|---|
 | The static and rotor switches are paused for 170 ms, which is less than `quiet_after_ms` | 0 | |
 | A gateway is killed as that pause begins | 752, and 440 as the links returned | 0 in 8 tries |
 
 The first record is lost, so that this was its cause is an inference. Load did give other reports, of 64 to 992 pairs, whenever a gateway failed while most hosts depended on it, mostly since the other had only just restarted.
-Those are true, and the judge still makes them: see [bug 3154](3154-a-silent-gateway-was-left-late.md).
+Those are true: see [bug 3154](3154-a-silent-gateway-was-left-late.md).
 
-**Fix.** A switch has not failed until it has been silent for `quiet_after_ms`. So that long before and after a host's absence, its missing links are part of the absence. Links that were broken earlier, or that stay so, count as before.
+**Tried and undone.** `023ba7e3` counted a host's missing links as part of its absence for `quiet_after_ms` before and after it. A second model found that too wide: it also excused a host that was itself slow to take back the links of healthy switches.
+The allowance should hold only for a link whose switch the recorder also found silent then. The recorder polls switches every 100 ms, which is too seldom for that, and I had no time to change it.
 
-**Cost.** The judge misses a real cut that lasts under `quiet_after_ms`, if it borders on a time in which that host reached nothing at all.
-
-**Tests.** `HostAwayTest.*`. The two for links that go and return one by one were seen to fail first. The other two hold the judge to its limits.
+**Test.** `ExperimentRunnerTest.AHostThatIsBackWaitsForSlowSwitchesWithNoPromiseBroken` is expected to fail.

@@ -2,18 +2,15 @@
 
 #include <algorithm>
 
-#include "fabric/broken_links.h"
-
 namespace heliostat {
 
 OutageWatch::OutageWatch(const Site& site)
-    : site_(site), hosts_(site.layout.hosts), left_at_(site.layout.hosts), lost_since_(site.layout.hosts) {}
+    : site_(site), hosts_(site.layout.hosts), lost_since_(site.layout.hosts) {}
 
 void OutageWatch::take(HostId host, Time as_of, const HostRecord& record) {
   const Host before = std::exchange(hosts_[host], {as_of});
-  const bool away = record.unusable_spines.size() >= site_.switches().size();
-  hosts_[host].back_at = away ? kNever : std::min(before.back_at, as_of);
-  if (away && before.back_at != kNever) left_at_[host].insert(as_of);
+  if (record.unusable_spines.size() < site_.switches().size())
+    hosts_[host].reaches_some_since = std::min(before.reaches_some_since, as_of);
   for (const SpineId spine : record.unusable_spines) {
     const auto since = before.unusable_since.find(spine);
     hosts_[host].unusable_since[spine] = since != before.unusable_since.end() ? since->second : as_of;
@@ -74,42 +71,29 @@ bool OutageWatch::shunned(NodeId node, Duration least, const std::function<bool(
 }
 
 void OutageWatch::note(const std::set<NodeId>& down) {
-  const ControlSettings& control = site_.fabric.control;
-  std::vector<Link> links;
+  std::vector<BrokenLinks::Run> links;
   for (const HostId id : hosts_.ids()) {
-    Host& host = hosts_[id];
-    if (down.contains(node_of(id))) host.back_at = kNever;
-    if (host.back_at > host.as_of - control.quiet_after) continue;
+    const Host& host = hosts_[id];
+    const Time settled = host.as_of - site_.fabric.control.heartbeat();
+    // A host that reaches no spine is itself away, and so is one whose links are just coming back.
+    if (host.reaches_some_since > settled || down.contains(node_of(id))) continue;
     for (const auto& [spine, since] : host.unusable_since) {
-      if (since <= host.as_of - control.heartbeat() && !down.contains(node_of(spine)))
-        links.push_back({id, spine, std::max(since, host.back_at)});
+      if (since <= settled && !down.contains(node_of(spine)))
+        links.push_back({spine, site_.layout.first_tor(id), site_.layout.end_tor(id)});
     }
   }
   seen_.emplace(std::vector(down.begin(), down.end()), std::move(links));
 }
 
-bool OutageWatch::began_absence(const Link& link) const {
-  const auto left = left_at_[link.host].upper_bound(link.broken_since);
-  return left != left_at_[link.host].end() && *left < link.broken_since + site_.fabric.control.quiet_after;
-}
-
 std::uint64_t OutageWatch::most_unreachable_pairs() const {
-  std::set<std::pair<std::vector<NodeId>, std::vector<BrokenLinks::Run>>> outages;
-  for (const auto& [down, links] : seen_) {
-    std::vector<BrokenLinks::Run> runs;
-    for (const Link& link : links) {
-      if (!began_absence(link))
-        runs.push_back({link.spine, site_.layout.first_tor(link.host), site_.layout.end_tor(link.host)});
-    }
-    outages.emplace(down, std::move(runs));
-  }
-  for (const std::vector<NodeId>& down : switches_lost_together()) outages.insert({down, {}});
   std::uint64_t most = 0;
-  for (const auto& [down, runs] : outages) {
+  for (const auto& [down, runs] : seen_) {
     BrokenLinks links;
     for (const BrokenLinks::Run& run : runs) links.add(run);
     most = std::max(most, site_.unreachable_pairs(down, links));
   }
+  for (const std::vector<NodeId>& down : switches_lost_together())
+    most = std::max(most, site_.unreachable_pairs(down, {}));
   return most;
 }
 

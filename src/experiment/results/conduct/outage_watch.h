@@ -6,16 +6,13 @@
 #include <set>
 #include <vector>
 
+#include "fabric/broken_links.h"
 #include "protocol/node.h"
 
 namespace heliostat {
 
 // Keeps each combination of switches, hosts and links that was down at one time, to judge promise 3
 // afterwards.
-//
-// A host that reaches no spine is itself away, as when its gateway fails. It loses its links one by one, and
-// regains them likewise, as each switch may take up to `quiet_after` to speak without having failed. So that
-// long before and after an absence is part of it.
 class OutageWatch {
  public:
   // The site outlives the watch.
@@ -36,16 +33,8 @@ class OutageWatch {
  private:
   struct Host {
     Time as_of;
-    Time back_at = kLongAgo;  // From its last absence. kNever during one.
+    Time reaches_some_since = kNever;
     boost::container::flat_map<SpineId, Time> unusable_since;
-  };
-
-  struct Link {
-    HostId host;
-    SpineId spine;
-    Time broken_since;  // By the host's clock.
-
-    friend auto operator<=>(const Link&, const Link&) = default;
   };
 
   // A span, by the observer's clock, in which one host could not use a spine.
@@ -55,15 +44,13 @@ class OutageWatch {
     Time until;
   };
 
-  [[nodiscard]] bool began_absence(const Link& link) const;
   [[nodiscard]] std::set<std::vector<NodeId>> switches_lost_together() const;
 
   const Site& site_;
   IdVector<HostId, Host> hosts_;
-  IdVector<HostId, std::set<Time>> left_at_;  // When each absence was first seen.
   IdVector<HostId, std::pair<Incarnation, std::map<SpineId, Time>>> lost_since_;
   std::vector<Loss> losses_;  // Those that have ended. Records show the others.
-  std::set<std::pair<std::vector<NodeId>, std::vector<Link>>> seen_;
+  std::set<std::pair<std::vector<NodeId>, std::vector<BrokenLinks::Run>>> seen_;
 };
 
 }  // namespace heliostat
