@@ -23,3 +23,6 @@ The kernel ignores an answer to ARP within a second of a change to the entry, so
 **Cost.** Traffic with no circuit gets no ICMP error. A repair is followed up to 100 ms later, or about 8 s if the agent has died. The agent lists the static interfaces' neighbours every 100 ms.
 
 **Tests.** `test_a_lit_circuit_carries_what_is_routed_to_a_dead_static_link`, which was an expected failure. In `LinuxDriverTest`: `NamesAStaticLinkThatIsBroken...`, `NamesADeadNextHop...`, and the new `ACircuitCarriesWhatIsRouted...` and `HidesNoDeadNextHop...`.
+
+**Still open.** A stand-in would draw traffic to a gateway that the kernel avoids, so none is given even if all the others are dead too. `ACircuitCarriesWhatIsRoutedToAGroupOfDeadNextHops` is expected to fail.
+Of the tests of the second fix, only the one that was an expected failure was seen to fail without the fix.

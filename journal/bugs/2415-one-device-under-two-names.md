@@ -27,3 +27,4 @@ It stands until both are known to differ, so an election or a dead agent does no
 **Cost.** One Get for each contact. The right agent has been deposed by then, so it needs a restart too. A device that gives no identity still passes: two such devices answer just as one does, until a circuit is moved.
 
 **Tests.** That test, which was an expected failure. `DeviceTwins.*` and `UsesNoDeviceWhileItHasATwin...` need the new fields, so they were not seen to fail.
+`KnowsADeviceThatAnswersNoGet` shows what is left, and is expected to fail.

@@ -16,7 +16,7 @@
 
 An agent now notes in its memo when every Set has been answered, and takes that back before it sends one. The memo's file lock shows whether its writer has ended. A successor that finds both has nobody to shut out,
 just as after an orderly stop, which `spec/device.pml` covers. It still waits `timeout_ms`. That costs a write to memory each second, and one before the first move after it.
-The test is `ALockKeepsOutNoAgentWhosePredecessorWasKilledWithEverySetAnswered`.
+The test is `ALockKeepsOutNoAgentWhosePredecessorWasKilledWithEverySetAnswered`, which never got its contact without the fix.
 
 Otherwise no fix keeps promise 1. Only a Set can give the device a higher election id, and a lock refuses every Set. A predecessor that did not stop in good order may be only paused, so its Set can be the first to land when the lock ends,
 and darken a circuit that the new agent has confirmed. So the new agent waits, traffic takes other paths, and `status` says why. `ALockKeepsOutAnAgentWhosePredecessorMayStillRun` holds that.

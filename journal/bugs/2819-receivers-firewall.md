@@ -21,3 +21,5 @@ connections in, so packets that open a connection are counted by themselves. [Th
 
 **Tests.** `LinuxDriverTest.TakesNoCircuitWhosePacketsItsFirewallDrops` was an expected failure. It sent packets for no rack, which now count as relayed ones, so it was rewritten to send the rack's own.
 `KeepsACircuitWhosePacketsItsFirewallDropsFromAnywhere`, `RelaysNothingThatItsFirewallWouldDropEvenAfterAFlush`.
+
+**Still open.** A loss of under half of a sort goes unnoticed. `NoticesAFirewallThatDropsASmallPartOfWhatACircuitBrings` is expected to fail. The rewritten test and the two beside it were not run without the fix.

@@ -23,3 +23,4 @@ Masking the limit's low bits would not do: the ToR's own packets leave with 64 a
 A flow that lowers its own limit within its range, while it is on a circuit, sends the very bytes that a relay would send back, by the same interface. Only a record of every packet could tell them apart. It loses its relay for a minute, and no packet.
 
 **Test.** `GoesOnLendingWhenAServerOnAStaticLinkChangesItsHopLimit`, which was an expected failure.
+`GoesOnLendingWhenAFlowLowersItsHopLimit` shows what is left, and is expected to fail.

@@ -11,3 +11,4 @@
 **Cost.** Drops towards the servers can hold up a drain, if they are on a listed bridge or the ToR has a tunnel.
 
 **Tests.** `LinuxDriverTest.SeesTheQueuesOfTheCardsBeneathItsInterfaces`. `ShowsWhatItsQueuesDropOnEveryPath` is the first test of the count at all.
+Each was seen to fail without the fix.

@@ -11,3 +11,4 @@
 **Cost.** Such a drain takes one trial longer.
 
 **Tests.** `test_a_drain_keeps_a_circuit_whose_traffic_would_drop`, and `LinuxDriverTest.IsNarrowWhereItRefusesSomeOfWhatItsRackIsSent`.
+Each was seen to fail without the fix.

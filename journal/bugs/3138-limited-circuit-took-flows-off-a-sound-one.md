@@ -12,3 +12,4 @@ Giving the limited circuit no flows would have wasted it on small packets.
 **Cost.** One more lookup for a packet that has no circuit. Up to 128 more elements for a pair with unlike circuits.
 
 **Test.** `LinuxDriverTest.GivesWhatOneOfAPairsCircuitsRefusesToAnother`.
+It was seen to fail without the fix.

@@ -11,3 +11,4 @@
 **Cost.** A drain of a lightly used circuit takes one trial longer.
 
 **Test.** `test_a_drain_keeps_a_circuit_whose_traffic_would_drop`.
+It was seen to fail without the fix.

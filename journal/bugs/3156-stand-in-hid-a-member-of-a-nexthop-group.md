@@ -11,3 +11,4 @@
 **Cost.** If every member of a group is dead, its traffic takes no circuit.
 
 **Test.** `LinuxDriverTest.HidesNoDeadMemberOfAGroupOfNextHops`.
+It was seen to fail without the fix.

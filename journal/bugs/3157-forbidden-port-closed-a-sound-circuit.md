@@ -13,3 +13,4 @@
 **Cost.** One more set update for each packet on a circuit.
 
 **Tests.** `LinuxDriverTest.KeepsACircuitWhosePacketsAreDroppedAsTheyEnterAnyInterface`, `BlamesNoCircuitForRareDropsWhileOtherTrafficPasses`.
+Each was seen to fail without the fix.

@@ -573,6 +573,16 @@ TEST_F(DriverAndDevice, AnIdleAgentLetsGoBeforeAnotherClusterCanMoveItsCircuits)
   EXPECT_TRUE(news.lost);
 }
 
+// Expected to fail (bug 2415): the leader can find a twin only by its identity.
+TEST_F(DriverAndDevice, KnowsADeviceThatAnswersNoGet) {
+  power_on();
+  settings_.timeout = 100ms;
+  mishaps_.no_get = true;
+  const auto driver = claim(kOld);
+  await(*driver, has_contents);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(driver->identity()) << "it is unknown", "it is unknown");
+}
+
 TEST_F(DriverAndDevice, UsesNoDeviceWhileItHasATwinAndKnowsItByEveryAddress) {
   power_on();
   const auto driver = claim_and_light(kOld);

@@ -1106,6 +1106,41 @@ TEST_F(LinuxDriverTest, SeesTheQueuesOfTheCardsBeneathItsInterfaces) {
   EXPECT_TRUE(driver_->draining(kFirst.spine, kFirst.src));
 }
 
+// Expected to fail (bug 2414).
+TEST_F(LinuxDriverTest, ACircuitCarriesWhatIsRoutedToAGroupOfDeadNextHops) {
+  shell(
+      "ip link set static arp on && ip nexthop add id 1 via 10.200.0.1 dev static && "
+      "ip nexthop add id 2 via 10.200.0.2 dev static && ip nexthop add id 3 group 1/2 && "
+      "ip route add 10.1.0.0/16 nhid 3");
+  light(kFirst);
+  send("10.1.0.1");
+  pass(1s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(packets_on("first"), 1) << "it is lost", "it is lost");
+}
+
+// Expected to fail (bug 2819).
+TEST_F(LinuxDriverTest, NoticesAFirewallThatDropsASmallPartOfWhatACircuitBrings) {
+  shell(
+      "echo 'table inet walls { chain in { type filter hook input priority 0; iifname first ip saddr "
+      "10.5.0.2 drop; }; }' | nft -f -");
+  for (int period = 0; period < 10; ++period) {
+    for (const std::uint16_t src : {5, 6, 7}) bring(0, "first", src);
+    pass(100ms);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(driver_->intake(kFirst.spine).ipv4) << "it goes unseen",
+                          "it goes unseen");
+}
+
+// Expected to fail (bug 3057).
+TEST_F(LinuxDriverTest, GoesOnLendingWhenAFlowLowersItsHopLimit) {
+  start_relaying();
+  light(kFirst, 1h, {.transit = true});
+  crowd_static_link();
+  ASSERT_THAT(links_of_burst("10.2.0.1"), testing::ElementsAre("first"));
+  ASSERT_EQ(link_of_transit(2, "static", 0), "first");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(link_of_transit(2, "static", 0, 40), "first") << "no relay", "no relay");
+}
+
 // No virtual interface does IPsec itself, so the kernel's word on the card is made up here.
 TEST_F(LinuxDriverTest, DivertsNothingPastACardThatDoesIpsecItself) {
   bridge_static_link();
