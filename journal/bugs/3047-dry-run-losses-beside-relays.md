@@ -15,9 +15,14 @@ A dry run of real ToRs no longer counts on relays, as their planner does not.
 
 A first version still said 22 Gb/s for 6. I blamed the model's several solutions. In fact I had left out the spare room that a sender takes when it is behind.
 
-**What is left.** Passing losses of under 150 MB still go by the estimate, and were off threefold in 3 of 400.
-In five of the 600, all duplex, the dry run lets a link go that the leader keeps. I guessed that the leader's peaks were the cause. That found [3090](3090-a-dry-run-had-no-peaks.md), but these five stayed.
+**A second round.** Of 400 more duplex cases, 14 disagreed, and two of those in the outcome. The dry run told its trials of drops only while a circuit rested, after a fixed 80 ms, and not at all on a fabric that drops anyway.
+So the trial of a ToR's drain always passed, and a failed trial's losses were three times too high. Trials now hear the modelled drops and queues 10 ms late, whatever is being tried. Brief wirings go to the link model too, for half of its work.
+That mended 8 of the 14, with both outcomes and every figure of bytes.
+
+**What is left.** In the other six the fabric drops 4 to 11 Gb/s before the request, and the dry run lets a link go that the leader keeps. The leader's peaks were a wrong guess, which found [3090](3090-a-dry-run-had-no-peaks.md).
+Their drops fall when the wiring is disturbed, so I suspect that the link model, started afresh, finds another steady state than the fabric is in. That is untested.
 
 **Cost.** Up to about half a second more of processor time for a dry run with many steps.
 
-**Tests.** `RandomDryRuns` now holds bytes, circuits and reasons with relays on too. Seed 90 failed before. Seed 291 is expected to fail. `DuplexDryRuns` failed on the first version. `DryRuns.ItCountsOnNoRealTorToRelay` was not seen to fail first.
+**Tests.** `RandomDryRuns` holds bytes, circuits and reasons with relays on too. Seeds 90, 137, 143, 573 and 781 failed before. `OverloadedDryRuns` is expected to fail.
+`DuplexDryRuns` failed on the first version. `DryRuns.ItCountsOnNoRealTorToRelay` was not seen to fail first.

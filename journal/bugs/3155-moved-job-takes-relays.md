@@ -8,6 +8,9 @@
 
 **Cost.** Such a change takes 260 ms longer while traffic is relayed. A trial shows only what is taken away, so one that would be harmless may wait.
 
-**Open.** In the first case the trial now fails, as it should. But the job's swap is half done by then, and its last circuit is forced.
+**A swap that could not go back.** The trial then failed, as it should, but the job's swap had taken its drained circuit already. No circuit is built on a drained part, so going back counted as a fault, which may force traffic off.
+The first case needs no swap since [3149](3149-a-job-swapped-needlessly.md). A random rehearsal found another, which dropped 42 Gb/s. A swap now gives up its drained circuits last, when its other new circuits are built. That costs it one more commit in the dark.
 
-**Test.** `test_a_job_that_a_drain_moves_takes_no_relay_that_is_needed` is expected to fail.
+**Open.** Traffic may hold up that last move itself, and is then forced off. The planner would have to admit a whole swap at once, or the drained port stay open until the swap is over. Neither has been tried.
+
+**Tests.** `test_a_job_that_a_drain_moves_takes_no_relay_that_is_needed`, and `SwapOfADrainedCircuit`, whose second test is expected to fail.

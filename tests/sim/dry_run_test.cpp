@@ -221,9 +221,10 @@ TEST_F(DuplexDryRuns, ItKnowsWhatIsStillLostOnceCircuitsRelay) {
   EXPECT_LT(std::abs(foreseen.value - lost.value), lost.value / 10);
 }
 
-class RandomDryRuns : public DryRuns, public testing::WithParamInterface<int> {
+class RandomCase : public DryRuns {
  protected:
-  RandomDryRuns() : DryRuns(equipment_of_case(GetParam())) {
+  explicit RandomCase(int seed)
+      : DryRuns(equipment_of_case(seed)), random_(static_cast<std::uint64_t>(seed)) {
     for (const SpineId id : site_.fabric.spines(SpineKind::kPacket)) boot(node_of(id));
     wait(500ms);
     std::vector<Stream> streams;
@@ -257,13 +258,40 @@ class RandomDryRuns : public DryRuns, public testing::WithParamInterface<int> {
     return request;
   }
 
-  Random random_{static_cast<std::uint64_t>(GetParam())};
+  Random random_;
+};
+
+class OverloadedCase final : public RandomCase {
+ public:
+  explicit OverloadedCase(int seed) : RandomCase(seed) {}
+  void TestBody() override {}
+
+  bool lets_go_a_kept_link() {
+    if (random_.chance(0.5)) outcome_of(SetPaused{true});
+    const OperatorRequest request = draw_request();
+    const DryRun foreseen = foresee(request).value();
+    end(start(OperatorCall(replicas_, request, 2500ms)));
+    const std::vector<Circuit> kept = committed();
+    return std::ranges::any_of(foreseen.dark,
+                               [&](auto& each) { return std::ranges::count(kept, each.circuit) > 0; });
+  }
+};
+
+// Expected to fail (bug 3047). These fabrics drop traffic already. Any change to the planner may mend one of
+// them by chance, so the bug stands for as long as any shows it.
+TEST(OverloadedDryRuns, TheyLetNoLinkGoThatTheLeaderKeeps) {
+  const bool any_differs = std::ranges::any_of(std::array{291, 365, 537, 551, 267, 737}, [](int seed) {
+    return OverloadedCase(seed).lets_go_a_kept_link();
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(any_differs), "any_differs");
+}
+
+class RandomDryRuns : public RandomCase, public testing::WithParamInterface<int> {
+ protected:
+  RandomDryRuns() : RandomCase(GetParam()) {}
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomDryRuns, testing::Range(0, 100));
 INSTANTIATE_TEST_SUITE_P(OnceWrong, RandomDryRuns, testing::Values(137, 143, 361, 573, 781));
-// Expected to fail (bug 3047): the dry run lets a link go that the leader keeps.
-constexpr int kSeedOfKeptLink = 291;
-INSTANTIATE_TEST_SUITE_P(Open, RandomDryRuns, testing::Values(kSeedOfKeptLink));
 
 TEST_P(RandomDryRuns, TheRequestDoesJustThat) {
   if (random_.chance(0.5)) {
@@ -297,10 +325,6 @@ TEST_P(RandomDryRuns, TheRequestDoesJustThat) {
   for (const DarkCircuit& each : foreseen->dark) dark.insert(each.circuit);
   // A policy that runs may choose otherwise among equally good ways to replace a drained circuit.
   if (!leader().second.paused) return;
-  if (GetParam() == kSeedOfKeptLink) {
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(dark, gone), "gone");
-    return;
-  }
   EXPECT_EQ(dark, gone);
   if (std::holds_alternative<SetDrained>(request.body)) {
     const auto stays = [&](const Circuit& each) {

@@ -1,4 +1,6 @@
 // A job's circuits move wherever there is room, and only a fault or --force lets that cost others traffic.
+#include <gtest/gtest-spi.h>
+
 #include "control/dry_run/dry_run.h"
 #include "sim/reserving.h"
 
@@ -116,6 +118,16 @@ TEST_F(JobBesideTraffic, ACircuitThatIsNotBuiltYetIsDarkAndAPauseWaitsForIt) {
   wait(2s);
   EXPECT_EQ(committed(), paused);
   EXPECT_EQ(view_of("b").dark, 0);
+}
+
+TEST_F(JobBesideTraffic, AWaitingMoveTakesNoCircuitOnceAPauseIsDone) {
+  EXPECT_EQ(outcome_of(kDrainFirst), Outcome::kCommitted);
+  EXPECT_EQ(outcome_of(SetPaused{true}), Outcome::kDone);
+  wait(40s);
+  expect_as_at_first();
+  EXPECT_EQ(outcome_of(SetPaused{false}), Outcome::kDone);
+  wait(2s);
+  EXPECT_THAT(view_of("a").placed, ElementsAre(circuit(5, 0, 1)));
 }
 
 TEST_F(JobBesideTraffic, ARollbackLeavesAJobWhereItHasMoved) {
@@ -284,6 +296,40 @@ TEST_F(JobInItsOwnWay, ForceEndsTheWaitOfASwap) {
   EXPECT_EQ(outcome_of(kDrainFirst), Outcome::kCommitted);
   EXPECT_EQ(forced(kDrainFirst), Outcome::kDone);
   wait(3s);
+  EXPECT_EQ(view_of("a").dark, 0);
+}
+
+// The job's two circuits must swap spines, and one of them then takes a port of the drained one.
+class SwapOfADrainedCircuit : public Reserving {
+ protected:
+  SwapOfADrainedCircuit() : Reserving(without_relays()) {
+    EXPECT_EQ(outcome_of(job("a", {{0, 1, 100}})), Outcome::kDone);
+    EXPECT_EQ(outcome_of(job("a", {{0, 1, 100}, {0, 2, 100}})), Outcome::kDone);
+  }
+
+  bool outlasts_the_drain(const Circuit& needed) {
+    send({{needed.src.value, needed.dst.value, gbps(250)}});
+    wait(500ms);
+    EXPECT_THAT(all_lit(), Contains(needed));
+    begin(SetDrained{{.spine = SpineId(4), .tor = TorId(1)}, true});
+    bool stays = true;
+    for (int look = 0; look < 45; ++look, wait(100ms)) stays &= std::ranges::count(all_lit(), needed) > 0;
+    return stays;
+  }
+};
+
+TEST_F(SwapOfADrainedCircuit, ThatOneGoesLastSoTrafficThatHoldsUpAnotherIsNotForcedOff) {
+  EXPECT_TRUE(outlasts_the_drain(circuit(5, 7, 1)));
+  EXPECT_EQ(view_of("a").dark, 0);
+  EXPECT_EQ(forced(SetDrained{{.spine = SpineId(4), .tor = TorId(1)}, true}), Outcome::kDone);
+  wait(100ms);
+  EXPECT_THAT(all_lit(), testing::IsSupersetOf({circuit(4, 0, 2), circuit(5, 0, 1)}));
+}
+
+// Expected to fail (bug 3155): the drained circuit has gone, so the job cannot go back.
+TEST_F(SwapOfADrainedCircuit, TrafficThatHoldsUpTheLastMoveIsNotForcedOff) {
+  const bool stays = outlasts_the_drain(circuit(4, 7, 2));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(stays), "stays");
   EXPECT_EQ(view_of("a").dark, 0);
 }
 

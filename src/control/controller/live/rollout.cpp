@@ -5,6 +5,7 @@
 #include "base/overloaded.h"
 #include "control/controller/live/stage_order.h"
 #include "control/controller/requests/request_checks.h"
+#include "control/controller/reservations/swap_order.h"
 #include "control/controller/state/stored_form.h"
 
 namespace heliostat {
@@ -51,7 +52,7 @@ void Rollout::committed(Time now, const Entry& entry) {
                  [&](const StageEntry& staged) {
                    count_committed();
                    if (following_) planner_->follow(now, staged.stage.changes);
-                   if (builds_a_misfit(staged.stage)) renew_locked(now);
+                   if (builds_a_misfit(staged.stage) || any_job_swaps()) renew_locked(now);
                    staged.step ? player_.step_committed(now, staged.stage.changes, true)
                                : player_.stage_committed(now, staged.stage.changes);
                  },
@@ -80,6 +81,7 @@ void Rollout::committed(Time now, const Entry& entry) {
                  },
                  [&](const DrainEntry& drain) {
                    if (drain.change.drained) drain_earlier_moves();
+                   if (any_job_swaps()) renew_locked(now);
                    tell_drains(now);
                    // A forced drain may have removed a job's circuit that had nowhere else to go.
                    if (planner_ && !drain.change.drained && pin_waits()) planner_->set_pins(now, locked_);
@@ -124,7 +126,7 @@ RoomVerdict Rollout::room_verdict() const {
 
 void Rollout::renew_locked(Time now) {
   if (!misfits_.empty()) misfits_ = locked_misfits(site_, state_);  // No request adds one.
-  std::vector<Circuit> locked = locked_but_for(state_, misfits_);
+  std::vector<Circuit> locked = with_swaps_in_order(state_, locked_but_for(state_, misfits_));
   if (locked_ == locked) return;
   std::vector<Circuit> freed;
   std::ranges::set_difference(locked_, locked, std::back_inserter(freed));
@@ -141,6 +143,10 @@ bool Rollout::builds_a_misfit(const Stage& stage) const {
     const Circuit made{change.spine, change.src, change.dst};
     return std::ranges::binary_search(misfits_, made, {}, &Misfit::circuit);
   });
+}
+
+bool Rollout::any_job_swaps() const {
+  return std::ranges::any_of(state_.reservations().standing(), &Reservation::is_rearranging);
 }
 
 void Rollout::count_committed() {
@@ -262,6 +268,7 @@ bool Rollout::owes_jobs_circuits() const {
   const LeaderView view{site_, state_, demand_, switches_};
   std::vector<Change> owed;
   for (const Reservation& job : state_.reservations().standing()) {
+    if (breaks_pause(state_, job)) return true;
     for (const Circuit& circuit : job.circuits) {
       if (!state_.wiring().has(circuit) && view.can_light(circuit) &&
           !state_.facts().drains.covering(site_.cabling, circuit))
@@ -399,7 +406,7 @@ void Rollout::start_planner(Time now) {
   knows_switches_ = false;
   restart_.planner_started();
   demand_.feed(now, planner_.get());
-  locked_ = locked_but_for(state_, misfits_);
+  locked_ = with_swaps_in_order(state_, locked_but_for(state_, misfits_));
   planner_->set_pins(kLongAgo, locked_);
   if (!state_.facts().drains.empty()) tell_drains(now);
   executor_.attach(planner_.get());

@@ -80,6 +80,7 @@ class Rollout {
   // Whether stages from before a pause or a pin, or of a planner that has been stopped, may still commit.
   [[nodiscard]] bool winding_down() const { return draining_ || orphans_ > 0; }
   // Whether a circuit that a job was granted has yet to be built, and can be. Others may still go for it.
+  // So they may for a planned move that a pause has yet to call off.
   [[nodiscard]] bool owes_jobs_circuits() const;
 
  private:
@@ -93,6 +94,7 @@ class Rollout {
   void tell_room_waits(Time now);
   void renew_locked(Time now);
   [[nodiscard]] bool builds_a_misfit(const Stage& stage) const;
+  [[nodiscard]] bool any_job_swaps() const;
   bool scripted(Time now);
   [[nodiscard]] bool pin_waits() const;
   void choose_planner(Time now, bool by_script);

@@ -207,6 +207,19 @@ std::optional<BlockedChange> clash_with_jobs(const CommittedState& state, const 
   return blocked_by(*state.reservations().holder_of(*held), *held, change);
 }
 
+bool breaks_pause(const CommittedState& state, const Reservation& job) {
+  if (!state.facts().paused) return false;
+  bool takes = false;
+  for (const auto& [spine, src, dst] : job.moving_to) {
+    if (std::ranges::binary_search(job.circuits, Circuit{spine, src, dst})) continue;
+    for_each_displaced(state.wiring(), {spine, src, dst}, [&](const Circuit& old) {
+      takes |=
+          !std::ranges::binary_search(job.moved_from, old) && !std::ranges::binary_search(job.displaces, old);
+    });
+  }
+  return takes;
+}
+
 Checked<PartEntry> part_entry(const CommittedState& state, const SchedulePart& request) {
   HELIO_TRY(check_steps(state, request.schedule, request.steps_ahead));
   return PartEntry{request.of, request.steps_ahead, request.schedule};

@@ -2,6 +2,7 @@
 
 #include "control/controller/live/restart_hold.h"
 #include "control/controller/requests/removal_gate.h"
+#include "control/controller/requests/request_checks.h"
 #include "control/planner/conditions.h"
 
 namespace heliostat {
@@ -218,6 +219,7 @@ ReservationBook JobWatch::look(Time now) {
     if (job.moving_to.empty() && !findings.leaving.stands) findings.swap = {};
     if (job.moving_to.empty()) continue;
     std::optional<Reservation> after = after_ended_moves(job);
+    if (!after && !job.is_rearranging() && breaks_pause(view_.state, job)) after = job.at_rest();
     // Going back takes ports, so one job does it at a time.
     if (!after && job.is_rearranging() && change.empty()) after = after_stuck_swap(now, job, findings.swap);
     if (after) change.standing.push_back(*std::move(after));

@@ -1,0 +1,13 @@
+#pragma once
+
+#include "control/controller/state/committed_state.h"
+
+namespace heliostat {
+
+// The sorted `locked` circuits as the planner should have them now.
+//
+// A job cannot go back to a circuit on a drained part. So a swap keeps those, and holds back the new circuits
+// that need their ports or fibres, until all of its other new circuits are built.
+std::vector<Circuit> with_swaps_in_order(const CommittedState& state, std::vector<Circuit> locked);
+
+}  // namespace heliostat
