@@ -11,3 +11,4 @@
 **Cost.** Two bytes in each status.
 
 **Test.** `test_no_advice_gives_up_sound_replicas_for_a_revoked_one` in `tests/e2e/test_named_tokens.py`, seen to fail first.
+It ends with `replica clear-halt`, as the switches ran on with epochs that the lost log had.

@@ -119,4 +119,6 @@ def test_no_advice_gives_up_sound_replicas_for_a_revoked_one(heliostat, rig):
     assert "controller 2 is revoked" in heliostat("replica", "force-resume", status=1).stderr
     rig.kill("controller:2")
     heliostat("replica", "force-resume", 2)
-    rig.status_when(lambda status: status["leader"] is not None)
+    rig.status_when(lambda status: "clear-halt" in status["refusal"])
+    heliostat("replica", "clear-halt")
+    rig.status_when(lambda status: status["accepting_schedules"])
