@@ -143,6 +143,7 @@ class PollingRunner final : public ExperimentRunner {
     for (const EarlierOrders& orders : status.earlier_orders) {
       if (orders.count <= orders_count_) continue;
       std::vector<DrainView> drains;
+      drains.reserve(orders.drains.size());
       for (const Drain& part : orders.drains) drains.push_back({part});
       note_drained(now, drains);
       settings_.take(orders.settings);
