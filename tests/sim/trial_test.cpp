@@ -1,4 +1,6 @@
 // A circuit in use rests before it goes for good, and is given back if the fabric then drops traffic.
+#include <gtest/gtest-spi.h>
+
 #include "control/dry_run/dry_run.h"
 #include "control/operator/sparing_probe.h"
 #include "emulation/link_model/steady_losses.h"
@@ -111,6 +113,14 @@ TEST_F(Trying, RestsLapseWhenEveryReplicaDies) {
   rest_two_circuits();
   for (const NodeId id : replicas_) simulator_.kill(id);
   expect_back_within(site_.fabric.control.quiet_after + 30ms);
+}
+
+// Expected to fail: bug 3164.
+TEST_F(Trying, RestsLapseAsSoonAsPreparedCircuitsDo) {
+  rest_two_circuits();
+  for (const NodeId id : replicas_) simulator_.kill(id);
+  wait(site_.fabric.control.stuck_after + 30ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(during(100ms).by_circuit, gbps(100) * 100ms), "by_circuit");
 }
 
 TEST_F(Trying, RestsLapseWhenTheLeaderLosesTheSwitch) {
