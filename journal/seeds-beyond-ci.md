@@ -14,7 +14,7 @@ The storm gave its resumes no date, unlike the controller. It now runs both ways
 
 A seed takes 0.37 core-seconds, and no function has over 2.1% of that. So I tried GCC 12 with `-fprofile-use -flto` on a unity build. That build failed seeds 3, 11, 13 and 19, which the ordinary one passes.
 In seed 3 the two narrations differ in one reply, `committed` for `done`, and the trial of a restore then never ends. The instrumented build passed 240 seeds, and `-Wodr` found nothing.
-It is either the compiler's fault or undefined behaviour that the sanitizers miss. No released build uses those flags.
+It turned out to be [the compiler's fault](bugs/2801-a-build-with-profile-feedback-fails-seeds.md). No released build uses those flags.
 
 ## A test that raced the supervisor
 
