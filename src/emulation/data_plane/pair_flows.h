@@ -26,6 +26,7 @@ inline std::vector<TorId> receivers_of_parts(const InstalledTors& installed, Tor
   const std::int64_t others = installed.others(src);
   const std::int64_t parts = std::min(others, kMostPartsOfFlow);
   std::vector<TorId> receivers;
+  receivers.reserve(static_cast<std::size_t>(parts));
   for (std::int64_t part = 0; part < parts; ++part)
     receivers.push_back(installed.other(src, static_cast<std::uint64_t>(part * others / parts)));
   return receivers;
