@@ -98,7 +98,6 @@ def test_a_drain_outlasts_a_restart_of_the_controllers(rehearse, tmp_path, rows,
     expect_no_drops_at_the_end(tmp_path)
 
 
-@pytest.mark.xfail(strict=True, raises=DropsForGood, reason="bug 3116: later bursts get other circuits than were tried")
 def test_a_drain_leaves_room_for_later_bursts(rehearse, tmp_path):
     fabric = "tors = 17\nstatic.spines = 4\nrotor.spines = 0\ndemand_aware = { spines = 2, ports = 9 }\n"
     sizes = {6: 4912499700, 10: 5212651050, 4: 2574545850, 11: 4686185250}

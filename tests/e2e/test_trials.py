@@ -103,6 +103,16 @@ def test_a_drain_that_must_wait_goes_on_waiting(rehearse, tmp_path, fabric, pair
     expect_no_drops_at_the_end(tmp_path)
 
 
+def test_a_drain_adds_nothing_to_drops_elsewhere(rehearse, tmp_path):  # noqa: F811
+    inputs = {"fabric": fabric_of(8, 2, 3, 4, "servers_gbps = 20000\n")}
+    rows = steady([(5, "*", 538), (1, 2, 3000)])
+    rehearse(*rows, **inputs)
+    usual = drops_at_the_end(tmp_path)
+    rehearse(*rows, faults=drain_of(tor=5), **inputs)
+    if (more := drops_at_the_end(tmp_path) - usual) > usual / 100:
+        raise DropsForGood(f"{more} Gb/s more")
+
+
 def test_a_circuit_that_a_fault_took_comes_back_beside_a_waiting_drain(rehearse, tmp_path):  # noqa: F811
     rehearse(*steady([(7, 2, 200), (1, 14, 294)]), fabric=fabric_of(16, 2, 0, 2, "demand_aware.ports = 8\n"),
              faults=drain_of(device=5) + outage("device:1", 2000, 2600))

@@ -185,6 +185,20 @@ TEST(Peaks, ADrainLetsACircuitLightThatIsNeededAsARelay) {
   EXPECT_TRUE(rig.has({0, 0, 2}));
 }
 
+// A flow's peak would not fit even with the circuit, and so says nothing of it.
+TEST(RealTors, ADrainEndsUnderFlows) {
+  Rig rig(two_rotors(), {{0, 0, 2}});
+  rig.planner().enable_trials(false);
+  rig.demand(0, 2, gbps(800));
+  rig.planner().set_drained(rig.now(), {{{.spine = rig.spine(0)}}});
+  for (int report = 1; report < 1500 && rig.has({0, 0, 2}); ++report) {
+    rig.run(10ms);
+    rig.demand(0, 2, gbps(report % 100 == 0 ? 800 : 20));
+    if (const Rests rests = rig.planner().rests()) rig.planner().set_trial_news(rig.now(), {rests->number});
+  }
+  EXPECT_FALSE(rig.has({0, 0, 2}));
+}
+
 TEST(WaitingPins, OneOutlastsAFaultForWhichThePolicyClearsItsPort) {
   Fabric fabric = two_rotors();
   fabric.planner.policy = Policy::kAdaptive;

@@ -112,7 +112,10 @@ bool DrainedPorts::may_go(Effort& effort, Leaving& leaving) {
   leaving.wait = Wait::kTurn;
   leaving.spare_since = std::min(leaving.spare_since, now);
   if (now < leaving.spare_since + control.report_period) return false;
-  if (staging_.passes_trial({&leaving.circuit, 1}, leaving.asked_at)) return true;
+  if (staging_.passes_trial({&leaving.circuit, 1}, leaving.asked_at)) {
+    staging_.note_spared(now, leaving.circuit);
+    return true;
+  }
   leaving.wait = staging_.refusal();
   return false;
 }

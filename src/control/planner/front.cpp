@@ -192,7 +192,8 @@ HELIO_INNER_LOOP std::int64_t Front::advance(Effort& effort) {
     while (end != found.end() && end->pair == need->pair) ++end;
     // A port that looks spare may be that of a pair in a pause. So staging judges what replaces a drained
     // circuit.
-    if (ledger_.wait_to_connect(need->pair) == 0s && !board_.on_drained_port(need->pair))
+    if (ledger_.wait_to_connect(need->pair) == 0s && !board_.on_drained_port(need->pair) &&
+        !staging_.was_spared(need->pair))
       queue_.push(*need, backlog_.priority(*need, static_cast<int>(end - need - 1)));
   }
   // Where ports are short, each review finds the same needs again. That is no burst, so few circuits fall

@@ -29,10 +29,53 @@ Room& Staging::for_good() {
   return for_good_;
 }
 
+bool Staging::admit(Time now, std::span<const CrossConnect> move, Time since, Mover mover, Order order) {
+  if (mover == Mover::kOperator) return judge(now, move, since, mover, order);
+  if (!spared_.empty() && !may_replace_spared(move, mover)) return refuse(Wait::kNoRoom);
+  if (judge(now, move, since, mover, order)) return true;
+  if (board_.conditions().ever_barred != 0 && !ends_by_itself(refusal_)) note_refused(now, move);
+  return false;
+}
+
+void Staging::note_refused(Time now, std::span<const CrossConnect> move) {
+  for (const CrossConnect made : move) {
+    if (made.dst == kNoTor || !board_.on_drained_port(made.pair())) continue;
+    for (const CrossConnect half : board_.ports().halves(made)) refused_at_[half.pair()] = now;
+  }
+}
+
+void Staging::note_spared(Time now, CrossConnect circuit) {
+  std::erase_if(refused_at_, [&](const auto& each) { return now > each.second + peaks_.span(); });
+  for (const CrossConnect half : board_.ports().halves(circuit)) {
+    if (refused_at_.contains(half.pair()))
+      spared_[half.pair()] = {now, half.spine, peaks_.peak_of(half.pair())};
+  }
+}
+
+[[gnu::noinline]] bool Staging::may_replace_spared(std::span<const CrossConnect> move, Mover mover) {
+  const auto is_spared = [&](CrossConnect made) {
+    const auto found = spared_.find(made.pair());
+    if (found == spared_.end()) return false;
+    const Rate peak = peaks_.peak_of(made.pair());
+    const auto [since, spine, was] = found->second;
+    const auto& drained = board_.conditions().drained;
+    if (holds(drained[sender(made.src)] | drained[receiver(made.dst)], spine) &&
+        faults_.disturbed_at() <= since && peak <= was * 9 / 8 && peak >= was * 7 / 8)
+      return true;
+    spared_.erase(found);
+    return false;
+  };
+  if (mover == Mover::kRelief || std::ranges::none_of(move, is_spared)) return true;
+  if (!find_relays(move).empty()) return false;
+  find_victims(move, mover);
+  const std::vector<Victim> victims = find_victims_at_peak(move, kLongAgo);
+  return is_brief(move, victims) || for_good().admits({.victims = victims, .ordered = true, .removes = true});
+}
+
 // A policy takes a relaying circuit only for direct traffic, which is a better use of it. If an operator
 // fills both of its ports again, the new circuits relay as well as the old, and wait only for the allowance
 // of dark ports.
-bool Staging::admit(Time now, std::span<const CrossConnect> move, Time since, Mover mover, Order order) {
+bool Staging::judge(Time now, std::span<const CrossConnect> move, Time since, Mover mover, Order order) {
   const auto replaces_drained = [&](CrossConnect each) {
     return each.dst != kNoTor && board_.on_drained_port(each.pair());
   };

@@ -1,6 +1,7 @@
 // Decides whether circuits that carry traffic may go dark yet.
 #pragma once
 
+#include <map>
 #include <span>
 #include <vector>
 
@@ -49,6 +50,11 @@ class Staging {
   bool carries(CrossConnect circuit, std::span<const TorPair> crowded);
   bool carries_peak(TorPair pair);
   void note_drain(Time now) { drained_at_ = now; }
+  // Call as a drained circuit goes unforced. Its trial saw the fabric without the replacement that was
+  // refused meanwhile, so that stays refused while it has no room, and the fabric and the pair's peak are as
+  // now.
+  void note_spared(Time now, CrossConnect circuit);
+  [[nodiscard]] bool was_spared(TorPair pair) const { return !spared_.empty() && spared_.contains(pair); }
   [[nodiscard]] const PeakRows& peaks() const { return peaks_; }
   [[nodiscard]] Outlook& outlook() { return outlook_; }
   // Why the last move that was refused has to wait.
@@ -81,10 +87,19 @@ class Staging {
     Time expires;
   };
 
+  struct Spared {
+    Time since;
+    Spine spine = 0;
+    Rate peak;
+  };
+
   // The room for a move that the policy can undo, and for one that nothing will.
   Room& for_now();
   Room& for_good();
   bool refuse(Wait wait);
+  bool judge(Time now, std::span<const CrossConnect> move, Time since, Mover mover, Order order);
+  bool may_replace_spared(std::span<const CrossConnect> move, Mover mover);
+  void note_refused(Time now, std::span<const CrossConnect> move);
   bool misses_demand();
   bool is_worth_a_trial(CrossConnect circuit, bool surely);
   [[nodiscard]] bool adds_to_drained(CrossConnect made) const;
@@ -134,6 +149,8 @@ class Staging {
   Wait refusal_ = Wait::kTurn;
   std::vector<CrossConnect> forced_;  // Sorted.
   std::vector<Hold> holds_;
+  std::map<TorPair, Time> refused_at_;  // Of the replacements of drained circuits.
+  std::map<TorPair, Spared> spared_;
   Time drained_at_ = kLongAgo;
   Time unheard_at_ = kLongAgo;
   Time refill_at_ = kLongAgo;

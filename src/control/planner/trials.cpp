@@ -85,6 +85,11 @@ void Trials::excuse(Time now, std::span<const CrossConnect> circuits) {
 
 void Trials::begin(CrossConnect circuit, const Request& request) {
   if (resting_.empty()) drops_.trial_began(now_);
+  if (!watching_) {
+    sound_.clear();
+    std::ranges::copy_if(board_.rows().ids(), std::back_inserter(sound_),
+                         [&](TorId src) { return !board_.row(src).congested; });
+  }
   if (!resting_.emplace(circuit, Rest{number_ + 1, now_, request.for_pair}).second) return;
   board_.set_resting(circuit, true);
   ++unproven_;
@@ -124,7 +129,7 @@ void Trials::hear(Time now, const TrialNews& news) {
       now - std::max(std::exchange(heard_at_, now), now - (2 * board_.fabric().control.report_period));
   counts_late_ = news.overflow.age > board_.fabric().control.lease;
   if (resting_.empty()) return;
-  if (drops_.drops_more()) return fail();
+  if (drops_.drops_more() || harms_a_sound_sender()) return fail();
   if (board_.conditions().tors_unheard == 0 && !counts_late_)
     count_quiet(news.overflow.lingers ? Duration() : time, news);
   end_where([&](CrossConnect circuit, const Rest& rest) {
@@ -184,6 +189,13 @@ bool Trials::needs_traffic() {
 
 bool Trials::has_paused(TorPair pair) const {
   return Rate(board_.row(pair.src).find(pair.dst).rate) < peaks_.peak_of(pair) * 3 / 4;
+}
+
+// Heavy drops elsewhere hide a sender's own in the sum, but not its queues.
+bool Trials::harms_a_sound_sender() const {
+  return drops_.drops_anyway() && std::ranges::any_of(resting_ | std::views::keys, [&](CrossConnect circuit) {
+           return board_.row(circuit.src).congested && std::ranges::binary_search(sound_, circuit.src);
+         });
 }
 
 void Trials::fail() {

@@ -90,6 +90,7 @@ class Trials {
   void end_where(const std::function<bool(CrossConnect, const Rest&)>& ends);
   void count_quiet(Duration time, const TrialNews& news);
   [[nodiscard]] bool has_paused(TorPair pair) const;
+  [[nodiscard]] bool harms_a_sound_sender() const;
   void fail();
   void forgive();
   void review_hold();
@@ -112,6 +113,7 @@ class Trials {
   std::size_t limit_ = kNoLimit;
   std::map<CrossConnect, Time> passed_;  // Those that may go without resting, and since when.
   std::map<CrossConnect, Time> doubted_;
+  std::vector<TorId> sound_;  // The senders whose queues did not stand before the first rest.
   // These have been removed at that time. They rest a little longer, while their stages commit.
   std::map<CrossConnect, Time> removed_;
   bool has_failed_ = false;

@@ -2,9 +2,9 @@
 
 namespace heliostat::fast {
 
-void DrainOrders::advance(Time now, bool vacated, bool rested) {
+void DrainOrders::advance(Time now, bool vacated, Time rested_at) {
   if (std::exchange(orders_count_, state_.facts().orders_count) != state_.facts().orders_count || vacated) {
-    send(now, rested);
+    send(now, rested_at);
   } else if (!any_in_use()) {
     return;
   }
@@ -13,7 +13,7 @@ void DrainOrders::advance(Time now, bool vacated, bool rested) {
 
 // Orders leave with the leader's next sweep, and a collector passes them on in its answer to a report. The
 // last frames that took a part come a little later still, and the word of them with the report after that.
-void DrainOrders::send(Time now, bool rested) {
+void DrainOrders::send(Time now, Time rested_at) {
   const Fabric& fabric = site_.fabric;
   const Duration period = fabric.control.report_period;
   const Time at = next_multiple(now, period) + period / 4 + 2 * fabric.rehearsal.hop;
@@ -29,7 +29,8 @@ void DrainOrders::send(Time now, bool rested) {
   const bool has_traffic =
       std::ranges::any_of(demand_.traffic(), [](const auto& tor) { return tor.sent > Rate(); });
   for (const Drain& part : waited.without(waiting_).parts) {
-    if (part.spine && has_traffic && !(rested && state_.steers(*part.spine))) use_.use(at + period, part);
+    if (!part.spine || !has_traffic) continue;
+    use_.use((state_.steers(*part.spine) ? std::min(at, rested_at) : at) + period, part);
   }
   sent_.push_back({at, drains, !waiting_.empty()});
 }

@@ -16,9 +16,9 @@ class DrainOrders {
   DrainOrders(const Site& site, const CommittedState& state, const DrainWatch& watch, DemandTable& demand)
       : site_(site), state_(state), watch_(watch), demand_(demand), use_(site) {}
 
-  // Call it in each of the leader's turns, after the watch, with what that returned. `rested` says whether
-  // the circuits that have just gone were tried first, and so have long carried nothing.
-  void advance(Time now, bool vacated, bool rested);
+  // Call it in each of the leader's turns, after the watch, with what that returned. If the circuits that
+  // have just gone were tried first, they have carried nothing since `rested_at`. Otherwise that is kNever.
+  void advance(Time now, bool vacated, Time rested_at);
   // Whether the hosts have yet to say that some part is clear.
   [[nodiscard]] bool any_in_use() const { return !use_.in_use().empty(); }
 
@@ -28,7 +28,7 @@ class DrainOrders {
   void take(Time end, std::vector<Orders>& orders);
 
  private:
-  void send(Time now, bool rested);
+  void send(Time now, Time rested_at);
   void report_progress(Time now);
 
   const Site& site_;

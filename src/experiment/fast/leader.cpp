@@ -133,7 +133,7 @@ Result<> Leader::tick(Time now) {
   if (due != kNever && now == plan_due_ && due > now) round_ = due - now;
   plan_due_ = due;
   send_proposals(now);
-  orders_.advance(now, drains_.advance(now), rollout_.is_trying());
+  orders_.advance(now, drains_.advance(now), rollout_.is_trying() ? switches_.rested_at() : kNever);
   HELIO_TRY(requests_.advance(now));
   send_proposals(now);
   send_to_switches();

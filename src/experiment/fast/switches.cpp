@@ -61,6 +61,7 @@ void Switches::set_resting(Time at, const Circuit& circuit, bool rests) {
   if (port.grant != Grant::kHeld || all.committed.dst_of(circuit.src) != circuit.dst ||
       std::exchange(port.rests, rests) == rests)
     return;
+  if (rests) rested_at_ = at;
   changes_[site_.layout.host_of(circuit.src)].push_back(
       {.at = std::max(at + costs_.message + costs_.hop, port.confirm_at + port.way),
        .circuit = circuit,

@@ -36,6 +36,8 @@ class Switches {
   // These take the time at which the message reaches the switch.
   void prepare(Time at, std::span<const Circuit> circuits);
   void rest(Time at, SpineId spine, SwitchRest rest);
+  // When a circuit last began to rest.
+  [[nodiscard]] Time rested_at() const { return rested_at_; }
   // `prepared_at` is kNever if it was not prepared.
   void command(Time at, Time prepared_at, SpineId spine, const SwitchCommand& command);
 
@@ -136,6 +138,7 @@ class Switches {
   const RehearsalSettings& costs_;
   std::size_t first_spine_;
   Random random_;
+  Time rested_at_ = kLongAgo;
   Time serve_from_;
   bool lists_ports_ = false;
   Time last_move_ends_ = kLongAgo;
