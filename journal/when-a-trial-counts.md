@@ -32,6 +32,17 @@ These ran on 276 seeds from 10000 to 11019, which had been picked for their trou
 
 Trying all that fits with no margin also ended drains that a dozen tests expect to wait, though they drop nothing. It is the next thing to take up.
 
+The policy's replacement for a drained circuit is often refused during the trial, and was made as soon as the circuit had gone. So the fabric that stayed was not the one that had been tried.
+
+| Option | Left dropping | Done of 188 | Kept |
+|---|---|---|---|
+| All that was kept above | 7 | 153 | |
+| The drain waits if such a move was refused in the last two dark times | 6 | 152 | No |
+| The same, for the last second | 4 | 149 | No |
+| The move stays refused while it has no room, and the fabric and the pair's peak stay as they were | 5 | 153 | Yes |
+
+Only the leader remembers that, and a pair that loses traffic is not held by it.
+
 Not built:
 
 - **Judging on after the removal, and taking it back.** The drain has been called safe by then, and nothing may be built on a drained part.

@@ -12,6 +12,8 @@
 
 **Wrong guesses.** Counting only rates that last would take a stream's short bursts for room. Nothing in a row tells a flow from a stream.
 
-**Left over.** With real ToRs the estimate alone decides, as no trial sees the drops inside their always-on network.
+**With real ToRs** no trial sees the drops inside the always-on network. So the peaks must have missed by a whole link for five seconds, as for the restart of a rotor, and the present rates must surely fit. The test is `RealTors.ADrainEndsUnderFlows`, which was not run without the fix.
+
+**Left over.** With real ToRs, flows whose peaks fit with the circuit but not without it look just like a stream that needs it, and the change waits.
 
 **Test.** `test_a_drain_of_one_spine_ends_under_light_flows`, which failed before.

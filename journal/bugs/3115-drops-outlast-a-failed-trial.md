@@ -4,4 +4,7 @@
 
 **Cause.** Forwarding has two steady states on one wiring, and 40 ms of overload tips it into the one that drops, also with no drain. By reading, those drops then pass for usual, so trials go on past three. No fix was tried.
 
+The same shows in two more ways. In seed 10904 of `bench/search/changes.py`, every burst after a failed trial drops 0.7% on the same wiring.
+And with no drain, a pause of some pairs of that traffic leaves 0.2 Gb/s dropping, as the policy does not give them their ports back.
+
 **Test.** `test_drops_end_with_a_failed_trial` is expected to fail.
