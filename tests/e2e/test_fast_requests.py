@@ -91,7 +91,8 @@ def test_a_recorded_schedule_is_played_again(heliostat, both, tmp_path, fabric):
 @pytest.mark.parametrize("part, fabric", [
     ("spine = 0", ""), ("spine = 20", ""), ("spine = 48", ""), ("tor = 3", ""), ("spine = 48\ntor = 3", ""),
     ("spine = 20\ntor = 3", ""), ("device = 0", FABRICS[2]), ("spine = 48", FABRICS[4]),
-    ("spine = 48", FABRICS[1]),
+    pytest.param("spine = 48", FABRICS[1],
+                 marks=pytest.mark.xfail(strict=True, raises=DoneAtAnotherTime, reason="bug 3113")),
     ("spine = 0", "static.spines = 0\nrotor.spines = 0\npacket.gbps = 2000")])
 def test_a_part_is_drained_and_comes_back(both, part, fabric):
     full, fast = both(trace=ring(95, steps=range(1, 13)), fabric=fabric,

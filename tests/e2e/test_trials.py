@@ -126,3 +126,14 @@ def test_a_job_that_a_drain_moves_takes_no_relay_that_is_needed(rehearse, tmp_pa
     rehearse(*steady([(5, 1, 370), (2, 5, 370)]), faults=job + drain_of(spine=3, tor=4),
              fabric=fabric_of(8, 2, 0, 4, "demand_aware.duplex = true\nconsensus.replicas = 3\n"))
     expect_no_drops_at_the_end(tmp_path)
+
+
+@pytest.mark.xfail(strict=True, raises=DropsForGood, reason="bug 3116: the policy rewires once the circuits have gone")
+def test_a_drain_leaves_the_wiring_that_was_tried(rehearse, tmp_path):  # noqa: F811
+    pairs = [(18, 11, 374), (18, 14, 179), (21, 10, 393), (13, 18, 135), (13, 21, 297), (10, 13, 284), (14, 13, 202),
+             (19, 13, 128), (19, 10, 220), (5, 18, 392), (5, 19, 160), (11, 21, 139), (11, 18, 205)]
+    fabric = fabric_of(24, 4, 8, 4, "demand_aware.duplex = true\nservers_gbps = 20000\n")
+    rehearse(*steady(pairs), fabric=fabric)
+    assert not drops_at_the_end(tmp_path)
+    rehearse(*steady(pairs), fabric=fabric, faults=drains(1492, [15]))
+    expect_no_drops_at_the_end(tmp_path)
