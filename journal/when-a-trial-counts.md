@@ -53,3 +53,20 @@ Not built:
 
 - That most of the drops came from trials that passed. In six of ten cases nothing harmful had been removed, and the drain was waiting.
   The planner's front gave the ports of pairs in a pause to pairs whose circuits were drained but still lit. The policy counts those circuits as gone, so it never took the ports back.
+
+## On seeds that guided no rule
+
+`bench/search/changes.py --first 30000` against 0.7.0 was stopped after 899 seeds, for lack of processor time. 859 cases dropped nothing before their change, 38 seeds having 136 ToRs.
+The program had all of the above, but not the fix of 3118, nor the last changes to the emulation.
+
+| | 0.7.0 | Now | Aim |
+|---|---|---|---|
+| Left dropping | 142 | 10, or 1.2% | None |
+| Done, of the 513 that 0.7.0 ends with no loss | 513 | 456, or 88.9% | 90% |
+
+**So both aims are still missed, and by about as much as before.** What shrank is the harm. The small fabrics on which either program drops, or only this one waits, were run again without these fixes.
+Ten of them dropped then, two by 10 and 12%. Nine do now, the worst by 0.4% and the rest by under 0.1%. Two of the nine are new, and one harmless drain waits that did not.
+
+Most harmless changes that wait do so because even the estimate without margins finds a little too much traffic.
+
+`bench/search/live_changes.py` adds pins and restarts, on real processes. It has been run on only five seeds, on an overloaded machine, and four of those were unfit. So there is no figure for them.

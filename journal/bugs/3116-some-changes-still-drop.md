@@ -1,14 +1,17 @@
-# 3116. Some unforced changes still leave traffic dropping (open)
+# 3116. Some unforced changes still leave traffic dropping (partly open)
 
-**Found by** `bench/search/changes.py`: 30 of 2,098 cases near a fabric's limit drop traffic 3.5 to 4 s after their change, where 332 do in 0.7.0. Most have pausing traffic. The causes are guesses from a few time series.
+**Found by** `bench/search/changes.py`: 30 of 2,098 cases near a fabric's limit dropped traffic 3.5 to 4 s after their change, where 332 do in 0.7.0. Most have pausing traffic.
 
-| Seeds | What shows | Likely cause |
+| Seeds | Cause | Fix |
 |---|---|---|
-| 10653 | A step turns circuits that relay, and 0.3% drops | It fills their ports again, so the new ones are taken to relay as well, and nothing is tried |
-| 11019 | A drain passes its trial, and 0.9% drops from a later burst on | The policy lights other circuits after each pause than those that were tried |
-| 10116 | A drain waits, and each burst drops a little at its start | The policy builds nothing on drained ports, even while the drain waits |
-| 10402 | A drain waits, and whole bursts drop now and then | Failed trials |
+| 10653 | A step replaced relaying circuits untried | That of [3155](3155-moved-job-takes-relays.md) |
+| 10277, 10503 | While a drain waited, the planner's front gave a pausing pair's ports to a pair whose drained circuit was still lit | Staging judges every such move, by the peaks |
+| 10607, 11019 | Once the circuit had gone, the policy made the move that had been refused during the trial | It stays refused |
+| 10422 | Probably the same, for a move that the estimate lets through | Open |
+| 10078, 10116, 10845 | Bursts drop a little as they begin, now and then before the change too. Nothing may be built on drained ports, even while the drain waits | Open |
+| 10904 | Drops outlast a failed trial: bug 3115 | Open |
+| 30129 | While a port's drain waits, the wiring stays as a pause has left it, and 0.4% drops. This one is new with the second fix | Open |
 
-**Open.** No fix has been tried.
+[When a trial counts](../when-a-trial-counts.md) has the options, and the figures on fresh seeds.
 
-**Test.** The expected failure `test_a_drain_leaves_room_for_later_bursts`, of seed 11019.
+**Tests.** `test_a_drain_leaves_room_for_later_bursts`, of seed 11019, failed before. `test_a_drain_leaves_the_wiring_that_was_tried`, of seed 10422, is expected to fail. The second fix has no test of its own.
