@@ -65,7 +65,7 @@ The program had all of the above, but not the fix of 3118, nor the last changes 
 | Done, of the 513 that 0.7.0 ends with no loss | 513 | 456, or 88.9% | 90% |
 
 **So both aims are still missed, and by about as much as before.** What shrank is the harm. The small fabrics on which either program drops, or only this one waits, were run again without these fixes.
-Ten of them dropped then, two by 10 and 12%. Nine do now, the worst by 0.4% and the rest by under 0.1%. Two of the nine are new, and one harmless drain waits that did not.
+Ten of them dropped then, two by 10 and 12%. Nine do now, the worst by 0.4% and the rest by under 0.1%. Two of the nine are new, and one harmless drain waits that did not. The worst, seed 30129, was mended afterwards.
 
 Most harmless changes that wait do so because even the estimate without margins finds a little too much traffic.
 

@@ -10,8 +10,8 @@
 | 10422 | Probably the same, for a move that the estimate lets through | Open |
 | 10078, 10116, 10845 | Bursts drop a little as they begin, now and then before the change too. Nothing may be built on drained ports, even while the drain waits | Open |
 | 10904 | Drops outlast a failed trial: bug 3115 | Open |
-| 30129 | While a port's drain waits, the wiring stays as a pause has left it, and 0.4% drops. This one is new with the second fix | Open |
+| 30129 | The second fix also held up a pair that lost traffic even beside its drained circuit | Such a pair is served as if nothing were drained |
 
 [When a trial counts](../when-a-trial-counts.md) has the options, and the figures on fresh seeds.
 
-**Tests.** `test_a_drain_leaves_room_for_later_bursts`, of seed 11019, failed before. `test_a_drain_leaves_the_wiring_that_was_tried`, of seed 10422, is expected to fail. The second fix has no test of its own.
+**Tests.** `test_a_drain_leaves_room_for_later_bursts`, of seed 11019, failed before. So did `test_a_pair_that_loses_traffic_gets_circuits_beside_a_drained_one`, of seed 30129. `test_a_drain_leaves_the_wiring_that_was_tried`, of seed 10422, is expected to fail. The second fix has no test of its own.

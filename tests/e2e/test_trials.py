@@ -76,8 +76,8 @@ def fabric_of(tors, statics, rotors, steered, more=""):
             f"demand_aware.spines = {steered}\n{more}")
 
 
-def drain_of(**part):
-    return '[[fault]]\nat_ms = 1000\naction = "drain"\n' + "".join(f"{key} = {n}\n" for key, n in part.items())
+def drain_of(at_ms=1000, **part):
+    return f'[[fault]]\nat_ms = {at_ms}\naction = "drain"\n' + "".join(f"{key} = {n}\n" for key, n in part.items())
 
 
 RESTART_OF_ALL = "".join(outage(f"controller:{index}", 1500, 1600) for index in range(5))
@@ -136,4 +136,14 @@ def test_a_drain_leaves_the_wiring_that_was_tried(rehearse, tmp_path):  # noqa: 
     rehearse(*steady(pairs), fabric=fabric)
     assert not drops_at_the_end(tmp_path)
     rehearse(*steady(pairs), fabric=fabric, faults=drains(1492, [15]))
+    expect_no_drops_at_the_end(tmp_path)
+
+
+def test_a_pair_that_loses_traffic_gets_circuits_beside_a_drained_one(rehearse, tmp_path):  # noqa: F811
+    pairs = [(7, 3, 148), (7, 1, 88), (1, 3, 112), (1, 2, 173), (3, 7, 157), (3, 1, 158), (2, 4, 135), (2, 3, 111),
+             (4, 1, 80), (4, 7, 140), (4, 7, 96), (7, 1, 120), (1, 3, 181), (3, 6, 5), (6, 2, 327), (2, 9, 369),
+             (9, 8, 106)]
+    bursts = [stream(src, dst, at_ms, at_ms + 450, gbps) for at_ms in range(0, 10_000, 500) for src, dst, gbps in pairs]
+    rehearse(*bursts, fabric=fabric_of(17, 0, 4, 8, "demand_aware.duplex = true\nservers_gbps = 20000\n"),
+             faults=fault(200, "isolate", "tor:16") + drain_of(3918, spine=8, tor=2))
     expect_no_drops_at_the_end(tmp_path)

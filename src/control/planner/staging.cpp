@@ -204,7 +204,8 @@ HELIO_INNER_LOOP bool Staging::admit_victims(Time now, std::span<const CrossConn
                     mover == Mover::kOperator,
                     mover == Mover::kRelief};
   claim.removes = claim.ordered && move.back().dst == kNoTor;
-  if (claim.gainer &&
+  // A pair that loses traffic even beside its drained circuits does gain.
+  if (claim.gainer && (mover != Mover::kRelief || only_replaces_drained(move)) &&
       (board_.on_drained_port(*claim.gainer) || std::ranges::any_of(move, replaces_drained))) {
     // Collectors keep small changes of rate back until they hear of the drain.
     if (now < drained_at_ + board_.fabric().control.report_period) return refuse(Wait::kTurn);
