@@ -7,11 +7,11 @@
 | 10653 | A step replaced relaying circuits untried | That of [3155](3155-moved-job-takes-relays.md) |
 | 10277, 10503 | While a drain waited, the planner's front gave a pausing pair's ports to a pair whose drained circuit was still lit | Staging judges every such move, by the peaks |
 | 10607, 11019 | Once the circuit had gone, the policy made the move that had been refused during the trial | It stays refused |
-| 10422 | Probably the same, for a move that the estimate lets through | Open |
+| 30680, 30795 | A trial passes, but the policy gives later bursts other circuits, and each drops a little as it begins | Open |
 | 10078, 10116, 10845 | Bursts drop a little as they begin, now and then before the change too. Nothing may be built on drained ports, even while the drain waits | Open |
 | 10904 | Drops outlast a failed trial: bug 3115 | Open |
-| 30129 | The second fix also held up a pair that lost traffic even beside its drained circuit | Such a pair is served as if nothing were drained |
+| 10422, 30129 | Staging held up a pair that lost traffic even beside its drained circuit | Such a pair is served as if nothing were drained |
 
 [When a trial counts](../when-a-trial-counts.md) has the options, and the figures on fresh seeds.
 
-**Tests.** `test_a_drain_leaves_room_for_later_bursts`, of seed 11019, failed before. So did `test_a_pair_that_loses_traffic_gets_circuits_beside_a_drained_one`, of seed 30129. `test_a_drain_leaves_the_wiring_that_was_tried`, of seed 10422, is expected to fail. The second fix has no test of its own.
+**Tests.** `test_a_drain_leaves_room_for_later_bursts`, of seed 11019, failed before. So did `test_a_pair_that_loses_traffic_gets_circuits_beside_a_drained_one`, of seed 30129. So did `test_a_drain_leaves_the_wiring_that_was_tried`, of seed 10422. `test_a_drain_leaves_room_for_the_start_of_each_burst`, of seed 30795, is expected to fail. The second fix has no test of its own.

@@ -128,7 +128,6 @@ def test_a_job_that_a_drain_moves_takes_no_relay_that_is_needed(rehearse, tmp_pa
     expect_no_drops_at_the_end(tmp_path)
 
 
-@pytest.mark.xfail(strict=True, raises=DropsForGood, reason="bug 3116: the policy rewires once the circuits have gone")
 def test_a_drain_leaves_the_wiring_that_was_tried(rehearse, tmp_path):  # noqa: F811
     pairs = [(18, 11, 374), (18, 14, 179), (21, 10, 393), (13, 18, 135), (13, 21, 297), (10, 13, 284), (14, 13, 202),
              (19, 13, 128), (19, 10, 220), (5, 18, 392), (5, 19, 160), (11, 21, 139), (11, 18, 205)]
@@ -146,4 +145,16 @@ def test_a_pair_that_loses_traffic_gets_circuits_beside_a_drained_one(rehearse, 
     bursts = [stream(src, dst, at_ms, at_ms + 450, gbps) for at_ms in range(0, 10_000, 500) for src, dst, gbps in pairs]
     rehearse(*bursts, fabric=fabric_of(17, 0, 4, 8, "demand_aware.duplex = true\nservers_gbps = 20000\n"),
              faults=fault(200, "isolate", "tor:16") + drain_of(3918, spine=8, tor=2))
+    expect_no_drops_at_the_end(tmp_path)
+
+
+@pytest.mark.xfail(strict=True, raises=DropsForGood, reason="bug 3116: later bursts get other circuits than were tried")
+def test_a_drain_leaves_room_for_the_start_of_each_burst(rehearse, tmp_path):  # noqa: F811
+    pairs = [(7, 6, 33), (3, 6, 59), (5, 6, 47), (4, 6, 43), (0, 6, 48), (1, 2, 13), (2, 4, 41), (4, 6, 195),
+             (6, 3, 60), (3, 0, 98), (0, 7, 98)]
+    bursts = [stream(src, dst, at_ms, at_ms + 450, gbps) for at_ms in range(0, 10_000, 500) for src, dst, gbps in pairs]
+    fabric = fabric_of(8, 4, 0, 4, "servers_gbps = 20000\n")
+    rehearse(*bursts, fabric=fabric)
+    assert not drops_at_the_end(tmp_path)
+    rehearse(*bursts, fabric=fabric, faults=drains(1132, [7]))
     expect_no_drops_at_the_end(tmp_path)
