@@ -69,4 +69,5 @@ Ten of them dropped then, two by 10 and 12%. Nine do now, the worst by 0.4% and 
 
 Most harmless changes that wait do so because even the estimate without margins finds a little too much traffic.
 
-`bench/search/live_changes.py` adds pins and restarts, on real processes. It has been run on only five seeds, on an overloaded machine, and four of those were unfit. So there is no figure for them.
+`bench/search/live_changes.py` adds pins and restarts, on real processes. It has had only 12 seeds, from 100, on a loaded machine. In the 10 that were fit, neither program left traffic dropping.
+All 5 pins ended in both. Of the 3 restarts that 0.7.0 made within 3 s, 2 were made, and the one drain waited. That is too few to judge by.
