@@ -21,7 +21,7 @@ So the question is whether the leader's loop ever waits for the planner's thread
 
 **Cost.** A planner that is so far behind misses peaks that lasted less than its turn.
 
-**Tests.** `HeldThreadedPlanner.NeverKeepsItsCallerWaiting...`, seen to fail first, and `PlannerNews.KeepsEachTorsLastRowInItsPlace`.
+**Tests.** `HeldThreadedPlanner.NeverKeepsItsCallerWaiting...` and `PlannerNews.KeepsEachTorsLastRowInItsPlace`. Neither was run on the old code.
 
 **Those three runs** had 256 ToRs, which send too few rows for that. Otherwise the two threads share only a lock that is not held during a turn, and the test shows the loop going on while the thread stands still.
 The timer that slowed the thread also stopped it under that lock, and at that load the machine alone causes elections. Neither is overload of the planner.
