@@ -12,8 +12,8 @@
  * The replicas that were given up keep running, with their disks and their old membership. Their restarts and old disks are
  * left to restart.pml, so an election is one step here, and so is a commit. A write's round to the switches is not.
  *
- * A forced generation needs more than half of the switches until that many have once accepted it, and then half.
- * From then on any switch with a lower token follows it.
+ * A forced generation needs more than half of the switches. Once that many have accepted it, any switch with a lower
+ * token follows it.
  *
  * With EMPTIED one replica loses its disk. It takes any token, but passes on no generation, and gives one up for an earlier one
  * that comes with a log. Its votes in ordinary elections are left to restart.pml.
@@ -231,7 +231,7 @@ inline answer(s) {
 #elif defined(HALF_AFTER_FORCING)
 #define ENOUGH(l) (2 * SIZE(accepted) >= SWITCHES)
 #else
-#define ENOUGH(l) (2 * SIZE(accepted) >= SWITCHES + (GENERATION(token[l]) != 0 && !ACCEPTED(l)))
+#define ENOUGH(l) (2 * SIZE(accepted) >= SWITCHES + (GENERATION(token[l]) != 0))
 #endif
 #define STORES(f, l, set) (f == l || !HAS(set, f) || FOLLOWS(f, l))
 

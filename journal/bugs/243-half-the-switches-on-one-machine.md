@@ -11,18 +11,14 @@ A fabric of two does the same on any number of machines.
 
 Half of the switches were enough only until the first forced resume. The survivors then needed more than half for good, so that the replicas which were given up could not serve with the other half.
 
-## The fix, for switches that are lost after the resume
+## A fix that was undone
 
-More than half are needed only once. When that many have the new generation on disk, no earlier one can find half again. The log already recorded that moment, for bug 2114, and from then on half are enough.
-The next resume needs more than half again. `spec/forced.pml` holds with this rule, and still fails with `HALF_AFTER_FORCING`.
+More than half seemed to be needed only once: when that many have the new generation on disk, no earlier one can find half again. The log records that moment, and for an hour half were enough after it. `spec/forced.pml` held.
 
-The table below had turned this design down, as one emptied switch could then revive a given-up leader. Since bug 2111 such a switch does not count.
+But then one switch of two that is put back from a copy lets a given-up *forced* generation serve while the other is silent, and what it confirms is lost. Before, that generation needed both.
+A stop is better than a loss, so the rule is back as it was. The first generation has that hole anyway (bug 3166).
 
-A leader logs the revocations that the switches have told it before it logs their acceptance, since its successor may hear only the half that lacks one. A resume of 0.7.0 or earlier is accepted in the same way, after the upgrade.
-
-**Cost.** One switch of two that is put back from a copy can let a given-up *forced* generation serve while the other is silent, as it always could the first generation.
-
-## What is left: switches that are lost before the resume
+## Switches that are lost before the resume
 
 No fix is possible without the operator's word that they will never run again. The survivors hear the same whether that half is dead, or is cut off with the old replicas and serves them, as promise 4 says it must.
 Moving the switches' processes is that word.
@@ -43,10 +39,9 @@ So each design either is unsafe, or takes something from clusters that were neve
 | The same from the start | Safe, as such sets overlap. But promise 4 would no longer hold for any half. A fabric of two would stop whenever the chosen switch is down or drained, and one of four whenever it and one more are |
 | A collector or host as a third witness beside two switches, asked only after a forced resume | Unsafe: `A_THIRD_WITNESS_ONLY_AFTER_FORCING` fails |
 | The same, with two of the three needed from the start | Safe, as three switches are. But a second role needs a fence on disk, and a machine apart from the switches, and a cluster that was never forced would stop without it and one switch. Not built |
-| Half are enough again once most have kept the new generation | Taken, as above. No help when the switches were lost before the resume |
+| Half are enough again once most have kept the new generation | Built and undone, as above. No help when the switches were lost before the resume |
 | A resume names switches as gone for good, and counts only the rest | Safe only if they never run again with their folders, since the replicas that were given up need just those. Whoever can promise that can start their processes on another machine today, which takes requests again and keeps the spines too. Not built |
 
 ## Tests
 
-`test_a_switch_that_was_lost_with_a_replica_is_moved_after_a_forced_resume` in `tests/e2e/test_machines.py`. `test_a_fabric_of_two_switches_takes_requests_without_one_after_a_forced_resume` was the expected failure.
-`TwoSwitches.OneIsEnoughOnceBothHaveAccepted...` and `ASecondResumeNeedsBothAgain` were not run on the old code. `OneIsEnoughForAResumeThatTheOtherNeverHeardOf` is expected to fail.
+`test_a_switch_that_was_lost_with_a_replica_is_moved_after_a_forced_resume` in `tests/e2e/test_machines.py`. `test_a_fabric_of_two_switches_takes_requests_without_one_after_a_forced_resume` and `TwoSwitches.OneIsEnoughForAResumeThatTheOtherNeverHeardOf` are expected to fail.

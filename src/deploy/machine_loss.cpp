@@ -22,7 +22,7 @@ Result<> check_losing(const std::string& machine, const std::vector<NodeId>& los
     return id.role == Role::kSwitch && site.fabric.kind_of(SpineId(id.index)) == SpineKind::kDemandAware;
   }));
   // A fabric's only one has to be somewhere. A forced resume needs more, but lost switches can then be moved.
-  const std::size_t needed = switches_needed(switches, Token(), {});
+  const std::size_t needed = switches_needed(switches, Token());
   if (held > 1 && switches - held < needed) {
     return bad_input(
         "losing {} would cost {} of the {} demand-aware switches, and {} must answer; use more machines",

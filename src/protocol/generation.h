@@ -40,12 +40,9 @@ constexpr bool are_rivals(Token one, Token other) {
   return forced_resumes(one) == forced_resumes(other) && generation_of(one) != generation_of(other);
 }
 
-// How many of the demand-aware switches must accept a token, whose generation `resume` started. Once more
-// than half have kept that generation, no earlier one can find half, and so half are enough
-// (spec/forced.pml).
-inline std::size_t switches_needed(std::size_t switches, Token token, const Resume& resume) {
-  const bool takes_over = generation_of(token) != Generation() && !resume.accepted();
-  return takes_over && switches > 0 ? switches / 2 + 1 : (switches + 1) / 2;
+// How many of the demand-aware switches must accept a token, so that any two generations share one.
+constexpr std::size_t switches_needed(std::size_t switches, Token token) {
+  return generation_of(token) == Generation() || switches == 0 ? (switches + 1) / 2 : switches / 2 + 1;
 }
 
 // Whether one of the `revoked` replicas' keys forced it, at a replica that had missed the revocation.

@@ -115,7 +115,12 @@ def test_one_machine_of_three_is_given_up_by_the_number_of_its_replica(machines,
     heliostat("replica", "force-resume", replica)
 
 
-def test_a_fabric_of_two_switches_takes_requests_without_one_after_a_forced_resume(machines, heliostat):
+class NeedsBothSwitchesError(Exception):
+    pass
+
+
+@pytest.mark.xfail(reason="bug 243: two switches are the only witnesses", strict=True, raises=NeedsBothSwitchesError)
+def test_a_fabric_of_two_switches_takes_requests_without_one_after_a_forced_resume(machines, heliostat, binary):
     machines.found(5)
     dead = machines.host_of("switch:7")
     hosts = list(machines.supervisors)
@@ -129,7 +134,11 @@ def test_a_fabric_of_two_switches_takes_requests_without_one_after_a_forced_resu
     heliostat("cluster", "wait")
     machines.stop(dead)
     wait_until(lambda: (status := machines.status())["leader"] is not None and "switch:7" in status["missing"])
-    heliostat("schedule", "pin", 6, 0, 1)
+    command = [binary, "schedule", "pin", "6", "0", "1"]
+    pin = subprocess.run(command, cwd=machines.folder, capture_output=True, text=True)
+    if "1 of 2 demand-aware switches" in pin.stderr:
+        raise NeedsBothSwitchesError
+    assert pin.returncode == 0, pin.stderr
 
 
 def test_a_reload_moves_a_process_to_another_port(machines, heliostat):

@@ -347,27 +347,16 @@ TEST_F(TwoSwitches, NorDoesAnOldCopyWhileTheOtherReportsTheResume) {
   EXPECT_EQ(pin_at({replica(0), replica(1)}, circuit(2, 2, 3)).outcome, Outcome::kRefused);
 }
 
-TEST_F(TwoSwitches, OneIsEnoughOnceBothHaveAcceptedAResumeButNotForThoseGivenUp) {
+TEST_F(TwoSwitches, NorDoesAnOldCopyWhileTheOtherIsSilent) {
+  const DiskImage copy = simulator_.disk(spine(2));
   force_out_a_working_majority();
-  simulator_.kill(spine(3));
-  simulator_.restart(replica(2));
-  simulator_.restart(spine(2));
-  wait(1s);
-  EXPECT_EQ(pin_at({replica(2)}, circuit(2, 2, 3)).outcome, Outcome::kDone);
-  simulator_.restart(spine(3));
-  simulator_.kill(spine(2));
-  EXPECT_EQ(pin_at({replica(0), replica(1)}, circuit(3, 2, 3)).outcome, Outcome::kRefused);
-}
-
-TEST_F(TwoSwitches, ASecondResumeNeedsBothAgain) {
-  force_out_a_working_majority();
-  ASSERT_EQ(force(0, {ReplicaId(2)}), Outcome::kDone);
-  ASSERT_EQ(outcome_of(ClearHalt{}), Outcome::kDone);
-  simulator_.kill(spine(3));
-  conditions_.side = {replica(0)};
-  wait(1s);
-  ASSERT_EQ(force(1, {ReplicaId(0)}), Outcome::kDone);
-  EXPECT_THAT(pin_at({replica(1)}, circuit(2, 2, 3)).text, HasSubstr("and 2 must"));
+  for (const NodeId id : {replica(2), spine(3)}) simulator_.kill(id);
+  restart_with(2, copy);
+  for (const NodeId id : {replica(0), replica(1)}) simulator_.restart(id);
+  wait(2s);
+  const Outcome outcome = pin_at({replica(0), replica(1)}, circuit(2, 2, 3)).outcome;
+  // Bug 3166: nobody that they hear knows of the resume.
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, Outcome::kRefused), "outcome");
 }
 
 TEST_F(TwoSwitches, OneIsEnoughForAResumeThatTheOtherNeverHeardOf) {

@@ -162,7 +162,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
       next = std::min(next, leader_->rollout.send_rests(now, out));
       if (leader_->drains.advance(now)) give_orders();
       const bool settled = keyring_.settle(raft_, state_, *this);
-      // Later leaders may hear only half of the switches, so the revocations of these are logged first.
+      // An accepted resume is never void, so the revocations that the switches tell of are logged first.
       if (settled && leader_->quorum.accepted(now)) raft_.confirm_resume();
       if (settled) next = std::min(next, leader_->operators.advance(now, out));
     }

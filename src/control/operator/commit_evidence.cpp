@@ -35,7 +35,7 @@ bool CommitEvidence::proven() const {
     };
     return !log.left_behind && log.origin.resumed_at == last_resume_ &&
            std::cmp_greater_equal(std::ranges::count_if(obeyed_ | std::views::values, obeys),
-                                  switches_needed(witnesses_.size(), log.term, log.origin.resume));
+                                  switches_needed(witnesses_.size(), log.term));
   });
 }
 

@@ -15,9 +15,9 @@ constexpr int kVotersPatience = LinkGauge::kRounds - 2;
 constexpr std::size_t kQuestionsKept = 64;
 
 // Taking requests comes first, and hearing demand second.
-auto rank_of(Reach reach, std::size_t switches_needed) {
-  return std::tuple(reach.switches >= switches_needed, reach.switches > 0 && reach.collectors > 0,
-                    reach.switches, reach.collectors);
+auto rank_of(Reach reach, std::size_t switches, Token term) {
+  return std::tuple(reach.switches >= switches_needed(switches, term),
+                    reach.switches > 0 && reach.collectors > 0, reach.switches, reach.collectors);
 }
 
 PacketBudget budget_of(const Site& site) {
@@ -102,7 +102,6 @@ void Succession::take_office(Time now, Token term) {
 
 Time Succession::advance(Time now, const Raft& raft, Outbox& out) {
   if (raft.term() != term_) take_office(now, raft.term());
-  switches_needed_ = switches_needed(switches_, term_, raft.origin().resume);
   if (now < gauge_.asked_at() + round_) return gauge_.asked_at() + round_;
   if (!std::exchange(judged_, true)) judge_round(now);
   // On a crowded network every link is late, and each round takes packets on all the voters' connections too.
@@ -156,9 +155,9 @@ bool Succession::is_slower(Duration one, Duration other) const {
 // If the last hand-over has brought nothing, the delay comes with the lead, and another would not
 // help either.
 std::optional<Duration> Succession::proof_needed(Reach own, Reach rival) const {
-  const bool reaches_more = rank_of(rival, switches_needed_) > rank_of(own, switches_needed_);
+  const bool reaches_more = rank_of(rival, switches_, term_) > rank_of(own, switches_, term_);
   if (reaches_more && is_cut_off(own, rival)) return 0s;
-  const auto serves = [&](Reach reach) { return std::get<0>(rank_of(reach, switches_needed_)); };
+  const auto serves = [&](Reach reach) { return std::get<0>(rank_of(reach, switches_, term_)); };
   // By then no round is left that the voter did not see too.
   if (is_slower(own.delay, std::max(rival.delay, inherited_delay_.figure)) && !is_cut_off(rival, own) &&
       serves(rival) >= serves(own))
@@ -186,7 +185,7 @@ bool Succession::proves_less_lossy(ReplicaId id, Reach own, Reach rival) {
   const bool resends = resending_.add(id, own.resent_percent, rival.resent_percent);
   const bool comes_with_lead = is_slower(inherited_delay_.figure, rival.delay);
   return (resends || (straggles && !comes_with_lead)) &&
-         rank_of(rival, switches_needed_) >= rank_of(own, switches_needed_) &&
+         rank_of(rival, switches_, term_) >= rank_of(own, switches_, term_) &&
          !is_slower(rival.delay, own.delay);
 }
 

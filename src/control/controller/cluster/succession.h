@@ -73,7 +73,6 @@ class Succession {
 
   // The rest is for a leader.
   Token term_;
-  std::size_t switches_needed_ = 0;
   Reach own_;
   bool judged_ = false;  // The last round.
   Time compare_until_ = kLongAgo;

@@ -38,7 +38,7 @@ void SwitchQuorum::vouch(Time now, Raft& raft, const CommittedState& state) {
   const std::size_t witnesses =
       count([&](const Answer& answer) { return obeys(answer) && !answer.in_doubt(); });
   const bool unopposed = outranked_by() == Token();
-  // A later generation begins with more than half of the switches, and keeps a member unless it gives up the
+  // A later generation needs more than half of the switches, and keeps a member unless it gives up the
   // whole log.
   const bool stands = 2 * witnesses >= answers_.size() || (unopposed && 2 * count(obeys) > answers_.size() &&
                                                            raft.confirmed_by_all(inquiry_->ticket));

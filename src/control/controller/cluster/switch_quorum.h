@@ -13,9 +13,9 @@ namespace heliostat {
 
 // The replicas that a forced resume gave up may be a majority, and still elect and confirm a leader. Only the
 // demand-aware switches hear both sides. So before each request, enough of them must say that they still
-// accept this leader's token: more than half until the log says that so many have accepted its forced resume,
-// and otherwise half. An earlier generation then cannot do without a switch that refuses it. A switch counts
-// for a generation only once that is on its disk.
+// accept this leader's token: half in a cluster that was never forced, and more than half otherwise. Any two
+// generations then share a switch, which refuses the earlier. It counts for the later only once that is on
+// its disk.
 //
 // A blank switch may have forgotten a later generation, so it counts only once the leader has vouched for it
 // (spec/vouching.pml).
@@ -82,9 +82,7 @@ class SwitchQuorum {
   [[nodiscard]] std::size_t count(const auto& test) const {
     return static_cast<std::size_t>(std::ranges::count_if(answers_ | std::views::values, test));
   }
-  [[nodiscard]] std::size_t needed() const {
-    return switches_needed(answers_.size(), token_, origin_.resume);
-  }
+  [[nodiscard]] std::size_t needed() const { return switches_needed(answers_.size(), token_); }
   // One switch that has seen this leader's successors serve outweighs any number that have not.
   [[nodiscard]] bool vetoed() const;
   [[nodiscard]] bool accepts(const Answer& answer) const;
