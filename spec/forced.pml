@@ -12,9 +12,6 @@
  * The replicas that were given up keep running, with their disks and their old membership. Their restarts and old disks are
  * left to restart.pml, so an election is one step here, and so is a commit. A write's round to the switches is not.
  *
- * A forced generation needs more than half of the switches. Once that many have accepted it, any switch with a lower
- * token follows it.
- *
  * With EMPTIED one replica loses its disk. It takes any token, but passes on no generation, and gives one up for an earlier one
  * that comes with a log. Its votes in ordinary elections are left to restart.pml.
  *
@@ -186,9 +183,6 @@ inline begin(l) {
   }
 }
 
-/* A branch's first write stands for the entry that logs its acceptance. All its leaders know of that at once. */
-#define ACCEPTED(l) (branch[l] != 0 && HAS(active_branches, branch[l]))
-
 #ifdef ANY_DATE
 #define DATE_FITS(s) true
 #else
@@ -201,9 +195,9 @@ inline begin(l) {
 #endif
 
 #ifdef UNLISTED
-#define FOLLOWS_ON(s) (DATE_FITS(s) && !IS_RIVAL(s) || ACCEPTED(writer))
+#define FOLLOWS_ON(s) (DATE_FITS(s) && !IS_RIVAL(s))
 #else
-#define FOLLOWS_ON(s) (obeyed[s] == 0 || HAS(heard_of[writer], obeyed[s]) || ACCEPTED(writer))
+#define FOLLOWS_ON(s) (obeyed[s] == 0 || HAS(heard_of[writer], obeyed[s]))
 #endif
 
 inline answer(s) {

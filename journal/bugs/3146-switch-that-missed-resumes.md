@@ -1,4 +1,4 @@
-# 3146. A switch that had missed forced resumes never served again
+# 3146. A switch that had missed forced resumes never serves again (open)
 
 **Found by** a model that tested the operator's tools.
 
@@ -6,9 +6,9 @@
 
 **Cause.** It took any resume that did not list its generation for a rival. That list is bounded, and 0.7.0 kept none.
 
-**Fix.** A switch with a lower token follows any resume that more than half of the switches have accepted. Those had to pass the old rule, and one of them would have held this switch's generation if that had ever served.
-So the list matters only until then, and a longer one is not needed. `spec/forced.pml` holds with the rule.
+**A fix that was undone.** A switch with a lower token followed any resume that more than half of the switches had accepted, since one of those would have held this switch's generation if that had ever served. `spec/forced.pml` held, but no switch loses its folder there.
+With one emptied switch, the rule lost a confirmed request ([3167](3167-given-up-leader-takes-the-switches-back.md)).
 
-**Cost.** None.
+**Left to try.** Follow such a resume only if its list cannot tell, being full or newer than the switch's own, and its date is the later. Model it with emptied switches and wrong clocks first.
 
-**Test.** `SwitchRounds.ASwitchServesAfterItHasMissedMoreResumesThanOneCanList`. It was not run on the old code, but the tester's form with real processes failed there.
+**Test.** `SwitchRounds.ASwitchServesAfterItHasMissedMoreResumesThanOneCanList`, an expected failure.

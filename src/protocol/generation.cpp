@@ -12,9 +12,6 @@ bool Origin::has_replaced(const Origin& other) const { return resumed_at > other
 bool Origin::rules_out(Token held, const Origin& other, Token token) const {
   if (generation_of(token) == generation_of(held))
     return log != LogId() && (log != other.log || voter_changes > other.voter_changes);
-  // Most switches have followed that one, so the generation that this one holds has been replaced or never
-  // served.
-  if (token > held && other.resume.accepted()) return false;
   // Of two resumes that knew nothing of each other, the switch stays with the first. The other must be forced
   // again.
   if (other.resume.lists_any()) return other.resume.missed(generation_of(held));
