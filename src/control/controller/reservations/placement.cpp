@@ -3,7 +3,8 @@
 namespace heliostat {
 namespace {
 
-constexpr std::size_t kStepsForEachLink = 4000;
+constexpr std::size_t kStepsForEachLink = 2000;
+constexpr std::size_t kFewestLinksCounted = 32;  // A small job's search is short, and more a matter of luck.
 constexpr std::size_t kStepsOfSpellForEachLink = 100;
 constexpr SearchWork kWorkToWeigh = 12;  // To judge or price one circuit.
 
@@ -89,7 +90,8 @@ void Placement::begin(Task task) {
   for (const auto& [src, dst] : task.missing) untried_.push_back({kNowhere, src, dst});
   links_ = untried_.size() + task.kept.size();
   steps_ = 0;
-  walk_ends_at_ = most_steps_ = std::min(kStepsForEachLink * links_, task.most_steps);
+  walk_ends_at_ = most_steps_ =
+      std::min(kStepsForEachLink * std::max(links_, kFewestLinksCounted), task.most_steps);
   settled_.clear();
   open_.clear();
   senders_.clear();
