@@ -3,8 +3,8 @@
 namespace heliostat {
 namespace {
 
-constexpr std::size_t kStepsForEachLink = 2000;
-constexpr std::size_t kFewestLinksCounted = 32;  // A small job's search is short, and more a matter of luck.
+constexpr std::size_t kStepsForEachLink = 1000;
+constexpr std::size_t kFewestLinksCounted = 64;  // A small job's search is short, and more a matter of luck.
 constexpr std::size_t kStepsOfSpellForEachLink = 100;
 constexpr SearchWork kWorkToWeigh = 12;  // To judge or price one circuit.
 
@@ -359,8 +359,10 @@ Circuit Placement::choose_taken(const Circuit& from) {
   const Spines& open = open_to({from.src, from.dst});
   const auto spines = all_.wiring().spines();
   // A walk may pass every link, and must seldom start another on its way, or they would multiply. But a
-  // small job's could then circle for all of its steps, so it is bolder in every other spell.
-  const bool is_bold = steps_ / (kStepsOfSpellForEachLink * links_) % 2 == 1;
+  // small job's could then circle for all of its steps, so in those beyond its share, every other spell is
+  // bolder.
+  const bool is_bold =
+      steps_ >= kStepsForEachLink * links_ && steps_ / (kStepsOfSpellForEachLink * links_) % 2 == 1;
   const std::uint64_t odds_of_progress = std::max<std::size_t>(links_, is_bold ? 1 : 1000) * spines.size();
   const auto odds_of = [&](SpineId spine) -> std::uint64_t {
     if (!open[spine.value]) return 0;
