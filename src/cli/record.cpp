@@ -159,7 +159,7 @@ class RecordCommand final : public OperatorCommand {
         {"circuits", recording.state.circuits.size()},
         {"pins", recording.state.pins.size()},
         {"drains", recording.state.drain_count()},
-        {"failed_parts", out_of_order.parts.size() + fibres},
+        {"failed_parts", out_of_order.without(finished_drains(status)).parts.size() + fibres},
         {"failed_parts_left_out", out_of_order.without(recording.state.drains).parts.size()},
         {"schedule_was_running", status.schedule_steps_left + status.target_changes_left > 0}};
     const std::vector<std::string> notes = notes_on(facts);

@@ -60,6 +60,36 @@ class WiringFiller {
   IdVector<BundleId, std::size_t> fibres_used_;
 };
 
+std::vector<Fibre> fibres_without(const Fabric& fabric, const std::vector<LostFibres>& lost_fibres) {
+  std::map<std::pair<DeviceId, DeviceId>, std::size_t> left;
+  for (const LostFibres& lost : lost_fibres) left[{lost.from, lost.to}] += lost.count;
+  std::vector<Fibre> working;
+  for (const SpineId spine : fabric.spines(SpineKind::kDemandAware)) {
+    for (const Fibre& fibre : fibres_of(fabric, spine)) {
+      const auto lost = left.find({fibre.from.at.device, fibre.to.at.device});
+      if (fibre.from.is_tor() || fibre.to.is_tor() || lost == left.end() || lost->second == 0) {
+        working.push_back(fibre);
+      } else {
+        --lost->second;
+      }
+    }
+  }
+  return working;
+}
+
+// Those with fibres in but none out, or out but none in.
+DrainSet stranded_devices(const std::vector<Fibre>& fibres) {
+  std::set<Drain> sending;
+  std::set<Drain> receiving;
+  for (const auto& [spine, from, to] : fibres) {
+    if (!from.is_tor()) sending.insert({.spine = spine, .device = from.at.device});
+    if (!to.is_tor()) receiving.insert({.spine = spine, .device = to.at.device});
+  }
+  DrainSet stranded;
+  std::ranges::set_symmetric_difference(sending, receiving, std::back_inserter(stranded.parts));
+  return stranded;
+}
+
 }  // namespace
 
 void find_waiting_pins(const Fabric& fabric, FabricState& state) {
@@ -121,22 +151,22 @@ FabricState carry_over(const FabricState& state, const Fabric& from, const Fabri
 
 void take_out_lost_fibres(Fabric& fabric, FabricState& state) {
   if (state.lost_fibres.empty()) return;
-  std::map<std::pair<DeviceId, DeviceId>, std::size_t> left;
-  for (const LostFibres& lost : std::exchange(state.lost_fibres, {}))
-    left[{lost.from, lost.to}] += lost.count;
-  std::vector<Fibre> working;
-  for (const SpineId spine : fabric.spines(SpineKind::kDemandAware)) {
-    for (const Fibre& fibre : fibres_of(fabric, spine)) {
-      const auto lost = left.find({fibre.from.at.device, fibre.to.at.device});
-      if (fibre.from.is_tor() || fibre.to.is_tor() || lost == left.end() || lost->second == 0) {
-        working.push_back(fibre);
-      } else {
-        --lost->second;
-      }
-    }
-  }
-  fabric.demand_aware.cabling.own = std::make_shared<const std::vector<Fibre>>(std::move(working));
+  const Fabric whole = fabric;
+  auto& own = fabric.demand_aware.cabling.own;
+  std::vector<LostFibres> lost = std::exchange(state.lost_fibres, {});
+  own = std::make_shared<const std::vector<Fibre>>(fibres_without(whole, lost));
   state = carry_over(state, fabric, fabric);
+
+  // No cabling may have a device that light cannot cross, so a drain stands in for the loss of its fibres.
+  const DrainSet stranded = stranded_devices(*own);
+  for (const Drain& part : stranded.parts) {
+    state.waiting_drains.set(part, false);
+    if (state.drain_count() < kMostDrains) state.drains.set(part, true);
+    std::erase_if(lost, [&](const LostFibres& fibres) {
+      return fibres.from == part.device || fibres.to == part.device;
+    });
+  }
+  if (!stranded.empty()) own = std::make_shared<const std::vector<Fibre>>(fibres_without(whole, lost));
 }
 
 }  // namespace heliostat

@@ -133,3 +133,22 @@ def test_no_circuit_takes_a_fibre_that_had_failed(heliostat, tmp_path, engine, e
     lit = pairs_lit()
     assert (5, 14) in lit and (0, 9) not in lit
     heliostat("fabric", "check", "r/settings.toml")
+
+
+@pytest.mark.parametrize("command, ends, equipment", [
+    ("rehearse", [(0, 2), (0, 3)], ""), ("run", [(0, 2), (0, 3)], ""), ("rehearse", [(0, 2), (1, 2)], ""),
+    ("rehearse", [(0, 2), (0, 3), (1, 2), (1, 3)], ""), ("rehearse", [(0, 2), (0, 3)], "duplex = true\n")])
+def test_a_device_that_had_lost_all_its_fibres_leaves_a_valid_cabling(heliostat, tmp_path, command, ends, equipment):
+    """Bug 3170. Devices 0 and 1 of spine 6 take the ToRs' light, and 2 and 3 give it back."""
+    record(tmp_path, "".join(f"[[failed_fibres]]\nfrom_device = {a}\nto_device = {b}\ncount = 4\n" for a, b in ends),
+           equipment="ports = 8\n" + equipment)
+    (tmp_path / "rec/wiring.jsonl").write_text('{"version": 1}\n')
+    heliostat(command, "--from", "rec", "--out", "r")
+    heliostat("fabric", "check", "r/settings.toml")
+    fibres = list(csv.DictReader(heliostat("fabric", "cabling", "rec/settings.toml").stdout.splitlines()))
+    entry = {row["from"]: row["to"] for row in fibres if row["spine"] == "6"}
+    way_out = {row["to"]: row["from"] for row in fibres if row["spine"] == "6"}
+    used = {(entry[f"tor:{row['src']}"], way_out[f"tor:{row['dst']}"])
+            for row in rows_of(tmp_path / "r/circuits.csv") if row["spine"] == "6"}
+    assert not used & {(f"device:{a}", f"device:{b}") for a, b in ends}
+    assert used or len(ends) == 4

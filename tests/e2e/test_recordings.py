@@ -2,8 +2,10 @@
 
 import csv
 import json
+import shutil
 import signal
 import subprocess
+import time
 import tomllib
 from contextlib import contextmanager
 from datetime import datetime, timedelta, timezone
@@ -113,6 +115,34 @@ def test_a_tor_that_was_dead_receives_nothing_in_the_rehearsal(heliostat, broken
         assert counts["delivered"] < 100 and counts["dropped"]["tor_down"] == pytest.approx(2e6, abs=100)
         assert play("0,0,*,1500000000,100000\n", *engine)["dropped"]["tor_down"] == pytest.approx(4e8, rel=0.15)
         assert play("200000,0,13,1000000,10000\n", *engine, "--faults", "back.toml")["delivered"] == 1000000
+
+
+@pytest.mark.parametrize("count, how", [(1, "killed"), (4, "killed"), (4, "cut off")])
+def test_a_tor_that_was_drained_and_switched_off_is_recorded_as_dead(rig, heliostat, tmp_path, count, how):
+    """Bug 3171. ToR 1 is drained too, but stays on."""
+    def recorded_dead():
+        shutil.rmtree(tmp_path / "rec", ignore_errors=True)
+        heliostat("record", "--seconds", 0.01, "--out", "rec")
+        return tomllib.loads((tmp_path / "rec/state.toml").read_text()).get("dead_tors")
+
+    def delivered(tor):
+        (tmp_path / "t.csv").write_text(f"{HEADER}0,0,{tor},1000000,10000\n")
+        heliostat("rehearse", "--from", "rec", "--trace", "t.csv", "--out", "r")
+        return summary(tmp_path / "r")["bytes"]["delivered"]
+
+    rig.healthy()
+    for tor in [1, *range(12, 12 + count)]:
+        heliostat("drain", "--tor", tor)
+    if how == "killed":
+        rig.kill("tor:3")  # It has ToRs 12 to 15.
+    else:
+        rig.signal("tor:3", signal.SIGRTMIN + 1)
+    # The leader takes a moment to miss the host, and `status` does not name one whose ToRs are all drained.
+    deadline = time.monotonic() + 20
+    while not (dead := recorded_dead()) and time.monotonic() < deadline:
+        time.sleep(0.2)
+    assert dead == [12, 13, 14, 15]
+    assert delivered(12) < 100 and delivered(1) == 1000000
 
 
 def test_a_reserved_circuit_is_recorded_as_pinned(rig, heliostat, tmp_path):

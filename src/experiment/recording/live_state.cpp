@@ -49,15 +49,23 @@ void drain_failed(const Site& site, const DrainSet& failed, FabricState& state) 
 
 }  // namespace
 
-DrainSet failed_parts(const Site& site, const ControllerStatus& leader, const Survey& survey) {
+DrainSet finished_drains(const ControllerStatus& leader) {
   DrainSet done;
   for (const DrainView& drain : leader.drains) done.set(drain.part, drain.waits.empty());
+  return done;
+}
+
+DrainSet failed_parts(const Site& site, const ControllerStatus& leader, const Survey& survey) {
   DrainSet parts;
-  const CutOff cut = find_cut_off(site, survey, drained_nodes(site, leader.drains));
+  const std::set<NodeId> drained = drained_nodes(site, leader.drains);
+  const CutOff cut = find_cut_off(site, survey, drained);
   const auto add_host = [&](NodeId host) {
     for (const TorId tor : site.layout.tors_of(HostId(host.index))) parts.set({.tor = tor}, true);
   };
   std::ranges::for_each(cut.alone, add_host);
+  for (const NodeId host : find_cut_off(site, survey, {}).alone) {
+    if (drained.contains(host)) add_host(host);
+  }
   for (const NodeId node : survey.silent()) {
     if (node.role == Role::kSwitch) parts.set({.spine = SpineId(node.index)}, true);
     if (node.role == Role::kTor && !hears(leader, HostId(node.index))) add_host(node);
@@ -67,8 +75,8 @@ DrainSet failed_parts(const Site& site, const ControllerStatus& leader, const Su
     for (const DeviceId device : view.lost_devices) parts.set({.spine = view.spine, .device = device}, true);
     for (const SwitchPort port : view.failed) parts.set({view.spine, port.tor}, true);
   }
-  add_cut_links(site, cut.links, done, parts);
-  return parts.without(done);
+  add_cut_links(site, cut.links, finished_drains(leader), parts);
+  return parts;
 }
 
 std::size_t count_failed_fibres(const ControllerStatus& leader) {
@@ -84,7 +92,7 @@ FabricState state_of(const Site& site, const ControllerStatus& leader, const Wir
   FabricState state{.circuits = wiring.committed, .pins = wiring.pins, .paused = leader.paused};
   for (const DrainView& drain : leader.drains)
     (drain.waits.empty() ? state.drains : state.waiting_drains).set(drain.part, true);
-  drain_failed(site, failed, state);
+  drain_failed(site, failed.without(state.drains), state);
   for (const Drain& part : failed.parts) {
     if (part.tor && !part.spine && state.drains.has(part)) state.dead_tors.push_back(*part.tor);
   }

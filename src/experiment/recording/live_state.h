@@ -7,8 +7,10 @@
 
 namespace heliostat {
 
-// The spines, devices, ToRs and ports that are out of order or cut off, and whose drain is not done. The
-// survey has asked every node for its status.
+DrainSet finished_drains(const ControllerStatus& leader);
+
+// The spines, devices, ToRs and ports that are out of order or cut off, or were switched off after a drain.
+// The survey has asked every node for its status.
 DrainSet failed_parts(const Site& site, const ControllerStatus& leader, const Survey& survey);
 // No drain can stand in for these, so the state lists them.
 std::size_t count_failed_fibres(const ControllerStatus& leader);
