@@ -25,6 +25,8 @@ It can fail by chance again. A comparison that always plays about 24 starts woul
 
 **Test.** Seed 4042 of `test_the_engines_agree_on_the_slowest_flows_of_an_overload`.
 
-**The test no longer rests on luck.** The fault that it guards is in the forwarding, so the fast engine now follows the full one's schedule, and all four starts are always played.
+**A second case that does not rest on luck.** The fault that it guards is in the forwarding, so there the fast engine follows the full one's schedule, and all four starts are always played.
 Over eight starts the gaps were -7, -3, -24, 23, -10, 36, -4 and -18 ms. That is a deviation of 20 ms, or 10 for the mean of four, against a margin of 33. It takes half the time of the eight starts.
 The fault of bug 582 was not planted again to see it fail. Random mixes still compare the engines with their planners.
+
+**The first case stays.** The second replaced it for a while. A model that read that change found it looser, as a fast engine that copies the schedule is not tested with its planner. Both now run.

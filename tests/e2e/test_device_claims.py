@@ -5,7 +5,8 @@ import subprocess
 import time
 from contextlib import closing
 
-from gnmi_support import Device, Relay, attach, write_devices
+from gnmi_support import Device, Relay, attach, stop_agent, write_devices
+from live_support import wait_until
 from operator_support import connect, delete_memos, schedule
 
 
@@ -54,6 +55,37 @@ def test_a_spine_lights_nothing_on_the_device_of_another_under_a_second_address(
                 rig.kill(agent)
                 rig.start(agent)
             rig.healthy()
+    finally:
+        device.kill()
+        device.holder.close()
+
+
+def test_the_device_of_a_drained_spine_can_serve_another_while_its_agent_is_gone(rig, tmp_path):
+    """Bug 3173."""
+    def twins():
+        return str(rig.status_when(bool)["troubles"]).count("same identity")
+
+    def serves():
+        assert twins() == 0
+        return rig.metric("switch:7", "switch_device_reachable") == 1
+
+    device = Device(rig.binary, tmp_path)
+    device.start()
+    try:
+        attach(rig, device)
+        rig.healthy()
+        rig.heliostat("drain", "--spine", 6)
+        stop_agent(rig)
+        (rig.folder / "devices.toml").write_text(
+            f'version = 1\n[[device]]\nspine = 7\naddress = "{device.address}"\ntimeout_ms = 1500\n')
+        rig.kill("switch:7")
+        rig.start("switch:7")
+        wait_until(serves)
+        rig.heliostat("schedule", "pin", 7, 0, 1)
+        with closing(Relay(device, "127.0.0.2")) as alias:
+            write_devices(rig.folder, alias, "timeout_ms = 1500\n")
+            rig.start("switch:6")
+            wait_until(lambda: twins() > 0 and (7, 0, 1) not in rig.circuits("lit"))
     finally:
         device.kill()
         device.holder.close()

@@ -133,12 +133,13 @@ def test_a_stream_gets_the_uplinks_that_flows_cannot_fill(rehearse, tmp_path, en
 # On seed 4042, the planner's luck moves one start's gap by 44 ms. On the same circuits that is 20 ms, so the margin is
 # over three deviations of the mean of four (bug 3072).
 @pytest.mark.parametrize("options", [
-    pytest.param("--first 4028", id="a drain under flows"),
-    pytest.param("--first 4042 --same-circuits --every-shift", id="spread traffic that is relayed over circuits"),
+    pytest.param("--first 4028 --shifts 4", id="a drain under flows"),
+    pytest.param("--first 4042 --shifts 8", id="spread traffic that is relayed over circuits"),
+    pytest.param("--first 4042 --shifts 4 --same-circuits --every-shift", id="that traffic on the same circuits"),
 ])
 def test_the_engines_agree_on_the_slowest_flows_of_an_overload(binary, options):
     """Bug 582."""
-    command = [sys.executable, SEARCH / "engines.py", "--binary", binary, *f"{options} --seeds 1 --shifts 4".split()]
+    command = [sys.executable, SEARCH / "engines.py", "--binary", binary, *f"{options} --seeds 1".split()]
     printed = subprocess.run(command, capture_output=True, text=True).stdout
     assert "flows' p99, ms: 0 of 1 missed" in printed, printed
 

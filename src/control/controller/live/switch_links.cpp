@@ -251,8 +251,13 @@ void SwitchLinks::disconnected(Time now, SpineId spine) {
 
 void SwitchLinks::update_usable(Time now, SpineId spine) {
   Link& link = links_[spine];
-  const bool usable =
-      link.status.serving && !link.broken && commandable(spine) && now < link.heard_at + control_.quiet_after;
+  const bool answers = !link.broken && now < link.heard_at + control_.quiet_after;
+  // A drained spine's devices may be taken for another spine once its agent is gone. Its next status says
+  // which it has.
+  if (!answers && state_.facts().emptied.has({.spine = spine})) {
+    for (DeviceIdentity& each : link.status.identities) each.hash = DeviceIdentity::kUnread;
+  }
+  const bool usable = link.status.serving && answers && commandable(spine);
   if (std::exchange(link.usable, usable) == usable) return;
   update_unreached(spine);
   if (planner_ != nullptr) planner_->set_usable(spine, usable);
