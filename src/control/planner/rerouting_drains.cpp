@@ -147,9 +147,10 @@ void ReroutingDrains::hear(Time now, Overflow overflow) {
   if (waits_.on_trial.empty() || !verdict_.parts.empty()) return;
   if (drops_.drops_more()) return fail(now);
   if (!hears_any(board_.conditions()) || overflow.lingers) return;
-  // An outage that began during the wait may soon end, and the routes would then be others.
-  if (faults_.disturbed_at() > oldest_wait_ && now < faults_.unsettled_until() &&
-      !board_.parts().faults().empty())
+  // An outage that began during the wait may soon end, and the routes would then be others. However long it
+  // lasts, its own drops may hide the trial's.
+  if (faults_.disturbed_at() > oldest_wait_ && !board_.parts().faults().empty() &&
+      (now < faults_.unsettled_until() || drops_.drops_anyway()))
     return;
   watched_ += time;
   if ((has_seen_peaks(time) && !drops_.queues_grow()) || watched_ >= window_ + peaks_.span())

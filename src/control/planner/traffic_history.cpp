@@ -1,6 +1,7 @@
 #include "control/planner/traffic_history.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace heliostat::planning {
 

@@ -535,6 +535,7 @@ class GnmiDriver final : public SwitchDriver {
       if (session_->ports_in_set() > 0) first_set_ = (session_->ports_in_set() + 1) / 2;
     }
     session_.reset();
+    stops_->set_idle(device_.address, authority_, false);  // Another agent may have the device now.
     if (!contact_.request_stop()) return;
     trouble_ = fmt::format("has no contact with the device at {}: {}", device_.address, reason.message);
     note(trouble_);
