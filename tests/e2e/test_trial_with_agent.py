@@ -42,6 +42,7 @@ agent = Agent(sys.argv[1])
 agent.welcome.demand_period_us = 450000
 agent.run(PretendTor([3], 500, 0))
 """
+IDLE_AGENT = "import sys; from tor_agent import Agent, PretendTor; Agent(sys.argv[1]).run(PretendTor([3], 500, 0))"
 
 
 @pytest.mark.parametrize("how", ["silent", "late"])
@@ -64,3 +65,14 @@ def test_an_agent_that_reports_seldom_holds_up_no_harmless_drain(start_agent, he
     wait_until(lambda: "to ToR 1" in printed())
     time.sleep(1)
     heliostat("drain", "--spine", 6, "--timeout", 20)
+
+
+@pytest.mark.xfail(strict=True, raises=subprocess.CalledProcessError, reason="bug 3176: a dead bystander holds a drain")
+def test_a_dead_bystander_holds_up_no_drain(start_agent, binary, tmp_path):  # noqa: F811
+    _, printed = start_agent(0, "--to", 1)
+    bystander, _ = start_agent(2, program=["-c", IDLE_AGENT])
+    wait_until(lambda: "to ToR 1" in printed())
+    time.sleep(1)
+    bystander.kill()
+    time.sleep(1.5)
+    subprocess.run([binary, "drain", "--spine", "6", "--timeout", "10"], cwd=tmp_path, check=True)

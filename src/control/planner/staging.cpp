@@ -255,10 +255,12 @@ bool Staging::is_overdue(Duration waited, std::span<const Victim> victims) const
   return has_room(for_good(), claim) && try_move(move, claim, order);
 }
 
-// A rest shows only what a move takes away. Where traffic drops anyway, that is no measure of one that gains.
+// A rest shows only what a move takes away. Where traffic drops anyway, that is no measure of one that gains,
+// or of one that takes a relay, which the policy then replaces.
 bool Staging::try_move(std::span<const CrossConnect> move, const Room::Claim& claim, Order order) {
   if (claim.gainer && trials_.drops_anyway()) return true;
-  const bool minds_relays = (mover_ == Mover::kOperator || only_replaces_drained(move)) && any_relays();
+  const bool minds_relays =
+      (mover_ == Mover::kOperator || only_replaces_drained(move)) && !trials_.drops_anyway() && any_relays();
   std::vector<CrossConnect> in_use;
   for (const CrossConnect circuit : move) {
     for (const CrossConnect old : board_.ports().at_ports_of(circuit)) {
