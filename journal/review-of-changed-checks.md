@@ -284,3 +284,33 @@ Another model, which wrote none of these changes, read every removed or changed 
 | `Evidence.AStatusSaysNothing...` | As strict | It asks the code that requests use, in place of a dead function |
 | `TheQueueThatAHeavyPairLeaves...` | Stricter | The queue lasts 25 ms, where it lasted 10 |
 | `test_a_forced_resume_passes_over_the_revoked_key...` | The test was wrong; as strict | The command still reads the old `cluster.toml`, and the supervisor no longer does. Run: it passes |
+
+## A second reading
+
+A model that wrote none of the changes read those from `94061676` to `29ef7f8e`. It built and ran nothing, so timings and memory figures are their authors'.
+
+| Check | Change | Verdict |
+|---|---|---|
+| The recorder's judge of promise 3 (`023ba7e3`) | 250 ms for a host's links to go and return, from 62, even if no switch was silent | Looser without good reason. Undone in `5c43df59`, and bug 781 is listed again |
+| Promise 4, circuits on trial | They may idle for 250 ms without a majority, where 20 was promised | Weaker, and no need for it was shown. It still stands, now as open bug 3164 with an expected failure |
+| `test_fast_engine`, seed 4042 (`a4a36b6c`) | Both engines play one schedule, over all of four starts | Looser. Removing luck is a fair reason, but planning is no longer compared, and the new form was never seen to catch bug 582. Keeping the old case beside it would be as strict |
+| `test_named_tokens`, a revoked voter (`e8d50596`) | Waited only for a leader, not for service | Looser without good reason. Mended in `9d72217d` |
+| `test_fast_requests` | One case that passed is an expected failure | Looser with good reason: trials caused bug 3113, which is listed. The margin is still 40 ms |
+| `test_rehearse` | A circuit in use goes at 500 to 522 ms, not 250 to 252 | Looser with good reason: that is a trial's recorded cost. The step's other circuit has the old limit |
+| `test_restart_without_agent` | One limit went from 3 s to 5, and another from 20 to 7 | Looser with good reason: the first equalled an intended wait of 3 s. The second is stricter |
+| `test_partly_built` | Equality became 2 to 5%, without circuits, on three fabrics | Looser with good reason: only the rewrite that caused bug 3108 could give equality |
+| `scripts/sanitize` | The thread sanitizer skips simulations with one thread | Looser with good reason: they have no race to find. The two with threads still run |
+| `spec/check --deep` | Three switches, with no ordinary election | Looser with good reason: the old case never fitted its memory. Nothing checks the two together |
+| The idle gNMI agent | It may send one kind of Set, which must be refused | Looser with good reason: the fix of bug 2809 needs it |
+| `TakesNoCircuitWhosePacketsItsFirewallDrops` | Sends the rack's own packets. Recovery has 4 s, not 3 | Stricter than the expected failure that it replaced. The extra second has a good reason: the first closure grew by one |
+| Tests of bugs 243 and 3146 | They passed for a time, and are expected failures now | With good reason: unsafe fixes were undone. `spec/forced.pml` and the promise's quorum are as before |
+| `test_drain_room` | The first drain is forced. Drops are judged over the whole run | As strict: forcing keeps the old setting, in which a rotor goes at once. The rest is stricter |
+| `test_no_trial_passes_in_the_lull_of_another_pair` | Excuses under a third of the pairs, if they also drop with no drain | Looser with good reason: that is bug 3115. It does not check that the drain adds nothing to those drops |
+| The fault simulation's check of swaps | Its own exhaustive search, and a limit of 3 s | Stricter. The limit is looked at only when another change of reservations commits |
+| `test_rotor_groups` | Drops agree within one point, in place of delivery within 3% | Stricter |
+| Expected failures of bugs 2115, 2818, 3047 and 3109 | Moved to what is left of each bug, or to more seeds | As strict |
+| Expected failures that became plain tests | | As strict, or stricter |
+| `test_true_figures` | A workload was raised, and put back | As strict |
+| `tests/faults/trial.cpp`, `tests/mutants`, `spec/upgrades.pml`, `.ci/run` | The same logic, new cases, or other counts of jobs | As strict |
+
+The old case of seed 4042 was then put back beside the new one, and passes.
