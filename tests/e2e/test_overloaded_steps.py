@@ -13,5 +13,5 @@ def test_a_step_that_lowers_the_drops_goes_ahead(heliostat, rehearse, tmp_path):
     heliostat("rehearse", "--fabric", "fabric", "--trace", "trace", "--schedule", "step", "--policy", "adaptive",
               "--out", "s")
     (up_us,) = [int(row["up_us"]) for row in rows_of(tmp_path / "s" / "circuits.csv")
-                 if (row["spine"], row["src"], row["dst"]) == ("2", "4", "2")]
+                if (row["spine"], row["src"], row["dst"]) == ("2", "4", "2")]
     assert up_us < 9_000_000
