@@ -16,7 +16,7 @@ using BySort = std::array<T, 2 * kSortsInFamily>;
 
 // The bytes that came to a ToR by some way in one period, and how many of them surely did not pass its
 // firewall.
-struct Passage {
+struct FirewallCounts {
   Bytes came;
   Bytes lost;
 };
@@ -40,7 +40,8 @@ class FirewallWatch {
   explicit FirewallWatch(std::size_t uplinks = 0) : uplinks_(uplinks) {}
 
   // Takes one period's counts. Those of `statics` are only of traffic that has lately come by a circuit.
-  void take(Time now, const std::vector<BySort<Passage>>& uplinks, const BySort<Passage>& statics);
+  void take(Time now, const std::vector<BySort<FirewallCounts>>& uplinks,
+            const BySort<FirewallCounts>& statics);
   [[nodiscard]] Closure closure(Time now, std::uint32_t uplink) const;
 
  private:
@@ -50,8 +51,8 @@ class FirewallWatch {
     Bytes lost;  // In the worst of those periods.
     Time lost_at = kLongAgo;
     Time closed_until = kLongAgo;
-    bool on_trial = false;  // Until the first period after a closure.
-    Passage by_statics;     // During the closures.
+    bool on_trial = false;      // Until the first period after a closure.
+    FirewallCounts by_statics;  // During the closures.
   };
   struct Excuse {
     Time until = kLongAgo;
@@ -59,8 +60,8 @@ class FirewallWatch {
     Bytes most_lost;  // In a period.
   };
 
-  static bool is_cleared(Time now, Suspicion& suspicion, Passage statics);
-  static void judge(Time now, Suspicion& suspicion, Passage passage);
+  static bool is_cleared(Time now, Suspicion& suspicion, FirewallCounts statics);
+  static void judge(Time now, Suspicion& suspicion, FirewallCounts passage);
 
   std::vector<BySort<Suspicion>> uplinks_;
   BySort<Excuse> excuses_;
