@@ -111,10 +111,10 @@ Result<FirewallCounts::Period> FirewallCounts::read(const TorLinks& links) {
   Counts passed_before = std::exchange(passed_, HELIO_TRY(read_sets("passed")));
   Counts came_before = std::exchange(came_, HELIO_TRY(read_sets("came")));
   Counts passed = HELIO_TRY(read_sets("passed"));
-  Period period{std::vector<BySort<FirewallCounts>>(links.uplink_count())};
+  Period period{std::vector<BySort<RackArrivals>>(links.uplink_count())};
   const std::size_t statics = interfaces_.size() - period.uplinks.size();
   for (std::size_t place = 0; place < interfaces_.size(); ++place) {
-    BySort<FirewallCounts>& sums = place < statics ? period.statics : period.uplinks[place - statics];
+    BySort<RackArrivals>& sums = place < statics ? period.statics : period.uplinks[place - statics];
     const std::string& name = interfaces_[place].first;
     for (std::size_t sort = 0; sort < sums.size(); ++sort) {
       const Bytes came = came_[sort][name] - came_before[sort][name];

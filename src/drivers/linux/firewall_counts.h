@@ -11,8 +11,8 @@ namespace heliostat {
 class FirewallCounts {
  public:
   struct Period {
-    std::vector<BySort<FirewallCounts>> uplinks;
-    BySort<FirewallCounts> statics{};
+    std::vector<BySort<RackArrivals>> uplinks;
+    BySort<RackArrivals> statics{};
   };
 
   static Result<FirewallCounts> load(const RealTor& tor, TorId self, const TorLinks& links);

@@ -16,8 +16,8 @@ constexpr std::int64_t kMostExcusedGrowth = 4;
 
 }  // namespace
 
-void FirewallWatch::take(Time now, const std::vector<BySort<FirewallCounts>>& uplinks,
-                         const BySort<FirewallCounts>& statics) {
+void FirewallWatch::take(Time now, const std::vector<BySort<RackArrivals>>& uplinks,
+                         const BySort<RackArrivals>& statics) {
   for (std::size_t sort = 0; sort < statics.size(); ++sort) {
     Excuse& excuse = excuses_[sort];
     for (std::size_t uplink = 0; uplink < uplinks_.size(); ++uplink) {
@@ -29,7 +29,7 @@ void FirewallWatch::take(Time now, const std::vector<BySort<FirewallCounts>>& up
         excuse.most_lost = Bytes(suspicion.lost.value * kMostExcusedGrowth);
         suspicion = {};
       }
-      FirewallCounts passage = uplinks[uplink][sort];
+      RackArrivals passage = uplinks[uplink][sort];
       if (now < excuse.until && passage.lost <= excuse.most_lost) passage.lost = {};
       judge(now, suspicion, passage);
     }
@@ -37,14 +37,14 @@ void FirewallWatch::take(Time now, const std::vector<BySort<FirewallCounts>>& up
 }
 
 // The uplink is to blame only if its traffic has come by the static interfaces instead, and has passed.
-bool FirewallWatch::is_cleared(Time now, Suspicion& suspicion, FirewallCounts statics) {
-  FirewallCounts& sum = suspicion.by_statics;
+bool FirewallWatch::is_cleared(Time now, Suspicion& suspicion, RackArrivals statics) {
+  RackArrivals& sum = suspicion.by_statics;
   sum = {sum.came + statics.came, sum.lost + statics.lost};
   suspicion.on_trial = now < suspicion.closed_until;
   return sum.lost.value * 4 > sum.came.value || (!suspicion.on_trial && sum.came == Bytes());
 }
 
-void FirewallWatch::judge(Time now, Suspicion& suspicion, FirewallCounts passage) {
+void FirewallWatch::judge(Time now, Suspicion& suspicion, RackArrivals passage) {
   if (now - kSuspicionLasts >= std::max(suspicion.lost_at, suspicion.closed_until)) suspicion = {};
   if (passage.came == Bytes() || now < suspicion.closed_until) return;
   if (passage.lost.value * 2 <= passage.came.value) {

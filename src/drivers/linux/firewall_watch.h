@@ -16,7 +16,7 @@ using BySort = std::array<T, 2 * kSortsInFamily>;
 
 // The bytes that came to a ToR by some way in one period, and how many of them surely did not pass its
 // firewall.
-struct FirewallCounts {
+struct RackArrivals {
   Bytes came;
   Bytes lost;
 };
@@ -40,8 +40,7 @@ class FirewallWatch {
   explicit FirewallWatch(std::size_t uplinks = 0) : uplinks_(uplinks) {}
 
   // Takes one period's counts. Those of `statics` are only of traffic that has lately come by a circuit.
-  void take(Time now, const std::vector<BySort<FirewallCounts>>& uplinks,
-            const BySort<FirewallCounts>& statics);
+  void take(Time now, const std::vector<BySort<RackArrivals>>& uplinks, const BySort<RackArrivals>& statics);
   [[nodiscard]] Closure closure(Time now, std::uint32_t uplink) const;
 
  private:
@@ -51,8 +50,8 @@ class FirewallWatch {
     Bytes lost;  // In the worst of those periods.
     Time lost_at = kLongAgo;
     Time closed_until = kLongAgo;
-    bool on_trial = false;      // Until the first period after a closure.
-    FirewallCounts by_statics;  // During the closures.
+    bool on_trial = false;    // Until the first period after a closure.
+    RackArrivals by_statics;  // During the closures.
   };
   struct Excuse {
     Time until = kLongAgo;
@@ -60,8 +59,8 @@ class FirewallWatch {
     Bytes most_lost;  // In a period.
   };
 
-  static bool is_cleared(Time now, Suspicion& suspicion, FirewallCounts statics);
-  static void judge(Time now, Suspicion& suspicion, FirewallCounts passage);
+  static bool is_cleared(Time now, Suspicion& suspicion, RackArrivals statics);
+  static void judge(Time now, Suspicion& suspicion, RackArrivals passage);
 
   std::vector<BySort<Suspicion>> uplinks_;
   BySort<Excuse> excuses_;
