@@ -107,3 +107,43 @@ Rehearsals of flows also take longer: `collective` at 512 ToRs took 7.7 core-sec
 | The same at `38bedd95`, on a quiet host | 0.98 | 1.41 | 1.11 | 1.73 |
 
 On the quiet host the medians of `38bedd95` were 12.6, 24.4, 18.6 and 37.3. One measurement cannot tell whether the later fixes cost more, or whether this code only suffers more from a busy host. The manual gives the later figures.
+
+## The rehearsed figures of 0.8.0
+
+They were measured again at `f3cab7b4`, by the methods of `bench/reproduce` and the manual. These moved, and the others came out the same.
+
+| Figure | Before | After |
+|---|---|---|
+| Scale of `drift` at 97 ToRs, with the spines | 2.42 | 2.43 |
+| Scale of `training` without the spines, which takes about a point off its gains | 1.7 | 1.71 |
+| Gain on `alltoall`, ramped; with fillers from the start | 0%; -5% | -1%; -6% |
+| Gain on `incast` | -8% | -7% |
+| `collective` at 512 ToRs, p50 and slowest, ms | 157, 179 | 156, 180 |
+| `collective` at 4,096: p50 and p99; the rival's p99 | 174, 215; 202 | 173, 213; 203 |
+| The coflows' p50 with and without the spines, ms | 2.39, 2.83 | 2.20, 2.75 |
+| Iterations on duplex switches, ms | 1,966, 1,775, 1,953 | 1,971, 1,765, 1,952 |
+| `helios` on `squeeze`, direct share; p99 of `adaptive` on `noisy` | 0.179; 12.0 | 0.174; 12.1 |
+| Mixes of 500 on which `greedy` is ahead | 17 | 14 |
+| A slowed planner's useful circuits a second | 39,000, 17,500, 13,000 | 40,000, 18,000, 13,500 |
+| Gaps that packets reversed, with room in the buffer: drops, slowest flow, queueing | 60, 16, 14 | 41, 3, 26 |
+| p99 of `drift` and `shift` on rehearsed machines, perhaps by other seeds | 48, 42 | 46, 43 |
+
+The README's least gain for a training iteration was 2%, where its table gives 1.4. It now says 1.
+
+Some of the reversed gaps are wider than the ties that were fitted to them, and the manual now says so. Still only one verdict of the 400 was wrong, so the ties were left.
+
+With `fill_from_percent = 0`, the searches for `fanin`, `fanout` and `alltoall` were stopped after 5 to 10 core-minutes each. Two single rehearsals, 1% apart, found each edge, so lighter loads were not tried.
+The gains in load of `flows`, the coflows and Opera's trace, and the mean drops of the 500 mixes, were not measured, and the manual calls them those of 0.7.0.
+Nor were the figures at 16,384 ToRs, which need a build that charges elapsed time, or the two comparisons of random fabrics with packets.
+
+## The live loop of 0.8.0
+
+`c956aa76` (0.7.0) against `41b3bb65`, in turn. These are p99 in ms, and no need went unmet.
+
+| | `drift` | `squeeze` | `shift` | `squeeze` beside six | Withheld, s |
+|---|---|---|---|---|---|
+| 0.7.0 | 12.2, 12.2, 15.9 | 16.3, 16.6, 31.5 | 17.7, 17.9, 29.0 | 18.1, 18.2, 72.0 | 1, 3, 101 |
+| Now | 12.2, 15.3, 24.0 | 20.2, 24.3, 28.2 | 23.1, 26.0, 24.9 | 20.8, 22.1, 45.8 | 1, 13, 96 |
+
+Only the first pair had a quiet host. An earlier series, at `00395f37`, had medians of 13.0, 22.5, 22.2 and 29.6 against 13.2, 18.1, 18.2 and 22.4. So bursts are 4 to 5 ms slower than in 0.7.0, and the noise hides whether the last fixes added to that.
+The rehearsed figures above were not measured again after the fixes of 3298 and 3299, which change the link model.

@@ -71,3 +71,10 @@ Most harmless changes that wait do so because even the estimate without margins 
 
 `bench/search/live_changes.py` adds pins and restarts, on real processes. It has had only 12 seeds, from 100, on a loaded machine. In the 10 that were fit, neither program left traffic dropping.
 All 5 pins ended in both. Of the 3 restarts that 0.7.0 made within 3 s, 2 were made, and the one drain waited. That is too few to judge by.
+
+## A last look at the harmless changes that wait
+
+On 900 more seeds, from 50000, 9 of 843 cases were left dropping, and 457 of 513 harmless changes ended. Of the 56 that waited, about half were held by the estimate with no failed trial.
+
+Trying all that fits with no margin ended 7 of 55 of them, which would make 90.4%, and left two fewer of the nine dropping. It was not kept.
+It fails nine tests of changes that are meant to wait, with jobs and beside elections, and each would have had to be rebuilt around heavier traffic.

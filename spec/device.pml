@@ -13,8 +13,8 @@
  * until it can land no more, and the agent then reads the configuration to learn which.
  * A new contact waits for the Sets of the last, unless it has a record that the last stopped with all of them answered.
  * Only the log knows which boot was the last, and a log that has been forced may have lost that.
- * Left out: faults of the device, which cut a circuit whatever the agent does; and a Set that lands later than the
- * device's timeout allows.
+ * Left out: faults of the device, which cut a circuit whatever the agent does; a Set that lands later than the
+ * device's timeout allows; and the agents of other spines, which are in spec/claims.pml.
  *
  * Each macro tested with #ifdef removes one safeguard; see spec/check.
  */

@@ -139,13 +139,15 @@ const firstRows = (header, rows) => [
 ];
 
 /** @type {(name: string, run: DryRun) => Node} */
-function dryVerdict(name, { would_end, dark, blocked, dropped_bytes, dropping_gbps }) {
+function dryVerdict(name, { would_end, dark, blocked, dropped_bytes, dropping_gbps, unheard_hosts }) {
   const end = { done: "would be done", blocked: "would be BLOCKED" }[would_end] ?? "is too long to follow to its end";
-  const lasting = dropping_gbps > 0 ? `, and ${rate(dropping_gbps)} from then on` : "";
-  const drops = dropped_bytes > 0 || lasting ? `About ${size(dropped_bytes)} would be dropped${lasting}` : "Nothing would be dropped";
+  const lasting = dropping_gbps ? `, and ${rate(dropping_gbps)} from then on` : "";
+  const estimate = dropped_bytes || lasting ? `About ${size(dropped_bytes)} would be dropped${lasting}` : "Nothing would be dropped";
+  const unheard = unheard_hosts.length > 0 ? `, but the leader has no recent report from ${plural(unheard_hosts.length, "ToR host")}` : "";
+  const drops = dropped_bytes === null ? "What would be dropped is UNKNOWN, as the leader lacks reports" : estimate + unheard;
   const text = `Dry run: the drain of ${name} ${end}. ${plural(dark.length, "circuit")} would go dark, and ` +
     `${plural(blocked.length, "change")} would be blocked. ${drops}.`;
-  return would_end === "done" && dropped_bytes === 0 && !lasting ? sentence(text) : complaint(text);
+  return would_end === "done" && dropped_bytes === 0 && !lasting && !unheard ? sentence(text) : complaint(text);
 }
 
 /** @type {(...request: Parameters<typeof change>) => Node} */
@@ -178,7 +180,7 @@ byId("drain").onsubmit = (event) => {
       dryVerdict(name, run),
       confirmation(`Drain ${name}`, "drain", part, `Drained: ${name}. See Drains for whether it is safe to switch off.`),
       ...firstRows(["Blocked on spine", "From ToR", "Why"], run.blocked.map(({ spine, src, why }) => [spine, src, why])),
-      ...firstRows(["Dark on spine", "From ToR", "To ToR", "Traffic"], run.dark.map(({ spine, src, dst, gbps }) => [spine, src, dst, rate(gbps)])),
+      ...firstRows(["Dark on spine", "From ToR", "To ToR", "Traffic"], run.dark.map(({ spine, src, dst, gbps }) => [spine, src, dst, gbps === null ? "unknown" : rate(gbps)])),
     ];
   });
 };

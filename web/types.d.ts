@@ -188,10 +188,11 @@ interface Demand {
 
 interface DryRun {
   would_end: string;
-  dark: (Circuit & { gbps: number })[];
+  dark: (Circuit & { gbps: number | null })[];
   blocked: { spine: number; src: number; why: string }[];
-  dropped_bytes: number;
-  dropping_gbps: number;
+  dropped_bytes: number | null;
+  dropping_gbps: number | null;
+  unheard_hosts: string[];
 }
 
 interface Heat extends Grid {

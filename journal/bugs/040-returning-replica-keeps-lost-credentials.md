@@ -13,3 +13,6 @@ or rotation is undone. See [A revocation that holds everywhere](../revocation.md
 
 **Tests.** `test_replicas_that_were_given_up_return_with_the_survivors_credentials` in `tests/e2e/test_revocation.py`, and
 `Keyrings.AForcedResumeUndoesAnIssueAndARotationThatItLostButNoRevocation`.
+
+**The first case.** Since [2816](2816-revoked-tokens-that-still-work.md), a rotation that a forced resume lost leaves its name with no token, and the first script expects the old one back. A copy requires that both are refused once the replicas have returned, and then issues the name again.
+It fails on 0.5.0 and passes now. A first copy issued the name before they returned, and a second reader saw that this removed the trigger.

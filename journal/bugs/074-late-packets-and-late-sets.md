@@ -17,7 +17,7 @@ The call runs on a thread of its own.
 | Run a thread on each core in turn | An agent that is confined to some cores cannot |
 | A netlink request that happens to wait for an expedited period | It rests on the kernel's insides |
 
-**Still open.** A kernel booted with `nohz_full` refuses the call. When the agent is dead, nobody waits: a core that is stopped for an eighth of a lease still sends late,
+**Still open.** A kernel booted with `nohz_full` refuses the call, which is [mended below](#with-nohz_full). When the agent is dead, nobody waits: a core that is stopped for an eighth of a lease still sends late,
 and no software can act on a stopped core.
 
 The late Set cannot be shut out by any client. [switch-drivers.md](../switch-drivers.md#a-slow-set) gives the argument: until it lands, the new agent sees the same whether or
@@ -63,3 +63,20 @@ None was kept. The low throughput is the senders' lack of cores. Even with no no
 ## A test of the dead agent's case
 
 `LinuxDriverTest.SendsNothingThatWasHeldUpBeyondTheLeaseOfADeadAgent` is expected to fail. No test can stop a core, so a queue holds the packet after the rule has checked its lease. A later check would only move the place at which a core can stop.
+
+## With `nohz_full`
+
+Such a kernel refuses the barrier, and its agent is usually kept off the isolated cores, so both proofs failed and only `drain_us` was left.
+
+| Option | Verdict |
+|---|---|
+| Put threads on the isolated cores all the same | It disturbs them, and a real-time task there would hold every move up |
+| Abort an nftables transaction, which waits for a grace period | By reading, it holds the lock that renewals of leases need |
+| Close a packet socket | It needs `CAP_NET_RAW` |
+| Enlarge a table of descriptors that two threads share | Built. It needs no privilege and takes no lock that others need |
+
+This rests on the kernel's insides, so it is used only where the barrier is refused, and the test checks it on the kernel that it runs on.
+
+**Cost.** Such a ToR's releases now wait for a grace period too.
+
+**Test.** `AGracePeriodOutlastsAPacketThoughTheKernelRefusesItsBarrier`, seen to fail first. A firewall of twelve million steps holds a core up in the middle of a packet, and a seccomp filter refuses the barrier. No kernel with `nohz_full` was tried.

@@ -24,5 +24,18 @@ The kernel ignores an answer to ARP within a second of a change to the entry, so
 
 **Tests.** `test_a_lit_circuit_carries_what_is_routed_to_a_dead_static_link`, which was an expected failure. In `LinuxDriverTest`: `NamesAStaticLinkThatIsBroken...`, `NamesADeadNextHop...`, and the new `ACircuitCarriesWhatIsRouted...` and `HidesNoDeadNextHop...`.
 
-**Still open.** A stand-in would draw traffic to a gateway that the kernel avoids, so none is given even if all the others are dead too. `ACircuitCarriesWhatIsRoutedToAGroupOfDeadNextHops` is expected to fail.
+**What that left.** A stand-in would draw traffic to a gateway that the kernel avoids, so none was given even if all the others were dead too.
 Of the tests of the second fix, only the one that was an expected failure was seen to fail without the fix.
+
+## A group of dead next hops
+
+A gateway now gets a stand-in if every one that the kernel could choose in its place is dead too, and loses it when any of those answers. The kernel asks only for gateways that it has routed a packet to, so the agent asks for the others. It leaves alone those that have an entry, as asking would end a permanent one.
+
+**Cost.** When one of the group comes back, the others draw their share for up to 200 ms more.
+
+**Tests.** `ACircuitCarriesWhatIsRoutedToAGroupOfDeadNextHops` was the expected failure, and was seen to fail first. In `HidesNoDeadMemberOfAGroupOfNextHops` both members were dead, which now rightly gives stand-ins, so its second member lives.
+
+## No route: open
+
+A packet with no route is refused before any hook that could divert it after the firewall. Only a route of the agent's own would bring it there. One in the `default` table would yield to all others, but it would outlive a dead agent, make `connect` succeed towards racks that nothing reaches, and make a relay seem to have a route.
+`ACircuitCarriesWhatHasNoStaticRoute` is expected to fail.

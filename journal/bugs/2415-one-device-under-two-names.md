@@ -28,3 +28,6 @@ It stands until both are known to differ, so an election or a dead agent does no
 
 **Tests.** That test, which was an expected failure. `DeviceTwins.*` and `UsesNoDeviceWhileItHasATwin...` need the new fields, so they were not seen to fail.
 `KnowsADeviceThatAnswersNoGet` shows what is left, and is expected to fail.
+
+**An agent that is not heard.** Logging identities would let a new leader compare them while one of the two agents is away. But a spine whose agent is away has no traffic, so the harm is only that the other agent drives a device which is not its own.
+An address that leads to a spare device does the same, and no comparison finds that. Refusing a device for its last owner is what caused [3173](3173-a-moved-device-is-its-own-twin.md). So this was not built.

@@ -16,7 +16,7 @@ Half of the switches were enough only until the first forced resume. The survivo
 More than half seemed to be needed only once: when that many have the new generation on disk, no earlier one can find half again. The log records that moment, and for an hour half were enough after it. `spec/forced.pml` held.
 
 But then one switch of two that is put back from a copy lets a given-up *forced* generation serve while the other is silent, and what it confirms is lost. Before, that generation needed both.
-A stop is better than a loss, so the rule is back as it was. The first generation has that hole anyway (bug 3166).
+A stop is better than a loss, so the rule is back as it was. The first generation has that hole anyway, though now only for a switch that is rolled back with its whole disk (bug 3166).
 
 ## Switches that are lost before the resume
 

@@ -17,3 +17,5 @@ Calling such a circuit dark would be simpler, but no schedule could then finish 
 
 No fix is possible for all of this. News of a break takes time, so whatever the leader waits for, a circuit can break just after it was last vouched for. The result is that of a break just after the removal, which no order of steps prevents.
 That time is `quiet_after_ms`, as for any other fault. Asking every host before each removal would shorten it to a round trip, at the price of those messages in every step of a dense schedule. That was not built.
+
+The expected failure cuts the link before the request, so a probe of both ends after the circuit lights would mend that one case. It would need a new answer from every ToR agent, outside ones too, and a cut just after the probe would still show the bug. So it has not been attempted, and costs nothing.

@@ -17,3 +17,6 @@
 This part is no wrong answer. `replaced` says that a later request undid it "before the switches were seen to hold it", and it is given only when that later request has committed. The wiring is then not the schedule's.
 A leader that hears the switches sees it within a turn, whoever took the request. What remains is a circuit that was lit only while no leader heard its switch, or while 64 later requests were all open too.
 No log can know of the first, and `done` would be the unsafe guess.
+
+`done` is the leader's word that it has seen the circuits lit, so such a request never was done, and `replaced` is what the manual gives for that.
+`LateRepeats.AScheduleThatWasUndoneWhileItsSwitchWasUnheard...` runs both histories, in which the switch did and did not have the circuit for a while. Each gets that answer, each ends with the later wiring, and the answer claims no more than is true of both. This part is closed as no bug.

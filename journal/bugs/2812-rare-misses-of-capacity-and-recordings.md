@@ -14,6 +14,9 @@
 
 **Test.** `test_a_recording_that_was_held_up_names_the_drain_and_policy_of_that_time` in `tests/e2e/test_record.py`, seen to fail first.
 
+**What was left.** After more than 64 changes, or a change of leader to one that had restarted, the older ones were lost with no word. The recorder now counts them by their numbers, and the summary warns.
+No replica has them, and any bound on the list could be passed. `test_a_recording_says_how_many_changes_the_leader_no_longer_had` was seen to fail first.
+
 ## A recorded schedule silently lacked a stage: fixed
 
 **Cause.** A stage that died with its replicas and its switch is named by the epoch of the circuits that it lit. When a forced resume used that number again, the later stage passed for it.

@@ -19,6 +19,9 @@ One connection can show the first or last by chance. So those are summed over th
 **A wrong guess.** Views that differ by a sixteenth were first taken for parts at any size. That refused 90 bytes beside 99, so they must also differ by over a packet.
 
 **Still open.** Even parts give the very records of copies along a path, and a half beside two quarters those of a whole beside its parts. The file cannot settle that, and asking would refuse every network with two exporters on a path. Letting `--repeats keep` sum them would double the traffic of those who give it for another reason. It has an expected failure. Exporters that go unnamed and have a wrong clock stay as the manual lists them.
+A prefix with several exporters in the map is no sign either, as they may be named to cover for each other. Nor is a small difference of counts: sprayed parts differ by a packet, and so do copies after a loss.
+
+**A try that was undone.** An option let the user say that exporters share the traffic. It left the default as wrong as before, and had [a bug of its own](3209-summed-exporters-of-one-address.md).
 
 **Cost.** More files need an option. `--repeats keep` now sums unlike views of named exporters.
 

@@ -20,3 +20,6 @@ The test is `ALockKeepsOutNoAgentWhosePredecessorWasKilledWithEverySetAnswered`,
 
 Otherwise no fix keeps promise 1. Only a Set can give the device a higher election id, and a lock refuses every Set. A predecessor that did not stop in good order may be only paused, so its Set can be the first to land when the lock ends,
 and darken a circuit that the new agent has confirmed. So the new agent waits, traffic takes other paths, and `status` says why. `ALockKeepsOutAnAgentWhosePredecessorMayStillRun` holds that.
+
+That holds only for a device that looks at its lock before a Set's id. SONiC does not, and [3183](3183-a-lock-hid-a-rival.md) lets any agent claim such a device under its lock.
+For the others, knowing that the predecessor's process has ended is not enough: the kernel, or a proxy, goes on sending its unanswered Set.

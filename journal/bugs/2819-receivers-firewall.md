@@ -23,3 +23,11 @@ connections in, so packets that open a connection are counted by themselves. [Th
 `KeepsACircuitWhosePacketsItsFirewallDropsFromAnywhere`, `RelaysNothingThatItsFirewallWouldDropEvenAfterAFlush`.
 
 **Still open.** A loss of under half of a sort goes unnoticed. `NoticesAFirewallThatDropsASmallPartOfWhatACircuitBrings` is expected to fail. The rewritten test and the two beside it were not run without the fix.
+
+## A try at small losses
+
+I let any loss in three periods start a trial, and any loss on the static interfaces clear it. That noticed the small part, and the driver's other tests of firewalls passed.
+But with a sound port, and a firewall that forbids one sender of ten from everywhere, it closed the port twice in 90 s. Nearly every firewall drops something, and each closure puts a whole circuit's traffic on links that may have no room for it.
+That would harm correct setups to catch a wrong one, as in [3157](3157-forbidden-port-closed-a-sound-circuit.md), so it was not kept. A trial that moves only the suspect flows would need the sender's help.
+
+**Cost of this last try.** None, as nothing was changed and that part is open.

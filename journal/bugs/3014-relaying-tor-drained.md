@@ -7,3 +7,14 @@
 **Fix.** That of [2311](2311-needed-rotor-drained.md).
 
 **Test.** `test_a_drain_waits_while_its_tor_is_needed_as_a_relay`, which failed before.
+
+## A restored drain
+
+**Suspected** from reading. A restore set the drains at once. Hosts follow a new log's orders within two leases, so they are using the part by then.
+
+**Fix.** The restore's entry names the drains that it brings back and that hosts route around, and those wait for room. None waits with `--force`, or if the leader knows of no traffic, as a new drain would then end at once.
+Storing the waits in the backup would not do: a drain that was done may not fit today's traffic.
+
+**Cost.** Under traffic, such a part stays in use until a halt is cleared and room is found. The restore's note says so.
+
+**Test.** `RestoredDrains`, whose first test was seen to fail without the fix.

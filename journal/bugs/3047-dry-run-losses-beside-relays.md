@@ -24,5 +24,7 @@ Their drops fall when the wiring is disturbed, so I suspect that the link model,
 
 **Cost.** Up to about half a second more of processor time for a dry run with many steps.
 
-**Tests.** `RandomDryRuns` holds bytes, circuits and reasons with relays on too. Seeds 90, 137, 143, 573 and 781 failed before. `OverloadedDryRuns` is expected to fail.
+**Tests.** `RandomDryRuns` holds bytes, circuits and reasons with relays on too. Seeds 90, 137, 143, 573 and 781 failed before. `OverloadedDryRuns` is expected to fail, and so is `FullRelays`, in which a new leader lets the link go.
 `DuplexDryRuns` failed on the first version. `DryRuns.ItCountsOnNoRealTorToRelay` was not seen to fail first.
+
+**A fix that was undone.** A new or paused planner, and so a dry run, lacks the survey of full relays. With a whole survey before each operator's change, all 401 duplex cases agreed. But changes then waited long after the traffic had gone: see [3218](3218-four-seeds-settle-late.md).

@@ -24,3 +24,7 @@ A flow that lowers its own limit within its range, while it is on a circuit, sen
 
 **Test.** `GoesOnLendingWhenAServerOnAStaticLinkChangesItsHopLimit`, which was an expected failure.
 `GoesOnLendingWhenAFlowLowersItsHopLimit` shows what is left, and is expected to fail.
+
+One more way was weighed, and not built: believe a flow's first lower limit, and count only a second as a return. Every true return would then go round once more, and a flow that lowers its limit twice would still pass for one.
+
+**Cost of this last try.** None, as nothing was changed and that part is open.

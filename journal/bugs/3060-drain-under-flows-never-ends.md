@@ -15,5 +15,7 @@
 **With real ToRs** no trial sees the drops inside the always-on network. So the peaks must have missed by a whole link for five seconds, as for the restart of a rotor, and the present rates must surely fit. The test is `RealTors.ADrainEndsUnderFlows`, which was not run without the fix.
 
 **Left over.** With real ToRs, flows whose peaks fit with the circuit but not without it look just like a stream that needs it, and the change waits.
+No rule on the reports can end it without also ending the drain of that stream's circuit, whose drops inside the always-on network no trial would see. It would take a ToR's word that its traffic can slow down.
+`RealTors.ADrainEndsUnderFlowsWhosePeaksFitOnlyWithTheCircuit` is expected to fail.
 
 **Test.** `test_a_drain_of_one_spine_ends_under_light_flows`, which failed before.

@@ -32,6 +32,9 @@ But the eight ToRs of `test_trials.py` then had two steady states on one wiring,
 
 Two more gaps belong to bug 116. While a rotor is out, so that some pairs have no link, pauses are not followed. Above 128 ToRs they are followed only for sources that fill a twentieth of their links, and those drops were 0.5 to 1.5 times the packets'.
 
+**A lead that did not hold.** Flows of a permutation were said to be slow at 129 ToRs, where the solver changes. On nine fabrics, with flows of 2 MB to 5 GB, their median was at most 5% later than at 128 ToRs, and up to 7% sooner.
+On four fabrics, one with absent racks, it was 0.6 to 3.1% later than by packets, and 0.3 to 1.3% at 128.
+
 **Cost.** More work for a solution in which a receiver's relays are nearly full. Rehearsals of such groups now drop, and `capacity` is lower for them.
 
 **Test.** `tests/e2e/test_rotor_groups.py`. Three of its cases with drops showed the gaps above before the fix, and the fourth is a strict expected failure.

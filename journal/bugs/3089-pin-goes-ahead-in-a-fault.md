@@ -10,6 +10,9 @@
 
 **Not chosen.** Keeping the broken circuit would leave an overfull bundle, and would not cover the lull.
 
-**Limit.** Only the leader remembers this, so an election during the fault lets the pin go.
+**An election during the fault** let the pin go, as only the leader remembered this. A new planner now supposes that each pair whose peak does not fit, and that could use the pin's ports or fibres, has lost a circuit there, and waits by the same rule.
+For a step, that pair's circuit must be out of use too. Logging the cleared circuits would be exact, but would add work to every stage that commits.
 
-**Test.** `WaitingPins.OneOutlastsAFaultForWhichThePolicyClearsItsPort`, which was not run without the fix.
+**Cost.** The guess is wrong for a pin that was asked for just before the election. It then waits until that pair's fault or pause is over, or it is forced.
+
+**Tests.** `WaitingPins.OneOutlastsAFaultForWhichThePolicyClearsItsPort`, which was not run without the fix, and `OneOutlastsAnElectionDuringThatFault`, which failed without it.

@@ -1,11 +1,21 @@
-# 3113. The fast engine calls a tried drain done too early (open)
+# 3113. The fast engine called a drain done too early
 
-**Found by** the comparison of the engines, once removals were tried first. Both remove a spine's duplex links at 472 ms. The drain is done at 555 ms in the full engine, and was at 485 in the fast one.
+**Found by** the comparison of the engines, once removals were tried first. Both remove a spine's duplex links at 472 ms. The drain was done at 555 ms in the full engine, and at 485 in the fast one.
 
-**One cause.** The fast engine counted no quiet time after a trial. But a circuit can go before its trial is over, as when its pair has got another. It now counts from the start of the last rest, which gives 505 ms.
+**Causes.**
 
-**Open.** So in the full engine some traffic must cross the spine about 60 ms after that rest began. That is one heartbeat, at which rests are repeated. It was not traced.
+1. The fast engine counted no quiet time after a trial. But a circuit can go before its trial is over, as when its pair has got another. Counting from the start of the last rest gave 505 ms.
+2. A real host finds a part quiet only at a sweep of its links, every 31 ms, and the last host's sweep decides. The fast engine had a fixed allowance for that. It now waits for those sweeps.
+3. Frames wait at both ends of a circuit, so the last arrive about two frame periods after it rests. And no frame counts as a use of a device, which the fast engine had assumed.
 
-**Wrong guess.** The fast engine first counted from the removal, and was 200 ms late.
+| Ten kinds of part, each with seven loads, times or settings | Fast less full, ms |
+|---|---|
+| Before | -60 to +20 |
+| With the sweeps alone | -30 to +50 |
+| Now | -30 to +30 |
 
-**Test.** One case of `test_a_part_is_drained_and_comes_back` is expected to fail.
+**Wrong guesses.** The fast engine first counted from the removal, and was 200 ms late. Then the gap was put down to traffic that crossed a resting circuit for a heartbeat. The full engine's time series shows none.
+
+**Cost.** None.
+
+**Test.** The duplex case of `test_a_part_is_drained_and_comes_back`, which had been an expected failure.

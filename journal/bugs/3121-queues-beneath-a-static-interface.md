@@ -12,3 +12,14 @@
 
 **Tests.** `LinuxDriverTest.SeesTheQueuesOfTheCardsBeneathItsInterfaces`. `ShowsWhatItsQueuesDropOnEveryPath` is the first test of the count at all.
 Each was seen to fail without the fix.
+
+## What that left of a stacked circuit interface
+
+**Found by** reading, and then reproduced. The search for queues stopped at a tunnel, such as VXLAN or MACsec, and at an interface whose card is in another network namespace. Such a circuit was released about a millisecond after it was stopped, with frames still in its card's queue. They would meet a dark link. A macvlan over a card of the same namespace was sound.
+
+**Fix.** The search goes on beneath a tunnel that names its card. Where the card cannot be read, the release waits an eighth of a lease, which is what promise 1 gives the queue of a dead agent.
+Waiting for every queue of the machine was not chosen: a busy one is never idle.
+
+**Cost.** Moves from such an interface take that much longer, 25 ms at a lease of 200.
+
+**Tests.** `DrainsTheCardBeneathACircuitInterfaceThatIsATunnel` and `GivesACardThatItCannotSeeAnEighthOfALeaseToDrain`. Both were seen to fail first.

@@ -12,3 +12,12 @@
 
 **Tests.** `test_a_drain_keeps_a_circuit_whose_traffic_would_drop`, and `LinuxDriverTest.IsNarrowWhereItRefusesSomeOfWhatItsRackIsSent`.
 Each was seen to fail without the fix.
+
+## Controllers that started before `tors.toml` was written
+
+They took the ToRs for emulated, and so still skipped the trial, here and in [3143](3143-traffic-to-no-rack-skipped-the-trial.md). The test had restarted them first.
+A real ToR's agent already said that it is one, but only once it had orders. It now says so in every periodic report, and a leader that hears it starts a new planner, which also counts on no relays.
+
+**Cost.** A few more bytes in a real ToR's reports. One new planner, at the first such report.
+
+**Test.** The same one, without the restart. Both of its cases were seen to fail first.

@@ -12,3 +12,5 @@
 
 **Test.** `test_a_drain_keeps_a_circuit_whose_traffic_would_drop`.
 It was seen to fail without the fix.
+
+The same held for [controllers that started before the ToRs became real](3137-drain-swapped-in-a-circuit-that-refused-the-traffic.md#controllers-that-started-before-torstoml-was-written).

@@ -18,3 +18,18 @@ It had no path meanwhile, though only one node had failed and a working gateway 
 - A wary host still leaves a second silent gateway late, if the others are slow again. It cannot tell that from overload, in which it must not keep moving. `GatewayChoice.DoesSoTwiceInARow` is expected to fail.
 - A host dials another gateway only once its own has failed. On one core with 14 busy loops, it moved 240 to 320 ms after it saw its gateway die, and after 20 to 30 ms if it was still connected to the other.
   If most hosts depend on that gateway, the run reports promise 3 broken, and rightly. A standing second connection would shorten this. I did not build it, since it doubles the handshakes and the gateways' heartbeats of a crowded start.
+
+## Another try at the second silence
+
+A gateway that is left under overload is heard again, and one that has failed is not. So I made a host wary only once a gateway that it had left had spoken. It then left a second silent gateway on time.
+But in the overload of `StopsMovingWhenEveryGatewayIsSlow`, it went round all the gateways first:
+
+| Gateways | Moves as it is | Moves with that rule |
+|---|---|---|
+| 3 | 1 | 2 |
+| 8 | 1 | 7 |
+| 16 | 1 | 15 |
+
+That is the storm of bug 761, which costs more than 750 ms in a double fault. It was not kept.
+
+**Cost of this last try.** None, as nothing was changed and that part is open.

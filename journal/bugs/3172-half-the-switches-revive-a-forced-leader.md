@@ -8,4 +8,6 @@
 
 **Fix.** It is undone, as [243](243-half-the-switches-on-one-machine.md) tells, and that bug is open again.
 
+**Cost.** After a forced resume, no request is taken while half of the demand-aware switches are down. In a fabric of two, that is either one. Traffic keeps flowing.
+
 **Test.** `test_a_forced_leader_that_was_given_up_confirms_nothing_while_the_next_resume_waits`, seen to fail first.

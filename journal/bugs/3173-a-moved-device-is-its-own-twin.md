@@ -11,6 +11,6 @@ An agent that has been told of a twin keeps it until it restarts, so draining an
 
 **Cost.** A wrong address that leads to the device of a drained, stopped spine passes until that spine's agent is back. No message tells it from a device that was moved. The README has it under 2415.
 
-**Not changed.** If two spines' addresses are exchanged while both agents run, the first to restart does share a device with the other. Both stay out until the second restarts too, so `cluster restart` of both times out on the first.
+**Later fixed** with [3182](3182-a-restart-waited-for-a-twin.md). If two spines' addresses are exchanged while both agents run, the first to restart does share a device with the other. Both stayed out until the second restarted too, so `cluster restart` of both timed out on the first.
 
 **Test.** `test_the_device_of_a_drained_spine_can_serve_another_while_its_agent_is_gone`, which was seen to fail without the fix. It also brings the first agent back on that device, and expects the verdict.

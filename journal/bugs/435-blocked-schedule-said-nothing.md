@@ -13,3 +13,5 @@ A drain that waits stays a note, now with the reason. It is meant to wait, and l
 **Why a second.** A replacement lights in tens of milliseconds, and `/healthz` must not flap during an ordinary rollout. No other value was tried.
 
 **Tests.** `tests/sim/blocked_changes_test.cpp`, and `StatusViewTest.ABlockedChangeIsATrouble`.
+
+`status` used to suggest `--force` for every blocked change, though it ends no wait for a job or a dead switch. It now says which waits it ends. That wording has no test.

@@ -35,3 +35,17 @@ A model that wrote none of them measured these on `17e0d767`, and changed none.
 The first now has its expected failure. The stricter forms of the other two passed on `7c0fa11e`, but were not restored, as each was within a tenth of its limit.
 
 Both are now restored: `flap` at 2.4 is among the shapes, beside its test of three seeds, and the slowest flows are compared over four starts ([3072](3072-the-slowest-flows-differ-over-eight-starts.md)).
+
+## An attempt on the flapping case
+
+At the start that the expected failure plays, the full engine's learner acts on 348 guesses, all wrong, and none gets a circuit. The fast engine's makes none.
+
+| The planner, for a second or two after a guess | Direct share, full | Fast |
+|---|---|---|
+| As it is | 0.757 | 0.793 |
+| Lights fillers until a ToR has had over 4 guesses; over 32 | 0.760; 0.760 | 0.793 |
+| Always lights fillers | 0.760 | 0.793 |
+| Also keeps its usual bar for light pairs (`Bars::of`) | 0.792 | 0.793 |
+
+So fillers were a wrong guess: nine tenths of the gap come from the raised bar. Both engines are true to the controller, which really does worse at one start in twelve.
+The last row cannot be kept, as that bar is what lets a job's next phase be lit ahead. The bar should end when its source loses trust, but the planner is not told why a guess ends. That was not built.

@@ -54,3 +54,13 @@ After the fix of [2508](2508-short-flows-stalled-for-a-stretch.md), seed 7071 dr
 | 7176 | 7.71 | 7.85 | 7.58 | -0.09 to 0.15 |
 
 `test_relays_add_no_drops_to_an_overloaded_mix` holds 7129, and is expected to fail. Its gap stays on the same circuits, so it does not come from the planner's wait. Only that of 7176 comes from planning, and another dark time reverses it. So no test shows the first cause by itself.
+
+**By packets, relays add no drops to 7129.** It was played at a tenth of the speed, with 6 MiB buffers, on the circuits that were planned with relays off:
+
+| Dropped, GB | Relays off | On |
+|---|---|---|
+| The rate model | 5.35 | 5.51 |
+| Packets | 6.09 | 6.04 |
+
+So the rule for relaying is sound there, and the gap is the rate model's. With relays on, it sends 0.3 GB less over rotors and 0.17 GB over circuits, where packets keep their rotors' share.
+Both its figures are too low, by far more than they differ, as in bug 116. Closing the gap by giving that room back would take the model further from packets, so it was left.

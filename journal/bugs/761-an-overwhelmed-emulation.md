@@ -71,3 +71,19 @@ While other work shared those cores, one run at each rate was not ready in 30 s.
 In the broken runs hosts did not run for over a second. The last row is a lead: a gateway needs about seven times a host's processor time, so under equal shares it starves first, and takes all its hosts' links with it.
 
 **Test.** `test_hosts_that_are_short_of_processor_time_keep_their_paths` is expected to fail. It shows the lost paths in a rehearsal, and not the start.
+
+### The system or the recorder
+
+The recorder had one fault of its own, [bug 781](781-histories-fail-on-a-busy-machine.md), which is fixed. It spans at most `quiet_after_ms`, so it cannot explain runs in which hosts stood still for over a second and dropped bytes as `no_route`. Those reports are true.
+
+After that fix, `bench/crowded-faults` ran with 20 hosts on five cores that compilers shared, at load averages of 33 to 69 on 32 cores.
+
+| The nodes | Bytes dropped | Promise 3 |
+|---|---|---|
+| Share one session | 4% and 4% | Kept |
+| Share one, and all but the gateways have `nice 8` | 4% and 8% | Kept |
+| Have a session each | 4% and 7% | Kept |
+
+On three cores with nine busy loops, at load averages of 88 to 122, none of six runs had ended after 45 s, with or without that `nice`. So a higher priority for gateways showed no gain, and was not built.
+
+**Cost of this last try.** None, as nothing was changed and that part is open.

@@ -25,7 +25,7 @@ links came back over more than a heartbeat after it changed gateway, which is al
 It did not come back in 7 runs of the test at load averages of 30 to 75. Nor did it in 12 recordings with four gateway faults each, on one or two cores at loads of 60 to 180, whose recorder was made to print any state with a pair cut off.
 Those 12 had the fixes of gateways in [bug 761](761-an-overwhelmed-emulation.md), so a switch that was drawn back to a woken gateway is one possible cause. Ten of them failed otherwise; the ones that I read, because the starved feeder had stopped for over a second.
 
-## A likely cause: still open
+## A likely cause
 
 I made the recorder print every change in a host's spines, and killed, paused or cut off a gateway or a host about 400 times. The cluster had one core, which it shared with up to 28 busy loops.
 
@@ -46,4 +46,13 @@ Those are true: see [bug 3154](3154-a-silent-gateway-was-left-late.md).
 **Tried and undone.** `023ba7e3` counted a host's missing links as part of its absence for `quiet_after_ms` before and after it. A second model found that too wide: it also excused a host that was itself slow to take back the links of healthy switches.
 The allowance should hold only for a link whose switch the recorder also found silent then. The recorder polls switches every 100 ms, which is too seldom for that, and I had no time to change it.
 
-**Test.** `ExperimentRunnerTest.AHostThatIsBackWaitsForSlowSwitchesWithNoPromiseBroken` is expected to fail.
+**Test.** An expected failure showed it.
+
+## The fix
+
+While a host that is back still lacks a link, the recorder now polls that switch in every period. The link is excused only while the switch is slow to answer the recorder too, and for a heartbeat after, and never beyond `quiet_after_ms`.
+So the fault was the recorder's: it blamed links for a pause of their switches that promise 3 allows.
+
+**Cost.** A few more polls after a host's absence.
+
+**Tests.** `ReturningHost.WaitsForSlowSwitchesWithNoPromiseBroken` is that expected failure. The other two of `ReturningHost` hold that a slow host, and switches that stay silent, are still reported. That this was the cause of the first failure remains an inference.

@@ -23,6 +23,7 @@ class AtomicFile {
   AtomicFile(const AtomicFile&) = delete;
   ~AtomicFile();
 
+  [[nodiscard]] const std::filesystem::path& draft() const { return draft_; }
   Result<> take_owner_and_mode(const struct stat& model);
   Result<> append(std::string_view bytes);  // Unbuffered.
   // Waits until the device has what was appended so far. That makes nothing durable.

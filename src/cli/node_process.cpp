@@ -99,8 +99,8 @@ Result<std::unique_ptr<Node>> make_live_switch(const Cluster& cluster, SpineId s
     driver = make_gnmi_driver(
         std::move(device->second), site.fabric, std::move(connect), [&] { runtime.post([] {}); }, stops);
   }
-  if (!stops) return make_node(site, node_of(spine), boot);
-  return make_driven_switch(site, spine, boot, std::move(drivers));
+  return make_driven_switch(site, spine, boot, std::move(drivers),
+                            solve_links_on_own_thread(site, [&] { runtime.post([] {}); }));
 }
 
 Result<std::unique_ptr<Node>> make_live_node(const Cluster& cluster, NodeId id, const Boot& boot,

@@ -47,6 +47,8 @@ std::vector<std::string> notes_on(const Json& facts) {
       fmt::format(
           "{:.2f}% of its bytes go to *: they were evenly spread, or of pairs too light for a ToR to name.",
           100 * facts.at("spread_share").get<double>())};
+  if (const std::size_t count = facts.at("reservations"); count > 0)
+    notes.push_back(fmt::format("It starts with {}.", counted(count, "reservation")));
   if (const double share = facts.at("unheard_share"); share > 0) {
     notes.push_back(fmt::format(
         "The ToRs were not heard for {:.2f}% of their time. A silence of over {} s is left empty.",
@@ -82,6 +84,7 @@ class RecordCommand final : public OperatorCommand {
     // The call waits out an election, and says why there is no leader.
     const OperatorReply led = HELIO_TRY(call_controller(cluster, ShowReservations{}, call_));
     if (led.outcome != Outcome::kDone) return present(led, "");
+    const Time led_at = clock_now();
     Survey survey = status_survey(all_nodes_of(cluster));
     HELIO_TRY(conduct(cluster, survey));
     const ControllerStatus* status = best_status(*cluster.site, replicas_of(cluster), survey);
@@ -112,24 +115,19 @@ class RecordCommand final : public OperatorCommand {
     const Time start = clock_now();
     const OperatorReply reply = call.result().value_or(OperatorReply{.outcome = Outcome::kUnknown});
     if (!reply.wiring) return present(reply, "");
-    WiringView wiring = *reply.wiring;
-    const std::vector<Circuit> pinned = wiring.pins;
-    for (const ReservationView& job : led.reservations) {
-      std::ranges::copy_if(job.placed, std::back_inserter(wiring.pins), [&](const Circuit& circuit) {
-        return job.ended.empty() && std::ranges::binary_search(wiring.committed, circuit) &&
-               !std::ranges::binary_search(pinned, circuit);
-      });
-    }
+    const WiringView& wiring = *reply.wiring;
 
     fmt::print(stderr, "Recording for {} s. Ctrl-C ends it sooner, and keeps it.\n", seconds_);
     follower.begin(start);
     follower.end_at(start + std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds_)));
     if (!out_of_order.empty()) HELIO_TRY(look_again(cluster, *runtime, follower, out_of_order));
     recording.state = state_of(*cluster.site, *status, wiring, out_of_order);
+    recording.state.jobs =
+        standing_jobs(recording.fabric, led.reservations, start - led_at, recording.state.circuits);
     HELIO_TRY(runtime->run(follower, caught_up));
     HELIO_TRY(follower.finish());
     HELIO_TRY(trace.commit());
-    return conclude(recording, *status, out_of_order, follower, trace.totals());
+    return conclude(recording, *status, wiring, out_of_order, follower, trace.totals());
   }
 
  private:
@@ -145,23 +143,23 @@ class RecordCommand final : public OperatorCommand {
   }
 
   [[nodiscard]] Result<> conclude(const Recording& recording, const ControllerStatus& status,
-                                  const DrainSet& out_of_order, const DemandFollower& follower,
-                                  const TraceTotals& totals) const {
+                                  const WiringView& wiring, const DrainSet& out_of_order,
+                                  const DemandFollower& follower, const TraceTotals& totals) const {
     const double spread = static_cast<double>(follower.spread_bytes().value) /
                           static_cast<double>(std::max(totals.bytes, Bytes(1)).value);
     const std::size_t fibres = count_failed_fibres(status);
-    const Json facts = {
-        {"seconds", rounded(in_ms(follower.length()) / 1000, 6)},
-        {"rows", totals.rows},
-        {"bytes", totals.bytes.value},
-        {"spread_share", rounded(spread, 6)},
-        {"unheard_share", rounded(follower.unheard_share(), 4)},
-        {"circuits", recording.state.circuits.size()},
-        {"pins", recording.state.pins.size()},
-        {"drains", recording.state.drain_count()},
-        {"failed_parts", out_of_order.without(finished_drains(status)).parts.size() + fibres},
-        {"failed_parts_left_out", out_of_order.without(recording.state.drains).parts.size()},
-        {"schedule_was_running", status.schedule_steps_left + status.target_changes_left > 0}};
+    const Json facts = {{"seconds", rounded(in_ms(follower.length()) / 1000, 6)},
+                        {"rows", totals.rows},
+                        {"bytes", totals.bytes.value},
+                        {"spread_share", rounded(spread, 6)},
+                        {"unheard_share", rounded(follower.unheard_share(), 4)},
+                        {"circuits", recording.state.circuits.size()},
+                        {"pins", recording.state.pins.size()},
+                        {"reservations", recording.state.jobs.size()},
+                        {"drains", recording.state.drain_count()},
+                        {"failed_parts", out_of_order.without(finished_drains(status)).parts.size() + fibres},
+                        {"failed_parts_left_out", out_of_order.without(recording.state.drains).parts.size()},
+                        {"schedule_was_running", status.schedule_steps_left > 0 || !wiring.target.empty()}};
     const std::vector<std::string> notes = notes_on(facts);
     HELIO_TRY(recording.save(notes));
     fmt::print("{}", json_ ? to_text(facts)

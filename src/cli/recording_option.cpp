@@ -50,9 +50,16 @@ void RecordingOption::start(Experiment& experiment) const {
   const auto is_taken_out = [&](TorId tor) {
     return lists_as_absent(experiment.fabric, tor) && !has_drain_of(whole, tor);
   };
+  const auto has_end_taken_out = [&](const auto& each) {
+    return is_taken_out(each.src) || is_taken_out(each.dst);
+  };
   for (std::vector<Circuit>* circuits : {&kept.circuits, &kept.pins, &kept.waiting_pins})
-    std::erase_if(*circuits,
-                  [&](const Circuit& each) { return is_taken_out(each.src) || is_taken_out(each.dst); });
+    std::erase_if(*circuits, has_end_taken_out);
+  for (auto& [request, circuits] : kept.jobs) {
+    std::erase_if(request.pairs, has_end_taken_out);
+    std::erase_if(circuits, has_end_taken_out);
+  }
+  std::erase_if(kept.jobs, [](const StandingJob& job) { return job.request.pairs.empty(); });
   if (kept != whole) {
     fmt::print(stderr,
                "note: a fabric differs from the recorded one, so it starts with {} circuits, {} pins and {} "
@@ -61,6 +68,10 @@ void RecordingOption::start(Experiment& experiment) const {
                kept.circuits.size(), kept.pin_count(), kept.drain_count(), whole.circuits.size(),
                whole.pin_count(), whole.drain_count());
   }
+  // An absent rack was off only because it had yet to be installed.
+  std::erase_if(kept.dead_tors, [&](TorId tor) {
+    return lists_as_absent(recording_->fabric, tor) && !lists_as_absent(experiment.fabric, tor);
+  });
   take_out_lost_fibres(experiment.fabric, kept);
   // The set-up only commits these. Asking for them again puts their outcome in the results.
   for (const Drain& part : kept.waiting_drains.parts)

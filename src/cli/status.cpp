@@ -11,12 +11,16 @@
 namespace heliostat {
 namespace {
 
-// Whether no replica has answered, and one would not take the credential.
-bool is_locked_out(const Cluster& cluster, const Survey& survey) {
+// Fails if no replica has answered, and one would not take the credential.
+Result<> check_let_in(const Cluster& cluster, const Survey& survey) {
   const std::vector<NodeId> replicas = replicas_of(cluster);
-  return std::ranges::none_of(replicas,
-                              [&](NodeId id) { return survey.answer<OperatorReply>(id) != nullptr; }) &&
-         std::ranges::any_of(replicas, [&](NodeId id) { return survey.why_silent(id) == kRevoked; });
+  const auto answered = [&](NodeId id) { return survey.answer<OperatorReply>(id) != nullptr; };
+  const auto refusing =
+      std::ranges::count_if(replicas, [&](NodeId id) { return survey.why_silent(id) == kRevoked; });
+  if (refusing == 0 || std::ranges::any_of(replicas, answered)) return {};
+  const auto remark = remark_if_few_refuse(cluster, refusing);
+  return failed("{}{}", remark ? "no controller replica answers" + *remark : why_turned_away(cluster),
+                cluster.token.empty() ? "" : ". If the replicas have lost their disks, name no token");
 }
 
 // A replica whose keyring is damaged takes no client's credential until there is a leader.
@@ -42,11 +46,14 @@ class Status final : public OperatorCommand {
   Result<> run() override {
     const Cluster cluster = HELIO_TRY(cluster_.load());
     Survey survey = status_survey(all_nodes_of(cluster));
-    HELIO_TRY(conduct(cluster, survey));
-    if (const auto member = hides_a_replica(cluster, survey) ? as_member_to_read(cluster) : std::nullopt) {
+    // It fails at once if the folder's own credentials were revoked, and their files deleted.
+    Result<> asked = conduct(cluster, survey);
+    const bool shut_out = !asked || hides_a_replica(cluster, survey);
+    if (const auto member = shut_out ? as_member_to_read(cluster) : std::nullopt) {
       survey = status_survey(all_nodes_of(cluster));
-      HELIO_TRY(conduct(*member, survey));
+      asked = conduct(*member, survey);
     }
+    HELIO_TRY(asked);
     const auto status = status_json(*cluster.site, all_nodes_of(cluster), survey, cluster.replica_machines());
     if (const auto& leader = status.at("leader"); !leader.is_null()) {
       unmark_new(cluster);
@@ -54,10 +61,7 @@ class Status final : public OperatorCommand {
                 survey.answer<OperatorReply>({Role::kController, leader.get<std::uint32_t>()})->committed);
     }
     fmt::print("{}", json_ ? status.dump(2) + "\n" : status_text(status));
-    if (is_locked_out(cluster, survey)) {
-      return failed("{}{}", why_turned_away(cluster),
-                    cluster.token.empty() ? "" : ". If the replicas have lost their disks, name no token");
-    }
+    HELIO_TRY(check_let_in(cluster, survey));
     if (status.at("replicas").empty()) {
       return failed("{}", status.at("other_version").is_null() ? "no controller replica answers"
                                                                : "the cluster runs another version");

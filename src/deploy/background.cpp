@@ -13,6 +13,7 @@
 #include "deploy/new_mark.h"
 #include "deploy/placement.h"
 #include "deploy/readiness.h"
+#include "deploy/spare_questions.h"
 #include "deploy/supervisor.h"
 #include "runtime/clients/member_key.h"
 #include "runtime/clients/operator_client.h"
@@ -62,6 +63,22 @@ class ExitWatch {
   std::set<std::string> seen_;
 };
 
+// The supervisor starts a spare that it has called before only if that may still be a voter.
+ReplicaSet spares_still_needed(const Cluster& cluster) {
+  ReplicaSet spares = called_spares(cluster.folder);
+  for (const ReplicaId id : spares.ids()) {
+    const Member* member = cluster.find(node_of(id));
+    const Result<std::unique_ptr<Runtime>> runtime = Runtime::create(cluster, Permission::kView);
+    if (member == nullptr || !runtime) continue;
+    SpareQuestions questions(cluster.site->fabric, replicas_of(cluster), member->id, member->address.host,
+                             true);
+    const Duration deadline = (*runtime)->time_listened() + SpareQuestions::kRound;
+    std::ignore = (*runtime)->run(questions, [&] { return (*runtime)->time_listened() >= deadline; });
+    if (questions.was_removed()) spares = spares - ReplicaSet::of(id);
+  }
+  return spares;
+}
+
 // What the replicas ask of an operator before they can go on. Empty if nothing. Fails if they need another
 // fabric file, and so a new start.
 Result<std::string> call_for_operator(const Cluster& cluster) {
@@ -76,7 +93,7 @@ Result<std::string> call_for_operator(const Cluster& cluster) {
       return failed("{}: {}", replica.name(), reply->status->refusal);
   }
   if (!survey.silent().empty()) return "";
-  const ReplicaSet coming = cluster.started_controllers() | called_spares(cluster.folder);
+  const ReplicaSet coming = cluster.started_controllers() | spares_still_needed(cluster);
   const std::string why = why_resume_is_needed(replicas, coming, survey);
   if (why.empty()) return "";
   Survey everyone(500ms);

@@ -19,6 +19,10 @@ struct Answers {
   Boots ready;
 };
 
+Result<Boots> not_ready(const ReadinessProbe& probe, Runtime& runtime, Duration patience) {
+  return failed("not ready after {} s: {}", patience / 1s, probe.laggards(runtime.transport()));
+}
+
 // Waits only for each node's first answer.
 Result<Answers> answers(const Cluster& cluster, Runtime& runtime, const std::vector<NodeId>& nodes,
                         Duration patience) {
@@ -75,8 +79,7 @@ Result<Boots> run_probe(ReadinessProbe& probe, Runtime& runtime, Duration patien
   }));
   HELIO_TRY(checked);
   if (runtime.stopped()) return failed("interrupted");
-  if (!probe.finished())
-    return failed("not ready after {} s: {}", patience / 1s, probe.laggards(runtime.transport()));
+  if (!probe.finished()) return not_ready(probe, runtime, patience);
   return probe.ready();
 }
 
@@ -96,6 +99,64 @@ Result<> await_sound_disks(const Cluster& cluster, Runtime& runtime, Duration pa
   const Result<Boots> ready = run_probe(probe, runtime, patience, {});
   if (!ready) return failed("waiting for every replica to write to its disk: {}", ready.error().message);
   return {};
+}
+
+// The switch agents among `nodes` that carry nothing now, and so may restart without their traffic being
+// moved off. The answer is soon out of date. That an agent does not serve is not enough: a device that is
+// only slow keeps its circuits, and a new agent grants those that it found during its first lease.
+Result<Boots> dark_switches(Runtime& runtime, const std::vector<NodeId>& nodes, bool only_twins) {
+  Survey records;
+  for (const NodeId id : nodes) {
+    if (id.role == Role::kSwitch) records.ask(id, RecordRequest{.events = false});
+  }
+  HELIO_TRY(runtime.run(records, [&] { return records.finished(); }));
+  Boots dark;
+  Survey optics;
+  for (const NodeId id : records.answers() | std::views::keys) {
+    const auto* record = records.answer<Record>(id);
+    if (record == nullptr || record->ready || record->has_slow_device) continue;
+    if (only_twins && !record->has_twin) continue;
+    dark[id] = record->incarnation;
+    optics.ask(id, ReadOptics{});
+  }
+  HELIO_TRY(runtime.run(optics, [&] { return optics.finished(); }));
+  std::erase_if(dark, [&](const auto& node) {
+    const auto* view = optics.answer<OpticsView>(node.first);
+    return view == nullptr || !view->lit.empty();
+  });
+  return dark;
+}
+
+Result<Boots> dark_twins(Runtime& runtime, const std::vector<NodeId>& nodes) {
+  return dark_switches(runtime, nodes, /*only_twins=*/true);
+}
+
+// Restarts a switch agent, and returns it with any of `later` that it needed restarted too, as they had the
+// same device. Such a restart may take yet another switch's device, whose traffic nobody has moved off. So
+// unless forced, it is only for one of `old_twins`, which had a twin already, or for the last.
+Result<Boots> restart_switch(const Cluster& cluster, Runtime& runtime, const Boots::value_type& first,
+                             std::vector<NodeId>& later, const Boots& old_twins,
+                             const RestartPatience& waits) {
+  const Duration patience = waits.ready;
+  constexpr Duration kTimeBetweenLooks = 1s;
+  Boots restarted;
+  Duration deadline{};
+  for (Boots more{first};;) {
+    for (const auto& [id, boot] : more) {
+      runtime.transport().ask_restart(id);
+      restarted[id] = boot;
+      std::erase(later, id);
+      deadline = runtime.time_listened() + patience;
+    }
+    ReadinessProbe probe(*cluster.site, replicas_of(cluster), restarted);
+    const Result<Boots> ready = run_probe(probe, runtime, std::min(kTimeBetweenLooks, patience), {});
+    note_seen(cluster.folder, probe.committed());
+    if (ready || runtime.stopped()) return ready;
+    if (runtime.time_listened() >= deadline) return not_ready(probe, runtime, patience);
+    more = HELIO_TRY(dark_twins(runtime, later));
+    if (waits.room && std::ranges::count(later, Role::kSwitch, &NodeId::role) > 1)
+      std::erase_if(more, [&](const auto& twin) { return !old_twins.contains(twin.first); });
+  }
 }
 
 }  // namespace
@@ -163,14 +224,20 @@ Result<> rolling_restart(const Cluster& cluster, std::vector<NodeId> nodes, cons
   const Duration patience = waits.ready;
   const std::unique_ptr<Runtime> runtime = HELIO_TRY(Runtime::create(cluster));
   HELIO_TRY(refuse_other_version(cluster, *runtime));
-  // These have no circuits to lose, and the cluster may never be ready until they have read their files
-  // again.
-  for (const auto& [id, boot] : HELIO_TRY(idle_switches(cluster, *runtime, nodes, patience))) {
+  // The cluster may never be ready until these have read their files again, so they go first. One that
+  // carries traffic when its turn comes waits with the others.
+  const Boots not_serving = HELIO_TRY(idle_switches(cluster, *runtime, nodes, patience));
+  for (Boots::value_type idle : not_serving) {
+    if (std::ranges::count(nodes, idle.first) == 0) continue;
+    const Boots old_twins = HELIO_TRY(dark_twins(*runtime, nodes));
+    if (waits.room) {
+      const Boots dark = HELIO_TRY(dark_switches(*runtime, {idle.first}, /*only_twins=*/false));
+      if (dark.empty()) continue;
+      idle.second = dark.at(idle.first);
+    }
     const Time asked_at = clock_now();
-    runtime->transport().ask_restart(id);
-    HELIO_TRY(await_ready(cluster, *runtime, {{id, boot}}, patience));
-    std::erase(nodes, id);
-    on_back(id, clock_now() - asked_at);
+    const Boots back = HELIO_TRY(restart_switch(cluster, *runtime, idle, nodes, old_twins, waits));
+    for (const NodeId id : back | std::views::keys) on_back(id, clock_now() - asked_at);
   }
   if (nodes.empty()) return {};
   // An emulated host is not ready beside a real ToR, so ToRs that are becoming real do not wait for each
@@ -181,7 +248,9 @@ Result<> rolling_restart(const Cluster& cluster, std::vector<NodeId> nodes, cons
   if (becoming_real) std::erase_if(everyone, [](const auto& node) { return node.first.role == Role::kTor; });
   Boots ready = HELIO_TRY(await_ready(cluster, *runtime, everyone, patience));
   HELIO_TRY(put_leader_last(*runtime, nodes));
-  for (const NodeId id : nodes) {
+  while (!nodes.empty()) {
+    const NodeId id = nodes.front();
+    nodes.erase(nodes.begin());
     if (id.role == Role::kGateway) HELIO_TRY(await_hosts_at_home(cluster, *runtime, everyone, patience));
     // Only the leader can say that a controller is no member.
     Boots restarted = id.role == Role::kController ? everyone : Boots();
@@ -191,12 +260,18 @@ Result<> rolling_restart(const Cluster& cluster, std::vector<NodeId> nodes, cons
     if (id.role == Role::kSwitch && waits.room)
       HELIO_TRY(await_spare(cluster, *runtime, SpineId(id.index), *waits.room));
     const Time asked_at = clock_now();
-    runtime->transport().ask_restart(id);
-    HELIO_TRY(await_ready(cluster, *runtime, restarted, patience));
+    Boots back{{id, restarted[id]}};
+    if (id.role == Role::kSwitch) {
+      const Boots old_twins = HELIO_TRY(dark_twins(*runtime, nodes));
+      back = HELIO_TRY(restart_switch(cluster, *runtime, *back.begin(), nodes, old_twins, waits));
+    } else {
+      runtime->transport().ask_restart(id);
+      HELIO_TRY(await_ready(cluster, *runtime, restarted, patience));
+    }
     ready = HELIO_TRY(await_ready(cluster, *runtime, everyone, patience));
     // Switches give a host no circuits until its last process's lease has ended.
     if (id.role == Role::kTor) std::this_thread::sleep_for(cluster.site->fabric.control.lease_at_switch());
-    on_back(id, clock_now() - asked_at);
+    for (const NodeId each : back | std::views::keys) on_back(each, clock_now() - asked_at);
   }
   return {};
 }

@@ -4,6 +4,7 @@
 #include "control/operator/views.h"
 #include "drivers/gnmi/devices_file.h"
 #include "drivers/tors_file.h"
+#include "fabric/recabling.h"
 #include "runtime/clients/operator_client.h"
 
 namespace heliostat {
@@ -18,6 +19,25 @@ Result<DrainSet> logged_drains(const Cluster& cluster) {
     for (const DrainView& drain : best->drains) drains.set(drain.part, true);
   }
   return drains;
+}
+
+// A drain names a device by its number, which other cabling gives to other fibres.
+Result<> check_drains_hold_no_pin(const Cluster& cluster, const DrainSet& drains) {
+  if (std::ranges::none_of(drains.parts, [](const Drain& part) { return part.device.has_value(); }))
+    return {};
+  const OperatorReply reply = HELIO_TRY(call_controller(cluster, ShowWiring{}, {}));
+  if (!reply.wiring) return {};  // The restart may be what the cluster needs to answer again.
+  const Cabling& cabling = cluster.site->cabling;
+  const DrainSet moved = recabled(drains, cabling);
+  for (const Circuit& pin : reply.wiring->pins) {
+    if (const std::optional<Drain> part = moved.covering(cabling, pin)) {
+      return failed(
+          "with the new cabling, the drain of {} would hold the pin from ToR {} to ToR {} on spine {}. "
+          "Undrain or unpin first",
+          part->name(), pin.src, pin.dst, pin.spine);
+    }
+  }
+  return {};
 }
 
 Result<> check_circuits_stay(const Cluster& cluster) {
@@ -48,6 +68,7 @@ Result<> check_rewiring(const Cluster& cluster, const JointSettings& next, bool 
     return failed(
         "with the new wiring, the drains would leave {} pairs of ToRs no static or rotor path. Undrain first",
         pairs);
+  HELIO_TRY(check_drains_hold_no_pin(cluster, drains));
   return keep_circuits ? check_circuits_stay(cluster) : Result<>();
 }
 

@@ -78,6 +78,7 @@ void SpareQuestions::judge() {
   }
   is_no_voter_ = best && best->leading && !best->voters_changing && !best->origin.voters.has(spare_);
   const bool needed = is_needed();
+  was_removed_ = !needed && best && !answers_.switches.empty();
   const bool idle = was_called_ && !needed && best && best->leading && !lists_member(*best, spare_);
   idle_rounds_ = idle ? idle_rounds_ + 1 : 0;
   // One that runs without a call was started by hand.

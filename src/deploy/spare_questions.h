@@ -30,6 +30,8 @@ class SpareQuestions final : public Node {
   std::optional<bool> take_verdict() { return std::exchange(verdict_, std::nullopt); }
   // Whether a leader said so in the round of that verdict.
   [[nodiscard]] bool is_no_voter() const { return is_no_voter_; }
+  // Whether the answers of the last round showed that it is not needed. Silence shows nothing.
+  [[nodiscard]] bool was_removed() const { return was_removed_; }
 
  private:
   struct Answers {
@@ -53,6 +55,7 @@ class SpareQuestions final : public Node {
   int idle_rounds_ = 0;
   std::optional<bool> verdict_;
   bool is_no_voter_ = false;
+  bool was_removed_ = false;
   Time ask_at_ = kLongAgo;
   Time judge_at_ = kNever;
 };

@@ -18,6 +18,7 @@ class CounterSteps {
         smoothing_(kSmoothedOver / site.fabric.link),
         longest_pause_(std::max(longest_counter_gap(site.fabric) / 4, 2 * schedule_.period())),
         quiet_after_(site.fabric.control.quiet_after),
+        longest_uncounted_(std::max<Duration>(1s, site.fabric.control.lease / 2)),
         self_(self),
         arrivals_(arrivals),
         told_until_(step_end(now)),
@@ -42,6 +43,8 @@ class CounterSteps {
     const Time start = std::exchange(told_until_, end);
     // After a silence, what has been counted is not stretched over it.
     const Duration told = std::min(end - start, measured_ + 2 * schedule_.period());
+    if (measured_at_ != kLongAgo && end - told > counted_until_ + longest_uncounted_) ++gaps_;
+    counted_until_ = now + (now - std::max(measured_at_, now - measured_));
     runs_.clear();
     measured_in_all_ += told;
     std::vector<TorId> unfinished;
@@ -95,14 +98,20 @@ class CounterSteps {
   [[nodiscard]] Duration age(Time now) const {
     return has_rates_ && overdue(now, measured_at_) ? now - measured_at_ : Duration();
   }
+  [[nodiscard]] CounterCover cover(Time now) const {
+    return {has_rates_ && overdue(now, counted_until_), gaps_};
+  }
   [[nodiscard]] bool sending() const { return !runs_.empty(); }
+  // Whether its last reads showed that it sent nothing.
+  [[nodiscard]] bool was_idle() const {
+    return std::ranges::none_of(idle_from_.ids(), [&](TorId dst) { return may_send_to(dst); });
+  }
 
   // The ToR's own drain counts as in use if its counters were lost before they showed that it sent nothing.
   [[nodiscard]] DrainBits drains_in_use(const DrainSet& drains) const {
     const std::optional<std::size_t> own = drains.index_of({.tor = self_});
     if (!own || has_rates_) return {};
-    const bool sent = std::ranges::any_of(idle_from_.ids(), [&](TorId dst) { return may_send_to(dst); });
-    return sent || measured_at_ == kLongAgo ? drain_bit(*own) : DrainBits();
+    return !was_idle() || measured_at_ == kLongAgo ? drain_bit(*own) : DrainBits();
   }
 
  private:
@@ -137,6 +146,8 @@ class CounterSteps {
   Duration smoothing_;
   Duration longest_pause_;
   Duration quiet_after_;
+  // That a recording fills with the rates before it. An outside agent need report only twice a lease.
+  Duration longest_uncounted_;
   TorId self_;
   ArrivalListener& arrivals_;
   Time told_until_;
@@ -148,6 +159,9 @@ class CounterSteps {
   Duration measured_{};
   std::vector<ArrivalRun> runs_;  // Of the last step.
   Time measured_at_ = kLongAgo;
+  // Rates that are repeated for as long as they were measured tell only bytes that were counted.
+  Time counted_until_ = kLongAgo;
+  std::uint64_t gaps_ = 0;
   bool has_rates_ = false;
   std::vector<std::pair<TorId, Rate>> rates_;  // As last measured.
 };

@@ -4,6 +4,7 @@
 
 #include "fabric/drain.h"
 #include "fabric/fabric.h"
+#include "fabric/reservation.h"
 #include "fabric/schedule.h"
 
 namespace heliostat {
@@ -17,6 +18,15 @@ struct LostFibres {
   friend bool operator==(const LostFibres&, const LostFibres&) = default;
 };
 
+struct StandingJob {
+  Reserve request;                // With sorted pairs, and the time that it has left.
+  std::vector<Circuit> circuits;  // Sorted. Those of the state that it holds.
+
+  friend bool operator==(const StandingJob& one, const StandingJob& other) {
+    return one.request.pairs == other.request.pairs && one.circuits == other.circuits;
+  }
+};
+
 // How a running fabric stood at one moment.
 struct FabricState {
   std::vector<Circuit> circuits;  // Sorted. A duplex link is two of them, as it is two pins.
@@ -27,6 +37,7 @@ struct FabricState {
   std::vector<Circuit> waiting_pins;  // Other circuits hold their ports or fibres. They are not among `pins`.
   std::vector<TorId> dead_tors;       // Sorted. They are among the drains, and send and receive nothing.
   std::vector<LostFibres> lost_fibres;
+  std::vector<StandingJob> jobs;
 
   [[nodiscard]] std::size_t pin_count() const { return pins.size() + waiting_pins.size(); }
   [[nodiscard]] std::size_t drain_count() const { return drains.parts.size() + waiting_drains.parts.size(); }
@@ -38,7 +49,8 @@ struct FabricState {
 void find_waiting_pins(const Fabric& fabric, FabricState& state);
 
 // A schedule that was recorded from this state restates its circuits, and frees the ports of its waiting
-// pins. A leader that holds the waiting requests would refuse both, so this takes them out.
+// pins and those that its jobs leave for its waiting drains. A leader that holds the waiting requests would
+// refuse all of these, so this takes them out.
 void leave_to_state(const Fabric& fabric, const FabricState& state, Schedule& staged);
 
 // As much of the state as another fabric can hold. A spine keeps its place among those of its kind.

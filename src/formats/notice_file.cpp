@@ -10,8 +10,8 @@ namespace heliostat {
 namespace {
 
 constexpr std::size_t kNoticesPerBlock = 4096;
-constexpr std::size_t kToldColumn = kTraceColumns;
-constexpr std::size_t kJobColumn = kTraceColumns + 1;
+constexpr std::size_t kToldColumn = kJobRowColumns;
+constexpr std::size_t kJobColumn = kTraceColumns;
 constexpr std::size_t kAfterColumn = kTraceColumns + 2;
 
 // The forecast looks a few flights ahead.
@@ -19,8 +19,7 @@ constexpr Duration kLeastHorizon = 500ms;
 constexpr std::int64_t kFlightsInHorizon = 8;
 
 Result<CsvReader> open_notices(LineReader lines, bool timed) {
-  return open_trace_rows(std::move(lines),
-                         {{{"notice_us"}, timed}, {{"job"}, false, true}, {{"after"}, false, true}});
+  return open_job_rows(std::move(lines), {{{"notice_us"}, timed}});
 }
 
 // Empty for a row that names no circuit.
@@ -29,7 +28,7 @@ Result<std::optional<NoticeRow>> parse_notice(const CsvReader& csv, std::size_t 
     return csv.lines().error(
         "a notice needs a known start, so it cannot have an `after`; in a trace, the column `announce` has "
         "such a row announced");
-  const TraceRow row = HELIO_TRY(parse_trace_row(csv, tors));
+  const TraceRow row = HELIO_TRY(parse_delayed_row(csv, tors));
   if (row.start + row.duration > kMaxTraceLength) {
     return csv.lines().error(
         "the row ends more than {} days ahead; times count from the start, not from 1970",

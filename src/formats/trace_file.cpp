@@ -88,6 +88,21 @@ Result<TraceRow> parse_transfer(const CsvReader& csv, std::size_t tors) {
   return row;
 }
 
+bool has_job_columns(const CsvReader& csv) {
+  return csv.has(kJob) || csv.has(kAfter) || csv.has(kCollective) || csv.has(kAnnounce);
+}
+
+// In a file with no other column of jobs, delay_us is some other program's.
+Result<Duration> parse_delay(const CsvReader& csv) {
+  if (!has_job_columns(csv) || csv.text(kDelay).empty()) return Duration();
+  return csv.parse(kDelay, parse_us);
+}
+
+// The delay of a row that waits for no other counts from its own start.
+void delay_start(TraceRow& row, Duration delay) {
+  row.start = std::min(row.start + delay, 2 * kMaxTraceLength);
+}
+
 // Without `after`, a column named id is some other program's, as is `tors` without `collective`.
 Result<JobCells> parse_job_cells(const CsvReader& csv) {
   JobCells cells{.job = csv.has(kJob) || !csv.has(kAfter) ? csv.text(kJob) : kOnlyJob};
@@ -95,7 +110,7 @@ Result<JobCells> parse_job_cells(const CsvReader& csv) {
     cells.id = csv.text(kId);
     cells.after = csv.text(kAfter);
   }
-  if (!csv.text(kDelay).empty()) cells.delay = HELIO_TRY(csv.parse(kDelay, parse_us));
+  cells.delay = HELIO_TRY(parse_delay(csv));
   if (!csv.text(kAnnounce).empty()) cells.announced = HELIO_TRY(csv.parse(kAnnounce, parse_whole, 1)) == 1;
   if (csv.has(kCollective)) cells.tors = csv.text(kTors);
   if (!csv.text(kCollective).empty() || !cells.tors.empty())
@@ -120,9 +135,7 @@ Result<> parse_job_rows(CsvReader& csv, std::size_t tors, const JobRowSink& sink
     JobCells cells = HELIO_TRY(parse_job_cells(csv));
     TraceRow row = HELIO_TRY(cells.collective ? parse_collective_row(csv) : parse_transfer(csv, tors));
     if (cells.after.empty() || !csv.text(kStart).empty()) row.start = HELIO_TRY(csv.parse(kStart, parse_us));
-    // The delay of a row that waits for no other counts from its own start.
-    if (cells.after.empty())
-      row.start = std::min(row.start + std::exchange(cells.delay, 0s), 2 * kMaxTraceLength);
+    if (cells.after.empty()) delay_start(row, std::exchange(cells.delay, 0s));
     HELIO_TRY(sink(row, cells));
   }
   return {};
@@ -167,22 +180,33 @@ Result<TraceRow> parse_trace_row(const CsvReader& csv, std::size_t tors) {
   return row;
 }
 
-Result<> read_trace_file(const std::filesystem::path& path, std::size_t tors, const JobRowSink& sink) {
-  LineReader lines = HELIO_TRY(LineReader::open(path));
+Result<CsvReader> open_job_rows(LineReader lines, const std::vector<CsvColumn>& more) {
   std::vector<CsvColumn> job_columns;
   for (const char* name : {"job", "id", "after"})
     job_columns.push_back({.names = {name}, .required = false, .holds_names = true});
   for (const char* name : {"delay_us", "collective", "tors", "announce"})
     job_columns.push_back({{name}, false});
-  CsvReader csv = HELIO_TRY(open_trace_rows(std::move(lines), job_columns));
+  static_assert(kAnnounce + 1 == kJobRowColumns);
+  job_columns.insert(job_columns.end(), more.begin(), more.end());
+  return open_trace_rows(std::move(lines), job_columns);
+}
+
+Result<TraceRow> parse_delayed_row(const CsvReader& csv, std::size_t tors) {
+  TraceRow row = HELIO_TRY(parse_trace_row(csv, tors));
+  delay_start(row, HELIO_TRY(parse_delay(csv)));
+  return row;
+}
+
+Result<> read_trace_file(const std::filesystem::path& path, std::size_t tors, const JobRowSink& sink) {
+  LineReader lines = HELIO_TRY(LineReader::open(path));
+  CsvReader csv = HELIO_TRY(open_job_rows(std::move(lines)));
   HELIO_TRY(check_no_misnamed_waits(csv));
   const auto deliver = [&](const TraceRow& row, const JobCells& cells = {}) -> Result<> {
     Result<> taken = sink(row, cells);
     if (taken || taken.error().kind != Error::Kind::kBadInput) return taken;
     return bad_input("{}:{}: {}", path.string(), row.line, taken.error().message);
   };
-  if (csv.has(kJob) || csv.has(kAfter) || csv.has(kCollective) || csv.has(kAnnounce))
-    return parse_job_rows(csv, tors, deliver);
+  if (has_job_columns(csv)) return parse_job_rows(csv, tors, deliver);
   const auto parse_chunk = [&](LineReader chunk) -> ChunkDelivery {
     CsvReader part = csv.reader_of(std::move(chunk));
     std::vector<TraceRow> rows;

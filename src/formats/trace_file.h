@@ -20,6 +20,12 @@ inline constexpr std::size_t kTraceColumns = 8;
 Result<CsvReader> open_trace_rows(LineReader lines, const std::vector<CsvColumn>& more = {});
 Result<TraceRow> parse_trace_row(const CsvReader& csv, std::size_t tors);
 
+// The same with the columns of jobs, which begin with `job`, `id` and `after`. Those in `more` follow them.
+inline constexpr std::size_t kJobRowColumns = kTraceColumns + 7;
+Result<CsvReader> open_job_rows(LineReader lines, const std::vector<CsvColumn>& more = {});
+// For a row of such a table that waits for no other. Its start includes its delay.
+Result<TraceRow> parse_delayed_row(const CsvReader& csv, std::size_t tors);
+
 // What a row says of its place in a job. The texts are valid only during the call that hands them over.
 struct JobCells {
   std::string_view job;

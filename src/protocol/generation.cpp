@@ -21,7 +21,7 @@ bool Origin::rules_out(Token held, const Origin& other, Token token) const {
 bool Origin::has_superseded(Token held, const Origin& other, Token token) const {
   if (generation_of(token) == generation_of(held))
     return log == other.log && voter_changes > other.voter_changes;
-  return held > token && resumed_at != Time() && !resume.pending() && resume.knows_of(generation_of(token));
+  return held > token && resumed_at != Time() && !resume.pending && resume.knows_of(generation_of(token));
 }
 
 }  // namespace heliostat

@@ -47,7 +47,7 @@ constexpr std::size_t switches_needed(std::size_t switches, Token token) {
 
 // Whether one of the `revoked` replicas' keys forced it, at a replica that had missed the revocation.
 inline bool is_void(const Resume& resume, ReplicaSet revoked) {
-  return resume.pending() && resume.key && revoked.has(*resume.key);
+  return resume.pending && resume.key && revoked.has(*resume.key);
 }
 
 // Where a leader comes from. A token cannot show a leader of another log, one that was elected by voters

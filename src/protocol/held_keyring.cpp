@@ -133,6 +133,7 @@ bool HeldKeyring::take(const HeldKeyring& news, Trust trust) {
   forget_oldest(*this);
   take_proofs(*this, news.proofs);
   rival = latest_rival(*this, news);
+  last_resume = std::max(last_resume, news.last_resume);
   return *this != before;
 }
 

@@ -57,6 +57,7 @@ struct HeldKeyring {
   Time forgotten;                       // As in Keyring, for `heard`.
   std::vector<RevocationProof> proofs;  // One for each process at most, and none from a revoked replica.
   std::optional<RivalKeyring> rival;
+  AcceptedResume last_resume;  // The latest that it has heard of, in any log. It never goes back.
 
   // Says whether that changed anything. Under kRevokes, the caller has verified the proofs in `news`.
   bool take(const HeldKeyring& news, Trust trust);

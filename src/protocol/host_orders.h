@@ -10,7 +10,7 @@
 namespace heliostat {
 
 struct HostOrders {
-  RequestId id;  // The request that last changed them. 0 if none has.
+  RequestId id;  // A checksum of the drains, the settings and `count`. 0 if they have never changed.
   Token term;    // Of the leader that sends them. With `count`, it tells which orders are the later.
   std::uint64_t count = 0;
   DrainSet drains;
@@ -49,7 +49,8 @@ struct OrderProgress {
   // from a broken link of its own, and has no other of static and rotor ones.
   std::vector<SpineId> lost_spines;
   bool unmetered = false;  // It cannot read its counters, so its rows count as stale.
-  // The drained ToRs from or to which its servers have lately sent, with kAllTors for spread traffic. Sorted.
+  // The drained ToRs from or to which its servers have lately sent, with kAllTors for spread traffic that may
+  // reach any of them. Sorted.
   std::vector<TorId> busy_tors;
 
   friend bool operator==(const OrderProgress&, const OrderProgress&) = default;

@@ -19,6 +19,7 @@ constexpr auto enum_names(KeptPart) {
 struct KeptRecord {
   std::string bytes;     // Empty if this cluster has kept nothing there.
   bool damaged = false;  // Something was kept, but cannot be read.
+  bool copied = false;   // Its file is a copy of the one that was written, and so may be an old one.
 };
 using KeptRecords = EnumArray<KeptPart, KeptRecord>;
 

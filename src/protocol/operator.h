@@ -204,6 +204,7 @@ struct SwitchView {
   std::vector<SwitchPort> failed;
   std::vector<DeviceId> lost_devices;
   std::vector<FailedFibres> failed_fibres;
+  std::vector<TorId> closed;  // They take nothing from a circuit, or their interface to this spine is down.
 };
 
 struct DrainView {
@@ -310,6 +311,7 @@ struct Situation {
   std::vector<OrderProgress> progress;  // The last word of each host.
   std::vector<Setting> settings;
   std::vector<DemandPeaks::OfSender> peaks;  // By sender.
+  std::vector<HostId> without_collector;     // They report straight to the leader, and get no orders. Sorted.
 };
 
 struct PairCircuit {

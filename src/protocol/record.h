@@ -216,6 +216,8 @@ struct Record {
   ReplicaSet members;            // From a leader: the voters and learners.
   Origin origin;                 // From a demand-aware switch: that of its leader.
   bool blank = false;            // Likewise, as in SwitchStatus.
+  bool has_slow_device = false;  // Likewise: one is in contact, and has owed an answer for `quiet_after`.
+  bool has_twin = false;         // Likewise: it leaves a device alone, as in DeviceIdentity::twin.
   ReplicaSet on_its_machine;     // The controllers that the cluster file places there.
   ReplicaSet later_logs;         // Those found beside this node's folder. There may be others on its machine.
   std::vector<Credential> ignored_token_files;  // Its runtime sets this: see TokenFileWatch.

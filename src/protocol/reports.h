@@ -84,7 +84,7 @@ struct DemandUpdate {
   Time sent_at;               // By the collector's clock.
   std::optional<Time> dated;  // The same by the replica's.
   Duration distance{};        // From the collector's hosts to it.
-  Generation confirmed;       // Of the last leader that it has heard the switches confirm.
+  AcceptedResume resume;      // The latest that the collector knows of.
 
   [[nodiscard]] bool well_formed() const {
     return std::ranges::is_sorted(stamps, {}, &HostStamp::host) && is_plausible(sent_at) && distance >= 0s &&
@@ -101,6 +101,7 @@ struct DemandInterest {
   std::optional<ClockReading> clock;
   bool exact = false;        // The leader is judging a restart, so even small changes of rate matter.
   bool unconfirmed = false;  // Too few switches answer the leader to show that it has not been given up.
+  AcceptedResume resume;     // The latest that the replica knows of.
 };
 
 }  // namespace heliostat

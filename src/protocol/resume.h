@@ -4,28 +4,32 @@
 #include <algorithm>
 #include <array>
 #include <optional>
-#include <string_view>
 
 #include "base/ids.h"
+#include "base/units.h"
 
 namespace heliostat {
 
 // Each forced resume starts one. See protocol/generation.h.
 using Generation = Id<struct GenerationTag, std::uint32_t>;
 
-// Whether more than half of the demand-aware switches have kept a resume's generation. 0.7.0 did not log
-// that.
-enum class Acceptance : std::uint8_t { kUnknown, kPending, kAccepted };
-constexpr auto enum_names(Acceptance /*unused*/) {
-  return std::to_array<std::string_view>({"unknown", "pending", "accepted"});
-}
+// A forced resume that the switches have accepted. Replicas and collectors pass on the latest that they know
+// of, so that replicas which it gave up learn of it even if the switches have been rolled back.
+struct AcceptedResume {
+  Time resumed_at;  // As in Membership.
+  Generation generation;
+
+  [[nodiscard]] bool well_formed() const { return is_plausible(resumed_at); }
+  friend auto operator<=>(const AcceptedResume&, const AcceptedResume&) = default;
+};
 
 struct Resume {
   static constexpr std::size_t kMostHeardOf = 8;
 
   // Its own generation, and then the forced ones that it knowingly replaced. Resumes of 0.7.0 list none.
   std::array<Generation, kMostHeardOf> heard_of{};
-  Acceptance acceptance = Acceptance::kUnknown;
+  // Enough switches have yet to accept it, so it has served nothing, and is void if its key is revoked.
+  bool pending = false;
   std::optional<ReplicaId> key;  // With which it was forced.
 
   // Puts it first, and forgets the last if there is no room.
@@ -38,9 +42,6 @@ struct Resume {
   void hear_all_of(const Resume& other) {
     for (const Generation generation : other.heard_of | std::views::reverse) hear_of(generation);
   }
-  // It has served nothing, and is void if its key is revoked.
-  [[nodiscard]] bool pending() const { return acceptance == Acceptance::kPending; }
-  [[nodiscard]] bool accepted() const { return acceptance == Acceptance::kAccepted; }
   [[nodiscard]] bool lists_any() const { return heard_of.front() != Generation(); }
   // Every resume knows that it replaces the first generation.
   [[nodiscard]] bool knows_of(Generation generation) const {

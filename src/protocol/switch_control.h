@@ -69,7 +69,8 @@ struct SwitchPrepare {
 
 // All the committed circuits of a spine that are to rest: they stay lit and granted, but carry nothing.
 // That shows what removing them would do, and is undone within a round trip. It is no epoch, and is not
-// logged. The switch forgets it when a newer token comes, or unless it is repeated within `quiet_after`.
+// logged. The switch forgets it when a newer token comes, when its connection to the leader breaks, or unless
+// it is repeated within `quiet_after`.
 struct SwitchRest {
   Token token;               // As in a prepare.
   std::uint64_t number = 0;  // Rises when the circuits change. Ignored if the token has had a higher one.

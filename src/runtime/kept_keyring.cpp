@@ -6,7 +6,8 @@
 namespace heliostat {
 namespace {
 
-constexpr std::string_view kHeldMark = "held 2\n";
+constexpr std::string_view kHeldMark = "held 3\n";
+constexpr std::string_view kHeldMarkBeforeResumes = "held 2\n";  // Of 0.6.0 and 0.7.0.
 
 // What 0.5.0 kept.
 struct FirstKeptKeyring {
@@ -17,6 +18,9 @@ struct FirstKeptKeyring {
 
 Result<HeldKeyring> decode_held(std::string_view bytes) {
   if (bytes.starts_with(kHeldMark)) return decode<HeldKeyring>(bytes.substr(kHeldMark.size()));
+  if (bytes.starts_with(kHeldMarkBeforeResumes))
+    return decode<HeldKeyring>(std::string(bytes.substr(kHeldMarkBeforeResumes.size())) +
+                               encode(AcceptedResume()));
   FirstKeptKeyring old = HELIO_TRY(decode<FirstKeptKeyring>(bytes));
   return HeldKeyring{.generation = generation_of(old.term),
                      .keyring = {std::move(old.credentials), old.term, old.changes}};

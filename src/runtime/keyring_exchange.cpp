@@ -8,6 +8,16 @@
 #include "runtime/system/log.h"
 
 namespace heliostat {
+namespace {
+
+// It replaces and mends no keyring, so it can go to any neighbour, whatever the sender holds.
+std::string only_resume_of(const HeldKeyring& held) {
+  HeldKeyring word;
+  word.last_resume = held.last_resume;
+  return encode(word);
+}
+
+}  // namespace
 
 KeyringExchange::KeyringExchange(const Cluster& cluster, NodeId self, Transport& transport)
     : fabric_(cluster.site->fabric),
@@ -24,7 +34,8 @@ void KeyringExchange::open(const KeptRecord& record) {
   encoded_ = encode(keyring_.held());
   recorded_ = record.bytes;
   stored(record.bytes);
-  to_spread_ = !keyring_.held().blank();
+  to_send_ = !keyring_.held().blank();
+  to_spread_ = to_send_ || keyring_.held().last_resume != AcceptedResume();
   enforce();
 }
 
@@ -36,6 +47,7 @@ void KeyringExchange::take_own(const LoggedKeyring& logged) {
 
 bool KeyringExchange::spread() {
   if (!std::exchange(to_spread_, false)) return false;
+  if (!std::exchange(to_send_, false)) return true;
   // The keyring itself came from upstream, or was told there when the connection opened.
   const bool knows_more = !keyring_.held().heard.empty();
   for (const NodeId peer : transport_.connected_peers()) {
@@ -86,7 +98,9 @@ bool KeyringExchange::tells(NodeId from, NodeId to) const {
 // No bytes ask the peer for its keyring.
 void KeyringExchange::greet(NodeId peer, bool may_have_missed) {
   report_stored(peer);
-  if (!keyring_.held().blank() && tells(self_, peer)) transport_.send_keyring(peer, encoded_);
+  const HeldKeyring& held = keyring_.held();
+  if (tells(self_, peer) && (!held.blank() || held.last_resume != AcceptedResume()))
+    transport_.send_keyring(peer, held.blank() ? only_resume_of(held) : encoded_);
   if ((may_have_missed || keyring_.damaged()) && self_.role != Role::kClient && tells(peer, self_))
     transport_.send_keyring(peer, "");
 }
@@ -109,11 +123,22 @@ void KeyringExchange::receive(NodeId from, std::string_view bytes) {
 }
 
 void KeyringExchange::take(const HeldKeyring& news, HeldKeyring::Trust trust) {
-  const bool was_blank = keyring_.held().blank() && !keyring_.damaged();
+  HeldKeyring before = keyring_.held();
+  const bool was_damaged = keyring_.damaged();
+  const bool resumed = news.last_resume > before.last_resume;
   if (!keyring_.take(news, trust)) return;
   if (self_.role == Role::kController) sign_revocations();
   encoded_ = encode(keyring_.held());
-  if (!was_blank || !keyring_.held().blank()) to_spread_ = to_record_ = true;
+  const HeldKeyring& held = keyring_.held();
+  before.last_resume = held.last_resume;
+  // A blank keyring must replace no neighbour's, nor must one that has only heard of a resume.
+  if (was_damaged || (held != before && !(before.blank() && held.blank()))) to_send_ = true;
+  if (to_send_ || resumed) to_spread_ = to_record_ = true;
+  if (!resumed) return;
+  // Some witnesses have no connection to a replica, so their word goes back as well as outwards.
+  for (const NodeId peer : transport_.connected_peers()) {
+    if (tells(self_, peer)) transport_.send_keyring(peer, only_resume_of(held));
+  }
 }
 
 // Checks one proof for each process at most, and none after a false one.

@@ -54,6 +54,7 @@ class KeyringExchange {
   std::string recorded_;
   RevocationsStored stored_;
   bool to_spread_ = false;
+  bool to_send_ = false;  // To the neighbours, and not only to the node.
   bool to_record_ = false;
 };
 

@@ -16,6 +16,7 @@ constexpr Time kAtOnce{};
 constexpr Duration kHeldUp = 10ms;
 // A client that waits wakes this often, since only a late turn can show that it was held up.
 constexpr Duration kClientPulse = 10ms;
+constexpr Duration kMostCountedOfHoldUp = 500ms;
 constexpr Duration kRestOfBurst = 2500us;
 constexpr Duration kTimeToRetire = 250ms;
 constexpr Duration kTimeToShedTraffic = 2s;
@@ -184,7 +185,8 @@ void Runtime::note_hold_up(Time now) {
   const bool cannot_dial = loop_.dialling_lag(now) >= kClientPulse;
   if (!std::exchange(has_pulse_, false) || (!cannot_dial && gap <= kClientPulse + kHeldUp)) return;
   const Duration span = cannot_dial ? gap : gap - kClientPulse;
-  listened_ -= span;
+  // A client that is starved for good must still reach its deadline, so a part of each hold-up counts.
+  listened_ -= span - std::min(span / 4, kMostCountedOfHoldUp);
   node_->held_up(now, span);
 }
 

@@ -79,7 +79,7 @@ class Runtime {
   // Makes SIGINT and SIGTERM call stop().
   void stop_on_interrupt();
 
-  // For a client's deadlines: its time inside run(), without the hold-ups. See Node::held_up().
+  // For a client's deadlines: its time inside run(), without most of each hold-up. See Node::held_up().
   [[nodiscard]] Duration time_listened() const { return listened_; }
 
   // Whether the files that only this node's role reads would let it start again. Called on another thread.

@@ -390,6 +390,9 @@ class ThreadedPlanner final : public Planner {
   void set_pins(Time now, std::span<const Circuit> pins) override {
     thread_->add_orders(pins.size(), &Planner::set_pins, now, std::vector(pins.begin(), pins.end()));
   }
+  void set_swaps(const std::vector<PinSwap>& swaps) override {
+    thread_->add_input(&Planner::set_swaps, swaps);
+  }
   void set_drained(Time now, const DrainSet& drains) override {
     thread_->add_orders(1, &Planner::set_drained, now, drains);
   }

@@ -59,6 +59,18 @@ TEST_F(Collector, KeepsBackWhatWouldNotChangeAPlan) {
   EXPECT_EQ(collector_.record().reports_taken, 3);
 }
 
+// The replica tells from the numbers alone that it has missed an update, and the first after a cut may be
+// lost.
+TEST_F(Collector, GoesOnNumberingTheUpdatesOfAReplicaThatWasLongCutOff) {
+  collector_.wait(10s);
+  const std::uint64_t last = take_sent<DemandUpdate>(collector_.out, kStandby).back().sequence;
+  collector_.deliver(kStandby, DemandInterest{});
+  collector_.wait(1ms);
+  const DemandUpdate first = take_sent<DemandUpdate>(collector_.out, kStandby).at(0);
+  EXPECT_TRUE(first.whole);
+  EXPECT_EQ(first.sequence, last + 1);
+}
+
 TEST_F(Collector, OrdersThatWereLongOnTheirWayAreOld) {
   const auto old_after = [&](std::optional<Time> echo) {
     collector_.deliver(

@@ -4,8 +4,10 @@
 namespace heliostat {
 namespace {
 
+using testing::Contains;
 using testing::ElementsAre;
 using testing::HasSubstr;
+using testing::Not;
 
 auto force_without(const std::vector<ReplicaId>& gone) {
   return [=](Raft& raft) { return raft.force_resume(gone); };
@@ -122,6 +124,49 @@ TEST_F(Five, AForcedResumeKeepsTheBestSurvivingLogWhicheverReplicaIsAsked) {
   EXPECT_EQ(leader(), 3);
   EXPECT_THAT(history(4).payloads, ElementsAre("a"));
 }
+
+// The parameter is the KiB that the log holds. The larger is sent as a snapshot, and the other in parts.
+class ThreeAfterManyPowerCuts : public Three, public testing::WithParamInterface<int> {
+ protected:
+  // The first part of the log that a replica is sent then has none of the branches that the leader lists.
+  void SetUp() override {
+    Three::SetUp();
+    commit_kib(GetParam());
+    for (std::size_t cut = 0; cut < Branches::kMostKept; ++cut) {
+      for (const int id : {0, 1, 2}) restart(id);
+      ASSERT_TRUE(settle());
+    }
+    ASSERT_TRUE(commit("last"));
+  }
+  void TearDown() override {
+    EXPECT_THAT(notes, Not(Contains(HasSubstr("another history"))));
+    Three::TearDown();
+  }
+};
+
+TEST_P(ThreeAfterManyPowerCuts, CatchesUpAnEmptyDisk) {
+  const int emptied = (leader() + 1) % 3;
+  restart_with(emptied, {});
+  ASSERT_TRUE(settle());
+  EXPECT_THAT(history(emptied).payloads, Contains("last"));
+}
+
+TEST_P(ThreeAfterManyPowerCuts, ResumesBesideAnEmptyDisk) {
+  restart(0);
+  restart(1);
+  restart_with(2, {});
+  ASSERT_TRUE(settle());
+  EXPECT_THAT(history(2).payloads, Contains("last"));
+}
+
+TEST_P(ThreeAfterManyPowerCuts, AddsAVoter) {
+  start(3);
+  EXPECT_EQ(ask(leader(), [](Raft& raft) { return raft.add_member(ReplicaId(3)); }), "");
+  ASSERT_TRUE(settle());
+  EXPECT_THAT(history(3).payloads, Contains("last"));
+}
+
+INSTANTIATE_TEST_SUITE_P(OfAnyLength, ThreeAfterManyPowerCuts, testing::Values(40, 200));
 
 }  // namespace
 }  // namespace heliostat

@@ -274,6 +274,49 @@ TEST(Backups, TwoGiveTheCredentialsOfTheLaterInEitherOrder) {
   }
 }
 
+TEST(Backups, OneIsReplacedThoughOldDisksHaveCutAChangeOfMembersShort) {
+  SavedLog log(1);
+  log.lead();
+  const RequestId add = log.announce(ChangeMembers{.replica = ReplicaId(3), .add = true});
+  log.commit(MembersEntry{add, false});
+  const Backup on_old_disks = log.backup();
+  log.commit(MembersEntry{add, true});
+  EXPECT_TRUE(check_replacement(log.backup(), on_old_disks));
+}
+
+TEST(Backups, ATokenIsNotDatedByAnIssueThatWasRevoked) {
+  SavedLog log(1);
+  const NamedCredential restored{"ana", {Credential::kOperator, {1}}};
+  log.change(kIssue, "ana", 2);
+  ASSERT_NE(record_that_made(restored, log.facts().history.records), nullptr);
+  log.change(kRevoke, "ana");
+  EXPECT_EQ(record_that_made(restored, log.facts().history.records), nullptr);
+  EXPECT_EQ(record_that_made(restored, log.state().lasting().token_records), nullptr);
+}
+
+TEST(Backups, ASupersededTokenKeepsNoOtherOutAfterManyRotations) {
+  SavedLog lost(1);
+  lost.change(kIssue, "ana", 1);
+  lost.change(kIssue, "bo", 2);
+  lost.change(kIssue, "cy", 3);
+  const auto rotate = [&](std::size_t count) {
+    const ChangeCredential request{
+        kRotate, "cy", {}, {4, static_cast<std::uint8_t>(count), static_cast<std::uint8_t>(count >> 8U)}};
+    lost.commit(CredentialEntry{lost.announce(request), request});
+  };
+  for (std::size_t count = 0; count <= Keyring::kMostRevoked; ++count) rotate(count);
+  const Backup backup = lost.backup();
+  rotate(Keyring::kMostRevoked + 1);
+
+  SavedLog log(2);
+  const Keyring& heard = lost.facts().keyring;
+  log.commit(KeyringEntry{.revocations = heard.revoked, .forgotten = heard.forgotten});
+  log.change(kIssue, "ana", 6);
+  ASSERT_TRUE(log.restore(backup));
+  EXPECT_EQ(log.facts().keyring.find_key({1}), nullptr);
+  EXPECT_NE(log.facts().keyring.find_key({2}), nullptr);
+}
+
 TEST(Backups, ALaterOneEndsTokensWhoseRevocationsItHasForgotten) {
   SavedLog lost(1);
   lost.change(kIssue, "ana", 1);
@@ -389,6 +432,10 @@ TEST(Backups, OneThatContradictsItselfIsRefused) {
       [](Backup& edited) { edited.history.back().number = ~std::uint64_t{0}; },
       [](Backup& edited) { edited.history[0].what = "two\nlines"; },
       [](Backup& edited) { edited.requests[0] = edited.requests[1]; },
+      [](Backup& edited) {
+        edited.trail.runs.emplace_back();
+        edited.unheld.requests.push_back({.ports = {{SpineId(0), TorId(0), TorId(1)}}});
+      },
       [](Backup& edited) { edited.orders.drains.parts.push_back(port_of(1)); },
   };
   for (std::size_t edit = 0; edit < edits.size(); ++edit) {

@@ -38,5 +38,30 @@ TEST(CounterSteps, ALateReadCountsForAllTheTimeThatItCovers) {
   EXPECT_NEAR(static_cast<double>(told.bytes / each), 20, 1);
 }
 
+// Reads come after these waits. Returns the gaps that they leave in a recording.
+std::uint64_t gaps_after(Duration lease, std::initializer_list<Duration> waits) {
+  Fabric fabric = tiny_fabric();
+  fabric.control.lease = lease;
+  const Site site(fabric, {.tors = 8, .hosts = 8});
+  RateIntegral told;
+  StepRates rates(site, HostId(0), told);
+  Time now = kStart;
+  CounterSteps steps(site, TorId(0), rates, now);
+  for (const Duration wait : waits) {
+    for (const Time end = now + wait; now < end; now += 1ms) steps.bridge_silence(now, 5s);
+    steps.count(TorId(1), gbps(80) * wait);
+    steps.end_read(now, wait);
+  }
+  return steps.cover(now).gaps;
+}
+
+// Bug 3282.
+TEST(CounterSteps, OnlyRatesThatWereMadeUpLeaveAGap) {
+  EXPECT_EQ(gaps_after(1s, {1500ms, 1500ms, 1500ms}), 0U);
+  EXPECT_EQ(gaps_after(4s, {5ms, 1900ms, 5ms}), 0U);
+  EXPECT_EQ(gaps_after(1s, {5ms, 1500ms, 5ms}), 1U);
+  EXPECT_EQ(gaps_after(4s, {5ms, 3s, 5ms}), 1U);
+}
+
 }  // namespace
 }  // namespace heliostat

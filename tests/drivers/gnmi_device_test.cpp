@@ -50,6 +50,7 @@ struct Mishaps {
   std::atomic<std::uint64_t> election_high = 0;  // Of the last Set.
   std::atomic<std::uint64_t> election_low = 0;
   std::function<void()> end_streams;  // Of the last contact, as a broken connection does.
+  std::function<void(const GnmiSet&)> before_set = [](const GnmiSet& /*set*/) {};
 };
 
 class WorkThread {
@@ -153,6 +154,7 @@ class SharedTarget final : public GnmiTarget {
   }
 
   GnmiResult<GnmiTime> carry(const GnmiSet& request, const GnmiPatience& patience) {
+    mishaps_.before_set(request);
     if (request.deletes == DeviceClaim::check().deletes) {
       const GnmiResult<GnmiTime> answer = target_.set(request, patience);
       EXPECT_FALSE(answer) << "a device may save its configuration after a Set that succeeds";
@@ -312,11 +314,14 @@ class DriverAndDevice : public testing::TestWithParam<std::string_view>, public 
   }
   static bool has_contents(const DeviceNews& news) { return news.contents.has_value(); }
   static bool has_reports(const DeviceNews& news) { return !news.ports.empty(); }
+  static bool has_settled(const DeviceNews& news) { return news.contents || !news.trouble.empty(); }
   static bool is_lost(const DeviceNews& news) { return news.lost; }
   static bool is_silent(const DeviceNews& news) { return news.silent_since != kNever; }
 
   static constexpr Authority kOld{Epoch(1), Token(9), Incarnation(11), Incarnation(10)};
   static constexpr Authority kNew{Epoch(2), Token(3), Incarnation(12), kOld.boot};
+  // Of another spine. It outranks kOld, and like it has nothing to wait for after power_on().
+  static constexpr Authority kLater{Epoch(2), kOld.token, Incarnation(21), kOld.earlier_boot};
   static constexpr PortSetting kCircuit{TorId(0), TorId(1)};
   static constexpr PortSetting kMoved{TorId(0), TorId(2)};
 
@@ -696,11 +701,128 @@ TEST_F(DriverAndDevice, ALockKeepsOutAnAgentWhosePredecessorMayStillRun) {
   const auto earlier = claim_and_light(kOld);
   await(*earlier, [&](const DeviceNews& /*news*/) { return !memo().empty(); });
   locked_ = true;
-  const auto settles = [](const DeviceNews& news) { return news.contents || !news.trouble.empty(); };
-  const DeviceNews news = await(*claim(kNew), settles);
+  const DeviceNews news = await(*claim(kNew), has_settled);
   EXPECT_THAT(news.trouble, testing::HasSubstr("holds the configuration"));
   // Expected to fail (bug 2815): the circuit is still lit, but nothing shuts the predecessor out.
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(news.contents) << "it goes unused", "it goes unused");
+}
+
+TEST_F(DriverAndDevice, ALockKeepsOutOnlyTheEarlierAgentIfTheDeviceChecksIdsFirst) {
+  power_on("id-first");
+  settings_.timeout = 200ms;
+  const auto earlier = claim_and_light(kOld);
+  locked_ = true;
+  const auto later = claim(kNew);
+  EXPECT_THAT(await(*later, has_settled).contents, testing::Optional(ElementsAre(kCircuit)));
+  await(*earlier, is_lost);
+  std::this_thread::sleep_for(1s);
+  EXPECT_FALSE(await(*earlier, has_settled).contents);
+}
+
+TEST_F(DriverAndDevice, AnAgentThatLostContactTakesALockedDeviceOnlyIfItCanTellThatNoRivalHasIt) {
+  settings_.timeout = 200ms;
+  for (const bool can_tell : {false, true}) {
+    locked_ = false;
+    power_on(can_tell ? "id-first" : "");
+    const auto driver = claim_and_light(kOld);
+    locked_ = true;
+    mishaps_.end_streams();
+    const auto tried = [](const DeviceNews& news) {
+      return news.contents || news.trouble.contains("holds the configuration");
+    };
+    EXPECT_EQ(await(*driver, tried).contents.has_value(), can_tell);
+  }
+}
+
+// Bug 3193. The other spine's agent is admitted after this one's last boot, and before its next.
+TEST_F(DriverAndDevice, AnAgentWaitsIfAnotherHasHadItsDeviceSinceItStoppedInOrder) {
+  constexpr Authority kOther{Epoch(2), kOld.token, Incarnation(21)};
+  constexpr Authority kNext{Epoch(3), kOld.token, Incarnation(12), kOld.boot};
+  settings_.timeout = 200ms;
+  for (const bool lent : {false, true}) {
+    power_on();
+    claim_and_light(kOld);
+    const std::string when_stopped = memo();
+    if (lent) await(*claim(kOther), has_contents);
+    memo_ = when_stopped;
+    EXPECT_EQ(waits(*claim(kNext)), lent);
+  }
+}
+
+// Bug 3210. The device has forgotten its ids, and the other agent's are the lower ones.
+TEST_F(DriverAndDevice, AnAgentWaitsIfAnEarlierOneHasHadItsDeviceSinceThatRestarted) {
+  constexpr Authority kNext{Epoch(3), kLater.token, Incarnation(22), kLater.boot};
+  for (const bool lent : {false, true}) {
+    power_on();
+    claim_and_light(kLater);
+    const std::string when_stopped = memo();
+    power_on();
+    if (lent) claim_and_light(kOld);
+    memo_ = when_stopped;
+    EXPECT_EQ(waits(*claim(kNext)), lent);
+  }
+}
+
+// Bug 3250.
+TEST_F(DriverAndDevice, SoDoesAnAgentThatHasOnlyLostContact) {
+  for (const bool lent : {false, true}) {
+    power_on();
+    std::unique_ptr<GnmiTarget> before_restart;
+    const auto driver = claim_and_light(kLater);
+    const auto break_contact = mishaps_.end_streams;
+    before_restart = std::move(device_);
+    power_on();
+    if (lent) claim_and_light(kOld);
+    break_contact();
+    EXPECT_EQ(waits(*driver), lent);
+  }
+}
+
+// Expected to fail (bug 3251): no one Set both finds a device unclaimed and claims it.
+TEST_F(DriverAndDevice, OfTwoAgentsThatReachARestartedDeviceTogetherOneWaits) {
+  constexpr Authority kNext{Epoch(3), kLater.token, Incarnation(22), kLater.boot};
+  power_on();
+  claim_and_light(kLater);
+  const std::string when_stopped = memo();
+  power_on();
+  const std::string others = std::exchange(memo_, when_stopped);
+  std::atomic<int> sets = 0;
+  std::stop_source other_has_lit;
+  mishaps_.before_set = [&](const GnmiSet& /*set*/) {
+    if (++sets == 2) pause(other_has_lit.get_token(), settings_.timeout);
+  };
+  const auto driver = claim(kNext);
+  while (sets < 2) std::this_thread::sleep_for(1ms);
+  memo_ = others;
+  const auto other = claim_and_light(kOld);
+  other_has_lit.request_stop();
+  const bool waited = waits(*driver);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(waited), "waited");
+}
+
+// Bug 3252. The rival may begin its moves a moment after this agent's wait has ended.
+TEST_F(DriverAndDevice, AnAgentThatIsDeposedWhileItWaitsTakesNoCircuitForLit) {
+  settings_.timeout = 200ms;
+  power_on();
+  memo_.clear();
+  mishaps_.before_set = [&](const GnmiSet& set) {
+    const bool follows_the_wait = !set.empty();
+    if (follows_the_wait) std::ignore = device_->set({.election = ElectionId{UINT64_MAX, 0}}, {});
+  };
+  const auto tried = [](const DeviceNews& news) {
+    return news.contents || news.trouble.contains("denies us");
+  };
+  EXPECT_FALSE(await(*claim(kOld), tried).contents);
+}
+
+// Expected to fail (bug 3183): this device answers a claim under its lock as it would with no rival.
+TEST_F(DriverAndDevice, ALockHidesNoRivalThatCameDuringAnOrderlyRestart) {
+  power_on();
+  claim_and_light(kOld);
+  ASSERT_TRUE(device_->set({.election = ElectionId{UINT64_MAX, 0}}, {}));
+  locked_ = true;
+  const DeviceNews news = await(*claim(kNew), has_settled);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(news.contents) << "it is used", "it is used");
 }
 
 TEST_F(DriverAndDevice, ACrossConnectThatIsRefusedWithAnyCodeCostsOnlyItsOwnPort) {

@@ -6,7 +6,9 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 #include <libmnl/libmnl.h>
+#include <linux/filter.h>
 #include <linux/if_tun.h>
+#include <linux/seccomp.h>
 #include <linux/xfrm.h>
 #include <net/if.h>
 #include <netdb.h>
@@ -14,6 +16,8 @@
 #include <poll.h>
 #include <sched.h>
 #include <sys/ioctl.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
 
 #include <atomic>
 #include <latch>
@@ -23,10 +27,21 @@
 
 #include "base/files.h"
 #include "drivers/linux/neighbours.h"
+#include "runtime/system/process.h"
 #include "support/driver.h"
 
 namespace heliostat {
 namespace {
+
+// For this thread and those that it starts, as a kernel does that was booted with nohz_full.
+bool refuse_barriers() {
+  std::array<sock_filter, 4> steps{{{BPF_LD | BPF_W | BPF_ABS, 0, 0, offsetof(seccomp_data, nr)},
+                                    {BPF_JMP | BPF_JEQ | BPF_K, 0, 1, SYS_membarrier},
+                                    {BPF_RET | BPF_K, 0, 0, SECCOMP_RET_ERRNO | EINVAL},
+                                    {BPF_RET | BPF_K, 0, 0, SECCOMP_RET_ALLOW}}};
+  const sock_fprog filter{steps.size(), steps.data()};
+  return prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &filter) == 0;
+}
 
 class LinuxDriverTest : public testing::Test, public ArrivalListener {
  protected:
@@ -1106,7 +1121,82 @@ TEST_F(LinuxDriverTest, SeesTheQueuesOfTheCardsBeneathItsInterfaces) {
   EXPECT_TRUE(driver_->draining(kFirst.spine, kFirst.src));
 }
 
+TEST_F(LinuxDriverTest, DrainsTheCardBeneathACircuitInterfaceThatIsATunnel) {
+  shell(
+      "ip link set first mtu 1600 && ip address add 192.0.2.1/24 dev first && "
+      "ip link add upper up arp off type vxlan id 1 remote 192.0.2.2 dev first dstport 4789");
+  tors_[TorId(0)].circuit_interfaces = {"upper", "second"};
+  restart();
+  light(kFirst);
+  ASSERT_EQ(link_to("10.1.0.1"), "first");
+  shell("tc qdisc add dev first root tbf rate 8bit burst 1200 limit 10000");
+  for (int packet = 0; packet < 3; ++packet) send("10.1.0.1");
+  driver_->circuit_down(now_, kFirst);
+  pass(200ms);
+  EXPECT_TRUE(driver_->draining(kFirst.spine, kFirst.src));
+  shell("tc qdisc delete dev first root");
+  pass(2ms);
+  EXPECT_FALSE(driver_->draining(kFirst.spine, kFirst.src));
+}
+
+TEST_F(LinuxDriverTest, GivesACardThatItCannotSeeAnEighthOfALeaseToDrain) {
+  shell("ip link add unbound up type vxlan id 1 remote 192.0.2.2 dstport 4789");
+  const Descriptor ours = open_file("/proc/thread-self/ns/net", O_RDONLY).value();
+  ASSERT_EQ(unshare(CLONE_NEWNET), 0);
+  const Descriptor other = open_file("/proc/thread-self/ns/net", O_RDONLY).value();
+  shell(
+      fmt::format("ip link add card up type veth peer name card-far && ip link set card-far up && "
+                  "ip link add upper link card type macvlan && ip link set upper netns /proc/{}/fd/{}",
+                  getpid(), ours.get()));
+  ASSERT_EQ(setns(ours.get(), CLONE_NEWNET), 0);
+  shell("ip link set upper addrgenmode none && ip link set upper up");
+  tors_[TorId(0)].circuit_interfaces = {"upper", "unbound"};
+  restart();
+  for (const Circuit& circuit : {kFirst, kSecond}) {
+    light(circuit);
+    driver_->circuit_down(now_, circuit);
+    pass(124ms);
+    EXPECT_TRUE(driver_->draining(circuit.spine, circuit.src));
+    pass(3ms);
+    EXPECT_FALSE(driver_->draining(circuit.spine, circuit.src));
+  }
+}
+
+// The firewall beneath `upper` has so many rules that it holds a core up, after the tap has seen the packet.
+TEST_F(LinuxDriverTest, AGracePeriodOutlastsAPacketThoughTheKernelRefusesItsBarrier) {
+  std::vector<int> cores = allowed_cores();
+  if (cores.size() < 2) GTEST_SKIP() << "one core cannot hold a packet up and run the agent";
+  const int senders_core = cores.back();
+  cores.pop_back();
+  shell(
+      "ip link add upper up arp off link first type macvlan && ip route add 10.9.0.0/16 dev upper && "
+      "many() { yes \"$1\" | head -n $2; } && (echo 'table netdev slow { chain c {'; many 'mark 1' 300; "
+      "echo '}; chain b {'; many 'jump c' 200; echo '}; chain a { type filter hook egress device first "
+      "priority 0; meta length < 1000 accept'; many 'jump b' 200; echo '}; }') | nft -f -");
+  listen("second", "upper");
+  std::jthread sender;
+  std::jthread([&] {
+    sender = std::jthread([&] {
+      keep_to_cores(std::span(&senders_core, 1));
+      send("10.9.0.1");
+    });
+    keep_to_cores(cores);
+    ASSERT_TRUE(refuse_barriers());
+    ASSERT_EQ(next_link(), "second");
+    start_grace_period().wait();
+    EXPECT_EQ(packets_on("first"), 1);
+  }).join();
+}
+
 // Expected to fail (bug 2414).
+TEST_F(LinuxDriverTest, ACircuitCarriesWhatHasNoStaticRoute) {
+  light(kFirst);
+  ASSERT_EQ(link_to("10.1.0.1"), "first");
+  shell("ip address delete 10.0.0.1/8 dev static && ip address add 10.0.0.1/16 dev static");
+  pass(1s);
+  EXPECT_NONFATAL_FAILURE(send("10.1.0.1"), "sendto");
+}
+
 TEST_F(LinuxDriverTest, ACircuitCarriesWhatIsRoutedToAGroupOfDeadNextHops) {
   shell(
       "ip link set static arp on && ip nexthop add id 1 via 10.200.0.1 dev static && "
@@ -1115,7 +1205,13 @@ TEST_F(LinuxDriverTest, ACircuitCarriesWhatIsRoutedToAGroupOfDeadNextHops) {
   light(kFirst);
   send("10.1.0.1");
   pass(1s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(packets_on("first"), 1) << "it is lost", "it is lost");
+  EXPECT_EQ(packets_on("first"), 1);
+  EXPECT_THAT(links_of_burst("10.1.0.1"), testing::ElementsAre("first"));
+
+  shell("ip neighbour replace 10.200.0.2 lladdr 02:00:00:00:00:09 dev static");
+  pass(200ms);
+  shell("! ip neighbour show 10.200.0.1 | grep lladdr");
+  shell("ip neighbour show 10.200.0.2 | grep -q PERMANENT");
 }
 
 // Expected to fail (bug 2819).
@@ -1248,7 +1344,8 @@ TEST_F(LinuxDriverTest, HidesNoDeadNextHopThatTheKernelWouldAvoid) {
 
 TEST_F(LinuxDriverTest, HidesNoDeadMemberOfAGroupOfNextHops) {
   shell(
-      "ip link set static arp on && ip nexthop add id 1 via 10.200.0.1 dev static && "
+      "ip link set static arp on && ip neighbour add 10.200.0.2 lladdr 02:00:00:00:00:09 dev static && "
+      "ip nexthop add id 1 via 10.200.0.1 dev static && "
       "ip nexthop add id 2 via 10.200.0.2 dev static && ip nexthop add id 3 group 1/2 && "
       "ip route add 10.2.0.0/16 nhid 3 && ip route add 10.1.0.0/16 nhid 1");
   send("10.1.0.1");

@@ -2,6 +2,7 @@
 
 import json
 import subprocess
+import time
 
 import pytest
 from operator_support import Rig
@@ -58,16 +59,22 @@ def test_no_reports_are_expected_of_absent_racks(heliostat, start, tmp_path):
     assert ("reports did not arrive" in str(summary["warnings"])) == really_lacks_some
 
 
-class AbsentRackIsBusy(AssertionError):
-    pass
+def test_only_an_absent_rack_stays_safe_beside_a_row_to_all(start, binary, tmp_path):
+    """Bug 3163."""
+    def unsafe(status):
+        return {drain["tor"]: drain["waits"] for drain in status["drains"] if not drain["safe"]}
 
-
-@pytest.mark.xfail(strict=True, raises=AbsentRackIsBusy, reason="bug 3163: any row to * keeps every drained rack busy")
-def test_an_absent_rack_stays_safe_beside_a_row_to_all(start, binary, tmp_path):
     rig = start(FABRIC.format("[[12, 15]]"))
-    rig.status_when(lambda status: status["drains"] and all(drain["safe"] for drain in status["drains"]))
-    (tmp_path / "t.csv").write_text("start_us,src,dst,bytes,duration_us\n0,1,*,5000000000,1500000\n")
-    with subprocess.Popen([binary, "replay", "t.csv", "--out", "r"], cwd=tmp_path) as replay:
-        while replay.poll() is None:
-            if not all(drain["safe"] for drain in rig.json("status")["drains"]):
-                raise AbsentRackIsBusy
+    rig.json("drain", "--tor", 5)
+    rig.status_when(lambda status: len(status["drains"]) == 5 and not unsafe(status))
+    (tmp_path / "t.csv").write_text("start_us,src,dst,bytes,duration_us\n0,1,*,300000000000,600000000\n")
+    replay = subprocess.Popen([binary, "replay", "t.csv"], cwd=tmp_path)
+    try:
+        status = rig.status_when(lambda status: "evenly spread" in unsafe(status).get(5, ""))
+        assert list(unsafe(status)) == [5]
+        until = time.monotonic() + 1.5
+        while time.monotonic() < until:
+            assert list(unsafe(rig.json("status"))) == [5]
+    finally:
+        replay.kill()
+        replay.wait()

@@ -96,26 +96,38 @@ def test_ping_takes_a_path_that_the_fabric_has(start):
     assert rig.json("ping", 0, 9)["via"] == "rotor"
 
 
-def test_up_asks_for_a_resume_though_a_first_voter_no_longer_starts(heliostat, local):
+@pytest.mark.parametrize("once_called", [False, True])
+def test_up_asks_for_a_resume_though_a_first_voter_no_longer_starts(heliostat, local, once_called):
     heliostat("replica", "remove", 2)
+    if once_called:
+        heliostat("down")
+        heliostat("up")  # Now the switches have surely kept its removal.
     heliostat("down")
+    if once_called:
+        (local / "called-spare-2").touch()  # As after a reload of the supervisor while the replica still ran.
     delete_memos(local / "data")
     for folder in local.glob("data/controller-*"):
         shutil.rmtree(folder)
     advice = heliostat("up", status=1).stderr
-    assert "left running" in advice and "force-resume 2" in advice
+    assert "left running" in advice and "force-resume" in advice
+    if not once_called:  # The supervisor starts a called one if the switches answer late, and then it is not named.
+        assert "force-resume 2" in advice
     heliostat(*re.search(r"`heliostat (replica force-resume[^`]*)`", advice)[1].split())
     heliostat("cluster", "wait")
 
 
-@pytest.mark.parametrize("request_made", ["interrupted", "notices"])
+@pytest.mark.parametrize("request_made", ["interrupted", "notices", "removal"])
 def test_a_clone_refuses_data_that_lacks_any_request_of_its_folder(heliostat, binary, local, tmp_path, request_made):
     (tmp_path / "n.csv").write_text("start_us,src,dst,bytes,duration_us\n600000000,0,1,1200000000,100000\n")
     (tmp_path / "s.jsonl").write_text(schedule(connect(6, [0, 1])))
+    heliostat("schedule", "pin", 7, 2, 3)
     heliostat("down")
     shutil.copytree(local / "data", tmp_path / "gathered/data")
     heliostat("up")
-    if request_made == "notices":
+    if request_made == "removal":
+        heliostat("replica", "remove", 2)
+        heliostat("status")
+    elif request_made == "notices":
         heliostat("notices", "send", "n.csv", "--job", "train")
         heliostat("status")
     else:

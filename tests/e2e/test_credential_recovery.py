@@ -116,6 +116,20 @@ def test_the_runbook_for_lost_disks_works_after_the_folders_credentials_were_rot
     assert "revoked" in heliostat("restore", "saved", "--undo-later", "--token-file", "ana", status=1).stderr
 
 
+def test_status_asks_for_the_resume_though_the_folders_credentials_are_gone(heliostat, local):
+    heliostat("credential", "issue", "ana", "--out", "ana.token")
+    for name in "operator", "viewer", "scheduler":
+        heliostat("credential", "revoke", name, "--token-file", "ana.token")
+        for file in (local / "credentials").glob(f"{name}.*"):
+            file.unlink()
+    assert "needs permission to view" in heliostat("status", status=2).stderr
+    heliostat("down")
+    for disk in (local / "data").glob("controller-*"):
+        shutil.rmtree(disk)
+    heliostat("up", status=1)
+    assert "replica force-resume" in heliostat("status").stdout
+
+
 def test_on_a_clone_the_repeat_of_a_change_of_credentials_says_that_it_does_not_hold(heliostat, binary, local):
     script = [["issue", "ana", "--out", "ana", "--request-id", 1], ["revoke", "scheduler", "--request-id", 2],
               ["revoke", "controller:4", "--request-id", 3], ["rotate", "feeder", "--out", "fed", "--request-id", 4]]
@@ -273,7 +287,7 @@ def test_a_name_that_a_new_log_had_issued_spares_no_revoked_token_of_a_backup(he
     heliostat("credential", "issue", "ana", "--out", "new-ana")
     heliostat("credential", "revoke", "ana")
     heliostat("restore", "saved", "--undo-later")
-    assert "ana" in listed()
+    assert "ana" not in listed()  # Bug 3260.
     heliostat("down")
     kept.write_bytes(late)
     heliostat("up")

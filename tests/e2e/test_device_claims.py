@@ -89,3 +89,26 @@ def test_the_device_of_a_drained_spine_can_serve_another_while_its_agent_is_gone
     finally:
         device.kill()
         device.holder.close()
+
+
+def test_two_spines_whose_addresses_are_exchanged_restart_in_one_command(rig, tmp_path):
+    """Bug 3173."""
+    def list_devices(spines):
+        (rig.folder / "devices.toml").write_text("version = 1\n" + "".join(
+            f'[[device]]\nspine = {spine}\naddress = "{device.address}"\ntimeout_ms = 1500\n'
+            for spine, device in zip(spines, devices)))
+
+    devices = [Device(rig.binary, tmp_path) for _ in range(2)]
+    try:
+        for device in devices:
+            device.start()
+        for spines in ((6, 7), (7, 6)):
+            list_devices(spines)
+            said = rig.heliostat("cluster", "restart", "switch:6", "switch:7").stdout
+            assert [said.count(f"switch:{spine}") for spine in spines] == [1, 1]
+        rig.healthy()
+        assert [rig.metric(f"switch:{spine}", "switch_device_reachable") for spine in (6, 7)] == [1, 1]
+    finally:
+        for device in devices:
+            device.kill()
+            device.holder.close()

@@ -2,9 +2,21 @@
 
 import subprocess
 
+import pytest
+
+
+def run_seed(binary, seed):
+    command = [binary.parent / "fault_sim", "--first", str(seed), "--seeds", "1"]
+    done = subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+    assert done.returncode == 0, done.stdout
+
 
 def test_a_job_keeps_its_circuits(binary):
     """Bug 3073."""
-    command = [binary.parent / "fault_sim", "--first", "12294", "--seeds", "1"]
-    done = subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
-    assert done.returncode == 0, done.stdout
+    run_seed(binary, 12294)
+
+
+@pytest.mark.parametrize("seed", [700493, 711388, 741860, 748474])
+def test_a_cluster_settles_within_a_second_of_its_last_fault(binary, seed):
+    """Bug 3218."""
+    run_seed(binary, seed)

@@ -58,7 +58,7 @@ def assert_every_byte_is_accounted_for(summary):
     ("fanin", 2, ""),
     ("incast", 1, ""),
     pytest.param("flap", 1.2, "", marks=pytest.mark.xfail(
-        strict=True, raises=DirectSharesDiffer, reason="bug 582: in one engine, a guess keeps fillers away")),
+        strict=True, raises=DirectSharesDiffer, reason="bug 582: in one engine, wrong guesses bar light pairs")),
     ("flap", 1.6, ""),
     ("flap", 2.4, ""),
     ("flap", 1.4, "data_plane.relay_over_circuits = false"),
@@ -274,3 +274,54 @@ def test_capacity_takes_the_full_engine_for_rates_that_the_fast_one_refuses(heli
                    for more in ([], ["--engine", "full"]))
     assert found["trials"][0]["engine"] == "full" and found["scale"] == pytest.approx(full["scale"], rel=0.02)
     assert "at most 1000000 Gb/s at one ToR" in heliostat("capacity", *options, "--engine", "fast", status=2).stderr
+
+
+FEW_SPINES = "[static]\nspines = 2\n[rotor]\nspines = 2\n[demand_aware]\nspines = 4\n"
+
+
+def reserve(job, pairs_file):
+    return f'[[fault]]\nat_ms = 100\naction = "reserve"\njob = "{job}"\nttl_ms = 60000\npairs = "{pairs_file}"\n'
+
+
+class DrainTimesDiffer(AssertionError):
+    pass
+
+
+@pytest.mark.parametrize("gbps_by_dst, has_job", [
+    pytest.param({1: 720}, False, id="pair"),
+    pytest.param({1: 48, 2: 560}, True, id="job"),
+    pytest.param({2: 560}, True, id="idle job", marks=pytest.mark.xfail(
+        strict=True, raises=DrainTimesDiffer, reason="bug 3280: the fast engine waits for an idle spine to be quiet"))])
+def test_a_forced_drain_drops_traffic_in_both_engines(rehearse, tmp_path, gbps_by_dst, has_job):
+    """Bug 3271."""
+    (tmp_path / "p.csv").write_text("src,dst,gbps\n0,1,100\n")
+    (tmp_path / "x.toml").write_text((reserve("train", "p.csv") if has_job else "")
+                                     + '[[fault]]\nat_ms = 500\naction = "drain"\nspine = 4\nforce = true\n')
+    rows = [(200_000 if has_job else 0, 0, dst, gbps * 125 * 3_000_000, 3_000_000) for dst, gbps in gbps_by_dst.items()]
+    fabric = FEW_SPINES + ("[data_plane]\nrelay_over_circuits = false\n" if has_job else "")
+    full, fast = (rehearse(engine, rows, fabric=fabric, options=["--faults", "x.toml"]) for engine in ("full", "fast"))
+    dropped = [sum(summary["bytes"]["dropped"].values()) for summary in (full, fast)]
+    assert dropped[0] > 1e9 and dropped[1] == pytest.approx(dropped[0], rel=0.1)
+    done_ms = [summary["drains"][0]["done_ms"] for summary in (full, fast)]
+    if done_ms[1] != pytest.approx(done_ms[0], abs=100):
+        raise DrainTimesDiffer(done_ms)
+
+
+@pytest.mark.parametrize("engine", ["full", "fast"])
+def test_a_duplex_reservation_may_list_its_pairs_in_any_order(rehearse, tmp_path, engine):
+    """Bug 3272."""
+    ring = [(src, (src + 1) % 4) for src in range(4)]
+    (tmp_path / "p.csv").write_text(
+        "src,dst,gbps\n" + "".join(f"{src},{dst},200\n" for src, dst in ring + [pair[::-1] for pair in ring]))
+    (tmp_path / "x.toml").write_text(reserve("ring", "p.csv"))
+    summary = rehearse(engine, [(0, 8, 9, 10**9, 1_000_000)], fabric=FEW_SPINES + "duplex = true\n",
+                       options=["--faults", "x.toml"])
+    assert summary["reservations"][0]["outcome"] == "done"
+
+
+def test_a_notice_starts_after_its_delay_as_its_traffic_does(rehearse, tmp_path):
+    """Bug 3276."""
+    (tmp_path / "t.csv").write_text("notice_us,start_us,delay_us,src,dst,bytes,duration_us,job\n" + "".join(
+        f"{900_000 * src},{900_000 * src + 60_000},500000,{src},{src + 8},1200000000,100000,j\n" for src in range(6)))
+    (job,) = rehearse("fast", options=["--notices", "t.csv"])["control"]["guesses"]["sources"]
+    assert (job["right"], job["wrong"]) == (6, 0)

@@ -13,10 +13,6 @@ FABRICS = ["", "demand_aware.duplex = true", 'demand_aware.ports = 8\ndemand_awa
            "demand_aware.overlapping_moves = false", 'planner.policy = "helios"']
 
 
-class DoneAtAnotherTime(AssertionError):
-    pass
-
-
 def ring(gbps, steps=(1,), seconds=1):
     return "".join(f"0,{tor},{(tor + step) % TORS},{int(gbps * seconds * 1e9 / 8)},{int(seconds * SECOND)}\n"
                    for tor in range(TORS) for step in steps)
@@ -63,8 +59,7 @@ def assert_same_drains(full, fast):
     assert full["drains"]
     for by_full, by_fast in zip(full["drains"], fast["drains"], strict=True):
         assert by_fast == by_full | {"done_ms": by_fast["done_ms"]}
-        if by_fast["done_ms"] != (by_full["done_ms"] and pytest.approx(by_full["done_ms"], abs=40)):
-            raise DoneAtAnotherTime(by_full, by_fast)
+        assert by_fast["done_ms"] == (by_full["done_ms"] and pytest.approx(by_full["done_ms"], abs=40))
 
 
 @pytest.mark.parametrize("fabric", FABRICS)
@@ -91,8 +86,7 @@ def test_a_recorded_schedule_is_played_again(heliostat, both, tmp_path, fabric):
 @pytest.mark.parametrize("part, fabric", [
     ("spine = 0", ""), ("spine = 20", ""), ("spine = 48", ""), ("tor = 3", ""), ("spine = 48\ntor = 3", ""),
     ("spine = 20\ntor = 3", ""), ("device = 0", FABRICS[2]), ("spine = 48", FABRICS[4]),
-    pytest.param("spine = 48", FABRICS[1],
-                 marks=pytest.mark.xfail(strict=True, raises=DoneAtAnotherTime, reason="bug 3113")),
+    ("spine = 48", FABRICS[1]),
     ("spine = 0", "static.spines = 0\nrotor.spines = 0\npacket.gbps = 2000")])
 def test_a_part_is_drained_and_comes_back(both, part, fabric):
     full, fast = both(trace=ring(95, steps=range(1, 13)), fabric=fabric,

@@ -98,3 +98,19 @@ def test_a_command_that_sleeps_through_the_time_for_a_handshake_tries_again(heli
     client.send_signal(signal.SIGCONT)
     said = client.communicate()[0]
     assert client.returncode == 0, said
+
+
+def test_a_wait_that_hardly_runs_still_times_out(rig, binary, tmp_path):
+    rig.kill("collector:0")
+    client = start_and_pause(binary, tmp_path, ["cluster", "wait", "--timeout-s", "1"])
+    runs = 0
+    try:
+        while client.poll() is None and runs < 30:  # Together they are far under a second.
+            time.sleep(0.5)
+            client.send_signal(signal.SIGCONT)
+            time.sleep(0.01)
+            client.send_signal(signal.SIGSTOP)
+            runs += 1
+    finally:
+        client.kill()
+    assert "not ready after 1 s" in client.communicate()[0]

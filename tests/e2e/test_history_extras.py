@@ -1,5 +1,6 @@
 """Records a forced resume, and gNMI devices under outside agents and wrong clocks. Shows that each check can fail."""
 
+import math
 import os
 from concurrent.futures import ThreadPoolExecutor
 
@@ -34,10 +35,16 @@ def after_the_force(forgery, kind):
     return [event for event in forgery.of(kind) if event["end"] > forced["start"] and event["reply"]]
 
 
-def forget_everything(forgery):
+def forget_everything(forgery, until=math.inf):
     for show in after_the_force(forgery, "show"):
-        if show["reply"].get("epoch"):
+        if show["reply"].get("epoch") and show["end"] < until:
             update(show["reply"]["spines"], committed=[], target=[])
+
+
+def forget_during_the_halt(forgery):
+    """Only a schedule from before the resume can give this away."""
+    clears = (each for each in forgery.of("request") if each["request"]["verb"] == "replica clear-halt")
+    forget_everything(forgery, until=min(each["start"] for each in clears))
 
 
 def restate(**fields):
@@ -75,6 +82,7 @@ def idle_circuits(forgery):
 # A fault that the product might have, the check that must catch it, the recording, and the forgery.
 FORGERIES = [
     ("survivors that forget schedules", "schedules_kept", "forced", forget_everything),
+    ("survivors that forget older schedules", "schedules_kept", "forced", forget_during_the_halt),
     ("the same generation", "generations_rise", "forced", restate(generation=0)),
     ("two clusters", "given_up_take_no_writes", "forced", accept_everything),
     ("a silent loss", "lost_epochs_halt", "forced", restate(refusal="")),

@@ -36,6 +36,30 @@ def test_a_wait_outlasts_replicas_that_have_not_heard_of_its_token(rig):
     assert "not ready after 5 s" in rig.heliostat("cluster", "wait", "--timeout-s", 5, *as_ana, status=1).stderr
 
 
+def test_a_replica_that_has_not_heard_of_a_token_leaves_the_leaders_reason(rig, tmp_path):
+    cut_off_a_follower(rig)
+    rig.heliostat("credential", "issue", "ana", "--out", "ana.token")
+    for job, dst, status in [("first", 2, 0), *[("second", 1, 1)] * 5]:  # Its handshake may end after the answer.
+        (tmp_path / "pairs.csv").write_text(f"src,dst,gbps\n0,{dst},200\n")
+        answer = rig.json("reservation", "make", job, "pairs.csv", "--ttl", 600, "--token-file", "ana.token",
+                          status=status)
+        assert status == 0 or answer["reason"] == "no_port"
+
+
+def test_one_replica_of_three_does_not_call_a_token_revoked(rig):
+    late = REPLICAS[(rig.healthy()["leader"] + 1) % 3]
+    rig.kill(late)
+    rig.heliostat("credential", "issue", "ana", "--out", "ana.token")
+    rig.kill(*(name for name in REPLICAS if name != late))
+    rig.start(late)
+    rig.status_when(lambda status: status["replicas"] and late not in status["missing"])
+    assert rig.json("schedule", "pin", 7, 0, 1, "--token-file", "ana.token", status=1)["reason"] != "credential"
+    assert "no controller replica answers" in rig.heliostat("status", "--token-file", "ana.token", status=1).stderr
+    for command in (["demand"], ["cluster", "restart"]):
+        refusal = rig.heliostat(*command, "--token-file", "ana.token", status=1).stderr
+        assert "1 of the replicas do not know this credential" in refusal and "has been revoked" not in refusal
+
+
 def test_a_repeat_says_nothing_of_a_token_being_in_force(heliostat, rig):
     command = ["credential", "issue", "ana", "--out", "ana.token", "--request-id", 5]
     heliostat(*command)

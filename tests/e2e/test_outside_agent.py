@@ -11,6 +11,7 @@ import time
 
 import pytest
 from conftest import ROOT
+from jobs_support import rows_of
 from live_support import SMALL_FABRIC, wait_until
 from operator_support import connect, schedule
 
@@ -85,6 +86,27 @@ def test_its_traffic_is_recorded_and_rehearsed(start_agent, heliostat, tmp_path)
     assert rehearsed["bytes"]["delivered_by_path"]["circuit"] > 0
 
 
+@pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP], ids=["dies", "stalls"])
+def test_the_time_of_a_silent_agent_is_recorded_as_empty_and_unheard(start_agent, binary, tmp_path, fault):
+    """Bug 3275."""
+    silence_s = 3
+    agent, printed = start_agent(0, "--to", 3)
+    wait_until(lambda: "to ToR 3" in printed())
+    command = [binary, "record", "--seconds", "600", "--out", "rec", "--json"]
+    with subprocess.Popen(command, cwd=tmp_path, stdout=subprocess.PIPE, stderr=subprocess.PIPE) as recorder:
+        try:
+            assert b"Recording" in recorder.stderr.readline()
+            agent.send_signal(fault)
+            time.sleep(silence_s)
+            agent.send_signal(signal.SIGCONT)
+        finally:
+            recorder.send_signal(signal.SIGINT)
+        facts = json.load(recorder.stdout)
+    busy_s = sum(int(row["duration_us"]) for row in rows_of(tmp_path / "rec/trace.csv")) / 1e6
+    assert busy_s < facts["seconds"] - silence_s / 2
+    assert 5 * facts["unheard_share"] * facts["seconds"] > silence_s / 2
+
+
 def test_a_drained_tor_that_is_off_holds_up_no_other_drain(start_agent, heliostat, tmp_path):
     heliostat("drain", "--tor", 3)
     nodes = json.loads((tmp_path / "heliostat-cluster/nodes.json").read_text())
@@ -143,3 +165,21 @@ def test_a_clone_remembers_that_an_agent_has_gone(start_agent, heliostat, binary
         kept.rename(folder / "data" / kept.name)
     heliostat("up")
     wait_until(lambda: b"has gone" in subprocess.run([binary, "status"], cwd=tmp_path, capture_output=True).stdout)
+
+
+def test_a_tor_whose_agent_has_gone_gets_no_circuit_in_the_rehearsal(start_agent, heliostat, tmp_path):
+    """Bug 3178."""
+    def lit():
+        return json.loads(heliostat("schedule", "show", "--json").stdout)["spines"][0]["lit"]
+
+    start_agent(0, "--to", 3)
+    receiver, _ = start_agent(3, "--to", 1)
+    wait_until(lambda: lit() == [[0, 3], [3, 1]])
+    receiver.kill()
+    wait_until(lambda: "has gone" in heliostat("status").stdout and [0, 3] not in lit())
+    facts = json.loads(heliostat("record", "--seconds", 0.5, "--out", "rec", "--json").stdout)
+    assert [0, 3] not in lit()
+    heliostat("rehearse", "--from", "rec", "--out", "r")
+    assert facts["failed_parts"] == 1 and not [row for row in rows_of(tmp_path / "r/circuits.csv") if row["dst"] == "3"]
+    counts = json.loads((tmp_path / "r/summary.json").read_text())["bytes"]
+    assert counts["delivered"] > 0 and counts["dropped"]["tor_down"] == 0

@@ -21,13 +21,13 @@ while True:
 
 @pytest.mark.parametrize("has_another", [False, True], ids=["the estimate sees room", "the other MTU is small"])
 def test_a_drain_keeps_a_circuit_whose_traffic_would_drop(racks, has_another):  # noqa: F811
+    """The controllers started before there was a tors.toml."""
     def sent_on_circuit():
         return json.loads(racks.run(*"ip -s -j link show ocs2".split()))[0]["stats64"]["tx"]["packets"]
 
     def drops():
         return json.loads(racks.run(*"tc -s -json qdisc show dev static0".split()))[0]["drops"]
 
-    racks.heliostat("cluster", "restart", *(f"controller:{replica}" for replica in range(3)))  # To read tors.toml.
     racks.run(*"ip link set ocs3 mtu 1300".split())
     racks.run(*"tc qdisc add dev static0 root tbf rate 1mbit burst 16k limit 16k".split())
     racks.heliostat("drain", "--spine", 3)

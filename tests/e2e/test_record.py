@@ -187,6 +187,22 @@ def test_a_recording_that_was_held_up_names_the_drain_and_policy_of_that_time(he
     assert (setup["policy"], setup["drained_later"]) == ("adaptive, greedy, adaptive", ["spine 5"])
 
 
+def test_a_recording_says_how_many_changes_the_leader_no_longer_had(heliostat, start, tmp_path):
+    (tmp_path / "t.csv").write_text("start_us,src,dst,bytes,duration_us\n1000,0,1,25000000000,2000000\n")
+    settings = heliostat("fabric", "show", "heliostat-cluster/fabric.toml").stdout
+    replay = start("replay", "t.csv", "--out", "r")
+    show = ["schedule", "show", "--json"]
+    wait_until(lambda: any(each["lit"] for each in json.loads(heliostat(*show).stdout)["spines"]))
+    replay.send_signal(signal.SIGSTOP)
+    for policy in ["helios", "adaptive"] + ["greedy", "adaptive"] * 32:
+        (tmp_path / "new.toml").write_text(settings.replace('policy = "adaptive"', f'policy = "{policy}"'))
+        heliostat("fabric", "apply", "new.toml")
+    replay.send_signal(signal.SIGCONT)
+    replay.wait()
+    warnings = json.loads((tmp_path / "r/summary.json").read_text())["warnings"]
+    assert any(each.startswith("2 changes of drains or settings were missed") for each in warnings), warnings
+
+
 def test_a_recording_names_drains_and_policies_that_last_under_a_second(heliostat, start, tmp_path):
     (tmp_path / "t.csv").write_text("start_us,src,dst,bytes,duration_us\n1000,0,1,150000000000,12000000\n")
     settings = heliostat("fabric", "show", "heliostat-cluster/fabric.toml").stdout

@@ -152,3 +152,206 @@ def test_a_device_that_had_lost_all_its_fibres_leaves_a_valid_cabling(heliostat,
             for row in rows_of(tmp_path / "r/circuits.csv") if row["spine"] == "6"}
     assert not used & {(f"device:{a}", f"device:{b}") for a, b in ends}
     assert used or len(ends) == 4
+
+
+def record_a_dead_tor(tmp_path):
+    record(tmp_path, "dead_tors = [12]\n[[drain]]\ntor = 12\n")
+    (tmp_path / "rec/wiring.jsonl").write_text(schedule(connect(6, *(pair for pair in RING if 12 not in pair))))
+
+
+@both_engines
+@pytest.mark.parametrize("row", ["1,200000000,0", "*,200000000,0", "1,5000000000,100000"])
+def test_a_dead_tor_sends_nothing(heliostat, tmp_path, engine, row):
+    """Bug 3186."""
+    record_a_dead_tor(tmp_path)
+    (tmp_path / "t.csv").write_text(f"start_us,src,dst,bytes,duration_us\n0,12,{row}\n")
+    done = heliostat("rehearse", "--from", "rec", "--trace", "t.csv", "--engine", engine, "--out", "r", "--json")
+    assert json.loads(done.stdout)["bytes"]["delivered"] == 0
+
+
+@pytest.mark.parametrize("pair", ["0,12", "12,0"])
+def test_a_job_that_waits_for_a_dead_tor_is_unfinished(heliostat, tmp_path, pair):
+    """Bug 3185."""
+    record_a_dead_tor(tmp_path)
+    (tmp_path / "t.csv").write_text(f"start_us,src,dst,bytes,job,id,after\n0,{pair},200000000,hit,a,\n"
+                                    "0,1,2,200000000,hit,b,a\n0,3,4,200000000,spared,c,\n")
+    summary = json.loads(heliostat("rehearse", "--from", "rec", "--trace", "t.csv", "--out", "r", "--json").stdout)
+    assert summary["complete"] and summary["jobs"]["unfinished"] == 1
+    assert any("never started" in warning for warning in summary["warnings"])
+    assert [row["job"] for row in rows_of(tmp_path / "r/jobs.csv") if row["end_us"]] == ["spared"]
+    heliostat("compare", "--from", "rec", "--trace", "t.csv", "--policy", "adaptive", "--out", "c", status=1)
+
+
+@both_engines
+def test_an_absent_rack_is_not_dead_in_a_fabric_that_has_it(heliostat, tmp_path, engine):
+    """Bug 3195."""
+    record_a_dead_tor(tmp_path)
+    settings = tmp_path / "rec/settings.toml"
+    (tmp_path / "whole.toml").write_text(settings.read_text())
+    settings.write_text("absent_tors = [[12, 12]]\n" + settings.read_text())
+    (tmp_path / "t.csv").write_text("start_us,src,dst,bytes,duration_us\n0,1,*,100000000,100000\n")
+    for fabric in settings, "whole.toml":
+        done = heliostat("rehearse", "--from", "rec", "--trace", "t.csv", "--fabric", fabric, "--engine", engine,
+                         "--out", "r", "--json")
+        assert json.loads(done.stdout)["bytes"]["delivered"] == 100000000
+
+
+def job_on(spine, ttl_ms=60_000, name="train"):
+    return (f'[[reservation]]\njob = "{name}"\nttl_ms = {ttl_ms}\npairs = [{{src = 0, dst = 1, mbps = 100000}}]\n'
+            f"circuits = [{{spine = {spine}, src = 0, dst = 1}}]\n")
+
+
+@both_engines
+@pytest.mark.parametrize("gbps, status", [(360, 1), (10, 0)])
+def test_a_recorded_job_moves_for_a_drain_if_there_is_room(heliostat, tmp_path, engine, gbps, status):
+    """Bug 3274."""
+    record(tmp_path, job_on(6) + WAITING_DRAIN, gbps=gbps)
+    done = heliostat("compare", "--from", "rec", "--policy", "adaptive", "--engine", engine, "--out", "c", "--json",
+                     status=status)
+    summary = json.loads(done.stdout)["candidates"][0]["summary"]
+    assert [each["outcome"] for each in summary["reservations"] + summary["drains"]] == ["done", "done"]
+    assert any("still waiting" in warning for warning in summary["warnings"]) == bool(status)
+
+
+@both_engines
+@pytest.mark.parametrize("spine", [6, 7])
+def test_a_recorded_job_holds_the_same_one_of_its_pairs_circuits(heliostat, tmp_path, engine, spine):
+    record(tmp_path, job_on(spine), gbps=10)
+    for taken, status in (spine, 2), (13 - spine, 0):
+        (tmp_path / "s.jsonl").write_text(schedule(connect(taken, (0, 9), at_us=100_000)))
+        done = heliostat("rehearse", "--from", "rec", "--schedule", "s.jsonl", "--engine", engine, "--out", "r",
+                         status=status)
+        assert ("job train has reserved" in done.stderr) == bool(status)
+    assert lit_at(tmp_path, 0) == {(spine, *pair) for spine in (6, 7) for pair in RING}
+
+
+@both_engines
+@pytest.mark.parametrize("state, cause", [
+    (job_on(7) + job_on(6, name="other"), "job other has reserved"),
+    (job_on(7) + "[[pin]]\nspine = 6\nsrc = 0\ndst = 1\n", "pinned circuit"),
+    (job_on(6) + "[[pin]]\nspine = 6\nsrc = 0\ndst = 1\n", "job train has reserved")], ids=["job", "pin", "both"])
+def test_a_recorded_job_shares_its_pair_as_it_did(heliostat, tmp_path, engine, state, cause):
+    record(tmp_path, state, gbps=10)
+    (tmp_path / "s.jsonl").write_text(schedule(connect(6, (0, 9))))
+    done = heliostat("rehearse", "--from", "rec", "--schedule", "s.jsonl", "--engine", engine, "--out", "r", status=2)
+    assert cause in done.stderr
+
+
+@both_engines
+@pytest.mark.parametrize("released, outcome", [(True, "done"), (False, "refused")])
+def test_a_recorded_job_stands_until_it_is_released(heliostat, tmp_path, engine, released, outcome):
+    record(tmp_path, job_on(6, ttl_ms=50), gbps=10)
+    (tmp_path / "pairs.csv").write_text("src,dst,gbps\n0,9,200\n")
+    (tmp_path / "f.toml").write_text(
+        '[[fault]]\nat_ms = 150\naction = "release"\njob = "train"\n' * released
+        + '[[fault]]\nat_ms = 200\naction = "reserve"\njob = "next"\nttl_ms = 60000\npairs = "pairs.csv"\n')
+    done = heliostat("rehearse", "--from", "rec", "--faults", "f.toml", "--engine", engine, "--out", "r", "--json")
+    outcomes = [each["outcome"] for each in json.loads(done.stdout)["reservations"]]
+    assert outcomes == ["done"] * (1 + released) + [outcome]
+
+
+@both_engines
+@pytest.mark.parametrize("spines, outcome", [(1, "done"), (0, "invalid")])
+def test_another_fabric_places_a_recorded_job_anew_or_says_that_it_cannot(heliostat, tmp_path, engine, spines, outcome):
+    record(tmp_path, job_on(7), gbps=10)
+    (tmp_path / "f.toml").write_text(SMALL_FABRIC.replace("spines = 2", f"spines = {spines}"))
+    done = heliostat("rehearse", "--from", "rec", "--fabric", "f.toml", "--engine", engine, "--out", "r", "--json")
+    assert [each["outcome"] for each in json.loads(done.stdout)["reservations"]] == [outcome]
+
+
+@pytest.mark.parametrize("period_ms, repair_ms", [(20, 100), (500, 3_600_000)])
+def test_a_recorded_job_is_set_up_on_ports_that_fail(heliostat, tmp_path, period_ms, repair_ms):
+    record(tmp_path, job_on(7), gbps=10,
+           equipment=f"port_failure_period_ms = {period_ms}\nport_repair_ms = {repair_ms}")
+    heliostat("rehearse", "--from", "rec", "--engine", "full", "--out", "r")
+    assert len(lit_at(tmp_path, 0)) >= 8
+
+
+def outcomes_of(done):
+    summary = json.loads(done.stdout)["candidates"][0]["summary"]
+    return {each["job"]: each["outcome"] for each in summary["reservations"]}
+
+
+@both_engines
+def test_recorded_jobs_hold_back_no_drain(heliostat, tmp_path, engine):
+    """Bug 3281."""
+    def drained_at_ms(state):
+        (tmp_path / "rec/state.toml").write_text("version = 1\nplanning_paused = true\n" + state)
+        done = heliostat("rehearse", "--from", "rec", "--faults", "f.toml", "--engine", engine, "--out", "r", "--json")
+        return json.loads(done.stdout)["drains"][0]["done_ms"]
+
+    record(tmp_path, gbps=10)
+    (tmp_path / "f.toml").write_text('[[fault]]\nat_ms = 0\naction = "drain"\nspine = 3\nforce = true\n')
+    jobs = "".join(job_on(spine, name=f"j{spine}-{src}").replace("src = 0, dst = 1", f"src = {src}, dst = {dst}")
+                   for spine in (6, 7) for src, dst in RING)
+    assert drained_at_ms(jobs) == pytest.approx(drained_at_ms(""), abs=10)
+
+
+@pytest.mark.parametrize("targets", [["tor:0"], ["controller:0", "controller:1"]], ids=["host", "majority"])
+def test_an_early_fault_fails_no_recorded_job(heliostat, tmp_path, targets):
+    """Bug 3284."""
+    record(tmp_path, job_on(6), gbps=10)
+    (tmp_path / "f.toml").write_text("".join(
+        f'[[fault]]\nat_ms = 10\naction = "kill"\ntarget = "{target}"\n' for target in targets))
+    done = heliostat("compare", "--from", "rec", "--policy", "adaptive", "--faults", "f.toml", "--out", "c", "--json")
+    assert outcomes_of(done) == {"train": "done"}
+
+
+@both_engines
+def test_a_job_that_needs_more_circuits_is_placed_ahead_of_a_schedule(heliostat, tmp_path, engine):
+    """Bug 3284."""
+    record(tmp_path, job_on(6), gbps=10)
+    (tmp_path / "f.toml").write_text("link_gbps = 50\n" + SMALL_FABRIC)
+    (tmp_path / "s.jsonl").write_text(schedule(connect(6, (5, 9), at_us=100_000)))
+    done = heliostat("compare", "--from", "rec", "--fabric", "f.toml", "--schedule", "s.jsonl", "--engine", engine,
+                     "--out", "c", "--json")
+    assert outcomes_of(done) == {"train": "done"}
+
+
+@both_engines
+def test_a_recorded_job_that_another_crowds_out_fails_a_comparison(heliostat, tmp_path, engine):
+    record(tmp_path, job_on(6) + job_on(7, name="urgent") + "priority = 1\n", gbps=10)
+    (tmp_path / "f.toml").write_text(SMALL_FABRIC.replace("spines = 2", "spines = 1"))
+    done = heliostat("compare", "--from", "rec", "--fabric", "f.toml", "--policy", "adaptive", "--engine", engine,
+                     "--out", "c", "--json", status=1)
+    assert outcomes_of(done) == {"train": "refused", "urgent": "done"}
+
+
+@both_engines
+def test_an_idle_circuit_keeps_no_urgent_job_off_another_fabric(heliostat, tmp_path, engine):
+    """Bug 3315."""
+    record(tmp_path, gbps=10)
+    (tmp_path / "rec/wiring.jsonl").write_text(schedule(connect(6, (0, 1), (4, 9)), connect(7, (0, 2), (4, 5))))
+    (tmp_path / "rec/state.toml").write_text("version = 1\n" + job_on(6) + """
+[[reservation]]
+job = "urgent"
+ttl_ms = 60000
+priority = 9
+pairs = [{src = 0, dst = 2, mbps = 100000}, {src = 4, dst = 5, mbps = 100000}]
+circuits = [{spine = 7, src = 0, dst = 2}, {spine = 7, src = 4, dst = 5}]
+""")
+    (tmp_path / "f.toml").write_text(SMALL_FABRIC.replace("spines = 2", "spines = 1"))
+    done = heliostat("compare", "--from", "rec", "--fabric", "f.toml", "--policy", "adaptive", "--engine", engine,
+                     "--out", "c", "--json", status=1)
+    assert outcomes_of(done) == {"train": "refused", "urgent": "done"}
+
+
+@both_engines
+@pytest.mark.parametrize("equipment", ["", "duplex = true"], ids=["simplex", "duplex"])
+def test_other_circuits_make_way_for_a_job_that_needs_more(heliostat, tmp_path, engine, equipment):
+    record(tmp_path, job_on(6), gbps=10)
+    (tmp_path / "rec/wiring.jsonl").write_text(schedule(connect(6, (0, 1)), connect(7, (0, 2), (3, 1), (4, 5))))
+    fabric = SMALL_FABRIC.replace("[demand_aware]", f"[demand_aware]\n{equipment}")
+    (tmp_path / "f.toml").write_text("link_gbps = 50\n" + fabric)
+    done = heliostat("rehearse", "--from", "rec", "--fabric", "f.toml", "--engine", engine, "--out", "r", "--json")
+    assert [each["outcome"] for each in json.loads(done.stdout)["reservations"]] == ["done"]
+    assert lit_at(tmp_path, 0) >= {(6, 0, 1), (7, 0, 1), (7, 4, 5)}
+
+
+@both_engines
+def test_a_job_that_cannot_fit_leaves_its_ports_to_one_that_can(heliostat, tmp_path, engine):
+    record(tmp_path, job_on(6) + job_on(7, name="other").replace("dst = 1", "dst = 2"), gbps=10)
+    (tmp_path / "rec/wiring.jsonl").write_text(schedule(connect(6, (0, 1)), connect(7, (0, 2))))
+    (tmp_path / "f.toml").write_text("link_gbps = 50\n" + SMALL_FABRIC)
+    done = heliostat("rehearse", "--from", "rec", "--fabric", "f.toml", "--engine", engine, "--out", "r", "--json")
+    assert [each["outcome"] for each in json.loads(done.stdout)["reservations"]] == ["done", "refused"]

@@ -145,12 +145,35 @@ def test_a_tor_that_was_drained_and_switched_off_is_recorded_as_dead(rig, helios
     assert delivered(12) < 100 and delivered(1) == 1000000
 
 
-def test_a_reserved_circuit_is_recorded_as_pinned(rig, heliostat, tmp_path):
+def test_a_reservation_is_recorded_as_one(rig, heliostat, tmp_path):
+    """Bug 3274."""
     (tmp_path / "pairs.csv").write_text("src,dst,gbps\n2,9,150\n")
     heliostat("reservation", "make", "job", "pairs.csv", "--ttl", 3600)
     heliostat("record", "--seconds", 0.01, "--out", "rec")
-    pins = tomllib.loads((tmp_path / "rec/state.toml").read_text())["pin"]
-    assert pins == [{"spine": spine, "src": 2, "dst": 9} for spine in [6, 7]]
+    state = tomllib.loads((tmp_path / "rec/state.toml").read_text())
+    assert "pin" not in state
+    (job,) = state["reservation"]
+    assert job.pop("circuits") == [{"spine": spine, "src": 2, "dst": 9} for spine in [6, 7]]
+    assert 3_000_000 < job.pop("ttl_ms") < 3_610_000
+    assert job == {"job": "job", "priority": 0, "pairs": [{"src": 2, "dst": 9, "mbps": 150_000}]}
+    summary = json.loads(heliostat("rehearse", "--from", "rec", "--out", "r", "--json").stdout)
+    assert [(each["job"], each["outcome"]) for each in summary["reservations"]] == [("job", "done")]
+
+
+@pytest.mark.parametrize("asked, is_schedule", [(["pin", "6", "0", "9"], False), (["apply", "s.jsonl"], True)],
+                         ids=["pin", "step"])
+def test_only_a_schedules_change_that_waits_counts_as_a_running_schedule(rig, tmp_path, asked, is_schedule):
+    """Bug 3274. The change waits for its switch, which is dead."""
+    (tmp_path / "s.jsonl").write_text(schedule(connect(6, (0, 9))))
+    rig.signal("switch:6", signal.SIGKILL)
+    rig.status_when(lambda status: [spine["serving"] for spine in status["switches"]] == [False, True])
+    with subprocess.Popen([rig.binary, "schedule", *asked, "--timeout", "600"], cwd=tmp_path) as client:
+        try:
+            rig.status_when(lambda status: status["target_changes_left"])
+            facts = rig.json("record", "--seconds", 0.01, "--out", "rec")
+        finally:
+            client.kill()
+    assert facts["schedule_was_running"] == is_schedule
 
 
 def test_hosts_with_two_threads_are_recorded_without_their_collectors(heliostat, binary, tmp_path):

@@ -100,6 +100,44 @@ def test_new_wiring_must_leave_a_path_beside_the_drains(heliostat, start):
     rig.healthy()
 
 
+def test_other_cabling_that_puts_a_drain_over_a_pin(heliostat, start):
+    rig = start(SMALL_FABRIC.replace("tors = 16", "tors = 8").replace(
+        "spines = 2", 'spines = 2\nports = 4\ncabling = "pods"'))
+    heliostat("drain", "--device", 2)  # On spine 7 with pods, and on spine 6 with two stages.
+    heliostat("schedule", "pin", 6, 1, 0)
+    rig.edit_fabric(cabling="two_stage")
+    assert "would hold the pin" in heliostat("cluster", "restart", "--force", status=1).stderr
+
+    heliostat("down")
+    heliostat("up")
+    rig.status_when(lambda status: "device 2, which is drained" in str(status))
+    heliostat("drain", "--device", 2)
+    assert (6, 1, 0) not in rig.circuits("committed")
+    heliostat("backup", "b")
+    heliostat("undrain", "--device", 2)
+    wait_until(lambda: (6, 1, 0) in rig.circuits("committed"))
+
+    heliostat("down")
+    shutil.rmtree(rig.folder / "data")
+    heliostat("up", status=1)
+    heliostat("replica", "force-resume", 3, 4)
+    rig.healthy()
+    assert "on the backup's drained devices" in heliostat("restore", "b").stdout
+    assert rig.circuits("pins") == set()
+
+
+def test_a_drain_ends_once_its_device_is_a_whole_spine_with_a_pin(heliostat, start):
+    pods = '\nports = 4\ncabling = "pods"'
+    rig = start(SMALL_FABRIC.replace("tors = 16", "tors = 8").replace("spines = 2", "spines = 2" + pods))
+    heliostat("drain", "--device", 1)
+    heliostat("schedule", "pin", 7, 1, 0)
+    heliostat("down")
+    file = rig.folder / "fabric.toml"
+    file.write_text(file.read_text().replace(pods, ""))
+    heliostat("up")
+    heliostat("drain", "--spine", 7)
+
+
 def test_nothing_restarts_into_another_file_that_does_not_load(heliostat, machines):
     machines.start()
     heliostat("cluster", "wait")

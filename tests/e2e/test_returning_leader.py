@@ -1,12 +1,13 @@
 """A forced leader that was given up comes back."""
 
+import os
 import shutil
 import signal
 import subprocess
 import time
 
 from live_support import SMALL_FABRIC, wait_until
-from test_rival_resumes import SURVIVORS, force
+from test_rival_resumes import SURVIVORS, SWITCHES, force
 from test_rival_resumes import start as start_nodes
 
 
@@ -69,3 +70,85 @@ def test_a_forced_leader_that_was_given_up_confirms_nothing_while_the_next_resum
         rig.signal(name, signal.SIGCONT)
     time.sleep(2)
     assert not confirmed
+
+
+def give_up_a_majority_and_silence_a_switch(rig, before_the_resume):
+    """Leaves controller 0, which was forced alone, and switch 7 paused, and switch 6 dead."""
+    rig.healthy()
+    unedited = (rig.folder / "cluster.toml").read_text()
+    rig.kill(*SURVIVORS)
+    before_the_resume()
+    force(rig, 1, 2)
+    pin(rig, 6, 0, 1)
+    for name in ["controller:0", "switch:7"]:
+        rig.signal(name, signal.SIGSTOP)
+    rig.kill("switch:6")
+    (rig.folder / "cluster.toml").write_text(unedited)
+
+
+def expect_refusal_and_then_the_survivor(rig, refusal):
+    rig.status_when(lambda status: status["leader"] in (1, 2))
+    command = [rig.binary, "schedule", "pin", "6", "2", "3", "--cluster", rig.folder]
+    assert subprocess.run(command, capture_output=True).returncode != 0
+    rig.status_when(lambda status: refusal in status["refusal"])
+    for name in ["controller:0", "switch:7"]:
+        rig.signal(name, signal.SIGCONT)
+    assert rig.status_when(lambda status: status["leader"] == 0)["pins"] == 1
+
+
+def test_a_switch_that_is_put_back_from_a_copy_does_not_speak_for_replicas_that_were_given_up(rig, tmp_path):
+    data = rig.folder / "data" / "switch-6"
+    give_up_a_majority_and_silence_a_switch(rig, lambda: shutil.copytree(data, tmp_path / "copy"))
+    witnesses = [name for name in rig.pids if name not in ["controller:0", *SURVIVORS, "switch:6", "switch:7"]]
+    rig.kill(*witnesses)
+    shutil.rmtree(data)
+    shutil.copytree(tmp_path / "copy", data)
+    start_nodes(rig, "switch:6", *SURVIVORS)
+    expect_refusal_and_then_the_survivor(rig, "has a copy of it")
+
+
+def test_a_restarted_collector_stops_replicas_that_a_rolled_back_switch_accepts(rig, tmp_path):
+    data = rig.folder / "data" / "switch-6"
+    # Links bring back the very files, as a snapshot of the disk would.
+    give_up_a_majority_and_silence_a_switch(rig, lambda: shutil.copytree(data, tmp_path / "old", copy_function=os.link))
+    collectors = [name for name in rig.pids if name.startswith("collector")]
+    rig.kill(*collectors)
+    shutil.rmtree(data)
+    (tmp_path / "old").rename(data)
+    start_nodes(rig, *collectors, "switch:6", *SURVIVORS)
+    expect_refusal_and_then_the_survivor(rig, "has heard the successor")
+
+
+def test_collectors_remember_a_new_log_though_they_have_heard_the_old_one_since(rig, tmp_path):
+    def data(name):
+        return rig.folder / "data" / name.replace(":", "-")
+
+    def await_refusal():
+        rig.status_when(lambda status: "has heard the successor" in status["refusal"])
+
+    replicas, collectors = ["controller:0", *SURVIVORS], ["collector:0", "collector:1"]
+    rig.healthy()
+    rig.heliostat("credential", "issue", "old", "--out", "old.token")
+    rig.kill(*replicas)
+    for name in replicas:
+        data(name).rename(tmp_path / name)
+    start_nodes(rig, *replicas)
+    force(rig, 3, 4)
+    pin(rig, 6, 0, 1)
+    rig.heliostat("credential", "issue", "successor", "--out", "successor.token")
+    kept = data(collectors[0]) / "keyring"
+    wait_until(lambda: b"successor" in kept.read_bytes())
+
+    rig.kill(*replicas, *SWITCHES)
+    for name in [*replicas, *SWITCHES]:
+        shutil.rmtree(data(name))
+    for name in replicas:
+        (tmp_path / name).rename(data(name))
+    start_nodes(rig, *replicas, *SWITCHES)
+    await_refusal()
+    wait_until(lambda: b"successor" not in kept.read_bytes())
+
+    rig.kill(*replicas, *collectors)
+    start_nodes(rig, *collectors, *replicas)
+    await_refusal()
+    rig.heliostat("schedule", "pin", 6, 2, 3, status=1)

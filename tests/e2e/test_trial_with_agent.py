@@ -42,7 +42,11 @@ agent = Agent(sys.argv[1])
 agent.welcome.demand_period_us = 450000
 agent.run(PretendTor([3], 500, 0))
 """
-IDLE_AGENT = "import sys; from tor_agent import Agent, PretendTor; Agent(sys.argv[1]).run(PretendTor([3], 500, 0))"
+BYSTANDER = """
+import sys
+from tor_agent import Agent, PretendTor
+Agent(sys.argv[1]).run(PretendTor([3], 500, 1000 * int(sys.argv[2])))
+"""
 
 
 @pytest.mark.parametrize("how", ["silent", "late"])
@@ -67,12 +71,21 @@ def test_an_agent_that_reports_seldom_holds_up_no_harmless_drain(start_agent, he
     heliostat("drain", "--spine", 6, "--timeout", 20)
 
 
-@pytest.mark.xfail(strict=True, raises=subprocess.CalledProcessError, reason="bug 3176: a dead bystander holds a drain")
-def test_a_dead_bystander_holds_up_no_drain(start_agent, binary, tmp_path):  # noqa: F811
+class HeldByMargin(AssertionError):
+    pass
+
+
+@pytest.mark.parametrize("gbps", [0, pytest.param(1, marks=pytest.mark.xfail(
+    strict=True, raises=HeldByMargin, reason="bug 3176: with real ToRs, the margins beside a dead one hold a drain"))])
+def test_a_dead_bystander_holds_up_no_drain(start_agent, binary, tmp_path, gbps):  # noqa: F811
     _, printed = start_agent(0, "--to", 1)
-    bystander, _ = start_agent(2, program=["-c", IDLE_AGENT])
+    bystander, _ = start_agent(2, gbps, program=["-c", BYSTANDER])
     wait_until(lambda: "to ToR 1" in printed())
     time.sleep(1)
     bystander.kill()
     time.sleep(1.5)
-    subprocess.run([binary, "drain", "--spine", "6", "--timeout", "10"], cwd=tmp_path, check=True)
+    drain = subprocess.run([binary, "drain", "--spine", "6", "--timeout", "15"], cwd=tmp_path, check=False,
+                           capture_output=True, text=True)
+    if drain.returncode != 0 and "might overfill a relay" in drain.stderr:
+        raise HeldByMargin(drain.stderr)
+    assert drain.returncode == 0, drain.stderr

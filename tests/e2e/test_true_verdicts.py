@@ -264,3 +264,27 @@ def test_a_switch_that_restarts_with_an_old_disk_does_not_get_an_empty_one(play)
     old, empty = (play("rehearse", [(0, 0, 1, 10**9, 100_000)], faults=faults.format(disk))
                   for disk in ["old", "empty"])
     assert old["digest"] != empty["digest"]
+
+
+@pytest.mark.parametrize("engine", ["full", "fast"])
+@pytest.mark.parametrize("asked", ['action = "drain"\nspine = 0\nforce = true\n',
+                                   'action = "reserve"\njob = "train"\nttl_ms = 60000\npairs = "p.csv"\n'],
+                         ids=["drain", "reservation"])
+def test_a_fabric_that_turns_a_request_down_fails(play, tmp_path, engine, asked):
+    """Bug 3273."""
+    for name, rotors, spines in ("small", 1, 3), ("large", 2, 4):
+        (tmp_path / name).write_text(
+            f"[static]\nspines = 0\n[rotor]\nspines = {rotors}\n[demand_aware]\nspines = {spines}\n")
+    (tmp_path / "p.csv").write_text("src,dst,gbps\n0,1,400\n")
+    result = play("compare", [(0, 2, 3, 10**8, 500_000)], "--fabric", "small", "large", "--engine", engine,
+                  faults="[[fault]]\nat_ms = 100\n" + asked, status=1)
+    assert [each["passes"] for each in result["candidates"]] == [False, True] and result["best"] == "large"
+
+
+@pytest.mark.parametrize("engine", ["full", "fast"])
+def test_a_drain_that_the_same_file_undoes_passes(play, engine):
+    faults = "".join(f'[[fault]]\nat_ms = {at_ms}\naction = "{action}"\nspine = {spine}\n'
+                     for at_ms, action in [(300, "drain"), (600, "undrain")] for spine in (5, 6, 7))
+    result = play("compare", [(0, 0, 1, 500 * 125 * 2_000_000, 2_000_000)], "--policy", "adaptive", "--engine", engine,
+                  fabric=NARROW, faults=faults)
+    assert "replaced" in [drain["outcome"] for drain in result["candidates"][0]["summary"]["drains"]]

@@ -55,6 +55,21 @@ TEST_F(KeptStores, DamageIsToldFromAbsence) {
   EXPECT_TRUE(read()[KeptPart::kDrains].damaged);
 }
 
+TEST_F(KeptStores, ACopyOfAGenerationIsToldFromTheFileThatWasWritten) {
+  keep(KeptPart::kGeneration, {"old"});
+  std::filesystem::copy(data_, folder_ / "copy");
+  keep(KeptPart::kGeneration, {"new"});
+  std::filesystem::rename(data_, folder_ / "moved");
+  data_ = folder_ / "moved";
+  EXPECT_FALSE(read()[KeptPart::kGeneration].copied);
+  std::filesystem::copy(folder_ / "copy/generation", data_,
+                        std::filesystem::copy_options::overwrite_existing);
+  EXPECT_EQ(read()[KeptPart::kGeneration].bytes, "old");
+  EXPECT_TRUE(read()[KeptPart::kGeneration].copied);
+  keep(KeptPart::kGeneration, {"vouched for"});
+  EXPECT_FALSE(read()[KeptPart::kGeneration].copied);
+}
+
 TEST_F(KeptStores, AnotherClustersRecordIsNothing) {
   keep(KeptPart::kKeyring, {"ours"});
   EXPECT_EQ(read(ClusterId(9))[KeptPart::kKeyring].bytes, "");

@@ -1,5 +1,6 @@
 // A change that nothing will undo leaves room for each pair's recent peak, and outlasts any outage.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "planner/support/rig.h"
 
@@ -186,17 +187,25 @@ TEST(Peaks, ADrainLetsACircuitLightThatIsNeededAsARelay) {
 }
 
 // A flow's peak would not fit even with the circuit, and so says nothing of it.
-TEST(RealTors, ADrainEndsUnderFlows) {
+// Flows send at `peak` once a second, and would only slow down without their circuit.
+bool drain_ends_under_flows(Rate peak) {
   Rig rig(two_rotors(), {{0, 0, 2}});
   rig.planner().enable_trials(false);
-  rig.demand(0, 2, gbps(800));
+  rig.demand(0, 2, peak);
   rig.planner().set_drained(rig.now(), {{{.spine = rig.spine(0)}}});
   for (int report = 1; report < 1500 && rig.has({0, 0, 2}); ++report) {
     rig.run(10ms);
-    rig.demand(0, 2, gbps(report % 100 == 0 ? 800 : 20));
+    rig.demand(0, 2, report % 100 == 0 ? peak : gbps(20));
     if (const Rests rests = rig.planner().rests()) rig.planner().set_trial_news(rig.now(), {rests->number});
   }
-  EXPECT_FALSE(rig.has({0, 0, 2}));
+  return !rig.has({0, 0, 2});
+}
+
+TEST(RealTors, ADrainEndsUnderFlows) { EXPECT_TRUE(drain_ends_under_flows(gbps(800))); }
+
+// Expected to fail: bug 3060.
+TEST(RealTors, ADrainEndsUnderFlowsWhosePeaksFitOnlyWithTheCircuit) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(drain_ends_under_flows(gbps(250))), "drain_ends_under_flows");
 }
 
 TEST(WaitingPins, OneOutlastsAFaultForWhichThePolicyClearsItsPort) {
@@ -210,6 +219,30 @@ TEST(WaitingPins, OneOutlastsAFaultForWhichThePolicyClearsItsPort) {
       rig.run(500ms);
       rig.planner().set_failed(rig.spine(0), port, failed);
     }
+    rig.run(500ms);
+    EXPECT_TRUE(rig.has({0, 0, 2}));
+    rig.demand(0, 2, Rate());
+    rig.run(6s);
+    EXPECT_TRUE(rig.has({0, 0, 5}));
+  }
+}
+
+TEST(WaitingPins, OneOutlastsAnElectionDuringThatFault) {
+  Fabric fabric = two_rotors();
+  fabric.planner.policy = Policy::kAdaptive;
+  for (const SwitchPort port : {SwitchPort{TorId(0), false}, SwitchPort{TorId(2), true}}) {
+    Rig rig(fabric, {{0, 0, 2}});
+    rig.demand(0, 2, gbps(250));
+    rig.pin({{0, 0, 5}});
+    rig.run(500ms);
+    rig.planner().set_failed(rig.spine(0), port, true);
+    rig.run(500ms);
+    rig.fail_over();
+    rig.planner().set_failed(rig.spine(0), port, true);
+    rig.planner().set_pins(kLongAgo, std::array{rig.circuit({0, 0, 5}), rig.circuit({0, 6, 7})});
+    rig.run(8s);
+    EXPECT_TRUE(rig.has({0, 6, 7}));
+    rig.planner().set_failed(rig.spine(0), port, false);
     rig.run(500ms);
     EXPECT_TRUE(rig.has({0, 0, 2}));
     rig.demand(0, 2, Rate());

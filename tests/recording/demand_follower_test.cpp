@@ -83,6 +83,21 @@ class Following : public testing::Test {
                            }};
 };
 
+// Bug 3282. The hosts answer in turn, and no answer follows on from the one before.
+TEST(DemandFollower, BeginsBesideHostsThatKeepLosingTheirCounters) {
+  const Site site(tiny_fabric(), {.tors = 8, .hosts = 2});
+  Time now = kStart;
+  DemandFollower follower(site, now, [](const TraceRow&) { return Result<>(); });
+  Outbox out;
+  for (std::size_t turn = 0; turn < 3; ++turn) {
+    follower.tick(now += 600ms, out);
+    follower.receive(now, node_of(HostId(turn % 2)),
+                     CounterLog{.host = Incarnation(1), .as_of = now, .whole = true}, out);
+  }
+  follower.tick(now, out);
+  EXPECT_TRUE(follower.caught_up());
+}
+
 TEST_F(Following, PutsAStepBackInsideTheReadThatShowedPartOfIt) {
   send(gbps(40), 100ms);
   begin();

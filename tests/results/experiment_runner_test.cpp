@@ -197,20 +197,34 @@ TEST_F(ExperimentRunnerTest, OneHostThatIsCutOffFromTheStaticAndRotorSpinesHasNo
   EXPECT_THAT(broken_promises(summary), ElementsAre(HasSubstr("44 pairs of ToRs")));
 }
 
-// Bug 781. A host loses its gateway. When it has another, two switches do not run for 100 ms.
-TEST_F(ExperimentRunnerTest, AHostThatIsBackWaitsForSlowSwitchesWithNoPromiseBroken) {
-  std::vector<SpineId> all;
-  std::ranges::copy(site.switches(), std::back_inserter(all));
-  const Json summary = perform([&](Duration elapsed) {
-                         std::vector<SpineId>& unusable = host(0).record.host->unusable_spines;
-                         if (elapsed == 10ms) unusable = all;
-                         if (elapsed == 50ms) unusable = {SpineId(0), SpineId(1)};
-                         if (elapsed == 150ms) unusable.clear();
-                         for (const std::uint32_t index : {0, 1})
-                           actors[{Role::kSwitch, index}].answers = elapsed < 50ms || elapsed >= 150ms;
-                       }).value();
-  const auto broken = broken_promises(summary);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(broken, testing::IsEmpty()), "44 pairs of ToRs");
+// Bug 781. A host loses its gateway. It has another from 50 ms on, but two of its links return later.
+class ReturningHost : public ExperimentRunnerTest {
+ protected:
+  auto broken_if(Duration switches_run_at, Duration links_return_at) {
+    std::vector<SpineId> all;
+    std::ranges::copy(site.switches(), std::back_inserter(all));
+    const auto script = [&](Duration elapsed) {
+      std::vector<SpineId>& unusable = host(0).record.host->unusable_spines;
+      if (elapsed == 10ms) unusable = all;
+      if (elapsed == 50ms) unusable = {SpineId(0), SpineId(1)};
+      if (elapsed == links_return_at) unusable.clear();
+      for (const std::uint32_t index : {0, 1})
+        actors[{Role::kSwitch, index}].answers = elapsed < 50ms || elapsed >= switches_run_at;
+    };
+    return broken_promises(perform(script).value());
+  }
+};
+
+TEST_F(ReturningHost, WaitsForSlowSwitchesWithNoPromiseBroken) {
+  EXPECT_THAT(broken_if(150ms, 150ms), testing::IsEmpty());
+}
+
+TEST_F(ReturningHost, HasNoPathIfItIsSlowToTakeBackSoundSwitches) {
+  EXPECT_THAT(broken_if(50ms, 150ms), ElementsAre(HasSubstr("44 pairs of ToRs")));
+}
+
+TEST_F(ReturningHost, HasNoPathIfTheSwitchesStaySilent) {
+  EXPECT_THAT(broken_if(400ms, 400ms), ElementsAre(HasSubstr("44 pairs of ToRs")));
 }
 
 TEST_F(ExperimentRunnerTest, WaitsForBytesThatAreOnlyMakingHops) {

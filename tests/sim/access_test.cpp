@@ -1,4 +1,6 @@
 // The history of requests, credentials, rollbacks and backups, on a whole cluster in virtual time.
+#include <gtest/gtest-spi.h>
+
 #include "sim/operating.h"
 
 namespace heliostat::operating {
@@ -253,6 +255,53 @@ TEST_F(Access, ARestoreUndoesLaterRequestsOnlyWhenToldToAndNeverARevocation) {
   EXPECT_THAT(call(ShowWiring{}).wiring.value().pins, IsEmpty());
   EXPECT_EQ(call(SetPaused{false}, holder(1)).outcome, Outcome::kRefused);
   EXPECT_EQ(history().size(), 5);
+}
+
+// Ana's first token is only in the backup. The new log gives her another.
+class ReissuedName : public Access {
+ protected:
+  ReissuedName() {
+    issue("ana", 1);
+    issue("bo", 3);
+    restore_ = {call(TakeBackup{}).backup, true};
+    restart_replicas(true);
+    issue("ana", 2);
+  }
+  bool works(std::uint8_t key) {
+    return call(ShowAccess{}).access.value().keyring.find(holder(key)) != nullptr;
+  }
+
+  Restore restore_;
+};
+
+TEST_F(ReissuedName, StaysRevokedAfterASecondRestore) {
+  EXPECT_THAT(call(restore_).text, HasSubstr("the backup's tokens of ana are revoked"));
+  EXPECT_TRUE(works(2));
+  must(ChangeCredential{kRevoke, "ana"});
+  must(restore_);
+  EXPECT_FALSE(works(1));
+  EXPECT_FALSE(works(2));
+  EXPECT_TRUE(works(3));
+}
+
+TEST_F(ReissuedName, StaysRevokedThoughTheHistoryHasDroppedThat) {
+  must(ChangeCredential{kRevoke, "ana"});
+  must(ClearHalt{});
+  for (int request = 0; request < 520; ++request) must(SetPaused{request % 2 == 0});
+  issue("cy", 4);
+  restart_replicas();
+  must(restore_);
+  EXPECT_FALSE(works(1));
+  EXPECT_TRUE(works(3));
+}
+
+// Expected to fail (bug 3309): the other processes keep the revoked token, but not its name.
+TEST_F(ReissuedName, StaysRevokedThoughThatLogIsLostToo) {
+  must(ChangeCredential{kRevoke, "ana"});
+  restart_replicas(true);
+  must(restore_);
+  const bool revived = works(1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(revived), "revived");
 }
 
 TEST_F(Access, NeitherARollbackNorARestorePutsACircuitOnADrainedSpine) {

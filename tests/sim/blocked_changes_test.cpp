@@ -49,6 +49,16 @@ TEST_F(BlockedChanges, AScheduleSaysWhichCircuitIsNeededUntilItsTrafficEnds) {
   EXPECT_THAT(lit(4), Contains(circuit(4, 0, 2)));
 }
 
+TEST_F(BlockedChanges, ANewLeaderShowsThemAtOnce) {
+  for (int id = 901; const Body& body : {Body(connect(circuit(4, 0, 2))), Body(kPin)}) {
+    EXPECT_EQ(ask_as(id++, body).outcome, Outcome::kCommitted);
+    simulator_.restart(leader().first);
+    wait(700ms);
+    expect_blocked(kTakes, "from ToR 0 to ToR 5");
+    EXPECT_EQ(outcome_of(ApplySchedule{}), Outcome::kDone);
+  }
+}
+
 TEST_F(BlockedChanges, APinIsBlockedUntilItIsUnpinnedAndThenNeverBuilt) {
   EXPECT_EQ(ask_as(901, kPin).outcome, Outcome::kCommitted);
   expect_blocked(kTakes, "does not fit");

@@ -1,4 +1,5 @@
 // Every replica is put back from a copy, and so uses its terms and indexes a second time.
+#include "control/controller/requests/backup_format.h"
 #include "sim/operating.h"
 
 namespace heliostat::operating {
@@ -111,6 +112,133 @@ TEST_F(Copies, ASwitchThatAnswersLateWithALostEpochCausesAHalt) {
   ASSERT_EQ(outcome_of(ClearHalt{}), Outcome::kDone);
   ASSERT_EQ(outcome_of(SetPins{{circuit(2, 1, 2)}}), Outcome::kDone);
   EXPECT_THAT(lit(2), ElementsAre(circuit(2, 1, 2)));
+}
+
+// The parameter says whether another request follows the schedule.
+class CopiedMidway : public Copies, public testing::WithParamInterface<bool> {};
+
+TEST_P(CopiedMidway, TheNewestBackupRestoresAndItsScheduleStaysDone) {
+  ApplySchedule apply = connect(circuit(2, 0, 1));
+  apply.schedule.steps.push_back(connect(circuit(2, 2, 3)).schedule.steps.front());
+  apply.schedule.steps.back().at = 2s;
+  const OperatorCall call(replicas_, {RequestId(9001), apply}, 10s);
+  const OperatorCall& first = start(call);
+  wait(500ms);
+  const Disks copies = disks();
+  ASSERT_EQ(end(first).outcome, Outcome::kDone);
+  if (GetParam()) {
+    ASSERT_EQ(outcome_of(SetPins{{circuit(3, 4, 5)}}), Outcome::kDone);
+  }
+  const std::string newest = end(begin(TakeBackup{})).backup;
+  reboot(copies);
+  ASSERT_THAT(status_of(0).refusal, HasSubstr("halted"));
+  const OperatorReply restored = end(begin(Restore{newest}));
+  ASSERT_EQ(restored.outcome, Outcome::kDone) << restored.text;
+  ASSERT_EQ(outcome_of(ClearHalt{}), Outcome::kDone);
+  EXPECT_EQ(end(start(call)).outcome, Outcome::kDone);
+  wait(1s);
+  EXPECT_THAT(lit(2), ElementsAre(circuit(2, 0, 1), circuit(2, 2, 3)));
+}
+
+TEST_F(Copies, ABackupThatWasRestoredOverARunningScheduleMayBeReplaced) {
+  ApplySchedule apply = connect(circuit(2, 0, 1));
+  apply.schedule.steps.push_back(connect(circuit(2, 2, 3)).schedule.steps.front());
+  apply.schedule.steps.back().at = 2s;
+  const OperatorCall& running = begin(apply);
+  wait(500ms);
+  const Disks old = {{0, simulator_.disk(replica(0))}, {1, {}}, {2, {}}};
+  ASSERT_EQ(end(running).outcome, Outcome::kDone);
+  const std::string nightly = end(begin(TakeBackup{})).backup;
+  reboot(old);
+  ASSERT_EQ(force_resume(), "");
+  wait(1s);
+  ASSERT_EQ(outcome_of(Restore{nightly}), Outcome::kDone);
+  ASSERT_EQ(outcome_of(ClearHalt{}), Outcome::kDone);
+  const std::string next = end(begin(TakeBackup{})).backup;
+  EXPECT_TRUE(check_replacement(decode_backup(nightly).value(), decode_backup(next).value()));
+}
+
+TEST_F(Copies, ABackupOfAnotherRunOfAScheduleDoesNotFinishThisOne) {
+  ApplySchedule apply = connect(circuit(2, 0, 1));
+  apply.schedule.steps.push_back(connect(circuit(2, 2, 3)).schedule.steps.front());
+  apply.schedule.steps.back().at = 2s;
+  const OperatorCall call(replicas_, {RequestId(9001), apply}, 10s);
+  const Disks copies = disks();
+  ASSERT_EQ(end(start(call)).outcome, Outcome::kDone);
+  ASSERT_EQ(outcome_of(connect(circuit(2, 2, 4))), Outcome::kDone);
+  const std::string other = end(begin(TakeBackup{})).backup;
+  reboot(copies);
+  ASSERT_EQ(outcome_of(ClearHalt{}), Outcome::kDone);
+  const OperatorCall& again = start(call);
+  wait(500ms);
+  ASSERT_EQ(outcome_of(Restore{.backup = other, .undo_later = true}), Outcome::kDone);
+  EXPECT_EQ(end(again).outcome, Outcome::kReplaced);
+}
+
+INSTANTIATE_TEST_SUITE_P(Later, CopiedMidway, testing::Bool());
+
+// The copies are from the middle of a schedule. The parameter counts the requests between its end and the
+// backup.
+class UsedBeforeTheRestore : public Copies, public testing::WithParamInterface<int> {
+ protected:
+  static ApplySchedule two_steps() {
+    ApplySchedule apply = connect(circuit(2, 0, 1));
+    apply.schedule.steps.push_back(connect(circuit(2, 2, 3)).schedule.steps.front());
+    apply.schedule.steps.back().at = 5s;
+    return apply;
+  }
+  void SetUp() override {
+    const OperatorCall& first = start(call_);
+    wait(500ms);
+    const Disks copies = disks();
+    ASSERT_EQ(end(first).outcome, Outcome::kDone);
+    for (int later = 0; later < GetParam(); ++later) ASSERT_EQ(outcome_of(SetPaused{true}), Outcome::kDone);
+    nightly_ = end(begin(TakeBackup{})).backup;
+    reboot(copies);
+    ASSERT_EQ(outcome_of(ClearHalt{}), Outcome::kDone);
+  }
+  bool may_replace_the_backup() {
+    const std::string next = end(begin(TakeBackup{})).backup;
+    return check_replacement(decode_backup(nightly_).value(), decode_backup(next).value()).has_value();
+  }
+  void expect_a_restore_to_finish_the_schedule() {
+    EXPECT_FALSE(may_replace_the_backup());
+    ASSERT_EQ(outcome_of(Restore{.backup = nightly_, .undo_later = true}), Outcome::kDone);
+    EXPECT_THAT(lit(2), ElementsAre(circuit(2, 0, 1), circuit(2, 2, 3)));
+    EXPECT_EQ(end(start(call_)).outcome, Outcome::kDone);
+    EXPECT_TRUE(may_replace_the_backup());
+  }
+
+  const OperatorCall call_{replicas_, {RequestId(9001), two_steps()}, 10s};
+  std::string nightly_;
+};
+INSTANTIATE_TEST_SUITE_P(LaterRequests, UsedBeforeTheRestore,
+                         testing::Values(0, 3, RequestHistory::kMostRecords + 1));
+
+TEST_P(UsedBeforeTheRestore, TheScheduleStillRuns) { expect_a_restore_to_finish_the_schedule(); }
+
+TEST_P(UsedBeforeTheRestore, TheScheduleWasCancelled) {
+  ASSERT_EQ(outcome_of(ApplySchedule{}), Outcome::kDone);
+  expect_a_restore_to_finish_the_schedule();
+}
+
+TEST_F(Copies, ABackupOfAnotherRunOfAScheduleDoesNotFinishThisOneLaterAndMayBeReplaced) {
+  ApplySchedule apply = connect(circuit(2, 0, 1));
+  apply.schedule.steps.front().at = 2s;
+  const OperatorCall call(replicas_, {RequestId(9001), apply}, 10s);
+  const Disks copies = disks();
+  ASSERT_EQ(end(start(call)).outcome, Outcome::kDone);
+  const std::string other = end(begin(TakeBackup{})).backup;
+  reboot(copies);
+  ASSERT_EQ(outcome_of(ClearHalt{}), Outcome::kDone);
+  start(call);
+  wait(500ms);
+  for (int time = 0; time < 2; ++time) {
+    ASSERT_EQ(outcome_of(Restore{.backup = other, .undo_later = true}), Outcome::kDone);
+    EXPECT_EQ(end(start(call)).outcome, Outcome::kReplaced);
+    const std::string next = end(begin(TakeBackup{})).backup;
+    EXPECT_TRUE(check_replacement(decode_backup(other).value(), decode_backup(next).value()));
+  }
 }
 
 TEST_F(Copies, AnAbandonedDiskDoesNotCallALostRequestCommitted) {

@@ -179,6 +179,31 @@ TEST_F(DryRunsWithoutRotors, AnIdleCircuitThatLeadsNowhereSavesNothing) {
   EXPECT_NEAR(static_cast<double>(result.dropping.value), static_cast<double>(gbps(100).value), 1000);
 }
 
+Fabric fabric_of_three_rotors() {
+  Fabric fabric = two_of_each_kind();
+  fabric.statics.spines = 0;
+  fabric.rotors.spines = 3;
+  fabric.demand_aware.spines = 5;
+  return fabric;
+}
+
+class DryRunsOnFullRotors : public DryRuns {
+ protected:
+  DryRunsOnFullRotors() : DryRuns(fabric_of_three_rotors()) {}
+};
+
+// The port serves ToR 4 and not ToR 6, which shares its host.
+TEST_F(DryRunsOnFullRotors, ARotorPortsDrainThatItFindsHarmlessIsSo) {
+  send({{14, 8, gbps(5)}, {6, -1, gbps(258)}});
+  wait(2s);
+  const OperatorRequest request{RequestId(901), SetDrained{{.spine = SpineId(1), .tor = TorId(10)}, true}};
+  const DryRun foreseen = foresee(request).value();
+  EXPECT_EQ(foreseen.end, DryRun::End::kDone);
+  EXPECT_EQ(foreseen.dropping, Rate());
+  EXPECT_EQ(end(start(OperatorCall(replicas_, request, 5s))).outcome, Outcome::kDone);
+  expect_no_loss_once_noticed();
+}
+
 Fabric equipment_of_case(int seed) {
   Fabric fabric = two_of_each_kind();
   fabric.demand_aware.spines = 3;
@@ -284,6 +309,23 @@ TEST(OverloadedDryRuns, TheyLetNoLinkGoThatTheLeaderKeeps) {
     return OverloadedCase(seed).lets_go_a_kept_link();
   });
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(any_differs), "any_differs");
+}
+
+class FullRelays : public RandomCase {
+ protected:
+  FullRelays() : RandomCase(365) {}
+};
+
+// Expected to fail (bug 3047). A new planner has yet to find which relays are full.
+TEST_F(FullRelays, ANewLeaderKeepsTheRelayingLinkThatTheOldOneKept) {
+  ASSERT_EQ(outcome_of(SetPaused{true}), Outcome::kDone);
+  ASSERT_EQ(outcome_of(ApplySchedule{{.steps = {{.stage = {{{SpineId(6), TorId(2), kNoTor}}}}}}}),
+            Outcome::kCommitted);
+  ASSERT_THAT(committed(), testing::Contains(circuit(6, 2, 14)));
+  simulator_.restart(leader().first);
+  wait(2s);
+  const bool is_kept = std::ranges::count(committed(), circuit(6, 2, 14)) > 0;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_kept), "is_kept");
 }
 
 class RandomDryRuns : public RandomCase, public testing::WithParamInterface<int> {

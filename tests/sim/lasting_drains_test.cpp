@@ -248,5 +248,29 @@ TEST_F(ManyDrains, OneThatWaitsHoldsUpNoneOfEightyOthers) {
     EXPECT_EQ(outcome_of(SetDrained{{SpineId(id), TorId(0)}, true, TorId(15)}), Outcome::kDone) << id;
 }
 
+TEST_F(LastingDrains, AHostThatMissedTheLossOfTheLogTakesNoOtherDrainForItsOwn) {
+  const auto drain_rotor = [&](int id) -> const OperatorCall& {
+    return start(OperatorCall(replicas_, {RequestId(9001), SetDrained{{.spine = SpineId(id)}, true}}, 20s));
+  };
+  ASSERT_EQ(end(drain_rotor(2)).outcome, Outcome::kDone);
+  simulator_.kill(host(1));
+  for (const NodeId id : replicas_) simulator_.cut_power(id);
+  for (const NodeId id : replicas_) simulator_.replace_disk(id, {});
+  for (const NodeId id : replicas_) simulator_.restart(id);
+  wait(1s);
+  ASSERT_EQ(force_resume(), "");
+  wait(2s);
+  outcome_of(ClearHalt{});
+  const OperatorCall& other = drain_rotor(3);
+  wait(8s);
+  simulator_.restart(host(1));
+  ASSERT_EQ(end(other).outcome, Outcome::kDone);
+  simulator_.kill(spine(3));
+  send({{4, -1, gbps(40)}});
+  const Fate fate = during(1s);
+  EXPECT_GT(fate.by_rotor, Bytes());
+  EXPECT_EQ(fate.dropped, Bytes());
+}
+
 }  // namespace
 }  // namespace heliostat::operating

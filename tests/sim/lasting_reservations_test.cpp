@@ -76,6 +76,7 @@ class OtherEquipment : public Reserving {
   void restart_with(const std::function<void(Fabric&)>& edit) {
     Fabric fabric = site_.fabric;
     edit(fabric);
+    const std::unique_ptr<Site> in_use = std::move(other_);
     other_ = std::make_unique<Site>(fabric, site_.layout);
     for (const NodeId id : all_but_collectors()) {
       impostors_[id] = [=, this](const Boot& boot) { return make_node(*other_, id, boot); };
@@ -143,6 +144,15 @@ TEST_F(OtherEquipment, ARollbackLeavesOutAndNamesWhatNoLongerFits) {
   restart_with([](Fabric& fabric) { fabric.demand_aware.duplex = true; });
   EXPECT_THAT(end(begin(RollBack{})).text, HasSubstr("from ToR 2 to ToR 3: circuits are duplex"));
   EXPECT_THAT(all_lit(), ElementsAre(circuit(4, 0, 1), circuit(4, 1, 0)));
+}
+
+TEST_F(OtherEquipment, NoCircuitThatAJobNoLongerNeedsStandsInForOneThatItDoes) {
+  ASSERT_EQ(outcome_of(job("a", {{0, 1, 100}})), Outcome::kDone);
+  restart_with([](Fabric& fabric) { fabric.demand_aware.duplex = true; });
+  ASSERT_THAT(view_of("a").placed, ElementsAre(circuit(4, 0, 1), circuit(4, 1, 0)));
+  restart_with([](Fabric& fabric) { fabric.link = gbps(50); });
+  EXPECT_THAT(view_of("a").placed, ElementsAre(circuit(4, 0, 1), circuit(5, 0, 1)));
+  EXPECT_EQ(view_of("a").dark, 0);
 }
 
 TEST_F(OtherEquipment, SlowerLinksGiveAJobMoreCircuitsOrCountThemAsDark) {

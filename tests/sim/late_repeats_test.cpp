@@ -54,6 +54,228 @@ TEST_F(LateRepeats, AScheduleThatWasHeldAfterItsClientLeftIsDone) {
   EXPECT_EQ(end(begin_as(1001, connect(circuit(2, 0, 1), true))).outcome, Outcome::kDone);
 }
 
+// The leader hears the same whether or not the switch had the first circuit for a while.
+TEST_F(LateRepeats, AScheduleThatWasUndoneWhileItsSwitchWasUnheardIsReplacedAndSaysNoMore) {
+  for (const bool held : {false, true}) {
+    const int id = held ? 1001 : 1002;
+    const Circuit own = circuit(2, held ? 0 : 4, 1);
+    const Circuit later = circuit(2, held ? 0 : 4, held ? 2 : 6);
+    for (const NodeId each : replicas_)
+      conditions_.cut.insert(held ? std::pair(spine(2), each) : std::pair(each, spine(2)));
+    begin_and_hang_up(id, connect(own, true));
+    wait(100ms);
+    ASSERT_EQ(std::ranges::count(lit(2), own), held ? 1 : 0);
+    begin_and_hang_up(id + 10, connect(later, true));
+    wait(100ms);
+    conditions_.cut.clear();
+    wait(1s);
+    const OperatorReply repeat = end(begin_as(id, connect(own, true)));
+    EXPECT_EQ(repeat.outcome, Outcome::kReplaced);
+    EXPECT_EQ(repeat.text, "a later request undid it before the switches were seen to hold it");
+    EXPECT_THAT(lit(2), testing::AllOf(testing::Contains(later), testing::Not(testing::Contains(own))));
+  }
+}
+
+TEST_F(LateRepeats, ALeaderThatCaughtUpFromASnapshotNamesNoEarlierRequestAsTheLast) {
+  const auto status_at = [&](NodeId id) {
+    return ask<OperatorReply>(id, OperatorRequest{.body = ShowStatus{}});
+  };
+  ASSERT_EQ(outcome_of(SetPaused{true}), Outcome::kDone);
+  const LogPosition earlier = status_at(replica(0)).committed.position;
+  simulator_.pause(replica(2));
+  conditions_.side = {replica(2)};
+  for (int turn = 0; turn < 1500; ++turn) ASSERT_EQ(outcome_of(SetPaused{true}), Outcome::kDone);
+  // Entries that are no requests follow, until a snapshot holds the last one.
+  for (int turn = 0; turn < 4000; ++turn)
+    ask<OperatorReply>(replica(0), OperatorRequest{.body = ShowStatus{.tries_disks = true}});
+  conditions_.side.clear();
+  simulator_.resume(replica(2));
+  wait(2s);
+  for (int election = 0; election < 20 && !status_at(replica(2)).status->leading; ++election) {
+    for (const int id : {0, 1}) simulator_.restart(replica(id));
+    wait(1s);
+  }
+  ASSERT_TRUE(status_at(replica(2)).status->leading);
+  EXPECT_NE(status_at(replica(2)).committed.position, earlier);
+}
+
+TEST_F(LateRepeats, RequestsThatWaitedDuringABackupAreDoneInANewLogOnlyOnceTheyAreLit) {
+  const Body dark = connect(circuit(2, 0, 1));
+  const Body pin = SetPins{.pin = {circuit(2, 4, 5)}};
+  simulator_.kill(spine(2));
+  ASSERT_EQ(end(begin_as(1001, pin)).outcome, Outcome::kCommitted);
+  ASSERT_EQ(end(begin_as(1002, dark)).outcome, Outcome::kCommitted);
+  const std::string backup = end(begin(TakeBackup{})).backup;
+  for (const NodeId id : replicas_) simulator_.cut_power(id);
+  for (const NodeId id : replicas_) simulator_.replace_disk(id, {});
+  restart_replicas();
+  ASSERT_EQ(force_resume(), "");
+  wait(2s);
+  ASSERT_EQ(outcome_of(Restore{backup}), Outcome::kDone);
+  ASSERT_EQ(outcome_of(ClearHalt{}), Outcome::kDone);
+  EXPECT_NE(end(begin_as(1002, dark)).outcome, Outcome::kDone);
+  ASSERT_EQ(outcome_of(ApplySchedule{}), Outcome::kDone);
+  EXPECT_EQ(end(begin_as(1001, pin)).outcome, Outcome::kCommitted);
+  simulator_.restart(spine(2));
+  EXPECT_EQ(end(begin_as(1001, pin)).outcome, Outcome::kDone);
+  EXPECT_THAT(lit(2), testing::Contains(circuit(2, 4, 5)));
+}
+
+TEST_F(LateRepeats, AScheduleThatWaitedDuringABackupWaitsForItsRestoreAndThenStaysDone) {
+  const Body schedule = connect(circuit(2, 0, 1));
+  simulator_.kill(spine(2));
+  ASSERT_EQ(end(begin_as(1001, schedule)).outcome, Outcome::kCommitted);
+  const std::string backup = end(begin(TakeBackup{})).backup;
+  simulator_.restart(spine(2));
+  ASSERT_EQ(end(begin_as(1001, schedule)).outcome, Outcome::kDone);
+  for (const NodeId id : replicas_) simulator_.cut_power(id);
+  for (const NodeId id : replicas_) simulator_.replace_disk(id, {});
+  restart_replicas();
+  ASSERT_EQ(force_resume(), "");
+  wait(2s);
+  ASSERT_EQ(outcome_of(Restore{backup}), Outcome::kDone);
+  EXPECT_EQ(end(begin_as(1001, schedule)).outcome, Outcome::kCommitted);
+  ASSERT_EQ(outcome_of(ClearHalt{}), Outcome::kDone);
+  wait(1s);
+  ASSERT_EQ(outcome_of(connect(circuit(2, 0, 2))), Outcome::kDone);
+  EXPECT_EQ(end(begin_as(1001, schedule)).outcome, Outcome::kDone);
+}
+
+class RestoredRepeats : public LateRepeats {
+ protected:
+  std::string backup() { return end(begin(TakeBackup{})).backup; }
+  void lose_every_log() {
+    for (const NodeId id : replicas_) simulator_.cut_power(id);
+    for (const NodeId id : replicas_) simulator_.replace_disk(id, {});
+    restart_replicas();
+    ASSERT_EQ(force_resume(), "");
+    wait(2s);
+  }
+  void restore_in_a_new_log(const std::string& saved) {
+    lose_every_log();
+    ASSERT_EQ(outcome_of(Restore{saved}), Outcome::kDone);
+    ASSERT_EQ(outcome_of(ClearHalt{}), Outcome::kDone);
+    wait(1s);
+  }
+};
+
+TEST_F(RestoredRepeats, APinThatCommittedAndNeverLitIsNotDone) {
+  const Body pin = SetPins{.pin = {circuit(2, 0, 1)}};
+  ASSERT_EQ(outcome_of(SetPaused{true}), Outcome::kDone);
+  simulator_.kill(spine(2));
+  ASSERT_EQ(end(begin_as(1001, pin)).outcome, Outcome::kCommitted);
+  const std::string saved = backup();
+  simulator_.restart(spine(2));
+  ASSERT_EQ(outcome_of(SetPins{.unpin = {circuit(2, 0, 1)}}), Outcome::kDone);
+  ASSERT_EQ(outcome_of(connect(circuit(2, 0, 2))), Outcome::kDone);
+  lose_every_log();
+  ASSERT_EQ(outcome_of(Restore{saved}), Outcome::kDone);
+  simulator_.pause(spine(2));
+  ASSERT_EQ(outcome_of(ClearHalt{}), Outcome::kDone);
+  wait(100ms);
+  ASSERT_EQ(outcome_of(SetPins{.unpin = {circuit(2, 0, 1)}}), Outcome::kDone);
+  EXPECT_EQ(end(begin_as(1001, pin)).outcome, Outcome::kReplaced);
+}
+
+TEST_F(RestoredRepeats, TheRestoreOfAnotherBackupDoesNotFinishARequest) {
+  const Body schedule = connect(circuit(2, 0, 1));
+  ASSERT_EQ(outcome_of(connect(circuit(3, 4, 5))), Outcome::kDone);
+  const std::string early = backup();
+  simulator_.kill(spine(2));
+  ASSERT_EQ(end(begin_as(1001, schedule)).outcome, Outcome::kCommitted);
+  restore_in_a_new_log(backup());
+  begin(Restore{.backup = early, .undo_later = true});
+  wait(1s);
+  simulator_.restart(spine(2));
+  wait(2s);
+  ASSERT_THAT(lit(2), testing::IsEmpty());
+  EXPECT_EQ(end(begin_as(1001, schedule)).outcome, Outcome::kReplaced);
+}
+
+TEST_F(RestoredRepeats, EachRequestEndsByItsOwnCircuitsUnderAnyLeader) {
+  const Body comes_back = connect(circuit(2, 0, 1), true);
+  const Body stays_dark = SetPins{.pin = {circuit(3, 0, 1)}};
+  for (const int id : {2, 3}) simulator_.kill(spine(id));
+  ASSERT_EQ(end(begin_as(1001, comes_back)).outcome, Outcome::kCommitted);
+  ASSERT_EQ(end(begin_as(1002, stays_dark)).outcome, Outcome::kCommitted);
+  const std::string saved = backup();
+  simulator_.restart(spine(2));
+  ASSERT_EQ(end(begin_as(1001, comes_back)).outcome, Outcome::kDone);
+  lose_every_log();
+  ASSERT_EQ(outcome_of(Restore{saved}), Outcome::kDone);
+  restart_replicas();
+  ASSERT_EQ(outcome_of(ClearHalt{}), Outcome::kDone);
+  wait(1s);
+  ASSERT_EQ(outcome_of(connect(circuit(2, 0, 2))), Outcome::kDone);
+  EXPECT_EQ(end(begin_as(1001, comes_back)).outcome, Outcome::kDone);
+  EXPECT_EQ(end(begin_as(1002, stays_dark)).outcome, Outcome::kCommitted);
+}
+
+TEST_F(RestoredRepeats, ARollbackThatWaitedDuringABackupIsDoneOnceItsCircuitsAreLit) {
+  for (const int dst : {1, 2}) ASSERT_EQ(outcome_of(connect(circuit(2, 0, dst))), Outcome::kDone);
+  simulator_.kill(spine(2));
+  ASSERT_EQ(end(begin_as(1001, RollBack{})).outcome, Outcome::kCommitted);
+  restore_in_a_new_log(backup());
+  EXPECT_EQ(end(begin_as(1001, RollBack{})).outcome, Outcome::kCommitted);
+  simulator_.restart(spine(2));
+  wait(2s);
+  ASSERT_EQ(outcome_of(connect(circuit(2, 0, 3))), Outcome::kDone);
+  EXPECT_EQ(end(begin_as(1001, RollBack{})).outcome, Outcome::kDone);
+}
+
+TEST_F(RestoredRepeats, ARollbackIsNotDoneIfAnotherRestoreKeepsWhatItWouldRemove) {
+  ASSERT_EQ(outcome_of(connect(circuit(3, 4, 5))), Outcome::kDone);
+  ASSERT_EQ(outcome_of(connect(circuit(2, 0, 1))), Outcome::kDone);
+  const std::string early = backup();
+  simulator_.kill(spine(3));
+  ASSERT_EQ(end(begin_as(1001, RollBack{})).outcome, Outcome::kCommitted);
+  const std::string late = backup();
+  lose_every_log();
+  ASSERT_EQ(outcome_of(Restore{late}), Outcome::kDone);
+  ASSERT_EQ(outcome_of(Restore{.backup = early, .undo_later = true}), Outcome::kDone);
+  ASSERT_EQ(outcome_of(ClearHalt{}), Outcome::kDone);
+  simulator_.restart(spine(3));
+  wait(2s);
+  ASSERT_THAT(lit(2), testing::ElementsAre(circuit(2, 0, 1)));
+  EXPECT_EQ(end(begin_as(1001, RollBack{})).outcome, Outcome::kReplaced);
+}
+
+TEST_F(RestoredRepeats, ARollbackIsDoneThoughAJobHoldsOneOfItsEmptyPorts) {
+  for (const int dst : {1, 2}) ASSERT_EQ(outcome_of(connect(circuit(2, 0, dst))), Outcome::kDone);
+  ASSERT_EQ(outcome_of(Reserve{"job", {{TorId(6), TorId(7), gbps(200)}}, 0, 1h}), Outcome::kDone);
+  simulator_.kill(spine(2));
+  ASSERT_EQ(end(begin_as(1001, RollBack{})).outcome, Outcome::kCommitted);
+  restore_in_a_new_log(backup());
+  simulator_.restart(spine(2));
+  wait(2s);
+  EXPECT_EQ(end(begin_as(1001, RollBack{})).outcome, Outcome::kDone);
+}
+
+TEST_F(RestoredRepeats, ARollbackEndsThoughItsClientLeavesAfterTheRestore) {
+  for (const int dst : {1, 2}) ASSERT_EQ(outcome_of(connect(circuit(2, 0, dst))), Outcome::kDone);
+  simulator_.pause(spine(2));
+  begin_as(1001, RollBack{});
+  const NodeId client{Role::kClient, clients_};
+  wait(20ms);
+  begin(Restore{backup()});
+  wait(20ms);
+  simulator_.kill(client);
+  simulator_.resume(spine(2));
+  wait(2s);
+  EXPECT_EQ(end(begin_as(1001, RollBack{})).outcome, Outcome::kDone);
+}
+
+TEST_F(RestoredRepeats, ARestoreThatWasDoneDuringTheHaltStaysDone) {
+  ASSERT_EQ(outcome_of(connect(circuit(2, 0, 1))), Outcome::kDone);
+  const Body restore = Restore{backup()};
+  lose_every_log();
+  ASSERT_EQ(end(begin_as(1001, restore)).outcome, Outcome::kDone);
+  ASSERT_EQ(outcome_of(ClearHalt{}), Outcome::kDone);
+  wait(1s);
+  ASSERT_EQ(outcome_of(connect(circuit(3, 2, 3))), Outcome::kDone);
+  EXPECT_EQ(end(begin_as(1001, restore)).outcome, Outcome::kDone);
+}
+
 TEST_F(LateRepeats, APinThatWasHeldAfterItsClientLeftIsDone) {
   simulator_.pause(spine(2));
   begin_and_hang_up(1001, SetPins{.pin = {circuit(2, 0, 1)}});

@@ -1,6 +1,4 @@
 // A job's circuits move wherever there is room, and only a fault or --force lets that cost others traffic.
-#include <gtest/gtest-spi.h>
-
 #include "control/dry_run/dry_run.h"
 #include "sim/reserving.h"
 
@@ -326,10 +324,46 @@ TEST_F(SwapOfADrainedCircuit, ThatOneGoesLastSoTrafficThatHoldsUpAnotherIsNotFor
   EXPECT_THAT(all_lit(), testing::IsSupersetOf({circuit(4, 0, 2), circuit(5, 0, 1)}));
 }
 
-// Expected to fail (bug 3155): the drained circuit has gone, so the job cannot go back.
 TEST_F(SwapOfADrainedCircuit, TrafficThatHoldsUpTheLastMoveIsNotForcedOff) {
-  const bool stays = outlasts_the_drain(circuit(4, 7, 2));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(stays), "stays");
+  EXPECT_TRUE(outlasts_the_drain(circuit(4, 7, 2)));
+  EXPECT_EQ(view_of("a").dark, 0);
+  EXPECT_EQ(forced(SetDrained{{.spine = SpineId(4), .tor = TorId(1)}, true}), Outcome::kDone);
+  wait(100ms);
+  EXPECT_THAT(all_lit(), testing::IsSupersetOf({circuit(4, 0, 2), circuit(5, 0, 1)}));
+}
+
+TEST_F(SwapOfADrainedCircuit, TheJobsOwnTrafficDoesNotHoldItUp) {
+  send({{0, 1, gbps(100)}, {0, 2, gbps(100)}});
+  wait(500ms);
+  EXPECT_EQ(outcome_of(SetDrained{{.spine = SpineId(4), .tor = TorId(1)}, true}), Outcome::kDone);
+  wait(100ms);
+  EXPECT_EQ(view_of("a").dark, 0);
+}
+
+// The job has a drained circuit in each direction, so its swap has two last moves. Traffic holds up one.
+class SwapOfTwoDrainedCircuits : public Reserving, public testing::WithParamInterface<Circuit> {
+ protected:
+  SwapOfTwoDrainedCircuits() : Reserving(without_relays()) {}
+};
+INSTANTIATE_TEST_SUITE_P(Either, SwapOfTwoDrainedCircuits,
+                         testing::Values(circuit(4, 7, 2), circuit(4, 5, 8)));
+
+TEST_P(SwapOfTwoDrainedCircuits, NeitherGoesWithoutTheOther) {
+  const SetDrained drain{{.spine = SpineId(4), .tor = TorId(1)}, true};
+  ASSERT_EQ(outcome_of(job("a", {{0, 1, 100}, {1, 3, 100}})), Outcome::kDone);
+  ASSERT_EQ(outcome_of(job("a", {{0, 1, 100}, {0, 2, 100}, {1, 3, 100}, {5, 3, 100}})), Outcome::kDone);
+  send({{GetParam().src.value, GetParam().dst.value, gbps(200)}}, 7s);
+  wait(500ms);
+  const std::vector<Circuit> before = all_lit();
+  ASSERT_THAT(before, testing::IsSupersetOf({circuit(4, 0, 1), circuit(4, 1, 3), GetParam()}));
+  begin(drain);
+  wait(500ms);
+  simulator_.restart(leader().first);
+  for (int look = 0; look < 40; ++look, wait(100ms))
+    ASSERT_THAT(all_lit(), testing::IsSupersetOf({circuit(4, 0, 1), circuit(4, 1, 3), GetParam()}));
+  EXPECT_EQ(view_of("a").dark, 0);
+  wait(20s);
+  EXPECT_EQ(outcome_of(drain), Outcome::kDone);
   EXPECT_EQ(view_of("a").dark, 0);
 }
 
@@ -407,6 +441,21 @@ TEST_F(MovingJobs, AJobThatCannotMoveDelaysNoOther) {
   simulator_.kill(spine(4));
   wait(400ms);
   EXPECT_THAT(lit(5), Contains(circuit(5, 0, 1)));
+}
+
+// Bug 3220. The stalls end at different times in the second between two searches.
+TEST_F(MovingJobs, AJobThatFoundNoSwitchMovesAsSoonAsOneAnswers) {
+  ASSERT_EQ(outcome_of(job("a", {{0, 1, 100}})), Outcome::kDone);
+  for (const int id : {5, 6, 7}) simulator_.pause(spine(id));
+  Duration stall = 600ms;
+  for (const int next : {5, 6, 7}) {
+    simulator_.kill(spine(next - 1));
+    wait(std::exchange(stall, stall + 300ms));
+    simulator_.resume(spine(next));
+    wait(site_.fabric.control.quiet_after);
+    EXPECT_THAT(lit(next), Contains(circuit(next, 0, 1)));
+    wait(1s);
+  }
 }
 
 TEST_F(MovingJobs, ItMovesRoundThePortsOfABookedSchedule) {

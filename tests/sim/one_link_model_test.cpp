@@ -42,12 +42,20 @@ TEST_F(RelayedPair, GoesOnIfTheRelayLosesItsLinkToTheFirstSpine) {
   expect_relaying();
 }
 
-// Bug 3042: no always-on switch reaches every host, so the relay reports to a model of its own.
-TEST_F(RelayedPair, IsExpectedToFailIfEveryAlwaysOnSpineHasLostSomeHost) {
+TEST_F(RelayedPair, GoesOnIfEveryAlwaysOnSpineHasLostSomeHost) {
   send({{10, 11, gbps(1)}});
   wait(200ms);
   cut(spine(0), host(2));
   for (const int id : {1, 2, 3}) cut(spine(id), host(3));
+  expect_relaying();
+}
+
+// Bug 3042: no switch reaches every host, so the relay reports to a model of its own.
+TEST_F(RelayedPair, IsExpectedToFailIfEverySpineHasLostSomeHost) {
+  send({{10, 11, gbps(1)}});
+  wait(200ms);
+  cut(spine(0), host(2));
+  for (int id = 1; std::cmp_less(id, site_.fabric.switch_count()); ++id) cut(spine(id), host(3));
   EXPECT_NONFATAL_FAILURE(expect_relaying(), "too little is relayed");
 }
 

@@ -1,4 +1,7 @@
 // Random jobs that fill their ports, and drains that make them rearrange themselves.
+#include <gtest/gtest-spi.h>
+
+#include "control/controller/requests/fibre_count.h"
 #include "sim/reserving.h"
 #include "support/lit_order.h"
 
@@ -72,6 +75,57 @@ TEST_P(RearrangedJobs, ADrainEndsAndDarkensNoneThatCanMoveInTheLight) {
     ASSERT_EQ(outcome_of(SetDrained{{.spine = each}, false}), Outcome::kDone);
     wait(100ms);
   }
+}
+
+// Each job is a random wiring that leaves no room for another circuit, so it is known to fit.
+class FullJobs : public Reserving {
+ protected:
+  FullJobs(std::size_t tors, std::size_t ports) : Reserving(cabled(tors, ports)) {}
+
+  static Fabric cabled(std::size_t tors, std::size_t ports) {
+    Fabric fabric = without_relays(4);
+    fabric.tors = tors;
+    fabric.demand_aware.ports = ports;
+    return fabric;
+  }
+
+  bool is_granted(std::uint64_t seed) {
+    const std::size_t tors = site_.fabric.tors;
+    Random random(seed);
+    FibreCount taken(site_);
+    std::map<std::pair<TorId, TorId>, Rate> rates;
+    for (const SpineId id : site_.fabric.spines(SpineKind::kDemandAware)) {
+      for (std::size_t tries = 0; tries < 8 * tors * tors; ++tries) {
+        const Circuit each{id, TorId(random.below(tors)), TorId(random.below(tors))};
+        if (each.src == each.dst || !taken.has_room_for(each)) continue;
+        taken.apply({id, each.src, each.dst});
+        rates[{each.src, each.dst}] += gbps(100);
+      }
+    }
+    Reserve request = job("a", {});
+    for (const auto& [pair, rate] : rates) request.pairs.push_back({pair.first, pair.second, rate});
+    return outcome_of(request) == Outcome::kDone;
+  }
+};
+
+class FullJobsOf16Tors : public FullJobs {
+ protected:
+  FullJobsOf16Tors() : FullJobs(16, 6) {}
+};
+
+TEST_F(FullJobsOf16Tors, AreAllPlaced) {
+  for (std::uint64_t seed = 0; seed < 40; ++seed) EXPECT_TRUE(is_granted(seed)) << seed;
+}
+
+class FullJobsOf32Tors : public FullJobs {
+ protected:
+  FullJobsOf32Tors() : FullJobs(32, 8) {}
+};
+
+// Expected to fail (bug 3151): the search gives up. It may place any one of them by chance.
+TEST_F(FullJobsOf32Tors, AreAllPlaced) {
+  const bool all_placed = is_granted(0) && is_granted(1) && is_granted(2);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(all_placed), "all_placed");
 }
 
 }  // namespace

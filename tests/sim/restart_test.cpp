@@ -169,6 +169,26 @@ TEST_F(RestartingNearTheLimit, NoSwitchIsSpareIfARelayWouldOverflow) {
   }
 }
 
+Fabric with_no_static_spines() {
+  Fabric fabric = three_of_each_kind();
+  fabric.statics.spines = 0;
+  fabric.demand_aware.spines = 4;
+  return fabric;
+}
+
+class RestartingWithoutStatics : public Restarting {
+ protected:
+  RestartingWithoutStatics() : Restarting(with_no_static_spines()) {}
+};
+
+TEST_F(RestartingWithoutStatics, ARotorIsNotSpareOnTheWordOfFillers) {
+  send({{0, -1, gbps(260)}});
+  wait(1s);
+  const Drops before_restart = dropped();
+  if (ask_to_spare(0).is_spare()) restart(spine(0));
+  EXPECT_EQ(dropped(), before_restart);
+}
+
 Fabric with_twelve_steered() {
   Fabric fabric = three_of_each_kind();
   fabric.demand_aware.spines = 12;

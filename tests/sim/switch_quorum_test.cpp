@@ -37,6 +37,18 @@ class SwitchRounds : public Operating {
     ASSERT_EQ(pin_at({replica(2)}, circuit(2, 0, 1)).outcome, Outcome::kDone);
     ASSERT_TRUE(status_of(0).leading);
   }
+  void have_miss_many_resumes(NodeId absent) {
+    force_out_a_working_majority();
+    for (const NodeId id : {replica(0), replica(1), absent}) simulator_.kill(id);
+    for (std::size_t missed = 0; missed <= Resume::kMostHeardOf; ++missed) {
+      simulator_.cut_power(replica(2));
+      simulator_.restart(replica(2));
+      wait(1s);
+      ASSERT_EQ(force(2, {}), Outcome::kDone);
+    }
+    simulator_.restart(absent);
+    wait(1s);
+  }
 };
 
 TEST_F(SwitchRounds, AWriteNeedsHalfOfTheSwitchesAndStatusSaysSo) {
@@ -140,19 +152,8 @@ TEST_F(SwitchRounds, ASingleSwitchThatAnAbandonedResumeTookCanBeForcedBack) {
 }
 
 TEST_F(SwitchRounds, ASwitchServesAfterItHasMissedMoreResumesThanOneCanList) {
-  force_out_a_working_majority();
-  for (const NodeId id : {replica(0), replica(1), spine(4)}) simulator_.kill(id);
-  for (std::size_t missed = 0; missed <= Resume::kMostHeardOf; ++missed) {
-    simulator_.cut_power(replica(2));
-    simulator_.restart(replica(2));
-    wait(1s);
-    ASSERT_EQ(force(2, {}), Outcome::kDone);
-  }
-  simulator_.restart(spine(4));
-  wait(1s);
-  const Outcome outcome = pin_at({replica(2)}, circuit(4, 0, 1)).outcome;
-  // Bug 3146: it takes the last resume for a rival.
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, Outcome::kDone), "outcome");
+  ASSERT_NO_FATAL_FAILURE(have_miss_many_resumes(spine(4)));
+  EXPECT_EQ(pin_at({replica(2)}, circuit(4, 0, 1)).outcome, Outcome::kDone);
 }
 
 // Replica 2 was forced while it was alone, and then given up. It is back, with the higher token.
@@ -323,42 +324,131 @@ class TwoSwitches : public SwitchRounds {
  protected:
   TwoSwitches() : SwitchRounds(2) {}
 
+  // After this, only a switch can tell replicas 0 and 1 of the resume.
+  void have_the_others_forget() {
+    for (std::uint32_t index = 0; index < site_.layout.collectors; ++index)
+      simulator_.restart({Role::kCollector, index});
+    for (const int id : {0, 1}) simulator_.restart(replica(id));
+  }
   void restart_with(int id, DiskImage disk) {
     simulator_.replace_disk(spine(id), std::move(disk));
     simulator_.restart(spine(id));
   }
 };
 
-TEST_F(TwoSwitches, OneThatHasLostItsFolderDoesNotSpeakForReplicasThatWereGivenUp) {
+// The parameter says whether the other processes forget the resume.
+class ForgetfulSwitch : public TwoSwitches, public testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(TwoSwitches, ForgetfulSwitch, testing::Bool());
+
+TEST_P(ForgetfulSwitch, OneThatHasLostItsFolderDoesNotSpeakForReplicasThatWereGivenUp) {
   force_out_a_working_majority();
   for (const NodeId id : {replica(2), replica(0), spine(3)}) simulator_.kill(id);
   restart_with(2, {});
-  simulator_.restart(replica(0));
+  if (GetParam())
+    have_the_others_forget();
+  else
+    simulator_.restart(replica(0));
   wait(1s);
   const OperatorReply reply = pin_at({replica(0), replica(1)}, circuit(2, 2, 3));
   EXPECT_EQ(reply.outcome, Outcome::kRefused);
-  EXPECT_THAT(reply.text, HasSubstr("has lost its data folder"));
+  EXPECT_THAT(reply.text,
+              HasSubstr(GetParam() ? "A switch that has lost its data folder" : "has lost its data folder"));
 }
 
-TEST_F(TwoSwitches, NorDoesAnOldCopyWhileTheOtherReportsTheResume) {
+TEST_P(ForgetfulSwitch, NorDoesAnOldCopyWhileTheOtherReportsTheResume) {
   const DiskImage copy = simulator_.disk(spine(2));
   force_out_a_working_majority();
   simulator_.kill(replica(2));
   restart_with(2, copy);
+  if (GetParam()) have_the_others_forget();
+  wait(1s);
+  const OperatorReply reply = pin_at({replica(0), replica(1)}, circuit(2, 2, 3));
+  EXPECT_EQ(reply.outcome, Outcome::kRefused);
+  EXPECT_THAT(reply.text, HasSubstr("a demand-aware switch refuses this leader"));
+}
+
+// A simulated disk goes back whole, so its switch cannot tell that it has.
+class RolledBack : public TwoSwitches {
+ protected:
+  void SetUp() override {
+    const DiskImage copy = simulator_.disk(spine(2));
+    force_out_a_working_majority();
+    for (const NodeId id : {replica(0), replica(1), replica(2), spine(3)}) simulator_.kill(id);
+    restart_with(2, copy);
+    for (std::uint32_t index = 0; index < site_.layout.collectors; ++index)
+      collectors_.push_back({Role::kCollector, index});
+  }
+  OperatorReply pin_at_those_given_up() {
+    for (const NodeId id : {replica(0), replica(1)}) simulator_.restart(id);
+    wait(2s);
+    return pin_at({replica(0), replica(1)}, circuit(2, 2, 3));
+  }
+
+  std::vector<NodeId> collectors_;
+};
+
+TEST_F(RolledBack, ACollectorStopsThoseGivenUpWhileTheOtherSwitchIsSilent) {
+  const OperatorReply reply = pin_at_those_given_up();
+  EXPECT_EQ(reply.outcome, Outcome::kRefused);
+  EXPECT_THAT(reply.text, HasSubstr("A resume was forced without these replicas"));
+  for (const NodeId id : {replica(2), spine(3)}) simulator_.restart(id);
+  wait(2s);
+  EXPECT_EQ(pin_at({replica(2)}, circuit(3, 2, 3)).outcome, Outcome::kDone);
+}
+
+TEST_F(RolledBack, SoDoesOneThatIsHeardOnlyLater) {
+  for (const NodeId id : collectors_) simulator_.pause(id);
+  for (const NodeId id : {replica(0), replica(1)}) simulator_.restart(id);
+  wait(2s);
+  for (const NodeId id : collectors_) simulator_.resume(id);
   wait(1s);
   EXPECT_EQ(pin_at({replica(0), replica(1)}, circuit(2, 2, 3)).outcome, Outcome::kRefused);
 }
 
-TEST_F(TwoSwitches, NorDoesAnOldCopyWhileTheOtherIsSilent) {
-  const DiskImage copy = simulator_.disk(spine(2));
-  force_out_a_working_majority();
-  for (const NodeId id : {replica(2), spine(3)}) simulator_.kill(id);
-  restart_with(2, copy);
-  for (const NodeId id : {replica(0), replica(1)}) simulator_.restart(id);
+TEST_F(RolledBack, SoDoesOneThatHasKeptOnlyTheSuccessorsKeyring) {
+  const HeldKeyring held{
+      .last_resume = {simulator_.now(), generation_of(start_generation(Token(), ReplicaId(2), 0))}};
+  for (const NodeId id : collectors_) simulator_.restart(id);
+  wait(1s);
+  simulator_.node(collectors_.back())->keyring_changed(held);
+  EXPECT_EQ(pin_at_those_given_up().outcome, Outcome::kRefused);
+}
+
+// 0.7.0 passed on the keyring of a resume whether or not any switch accepted it.
+TEST_F(SwitchRounds, AKeyringOfALaterResumeDoesNotStopALeaderByItself) {
+  const HeldKeyring held{.generation = generation_of(start_generation(Token(), ReplicaId(2), 0)),
+                         .resumed_at = simulator_.now()};
+  for (const NodeId id : {NodeId{Role::kCollector, 0}, replica(0)})
+    simulator_.node(id)->keyring_changed(held);
+  wait(1s);
+  EXPECT_EQ(pin_at(replicas_, circuit(2, 0, 1)).outcome, Outcome::kDone);
+}
+
+TEST_F(RolledBack, ThoseGivenUpServeAgainOnlyOnTheOperatorsWord) {
+  restart_with(3, simulator_.disk(spine(2)));
+  EXPECT_EQ(pin_at_those_given_up().outcome, Outcome::kRefused);
+  ASSERT_EQ(force_resume({ReplicaId(2)}), "");
   wait(2s);
-  const Outcome outcome = pin_at({replica(0), replica(1)}, circuit(2, 2, 3)).outcome;
+  outcome_of(ClearHalt{});
+  EXPECT_EQ(pin_at({replica(0), replica(1)}, circuit(2, 2, 3)).outcome, Outcome::kDone);
+}
+
+TEST_F(RolledBack, ThoseGivenUpServeNothingThoughTheyHearNobodyElse) {
+  for (const NodeId id : collectors_) simulator_.kill(id);
+  const Outcome outcome = pin_at_those_given_up().outcome;
   // Bug 3166: nobody that they hear knows of the resume.
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, Outcome::kRefused), "outcome");
+}
+
+TEST_F(TwoSwitches, OneServesAfterItHasMissedMoreResumesThanOneCanList) {
+  ASSERT_NO_FATAL_FAILURE(have_miss_many_resumes(spine(3)));
+  const OperatorReply reply = pin_at({replica(2)}, circuit(3, 0, 1));
+  // Bug 3146: it takes the last resume for a rival, and the other is too few to show that it is none.
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reply.outcome, Outcome::kDone), "outcome");
+  EXPECT_THAT(reply.text, HasSubstr("force-resume"));
+  ASSERT_EQ(force(2, {}), Outcome::kDone);
+  EXPECT_EQ(pin_at({replica(2)}, circuit(3, 0, 1)).outcome, Outcome::kDone);
 }
 
 TEST_F(TwoSwitches, OneIsEnoughForAResumeThatTheOtherNeverHeardOf) {

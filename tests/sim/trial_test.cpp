@@ -109,16 +109,22 @@ TEST_F(Trying, AnUndrainEndsTheRests) {
   expect_back_within(50ms);
 }
 
-TEST_F(Trying, RestsLapseWhenEveryReplicaDies) {
+TEST_F(Trying, RestsEndAtOnceWhenEveryReplicaDies) {
   rest_two_circuits();
   for (const NodeId id : replicas_) simulator_.kill(id);
+  expect_back_within(site_.fabric.control.stuck_after + 30ms);
+}
+
+TEST_F(Trying, RestsLapseWhenEveryReplicaFreezes) {
+  rest_two_circuits();
+  for (const NodeId id : replicas_) simulator_.pause(id);
   expect_back_within(site_.fabric.control.quiet_after + 30ms);
 }
 
 // Expected to fail: bug 3164.
 TEST_F(Trying, RestsLapseAsSoonAsPreparedCircuitsDo) {
   rest_two_circuits();
-  for (const NodeId id : replicas_) simulator_.kill(id);
+  for (const NodeId id : replicas_) simulator_.pause(id);
   wait(site_.fabric.control.stuck_after + 30ms);
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(during(100ms).by_circuit, gbps(100) * 100ms), "by_circuit");
 }
@@ -135,7 +141,7 @@ TEST_F(Trying, RestsEndWhenTheLeaderLosesItsMajority) {
   for (const NodeId id : replicas_) {
     if (id != leading) simulator_.pause(id);
   }
-  expect_back_within(1s);
+  expect_back_within(150ms);
 }
 
 TEST_F(Trying, ANewLeaderTriesAgain) {

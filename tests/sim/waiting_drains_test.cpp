@@ -1,4 +1,6 @@
 // A drain that waits for room keeps its circuits through faults that pass.
+#include <gtest/gtest-spi.h>
+
 #include "sim/carrying.h"
 
 namespace heliostat::operating {
@@ -84,6 +86,169 @@ TEST_F(WaitingDrains, OutlastARebootOfTheirSwitch) {
   simulator_.restart(spine(2));
   wait(3s);
   expect_waiting_with_no_loss();
+}
+
+// After the longer silence, other changes take the sender for dead.
+class UnheardSender : public WaitingDrains, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(Seconds, UnheardSender, testing::Values(1, 5));
+
+TEST_P(UnheardSender, HoldsADrainThoughNoOtherHasHadTraffic) {
+  send({{0, 5, gbps(350)}});
+  wait(1s);
+  simulator_.pause(host(0));
+  wait(300ms);
+  for (const NodeId id : replicas_) simulator_.restart(id);
+  wait(1s * GetParam());
+  begin(SetDrained{{.spine = SpineId(0)}, true});
+  wait(500ms);
+  simulator_.resume(host(0));
+  wait(3s);
+  expect_waiting_with_no_loss();
+}
+
+TEST_P(UnheardSender, HoldsADrainInANewLog) {
+  send({{0, 5, gbps(350)}});
+  wait(1s);
+  simulator_.pause(host(0));
+  wait(300ms);
+  for (const NodeId id : replicas_) simulator_.replace_disk(id, {});
+  for (const NodeId id : replicas_) simulator_.restart(id);
+  ASSERT_EQ(force_resume(), "");
+  wait(1s * GetParam());
+  ASSERT_EQ(outcome_of(ClearHalt{}), Outcome::kDone);
+  begin(SetDrained{{.spine = SpineId(0)}, true});
+  wait(500ms);
+  simulator_.resume(host(0));
+  wait(3s);
+  expect_waiting_with_no_loss();
+}
+
+TEST_F(WaitingDrains, AreNotForcedByALateRepeatOfAnEarlierDrain) {
+  const auto force_the_first = [&] {
+    const OperatorRequest request{
+        .id = RequestId(901), .body = SetDrained{{.spine = SpineId(2)}, true}, .force = true};
+    return end(start(OperatorCall(replicas_, request, kPatience))).outcome;
+  };
+  ASSERT_EQ(force_the_first(), Outcome::kDone);
+  ASSERT_EQ(outcome_of(SetDrained{{.spine = SpineId(2)}, false}), Outcome::kDone);
+  drain_under_load(gbps(325), {2});
+  EXPECT_EQ(force_the_first(), Outcome::kReplaced);
+  expect_waiting_with_no_loss();
+}
+
+TEST_F(WaitingDrains, AreNotForcedByARepeatThatIsOlderThanTheHistory) {
+  const OperatorRequest first{
+      .id = RequestId(90001), .body = SetDrained{{.spine = SpineId(2)}, true}, .force = true};
+  ASSERT_EQ(end(start(OperatorCall(replicas_, first, kPatience))).outcome, Outcome::kDone);
+  ASSERT_EQ(outcome_of(SetDrained{{.spine = SpineId(2)}, false}), Outcome::kDone);
+  for (int request = 0; request < 520; ++request) ASSERT_EQ(outcome_of(SetPaused{false}), Outcome::kDone);
+  drain_under_load(gbps(325), {2});
+  start(OperatorCall(replicas_, first, kPatience));
+  wait(1s);
+  expect_waiting_with_no_loss();
+}
+
+// ToR 0 needs both static spines beside its two circuits.
+class RestoredDrains : public WaitingDrains {
+ protected:
+  RestoredDrains() {
+    EXPECT_EQ(outcome_of(SetDrained{{.spine = SpineId(0)}, true}), Outcome::kDone);
+    backup_ = end(begin(TakeBackup{})).backup;
+    for (const NodeId id : replicas_) simulator_.replace_disk(id, {});
+    for (const NodeId id : replicas_) simulator_.restart(id);
+    EXPECT_EQ(force_resume(), "");
+    wait(4s);
+    EXPECT_EQ(outcome_of(ClearHalt{}), Outcome::kDone);
+    send({{0, 5, gbps(350)}}, 10s);
+    wait(1s);
+    EXPECT_EQ(during(500ms).dropped, Bytes());
+  }
+
+  std::string backup_;
+};
+
+TEST_F(RestoredDrains, WaitForRoomUnderAnyLeader) {
+  const OperatorReply reply = end(begin(Restore{backup_, true}));
+  EXPECT_THAT(reply.text, testing::HasSubstr("stay in use"));
+  wait(500ms);
+  expect_waiting_with_no_loss();
+  for (const NodeId id : replicas_) simulator_.restart(id);
+  wait(2s);
+  expect_waiting_with_no_loss();
+  wait(15s);
+  EXPECT_THAT(leader().second.drains, testing::ElementsAre(Field(&DrainView::waits, "")));
+}
+
+TEST_F(RestoredDrains, WaitThoughTheLeaderHasHeardNoHostYet) {
+  for (std::uint32_t id = 0; id < site_.layout.collectors; ++id) simulator_.kill({Role::kCollector, id});
+  for (const NodeId id : replicas_) simulator_.restart(id);
+  wait(1s);
+  EXPECT_THAT(end(begin(Restore{backup_, true})).text, testing::HasSubstr("stay in use"));
+  for (std::uint32_t id = 0; id < site_.layout.collectors; ++id) simulator_.restart({Role::kCollector, id});
+  wait(2s);
+  expect_waiting_with_no_loss();
+}
+
+TEST_F(RestoredDrains, DoNotWaitIfTheRestoreIsForced) {
+  const OperatorRequest force{.id = RequestId(901), .body = Restore{backup_, true}, .force = true};
+  end(start(OperatorCall(replicas_, force, kPatience)));
+  wait(1s);
+  EXPECT_THAT(leader().second.drains, testing::ElementsAre(Field(&DrainView::waits, "")));
+}
+
+class RestoredDuringAHalt : public Carrying, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(RackOrSpine, RestoredDuringAHalt, testing::Bool());
+
+// Expected to fail for the rack (bug 3201): its host is only stale when the restore is checked.
+TEST_P(RestoredDuringAHalt, TheDrainOfAPartThatIsOffWaitsForNoRoom) {
+  ASSERT_EQ(outcome_of(GetParam() ? SetDrained{{.tor = TorId(12)}, true, TorId(15)}
+                                  : SetDrained{{.spine = SpineId(0)}, true}),
+            Outcome::kDone);
+  ASSERT_EQ(outcome_of(connect(circuit(4, 8, 9))), Outcome::kDone);
+  const std::string backup = end(begin(TakeBackup{})).backup;
+  simulator_.kill(GetParam() ? host(3) : spine(0));
+  for (const NodeId id : replicas_) simulator_.replace_disk(id, {});
+  for (const NodeId id : replicas_) simulator_.restart(id);
+  ASSERT_EQ(force_resume(), "");
+  send({{0, 5, gbps(300)}});
+  wait(4s);
+  const bool told_to_wait = end(begin(Restore{backup})).text.find("stay in use") != std::string::npos;
+  ASSERT_EQ(outcome_of(ClearHalt{}), Outcome::kDone);
+  wait(1s);
+  const auto drains = leader().second.drains;
+  ASSERT_FALSE(drains.empty());
+  const bool waits = std::ranges::any_of(drains, [](const DrainView& each) { return !each.waits.empty(); });
+  EXPECT_EQ(told_to_wait, waits);
+  if (GetParam()) {
+    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(waits), "waits");
+  } else {
+    EXPECT_FALSE(waits);
+  }
+}
+
+// ToR 5 needs both of its rotor ports.
+class RestoredDuringAStall : public Carrying {};
+
+TEST_F(RestoredDuringAStall, TheDrainsOfTheHostsPortsWaitForRoom) {
+  ASSERT_EQ(outcome_of(connect(circuit(4, 8, 9))), Outcome::kDone);
+  for (const int rotor : {2, 3})
+    ASSERT_EQ(outcome_of(SetDrained{{.spine = SpineId(rotor), .tor = TorId(5)}, true}), Outcome::kDone);
+  const std::string backup = end(begin(TakeBackup{})).backup;
+  for (const NodeId id : replicas_) simulator_.replace_disk(id, {});
+  for (const NodeId id : replicas_) simulator_.restart(id);
+  ASSERT_EQ(force_resume(), "");
+  wait(4s);
+  ASSERT_EQ(outcome_of(ClearHalt{}), Outcome::kDone);
+  send({{0, 5, gbps(430)}});
+  wait(1s);
+  simulator_.pause(host(1));
+  wait(150ms);
+  begin(Restore{backup, true});
+  wait(100ms);
+  simulator_.resume(host(1));
+  wait(2s);
+  EXPECT_THAT(leader().second.drains,
+              testing::Contains(Field(&DrainView::waits, testing::HasSubstr("no other room"))));
 }
 
 TEST_F(WaitingDrains, EndIfTheirSwitchWasDeadAlready) {

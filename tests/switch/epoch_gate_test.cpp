@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "base/codec.h"
+
 namespace heliostat {
 namespace {
 
@@ -125,6 +127,27 @@ TEST(EpochGate, StaysBlankAcrossBootsUntilALeaderVouchesForTheBootThatRuns) {
   EXPECT_TRUE(second.blank());
   second.judge({.token = Token(1), .origin = {LogId(1)}, .vouched = kBoot.next()});
   EXPECT_FALSE(EpochGate(kBoot, {second.take_bytes_to_keep().value()}).blank());
+}
+
+TEST(EpochGate, WritesTheRecordOfAnEarlierReleaseAgainSoThatItsCopiesCanBeTold) {
+  const std::string old = "\2" + encode(Token(5)) + encode(LogId(1)) + encode(std::uint64_t{0}) +
+                          encode(Time()) + encode(ReplicaSet());
+  const std::optional<std::string> again = EpochGate(kBoot, {old}).take_bytes_to_keep();
+  ASSERT_TRUE(again);
+  EpochGate next(kBoot.next(), {*again});
+  EXPECT_EQ(next.token(), Token(5));
+  EXPECT_FALSE(next.blank());
+  EXPECT_FALSE(next.take_bytes_to_keep());
+}
+
+TEST(EpochGate, ACopiedRecordIsBlankAndStillFences) {
+  EpochGate first(kBoot);
+  first.judge({.token = Token(2), .origin = {LogId(1)}, .vouched = kBoot});
+  EpochGate copy(kBoot.next(), {.bytes = first.take_bytes_to_keep().value(), .copied = true});
+  EXPECT_TRUE(copy.blank());
+  EXPECT_EQ(copy.judge({.token = Token(1), .origin = {LogId(1)}}), EpochGate::Verdict::kFenced);
+  copy.judge({.token = Token(2), .origin = {LogId(1)}, .vouched = kBoot.next()});
+  EXPECT_FALSE(EpochGate(kBoot, {copy.take_bytes_to_keep().value()}).blank());
 }
 
 TEST(EpochGate, BuildsOnNoEpochOfAnotherBranch) {

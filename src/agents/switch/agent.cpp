@@ -44,6 +44,7 @@ void SwitchAgent::receive(Time now, NodeId from, Message message, Outbox& out) {
 
 void SwitchAgent::disconnected(Time /*now*/, NodeId peer) {
   if (peer.role == Role::kTor && peer.index < layout_.hosts) sessions_.disconnected(HostId(peer.index));
+  if (peer == leader_) mover_.end_rests();  // Nobody watches for drops any more.
 }
 
 void SwitchAgent::kept(Time /*now*/, KeptPart part, std::string_view bytes) {
@@ -174,6 +175,8 @@ Record SwitchAgent::record(Time now, const RecordRequest& request) const {
     record.limits.push_back(fmt::format("light gave ToR {} no carrier", layout_.first_tor(host)));
   record.origin = gate_.origin();
   record.blank = gate_.blank();
+  record.has_twin =
+      std::ranges::any_of(identities(), [](const DeviceIdentity& each) { return each.twin.has_value(); });
   record.asked_at = request.asked_at;
   if (request.known) events_.fill(request, record);
   return record;

@@ -191,6 +191,7 @@ void DeviceView::list_troubles(Time now, Record& record) const {
   const auto silence = [&] {
     return fmt::format("has not answered for {:.1f} s", in_ms(now - silent_since()) / 1000);
   };
+  if (quiet(now)) record.has_slow_device = true;
   if (cabled_ == nullptr) {
     if (!news_.trouble.empty()) record.faults.push_back("it " + news_.trouble);
     if (quiet(now)) record.faults.push_back("its device " + silence());

@@ -33,7 +33,9 @@ EpochGate::EpochGate(Incarnation boot, const KeptRecord& record) : boot_(boot) {
   const KeptFence fence = read_fence(record.bytes);
   token_ = durable_ = fence.token;
   origin_ = fence.origin;
-  blank_ = fence.blank;
+  blank_ = fence.blank || record.copied;
+  // The file of an earlier release does not say which file it is, so no copy of it could be told.
+  to_keep_ = !record.bytes.empty() && record.bytes.front() > 0 && record.bytes.front() < kKeptFenceVersion;
 }
 
 EpochGate::Verdict EpochGate::judge(const SwitchCommand& command) {

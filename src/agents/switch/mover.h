@@ -37,6 +37,7 @@ class Mover : public SessionListener {
   // Takes a prepare that has passed it too.
   void prepare(Time now, std::span<const Circuit> circuits);
   void rest(Time now, const SwitchRest& rest) { rests_.take(now, rest); }
+  void end_rests() { rests_.expire(kNever); }
   // Undoes all that the last leader asked for and did not commit.
   void leader_changed() {
     prepared_.undo_all();

@@ -73,7 +73,8 @@ class SpineView {
   virtual void list_losses(SwitchStatus& status) const = 0;
   // Whether any of those three lists has changed since the last call.
   virtual bool take_failures_changed() = 0;
-  // Adds a clause for each device that does not answer, with the cause if it is known.
+  // Adds a clause for each device that does not answer, with the cause if it is known. Also sets
+  // `has_slow_device`.
   virtual void list_troubles(Time now, Record& record) const = 0;
   // The sender's circuit is lit, and loses packets. Any port on it may be the cause.
   virtual void note_loss(Time now, TorId src) = 0;

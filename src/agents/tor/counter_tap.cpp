@@ -45,13 +45,15 @@ CounterLog CounterTap::answer(Time now, const ReadCounters& request,
 
 void CounterTap::forget_old(Time now) {
   if (!asked_at_) return;
-  const bool closes = now > *asked_at_ + kKeptFor;
-  for (; !kept_.empty() && (closes || kept_.size() > kMostKept || now > kept_.front().at + kKeptFor);
-       ++first_)
+  if (now > *asked_at_ + kKeptFor) return break_off();
+  for (; !kept_.empty() && (kept_.size() > kMostKept || now > kept_.front().at + kKeptFor); ++first_)
     kept_.pop_front();
-  if (!closes) return;
+}
+
+void CounterTap::break_off() {
+  first_ += kept_.size() + 1;
+  kept_.clear();
   asked_at_.reset();
-  ++first_;  // So that a client which comes back learns that it has missed changes.
 }
 
 }  // namespace heliostat

@@ -27,6 +27,8 @@ class CounterTap : public CounterListener {
   CounterLog answer(Time now, const ReadCounters& request,
                     const std::function<std::vector<RateChange>()>& rates);
   void forget_old(Time now);
+  // Forgets every change, so that each client's next answer tells it that it has missed some.
+  void break_off();
 
  private:
   Duration period_;

@@ -1,5 +1,9 @@
 #include "agents/tor/own_traffic_watch.h"
 
+#include <algorithm>
+
+#include "fabric/installed_tors.h"
+
 namespace heliostat {
 
 void OwnTrafficWatch::count(std::span<const RateChange> changes) {
@@ -15,20 +19,41 @@ void OwnTrafficWatch::count(std::span<const RateChange> changes) {
   }
 }
 
-std::vector<TorId> OwnTrafficWatch::among(Time now, const DrainSet& drains) {
+std::vector<TorId> OwnTrafficWatch::among(Time now, const DrainSet& drains, bool skips_absent) {
   const auto look_at = [&](TorId tor) {
     if (std::exchange(of(tor).changed, false) || of(tor).pairs > 0) sent_at_[tor] = now;
   };
-  bool any = false;
+  std::vector<TorId> drained;
   for (const Drain& part : drains.parts) {
-    if (part.spine || !part.tor) continue;
-    look_at(*part.tor);
-    any = true;
+    if (!part.spine && part.tor) drained.push_back(*part.tor);
   }
-  if (any) look_at(kAllTors);
-  std::erase_if(sent_at_, [&](const auto& last) { return now >= last.second + linger_; });
-  const auto busy = sent_at_ | std::views::keys;
-  return {busy.begin(), busy.end()};
+  std::ranges::for_each(drained, look_at);
+  if (!drained.empty()) look_at(kAllTors);
+  std::erase_if(sent_at_, [&](const auto& last) { return now >= last.second + fabric_.control.quiet_after; });
+
+  const bool spreads = sent_at_.contains(kAllTors);
+  if (skips_absent) note_absent(drains, spreads);
+  if (!spreads || skipped_.empty()) {
+    const auto busy = sent_at_ | std::views::keys;
+    return {busy.begin(), busy.end()};
+  }
+  std::erase_if(drained, [&](TorId tor) {
+    return !sent_at_.contains(tor) && std::ranges::binary_search(skipped_, tor);
+  });
+  return drained;
+}
+
+void OwnTrafficWatch::note_absent(const DrainSet& drains, bool spreads) {
+  if (fabric_.absent.empty()) return;
+  if (drains != drains_) {
+    drains_ = drains;
+    absent_.clear();
+    const InstalledTors installed(fabric_, drains);
+    for (const TorRange& range : installed.absent())
+      std::ranges::copy(range.tors(), std::back_inserter(absent_));
+    std::erase_if(skipped_, [&](TorId tor) { return !std::ranges::binary_search(absent_, tor); });
+  }
+  if (!spreads && skipped_.size() < absent_.size()) skipped_ = absent_;
 }
 
 }  // namespace heliostat

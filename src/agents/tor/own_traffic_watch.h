@@ -10,12 +10,13 @@ namespace heliostat {
 // moment, and give light pairs and evenly spread traffic as one sum.
 class OwnTrafficWatch {
  public:
-  explicit OwnTrafficWatch(const Fabric& fabric)
-      : linger_(fabric.control.quiet_after), ends_(fabric.tors + 1) {}
+  // The fabric outlives this.
+  explicit OwnTrafficWatch(const Fabric& fabric) : fabric_(fabric), ends_(fabric.tors + 1) {}
 
   void count(std::span<const RateChange> changes);
   // As OrderProgress::busy_tors. Call it for each periodic report.
-  std::vector<TorId> among(Time now, const DrainSet& drains);
+  // Only an emulated host's spread traffic `skips_absent` racks. A real ToR's light pairs may go anywhere.
+  std::vector<TorId> among(Time now, const DrainSet& drains, bool skips_absent);
 
  private:
   struct End {
@@ -24,10 +25,16 @@ class OwnTrafficWatch {
   };
 
   End& of(TorId tor) { return tor == kAllTors ? ends_.back() : ends_[tor.value]; }
+  void note_absent(const DrainSet& drains, bool spreads);
 
-  Duration linger_;
+  const Fabric& fabric_;
   std::vector<End> ends_;
   std::map<TorId, Time> sent_at_;  // Only of drained ToRs, and of kAllTors.
+  DrainSet drains_;
+  std::vector<TorId> absent_;  // Sorted. The racks that are absent under those drains.
+  // Those that have been absent since before the spread traffic began, and so get none of it. One
+  // that has been in service meanwhile may, as a flow keeps its receivers.
+  std::vector<TorId> skipped_;
 };
 
 }  // namespace heliostat

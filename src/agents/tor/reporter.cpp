@@ -189,11 +189,15 @@ void Reporter::report_periodic(Time now, Outbox& out) {
 
 std::optional<OrderProgress> Reporter::progress() {
   std::optional<OrderProgress> progress = drains_.progress();
-  if (progress) progress->busy_tors = meter_.own_traffic().among(stamp_.sent_at, drains_.drains());
+  if (progress)
+    progress->busy_tors =
+        meter_.own_traffic().among(stamp_.sent_at, drains_.drains(), !progress->circuits_only);
   std::vector<SpineId> lost = queues_.lost_spines();
   std::ranges::copy(sessions_.unusable_spines(stamp_.sent_at), std::back_inserter(lost));
-  if (lost.empty() && !queues_.unmetered()) return progress;
+  const bool real = !queues_.hosts_off();
+  if (lost.empty() && !queues_.unmetered() && !real) return progress;
   if (!progress) progress.emplace();
+  progress->circuits_only = real;  // The leader must know this before its first drain.
   progress->lost_spines = std::move(lost);
   progress->unmetered = queues_.unmetered();
   return progress;

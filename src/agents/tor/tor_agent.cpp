@@ -45,11 +45,7 @@ void TorAgent::receive(Time now, NodeId from, Message message, Outbox& out) {
                    if (orders_.take(now, heard, out)) follow_orders(now);
                  },
                  [&](RecordRequest& request) { observers_.emplace_back(from, request); },
-                 [&](ReadCounters& request) {
-                   if (driver_->unmetered()) return;  // A recording then counts the host as unheard.
-
-                   out.send(from, tap_.answer(now, request, [&] { return meter_.counted_rates(); }));
-                 },
+                 [&](ReadCounters& request) { recorders_[from] = request; },
                  [](auto&) {},
              },
              message);
@@ -83,10 +79,23 @@ Time TorAgent::tick(Time now, Outbox& out) {
   steps_.expire(now);
   const Time meter_due = meter_.advance(now);
   const Time reports_due = reporter_.advance(now, out);
-  tap_.forget_old(now);
+  answer_recorders(now, out);
   for (const auto& [observer, request] : std::exchange(observers_, {}))
     out.send(observer, record(now, observer, request));
   return due_ = std::max(now, std::min({driver_due, meter_due, reports_due, sessions_due}));
+}
+
+// An answer vouches for the rates up to now, so it waits for counters that are late. A recording counts the
+// host as unheard from its last answer if no other comes, or if the next does not follow on.
+void TorAgent::answer_recorders(Time now, Outbox& out) {
+  const CounterCover cover = driver_->counter_cover(now);
+  if (std::exchange(counter_gaps_, cover.gaps) != cover.gaps) tap_.break_off();
+  if (driver_->unmetered()) recorders_.clear();
+  if (!cover.late) {
+    for (const auto& [recorder, request] : std::exchange(recorders_, {}))
+      out.send(recorder, tap_.answer(now, request, [&] { return meter_.counted_rates(); }));
+  }
+  tap_.forget_old(now);
 }
 
 void TorAgent::measure(Time now, std::vector<Metric>& metrics) const {

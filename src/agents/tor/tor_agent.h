@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 
 #include "agents/tor/bad_packet_watch.h"
@@ -46,6 +47,7 @@ class TorAgent final : public Node, private LeaseListener {
   [[nodiscard]] bool draining(SpineId spine) const override;
   [[nodiscard]] bool is_demand_aware_switch(NodeId node) const;
   void read_intakes();
+  void answer_recorders(Time now, Outbox& out);
   void follow_orders(Time now);
   void take(Time now, SpineId spine, const Downlink& downlink);
   // Returns false if it is too early.
@@ -66,6 +68,8 @@ class TorAgent final : public Node, private LeaseListener {
   Reporter reporter_;
   BadPacketWatch bad_packets_;
   std::vector<std::pair<NodeId, RecordRequest>> observers_;
+  std::map<NodeId, ReadCounters> recorders_;               // The last question of each, until it is answered.
+  std::uint64_t counter_gaps_ = 0;                         // That the tap has been told of.
   std::vector<std::pair<SpineId, PortGrant>> unreleased_;  // Asked for, and still draining.
   std::vector<SpineId> lost_spines_;                       // As in the last such event.
   Time due_ = kNever;                                      // Of the next tick.

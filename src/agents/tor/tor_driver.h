@@ -63,6 +63,13 @@ struct BadPackets {
   Time since = kLongAgo;  // None came earlier.
 };
 
+// A driver may repeat the last rates while its counters are late. That serves the planner, but a recording
+// must not take them for counts.
+struct CounterCover {
+  bool late = false;
+  std::uint64_t gaps = 0;  // How often they have come back after a long time that nothing counted.
+};
+
 // A driver starts with no circuits. No call waits for a queue to drain. One thread at a time.
 class TorDriver : public TorQueues {
  public:
@@ -85,6 +92,7 @@ class TorDriver : public TorQueues {
   virtual Time advance(Time now, Outbox& out) = 0;
   // Whether it cannot read the counters, so that the ToRs may be sending though it tells of no traffic.
   [[nodiscard]] virtual bool unmetered() const { return false; }
+  [[nodiscard]] virtual CounterCover counter_cover(Time /*now*/) const { return {}; }
   // Of all its ToRs. A driver that cannot count drops shows none.
   [[nodiscard]] virtual Overflow overflow() const { return {}; }
   // Those that have been counted since the last call.

@@ -6,7 +6,7 @@
 #include "control/collector/row_change.h"
 #include "control/collector/unsent_rows.h"
 #include "control/collector/update_pace.h"
-#include "protocol/generation.h"
+#include "protocol/held_keyring.h"
 #include "protocol/row_life.h"
 
 namespace heliostat {
@@ -54,6 +54,8 @@ class Collector final : public Node {
     if (peer.role == Role::kController) paces_[peer] = UpdatePace(site_, bytes);
   }
 
+  void keyring_changed(const HeldKeyring& held) override { resume_ = std::max(resume_, held.last_resume); }
+
   Time tick(Time now, Outbox& out) override {
     std::erase_if(feeds_, [&](const auto& entry) {
       return now > entry.second.asked_at + kHeartbeatsOfInterest * control_.heartbeat();
@@ -100,7 +102,6 @@ class Collector final : public Node {
     bool leading = false;
     bool whole = false;
     bool awaited = false;  // The leader has not had some of the changed rows from their hosts.
-    std::uint64_t sequence = 0;
     PeerClock clock;
     Time asked_at;
     Time changes_due = kLongAgo;
@@ -188,9 +189,10 @@ class Collector final : public Node {
   }
 
   void take_interest(Time now, NodeId replica, const DemandInterest& interest) {
+    resume_ = std::max(resume_, interest.resume);
     if (!is_outranked(now, interest)) return subscribe(now, replica, interest);
     // Only our updates may tell it that it was given up, so it gets those of a follower.
-    if (generation_of(interest.orders->term) < confirmed_)
+    if (interest.resume < resume_)
       subscribe(now, replica, {.wants_whole = interest.wants_whole, .clock = interest.clock});
   }
 
@@ -212,7 +214,6 @@ class Collector final : public Node {
       }
       orders_ = interest.orders;
       unconfirmed_ = interest.unconfirmed;
-      if (!unconfirmed_) confirmed_ = generation_of(orders_->term);
       ordered_at_ = now;
       orders_given_after_ = interest.clock ? interest.clock->echo.value_or(kLongAgo) : kLongAgo;
     }
@@ -249,9 +250,9 @@ class Collector final : public Node {
 
   DemandUpdate next_update(Time now, NodeId replica, Feed& feed) {
     DemandUpdate update{
-        .collector = boot_, .sequence = ++feed.sequence, .whole = std::exchange(feed.whole, false)};
+        .collector = boot_, .sequence = ++updates_sent_[replica], .whole = std::exchange(feed.whole, false)};
     update.sent_at = now;
-    update.confirmed = confirmed_;
+    update.resume = resume_;
     update.distance = distance_.get();
     update.dated = feed.clock.at(now);
     update.stamps = stamps_for(feed.unsent.tors());
@@ -310,12 +311,15 @@ class Collector final : public Node {
   IdVector<TorId, StampedRow> passed_on_;
   IdVector<HostId, Host> hosts_;
   std::map<NodeId, Feed> feeds_;
+  // These numbers outlast the feeds. A replica that missed the start of a new feed would otherwise take its
+  // updates for repeats, and a later one for the next, and so keep old rows.
+  std::map<NodeId, std::uint64_t> updates_sent_;
   std::map<NodeId, UpdatePace> paces_;
   std::optional<ReplicaId> leader_;
   std::optional<HostOrders> orders_;
   bool exact_ = false;  // These two are as in DemandInterest.
   bool unconfirmed_ = false;
-  Generation confirmed_;  // As in DemandUpdate.
+  AcceptedResume resume_;  // As in DemandUpdate.
   Time ordered_at_ = kLongAgo;
   Time orders_given_after_ = kLongAgo;  // They may have been long on their way.
   Time booted_at_;

@@ -97,7 +97,7 @@ Membership Ballot::members_after(Branch branch) const {
     after.resumed_at = std::max(after.resumed_at, leave.at) + 1ns;
     after.resume.hear_all_of(leave.resume);
     after.resume.hear_of(generation_of(branch.first.term));
-    after.resume.acceptance = Acceptance::kPending;
+    after.resume.pending = true;
     after.resume.key = leave.resume.key;
   }
   for (const ReplicaId id : granted().ids()) {

@@ -268,6 +268,7 @@ class Raft {
   [[nodiscard]] Peer peer(ReplicaId id) const;
 
   // raft_histories.cpp
+  [[nodiscard]] bool has_only_entries_of_sender(const RaftMessage& message) const;
   [[nodiscard]] Kinship kinship_with(ReplicaId from, const RaftMessage& message) const;
   [[nodiscard]] Kinship settle_fork(ReplicaId from, const RaftMessage& message) const;
   bool reconcile(Kinship kin, ReplicaId from, RaftMessage& message);

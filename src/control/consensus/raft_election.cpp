@@ -226,9 +226,9 @@ Result<> Raft::force_resume(const std::vector<ReplicaId>& gone, Token above, Tim
 }
 
 void Raft::confirm_resume() {
-  if (generation_of(term_) == Generation() || log_.members().resume.accepted() || resume_is_void()) return;
+  if (!log_.members().resume.pending || resume_is_void()) return;
   Membership members = log_.members();
-  members.resume = {members.resume.heard_of, Acceptance::kAccepted};
+  members.resume = {members.resume.heard_of};
   log_.append({term_, members});
 }
 

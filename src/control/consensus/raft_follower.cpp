@@ -28,7 +28,7 @@ bool Raft::follow(ReplicaId from, const RaftMessage& message, Duration grace) {
   following_->voter_changes = message.ancestry.voter_changes;
   // Past a fork, equal terms and indexes are no sign of equal entries.
   const LogIndex fork = fork_between(ancestry(), message.ancestry);
-  const bool forked = fork <= log_.last().index;
+  const bool forked = fork <= log_.last().index && !has_only_entries_of_sender(message);
   following_->overrules =
       forked || left_behind() || message.ancestry.voter_changes > log_.members().voter_changes;
   if (forked && !overwrite_from(fork)) return false;

@@ -31,12 +31,20 @@ bool holds_no_log(const RaftMessage& message) {
 
 }  // namespace
 
+// Such a log is the start of the leader's, which their ancestries may not show: while a replica catches up,
+// its log can end before every branch that the leader still lists.
+bool Raft::has_only_entries_of_sender(const RaftMessage& message) const {
+  return following_ && message.from_leader() && message.sender == following_->incarnation &&
+         message.term == term_ && following_->matched >= log_.last().index;
+}
+
 Kinship Raft::kinship_with(ReplicaId from, const RaftMessage& message) const {
   if (following_ && following_->disowns && message.from_leader() && message.sender == following_->incarnation)
     return Kinship::kGivesWay;
   if (resume_is_void() && generation_of(message.term) < generation_of(term_)) return Kinship::kGivesWay;
   const bool outranks = generation_of(message.term) > generation_of(term_);
   if (outranks && is_void(message.ancestry.resume, revoked_)) return Kinship::kStrangers;
+  if (has_only_entries_of_sender(message)) return Kinship::kSame;
   const Kinship kin = kinship(log_, log_id(), message.ancestry, commit_);
   // A resume that missed ours has a say here only if it counts this replica as a member.
   const bool asks = message.from_leader() || std::holds_alternative<VoteRequest>(message.body);

@@ -112,6 +112,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
   }
   void keyring_changed(const HeldKeyring& held) override {
     keyring_.hear(held);
+    demand_.hear_of(held.last_resume);
     raft_.set_revoked(held.revoked_replicas());
   }
   void prepare_to_stop() override { raft_.retire(); }
@@ -136,15 +137,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
     if (takes_office) leader_->drains.drain_absent_tors();
     if (takes_office) leader_->drains.follow_cabling();
     if (takes_office && state_.intents().size() > kManyChanges) raft_.expect_pause(kLongJobPause);
-    if (leader_) {
-      leader_->switches.set_origin(raft_.origin(), raft_.latest_members().branches);
-      leader_->switches.set_round_trip(succession_.distance_to_switches());
-      leader_->quorum.set_origin(raft_.origin());
-      leader_->quorum.vouch(now, raft_, state_);
-      // The log of replicas that a forced resume gave up may lack a drain.
-      demand_.withhold_orders(may_be_superseded(now, raft_, leader_->quorum));
-      demand_.set_unconfirmed(!leader_->quorum.accepted(now));
-    }
+    if (leader_) review_standing(now);
     const auto reach = [&](HostId host) { return leader_ ? leader_->switches.reach(host) : std::nullopt; };
     next = std::min(next, demand_.advance(now, leader_.has_value(), out, reach));
     demand_.note_silent_hosts(now, raft_.leader().has_value(), [&] { return state_.has_waiting_changes(); });
@@ -234,6 +227,22 @@ class Controller final : public Node, private StateMachine, private Proposer {
   // `leader_` outlasts the leadership until the next message or tick.
   [[nodiscard]] bool leads() const { return leader_ && raft_.leading() && raft_.term() == leader_->term; }
 
+  // Finds out whether a forced resume has given this leader up, and has the collectors told.
+  void review_standing(Time now) {
+    const Origin origin = raft_.origin();
+    leader_->switches.set_origin(origin, raft_.latest_members().branches);
+    leader_->switches.set_round_trip(succession_.distance_to_switches());
+    SwitchQuorum& quorum = leader_->quorum;
+    quorum.set_origin(origin);
+    quorum.set_known_resume(demand_.last_resume());
+    quorum.vouch(now, raft_, state_);
+    // The log of replicas that a forced resume gave up may lack a drain.
+    demand_.withhold_orders(may_be_superseded(now, raft_, quorum));
+    const bool accepted = quorum.accepted(now);
+    demand_.set_unconfirmed(!accepted);
+    if (accepted) demand_.hear_of({origin.resumed_at, generation_of(leader_->term)});
+  }
+
   void take(Time now, NodeId from, Message& message, Outbox& out) {
     std::visit(Overloaded{
                    [&](RaftMessage& raft) {
@@ -241,7 +250,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
                        raft_.receive(now, ReplicaId(from.index), std::move(raft));
                    },
                    [&](DemandUpdate& update) {
-                     if (leader_) leader_->quorum.take_confirmed(from, update.confirmed);
+                     demand_.hear_of(update.resume);
                      demand_.take(now, from.index, update);
                    },
                    [&](Reports& reports) { demand_.take(now, HostId(from.index), reports); },
@@ -300,7 +309,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
 
   void pass_state_on(Outbox& out) {
     if (!misfit_.empty()) return raft_.retire();
-    keyring_.publish(raft_, state_.facts().keyring, out);
+    keyring_.publish(raft_, state_.facts().keyring, demand_.last_resume(), out);
     raft_.compact(*this);
   }
 
@@ -353,6 +362,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
     if (!leader_ || leads()) return;
     leader_->operators.close(out);
     leader_->notices.close(out);
+    leader_->rollout.end_rests(out);
     leader_.reset();
   }
 
@@ -423,10 +433,13 @@ class Controller final : public Node, private StateMachine, private Proposer {
     if (!state_.admits(entry)) return {};
     if (leader_ && is_long_job(state_, entry)) raft_.expect_pause(kLongJobPause);
     const Epoch before = state_.facts().epoch;
+    // A log that begins with a forced resume takes over a fabric that has been running.
+    if (before == Epoch() && generation_of(position.term) != Generation()) demand_.set_begun_late();
     const std::uint64_t orders_before = state_.facts().orders_count;
     const std::uint64_t revision_before = state_.facts().revision;
     HELIO_TRY(state_.apply(position.term, entry));
-    if (state_.facts().revision != revision_before) last_request_ = position;
+    if (state_.facts().revision != revision_before || std::holds_alternative<MembersEntry>(entry))
+      last_request_ = position;
     if (const auto* notice = std::get_if<NoticeEntry>(&entry)) {
       notices_.committed(*notice);
       if (notice->part) last_request_ = position;
@@ -477,6 +490,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
     history_ = CircuitHistory(date_(turn_.now), state_.wiring());
     progress_at_ = turn_.now;
     settings_ = list_settings(state_.fabric());
+    last_request_ = {};  // The snapshot may hold later ones.
     notices_.restored();
     demand_.set_begun_late();
     return {};
@@ -640,7 +654,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
   Outbox prepares_;
   std::vector<AppliedStage> applied_;  // In this tick.
   Time progress_at_;                   // When the log last said how far a schedule has run.
-  LogPosition last_request_;           // Of those that this process has applied.
+  LogPosition last_request_;           // Of those that it has applied since the last snapshot came.
   std::optional<LeaderState> leader_;
   std::string misfit_;  // Why the log cannot be read with this fabric.
 };

@@ -65,6 +65,7 @@ class DryLeader final : private Proposer {
   Checked<DryRun> run(OperatorRequest asked, std::function<bool()> is_out_of_time) {
     is_out_of_time_ = std::move(is_out_of_time);
     OperatorRequest& request = open_.request = std::move(asked);
+    const std::vector<HostId> unheard = unheard_hosts();
     follow_orders();
     rollout_.advance(now_);
     drains_.advance(now_);
@@ -90,6 +91,9 @@ class DryLeader final : private Proposer {
     count_losses();
     result.dropped = loss_.dropped();
     result.dropping = loss_.dropping();
+    result.unheard = unheard;
+    result.losses_known = std::ranges::all_of(
+        unheard, [&](HostId host) { return knows_traffic(site_.layout.first_tor(host)); });
     std::ranges::copy(dark_ | std::views::values, std::back_inserter(result.dark));
     std::ranges::stable_sort(result.dark, std::greater(), &DarkCircuit::rate);
     return result;
@@ -127,13 +131,31 @@ class DryLeader final : private Proposer {
 
   void propose(const Entry& entry) override { log_.emplace_back(now_ + kTimeToCommit, entry); }
 
-  // Every host that reports keeps clear of the drains at once. The others stand by their last word.
+  // A host whose ToRs are all drained is expected to be silent.
+  [[nodiscard]] std::vector<HostId> unheard_hosts() const {
+    const auto drained = [&](TorId tor) { return state_.facts().drains.has({.tor = tor}); };
+    std::vector<HostId> unheard;
+    std::ranges::copy_if(site_.layout.all_hosts(), std::back_inserter(unheard), [&](HostId host) {
+      return demand_.stale(host) && !demand_.gone(host) &&
+             !std::ranges::all_of(site_.layout.tors_of(host), drained);
+    });
+    return unheard;
+  }
+
+  [[nodiscard]] bool knows_traffic(TorId tor) const {
+    return demand_.has_row(tor) || demand_.gone(site_.layout.host_of(tor));
+  }
+
+  // Every host that a collector serves keeps clear of the drains at once. The others stand by their last
+  // word.
   void follow_orders() {
     for (const HostId host : site_.layout.all_hosts()) {
       OrderProgress word = situation_.progress[host.value];
-      if (!demand_.stale(host) && !word.unwritten) {
+      const bool follows =
+          !demand_.stale(host) && !std::ranges::binary_search(situation_.without_collector, host);
+      if (follows && (!word.unwritten || word.orders != state_.facts().orders_id)) {
         word.orders = state_.facts().orders_id;
-        word.drains_in_use = {};
+        word.drains_in_use = word.unwritten ? DrainBits::every() : DrainBits();
         word.hosts_off = situation_.gone_hosts;
       }
       demand_.set_progress(host, std::move(word));
@@ -248,7 +270,7 @@ class DryLeader final : private Proposer {
       const bool plans = !state_.facts().paused && state_.fabric().planner.policy != Policy::kNone;
       if ((asked || is_swapped(circuit) || rate > Rate() || carries_back || !plans) &&
           dark_.size() < DryRun::kMostListed)
-        dark_.try_emplace(circuit, circuit, rate, elapsed());
+        dark_.try_emplace(circuit, circuit, rate, elapsed(), knows_traffic(circuit.src));
     };
     std::optional<SpineId> last;
     for (const Change& change : entry.stage.changes) {
@@ -266,7 +288,8 @@ class DryLeader final : private Proposer {
     if (now_ < look_at_) return std::nullopt;
     look_at_ = now_ + site_.fabric.flight_time() / 2;
     if (watch_.outcome(now_, open_)) return DryRun::End::kDone;
-    if (!state_.room_waits().on_trial.empty()) progress_at_ = now_;
+    if (!state_.room_waits().on_trial.empty() && !demand_.first_behind(state_.facts().orders_id))
+      progress_at_ = now_;
     const ControlSettings& control = site_.fabric.control;
     const Duration patience = kBlockedAfter + 2 * (control.stuck_after + site_.fabric.flight_time()) +
                               (steps_left() > 0 ? longest_wait() : 0s) +
@@ -390,8 +413,8 @@ Checked<DryRun> dry_run(const Site& local, const Situation& situation, OperatorR
     return bad_input("the leader has other demand-aware spines than this fabric file");
   if (situation.progress.size() != site.layout.hosts)
     return bad_input("the leader has other hosts than this cluster file");
-  request.id =
-      RequestId(state.facts().orders_id == RequestId(1) ? 2 : 1);  // Hosts tell orders apart by their ids.
+  request.id = RequestId(1);
+  while (state.find_request(request.id) != nullptr) request.id = request.id.next();
   return DryLeader(site, state, situation, model).run(std::move(request), is_out_of_time);
 }
 

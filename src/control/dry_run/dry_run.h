@@ -13,8 +13,9 @@ namespace heliostat {
 
 struct DarkCircuit {
   Circuit circuit;
-  Rate rate;      // Its share of its pair's traffic.
-  Duration at{};  // From the start of the request.
+  Rate rate;               // Its share of its pair's traffic.
+  Duration at{};           // From the start of the request.
+  bool rate_known = true;  // The leader has had a report from its sender.
 };
 
 struct DryRun {
@@ -33,6 +34,9 @@ struct DryRun {
   Bytes dropped;
   Rate dropping;
   std::string waits;  // What for, if it is blocked.
+  // The hosts that may have traffic but do not report. The estimates go by their last reports,
+  std::vector<HostId> unheard;
+  bool losses_known = true;  // and mean nothing if the leader has had none from one of them.
 };
 constexpr auto enum_names(DryRun::End) {
   return std::to_array<std::string_view>({"done", "blocked", "too_long"});

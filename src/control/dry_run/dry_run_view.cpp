@@ -28,6 +28,24 @@ std::string verdict_of(const DryRun& result) {
                      in_ms(result.takes), steps);
 }
 
+std::string losses_of(const DryRun& result) {
+  if (!result.losses_known) return "What would be dropped is UNKNOWN.";
+  if (result.dropped == Bytes() && result.dropping == Rate()) {
+    return result.unheard.empty() ? "No traffic would be dropped because of it."
+                                  : "None of the reported traffic would be dropped because of it.";
+  }
+  const std::string lasting = result.dropping == Rate()
+                                  ? ""
+                                  : fmt::format(", and {:.1f} Gb/s from then on", in_gbps(result.dropping));
+  return fmt::format("About {:.3g} GB would be dropped{}.", static_cast<double>(result.dropped.value) / 1e9,
+                     lasting);
+}
+
+nlohmann::ordered_json null_unless(bool known, nlohmann::ordered_json value) {
+  if (!known) value = nullptr;
+  return value;
+}
+
 Duration thread_time() {
   timespec used{};
   clock_gettime(CLOCK_THREAD_CPUTIME_ID, &used);
@@ -56,15 +74,17 @@ nlohmann::ordered_json DryAnswer::json() const {
   answer["waits"] = result->waits.empty() ? nlohmann::ordered_json() : nlohmann::ordered_json(result->waits);
   answer["takes_ms"] = result->takes / 1ms;
   answer["steps_left"] = result->steps_left;
-  answer["dropped_bytes"] = result->dropped.value;
-  answer["dropping_gbps"] = in_gbps(result->dropping);
+  answer["dropped_bytes"] = null_unless(result->losses_known, result->dropped.value);
+  answer["dropping_gbps"] = null_unless(result->losses_known, in_gbps(result->dropping));
+  nlohmann::ordered_json& unheard = answer["unheard_hosts"] = nlohmann::ordered_json::array();
+  for (const HostId host : result->unheard) unheard.push_back(node_of(host).name());
   answer["blocked"] = blocked_json(result->blocked);
   nlohmann::ordered_json& dark = answer["dark"] = nlohmann::ordered_json::array();
-  for (const auto& [circuit, rate, at] : result->dark) {
+  for (const auto& [circuit, rate, at, known] : result->dark) {
     dark.push_back({{"spine", circuit.spine.value},
                     {"src", circuit.src.value},
                     {"dst", circuit.dst.value},
-                    {"gbps", in_gbps(rate)},
+                    {"gbps", null_unless(known, in_gbps(rate))},
                     {"at_ms", at / 1ms}});
   }
   return answer;
@@ -73,9 +93,10 @@ nlohmann::ordered_json DryAnswer::json() const {
 std::string dry_run_text(const DryRun& result) {
   std::string text = fmt::format("Dry run: nothing was changed. {}.\n", verdict_of(result));
   text += fmt::format("{} would go dark.\n", counted(result.dark.size(), "circuit"));
-  for (const auto& [circuit, rate, at] : result.dark | std::views::take(kMostRowsShown)) {
-    text += fmt::format("  spine {}, ToR {} to ToR {}: {:.1f} Gb/s, after {:.0f} ms\n", circuit.spine,
-                        circuit.src, circuit.dst, in_gbps(rate), in_ms(at));
+  for (const auto& [circuit, rate, at, known] : result.dark | std::views::take(kMostRowsShown)) {
+    text += fmt::format("  spine {}, ToR {} to ToR {}: {}, after {:.0f} ms\n", circuit.spine, circuit.src,
+                        circuit.dst, known ? fmt::format("{:.1f} Gb/s", in_gbps(rate)) : "traffic unknown",
+                        in_ms(at));
   }
   text += rest_of(result.dark.size());
   text += fmt::format("{} would be blocked.\n", counted(result.blocked.size(), "change"));
@@ -84,12 +105,11 @@ std::string dry_run_text(const DryRun& result) {
                         change.dst == kNoTor ? "nothing" : fmt::format("ToR {}", change.dst), why);
   }
   text += rest_of(result.blocked.size());
-  if (result.dropped == Bytes() && result.dropping == Rate())
-    return text + "No traffic would be dropped because of it.";
-  text += fmt::format("About {:.3g} GB would be dropped", static_cast<double>(result.dropped.value) / 1e9);
-  return text + (result.dropping == Rate()
-                     ? "."
-                     : fmt::format(", and {:.1f} Gb/s from then on.", in_gbps(result.dropping)));
+  if (!result.unheard.empty()) {
+    text += fmt::format("The leader has no recent report from {}, such as {}.\n",
+                        counted(result.unheard.size(), "ToR host"), node_of(result.unheard.front()).name());
+  }
+  return text + losses_of(result);
 }
 
 }  // namespace heliostat

@@ -99,8 +99,8 @@ void judge_requests(const Json& view, Findings& verdict) {
                                  : fmt::format("connecting ToR {} to ToR {}", src, first.at("dst").dump());
   verdict.count(
       Trouble::kBlocked, view.at("changes_blocked"), "change",
-      fmt::format("of a schedule or pin blocked, such as {} on spine {}: {}. Wait, cancel it, or repeat it "
-                  "with --force",
+      fmt::format("of a schedule or pin blocked, such as {} on spine {}: {}. Wait, or cancel it. If it "
+                  "waits for traffic, a dark circuit or a fibre, you can repeat it with --force",
                   change, first.at("spine").dump(), first.at("why").get<std::string>()));
 }
 

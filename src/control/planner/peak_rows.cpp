@@ -87,6 +87,19 @@ bool PeakRows::any_frozen() const {
                              [&](TorId tor) { return board_.conditions().stale(tor) && keeps_peaks(tor); });
 }
 
+bool PeakRows::misses_traffic(const std::function<bool(TorId)>& counts) {
+  const Conditions& conditions = board_.conditions();
+  const auto is_missed = [&](TorId tor) { return conditions.stale(tor) && counts(tor); };
+  if (conditions.tors_gone + conditions.tors_unheard == 0 || std::ranges::none_of(rows_.ids(), is_missed))
+    return false;
+  return std::ranges::any_of(rows_.ids(), [&](TorId src) {
+    const DemandPeaks::OfSender peaks = with_newest(src, peaks_.of(src));
+    work_ += 1 + std::ssize(peaks.pairs);
+    if (is_missed(src)) return !peaks.pairs.empty() || peaks.remainder > ShortRate();
+    return std::ranges::any_of(peaks.pairs, is_missed, &PairDemand::dst);
+  });
+}
+
 // The peaks bound the history, which may be unknown, or include a ToR that has died since.
 bool PeakRows::in_lull() const {
   if (history_.is_busy()) return false;
@@ -104,6 +117,10 @@ DemandPeaks::OfSender PeakRows::peaks_of(TorId src) const {
   if (!keeps_peaks(src)) return {};
   DemandPeaks::OfSender peaks = peaks_.of(src);
   std::erase_if(peaks.pairs, [&](const PairDemand& pair) { return !keeps_peaks(pair.dst); });
+  return with_newest(src, std::move(peaks));
+}
+
+DemandPeaks::OfSender PeakRows::with_newest(TorId src, DemandPeaks::OfSender peaks) const {
   const Row& newest = board_.row(src);
   peaks.raise({newest.remainder, std::min(sent_beyond_circuits(board_, src), kMaxDemand)});
   for (const PairEntry& entry : newest.pairs) peaks.raise(entry.dst, entry.rate);

@@ -31,6 +31,11 @@ class PeakRows {
   // As in DemandPeaks. Where a record is not complete, a low peak is no sign of room.
   [[nodiscard]] bool is_complete() const { return peaks_.is_complete() || is_unused(); }
   [[nodiscard]] bool is_complete(TorId src) const { return peaks_.is_complete(src) || is_unused(); }
+  // The same for a change that any sender may need, heard or not. That the others have had no traffic says
+  // nothing of one that is silent.
+  [[nodiscard]] bool is_known(TorId src) const {
+    return board_.conditions().stale(src) ? peaks_.is_complete(src) : is_complete(src);
+  }
 
   // Marks the pair as at stake, and returns its peak.
   Demand put_at_stake(TorPair pair);
@@ -39,6 +44,9 @@ class PeakRows {
   [[nodiscard]] bool keeps_peaks(TorId tor) const;
   // Whether the peaks of some ToR that does not report still count. No trial can show whether those fit.
   [[nodiscard]] bool any_frozen() const;
+  // Whether some ToR that does not report, and that `counts` accepts, sent or received anything before it
+  // fell silent, however long ago that was.
+  bool misses_traffic(const std::function<bool(TorId)>& counts);
   // Whether the fabric as a whole is offered less than it lately was. Call refresh() first.
   [[nodiscard]] bool in_lull() const;
   [[nodiscard]] Time resumed_at() const { return history_.resumed_at(); }
@@ -53,6 +61,7 @@ class PeakRows {
   // under an earlier planner is a sign of some.
   [[nodiscard]] bool is_unused() const { return !peaks_.has_traffic() && oldest_wait_ != kLongAgo; }
   [[nodiscard]] DemandPeaks::OfSender peaks_of(TorId src) const;
+  [[nodiscard]] DemandPeaks::OfSender with_newest(TorId src, DemandPeaks::OfSender peaks) const;
   void rebuild(TorId src);
   void count_loads(TorId src, std::int64_t sign);
   void outdate_all();

@@ -135,9 +135,13 @@ class StagedPlanner final : public Planner {
     strategy_->set_paused(paused);
   }
   void set_pins(Time now, std::span<const Circuit> pins) override {
-    targets_.set_pins(now, cross_connects(pins));
+    std::vector<Targets::Swap> swaps;
+    swaps.reserve(swaps_.size());
+    for (const auto& [old, fresh] : swaps_) swaps.push_back({cross_connects(old), cross_connects(fresh)});
+    targets_.set_pins(now, cross_connects(pins), std::move(swaps));
     earlier_moves_ = true;
   }
+  void set_swaps(const std::vector<PinSwap>& swaps) override { swaps_ = swaps; }
   void set_drained(Time now, const DrainSet& drains) override {
     if (!drains.without(drains_).empty()) restart_.forget();
     drains_ = drains;
@@ -177,7 +181,7 @@ class StagedPlanner final : public Planner {
   void set_trial_news(Time now, const TrialNews& news) override {
     trials_.hear(now, news);
     if (trials_.any_passed()) targets_.look_again();
-    reroutes_.hear(now, news.overflow);
+    reroutes_.hear(now, news);
   }
   void follow(Time now, std::span<const Change> changes) override {
     board_.flush(now, board_.all_spines(), unreturned_);
@@ -268,11 +272,13 @@ class StagedPlanner final : public Planner {
     const Time oldest = std::min(
         {targets_.oldest_wait(), drained_.oldest_wait(), restart_.asked_at(), reroutes_.oldest_wait()});
     peaks_.set_oldest_wait(oldest);
-    trials_.advance(now, oldest, [this](CrossConnect circuit) {
+    const auto wanted = [this](CrossConnect circuit) {
       const auto& drained = board_.conditions().drained;
       return holds(drained[sender(circuit.src)] | drained[receiver(circuit.dst)], circuit.spine) ||
              targets_.displaces(circuit);
-    });
+    };
+    trials_.advance(now, oldest, wanted,
+                    [this](CrossConnect circuit) { return targets_.swaps_out(circuit); });
   }
 
   // Whatever waits has a timer, so the list is never much older than its period.
@@ -363,6 +369,7 @@ class StagedPlanner final : public Planner {
   Staging staging_;
   DrainedPorts drained_;
   Targets targets_;
+  std::vector<PinSwap> swaps_;
   DrainSet drains_;
   RestartRoom restart_{board_, ledger_, staging_, drained_, faults_};
   ReroutingDrains reroutes_{board_, ledger_, peaks_, faults_, staging_.outlook(), trials_.window()};

@@ -66,6 +66,14 @@ struct Sparing {
   RoomVerdict room;
 };
 
+// New pins that are to take the ports or fibres of circuits which nothing can build again. Both are sorted.
+struct PinSwap {
+  std::vector<Circuit> old;
+  std::vector<Circuit> fresh;
+
+  friend bool operator==(const PinSwap&, const PinSwap&) = default;
+};
+
 // Has no I/O, clock or randomness, and is not thread-safe. A new leader builds one from the committed
 // wiring and feeds it every row it has, so both steps are on the path of a failover.
 //
@@ -115,6 +123,9 @@ class Planner {
   virtual void set_paused(bool paused) = 0;
   // The whole set of pinned circuits. They are rolled out like a target, and then never evicted.
   virtual void set_pins(Time now, std::span<const Circuit> pins) = 0;
+  // Takes effect with the next set_pins(). Each swap is made in one move, and its old circuits stay pinned
+  // until then.
+  virtual void set_swaps(const std::vector<PinSwap>& /*swaps*/) {}
   // All that is drained. Nothing is built there, and a circuit there goes once its traffic has another way,
   // even while paused.
   virtual void set_drained(Time now, const DrainSet& drains) = 0;

@@ -35,28 +35,54 @@ PortTable::Displaced PortTable::at_ports_of(CrossConnect circuit) const {
   return displaced;
 }
 
-[[gnu::noinline]] PortTable::Fibres PortTable::find_fibres(CrossConnect circuit, Price price) const {
-  Fibres fibres;
-  if (circuit.dst == kNoTor || has(circuit) || has_free_fibres(circuit)) return fibres;
-  const Halves wanted = halves(circuit);
-  Displaced going = at_ports_of(circuit);
+bool PortTable::free_fibres(const auto& wanted, auto& going, Price price, const auto& evict) const {
   for (const CrossConnect half : wanted) {
     const BundleId bundle = bundles_->of(half);
     const auto is_in_bundle = [&](CrossConnect each) { return bundles_->of(each) == bundle; };
     while (bundles_->free(bundle) + std::ranges::count_if(going, is_in_bundle) <
            std::ranges::count_if(wanted, is_in_bundle)) {
-      const auto [lightest, cost] = lightest_in(bundle, circuit.spine, going, price);
-      if (cost >= kLocked || fibres.evicted.size() == fibres.evicted.capacity()) return {.cost = kLocked};
-      fibres.evicted.push_back(lightest);
-      fibres.cost = std::min(fibres.cost + cost, kLocked);
+      const auto [lightest, cost] = lightest_in(bundle, half.spine, {going.data(), going.size()}, price);
+      if (cost >= kLocked || !evict(lightest, cost)) return false;
       for (const CrossConnect each : halves(lightest)) going.push_back(each);
     }
   }
-  return fibres;
+  return true;
 }
 
-std::pair<CrossConnect, Worth> PortTable::lightest_in(BundleId bundle, Spine spine, const Displaced& but,
-                                                      Price price) const {
+[[gnu::noinline]] PortTable::Fibres PortTable::find_fibres(CrossConnect circuit, Price price) const {
+  Fibres fibres;
+  if (circuit.dst == kNoTor || has(circuit) || has_free_fibres(circuit)) return fibres;
+  Displaced going = at_ports_of(circuit);
+  const auto evict = [&](CrossConnect old, Worth cost) {
+    if (fibres.evicted.size() == fibres.evicted.capacity()) return false;
+    fibres.evicted.push_back(old);
+    fibres.cost = std::min(fibres.cost + cost, kLocked);
+    return true;
+  };
+  return free_fibres(halves(circuit), going, price, evict) ? fibres : Fibres{.cost = kLocked};
+}
+
+std::optional<Move> PortTable::evictions_for(std::span<const CrossConnect> circuits, Price price) const {
+  Move evicted;
+  if (!bundles_) return evicted;
+  Move wanted;
+  Move going;
+  for (const CrossConnect circuit : circuits) {
+    if (circuit.dst == kNoTor || has(circuit)) continue;
+    std::ranges::copy(halves(circuit), std::back_inserter(wanted));
+    for (const CrossConnect old : at_ports_of(circuit)) {
+      if (std::ranges::count(going, old) == 0) going.push_back(old);
+    }
+  }
+  const auto evict = [&](CrossConnect old, Worth /*cost*/) {
+    evicted.push_back(old);
+    return true;
+  };
+  return free_fibres(wanted, going, price, evict) ? std::optional(evicted) : std::nullopt;
+}
+
+std::pair<CrossConnect, Worth> PortTable::lightest_in(BundleId bundle, Spine spine,
+                                                      std::span<const CrossConnect> but, Price price) const {
   std::pair<CrossConnect, Worth> lightest{{}, kLocked};
   bundles_->for_each_sender(bundle, [&](TorId src) {
     const CrossConnect circuit{spine, src, peer(sender(src), spine)};

@@ -141,12 +141,14 @@ class PortTable {
   [[nodiscard]] Fibres fibres_for(CrossConnect circuit, Price price = nullptr) const {
     return bundles_ ? find_fibres(circuit, price) : Fibres();
   }
+  // As `evicted` above, for circuits that are made together. Empty if there is no way.
+  [[nodiscard]] std::optional<Move> evictions_for(std::span<const CrossConnect> circuits, Price price) const;
   // Each half of what holds the ports that `circuit` would take.
   [[nodiscard]] Displaced at_ports_of(CrossConnect circuit) const;
   // The cheapest circuit of a bundle on this spine, or any that is merely idle, and its cost. kLocked if
   // there is none to evict.
   [[nodiscard]] std::pair<CrossConnect, Worth> lightest_in(BundleId bundle, Spine spine,
-                                                           const Displaced& but = {},
+                                                           std::span<const CrossConnect> but = {},
                                                            Price price = nullptr) const;
 
  private:
@@ -181,6 +183,8 @@ class PortTable {
     const BundleId back = bundles_->of(circuit.reversed());
     return bundles_->free(there) > (there == back ? 1 : 0) && bundles_->free(back) > 0;
   }
+  // `wanted` and `going` have both halves of each link. Stops if `evict(circuit, cost)` returns false.
+  bool free_fibres(const auto& wanted, auto& going, Price price, const auto& evict) const;
   [[nodiscard]] Fibres find_fibres(CrossConnect circuit, Price price) const;
   [[nodiscard]] Offer cheapest_on_equipment(TorPair pair) const {
     if (spines_ <= kBlockSpines) {

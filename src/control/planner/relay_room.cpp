@@ -54,10 +54,17 @@ bool RelayRoom::spares_all() const {
   return spare;
 }
 
+// With a rotor out, a relay's other rotors may not reach the receiver, and then only a static spine does.
+bool RelayRoom::fits(TorId src) {
+  if (estimate() == nullptr || estimate_->is_short(sender(src))) return false;
+  return !paths_.has_drained_rotors() || paths_.working().spines(SpineKind::kStatic) > 0 ||
+         !estimate_->relays_on_rotors();
+}
+
 bool RelayRoom::carries(TorId src) {
   if (!board_.fabric().relays_over_circuits() || !paths_.all_tors_alike()) return false;
-  const Shortfall* found = estimate();
-  return found != nullptr && found->total() == Rate() && found->spare_at(sender(src)) >= board_.fabric().link;
+  return fits(src) && estimate_->total() == Rate() &&
+         estimate_->spare_at(sender(src)) >= board_.fabric().link;
 }
 
 void RelayRoom::note(std::span<const CrossConnect> move) {

@@ -28,7 +28,7 @@ class RelayRoom {
   // it is better to take none than only some.
   bool can_spare_with_others(CrossConnect circuit) { return can_spare(circuit) && all_spare_; }
   // Whether all that the ToR sends fits.
-  bool fits(TorId src) { return estimate() != nullptr && !estimate_->is_short(sender(src)); }
+  bool fits(TorId src);
   // Whether all of the fabric's traffic fits, and leaves this sender room to relay more.
   bool carries(TorId src);
   // Call before an operator's move is made, as the last estimate may have counted on what it displaces.

@@ -66,17 +66,24 @@ void ReroutingDrains::look(Effort& effort) {
     judge(now, waits_.awaited, all_well);
     if (verdict_.parts.empty() && parts.size() > 1) judge(now, {{parts[turn_++ % parts.size()]}}, all_well);
   }
-  const std::int64_t work = outlook_.take_work();
+  const std::int64_t work = outlook_.take_work() + peaks_.take_work();
   effort.work += work;
   next_look_ = now + (kRestPerLook * work * kTimePerWork);
   if (verdict_.parts.empty()) effort.resume_at(next_look_ += board_.fabric().control.report_period);
 }
 
+// No such drain is safe until every silent ToR is back or drained, so none is taken for dead here. The
+// estimate has no peaks for a ToR that other changes take for dead.
+bool ReroutingDrains::is_left_out(TorId tor) const {
+  return !peaks_.keeps_peaks(tor) && !board_.parts().closed().has({.tor = tor});
+}
+
 // A replica that has just started knows nothing of a sender that it has yet to hear.
-bool ReroutingDrains::knows_all_peaks() const {
+bool ReroutingDrains::knows_all_peaks() {
+  if (peaks_.misses_traffic([&](TorId tor) { return is_left_out(tor); })) return false;
   const DrainSet& closed = board_.parts().closed();
   return peaks_.is_complete() && std::ranges::all_of(board_.rows().ids(), [&](TorId src) {
-           return peaks_.is_complete(src) || !peaks_.keeps_peaks(src) || closed.has({.tor = src});
+           return peaks_.is_known(src) || closed.has({.tor = src});
          });
 }
 
@@ -129,7 +136,9 @@ void ReroutingDrains::judge(Time now, const DrainSet& parts, bool all_well) {
     // Past peaks that do not fit even with the parts say nothing: they may be of flows, which only slow down.
     const bool steady =
         std::ranges::all_of(board_.rows().ids(), [&](TorId src) { return is_near_peak(src); });
-    if (!all_well || with == Rate() || (steady && without > with + with / 32)) return;
+    // Heavy drops elsewhere excuse no new ones, and would hide them from a trial.
+    const Rate error = std::min(with, board_.fabric().link) / 32;
+    if (!all_well || with == Rate() || (steady && without > with + error)) return;
   } else if (overflows_once_mended(closed)) {
     return;
   }
@@ -137,8 +146,9 @@ void ReroutingDrains::judge(Time now, const DrainSet& parts, bool all_well) {
   verdict_ = {parts, RoomState::kOnTrial};
 }
 
-void ReroutingDrains::hear(Time now, Overflow overflow) {
+void ReroutingDrains::hear(Time now, const TrialNews& news) {
   if (waits_.empty()) return;
+  const Overflow& overflow = news.overflow;
   drops_.doubt_until(faults_.unsettled_until());
   drops_.note(now, overflow);
   // A leader that was held up has not watched meanwhile.
@@ -146,7 +156,12 @@ void ReroutingDrains::hear(Time now, Overflow overflow) {
       now - std::max(std::exchange(heard_at_, now), now - (2 * board_.fabric().control.report_period));
   if (waits_.on_trial.empty() || !verdict_.parts.empty()) return;
   if (drops_.drops_more()) return fail(now);
-  if (!hears_any(board_.conditions()) || overflow.lingers) return;
+  // A host that has not heard of the trial still uses the parts, so its lack of drops shows nothing.
+  if (!hears_any(board_.conditions()) || overflow.lingers || news.hosts_behind) return;
+  const auto may_return = [&](TorId tor) {
+    return is_left_out(tor) || (peaks_.keeps_peaks(tor) && !ordered_.has({.tor = tor}));
+  };
+  if (peaks_.misses_traffic(may_return)) return;
   // An outage that began during the wait may soon end, and the routes would then be others. However long it
   // lasts, its own drops may hide the trial's.
   if (faults_.disturbed_at() > oldest_wait_ && !board_.parts().faults().empty() &&

@@ -5,6 +5,7 @@
 
 #include "control/planner/drop_watch.h"
 #include "control/planner/outlook.h"
+#include "control/planner/rests.h"
 
 namespace heliostat::planning {
 
@@ -21,7 +22,7 @@ class ReroutingDrains {
 
   // `asked_at` is of the waits that are new.
   void set(Time now, Time asked_at, const DrainSet& drains, const RoomWaits& waits);
-  void hear(Time now, Overflow overflow);
+  void hear(Time now, const TrialNews& news);
   void advance(Effort& effort) {
     if (!waits_.awaited.empty() && verdict_.parts.empty()) look(effort);
   }
@@ -39,7 +40,8 @@ class ReroutingDrains {
   void look(Effort& effort);
   void judge(Time now, const DrainSet& parts, bool all_well);
   [[nodiscard]] bool was_dead_already(Time now, const Drain& part) const;
-  [[nodiscard]] bool knows_all_peaks() const;
+  [[nodiscard]] bool is_left_out(TorId tor) const;
+  bool knows_all_peaks();
   bool fits_twice(const DrainSet& closed);
   bool overflows_once_mended(const DrainSet& closed);
   [[nodiscard]] bool is_near_peak(TorId src) const;

@@ -21,6 +21,7 @@ struct TrialNews {
   std::uint64_t number = 0;     // Of the list that the switches have been sent.
   std::vector<SpineId> behind;  // Those that have not said that all their circuits in it rest. Sorted.
   Overflow overflow;            // Of the whole fabric.
+  bool hosts_behind = false;    // Some host that reports has not said that it follows the present drains.
 };
 
 }  // namespace heliostat

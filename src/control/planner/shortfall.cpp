@@ -116,6 +116,7 @@ void Shortfall::relay_with_rotors() {
     const Rate taken =
         spare_.take_one_hop(sender(pair.src), std::min(unsent, unsent_[pair.src]), rotors_out_);
     unsent_[pair.src] -= taken;
+    relays_on_rotors_ = relays_on_rotors_ || taken > Rate();
     if (pair.dst == kAllTors) continue;
     too_much_for_[pair.dst] += above_zero(taken - above_zero(rotors_in_[pair.dst]));
     rotors_in_[pair.dst] -= taken;

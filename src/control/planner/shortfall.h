@@ -44,6 +44,8 @@ class Shortfall {
     return (sends(side) ? filling(tor_of(side)) : lost_toward(tor_of(side))) > Rate();
   }
   [[nodiscard]] Rate total() const { return total_; }
+  // Whether some traffic goes on over rotors after a first hop over a circuit.
+  [[nodiscard]] bool relays_on_rotors() const { return relays_on_rotors_; }
   // On the side's circuits, beside all that they relay.
   [[nodiscard]] Rate spare_at(Side side) const { return spare_.left_at(side); }
   // The traffic of other pairs on the pair's circuits.
@@ -96,6 +98,7 @@ class Shortfall {
   ByTor too_much_for_;  // Each receiver's links.
   ByTor lost_on_way_;   // What else is lost on the way there.
   Rate total_;
+  bool relays_on_rotors_ = false;
   std::int64_t work_ = 0;
 };
 

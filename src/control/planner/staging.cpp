@@ -395,6 +395,20 @@ bool Staging::carries_peak(TorPair pair) {
   return for_good().carries(pair, {});
 }
 
+std::vector<TorPair> Staging::pairs_short_at_peak() {
+  peaks_.refresh();
+  std::vector<TorPair> pairs;
+  for (const TorId src : peaks_.offered().rows.ids()) {
+    for (const PairEntry& entry : peaks_.offered().rows[src].pairs) {
+      const TorPair pair{src, entry.dst};
+      const Claim claim = board_.scale().claim({peaks_.peak_of(pair)});
+      if (claim.worth(board_.circuits(pair) + 1) >= board_.threshold()) pairs.push_back(pair);
+    }
+  }
+  std::erase_if(pairs, [&](TorPair pair) { return carries_peak(pair); });
+  return pairs;
+}
+
 void Staging::set_forced(std::span<const CrossConnect> circuits) {
   forced_.clear();
   for (const CrossConnect circuit : circuits)

@@ -49,6 +49,8 @@ class Staging {
   bool carries(TorId src, std::span<const TorPair> crowded);
   bool carries(CrossConnect circuit, std::span<const TorPair> crowded);
   bool carries_peak(TorPair pair);
+  // Those of which that does not hold, among the pairs that the policy would give another circuit.
+  std::vector<TorPair> pairs_short_at_peak();
   void note_drain(Time now) { drained_at_ = now; }
   // Call as a drained circuit goes unforced. Its trial saw the fabric without the replacement that was
   // refused meanwhile, so that stays refused while it has no room, and the fabric and the pair's peak are as

@@ -96,8 +96,10 @@ void Targets::withdraw(std::span<const CrossConnect> ports) {
   next_pass_ = Time::min();
 }
 
-void Targets::set_pins(Time now, std::vector<CrossConnect> pins) {
-  const std::vector<CrossConnect> old_pins = std::exchange(pins_, std::move(pins));
+void Targets::set_pins(Time now, std::vector<CrossConnect> pins, std::vector<Swap> swaps) {
+  std::vector<CrossConnect> old_pins = std::exchange(pins_, std::move(pins));
+  for (const Swap& swap : std::exchange(swaps_, std::move(swaps)))
+    std::ranges::copy(swap.old, std::back_inserter(old_pins));
   pinned_peer_.clear();
   for (const CrossConnect& pin : pins_) {
     if (crosses_pin(pin)) continue;
@@ -124,6 +126,13 @@ void Targets::set_pins(Time now, std::vector<CrossConnect> pins) {
                            claimed_by_.contains(Port{receiver(pin.dst), pin.spine});
     if (contested || !board_.ports().has(pin)) add_halves(now, pin);
   }
+  swap_of_.clear();
+  for (std::size_t place = 0; place < swaps_.size(); ++place) {
+    for (const CrossConnect fresh : swaps_[place].fresh) swap_of_[fresh] = place;
+    for (const CrossConnect old : swaps_[place].old) {
+      if (board_.ports().has(old)) board_.set_pinned(old, true);
+    }
+  }
 }
 
 void Targets::advance(Effort& effort, bool paused) {
@@ -135,6 +144,7 @@ void Targets::advance(Effort& effort, bool paused) {
   if (effort.now >= next_pass_) {
     turns_left_ = queued_before_pass_ = queue_.size();
     pass_began_ = effort.now;
+    short_pairs_.reset();
   }
   for (; turns_left_ > 0 && !effort.spent(); --turns_left_) {
     const Port key = queue_.front();
@@ -196,7 +206,7 @@ void Targets::list(std::vector<HeldChange>& held) const {
     const Change change{board_.draft().id_of(port.spine), tor_of(port.side), pending.dst};
     held.push_back({.change = change, .since = pending.since, .wait = pending.wait});
     const CrossConnect circuit{port.spine, change.src, change.dst};
-    PortTable::Displaced displaced = displaced_by(circuit);
+    Move displaced = displaced_by({circuit});
     if (pending.wait == Wait::kNoFibre) {
       const PortTable::Fibres lightest = board_.ports().fibres_for(circuit);
       displaced.assign(lightest.evicted.begin(), lightest.evicted.end());
@@ -209,11 +219,14 @@ void Targets::list(std::vector<HeldChange>& held) const {
 
 // A fibre is taken from a forced circuit, or else from one that a pending change will displace anyway, as two
 // changes may each wait for the other's. Any other circuit keeps its fibre while planning is paused.
-PortTable::Fibres Targets::fibres_for(CrossConnect circuit) const {
+std::optional<Move> Targets::evictions_for(const Move& made) const {
   const PortTable& ports = board_.ports();
-  if (ports.bundles() == nullptr) return {};
+  if (ports.bundles() == nullptr) return Move();
+  const CrossConnect circuit = made.front();
+  const Swap* swap = swap_of(circuit);
   const std::function price = [&](CrossConnect old) {
     if (staging_.forced(old) && !is_pin(old)) return kEmpty;
+    if (swap != nullptr && std::ranges::binary_search(swap->old, old)) return kEmpty;
     for (const auto [spine, src, dst] : ports.halves(old)) {
       const auto found = pending_.find(Port{sender(src), spine});
       if (found != pending_.end()) return found->second.dst == dst ? kLocked : kFreed;
@@ -224,15 +237,37 @@ PortTable::Fibres Targets::fibres_for(CrossConnect circuit) const {
     const Worth cost = ports.cost(sender(old.src), old.spine);
     return is_scheduled(old) && !is_pin(circuit) ? std::max(cost, kLocked - 1) : cost;
   };
-  return ports.fibres_for(circuit, &price);
+  return ports.evictions_for({made.data(), made.size()}, &price);
 }
 
-PortTable::Displaced Targets::displaced_by(CrossConnect circuit) const {
+Move Targets::displaced_by(const Move& made) const {
   const PortTable& ports = board_.ports();
-  PortTable::Displaced displaced = ports.at_ports_of(circuit);
-  for (const CrossConnect evicted : fibres_for(circuit).evicted)
+  Move displaced;
+  const auto is_new = [&](CrossConnect old) { return std::ranges::count(displaced, old) == 0; };
+  for (const CrossConnect circuit : made)
+    std::ranges::copy_if(ports.at_ports_of(circuit), std::back_inserter(displaced), is_new);
+  for (const CrossConnect evicted : evictions_for(made).value_or(Move()))
     std::ranges::copy(ports.halves(evicted), std::back_inserter(displaced));
   return displaced;
+}
+
+const Targets::Swap* Targets::swap_of(CrossConnect circuit) const {
+  const auto found = swap_of_.find(circuit);
+  return found != swap_of_.end() ? &swaps_[found->second] : nullptr;
+}
+
+// Of a link, only one half is.
+bool Targets::is_unmade(CrossConnect circuit) const {
+  const auto found = pending_.find(Port{sender(circuit.src), circuit.spine});
+  return found != pending_.end() && found->second.dst == circuit.dst && !board_.ports().has(circuit) &&
+         (!board_.ports().duplex() || circuit.src < circuit.dst);
+}
+
+bool Targets::is_drained(CrossConnect circuit) const {
+  const Conditions& conditions = board_.conditions();
+  return circuit.dst != kNoTor && !holds(conditions.restarting, circuit.spine) &&
+         holds(conditions.drained[sender(circuit.src)] | conditions.drained[receiver(circuit.dst)],
+               circuit.spine);
 }
 
 bool Targets::is_pin(CrossConnect circuit) const {
@@ -250,11 +285,13 @@ bool Targets::crosses_pin(CrossConnect circuit) const {
                               pinned_peer_.contains(Port{receiver(circuit.dst), circuit.spine}));
 }
 
-bool Targets::touches_stale(CrossConnect circuit) const {
+bool Targets::touches_stale(const Move& made, const Move& displaced) const {
   const Conditions& conditions = board_.conditions();
-  return conditions.stale(circuit.src) || (circuit.dst != kNoTor && conditions.stale(circuit.dst)) ||
-         std::ranges::any_of(displaced_by(circuit),
-                             [&](CrossConnect old) { return conditions.stale(old.src); });
+  const auto has_stale_end = [&](CrossConnect circuit) {
+    return conditions.stale(circuit.src) || (circuit.dst != kNoTor && conditions.stale(circuit.dst));
+  };
+  return std::ranges::any_of(made, has_stale_end) ||
+         std::ranges::any_of(displaced, [&](CrossConnect old) { return conditions.stale(old.src); });
 }
 
 // Whether the circuit is loaded, and its pair is about to get another, on ports that carry nothing.
@@ -280,8 +317,8 @@ void Targets::enqueue(Time now, CrossConnect circuit) {
   const Port key = Port{sender(circuit.src), circuit.spine};
   oldest_wait_ = std::min(oldest_wait(), now);
   const bool inherited = now == kLongAgo && !has_advanced_;
-  if (pending_.insert_or_assign(key, Pending{.dst = circuit.dst, .since = now, .was_held = inherited}).second)
-    queue_.push_back(key);
+  const Pending pending{.dst = circuit.dst, .since = now, .was_held = inherited, .is_inherited = inherited};
+  if (pending_.insert_or_assign(key, pending).second) queue_.push_back(key);
   next_pass_ = Time::min();
 }
 
@@ -314,7 +351,7 @@ void Targets::note_taken(CrossConnect old) {
   if (board_.conditions().stale(old.src)) taken_unheard_.insert(old.pair());
 }
 
-void Targets::note_obstacles(CrossConnect circuit, const PortTable::Fibres& fibres, Pending& pending) {
+void Targets::note_obstacles(const Move& made, const Move& evicted, Pending& pending) {
   const PortTable& ports = board_.ports();
   pending.obstacles.clear();
   const auto note = [&](CrossConnect old) {
@@ -322,13 +359,46 @@ void Targets::note_obstacles(CrossConnect circuit, const PortTable::Fibres& fibr
         {old, board_.reviewed_at() + policys_turn(), count(ports.spines_of(old.pair()))});
     obstacles_.insert(old);
   };
-  std::ranges::for_each(ports.at_ports_of(circuit), note);
-  for (const CrossConnect evicted : fibres.evicted) {
-    ports.bundles()->for_each_sender(ports.bundles()->of(evicted), [&](TorId src) {
-      std::ranges::for_each(ports.halves({evicted.spine, src, ports.peer(sender(src), evicted.spine)}), note);
+  for (const CrossConnect circuit : made) std::ranges::for_each(ports.at_ports_of(circuit), note);
+  for (const CrossConnect old : evicted) {
+    ports.bundles()->for_each_sender(ports.bundles()->of(old), [&](TorId src) {
+      std::ranges::for_each(ports.halves({old.spine, src, ports.peer(sender(src), old.spine)}), note);
       return true;
     });
   }
+}
+
+// Those whose peaks do not fit as things stand.
+const std::vector<TorPair>& Targets::short_pairs(Effort& effort) {
+  if (short_pairs_) return *short_pairs_;
+  ledger_.catch_up(effort);
+  short_pairs_ = staging_.pairs_short_at_peak();
+  effort.work += staging_.take_work();
+  return *short_pairs_;
+}
+
+// The log does not say which circuits the policy has cleared away under an earlier planner. So every pair
+// that lacks room, and could use one of these ports or fibres, is taken to have lost a circuit there. Steps
+// may have been waiting only for their turn, so for them it takes a fault as well.
+void Targets::guess_obstacles(Effort& effort, CrossConnect circuit, Pending& pending) {
+  const PortTable& ports = board_.ports();
+  const Bundles* bundles = ports.bundles();
+  for (const TorPair pair : short_pairs(effort)) {
+    const CrossConnect old{circuit.spine, pair.src, pair.dst};
+    if (ports.has(old) || std::ranges::count(ports.halves(circuit), old) > 0 ||
+        ports.joining(pair, only(old.spine)) == 0)
+      continue;
+    const bool lost_fibres = bundles != nullptr && bundles->has_failed_fibres(bundles->of(old));
+    const bool has_fault = lost_fibres || faults_.is_broken(old);
+    const bool is_rival = std::ranges::any_of(ports.halves(circuit), [&](CrossConnect half) {
+      return half.src == old.src || half.dst == old.dst ||
+             (has_fault && bundles != nullptr && bundles->of(half) == bundles->of(old));
+    });
+    if (!is_rival || !(has_fault || is_pin(circuit))) continue;
+    pending.obstacles.push_back({old, effort.now + policys_turn(), count(ports.spines_of(pair)) + 1});
+    obstacles_.insert(old);
+  }
+  effort.work += std::ssize(short_pairs(effort)) / kItemsPerWork;
 }
 
 // Whether a lull or a fault keeps the policy from putting the circuit back.
@@ -355,8 +425,8 @@ bool Targets::owes_a_circuit(Time now, Pending& pending) {
 
 // Empty if the change must wait, and then the reason is left in `pending`. Otherwise the caller must make the
 // move.
-Move Targets::admit(Effort& effort, CrossConnect circuit, Pending& pending) {
-  if (pending.since == kLongAgo) pending.since = effort.now;
+Move Targets::admit(Effort& effort, const Move& made, Pending& pending) {
+  const CrossConnect circuit = made.front();
   const PlannerSettings& settings = board_.fabric().planner;
   const Duration waited = effort.now - pending.since;
   const bool on_time = waited < settings.stage_deadline + 2 * board_.flight_time();
@@ -369,24 +439,24 @@ Move Targets::admit(Effort& effort, CrossConnect circuit, Pending& pending) {
     return Move();
   };
   // A drain may have overtaken a job's circuit.
-  const Conditions& conditions = board_.conditions();
-  if (circuit.dst != kNoTor && !holds(conditions.restarting, circuit.spine) &&
-      holds(conditions.drained[sender(circuit.src)] | conditions.drained[receiver(circuit.dst)],
-            circuit.spine))
+  if (std::ranges::any_of(made, [&](CrossConnect each) { return is_drained(each); }))
     return wait(Wait::kDrained);
-  PortTable::Displaced displaced = displaced_by(circuit);
+  Move displaced = displaced_by(made);
   if (settings.rollout == RolloutMode::kLoadAware &&
       std::ranges::any_of(displaced, [&](CrossConnect old) { return may_carry_unheard(old); }))
     return wait(Wait::kUnheard);
   const bool overdue = waited >= settings.stage_deadline;
-  if (circuit.dst != kNoTor && !board_.conditions().usable(circuit.spine)) return wait(Wait::kSwitchAway);
+  const auto is_away = [&](CrossConnect each) { return !board_.conditions().usable(each.spine); };
+  if (circuit.dst != kNoTor && std::ranges::any_of(made, is_away)) return wait(Wait::kSwitchAway);
   // The load of a stale ToR is unknown, so it is taken not to fit.
-  if (touches_stale(circuit) && !overdue) return wait(Wait::kUnheard);
+  if (touches_stale(made, displaced) && !overdue) return wait(Wait::kUnheard);
   // Staging needs the loads as the moves so far have left them, unless nothing goes dark.
   board_.review(effort);
-  const PortTable::Fibres fibres = fibres_for(circuit);
-  if (fibres.cost >= kLocked) return wait(Wait::kNoFibre);
-  displaced = displaced_by(circuit);
+  if (std::exchange(pending.is_inherited, false) && !paused_ && circuit.dst != kNoTor)
+    guess_obstacles(effort, circuit, pending);
+  const std::optional<Move> evicted = evictions_for(made);
+  if (!evicted) return wait(Wait::kNoFibre);
+  displaced = displaced_by(made);
   const bool darkens = std::ranges::any_of(displaced, [&](CrossConnect old) {
     return !is_guess(board_.ports().own_cost(sender(old.src), old.spine));
   });
@@ -396,8 +466,8 @@ Move Targets::admit(Effort& effort, CrossConnect circuit, Pending& pending) {
   if (!displaced.empty() || !pending.obstacles.empty()) ledger_.catch_up(effort);
   if (!staging_.forced(circuit) && owes_a_circuit(effort.now, pending)) return wait(Wait::kNoRoom);
   Move move;
-  for (const CrossConnect evicted : fibres.evicted) move.push_back({evicted.spine, evicted.src, kNoTor});
-  move.push_back(circuit);
+  for (const CrossConnect old : *evicted) move.push_back({old.spine, old.src, kNoTor});
+  move.insert(move.end(), made.begin(), made.end());
   // A step that its traffic has held up was evidently not timed for a pause.
   const bool own = (circuit.dst != kNoTor || on_time) && !pending.was_held && !is_pin(circuit) &&
                    std::ranges::all_of(displaced, [&](CrossConnect old) { return is_scheduled(old); });
@@ -413,20 +483,39 @@ Move Targets::admit(Effort& effort, CrossConnect circuit, Pending& pending) {
     return move;
   }
   if (!paused_ && circuit.dst != kNoTor && !ends_by_itself(staging_.refusal()))
-    note_obstacles(circuit, fibres, pending);
+    note_obstacles(made, *evicted, pending);
   const bool broken =
       std::ranges::any_of(displaced, [&](CrossConnect old) { return faults_.is_broken(old); });
   return wait(broken && staging_.refusal() != Wait::kDarkPorts ? Wait::kFault : staging_.refusal());
 }
 
-bool Targets::try_draft(Effort& effort, CrossConnect circuit, Pending& pending) {
-  if (!board_.ports().has(circuit)) {
-    const Move move = admit(effort, circuit, pending);
-    if (move.empty()) return false;
-    for (const CrossConnect each : move) board_.connect(each);
-    effort.urgent = true;
-    for (const CrossConnect half : board_.ports().halves(circuit)) taken_unheard_.erase(half.pair());
+// The first circuit of a swap speaks for all of them.
+bool Targets::draft(Effort& effort, CrossConnect circuit, Pending& pending) {
+  if (pending.since == kLongAgo) pending.since = effort.now;
+  Move made{circuit};
+  if (const Swap* swap = swap_of(circuit)) {
+    const auto unmade = [&](CrossConnect fresh) { return is_unmade(fresh); };
+    const auto first = std::ranges::find_if(swap->fresh, unmade);
+    if (first != swap->fresh.end() && *first != circuit) {
+      pending.wait = pending_.at(Port{sender(first->src), first->spine}).wait;
+      return false;
+    }
+    if (first != swap->fresh.end())
+      std::ranges::copy_if(std::next(first), swap->fresh.end(), std::back_inserter(made), unmade);
   }
+  const Move move = admit(effort, made, pending);
+  if (move.empty()) return false;
+  for (const CrossConnect each : move) board_.connect(each);
+  effort.urgent = true;
+  for (const CrossConnect each : made) {
+    if (is_pin(each)) board_.set_pinned(each, true);
+    for (const CrossConnect half : board_.ports().halves(each)) taken_unheard_.erase(half.pair());
+  }
+  return true;
+}
+
+bool Targets::try_draft(Effort& effort, CrossConnect circuit, Pending& pending) {
+  if (!board_.ports().has(circuit) && !draft(effort, circuit, pending)) return false;
   if (circuit.dst != kNoTor) board_.set_ordered(circuit);
   if (holds(board_.draft().drafted(circuit.src), circuit.spine)) ++drafted_[circuit.spine];
   if (is_pin(circuit)) {

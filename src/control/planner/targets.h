@@ -18,6 +18,12 @@ namespace heliostat::planning {
 // turn first drafts the link.
 class Targets {
  public:
+  // As PinSwap.
+  struct Swap {
+    std::vector<CrossConnect> old;
+    std::vector<CrossConnect> fresh;
+  };
+
   Targets(Board& board, Ledger& ledger, Staging& staging, const CircuitFaults& faults)
       : board_(board), ledger_(ledger), staging_(staging), faults_(faults) {}
 
@@ -26,7 +32,7 @@ class Targets {
   void add(Time now, CrossConnect circuit);
   // Forgets the changes that wait at these transmit ports, but no pins.
   void withdraw(std::span<const CrossConnect> ports);
-  void set_pins(Time now, std::vector<CrossConnect> pins);
+  void set_pins(Time now, std::vector<CrossConnect> pins, std::vector<Swap> swaps);
   // Call just before the board takes the rows.
   void note_pauses(Time now, std::span<const RowView> rows);
   // Drafts what staging admits.
@@ -41,6 +47,10 @@ class Targets {
   [[nodiscard]] bool awaits(TorPair pair) const;
   // Whether a change that waits takes one of the circuit's ports.
   [[nodiscard]] bool displaces(CrossConnect old) const;
+  [[nodiscard]] bool swaps_out(CrossConnect old) const {
+    return std::ranges::any_of(swaps_,
+                               [&](const Swap& swap) { return std::ranges::binary_search(swap.old, old); });
+  }
   [[nodiscard]] bool waits() const { return !pending_.empty(); }
   // No later than when the oldest of those that wait was asked for, or kNever.
   [[nodiscard]] Time oldest_wait() const { return waits() ? oldest_wait_ : kNever; }
@@ -62,6 +72,7 @@ class Targets {
     Wait wait = Wait::kTurn;
     bool is_target = false;           // A target has asked for it, and not only a pin.
     bool was_held = false;            // By its traffic or a fault, for longer than a step may be late.
+    bool is_inherited = false;        // An earlier planner had it, and knew its obstacles.
     std::vector<Obstacle> obstacles;  // Those that held its ports or fibres when it last found no room.
   };
 
@@ -76,25 +87,33 @@ class Targets {
   [[nodiscard]] bool is_pin(CrossConnect circuit) const;
   [[nodiscard]] bool is_scheduled(CrossConnect circuit) const;
   [[nodiscard]] bool crosses_pin(CrossConnect circuit) const;
-  [[nodiscard]] bool touches_stale(CrossConnect circuit) const;
+  [[nodiscard]] bool touches_stale(const Move& made, const Move& displaced) const;
   [[nodiscard]] bool awaits_replacement(CrossConnect old) const;
   [[nodiscard]] bool leaves_a_port_empty(CrossConnect old) const;
   [[nodiscard]] TorId claimant(TorId dst, Spine spine) const;
-  [[nodiscard]] PortTable::Fibres fibres_for(CrossConnect circuit) const;
-  [[nodiscard]] PortTable::Displaced displaced_by(CrossConnect circuit) const;
+  // Null if it is not the new circuit of one.
+  [[nodiscard]] const Swap* swap_of(CrossConnect circuit) const;
+  [[nodiscard]] bool is_unmade(CrossConnect circuit) const;
+  // These take the circuits of one move, and one half of each link.
+  [[nodiscard]] std::optional<Move> evictions_for(const Move& made) const;
+  [[nodiscard]] Move displaced_by(const Move& made) const;
+  [[nodiscard]] bool is_drained(CrossConnect circuit) const;
   void add_halves(Time now, CrossConnect circuit);
   void add_half(Time now, CrossConnect circuit);
   void enqueue(Time now, CrossConnect circuit);
   [[nodiscard]] bool may_carry_unheard(CrossConnect old) const;
   [[nodiscard]] bool is_replaced(CrossConnect old) const;
   void note_taken(CrossConnect old);
-  void note_obstacles(CrossConnect circuit, const PortTable::Fibres& fibres, Pending& pending);
+  void note_obstacles(const Move& made, const Move& evicted, Pending& pending);
+  const std::vector<TorPair>& short_pairs(Effort& effort);
+  void guess_obstacles(Effort& effort, CrossConnect circuit, Pending& pending);
   bool owes_a_circuit(Time now, Pending& pending);
   [[nodiscard]] bool awaits_its_return(CrossConnect old) const;
   [[nodiscard]] Duration policys_turn() const {
     return board_.fabric().planner.stage_deadline + (8 * board_.flight_time());
   }
-  Move admit(Effort& effort, CrossConnect circuit, Pending& pending);
+  Move admit(Effort& effort, const Move& made, Pending& pending);
+  bool draft(Effort& effort, CrossConnect circuit, Pending& pending);
   bool try_draft(Effort& effort, CrossConnect circuit, Pending& pending);
 
   Board& board_;
@@ -104,15 +123,18 @@ class Targets {
   bool paused_ = true;
   bool has_advanced_ = false;
   std::vector<CrossConnect> pins_;
-  PortMap<TorId> pinned_peer_;  // For both ports of each pin.
-  PortMap<TorId> scheduled_;    // By transmit port: what the schedule has made.
-  PortMap<Pending> pending_;    // By transmit port.
+  std::vector<Swap> swaps_;
+  std::map<CrossConnect, std::size_t> swap_of_;  // By new circuit, a place among those.
+  PortMap<TorId> pinned_peer_;                   // For both ports of each pin.
+  PortMap<TorId> scheduled_;                     // By transmit port: what the schedule has made.
+  PortMap<Pending> pending_;                     // By transmit port.
   PortMap<TorId> claimed_by_;   // The sender of the pending change that wants a receive port.
   std::deque<Port> queue_;      // The keys of `pending_`, in the order of their next turn.
   std::size_t turns_left_ = 0;  // In this pass over the queue.
   std::map<TorPair, Pauses> pauses_;
   std::set<CrossConnect> obstacles_;  // Of all pending changes, but for those that a change has displaced.
-  std::multiset<TorPair> taken_unheard_;  // Once for each circuit, since the pair last got one.
+  std::multiset<TorPair> taken_unheard_;             // Once for each circuit, since the pair last got one.
+  std::optional<std::vector<TorPair>> short_pairs_;  // As of this pass.
   Time next_pass_ = Time::min();
   Time pass_began_;
   std::size_t queued_before_pass_ = 0;

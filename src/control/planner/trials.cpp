@@ -85,11 +85,6 @@ void Trials::excuse(Time now, std::span<const CrossConnect> circuits) {
 
 void Trials::begin(CrossConnect circuit, const Request& request) {
   if (resting_.empty()) drops_.trial_began(now_);
-  if (!watching_) {
-    sound_.clear();
-    std::ranges::copy_if(board_.rows().ids(), std::back_inserter(sound_),
-                         [&](TorId src) { return !board_.row(src).congested; });
-  }
   if (!resting_.emplace(circuit, Rest{number_ + 1, now_, request.for_pair}).second) return;
   board_.set_resting(circuit, true);
   ++unproven_;
@@ -129,7 +124,7 @@ void Trials::hear(Time now, const TrialNews& news) {
       now - std::max(std::exchange(heard_at_, now), now - (2 * board_.fabric().control.report_period));
   counts_late_ = news.overflow.age > board_.fabric().control.lease;
   if (resting_.empty()) return;
-  if (drops_.drops_more() || harms_a_sound_sender()) return fail();
+  if (drops_.drops_more() || starves_a_sender()) return fail();
   if (board_.conditions().tors_unheard == 0 && !counts_late_)
     count_quiet(news.overflow.lingers ? Duration() : time, news);
   end_where([&](CrossConnect circuit, const Rest& rest) {
@@ -142,6 +137,7 @@ void Trials::hear(Time now, const TrialNews& news) {
 void Trials::count_quiet(Duration time, const TrialNews& news) {
   peaks_.refresh();
   const bool queues_grow = drops_.queues_grow();
+  const bool is_level = !queues_grow && all_send_at_peak();
   // Drops begin early in a window. The remainder is for word of them, and needs no traffic.
   const Duration least_loaded = is_wary() ? window_ : window_ / 3;
   const bool awaits_traffic = needs_traffic();
@@ -163,7 +159,13 @@ void Trials::count_quiet(Duration time, const TrialNews& news) {
     }
     const bool has_moved_on = !is_wary() && rest.busy >= kWindowsToMoveOn * window_;
     const bool loaded = rest.loaded >= least_loaded || has_moved_on;
-    const bool proven = (loaded && !queues_grow) || now_ >= rest.since + window_ + kLongestTrial;
+    // A pause empties the queues, and hides their growth until it has left the window. So they have stopped
+    // growing only after a whole window with no pause.
+    if (queues_grow) rest.growing += time;
+    rest.level = is_level ? rest.level + time : Duration();
+    if (rest.level >= window_) rest.growing = {};
+    const bool settled = !queues_grow && rest.growing < window_;
+    const bool proven = (loaded && settled) || now_ >= rest.since + window_ + kLongestTrial;
     if (proven && rest.quiet >= window_) rest.proven_at = std::min(rest.proven_at, now_);
     if (now_ - news.overflow.age < rest.proven_at)
       continue;  // Some ToR has yet to count its drops until then.
@@ -191,10 +193,23 @@ bool Trials::has_paused(TorPair pair) const {
   return Rate(board_.row(pair.src).find(pair.dst).rate) < peaks_.peak_of(pair) * 3 / 4;
 }
 
-// Heavy drops elsewhere hide a sender's own in the sum, but not its queues.
-bool Trials::harms_a_sound_sender() const {
+// The total would not do, as others may fill a pause. Each sender counts, since only the sum of the queues is
+// known, and one's traffic can fill another's. There is no margin, as a slight dip empties a slow queue.
+bool Trials::all_send_at_peak() const {
+  const Offered peaks = peaks_.offered();
+  return std::ranges::all_of(board_.rows().ids(), [&](TorId src) {
+    const Row& row = board_.row(src);
+    const auto is_reached = [&](const PairEntry& peak) { return row.find(peak.dst).rate >= peak.rate; };
+    return row.remainder >= peaks.rows[src].remainder &&
+           std::ranges::all_of(peaks.rows[src].pairs, is_reached);
+  });
+}
+
+// Heavy drops elsewhere hide a sender's own in the sum, but not its queues. While those stand, it drops
+// whatever the circuit carried.
+bool Trials::starves_a_sender() const {
   return drops_.drops_anyway() && std::ranges::any_of(resting_ | std::views::keys, [&](CrossConnect circuit) {
-           return board_.row(circuit.src).congested && std::ranges::binary_search(sound_, circuit.src);
+           return board_.row(circuit.src).congested;
          });
 }
 
@@ -220,7 +235,7 @@ void Trials::forgive() {
   suspects_.clear();
 }
 
-void Trials::advance(Time now, Time oldest_wait, const Wanted& wanted) {
+void Trials::advance(Time now, Time oldest_wait, const Wanted& wanted, const Wanted& swapped) {
   now_ = std::max(now_, now);
   const Time forgotten = now - (kWindowsUnasked * window_);
   std::erase_if(passed_,
@@ -230,7 +245,8 @@ void Trials::advance(Time now, Time oldest_wait, const Wanted& wanted) {
   if (!watching_) return;
   end_where([&](CrossConnect circuit, const Rest& rest) {
     if (!board_.ports().has(circuit) || !holds(board_.resting(circuit.src), circuit.spine)) return true;
-    if (board_.pinned(circuit) && !holds(board_.conditions().restarting, circuit.spine)) return true;
+    if (board_.pinned(circuit) && !holds(board_.conditions().restarting, circuit.spine) && !swapped(circuit))
+      return true;
     if (rest.for_pair) return !board_.on_drained_port(*rest.for_pair);
     // One that is to go for its fibre is known only by being asked about.
     return rest.asked_at < (wanted(circuit) ? forgotten : std::min(planned_at_, now - board_.flight_time()));

@@ -57,7 +57,8 @@ class Trials {
 
   void hear(Time now, const TrialNews& news);
   // `oldest_wait` is as in PeakRows. `wanted` says whether some change that waits would remove a circuit.
-  void advance(Time now, Time oldest_wait, const Wanted& wanted);
+  // `swapped` says whether one is pinned only until a swap takes its place.
+  void advance(Time now, Time oldest_wait, const Wanted& wanted, const Wanted& swapped);
   // Call at the end of each plan.
   void publish();
   [[nodiscard]] const Rests& rests() const { return published_; }
@@ -72,8 +73,10 @@ class Trials {
     Time asked_at = since;    // Last.
     Time watched_at = since;  // When it last was in force, with every host reporting.
     Duration quiet{};
-    Duration busy{};    // The part of that in which the fabric had its traffic,
-    Duration loaded{};  // and the part of that in which the circuit's pair had too.
+    Duration busy{};     // The part of that in which the fabric had its traffic,
+    Duration loaded{};   // and the part of that in which the circuit's pair had too.
+    Duration growing{};  // The part of the quiet time in which the queues grew.
+    Duration level{};    // For how long on end they have not, with all traffic at its peak.
     Time proven_at = kNever;
     bool passed = false;
   };
@@ -90,7 +93,8 @@ class Trials {
   void end_where(const std::function<bool(CrossConnect, const Rest&)>& ends);
   void count_quiet(Duration time, const TrialNews& news);
   [[nodiscard]] bool has_paused(TorPair pair) const;
-  [[nodiscard]] bool harms_a_sound_sender() const;
+  [[nodiscard]] bool all_send_at_peak() const;
+  [[nodiscard]] bool starves_a_sender() const;
   void fail();
   void forgive();
   void review_hold();
@@ -113,7 +117,6 @@ class Trials {
   std::size_t limit_ = kNoLimit;
   std::map<CrossConnect, Time> passed_;  // Those that may go without resting, and since when.
   std::map<CrossConnect, Time> doubted_;
-  std::vector<TorId> sound_;  // The senders whose queues did not stand before the first rest.
   // These have been removed at that time. They rest a little longer, while their stages commit.
   std::map<CrossConnect, Time> removed_;
   bool has_failed_ = false;

@@ -27,6 +27,9 @@ class CleanStops {
   [[nodiscard]] bool predecessor_died_idle(const std::string& address, const Authority& authority) const;
   void set_idle(const std::string& address, const Authority& authority, bool idle);
 
+  // That of the boot which left either mark. It is 0 if the mark is from 0.7.0 or earlier.
+  [[nodiscard]] Epoch predecessors_admission(const std::string& address) const;
+
  private:
   void write_locked();
 
@@ -35,7 +38,7 @@ class CleanStops {
   const std::function<void(const std::string&)> keep_;
   std::mutex mutex_;
   std::string left_;
-  std::map<std::string, std::string> idle_;  // A line for each address.
+  std::map<std::string, std::string> idle_;  // By address.
 };
 
 }  // namespace heliostat

@@ -10,20 +10,25 @@ namespace heliostat {
 //
 // A server such as SONiC's checks a Set's election id on entry, and cannot take that back. So a Set of an
 // earlier contact may still land after a claim, for as long as a Set may take: the device's timeout. A
-// contact waits that long, unless it knows that every earlier Set has been answered. spec/device.pml checks
-// this.
+// contact waits that long, unless it knows that every earlier Set has been answered, and finds that no
+// other agent has claimed the device since. spec/device.pml and spec/claims.pml check this.
 class DeviceClaim {
  public:
+  struct IdRange {
+    ElectionId lowest;
+    ElectionId highest;
+  };
+
   // The arguments outlive this.
   DeviceClaim(const OcsCodec& codec, const DeviceSettings& device) : codec_(codec), device_(device) {}
 
-  // The boot before this one has stopped with every Set answered.
-  void inherit(Time now);
+  // The boot before this one has stopped with every Set answered. Its ids were within `earlier`.
+  void inherit(Time now, IdRange earlier);
   // Once this has succeeded, no earlier Set will land. `waiting` is called before any wait.
   Result<> take(GnmiTarget& target, const GnmiScope& scope, ElectionId id, const std::stop_token& stop,
                 const std::function<void(Duration)>& waiting);
   // Whether the device has that id. A device whose configuration is locked refuses a claim too, and take()
-  // does without one if there is nobody to shut out.
+  // does without one if there is nobody to shut out, or the device has noted the id all the same.
   [[nodiscard]] bool holds(ElectionId id) const { return accepted_ == id || !arbitrates_; }
   // False for a server that refuses any Set with an id.
   [[nodiscard]] bool arbitrates() const { return arbitrates_; }
@@ -38,6 +43,9 @@ class DeviceClaim {
   static GnmiSet check() { return {.deletes = {kMasterCheckPath}}; }
   static constexpr const char* kMasterCheckPath = "/heliostat-master-check:nothing";
 
+  // A contact has broken, so another agent may claim the device unseen.
+  void lose_touch() { out_of_touch_ = true; }
+  [[nodiscard]] bool may_have_a_rival() const { return out_of_touch_ || inherited_; }
   void note_answer(ElectionId id, const GnmiResult<GnmiTime>& answer);
   // A Set that changes circuits has been sent, or has ended, and the device may act on it until then.
   void note_set(Time now, Time lands_by);
@@ -47,14 +55,21 @@ class DeviceClaim {
   [[nodiscard]] bool at_rest(Time now) const { return alone_ && now >= lands_by_; }
 
  private:
+  using Check = std::function<GnmiResult<GnmiTime>(ElectionId)>;
+
   GnmiResult<> send_claim(const std::function<GnmiResult<GnmiTime>(GnmiSet)>& send, ElectionId id);
+  static bool is_untouched(const Check& check_with, IdRange last_claim);
+  static bool has_noted(const Check& check_with, ElectionId id);
 
   const OcsCodec& codec_;
   const DeviceSettings& device_;
   std::optional<ElectionId> accepted_;
+  std::optional<IdRange> last_claim_;  // The last that the device took before this contact, from either boot.
   Time lands_by_ = kLongAgo;
   Time last_set_at_ = kLongAgo;
   bool alone_ = false;
+  bool inherited_ = false;  // Until the first contact.
+  bool out_of_touch_ = false;
   bool takes_empty_sets_ = true;
   bool arbitrates_ = true;
 };

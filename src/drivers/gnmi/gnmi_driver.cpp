@@ -67,7 +67,7 @@ class GnmiDriver final : public SwitchDriver {
     });
     keeper_.request_stop();
     keeper_.join();
-    if (claim_.at_rest(clock_now())) stops_->leave(device_.address, authority_);
+    if (claim_.at_rest(clock_now()) && !claim_.may_have_a_rival()) stops_->leave(device_.address, authority_);
   }
 
   void apply(Time /*now*/, Authority authority, std::span<const PortSetting> batch) override {
@@ -122,9 +122,11 @@ class GnmiDriver final : public SwitchDriver {
   void keep_contact(const std::stop_token& stop) {
     Lock lock(mutex_);
     if (!keeper_wakes_.wait(lock, stop, [&] { return authority_ != Authority(); })) return;
-    if (stops_->left_by_predecessor(device_.address, authority_)) claim_.inherit(clock_now());
+    const Authority predecessor{stops_->predecessors_admission(device_.address), authority_.token};
+    const DeviceClaim::IdRange earlier{rank(predecessor, 0), rank(predecessor, UINT32_MAX)};
+    if (stops_->left_by_predecessor(device_.address, authority_)) claim_.inherit(clock_now(), earlier);
     if (stops_->predecessor_died_idle(device_.address, authority_)) {
-      claim_.inherit(clock_now());
+      claim_.inherit(clock_now(), earlier);
       claim_.note_set(clock_now(), clock_now() + device_.timeout);
     }
     for (Duration backoff = kRetryPause; !stop.stop_requested();) {
@@ -162,6 +164,7 @@ class GnmiDriver final : public SwitchDriver {
       Lock lock(mutex_);
       keeper_wakes_.wait(lock, [&] { return sets_unfinished_ == 0; });
       ++contacts_;
+      if (!stop.stop_requested()) claim_.lose_touch();
     }
     return offered || offered.error().code != GnmiError::Code::kUnavailable;
   }

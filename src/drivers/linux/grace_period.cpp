@@ -1,5 +1,6 @@
 #include "drivers/linux/grace_period.h"
 
+#include <linux/close_range.h>
 #include <linux/membarrier.h>
 #include <sys/syscall.h>
 #include <sys/utsname.h>
@@ -75,18 +76,32 @@ std::vector<std::shared_ptr<CoreWitness>> start_witnesses() {
   return witnesses;
 }
 
+// Linux calls synchronize_rcu() when it enlarges a table of descriptors that threads share. The calling
+// thread is left with an empty table of its own. Returns false if that is refused.
+bool enlarge_shared_descriptor_table() {
+  constexpr int kBeyondNewTable = 255;
+  if (syscall(SYS_close_range, 0, ~0U, CLOSE_RANGE_UNSHARE) != 0) return false;
+  bool enlarged = false;
+  std::thread([&] {
+    enlarged = syscall(SYS_dup3, syscall(SYS_eventfd2, 0, 0), kBeyondNewTable, 0) == kBeyondNewTable;
+  }).join();
+  return enlarged;
+}
+
 }  // namespace
 
 // Linux takes a packet from the rules to the queue, and from the queue to the card, in RCU's read sections,
 // and without switching threads. So it is enough that a thread of ours has run on each core. The barrier is
-// the kernel's synchronize_rcu(), which is slower, and which a kernel booted with nohz_full refuses.
+// the kernel's synchronize_rcu(), which is slower. A kernel booted with nohz_full refuses that call, but
+// waits in the same way elsewhere.
 std::shared_future<void> start_grace_period() {
   static const std::vector<std::shared_ptr<CoreWitness>> kWitnesses = start_witnesses();
   const auto period = std::make_shared<GracePeriod>(sysconf(_SC_NPROCESSORS_ONLN));
   std::shared_future<void> over = period->over();
   for (const std::shared_ptr<CoreWitness>& witness : kWitnesses) witness->ask(period);
   std::thread([period] {
-    if (syscall(SYS_membarrier, MEMBARRIER_CMD_GLOBAL, 0, 0) == 0) period->end();
+    if (syscall(SYS_membarrier, MEMBARRIER_CMD_GLOBAL, 0, 0) == 0 || enlarge_shared_descriptor_table())
+      period->end();
   }).detach();
   return over;
 }

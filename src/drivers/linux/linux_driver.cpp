@@ -43,7 +43,9 @@ class LinuxDriver final : public TorDriver {
   // The kernel stops an eighth of a lease early, so that the queue has drained by the end.
   void extend_lease(SpineId spine, Time end, Duration length) override {
     const Duration eighth = length / 8;
-    if (uplink_of(spine) < drains_.size()) steering_.lease(uplink_of(spine), end - eighth, eighth);
+    if (uplink_of(spine) >= drains_.size()) return;
+    steering_.lease(uplink_of(spine), end - eighth, eighth);
+    blind_drains_[uplink_of(spine)] = eighth;
   }
 
   void expect_receiver(const Circuit& circuit, Intake intake) override {
@@ -111,6 +113,7 @@ class LinuxDriver final : public TorDriver {
   }
 
   [[nodiscard]] bool unmetered() const override { return !steps_.has_rates(); }
+  [[nodiscard]] CounterCover counter_cover(Time now) const override { return steps_.cover(now); }
 
   [[nodiscard]] bool backlogged(TorId tor) const override {
     return steps_.sending() && free_buffer(tor) < fabric_.buffer;
@@ -251,7 +254,8 @@ class LinuxDriver final : public TorDriver {
 
   // A packet may have passed the rule and not be in the queue yet, or have left the queue and not be in the
   // card. So the queue must be empty and idle for a whole grace period, and then for the time that the card
-  // may take. `before` is no later than the reading of the queues.
+  // may take. A queue that cannot be read gets as long as it would if the agent had died. `before` is no
+  // later than the reading of the queues.
   bool has_drained(Time before, std::uint32_t uplink, Stopping& drain) const {
     const QueueState queue = uplink_queue(uplink);
     const bool may_send = steering_.out_of_hand(uplink) || queue.waiting > Bytes();
@@ -260,7 +264,8 @@ class LinuxDriver final : public TorDriver {
     if (!drain.grace.valid()) drain.grace = grace_period_();
     if (drain.grace.wait_for(0s) == std::future_status::ready)
       drain.in_card_at = std::min(drain.in_card_at, clock_());
-    return drain.in_card_at <= before - drain_;
+    const Duration unseen = steering_.links().hides_a_queue(uplink) ? blind_drains_[uplink] : 0s;
+    return drain.in_card_at <= before - std::max(drain_, unseen);
   }
 
   const Fabric& fabric_;
@@ -270,8 +275,9 @@ class LinuxDriver final : public TorDriver {
   Netlink route_;
   std::function<Time()> clock_;
   std::function<std::shared_future<void>()> grace_period_;
-  std::vector<std::optional<Stopping>> drains_;       // By uplink.
-  std::vector<BadCount> bad_counts_{drains_.size()};  // Likewise.
+  std::vector<std::optional<Stopping>> drains_;                                 // By uplink.
+  std::vector<BadCount> bad_counts_{drains_.size()};                            // Likewise.
+  std::vector<Duration> blind_drains_ = std::vector<Duration>(drains_.size());  // Likewise.
   Time read_at_;
   Duration read_gap_{};
   CounterSteps steps_;

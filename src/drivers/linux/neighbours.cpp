@@ -76,29 +76,42 @@ std::vector<KernelRoute> gateways_of_route(const nlmsghdr& message) {
   return found;
 }
 
+void note_choice(const std::set<KernelRoute>& ways, Gateways& gateways) {
+  for (const KernelRoute& way : ways) {
+    std::set<KernelRoute>& others = gateways[way];
+    others.insert(ways.begin(), ways.end());
+    others.erase(way);
+  }
+}
+
 // Routes may name these objects in place of gateways. A group of them always avoids a silent member.
-std::map<KernelRoute, bool> read_next_hop_objects(Netlink& route) {
+Gateways read_next_hop_objects(Netlink& route) {
   struct Request {
     nlmsghdr header{sizeof(Request), RTM_GETNEXTHOP, NLM_F_REQUEST | NLM_F_DUMP};
     nhmsg filter{};
   };
   std::map<std::uint32_t, KernelRoute> ways;  // By id.
-  std::set<std::uint32_t> grouped;
+  std::map<std::uint32_t, std::set<std::uint32_t>> groups;
   const Request request;
   std::ignore = route.dump(request.header, [&](const nlmsghdr& message) {
     const auto attribute = [&](int type) { return find_attribute(message, sizeof(nhmsg), type); };
-    if (const nlattr* gateway = attribute(NHA_GATEWAY))
-      ways[number_in(attribute(NHA_ID))] = {number_in(attribute(NHA_OIF)), bytes_in(gateway)};
+    const std::uint32_t id = number_in(attribute(NHA_ID));
+    ways[id] = {number_in(attribute(NHA_OIF)), bytes_in(attribute(NHA_GATEWAY))};
     const std::string members = bytes_in(attribute(NHA_GROUP));
     nexthop_grp member{};
     for (std::size_t at = 0; members.size() > sizeof(member) && at + sizeof(member) <= members.size();
          at += sizeof(member)) {
       std::memcpy(&member, &members[at], sizeof(member));
-      grouped.insert(member.id);
+      groups[id].insert(member.id);
     }
   });
-  std::map<KernelRoute, bool> gateways;
-  for (const auto& [id, way] : ways) gateways[way] = gateways[way] || grouped.contains(id);
+  Gateways gateways;
+  for (const auto& [id, way] : ways) gateways.try_emplace(way);
+  for (const auto& [id, members] : groups) {
+    std::set<KernelRoute> choice;
+    for (const std::uint32_t member : members) choice.insert(ways[member]);
+    note_choice(choice, gateways);
+  }
   return gateways;
 }
 
@@ -139,6 +152,13 @@ void ask_for_neighbour(Netlink& route, const KernelRoute& way) {
   request.send(route);
 }
 
+void ask_if_unknown(Netlink& route, const KernelRoute& way) {
+  if (way.gateway.empty()) return;
+  NeighbourRequest request(RTM_NEWNEIGH, NLM_F_CREATE | NLM_F_EXCL, way);
+  request.entry().ndm_flags = NTF_USE;
+  request.send(route);
+}
+
 // Without NLM_F_REPLACE, the kernel keeps any other address that it has.
 void enter_stand_in(Netlink& route, const KernelRoute& way) {
   NeighbourRequest request(RTM_NEWNEIGH, 0, way);
@@ -153,20 +173,20 @@ void forget_neighbour(Netlink& route, const KernelRoute& way) {
 
 // IPv4 avoids a silent gateway among several default routes, and within one route if it is told to. IPv6 does
 // so only on a machine that is no router.
-std::map<KernelRoute, bool> read_gateways(Netlink& route) {
+Gateways read_gateways(Netlink& route) {
   struct Request {
     nlmsghdr header{sizeof(Request), RTM_GETROUTE, NLM_F_REQUEST | NLM_F_DUMP};
     rtmsg filter{};
   };
   const bool multipath_avoids = is_switched_on("ipv4/fib_multipath_use_neigh");
   const bool ipv6_avoids = !is_switched_on("ipv6/conf/all/forwarding");
-  std::map<KernelRoute, bool> gateways = read_next_hop_objects(route);
+  Gateways gateways = read_next_hop_objects(route);
   std::map<std::string, std::set<KernelRoute>> choices;  // By the table and network that they serve.
   const Request request;
   std::ignore = route.dump(request.header, [&](const nlmsghdr& message) {
     const auto& head = *static_cast<const rtmsg*>(mnl_nlmsg_get_payload(&message));
     const std::vector<KernelRoute> ways = gateways_of_route(message);
-    for (const KernelRoute& way : ways) gateways.try_emplace(way, false);
+    for (const KernelRoute& way : ways) gateways.try_emplace(way);
     const bool avoids_in_ipv4 = ways.size() > 1 ? multipath_avoids : head.rtm_dst_len == 0;
     if (!(head.rtm_family == AF_INET ? avoids_in_ipv4 : ipv6_avoids)) return;
     const std::string network = fmt::format(
@@ -174,9 +194,7 @@ std::map<KernelRoute, bool> read_gateways(Netlink& route) {
         head.rtm_dst_len, bytes_in(find_attribute(message, sizeof(rtmsg), RTA_DST)));
     choices[network].insert(ways.begin(), ways.end());
   });
-  for (const auto& [network, ways] : choices) {
-    for (const KernelRoute& way : ways) gateways[way] = gateways[way] || ways.size() > 1;
-  }
+  for (const auto& [network, ways] : choices) note_choice(ways, gateways);
   return gateways;
 }
 

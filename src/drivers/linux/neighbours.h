@@ -25,12 +25,15 @@ bool retry_unresolved_gateway(Netlink& route, const KernelRoute& way);
 
 // Has the kernel ask at once, unless it has a link address.
 void ask_for_neighbour(Netlink& route, const KernelRoute& way);
+// The same, but it leaves alone any entry that there is, such as a permanent one.
+void ask_if_unknown(Netlink& route, const KernelRoute& way);
 // Enters kStandInAddress, unless the neighbour has answered. The kernel gives it up by itself, within about
 // 8 s of its next use.
 void enter_stand_in(Netlink& route, const KernelRoute& way);
 void forget_neighbour(Netlink& route, const KernelRoute& way);
 
-// Every gateway of the ToR's routes, and whether the kernel would choose another while it does not answer.
-std::map<KernelRoute, bool> read_gateways(Netlink& route);
+// Every gateway of the ToR's routes, and the next hops that the kernel would choose while it does not answer.
+using Gateways = std::map<KernelRoute, std::set<KernelRoute>>;
+Gateways read_gateways(Netlink& route);
 
 }  // namespace heliostat

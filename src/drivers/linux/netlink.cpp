@@ -40,12 +40,21 @@ std::string kind_of_link(const nlmsghdr& link) {
   return info == nullptr ? "" : text_in(find_attribute(*info, {IFLA_INFO_KIND}));
 }
 
-// The same attribute names the far end of a pair, and its index may be of another namespace.
-unsigned lower_link(const nlmsghdr& link) {
+// The attributes that name a lower interface also name the far end of a pair.
+bool is_paired(const nlmsghdr& link) {
   const std::string kind = kind_of_link(link);
-  if (kind == "veth" || kind == "netkit" ||
-      find_attribute(link, sizeof(ifinfomsg), IFLA_LINK_NETNSID) != nullptr)
-    return 0;
+  return kind == "veth" || kind == "netkit";
+}
+
+bool has_lower_abroad(const nlmsghdr& link) {
+  return !is_paired(link) && find_attribute(link, sizeof(ifinfomsg), IFLA_LINK_NETNSID) != nullptr;
+}
+
+unsigned lower_link(const nlmsghdr& link) {
+  if (is_paired(link) || has_lower_abroad(link)) return 0;
+  const nlattr* info = find_attribute(link, sizeof(ifinfomsg), IFLA_LINKINFO);
+  if (info != nullptr && kind_of_link(link) == "vxlan")
+    return number_in(find_attribute(*info, {IFLA_INFO_DATA, IFLA_VXLAN_LINK}));
   return number_in(find_attribute(link, sizeof(ifinfomsg), IFLA_LINK));
 }
 
@@ -261,6 +270,7 @@ Result<LinkStates> read_links(Netlink& route) {
                           .ethernet = link->ifi_type == ARPHRD_ETHER,
                           .master = number_in(find_attribute(message, sizeof(ifinfomsg), IFLA_MASTER)),
                           .lower = lower_link(message),
+                          .lower_abroad = has_lower_abroad(message),
                           .kind = kind_of_link(message),
                           .name = mnl_attr_get_str(name)};
     links[state.name] = state;

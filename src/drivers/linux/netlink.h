@@ -71,10 +71,11 @@ struct LinkState {
   bool forwards_ipv4 = false;
   bool forwards_ipv6 = false;
   bool ethernet = false;
-  unsigned master = 0;  // The index of the bond or bridge that it is a port of.
-  unsigned lower = 0;   // The index of the interface that it sends through, as a VLAN does.
-  std::string kind;     // Such as "bridge". A card has none.
-  std::string name;     // Its first, which is the one that rules must use.
+  unsigned master = 0;        // The index of the bond or bridge that it is a port of.
+  unsigned lower = 0;         // The index of the interface that it sends through, as a VLAN does.
+  bool lower_abroad = false;  // That one is in another network namespace, and so has no index here.
+  std::string kind;           // Such as "bridge". A card has none.
+  std::string name;           // Its first, which is the one that rules must use.
 };
 using LinkStates = std::map<std::string, LinkState>;  // By each of its names.
 // `route` is on NETLINK_ROUTE.

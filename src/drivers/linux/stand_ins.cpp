@@ -35,7 +35,7 @@ void StandIns::review(Time now, const TorLinks& links,
       if (stands && !answers) answers = answered();
       const bool carrier_is_back = !std::exchange(silent.carrier, link->carrier) && link->carrier;
       if (carrier_is_back || (stands && answers->contains(way.gateway))) silent.since = now;
-      if (!links.diverts_from(*link) || !is_needed(now, way, link->carrier, silent.since)) {
+      if (!links.diverts_from(*link) || !is_needed(now, way, silent, before)) {
         if (stands) forget_neighbour(route_, way);
         // A gateway that has been given up may only have been idle since.
         if (stands || (silent.since == now && gateways_.contains(way))) ask_for_neighbour(route_, way);
@@ -49,15 +49,22 @@ void StandIns::review(Time now, const TorLinks& links,
 }
 
 // With no carrier, nothing can answer. Otherwise a neighbour that is no gateway is just a host that is down.
-bool StandIns::is_needed(Time now, const KernelRoute& way, bool carrier, Time silent_since) {
+bool StandIns::is_needed(Time now, const KernelRoute& way, const Silent& silent,
+                         const std::map<KernelRoute, Silent>& all_silent) {
   if (gateways_stale_ && now >= gateways_due_) {
     gateways_ = read_gateways(route_);
     gateways_stale_ = false;
     gateways_due_ = now + std::max(kLeastGatewayRest, std::ssize(gateways_) * kRestPerGateway);
   }
   const auto gateway = gateways_.find(way);
-  if (gateway == gateways_.end()) return !carrier;
-  return !gateway->second && (!carrier || now >= silent_since + kTimeToResolve);
+  if (gateway == gateways_.end()) return !silent.carrier;
+  bool all_dead = silent.is_dead(now);
+  for (const KernelRoute& other : gateway->second) {
+    const auto found = all_silent.find(other);
+    if (found == all_silent.end()) ask_if_unknown(route_, other);  // No packet may have been routed to it.
+    all_dead = all_dead && found != all_silent.end() && found->second.is_dead(now);
+  }
+  return all_dead;
 }
 
 // The kernel asks everybody only for a neighbour that it has no address of. It queues packets meanwhile.

@@ -10,7 +10,8 @@ namespace heliostat {
 // packet then passes the host's firewall as ever, and takes a circuit if it has one. If not, the rules drop
 // it.
 //
-// A gateway that the kernel would avoid for another gets no stand-in, which would make it look alive.
+// A gateway that the kernel would avoid for another gets no stand-in, which would make it look alive, unless
+// all those others are dead too.
 class StandIns {
  public:
   static Result<StandIns> open();
@@ -25,15 +26,18 @@ class StandIns {
     Time since;
     bool carrier = false;  // Of its interface, at the last review.
     Time renew_at = kLongAgo;
+
+    [[nodiscard]] bool is_dead(Time now) const { return !carrier || now >= since + kTimeToResolve; }
   };
 
-  bool is_needed(Time now, const KernelRoute& way, bool carrier, Time silent_since);
+  bool is_needed(Time now, const KernelRoute& way, const Silent& silent,
+                 const std::map<KernelRoute, Silent>& all_silent);
   void renew(const KernelRoute& way, bool asks);
 
   Netlink route_;
   Netlink route_events_;
   std::map<KernelRoute, Silent> silent_;
-  std::map<KernelRoute, bool> gateways_;  // As read_gateways() gives them.
+  Gateways gateways_;
   bool gateways_stale_ = true;
   Time gateways_due_ = kLongAgo;
 };

@@ -19,7 +19,7 @@ const LinkState& exit_of(const LinkState& port, const RealTor& tor, const LinkSt
 // What a packet that is diverted at `exit` would bypass without the operator's leave. Empty if nothing.
 Result<std::string> find_protection(const LinkState& exit, const RealTor& tor, const LinkStates& links,
                                     const std::set<unsigned>& enciphering, EgressFilters& filters) {
-  for (const LinkState* link : way_out(exit, links)) {
+  for (const LinkState* link : way_out(exit, links, false)) {
     if (is_tunnel(*link) && !tor.bypass_tunnels)
       return fmt::format("the tunnel {}, and bypass_tunnels is not set", link->name);
     // No key gives this up: such a packet may have its IPsec header already, and its receiver would drop it.
@@ -41,11 +41,11 @@ bool is_tunnel(const LinkState& link) {
   return !link.ethernet || std::ranges::count(kPlain, link.kind) == 0;
 }
 
-std::vector<const LinkState*> way_out(const LinkState& exit, const LinkStates& links) {
+std::vector<const LinkState*> way_out(const LinkState& exit, const LinkStates& links, bool beneath_tunnels) {
   std::vector<const LinkState*> way{&exit};
   for (std::size_t next = 0; next < way.size(); ++next) {
     const LinkState& upper = *way[next];
-    if (is_tunnel(upper)) continue;
+    if (is_tunnel(upper) && !beneath_tunnels) continue;
     for (const auto& [name, link] : links) {
       const bool beneath = link.master == upper.index || link.index == upper.lower;
       if (beneath && std::ranges::count(way, link.index, &LinkState::index) == 0) way.push_back(&link);

@@ -14,8 +14,9 @@ struct StaticExits {
 };
 
 bool is_tunnel(const LinkState& link);
-// The interface, and all that its frames may pass on their way out, as far as any tunnel.
-std::vector<const LinkState*> way_out(const LinkState& exit, const LinkStates& links);
+// The interface, and all that its frames may pass on their way out. Beneath a tunnel, they are inside its
+// own.
+std::vector<const LinkState*> way_out(const LinkState& exit, const LinkStates& links, bool beneath_tunnels);
 
 // `enciphering` has the indexes of the cards that do IPsec themselves.
 Result<StaticExits> choose_exits(const RealTor& tor, TorId self, const LinkStates& links,

@@ -51,13 +51,20 @@ TorLinks::TorLinks(const RealTor& tor, TorId self, LinkStates links, StaticExits
 std::set<unsigned> TorLinks::find_queues(const LinkState& link) {
   std::set<unsigned> queues;
   if (link.index == 0) return queues;
-  for (const LinkState* passed : way_out(link, links_)) {
+  for (const LinkState* passed : way_out(link, links_, true)) {
     queues.insert(passed->index);
     if (!is_tunnel(*passed)) continue;
     for (const auto& [name, any] : links_) dropping_queues_.insert(any.index);
   }
   dropping_queues_.insert(queues.begin(), queues.end());
   return queues;
+}
+
+bool TorLinks::hides_a_queue(std::uint32_t index) const {
+  return std::ranges::any_of(uplink_queues(index), [&](unsigned interface) {
+    const LinkState* link = find(interface);
+    return link != nullptr && (link->lower_abroad || (is_tunnel(*link) && link->lower == 0));
+  });
 }
 
 std::vector<const LinkState*> TorLinks::routed_statics() const {

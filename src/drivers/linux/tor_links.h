@@ -51,7 +51,9 @@ class TorLinks {
   [[nodiscard]] const std::set<unsigned>& uplink_queues(std::uint32_t index) const {
     return uplinks_[index].queues;
   }
-  // All of those. Nothing says which card a tunnel uses, so then every interface is among them.
+  // Whether the uplink's card is not among those: it is in another namespace, or a tunnel names none.
+  [[nodiscard]] bool hides_a_queue(std::uint32_t index) const;
+  // All of those. A tunnel need not say which card it uses, so then every interface is among them.
   [[nodiscard]] const std::set<unsigned>& dropping_queues() const { return dropping_queues_; }
 
   // Whether what is routed to this interface passes a static one.

@@ -116,6 +116,7 @@ class OutsideDriver final : public TorDriver {
   void follow(const HostOrders& orders) override { drained_ = orders.drains; }
 
   [[nodiscard]] bool unmetered() const override { return had_agent_ && !steps_.has_rates(); }
+  [[nodiscard]] CounterCover counter_cover(Time now) const override { return steps_.cover(now); }
 
   // A ToR that only receives needs no agent. But one whose agent has failed may have failed with it.
   [[nodiscard]] Intake intake(SpineId /*spine*/) const override {
@@ -138,10 +139,12 @@ class OutsideDriver final : public TorDriver {
     const auto keeps_circuit = [&](const Port& port) {
       return port.is_draining(now_) && steps_.overdue(now_, port.down_at);
     };
+    // An agent that was idle when it went owes no count, as one that never came owes none.
+    const bool owes_count = greeted_ || (steps_.has_rates() && !steps_.was_idle());
     return {.dropped = dropped_,
             .queued = queued_,
             .lingers = std::ranges::any_of(ports_, keeps_circuit),
-            .age = steps_.age(now_)};
+            .age = owes_count ? steps_.age(now_) : Duration()};
   }
 
  private:

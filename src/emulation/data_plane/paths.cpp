@@ -197,16 +197,30 @@ TorId Paths::any_rotor_peer(TorId tor) {
   return peer;
 }
 
-std::vector<std::int64_t> Paths::survey_rotors(TorId tor) const {
+std::vector<std::int64_t> Paths::survey_rotors(TorId tor, const Outages& outages) const {
   const std::size_t tors = site_.fabric.tors;
   std::vector<std::int64_t> slots_to(tors);
   for (const SpineId spine : working_[SpineKind::kRotor]) {
     for (std::size_t slot = 0; slot < site_.topology.rotor_slots(); ++slot) {
       const TorId dst = site_.topology.rotor_dst(spine, slot, tor);
-      if (dst != kNoTor && !outages_.bars(spine, tor, dst)) ++slots_to[(dst.value + tors - tor.value) % tors];
+      if (dst != kNoTor && !outages.bars(spine, tor, dst)) ++slots_to[(dst.value + tors - tor.value) % tors];
     }
   }
   return slots_to;
+}
+
+std::vector<std::int64_t> Paths::slots_unlike(const std::vector<std::int64_t>& usual, TorId tor,
+                                              std::span<const TorId> with_outages) const {
+  if (!site_.topology.rotors_generated() || has_own_outage(tor)) return survey_rotors(tor, outages_);
+  std::vector<std::int64_t> own;
+  for (const TorId peer : with_outages) {
+    const std::size_t offset = (peer.value + usual.size() - tor.value) % usual.size();
+    const std::int64_t slots = rotor_slots(tor, peer);
+    if (slots == usual[offset]) continue;
+    if (own.empty()) own = usual;
+    own[offset] = slots;
+  }
+  return own;
 }
 
 Duration Paths::relay_wait(TorId src, TorId dst) {
@@ -265,6 +279,12 @@ void Paths::choose_model_spine() {
       model_spine_ = spine;
     }
   }
+  if (!model_spine_ || fewest == 0) return;
+  // A demand-aware switch is the last choice, since its agent would share a process with the model.
+  const std::vector<SpineId>& others = working_[SpineKind::kDemandAware];
+  const auto whole =
+      std::ranges::find_if(others, [&](SpineId spine) { return outages_.links.on(spine).empty(); });
+  if (whole != others.end()) model_spine_ = *whole;
 }
 
 void Paths::survey_uplinks() {
@@ -285,13 +305,17 @@ void Paths::survey_uplinks() {
   // Bytes wait half a cycle for their slot, so the buffer limits the rate too.
   const Rate buffer_allows = fabric.buffer / (cycle / 2);
   TorId tor = first_;
-  // Generated rotors give all ToRs the same, but for a few slots to the ports of others that are out.
-  std::vector<std::int64_t> usual_slots;
-  RotorReach usual;
+  // Generated rotors give all ToRs the same. A port that is out takes a slot only from those that it serves.
+  const std::vector<std::int64_t> usual_slots = survey_rotors(tor, Outages());
+  const RotorReach usual = reach_of(usual_slots);
+  std::vector<TorId> with_outages;
+  if (whole_[SpineKind::kRotor] != working_[SpineKind::kRotor]) {
+    std::ranges::copy_if(id_range<TorId>(0, fabric.tors), std::back_inserter(with_outages),
+                         [&](TorId peer) { return has_own_outage(peer); });
+  }
   for (Uplinks& uplinks : uplinks_) {
-    const bool unusual = !site_.topology.rotors_generated() || has_own_outage(tor);
-    if (!unusual && usual_slots.empty()) usual = reach_of(usual_slots = survey_rotors(tor));
-    const std::vector<std::int64_t> own_slots = unusual ? survey_rotors(tor) : std::vector<std::int64_t>();
+    const std::vector<std::int64_t> own_slots = slots_unlike(usual_slots, tor, with_outages);
+    const bool unusual = !own_slots.empty();
     uplinks.reach = unusual ? reach_of(own_slots) : usual;
     uplinks.spread_reach =
         installed_.all() ? uplinks.reach : reach_among(installed_, tor, unusual ? own_slots : usual_slots);
@@ -306,6 +330,7 @@ void Paths::survey_uplinks() {
     uplinks.pair_statics = uplinks.statics * pair_share_percent_ / 100;
     uplinks.packet = packet_switch(tor) ? fabric.packet.speed : Rate();
     if (is_dead(tor)) uplinks = {};
+    uplinks.dead = is_dead(tor);
     tor = tor.next();
   }
 }

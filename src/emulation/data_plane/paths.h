@@ -26,6 +26,7 @@ class Paths {
     Rate pair_relayed;  // What an average pair can get of each.
     Rate pair_statics;
     Rate packet;
+    bool dead = false;  // It has none, and cannot reach a relay's circuit either.
 
     [[nodiscard]] bool any() const { return rotor + statics + packet > Rate(); }
   };
@@ -108,7 +109,11 @@ class Paths {
   [[nodiscard]] std::optional<SpineId> reaching(SpineKind kind, TorId dst,
                                                 std::optional<SpineId> other_than = {}) const;
   // Working slots a cycle, by how much higher the number of the ToR is that they lead to, going round.
-  [[nodiscard]] std::vector<std::int64_t> survey_rotors(TorId tor) const;
+  [[nodiscard]] std::vector<std::int64_t> survey_rotors(TorId tor, const Outages& outages) const;
+  // The same for a ToR that may have other slots than `usual`, and otherwise empty. `with_outages` lists the
+  // ToRs that have a rotor port out.
+  [[nodiscard]] std::vector<std::int64_t> slots_unlike(const std::vector<std::int64_t>& usual, TorId tor,
+                                                       std::span<const TorId> with_outages) const;
   StaticFan find_static_fan(TorId src, TorId dst);
   void sample_static_routes();
   [[nodiscard]] bool on_some_rotor(TorId tor) const;

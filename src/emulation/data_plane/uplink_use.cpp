@@ -42,7 +42,7 @@ UplinkBudget uplink_budget(const Fabric& fabric, const Paths::Uplinks& uplinks, 
           .spread_over = uplinks.spread_over,
           .other_tors = static_cast<std::int64_t>(fabric.tors) - 1,
           .span = span,
-          .shares = rates.shares};
+          .shares = uplinks.dead ? std::span<const PairShare>() : rates.shares};
 }
 
 // They wait half a cycle in the mean.

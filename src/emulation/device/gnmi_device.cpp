@@ -188,6 +188,7 @@ class GnmiDevice final : public GnmiTarget {
   };
 
   GnmiResult<> admit(const GnmiSet& set) {
+    if (habits_.id_first && !habits_.no_arbitration) HELIO_TRY(config_.arbitrate(set));
     if (locked_ != nullptr && *locked_)
       return std::unexpected(
           GnmiError{GnmiError::Code::kFailedPrecondition, "another session holds the configuration"});

@@ -17,6 +17,7 @@ struct Habits {
   bool polls = false;
   bool one_subscribe = false;
   bool errors_unknown = false;
+  bool id_first = false;
   bool late_sets = false;
   bool merges_updates = false;
   bool peer_first = false;
@@ -34,12 +35,12 @@ struct Habits {
   bool atomic = false;
   bool samples = false;
 
-  // "sonic" stands for the first eight.
+  // "sonic" stands for the first nine.
   Result<> add(std::string_view name);
 };
 
-inline constexpr std::size_t kSonicHabits = 8;
-inline constexpr std::array<std::pair<std::string_view, bool Habits::*>, 24> kHabitNames{{
+inline constexpr std::size_t kSonicHabits = 9;
+inline constexpr std::array<std::pair<std::string_view, bool Habits::*>, 25> kHabitNames{{
     {"needs-target", &Habits::needs_target},
     {"needs-wrapping", &Habits::needs_wrapping},
     {"no-set-time", &Habits::no_set_time},
@@ -48,6 +49,7 @@ inline constexpr std::array<std::pair<std::string_view, bool Habits::*>, 24> kHa
     {"polls", &Habits::polls},
     {"one-subscribe", &Habits::one_subscribe},
     {"errors-unknown", &Habits::errors_unknown},
+    {"id-first", &Habits::id_first},
     {"late-sets", &Habits::late_sets},
     {"merges-updates", &Habits::merges_updates},
     {"peer-first", &Habits::peer_first},

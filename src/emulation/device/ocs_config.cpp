@@ -49,11 +49,16 @@ OcsConfig::OcsConfig(PortNames ports, const Habits& habits, std::vector<SwitchPo
       output_blocked_(ports.count, false),
       touched_(ports.count, false) {}
 
-GnmiResult<> OcsConfig::admit(const GnmiSet& set) {
+GnmiResult<> OcsConfig::arbitrate(const GnmiSet& set) {
   if (set.election < master_)
     return std::unexpected(
         GnmiError{GnmiError::Code::kPermissionDenied, "a higher election_id has been seen"});
   master_ = set.election;
+  return {};
+}
+
+GnmiResult<> OcsConfig::admit(const GnmiSet& set) {
+  HELIO_TRY(arbitrate(set));
   // SONiC looks for a path's module before it waits for its turn to write.
   if (set.deletes.size() == 1 && !without_modules(set.deletes.front()).starts_with("/sonic-ocs"))
     return no_such_path(set.deletes.front());

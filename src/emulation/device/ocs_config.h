@@ -19,7 +19,9 @@ class OcsConfig {
  public:
   OcsConfig(PortNames ports, const Habits& habits, std::vector<SwitchPort> refused = {});
 
-  // Refuses a Set whose id is below one that it has admitted.
+  // Refuses a Set whose id is below one that it has let through.
+  GnmiResult<> arbitrate(const GnmiSet& set);
+  // That, and the other checks that come before a Set waits for its turn.
   GnmiResult<> admit(const GnmiSet& set);
 
   struct Outcome {

@@ -135,21 +135,28 @@ void CircuitRoom::list_two_circuits_to_all(Ask& ask) {
   }
 }
 
-bool CircuitRoom::has_room(const Side& side) const {
-  return std::ranges::any_of(std::span(links_).subspan(side.first, side.count),
-                             [&](const Link& link) { return room_[link.place] >= least_; });
+// A pair's own circuit has room while its spread traffic is short, but has no relay at its other end.
+bool CircuitRoom::may_relay(const Ask& ask, TorId tor) const {
+  return may_relay_[tor] && tor != ask.src && tor != ask.dst;
+}
+
+bool CircuitRoom::has_room(const Ask& ask, const Side& side) const {
+  return std::ranges::any_of(std::span(links_).subspan(side.first, side.count), [&](const Link& link) {
+    return room_[link.place] >= least_ && may_relay(ask, link.peer);
+  });
 }
 
 // An end takes a circuit, if it has one, only where its own rotors have little room. If both have enough, the
 // pair is short of relays between them, and another ToR's are as good as any.
 void CircuitRoom::list_with_rotors(Ask& ask, std::size_t most) {
   const float ample = std::min(ask.wanted, link_);
-  const bool last_hop = ask.dst != kAllTors &&
-                        (ask.for_receiver || (room_[rotors_in(ask.dst)] < ample && has_room(into_[ask.dst])));
+  const bool last_hop =
+      ask.dst != kAllTors &&
+      (ask.for_receiver || (room_[rotors_in(ask.dst)] < ample && has_room(ask, into_[ask.dst])));
   const bool first_hop =
-      !last_hop || (!ask.for_receiver && room_[rotors_out(ask.src)] < ample && has_room(from_[ask.src]));
+      !last_hop || (!ask.for_receiver && room_[rotors_out(ask.src)] < ample && has_room(ask, from_[ask.src]));
   const auto relays = [&](TorId relay, std::uint32_t rotors) {
-    return may_relay_[relay] && relay != ask.src && relay != ask.dst && room_[rotors] >= least_;
+    return may_relay(ask, relay) && room_[rotors] >= least_;
   };
   const Link from_source{ask.src};
   const Link to_receiver{ask.dst};

@@ -82,7 +82,9 @@ class CircuitRoom {
 
   [[nodiscard]] static std::uint32_t rotors_out(TorId tor) { return 1 + (2 * std::uint32_t{tor.value}); }
   [[nodiscard]] static std::uint32_t rotors_in(TorId tor) { return rotors_out(tor) + 1; }
-  [[nodiscard]] bool has_room(const Side& side) const;
+  [[nodiscard]] bool may_relay(const Ask& ask, TorId tor) const;
+  // Whether one of the side's circuits has room, and a relay for the ask at its other end.
+  [[nodiscard]] bool has_room(const Ask& ask, const Side& side) const;
   // Takes turns among the side's circuits that have room and suit. Null if none does.
   const Link* next_link(Side& side, auto&& suits);
   void list_two_circuits(Ask& ask, std::size_t most);

@@ -42,7 +42,8 @@ class FrameLinks {
   // How much of the last stall was not counted against the peer.
   [[nodiscard]] Duration excused(Peer peer) const { return links_[peer].excused.value_or(0s); }
   // The time between two sweeps.
-  [[nodiscard]] Duration sweep_period() const { return control_.heartbeat() / 2; }
+  static Duration sweep_period(const ControlSettings& control) { return control.heartbeat() / 2; }
+  [[nodiscard]] Duration sweep_period() const { return sweep_period(control_); }
 
   // What the peer gets at the next flush. If the link is closed by then, it is counted as dropped.
   Traffic& pending(Peer peer) {

@@ -225,7 +225,8 @@ std::unique_ptr<Node> make_switch(const Site& site, SpineId spine, const Boot& b
 }
 
 std::unique_ptr<Node> make_driven_switch(const Site& site, SpineId spine, const Boot& boot,
-                                         std::vector<std::unique_ptr<SwitchDriver>> drivers) {
+                                         std::vector<std::unique_ptr<SwitchDriver>> drivers,
+                                         std::unique_ptr<LinkSolver> solver) {
   if (!site.layout.emulated()) {
     HELIO_CHECK(std::ranges::none_of(drivers, std::logical_not()));
     SwitchDrivers shared(std::move_iterator(drivers.begin()), std::move_iterator(drivers.end()));
@@ -242,7 +243,7 @@ std::unique_ptr<Node> make_driven_switch(const Site& site, SpineId spine, const 
       devices.add_emulated(boot.now, optics[place]);
     }
   }
-  return std::make_unique<SwitchNode>(site, spine, boot, std::move(devices));
+  return std::make_unique<SwitchNode>(site, spine, boot, std::move(devices), std::move(solver));
 }
 
 }  // namespace heliostat

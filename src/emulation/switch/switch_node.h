@@ -2,11 +2,11 @@
 
 #include <memory>
 
+#include "emulation/link_model/link_solver.h"
 #include "protocol/node.h"
 
 namespace heliostat {
 
-class LinkSolver;
 class Optics;
 class SwitchDriver;
 
@@ -21,6 +21,7 @@ std::unique_ptr<Node> make_switch(const Site& site, SpineId spine, const Boot& b
 // A demand-aware spine with devices outside this process, in the order of Cabling::devices(). One that has no
 // driver is emulated. With real ToRs it is the bare agent, and every device must have one.
 std::unique_ptr<Node> make_driven_switch(const Site& site, SpineId spine, const Boot& boot,
-                                         std::vector<std::unique_ptr<SwitchDriver>> drivers);
+                                         std::vector<std::unique_ptr<SwitchDriver>> drivers,
+                                         std::unique_ptr<LinkSolver> solver = nullptr);
 
 }  // namespace heliostat

@@ -10,7 +10,8 @@ namespace {
 
 bool can_play(const Experiment& experiment) {
   const Fabric& fabric = experiment.fabric;
-  return experiment.faults.empty() && (!experiment.from || experiment.from->drains.empty()) &&
+  return experiment.faults.empty() &&
+         (!experiment.from || (experiment.from->drains.empty() && experiment.from->jobs.empty())) &&
          experiment.trace.graph() == nullptr && fabric.demand_aware.port_failure_period == 0s &&
          check_limits(fabric, experiment.trace).has_value();
 }

@@ -1,6 +1,21 @@
 #include "experiment/fast/drain_orders.h"
 
+#include "emulation/links/frame_links.h"
+
 namespace heliostat::fast {
+namespace {
+
+// A host finds a part quiet only at a sweep of its links, and the hosts sweep in turn. This is the last sweep
+// of the one whose turn comes next.
+Time swept_by_all(const Site& site, Time now) {
+  const Duration period = FrameLinks::sweep_period(site.fabric.control);
+  Time next = kNever;
+  for (const HostId host : site.layout.all_hosts())
+    next = std::min(next, next_multiple(now, period, site.layout.stagger(host, period)));
+  return next - period;
+}
+
+}  // namespace
 
 void DrainOrders::advance(Time now, bool vacated, Time rested_at) {
   if (std::exchange(orders_count_, state_.facts().orders_count) != state_.facts().orders_count || vacated) {
@@ -12,7 +27,7 @@ void DrainOrders::advance(Time now, bool vacated, Time rested_at) {
 }
 
 // Orders leave with the leader's next sweep, and a collector passes them on in its answer to a report. The
-// last frames that took a part come a little later still, and the word of them with the report after that.
+// last frames that took a part come a little later still.
 void DrainOrders::send(Time now, Time rested_at) {
   const Fabric& fabric = site_.fabric;
   const Duration period = fabric.control.report_period;
@@ -20,23 +35,25 @@ void DrainOrders::send(Time now, Time rested_at) {
   const DrainSet drains = state_.ordered_drains();
   const DrainSet added = drains.without(use_.drains());
   const DrainSet waited = std::exchange(waiting_, watch_.waiting());
-  use_.set(at + period, drains);
+  use_.set(at, drains);
   for (const Drain& part : added.parts) {
-    if (!part.spine || !state_.steers(*part.spine))
-      use_.use(at + fabric.data_plane.frame_period + period, part);
+    if (!part.spine || !state_.steers(*part.spine)) use_.use(at + fabric.data_plane.frame_period, part);
   }
   // A drain that has outwaited the traffic and its peak finds its part long quiet.
   const bool has_traffic =
       std::ranges::any_of(demand_.traffic(), [](const auto& tor) { return tor.sent > Rate(); });
   for (const Drain& part : waited.without(waiting_).parts) {
-    if (!part.spine || !has_traffic) continue;
-    use_.use((state_.steers(*part.spine) ? std::min(at, rested_at) : at) + period, part);
+    // A frame does not say which device it crossed.
+    if (!part.spine || part.device || !has_traffic) continue;
+    const Time last_frame =
+        rested_at == kNever ? at : std::min(at, rested_at + (2 * fabric.data_plane.frame_period));
+    use_.use(state_.steers(*part.spine) ? last_frame : at + period, part);
   }
   sent_.push_back({at, drains, !waiting_.empty()});
 }
 
 void DrainOrders::report_progress(Time now) {
-  use_.expire(now);
+  use_.expire(swept_by_all(site_, now));
   const OrderProgress progress{.orders = state_.facts().orders_id, .drains_in_use = use_.in_use()};
   if (demand_.progress_of(HostId(0)) == progress) return;
   DemandUpdate update{.whole = true};

@@ -3,7 +3,9 @@
 #include "experiment/fast/cluster.h"
 #include "experiment/fast/jobs/job_player.h"
 #include "experiment/results/conclusion.h"
+#include "experiment/results/figures.h"
 #include "experiment/results/notice_summary.h"
+#include "experiment/results/summary.h"
 
 namespace heliostat::fast {
 namespace {
@@ -105,6 +107,11 @@ class Run {
     Experiment played = experiment_;
     if (jobs_) {
       played.trace = HELIO_TRY(jobs_->take_played());
+      if (const Bytes left = experiment_.trace.bytes() - played.trace.bytes(); left > Bytes()) {
+        ending.warnings.push_back(
+            fmt::format("{}rows of {} bytes never started, as flows before them never finished",
+                        kStillWaiting, count(left.value)));
+      }
       ending.graph_digest = experiment_.trace.digest();
     }
     ending.feeders.resize(site_.layout.hosts);

@@ -139,7 +139,7 @@ Result<> Leader::tick(Time now) {
   send_to_switches();
   const Time rests_due = send_rests(now);
   try_links(now, idle_since);
-  look_due_ = std::min(rests_due, requests_.next_due());
+  look_due_ = std::min(rests_due, requests_.turn_due());
   if (requests_.any_open() || orders_.any_in_use())
     look_due_ = std::min(look_due_, next_multiple(now, site_.fabric.control.report_period));
   idle_turn_due_ = next_idle_turn(now);

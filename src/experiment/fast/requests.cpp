@@ -79,7 +79,7 @@ bool Requests::is_committing(const Call& call) const {
 Time Requests::next_due() const {
   if (begun_ == calls_.size() || reservations_.is_changing()) return kNever;
   const auto holds_up = [&](const Call* call) { return call->sets_state || is_committing(*call); };
-  return std::ranges::any_of(open_, holds_up) ? kNever : calls_[begun_].at;
+  return std::ranges::any_of(open_, holds_up) ? kNever : std::max(calls_[begun_].at, held_until_);
 }
 
 Result<> Requests::advance(Time now) {
@@ -93,12 +93,45 @@ Result<> Requests::advance(Time now) {
     }
   }
   std::erase_if(open_, [](const Call* call) { return call->reply.has_value(); });
-  if (!state_.reservations().standing().empty() &&
-      std::ranges::none_of(open_, [&](const Call* call) { return is_committing(*call); }))
-    reservations_.advance(now);
+  keep_reservations(now);
+  HELIO_TRY(begin_due(now));
+  pass_on_force();
+  slice_due_ = reservations_.next_slice(now);
+  return {};
+}
+
+void Requests::keep_reservations(Time now) {
+  if (state_.reservations().standing().empty() ||
+      std::ranges::any_of(open_, [&](const Call* call) { return is_committing(*call); }))
+    return;
+  reservations_.set_steps_in_flight(rollout_.has_steps_in_flight());
+  reservations_.advance(now);
+  if (reservations_.is_taking_steps_ports()) rollout_.hold_steps_for_jobs();
+}
+
+// A drain is forced for as long as its caller waits for it.
+void Requests::pass_on_force() {
+  Forced forced;
+  for (const Call* call : open_) {
+    const auto* drain = std::get_if<SetDrained>(&call->open.request.body);
+    if (drain != nullptr && call->open.request.force && call->open.phase >= OpenRequest::Phase::kRollingOut)
+      forced.drains.add(drain->parts());
+  }
+  reservations_.set_forced(forced.drains);
+  rollout_.executor().force(std::move(forced));
+}
+
+Result<> Requests::begin_due(Time now) {
   while (next_due() <= now) {
-    Call& call = calls_[begun_++];
-    if (std::optional<OperatorReply> refusal = submit(now, call.open)) {
+    Call& call = calls_[begun_];
+    if (!reservations_.prepare(now, call.open.request)) {
+      held_until_ = std::min(reservations_.next_slice(now), now + site_.fabric.control.report_period);
+      break;
+    }
+    ++begun_;
+    std::optional<OperatorReply> refusal = submit(now, call.open);
+    if (reservations_.searching_for()) reservations_.drop_search();
+    if (refusal) {
       HELIO_TRY(answer(now, call, *std::move(refusal)));
     } else {
       open_.push_back(&call);
@@ -138,7 +171,8 @@ std::optional<OperatorReply> Requests::submit(Time now, OpenRequest& open) {
 
 Result<> Requests::answer(Time now, Call& call, OperatorReply reply) {
   const bool undone = !call.sets_state && reply.outcome == Outcome::kReplaced;  // By a drain or reservation.
-  if (call.fault == nullptr && !call.follows_state && reply.outcome != Outcome::kDone && !undone)
+  if (call.fault == nullptr && !call.follows_state && reply.outcome != Outcome::kDone && !undone &&
+      !finds_no_room(call.open.request, reply))
     return call.sets_state ? state_not_set(reply.text) : schedule_rejected(reply.text);
   call.reply = std::move(reply);
   call.answered_at = now + site_.fabric.rehearsal.hop;
@@ -163,8 +197,14 @@ OperatorReply Requests::last_word_on(const Call& call) const {
 }
 
 void Requests::conclude(Ending& ending) const {
-  if (experiment_.from)
+  if (experiment_.from) {
     std::ranges::transform(experiment_.from->drains.parts, std::back_inserter(ending.drained), &Drain::name);
+    JobOutcomes jobs;
+    for (const Call& call : calls_) {
+      if (call.sets_state && call.reply) jobs.take(call.open.request, *call.reply);
+    }
+    jobs.conclude(*experiment_.from, ending);
+  }
   for (const Call& call : calls_) {
     if (call.fault != nullptr) {
       const auto ended_at = call.reply ? std::optional(call.answered_at - kTraceStart) : std::nullopt;

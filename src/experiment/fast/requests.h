@@ -24,6 +24,7 @@ class Requests {
   [[nodiscard]] bool any_open() const { return !open_.empty() || !state_.reservations().standing().empty(); }
   // When the next reaches the leader.
   [[nodiscard]] Time next_due() const;
+  [[nodiscard]] Time turn_due() const { return std::min(next_due(), slice_due_); }
   // Call it in each of the leader's turns, after the drain watch.
   Result<> advance(Time now);
 
@@ -49,6 +50,9 @@ class Requests {
   Call& add(Time at, decltype(OperatorRequest::body) body);
   void add_schedule(Time at, const Schedule& schedule);
   [[nodiscard]] bool is_committing(const Call& call) const;
+  void keep_reservations(Time now);
+  Result<> begin_due(Time now);
+  void pass_on_force();
   Checked<Entry> entry_for(Time now, OperatorRequest& request);
   std::optional<OperatorReply> outcome(Time now, OpenRequest& open);
   // Returns the refusal, if there is one.
@@ -69,6 +73,8 @@ class Requests {
   std::deque<Call> calls_;  // In order of time.
   std::size_t begun_ = 0;
   std::vector<Call*> open_;
+  Time held_until_ = kLongAgo;  // The next call waits for a search for spines, or for a job's swap.
+  Time slice_due_ = kNever;     // Of a search.
   std::vector<Time> judged_at_;
   Time last_due_ = kLongAgo;
   bool schedule_is_awaited_ = false;

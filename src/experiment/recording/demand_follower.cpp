@@ -38,7 +38,9 @@ Result<> DemandFollower::take(Time now, HostId id, const CounterLog& log) {
   if (log.whole) {
     HELIO_TRY(end_traffic(id, now));
     host.sorted_until = log.as_of;
-    if (end_ == kNever)
+    // Only its first answer counts, or hosts that keep losing their counters would put the start off for
+    // ever.
+    if (end_ == kNever && host.heard_until == kLongAgo)
       wanted_until_ = std::max(wanted_until_, now + std::clamp<Duration>(log.ahead, 0s, kMostDisorder));
   }
   const Duration drifted = host.to_own_clock + (now - std::exchange(host.clock_set_at, now)) / kClockDriftIn;

@@ -1,5 +1,7 @@
 #include "experiment/recording/live_state.h"
 
+#include <map>
+
 #include "control/operator/drain_view.h"
 #include "control/operator/path_view.h"
 
@@ -28,6 +30,19 @@ void add_cut_links(const Site& site, const BrokenLinks& links, const DrainSet& d
     } else {
       parts.add(ports);
     }
+  }
+}
+
+// Such a ToR still has its other paths, so only its ports are out.
+void add_closed_ports(const ControllerStatus& leader, const DrainSet& drained, DrainSet& parts) {
+  const auto is_out = [&](const Drain& part) { return parts.has(part) || drained.has(part); };
+  for (const SwitchView& view : leader.switches) {
+    if (is_out({.spine = view.spine})) continue;
+    DrainSet ports;
+    for (const TorId tor : view.closed) {
+      if (!is_out({.tor = tor})) ports.parts.push_back({view.spine, tor});
+    }
+    parts.add(ports);
   }
 }
 
@@ -75,7 +90,9 @@ DrainSet failed_parts(const Site& site, const ControllerStatus& leader, const Su
     for (const DeviceId device : view.lost_devices) parts.set({.spine = view.spine, .device = device}, true);
     for (const SwitchPort port : view.failed) parts.set({view.spine, port.tor}, true);
   }
-  add_cut_links(site, cut.links, finished_drains(leader), parts);
+  const DrainSet done = finished_drains(leader);
+  add_cut_links(site, cut.links, done, parts);
+  add_closed_ports(leader, done, parts);
   return parts;
 }
 
@@ -109,6 +126,30 @@ FabricState state_of(const Site& site, const ControllerStatus& leader, const Wir
   std::erase_if(state.circuits, is_out);
   std::erase_if(state.pins, is_out);
   return state;
+}
+
+std::vector<StandingJob> standing_jobs(const Fabric& fabric, std::span<const ReservationView> views,
+                                       Duration age, const std::vector<Circuit>& circuits) {
+  std::vector<StandingJob> jobs;
+  for (const ReservationView& view : views) {
+    if (!view.ended.empty()) continue;
+    StandingJob job{{view.job,
+                     {},
+                     view.priority,
+                     std::clamp(view.left - age, kShortestReservation, kLongestReservation)}};
+    std::map<std::pair<TorId, TorId>, Rate> held;
+    for (const Circuit& circuit : view.placed) {
+      if (!std::ranges::binary_search(circuits, circuit)) continue;
+      job.circuits.push_back(circuit);
+      held[{circuit.src, circuit.dst}] += fabric.link;
+    }
+    for (const auto& [src, dst, rate] : view.pairs) {
+      if (const Rate most = held[{src, dst}]; most > Rate())
+        job.request.pairs.push_back({src, dst, std::min(rate, most)});
+    }
+    if (!job.request.pairs.empty()) jobs.push_back(std::move(job));
+  }
+  return jobs;
 }
 
 }  // namespace heliostat

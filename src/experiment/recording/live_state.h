@@ -20,4 +20,9 @@ std::size_t count_failed_fibres(const ControllerStatus& leader);
 FabricState state_of(const Site& site, const ControllerStatus& leader, const WiringView& wiring,
                      const DrainSet& failed);
 
+// The reservations as they stand `age` after the views, with those of the sorted `circuits` that they hold.
+// No request can reserve a dark circuit, so a pair's rate is cut to what those can carry.
+std::vector<StandingJob> standing_jobs(const Fabric& fabric, std::span<const ReservationView> views,
+                                       Duration age, const std::vector<Circuit>& circuits);
+
 }  // namespace heliostat

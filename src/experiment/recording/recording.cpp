@@ -6,6 +6,7 @@
 #include "fabric/cabling.h"
 #include "fabric/fabric_file.h"
 #include "fabric/toml_file.h"
+#include "formats/notice_file.h"
 #include "formats/schedule_file.h"
 #include "formats/text/output_file.h"
 
@@ -72,31 +73,79 @@ void read_failures(const TomlValue& root, const Fabric& fabric, const Cabling& c
   }
 }
 
+std::vector<Circuit> read_circuits(const TomlValue& list, const Fabric& fabric, std::string_view kind) {
+  Wiring held(fabric);
+  for (const TomlValue& entry : list.items()) {
+    const auto spine = read_id<SpineId>(entry["spine"].required(),
+                                        fabric.first_spine(SpineKind::kDemandAware), fabric.spine_count());
+    const auto src = read_id<TorId>(entry["src"].required(), 0, fabric.tors);
+    const auto dst = read_id<TorId>(entry["dst"].required(), 0, fabric.tors);
+    if (!spine || !src || !dst || spine->value >= fabric.spine_count()) continue;
+    if (src == dst || held[*spine].dst_of(*src) != kNoTor || held[*spine].src_of(*dst) != kNoTor) {
+      entry.reject(fmt::format("a {0} needs two ToRs, whose ports no other {0} holds", kind));
+    } else {
+      held.apply({*spine, *src, *dst});
+    }
+  }
+  return held.circuits();
+}
+
+Reserve read_job(const TomlValue& entry, const Fabric& fabric) {
+  Reserve job{"job"};
+  entry["job"].required().read(job.job);
+  if (const Result<> named = check_job_name(job.job); !named) entry["job"].reject(named.error().message);
+  std::size_t priority = 0;
+  entry["priority"].read(priority, 0, kHighestPriority);
+  job.priority = static_cast<std::uint32_t>(priority);
+  entry["ttl_ms"].required().read(job.ttl, kShortestReservation, kLongestReservation);
+  for (const TomlValue& pair : entry["pairs"].required().items()) {
+    const auto src = read_id<TorId>(pair["src"].required(), 0, fabric.tors);
+    const auto dst = read_id<TorId>(pair["dst"].required(), 0, fabric.tors);
+    std::int64_t mbps = 1;
+    pair["mbps"].required().read(mbps, 1, kMaxDemand.value);
+    if (src && src == dst) pair.reject("a pair needs two ToRs");
+    if (src && dst) job.pairs.push_back({*src, *dst, Rate(mbps)});
+  }
+  std::ranges::sort(job.pairs);
+  const auto ends = [](const ReservedPair& pair) { return std::pair(pair.src, pair.dst); };
+  if (job.pairs.empty() || job.pairs.size() > kMostReservedPairs ||
+      std::ranges::adjacent_find(job.pairs, {}, ends) != job.pairs.end())
+    entry.reject(fmt::format("a reservation needs 1 to {} different pairs", kMostReservedPairs));
+  return job;
+}
+
 Result<FabricState> load_state(const fs::path& path, const Fabric& fabric) {
   const TomlFile file = HELIO_TRY(TomlFile::load(path));
   std::int64_t version = 0;
   file.root()["version"].required().read(version, kStateVersion, kStateVersion);
   FabricState state;
   file.root()["planning_paused"].read(state.paused);
-  Wiring pinned(fabric);
-  for (const TomlValue& entry : file.root()["pin"].items()) {
-    const auto spine = read_id<SpineId>(entry["spine"].required(),
-                                        fabric.first_spine(SpineKind::kDemandAware), fabric.spine_count());
-    const auto src = read_id<TorId>(entry["src"].required(), 0, fabric.tors);
-    const auto dst = read_id<TorId>(entry["dst"].required(), 0, fabric.tors);
-    if (!spine || !src || !dst || spine->value >= fabric.spine_count()) continue;
-    if (src == dst || pinned[*spine].dst_of(*src) != kNoTor || pinned[*spine].src_of(*dst) != kNoTor) {
-      entry.reject("a pin needs two ToRs, whose ports no other pin holds");
-    } else {
-      pinned.apply({*spine, *src, *dst});
+  state.pins = read_circuits(file.root()["pin"], fabric, "pin");
+  for (const TomlValue& entry : file.root()["reservation"].items()) {
+    if (state.jobs.size() == kMostReservations) {
+      entry.reject(fmt::format("there are over {}", kMostReservations));
+      break;
     }
+    state.jobs.push_back(
+        {read_job(entry, fabric), read_circuits(entry["circuits"], fabric, "reserved circuit")});
   }
-  state.pins = pinned.circuits();
   const Cabling cabling(fabric);
   for (const TomlValue& entry : file.root()["drain"].items()) read_drain(entry, fabric, cabling, state);
   read_failures(file.root(), fabric, cabling, state);
   HELIO_TRY(file.finish());
   return state;
+}
+
+std::string job_text(const StandingJob& job) {
+  const Reserve& request = job.request;
+  std::string text = fmt::format("\n[[reservation]]\njob = \"{}\"\npriority = {}\nttl_ms = {}\npairs = [\n",
+                                 request.job, request.priority, request.ttl / 1ms);
+  for (const auto& [src, dst, rate] : request.pairs)
+    text += fmt::format("  {{src = {}, dst = {}, mbps = {}}},\n", src, dst, rate.value);
+  text += "]\ncircuits = [\n";
+  for (const auto [spine, src, dst] : job.circuits)
+    text += fmt::format("  {{spine = {}, src = {}, dst = {}}},\n", spine, src, dst);
+  return text + "]\n";
 }
 
 std::string state_text(const FabricState& state, const std::vector<std::string>& notes) {
@@ -109,6 +158,7 @@ std::string state_text(const FabricState& state, const std::vector<std::string>&
         fmt::format("\n[[failed_fibres]]\nfrom_device = {}\nto_device = {}\ncount = {}\n", from, to, count);
   for (const auto [spine, src, dst] : state.pins)
     text += fmt::format("\n[[pin]]\nspine = {}\nsrc = {}\ndst = {}\n", spine, src, dst);
+  for (const StandingJob& job : state.jobs) text += job_text(job);
   DrainSet drains = state.drains;
   drains.add(state.waiting_drains);
   for (const auto& [spine, tor, device] : drains.parts) {

@@ -115,7 +115,8 @@ bool lacks_reports(const Experiment& experiment, const ControlTally& control) {
 
 Completeness::Findings judge_record(const Experiment& experiment, const Observations& observed,
                                     const ByteAudit& audit, const Ending& ending) {
-  Completeness::Findings findings = observed.completeness.judge(audit.totals.accepted, ending.gone);
+  Completeness::Findings findings =
+      observed.completeness.judge(experiment.trace.bytes(), audit.totals.accepted, ending.gone);
   if (const EpochRanges& epochs = observed.stages.missing(); !epochs.empty()) {
     (experiment.faults.empty() ? findings.gaps : findings.cautions)
         .push_back(fmt::format("{} lacks {}, which no node reported", kScheduleFile, epochs.describe()));
@@ -177,6 +178,11 @@ std::vector<std::string> warnings(const Experiment& experiment, const Observatio
     all.push_back(fmt::format("drained at the start: {}", name_some(ending.drained)));
   if (!ending.drained_later.empty())
     all.push_back(fmt::format("drained during the run: {}", name_some(ending.drained_later)));
+  if (ending.orders_missed > 0) {
+    all.push_back(
+        fmt::format("{} changes of drains or settings were missed, so the record may not name them all",
+                    ending.orders_missed));
+  }
   std::ranges::copy(findings.cautions, std::back_inserter(all));
   if (const EpochRanges& epochs = observed.stages.from_switches(); !epochs.empty()) {
     all.push_back(fmt::format("{} has {} from the switches alone", kScheduleFile, epochs.describe()));

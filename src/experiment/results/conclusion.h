@@ -27,6 +27,7 @@ struct Ending {
   std::vector<std::string> drained;        // The parts that were drained before the trace.
   std::vector<std::string> drained_later;  // Others, by an operator.
   std::vector<Setting> settings_changed;
+  std::uint64_t orders_missed = 0;  // Changes of drains or settings that those two may lack.
   std::uint64_t unreachable_pairs = 0;
   Duration clock_error{};
   std::vector<std::string> warnings;

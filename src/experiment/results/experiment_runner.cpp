@@ -64,7 +64,7 @@ class PollingRunner final : public ExperimentRunner {
     if (phase_ == Phase::kClosing && from.role == Role::kSwitch)
       return recorder_.take_stages(now, from, *arrival, *record);
     if (from.role == Role::kTor && record->host) {
-      outages_.take(HostId(from.index), record->as_of, *record->host);
+      outages_.take(now, HostId(from.index), record->as_of, *record->host);
       if (phase_ != Phase::kWaiting) outages_.take_events(HostId(from.index), *record, arrival->clock_ahead);
     }
     recorder_.take(now, from, *arrival, std::move(*record));
@@ -121,6 +121,7 @@ class PollingRunner final : public ExperimentRunner {
     if (site_.virtual_time) ending_.engine = Engine::kFull;
     ending_.faults = faults_.history();
     ending_.settings_changed = settings_.changes();
+    if (setter_ && experiment_.from) setter_->jobs().conclude(*experiment_.from, ending_);
     drains_.conclude(ending_);
     ending_.unreachable_pairs = outages_.most_unreachable_pairs();
     ending_.clock_error = poller_.clock_error(!experiment_.standing_cluster);
@@ -140,6 +141,7 @@ class PollingRunner final : public ExperimentRunner {
   [[nodiscard]] Duration trace_time(Time now) const { return experiment_.cuts.traced(now - ending_.start); }
 
   void take_status(Time now, const ControllerStatus& status) {
+    note_missed_orders(status);
     for (const EarlierOrders& orders : status.earlier_orders) {
       if (orders.count <= orders_count_) continue;
       std::vector<DrainView> drains;
@@ -152,6 +154,16 @@ class PollingRunner final : public ExperimentRunner {
     may_be_off_.merge(drained_nodes(site_, status.drains));
     note_drained(now, status.drains);
     settings_.take(status.settings);
+  }
+
+  // A leader keeps only its last changes, and none from before it started. The status itself shows the
+  // newest.
+  void note_missed_orders(const ControllerStatus& status) {
+    if (!experiment_.standing_cluster || phase_ == Phase::kWaiting) return;
+    if (!orders_count_ || status.orders_count <= *orders_count_) return;
+    const auto told = std::ranges::count_if(
+        status.earlier_orders, [&](const EarlierOrders& orders) { return orders.count > orders_count_; });
+    ending_.orders_missed += status.orders_count - *orders_count_ - std::max<std::uint64_t>(told, 1);
   }
 
   void note_drained(Time now, const std::vector<DrainView>& drains) {
@@ -291,7 +303,11 @@ class PollingRunner final : public ExperimentRunner {
     // The hosts say which switches are down. One that we have lost may be back long before we reach it again,
     // and one that answers us may be cut off from them, though not if they miss it only for a moment.
     const ControlSettings& control = site_.fabric.control;
+    for (const SpineId spine : outages_.awaited_spines()) poller_.hurry(node_of(spine));
     for (const Target& target : poller_.targets()) {
+      if (target.id.role == Role::kSwitch &&
+          target.silence(now) - target.usual_latency() > control.heartbeat() / 4)
+        outages_.note_slow(now, SpineId(target.id.index));
       const bool lost = target.disconnected || target.silence(now) > control.quiet_after;
       const Duration least = lost ? 0s : control.heartbeat();
       if (outages_.shunned(target.id, least, [&](NodeId host) { return down.contains(host); }))

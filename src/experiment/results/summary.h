@@ -27,7 +27,7 @@ std::int64_t refused_bytes(const Json& summary);  // 0 if the feeders ran elsewh
 
 // Begins the warning of a step that could not be carried out under the trace's traffic.
 inline constexpr std::string_view kScheduleHeld = "the schedule was held back: ";
-// Begins that of a drain or a reservation that could not.
+// Begins that of a drain or a reservation that could not, or of a job's rows that never started.
 inline constexpr std::string_view kStillWaiting = "still waiting when the traffic ended: ";
 bool leaves_request_unfinished(std::string_view warning);
 

@@ -98,6 +98,7 @@ Reserve read_reservation(const TomlValue& entry, bool releases, const std::files
   }();
   if (!pairs) entry["pairs"].reject(pairs.error().message);
   asked.pairs = pairs.value_or(asked.pairs);
+  std::ranges::sort(asked.pairs);  // The search for spines finds a pair's reverse by their order.
   return asked;
 }
 

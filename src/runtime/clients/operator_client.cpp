@@ -24,6 +24,18 @@ Result<OperatorReply> await_reply(Runtime& runtime, OperatorCall& call, const Ca
       OperatorReply{.outcome = Outcome::kUnknown, .text = "the call was abandoned"});
 }
 
+void blame_credential(const Cluster& cluster, const Transport& transport, OperatorReply& reply) {
+  const auto refusing = std::ranges::count_if(
+      replicas_of(cluster), [&](NodeId replica) { return transport.trouble(replica) == kRevoked; });
+  if (refusing == 0) return;
+  if (const auto remark = remark_if_few_refuse(cluster, refusing)) {
+    reply.text += *remark;
+  } else {
+    reply.text = why_turned_away(cluster);
+    reply.reason = Reason::kCredential;
+  }
+}
+
 }  // namespace
 
 std::vector<NodeId> replicas_of(const Cluster& cluster) {
@@ -72,13 +84,8 @@ Result<OperatorReply> call_controller(const Cluster& cluster, decltype(OperatorR
   OperatorReply reply = HELIO_TRY(await_reply(*runtime, call, options));
   if (call.found_no_leader() && options.idle != nullptr) options.idle->note_no_leader();
   if (reply.outcome == Outcome::kRefused || (reply.outcome == Outcome::kUnknown && may_repeat)) {
-    const auto turned_away = [&](NodeId replica) {
-      return runtime->transport().trouble(replica) == kRevoked;
-    };
-    if (std::ranges::any_of(replicas_of(cluster), turned_away)) {
-      reply.text = why_turned_away(cluster);
-      reply.reason = Reason::kCredential;
-    }
+    if (call.found_no_leader() || reply.outcome == Outcome::kUnknown)
+      blame_credential(cluster, runtime->transport(), reply);
     for (const NodeId replica : replicas_of(cluster)) {
       if (runtime->transport().trouble(replica) == kExpired)
         reply.text += fmt::format(" ({}: {})", replica.name(), kExpired);

@@ -12,8 +12,8 @@ namespace heliostat {
 namespace {
 
 struct Reception {
-  bool accepted = false;  // Each by at least one node.
-  bool revoked = false;
+  bool accepted = false;        // By at least one node.
+  std::ptrdiff_t refusing = 0;  // The nodes that do not know the credential, or have it as revoked.
   std::optional<Credential> kind;
 };
 
@@ -36,8 +36,8 @@ Result<Reception> try_entering(const Cluster& cluster, Permission needed, std::s
     };
     if (std::ranges::all_of(nodes, has_judged)) break;
   }
-  reception.revoked =
-      std::ranges::any_of(nodes, [&](NodeId node) { return transport->trouble(node) == kRevoked; });
+  reception.refusing =
+      std::ranges::count_if(nodes, [&](NodeId node) { return transport->trouble(node) == kRevoked; });
   reception.kind = transport->kind_at_replicas();
   return reception;
 }
@@ -46,12 +46,15 @@ Result<Reception> try_entering(const Cluster& cluster, Permission needed, std::s
 
 Result<> check_not_revoked(const Cluster& cluster, Permission needed, std::span<const NodeId> nodes) {
   const Reception reception = HELIO_TRY(try_entering(cluster, needed, nodes, 0s));
-  if (reception.accepted || !reception.revoked) return {};
+  if (reception.accepted || reception.refusing == 0) return {};
+  if (const auto remark = remark_if_few_refuse(cluster, reception.refusing);
+      remark && nodes.front().role == Role::kController)
+    return failed("too few controller replicas answer to judge the credential{}", *remark);
   return failed("no credential here may {}: {}", name_of(needed), why_turned_away(cluster));
 }
 
 bool is_revoked_at_any(const Cluster& cluster, std::span<const NodeId> nodes) {
-  return try_entering(cluster, Permission::kView, nodes, 200ms).value_or(Reception()).revoked;
+  return try_entering(cluster, Permission::kView, nodes, 200ms).value_or(Reception()).refusing > 0;
 }
 
 std::optional<Credential> kind_shown_to(const Cluster& cluster, std::span<const NodeId> replicas) {
@@ -69,6 +72,11 @@ std::string why_turned_away(const Cluster& cluster) {
     }
   }
   return std::string(kRevoked);
+}
+
+std::optional<std::string> remark_if_few_refuse(const Cluster& cluster, std::ptrdiff_t refusing) {
+  if (2 * refusing > std::ssize(cluster.started_controllers())) return std::nullopt;
+  return fmt::format(" ({} of the replicas do not know this credential, or have it as revoked)", refusing);
 }
 
 }  // namespace heliostat

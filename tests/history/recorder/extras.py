@@ -135,12 +135,12 @@ class ExtraNemesis(Nemesis):
 
     def forced_resume(self):
         """Gives up three replicas, which may have committed a little more than the other two hold."""
-        self._clients.await_turns((*WRITERS, "status"))
+        self._await_schedule_that_all_hold()
         self._force_out(self._rng.sample(self._voters, 3), ("kill", "pause"))
 
     def forced_resume_with_loss(self):
         """Three replicas commit alone, and are then given up."""
-        self._clients.await_turns((*WRITERS, "status"))
+        self._await_schedule_that_all_hold()
         leader = self._leader()
         behind = self._rng.sample([name for name in self._voters if name != leader], 2)
         for name in behind:
@@ -277,6 +277,15 @@ class ExtraNemesis(Nemesis):
     def _demand_aware_switch(self):
         return f"switch:{self._rng.choice(self._cluster.spines['demand_aware'])}"
 
+    def _await_schedule_that_all_hold(self):
+        """Gives the survivors something that they must keep. The checker is sure of that only if a status was read
+        after the schedule was done, and they have a later epoch than it shows."""
+        self._clients.await_turns(WRITERS)
+        self._clients.await_done("schedule")
+        epoch = self._clients.await_status(in_step)["epoch"]
+        self._clients.await_status(
+            lambda status: in_step(status) and all(replica["epoch"] > epoch for replica in status["replicas"]))
+
     def _force_out(self, gone, ways):
         survivors = [name for name in self._voters if name not in gone]
         for name in gone:
@@ -291,6 +300,7 @@ class ExtraNemesis(Nemesis):
         self._voters = survivors
         if halted(self._clients.await_status(lambda status: halted(status) or in_step(status))):
             self._hold((*WRITERS, "status"))
+            self._clients.wiring()  # The record must show what the survivors hold before anything new is written.
             self._clients.await_verdict("pin")
             self._clients.insist("replica", "clear-halt")
         self._clients.await_done("pin")

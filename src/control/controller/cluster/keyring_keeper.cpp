@@ -30,7 +30,8 @@ void KeyringKeeper::hear(const HeldKeyring& held) {
   reviewed_in_ = Token();
 }
 
-void KeyringKeeper::publish(const Raft& raft, const Keyring& keyring, Outbox& out) {
+void KeyringKeeper::publish(const Raft& raft, const Keyring& keyring, AcceptedResume last_resume,
+                            Outbox& out) {
   if (raft.applied_index() < raft.log().base().index) return;
   const bool booting = !found_at_boot_;
   if (booting) {
@@ -42,9 +43,9 @@ void KeyringKeeper::publish(const Raft& raft, const Keyring& keyring, Outbox& ou
   const bool forgets = caught_up && !std::exchange(unapplied_, {}).empty();
 
   const bool led = raft.leader().has_value();
-  const bool pending = raft.log().members_at(raft.applied_index()).resume.pending();
+  const bool pending = raft.log().members_at(raft.applied_index()).resume.pending;
   const std::tuple version(raft.log_id(), generation_of(applied_term(raft)), applied_resume(raft),
-                           keyring.cluster, keyring.term, keyring.changes, pending);
+                           keyring.cluster, keyring.term, keyring.changes, pending, last_resume);
   const bool changed = booting || forgets || version != published_;
   if (!changed && led == published_led_) return;
   published_ = version;
@@ -56,6 +57,7 @@ void KeyringKeeper::publish(const Raft& raft, const Keyring& keyring, Outbox& ou
     std::ranges::copy(keyring.revocations(), std::back_inserter(out.keyring->unapplied));
   } else {
     out.keyring->applied = as_held(raft, keyring);
+    out.keyring->applied->last_resume = last_resume;
   }
 }
 

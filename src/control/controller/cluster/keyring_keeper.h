@@ -21,7 +21,7 @@ class KeyringKeeper {
   // What the process holds, which others may have told it.
   void hear(const HeldKeyring& held);
   // Tells the process what is new in the log. `keyring` is the committed one.
-  void publish(const Raft& raft, const Keyring& keyring, Outbox& out);
+  void publish(const Raft& raft, const Keyring& keyring, AcceptedResume last_resume, Outbox& out);
 
   // For a leader: logs what the keyring lacks. Until that has committed it returns false, and no request may
   // be judged.
@@ -38,7 +38,7 @@ class KeyringKeeper {
 
   std::optional<LogPosition> found_at_boot_;  // The end of the log.
   std::vector<Revocation> unapplied_;
-  std::tuple<LogId, Generation, Time, ClusterId, Token, std::uint64_t, bool> published_;
+  std::tuple<LogId, Generation, Time, ClusterId, Token, std::uint64_t, bool, AcceptedResume> published_;
   bool published_led_ = false;
 
   HeldKeyring held_;

@@ -10,6 +10,8 @@ namespace {
 
 constexpr Duration kLeastPatience = 400ms;  // A client that hears nothing for 500 ms asks again.
 
+Token first_token_of(Generation generation) { return Token(std::uint64_t{generation.value} << kTermBits); }
+
 }  // namespace
 
 SwitchQuorum::SwitchQuorum(const Fabric& fabric, Time now, Token token)
@@ -62,7 +64,35 @@ SwitchQuorum::Round SwitchQuorum::start_round(Time now) {
   return last_ = {last_.number + 1, now + patience_};
 }
 
+bool SwitchQuorum::has_missed_resumes(Time now, const Answer& answer) const {
+  return generation_of(answer.token) < generation_of(token_) && outranks(answer) &&
+         origin_.has_replaced(answer.origin) && now < answer.at + patience_;
+}
+
+// A resume lists only so many generations, so a switch that was off for long takes it for a rival. A leader
+// that the other switches have just accepted serves with or without that one, and so may add to the list.
+void SwitchQuorum::take_over(Time now, Outbox& out) {
+  const auto missed = [&](const Answer& answer) { return has_missed_resumes(now, answer); };
+  if (!before_taking_over_) {
+    if (now >= take_over_at_ && count(missed) > 0 && accepted(now)) before_taking_over_ = start_round(now);
+    return;
+  }
+  const Round round = *before_taking_over_;
+  const std::optional<Result<>> stands = outcome(now, round);
+  if (!stands) return;
+  before_taking_over_.reset();
+  take_over_at_ = now + heartbeat_;
+  if (!*stands || now >= round.deadline) return;
+  for (const auto& [spine, answer] : answers_) {
+    if (!missed(answer)) continue;
+    SwitchCommand command{.token = token_, .round = last_.number, .origin = origin_};
+    command.origin.resume.hear_of(generation_of(answer.token));
+    out.send(node_of(spine), std::move(command));
+  }
+}
+
 void SwitchQuorum::advance(Time now, Outbox& out) {
+  if (generation_of(token_) != Generation()) take_over(now, out);
   if (now < ask_at_) return;
   ask_at_ = kNever;
   const auto is_blank = [](const Answer& answer) { return answer.blank != Incarnation(); };
@@ -105,12 +135,15 @@ bool SwitchQuorum::accepted(Time now) const {
   return count(has_accepted) >= needed() && !vetoed();
 }
 
-bool SwitchQuorum::later_generation_has_served() const {
-  return std::ranges::any_of(confirmed_at_ | std::views::values,
-                             [&](Generation confirmed) { return confirmed > generation_of(token_); });
+bool SwitchQuorum::later_generation_has_served() const { return known_.generation > generation_of(token_); }
+
+bool SwitchQuorum::has_successor() const {
+  return known_.generation != generation_of(token_) && known_.resumed_at > origin_.resumed_at &&
+         is_credible(first_token_of(known_.generation), token_);
 }
 
 bool SwitchQuorum::vetoed() const {
+  if (has_successor()) return true;
   return std::ranges::any_of(answers_ | std::views::values, [&](const Answer& answer) {
     return answer.origin.has_superseded(answer.token, origin_, token_) && is_credible(answer.token, token_);
   });
@@ -127,15 +160,19 @@ bool SwitchQuorum::outranks(const Answer& answer) const {
 
 Token SwitchQuorum::outranked_by() const {
   Token highest;
+  const auto outrank = [&](Token token) {
+    const bool later = generation_of(token) > generation_of(token_);
+    highest = std::max(highest, later ? token : start_generation(token_, ReplicaId(), 0));
+  };
+  if (has_successor()) outrank(first_token_of(known_.generation));
   for (const Answer& answer : answers_ | std::views::values) {
-    if (!outranks(answer) || !is_credible(answer.token, token_)) continue;
-    const bool later = generation_of(answer.token) > generation_of(token_);
-    highest = std::max(highest, later ? answer.token : start_generation(token_, ReplicaId(), 0));
+    if (outranks(answer) && is_credible(answer.token, token_)) outrank(answer.token);
   }
   return highest;
 }
 
 bool SwitchQuorum::refused_only_for_replaced_logs() const {
+  if (has_successor()) return false;
   return std::ranges::all_of(answers_ | std::views::values, [&](const Answer& answer) {
     const ReplicaSet voters = answer.origin.voters;
     return !outranks(answer) || (answer.origin.log != origin_.log && origin_.has_replaced(answer.origin) &&
@@ -144,7 +181,7 @@ bool SwitchQuorum::refused_only_for_replaced_logs() const {
 }
 
 Time SwitchQuorum::last_resume() const {
-  Time last;
+  Time last = has_successor() ? known_.resumed_at : Time();
   for (const Answer& answer : answers_ | std::views::values) last = std::max(last, answer.origin.resumed_at);
   return last;
 }
@@ -161,13 +198,14 @@ std::string SwitchQuorum::why_too_few(std::size_t accepting) const {
     remedy = "Start or reconnect the others, and see that each can write to its data folder";
   if (any(std::mem_fn(&Answer::in_doubt))) {
     remedy =
-        "A switch that has lost its data folder may have forgotten a forced resume, and does not count "
+        "A switch that has lost its data folder, or has a copy of it, may have forgotten a forced resume, "
+        "and does not count "
         "yet. Start or reconnect the other switches and every replica. If that cannot be done, and no "
         "resume was forced without these replicas, run `heliostat replica force-resume` with no numbers";
   }
   if (outranked_by() != Token()) {
     remedy =
-        any([&](const Answer& answer) {
+        has_successor() || any([&](const Answer& answer) {
           return outranks(answer) && generation_of(answer.token) != generation_of(token_);
         })
             ? "A resume was forced without these replicas: stop them, and use those that it kept. If those "
@@ -176,6 +214,11 @@ std::string SwitchQuorum::why_too_few(std::size_t accepting) const {
               "use those. If those are gone for good, as after going back to an earlier release, run "
               "`heliostat replica force-resume`. It keeps this log, and gives up what only they committed";
   }
+  if (has_successor() && !any([&](const Answer& answer) { return outranks(answer); }))
+    return fmt::format(
+        "another process has heard the successor of this leader, which a switch forgets if it has lost its "
+        "data folder or been rolled back. {}",
+        remedy);
   if (accepting >= needed()) return fmt::format("a demand-aware switch refuses this leader. {}", remedy);
   return fmt::format("only {} of {} demand-aware switches accept this leader, and {} must. {}", accepting,
                      answers_.size(), needed(), remedy);

@@ -18,7 +18,8 @@ namespace heliostat {
 // its disk.
 //
 // A blank switch may have forgotten a later generation, so it counts only once the leader has vouched for it
-// (spec/vouching.pml).
+// (spec/vouching.pml). One that was rolled back with its whole disk cannot tell, so any other process that
+// has heard of the later generation stops this leader too (spec/returning.pml).
 class SwitchQuorum {
  public:
   struct Round {
@@ -30,8 +31,8 @@ class SwitchQuorum {
 
   void set_origin(const Origin& origin) { origin_ = origin; }
   void take(Time now, SpineId spine, const SwitchStatus& status);
-  // A collector's word, as in DemandUpdate, matters while the switches are silent.
-  void take_confirmed(NodeId collector, Generation confirmed) { confirmed_at_[collector] = confirmed; }
+  // The latest that any process has told this replica of.
+  void set_known_resume(AcceptedResume resume) { known_ = resume; }
   [[nodiscard]] bool later_generation_has_served() const;
   // Whether that switch belongs to a later generation, another log or later voters.
   [[nodiscard]] bool is_refused_by(SpineId spine) const { return outranks(answers_.at(spine)); }
@@ -39,7 +40,7 @@ class SwitchQuorum {
   void vouch(Time now, Raft& raft, const CommittedState& state);
   // Does so on an operator's word, if requests wait for nothing else. Says whether they did.
   bool vouch_for_operator(Time now);
-  // Asks the switches that have not answered the last round.
+  // Asks the switches that have not answered the last round, and takes over those that missed resumes.
   void advance(Time now, Outbox& out);
 
   Round start_round(Time now);
@@ -47,11 +48,11 @@ class SwitchQuorum {
   [[nodiscard]] std::optional<Result<>> outcome(Time now, Round round) const;
   // Why a round would fail now, and what would fix it. Empty if it would not.
   [[nodiscard]] std::string refusal(Time now) const;
-  // Whether it would fail, and a switch refuses this leader.
+  // Whether it would fail, and a switch refuses this leader or its successor is known.
   [[nodiscard]] bool superseded(Time now) const { return outranked_by() != Token() && !refusal(now).empty(); }
   // Whether it would succeed, by answers that the switches have really given.
   [[nodiscard]] bool accepted(Time now) const;
-  // A token that outranks all that credible switches refuse this leader for, or 0.
+  // A token that outranks all that credible switches refuse this leader for, and its known successor; or 0.
   [[nodiscard]] Token outranked_by() const;
   // Whether the switches that refuse this leader all belong to other logs, which its own has replaced.
   // Most of their voters are then its own.
@@ -83,10 +84,14 @@ class SwitchQuorum {
     return static_cast<std::size_t>(std::ranges::count_if(answers_ | std::views::values, test));
   }
   [[nodiscard]] std::size_t needed() const { return switches_needed(answers_.size(), token_); }
-  // One switch that has seen this leader's successors serve outweighs any number that have not.
+  // Whether the known resume gave this leader up. One with an earlier date may itself have been given up.
+  [[nodiscard]] bool has_successor() const;
+  // One process that has seen this leader's successors serve outweighs any number of switches that have not.
   [[nodiscard]] bool vetoed() const;
   [[nodiscard]] bool accepts(const Answer& answer) const;
   [[nodiscard]] bool outranks(const Answer& answer) const;
+  [[nodiscard]] bool has_missed_resumes(Time now, const Answer& answer) const;
+  void take_over(Time now, Outbox& out);
   [[nodiscard]] std::string why_too_few(std::size_t accepting) const;
 
   Token token_;
@@ -94,10 +99,12 @@ class SwitchQuorum {
   Duration heartbeat_;
   Duration patience_;
   std::map<SpineId, Answer> answers_;
-  std::map<NodeId, Generation> confirmed_at_;
+  AcceptedResume known_;
   Round last_;
   std::optional<Inquiry> inquiry_;
-  Time doubted_at_ = kLongAgo;  // When the last blank boot was first heard.
+  std::optional<Round> before_taking_over_;
+  Time take_over_at_ = kLongAgo;  // When the next such round may start.
+  Time doubted_at_ = kLongAgo;    // When the last blank boot was first heard.
   Time ask_at_ = kNever;
 };
 

@@ -103,10 +103,23 @@ void DemandTable::take_age(Time now, Time sent_at, const HostAge& report, Source
   }
   host.vouched = report.stamp;
   note_overflow(report.host, report.stamp, report.overflow);
-  host.progress = report.progress.value_or(OrderProgress());
   host.vouched_for = sent_at - report.age;
+  take_progress(report.host, report.stamp, report.progress,
+                host.vouched_for - std::min<Duration>(report.overflow.age, 24h));
   host.rows_from = std::max(host.rows_from, host.vouched_for);
   if (now <= host.vouched_for + stale_after()) set_stale(now, report.host, host.progress.unmetered);
+}
+
+// A report that came straight from its host may have overtaken those that a collector passes on.
+void DemandTable::take_progress(HostId id, ReportStamp stamp, const std::optional<OrderProgress>& progress,
+                                Time counted_at) {
+  Host& host = hosts_[id];
+  if (stamp.incarnation == host.progress_from.incarnation && stamp.sequence < host.progress_from.sequence)
+    return;
+  host.progress_from = stamp;
+  host.progress = progress.value_or(OrderProgress());
+  heard_real_tor_ = heard_real_tor_ || host.progress.circuits_only;
+  if (!host.progress.unmetered) host.counted_at = counted_at;
 }
 
 void DemandTable::take(Time now, HostId host, const Reports& reports) {
@@ -127,6 +140,10 @@ void DemandTable::take(Time now, HostId host, const Reports& reports) {
   const Duration since = std::min<Duration>(reports.stamp.sent_at - known.vouched.sent_at, 24h);
   const Time measured_at =
       known.vouched_for == kNever ? now : time_sent(now, known.vouched_for + since + since / 100);
+  if (reports.copied) {  // Models of hosts give their progress apart from their rows.
+    take_progress(host, reports.stamp, reports.progress,
+                  measured_at - std::min<Duration>(reports.overflow.age, 24h));
+  }
   for (const DemandRows::Head& head : reports.rows.heads) {
     if (site_.layout.host_of(head.src) == host) heard_directly_[head.src] = measured_at;
   }
@@ -135,6 +152,19 @@ void DemandTable::take(Time now, HostId host, const Reports& reports) {
   hosts_[host].rows_from = std::max(hosts_[host].rows_from, oldest);
   if (now <= oldest + stale_after()) set_stale(now, host, known.progress.unmetered);
   tell_planner(now);
+}
+
+bool DemandTable::lacks_collector(HostId host) const {
+  const Host& known = hosts_[host];
+  return !known.stale && (known.vouched_for == kNever ||
+                          known.rows_from > known.vouched_for + stale_after() + control_.quiet_after);
+}
+
+std::optional<HostId> DemandTable::first_behind(RequestId orders) const {
+  for (const HostId host : hosts_.ids()) {
+    if (!stale(host) && progress_of(host).orders != orders) return host;
+  }
+  return std::nullopt;
 }
 
 // Nothing says when the drops in the first report of a boot happened, so they are not counted.
@@ -217,7 +247,7 @@ Time DemandTable::advance(Time now, bool leading, Outbox& out, const SwitchesOn&
     out.send({Role::kCollector, index},
              DemandInterest{leading, wants_whole, silent,
                             leading && !orders_withheld_ ? std::optional(orders_) : std::nullopt,
-                            ClockReading{now, source.sent_at}, exact_, unconfirmed_});
+                            ClockReading{now, source.sent_at}, exact_, unconfirmed_, resume_});
   }
   return next_sweep_;
 }
@@ -344,13 +374,16 @@ void DemandTable::set_stale(Time now, HostId host, bool stale) {
 }
 
 void DemandTable::set_gone(Time now, HostId host, bool gone) {
-  if (std::exchange(hosts_[host].gone, gone) == gone) return;
-  hosts_[host].gone_at = now;
+  Host& known = hosts_[host];
+  if (std::exchange(known.gone, gone) == gone) return;
+  // A host that loses its counters repeats their last rates for seconds, but its outage began with that.
+  known.gone_at =
+      known.progress.unmetered ? std::min(known.counted_at, now - control_.lease) + control_.lease : now;
   for (const TorId tor : site_.layout.tors_of(host)) note_peaks({tor});
   tell_freshness(host);
   if (gone || planner_ == nullptr) return;
   for (const TorId tor : site_.layout.tors_of(host)) {
-    if (rows_[tor].stamp.incarnation != Incarnation()) news_.push_back(rows_[tor].row.view());
+    if (has_row(tor)) news_.push_back(rows_[tor].row.view());
   }
   tell_planner(now);
 }
@@ -374,7 +407,7 @@ void DemandTable::feed(Time now, Planner* planner) {
     const Host& host = hosts_[site_.layout.host_of(tor)];
     if (host.stale) planner->set_stale(tor, true);
     if (host.gone) planner->set_gone(host.gone_at, tor);
-    if (!host.gone && rows_[tor].stamp.incarnation != Incarnation()) news_.push_back(rows_[tor].row.view());
+    if (!host.gone && has_row(tor)) news_.push_back(rows_[tor].row.view());
   }
   tell_planner(now);
   planner->set_expected(now, guesses_.all());

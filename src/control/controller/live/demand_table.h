@@ -26,7 +26,8 @@ class DemandTable {
   explicit DemandTable(const Site& site, std::unique_ptr<Forecasts> forecasts = nullptr);
 
   void take(Time now, std::uint32_t collector, const DemandUpdate& update);
-  // Rows straight from their host. They keep the boot that is followed fresh, but choose no other.
+  // Rows straight from their host. They keep the boot that is followed fresh, but choose no other. Whatever
+  // keeps a host fresh also renews its progress.
   void take(Time now, HostId host, const Reports& reports);
   void disconnected(std::uint32_t collector);
   // Keeps the collectors sending, and finds the hosts that have gone stale.
@@ -41,6 +42,7 @@ class DemandTable {
   // Tells the planner all that is known, and from then on every change. Null detaches it.
   void feed(Time now, Planner* planner);
   [[nodiscard]] DemandPeaks& peaks() { return peaks_; }
+  [[nodiscard]] const DemandPeaks& peaks() const { return peaks_; }
 
   // The log has stages from before this process began, so traffic may have run that it has not seen.
   void set_begun_late() { peaks_.set_begun_late(); }
@@ -52,11 +54,20 @@ class DemandTable {
   void set_orders(HostOrders orders);
   void withhold_orders(bool withheld);
   void set_unconfirmed(bool unconfirmed) { unconfirmed_ = unconfirmed; }  // As in DemandInterest.
-  void want_exact_rates(bool exact);                                      // As in DemandInterest.
+  void hear_of(AcceptedResume resume) { resume_ = std::max(resume_, resume); }
+  // The latest that it has heard of, from a collector or otherwise. It tells the collectors.
+  [[nodiscard]] AcceptedResume last_resume() const { return resume_; }
+  void want_exact_rates(bool exact);  // As in DemandInterest.
   [[nodiscard]] bool ever_heard(HostId host) const { return hosts_[host].rows_from != kLongAgo; }
+  // This process may have read the cluster's folder before that listed any.
+  [[nodiscard]] bool has_real_tors() const { return site_.real_tors || heard_real_tor_; }
   [[nodiscard]] const OrderProgress& progress_of(HostId host) const { return hosts_[host].progress; }
   void set_progress(HostId host, OrderProgress progress) { hosts_[host].progress = std::move(progress); }
   [[nodiscard]] bool stale(HostId host) const { return hosts_[host].stale; }
+  // Whether only its own reports keep the host fresh, and have for longer than it takes to change collectors.
+  [[nodiscard]] bool lacks_collector(HostId host) const;
+  // The first host that reports, and has not said that it follows these orders.
+  [[nodiscard]] std::optional<HostId> first_behind(RequestId orders) const;
   // What a ToR's servers send, and what others have for them, by the last reports of the hosts that are not
   // gone. Traffic that is spread over all ToRs counts as its sender's alone.
   struct TorTraffic {
@@ -66,6 +77,7 @@ class DemandTable {
   [[nodiscard]] IdVector<TorId, TorTraffic> traffic() const;
   // A hint that a row of the ToR is about to come.
   void expect(TorId tor) const { rows_[tor].prefetch(); }
+  [[nodiscard]] bool has_row(TorId tor) const { return rows_[tor].stamp.incarnation != Incarnation(); }
   // Its `src` is the ToR only if that has ever reported.
   [[nodiscard]] RowView row(TorId tor) const { return rows_[tor].row.view(); }
   [[nodiscard]] Rate rate(TorId src, TorId dst) const {
@@ -104,8 +116,10 @@ class DemandTable {
     bool gone = false;         // Silent to all for so long that its lease has all but run out.
     Time alive_at = kLongAgo;  // By the word of a switch, while it was stale.
     Time gone_at;
+    Time counted_at = kNever;  // When it last read its counters, if a report has said so.
     Time stale_at = kLongAgo;  // When it last was.
     OrderProgress progress;
+    ReportStamp progress_from;
     Time vouched_for = kNever;  // When, at the earliest, the report that `vouched` names was sent.
     // The newest report with a change that started from a row that we lack, or 0. No age counts until it has
     // come in a whole update.
@@ -135,6 +149,8 @@ class DemandTable {
   void note_peaks(const RowView& row);
   void choose_boot(Time now, const HostAge& report);
   void take_age(Time now, Time sent_at, const HostAge& report, Source& source);
+  void take_progress(HostId id, ReportStamp stamp, const std::optional<OrderProgress>& progress,
+                     Time counted_at);
   void tell_planner(Time now);
   void set_stale(Time now, HostId host, bool stale);
   void set_gone(Time now, HostId host, bool gone);
@@ -165,6 +181,8 @@ class DemandTable {
   HostOrders orders_;
   bool orders_withheld_ = false;
   bool unconfirmed_ = false;
+  bool heard_real_tor_ = false;
+  AcceptedResume resume_;
   bool exact_ = false;
   Time next_sweep_ = kLongAgo;
   Time first_sweep_ = kNever;     // The silence of a host that was never heard counts from here.

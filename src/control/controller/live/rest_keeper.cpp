@@ -2,12 +2,13 @@
 
 namespace heliostat {
 
-void RestKeeper::inform(Time now, Planner& planner, bool drain_awaits_room) {
-  if (!(rests_ || drain_awaits_room) || now < inform_at_) return;
+void RestKeeper::inform(Time now, Planner& planner, const CommittedState& state) {
+  if ((!rests_ && state.room_waits().empty()) || now < inform_at_) return;
   inform_at_ = next_multiple(now, control_.report_period);
   TrialNews news{.number = rests_ ? rests_->number : 0, .overflow = demand_.overflow()};
-  for (const auto& [spine, state] : spines_) {
-    if (switches_.rested(spine) != state.message.number) news.behind.push_back(spine);
+  news.hosts_behind = demand_.first_behind(state.facts().orders_id).has_value();
+  for (const auto& [spine, sent] : spines_) {
+    if (switches_.rested(spine) != sent.message.number) news.behind.push_back(spine);
   }
   planner.set_trial_news(now, news);
 }
@@ -24,6 +25,11 @@ Time RestKeeper::send(Time now, Rests rests, Outbox& out) {
   Time next = rests_ ? next_multiple(now, control_.report_period) : kNever;
   for (const auto& [spine, state] : spines_) next = std::min(next, state.sent_at + control_.heartbeat());
   return next;
+}
+
+void RestKeeper::end(Outbox& out) {
+  take(nullptr);
+  for (const auto& [spine, state] : std::exchange(spines_, {})) out.send(node_of(spine), state.message);
 }
 
 void RestKeeper::take(Rests rests) {

@@ -16,9 +16,11 @@ class RestKeeper {
       : control_(fabric.control), demand_(demand), switches_(switches) {}
 
   // Call before the planner's turn.
-  void inform(Time now, Planner& planner, bool drain_awaits_room);
+  void inform(Time now, Planner& planner, const CommittedState& state);
   // Call after it. Null ends all rests. Returns when to call both again.
   Time send(Time now, Rests rests, Outbox& out);
+  // Call as the leader steps down.
+  void end(Outbox& out);
   [[nodiscard]] bool watches() const { return rests_ != nullptr; }
 
  private:

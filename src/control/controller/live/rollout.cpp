@@ -47,6 +47,19 @@ void Rollout::drop_misfits(Time now, Outbox& out) {
   if (!stage.changes.empty()) propose(StageEntry{now, now, std::move(stage)});
 }
 
+void Rollout::carry_out_restore(Time now) {
+  const std::optional<RunningSchedule>& running = state_.facts().schedule;
+  if (!running || !state_.is_restore(running->request) || player_.has_steps_in_flight()) return;
+  start_due_steps(now);
+  if (!player_.has_steps_in_flight()) return;
+  Stage stage = running->schedule.steps[0].stage;
+  std::erase_if(stage.changes, [&](const Change& change) {
+    return state_.wiring()[change.spine].dst_of(change.src) == change.dst;
+  });
+  if (!stage.changes.empty())
+    propose(StageEntry{now, now, in_recorded_order(site_.fabric, std::move(stage))});
+}
+
 void Rollout::committed(Time now, const Entry& entry) {
   std::visit(Overloaded{
                  [&](const StageEntry& staged) {
@@ -81,10 +94,10 @@ void Rollout::committed(Time now, const Entry& entry) {
                  },
                  [&](const DrainEntry& drain) {
                    if (drain.change.drained) drain_earlier_moves();
-                   if (any_job_swaps()) renew_locked(now);
+                   if (any_job_swaps() || !misfits_.empty()) renew_locked(now);
                    tell_drains(now);
                    // A forced drain may have removed a job's circuit that had nowhere else to go.
-                   if (planner_ && !drain.change.drained && pin_waits()) planner_->set_pins(now, locked_);
+                   if (planner_ && !drain.change.drained && pin_waits()) tell_pins(now);
                  },
                  [&](const RoomEntry&) { tell_room_waits(now); },
                  [&](const FabricEntry&) {
@@ -109,6 +122,11 @@ void Rollout::take_schedule(Time now, const ScheduleEntry& entry) {
   job_in_way_.reset();
 }
 
+void Rollout::tell_pins(Time now) {
+  planner_->set_swaps(swaps_);
+  planner_->set_pins(now, locked_);
+}
+
 void Rollout::tell_drains(Time now) {
   if (planner_) planner_->set_drained(now, state_.facts().drains);
   tell_room_waits(now);
@@ -126,14 +144,15 @@ RoomVerdict Rollout::room_verdict() const {
 
 void Rollout::renew_locked(Time now) {
   if (!misfits_.empty()) misfits_ = locked_misfits(site_, state_);  // No request adds one.
-  std::vector<Circuit> locked = with_swaps_in_order(state_, locked_but_for(state_, misfits_));
-  if (locked_ == locked) return;
+  auto [locked, swaps] = with_swaps_in_order(state_, locked_but_for(state_, misfits_));
+  if (locked_ == locked && swaps_ == swaps) return;
+  swaps_ = std::move(swaps);
   std::vector<Circuit> freed;
   std::ranges::set_difference(locked_, locked, std::back_inserter(freed));
   const bool gains = locked.size() + freed.size() > locked_.size();
   locked_ = std::move(locked);
   executor_.locked_changed();
-  if (planner_) planner_->set_pins(now, locked_);
+  if (planner_) tell_pins(now);
   if ((!freed.empty() && executor_.unpinned(freed)) || gains) drain_earlier_moves();
 }
 
@@ -202,7 +221,7 @@ Time Rollout::advance(Time now) {
   const Time stage_first_until = steps_yield_until(now);
   const Time step_due = now < stage_first_until ? stage_first_until : start_due_steps(now);
   if (!planner_) return step_due;
-  rests_.inform(now, *planner_, !state_.room_waits().empty());
+  rests_.inform(now, *planner_, state_);
   // Stages that are ready together share their messages and their sync.
   Time next = plan(now);
   while (std::exchange(more_ready_, false)) next = plan(plan_from_);
@@ -231,7 +250,7 @@ bool Rollout::pin_waits() const {
 void Rollout::choose_planner(Time now, bool by_script) {
   const bool wanted = state_.facts().halted.empty() &&
                       (!by_script || state_.drain_awaits_planner() || pin_waits() || restart_.is_held());
-  if (!wanted || following_ != by_script) stop_planner();
+  if (!wanted || following_ != by_script || for_real_tors_ != demand_.has_real_tors()) stop_planner();
   if (!wanted || planner_) return;
   if (by_script ? orphans_ > 0 || player_.due(now) > now + kShortestPlanning : uncommitted_ > 0) return;
   following_ = by_script;
@@ -398,16 +417,19 @@ void Rollout::propose(const Entry& entry) {
 
 void Rollout::start_planner(Time now) {
   planned_with_.planner = state_.fabric().planner;
+  for_real_tors_ = demand_.has_real_tors();
   // Each real ToR chooses for itself whether it relays, so the planner must not count on any.
-  if (site_.real_tors) planned_with_.data_plane.relay_over_circuits = false;
+  if (for_real_tors_) planned_with_.data_plane.relay_over_circuits = false;
   planner_ = planners_(planned_with_, state_.wiring(), now);
   planner_->set_paused(following_ || state_.facts().paused);
-  planner_->enable_trials(!site_.real_tors);
+  planner_->enable_trials(!for_real_tors_);
   knows_switches_ = false;
   restart_.planner_started();
   demand_.feed(now, planner_.get());
-  locked_ = with_swaps_in_order(state_, locked_but_for(state_, misfits_));
-  planner_->set_pins(kLongAgo, locked_);
+  auto [locked, swaps] = with_swaps_in_order(state_, locked_but_for(state_, misfits_));
+  locked_ = std::move(locked);
+  swaps_ = std::move(swaps);
+  tell_pins(kLongAgo);
   if (!state_.facts().drains.empty()) tell_drains(now);
   executor_.attach(planner_.get());
   target_open_ = state_.intents().open_count() > 0;
@@ -473,8 +495,9 @@ Situation Rollout::situation() const {
     now.progress.push_back(demand_.progress_of(host));
     if (demand_.stale(host)) now.stale_hosts.push_back(host);
     if (demand_.gone(host)) now.gone_hosts.push_back(host);
+    if (demand_.lacks_collector(host)) now.without_collector.push_back(host);
     for (const TorId tor : site_.layout.tors_of(host)) {
-      if (demand_.row(tor).src == tor) now.rows.add(demand_.row(tor));
+      if (demand_.has_row(tor)) now.rows.add(demand_.row(tor));
       now.peaks.push_back(demand_.peaks().of(tor));
     }
   }

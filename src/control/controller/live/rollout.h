@@ -30,6 +30,9 @@ class Rollout {
   // commits before any switch that has been restarted for this equipment is admitted, so none is told of
   // them.
   void drop_misfits(Time now, Outbox& out);
+  // Call just before the end of a halt is proposed. The switches are about to be rewired to the log, so a
+  // restore that has waited is carried out first. Planning could otherwise take its ports, and keep them.
+  void carry_out_restore(Time now);
   // Call right after the state has applied an entry of this term.
   void committed(Time now, const Entry& entry);
   // Plan::unneeded, once, for a stage that has committed.
@@ -39,6 +42,7 @@ class Rollout {
   Time send_rests(Time now, Outbox& out) {
     return rests_.send(now, planner_ ? planner_->rests() : nullptr, out);
   }
+  void end_rests(Outbox& out) { rests_.end(out); }
   [[nodiscard]] bool is_trying() const { return rests_.watches(); }
   // Whether a removal is being tried, or one that waits may be at any moment.
   [[nodiscard]] bool may_try() const {
@@ -93,6 +97,7 @@ class Rollout {
   void tell_drains(Time now);
   void tell_room_waits(Time now);
   void renew_locked(Time now);
+  void tell_pins(Time now);
   [[nodiscard]] bool builds_a_misfit(const Stage& stage) const;
   [[nodiscard]] bool any_job_swaps() const;
   bool scripted(Time now);
@@ -113,7 +118,8 @@ class Rollout {
   SwitchLinks& switches_;
   Proposer& proposer_;
   const PlannerMaker& planners_;
-  Fabric planned_with_;  // Changes only while there is no planner.
+  Fabric planned_with_;         // Changes only while there is no planner.
+  bool for_real_tors_ = false;  // Likewise.
   std::unique_ptr<Planner> planner_;
   bool following_ = false;  // A staged schedule sets the wiring, and the planner only serves drains and pins.
   std::optional<StageEntry> being_planned_;        // In virtual time, until its cost has passed.
@@ -138,6 +144,7 @@ class Rollout {
   bool paused_;                                                  // As of the last entry.
   std::vector<Misfit> misfits_ = locked_misfits(site_, state_);  // Likewise. The planner never hears of them.
   std::vector<Circuit> locked_ = locked_but_for(state_, misfits_);
+  std::vector<PinSwap> swaps_;
   std::optional<std::uint64_t> held_during_;
   bool held_for_jobs_ = false;
   Executor executor_;

@@ -487,7 +487,9 @@ std::vector<SwitchView> SwitchLinks::views() const {
     const SwitchStatus& status = links_[spine].status;
     all.push_back({spine, links_[spine].usable, state_.spine(spine).last.epoch, status.settled, status.moving,
                    static_cast<std::uint32_t>(status.stuck.size()), status.failed, status.lost_devices,
-                   status.failed_fibres});
+                   status.failed_fibres, status.deaf});
+    for (const HostId host : status.shut)
+      std::ranges::copy(layout_.tors_of(host), std::back_inserter(all.back().closed));
   }
   return all;
 }

@@ -1,6 +1,7 @@
 #include "control/controller/requests/backup.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "control/controller/requests/fabric_requests.h"
 
@@ -42,6 +43,34 @@ bool is_shown_to_follow(const Backup& later, const Backup& earlier) {
   // A full history drops its oldest records, and has no room for those of a restore.
   if (later.history.size() < RequestHistory::kMostRecords) return false;
   return shared == earlier.requests.size() || has_forgotten_the_rest(later, earlier, shared);
+}
+
+// The newest first, as far as there is room for their ports. The others are judged only at their repeat.
+SavedUnheld unheld_in(const CommittedState& state, const Backup& backup) {
+  using enum UnheldRequest::Kind;
+  constexpr std::size_t kMostPorts = 100'000;
+  const CommittedFacts& facts = state.facts();
+  SavedUnheld saved;
+  if (backup.trail.runs.empty()) return saved;
+  std::size_t room = kMostPorts;
+  for (UnheldRequest request : state.followed() | std::views::reverse) {
+    // No other log knows what an earlier wiring was, so it is saved as a schedule that names every port.
+    if (request.kind == kEarlierWiring) {
+      if (request.id != facts.last_schedule) continue;
+      request.kind = kSchedule;
+      const PortTable& ports = facts.restated ? facts.restated->table() : backup.ports;
+      request.ports = std::move(schedule_for(ports, state.fabric()).steps.front().stage.changes);
+      // It leaves the circuits of jobs and pins alone, and so does not wait for their ports to be empty.
+      std::erase_if(request.ports, [&](const Change& port) {
+        return port.dst == kNoTor &&
+               backup.ports[port.spine.value - backup.shape.first_spine][port.src.value] != kNoTor;
+      });
+    }
+    if (request.ports.size() > room) continue;
+    room -= request.ports.size();
+    saved.requests.insert(saved.requests.begin(), std::move(request));
+  }
+  return saved;
 }
 
 }  // namespace
@@ -91,11 +120,10 @@ Backup back_up(const CommittedState& state, const BackupOrigin& origin) {
                 .reservations = std::move(book),
                 .scheduled = std::move(scheduled),
                 .trail = state.trail()};
-  // Wherever this is restored, that schedule has been cut short, and what the others ask for is in the
-  // wiring.
+  backup.unheld = unheld_in(state, backup);
+  // Wherever this is restored, that schedule has been cut short.
   for (auto& [id, end] : backup.requests) {
     if (id == backup.running) end = RequestEnd::kUnfinished;
-    if (end == RequestEnd::kOpen) end = RequestEnd::kDone;
   }
   return backup;
 }
@@ -105,10 +133,21 @@ bool follows(const Backup& later, const Backup& earlier) {
 }
 
 bool has_lost_steps(const Backup& later, const Backup& earlier) {
-  if (!earlier.origin || earlier.origin == later.origin) return false;
+  // Earlier releases called open requests done, which their own log may have cut short since.
+  if (!earlier.origin || (earlier.origin == later.origin && earlier.trail.runs.empty())) return false;
   return std::ranges::any_of(earlier.requests, [&](const RememberedRequest& request) {
     const RememberedRequest* since = later.find_request(request.id);
-    return !request.unfinished() && since != nullptr && since->unfinished();
+    const auto is_another_run = [&](const StoredRequest& record) {
+      return record.request == request.id && !earlier.lists(record);
+    };
+    // No restore can finish a change of members, so keeping the backup for that would not help.
+    const auto changes_members = [&](const StoredRequest& record) {
+      return record.request == request.id && record.asked.is_about_replicas();
+    };
+    return request.end == RequestEnd::kDone && since != nullptr && since->unfinished() &&
+           std::ranges::none_of(later.history, is_another_run) &&
+           std::ranges::none_of(later.history, changes_members) &&
+           std::ranges::none_of(earlier.history, changes_members);
   });
 }
 

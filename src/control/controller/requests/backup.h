@@ -35,6 +35,7 @@ struct Backup {
   // What the open steps of a schedule ask for. If `ports` has more than the fibres carry, these come first.
   std::vector<Circuit> scheduled;
   RequestTrail trail;
+  SavedUnheld unheld;  // Empty if the trail is, which then takes no bytes.
 
   [[nodiscard]] const RememberedRequest* find_request(RequestId id) const {
     const RememberedRequest* known = find_remembered(requests, older_requests, id);
@@ -52,8 +53,8 @@ Backup back_up(const CommittedState& state, const BackupOrigin& origin);
 // Whether `later` comes after every request of `earlier`, in one log or by way of restores. A log is presumed
 // to follow a backup of its own from 0.7.0 or earlier that is too old to tell.
 bool follows(const Backup& later, const Backup& earlier);
-// Whether a schedule that had ended in `earlier` was cut short in the log of `later`, which was restored from
-// a backup that was taken while it ran.
+// Whether a schedule that had ended in `earlier` was cut short in the log of `later`, which came from a
+// backup or a copy that was taken while it ran.
 bool has_lost_steps(const Backup& later, const Backup& earlier);
 // Fails if `old` may hold something that its replacement lacks.
 Result<> check_replacement(const Backup& old, const Backup& replacement);

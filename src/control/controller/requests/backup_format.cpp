@@ -94,6 +94,16 @@ Result<> check_saved_requests(const Backup& backup) {
   for (const RememberedRequest& request : backup.requests) {
     if (!ids.insert(request.id).second) return bad_input("it lists a request twice");
   }
+  const auto exists = [&](const Change& port) {
+    return port.spine.value - backup.shape.first_spine < backup.shape.spines &&
+           port.src.value < backup.shape.tors && (port.dst == kNoTor || port.dst.value < backup.shape.tors);
+  };
+  if (backup.unheld.requests.size() > kMostWatchedUnasked)
+    return bad_input("it lists too many open requests");
+  for (const UnheldRequest& request : backup.unheld.requests) {
+    if (!std::ranges::all_of(request.ports, exists))
+      return bad_input("an open request names a port that it lacks");
+  }
   return {};
 }
 

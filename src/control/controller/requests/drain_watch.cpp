@@ -9,6 +9,14 @@ namespace {
 
 constexpr std::size_t kOrdersKept = 48;  // A drain that is tried makes three.
 
+std::string silent_user(HostId host) {
+  return fmt::format("{} does not report, and may still send through it", node_of(host).name());
+}
+
+std::string lacks_orders(HostId host) {
+  return fmt::format("{} has yet to get the latest drains from a collector", node_of(host).name());
+}
+
 }  // namespace
 
 void DrainWatch::drain_absent_tors() {
@@ -60,7 +68,6 @@ bool DrainWatch::advance(Time now) {
   return vacated;
 }
 
-// Those that do not report, though nobody that the leader hears says that they are off. Sorted.
 std::vector<HostId> DrainWatch::unheard_hosts() const {
   // An emulated host may send over the other spines, so only their word counts for it.
   const std::optional<std::vector<HostId>> off = hosts_off();
@@ -207,9 +214,17 @@ void DrainWatch::propose_room() {
 }
 
 std::string DrainWatch::wait_for_room(const Drain& part) const {
-  if (state_.room_waits().awaited.has(part)) return "the traffic that crosses it has no other room yet";
-  return state_.room_waits().on_trial.has(part) ? "the leader is watching whether traffic drops without it"
-                                                : "";
+  if (!state_.room_waits().has(part)) return "";
+  std::string waits = state_.room_waits().awaited.has(part)
+                          ? "the traffic that crosses it has no other room yet"
+                          : "the leader is watching whether traffic drops without it";
+  for (const auto& [word, host] : words_) {
+    if (word.stale && may_use(word, part)) return fmt::format("{}; {}", waits, silent_user(host));
+  }
+  if (const std::optional<HostId> behind = demand_.first_behind(state_.facts().orders_id);
+      behind && state_.room_waits().on_trial.has(part))
+    return fmt::format("{}; {}", waits, lacks_orders(*behind));
+  return waits;
 }
 
 std::string DrainWatch::wait_for_circuits(Time now, const Drain& part) {
@@ -278,9 +293,9 @@ std::string DrainWatch::wait_for_hosts(const Drain& part) const {
     if (clears(word, part)) continue;
     if (!word.stale && word.unwritten)
       return fmt::format("{} has yet to write the drains to its data folder", node_of(host).name());
+    if (!word.stale && word.orders != state_.facts().orders_id) return lacks_orders(host);
     if (!word.stale) return fmt::format("{} has yet to see its traffic stop", node_of(host).name());
-    if (may_use(word, part))
-      return fmt::format("{} does not report, and may still send through it", node_of(host).name());
+    if (may_use(word, part)) return silent_user(host);
   }
   return "";
 }

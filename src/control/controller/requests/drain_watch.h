@@ -37,6 +37,8 @@ class DrainWatch {
   [[nodiscard]] const std::vector<DrainView>& views() const { return views_; }
   // The same with the planner's reasons, and the traffic of drained ToRs' own servers. Those take longer.
   [[nodiscard]] std::vector<DrainView> views_for_status() const;
+  // Those that do not report, though nobody that the leader hears says that they are off. Sorted.
+  [[nodiscard]] std::vector<HostId> unheard_hosts() const;
 
  private:
   // What a host last said, and what that is worth.
@@ -57,7 +59,6 @@ class DrainWatch {
   [[nodiscard]] bool may_have_circuits(const Drain& part) const;
   bool find_vacated();
   void gather_words();
-  [[nodiscard]] std::vector<HostId> unheard_hosts() const;
   [[nodiscard]] std::optional<std::vector<HostId>> hosts_off() const;
   [[nodiscard]] bool clears(const Word& word, const Drain& part) const;
   void propose_room();

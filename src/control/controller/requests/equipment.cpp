@@ -4,6 +4,7 @@
 
 #include "base/overloaded.h"
 #include "control/controller/requests/fibre_count.h"
+#include "fabric/recabling.h"
 
 namespace heliostat {
 namespace {
@@ -20,6 +21,22 @@ std::string why_misfit(const Site& site, const FibreCount& count, const Circuit&
   return count.overfull_bundle(circuit)
              ? cannot_carry(circuit, "other circuits take every fibre between their devices")
              : "";
+}
+
+// No request drains a pin, but other cabling can give a drained device's number to one that holds a pin.
+std::vector<Misfit> with_drained_pins(const Site& site, const CommittedState& state,
+                                      std::vector<Misfit> sorted) {
+  const DrainSet drains = recabled(state.facts().drains, site.cabling);
+  for (const Circuit& pin : state.facts().pins) {
+    const std::optional<Drain> part = drains.covering(site.cabling, pin);
+    if (!part) continue;
+    const auto place = std::ranges::lower_bound(sorted, pin, {}, &Misfit::circuit);
+    if (place == sorted.end() || place->circuit != pin)
+      sorted.insert(place,
+                    {pin, cannot_carry(pin, fmt::format("with this cabling it is on {}, which is drained",
+                                                        part->name()))});
+  }
+  return sorted;
 }
 
 bool is_named_with_another(std::span<const Change> changes, const Circuit& link) {
@@ -162,7 +179,8 @@ std::vector<Misfit> misfits_in(const Site& site, const Wiring& wiring, std::span
 }
 
 std::vector<Misfit> locked_misfits(const Site& site, const CommittedState& state) {
-  if (limits_nothing(site) || state.locked().empty()) return {};
+  if (state.locked().empty()) return {};
+  if (limits_nothing(site)) return with_drained_pins(site, state, {});
   Wiring asked(site.fabric);
   std::vector<Circuit> built;
   for (const auto& [spine, src, dst] : state.locked()) {
@@ -176,7 +194,7 @@ std::vector<Misfit> locked_misfits(const Site& site, const CommittedState& state
         !removes_a_circuit(asked, {spine, dst, src}))
       asked.apply({spine, dst, src});
   }
-  return misfits_in(site, asked, built);
+  return with_drained_pins(site, state, misfits_in(site, asked, built));
 }
 
 std::vector<Circuit> locked_but_for(const CommittedState& state, std::span<const Misfit> misfits) {

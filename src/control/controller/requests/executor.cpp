@@ -33,6 +33,17 @@ RemovalGate::Ports ports_in_either(const RemovalGate::Ports& one, const RemovalG
 
 }  // namespace
 
+Executor::Executor(const CommittedState& state, const SwitchLinks& switches)
+    : state_(state), gate_(state, switches) {
+  for (const auto& [change, step, progress] : state.intents().open()) {
+    if (state.intents().waits(change.spine, change.src)) inherited_.push_back(change);
+  }
+  for (const auto& [spine, src, dst] : state.facts().pins) {
+    if (!state.wiring().has({spine, src, dst})) inherited_.push_back({spine, src, dst});
+  }
+  std::ranges::sort(inherited_);
+}
+
 void Executor::attach(Planner* planner) {
   planner_ = planner;
   offered_ = false;
@@ -111,6 +122,10 @@ RemovalGate::Ports Executor::ports_to_withhold(Time now) {
 }
 
 bool Executor::advance(Time now, const StagedSteps& fibres) {
+  if (offered_ && !inherited_.empty()) {
+    inherited_until_ = std::min(inherited_until_, now + (2 * kBlockedAfter));
+    if (now >= inherited_until_) inherited_.clear();
+  }
   RemovalGate::Ports withheld = ports_to_withhold(now);
   bool withdrew = false;
   if (planner_ != nullptr && !std::exchange(offered_, true)) {
@@ -245,7 +260,8 @@ void Executor::list_blocked(Time now, bool of_drains, BlockedChanges& blocked) c
   if (planner_ == nullptr) return;
   const HeldChanges all = planner_->held();
   for (const HeldChange& held : *all) {
-    if (held.for_drain != of_drains || held.wait == Wait::kTrial || !is_blocked(now, held)) continue;
+    if (held.for_drain != of_drains || held.wait == Wait::kTrial || ends_by_itself(held.wait)) continue;
+    if (!is_blocked(now, held) && !std::ranges::binary_search(inherited_, held.change)) continue;
     blocked.add(held.change, [&] {
       if (!held.darkens) return std::string(reason_of(held.wait));
       return fmt::format("it would remove the circuit from ToR {} to ToR {}, but {}", held.darkens->src,

@@ -36,8 +36,7 @@ struct BlockedChanges {
 class Executor {
  public:
   // The arguments outlive this.
-  Executor(const CommittedState& state, const SwitchLinks& switches)
-      : state_(state), gate_(state, switches) {}
+  Executor(const CommittedState& state, const SwitchLinks& switches);
 
   // Null detaches the planner. It must have been given the pins.
   void attach(Planner* planner);
@@ -84,6 +83,10 @@ class Executor {
   bool offered_ = false;  // The planner has been given the table, but for `withheld_`.
   RemovalGate::Ports withheld_;
   RemovalGate::Ports behind_jobs_;  // Their intents wait, and cross a job's circuit.
+  // Sorted. These waited under an earlier leader, for nobody knows how long. So they are shown as blocked as
+  // soon as the planner holds them, or each election would hide the trouble for a second.
+  std::vector<Change> inherited_;
+  Time inherited_until_ = kNever;  // By then each has waited long enough under this leader.
   Forced forced_;
   Time forced_at_ = kLongAgo;    // When that last changed.
   std::vector<Change> forcing_;  // Those that have waited enough. Sorted.

@@ -26,6 +26,10 @@ RestoredGrowths restore_growths(const Site& site, PathCounts& counts, const Comm
 
 // Whether draining the part can leave a pair without a static or rotor path.
 bool takes_paths(const Fabric& fabric, const Drain& part);
+// Whether the hosts then route around it. The always-on network of real ToRs is drained in its own routing.
+inline bool is_routed_around(const Site& site, const Drain& part) {
+  return !site.real_tors && takes_paths(site.fabric, part);
+}
 // `drains` are all that there would be, with `added`.
 Result<> check_growths_allow(const Site& site, PathCounts& counts, const CommittedFacts& facts,
                              const DrainSet& drains, const Drain& added);

@@ -153,6 +153,23 @@ std::optional<BundleId> FibreCount::overfull_bundle(const Circuit& circuit) cons
   return std::nullopt;
 }
 
+std::optional<BundleId> FibreCount::bundle_in_way_of(const Circuit& circuit) const {
+  const Cabling& cabling = site_->cabling;
+  if (cabling.plain()) return std::nullopt;
+  const bool duplex = site_->fabric.demand_aware.duplex;
+  const auto back = [&](const Circuit& half) { return cabling.bundle(half.spine, half.dst, half.src); };
+  for (const BundleId id : {cabling.bundle(circuit), duplex ? back(circuit) : cabling.bundle(circuit)}) {
+    const auto fibres_of = [&](const Circuit& link) {
+      return (cabling.bundle(link) == id ? 1U : 0U) + (duplex && back(link) == id ? 1U : 0U);
+    };
+    std::uint32_t taken = bundles_[id].taken + fibres_of(circuit);
+    for_each_displaced(wiring_, {circuit.spine, circuit.src, circuit.dst},
+                       [&](const Circuit& old) { taken -= fibres_of(old); });
+    if (taken > bundles_[id].working) return id;
+  }
+  return std::nullopt;
+}
+
 std::vector<Circuit> FibreCount::circuits_in(BundleId bundle) const {
   const SpineId spine = site_->cabling.ends(bundle).spine;
   std::vector<Circuit> circuits;

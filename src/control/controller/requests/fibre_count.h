@@ -52,6 +52,8 @@ class FibreCount {
   [[nodiscard]] bool has_room_for(const Circuit& circuit) const;
   // One that the circuit or its link crosses, and that holds more circuits than it has fibres.
   [[nodiscard]] std::optional<BundleId> overfull_bundle(const Circuit& circuit) const;
+  // One that would, if the circuit took the place of those at its ports.
+  [[nodiscard]] std::optional<BundleId> bundle_in_way_of(const Circuit& circuit) const;
   // In no particular order. Requires a cabling that is not plain.
   [[nodiscard]] std::vector<Circuit> circuits_in(BundleId bundle) const;
 

@@ -60,6 +60,7 @@ OperatorHandler::OperatorHandler(const LeaderView& view, Raft& raft, SwitchQuoru
       switches_(view.switches),
       quorum_(quorum),
       rollout_(rollout),
+      drains_(drains),
       reservations_(reservations),
       proposer_(proposer),
       date_(date),
@@ -117,10 +118,21 @@ Time OperatorHandler::advance(Time now, Outbox& out) {
     const bool stays = !answered && (open->client || committing || stays_watched(*open));
     open = stays ? std::next(open) : open_.erase(open);
   }
+  watch_restored();
   Forced asked = forced();
   reservations_.set_forced(asked.drains);
   rollout_.executor().force(std::move(asked));
   return std::min(next, reservations_.next_slice(now));
+}
+
+// A restore brings the open requests of its backup. And if it was answered during a halt, the log has yet to
+// record how it ends.
+void OperatorHandler::watch_restored() {
+  const RequestId last = state_.facts().last_schedule;
+  if (std::exchange(last_schedule_seen_, last) == last || !state_.is_restore(last)) return;
+  // They go first, as only the first copy of a request stays watched once the clients have left.
+  OpenRequests followed = inherited_requests(state_);
+  open_.insert(open_.begin(), std::move_iterator(followed.begin()), std::move_iterator(followed.end()));
 }
 
 void OperatorHandler::keep_reservations(Time now) {
@@ -148,7 +160,10 @@ Forced OperatorHandler::forced() const {
     forced.schedule |= open.request.id == state_.facts().last_schedule;
     if (const auto* pins = std::get_if<SetPins>(&open.request.body))
       std::ranges::copy(pins->pin, std::back_inserter(forced.pins));
-    if (const auto* drain = std::get_if<SetDrained>(&open.request.body); drain != nullptr && drain->drained)
+    // A repeat of a drain that has since ended must not force a later one. Only the history can rule that
+    // out.
+    if (const auto* drain = std::get_if<SetDrained>(&open.request.body);
+        drain != nullptr && drain->drained && state_.facts().history.was_undrained(open.request.id) == false)
       forced.drains.add(drain->parts());
   }
   return forced;
@@ -323,6 +338,7 @@ Checked<> OperatorHandler::submit(Time now, OpenRequest& open, Checked<Entry> ch
   HELIO_TRY(reservations_.make_way_for(now, entry));
   if (std::holds_alternative<ScheduleEntry>(entry) || std::holds_alternative<RestoreEntry>(entry))
     rollout_.hold_steps_during(revision);
+  if (std::holds_alternative<ClearHaltEntry>(entry)) rollout_.carry_out_restore(now);
   proposer_.propose(entry);
   return {};
 }
@@ -338,6 +354,7 @@ Checked<Entry> OperatorHandler::checked_entry(Time now, OpenRequest& open) {
                         [&](Restore& restore) -> Checked<Entry> {
                           RestorePlan plan = HELIO_TRY(
                               plan_restore(site_, counts_, state_, backup_origin(raft_), now, id, restore));
+                          if (!request.force && may_have_traffic()) await_room(view_, plan);
                           open.note = fmt::to_string(fmt::join(plan.notes, "; "));
                           return std::move(plan.entry);
                         },
@@ -356,6 +373,10 @@ Checked<Entry> OperatorHandler::checked_entry(Time now, OpenRequest& open) {
                         [&](auto&) { return steering_entry(site_, counts_, state_, now, request); },
                     },
                     request.body);
+}
+
+bool OperatorHandler::may_have_traffic() const {
+  return view_.demand.peaks().has_traffic() || !drains_.unheard_hosts().empty();
 }
 
 WiringView OperatorHandler::wiring_view() const {

@@ -30,6 +30,7 @@ class OperatorHandler {
  private:
   using Phase = OpenRequest::Phase;
 
+  void watch_restored();
   void keep_reservations(Time now);
   [[nodiscard]] Forced forced() const;
   [[nodiscard]] bool in_flight(const OpenRequest& open) const;
@@ -47,6 +48,7 @@ class OperatorHandler {
   Checked<Entry> checked_entry(Time now, OpenRequest& open);
   [[nodiscard]] std::optional<OperatorReply> answer_if_read(Time now, const OperatorRequest& request) const;
   [[nodiscard]] OperatorReply fenced_reply(const Error& why, bool repeat) const;
+  [[nodiscard]] bool may_have_traffic() const;
   [[nodiscard]] WiringView wiring_view() const;
 
   LeaderView view_;
@@ -56,6 +58,7 @@ class OperatorHandler {
   const SwitchLinks& switches_;
   SwitchQuorum& quorum_;
   Rollout& rollout_;
+  const DrainWatch& drains_;
   ReservationKeeper& reservations_;
   Proposer& proposer_;
   const DateReader& date_;
@@ -64,6 +67,7 @@ class OperatorHandler {
   Time next_slice_ = kLongAgo;
   RequestWatch watch_;
   OpenRequests open_;
+  RequestId last_schedule_seen_;
   Time part_logged_at_ = kLongAgo;
   bool run_begun_ = false;
 };

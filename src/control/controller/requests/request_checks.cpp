@@ -241,8 +241,7 @@ Checked<Entry> steering_entry(const Site& site, PathCounts& counts, const Commit
           [&](SetPaused& paused) -> Checked<Entry> { return SettingEntry{id, paused}; },
           [&](SetDrained& change) -> Checked<Entry> {
             HELIO_TRY(check_drain(site, counts, state, change));
-            // The always-on network of real ToRs is drained in its own routing.
-            const bool reroutes = change.drained && !site.real_tors && takes_paths(site.fabric, change.part);
+            const bool reroutes = change.drained && is_routed_around(site, change.part);
             return DrainEntry{.request = id, .change = change, .awaits_room = reroutes && !request.force};
           },
           [&](ApplyFabric& apply) -> Checked<Entry> { return fabric_entry(site, counts, state, id, apply); },

@@ -26,16 +26,28 @@ bool concerns_every_port(const OpenRequest& open) {
   return cancels || restates_wiring(open.request) || ends_earlier_moves(open.request);
 }
 
-std::vector<Change> connections_in(const PortTable& ports, const Fabric& fabric) {
-  std::vector<Change> changes = std::move(schedule_for(ports, fabric).steps.front().stage.changes);
-  std::erase_if(changes, [](const Change& change) { return change.dst == kNoTor; });
-  return changes;
-}
-
 bool first_step_is_due(const CommittedFacts& facts) {
   const std::optional<RunningSchedule>& running = facts.schedule;
   return facts.halted.empty() && running && running->next_step == 0 && !running->start_date &&
          running->elapsed >= running->schedule.steps[0].at;
+}
+
+// Whether it is open from before a restore that has yet to commit its circuits, which may include those that
+// the request asks for. Pins come back at once.
+bool awaits_a_restore(const CommittedState& state, const OperatorRequest& request) {
+  const RequestId last = state.facts().last_schedule;
+  if (!state.schedule_runs() || asks_for<SetPins>(request)) return false;
+  const auto& followed = state.followed();
+  const auto restore = std::ranges::find(followed, last, &UnheldRequest::id);
+  return restore != followed.end() && restore->kind == UnheldRequest::Kind::kEarlierWiring &&
+         std::ranges::count(restore, followed.end(), request.id, &UnheldRequest::id) == 0 &&
+         state.is_open(request.id) && state.is_restore(last);
+}
+
+// Whether it is a rollback or a restore that came from a backup, and so is followed as a schedule.
+bool is_followed_by_its_ports(const CommittedState& state, RequestId id) {
+  const auto followed = std::ranges::find(state.followed(), id, &UnheldRequest::id);
+  return followed != state.followed().end() && followed->kind != UnheldRequest::Kind::kEarlierWiring;
 }
 
 OperatorReply undone_reply() {
@@ -77,9 +89,9 @@ std::optional<OperatorReply> RequestWatch::outcome(Time now, OpenRequest& open) 
   if (!open.client && !switches_.checked(now)) return std::nullopt;  // An inherited one has passed no fence.
   const OperatorRequest& request = open.request;
   if (const std::string& halted = state_.facts().halted;
-      !halted.empty() && asks_for<Restore>(request) && state_.stands(request.id))
+      !halted.empty() && open.client && asks_for<Restore>(request) && state_.stands(request.id))
     return OperatorReply{.text = "the switches keep their circuits for now, as " + halt_refusal(halted)};
-  if (const auto* change = std::get_if<SetDrained>(&request.body)) return await_drain(*change);
+  if (const auto* change = std::get_if<SetDrained>(&request.body)) return await_drain(request.id, *change);
   if (const auto* change = std::get_if<ChangeCredential>(&request.body))
     return credential_outcome(state_.facts().keyring, *change);
   if (const auto* apply = std::get_if<ApplyFabric>(&request.body))
@@ -103,15 +115,19 @@ std::optional<OperatorReply> RequestWatch::outcome(Time now, OpenRequest& open) 
   return done ? undone_reply() : OperatorReply();
 }
 
-std::optional<OperatorReply> RequestWatch::await_drain(const SetDrained& change) const {
+std::optional<OperatorReply> RequestWatch::await_drain(RequestId id, const SetDrained& change) const {
+  const auto replaced = [] {
+    return OperatorReply{.outcome = Outcome::kReplaced, .text = "a later request has undone it"};
+  };
   const DrainSet& drains = state_.facts().drains;
   bool waits = false;
   for (const Drain& part : change.parts().parts) {
     const std::optional<std::size_t> index = drains.index_of(part);
-    if (index.has_value() != change.drained)
-      return OperatorReply{.outcome = Outcome::kReplaced, .text = "a later request has undone it"};
+    if (index.has_value() != change.drained) return replaced();
     waits |= index && !drains_.views()[*index].waits.empty();
   }
+  // The drain that waits may be a later request's.
+  if (waits && state_.facts().history.was_undrained(id) == true) return replaced();
   if (change.drained) return waits ? std::nullopt : std::optional(OperatorReply());
   const auto [spine, tor, device] = change.part;
   const auto overlaps = std::ranges::find_if(drains.parts, [&](const Drain& other) {
@@ -130,12 +146,14 @@ std::optional<OperatorReply> RequestWatch::await_wiring(Time now, OpenRequest& o
     return OperatorReply{.outcome = Outcome::kReplaced,
                          .text = "another schedule replaced it before it had finished"};
   }
+  if (awaits_a_restore(state_, request)) return std::nullopt;
   if (const auto* pause = std::get_if<SetPaused>(&request.body);
       pause != nullptr && pause->paused && !state_.facts().paused)
     return undone(request.id);
   if (open.phase == OpenRequest::Phase::kRollingOut) {
     // Its wiring is no longer kept, so only the log can say what became of it.
-    if (restates_wiring(request) && state_.facts().last_schedule != request.id) return undone(request.id);
+    if (restates_wiring(request) && state_.facts().last_schedule != request.id)
+      return is_followed_by_its_ports(state_, request.id) ? std::nullopt : std::optional(undone(request.id));
     if (!is_rolled_out(request)) return std::nullopt;
     note_moves(open);
     open.phase = OpenRequest::Phase::kLighting;
@@ -144,7 +162,7 @@ std::optional<OperatorReply> RequestWatch::await_wiring(Time now, OpenRequest& o
   if (ports.undone > 0) return undone(request.id);
   std::optional<std::vector<std::string>> notes = ports.waiting > 0 ? std::nullopt : await_moves(now, open);
   // The log says when a request for ports has been held, and its repeat need not see that happen again.
-  // But a backup calls all of its requests held, which they are only once its restore is.
+  // But what was held when a backup was taken is held again only once its restore is.
   const bool was_held =
       !state_.is_open(request.id) && !open.awaited.ports.empty() &&
       std::ranges::count(state_.followed(), UnheldRequest::Kind::kEarlierWiring, &UnheldRequest::kind) == 0;

@@ -31,7 +31,7 @@ class RequestWatch {
     std::size_t moved = 0;
   };
 
-  [[nodiscard]] std::optional<OperatorReply> await_drain(const SetDrained& change) const;
+  [[nodiscard]] std::optional<OperatorReply> await_drain(RequestId id, const SetDrained& change) const;
   std::optional<OperatorReply> await_wiring(Time now, OpenRequest& open) const;
   [[nodiscard]] bool is_rolled_out(const OperatorRequest& request) const;
   void note_moves(OpenRequest& open) const;

@@ -76,14 +76,22 @@ class RestoredWiring {
 Checked<> restore_pins(const Backup& present, const Backup& backup, RestoredWiring& restored,
                        RestorePlan& plan) {
   std::vector<Circuit> left_out;
+  std::vector<Circuit> drained;
   for (const Circuit& pin : backup.pins) {
     if (const std::optional<Drain> part = restored.drain_of(pin)) {
-      return because(
-          Reason::kDrained,
-          bad_input("the backup pins a circuit on {}, which is drained; undrain it first", part->name()));
+      if (present.orders.drains.has(*part)) {
+        return because(
+            Reason::kDrained,
+            bad_input("the backup pins a circuit on {}, which is drained; undrain it first", part->name()));
+      }
+      // Other cabling has put the backup's own drain over it, and nobody can undrain that beforehand.
+      drained.push_back(pin);
+      continue;
     }
     (restored.add(pin, backup.pins) ? plan.entry.pins : left_out).push_back(pin);
   }
+  plan.note("with this cabling some pins are on the backup's drained devices, and are left out", drained,
+            in_words);
   plan.note("this equipment cannot carry some pins, which are left out", left_out, in_words);
   std::vector<Circuit> ended;
   std::ranges::set_difference(present.pins, backup.pins, std::back_inserter(ended));

@@ -20,6 +20,12 @@ bool same_wiring(const Backup& one, const Backup& other, const Fabric& fabric) {
          schedule_for(other.ports, fabric).steps.front().stage.changes;
 }
 
+// Whether the backup has seen the end of the schedule that runs in this log, as after a return to copies.
+bool has_seen_it_end(const Backup& backup, const Backup& present) {
+  return present.running != RequestId() && backup.origin && backup.running != present.running &&
+         follows(backup, present);
+}
+
 // `present` is a backup of this log as it is now.
 Result<> check_nothing_later(const CommittedState& state, const Backup& present, const Backup& backup) {
   const CommittedFacts& facts = state.facts();
@@ -35,8 +41,8 @@ Result<> check_nothing_later(const CommittedState& state, const Backup& present,
   // 0.5.0 did not say whether a schedule was running. While planning is paused, nothing else moves circuits.
   const bool ran_since = backup.origin ? backup.running == facts.last_schedule
                                        : facts.paused && !same_wiring(present, backup, state.fabric());
-  if (facts.last_schedule != RequestId() && (present.running != RequestId() || ran_since))
-    later.insert(facts.last_schedule);
+  const bool runs_on = present.running != RequestId() && !has_seen_it_end(backup, present);
+  if (facts.last_schedule != RequestId() && (runs_on || ran_since)) later.insert(facts.last_schedule);
   if (later.empty()) return {};
   std::string last;
   for (const StoredRequest& record : present.history) {
@@ -302,6 +308,30 @@ void withhold_old_tokens(const Backup& present, RestorePlan& plan) {
                   fmt::join(names, ", ")));
 }
 
+// The log has the later word on a name if it has had a request about it that the backup lacks. The backup's
+// token is then revoked, and not just left out, or a later restore could bring it in.
+void revoke_superseded_tokens(const Backup& present, std::span<const StoredRequest> token_records,
+                              const Backup& backup, RestorePlan& plan) {
+  Keyring& saved = plan.entry.keyring;
+  std::vector<std::string> names;
+  for (const StoredRequest& record : token_records) {
+    const NamedCredential* token = saved.find_name(record.asked.credential);
+    if (token == nullptr || present.keyring.find(token->holder) != nullptr ||
+        present.keyring.has_revoked(token->holder))
+      continue;
+    const bool backup_would_list = has_whole_history(backup) || record.at > backup.history.front().at;
+    if (!backup_would_list || backup.lists(record)) continue;
+    // It has no date, so it goes first: the last one tells how recent the backup's list is.
+    saved.revoked.insert(saved.revoked.begin(), {token->holder});
+    names.push_back(token->name);
+    std::erase_if(saved.credentials, [&](const NamedCredential& each) { return each.name == names.back(); });
+  }
+  if (names.empty()) return;
+  plan.notes.push_back(fmt::format(
+      "the backup's tokens of {} are revoked, as the cluster has issued or revoked those names itself",
+      fmt::join(names, ", ")));
+}
+
 void note_credentials(const Backup& present, const Backup& backup, RestorePlan& plan) {
   Keyring after = present.keyring;
   plan.entry.apply_to(after, Token());
@@ -312,6 +342,16 @@ void note_credentials(const Backup& present, const Backup& backup, RestorePlan& 
                          [](const NamedCredential& each) { return each.holder.kind; }) == 0)
     plan.notes.emplace_back(
         "every operator has been revoked: issue one with `heliostat credential issue --as-replica`");
+}
+
+// The planner that judges a restored drain may start only after a halt, and cannot tell what was off before.
+// A host that is gone is among the faults. One that is only stale may have stalled for a moment.
+bool is_off(const LeaderView& view, const Drain& part) {
+  const TorId first = part.tor.value_or(TorId(0));
+  const TorId last = part.tor.value_or(TorId(view.site.fabric.tors - 1));
+  return std::ranges::any_of(view.demand.faults(), [&](const LinkFault& fault) {
+    return (!fault.spine || fault.spine == part.spine) && fault.first <= first && last <= fault.last;
+  });
 }
 
 }  // namespace
@@ -341,7 +381,12 @@ Checked<RestorePlan> plan_restore(const Site& site, PathCounts& counts, const Co
   if (!earlier || has_lost_steps(present, backup)) {
     plan.entry.requests = backup.older_requests;
     for (const RememberedRequest& each : backup.requests) plan.entry.requests.add(each);
+  } else if (const RememberedRequest* ended = backup.find_request(present.running);
+             ended != nullptr && has_seen_it_end(backup, present)) {
+    plan.entry.requests.add(*ended);
   }
+  // They show whose requests those are.
+  if (!plan.entry.requests.batches.empty()) plan.entry.trail.runs = backup.trail.runs;
   if (!earlier && !foreign && (backup.origin || may_be_ours(site, present, backup)))
     take_credentials(present, state.lasting().token_records, backup, plan);
   // A log that has had its requests may lack its credentials, as after an adoption.
@@ -351,6 +396,7 @@ Checked<RestorePlan> plan_restore(const Site& site, PathCounts& counts, const Co
     plan.entry.keyring = backup.keyring;
     plan.entry.keyring_is_later = has_seen(backup, present, &Asked::is_about_credentials);
   }
+  revoke_superseded_tokens(present, state.lasting().token_records, backup, plan);
   note_credentials(present, backup, plan);
 
   const MergedOrders merged = earlier
@@ -361,6 +407,7 @@ Checked<RestorePlan> plan_restore(const Site& site, PathCounts& counts, const Co
     plan.entry.orders = orders;
   note_orders(present, backup, merged, plan);
   HELIO_TRY(restore_circuits(site, state, present, backup, orders.drains, plan));
+  plan.entry.unheld = backup.unheld;
   RestoredGrowths growths = restore_growths(site, counts, state.facts(), orders.drains, backup.growths);
   if (earlier)
     plan.note("the log is ready again to grow to", growths.added,
@@ -375,6 +422,16 @@ Checked<RestorePlan> plan_restore(const Site& site, PathCounts& counts, const Co
   if (present.paused && !backup.paused) plan.notes.emplace_back("planning is resumed");
   if (backup.running != RequestId()) plan.notes.emplace_back(kLacksSteps);
   return plan;
+}
+
+void await_room(const LeaderView& view, RestorePlan& plan) {
+  if (!plan.entry.orders) return;
+  DrainSet& awaiting = plan.entry.awaiting_room;
+  awaiting = plan.entry.orders->drains.without(view.state.facts().drains);
+  std::erase_if(awaiting.parts,
+                [&](const Drain& part) { return !is_routed_around(view.site, part) || is_off(view, part); });
+  plan.note("these stay in use until `heliostat status` shows that their traffic has other room",
+            awaiting.parts, &Drain::name);
 }
 
 }  // namespace heliostat

@@ -8,6 +8,7 @@
 #include <ranges>
 
 #include "control/controller/requests/backup.h"
+#include "control/controller/requests/leader_view.h"
 #include "control/controller/requests/path_counts.h"
 #include "protocol/node.h"
 
@@ -34,5 +35,8 @@ struct RestorePlan {
 // lacks requests of this log.
 Checked<RestorePlan> plan_restore(const Site& site, PathCounts& counts, const CommittedState& state,
                                   const BackupOrigin& here, Time now, RequestId id, const Restore& request);
+// The hosts have been using the parts whose drains come back, unless those are off. So they wait for room as
+// new ones do.
+void await_room(const LeaderView& view, RestorePlan& plan);
 
 }  // namespace heliostat

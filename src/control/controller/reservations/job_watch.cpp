@@ -8,7 +8,7 @@
 namespace heliostat {
 namespace {
 
-// How soon circuits that found no other spine look again.
+// How soon circuits that found no other spine look again, unless a switch comes back first.
 constexpr Duration kMoveRetriedAfter = 1s;
 constexpr Duration kShortestSwapRest = 5s;
 constexpr Duration kLongestSwapRest = 10min;
@@ -25,6 +25,10 @@ bool has_no_move_ahead(const Reservation& job, const Circuit& link) {
 JobWatch::JobWatch(const LeaderView& view, Time now)
     : view_(view), all_(view.state.reservations()), scheduled_(view.site.fabric) {
   for (const Reservation& job : all_.standing()) {
+    // Nor does the log say when a swap was undone.
+    const auto is_built = [&](const Circuit& circuit) { return view.state.wiring().has(circuit); };
+    if (job.moving_to.empty() && !job.displaces.empty() && !std::ranges::all_of(job.circuits, is_built))
+      findings_[job.job].went_back_at = now;
     if (job.moving_to.empty() || !job.goal.empty() || job.is_rearranging() || view.state.facts().schedule)
       continue;
     for (const Circuit& old : links_only_in(view.site.fabric, job.circuits, job.moving_to)) {
@@ -73,6 +77,16 @@ void JobWatch::forget_restarts(Time now) {
     if (view_.switches.usable(spine)) return now >= begun_by || view_.state.spine(spine).boot != restart.boot;
     return now >= begun_by + planning::longest_restart(view_.site.fabric.control);
   });
+}
+
+void JobWatch::note_returns(Time now) {
+  for (const SpineId spine : view_.state.wiring().spines()) {
+    if (!view_.switches.usable(spine)) {
+      away_.insert(spine);
+    } else if (away_.erase(spine) > 0) {
+      returned_at_ = now;
+    }
+  }
 }
 
 bool JobWatch::is_lit(const Circuit& link) const {
@@ -183,6 +197,21 @@ bool JobWatch::may_go_back(const Reservation& job) const {
   return job.is_rearranging() && unbuilt_in(job) > 0 && !is_on(forced_, job.circuits);
 }
 
+// Its old circuits are forced after a second, and then have as long again to light.
+bool JobWatch::is_going_back(Time now, const Reservation& job) const {
+  const auto found = findings_.find(job.job);
+  return found != findings_.end() && now < found->second.went_back_at + (2 * kBlockedAfter) &&
+         !std::ranges::all_of(job.circuits, [&](const Circuit& each) { return view_.switches.lit(each); });
+}
+
+bool JobWatch::closes_way_back(Time now, const SetDrained& drain) const {
+  if (!drain.drained || all_.standing().empty()) return false;
+  const DrainSet parts = drain.parts().without(view_.state.facts().drains);
+  return std::ranges::any_of(all_.standing(), [&](const Reservation& job) {
+    return (may_go_back(job) || is_going_back(now, job)) && is_on(parts, job.circuits);
+  });
+}
+
 // A swap of the job's own circuits leaves it dark until the last is lit, and other traffic may hold that up
 // for good. So the job goes back. Each try costs it light, so it waits longer before each. Its old ports are
 // kept for it, but another job may have had to take a fibre. It has then lost a circuit as by a fault.
@@ -209,6 +238,7 @@ std::optional<Reservation> JobWatch::after_stuck_swap(Time now, const Reservatio
 
 ReservationBook JobWatch::look(Time now) {
   forget_restarts(now);
+  note_returns(now);
   ReservationBook change;
   std::map<std::string, Findings> before = std::exchange(findings_, {});
   for (const Reservation& job : all_.standing()) {
@@ -221,7 +251,10 @@ ReservationBook JobWatch::look(Time now) {
     std::optional<Reservation> after = after_ended_moves(job);
     if (!after && !job.is_rearranging() && breaks_pause(view_.state, job)) after = job.at_rest();
     // Going back takes ports, so one job does it at a time.
-    if (!after && job.is_rearranging() && change.empty()) after = after_stuck_swap(now, job, findings.swap);
+    if (!after && job.is_rearranging() && change.empty()) {
+      after = after_stuck_swap(now, job, findings.swap);
+      if (after) findings.went_back_at = now;
+    }
     if (after) change.standing.push_back(*std::move(after));
   }
   return change;
@@ -233,7 +266,8 @@ std::unique_ptr<SpineSearch> JobWatch::search(Time now, bool again) {
     std::vector<JobMove> moves;
     for (const Reservation& job : all_.standing()) {
       const Trouble& trouble = findings_[job.job].*kind;
-      if (!trouble.stands || trouble.tried != again || now < trouble.retry_at) continue;
+      const Time due = returned_at_ > trouble.searched_at ? trouble.rested_at : trouble.retry_at;
+      if (!trouble.stands || trouble.tried != again || now < due) continue;
       // A fault overtakes a planned move, which begins anew afterwards.
       JobMove& move = moves.emplace_back(cause == MoveCause::kFault ? job.at_rest() : job, job.held());
       move.may_rearrange = cause == MoveCause::kFault || now >= findings_[job.job].swap.retry_at ||
@@ -258,8 +292,10 @@ std::unique_ptr<SpineSearch> JobWatch::search(Time now, bool again) {
 void JobWatch::search_ended(Time now) {
   for (const std::string& job : std::exchange(searched_, {})) {
     Trouble& trouble = findings_[job].*searched_for_;
-    if (std::exchange(trouble.tried, true))
-      trouble.retry_at = now + std::max(kMoveRetriedAfter, 10 * (now - search_began_));
+    if (!std::exchange(trouble.tried, true)) continue;
+    trouble.searched_at = search_began_;
+    trouble.rested_at = now + 10 * (now - search_began_);
+    trouble.retry_at = std::max(now + kMoveRetriedAfter, trouble.rested_at);
   }
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "control/controller/reservations/spine_search.h"
 
@@ -34,6 +35,8 @@ class JobWatch {
 
   // Whether the job is in a swap that may yet be undone.
   [[nodiscard]] bool may_go_back(const Reservation& job) const;
+  // Whether the drain would close a port that a job has left in such a swap, or has yet to light again.
+  [[nodiscard]] bool closes_way_back(Time now, const SetDrained& drain) const;
 
   // For a drain that has yet to commit: its search, and whether it needs one.
   [[nodiscard]] std::unique_ptr<SpineSearch> drain_search(const SetDrained& drain) const;
@@ -49,6 +52,10 @@ class JobWatch {
     std::vector<Circuit> circuits;
     bool stands = false;  // A job that lacks circuits has a fault, though none of its own is broken.
     bool tried = false;
+    // Once it has been tried twice: when the last search began, and the earliest and latest time for the
+    // next.
+    Time searched_at = kLongAgo;
+    Time rested_at = kLongAgo;
     Time retry_at = kLongAgo;
 
     void renew(std::vector<Circuit> now, bool lacks);
@@ -64,16 +71,19 @@ class JobWatch {
     Trouble broken;
     Trouble leaving;
     Swap swap;
+    Time went_back_at = kLongAgo;
   };
 
   void read_waiting_steps();
   void forget_restarts(Time now);
+  void note_returns(Time now);
   [[nodiscard]] bool is_lit(const Circuit& link) const;
   [[nodiscard]] bool is_beyond_waiting(const Circuit& link) const;
   [[nodiscard]] bool is_leaving(const Circuit& link) const;
   [[nodiscard]] bool has_any_leaving(const Reservation& job) const;
   void judge(Time now, const Reservation& job, Findings& findings) const;
   [[nodiscard]] std::optional<Reservation> after_ended_moves(const Reservation& job) const;
+  [[nodiscard]] bool is_going_back(Time now, const Reservation& job) const;
   [[nodiscard]] std::ptrdiff_t unbuilt_in(const Reservation& job) const;
   std::optional<Reservation> after_stuck_swap(Time now, const Reservation& job, Swap& swap) const;
   std::unique_ptr<SpineSearch> search(Time now, bool again);
@@ -87,6 +97,8 @@ class JobWatch {
   std::size_t steps_read_ = 0;
   DrainSet forced_;
   std::map<SpineId, Restart> restarts_;
+  std::set<SpineId> away_;       // Those whose switches were out of use at the last look.
+  Time returned_at_ = kLongAgo;  // When a look last found one of them back.
   std::map<std::string, Findings> findings_;
   // These are of the search that is under way.
   std::vector<std::string> searched_;

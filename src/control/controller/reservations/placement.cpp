@@ -1,12 +1,16 @@
 #include "control/controller/reservations/placement.h"
 
+#include <boost/container/static_vector.hpp>
+
 namespace heliostat {
 namespace {
 
 constexpr std::size_t kStepsForEachLink = 1000;
-constexpr std::size_t kFewestLinksCounted = 64;  // A small job's search is short, and more a matter of luck.
-constexpr std::size_t kStepsOfSpellForEachLink = 100;
-constexpr SearchWork kWorkToWeigh = 12;  // To judge or price one circuit.
+// An alternating path passes each link at most once, so a walk that takes longer is going round in circles.
+constexpr std::size_t kStuckAfterStepsForEachLink = 2;
+constexpr std::size_t kForgetAfterStepsForEachLink = 20;
+constexpr std::size_t kMostFibresWeighed = 8;  // A larger bundle is taken to hold a link that moves easily.
+constexpr SearchWork kWorkToWeigh = 12;        // To judge or price one circuit.
 
 }  // namespace
 
@@ -90,8 +94,8 @@ void Placement::begin(Task task) {
   for (const auto& [src, dst] : task.missing) untried_.push_back({kNowhere, src, dst});
   links_ = untried_.size() + task.kept.size();
   steps_ = 0;
-  walk_ends_at_ = most_steps_ =
-      std::min(kStepsForEachLink * std::max(links_, kFewestLinksCounted), task.most_steps);
+  walk_ends_at_ = most_steps_ = std::min(kStepsForEachLink * links_, task.most_steps);
+  headway_ = {};
   settled_.clear();
   open_.clear();
   senders_.clear();
@@ -281,6 +285,7 @@ bool Placement::has_spare_ports(JobLink link) const {
 void Placement::begin_walk(const Circuit& from) {
   all_.keep_trial();
   walk_from_ = from;
+  headway_ = {};
   if (from.spine != kNowhere) {
     unfix(both_halves(view_.site.fabric, {from}));
     open_.clear();
@@ -316,8 +321,66 @@ bool Placement::take_step() {
   homeless_.pop_back();
   if (free) std::ignore = wired_.make(std::array{Change{free->spine, free->src, free->dst}}, fibre_price());
   if (!free) ++steps_;
-  put(free ? *free : choose_taken(from));
+  if (!free) note_failure({from.src, from.dst});
+  put(free ? *free : headway_.is_stuck ? choose_easiest(from) : choose_taken(from));
   return true;
+}
+
+void Placement::note_failure(JobLink link) {
+  if (homeless_.size() < headway_.fewest_homeless) {
+    headway_.fewest_homeless = homeless_.size();
+    headway_.since = steps_;
+  }
+  headway_.is_stuck |= steps_ > headway_.since + (kStuckAfterStepsForEachLink * links_);
+  if (!headway_.is_stuck) return;
+  ++headway_.failures[key_of(link.first, link.second)];
+  if (steps_ % (kForgetAfterStepsForEachLink * links_) != 0) return;
+  for (auto& [key, failures] : headway_.failures) failures /= 2;
+}
+
+std::uint64_t Placement::key_of(TorId src, TorId dst) const {
+  if (duplex_ && dst < src) std::swap(src, dst);
+  return (std::uint64_t{src.value} * kMaxTors) + dst.value;
+}
+
+// How hard it will be to find the link another spine.
+std::int64_t Placement::weight_of(const Circuit& circuit) const {
+  const auto found = headway_.failures.find(key_of(circuit.src, circuit.dst));
+  return 1 + (found != headway_.failures.end() ? found->second : 0);
+}
+
+// Of the job's links that it would displace.
+std::int64_t Placement::weight_in_way_of(const Circuit& circuit) {
+  std::int64_t sum = 0;
+  for_each_displaced(all_.wiring(), {circuit.spine, circuit.src, circuit.dst},
+                     [&](const Circuit& old) { sum += weight_of(old); });
+  const std::optional<BundleId> full = all_.bundle_in_way_of(circuit);
+  if (!full) return sum;
+  if (view_.site.cabling.capacity(*full) > kMostFibresWeighed) return sum + 1;
+  std::optional<std::int64_t> least;
+  for (const Circuit& old : all_.circuits_in(*full)) {
+    if (!fixed_.wiring().has(old)) least = std::min(least.value_or(weight_of(old)), weight_of(old));
+    ++spent_;
+  }
+  return sum + least.value_or(1);
+}
+
+// The link goes straight back only if it has no other spine.
+Circuit Placement::choose_easiest(const Circuit& from) {
+  constexpr std::int64_t kNoProgress = std::int64_t{1} << 40;
+  const Spines& open = open_to({from.src, from.dst});
+  boost::container::static_vector<SpineId, kMaxSpines> best;
+  std::int64_t least = std::numeric_limits<std::int64_t>::max();
+  for (const SpineId spine : all_.wiring().spines()) {
+    if (!open[spine.value]) continue;
+    const Circuit circuit{spine, from.src, from.dst};
+    const std::int64_t weight =
+        spine == from.spine || all_.wiring().has(circuit) ? kNoProgress : weight_in_way_of(circuit);
+    if (weight < least) best.clear();
+    least = std::min(least, weight);
+    if (weight == least) best.push_back(spine);
+  }
+  return {best[random_.below(best.size())], from.src, from.dst};
 }
 
 FibrePrice Placement::fibre_price() {
@@ -358,12 +421,8 @@ std::optional<Circuit> Placement::cheapest_free(JobLink link) {
 Circuit Placement::choose_taken(const Circuit& from) {
   const Spines& open = open_to({from.src, from.dst});
   const auto spines = all_.wiring().spines();
-  // A walk may pass every link, and must seldom start another on its way, or they would multiply. But a
-  // small job's could then circle for all of its steps, so in those beyond its share, every other spell is
-  // bolder.
-  const bool is_bold =
-      steps_ >= kStepsForEachLink * links_ && steps_ / (kStepsOfSpellForEachLink * links_) % 2 == 1;
-  const std::uint64_t odds_of_progress = std::max<std::size_t>(links_, is_bold ? 1 : 1000) * spines.size();
+  // A walk may pass every link, and must seldom start another on its way, or they would multiply.
+  const std::uint64_t odds_of_progress = std::max<std::size_t>(links_, 1000) * spines.size();
   const auto odds_of = [&](SpineId spine) -> std::uint64_t {
     if (!open[spine.value]) return 0;
     const Matching& matching = all_.wiring()[spine];
@@ -391,6 +450,9 @@ void Placement::put(const Circuit& circuit) {
     std::erase_if(others, [&](const Circuit& other) {
       return other.src == circuit.src || (duplex_ && other.src == circuit.dst) || fixed_.wiring().has(other);
     });
+    const auto weight = [&](const Circuit& other) { return weight_of(other); };
+    const std::int64_t least = weight(std::ranges::min(others, {}, weight));
+    std::erase_if(others, [&](const Circuit& other) { return weight(other) > least; });
     all_.apply({spine, homeless_.emplace_back(others[random_.below(others.size())]).src, kNoTor});
   }
 }

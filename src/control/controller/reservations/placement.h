@@ -1,6 +1,8 @@
 #pragma once
 
 #include <bitset>
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <limits>
 #include <map>
 #include <set>
 
@@ -15,8 +17,9 @@ namespace heliostat {
 //
 // Each link takes the free spine on which it displaces the least. One that finds none free takes a spine from
 // another of the job's, which then looks for a third, and may not go straight back. On ideal one-way switches
-// that walk is the alternating path of edge colouring. Its random choices also get it round odd cycles and
-// full bundles.
+// that walk is the alternating path of edge colouring. Odd cycles and full bundles can make it circle. From
+// then on it counts how often each link finds no free spine, and displaces those that have had the least
+// trouble.
 //
 // No *fixed* circuit is displaced. At first those are the pins, the reservations, and the operator's other
 // circuits: what a running schedule has asked for, and the whole wiring while planning is paused. A job may
@@ -70,6 +73,13 @@ class Placement {
     std::size_t ports = 0;
     Spines open;
   };
+  // Of the walk in hand.
+  struct Headway {
+    std::size_t fewest_homeless = std::numeric_limits<std::size_t>::max();
+    std::size_t since = 0;  // The step that reached so few.
+    bool is_stuck = false;
+    boost::unordered_flat_map<std::uint64_t, std::int64_t> failures;  // Since it got stuck. Old ones fade.
+  };
 
   const Spines& open_to(JobLink link);
   bool take_wired(JobLink link);
@@ -83,6 +93,11 @@ class Placement {
   [[nodiscard]] FibrePrice fibre_price();
   std::optional<Circuit> cheapest_free(JobLink link);
   Circuit choose_taken(const Circuit& from);
+  void note_failure(JobLink link);
+  [[nodiscard]] std::uint64_t key_of(TorId src, TorId dst) const;
+  [[nodiscard]] std::int64_t weight_of(const Circuit& circuit) const;
+  std::int64_t weight_in_way_of(const Circuit& circuit);
+  Circuit choose_easiest(const Circuit& from);
   void put(const Circuit& circuit);
   std::vector<Circuit> finish();
 
@@ -109,6 +124,7 @@ class Placement {
   std::map<JobLink, Spines> open_;
   std::map<SwitchPort, Need> needs_;
   Circuit walk_from_;
+  Headway headway_;
   std::size_t steps_ = 0;
   std::size_t most_steps_ = 0;
   std::size_t walk_ends_at_ = 0;

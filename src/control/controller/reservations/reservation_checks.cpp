@@ -103,7 +103,6 @@ ReservationBook refitted(const LeaderView& view) {
               view.state.reservations().holder_of({circuit.spine, circuit.dst, circuit.src}) == &job);
     };
     const std::uint64_t needed = circuits_for(fabric, job.pairs);
-    if (job.circuits.size() + job.lacks == needed && std::ranges::all_of(job.held(), fits)) continue;
     const std::vector<JobLink> links = links_for(fabric, job.pairs);
     std::multiset<JobLink> unserved(links.begin(), links.end());
     std::vector<Circuit> kept;
@@ -111,6 +110,8 @@ ReservationBook refitted(const LeaderView& view) {
       if (fits(link) && unserved.extract({link.src, link.dst})) kept.push_back(link);
     }
     kept = both_halves(fabric, std::move(kept));
+    if (kept == job.wanted() && kept.size() + job.lacks == needed && std::ranges::all_of(job.held(), fits))
+      continue;
     change.standing.emplace_back(job).take_circuits_of({.circuits = kept, .lacks = needed - kept.size()});
   }
   return change;

@@ -57,8 +57,9 @@ bool ReservationKeeper::takes_steps_ports(const ReservationBook& change) const {
   });
 }
 
-// A swap ends, or is undone, within a second of its last progress.
-bool ReservationKeeper::awaits_swap(const OperatorRequest& request) const {
+// A swap ends, or is undone, within a second of its last progress. A job that found its way back drained
+// would move as after a fault, and force traffic off.
+bool ReservationKeeper::awaits_swap(Time now, const OperatorRequest& request) const {
   const auto* asked = std::get_if<Reserve>(&request.body);
   const auto* drain = std::get_if<SetDrained>(&request.body);
   const auto* pins = std::get_if<SetPins>(&request.body);
@@ -67,9 +68,10 @@ bool ReservationKeeper::awaits_swap(const OperatorRequest& request) const {
       (asked != nullptr && needs_spines(all_, *asked)) || (drain != nullptr && watch_.is_moved_by(*drain)) ||
       (pins != nullptr && !pins->pin.empty()) || (apply != nullptr && !apply->schedule.steps.empty()) ||
       std::holds_alternative<RollBack>(request.body);
-  return takes_ports && view_.state.facts().halted.empty() &&
-         std::ranges::any_of(all_.standing(),
-                             [&](const Reservation& job) { return watch_.may_go_back(job); });
+  if (!view_.state.facts().halted.empty()) return false;
+  if (drain != nullptr && watch_.closes_way_back(now, *drain)) return true;
+  return takes_ports && std::ranges::any_of(all_.standing(),
+                                            [&](const Reservation& job) { return watch_.may_go_back(job); });
 }
 
 void ReservationKeeper::look(Time now, const std::function<bool(const Reservation&)>& is_renewing) {
@@ -122,7 +124,7 @@ void ReservationKeeper::log(Time now, ReservationBook change) {
 }
 
 bool ReservationKeeper::prepare(Time now, const OperatorRequest& request) {
-  if (awaits_swap(request)) return false;
+  if (awaits_swap(now, request)) return false;
   if (!search_ || !search_->request || !needs_same_search(*search_->request, request)) {
     const auto* asked = std::get_if<Reserve>(&request.body);
     const auto* drain = std::get_if<SetDrained>(&request.body);

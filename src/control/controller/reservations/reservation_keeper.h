@@ -71,7 +71,7 @@ class ReservationKeeper {
   void look(Time now, const std::function<bool(const Reservation&)>& is_renewing);
   [[nodiscard]] bool takes_steps_ports(const ReservationBook& change) const;
   // Whether the request must wait, as it could take the ports to which a job would go back.
-  [[nodiscard]] bool awaits_swap(const OperatorRequest& request) const;
+  [[nodiscard]] bool awaits_swap(Time now, const OperatorRequest& request) const;
   void take_slice(Time now, Search& search);
   // Of the request's search, which `start` makes if prepare() has not.
   Checked<ReservationBook> result_for(RequestId request,

@@ -24,7 +24,8 @@ std::vector<Circuit> those_in_need_of(const Cabling& cabling, std::span<const Ci
 
 }  // namespace
 
-std::vector<Circuit> with_swaps_in_order(const CommittedState& state, std::vector<Circuit> locked) {
+PlannersPins with_swaps_in_order(const CommittedState& state, std::vector<Circuit> locked) {
+  std::vector<PinSwap> swaps;
   for (const Reservation& job : state.reservations().standing()) {
     std::vector<Circuit> drained = job.swapped();
     std::erase_if(drained, [&](const Circuit& old) {
@@ -34,13 +35,16 @@ std::vector<Circuit> with_swaps_in_order(const CommittedState& state, std::vecto
     std::vector<Circuit> unbuilt = job.moving_to;
     std::erase_if(unbuilt, [&](const Circuit& fresh) { return state.wiring().has(fresh); });
     const std::vector<Circuit> last = those_in_need_of(state.cabling(), drained, unbuilt);
-    if (last.size() == unbuilt.size()) continue;
+    if (last.size() == unbuilt.size()) {
+      if (!last.empty()) swaps.push_back({std::move(drained), std::move(unbuilt)});
+      continue;
+    }
     std::vector<Circuit> first;
     std::ranges::set_difference(locked, last, std::back_inserter(first));
     locked.clear();
     std::ranges::set_union(first, drained, std::back_inserter(locked));
   }
-  return locked;
+  return {std::move(locked), std::move(swaps)};
 }
 
 }  // namespace heliostat

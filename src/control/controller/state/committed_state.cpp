@@ -1,6 +1,11 @@
 #include "control/controller/state/committed_state.h"
 
+#include <xxhash.h>
+
 #include <algorithm>
+#include <ranges>
+
+#include "base/codec.h"
 
 namespace heliostat {
 namespace {
@@ -12,6 +17,13 @@ template <class T>
 void push_bounded(std::vector<T>& items, T item, std::size_t most) {
   if (items.size() >= most) items.erase(items.begin());
   items.push_back(std::move(item));
+}
+
+// Hosts tell orders apart by this alone. A log that replaces a lost one has the same counts again, and its
+// clients may repeat their ids, so it goes by what the orders say. It is never 0.
+RequestId id_of_orders(const CommittedFacts& facts, const DrainSet& drains) {
+  const std::string bytes = encode(drains) + encode(facts.settings);
+  return RequestId(XXH3_64bits_withSeed(bytes.data(), bytes.size(), facts.orders_count) | 1U);
 }
 
 }  // namespace
@@ -38,7 +50,10 @@ Result<> CommittedState::apply(Token term, const Entry& entry) {
   // Not for an earlier format's entries, as its snapshots did not count them.
   if (const CheckedAt* checked_at = checked_at_of(entry); checked_at != nullptr && *checked_at)
     ++facts_.revision;
-  return std::visit([&](const auto& body) { return take(term, body); }, entry);
+  const std::uint64_t orders_before = facts_.orders_count;
+  HELIO_TRY(std::visit([&](const auto& body) { return take(term, body); }, entry));
+  if (facts_.orders_count != orders_before) facts_.orders_id = id_of_orders(facts_, ordered_drains());
+  return {};
 }
 
 Result<> CommittedState::take(Token term, const StageEntry& entry) {
@@ -240,9 +255,7 @@ Result<> CommittedState::take(Token /*term*/, const FabricEntry& entry) {
 }
 
 void CommittedState::change_orders(RequestId request) {
-  // Nobody asks for the drains of absent ToRs, but the hosts tell orders apart by their ids.
-  if (request != RequestId()) remember(request);
-  facts_.orders_id = request != RequestId() ? request : RequestId(~facts_.orders_count);
+  if (request != RequestId()) remember(request);  // Nobody asks for the drains of absent ToRs.
   ++facts_.orders_count;
 }
 

@@ -171,6 +171,7 @@ class CommittedState {
     const RememberedRequest* known = find_request(id);
     return known != nullptr && known->end == RequestEnd::kOpen;
   }
+  [[nodiscard]] bool is_restore(RequestId id) const;
   [[nodiscard]] std::uint64_t steps_held(RequestId id) const {
     return facts_.partial.request == id ? facts_.partial.steps.size() : 0;
   }
@@ -231,6 +232,7 @@ class CommittedState {
   Result<> note_partial_ports(const ScheduleStep& step);
   void change_orders(RequestId request);
   void await_holding(UnheldRequest request);
+  Result<> follow_saved(const RestoreEntry& entry);
   void close(RequestId id, RequestEnd end);
   void remember(RequestId id, RequestEnd end = RequestEnd::kDone);
   void remember_reserving(RequestId id);

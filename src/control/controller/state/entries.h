@@ -11,6 +11,7 @@
 #include "control/controller/reservations/reservations.h"
 #include "control/controller/state/request_trail.h"
 #include "control/controller/state/stored_request.h"
+#include "control/controller/state/unheld_request.h"
 #include "protocol/operator.h"
 
 namespace heliostat {
@@ -145,6 +146,8 @@ struct RestoreEntry {
   std::vector<Growth> growths;    // The backup's that this log lacks.
   ReservationBook reservations;
   RequestTrail trail;
+  DrainSet awaiting_room;  // Of the drains that it brings back. As in RoomWaits.
+  SavedUnheld unheld;
 
   void apply_to(Keyring& own, Token term) const {
     // Then none of its credentials can be one that `own` has revoked and left off its list.

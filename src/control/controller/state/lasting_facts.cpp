@@ -1,5 +1,9 @@
 #include "control/controller/state/lasting_facts.h"
 
+#include <algorithm>
+#include <ranges>
+#include <set>
+
 namespace heliostat {
 
 void LastingFacts::schedule_began(const StoredRequest& record, bool last_has_begun) {
@@ -11,7 +15,19 @@ void LastingFacts::schedule_began(const StoredRequest& record, bool last_has_beg
 }
 
 void LastingFacts::keep_token_records(const Keyring& keyring, const RequestHistory& history) {
+  std::set<std::string_view> names;
+  for (const NamedCredential& credential : keyring.credentials) names.insert(credential.name);
   std::vector<StoredRequest> kept;
+  const auto keep_revocations = [&](const std::vector<StoredRequest>& records) {
+    for (const StoredRequest& record : records | std::views::reverse) {
+      if (record.asked.kind == RequestKind::kRevoke && kept.size() < Keyring::kMostRevoked &&
+          names.insert(record.asked.credential).second)
+        kept.push_back(record);
+    }
+  };
+  keep_revocations(history.records);
+  keep_revocations(token_records);
+  std::ranges::reverse(kept);
   for (const NamedCredential& credential : keyring.credentials) {
     if (credential.holder.key == PublicKey()) continue;
     const StoredRequest* made = record_that_made(credential, history.records);

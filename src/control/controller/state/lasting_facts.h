@@ -9,9 +9,10 @@ namespace heliostat {
 struct LastingFacts {
   // The number of the rollback that no schedule or restore has followed, or 0.
   std::uint64_t rollback = 0;
-  std::uint64_t rollback_in_reserve = 0;     // The same, should the last schedule never begin.
-  std::vector<StoredRequest> token_records;  // The issue or rotation behind each listed token.
-  std::vector<ClusterId> former_clusters;    // From which the log was cloned or adopted.
+  std::uint64_t rollback_in_reserve = 0;  // The same, should the last schedule never begin.
+  // The last request about each name: the issue or rotation behind a listed token, or else the revocation.
+  std::vector<StoredRequest> token_records;
+  std::vector<ClusterId> former_clusters;  // From which the log was cloned or adopted.
 
   // `record` is of a schedule, a cancel, a rollback or a restore.
   void schedule_began(const StoredRequest& record, bool last_has_begun);

@@ -107,6 +107,12 @@ Schedule schedule_for(const PortTable& ports, const Fabric& fabric) {
   return schedule;
 }
 
+std::vector<Change> connections_in(const PortTable& ports, const Fabric& fabric) {
+  std::vector<Change> changes = std::move(schedule_for(ports, fabric).steps.front().stage.changes);
+  std::erase_if(changes, [](const Change& change) { return change.dst == kNoTor; });
+  return changes;
+}
+
 bool is_among(const std::vector<StoredRequest>& records, const StoredRequest& record) {
   return std::ranges::any_of(records, [&](const StoredRequest& own) {
     return own.request == record.request && own.at == record.at;
@@ -170,6 +176,18 @@ void RequestHistory::circuits_moved(bool by_schedule, RequestId waiting) {
 bool RequestHistory::is_rollback(RequestId request) const {
   const auto record = std::ranges::find(records, request, &StoredRequest::request);
   return record != records.end() && rolls_back(*record);
+}
+
+std::optional<bool> RequestHistory::was_undrained(RequestId drain) const {
+  const auto record = std::ranges::find(records.rbegin(), records.rend(), drain, &StoredRequest::request);
+  if (record == records.rend()) return std::nullopt;
+  const Asked& made = record->asked;
+  const auto last_tor = [](const Asked& asked) { return asked.last_tor ? asked.last_tor : asked.tor; };
+  return std::any_of(records.rbegin(), record, [&](const StoredRequest& later) {
+    const Asked& asked = later.asked;
+    return asked.kind == RequestKind::kUndrain && asked.spine == made.spine && asked.device == made.device &&
+           asked.tor <= last_tor(made) && made.tor <= last_tor(asked);
+  });
 }
 
 void RequestHistory::renew_last_point(const Wiring& wiring) {

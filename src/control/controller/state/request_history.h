@@ -16,6 +16,8 @@ using PortTable = std::vector<std::vector<TorId>>;
 PortTable port_table(const Wiring& wiring);
 // One step that names every port, so that it ends in this wiring whatever the planner does meanwhile.
 Schedule schedule_for(const PortTable& ports, const Fabric& fabric);
+// Those of its changes that make circuits.
+std::vector<Change> connections_in(const PortTable& ports, const Fabric& fabric);
 
 // Shared, so that a snapshot need not copy it.
 class KeptPorts {
@@ -60,6 +62,8 @@ struct RequestHistory {
   // repeated any more, except one that is `waiting` for its first step.
   void circuits_moved(bool by_schedule, RequestId waiting);
   [[nodiscard]] bool is_rollback(RequestId request) const;
+  // Whether a later request has undrained any part of that drain. Empty if the drain has no record here.
+  [[nodiscard]] std::optional<bool> was_undrained(RequestId drain) const;
   void renew_last_point(const Wiring& wiring);
   // Puts those of `earlier` that this lacks before its own, which get new numbers.
   void recover(const std::vector<StoredRequest>& earlier);

@@ -54,6 +54,13 @@ void serialize(Decoder& in, RequestTrail& trail) {
   if (in.left() > 0) tagged::load_message(in, trail);
 }
 
+void serialize(Encoder& out, SavedUnheld& unheld) {
+  if (!unheld.requests.empty()) tagged::save_message(out, unheld);
+}
+void serialize(Decoder& in, SavedUnheld& unheld) {
+  if (in.left() > 0) tagged::load_message(in, unheld);
+}
+
 void serialize(Encoder& out, DrainEntry& entry) {
   out(entry.request, entry.change, entry.checked_at);
   if (entry.awaits_room) out(entry.awaits_room);
@@ -61,6 +68,20 @@ void serialize(Encoder& out, DrainEntry& entry) {
 void serialize(Decoder& in, DrainEntry& entry) {
   in(entry.request, entry.change, entry.checked_at);
   if (in.left() > 0) in(entry.awaits_room);
+}
+
+// An empty trail is left out only at the very end.
+void serialize(Encoder& out, RestoreEntry& entry) {
+  out(entry.wiring, entry.pins, entry.keyring, entry.history, entry.orders, entry.requests,
+      entry.keyring_is_later, entry.growths, entry.reservations);
+  if (entry.awaiting_room.empty() && entry.unheld.requests.empty()) return serialize(out, entry.trail);
+  tagged::save_message(out, entry.trail);
+  out(entry.awaiting_room, entry.unheld);
+}
+void serialize(Decoder& in, RestoreEntry& entry) {
+  in(entry.wiring, entry.pins, entry.keyring, entry.history, entry.orders, entry.requests,
+     entry.keyring_is_later, entry.growths, entry.reservations, entry.trail);
+  if (in.left() > 0) in(entry.awaiting_room, entry.unheld);
 }
 
 namespace {

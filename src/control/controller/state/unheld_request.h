@@ -7,6 +7,9 @@
 
 namespace heliostat {
 
+class Encoder;
+class Decoder;
+
 // How many requests a leader follows for clients that have gone.
 inline constexpr std::size_t kMostWatchedUnasked = 64;
 
@@ -22,5 +25,15 @@ constexpr auto enum_names(UnheldRequest::Kind) {
   return std::to_array<std::string_view>(
       {"schedule", "schedule that pauses", "earlier wiring", "pins", "pause"});
 }
+
+// The requests that a backup's log was following, for the log that restores it to follow in turn. Stored as
+// in tagged_codec.h.
+struct SavedUnheld {
+  std::vector<UnheldRequest> requests;  // Oldest first.
+};
+
+// For the last field of a backup or an entry. An empty one takes no bytes, as in earlier formats.
+void serialize(Encoder& out, SavedUnheld& unheld);
+void serialize(Decoder& in, SavedUnheld& unheld);
 
 }  // namespace heliostat

@@ -7,8 +7,8 @@ namespace heliostat {
 OutageWatch::OutageWatch(const Site& site)
     : site_(site), hosts_(site.layout.hosts), lost_since_(site.layout.hosts) {}
 
-void OutageWatch::take(HostId host, Time as_of, const HostRecord& record) {
-  const Host before = std::exchange(hosts_[host], {as_of});
+void OutageWatch::take(Time now, HostId host, Time as_of, const HostRecord& record) {
+  const Host before = std::exchange(hosts_[host], {as_of, now});
   if (record.unusable_spines.size() < site_.switches().size())
     hosts_[host].reaches_some_since = std::min(before.reaches_some_since, as_of);
   for (const SpineId spine : record.unusable_spines) {
@@ -70,6 +70,22 @@ bool OutageWatch::shunned(NodeId node, Duration least, const std::function<bool(
   return lead > 0;
 }
 
+// A switch that is silent for longer has failed.
+bool OutageWatch::awaits(const Host& host, Time unusable_since) const {
+  return unusable_since < host.reaches_some_since && host.reaches_some_since <= host.as_of &&
+         host.as_of < host.reaches_some_since + site_.fabric.control.quiet_after;
+}
+
+std::set<SpineId> OutageWatch::awaited_spines() const {
+  std::set<SpineId> spines;
+  for (const Host& host : hosts_) {
+    for (const auto& [spine, since] : host.unusable_since) {
+      if (awaits(host, since)) spines.insert(spine);
+    }
+  }
+  return spines;
+}
+
 void OutageWatch::note(const std::set<NodeId>& down) {
   std::vector<BrokenLinks::Run> links;
   for (const HostId id : hosts_.ids()) {
@@ -78,6 +94,10 @@ void OutageWatch::note(const std::set<NodeId>& down) {
     // A host that reaches no spine is itself away, and so is one whose links are just coming back.
     if (host.reaches_some_since > settled || down.contains(node_of(id))) continue;
     for (const auto& [spine, since] : host.unusable_since) {
+      const auto slow = slow_at_.find(spine);
+      const bool is_slow =
+          slow != slow_at_.end() && host.seen_at < slow->second + site_.fabric.control.heartbeat();
+      if (is_slow && awaits(host, since)) continue;
       if (since <= settled && !down.contains(node_of(spine)))
         links.push_back({spine, site_.layout.first_tor(id), site_.layout.end_tor(id)});
     }

@@ -244,6 +244,10 @@ void Poller::follow(Time start) {
   end_rest();
 }
 
+void Poller::hurry(NodeId node) {
+  if (Target* target = find(node); target != nullptr && !target->asked_at) plan(*target, Time::min());
+}
+
 void Poller::ask_now(NodeId node) {
   Target* target = find(node);
   if (target == nullptr) return;

@@ -82,6 +82,8 @@ class Poller {
   void ask_for_pairs() { wants_pairs_ = true; }
   // Polls out of turn, for details too, and forgets that the node was silent.
   void ask_now(NodeId node);
+  // Polls out of turn, unless an answer is awaited.
+  void hurry(NodeId node);
   // A fault has taken a host or a switch down, or has ended. It counts as a silence, since a node that is cut
   // off from its peers may still answer us.
   void note_fault(Time now, bool down);

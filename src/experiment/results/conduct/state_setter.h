@@ -1,18 +1,34 @@
 #pragma once
 
 #include <deque>
+#include <map>
 
 #include "control/operator/operator_call.h"
+#include "experiment/results/conclusion.h"
 #include "experiment/results/experiment.h"
 
 namespace heliostat {
 
 // In order. Each must be done before the next is made.
 std::vector<OperatorRequest> requests_that_set(const Fabric& fabric, const FabricState& state);
+// Whether one of those was a reservation that does not fit. The set-up goes on without it, and the results
+// say so.
+bool finds_no_room(const OperatorRequest& request, const OperatorReply& reply);
 // What follows once the leader has heard the traffic: the pins and drains that it held up, and then the
 // return to planning. Each need only be committed before the next is made.
 std::vector<OperatorRequest> requests_that_follow(const Experiment& experiment);
 std::unexpected<Error> state_not_set(const std::string& why);
+
+// What came of each job of the state, for the results.
+class JobOutcomes {
+ public:
+  // For each request of the set-up that has ended without stopping it. A job's last one counts.
+  void take(const OperatorRequest& request, const OperatorReply& reply);
+  void conclude(const FabricState& state, Ending& ending) const;
+
+ private:
+  std::map<std::string, OperatorReply> replies_;
+};
 
 // Brings a new cluster to a recorded state, by the requests that an operator would make, one at a time. It
 // leaves planning paused, or a planner that has heard no traffic yet would take the circuits for idle.
@@ -29,6 +45,7 @@ class StateSetter {
   // Whether the cluster takes no request, as of the last call.
   [[nodiscard]] bool is_refused() const { return refused_; }
   [[nodiscard]] const std::optional<Error>& failure() const { return failure_; }
+  [[nodiscard]] const JobOutcomes& jobs() const { return jobs_; }
 
  private:
   void add(decltype(OperatorRequest::body) body);
@@ -46,6 +63,7 @@ class StateSetter {
   Time due_ = kLongAgo;
   std::optional<OperatorCall> call_;  // Of the first.
   std::optional<Error> failure_;
+  JobOutcomes jobs_;
 };
 
 }  // namespace heliostat

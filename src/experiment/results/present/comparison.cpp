@@ -22,6 +22,23 @@ std::optional<std::string> losses(const Json& summary) {
   return parts.empty() ? std::nullopt : std::optional(in_a_sentence(parts));
 }
 
+// A fabric that turns a request down keeps capacity that the others give up, so its figures flatter it. A
+// request that ended as replaced gave way to another of the same run, or to its own time limit.
+std::vector<std::string> requests_turned_down(const Json& summary) {
+  std::vector<std::string> all;
+  for (const char* kind : {"drains", "reservations"}) {
+    for (const Json& request : summary.value(kind, Json::array())) {
+      const std::string answer = request.at("outcome");
+      if (answer != "invalid" && answer != "refused") continue;
+      all.push_back(fmt::format("the request to {} {} was {}", request.at("action").get<std::string>(),
+                                request.contains("job") ? "for job " + request.at("job").get<std::string>()
+                                                        : request.at("name").get<std::string>(),
+                                answer));
+    }
+  }
+  return all;
+}
+
 std::string outcome(const Candidate& only) {
   const Json& summary = only.summary;
   if (!is_complete(summary) && broken_promises(summary).empty())
@@ -50,6 +67,8 @@ void list_troubles(const Candidate& candidate, const std::string& prefix, Judgem
   for (const std::string& text : broken_promises(candidate.summary))
     verdict.failures.push_back(prefix + text);
   for (const std::string& text : candidate.over_limits) verdict.failures.push_back(prefix + text);
+  for (const std::string& text : requests_turned_down(candidate.summary))
+    verdict.failures.push_back(prefix + text);
   for (const std::string text : candidate.summary.at("warnings")) {
     const bool fails = text.starts_with(kIncomplete) || leaves_request_unfinished(text);
     (fails ? verdict.failures : verdict.warnings).push_back(prefix + text);
@@ -89,6 +108,12 @@ Result<Candidate> load_run(const std::filesystem::path& folder) {
 }
 
 }  // namespace
+
+bool Candidate::finished_requests() const {
+  return requests_turned_down(summary).empty() &&
+         std::ranges::none_of(summary.at("warnings").get<std::vector<std::string>>(),
+                              leaves_request_unfinished);
+}
 
 std::vector<std::string> Limits::exceeded_by(const Json& summary) const {
   std::vector<std::string> exceeded;

@@ -21,10 +21,7 @@ struct Candidate {
   // If it was played packet by packet, the fields of its summary that the rate model gave, as packets do.
   Json by_packets;
 
-  [[nodiscard]] bool finished_requests() const {
-    return std::ranges::none_of(summary.at("warnings").get<std::vector<std::string>>(),
-                                leaves_request_unfinished);
-  }
+  [[nodiscard]] bool finished_requests() const;
   [[nodiscard]] bool passes() const {
     return over_limits.empty() && finished_requests() && check_promises(summary).has_value();
   }

@@ -38,11 +38,12 @@ std::vector<std::string> Completeness::names_of(const auto& chosen) const {
   return names;
 }
 
-Completeness::Findings Completeness::judge(Bytes accepted, const std::set<NodeId>& gone) const {
+Completeness::Findings Completeness::judge(Bytes offered, Bytes accepted,
+                                           const std::set<NodeId>& gone) const {
   Findings findings;
   judge_hosts(gone, findings);
   judge_timing(findings);
-  judge_traffic(accepted, gone, findings);
+  judge_traffic(offered, accepted, gone, findings);
   return findings;
 }
 
@@ -84,7 +85,8 @@ void Completeness::judge_timing(Findings& findings) const {
        "traffic reached {} up to {:.0f} ms late, which counts in retarget times");
 }
 
-void Completeness::judge_traffic(Bytes accepted, const std::set<NodeId>& gone, Findings& findings) const {
+void Completeness::judge_traffic(Bytes offered, Bytes accepted, const std::set<NodeId>& gone,
+                                 Findings& findings) const {
   if (const auto twice = names_of([&](HostId host) { return hosts_[host].fed_twice; }); !twice.empty()) {
     findings.shared = true;
     return findings.gaps.push_back("more than one replay with this --at fed " + name_some(twice));
@@ -97,7 +99,6 @@ void Completeness::judge_traffic(Bytes accepted, const std::set<NodeId>& gone, F
   });
   if (!misfed.empty()) findings.gaps.push_back("another trace was replayed to " + name_some(misfed));
   const bool faulted = std::ranges::any_of(hosts_, &Host::faulted);
-  const Bytes offered = experiment_.trace.bytes();
   // A host that died may have accepted more of this feed than it ever told.
   const bool died = std::ranges::any_of(hosts_, &Host::restarted) ||
                     std::ranges::count(gone, Role::kTor, &NodeId::role) > 0;

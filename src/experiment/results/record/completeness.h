@@ -30,8 +30,9 @@ class Completeness {
   // `accepted` is what the host has taken from the feed since it last said.
   void note_feed(HostId host, const FeedRecord& feed, Bytes accepted);
 
-  // `accepted` is from all clients, and `gone` names the nodes that did not answer at the end.
-  [[nodiscard]] Findings judge(Bytes accepted, const std::set<NodeId>& gone) const;
+  // `accepted` is from all clients, and `gone` names the nodes that did not answer at the end. `offered` is
+  // of the trace as it was played, which lacks the rows that waited for one that never ended.
+  [[nodiscard]] Findings judge(Bytes offered, Bytes accepted, const std::set<NodeId>& gone) const;
 
  private:
   struct Host {
@@ -48,7 +49,7 @@ class Completeness {
 
   void judge_hosts(const std::set<NodeId>& gone, Findings& findings) const;
   void judge_timing(Findings& findings) const;
-  void judge_traffic(Bytes accepted, const std::set<NodeId>& gone, Findings& findings) const;
+  void judge_traffic(Bytes offered, Bytes accepted, const std::set<NodeId>& gone, Findings& findings) const;
   // Of the hosts that no fault names.
   [[nodiscard]] std::vector<std::string> names_of(const auto& chosen) const;
 
