@@ -26,6 +26,23 @@ BROWSER_FLAGS = [
     "--disable-sync",
     "--window-size=1320,900",
 ]
+CLUSTER_FIXTURES = {"local", "rig", "start", "machines"}
+
+
+def pytest_configure(config):
+    for marker in ("offline: no clock affects the file's tests, so they may run beside compilers",
+                   "live: needs cores of its own, as does every test whose file is not marked offline",
+                   "cores(count): the cores that the file's live tests get, in place of two",
+                   "alone: nothing else runs beside the file's live tests"):
+        config.addinivalue_line("markers", marker)
+
+
+@pytest.hookimpl(tryfirst=True)
+def pytest_collection_modifyitems(items):
+    """Marks the live tests before `-m` chooses among them."""
+    for item in items:
+        if not item.get_closest_marker("offline") or CLUSTER_FIXTURES.intersection(item.fixturenames):
+            item.add_marker("live")
 
 
 def keep_files_of(item):
@@ -54,10 +71,12 @@ def binary():
 
 
 @pytest.fixture
-def heliostat(binary, tmp_path):
+def heliostat(binary, tmp_path, request):
     """Runs a command in the test's own folder, and checks its exit status."""
 
     def run(*args, status=0, timeout=300):
+        if status == 0 and args and args[0] in ("up", "run") and "--help" not in args:
+            assert request.node.get_closest_marker("live"), "a test that starts a cluster needs pytest.mark.live"
         done = subprocess.run(
             [binary, *map(str, args)], cwd=tmp_path, capture_output=True, text=True, timeout=timeout
         )

@@ -4,6 +4,8 @@ import json
 
 import pytest
 
+pytestmark = pytest.mark.offline
+
 FABRIC = "tors = 24\n[demand_aware]\nspines = 4\nports = 8\ncabling = {}\n"
 
 

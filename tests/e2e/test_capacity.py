@@ -8,6 +8,8 @@ import pytest
 from conftest import ROOT
 from test_report import plotted, show, text
 
+pytestmark = pytest.mark.offline
+
 SMALL = "tors = 16\n[static]\nspines = 2\n[rotor]\nspines = 4\n[demand_aware]\nspines = 4\n"
 HEADER = "start_us,src,dst,bytes,duration_us\n"
 # For 200 ms, each ToR sends 100 Gb/s to the next.

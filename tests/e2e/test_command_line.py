@@ -5,6 +5,8 @@ import subprocess
 
 import pytest
 
+pytestmark = pytest.mark.offline
+
 
 def test_a_leading_zero_does_not_mean_octal(heliostat):
     def generate(tors, seed):

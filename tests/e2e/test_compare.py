@@ -6,6 +6,8 @@ from pathlib import Path
 
 import pytest
 
+pytestmark = pytest.mark.offline
+
 SMALL = "tors = 16\n[static]\nspines = 2\n[rotor]\nspines = 2\n[demand_aware]\nspines = 2\n"
 # From 100 ms to 300 ms, ToR 0 sends 90 Gb/s to ToR 1.
 TRACE = "start_us,src,dst,bytes,duration_us\n100000,0,1,2250000000,200000\n"

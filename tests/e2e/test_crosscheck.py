@@ -6,6 +6,8 @@ import shutil
 
 import pytest
 
+pytestmark = pytest.mark.offline
+
 HEADER = "start_us,src,dst,bytes,duration_us\n"
 
 

@@ -5,6 +5,8 @@ import random
 
 import pytest
 
+pytestmark = pytest.mark.offline
+
 GB = 10**9
 
 

@@ -6,6 +6,8 @@ import pytest
 from jobs_support import rows_of
 from operator_support import connect, schedule
 
+pytestmark = pytest.mark.offline
+
 FABRIC = "tors = 16\nbuffer_mib = 16\nstatic.spines = 2\nrotor.spines = 2\ndemand_aware.spines = 2\n"
 SPINES = (4, 5)
 NEEDS_A_CIRCUIT = 290  # Gb/s

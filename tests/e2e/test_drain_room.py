@@ -4,6 +4,8 @@ import csv
 
 import pytest
 
+pytestmark = pytest.mark.offline
+
 SETTLES_MS = 2500  # Three trials of a removal may fail, and others pass between them.
 
 

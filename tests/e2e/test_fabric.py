@@ -7,6 +7,8 @@ import tomllib
 import pytest
 from conftest import ROOT
 
+pytestmark = pytest.mark.offline
+
 
 def test_show_prints_a_file_that_loads_back(heliostat, tmp_path):
     (tmp_path / "ours.toml").write_text("link_gbps = 12.5\n[rotor]\nspines = 4\n")

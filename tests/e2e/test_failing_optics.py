@@ -5,6 +5,8 @@ import csv
 import pytest
 from live_support import kept_promises
 
+pytestmark = pytest.mark.offline
+
 
 def test_every_need_is_met_while_ports_keep_failing(heliostat, tmp_path):
     (tmp_path / "f.toml").write_text("tors = 64\n[demand_aware]\nport_failure_period_ms = 50\nport_repair_ms = 60000\n")

@@ -4,6 +4,8 @@ import subprocess
 
 import pytest
 
+pytestmark = pytest.mark.offline
+
 
 def run_seed(binary, seed):
     command = [binary.parent / "fault_sim", "--first", str(seed), "--seeds", "1"]

@@ -7,6 +7,8 @@ from collections import defaultdict
 import pytest
 from manual import run_examples
 
+pytestmark = pytest.mark.offline
+
 KILLED_US = 200_000
 DARK_US = 10_000
 

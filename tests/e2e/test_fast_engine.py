@@ -16,6 +16,8 @@ SEARCH = Path(__file__).resolve().parents[2] / "bench/search"
 sys.path.append(str(SEARCH))
 from engines import MEASURES, SHIFT_US, delay_rows, margins_between  # noqa: E402
 
+pytestmark = pytest.mark.offline
+
 HEADER = "start_us,src,dst,bytes,duration_us\n"
 DAY_US = 86_400_000_000
 

@@ -7,6 +7,8 @@ import pytest
 
 from test_fast_engine import HEADER, misses
 
+pytestmark = pytest.mark.offline
+
 TORS = 16
 SECOND = 1_000_000
 FABRICS = ["", "demand_aware.duplex = true", 'demand_aware.ports = 8\ndemand_aware.cabling = "two_stage"',

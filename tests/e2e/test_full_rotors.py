@@ -4,6 +4,8 @@ import json
 
 import pytest
 
+pytestmark = pytest.mark.offline
+
 END_US = 1_000_000
 
 

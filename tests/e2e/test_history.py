@@ -6,6 +6,8 @@ from history_support import (
     catches, judge, record, update, violations
 )
 
+pytestmark = pytest.mark.cores(8)
+
 EPISODES = (
     "leader_mid_rollout majority paused_leader lost_disks_behind_cut_off_leader "
     "spine host restart_all_replicas replace_replica full_disk majority_returns power_cut"

@@ -7,6 +7,8 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from history_support import EXTRA_CHECKS, catches, judge, record, update, violations
 
+pytestmark = pytest.mark.cores(8)
+
 # No episode begins in the last 8 s of a round, and only a replay makes a round run to its end.
 RECORDINGS = {
     "forced": "--with recovery outside --episodes forced_resume_with_loss",

@@ -25,6 +25,8 @@ from tests.history.checker.traffic import (  # noqa: E402
 )
 from tests.history.recorder.maintainers import CredentialWriter  # noqa: E402
 
+pytestmark = pytest.mark.offline
+
 NODE = "controller:0"
 
 

@@ -1,6 +1,9 @@
 """Records a cluster whose hosts reach the switches through gateways, and checks the record."""
 
+import pytest
 from history_support import judge, record, violations
+
+pytestmark = pytest.mark.cores(8)
 
 
 def test_a_cluster_with_gateways_keeps_every_promise(binary, tmp_path):

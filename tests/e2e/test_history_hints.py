@@ -7,6 +7,8 @@ import pytest
 from tests.history.checker.hints import guesses_spare_traffic, notices_kept
 from tests.history.checker.history import History
 
+pytestmark = pytest.mark.offline
+
 START = 1000
 SETUP = {"type": "setup", "start": 0, "end": 0, "version": 1, "tors": 4, "hosts": 2, "voters": ["controller:0"]}
 KILL = {"type": "fault", "start": 12, "end": 13, "action": "kill", "nodes": ["controller:0"]}

@@ -11,6 +11,8 @@ sys.path.insert(0, str(ROOT))
 from tests.history.recorder import processes, traffic  # noqa: E402
 from tests.history.recorder.log import Log  # noqa: E402
 
+pytestmark = pytest.mark.cores(8)
+
 
 @pytest.fixture(scope="module")
 def recorded(binary, tmp_path_factory):

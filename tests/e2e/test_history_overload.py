@@ -3,6 +3,8 @@
 import pytest
 from history_support import OVERLOAD_CHECKS, catches, judge, record, update, violations
 
+pytestmark = pytest.mark.cores(8)
+
 
 @pytest.fixture(scope="module")
 def recorded(binary, tmp_path_factory):

@@ -3,6 +3,10 @@
 import csv
 import json
 
+import pytest
+
+pytestmark = pytest.mark.offline
+
 HOUR_US = 3_600_000_000
 
 

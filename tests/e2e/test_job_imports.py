@@ -12,6 +12,8 @@ from google.protobuf.internal.encoder import _VarintBytes
 from jobs_support import play, sent_by_pair
 from pytest import approx
 
+pytestmark = pytest.mark.offline
+
 MB = 10**6
 KIND = "HYBRID_TRANSFORMER_FWD_IN_BCKWD model_parallel_NPU_group:"
 ALL_REDUCE, ALL_GATHER, BROADCAST, ALL_TO_ALL, BARRIER = 0, 2, 5, 6, 9

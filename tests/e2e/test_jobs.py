@@ -8,6 +8,8 @@ from jobs_support import ELECTRICAL, play, rows_of, sent_by_pair
 from pytest import approx
 from selenium.webdriver.common.by import By
 
+pytestmark = pytest.mark.offline
+
 HEADER = "start_us,src,dst,bytes,duration_us,id,after,delay_us,job,collective,tors,announce"
 
 

@@ -7,6 +7,8 @@ from test_drain_peaks import DropsForGood, stream
 from test_drain_peaks import rehearse  # noqa: F401
 from test_trials import drain_of, fabric_of
 
+pytestmark = pytest.mark.offline
+
 
 def most_drops(tmp_path, from_ms, until_ms):
     return max(float(row["dropped_buffer_overflow_gbps"]) for row in rows_of(tmp_path / "r" / "timeseries.csv")

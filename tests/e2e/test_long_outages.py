@@ -4,6 +4,8 @@ import pytest
 from test_drain_peaks import rehearse  # noqa: F401
 from test_trials import drain_of, expect_no_drops_at_the_end, fabric_of, outage, steady
 
+pytestmark = pytest.mark.offline
+
 
 @pytest.mark.parametrize("from_ms, until_ms", [(1100, 7100), (500, 7500)])
 def test_no_trial_of_a_rotor_passes_while_the_sender_is_away(rehearse, tmp_path, from_ms, until_ms):  # noqa: F811

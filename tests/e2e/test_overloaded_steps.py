@@ -1,8 +1,11 @@
 """A step displaces a relaying circuit on a fabric that drops anyway."""
 
+import pytest
 from jobs_support import rows_of
 from test_drain_peaks import rehearse  # noqa: F401
 from test_trials import fabric_of, steady
+
+pytestmark = pytest.mark.offline
 
 STEP = '{"version": 1}\n{"at_us": 1500000, "spine": 2, "connect": [[4, 2]]}\n'
 

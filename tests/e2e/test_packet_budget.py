@@ -5,6 +5,8 @@ import tomllib
 
 import pytest
 
+pytestmark = pytest.mark.offline
+
 
 @pytest.fixture
 def init(heliostat, tmp_path):

@@ -9,6 +9,8 @@ from selenium.webdriver.common.by import By
 from jobs_support import rows_of
 from pairs_support import pairs_that_add_up, stream, write_trace
 
+pytestmark = pytest.mark.offline
+
 both_engines = pytest.mark.parametrize("engine", ["full", "fast"])
 
 

@@ -4,6 +4,8 @@ import json
 
 import pytest
 
+pytestmark = pytest.mark.offline
+
 HEADER = "start_us,src,dst,bytes,duration_us,job\n"
 PART = "tors = 32\nabsent_tors = [[8, 31]]\n"
 NAMED = HEADER + "".join(f"0,{src},{dst},3750000000,100000,\n" for src in range(8) for dst in range(8) if src != dst)

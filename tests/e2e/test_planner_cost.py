@@ -14,7 +14,8 @@ LIMITS = {"drift": (7450, 220), "squeeze": (11900, 215), "shift": (2750, 400), "
 # In millions. The slowest needs are the last of a burst, and a mean over all needs hides what they wait for.
 BURST_LIMITS = {"squeeze": 8.7, "shift": 6.5, "duplex": 11.2}
 
-pytestmark = pytest.mark.skipif("avx2" not in Path("/proc/cpuinfo").read_text(), reason="the limits are for AVX2")
+pytestmark = [pytest.mark.offline,
+              pytest.mark.skipif("avx2" not in Path("/proc/cpuinfo").read_text(), reason="the limits are for AVX2")]
 
 
 def count(function, binary, tmp_path, shape):

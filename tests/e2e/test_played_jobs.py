@@ -3,6 +3,8 @@
 from jobs_support import ELECTRICAL, play
 from pytest import approx, mark
 
+pytestmark = mark.offline
+
 
 class NetworkTimeIsLost(AssertionError):
     pass

@@ -10,6 +10,8 @@ from jobs_support import rows_of
 from live_support import SMALL_FABRIC
 from operator_support import connect, schedule
 
+pytestmark = pytest.mark.offline
+
 RING = [(src, (src + 1) % 16) for src in range(16)]
 WAITING_DRAIN = "[[drain]]\nspine = 6\nwaiting = true\n"
 BLOCKED_PIN = "[[pin]]\nspine = 6\nsrc = 0\ndst = 9\n"
@@ -136,7 +138,8 @@ def test_no_circuit_takes_a_fibre_that_had_failed(heliostat, tmp_path, engine, e
 
 
 @pytest.mark.parametrize("command, ends, equipment", [
-    ("rehearse", [(0, 2), (0, 3)], ""), ("run", [(0, 2), (0, 3)], ""), ("rehearse", [(0, 2), (1, 2)], ""),
+    ("rehearse", [(0, 2), (0, 3)], ""), ("rehearse", [(0, 2), (1, 2)], ""),
+    pytest.param("run", [(0, 2), (0, 3)], "", marks=pytest.mark.live),
     ("rehearse", [(0, 2), (0, 3), (1, 2), (1, 3)], ""), ("rehearse", [(0, 2), (0, 3)], "duplex = true\n")])
 def test_a_device_that_had_lost_all_its_fibres_leaves_a_valid_cabling(heliostat, tmp_path, command, ends, equipment):
     """Bug 3170. Devices 0 and 1 of spine 6 take the ToRs' light, and 2 and 3 give it back."""

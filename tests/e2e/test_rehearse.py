@@ -5,6 +5,8 @@ import json
 
 import pytest
 
+pytestmark = pytest.mark.offline
+
 TORS = 64
 LOSSY = "[rehearsal]\nlost_reports_percent = 20\nlost_reports_span_ms = 50\n"
 HURT_AND_MEND = [("kill", "restart"), ("pause", "resume"), ("isolate", "heal")]

@@ -3,6 +3,10 @@
 import csv
 import json
 
+import pytest
+
+pytestmark = pytest.mark.offline
+
 
 def reserve(at_ms, job, ttl_ms):
     return f'[[fault]]\nat_ms = {at_ms}\naction = "reserve"\njob = "{job}"\nttl_ms = {ttl_ms}\npairs = "pairs.csv"\n'

@@ -2,6 +2,8 @@
 
 import pytest
 
+pytestmark = pytest.mark.offline
+
 
 class TimesDiffer(Exception):
     pass

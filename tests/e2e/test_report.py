@@ -10,6 +10,8 @@ from selenium import webdriver
 from selenium.webdriver.common.by import By
 from selenium.webdriver.common.keys import Keys
 
+pytestmark = pytest.mark.offline
+
 RIGHT_EDGE = """return Math.max(...[...document.querySelectorAll(arguments[0])]
     .map((each) => each.getBoundingClientRect().right))"""
 LINES_OF_FIGURES = """return [...document.querySelectorAll("td + td")].map((cell) => {

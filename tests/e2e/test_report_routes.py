@@ -2,6 +2,10 @@
 
 import json
 
+import pytest
+
+pytestmark = pytest.mark.offline
+
 INPUTS = ["--trace", "t.csv", "--fabric", "f.toml", "--out", "r"]
 
 

@@ -4,6 +4,8 @@ import json
 
 import pytest
 
+pytestmark = pytest.mark.offline
+
 
 class DropsAreHidden(AssertionError):
     pass

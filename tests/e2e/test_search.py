@@ -14,6 +14,8 @@ FOLDER = Path(__file__).resolve().parents[2] / "bench/search"
 sys.path.append(str(FOLDER))
 from fixed_wiring import Circuit, Matching, assign_spines  # noqa: E402
 
+pytestmark = pytest.mark.offline
+
 
 class RelaysAddDrops(AssertionError):
     pass

@@ -4,6 +4,8 @@ import json
 
 import pytest
 
+pytestmark = pytest.mark.offline
+
 
 @pytest.mark.parametrize("seed", [9301, 4])
 def test_squeeze_drops_nothing_and_meets_every_need(heliostat, tmp_path, seed):

@@ -8,6 +8,8 @@ import subprocess
 
 import pytest
 
+pytestmark = pytest.mark.offline
+
 NFDUMP = """\
 firstSeen,duration,proto,srcAddr,srcPort,dstAddr,dstPort,packets,bytes,flows
 2024-06-28 23:17:41.251,0.200,6,10.0.0.5,4000,10.0.1.6,443,10,2000000000,1

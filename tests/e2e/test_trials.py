@@ -5,6 +5,8 @@ from jobs_support import rows_of
 from test_drain_peaks import FABRIC, DrainNeverEnds, DropsForGood, drains, fault, stream
 from test_drain_peaks import rehearse  # noqa: F401
 
+pytestmark = pytest.mark.offline
+
 EIGHT_TORS = FABRIC.replace("tors = 16", "tors = 8")
 # By the estimate, these can do without more of spine 4 than they can.
 PAIRS = [(6, 2, 157), (0, 1, 50), (5, 1, 136), (4, 3, 50), (4, 6, 53), (3, 4, 51), (4, 2, 95), (6, 1, 156),

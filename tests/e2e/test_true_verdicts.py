@@ -5,6 +5,8 @@ import json
 
 import pytest
 
+pytestmark = pytest.mark.offline
+
 HEADER = "start_us,src,dst,bytes,duration_us\n"
 
 
