@@ -32,7 +32,9 @@ class ClusterInit : public Command {
         number("--packet-budget", &placement_.packet_budget,
                "Packets a second, each way, for one process; 0 for no limit", 0, kMaxPacketBudget),
         {"--no-emulation", &placement_.no_emulation,
-         "The ToRs are real, so static and rotor spines need no process"}};
+         "The ToRs are real, so static and rotor spines need no process"},
+        {"--control-only", &placement_.control_only,
+         "Hosts will play only a trace's counters, and emulate no traffic"}};
     std::ranges::move(fabric_.fabric_options(), std::back_inserter(options));
     return {
         "cluster init",
@@ -42,6 +44,8 @@ class ClusterInit : public Command {
   }
 
   Result<> run() override {
+    if (placement_.no_emulation && placement_.control_only)
+      return bad_input("--no-emulation is for real ToRs, and --control-only for a trace; give one of them");
     const std::vector<std::string> machines = HELIO_TRY(load_machines(hosts_file_));
     HELIO_TRY(refuse_pipe(fabric_.fabric));
     Fabric fabric = HELIO_TRY(fabric_.chosen_fabric());

@@ -12,7 +12,7 @@ namespace {
 // A cluster that has no devices file yet may still be given one.
 Result<> check_devices_listed(const Cluster& cluster) {
   const Site& site = *cluster.site;
-  if (site.layout.emulated() || !has_devices(cluster.folder)) return {};
+  if (cluster.emulates_equipment() || !has_devices(cluster.folder)) return {};
   const std::filesystem::path file = cluster.folder / kDevicesFileName;
   const auto listed = HELIO_TRY(load_devices(file, site.fabric, site.cabling));
   for (const SpineId spine : site.fabric.spines(SpineKind::kDemandAware)) {

@@ -4,6 +4,7 @@
 #include "drivers/cluster_endpoints.h"
 #include "drivers/linux/linux_driver.h"
 #include "drivers/outside/outside_driver.h"
+#include "emulation/host/counter_host.h"
 #include "emulation/host/tor_host.h"
 #include "runtime/system/clock.h"
 
@@ -36,6 +37,7 @@ class TorsWithNoTraffic final : public TorDriver {
 Result<std::unique_ptr<Node>> make_live_tor(const Cluster& cluster, HostId host, const Boot& boot) {
   const Site& site = *cluster.site;
   RealTors tors = HELIO_TRY(load_tors(cluster.folder / kTorsFileName, site));
+  if (tors.empty() && cluster.control_only) return make_counter_host(site, host, boot);
   if (tors.empty() && site.layout.emulated()) return make_tor_host(site, host, boot, Timing::kReal);
   if (tors.empty()) {
     return std::make_unique<TorAgent>(site, host, boot, [&](const TorAgentParts& /*agent*/) {

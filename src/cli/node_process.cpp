@@ -19,6 +19,7 @@
 #include "drivers/gnmi/load_grpc.h"
 #include "drivers/tors_file.h"
 #include "emulation/roles/make_node.h"
+#include "emulation/switch/bare_switch.h"
 #include "emulation/switch/switch_node.h"
 #include "runtime/cluster/credentials.h"
 #include "runtime/net/link_rules.h"
@@ -91,7 +92,7 @@ Result<std::unique_ptr<Node>> make_live_switch(const Cluster& cluster, SpineId s
   for (const DeviceId id : site.cabling.devices(spine)) {
     std::unique_ptr<SwitchDriver>& driver = drivers.emplace_back();
     const auto device = listed.find(id);
-    if (device == listed.end() && !site.layout.emulated())
+    if (device == listed.end() && !cluster.emulates_equipment())
       return std::unexpected(unlisted_device(file, site.cabling, id));
     if (device == listed.end()) continue;
     ConnectToDevice connect = HELIO_TRY(connect_by_grpc(device->second));
@@ -99,6 +100,7 @@ Result<std::unique_ptr<Node>> make_live_switch(const Cluster& cluster, SpineId s
     driver = make_gnmi_driver(
         std::move(device->second), site.fabric, std::move(connect), [&] { runtime.post([] {}); }, stops);
   }
+  if (cluster.control_only) return make_bare_switch(site, spine, boot, std::move(drivers));
   return make_driven_switch(site, spine, boot, std::move(drivers),
                             solve_links_on_own_thread(site, [&] { runtime.post([] {}); }));
 }
@@ -151,7 +153,7 @@ Result<> check_driver_files(NodeId id, const Cluster& cluster) {
   for (const DeviceId device : site.cabling.devices(SpineId(id.index))) {
     if (listed.contains(device)) {
       HELIO_TRY(check_device_credentials(listed.at(device)));
-    } else if (!site.layout.emulated()) {
+    } else if (!cluster.emulates_equipment()) {
       return std::unexpected(unlisted_device(cluster.folder / kDevicesFileName, site.cabling, device));
     }
   }

@@ -28,7 +28,7 @@ class Replay : public Command {
       return bad_input(
           "--out records a whole replay; with --host, record it with `heliostat cluster gather`");
     const Cluster cluster = HELIO_TRY(cluster_.load());
-    if (!cluster.site->layout.emulated())
+    if (!cluster.emulates_equipment())
       return bad_input(
           "this cluster's static and rotor spines have no processes, so it cannot carry a trace");
     const std::vector<HostId> hosts =

@@ -15,6 +15,8 @@ class Run : public Command {
     options.push_back(
         {"--gnmi", &gnmi_,
          "Drive each emulated device of the demand-aware spines over gNMI, in a process of its own"});
+    options.push_back({"--control-only", &control_only_,
+                       "Play only the trace's counters, and emulate no traffic, to time a larger fabric"});
     return {"run",
             "Start a whole cluster on this machine, replay a trace in real time, and stop it",
             options,
@@ -23,7 +25,8 @@ class Run : public Command {
   }
 
   Result<> run() override {
-    const Experiment experiment = HELIO_TRY(experiment_.load());
+    Experiment experiment = HELIO_TRY(experiment_.load());
+    experiment.control_only = control_only_;
     const LocalRun finished = HELIO_TRY(run_locally(experiment, {!tcp_, gnmi_}, [](const Cluster& cluster) {
       fmt::print(stderr, "{}", offer_live_page(cluster).value_or(""));
     }));
@@ -35,6 +38,7 @@ class Run : public Command {
   ExperimentOptions experiment_;
   bool tcp_ = false;
   bool gnmi_ = false;
+  bool control_only_ = false;
 };
 
 const RegisterCommand<Run> kRegisteredRun;

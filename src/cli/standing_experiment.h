@@ -22,6 +22,7 @@ inline Result<> record_on(const Cluster& cluster, const ExperimentOptions& optio
   PresentSetup present = HELIO_TRY(ask_present_setup(cluster));
   Experiment experiment = HELIO_TRY(options.load(std::move(present.fabric), cluster.site->layout));
   experiment.standing_cluster = true;
+  experiment.control_only = cluster.control_only;
   experiment.controllers = std::move(present.controllers);
   experiment.start = start;
   return options.present(HELIO_TRY(LiveBackend(cluster, experiment, std::move(fed_hosts)).perform()));

@@ -16,6 +16,7 @@ constexpr Duration kWakeupPeriod = 250us;
 constexpr Duration kBulkWakeupPeriod = 1ms;
 constexpr std::size_t kBulkPercent = 48;  // Of the shared cores.
 constexpr std::size_t kBulkPercentWithDevices = 40;
+constexpr std::size_t kBulkPercentWithoutTraffic = 27;
 constexpr std::size_t kLogCores = 2;  // Out of those.
 
 bool is_large_and_all_here(const Cluster& cluster) {
@@ -25,6 +26,11 @@ bool is_large_and_all_here(const Cluster& cluster) {
 
 bool is_switch_agent(const Fabric& fabric, NodeId node) {
   return node.role == Role::kSwitch && fabric.kind_of(SpineId(node.index)) == SpineKind::kDemandAware;
+}
+
+std::size_t bulk_percent(const Cluster& cluster, bool devices) {
+  if (devices) return kBulkPercentWithDevices;
+  return cluster.control_only ? kBulkPercentWithoutTraffic : kBulkPercent;
 }
 
 }  // namespace
@@ -51,8 +57,7 @@ CoreShare cores_for(const Cluster& cluster, NodeId node, std::span<const int> co
     return std::vector(part.begin(), part.end());
   };
   const bool devices = has_devices(cluster.folder);
-  const std::size_t bulk =
-      (cores.size() - replicas - 1) * (devices ? kBulkPercentWithDevices : kBulkPercent) / 100;
+  const std::size_t bulk = (cores.size() - replicas - 1) * bulk_percent(cluster, devices) / 100;
   const std::size_t first_agent = bulk + replicas + 1;
   const std::size_t agents = cores.size() - first_agent;
   CoreShare share{.loop = range(0, bulk - kLogCores), .bulk = range(0, bulk - kLogCores)};

@@ -37,6 +37,11 @@ std::vector<NodeId> nodes_of(Role role, std::size_t first, std::size_t end) {
   return nodes;
 }
 
+std::vector<NodeId> switch_nodes(const Fabric& fabric, bool only_demand_aware) {
+  if (!only_demand_aware) return nodes_of(Role::kSwitch, 0, fabric.switch_count());
+  return nodes_of(Role::kSwitch, fabric.first_spine(SpineKind::kDemandAware), fabric.spine_count());
+}
+
 // Tiers of about the square root of the hosts give the processes above and below a similar number of peers.
 std::size_t tier_size(std::size_t hosts, double factor) {
   return static_cast<std::size_t>(std::ceil(factor * std::sqrt(static_cast<double>(hosts))));
@@ -47,10 +52,8 @@ std::vector<NodeId> core_nodes(const Fabric& fabric, std::size_t hosts, const Pl
   const std::size_t collectors =
       std::min(std::max<std::size_t>(hosts, 2), std::max<std::size_t>(4, tier_size(hosts, 0.7)));
   const std::size_t gateways = hosts > kMostDirectHosts ? tier_size(hosts, 1.5) : 0;
-  const std::size_t first_switch = options.no_emulation ? fabric.first_spine(SpineKind::kDemandAware) : 0;
-  const std::size_t end_switch = options.no_emulation ? fabric.spine_count() : fabric.switch_count();
   std::vector<NodeId> nodes;
-  for (const auto& group : {nodes_of(Role::kSwitch, first_switch, end_switch),
+  for (const auto& group : {switch_nodes(fabric, options.no_emulation || options.control_only),
                             nodes_of(Role::kCollector, 0, options.collectors.value_or(collectors)),
                             nodes_of(Role::kGateway, 0, options.gateways.value_or(gateways))}) {
     nodes.insert(nodes.end(), group.begin(), group.end());
@@ -162,15 +165,15 @@ Result<Roster> with_replicas(Roster roster, std::size_t replicas) {
   return roster;
 }
 
-Result<LocalPlacement> place_locally(const Fabric& fabric, const Layout& layout) {
+Result<LocalPlacement> place_locally(const Fabric& fabric, const Layout& layout, bool control_only) {
   const std::size_t replicas = fabric.consensus.replicas;
   const std::array here{std::string(kLoopback)};
-  LocalPlacement placed;
+  LocalPlacement placed{.roster = {.control_only = control_only}};
   deal(nodes_of(Role::kController, 0, replicas), here, placed.roster);
   deal(nodes_of(Role::kController, replicas, std::min(kMaxReplicas, replicas + kSpareControllers)), here,
        placed.roster, true);
   deal(nodes_of(Role::kCollector, 0, layout.collectors), here, placed.roster);
-  deal(nodes_of(Role::kSwitch, 0, fabric.switch_count()), here, placed.roster);
+  deal(switch_nodes(fabric, control_only), here, placed.roster);
   deal(nodes_of(Role::kTor, 0, layout.hosts), here, placed.roster);
   raise_descriptor_limit();
   for (Member& member : placed.roster.members) {
@@ -239,7 +242,7 @@ Result<Roster> place_on_machines(const Fabric& fabric, const std::vector<std::st
   const std::size_t left = workers.size() - std::min(workers.size(), core.size());
   const std::size_t hosts = options.tor_hosts.value_or(std::min(std::max(fitting, left), fabric.tors));
 
-  Roster roster{.packet_budget = options.packet_budget};
+  Roster roster{.packet_budget = options.packet_budget, .control_only = options.control_only};
   deal(nodes_of(Role::kController, 0, slots), machines, roster);
   for (Member& controller : roster.members) controller.spare = controller.id.index >= replicas;
   deal(nodes_of(Role::kTor, 0, hosts), workers, roster);

@@ -13,7 +13,7 @@ struct LocalPlacement {
   Roster roster;
   std::vector<ReservedPort> ports;
 };
-Result<LocalPlacement> place_locally(const Fabric& fabric, const Layout& layout);
+Result<LocalPlacement> place_locally(const Fabric& fabric, const Layout& layout, bool control_only = false);
 // The ports of an existing cluster. Fails if one is taken, or unless all of it runs on this machine.
 Result<std::vector<ReservedPort>> reserve_again(const Cluster& cluster);
 // While a cluster is down, the kernel may give the ports that it chose for it to other programs. Replaces
@@ -30,6 +30,7 @@ struct PlacementOptions {
   std::int64_t first_port = 7400;
   std::int64_t packet_budget = 25'000;
   bool no_emulation = false;  // Static and rotor spines then get no process.
+  bool control_only = false;  // Likewise, and as in Roster.
 };
 
 // Refuses a placement that fails check_machine_losses().

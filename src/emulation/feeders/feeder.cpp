@@ -15,14 +15,9 @@ constexpr std::size_t kMostItemsAhead = 1 << 19;
 
 }  // namespace
 
-Feeder::Feeder(const Site& site, HostId host, std::unique_ptr<TraceCursor> rows, Time start, std::uint64_t id,
+Feeder::Feeder(const Site& site, HostId host, std::unique_ptr<Player> player, Time start, std::uint64_t id,
                Duration lead)
-    : site_(site),
-      host_(node_of(host)),
-      start_(start),
-      id_(id),
-      lead_(lead),
-      player_(site, host, std::move(rows), start) {}
+    : site_(site), host_(node_of(host)), start_(start), id_(id), lead_(lead), player_(std::move(player)) {}
 
 void Feeder::receive(Time now, NodeId from, Message message, Outbox& /*out*/) {
   const auto* reply = std::get_if<IngressReply>(&message);
@@ -52,7 +47,7 @@ Time Feeder::tick(Time now, Outbox& out) {
   }
   // A host that is slow to give its first welcome gets the traffic late rather than not at all.
   const Time first_play = start_ + patience;
-  Time next = player_.next_due() ? first_play : kNever;
+  Time next = player_->next_due() ? first_play : kNever;
   if (session_ || now >= first_play) next = play(now, out);
   const bool overdue = owed_since_ != kNever && now >= ask_at_;
   // An empty batch tells the host when the trace starts, or draws an answer if the last one was lost.
@@ -70,7 +65,7 @@ Time Feeder::tick(Time now, Outbox& out) {
 
 FeederTotals Feeder::totals() const {
   FeederTotals totals{.accepted = accepted_, .refused = unsent_};
-  totals.finished = !player_.next_due() && owed_since_ == kNever;
+  totals.finished = !player_->next_due() && owed_since_ == kNever;
   if (owed_since_ == kNever) {
     totals.refused += unacknowledged();
     if (!connected_) totals.unanswered = std::max(unacknowledged() - declined_, Bytes());
@@ -105,7 +100,7 @@ Time Feeder::play(Time now, Outbox& out) {
   const bool leads = connected_ && lead_ > 0s;
   const Time until = leads ? next_multiple(now + lead_ - kStretch, kStretch) : now;
   std::deque<ArrivalBatch> batches;
-  for (std::size_t items = 0; const std::optional<Time> due = player_.next_due(); batches.clear()) {
+  for (std::size_t items = 0; const std::optional<Time> due = player_->next_due(); batches.clear()) {
     if (*due > until) return leads ? next_multiple(*due - lead_ - 1ns, kStretch, -lead_) : *due;
     if (*due > now && items_ahead_ >= kMostItemsAhead) return ahead_.front().first;
     if (items >= kMostItemsInTick) return now;
@@ -121,9 +116,9 @@ Time Feeder::play(Time now, Outbox& out) {
 
 // A host that lacks the earlier rates gets them before the read's own edges.
 void Feeder::play_read(std::deque<ArrivalBatch>& batches) {
-  if (!connected_ || !std::exchange(must_restate_, false)) return player_.play(batches);
-  const std::vector<ArrivalEdge> earlier = player_.rates();
-  player_.play(batches);
+  if (!connected_ || !std::exchange(must_restate_, false)) return player_->play(batches);
+  const std::vector<ArrivalEdge> earlier = player_->rates();
+  player_->play(batches);
   ArrivalBatch& first = batches.front();
   first.restates = true;
   first.edges.insert(first.edges.begin(), earlier.begin(), earlier.end());
@@ -186,7 +181,7 @@ void Feeder::offer(Time now, ArrivalBatch batch, Outbox& out) {
   batch.sequence = awaited_ = ++sequence_;
   batch.trace_start = session_->trace_start;
   // An answer costs as much as a batch, and one covers all before it.
-  batch.wants_answer = !batch.read_at || !player_.next_due() || due - answer_wanted_at_ >= kAnswerPeriod;
+  batch.wants_answer = !batch.read_at || !player_->next_due() || due - answer_wanted_at_ >= kAnswerPeriod;
   if (batch.wants_answer) answer_wanted_at_ = due;
   out.send(host_, IngressRequest{std::move(batch)});
   owed_since_ = std::min(owed_since_, due);

@@ -34,6 +34,11 @@ class Feeder : public Node {
   // The trace begins at `start`, by the feeder's clock. It greets the host before then. No other feeder of
   // the host has this `id`.
   Feeder(const Site& site, HostId host, std::unique_ptr<TraceCursor> rows, Time start, std::uint64_t id = 0,
+         Duration lead = kLead)
+      : Feeder(site, host, std::make_unique<TracePlayer>(site, host, std::move(rows), start), start, id,
+               lead) {}
+  // The same with another player, which has the same start.
+  Feeder(const Site& site, HostId host, std::unique_ptr<Player> player, Time start, std::uint64_t id,
          Duration lead = kLead);
 
   // Lets a recorder in another process check that it has the same rows. Call it before the first tick.
@@ -70,7 +75,7 @@ class Feeder : public Node {
   std::uint64_t id_;
   Duration lead_;
   std::uint64_t rows_digest_ = 0;
-  TracePlayer player_;
+  std::unique_ptr<Player> player_;
   std::deque<std::pair<Time, std::size_t>> ahead_;  // The time and size of each batch that is not due yet.
   std::size_t items_ahead_ = 0;
   bool must_restate_ = false;

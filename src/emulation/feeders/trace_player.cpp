@@ -13,7 +13,6 @@ namespace {
 
 static_assert(kMaxRowBytes <= kMaxFlowBytes && kMaxTraceLength < kMaxTraceTime);
 
-constexpr int kFraction = 32;
 constexpr std::size_t kBatchItems = 16384;
 
 }  // namespace
@@ -100,7 +99,7 @@ void TracePlayer::play_instant(Duration at) {
   if (row_ends_.next_due() == at) {
     for (const RowEnd& row : row_ends_.take_due()) {
       const Fine bytes = Fine{row.bytes.value} << kFraction;
-      const Fine rate = bytes / row.duration.count();
+      const Fine rate = fine_rate(row.bytes, row.duration);
       Pair& pair = change_rate(row.src, row.dst, at, -rate);
       pair.untold += bytes - rate * row.duration.count();  // What rounding the rate has left out.
       --pair.rows;
@@ -116,7 +115,7 @@ void TracePlayer::play_instant(Duration at) {
       open_step(row.src, read_start());
       end_at_this_read(row.src);  // Nobody waits for the steps of a ToR that was idle.
     }
-    ++change_rate(row.src, row.dst, at, (Fine{row.bytes.value} << kFraction) / row.duration.count()).rows;
+    ++change_rate(row.src, row.dst, at, fine_rate(row.bytes, row.duration)).rows;
     row_ends_.push({at + row.duration, row.src, row.dst, row.duration, row.bytes});
   }
   for (const auto& [src, dst] : changed_) tell_edge(src, dst, at);
@@ -145,8 +144,7 @@ TracePlayer::Pair& TracePlayer::change_rate(TorId src, TorId dst, Duration at, F
 void TracePlayer::tell_edge(TorId src, TorId dst, Duration at) {
   Source& from = source(src);
   Pair& pair = *first_from(from.pairs, dst, &Pair::dst);
-  const Fine exact = (pair.rate * kRateNanosPerByte + (Fine{1} << (kFraction - 1))) >> kFraction;
-  const Rate rate(static_cast<std::int64_t>(std::min<Fine>(exact, kMaxDemand.value)));
+  const Rate rate = counted(pair.rate);
   const Rate change = rate - std::exchange(pair.told, rate);
   if (change == Rate()) return;
   edges_.push_back({src, dst, at, change});
@@ -200,9 +198,9 @@ bool TracePlayer::end_step(TorId src, Duration end) {
   const std::size_t runs_before = batch.runs.size();
   bool any_ended = false;
   for (Pair& pair : from.pairs) {
-    const Fine counted = pair.untold + pair.rate * (end - start).count();
-    const Bytes bytes(static_cast<std::int64_t>(counted >> kFraction));
-    pair.untold = counted & ((Fine{1} << kFraction) - 1);
+    const Fine owed = pair.untold + pair.rate * (end - start).count();
+    const Bytes bytes(static_cast<std::int64_t>(owed >> kFraction));
+    pair.untold = owed & ((Fine{1} << kFraction) - 1);
     pair.step_began = pair.told;
     any_ended |= pair.rows == 0;
     if (bytes > Bytes()) batch.runs.emplace_back(pair.dst, std::min(bytes, kMaxRunBytes));

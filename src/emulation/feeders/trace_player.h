@@ -7,28 +7,23 @@
 #include <vector>
 
 #include "emulation/feeders/agenda.h"
+#include "emulation/feeders/player.h"
 #include "formats/trace.h"
 #include "protocol/read_schedule.h"
 
 namespace heliostat {
 
-// Turns one host's trace rows into a batch for each read of its counters that has any news: the edges at
-// which pairs' rates changed, and the steps that have ended. A ToR's step ends at its turn, or where a pair's
-// rate changes much. The batches depend only on the trace and its start.
-class TracePlayer {
+// Plays the edges at which pairs' rates changed, and the steps that have ended. A ToR's step ends at its
+// turn, or where a pair's rate changes much.
+class TracePlayer final : public Player {
  public:
   TracePlayer(const Site& site, HostId host, std::unique_ptr<TraceCursor> rows, Time start);
 
-  // The next read that may have news; nothing once the trace is over.
-  [[nodiscard]] std::optional<Time> next_due() const;
-  // Adds the batches of that read. There are several if it has very much.
-  void play(std::deque<ArrivalBatch>& batches);
-  // The sum of each pair's edges so far, as one edge at the start of the trace.
-  [[nodiscard]] std::vector<ArrivalEdge> rates() const;
+  [[nodiscard]] std::optional<Time> next_due() const override;
+  void play(std::deque<ArrivalBatch>& batches) override;
+  [[nodiscard]] std::vector<ArrivalEdge> rates() const override;
 
  private:
-  __extension__ using Fine = __int128;  // Bytes, or bytes a nanosecond, with 32 bits after the point.
-
   struct Pair {
     Fine rate = 0;
     Fine untold = 0;  // Besides what `rate` gives from the start of the step.

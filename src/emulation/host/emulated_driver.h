@@ -1,9 +1,8 @@
 #pragma once
 
-#include <deque>
-
 #include "agents/tor/tor_agent.h"
 #include "emulation/host/host_channel.h"
+#include "emulation/host/pending_reads.h"
 
 namespace heliostat {
 
@@ -40,15 +39,8 @@ class EmulatedDriver final : public TorDriver {
     channel_.horizon.store(now, std::memory_order_release);
     for (Event& event : channel_.events.take()) agent_.events.add(std::move(event));
     for (const OrderProgress& progress : channel_.progress.take()) progress_ = progress;
-    for (HostChannel::Read& read : channel_.reads.take()) {
-      const bool last = reads_.empty() || reads_.back().end <= read.end;
-      const auto place =
-          last ? reads_.end() : std::ranges::upper_bound(reads_, read.end, {}, &HostChannel::Read::end);
-      reads_.insert(place, std::move(read));
-    }
-    for (; !reads_.empty() && reads_.front().end <= now; reads_.pop_front())
-      agent_.counters.read(reads_.front().end, reads_.front().changes);
-    return reads_.empty() ? kNever : reads_.front().end;
+    for (HostChannel::Read& read : channel_.reads.take()) reads_.add(std::move(read));
+    return reads_.show(now, agent_.counters);
   }
   std::vector<BadPackets> take_bad_packets() override { return channel_.bad_packets.take(); }
 
@@ -72,7 +64,7 @@ class EmulatedDriver final : public TorDriver {
   HostChannel& channel_;
   TorAgentParts agent_;
   std::vector<HostChannel::CircuitChange> changes_;
-  std::deque<HostChannel::Read> reads_;
+  PendingReads reads_;
   RequestId orders_;
   OrderProgress progress_;
 };

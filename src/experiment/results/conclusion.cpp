@@ -158,6 +158,13 @@ void withhold_unchecked(Json& summary) {
     summary["control"][name] = nullptr;
 }
 
+// No traffic was emulated, so nothing watched the links either.
+void withhold_traffic(Json& summary) {
+  summary["setup"]["control_only"] = true;
+  summary["dark_link_packets"] = summary["unreachable_pairs"] = nullptr;
+  summary["warnings"].push_back("control only: no traffic was emulated, so the counts of bytes say nothing");
+}
+
 std::vector<std::string> warnings(const Experiment& experiment, const Observations& observed,
                                   const ByteAudit& audit, const Completeness::Findings& findings,
                                   const Ending& ending) {
@@ -242,7 +249,9 @@ Result<Json> write_results(const Experiment& experiment, Observations& observed,
   if (experiment.folder) HELIO_TRY(experiment.folder->clear());
   HELIO_TRY(observed.stages.commit(ending.end));
   JobLog jobs(experiment.trace);
-  const ByteAudit audit = observed.accounts.audit(ending.gone, ending.feeders);
+  // Hosts that only play counters acknowledge bytes which enter no ledger.
+  const ByteAudit audit = observed.accounts.audit(
+      ending.gone, experiment.control_only ? std::span<const FeederTotals>() : ending.feeders);
   std::future scoring = std::async(threads > 1 ? std::launch::async : std::launch::deferred, [&] {
     return observed.circuits.commit_and_score(
         experiment.fabric, experiment.trace,
@@ -279,11 +288,12 @@ Result<Json> write_results(const Experiment& experiment, Observations& observed,
                   {"reservations", ending.reservations},
                   {"clock_error_us", whole_us(ending.clock_error)},
                   {"length_ms", rounded(in_ms(experiment.cuts.traced(ending.end - ending.start)), 3)}};
-  const bool has_jobs = !experiment.trace.jobs().empty() && findings.gaps.empty();
+  const bool has_jobs = !experiment.trace.jobs().empty() && findings.gaps.empty() && !experiment.control_only;
   if (has_jobs) summary["jobs"] = jobs.summary();
   if (!ending.graph_digest.empty()) summary["setup"]["input_digest"] = ending.graph_digest;
   if (!findings.gaps.empty()) withhold_score(summary, scored.charts);
   if (ending.engine == Engine::kFast) withhold_unchecked(summary);
+  if (experiment.control_only) withhold_traffic(summary);
   if (extras.is_object()) summary.update(extras);
   if (experiment.out.empty()) return summary;
 

@@ -29,6 +29,7 @@ struct Experiment {
   std::shared_ptr<ResultsFolder> folder;  // The claim on `out`, if there is one.
   // The cluster was up beforehand, so what its nodes had counted by the first poll is left out.
   bool standing_cluster = false;
+  bool control_only = false;  // The hosts play the trace's counters, and nothing carries its bytes.
   // In order. On a standing cluster, some of the first may have been replaced.
   std::vector<NodeId> controllers;
   // An agreed instant for the trace to begin. The runner then does not wait past it for slow nodes.

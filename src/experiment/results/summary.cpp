@@ -170,7 +170,7 @@ std::string describe_summary(const Json& summary) {
                   setup.at("policy").get<std::string>(), milliseconds(setup.at("trace_ms"))));
   describe_retargets(summary, lines);
   describe_guesses(summary, lines);
-  describe_traffic(summary, lines);
+  if (!is_control_only(summary)) describe_traffic(summary, lines);
   add(lines, "control",
       is_fast(summary) ? "stages " + count(summary.at("stages"))
                        : fmt::format("{} reports a second; stages {}, term changes {}",
@@ -194,6 +194,13 @@ std::string describe_summary(const Json& summary) {
   if (is_fast(summary) && summary.at("broken_promises").empty()) {
     add(lines, "promises",
         "not tested by the fast engine; every byte is accounted for, and every circuit was possible");
+    return fmt::to_string(fmt::join(lines, ""));
+  }
+  if (is_control_only(summary)) {
+    add(lines, "promises",
+        fmt::format("{}: {} impossible circuits; those about traffic were not tested",
+                    summary.at("broken_promises").empty() ? "none broken" : "BROKEN",
+                    count(summary.at("score").at("impossible"))));
     return fmt::to_string(fmt::join(lines, ""));
   }
   add(lines, "promises",

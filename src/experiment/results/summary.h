@@ -21,6 +21,9 @@ inline bool is_complete(const Json& summary) { return summary.value("complete", 
 // Whether the fast engine made it, which tests no promise but that every byte and circuit is accounted for.
 inline bool is_fast(const Json& summary) { return summary.at("setup").value("engine", Json()) == "fast"; }
 
+// Whether its hosts played only counters, so that its counts of bytes say nothing.
+inline bool is_control_only(const Json& summary) { return summary.at("setup").value("control_only", false); }
+
 // Of all causes.
 std::int64_t dropped_bytes(const Json& summary);
 std::int64_t refused_bytes(const Json& summary);  // 0 if the feeders ran elsewhere.

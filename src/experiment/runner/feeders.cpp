@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "deploy/bulk_client.h"
+#include "emulation/feeders/counter_player.h"
 
 namespace heliostat {
 namespace {
@@ -28,10 +29,32 @@ struct FeederTeam final : Node {
   std::list<Feeder> feeders;
 };
 
+// What such a row's counters show depends on how fast the fabric carries it.
+Result<> refuse_rows_with_no_duration(TraceCursor& rows) {
+  while (const std::optional<TraceRow> row = rows.next()) {
+    if (row->duration == 0ns) {
+      return bad_input(
+          "line {} of the trace has no duration, so only emulated traffic can tell its rate. Give it a "
+          "duration_us, or do without --control-only",
+          row->line);
+    }
+  }
+  return {};
+}
+
+std::unique_ptr<Player> make_player(const Cluster& cluster, HostId host, std::unique_ptr<TraceCursor> rows,
+                                    Time start) {
+  if (cluster.control_only)
+    return std::make_unique<CounterPlayer>(*cluster.site, host, std::move(rows), start);
+  return std::make_unique<TracePlayer>(*cluster.site, host, std::move(rows), start);
+}
+
 }  // namespace
 
 Result<Feeders> Feeders::create(const Cluster& cluster, const Trace& trace,
                                 const std::vector<HostId>& hosts) {
+  if (cluster.control_only)
+    HELIO_TRY(refuse_rows_with_no_duration(*trace.rows(TorId(0), TorId(cluster.site->fabric.tors))));
   Feeders feeders(cluster, trace);
   for (std::size_t first = 0; first < hosts.size(); first += kHostsPerTeam) {
     const auto fed = std::span(hosts).subspan(first, std::min(kHostsPerTeam, hosts.size() - first));
@@ -53,7 +76,9 @@ void Feeders::feed(const Cluster& cluster, const Trace& trace, Time trace_start,
   for (const HostId host : team.hosts) {
     const TorId first = site.layout.first_tor(host);
     const TorId end = site.layout.end_tor(host);
-    node.feeders.emplace_back(site, host, trace.rows(first, end), trace_start, fresh_incarnation().value)
+    node.feeders
+        .emplace_back(site, host, make_player(cluster, host, trace.rows(first, end), trace_start),
+                      trace_start, fresh_incarnation().value)
         .set_rows_digest(trace.digest_of_rows(first, end));
   }
   keep_to_bulk_cores(cluster, runtime);

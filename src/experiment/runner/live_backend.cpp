@@ -8,7 +8,8 @@ namespace heliostat {
 
 LiveBackend::LiveBackend(const Cluster& cluster, Experiment experiment, std::vector<HostId> fed_hosts)
     : cluster_(cluster), experiment_(std::move(experiment)), fed_hosts_(std::move(fed_hosts)) {
-  if (!experiment_.out.empty()) experiment_.pairs = std::make_shared<PairLog>(experiment_.fabric);
+  if (!experiment_.out.empty() && !experiment_.control_only)
+    experiment_.pairs = std::make_shared<PairLog>(experiment_.fabric);
 }
 
 Result<Json> LiveBackend::perform() {

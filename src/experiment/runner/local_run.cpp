@@ -172,15 +172,29 @@ class LocalBackend : public LiveBackend {
   Result<> crashes_;
 };
 
+Result<> check_can_inject(const Fault& fault, const Experiment& experiment, const LocalRunOptions& options) {
+  if (fault.port && options.gnmi)
+    return bad_input("a fault of a port needs optics that the switch emulates, so it cannot go with --gnmi");
+  if (!experiment.control_only) return {};
+  if (fault.port) return bad_input("a fault of a port cannot go with --control-only");
+  if (fault.device && !options.gnmi)
+    return bad_input("with --control-only, a fault of a device needs --gnmi");
+  if (fault.target && fault.target->role == Role::kSwitch &&
+      experiment.fabric.kind_of(SpineId(fault.target->index)) != SpineKind::kDemandAware) {
+    return bad_input("a fault names {}, but with --control-only just the demand-aware spines have processes",
+                     fault.target->name());
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<LocalRun> run_locally(const Experiment& experiment, const LocalRunOptions& options,
                              const std::function<void(const Cluster&)>& on_created) {
-  if (options.gnmi &&
-      std::ranges::any_of(experiment.faults, [](const Fault& fault) { return fault.port.has_value(); }))
-    return bad_input("a fault of a port needs optics that the switch emulates, so it cannot go with --gnmi");
+  for (const Fault& fault : experiment.faults) HELIO_TRY(check_can_inject(fault, experiment, options));
   const auto folder = HELIO_TRY(ScratchFolder::create(experiment.out));
-  LocalPlacement placed = HELIO_TRY(place_locally(experiment.fabric, experiment.layout));
+  LocalPlacement placed =
+      HELIO_TRY(place_locally(experiment.fabric, experiment.layout, experiment.control_only));
   placed.roster.local_sockets = options.local_sockets;
   const Cluster cluster = HELIO_TRY(create_cluster(folder->path(), experiment.fabric, placed.roster));
   on_created(cluster);

@@ -74,6 +74,7 @@ void read_roster(const TomlValue& root, Roster& roster) {
   root["version"].required().read(version, kClusterFileVersion, kClusterFileVersion);
   root["listen"].read(roster.listen);
   root["local_sockets"].read(roster.local_sockets);
+  root["control_only"].read(roster.control_only);
   root["packet_budget"].read(roster.packet_budget, 0, kMaxPacketBudget);
   roster.members = read_members(root["nodes"].required());
 }
@@ -98,6 +99,8 @@ void check_counts(const Roster& roster, const Fabric& fabric, const TomlValue& l
     list.reject(
         fmt::format("switch:{} is missing. List every spine, or only the demand-aware ones", first - 1));
   const bool emulated = first == 0 && roster.count(Role::kSwitch) != fabric.demand_aware.spines;
+  if (roster.control_only && layout_of(roster, fabric).emulated())
+    list.reject("with control_only, list only the switches of the demand-aware spines");
   const std::size_t switches = emulated ? fabric.switch_count() : fabric.demand_aware.spines;
   require(Role::kSwitch, switches, switches);
   require(Role::kTor, 1, fabric.tors);
@@ -107,6 +110,7 @@ void check_counts(const Roster& roster, const Fabric& fabric, const TomlValue& l
 std::string roster_text(const Roster& roster) {
   std::string text = fmt::format("version = {}\n", kClusterFileVersion);
   if (!roster.listen.empty()) text += fmt::format("listen = \"{}\"\n", roster.listen);
+  if (roster.control_only) text += "control_only = true\n";
   text += fmt::format("packet_budget = {}\nlocal_sockets = {}\nnodes = [\n", roster.packet_budget,
                       roster.local_sockets);
   for (const Member& member : roster.members) {

@@ -25,8 +25,10 @@ struct Roster {
   std::string listen;              // The address on which every process listens. Empty means loopback.
   std::int64_t packet_budget = 0;  // Packets a second, each way, that no process should pass. 0 means any.
   bool local_sockets = true;       // Whether processes on one machine talk over Unix sockets, not TCP.
-  std::vector<Member> members;     // In order of id. Each role's indexes count from 0 without a gap,
-                                   // but switches may start at the first demand-aware spine.
+  // Whether hosts play only a trace's counters. The switches are then the demand-aware ones alone.
+  bool control_only = false;
+  std::vector<Member> members;  // In order of id. Each role's indexes count from 0 without a gap,
+                                // but switches may start at the first demand-aware spine.
 
   // Null if there is none, as for any client.
   [[nodiscard]] const Member* find(NodeId id) const;
@@ -66,6 +68,8 @@ struct Cluster : Roster {
   // Where to dial a member.
   [[nodiscard]] Address present_address(NodeId id) const;
   [[nodiscard]] std::vector<std::string> present_replica_machines() const;
+  // Whether the ToRs and devices that no file lists are emulated, so that it can take a trace.
+  [[nodiscard]] bool emulates_equipment() const { return control_only || site->layout.emulated(); }
   [[nodiscard]] std::filesystem::path credentials() const { return folder / "credentials"; }
 };
 

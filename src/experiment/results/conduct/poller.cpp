@@ -61,7 +61,7 @@ Poller::Poller(const Site& site, std::span<const NodeId> controllers, Time now)
   };
   std::ranges::for_each(controllers, add);
   add_all(Role::kCollector, site.layout.collectors);
-  add_all(Role::kSwitch, site.fabric.switch_count());
+  for (const SpineId spine : site.switches()) add(node_of(spine));
   add_all(Role::kTor, site.layout.hosts);
 }
 

@@ -47,6 +47,7 @@ std::string outcome(const Candidate& only) {
   if (!broken_promises(summary).empty()) return "A promise was broken.";
   if (!only.finished_requests()) return "A schedule, drain or reservation was not finished.";
   std::string text = is_fast(summary) ? "The fast engine tests no promises. " : "Every promise was kept. ";
+  if (is_control_only(summary)) text = "No traffic was emulated, so no promise about it was tested. ";
   const std::optional<double> p99 = p99_retarget_ms(summary);
   const Json whole = needs_with_start(summary.at("score"));
   if (!p99) {
@@ -162,6 +163,11 @@ Judgement judge(std::span<const Candidate> candidates) {
     if (is_fast(candidate.summary) != is_fast(candidates.front().summary)) {
       verdict.warnings.push_back(fmt::format("only one of {} and {} is from the fast engine",
                                              candidates.front().name, candidate.name));
+    }
+    if (is_control_only(candidate.summary) != is_control_only(candidates.front().summary)) {
+      verdict.warnings.push_back(
+          fmt::format("only one of {} and {} emulated traffic, so their bytes do not compare",
+                      candidates.front().name, candidate.name));
     }
     if (!ran_same_trace(candidate.summary.at("setup"), candidates.front().summary.at("setup"))) {
       verdict.warnings.push_back(

@@ -43,7 +43,7 @@ Completeness::Findings Completeness::judge(Bytes offered, Bytes accepted,
   Findings findings;
   judge_hosts(gone, findings);
   judge_timing(findings);
-  judge_traffic(offered, accepted, gone, findings);
+  judge_traffic(offered, experiment_.control_only ? fed_ : accepted, gone, findings);
   return findings;
 }
 
