@@ -8,6 +8,7 @@
 #include <libmnl/libmnl.h>
 #include <linux/filter.h>
 #include <linux/if_tun.h>
+#include <linux/rtnetlink.h>
 #include <linux/seccomp.h>
 #include <linux/xfrm.h>
 #include <net/if.h>
@@ -43,6 +44,29 @@ bool refuse_barriers() {
   return prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &filter) == 0;
 }
 
+// The kernel acts on a change of carrier some time later, in a thread of its own. Only then does it start or
+// stop the link's queue, and forget its neighbours with the packets that wait for them. Since Linux 6.8,
+// asking for the link brings that forward. Before, it is over once the link is "running" just if it has a
+// carrier.
+bool links_have_settled() {
+  constexpr unsigned kLowerUp = 1U << 16;  // IFF_LOWER_UP, whose header clashes with <net/if.h>.
+  struct Request {
+    nlmsghdr header{sizeof(Request), RTM_GETLINK, NLM_F_REQUEST | NLM_F_ACK};
+    ifinfomsg link{};
+  };
+  Netlink route = Netlink::open(NETLINK_ROUTE).value();
+  bool settled = true;
+  const LinkStates links = read_links(route).value();
+  for (const auto& [name, link] : links) {
+    const Request request{.link = {.ifi_index = static_cast<int>(link.index)}};
+    EXPECT_TRUE(route.dump(request.header, [&](const nlmsghdr& message) {
+      const unsigned flags = static_cast<const ifinfomsg*>(mnl_nlmsg_get_payload(&message))->ifi_flags;
+      settled = settled && ((flags & kLowerUp) != 0) == ((flags & IFF_RUNNING) != 0);
+    })) << name;
+  }
+  return settled;
+}
+
 class LinuxDriverTest : public testing::Test, public ArrivalListener {
  protected:
   static constexpr std::array kLinks{"static", "first", "second"};
@@ -62,8 +86,13 @@ class LinuxDriverTest : public testing::Test, public ArrivalListener {
   }
   void TearDown() override { setns(home_.get(), CLONE_NEWNET); }
 
+  // Returns once the kernel has finished with any link that the command changed.
   static void shell(const std::string& command) {
     ASSERT_EQ(std::system(command.c_str()), 0) << command;  // NOLINT(cert-env33-c,concurrency-mt-unsafe)
+    for (int tries = 0; !links_have_settled(); ++tries) {
+      ASSERT_LT(tries, 60'000) << command;
+      std::this_thread::sleep_for(1ms);
+    }
   }
   void add_link(const std::string& link) {
     shell(
