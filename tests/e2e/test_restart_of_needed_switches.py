@@ -115,5 +115,7 @@ def test_rotated_addresses_take_no_needed_switch_out(loaded):
     list_devices(rig, relays[1:] + relays[:1])
     restart(rig, AGENTS)
     assert (8, 0, 9) in rig.circuits("lit")
-    if (7, 0, 9) not in rig.circuits("lit"):
-        raise NeededCircuitLost
+    watch_until = time.monotonic() + 10  # The restarted agent may claim its device only after the command has ended.
+    while time.monotonic() < watch_until:
+        if (7, 0, 9) not in rig.circuits("lit"):
+            raise NeededCircuitLost

@@ -49,6 +49,13 @@ Agent(sys.argv[1]).run(PretendTor([3], 500, 1000 * int(sys.argv[2])))
 """
 
 
+def await_bystander(heliostat, sends=False):
+    """Returns once the agent of ToR 2 has connected, and the leader has heard of any traffic that it sends."""
+    wait_until(lambda: "connected for ToR 2" not in heliostat("status", "--json").stdout)
+    if sends:
+        wait_until(lambda: json.loads(heliostat("demand", "--tor", 2, "--json").stdout)["sent_gbps"])
+
+
 @pytest.mark.parametrize("how", ["silent", "late"])
 def test_no_trial_passes_while_an_agent_is_held_up(start_agent, heliostat, binary, tmp_path, how):  # noqa: F811
     def drain():
@@ -67,6 +74,7 @@ def test_an_agent_that_reports_seldom_holds_up_no_harmless_drain(start_agent, he
     _, printed = start_agent(0, "--to", 1)
     start_agent(2, program=["-c", SLOW_AGENT])
     wait_until(lambda: "to ToR 1" in printed())
+    await_bystander(heliostat)
     time.sleep(1)
     heliostat("drain", "--spine", 6, "--timeout", 20)
 
@@ -77,10 +85,11 @@ class HeldByMargin(AssertionError):
 
 @pytest.mark.parametrize("gbps", [0, pytest.param(1, marks=pytest.mark.xfail(
     strict=True, raises=HeldByMargin, reason="bug 3176: with real ToRs, the margins beside a dead one hold a drain"))])
-def test_a_dead_bystander_holds_up_no_drain(start_agent, binary, tmp_path, gbps):  # noqa: F811
+def test_a_dead_bystander_holds_up_no_drain(start_agent, heliostat, binary, tmp_path, gbps):  # noqa: F811
     _, printed = start_agent(0, "--to", 1)
     bystander, _ = start_agent(2, gbps, program=["-c", BYSTANDER])
     wait_until(lambda: "to ToR 1" in printed())
+    await_bystander(heliostat, sends=gbps > 0)
     time.sleep(1)
     bystander.kill()
     time.sleep(1.5)
