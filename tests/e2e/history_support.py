@@ -1,11 +1,15 @@
-"""Records histories, judges them, and forges them into those of a faulty product."""
+"""Records histories, judges them, and forges stored ones into those of a faulty product."""
 
+import functools
 import json
+import lzma
 import subprocess
 import sys
+import tempfile
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
+STORED = ROOT / "tests/history/stored"
 # These have cases only with `record --with`, so test_history_extras.py exercises and forges them.
 EXTRA_CHECKS = set(
     "sent_only_on_light dead_devices_recalled agents_never_share_ports agents_never_refused lit_circuits_usable "
@@ -52,19 +56,37 @@ def violations(verdicts):
     return {name: verdict["violations"][:3] for name, verdict in verdicts.items() if verdict["violations"]}
 
 
-def catches(recorded, folder, forge, *checks):
-    """Whether each of those checks fails on the forged history."""
-    forgery = Forgery(recorded)
+def unexercised(verdicts, checks):
+    return {name for name in checks if not verdicts[name]["cases"]}
+
+
+@functools.cache
+def judge_stored(name):
+    with tempfile.TemporaryDirectory() as folder:
+        return judge(Forgery(name).write(Path(folder)))
+
+
+def catches(name, folder, forge, *checks):
+    """Whether each of those checks finds more wrong with the stored history once it is forged."""
+    forgery = Forgery(name)
     forge(forgery)
-    (folder / "forged.jsonl").write_text("".join(json.dumps(event) + "\n" for event in forgery.events))
-    return set(violations(judge(folder / "forged.jsonl", "--only", *checks))) == set(checks)
+    before, after = judge_stored(name), judge(forgery.write(folder), "--only", *checks)
+    return all(len(after[check]["violations"]) > len(before[check]["violations"]) for check in checks)
 
 
 class Forgery:
-    """A copy of the recorded history, to be made into that of a faulty product."""
+    """A copy of a stored history, to be made into that of a faulty product.
 
-    def __init__(self, path):
-        self.events = [json.loads(line) for line in path.read_text().splitlines()]
+    A fresh recording would not do, as chance decides whether it has the events that a forgery changes.
+    """
+
+    def __init__(self, name):
+        with lzma.open(STORED / f"{name}.jsonl.xz") as lines:
+            self.events = [json.loads(line) for line in lines]
+
+    def write(self, folder):
+        (folder / "history.jsonl").write_text("".join(json.dumps(event) + "\n" for event in self.events))
+        return folder / "history.jsonl"
 
     def of(self, kind):
         return [event for event in self.events if event["type"] == kind]

@@ -3,10 +3,10 @@
 import pytest
 from history_support import (
     EXTRA_CHECKS, LINK_CHECKS, MAINTENANCE_CHECKS, OVERLOAD_CHECKS, RESERVATION_CHECKS,
-    catches, judge, record, update, violations
+    catches, judge, judge_stored, record, update, violations
 )
 
-pytestmark = pytest.mark.cores(8)
+pytestmark = [pytest.mark.offline, pytest.mark.cores(8)]
 
 EPISODES = (
     "leader_mid_rollout majority paused_leader lost_disks_behind_cut_off_leader "
@@ -21,6 +21,7 @@ def recorded(binary, tmp_path_factory):
     return record(binary, tmp_path_factory.mktemp("history") / "out", "--round-seconds", 25, "--episodes", *EPISODES)
 
 
+@pytest.mark.live
 def test_a_cluster_under_faults_keeps_every_promise(recorded):
     verdicts = judge(recorded, "--untimed")
     assert violations(verdicts) == {}
@@ -174,9 +175,9 @@ FORGERIES = [
 
 
 @pytest.mark.parametrize("check, forge", [pytest.param(*entry, id=fault) for fault, *entry in FORGERIES])
-def test_a_forged_history_is_caught(recorded, tmp_path, check, forge):
-    assert catches(recorded, tmp_path, forge, check)
+def test_a_forged_history_is_caught(tmp_path, check, forge):
+    assert catches("faults", tmp_path, forge, check)
 
 
-def test_every_check_has_a_forgery(recorded):
-    assert set(judge(recorded)) - ELSEWHERE == {check for _, check, _ in FORGERIES}
+def test_every_check_has_a_forgery():
+    assert set(judge_stored("faults")) - ELSEWHERE == {check for _, check, _ in FORGERIES}

@@ -5,14 +5,19 @@ import os
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from history_support import EXTRA_CHECKS, catches, judge, record, update, violations
+from history_support import EXTRA_CHECKS, catches, judge, record, unexercised, update, violations
 
-pytestmark = pytest.mark.cores(8)
+pytestmark = [pytest.mark.offline, pytest.mark.cores(8)]
 
 # No episode begins in the last 8 s of a round, and only a replay makes a round run to its end.
 RECORDINGS = {
     "forced": "--with recovery outside --episodes forced_resume_with_loss",
-    "drivers": "--with outside clocks --episodes silent_agents device_reboot_without_majority",
+    "drivers": "--with outside clocks --episodes silent_agents device_reboot_without_majority switch_agent_restart",
+}
+EXERCISED = {
+    "forced": "schedules_kept generations_rise given_up_take_no_writes lost_epochs_halt halts_freeze",
+    "drivers": "sent_only_on_light agents_never_share_ports agents_never_refused devices_outlast_agents "
+               "rebooted_devices_restored optics_follow devices_converge",
 }
 
 
@@ -28,8 +33,11 @@ def recorded(binary, tmp_path_factory):
 
 
 @pytest.mark.parametrize("name", RECORDINGS)
+@pytest.mark.live
 def test_the_promises_are_kept(recorded, name):
-    assert violations(judge(recorded[name], "--untimed")) == {}
+    verdicts = judge(recorded[name], "--untimed")
+    assert violations(verdicts) == {}
+    assert unexercised(verdicts, EXERCISED[name].split()) == set()
 
 
 def after_the_force(forgery, kind):
@@ -102,8 +110,8 @@ FORGERIES = [
 
 
 @pytest.mark.parametrize("check, name, forge", [pytest.param(*entry, id=fault) for fault, *entry in FORGERIES])
-def test_a_forged_history_is_caught(recorded, tmp_path, check, name, forge):
-    assert catches(recorded[name], tmp_path, forge, check)
+def test_a_forged_history_is_caught(tmp_path, check, name, forge):
+    assert catches(name, tmp_path, forge, check)
 
 
 def test_every_extra_check_has_a_forgery():

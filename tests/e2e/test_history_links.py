@@ -11,7 +11,7 @@ sys.path.insert(0, str(ROOT))
 from tests.history.recorder import processes, traffic  # noqa: E402
 from tests.history.recorder.log import Log  # noqa: E402
 
-pytestmark = pytest.mark.cores(8)
+pytestmark = [pytest.mark.offline, pytest.mark.cores(8)]
 
 
 @pytest.fixture(scope="module")
@@ -20,6 +20,7 @@ def recorded(binary, tmp_path_factory):
     return record(binary, out, "--with", "links", "spares", "reservations", "--round-seconds", 25)
 
 
+@pytest.mark.live
 def test_bad_links_and_spares_break_no_promise(recorded):
     verdicts = judge(recorded, "--untimed")
     assert violations(verdicts) == {}
@@ -68,10 +69,11 @@ def never_hand_over(forgery):
     (lose_reservations, {"reservations_kept", "reserved_circuits_stay"}),
     (keep_everything, {"reservations_only_granted", "reservations_end", "dry_runs_drain_nothing"}),
 ])
-def test_a_forged_history_is_caught(recorded, tmp_path, forge, checks):
-    assert catches(recorded, tmp_path, forge, *checks)
+def test_a_forged_history_is_caught(tmp_path, forge, checks):
+    assert catches("links", tmp_path, forge, *checks)
 
 
+@pytest.mark.live
 def test_ports_that_flap_or_lose_packets_break_no_promise(heliostat, tmp_path):
     (tmp_path / "f.toml").write_text(processes.FABRIC.format(tors=16))
     offered = sum(row[3] for row in traffic.write_trace(tmp_path / "t.csv", random.Random(1), 16, 4))

@@ -1,9 +1,9 @@
 """Records drains, settings, credentials, a rollback and a restore under faults. Shows that each check can fail."""
 
 import pytest
-from history_support import MAINTENANCE_CHECKS, catches, judge, record, update, violations
+from history_support import MAINTENANCE_CHECKS, catches, judge, record, unexercised, update, violations
 
-pytestmark = pytest.mark.cores(8)
+pytestmark = [pytest.mark.offline, pytest.mark.cores(8)]
 
 
 @pytest.fixture(scope="module")
@@ -12,10 +12,11 @@ def recorded(binary, tmp_path_factory):
     return record(binary, out, "--with", "maintenance", "--tors", 16, "--round-seconds", 24)
 
 
+@pytest.mark.live
 def test_the_promises_are_kept(recorded):
     verdicts = judge(recorded, "--untimed")
     assert violations(verdicts) == {}
-    assert {name for name in MAINTENANCE_CHECKS if not verdicts[name]["cases"]} == set()
+    assert unexercised(verdicts, MAINTENANCE_CHECKS) == set()
 
 
 def everywhere():
@@ -116,8 +117,8 @@ FORGERIES = [
 
 
 @pytest.mark.parametrize("check, forge", [pytest.param(*entry, id=fault) for fault, *entry in FORGERIES])
-def test_a_forged_history_is_caught(recorded, tmp_path, check, forge):
-    assert catches(recorded, tmp_path, forge, check)
+def test_a_forged_history_is_caught(tmp_path, check, forge):
+    assert catches("maintenance", tmp_path, forge, check)
 
 
 def test_every_maintenance_check_has_a_forgery():

@@ -3,7 +3,7 @@
 import pytest
 from history_support import OVERLOAD_CHECKS, catches, judge, record, update, violations
 
-pytestmark = pytest.mark.cores(8)
+pytestmark = [pytest.mark.offline, pytest.mark.cores(8)]
 
 
 @pytest.fixture(scope="module")
@@ -12,8 +12,11 @@ def recorded(binary, tmp_path_factory):
     return record(binary, out, "--with", "overload", "--episodes", "overload", "--round-seconds", 18)
 
 
+@pytest.mark.live
 def test_overload_shows_in_status_and_breaks_no_promise(recorded):
-    assert violations(judge(recorded, "--untimed")) == {}
+    verdicts = judge(recorded, "--untimed")
+    assert violations(verdicts) == {}
+    assert verdicts["overload_shown"]["cases"]
 
 
 def overload_throughout(forgery):
@@ -46,5 +49,5 @@ FORGERIES = {"overload_shown": never_tell, "overload_shown_soon": tell_at_last,
 
 
 @pytest.mark.parametrize("check", sorted(OVERLOAD_CHECKS))
-def test_a_forged_history_is_caught(recorded, tmp_path, check):
-    assert catches(recorded, tmp_path, FORGERIES[check], check)
+def test_a_forged_history_is_caught(tmp_path, check):
+    assert catches("overload", tmp_path, FORGERIES[check], check)

@@ -3,7 +3,7 @@
 import pytest
 from history_support import catches, judge, tool, update, violations
 
-pytestmark = pytest.mark.cores(8)
+pytestmark = [pytest.mark.offline, pytest.mark.cores(8)]
 
 
 @pytest.fixture(scope="module")
@@ -14,6 +14,7 @@ def recorded(binary, tmp_path_factory):
     return out / "history.jsonl"
 
 
+@pytest.mark.live
 def test_bad_ports_break_no_promise(recorded):
     verdicts = judge(recorded, "--untimed")
     assert violations(verdicts) == {}
@@ -38,5 +39,5 @@ def darken_sound_ports(forgery):
     ("bad_ports_named", lambda forgery: update(forgery.of("metrics"), values={})),
     ("optics_follow", darken_sound_ports),
 ])
-def test_a_forged_history_is_caught(recorded, tmp_path, check, forge):
-    assert catches(recorded, tmp_path, forge, check)
+def test_a_forged_history_is_caught(tmp_path, check, forge):
+    assert catches("ports", tmp_path, forge, check)

@@ -31,6 +31,7 @@ class Devices:
         drawn = zip(spines, rng.sample(HABITS, len(spines)))
         self.habits = {name: habits for spine, habits in drawn for name in self.names[spine]}
         self.lit = {}  # By spine, at the last look.
+        self.recorded_at = {}  # By spine, when the last look that the history has began.
         entries = [f'[[device]]\ndevice = {number}\naddress = "{self._address(name)}"\n'
                    for number, name in enumerate(self.habits)]
         (cluster.folder / "devices.toml").write_text("version = 1\n" + "".join(entries))
@@ -44,10 +45,10 @@ class Devices:
         import grpc  # Only recordings with devices need it.
 
         channels = [grpc.insecure_channel(self._address(name), CHANNEL_OPTIONS) for name in self.names[spine]]
-        held, recorded_at = None, 0
+        held, self.recorded_at[spine] = None, 0
 
         def look():
-            nonlocal held, recorded_at
+            nonlocal held
             start = time.time()
             try:
                 devices = list(map(self._lit_ports, channels))
@@ -63,9 +64,9 @@ class Devices:
             if changed and held:
                 log.add("device", **held)
             held, self.lit[spine] = sight, lit
-            if changed or start > recorded_at + REPEAT_S:
+            if changed or start > self.recorded_at[spine] + REPEAT_S:
                 log.add("device", **sight)
-                held, recorded_at = None, start
+                held, self.recorded_at[spine] = None, start
 
         return look
 

@@ -157,9 +157,12 @@ class ExtraNemesis(Nemesis):
             self._processes.restart(name, "damaged")
 
     def device_reboot_without_majority(self):
+        """The device has circuits to get back, and the record has a look at them from after the majority went."""
+        self._clients.await_done("schedule")
         self._break_replicas(3)
         time.sleep(1 + SLOWEST_MOVE_S)
-        name = self._rng.choice(list(self._devices.habits))
+        name = self._rng.choice([name for name in self._devices.habits if self._devices.lit[number(name)]])
+        self._await_recorded_look(name)
         before = self._devices.lit[number(name)] or []
         self._break(name, "kill")
         wait_until(lambda: self._devices.lit[number(name)] is None)
@@ -175,6 +178,8 @@ class ExtraNemesis(Nemesis):
             time.sleep(self._rng.uniform(0.1, 0.6))
             self._break(name, "kill")
         time.sleep(1)
+        for _ in range(2):
+            self._await_recorded_look(name)
 
     def device_faults(self):
         """Reboots or freezes a device, and sometimes hits its agent meanwhile."""
@@ -276,6 +281,11 @@ class ExtraNemesis(Nemesis):
 
     def _demand_aware_switch(self):
         return f"switch:{self._rng.choice(self._cluster.spines['demand_aware'])}"
+
+    def _await_recorded_look(self, name):
+        """Returns when the history has a look at this node's spine that began after the call."""
+        start = time.time()
+        wait_until(lambda: self._devices.recorded_at[number(name)] > start)
 
     def _await_schedule_that_all_hold(self):
         """Gives the survivors something that they must keep. The checker is sure of that only if a status was read

@@ -73,6 +73,9 @@ class Nemesis:
         self._break_replicas(self._rng.randint(3, 4))
         self._hold((*WRITERS, "direct", "status"))
         self._clients.await_turns((*WRITERS, *WATCHERS))
+        # `circuits_carry` compares two scrapes that are over half a second apart, which two in a row may not be.
+        for _ in range(2):
+            self._clients.await_turns(["metrics"])
 
     def lost_disks_behind_cut_off_leader(self):
         """Three replicas commit; then two of them forget, and the third is cut off. The rest must wait for it."""
