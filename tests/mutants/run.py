@@ -15,12 +15,15 @@ import subprocess
 import sys
 import tempfile
 import tomllib
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
 ROOT = HERE.parents[1]
+# The seed that last caught each mutant. It is only tried first, so one that is out of date costs little.
+LAST_SEEDS = HERE / "last_seeds.json"
 # Timing loose enough for a busy machine.
 LIVE_FABRIC = """
 tors = 8
@@ -69,6 +72,9 @@ class Build:
         self.run(["ninja", "fault_sim", "heliostat"])
         entries = json.loads((self.folder / "compile_commands.json").read_text())
         self.compile_commands = {Path(entry["file"]): entry["command"] for entry in entries}
+        # In a unity build, each source is compiled as part of a file that includes several.
+        self.batches = {Path(source): batch for batch in self.compile_commands if batch.match("unity_*.cxx")
+                        for source in re.findall(r'#include "(.+)"', batch.read_text())}
 
     def link(self, target: str, mutated: Path) -> None:
         """Puts the program beside the mutated object."""
@@ -83,20 +89,22 @@ class Build:
             raise Escaped(f"{words[0]} failed:\n{done.stdout}{done.stderr}")
         return done.stdout
 
-    def mutate(self, mutant: Mutant, scratch: Path) -> Path:
+    def mutate(self, mutant: Mutant, scratch: Path, target: str) -> Path:
         copy = scratch / mutant.file
         copy.parent.mkdir(parents=True)
         copy.write_text(mutant.source())
         unit = ROOT / (mutant.unit or mutant.file)
-        compiler, *flags = shlex.split(self.compile_commands[unit])
+        compiler, *flags = shlex.split(self.compile_commands[self.batches.get(unit, unit)])
         source = unit if mutant.unit else copy
-        mutated, program = scratch / "mutated.o", scratch / "fault_sim"
+        if unit in self.batches:
+            text = self.batches[unit].read_text().replace(str(unit), str(source))
+            source = scratch / "batch.cpp"
+            source.write_text(text)
+        mutated = scratch / "mutated.o"
         flags = [f"-I{scratch}/src", *flags[: flags.index("-o")], "-w", "-g0"]
         self.run([compiler, *flags, "-o", str(mutated), "-c", str(source)])
-        self.link("fault_sim", mutated)
-        if mutant.live:
-            self.link("heliostat", mutated)
-        return program
+        self.link(target, mutated)
+        return scratch / target
 
 
 def failures(program: Path, first: int, seeds: int, jobs: int) -> list[tuple[int, str, str]]:
@@ -107,9 +115,13 @@ def failures(program: Path, first: int, seeds: int, jobs: int) -> list[tuple[int
     return sorted((int(seed), check, text) for seed, check, text in found)
 
 
-def catch(mutant: Mutant, program: Path, build: Build, seeds: int, jobs: int) -> str:
-    """Goes on past seeds that another check fails, as one bug can break several promises.
+def catch(mutant: Mutant, program: Path, seeds: int, jobs: int, last_seed: int | None) -> tuple[int, str]:
+    """Gives a seed that the mutant's check fails, and the check's words.
+    It goes on past seeds that another check fails, as one bug can break several promises.
     Most bugs show within a few seeds, so a search takes more cores only as it grows long."""
+    for seed, check, text in failures(program, last_seed, 1, 1) if last_seed else []:
+        if check == mutant.check:
+            return seed, text
     first = 1
     others: set[str] = set()
     while first <= seeds:
@@ -117,9 +129,7 @@ def catch(mutant: Mutant, program: Path, build: Build, seeds: int, jobs: int) ->
         found = failures(program, first, count, min(jobs, 1 + first // 8))
         for seed, check, text in found:
             if check == mutant.check:
-                if failures(build.program, seed, 1, 1):
-                    raise Escaped(f"seed {seed} fails without it too")
-                return f"seed {seed}: [{check}] {text}"
+                return seed, text
             others.add(check)
         first = found[-1][0] + 1 if found else first + count
     raise Escaped(f"[{mutant.check}] passed {seeds} seeds; other checks that failed: {sorted(others)}")
@@ -143,13 +153,32 @@ def catch_live(program: Path) -> str:
     return f"live: {dark} dark-link packets"
 
 
-def plant_and_catch(mutant: Mutant, build: Build, seeds: int, jobs: int) -> str:
+def plant_and_simulate(mutant: Mutant, build: Build, seeds: int, jobs: int, last_seeds: dict[str, int]) -> str:
     with tempfile.TemporaryDirectory() as scratch:
-        program = build.mutate(mutant, Path(scratch))
-        verdict = catch(mutant, program, build, seeds, jobs)
-        if mutant.live:
-            verdict += "\n           " + catch_live(program.with_name("heliostat"))
-        return verdict
+        program = build.mutate(mutant, Path(scratch), "fault_sim")
+        seed, text = catch(mutant, program, seeds, jobs, last_seeds.get(mutant.name))
+    if failures(build.program, seed, 1, 1):
+        raise Escaped(f"seed {seed} fails without it too")
+    last_seeds[mutant.name] = seed
+    return f"seed {seed}: [{mutant.check}] {text}"
+
+
+def plant_and_run(mutant: Mutant, build: Build) -> str:
+    with tempfile.TemporaryDirectory() as scratch:
+        return catch_live(build.mutate(mutant, Path(scratch), "heliostat"))
+
+
+def count_escapes(mutants: list[Mutant], attempt: Callable[[Mutant], str], jobs: int) -> int:
+    """Prints each verdict, and those of the escapes last."""
+    escapes = []
+    with ThreadPoolExecutor(jobs) as pool:
+        for mutant, verdict in [(each, pool.submit(attempt, each)) for each in mutants]:
+            try:
+                print(f"caught   {mutant.name}\n           {verdict.result()}", flush=True)
+            except Escaped as reason:
+                escapes.append(f"ESCAPED  {mutant.name}\n           {reason}")
+    print(*escapes, f"{len(mutants) - len(escapes)} of {len(mutants)} planted bugs were caught", sep="\n")
+    return len(escapes)
 
 
 def main() -> int:
@@ -158,6 +187,8 @@ def main() -> int:
     parser.add_argument("--build", type=Path, default=ROOT / "build", help="a build with tests")
     parser.add_argument("--seeds", type=int, default=20000, help="most seeds to try on one mutant")
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
+    parser.add_argument("--part", choices=["simulated", "live"], help="only the fault simulation, or only live runs")
+    parser.add_argument("--remember", action="store_true", help=f"note the seeds that catch them in {LAST_SEEDS.name}")
     args = parser.parse_args()
 
     mutants = [Mutant(**entry) for entry in tomllib.loads((HERE / "mutants.toml").read_text())["mutant"]]
@@ -165,20 +196,17 @@ def main() -> int:
     if not mutants:
         parser.error("no mutant has such a name")
     build = Build(args.build)
-    caught = 0
-    # Live runs come last, when few searches compete with them.
-    for live in (False, True):
-        group = [each for each in mutants if each.live == live]
-        with ThreadPoolExecutor(args.jobs) as pool:
-            verdicts = [pool.submit(plant_and_catch, each, build, args.seeds, args.jobs) for each in group]
-            for mutant, verdict in zip(group, verdicts):
-                try:
-                    print(f"caught   {mutant.name}\n           {verdict.result()}", flush=True)
-                    caught += 1
-                except Escaped as reason:
-                    print(f"ESCAPED  {mutant.name}\n           {reason}", flush=True)
-    print(f"{caught} of {len(mutants)} planted bugs were caught")
-    return 0 if caught == len(mutants) else 1
+    last_seeds = json.loads(LAST_SEEDS.read_text())
+    escapes = 0
+    if args.part != "live":
+        escapes += count_escapes(
+            mutants, lambda each: plant_and_simulate(each, build, args.seeds, args.jobs, last_seeds), args.jobs)
+    if args.remember:
+        LAST_SEEDS.write_text(json.dumps(last_seeds, indent=1, sort_keys=True) + "\n")
+    if args.part != "simulated":
+        live = [each for each in mutants if each.live]
+        escapes += count_escapes(live, lambda each: plant_and_run(each, build), (args.jobs + 1) // 2)
+    return 1 if escapes else 0
 
 
 if __name__ == "__main__":
