@@ -34,18 +34,19 @@ constexpr float kNearlyFull = 0.98F;
 
 }  // namespace
 
-LinkModel::LinkModel(const Site& site)
+LinkModel::LinkModel(const Site& site, std::unique_ptr<RotorSolver> rotors)
     : site_(site),
       stale_after_(longest_quiet_step(site)),
       changes_(site.layout.hosts),
       demands_(site.fabric.tors),
       excesses_(site.fabric.tors),
-      rotors_(make_rotor_solver(site.fabric, site.topology)),
+      rotors_(std::move(rotors)),
       statics_(site.fabric, site.topology),
       packets_(site.fabric),
       watched_(site.fabric.tors),
       averaged_(site.fabric.tors),
-      detailed_{WorkList<TorId>(site.fabric.tors), [this](TorId src) { sources_[src].unfold(); }},
+      detailed_{WorkList<TorId>(site.fabric.tors), [this](TorId src) { sources_[src].unfold(); },
+                [this](const IdVector<TorId, bool>& receivers) { detail_senders_to(receivers); }},
       circuits_(site.fabric, sources_, demands_, detailed_, *rotors_, statics_.transit()),
       room_for_flows_(site.fabric.tors),
       news_(site) {
@@ -167,6 +168,13 @@ Duration LinkModel::until_many_change(Duration span) {
   return busy->first - clock_;
 }
 
+// While all links have room, changes can wait for so long. If the last solution would tell the hosts the same
+// as a new one, they can wait for good, and so cost only their part in the running sums.
+Time LinkModel::stale_at() const {
+  const bool holds = uncrowded_ && detailed_.tors.empty() && !rotors_->has_drifted();
+  return holds ? kNever : solved_at_ + stale_after_;
+}
+
 // Solves the shortest stretch, unless the last solution will do, and carries on for as long as nothing
 // changes.
 void LinkModel::run_stretch(Duration shortest, Time horizon) {
@@ -178,9 +186,9 @@ void LinkModel::run_stretch(Duration shortest, Time horizon) {
   const Time next_change = take_changes(shortest);
   Time end = averaged_.empty() ? std::min(next_change, horizon) : clock_;
   for (const TorId src : watched_.ids()) changed_ |= sources_[src].review(shortest, *rotors_, short_of_room_);
-  const bool will_do = uncrowded_ && rotors_->far_from_full() && clock_ < solved_at_ + stale_after_;
+  const bool will_do = uncrowded_ && rotors_->far_from_full() && clock_ < stale_at();
   if ((changed_ && !will_do) || losses_change_within(shortest)) solve(shortest);
-  if (changed_) end = std::min(end, solved_at_ + stale_after_);
+  if (changed_) end = std::min(end, stale_at());
   for (const TorId src : watched_.ids()) end = std::min(end, sources_[src].plan_service(clock_, uncrowded_));
   Duration span = end - clock_;
   while (span > shortest && losses_change_within(span)) span /= 2;
@@ -267,7 +275,7 @@ std::size_t LinkModel::solve_always_on(Duration span) {
     work += rotors_->solve(demands_, span, detailed_, excesses_);
     if (detail_lossy_sources()) work += rotors_->solve(demands_, span, detailed_, excesses_);
     work += statics_.solve(detailed_.ids(), excesses_, span);
-    work += packets_.solve(detailed_.ids(), demands_);
+    work += packets_.solve(detailed_.ids(), rotors_->left_out(), demands_);
   }
   work += packets_.take_losses(detailed_.ids(), demands_, rotors_->unshared_losses());
   for (const TorId src : rotors_->exact() ? std::span(detailed_.ids()) : std::span<const TorId>()) {
@@ -279,16 +287,20 @@ std::size_t LinkModel::solve_always_on(Duration span) {
   return work;
 }
 
+void LinkModel::detail_senders_to(const IdVector<TorId, bool>& receivers) {
+  for (const TorId src : sources_.ids()) {
+    if (sources_[src].sends_to_any([&](TorId dst) { return dst != kAllTors && receivers[dst]; }))
+      detailed_.add(src);
+  }
+}
+
 // The packet network can relieve a receiver's relays only of the demands that a solution looks at.
 bool LinkModel::detail_lossy_sources() {
   if (!site_.fabric.packet.exists() || rotors_->unshared_losses().empty()) return false;
   IdVector<TorId, bool> lossy(site_.fabric.tors);
   for (const TorId dst : rotors_->unshared_losses() | std::views::keys) lossy[dst] = true;
   const std::size_t before = detailed_.ids().size();
-  for (const TorId src : sources_.ids()) {
-    if (sources_[src].sends_to_any([&](TorId dst) { return dst != kAllTors && lossy[dst]; }))
-      detailed_.add(src);
-  }
+  detail_senders_to(lossy);
   return detailed_.ids().size() > before;
 }
 

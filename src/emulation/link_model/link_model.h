@@ -25,7 +25,8 @@ namespace heliostat {
 class LinkModel {
  public:
   // The site outlives the model.
-  explicit LinkModel(const Site& site);
+  explicit LinkModel(const Site& site) : LinkModel(site, make_rotor_solver(site.fabric, site.topology)) {}
+  LinkModel(const Site& site, std::unique_ptr<RotorSolver> rotors);
 
   void set_outages(const Outages& outages);
   // A host's calls come in order of time. What is late counts from known_until() on.
@@ -60,6 +61,7 @@ class LinkModel {
 
   [[nodiscard]] Duration shortest_stretch() const;
   Duration until_many_change(Duration span);
+  [[nodiscard]] Time stale_at() const;
   void run_stretch(Duration shortest, Time horizon);
   // Returns the time of the first that is left.
   Time take_changes(Duration span);
@@ -71,6 +73,7 @@ class LinkModel {
   std::size_t solve_within_servers(Duration span);
   std::size_t solve_with_circuits(Duration span);
   bool losses_change_within(Duration span);
+  void detail_senders_to(const IdVector<TorId, bool>& receivers);
   // Returns whether it has added any.
   bool detail_lossy_sources();
   bool redivide(bool first);
@@ -110,7 +113,7 @@ class LinkModel {
   bool short_of_room_ = false;  // In it, circuits relayed, or would have if they had had room.
 
   bool changed_ = false;    // Since the last solution.
-  bool uncrowded_ = false;  // In it, the rotors carried everything.
+  bool uncrowded_ = false;  // In it, the sources that were looked at had all they offered, on rotors.
 };
 
 }  // namespace heliostat

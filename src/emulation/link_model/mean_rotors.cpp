@@ -29,6 +29,7 @@ MeanRotors::MeanRotors(const Fabric& fabric, const Topology& topology)
       wide_links_(topology, classes_.uneven()),
       sending_(fabric.tors, {.pair_room = classes_.pair_room(0, 0)}),
       receiving_(fabric.tors),
+      solved_to_(fabric.tors),
       loaded_(fabric.tors),
       last_weight_(fabric.tors, 1),
       last_displaced_(fabric.tors),
@@ -58,6 +59,8 @@ void MeanRotors::note_offer(TorId src, TorId dst, bool elastic, float from, floa
   count(src, dst, from, -1);
   count(src, dst, to, 1);
   if (dst != kAllTors) wide_links_.set_offer(src, dst, to);
+  spread_moved_ |= dst == kAllTors;
+  if (dst != kAllTors) most_moved_to_ = std::max(most_moved_to_, std::abs(streams_to(dst) - solved_to_[dst]));
   if (to < from) return;
   const Sending& sums = sending_[src];
   most_pairs_ = std::max(most_pairs_, sums.pairs);
@@ -119,6 +122,15 @@ bool MeanRotors::far_from_full() const {
   const float weight = 1 + (2 * mean / room);
   return peaks_.from + (weight * mean) < room && peaks_.to * weight * classes_.unevenness() < room &&
          (4 * (mean - solved_.mean)) + (peaks_.own - solved_.own) < solved_.least_spare;
+}
+
+// A ToR's transit is the mean times its weight as a relay, and that follows the room on the links into it.
+// Hosts are told only of changes that are several times this tolerance, or that end their transit.
+bool MeanRotors::has_drifted() const {
+  if (spread_moved_ || solved_.any_queued || solved_.any_relayed != (all_relayed_ > kNothing)) return true;
+  const float mean = narrow(all_relayed_) / static_cast<float>(fabric_.tors);
+  const float tolerance = std::min(in_mbps(fabric_.link) / 16, solved_.least_spare / 32);
+  return std::abs(mean - solved_.mean) + (2 * mean * most_moved_to_ / classes_.rotors()) > tolerance;
 }
 
 std::size_t MeanRotors::solve(Demands& demands, Duration span, Detailed& detailed, Excesses& left) {
@@ -362,6 +374,7 @@ void MeanRotors::sum_up() {
     tor_transit_[tor] = loads_.transit[place];
     tor_spare_[tor] = std::max(loads_.pool[place] - loads_.sent[place], 0.0F);
     last_weight_[tor] = loads_.weight[place];
+    solved_to_[tor] = streams_to(tor);
     const float from = std::max(wants_relayed_[place], loads_.sent[place]);
     const float to = offered_to_[place] + flows_to_[place];
     peaks_.own = std::max(peaks_.own, loads_.own[place]);
@@ -375,7 +388,9 @@ void MeanRotors::sum_up() {
   }
   std::ranges::fill(tor_queued_, queued / static_cast<float>(fabric_.tors));
   solved_ = {narrow(all_relayed_) / static_cast<float>(fabric_.tors), peaks_.own,
-             std::min(least_spare, classes_.always_carried() - most_to)};
+             std::min(least_spare, classes_.always_carried() - most_to), all_relayed_ > kNothing, queued > 0};
+  most_moved_to_ = 0;
+  spread_moved_ = false;
   forget_corrections();
 }
 

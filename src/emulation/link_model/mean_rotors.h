@@ -19,6 +19,7 @@ class MeanRotors final : public RotorSolver {
   [[nodiscard]] bool exact() const override { return false; }
   void set_outages(const Outages& outages) override;
   [[nodiscard]] bool far_from_full() const override;
+  [[nodiscard]] bool has_drifted() const override;
   std::size_t solve(Demands& demands, Duration span, Detailed& detailed, Excesses& left) override;
 
  private:
@@ -46,6 +47,8 @@ class MeanRotors final : public RotorSolver {
     float mean = 0;  // Transit.
     float own = 0;
     float least_spare = 0;
+    bool any_relayed = false;
+    bool any_queued = false;
   };
 
   void note_offer(TorId src, TorId dst, bool elastic, float from, float to) override;
@@ -84,6 +87,9 @@ class MeanRotors final : public RotorSolver {
   float most_pairs_ = 0;  // That any ToR has had.
   Peaks peaks_;
   Solved solved_;
+  IdVector<TorId, float> solved_to_;  // The streams to each ToR in the last solution.
+  float most_moved_to_ = 0;           // The furthest that any of those has been from that since.
+  bool spread_moved_ = false;
   IdVector<TorId, std::uint8_t> loaded_;
   IdVector<TorId, float> last_weight_;
   IdVector<TorId, float> last_displaced_;  // What was relayed to it, beyond its sum.

@@ -29,8 +29,9 @@ bool PacketSolver::works() const {
                              [&](SpineId id) { return !outages_.down(id); });
 }
 
-std::size_t PacketSolver::solve(std::span<const TorId> tors, Demands& demands) {
+std::size_t PacketSolver::solve(std::span<const TorId> tors, const LeftOut& others, Demands& demands) {
   if (!fabric_.packet.exists()) return 0;
+  others_ = others;
   const bool working = works();
   const auto leads = [&](const PairRates& demand) {
     return working && (demand.dst == kAllTors || !outages_.down(demand.dst));
@@ -150,7 +151,7 @@ void PacketSolver::find_losses(std::span<const TorId> tors, Demands& demands) {
     }
   };
   std::ranges::fill(sent_to_, 0.0F);
-  float spread = 0;
+  float spread = others_.spread;
   for_each_stream([&](PairRates& demand) {
     (demand.dst == kAllTors ? spread : sent_to_[demand.dst]) += demand.packet.sent;
   });

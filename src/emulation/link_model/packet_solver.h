@@ -23,16 +23,18 @@ class PacketSolver {
     outages_ = outages;
     spread_over_ = static_cast<float>(installed.ids().size());
   }
-  // Fills in what these ToRs' demands get. Returns a measure of the work.
-  std::size_t solve(std::span<const TorId> tors, Demands& demands);
+  // Fills in what these ToRs' demands get, once the others have all that they offer. Returns a measure of the
+  // work.
+  std::size_t solve(std::span<const TorId> tors, const LeftOut& others, Demands& demands);
   // After that, moves what full relays would drop or refuse into the room that is left, and lowers the losses
   // by as much. Returns a measure of the work.
   std::size_t take_losses(std::span<const TorId> tors, Demands& demands, UnsharedLosses& unshared);
 
  private:
   [[nodiscard]] bool works() const;
+  // What the other ToRs leave of it.
   [[nodiscard]] float core() const {
-    return in_mbps(fabric_.packet.core_share()) * static_cast<float>(fabric_.tors);
+    return (in_mbps(fabric_.packet.core_share()) * static_cast<float>(fabric_.tors)) - others_.streams;
   }
   void share_out(std::span<const TorId> tors, const Demands& demands, const UnsharedLosses& unshared);
   [[nodiscard]] float to_leave_rotors(const PairRates& demand) const;
@@ -42,6 +44,7 @@ class PacketSolver {
 
   const Fabric& fabric_;
   Outages outages_;
+  LeftOut others_;
   float spread_over_ = static_cast<float>(fabric_.tors);
   std::vector<float> wanted_;  // By each of the ToRs.
   IdVector<TorId, float> sent_to_;

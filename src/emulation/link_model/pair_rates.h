@@ -71,6 +71,13 @@ struct Excess {
 };
 using Excesses = IdVector<TorId, std::vector<Excess>>;
 
+// What the packet network carries of the sources that a solution does not look at one by one.
+struct LeftOut {
+  float streams = 0;
+  float spread = 0;             // The part of that which is for all ToRs.
+  bool may_fill_links = false;  // Otherwise each has only an even share of the core.
+};
+
 // Receivers, each with the rate that its rotor relays drop and no demand is charged with.
 using UnsharedLosses = std::vector<std::pair<TorId, float>>;
 

@@ -52,6 +52,7 @@ std::size_t RateNews::add_solution(Time from, const RotorSolver& rotors, const S
     changed_.add(tor);
   }
   for (const TorId tor : with_shares_) in_solution_[tor] = false;
+  set_standing_shares(rotors.left_out());
 
   // A full buffer sheds from its longest queues, so transit keeps only a part of it.
   const float buffer = in_bits(site_.fabric.buffer);
@@ -70,10 +71,22 @@ std::size_t RateNews::add_solution(Time from, const RotorSolver& rotors, const S
         {tor, from, rounded_down(rotor_transit_[tor] + relaying.on_rotors),
          rounded_down(rotors.exact() ? 0 : rotor_transit_[tor]),
          rounded_down(static_transit_[tor] + relaying.on_statics),
-         Bytes(static_cast<std::int64_t>(queued_[tor] / 8)), shares_[tor], relaying.routes,
-         rounded_up(relaying.last_hops)});
+         Bytes(static_cast<std::int64_t>(queued_[tor] / 8)), shares_[tor].empty() ? standing_ : shares_[tor],
+         relaying.routes, rounded_up(relaying.last_hops)});
   });
   return work;
+}
+
+// A sender takes more than its even share of the core only if some share shows it spare room. One that
+// assures nothing does so for all its pairs, and need not be told again when their rates change.
+void RateNews::set_standing_shares(const LeftOut& left_out) {
+  const PacketNetwork& packet = site_.fabric.packet;
+  const bool lends_core = left_out.may_fill_links && packet.core_share() < packet.speed;
+  if (lends_core != standing_.empty()) return;
+  standing_.assign(lends_core ? 1 : 0, {.dst = kAllTors, .packet = {.most = packet.speed}});
+  for (const TorId tor : shares_.ids()) {
+    if (shares_[tor].empty()) changed_.add(tor);
+  }
 }
 
 void RateNews::find_changes(const RotorSolver& rotors, const CircuitSolver& circuits) {

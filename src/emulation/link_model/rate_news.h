@@ -31,6 +31,7 @@ class RateNews {
   LoadAnswer take(HostId host);
 
  private:
+  void set_standing_shares(const LeftOut& left_out);
   void find_changes(const RotorSolver& rotors, const StaticSolver& statics);
   void find_changes(const RotorSolver& rotors, const CircuitSolver& circuits);
   [[nodiscard]] bool alike(const std::vector<PairShare>& told, const std::vector<PairShare>& now) const;
@@ -43,6 +44,7 @@ class RateNews {
   std::vector<float> errors_;  // Scratch.
   IdVector<TorId, std::vector<PairShare>> shares_;
   std::vector<TorId> with_shares_;
+  std::vector<PairShare> standing_;  // What a ToR with no shares of its own is told.
   IdVector<TorId, bool> in_solution_;
   IdVector<TorId, CircuitSolver::Part> relaying_;
   std::vector<TorId> with_relaying_;

@@ -16,6 +16,7 @@ namespace heliostat {
 struct Detailed {
   WorkList<TorId> tors;
   std::function<void(TorId)> unfold;
+  std::function<void(const IdVector<TorId, bool>& receivers)> add_senders_to;
 
   void add(TorId tor) {
     unfold(tor);
@@ -46,6 +47,8 @@ class RotorSolver {
   [[nodiscard]] const InstalledTors& installed() const { return installed_; }
   // Whether no link can have filled since the last solution.
   [[nodiscard]] virtual bool far_from_full() const = 0;
+  // While that holds: whether a solution might find some ToR's transit to be noticeably different.
+  [[nodiscard]] virtual bool has_drifted() const { return true; }
 
   // Adds to `detailed` the sources that may not get all they want. Fills in what the demands of all those
   // get during `span`, and leaves the rest in `left`. Returns a measure of the work.
@@ -60,6 +63,7 @@ class RotorSolver {
   // By destination, the bits of flows that stay queued at relays which have refused more.
   [[nodiscard]] const IdVector<TorId, float>& flows_queued() const { return flows_queued_; }
   UnsharedLosses& unshared_losses() { return unshared_losses_; }
+  [[nodiscard]] const LeftOut& left_out() const { return left_out_; }
 
  protected:
   RotorSolver(const Fabric& fabric, std::size_t queues)
@@ -80,6 +84,7 @@ class RotorSolver {
   IdVector<TorId, float> tor_queued_;
   IdVector<TorId, float> flows_queued_;
   UnsharedLosses unshared_losses_;
+  LeftOut left_out_;
 
  private:
   IdVector<TorId, double> streams_to_;
