@@ -93,7 +93,7 @@ The host withheld cores during the third run of 0.7.0.
 | `squeeze` beside six busy programs | 18.80, 18.41, 30.69 | 24.95, 20.53, 40.45 |
 
 `tests/e2e/test_planner_cost.py` counts instructions, and failed in seven of its ten cases after this and the view of what works. Its limits stand a tenth above the counts, and were raised to do so again.
-Nothing has been tried to win the difference back.
+[Part of it was won back later](peaks-off-the-hot-path.md).
 
 | Shape | Instructions a need: old limit, new count | Millions in a burst: old limit, new count |
 |---|---|---|

@@ -1,6 +1,17 @@
 #include "fabric/demand_peaks.h"
 
+#include <bit>
+
 namespace heliostat {
+namespace {
+
+// The queue holds a burst in which every sender drops so many pairs.
+constexpr std::size_t kQueuedFallsATor = 16;
+// Filing these takes a few microseconds. A turn that brings more is part of a burst, and files none.
+constexpr std::size_t kFallsATurn = 512;
+constexpr std::size_t kShortestFallList = 32;
+
+}  // namespace
 
 void DemandPeaks::OfSender::raise(TorId dst, ShortRate rate) {
   const auto place = std::ranges::lower_bound(pairs, dst, {}, &PairDemand::dst);
@@ -20,8 +31,10 @@ void DemandPeaks::OfSender::raise(const OfSender& other) {
 DemandPeaks::DemandPeaks(const Fabric& fabric)
     : period_(std::min<Duration>(fabric.control.lease, 1s)),
       most_pairs_(2 * most_row_entries(fabric.demand_aware.spines)),
+      queue_(std::bit_ceil(std::max(kQueuedFallsATor * fabric.tors, kMaxRowEntries))),
+      rates_(fabric.tors),
       tors_(fabric.tors) {
-  periods_.fill(IdVector<TorId, OfSender>(fabric.tors));
+  periods_.fill({IdVector<TorId, Totals>(fabric.tors), IdVector<TorId, Falls>(fabric.tors)});
 }
 
 bool DemandPeaks::advance(Time now, const std::function<bool(TorId)>& is_silent) {
@@ -38,8 +51,9 @@ bool DemandPeaks::advance(Time now, const std::function<bool(TorId)>& is_silent)
 
 // The oldest period becomes the present one, and keeps only what may not age.
 void DemandPeaks::begin_period(const std::function<bool(TorId)>& is_silent) {
+  file();
   std::ranges::rotate(periods_, periods_.end() - 1);
-  IdVector<TorId, bool> silent(periods_.front().size(), false);
+  IdVector<TorId, bool> silent(tors_.size(), false);
   bool any_silent = false;
   for (const TorId tor : silent.ids()) {
     if (is_silent(tor)) silent[tor] = any_silent = true;
@@ -47,46 +61,99 @@ void DemandPeaks::begin_period(const std::function<bool(TorId)>& is_silent) {
   }
   if (periods_ended_ < kSpan.count()) ++periods_ended_;
   for (const TorId src : silent.ids()) {
-    OfSender& peaks = periods_[0][src];
-    const OfSender& last = periods_[1][src];
-    if (silent[src]) {
-      peaks.raise(last);
-    } else {
-      peaks.remainder = peaks.uncarried = {};
-      if (!any_silent) {
-        peaks.pairs.clear();
-        continue;
-      }
-      std::erase_if(peaks.pairs, [&](const PairDemand& pair) { return !silent[pair.dst]; });
-      for (const PairDemand& pair : last.pairs) {
-        if (silent[pair.dst]) peaks.raise(pair.dst, pair.rate);
-      }
+    Totals& totals = periods_[0].totals[src];
+    const Totals& last = periods_[1].totals[src];
+    totals = silent[src] ? Totals{std::max(totals.remainder, last.remainder),
+                                  std::max(totals.uncarried, last.uncarried)}
+                         : Totals();
+    std::vector<Fall>& list = periods_[0].falls[src].list;
+    if (!any_silent) {
+      list.clear();
+      continue;
     }
-    trim(peaks);
+    const auto ages = [&](Fall fall) { return !silent[src] && !silent[fall.dst]; };
+    std::erase_if(list, ages);
+    for (const Fall fall : periods_[1].falls[src].list) {
+      if (!ages(fall)) add(fall);
+    }
   }
 }
 
-// The lighter half goes at once, so that a sender whose pairs keep changing seldom pays for this.
-void DemandPeaks::trim(OfSender& peaks) const {
-  if (peaks.pairs.size() <= most_pairs_) return;
-  std::ranges::stable_sort(peaks.pairs, std::greater(), &PairDemand::rate);
-  peaks.pairs.resize(most_pairs_ / 2);
-  std::ranges::sort(peaks.pairs, {}, &PairDemand::dst);
+void DemandPeaks::file_some() {
+  if (noted_ - std::exchange(noted_by_last_turn_, noted_) <= kFallsATurn) file(kFallsATurn);
+}
+
+void DemandPeaks::file(std::size_t most) const {
+  for (const std::size_t end = filed_ + std::min(most, noted_ - filed_); filed_ < end; ++filed_)
+    add(queue_[filed_ & (queue_.size() - 1)]);
+}
+
+inline void DemandPeaks::add(Fall fall) const {
+  Falls& falls = periods_.front().falls[fall.src];
+  if (falls.list.size() >= falls.compact_at) compact(falls);
+  falls.list.push_back(fall);
+}
+
+// Of too many pairs the lighter half goes at once, and a list may double before it is looked at again. So
+// even a sender whose pairs keep changing seldom pays for this.
+void DemandPeaks::compact(Falls& falls) const {
+  std::vector<Fall>& list = falls.list;
+  keep_highest(list);
+  if (list.size() > most_pairs_) {
+    const auto cut = list.begin() + static_cast<std::ptrdiff_t>(most_pairs_ / 2);
+    std::ranges::nth_element(list, cut, std::greater(),
+                             [](Fall fall) { return std::pair{fall.rate, -fall.dst.value}; });
+    list.erase(cut, list.end());
+  }
+  falls.compact_at = std::max(2 * list.size(), kShortestFallList);
+  list.reserve(falls.compact_at);
+}
+
+// Leaves one fall for each pair.
+void DemandPeaks::keep_highest(std::vector<Fall>& falls) const {
+  for (const Fall fall : falls) rates_[fall.dst.value] = std::max(rates_[fall.dst.value], fall.rate);
+  std::size_t kept = 0;
+  for (Fall fall : falls) {
+    fall.rate = std::exchange(rates_[fall.dst.value], {});
+    falls[kept] = fall;
+    kept += fall.rate > ShortRate() ? 1U : 0U;
+  }
+  falls.resize(kept);
 }
 
 DemandPeaks::OfSender DemandPeaks::of(TorId src) const {
+  file();
   OfSender peaks;
-  for (const IdVector<TorId, OfSender>& period : periods_) peaks.raise(period[src]);
+  std::vector<Fall> falls;
+  for (const Period& period : periods_) {
+    peaks.raise({period.totals[src].remainder, period.totals[src].uncarried});
+    falls.insert(falls.end(), period.falls[src].list.begin(), period.falls[src].list.end());
+  }
+  keep_highest(falls);
+  std::ranges::sort(falls, {}, &Fall::dst);
+  peaks.pairs.reserve(falls.size());
+  for (const Fall fall : falls) peaks.pairs.push_back({fall.dst, fall.rate});
   return peaks;
 }
 
+void DemandPeaks::recall(TorId src, const OfSender& peaks) {
+  file();
+  Totals& totals = periods_.front().totals[src];
+  totals = {std::max(totals.remainder, peaks.remainder), std::max(totals.uncarried, peaks.uncarried)};
+  // Those are the pairs of a whole span, so they may be more than compact() would leave.
+  Falls& falls = periods_.front().falls[src];
+  for (const PairDemand& pair : peaks.pairs) falls.list.push_back({src, pair.dst, pair.rate});
+  falls.compact_at = std::max(falls.compact_at, 2 * falls.list.size());
+}
+
 Rate DemandPeaks::of(TorId src, TorId dst) const {
-  ShortRate peak;
-  for (const IdVector<TorId, OfSender>& period : periods_) {
-    const auto found = std::ranges::lower_bound(period[src].pairs, dst, {}, &PairDemand::dst);
-    if (found != period[src].pairs.end() && found->dst == dst) peak = std::max(peak, found->rate);
+  file();
+  std::int32_t peak = 0;
+  for (const Period& period : periods_) {
+    for (const Fall fall : period.falls[src].list)
+      peak = std::max(peak, fall.dst == dst ? fall.rate.value : 0);
   }
-  return peak;
+  return Rate(peak);
 }
 
 }  // namespace heliostat

@@ -3,7 +3,11 @@
 
 #include <array>
 #include <functional>
+#include <limits>
+#include <utility>
+#include <vector>
 
+#include "base/prefetch.h"
 #include "fabric/demand.h"
 #include "fabric/fabric.h"
 
@@ -11,6 +15,10 @@ namespace heliostat {
 
 // A row stands until the next, so a rate needs remembering only once it falls. A pair's peak is the higher of
 // what this remembers and what its newest row says. A peak does not age while either of its ToRs is silent.
+//
+// Rows come in bursts, and circuits wait for them. So note() only appends to a queue, and file_some() files
+// that by sender once the burst is over. Every reader files the rest first, so no answer depends on when that
+// happens, and only one thread at a time may even read a record. See journal/peaks-off-the-hot-path.md.
 class DemandPeaks {
  public:
   // A rate is remembered for this long, or up to a fifth less. Where leases are shorter than a second, it is
@@ -29,25 +37,32 @@ class DemandPeaks {
 
   explicit DemandPeaks(const Fabric& fabric);
 
+  // A hint that a row of the sender is about to be noted.
+  void expect(TorId src) const { prefetch(std::span(&periods_.front().totals[src], 1)); }
   // The row `after` replaces `before`, of which `uncarried()` had no circuit.
   void note(TorId src, const auto& before, const RowView& after, const auto& uncarried) {
-    OfSender& peaks = periods_.front()[src];
     has_traffic_ = has_traffic_ || !after.pairs.empty() || after.remainder > Rate();
-    bool fell = false;
-    auto next = after.pairs.begin();
+    if (const std::size_t wanted = noted_ - filed_ + before.pairs.size(); wanted > queue_.size())
+      file(wanted - queue_.size());
+    // Which pairs have fallen is hard to predict, so this takes no branch for any.
+    ShortRate* const rates = rates_.data();
+    Fall* const queue = queue_.data();
+    const std::size_t mask = queue_.size() - 1;
+    std::size_t end = noted_;
+    for (const PairDemand& pair : after.pairs) rates[pair.dst.value] = pair.rate;
     for (const auto& pair : before.pairs) {
-      while (next != after.pairs.end() && next->dst < pair.dst) ++next;
-      if (pair.rate <= (next != after.pairs.end() && next->dst == pair.dst ? next->rate : ShortRate()))
-        continue;
-      peaks.raise(pair.dst, pair.rate);
-      fell = true;
+      queue[end & mask] = {src, pair.dst, pair.rate};
+      end += pair.rate > rates[pair.dst.value] ? 1U : 0U;
     }
+    for (const PairDemand& pair : after.pairs) rates[pair.dst.value] = {};
+    Totals& totals = periods_.front().totals[src];
     if (Rate(before.remainder) > after.remainder)
-      peaks.remainder = std::max<ShortRate>(peaks.remainder, before.remainder);
-    if (!fell) return;
-    peaks.uncarried = std::max<ShortRate>(peaks.uncarried, std::min<Rate>(uncarried(), kMaxDemand));
-    trim(peaks);
+      totals.remainder = std::max<ShortRate>(totals.remainder, before.remainder);
+    if (std::exchange(noted_, end) != end)
+      totals.uncarried = std::max<ShortRate>(totals.uncarried, std::min<Rate>(uncarried(), kMaxDemand));
   }
+  // Call once a turn. Files part of the queue, unless the turn has brought a burst.
+  void file_some();
   // Call before any other use at a later time. Returns whether any peak may have been forgotten.
   bool advance(Time now, const std::function<bool(TorId)>& is_silent);
 
@@ -68,7 +83,7 @@ class DemandPeaks {
   [[nodiscard]] bool was_silent_before_waits(TorId tor) const { return tors_[tor].silent_before_waits; }
 
   [[nodiscard]] OfSender of(TorId src) const;
-  void recall(TorId src, const OfSender& peaks) { periods_.front()[src].raise(peaks); }
+  void recall(TorId src, const OfSender& peaks);
   [[nodiscard]] Rate of(TorId src, TorId dst) const;
 
  private:
@@ -77,12 +92,41 @@ class DemandPeaks {
     bool silent_before_waits = false;
   };
 
+  // A rate that a pair has stopped sending at.
+  struct Fall {
+    TorId src;
+    TorId dst;
+    ShortRate rate;
+  };
+  // Those of one sender in one period, in no order. A pair may be listed many times.
+  struct Falls {
+    std::vector<Fall> list;
+    std::size_t compact_at = 0;
+  };
+  struct Totals {
+    ShortRate remainder;
+    ShortRate uncarried;
+  };
+  struct Period {
+    IdVector<TorId, Totals> totals;
+    mutable IdVector<TorId, Falls> falls;
+  };
+
   void begin_period(const std::function<bool(TorId)>& is_silent);
-  void trim(OfSender& peaks) const;
+  // Moves so many falls from the queue to their senders' lists, or all that there are.
+  void file(std::size_t most = std::numeric_limits<std::size_t>::max()) const;
+  void add(Fall fall) const;
+  void compact(Falls& falls) const;
+  void keep_highest(std::vector<Fall>& falls) const;
 
   Duration period_;
-  std::size_t most_pairs_;                                        // Of one sender in one period.
-  std::array<IdVector<TorId, OfSender>, kSpan.count()> periods_;  // The present one comes first.
+  std::size_t most_pairs_;                     // Of one sender in one period.
+  std::array<Period, kSpan.count()> periods_;  // The present one comes first.
+  std::vector<Fall> queue_;                    // A ring, whose size is a power of two.
+  mutable std::size_t filed_ = 0;              // These two count falls, and never wrap.
+  std::size_t noted_ = 0;
+  std::size_t noted_by_last_turn_ = 0;
+  mutable std::vector<ShortRate> rates_;  // Scratch, by receiver. It is all zeros between calls.
   IdVector<TorId, Tor> tors_;
   std::uint8_t periods_ended_ = 0;  // Up to those of a span.
   bool begun_late_ = false;

@@ -7,12 +7,12 @@ from pathlib import Path
 
 import pytest
 
-# Each limit is about a tenth above the count. When the planner gets faster, lower it.
+# Each limit is about 7% above the count. When the planner gets faster, lower it.
 # The second keeps the planner's own units honest: work that it does not count is work that no rehearsal shows.
-LIMITS = {"drift": (7450, 220), "squeeze": (11900, 215), "shift": (2750, 400), "cabled": (3150, 400),
-          "duplex": (15800, 265), "fillers": (31500, 197), "foreseen": (24200, 220)}
+LIMITS = {"drift": (7100, 210), "squeeze": (11450, 205), "shift": (2550, 375), "cabled": (2950, 375),
+          "duplex": (15300, 255), "fillers": (30800, 193), "foreseen": (23600, 215)}
 # In millions. The slowest needs are the last of a burst, and a mean over all needs hides what they wait for.
-BURST_LIMITS = {"squeeze": 8.7, "shift": 6.5, "duplex": 11.2}
+BURST_LIMITS = {"squeeze": 8.1, "shift": 5.4, "duplex": 10.5}
 
 pytestmark = [pytest.mark.offline,
               pytest.mark.skipif("avx2" not in Path("/proc/cpuinfo").read_text(), reason="the limits are for AVX2")]

@@ -4,13 +4,15 @@ namespace heliostat::planning {
 namespace {
 
 // Pairs that keep pausing count by their means, but any one of them may send alone.
-Rate sent_beyond_circuits(const Board& board, TorId src) {
+HELIO_INNER_LOOP Rate sent_beyond_circuits(const Board& board, TorId src) {
+  const Rate link = board.fabric().link;
   Rate sum;
   Rate most;
   for (const PairEntry& entry : board.row(src).pairs) {
     const int circuits = count(board.ports().spines_of({src, entry.dst}));
-    sum += entry.demand().beyond(board.fabric().link, circuits);
-    most = std::max(most, Demand{entry.rate}.beyond(board.fabric().link, circuits));
+    const Rate beyond = std::max(Rate(entry.rate) - link * circuits, Rate());
+    sum += entry.share == kAlways ? beyond : Demand{beyond, entry.share}.mean();
+    most = std::max(most, beyond);
   }
   return std::max(sum, most);
 }

@@ -24,6 +24,8 @@ class PeakRows {
   void advance(Time now);
   // Call just before the board takes the row.
   void note(const RowView& row);
+  void expect(TorId src) const { peaks_.expect(src); }
+  void file_some() { peaks_.file_some(); }
   void note_heard(TorId tor) { peaks_.set_silent_before_waits(tor, false); }
   // When the oldest change that waits was asked for, or kNever.
   void set_oldest_wait(Time asked_at);

@@ -52,7 +52,12 @@ class StagedPlanner final : public Planner {
     peaks_.advance(now);
     targets_.note_pauses(now, rows);
     for_each_ahead<6>(
-        rows, [&](const RowView& row) { board_.row(row.src).prefetch(); },
+        rows,
+        [&](const RowView& row) {
+          board_.row(row.src).prefetch();
+          board_.ports().prefetch(sender(row.src));
+          peaks_.expect(row.src);
+        },
         [&](const RowView& row) {
           peaks_.note(row);
           board_.set_row(now, row);
@@ -204,6 +209,7 @@ class StagedPlanner final : public Planner {
     board_.parts().advance(effort);
     faults_.advance(now);
     peaks_.advance(now);
+    peaks_.file_some();
     note_waits(now);
     targets_.advance(effort, paused_);
     drained_.advance(effort);

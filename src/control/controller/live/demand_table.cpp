@@ -10,6 +10,12 @@ namespace {
 
 constexpr std::size_t kRowsAhead = 8;
 
+// The old row is read whole for its peaks, so this loads as much as a ToR with all its ports in use sends.
+void expect_row(const StampedRow& known, const DemandPeaks& peaks, TorId src) {
+  prefetch(std::as_bytes(std::span(&known, 1)).first<4 * kCacheLineBytes>());
+  peaks.expect(src);
+}
+
 }  // namespace
 
 DemandTable::DemandTable(const Site& site, std::unique_ptr<Forecasts> forecasts)
@@ -58,7 +64,7 @@ bool DemandTable::take_changes(const DemandUpdate& update) {
   bool good = true;
   DemandRow row;
   for_each_ahead<kRowsAhead>(
-      *changes, [&](const RowPatch& change) { rows_[change.src].prefetch(); },
+      *changes, [&](const RowPatch& change) { expect_row(rows_[change.src], peaks_, change.src); },
       [&](const RowPatch& change) {
         const HostId id = site_.layout.host_of(change.src);
         const auto newest = std::ranges::lower_bound(update.stamps, id, {}, &HostStamp::host);
@@ -124,7 +130,7 @@ void DemandTable::take_progress(HostId id, ReportStamp stamp, const std::optiona
 
 void DemandTable::take(Time now, HostId host, const Reports& reports) {
   for_each_ahead<kRowsAhead>(
-      reports.rows, [&](const RowView& row) { rows_[row.src].prefetch(); },
+      reports.rows, [&](const RowView& row) { expect_row(rows_[row.src], peaks_, row.src); },
       [&](const RowView& row) {
         if (site_.layout.host_of(row.src) == host && is_newest(reports.stamp, row.src) &&
             keep_row(reports.stamp, row))
@@ -228,7 +234,10 @@ void DemandTable::disconnected(std::uint32_t collector) {
 
 Time DemandTable::advance(Time now, bool leading, Outbox& out, const SwitchesOn& switches) {
   const bool role_changed = std::exchange(leading_, leading) != leading;
-  if (now < next_sweep_ && !role_changed) return next_sweep_;
+  if (now < next_sweep_ && !role_changed) {
+    peaks_.file_some();
+    return next_sweep_;
+  }
   next_sweep_ = next_multiple(now, control_.report_period);
   find_stale(now, switches);
   peaks_.advance(now, [&](TorId tor) { return stale(site_.layout.host_of(tor)); });

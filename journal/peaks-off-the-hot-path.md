@@ -1,0 +1,40 @@
+# Peaks off the hot path
+
+## The problem
+
+Live p99 on bursts rose by 3 to 6 ms when [peaks](demand-by-its-peak.md) came in. They serve only operators' changes, but every row paid for them, on the leader's loop and again on its planner, before any stage could leave.
+Each rate that fell went into its sender's sorted list: a search whose branches cannot be predicted, two cache misses, a move of the list's tail, and now and then an allocation. Instruction counts showed only a tenth to a quarter more. `perf` showed that it was the largest cost in a burst.
+
+## The design
+
+| When | Work |
+|---|---|
+| A row arrives | Its rates are spread over an array by receiver. Each pair of the old row is written to a queue, whose end moves on only if the pair fell. No branch depends on a pair, and no sender's list is touched |
+| A turn that is no part of a burst | Up to 512 falls are appended to their senders' lists, which have no order |
+| A list has doubled | It is cut to one fall for each pair, by the same array |
+| Anyone reads a peak, or a period ends | The whole queue is filed first, so no answer depends on the filing's pace |
+
+The peaks are the same as before, with one exception. Of a sender with over 96 partners in one second the heaviest 48 are still sure to be kept, but the cut comes later, so more of the others may be.
+
+## What it gains
+
+Samples by `perf` at 5,000 a second, over 1.5 s of traffic at 4,096 ToRs in the fast engine on a busy machine, for both records of a leader. Both programs lit the same circuits at the same times.
+
+| | `squeeze` | `shift` |
+|---|---|---|
+| Before, all of it ahead of a stage. This leaves out the moves of memory | 1,800 | 364 |
+| After: noting, ahead of a stage | 790 | 104 |
+| After: filing, between bursts | 193 | 41 |
+
+Two thirds of what noting still cost were cache misses, on the old row and on the sender's totals. Both are now fetched a few rows ahead. In instructions, a burst of `shift` at 1,024 ToRs fell from 5.89 to 4.98 million, and one of `squeeze` from 7.95 to 7.52.
+
+## What was not chosen
+
+None of these was built.
+
+| Option | Why not |
+|---|---|
+| One record, shared by the loop and the planner | The loop would wait on a lock that a slow planner may hold, and that costs a leader its term. Also, only the planner knows which traffic had circuits. The table's record takes none to have had one, and drains would be judged by that |
+| The planner owns the record, and hands it back when it ends | A planner's thread ends in the background, and a staged schedule starts the next at once |
+| Queue all falls, and file them only when a change asks | The first drain would hold up planning for five seconds' worth, which is millions of falls |
+| Note whole rows after the stage, with no comparison | What a sender had without circuits would be read at another moment, and so change verdicts |
