@@ -77,3 +77,25 @@ The aim is 97% of the exact optimum, found by trying every wiring. Each figure i
 | **And under steady demand, a pair evicts what it must, and the freed ports are offered round** | 97.5 | 97.0 | 99.9 | 99.6 |
 
 Two stages gain less, probably because a freed fibre is offered only to pairs at the evicted circuit's ends.
+
+## Pairs that are shut out at both ends
+
+The balancer's swap needs a free port at one end. In a full ring there is none, and whoever came first kept its links ([4001](bugs/4001-a-duplex-ring-is-split-unevenly.md)). Two moves were added, both only once demand is steady.
+
+- **A cycle.** A loser's far end is free for another pair that waits, which displaces one more, and so on round. A depth-first search on one spine finds such a cycle, in which no loser is left worse off than the winners beside it. No circuit is lost.
+  A path that ends at a free port needs no search, since its last step is a plain swap. For the same reason, a cycle that is too long for one stage need only be begun.
+- **Two links for one,** if that leaves less traffic beyond the ToRs' other paths. An open chain has no cycle. A trade of one link for two would undo this at once, so one that adds to that overflow is now refused.
+
+Percent dropped in 3 s of the fast engine, with hops of 6.5 links on 8 duplex spines, beside a packet network of 3 links:
+
+| | Ring of 16 | Of 128 | Chain of 3 | Of 7 | Of 15 | Ring of 16, hops of 7.5 links |
+|---|---|---|---|---|---|---|
+| Before | 11.2 | 11.2 | 7.5 | 9.6 | 10.5 | 22.6 |
+| Cycles alone | 0.16 | 0.17 | 7.5 | 9.6 | 10.5 | 6.6 |
+| And two for one, by the bars' estimate of load | 0.16 | 0.17 | 0.15 | 3.3 | 10.5 | 6.6 |
+| **The same, without relays for what takes the packet network** | 0.16 | 0.17 | 0.15 | 0.16 | 0.16 | 6.6 |
+
+The bars count all traffic without circuits as relayed by every ToR, even where a packet network carries it. So in a long chain every ToR looked full, and no swap seemed to help. The bars themselves still count so.
+
+On 150 random rings, chains and permutations of 8 to 64 ToRs, mostly overloaded, mean drops fell from 10.2 to 9.9%. 19 were better by over half a point, and none kept moving.
+Three were worse, by 0.9 to 2.1 points. In two of those the hops were more even than before, on rotors that were overloaded either way. The estimate leaves out relays over circuits, which may be why. On 60 mixes of `bench/search/search.py`, none was behind the earlier build.

@@ -19,7 +19,10 @@ bool Adaptive::draft(Effort& effort) {
   }
   put_off_at_ = kNever;
   effort.limit = effort.work + slice;
-  if (ledger_.margins().update(effort.now)) board_.wake_all();
+  if (ledger_.margins().update(effort.now)) {
+    board_.wake_all();
+    if (ledger_.margins().smallest()) balancer_.look_again(effort);
+  }
   idle_.advance(effort);
   advise(effort);
   effort.resume_at(

@@ -90,6 +90,8 @@ struct Need {
 constexpr Need need_of(TorPair pair, Worth worth) { return {pair, static_cast<std::int16_t>(worth)}; }
 
 inline constexpr int kMaxShifts = 12;  // In one chain, free ones included.
+// Staging compares each circuit of a move with every other, so longer ones are made in parts.
+inline constexpr std::int64_t kLongestMove = 128;
 
 // Circuits that are connected together, in order. Each displaces whatever holds its ports. Only a repacking
 // is longer than a disconnection and two chains.

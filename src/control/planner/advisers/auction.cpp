@@ -286,6 +286,7 @@ bool Auction::make(const Proposal& proposal, Need need, Time since, Effort& effo
   }
   const Move whole = board_.with_fibres(proposal.move);
   const std::span move(whole.data(), whole.size());
+  if (proposal.move.front().dst == kNoTor && ledger_.unbalances(move)) return false;
   if (waits_for_relays(board_, ledger_.bars(), need, move)) {
     look_again(next_multiple(effort.now, board_.flight_time()), need.pair);
     return false;

@@ -70,12 +70,24 @@ std::int64_t Bars::fill_at(Side side, const Loads& loads, std::int64_t usable_pe
 }
 
 // Rows do not say where their remainders go, so a receiver is taken to get the mean.
+Rate Bars::spread_at(Side side, const Loads& loads) const {
+  return sends(side) ? shared_.relayed + loads.senders[tor_of(side)].remainder : shared_.spread;
+}
+
+// A bar may err on the low side, but this weighs one ToR against another. So it allows for the share of the
+// traffic that takes a packet network, which no ToR has to relay.
+Rate Bars::overflow(Side side, const Loads& loads, Rate more) const {
+  const Rate paths = paths_at(tor_of(side));
+  const Rate packets = working_.rate(SpineKind::kPacket, tor_of(side));
+  const Rate not_relayed(packets == Rate() ? 0 : mul_div(shared_.relayed.value, packets.value, paths.value));
+  const Rate load = spread_at(side, loads) - not_relayed + loads.unplanned[side] + more;
+  return std::max(load - paths * kUsablePercent / 100, Rate());
+}
+
 std::int64_t Bars::own_fill(Side side, const Loads& loads, std::int64_t usable_percent) const {
   const Rate named = loads.unplanned[side];
-  Rate spread = shared_.spread;
-  if (sends(side)) {
-    spread = shared_.relayed + loads.senders[tor_of(side)].remainder;
-  } else {
+  const Rate spread = spread_at(side, loads);
+  if (!sends(side)) {
     const Rate rotors = working_.to_tors_in_service(working_.rate(SpineKind::kRotor, tor_of(side)));
     const Rate rotor_room = (rotors - spread) * usable_percent / 100;
     if (rotors > Rate() && PacketPaths::rotor_overflow(named, shared_.named, rotor_room) >= link_)

@@ -28,7 +28,9 @@ class Bars {
   }
   // Whether the side's own traffic fills its other paths, however much room the fabric has.
   [[nodiscard]] bool is_overfull(Side side, const Loads& loads) const;
-  // Such sides whose load may have changed. The reader removes them.
+  // By how much it would overfill them, if `more` of its traffic had no circuit.
+  [[nodiscard]] Rate overflow(Side side, const Loads& loads, Rate more) const;
+  // Overfull sides whose load may have changed. The reader removes them.
   [[nodiscard]] WorkList<Side>& overfull() { return overfull_; }
 
   // Whether the side's other paths are so full that it should have circuits to relay over.
@@ -71,6 +73,7 @@ class Bars {
   static std::int64_t fill_of(Rate load, Rate usable);
   [[nodiscard]] std::int64_t fill_at(Side side, const Loads& loads, std::int64_t usable_percent) const;
   [[nodiscard]] std::int64_t fill_by_rates(Side side, const Loads& loads, std::int64_t usable_percent) const;
+  [[nodiscard]] Rate spread_at(Side side, const Loads& loads) const;
   [[nodiscard]] std::int64_t own_fill(Side side, const Loads& loads, std::int64_t usable_percent) const;
   [[nodiscard]] std::int64_t fabric_fill(std::int64_t usable_percent) const;
   [[nodiscard]] Rate count_rotor_hops() const;

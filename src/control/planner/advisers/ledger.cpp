@@ -1,5 +1,8 @@
 #include "control/planner/advisers/ledger.h"
 
+#include <boost/container/flat_map.hpp>
+#include <boost/container/flat_set.hpp>
+
 namespace heliostat::planning {
 namespace {
 
@@ -27,6 +30,36 @@ Time Ledger::since(TorPair pair) const {
       std::ranges::find(accounts_[pair.src], pair.dst, [](const Account& each) { return each.entry.dst; });
   return found != accounts_[pair.src].end() && found->waiting != 0 ? found->since
                                                                    : board_.row(pair.src).heard_at;
+}
+
+// The swap must repay its dark time as if the new circuit were worth twice the old.
+Time Ledger::proven_to_share(TorPair pair) const {
+  return since(pair) + std::max(hold_down_.to_break(pair.src, kFullLink),
+                                hold_down_.to_repay(pair.src, 2 * kFullLink, kFullLink));
+}
+
+Rate Ledger::added_overflow(std::span<const CrossConnect> move) const {
+  const PortTable& ports = board_.ports();
+  boost::container::flat_set<CrossConnect> going;
+  boost::container::flat_map<TorPair, int> gained;
+  for (const CrossConnect circuit : move) {
+    for (const CrossConnect old : ports.at_ports_of(circuit)) {
+      if (going.insert(old).second) --gained[old.pair()];
+    }
+    if (circuit.dst == kNoTor) continue;
+    for (const CrossConnect half : ports.halves(circuit)) ++gained[half.pair()];
+  }
+  boost::container::flat_map<Side, Rate> more;
+  for (const auto& [pair, circuits] : gained) {
+    const Demand demand = board_.row(pair.src).find(pair.dst).demand();
+    const Rate after = demand.beyond(board_.fabric().link, std::max(board_.circuits(pair) + circuits, 0));
+    for (const Side side : {sender(pair.src), receiver(pair.dst)})
+      more[side] += after - board_.unserved(pair);
+  }
+  Rate added;
+  for (const auto& [side, rate] : more)
+    added += bars_.overflow(side, loads_, rate) - bars_.overflow(side, loads_, Rate());
+  return added;
 }
 
 void Ledger::offer_again(TorPair pair) {

@@ -53,6 +53,15 @@ class Ledger {
   // When the pair last came to want more circuits.
   [[nodiscard]] Time since(TorPair pair) const;
   [[nodiscard]] std::span<const Waiter> waiters(Side side) const { return waiters_[side]; }
+  // When the pair will have waited long enough to take a port from one that is better off.
+  [[nodiscard]] Time proven_to_share(TorPair pair) const;
+  // How much more traffic would be beyond the other paths of its ToRs once the move is lit, summed over both
+  // ends. Below zero if there would be less.
+  [[nodiscard]] Rate added_overflow(std::span<const CrossConnect> move) const;
+  // Whether the move gains direct traffic only to lose more at full ToRs. It would undo the balancer's work.
+  [[nodiscard]] bool unbalances(std::span<const CrossConnect> move) const {
+    return board_.ports().duplex() && margins_.smallest() && added_overflow(move) > board_.fabric().link / 4;
+  }
   // Start to load where a sender's accounts and waiters are, and a little later the lists themselves.
   void prefetch_places(TorId src) const {
     prefetch_line(accounts_[src]);

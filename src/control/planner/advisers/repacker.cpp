@@ -13,8 +13,6 @@ constexpr int kFlightsToDouble = 4;
 constexpr std::int64_t kMostDoublings = 24;
 // Searches that find nothing must not crowd out new needs, so they get an eighth of the planner's time.
 constexpr Duration kRestPerWork = 8 * kTimePerWork;
-// Staging compares each circuit of a move with every other.
-constexpr std::int64_t kMostShiftsInAStage = 128;
 
 }  // namespace
 
@@ -64,8 +62,10 @@ bool Repacker::repack(Need need, Time since, Effort& effort) {
   const bool loses_traffic = staging_.loses_traffic(need.pair);
   std::optional<Move> move = search_.find(need.pair, limits(need, effort.now - since, loses_traffic));
   if (!move && board_.ports().bundles() != nullptr && ledger_.margins().smallest() &&
-      need.worth >= board_.threshold())
+      need.worth >= board_.threshold()) {
     move = exchanges_.find(need);
+    if (move && ledger_.unbalances({move->data(), move->size()})) move.reset();
+  }
   if (move) make(*move, need, since, loses_traffic ? Mover::kRelief : Mover::kPolicy, effort);
   effort.work +=
       (kWorkPerSearchStep * (search_.take_steps() + exchanges_.take_steps())) + staging_.take_work();
@@ -77,7 +77,7 @@ bool Repacker::repack(Need need, Time since, Effort& effort) {
 // The rest of the path is then the shortest way to place it, so the stages that follow go on where this one
 // ended.
 std::optional<TorPair> Repacker::cut_to_one_stage(Move& move) {
-  const std::int64_t most = std::clamp<std::int64_t>(staging_.most_dark(), 2, kMostShiftsInAStage);
+  const std::int64_t most = std::clamp<std::int64_t>(staging_.most_dark(), 2, kLongestMove);
   if (std::ssize(move) <= most + 1) return std::nullopt;
   const auto worth = [&](const CrossConnect& circuit) {
     const Claim claim = board_.scale().claim(board_.row(circuit.src).find(circuit.dst));
