@@ -97,7 +97,11 @@ Result<std::size_t> LineReader::find_line_end(std::size_t most_bytes) {
 Result<> LineReader::refill() {
   if (begin_ > 0) std::memmove(buffer_.data(), &buffer_[begin_], end_ - begin_);
   end_ -= std::exchange(begin_, 0);
-  buffer_.resize(std::max(buffer_.size(), end_ + kReadBytes + kPaddingBytes));
+  if (const std::size_t needed = end_ + kReadBytes + kPaddingBytes; buffer_.size() < needed) {
+    // A vector with this allocator moves byte by byte as it grows, so it first lets go of the unused bytes.
+    buffer_.resize(end_);
+    buffer_.resize(needed);
+  }
   const std::size_t count = HELIO_TRY(locate(file_->read({&buffer_[end_], kReadBytes})));
   file_ended_ = count == 0;
   end_ += count;
