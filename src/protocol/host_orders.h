@@ -36,6 +36,8 @@ struct DrainNews {
   DrainsVersion version;
   bool asks = false;  // For newer ones.
   std::optional<DrainSet> drains;
+
+  friend bool operator==(const DrainNews&, const DrainNews&) = default;
 };
 
 struct OrderProgress {

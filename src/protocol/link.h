@@ -7,10 +7,17 @@
 
 #include "base/units.h"
 #include "fabric/circuit.h"
+#include "fabric/settings/control.h"
 #include "protocol/grant.h"
 #include "protocol/intake.h"
 
 namespace heliostat {
+
+// The longest between two renewals of a host's lease, which the switch answers at once. One may come over a
+// period late before its sender counts as quiet.
+inline Duration renewal_period(Duration lease, const ControlSettings& control) {
+  return std::min(lease / 4, control.quiet_after * 2 / 5);
+}
 
 struct LinkHeader {
   Incarnation sender;

@@ -22,7 +22,7 @@ constexpr std::uint64_t kinds_among() {
 }
 
 bool is_bulk_kind(std::size_t kind) {
-  constexpr std::uint64_t kBulk = kinds_among<Frames, IngressRequest, IngressReply, OperatorRequest,
+  constexpr std::uint64_t kBulk = kinds_among<Frames, LinkBeat, IngressRequest, IngressReply, OperatorRequest,
                                               OperatorReply, ReadOptics, OpticsView, RecordRequest, Record,
                                               NoticeSync, ReadDemand, DemandView, ReadCounters, CounterLog>();
   return kind < std::variant_size_v<Message> && ((kBulk >> kind) & 1U) != 0;
@@ -45,9 +45,10 @@ bool may_send(Role role, const Message& message) {
     case Role::kCollector:
       return is_one_of<ReportsHeard, DemandUpdate, DemandView, Echo, RevocationsStored>(message);
     case Role::kSwitch:
-      return is_one_of<Downlink, Frames, SwitchStatus, OpticsView, Echo, RevocationsStored>(message);
+      return is_one_of<Downlink, Frames, LinkBeat, SwitchStatus, OpticsView, Echo, RevocationsStored>(
+          message);
     case Role::kTor:
-      return is_one_of<Uplink, Frames, Reports, IngressReply, CounterLog>(message);
+      return is_one_of<Uplink, Frames, LinkBeat, Reports, IngressReply, CounterLog>(message);
     case Role::kClient:
       return is_one_of<IngressRequest, OperatorRequest, ReadOptics, ReadDemand, ReadCounters, DeviceFault,
                        PortFault>(message);
@@ -84,6 +85,7 @@ bool is_urgent(const Message& message) {
                                  !down.rests.empty();
                         },
                         [](const Frames& frames) { return frames.traffic.urgent(); },
+                        [](const LinkBeat& /*beat*/) { return false; },
                         [](const auto& /*other*/) { return true; },
                     },
                     message);

@@ -25,9 +25,9 @@ using Message = std::variant<Uplink, Downlink, Reports, ReportsHeard, DemandUpda
                              SwitchCommand, SwitchStatus, RaftMessage, IngressRequest, IngressReply,
                              OperatorRequest, OperatorReply, ReadOptics, OpticsView, RecordRequest, Record,
                              SwitchPrepare, NoticeSync, Frames, DeviceFault, PortFault, Echo, ReadDemand,
-                             DemandView, ReadCounters, CounterLog, RevocationsStored, SwitchRest>;
+                             DemandView, ReadCounters, CounterLog, RevocationsStored, SwitchRest, LinkBeat>;
 
-inline constexpr std::uint32_t kWireVersion = 10;
+inline constexpr std::uint32_t kWireVersion = 11;
 inline constexpr std::size_t kMaxMessageBytes = 128 << 20;
 
 // Appends to `out`.

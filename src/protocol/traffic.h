@@ -294,11 +294,19 @@ struct Frames {
   // Parts whose process is about to restart, and which traffic is to avoid as if they were drained. A host
   // names its ToRs. A spine names itself, and what its hosts have named.
   DrainSet leaving;
-  std::uint64_t heard = 0;  // The `sequence` of the last message that `sender` took from `receiver`.
+  std::uint64_t heard = 0;   // The `sequence` of the last message that `sender` took from `receiver`.
+  bool asks_answer = false;  // `sender` has news that `receiver` has yet to show that it has heard.
+  // From a spine, it numbers the present list of quiet hosts. From a host, it numbers the list that it holds.
+  std::uint64_t quiet_version = 0;
+  bool omits_quiet_hosts = false;  // The host has said that it holds them.
 
   [[nodiscard]] bool well_formed() const {
     return sender != Incarnation() && is_plausible(sent_at) && std::ranges::is_sorted(silent_spines);
   }
 };
+
+// Takes the place of Frames on a link whose sender has nothing to say that the receiver has not acknowledged.
+// It has no content, so that a transport can send the beats of many links as one list of peers.
+struct LinkBeat {};
 
 }  // namespace heliostat

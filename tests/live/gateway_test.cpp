@@ -290,6 +290,25 @@ TEST_F(GatewayTest, ASwitchHasAConnectionForEachGatewayNotEachHost) {
   EXPECT_EQ(spine_.counters().connections, 2);
 }
 
+TEST_F(GatewayTest, BeatsShareOneFrameAndReachOnlyTheSwitchesThatItNames) {
+  Endpoint& named = start({Role::kSwitch, 1});
+  Endpoint& left_out = start({Role::kSwitch, 2});
+  connect(host_, spine_);
+  ASSERT_TRUE(eventually([&] { return home_.transport->connected_peers().size() == 4; }));
+  host_.step();
+  const std::uint64_t before = host_.counters().frames_out;
+  host_.transport->send(kSwitch, LinkBeat{});
+  host_.transport->send({Role::kSwitch, 1}, LinkBeat{});
+  EXPECT_EQ(host_.counters().frames_out, before);
+  ASSERT_TRUE(eventually([&] { return !spine_.heard.empty() && !named.heard.empty(); }));
+  EXPECT_THAT(named.heard, ElementsAre(testing::Field(&Envelope::peer, kHost)));
+  EXPECT_THAT(left_out.heard, testing::IsEmpty());
+
+  named.transport->send(kHost, LinkBeat{});
+  ASSERT_TRUE(eventually([&] { return !host_.heard.empty(); }));
+  EXPECT_THAT(host_.heard, ElementsAre(testing::Field(&Envelope::peer, NodeId{Role::kSwitch, 1})));
+}
+
 TEST_F(GatewayTest, PassesOnTheDeathOfAHost) {
   connect(host_, spine_);
   kill(host_);

@@ -32,6 +32,8 @@ bool HostSessions::admit(Time now, HostId host, const Uplink& uplink, Outbox& ou
       ++session.next_in;
       session.heard_at = session.followed_at = now;
       session.asked_at = header.host_time;
+      // The lease runs from the echoed time, so an answer that waited for a sweep would shorten it.
+      if (session.asked_at >= session.granted_at + sweep_period()) to_send_.add(host);
       if (std::exchange(session.intake, uplink.intake) != uplink.intake) listener_.intake_changed(host);
       return true;
     }
@@ -100,16 +102,21 @@ void HostSessions::disconnected(HostId host) {
 
 void HostSessions::sweep(Time now) {
   if (now < next_sweep_) return;
-  const Duration interval = control_.heartbeat() / 2;
-  next_sweep_ = next_multiple(now, interval);
+  next_sweep_ = next_multiple(now, sweep_period());
   for (const HostId host : sessions_.ids()) {
     end_leases(now, host);
     // Other senders may be waiting for the host's receive ports.
     const Session& session = sessions_[host];
     if (session.state != State::kVoid) next_sweep_ = std::min(next_sweep_, lease_end(session));
     next_sweep_ = std::min(next_sweep_, session.predecessor_until.value_or(kNever));
-    if (is_open(host) && now > session.sent_at + interval) to_send_.add(host);
+    if (is_open(host) && heartbeat_is_due(now, session)) to_send_.add(host);
   }
+}
+
+// With no newer time to echo, it waits one more sweep for the renewal that it would answer anyway.
+bool HostSessions::heartbeat_is_due(Time now, const Session& session) const {
+  const std::int64_t sweeps = session.asked_at > session.granted_at ? 1 : 2;
+  return now >= next_multiple(session.sent_at, sweep_period()) + (sweeps * sweep_period());
 }
 
 std::size_t HostSessions::quiet_hosts(Time now) const {

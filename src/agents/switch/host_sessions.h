@@ -93,6 +93,8 @@ class HostSessions {
   void void_session(HostId host);
   void end_leases(Time now, HostId host);
   void send(Time now, HostId host, Outbox& out);
+  [[nodiscard]] bool heartbeat_is_due(Time now, const Session& session) const;
+  [[nodiscard]] Duration sweep_period() const { return renewal_period(control_.lease, control_) / 2; }
   [[nodiscard]] bool is_open(HostId host) const { return sessions_[host].state == State::kOpen; }
   [[nodiscard]] Time lease_end(const Session& session) const {
     return session.heard_at + control_.lease_at_switch();

@@ -75,14 +75,15 @@ void SpineSessions::ask(Time now, SpineId spine, Outbox& out) {
 
 void SpineSessions::sweep(Time now, Outbox& out) {
   if (now < next_sweep_) return;
-  Duration heartbeat = control_.heartbeat();
-  for (const SpineId spine : spines()) heartbeat = std::min(heartbeat, sessions_[spine].lease / 4);
-  const Duration interval = std::max<Duration>(heartbeat / 2, 100us);
-  next_sweep_ = next_multiple(now, interval, site_.layout.stagger(host_, interval));
+  Duration lease = control_.lease;
+  for (const SpineId spine : spines()) lease = std::min(lease, sessions_[spine].lease);
+  const Duration interval = std::max<Duration>(renewal_period(lease, control_) / 2, 100us);
+  const Duration phase = site_.layout.stagger(host_, interval);
+  next_sweep_ = next_multiple(now, interval, phase);
   for (const SpineId spine : spines()) {
     const Session& session = sessions_[spine];
     if (session.open) {
-      if (now > session.sent_at + interval) to_send_.add(spine);
+      if (now >= next_multiple(session.sent_at, interval, phase) + interval) to_send_.add(spine);
     } else if (now >= session.ask_at && !listener_.draining(spine)) {
       ask(now, spine, out);
     }

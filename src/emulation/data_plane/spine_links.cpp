@@ -30,21 +30,27 @@ bool SpineLinks::admit(Time now, SpineId spine, Frames& frames) {
   const Duration quiet = site_.fabric.control.quiet_after;
   if (now < periodic_sweep_ + quiet && now >= last_stall_.until + quiet)
     known.clock.note(now, frames.sent_at);
-  if (frames.quiet_hosts != known.quiet_hosts) {
+  if (!frames.omits_quiet_hosts && frames.quiet_hosts != known.quiet_hosts) {
     known.quiet_hosts = std::move(frames.quiet_hosts);
+    known.misses_us = std::ranges::count(known.quiet_hosts, host_) > 0;
     reach_changed_ = true;
   }
   if (frames.silent_spines != known.silent_spines) {
     known.silent_spines = std::move(frames.silent_spines);
     recount_ = recount_ || !drain_use_.drains().empty();
   }
+  note_heard(now, spine);
+  return true;
+}
+
+void SpineLinks::note_heard(Time now, SpineId spine) {
+  Spine& known = spines_[spine];
+  const bool informed =
+      !links_.relay().awaits(spine.value) && !links_.lacks_quiet_hosts(FrameLinks::Peer(spine.value));
   // A link that works one way only is of no use.
-  known.misses_us = std::ranges::count(known.quiet_hosts, host_) > 0;
-  if (!known.misses_us && !relay.awaits(spine.value))
-    known.usable_until = now + site_.fabric.control.quiet_after;
+  if (!known.misses_us && informed) known.usable_until = now + site_.fabric.control.quiet_after;
   if (reach_changed_) next_sweep_ = std::min(next_sweep_, reach_due_);
   if (failures_.down(spine)) next_sweep_ = kLongAgo;
-  return true;
 }
 
 void SpineLinks::disconnected(SpineId spine) {

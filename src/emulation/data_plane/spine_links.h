@@ -16,6 +16,9 @@ class SpineLinks final : public UplinkPorts {
 
   // Returns whether the message's traffic may be taken.
   bool admit(Time now, SpineId spine, Frames& frames);
+  void admit_beat(Time now, SpineId spine) {
+    if (links_.admit_beat(now, FrameLinks::Peer(spine.value))) note_heard(now, spine);
+  }
   void disconnected(SpineId spine);
   // Takes effect at the next sweep. Until the first call, the drains are those that the spines tell of.
   void follow(Time now, const HostOrders& orders);
@@ -53,6 +56,7 @@ class SpineLinks final : public UplinkPorts {
     ClockOffset clock;
   };
 
+  void note_heard(Time now, SpineId spine);
   void set_drains(Time now, const DrainSet& drains);
   bool find_failures(Time now);
   bool find_broken_links();

@@ -24,8 +24,9 @@ Emulator::Emulator(const Site& site, HostId host, const Boot& boot, HostChannel&
       early_(site, host, boot.incarnation, tap_) {}
 
 bool Emulator::handles(const Message& message) {
-  return std::holds_alternative<Frames>(message) || std::holds_alternative<IngressRequest>(message) ||
-         std::holds_alternative<RecordRequest>(message) || std::holds_alternative<ReadCounters>(message);
+  return std::holds_alternative<Frames>(message) || std::holds_alternative<LinkBeat>(message) ||
+         std::holds_alternative<IngressRequest>(message) || std::holds_alternative<RecordRequest>(message) ||
+         std::holds_alternative<ReadCounters>(message);
 }
 
 void Emulator::receive(Time now, NodeId from, Message message, Outbox& out) {
@@ -38,6 +39,9 @@ void Emulator::receive(Time now, NodeId from, Message message, Outbox& out) {
                        channel_.bad_packets.put({spine, frame.dst, frame.bad_packets, now - frame.span});
                    }
                    plane_.arrive(now, spine, std::move(frames.traffic), out);
+                 },
+                 [&](LinkBeat& /*beat*/) {
+                   if (is_spine(from)) links_.admit_beat(now, SpineId(from.index));
                  },
                  [&](IngressRequest& request) {
                    if (auto* batch = std::get_if<ArrivalBatch>(&request.body))

@@ -9,6 +9,8 @@ namespace {
 
 // Older incarnations are merged into one account, with incarnation 0.
 constexpr std::size_t kIncarnationsKept = 16;
+// ClockOffset needs a few messages in each of its windows.
+constexpr Duration kLongestBetweenFrames = 4s;
 
 }  // namespace
 
@@ -57,15 +59,48 @@ bool FrameLinks::admit(Time now, Peer peer, Frames& frames) {
     }
   } else {
     frames.traffic = {};
-    to_send_.add(peer);
+    answer(peer);
   }
-  if (calls() && is_quiet(now, peer)) to_send_.add(peer);  // The spine waits to learn that it is heard.
+  if (!is_open(peer)) links_[peer].unsettled_at = now;
+  note_heard(now, peer);
+  note_acknowledgements(peer, frames);
   sender.last_sequence = frames.sequence;
   links_[peer].peer = frames.sender;
-  links_[peer].heard_at = now;
-  links_[peer].excused.reset();
   links_[peer].lag = now - frames.sent_at;
   return true;
+}
+
+bool FrameLinks::admit_beat(Time now, Peer peer) {
+  if (!is_open(peer)) {
+    answer(peer);
+    return false;
+  }
+  note_heard(now, peer);
+  return true;
+}
+
+void FrameLinks::answer(Peer peer) {
+  links_[peer].owes_answer = true;
+  to_send_.add(peer);
+}
+
+void FrameLinks::note_heard(Time now, Peer peer) {
+  if (calls() && is_quiet(now, peer)) answer(peer);  // The spine waits to learn that it is heard.
+  links_[peer].heard_at = now;
+  links_[peer].excused.reset();
+}
+
+void FrameLinks::note_acknowledgements(Peer peer, const Frames& frames) {
+  Link& link = links_[peer];
+  const bool for_this_boot = frames.receiver == boot_;
+  link.acknowledged = for_this_boot ? frames.heard : 0;
+  link.owes_answer |= frames.asks_answer;
+  if (!calls()) {
+    link.quiet_version = for_this_boot ? frames.quiet_version : 0;
+    return;
+  }
+  if (!frames.omits_quiet_hosts) link.quiet_version = frames.quiet_version;
+  link.lacks_quiet_hosts = link.quiet_version != frames.quiet_version;
 }
 
 // Each end writes off what it has sent to one that is silent for a lease. If that was only paused, it must
@@ -83,7 +118,7 @@ bool FrameLinks::is_written_off(Time now, Link& link, const Frames& frames) cons
 
 void FrameLinks::note_waking(Time now, Link& link) const {
   if (!was_silent(now, link)) return;
-  link.woke_at = now;
+  link.woke_at = link.unsettled_at = now;
   link.last_before_waking = link.last_sequence;
 }
 
@@ -132,14 +167,32 @@ void FrameLinks::close(Peer peer, DropCause cause) {
   relay_.forget(peer.value);
   links_[peer].peer = Incarnation();
   links_[peer].heard_at = kLongAgo;
+  links_[peer].quiet_version = 0;
   if (!calls()) links_[peer].sent_at = kLongAgo;  // Its silence from now on is no pause.
 }
 
 void FrameLinks::sweep(Time now, Peer peer) {
   const Link& link = links_[peer];
   if (now >= link.heard_at + control_.lease) close(peer, DropCause::kLinkLost);
-  if (is_open(peer) ? now > link.sent_at + sweep_period() : calls() && now >= link.sent_at + sweep_period())
-    to_send_.add(peer);
+  if (heartbeat_is_due(now, peer)) to_send_.add(peer);
+}
+
+// Links at rest beat at the same sweeps, so that their beats travel together.
+bool FrameLinks::heartbeat_is_due(Time now, Peer peer) const {
+  const Link& link = links_[peer];
+  if (!is_open(peer)) return calls() && now >= link.sent_at + sweep_period();
+  if (link.sent_at > link.told_at) return now >= next_multiple(link.sent_at, 2 * sweep_period());
+  return now > link.sent_at + sweep_period();
+}
+
+// Only Frames show the peer our clock and our boot. A closed link sends them often enough that no spine takes
+// its beats for those of an earlier boot for long. An open one sends them ever more seldom, since the first
+// readings of a clock, at a start or after a stall, are the least exact.
+bool FrameLinks::refresh_is_due(Time now, Peer peer) const {
+  const Link& link = links_[peer];
+  if (!is_open(peer)) return now >= link.told_at + control_.quiet_after;
+  const Duration settled_for = link.told_at - std::min(link.told_at, link.unsettled_at);
+  return now >= link.told_at + std::min(settled_for, kLongestBetweenFrames);
 }
 
 Duration FrameLinks::excuse_stall(Time now, Time due) {
@@ -148,6 +201,7 @@ Duration FrameLinks::excuse_stall(Time now, Time due) {
     const Duration counted = link.excused ? std::min(now - due, control_.heartbeat()) : 0s;
     const Duration excused = link.excused.emplace(now - due - counted);
     if (link.heard_at != kLongAgo) link.heard_at = std::min(now, link.heard_at + excused);
+    if (now - due >= control_.quiet_after) link.unsettled_at = now;
   }
   return now - due;
 }
@@ -171,35 +225,62 @@ void FrameLinks::drop_pending(Time now, Link& link) {
 
 void FrameLinks::flush(Time now, std::span<const HostId> quiet_hosts, std::span<const SpineId> silent_spines,
                        Outbox& out) {
-  to_send_.drain([&](Peer peer) {
-    Link& link = links_[peer];
-    Account before;
-    if (is_open(peer)) {
-      Account& open = account(peer, link.peer);
-      before = open;
-      open.sent += link.pending.bytes();
-    } else {
-      drop_pending(now, link);
-      if (!calls()) return;
-    }
-    note_waking(now, link);
-    link.sent_at = now;
-    out.send({peer_role_, peer.value}, Frames{boot_,
-                                              link.peer,
-                                              ++link.last_sequence,
-                                              before.sent,
-                                              std::exchange(link.pending, {}),
-                                              {quiet_hosts.begin(), quiet_hosts.end()},
-                                              calls() && is_quiet(now, peer),
-                                              before.passed_on,
-                                              before.written_off,
-                                              now,
-                                              {silent_spines.begin(), silent_spines.end()},
-                                              relay_.news_for(peer.value),
-                                              leaving_,
-                                              before.last_sequence});
-  });
+  if (!to_send_.empty() && !std::ranges::equal(quiet_hosts, quiet_hosts_)) {
+    quiet_hosts_.assign(quiet_hosts.begin(), quiet_hosts.end());
+    ++quiet_version_;
+  }
+  to_send_.drain([&](Peer peer) { send(now, peer, silent_spines, out); });
   recent_.note(now, shown());
+}
+
+void FrameLinks::send(Time now, Peer peer, std::span<const SpineId> silent_spines, Outbox& out) {
+  Link& link = links_[peer];
+  const NodeId to{peer_role_, peer.value};
+  Account before;
+  if (is_open(peer)) {
+    Account& open = account(peer, link.peer);
+    before = open;
+    open.sent += link.pending.bytes();
+  } else {
+    drop_pending(now, link);
+    if (!calls() && !link.owes_answer) return;
+  }
+  note_waking(now, link);
+  link.sent_at = now;
+
+  Standing standing{.receiver = link.peer,
+                    .unheard = calls() && is_quiet(now, peer),
+                    .passed_on = before.passed_on,
+                    .written_off = before.written_off,
+                    .silent_spines = {silent_spines.begin(), silent_spines.end()},
+                    .drain_news = relay_.news_for(peer.value),
+                    .leaving = leaving_,
+                    .quiet_version = calls() ? link.quiet_version : quiet_version_};
+  const bool lists_quiet_hosts = standing.quiet_version != link.quiet_version;
+  if (!link.pending.empty() || standing != link.told || lists_quiet_hosts || refresh_is_due(now, peer))
+    link.last_news = link.last_sequence + 1;
+  const bool awaits_answer = link.last_news > (is_open(peer) ? link.acknowledged : link.last_sequence);
+  if (!std::exchange(link.owes_answer, false) && !awaits_answer) return out.send(to, LinkBeat{});
+
+  out.send(to, Frames{.sender = boot_,
+                      .receiver = standing.receiver,
+                      .sequence = ++link.last_sequence,
+                      .bytes_before = before.sent,
+                      .traffic = std::exchange(link.pending, {}),
+                      .quiet_hosts = lists_quiet_hosts ? quiet_hosts_ : std::vector<HostId>(),
+                      .unheard = standing.unheard,
+                      .passed_on = standing.passed_on,
+                      .written_off = standing.written_off,
+                      .sent_at = now,
+                      .silent_spines = standing.silent_spines,
+                      .drain_news = standing.drain_news,
+                      .leaving = standing.leaving,
+                      .heard = before.last_sequence,
+                      .asks_answer = awaits_answer,
+                      .quiet_version = standing.quiet_version,
+                      .omits_quiet_hosts = !lists_quiet_hosts});
+  link.told = std::move(standing);
+  link.told_at = now;
 }
 
 Ledger FrameLinks::shown() const {

@@ -15,6 +15,9 @@ namespace heliostat {
 // counts exactly what the network lost. A peer that dies counts nothing, so what it had not passed on is
 // written off at this end. That shows in the metrics and the recent drops, and not in the ledger, since an
 // observer of all processes can work it out exactly.
+//
+// Each Frames message tells the sender's whole state, and heartbeats repeat it until the peer has
+// acknowledged it. From then on a heartbeat is a bare LinkBeat.
 class FrameLinks {
  public:
   using Peer = Id<struct FramePeerTag, std::uint16_t>;  // A host or a spine.
@@ -25,6 +28,8 @@ class FrameLinks {
   // Returns false if the message is a repeat, or so late that its bytes have been counted as lost. Empties
   // the traffic if it was sent to an earlier boot, to which its bytes are charged.
   bool admit(Time now, Peer peer, Frames& frames);
+  // Returns whether the beat shows that the peer's last Frames still hold. It does not on a closed link.
+  bool admit_beat(Time now, Peer peer);
   // Its connection has closed.
   void close(Peer peer) { close(peer, peer_gone()); }
   // All traffic that came by `until` has been passed on. A host holds none for its spines.
@@ -61,6 +66,9 @@ class FrameLinks {
     return now >= links_[peer].heard_at + control_.quiet_after;
   }
 
+  // Whether the spine has left out a list of quiet hosts that was forgotten here when the link closed.
+  [[nodiscard]] bool lacks_quiet_hosts(Peer peer) const { return links_[peer].lacks_quiet_hosts; }
+
   DrainRelay& relay() { return relay_; }
 
   // Sets what the record says of bytes, but for those held.
@@ -82,6 +90,19 @@ class FrameLinks {
     Incarnation incarnation;
     ByteCounter received;
   };
+  // The fields of Frames whose change the peer must acknowledge.
+  struct Standing {
+    Incarnation receiver;
+    bool unheard = false;
+    ByteCounter passed_on;
+    ByteCounter written_off;
+    std::vector<SpineId> silent_spines;
+    DrainNews drain_news;
+    DrainSet leaving;
+    std::uint64_t quiet_version = 0;
+
+    friend bool operator==(const Standing&, const Standing&) = default;
+  };
   struct Link {
     Incarnation peer;  // The boot that spoke last, or 0 while the link is closed.
     std::uint64_t last_sequence = 0;
@@ -91,12 +112,26 @@ class FrameLinks {
     std::uint64_t last_before_waking = 0;  // As `last_sequence`.
     Duration lag{};  // Of the last message: from when it was sent, by the peer's clock, until it came.
     std::optional<Duration> excused;  // Of our last stall, unless the peer has been heard since.
+    Standing told;                    // In our last Frames.
+    Time told_at = kLongAgo;          // When those were sent. `sent_at` counts beats too.
+    std::uint64_t last_news = 0;      // The sequence of the last that the peer must acknowledge,
+    std::uint64_t acknowledged = 0;   // and of the last that it has.
+    bool owes_answer = false;         // Our next message must be Frames.
+    Time unsettled_at = kLongAgo;     // When it opened, or we last woke from a long stall.
+    std::uint64_t quiet_version = 0;  // Of the list that the host at one end holds.
+    bool lacks_quiet_hosts = false;
     Traffic pending;
     std::vector<Account> accounts;  // Newest boot last.
   };
 
   Account& account(Peer peer, Incarnation incarnation);
   void close(Peer peer, DropCause cause);
+  void answer(Peer peer);
+  void note_heard(Time now, Peer peer);
+  void note_acknowledgements(Peer peer, const Frames& frames);
+  [[nodiscard]] bool heartbeat_is_due(Time now, Peer peer) const;
+  [[nodiscard]] bool refresh_is_due(Time now, Peer peer) const;
+  void send(Time now, Peer peer, std::span<const SpineId> silent_spines, Outbox& out);
   bool is_written_off(Time now, Link& link, const Frames& frames) const;
   void note_waking(Time now, Link& link) const;
   [[nodiscard]] bool was_silent(Time now, const Link& link) const;
@@ -123,6 +158,8 @@ class FrameLinks {
   WorkList<Peer> to_send_;
   DrainRelay relay_;
   DrainSet leaving_;
+  std::vector<HostId> quiet_hosts_;
+  std::uint64_t quiet_version_ = 1;
 };
 
 }  // namespace heliostat

@@ -14,7 +14,6 @@ constexpr Duration kPausePerHost = 500us;
 bool HostLinks::admit(Time now, HostId host, Frames& frames) {
   if (!links_.admit(now, FrameLinks::Peer(host.value), frames)) return false;
   links_.relay().hear(host.value, frames.drain_news);
-  heard_at_[host] = now;
   if (!leaving_.empty() && frames.traffic.bytes() > Bytes()) carried_at_ = now;
   const bool news = frames.leaving.empty() ? leaving_hosts_.erase(host) > 0
                                            : leaving_hosts_.try_emplace(host, frames.leaving).second;
@@ -22,13 +21,17 @@ bool HostLinks::admit(Time now, HostId host, Frames& frames) {
   silent_to_[host] = std::move(frames.silent_spines);
   const bool was_deaf = deaf_[host];
   deaf_[host] = frames.unheard;
-  if (frames.unheard) {
-    if (!was_deaf && std::ranges::count(quiet_, host) == 0) next_sweep_ = kLongAgo;
-  } else if (std::erase(quiet_, host) > 0) {
-    quiet_changed_ = true;
-    next_sweep_ = std::min(next_sweep_, now + kWaitForMoreHosts);
-  }
+  if (frames.unheard && !was_deaf && !std::ranges::binary_search(quiet_, host)) next_sweep_ = kLongAgo;
+  note_heard(now, host);
   return true;
+}
+
+void HostLinks::note_heard(Time now, HostId host) {
+  heard_at_[host] = now;
+  if (deaf_[host] || !std::ranges::binary_search(quiet_, host)) return;
+  std::erase(quiet_, host);
+  quiet_changed_ = true;
+  next_sweep_ = std::min(next_sweep_, now + kWaitForMoreHosts);
 }
 
 void HostLinks::disconnected(HostId host) {

@@ -7,7 +7,7 @@
 
 namespace heliostat {
 
-// The emulated links from a spine to the ToR hosts. Every message tells which hosts the spine cannot reach.
+// The emulated links from a spine to the ToR hosts. Each host is told which hosts the spine cannot reach.
 class HostLinks final : public DownlinkPorts {
  public:
   // The arguments outlive this.
@@ -20,6 +20,9 @@ class HostLinks final : public DownlinkPorts {
 
   // Returns whether the message's traffic may be taken.
   bool admit(Time now, HostId host, Frames& frames);
+  void admit_beat(Time now, HostId host) {
+    if (links_.admit_beat(now, FrameLinks::Peer(host.value))) note_heard(now, host);
+  }
   void disconnected(HostId host);
   // Call before all else. After a long pause, it drops what the crossbar holds.
   void wake(Time now, Crossbar& crossbar) {
@@ -38,6 +41,7 @@ class HostLinks final : public DownlinkPorts {
   [[nodiscard]] const FrameLinks& accounts() const { return links_; }
 
  private:
+  void note_heard(Time now, HostId host);
   void sweep(Time now);
   void tell_who_leaves();
   [[nodiscard]] std::vector<SpineId> silent_to_all_but(std::span<const HostId> quiet) const;

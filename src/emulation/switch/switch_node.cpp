@@ -49,6 +49,8 @@ class SwitchNode final : public Node {
   void receive(Time now, NodeId from, Message message, Outbox& out) override {
     if (auto* frames = std::get_if<Frames>(&message)) {
       if (is_host(from)) take(now, HostId(from.index), *frames);
+    } else if (std::holds_alternative<LinkBeat>(message)) {
+      if (is_host(from)) links_.admit_beat(now, HostId(from.index));
     } else if (const auto* request = std::get_if<RecordRequest>(&message)) {
       observers_.emplace_back(from, *request);
     } else if (const auto* fault = std::get_if<DeviceFault>(&message)) {

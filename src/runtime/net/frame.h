@@ -19,6 +19,7 @@ enum class FrameKind : std::uint8_t {
   kKeyring,       // Between processes: an encoded HeldKeyring, or nothing to ask for one.
   kWelcome,       // To a client: its credential is accepted, and there is room for it. `far_end` is its kind.
   kPackedReports,  // From a host: see report_stream.h. To a host it is empty, and asks it to start afresh.
+  kBeats,          // To or from a gateway: see beat_bundles.h.
 };
 
 // Little-endian on the wire, as in memory.

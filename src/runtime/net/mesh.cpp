@@ -85,12 +85,6 @@ bool Mesh::connected(NodeId id) const {
   return found != peers_.end() && found->second->established;
 }
 
-Duration Mesh::trip(Time now, NodeId id) const {
-  const auto found = peers_.find(id);
-  if (found == peers_.end() || !found->second->established) return 0s;
-  return found->second->crowding.active(now) ? 0s : found->second->gauge.trip();
-}
-
 ConnectionState Mesh::complete(NodeId id, ConnectionState state) const {
   const auto found = peers_.find(id);
   if (found == peers_.end() || !found->second->established) return state;

@@ -65,9 +65,6 @@ class Mesh {
   void write_urgent(Time now);
 
   [[nodiscard]] bool connected(NodeId id) const;
-  // What round trips have lately taken, queues at both ends included. Zero without a packet budget, and
-  // while the two ends take turns, as nothing then piles up.
-  [[nodiscard]] Duration trip(Time now, NodeId id) const;
   // Adds what this end knows to what the other has said.
   [[nodiscard]] ConnectionState complete(NodeId id, ConnectionState state) const;
   [[nodiscard]] std::vector<NodeId> connected_processes() const;

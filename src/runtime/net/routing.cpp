@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "runtime/net/beat_bundles.h"
 #include "runtime/net/gateway_choice.h"
 #include "runtime/net/gateway_route.h"
 #include "runtime/system/log.h"
@@ -68,6 +69,7 @@ class HostRouting : public Routing {
       take_heartbeat(from, frame);
       return news_ = true;
     }
+    if (frame.header.kind == FrameKind::kBeats) return take_beats(from, frame);
     const auto found = ways_.find({Role::kSwitch, frame.header.far_end});
     if (found == ways_.end()) return false;
     auto& [spine, way] = *found;
@@ -127,6 +129,18 @@ class HostRouting : public Routing {
     GatewayChoice choice;
     GatewayRoute route;
   };
+
+  bool take_beats(NodeId from, const Frame& frame) {
+    const auto spines = BeatBundles::read(frame, ways_.rbegin()->first.index + 1);
+    if (!spines) return false;
+    for (const std::uint16_t index : *spines) {
+      const auto way = ways_.find({Role::kSwitch, index});
+      if (way == ways_.end()) return false;
+      if (from == way->second.choice.current()) way->second.choice.heard(from);
+      ports_.deliver_beat(way->first);
+    }
+    return true;
+  }
 
   void take_heartbeat(NodeId from, const Frame& frame) {
     // Nothing says for how long one that was not asked for has been on its way. Even a prompt answer may
@@ -205,6 +219,7 @@ class SwitchRouting : public Routing {
   bool take(NodeId from, const Frame& frame) override {
     const NodeId host{Role::kTor, frame.header.far_end};
     if (from.role != Role::kGateway || !is_host(host)) return false;
+    if (frame.header.kind == FrameKind::kBeats) return take_beats(from, frame);
     if (is_relayed(frame)) return routes_[host.index].take(from, frame);
     if (frame.header.kind == FrameKind::kPeerGone) forget(host, from);
     if (frame.header.kind == FrameKind::kHeartbeat) ports_.mesh.send(from, notice(FrameKind::kHeartbeat));
@@ -223,6 +238,17 @@ class SwitchRouting : public Routing {
 
  private:
   [[nodiscard]] bool is_host(NodeId id) const { return id.role == Role::kTor && id.index < routes_.size(); }
+
+  bool take_beats(NodeId gateway, const Frame& frame) {
+    const auto hosts = BeatBundles::read(frame, routes_.size());
+    if (!hosts) return false;
+    for (const std::uint16_t index : *hosts) {
+      const NodeId host{Role::kTor, index};
+      if (routes_[index].next_hop() == host) routes_[index].move_to(gateway);
+      ports_.deliver_beat(host);
+    }
+    return true;
+  }
 
   void forget(NodeId host, NodeId gateway) {
     GatewayRoute& route = routes_[host.index];
@@ -244,6 +270,7 @@ class GatewayRouting : public Routing {
       : site_(site),
         mesh_(mesh),
         beats_(site.fabric.control.heartbeat() * 3 / 4),
+        bundling_(site.fabric.control.heartbeat() / 2),
         hears_(site.fabric.switch_count(), 0),
         silent_beats_(site.fabric.switch_count(), kSilentBeats) {}
 
@@ -255,6 +282,7 @@ class GatewayRouting : public Routing {
       if (upward) mesh_.send(from, {.kind = FrameKind::kHeartbeat, .far_end = frame.header.far_end}, hears_);
       return true;
     }
+    if (frame.header.kind == FrameKind::kBeats) return take_beats(from, frame);
     if (!is_relayed(frame)) return false;
     FrameHeader header = frame.header;
     header.far_end = static_cast<std::uint16_t>(from.index);
@@ -273,7 +301,24 @@ class GatewayRouting : public Routing {
   }
 
   Time tick(Time now) override {
-    if (!beats_.due(now)) return beats_.next();
+    if (bundling_.due(now)) bundles_.send(mesh_);
+    if (beats_.due(now)) beat();
+    return std::min(beats_.next(), bundling_.next());
+  }
+
+ private:
+  static constexpr int kSilentBeats = 6;  // About `quiet_after`.
+
+  bool take_beats(NodeId from, const Frame& frame) {
+    const bool upward = from.role == Role::kTor;
+    const auto receivers = BeatBundles::read(frame, upward ? hears_.size() : site_.layout.hosts);
+    if (!receivers) return false;
+    for (const std::uint16_t index : *receivers)
+      bundles_.add({upward ? Role::kSwitch : Role::kTor, index}, from.index);
+    return true;
+  }
+
+  void beat() {
     for (const SpineId spine : site_.switches()) {
       const int silence = silent_beats_[spine.value];
       if (silence > 0 && mesh_.connected(node_of(spine)))
@@ -281,11 +326,7 @@ class GatewayRouting : public Routing {
       set_silence(spine.value, std::min(silence + 1, kSilentBeats));
     }
     tell_hosts(notice(FrameKind::kHeartbeat), hears_);
-    return beats_.next();
   }
-
- private:
-  static constexpr int kSilentBeats = 6;  // About `quiet_after`.
 
   void set_silence(std::size_t spine, int beats) {
     silent_beats_.at(spine) = beats;
@@ -300,6 +341,8 @@ class GatewayRouting : public Routing {
   const Site& site_;
   Mesh& mesh_;
   Beat beats_;
+  Beat bundling_;
+  BeatBundles bundles_;
   std::string hears_;  // These two are by spine.
   std::vector<int> silent_beats_;
 };

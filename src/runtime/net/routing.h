@@ -17,6 +17,7 @@ class Routing {
     Mesh& mesh;
     std::function<void(NodeId from, std::string_view encoded)> deliver;
     std::function<void(NodeId peer)> disconnected;
+    std::function<void(NodeId from)> deliver_beat;
   };
 
   virtual ~Routing() = default;

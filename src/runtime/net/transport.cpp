@@ -4,7 +4,7 @@
 
 #include "protocol/report_stream.h"
 #include "protocol/request_kinds.h"
-#include "runtime/net/heartbeat_filter.h"
+#include "runtime/net/beat_bundles.h"
 #include "runtime/net/permissions.h"
 #include "runtime/net/routing.h"
 #include "runtime/system/clock.h"
@@ -26,7 +26,10 @@ class MeshTransport final : public Transport, private Mesh::Listener {
                 ? std::make_unique<Routing>()
                 : make_routing(cluster, self,
                                {mesh_, [this](NodeId from, std::string_view bytes) { deliver(from, bytes); },
-                                [this](NodeId peer) { report_loss(peer); }})) {}
+                                [this](NodeId peer) { report_loss(peer); },
+                                [this](NodeId from) { deliver(from, encoded_beat_); }})) {
+    encode_message(LinkBeat{}, encoded_beat_);
+  }
 
   void keep_connected(NodeId peer) override { mesh_.keep_connected(peer); }
 
@@ -53,11 +56,7 @@ class MeshTransport final : public Transport, private Mesh::Listener {
 
   void route(NodeId to, const Message& message) {
     const NodeId hop = routing_->next_hop(to);
-    const auto* frames = site_->packet_budget > 0 ? std::get_if<Frames>(&message) : nullptr;
-    if (frames != nullptr) {
-      const Time now = clock_now();
-      if (!heartbeats_.passes(now, to, *frames, mesh_.trip(now, hop))) return;
-    }
+    if (hop != to && std::holds_alternative<LinkBeat>(message)) return beats_.add(hop, to.index);
     FrameHeader header{.urgent = is_urgent(message)};
     if (hop != to) {
       header.kind = FrameKind::kRelayed;
@@ -84,6 +83,7 @@ class MeshTransport final : public Transport, private Mesh::Listener {
     if (std::exchange(revoker_answered_, false)) drop_revoked();
     if (const std::optional<NodeId> leader = std::exchange(unreached_leader_, std::nullopt))
       report_loss(*leader);
+    beats_.send(mesh_);
     const Time routing_due = routing_->tick(now);
     return std::min(routing_due, mesh_.flush(now));
   }
@@ -131,6 +131,7 @@ class MeshTransport final : public Transport, private Mesh::Listener {
       case FrameKind::kPeerGone:
       case FrameKind::kHeartbeat:
       case FrameKind::kHandover:
+      case FrameKind::kBeats:
         if (!routing_->take(from, frame)) mesh_.refuse(Refusal::kForbidden);
         return;
       case FrameKind::kUsageRequest:
@@ -247,7 +248,8 @@ class MeshTransport final : public Transport, private Mesh::Listener {
   BulkQueue bulk_;
   Mesh mesh_;
   std::unique_ptr<Routing> routing_;
-  HeartbeatFilter heartbeats_{site_->fabric.control.heartbeat()};
+  BeatBundles beats_;
+  std::string encoded_beat_;
   // Its reports can go by a collector, so a host need not wait for a dial that a firewall may never answer.
   std::optional<NodeId> unreached_leader_;
   std::map<NodeId, ReportPacker> packers_;

@@ -1,0 +1,32 @@
+#include "runtime/net/beat_bundles.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/codec.h"
+
+namespace heliostat {
+
+void BeatBundles::add(NodeId hop, std::uint32_t far_end) {
+  far_ends_[hop].push_back(static_cast<std::uint16_t>(far_end));
+  empty_ = false;
+}
+
+void BeatBundles::send(Mesh& mesh) {
+  if (std::exchange(empty_, true)) return;
+  for (auto& [hop, ends] : far_ends_) {
+    if (ends.empty()) continue;
+    std::ranges::sort(ends);
+    ends.erase(std::ranges::unique(ends).begin(), ends.end());
+    mesh.send(hop, {.kind = FrameKind::kBeats, .urgent = 0}, encode(ends));
+    ends.clear();
+  }
+}
+
+std::optional<std::vector<std::uint16_t>> BeatBundles::read(const Frame& frame, std::size_t limit) {
+  Result<std::vector<std::uint16_t>> ends = decode<std::vector<std::uint16_t>>(frame.payload);
+  if (!ends || std::ranges::any_of(*ends, [&](std::size_t end) { return end >= limit; })) return std::nullopt;
+  return *std::move(ends);
+}
+
+}  // namespace heliostat
