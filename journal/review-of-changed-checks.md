@@ -314,3 +314,14 @@ A model that wrote none of the changes read those from `94061676` to `29ef7f8e`.
 | `tests/faults/trial.cpp`, `tests/mutants`, `spec/upgrades.pml`, `.ci/run` | The same logic, new cases, or other counts of jobs | As strict |
 
 The old case of seed 4042 was then put back beside the new one, and passes.
+
+## A third reading
+
+A model that wrote none of these changes read the two tests that give drains more time in `f3cab7b4` than in `c956aa76`. It did not run the old ones.
+Both follow from [bug 2301](bugs/2301-drain-in-a-lull.md): a drain needs room for each pair's peak, which is remembered for 4 to 5 s. The manual and the changelog say so.
+
+| Check | Change | Verdict |
+|---|---|---|
+| `test_a_drain_is_watched_for_as_long_as_it_takes` | The drain ends at 16 to 17 s, not 12 to 13 | As strict. The window is as narrow, and it is exactly the traffic's end plus that memory. It also fails if the peak is forgotten early |
+| `DrainBesideSteps` | A drain that waits for traffic to end has 8 s, not 3, and the steps last as much longer | Looser in time, with good reason. The slack after the drain may end was 2 s, and is 2 to 3. Steps must still remain. The drain that gets another circuit keeps its 3 s |
+| `waiting_steps_test.cpp`, `withheld_steps_test.cpp` | Waits for traffic to end grew by the same 5 s | Looser in time, with the same reason. Where a test expects nothing to happen, the longer wait is needed to keep it as strict |

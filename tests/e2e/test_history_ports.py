@@ -1,7 +1,7 @@
 """Records clients of a cluster whose ports flap and lose packets. Shows that each check of that can fail."""
 
 import pytest
-from history_support import catches, judge, tool, update, violations
+from history_support import catches, judge, tool, unexercised, update, violations
 
 pytestmark = [pytest.mark.offline, pytest.mark.cores(8)]
 
@@ -18,7 +18,7 @@ def recorded(binary, tmp_path_factory):
 def test_bad_ports_break_no_promise(recorded):
     verdicts = judge(recorded, "--untimed")
     assert violations(verdicts) == {}
-    assert all(verdicts[name]["cases"] for name in ("schedules_kept", "pins_kept", "probes_arrive", "bytes_balance"))
+    assert not unexercised(verdicts, "schedules_kept pins_kept optics_follow probes_arrive bytes_balance".split())
     assert recorded.with_name("nodes.log").read_text().count("transmits to has failed") >= 3
 
 
