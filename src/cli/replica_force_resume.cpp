@@ -43,7 +43,28 @@ Result<ReplicaSet> spares_with_later_logs(const Cluster& cluster, const Survey& 
   return found;
 }
 
-Result<OperatorReply> try_to_resume(const Cluster& folder, const std::vector<ReplicaId>& gone) {
+// The resume is not done before the switches would refuse the replicas that it gives up.
+Result<OperatorReply> await_switches(const Cluster& cluster, const PlannedResume& plan, OperatorReply done) {
+  const Time deadline = clock_now() + 10s + 8 * cluster.site->fabric.consensus.election_timeout;
+  std::size_t told = 0;
+  while (told < plan.switches_to_tell && clock_now() < deadline) {
+    std::this_thread::sleep_for(20ms);
+    Survey switches;
+    ask_switches(*cluster.site, switches);
+    HELIO_TRY(conduct(cluster, switches));
+    told = switches_told(*cluster.site, plan, switches);
+  }
+  if (told >= plan.switches_to_tell) return done;
+  return OperatorReply{
+      .outcome = Outcome::kUnknown,
+      .text = fmt::format(
+          "the resume has begun, but only {} demand-aware switches have stored it, and it takes {} "
+          "to shut out the replicas that you gave up. Keep those switched off, and see "
+          "`heliostat status`",
+          told, plan.switches_to_tell)};
+}
+
+Result<OperatorReply> try_to_resume(const Cluster& folder, const GivenUp& gone) {
   const Cluster cluster = HELIO_TRY(with_accepted_member_key(folder));
   const std::vector<NodeId> replicas = replicas_of(cluster);
   Survey everyone;
@@ -65,20 +86,23 @@ Result<OperatorReply> try_to_resume(const Cluster& folder, const std::vector<Rep
                          .text = plan->replica.name() + " has stopped answering"};
   OperatorReply reply = *answer;
   if (reply.text == kRequesterRevoked) reply.text += ". Name an operator's token with --token-file";
-  return reply;
+  return reply.outcome == Outcome::kDone ? await_switches(cluster, *plan, std::move(reply)) : reply;
 }
 
 class ReplicaForceResume final : public OperatorCommand {
  public:
   Usage usage() override {
-    return reading({.words = "replica force-resume",
-                    .summary =
-                        "Elect a leader without replicas that are gone for good. Switch those off first. May "
-                        "lose committed schedules",
-                    .options = {{"GONE", &gone_,
-                                 "The numbers of the controllers that will never come back; none to accept "
-                                 "empty or damaged disks"}},
-                    .examples = {"heliostat replica force-resume 3 4"}});
+    return reading(
+        {.words = "replica force-resume",
+         .summary = "Elect a leader without replicas that are gone for good. Switch those off first. May "
+                    "lose committed schedules",
+         .options = {{"GONE", &gone_,
+                      "The numbers of the controllers that are switched off for good; none to accept "
+                      "empty or damaged disks"},
+                     {"--destroyed", &destroyed_,
+                      "Their data folders will never run again. Needed if too few demand-aware "
+                      "switches answer to shut them out"}},
+         .examples = {"heliostat replica force-resume 3 4"}});
   }
 
   Result<> run() override {
@@ -86,15 +110,16 @@ class ReplicaForceResume final : public OperatorCommand {
     std::vector<ReplicaId> gone;
     gone.reserve(gone_.size());
     for (const std::int64_t number : gone_) gone.push_back(HELIO_TRY(replica_id(cluster, number)));
+    const GivenUp given_up{gone, destroyed_};
     // A replica that has just died counts as heard for a few election timeouts, and a busy one may miss a
     // question.
     const Duration patience =
         std::min<Duration>(1s + 8 * cluster.site->fabric.consensus.election_timeout, 10s);
     const Time deadline = clock_now() + patience;
-    OperatorReply outcome = HELIO_TRY(try_to_resume(cluster, gone));
+    OperatorReply outcome = HELIO_TRY(try_to_resume(cluster, given_up));
     while (outcome.outcome == Outcome::kRefused && clock_now() < deadline) {
       std::this_thread::sleep_for(100ms);
-      outcome = HELIO_TRY(try_to_resume(cluster, gone));
+      outcome = HELIO_TRY(try_to_resume(cluster, given_up));
     }
     HELIO_TRY(present(
         outcome, "The remaining replicas may now elect a leader; `heliostat status` shows when they have."));
@@ -106,6 +131,7 @@ class ReplicaForceResume final : public OperatorCommand {
 
  private:
   std::vector<std::int64_t> gone_;
+  bool destroyed_ = false;
 };
 
 const RegisterCommand<ReplicaForceResume> kRegisteredReplicaForceResume;

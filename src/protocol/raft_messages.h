@@ -148,7 +148,8 @@ struct RaftMessage {
   Ancestry ancestry;
   bool disk_stalled = false;
   bool just_started =
-      false;  // A replica whose disk is full or broken answers for a moment after each restart.
+      false;             // A replica whose disk is full or broken answers for a moment after each restart.
+  bool current = false;  // The sender is a voter, and Raft::known_current() holds there.
 
   [[nodiscard]] bool from_leader() const {
     return std::holds_alternative<Append>(body) || std::holds_alternative<SnapshotPiece>(body);

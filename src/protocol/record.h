@@ -216,6 +216,7 @@ struct Record {
   ReplicaSet members;            // From a leader: the voters and learners.
   Origin origin;                 // From a demand-aware switch: that of its leader.
   bool blank = false;            // Likewise, as in SwitchStatus.
+  bool remembers = false;        // Likewise: the generation of `term` is on its disk.
   bool has_slow_device = false;  // Likewise: one is in contact, and has owed an answer for `quiet_after`.
   bool has_twin = false;         // Likewise: it leaves a device alone, as in DeviceIdentity::twin.
   ReplicaSet on_its_machine;     // The controllers that the cluster file places there.

@@ -31,6 +31,12 @@ def after_a_forced_resume_that_lost_an_epoch(rig):
     rig.heliostat("replica", "force-resume", 1, 2)
 
 
+def after_a_restart_without_half_of_the_switches(rig):
+    rig.kill("controller:0", "controller:1", "controller:2", "switch:7")
+    rig.start("controller:0")
+    rig.start("controller:1")
+
+
 def with_a_hung_disk(rig):
     for name in ["log-0", "log-1"]:  # A write waits for ever to open a pipe that nobody reads.
         os.mkfifo(rig.folder / "pipe")
@@ -56,6 +62,7 @@ SYMPTOMS = {
     "Most data folders are empty": with_two_empty_disks,
     "A replica is still missing after a power cut": after_a_power_cut,
     "The controller has halted": after_a_forced_resume_that_lost_an_epoch,
+    "The replicas have restarted, and half of the switches are down": after_a_restart_without_half_of_the_switches,
     "A disk hangs": with_a_hung_disk,
     "A replica refuses its data folder": with_new_credentials,
     "A spine is cut off": lambda rig: rig.signal("switch:0", signal.SIGRTMIN + 1),

@@ -35,7 +35,8 @@ def force_both_sides(rig, monkeypatch, environment, resumes_alone=1):
             for name, value in environment.items():
                 patch.setenv(name, value)
             rig.start("controller:0")
-        force(rig, 1, 2, 3, 4)  # No switch can say that the spares were never voters.
+        # No switch can say that the spares were never voters, or shut anyone out. The word is untrue.
+        force(rig, 1, 2, 3, 4, "--destroyed")
         rig.status_when(lambda status: status["leader"] == 0)
     rig.signal("controller:0", signal.SIGSTOP)
     (rig.folder / "cluster.toml").write_text(unedited)

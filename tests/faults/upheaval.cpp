@@ -368,7 +368,7 @@ class Upheaval {
     std::vector<ReplicaId> named;
     std::ranges::copy(gone.ids(), std::back_inserter(named));
     const Result<PlannedResume> plan =
-        plan_resume(site_, replicas_, ReplicaSet::first(kPlaces), named, conduct(everyone));
+        plan_resume(site_, replicas_, ReplicaSet::first(kPlaces), {named}, conduct(everyone));
     require(plan.has_value(), Check::kConvergence, "no resume can be forced: {}",
             plan ? "" : plan.error().message);
     order(*plan);

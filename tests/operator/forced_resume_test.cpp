@@ -29,7 +29,7 @@ class ResumeAfterUpgrade : public testing::TestWithParam<LogPosition> {
     }
     for (const SpineId spine : site_.fabric.spines(SpineKind::kDemandAware))
       survey.receive(Time(), node_of(spine), Record{.origin = {.log = LogId(7), .voters = remembered}}, out);
-    return plan_resume(site_, replicas, first, gone, survey);
+    return plan_resume(site_, replicas, first, {gone}, survey);
   }
 
   MemberChanges shares_ = MemberChanges::kUnknown;

@@ -133,12 +133,13 @@ class Operating : public testing::Test {
   std::vector<Circuit> lit(int id) { return ask<OpticsView>(spine(id), ReadOptics{}).lit; }
 
   // As `heliostat replica force-resume` does. Returns the refusal, or nothing.
-  std::string force_resume(const std::vector<ReplicaId>& gone = {}) {
+  std::string force_resume(const std::vector<ReplicaId>& gone = {}, bool destroyed = false) {
     Survey draft;
     ask_before_resume(site_, replicas_, draft);
     const Survey& survey = start(draft);
     while (!survey.finished()) wait(1ms);
-    const auto plan = plan_resume(site_, replicas_, ReplicaSet::first(replicas_.size()), gone, survey);
+    const auto plan =
+        plan_resume(site_, replicas_, ReplicaSet::first(replicas_.size()), {gone, destroyed}, survey);
     if (!plan) return plan.error().message;
     return ask<OperatorReply>(plan->replica, OperatorRequest{.body = plan->request}).text;
   }

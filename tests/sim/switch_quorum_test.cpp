@@ -436,9 +436,81 @@ TEST_F(RolledBack, ThoseGivenUpServeAgainOnlyOnTheOperatorsWord) {
 
 TEST_F(RolledBack, ThoseGivenUpServeNothingThoughTheyHearNobodyElse) {
   for (const NodeId id : collectors_) simulator_.kill(id);
-  const Outcome outcome = pin_at_those_given_up().outcome;
-  // Bug 3166: nobody that they hear knows of the resume.
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, Outcome::kRefused), "outcome");
+  EXPECT_EQ(pin_at_those_given_up().outcome, Outcome::kRefused);
+}
+
+// Replicas 0 and 1 share a room with one switch of two. Replica 2 has the other.
+class TwoRooms : public TwoSwitches {
+ protected:
+  void SetUp() override {
+    ASSERT_EQ(outcome_of(SetPaused{true}), Outcome::kDone);
+    conditions_.side.insert(room_.begin(), room_.end());
+    conditions_.from_switches = true;
+    wait(1s);
+  }
+  void switch_off(const std::vector<NodeId>& nodes) {
+    for (const NodeId id : nodes) simulator_.kill(id);
+    wait(1s);
+  }
+  void switch_on(const std::vector<NodeId>& nodes) {
+    for (const NodeId id : nodes) simulator_.restart(id);
+    wait(2s);
+  }
+  OperatorReply pin_in_the_room() { return pin_at({replica(0), replica(1)}, circuit(2, 2, 3)); }
+
+  const std::vector<NodeId> room_{replica(0), replica(1), spine(2)};
+  const std::vector<ReplicaId> both_{ReplicaId(0), ReplicaId(1)};
+};
+
+TEST_F(TwoRooms, ThoseGivenUpConfirmNothingWithTheSwitchThatMissedTheResume) {
+  switch_off(room_);
+  ASSERT_EQ(force_resume(both_), "");
+  wait(1s);
+  switch_on(room_);
+  const OperatorReply reply = pin_in_the_room();
+  EXPECT_EQ(reply.outcome, Outcome::kRefused);
+  EXPECT_THAT(reply.text, HasSubstr("may have missed a forced resume"));
+}
+
+TEST_F(TwoRooms, NorIfThatSwitchNeverStopped) {
+  switch_off({replica(0), replica(1)});
+  ASSERT_EQ(force_resume(both_), "");
+  wait(1s);
+  switch_on({replica(0), replica(1)});
+  EXPECT_EQ(pin_in_the_room().outcome, Outcome::kRefused);
+}
+
+TEST_F(TwoRooms, HalfOfTheSwitchesAreEnoughWhileTheReplicasRestartInTurn) {
+  for (const int id : {0, 1, 0}) {
+    switch_off({replica(id)});
+    switch_on({replica(id)});
+    EXPECT_EQ(pin_in_the_room().outcome, Outcome::kDone);
+  }
+}
+
+TEST_F(TwoRooms, AndAfterAllHaveRestartedIfEveryVoterIsBack) {
+  conditions_.side.clear();
+  switch_off({replica(0), replica(1), replica(2), spine(3)});
+  switch_on({replica(0), replica(1), replica(2)});
+  EXPECT_EQ(pin_at(replicas_, circuit(2, 2, 3)).outcome, Outcome::kDone);
+}
+
+TEST_F(TwoRooms, OrElseOnTheOperatorsWordWhichStartsNoGeneration) {
+  switch_off({replica(0), replica(1), replica(2), spine(3)});
+  switch_on({replica(0), replica(1)});
+  ASSERT_EQ(pin_in_the_room().outcome, Outcome::kRefused);
+  ASSERT_EQ(force_resume(), "");
+  EXPECT_EQ(pin_in_the_room().outcome, Outcome::kDone);
+  EXPECT_EQ(forced_resumes(status_of(0).term), 0);
+}
+
+TEST_F(TwoRooms, AResumeThatCannotShutThemOutNeedsTheWordThatTheyAreDestroyed) {
+  switch_off({replica(0), replica(1), spine(2), spine(3)});
+  EXPECT_THAT(force_resume(both_), HasSubstr("add --destroyed"));
+  EXPECT_FALSE(status_of(2).leading);
+  ASSERT_EQ(force_resume(both_, true), "");
+  wait(1s);
+  EXPECT_TRUE(status_of(2).leading);
 }
 
 TEST_F(TwoSwitches, OneServesAfterItHasMissedMoreResumesThanOneCanList) {

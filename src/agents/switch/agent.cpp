@@ -175,6 +175,7 @@ Record SwitchAgent::record(Time now, const RecordRequest& request) const {
     record.limits.push_back(fmt::format("light gave ToR {} no carrier", layout_.first_tor(host)));
   record.origin = gate_.origin();
   record.blank = gate_.blank();
+  record.remembers = gate_.remembers();
   record.has_twin =
       std::ranges::any_of(identities(), [](const DeviceIdentity& each) { return each.twin.has_value(); });
   record.asked_at = request.asked_at;

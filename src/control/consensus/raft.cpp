@@ -105,6 +105,10 @@ void Raft::receive(Time now, ReplicaId from, RaftMessage message) {
   pacer_.gauge().heard_from(pacer_.now(), from);
   if (stays_out_of_trial(from, message)) return;
   observe_term(message.term);
+  // A message to an earlier boot may be from before a resume.
+  if (message.current && message.receiver == incarnation_ &&
+      generation_of(message.term) == generation_of(term_) && log_.members().voters.has(from))
+    note_current();
   const bool for_this_boot_and_term = message.receiver == incarnation_ && message.term == term_;
   std::visit(Overloaded{
                  [&](const VoteRequest& request) { on_vote_request(from, message, request); },
@@ -212,9 +216,10 @@ void Raft::update_memo() {
 
 void Raft::send(ReplicaId to, Incarnation receiver, RaftMessage::Body body) {
   if (auto* reply = std::get_if<AppendReply>(&body)) reply->settings = settings_;
-  out_.messages.push_back({to,
-                           {term_, incarnation_, receiver, standing(), std::move(body), lineage_, ancestry(),
-                            disk_stalled(), just_started()}});
+  out_.messages.push_back(
+      {to,
+       {term_, incarnation_, receiver, standing(), std::move(body), lineage_, ancestry(), disk_stalled(),
+        just_started(), known_current() && log_.members().voters.has(self_)}});
 }
 
 bool Raft::just_started() const {

@@ -165,6 +165,10 @@ class Raft {
                         const Resume& resume = {});
   // Requires leading(). Logs that enough switches have accepted this generation, unless the log says so.
   void confirm_resume();
+  // Whether this replica has run ever since its generation was shown to stand, or has heard a voter that has.
+  // Replicas are off when a resume gives them up, so none of those can say so afterwards (spec/given_up.pml).
+  [[nodiscard]] bool known_current() const { return current_in_ == generation_of(term_); }
+  void note_current() { current_in_ = generation_of(term_); }
   // A resume that one of these replicas' keys forced is void, unless it has been confirmed.
   void set_revoked(ReplicaSet keys);
 
@@ -359,6 +363,7 @@ class Raft {
   Time stand_by_ = kNever;          // When a trial that has passed waits for it no longer.
   Time outvoted_at_ = kLongAgo;     // When it last refused a candidate for a log behind its own.
   Override override_;
+  std::optional<Generation> current_in_;  // Never stored.
   ReplicaSet revoked_;
   bool may_found_ = false;
   bool bars_founding_ = false;

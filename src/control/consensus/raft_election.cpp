@@ -194,6 +194,7 @@ void Raft::count_votes() {
   const bool forced = trial_->forced();
   if (forced && forced_resumes(term_) == kMostForcedResumes) return;
   enter_term(forced ? start_generation(term_, self_, pacer_.draw()) : term_.next());
+  if (forced) note_current();
   vote_ = Vote{self_, incarnation_, true};
   election_ = new_ballot(forced);
   if (!forced) election_->disregard_overrides();

@@ -553,7 +553,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
     SwitchQuorum& quorum = leader_->quorum;
     // Vouching gives no replica up, so it is not what a command that names a member asks for.
     const auto is_member = [&](ReplicaId id) { return raft_.latest_members().all().has(id); };
-    if (std::ranges::none_of(force.gone, is_member) && quorum.vouch_for_operator(now)) return {};
+    if (std::ranges::none_of(force.gone, is_member) && quorum.vouch_for_operator(now, raft_)) return {};
     return raft_.force_resume(force.gone, quorum.outranked_by(), std::max(after, quorum.last_resume()),
                               quorum.heard_by(force.resume));
   }

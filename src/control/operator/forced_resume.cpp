@@ -219,6 +219,29 @@ ReplicaSet possible_voters(const Site& site, std::span<const NodeId> replicas, c
   return possible;
 }
 
+// Replicas that start again serve with more than half of the switches, or with half if every first voter is
+// among them. So this many must refuse them.
+std::size_t switches_to_shut_out(const Site& site, const ControllerStatus& best,
+                                 const std::vector<const OperatorReply*>& replies) {
+  const std::size_t switches = site.fabric.demand_aware.spines;
+  const bool keeps_a_voter = std::ranges::any_of(
+      replies, [&](const OperatorReply* reply) { return best.origin.voters.has(reply->status->replica); });
+  return keeps_a_voter && switches > 0 ? (switches + 1) / 2 : switches / 2 + 1;
+}
+
+Result<> check_switches_answer(const Site& site, const Survey& survey, std::size_t needed) {
+  std::size_t answering = 0;
+  for (const SpineId spine : site.fabric.spines(SpineKind::kDemandAware))
+    answering += survey.answer<Record>(node_of(spine)) != nullptr ? 1 : 0;
+  if (answering >= needed) return {};
+  return failed(
+      "only {} of {} demand-aware switches answer, and it takes {} to shut out the replicas that you give "
+      "up. "
+      "If those started again, they could confirm requests, which would be lost. Start or move the switches "
+      "first. Or see to it that those replicas' data folders never run again, and add --destroyed",
+      answering, site.fabric.demand_aware.spines, needed);
+}
+
 std::string joined_ids(ReplicaSet replicas, std::string_view separator) {
   auto ids = replicas.ids();
   return fmt::to_string(fmt::join(ids.begin(), ids.end(), separator));
@@ -263,8 +286,22 @@ void ask_before_resume(const Site& site, std::span<const NodeId> replicas, Surve
                        std::span<const NodeId> neighbours) {
   for (const NodeId node : neighbours) survey.ask(node, RecordRequest{.events = false});
   for (const NodeId replica : replicas) survey.ask(replica, OperatorRequest{.body = ShowStatus{}});
+  ask_switches(site, survey);
+}
+
+void ask_switches(const Site& site, Survey& survey) {
   for (const SpineId spine : site.fabric.spines(SpineKind::kDemandAware))
     survey.ask(node_of(spine), RecordRequest{.events = false});
+}
+
+std::size_t switches_told(const Site& site, const PlannedResume& plan, const Survey& survey) {
+  const auto has_stored = [&](SpineId spine) {
+    const auto* record = survey.answer<Record>(node_of(spine));
+    return record != nullptr && record->remembers &&
+           generation_of(record->term) > generation_of(plan.request.above);
+  };
+  return static_cast<std::size_t>(
+      std::ranges::count_if(site.fabric.spines(SpineKind::kDemandAware), has_stored));
 }
 
 LogPosition end_of_best_log(const Site& site, std::span<const NodeId> replicas, const Survey& survey) {
@@ -273,8 +310,8 @@ LogPosition end_of_best_log(const Site& site, std::span<const NodeId> replicas, 
 }
 
 Result<PlannedResume> plan_resume(const Site& site, std::span<const NodeId> replicas, ReplicaSet started,
-                                  const std::vector<ReplicaId>& gone, const Survey& survey,
-                                  ReplicaSet later_logs) {
+                                  const GivenUp& given_up, const Survey& survey, ReplicaSet later_logs) {
+  const std::vector<ReplicaId>& gone = given_up.replicas;
   HELIO_TRY(check_none_out_of_reach(replicas, survey));
   const std::vector<const OperatorReply*> replies = statuses_of(replicas, survey);
   if (replies.empty()) return failed("no controller replica answers");
@@ -318,6 +355,11 @@ Result<PlannedResume> plan_resume(const Site& site, std::span<const NodeId> repl
     return failed("{}; or if no such log is left, add {} to the command", may_hold_the_log(doubtful),
                   joined_ids(doubtful, " "));
   }
+  // If most voters are left with the log, the others are too few to elect a leader.
+  const bool may_return =
+      !gone.empty() && !given_up.destroyed && !best.leading && !most_voters_hold(best, survey);
+  const std::size_t to_tell = may_return ? switches_to_shut_out(site, best, replies) : 0;
+  HELIO_TRY(check_switches_answer(site, survey, to_tell));
   Resume resume;
   for (const OperatorReply* reply : replies) resume.hear_all_of(reply->status->origin.resume);
   for (const OperatorReply* reply : replies) resume.hear_of(generation_of(reply->status->term));
@@ -332,8 +374,8 @@ Result<PlannedResume> plan_resume(const Site& site, std::span<const NodeId> repl
     after = std::max(after, record->origin.resumed_at);
   }
   resume.hear_all_of(held);  // These come last, so that they are the last to be forgotten.
-  return PlannedResume{node_of(best.replica),
-                       {.gone = gone, .above = above, .after = after, .resume = resume}};
+  return PlannedResume{
+      node_of(best.replica), {.gone = gone, .above = above, .after = after, .resume = resume}, to_tell};
 }
 
 std::string with_warnings(const std::string& refusal, const Site& site, std::span<const NodeId> replicas,

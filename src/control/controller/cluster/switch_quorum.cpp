@@ -31,7 +31,30 @@ void SwitchQuorum::take(Time now, SpineId spine, const SwitchStatus& status) {
   answer = {status.token, status.round, now, status.origin, status.remembers, blank, answer.vouched};
 }
 
+std::size_t SwitchQuorum::witnesses_needed() const {
+  return current_ || answers_.empty() ? (answers_.size() + 1) / 2 : answers_.size() / 2 + 1;
+}
+
+bool SwitchQuorum::lacks_only_currency(std::size_t accepting) const {
+  return accepting < needed() && accepting >= switches_needed(answers_.size(), token_);
+}
+
+// A resume that only half of the switches know of has kept one of the first voters. Later voters may have
+// been chosen out of its sight, so it proves nothing if all of those follow.
+void SwitchQuorum::review_currency(Raft& raft) {
+  if (!raft.known_current() && !vetoed()) {
+    auto voters = origin_.voters.ids();
+    const auto follows = [&](ReplicaId id) { return raft.leader() == id || raft.is_followed_by(id); };
+    const std::size_t accepting = count([&](const Answer& answer) { return accepts(answer); });
+    if (2 * accepting > answers_.size() ||
+        (origin_.voter_changes == 0 && std::ranges::all_of(voters, follows)))
+      raft.note_current();
+  }
+  current_ = raft.known_current();
+}
+
 void SwitchQuorum::vouch(Time now, Raft& raft, const CommittedState& state) {
+  review_currency(raft);
   if (count(std::mem_fn(&Answer::in_doubt)) == 0 || vetoed()) return;
   if (!inquiry_) inquiry_ = Inquiry{start_round(now).number, raft.request_confirmation()};
   const auto obeys = [&, round = inquiry_->round](const Answer& answer) {
@@ -42,8 +65,8 @@ void SwitchQuorum::vouch(Time now, Raft& raft, const CommittedState& state) {
   const bool unopposed = outranked_by() == Token();
   // A later generation needs more than half of the switches, and keeps a member unless it gives up the
   // whole log.
-  const bool stands = 2 * witnesses >= answers_.size() || (unopposed && 2 * count(obeys) > answers_.size() &&
-                                                           raft.confirmed_by_all(inquiry_->ticket));
+  const bool stands = witnesses >= witnesses_needed() || (unopposed && 2 * count(obeys) > answers_.size() &&
+                                                          raft.confirmed_by_all(inquiry_->ticket));
   for (auto& [spine, answer] : answers_) {
     const bool is_new = unopposed && state.spine(spine).boot == Incarnation();
     if (!answer.in_doubt() || !(stands || is_new)) continue;
@@ -52,8 +75,14 @@ void SwitchQuorum::vouch(Time now, Raft& raft, const CommittedState& state) {
   }
 }
 
-bool SwitchQuorum::vouch_for_operator(Time now) {
-  if (accepted(now) || outranked_by() != Token() || count(std::mem_fn(&Answer::in_doubt)) == 0) return false;
+bool SwitchQuorum::vouch_for_operator(Time now, Raft& raft) {
+  if (accepted(now) || outranked_by() != Token()) return false;
+  const auto has_accepted = [&](const Answer& answer) {
+    return accepts(answer) && now < answer.at + patience_;
+  };
+  if (count(std::mem_fn(&Answer::in_doubt)) == 0 && !lacks_only_currency(count(has_accepted))) return false;
+  raft.note_current();
+  current_ = true;
   for (Answer& answer : answers_ | std::views::values) answer.vouched = answer.blank;
   ask_at_ = now;
   return true;
@@ -196,6 +225,13 @@ std::string SwitchQuorum::why_too_few(std::size_t accepting) const {
   std::string_view remedy = "Start or reconnect the others";
   if (any([](const Answer& answer) { return !answer.remembers; }))
     remedy = "Start or reconnect the others, and see that each can write to its data folder";
+  if (lacks_only_currency(accepting)) {
+    remedy =
+        "These replicas have all restarted, and may have missed a forced resume meanwhile. Start or "
+        "reconnect "
+        "another switch. If that cannot be done, and no resume was forced without these replicas, run "
+        "`heliostat replica force-resume` with no numbers";
+  }
   if (any(std::mem_fn(&Answer::in_doubt))) {
     remedy =
         "A switch that has lost its data folder, or has a copy of it, may have forgotten a forced resume, "
@@ -219,7 +255,8 @@ std::string SwitchQuorum::why_too_few(std::size_t accepting) const {
         "another process has heard the successor of this leader, which a switch forgets if it has lost its "
         "data folder or been rolled back. {}",
         remedy);
-  if (accepting >= needed()) return fmt::format("a demand-aware switch refuses this leader. {}", remedy);
+  if (vetoed() && accepting >= switches_needed(answers_.size(), token_))
+    return fmt::format("a demand-aware switch refuses this leader. {}", remedy);
   return fmt::format("only {} of {} demand-aware switches accept this leader, and {} must. {}", accepting,
                      answers_.size(), needed(), remedy);
 }

@@ -1,6 +1,7 @@
 // Keeps a leader that a forced resume has replaced from serving operators.
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <optional>
 
@@ -16,6 +17,10 @@ namespace heliostat {
 // accept this leader's token: half in a cluster that was never forced, and more than half otherwise. Any two
 // generations then share a switch, which refuses the earlier. It counts for the later only once that is on
 // its disk.
+//
+// Survivors that reach only half of the switches cannot serve, but must still shut out those that they gave
+// up, which may start again beside the other half. So exactly half are enough only for a leader that is known
+// to be current, which no replica is when it starts (spec/given_up.pml).
 //
 // A blank switch may have forgotten a later generation, so it counts only once the leader has vouched for it
 // (spec/vouching.pml). One that was rolled back with its whole disk cannot tell, so any other process that
@@ -36,10 +41,11 @@ class SwitchQuorum {
   [[nodiscard]] bool later_generation_has_served() const;
   // Whether that switch belongs to a later generation, another log or later voters.
   [[nodiscard]] bool is_refused_by(SpineId spine) const { return outranks(answers_.at(spine)); }
-  // Vouches for the blank switches, once something shows that this leader has not been given up.
+  // Calls this leader current, and vouches for the blank switches, once something shows that it has not been
+  // given up.
   void vouch(Time now, Raft& raft, const CommittedState& state);
   // Does so on an operator's word, if requests wait for nothing else. Says whether they did.
-  bool vouch_for_operator(Time now);
+  bool vouch_for_operator(Time now, Raft& raft);
   // Asks the switches that have not answered the last round, and takes over those that missed resumes.
   void advance(Time now, Outbox& out);
 
@@ -83,7 +89,14 @@ class SwitchQuorum {
   [[nodiscard]] std::size_t count(const auto& test) const {
     return static_cast<std::size_t>(std::ranges::count_if(answers_ | std::views::values, test));
   }
-  [[nodiscard]] std::size_t needed() const { return switches_needed(answers_.size(), token_); }
+  // The fewest switches that show that no resume has given this leader up.
+  [[nodiscard]] std::size_t witnesses_needed() const;
+  [[nodiscard]] std::size_t needed() const {
+    return std::max(switches_needed(answers_.size(), token_), witnesses_needed());
+  }
+  // Whether requests wait only for this leader to be known as current.
+  [[nodiscard]] bool lacks_only_currency(std::size_t accepting) const;
+  void review_currency(Raft& raft);
   // Whether the known resume gave this leader up. One with an earlier date may itself have been given up.
   [[nodiscard]] bool has_successor() const;
   // One process that has seen this leader's successors serve outweighs any number of switches that have not.
@@ -100,6 +113,7 @@ class SwitchQuorum {
   Duration patience_;
   std::map<SpineId, Answer> answers_;
   AcceptedResume known_;
+  bool current_ = false;  // As in Raft::known_current().
   Round last_;
   std::optional<Inquiry> inquiry_;
   std::optional<Round> before_taking_over_;
