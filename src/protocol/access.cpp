@@ -84,7 +84,7 @@ const NamedCredential* Keyring::find_key(const PublicKey& key) const {
 std::vector<Revocation> Keyring::revocations() const {
   std::vector<Revocation> all = revoked;
   for (const auto& [name, holder] : original_credentials()) {
-    const Revocation found{holder, find_name(name) != nullptr ? name : ""};
+    const Revocation found{holder, name};
     if (find(holder) == nullptr && std::ranges::count(revoked, found.subject(), &Revocation::subject) == 0)
       all.push_back(found);
   }
@@ -135,15 +135,12 @@ void Keyring::apply(Token in_term, const ChangeCredential& change, Time at) {
     return note_revocation(*this, {.process = process, .at = at});
   const auto known = std::ranges::find(credentials, change.name, &NamedCredential::name);
   if (known == credentials.end()) return;
-  note_revocation(*this, {.holder = known->holder, .rotated = change.name, .at = at});
+  note_revocation(*this, {.holder = known->holder, .name = change.name, .at = at});
   if (change.action == kRotate) {
     known->holder.key = change.key;
     return;
   }
   credentials.erase(known);
-  for (Revocation& each : revoked) {
-    if (each.rotated == change.name) each.rotated.clear();
-  }
 }
 
 void Keyring::revoke(Token in_term, std::span<const Revocation> more, Time more_forgotten) {
@@ -154,7 +151,7 @@ void Keyring::revoke(Token in_term, std::span<const Revocation> more, Time more_
     const Time at = each.at > Time() ? each.at : after_all_revocations(*this);
     if (each.of_token() && at <= forgotten && find_key(each.holder.key) == nullptr) continue;
     count_change(*this, in_term);
-    note_revocation(*this, {each.holder, "", each.process, at});
+    note_revocation(*this, {each.holder, each.name, each.process, at});
     std::erase_if(credentials, [&](const NamedCredential& listed) {
       return Revocation{listed.holder}.subject() == each.subject();
     });

@@ -68,7 +68,7 @@ struct Revocation {
   using Subject = std::tuple<std::optional<NodeId>, PublicKey, Credential>;
 
   Requester holder;
-  std::string rotated;            // Its name, as long as that has a newer token.
+  std::string name;  // Under which it was listed. Up to 0.8.0, kept only while that had a newer token.
   std::optional<NodeId> process;  // In place of the others.
   Time at;                        // By the leader's date, but after each that its log had. 0 if not known.
 

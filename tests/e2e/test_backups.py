@@ -112,3 +112,17 @@ def test_a_clone_takes_a_backup_from_before_any_request(heliostat, local):
         heliostat("restore", "first", "--cluster", "clone")
     finally:
         heliostat("down", "--cluster", "clone")
+
+
+def test_a_name_that_only_a_lost_log_revoked_does_not_come_back_with_an_older_backup(rig):
+    for name in ["ana", "bo"]:
+        rig.heliostat("credential", "issue", name, "--out", f"{name}.token")
+    rig.heliostat("backup", "first.backup")
+    lose_every_log(rig)
+    rig.heliostat("replica", "clear-halt")
+    rig.heliostat("credential", "issue", "ana", "--out", "second.token")
+    rig.heliostat("credential", "revoke", "ana")
+    lose_every_log(rig)
+    assert "tokens of ana are revoked" in rig.heliostat("restore", "first.backup").stdout
+    rig.heliostat("history", "--token-file", "ana.token", status=1)
+    rig.heliostat("history", "--token-file", "bo.token")

@@ -62,7 +62,8 @@ def test_every_process_refuses_a_revoked_operator_even_after_a_restart_with_no_r
     assert alive(rig.pids["switch:6"])
 
     kept = rig.folder / "data" / "switch-6" / "keyring"
-    wait_until(lambda: kept.exists() and b"operator" not in kept.read_bytes())
+    # The names of the revoked follow those that are listed, of which ana's is the last.
+    wait_until(lambda: kept.exists() and b"operator" in kept.read_bytes().partition(b"ana")[2])
     rig.kill(*REPLICAS, "switch:6")
     rig.start("switch:6")
     await_metrics(rig, "ana", 200, ["switch:6"])

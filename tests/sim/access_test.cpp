@@ -1,5 +1,4 @@
 // The history of requests, credentials, rollbacks and backups, on a whole cluster in virtual time.
-#include <gtest/gtest-spi.h>
 
 #include "sim/operating.h"
 
@@ -295,13 +294,27 @@ TEST_F(ReissuedName, StaysRevokedThoughTheHistoryHasDroppedThat) {
   EXPECT_TRUE(works(3));
 }
 
-// Expected to fail (bug 3309): the other processes keep the revoked token, but not its name.
 TEST_F(ReissuedName, StaysRevokedThoughThatLogIsLostToo) {
   must(ChangeCredential{kRevoke, "ana"});
+  const HeldKeyring held{.keyring = call(ShowAccess{}).access.value().keyring};
   restart_replicas(true);
+  // Live, the other processes keep it, and their runtimes pass it on.
+  for (const NodeId id : replicas_) simulator_.node(id)->keyring_changed(held);
   must(restore_);
-  const bool revived = works(1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(revived), "revived");
+  EXPECT_FALSE(works(1));
+  EXPECT_TRUE(works(3));
+}
+
+TEST_F(Access, ANameThatWasRevokedAndIssuedAgainBeforeTheBackupComesBack) {
+  issue("ana", 1);
+  must(ChangeCredential{kRevoke, "ana"});
+  issue("ana", 2);
+  const std::string backup = call(TakeBackup{}).backup;
+  const HeldKeyring held{.keyring = call(ShowAccess{}).access.value().keyring};
+  restart_replicas(true);
+  for (const NodeId id : replicas_) simulator_.node(id)->keyring_changed(held);
+  must(Restore{backup, true});
+  EXPECT_NE(call(ShowAccess{}).access.value().keyring.find(holder(2)), nullptr);
 }
 
 TEST_F(Access, NeitherARollbackNorARestorePutsACircuitOnADrainedSpine) {

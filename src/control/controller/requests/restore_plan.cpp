@@ -308,23 +308,38 @@ void withhold_old_tokens(const Backup& present, RestorePlan& plan) {
                   fmt::join(names, ", ")));
 }
 
-// The log has the later word on a name if it has had a request about it that the backup lacks. The backup's
-// token is then revoked, and not just left out, or a later restore could bring it in.
+// The names about which the cluster has had a request that the backup lacks. The log knows its own requests,
+// and has the revocations of lost logs from the other processes.
+std::vector<std::string> names_changed_since(const Backup& present,
+                                             std::span<const StoredRequest> token_records,
+                                             const Backup& backup) {
+  std::vector<std::string> names;
+  for (const StoredRequest& record : token_records) {
+    const bool backup_would_list = has_whole_history(backup) || record.at > backup.history.front().at;
+    if (backup_would_list && !backup.lists(record)) names.push_back(record.asked.credential);
+  }
+  for (const Revocation& each : present.keyring.revoked) {
+    if (!each.process && each.at > backup.keyring.forgotten && !backup.keyring.has_revoked(each.holder))
+      names.push_back(each.name);
+  }
+  return names;
+}
+
+// The cluster has the later word on such a name. The backup's token is revoked, and not just left out, or a
+// later restore could bring it in.
 void revoke_superseded_tokens(const Backup& present, std::span<const StoredRequest> token_records,
                               const Backup& backup, RestorePlan& plan) {
   Keyring& saved = plan.entry.keyring;
   std::vector<std::string> names;
-  for (const StoredRequest& record : token_records) {
-    const NamedCredential* token = saved.find_name(record.asked.credential);
+  for (const std::string& name : names_changed_since(present, token_records, backup)) {
+    const NamedCredential* token = saved.find_name(name);
     if (token == nullptr || present.keyring.find(token->holder) != nullptr ||
         present.keyring.has_revoked(token->holder))
       continue;
-    const bool backup_would_list = has_whole_history(backup) || record.at > backup.history.front().at;
-    if (!backup_would_list || backup.lists(record)) continue;
     // It has no date, so it goes first: the last one tells how recent the backup's list is.
     saved.revoked.insert(saved.revoked.begin(), {token->holder});
-    names.push_back(token->name);
-    std::erase_if(saved.credentials, [&](const NamedCredential& each) { return each.name == names.back(); });
+    names.push_back(name);
+    std::erase_if(saved.credentials, [&](const NamedCredential& each) { return each.name == name; });
   }
   if (names.empty()) return;
   plan.notes.push_back(fmt::format(
