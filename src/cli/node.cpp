@@ -2,6 +2,7 @@
 #include "cli/cluster_option.h"
 #include "cli/node_process.h"
 #include "deploy/node_pool.h"
+#include "deploy/supervisor.h"
 #include "emulation/link_model/steady_losses.h"
 #include "runtime/http/endpoint.h"
 
@@ -39,9 +40,9 @@ class RunNode : public Command {
     Cluster cluster = HELIO_TRY(cluster_.load());
     cluster.moves.emplace(cluster.folder / Cluster::kFileName);
     const NodeId id{kRole, static_cast<std::uint32_t>(index_)};
-    Result<> outcome =
-        run_node(cluster, id, data_.empty() ? data_folder_of(cluster.folder, id).string() : data_,
-                 [](auto&&... process) { return run_with_http(process..., steady_losses); });
+    Result<> outcome = run_node(
+        cluster, id, data_.empty() ? data_folder_of(default_state_folder(cluster), id).string() : data_,
+        [](auto&&... process) { return run_with_http(process..., steady_losses); });
     if (!outcome) outcome.error().message.insert(0, id.name() + ": ");
     return outcome;
   }

@@ -37,8 +37,8 @@ Result<> detach_and_supervise(const Cluster& cluster, bool revive, int log) {
   closefrom(STDERR_FILENO + 1);
   // Held throughout, so that no outgoing connection is given the port of a node that is restarting.
   const std::vector<ReservedPort> ports = HELIO_TRY(reserve_again(cluster));
-  return supervise(cluster,
-                   {.state_folder = cluster.folder, .revive = revive, .log = cluster.folder / kNodesLogName});
+  const std::filesystem::path state = default_state_folder(cluster);
+  return supervise(cluster, {.state_folder = state, .revive = revive, .log = state / kNodesLogName});
 }
 
 // Follows the nodes' log from its present end, for the errors with which they exit.

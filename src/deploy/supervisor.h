@@ -16,6 +16,11 @@ struct SupervisorOptions {
   std::optional<std::filesystem::path> log;  // The file that standard error appends to, to be kept small.
 };
 
+// The cluster's folder, without links. One of those may later be pointed at a new share, and the data stays.
+inline std::filesystem::path default_state_folder(const Cluster& cluster) {
+  return canonical(cluster.folder);
+}
+
 // Runs until SIGINT or SIGTERM, and then stops the nodes. On SIGHUP it reads the cluster file again, and
 // starts, stops or restarts the nodes whose `spare`, `host` or `port` has changed, or that are new.
 // It starts a spare when the replicas need it.

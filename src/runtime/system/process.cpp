@@ -1,6 +1,7 @@
 #include "runtime/system/process.h"
 
 #include <fcntl.h>
+#include <sys/auxv.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
@@ -10,6 +11,8 @@
 #include <algorithm>
 #include <csignal>
 #include <cstring>
+
+#include "runtime/system/paths.h"
 
 namespace heliostat {
 namespace {
@@ -51,6 +54,20 @@ sigset_t real_time_signals() {
   for (int number = SIGRTMIN; number <= SIGRTMAX; ++number) sigaddset(&signals, number);
   return signals;
 }
+
+// A program that was started through the loader, or by a descriptor, has no such path of its own.
+std::filesystem::path find_own_program() {
+  namespace fs = std::filesystem;
+  // NOLINTNEXTLINE(performance-no-int-to-ptr): the kernel gives the address of a string.
+  const fs::path named = absolute_with_links(reinterpret_cast<const char*>(getauxval(AT_EXECFN)));
+  std::error_code ignored;
+  const bool lasts = !named.native().starts_with("/proc/") && !named.native().starts_with("/dev/fd/");
+  return lasts && fs::equivalent(named, "/proc/self/exe", ignored)
+             ? named
+             : fs::read_symlink("/proc/self/exe", ignored);
+}
+
+const std::filesystem::path kOwnProgram = find_own_program();  // Before the working directory can change.
 
 }  // namespace
 
@@ -105,7 +122,7 @@ std::string describe_wait_status(int status) {
   return fmt::format("was ended by signal {} ({})", WTERMSIG(status), strsignal(WTERMSIG(status)));
 }
 
-std::filesystem::path own_program() { return std::filesystem::read_symlink("/proc/self/exe"); }
+std::filesystem::path own_program() { return kOwnProgram; }
 
 std::vector<int> allowed_cores() {
   cpu_set_t set{};

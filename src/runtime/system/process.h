@@ -50,6 +50,7 @@ class ChildProcess {
 // Such as "exited with status 1".
 std::string describe_wait_status(int status);
 
+// The path by which this program was started. Links stay in it, so after an upgrade it leads to the new file.
 std::filesystem::path own_program();
 // The cores that this process may run on.
 std::vector<int> allowed_cores();
