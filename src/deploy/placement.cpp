@@ -1,6 +1,5 @@
 #include "deploy/placement.h"
 
-#include <boost/algorithm/string/case_conv.hpp>
 #include <cmath>
 #include <map>
 #include <numbers>
@@ -15,6 +14,7 @@
 #include "formats/text/fields.h"
 #include "formats/text/line_reader.h"
 #include "runtime/clients/presence.h"
+#include "runtime/system/host_name.h"
 #include "runtime/system/process.h"
 
 namespace heliostat {
@@ -266,19 +266,15 @@ Result<Roster> place_on_machines(const Fabric& fabric, const std::vector<std::st
 }
 
 Result<std::vector<std::string>> load_machines(const std::filesystem::path& path) {
-  constexpr std::size_t kLongestName = 253;
-  const auto allowed = [](unsigned char letter) {
-    return std::isalnum(letter) != 0 || std::string_view(".-_:").contains(static_cast<char>(letter));
-  };
   LineReader lines = HELIO_TRY(LineReader::open(path));
   std::vector<std::string> machines;
   std::set<std::string> seen;
   while (const std::optional<std::string_view> line = HELIO_TRY(lines.next())) {
-    const std::string name = boost::to_lower_copy(std::string(trim(line->substr(0, line->find('#')))));
-    if (name.empty()) continue;
-    if (name.size() > kLongestName || !std::ranges::all_of(name, allowed) ||
-        std::ranges::count(name, ':') == 1)
-      return lines.error("not a host name or address; write one a line, with no port");
+    const std::string_view written = trim(line->substr(0, line->find('#')));
+    if (written.empty()) continue;
+    const Result<std::string> host = canonical_host(written);
+    if (!host) return lines.error("{}", host.error().message);
+    const std::string& name = *host;
     if (!seen.insert(name).second) return lines.error("{} is listed twice", name);
     if (seen.size() > kMostMachines) return lines.error("more than {} machines", kMostMachines);
     machines.push_back(name);

@@ -80,6 +80,31 @@ TEST_F(MachineListTest, TakesCommentsAndAnyLineEnding) {
               ElementsAre("alpha", "10.0.0.2", "fd00::3"));
 }
 
+TEST_F(MachineListTest, EachMachineHasOneSpelling) {
+  EXPECT_THAT(must(load_machines(write("hosts", "rack1.net.\n[FD00:0::1]\n::ffff:10.0.0.1\n1a.7b\n"))),
+              ElementsAre("rack1.net", "fd00::1", "10.0.0.1", "1a.7b"));
+  for (const char* twice : {"rack1.net\nrack1.net.\n", "fd00::1\n[fd00:0:0::0001]\n"})
+    EXPECT_THAT(error_of(load_machines(write("hosts", twice))), HasSubstr("is listed twice")) << twice;
+}
+
+TEST_F(MachineListTest, AnAddressThatCouldMeanAnotherIsRefused) {
+  for (const char* line :
+       {"10.0.0.010", "10.0.0.300", "10.1", "0x0a.0.0.1", "0xa000001", "167772161", "1.2.3.4.5"})
+    EXPECT_THAT(error_of(load_machines(write("hosts", line))), HasSubstr("is not an IPv4 address")) << line;
+  for (const char* line : {"..", "a..b", "-a", "[a]", "[fd00::1]:7400", "fd00:::1"})
+    EXPECT_THAT(error_of(load_machines(write("hosts", line))), HasSubstr("hosts:1: not a host name")) << line;
+}
+
+TEST(ClusterFileHost, IsRefusedOnlyIfItsZerosWouldChangeTheAddress) {
+  const auto parse = [](std::string_view host) {
+    return parse_roster(
+        fmt::format("version = 1\nnodes = [{{ name = 'tor:0', host = '{}', port = 1 }}]", host), "f");
+  };
+  for (const char* host : {"10.0.0.010", "010.0.0.1", "10.0.0.008"})
+    EXPECT_THAT(error_of(parse(host)), HasSubstr("would be read as octal")) << host;
+  for (const char* host : {"10.0.0.10", "10.000.00.007", "rack.010"}) EXPECT_TRUE(parse(host)) << host;
+}
+
 TEST_F(MachineListTest, MistakesAreNamedByLine) {
   EXPECT_THAT(error_of(load_machines(write("hosts", "a\nb\nA\n"))), HasSubstr("hosts:3: a is listed twice"));
   EXPECT_THAT(error_of(load_machines(write("hosts", "a\nb:7400\n"))), HasSubstr("hosts:2: not a host name"));

@@ -10,6 +10,8 @@
 #include "runtime/cluster/credentials.h"
 #include "runtime/cluster/equipment_files.h"
 #include "runtime/system/files.h"
+#include "runtime/system/host_name.h"
+#include "runtime/system/paths.h"
 
 namespace heliostat {
 namespace {
@@ -39,6 +41,8 @@ Member read_member(const TomlValue& entry) {
     entry["name"].reject("must be a role and a number, such as \"controller:0\"");
   }
   entry["host"].required().read(member.address.host);
+  if (is_misread_as_octal(member.address.host))
+    entry["host"].reject("has a number with a leading zero, which would be read as octal");
   member.address.port = read_port(entry["port"].required());
   member.http_port = read_port(entry["http_port"]);
   entry["spare"].read(member.spare);
@@ -237,7 +241,7 @@ Result<fs::path> find_cluster_folder(const fs::path& path) {
     return bad_input("{}: no cluster here. Name one with --cluster, or make one with `heliostat up`",
                      path.string());
   }
-  return fs::canonical(fs::absolute(file_of(path)).parent_path());
+  return absolute_with_links(file_of(path)).parent_path();
 }
 
 Result<Cluster> load_cluster(const fs::path& path) {
