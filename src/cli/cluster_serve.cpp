@@ -3,8 +3,11 @@
 #include <climits>
 
 #include "cli/cluster_option.h"
+#include "deploy/machine_watch.h"
 #include "deploy/shares.h"
 #include "deploy/supervisor.h"
+#include "runtime/http/ready_service.h"
+#include "runtime/http/server.h"
 
 namespace heliostat {
 namespace {
@@ -20,6 +23,18 @@ std::string host_from_environment() {
   return name != nullptr ? name : "";
 }
 
+// It listens where the machine's processes do.
+Result<Address> ready_address(const Cluster& cluster, const std::string& host, std::uint16_t port) {
+  Address address;
+  for (const Member& member : cluster.members) {
+    if (member.address.host != host) continue;
+    if (member.address.port == port || member.http_port == port)
+      return bad_input("--ready-port: the cluster file gives port {} to {}", port, member.id.name());
+    address = {cluster.listen_address(member).host, port};
+  }
+  return address;
+}
+
 class ClusterServe : public Command {
  public:
   Usage usage() override {
@@ -30,6 +45,12 @@ class ClusterServe : public Command {
               "This machine's name in the cluster file; by default HELIOSTAT_HOST, the one whose share this "
               "is, or its host name"},
              {"--data", &data_, "The folder for controllers' logs and nodes.json; by default the cluster's"},
+             {"--ready-port",
+              &ready_port_,
+              "Serve /readyz on this port, with no token: 200 while this machine's processes serve, else 503",
+              false,
+              {},
+              {{1, 65535}}},
              {"--no-restart", &no_restart_, "Leave a node that dies dead"}},
             {"heliostat cluster serve --cluster /etc/heliostat --data /var/lib/heliostat"}};
   }
@@ -39,16 +60,26 @@ class ClusterServe : public Command {
     const std::string host = HELIO_TRY(
         cluster.machine_named(host_.empty() ? machine_of_share(cluster).value_or(own_host_name()) : host_));
     HELIO_TRY(require_keys(cluster, cluster.working_nodes(host)));
-    return supervise(cluster,
-                     {.state_folder = data_.empty() ? cluster.folder : std::filesystem::absolute(data_),
-                      .host = host,
-                      .revive = !no_restart_});
+    std::optional<MachineWatch> watch;
+    std::unique_ptr<HttpServer> server;
+    if (ready_port_) {
+      const Address address =
+          HELIO_TRY(ready_address(cluster, host, static_cast<std::uint16_t>(*ready_port_)));
+      watch.emplace(cluster.folder, host);
+      server = HELIO_TRY(HttpServer::start(address, std::nullopt,
+                                           std::make_unique<ReadyService>([&] { return watch->ready(); })));
+    }
+    return supervise(cluster, {.state_folder = data_.empty() ? default_state_folder(cluster)
+                                                             : std::filesystem::absolute(data_),
+                               .host = host,
+                               .revive = !no_restart_});
   }
 
  private:
   ClusterOption cluster_;
   std::string host_ = host_from_environment();
   std::string data_;
+  std::optional<std::int64_t> ready_port_;
   bool no_restart_ = false;
 };
 

@@ -1,6 +1,8 @@
 #include "cli/cluster_option.h"
+#include "control/operator/views.h"
 #include "deploy/new_mark.h"
 #include "deploy/readiness.h"
+#include "runtime/clients/operator_client.h"
 #include "runtime/clients/revocation_probe.h"
 #include "runtime/clients/token_permission.h"
 #include "runtime/net/tls.h"
@@ -31,15 +33,29 @@ class RefusalWatch {
   Duration hopeful_at_ = runtime_.time_listened();
 };
 
+// What the replicas say that they wait for, as `status` would show it. Empty if nothing, or if none answers.
+std::string refusal_of_replicas(const Cluster& cluster) {
+  Survey survey = status_survey(all_nodes_of(cluster));
+  if (!conduct(cluster, survey)) return "";
+  const auto status = status_json(*cluster.site, all_nodes_of(cluster), survey, cluster.replica_machines());
+  return status.at("replicas").empty() || !status.at("refusal").is_string()
+             ? ""
+             : status.at("refusal").get<std::string>();
+}
+
 class ClusterWait : public Command {
  public:
   Usage usage() override {
-    return {"cluster wait",
-            "Wait until every process of a cluster is ready",
-            {cluster_.option(),
-             cluster_.token_option(),
-             {"--timeout-s", &timeout_s_, "When to give up", false, {}, {{1, 86400}}}},
-            {"heliostat cluster wait --timeout-s 120"}};
+    return {
+        "cluster wait",
+        "Wait until every process of a cluster is ready",
+        {cluster_.option(),
+         cluster_.token_option(),
+         {"--timeout-s", &timeout_s_, "When to give up", false, {}, {{1, 86400}}},
+         {"--new", &is_new_,
+          "The cluster has never run, so let it start its log. Give this once, and not in a script, where "
+          "it would hide the loss of every disk"}},
+        {"heliostat cluster wait --new", "heliostat cluster wait --timeout-s 120"}};
   }
 
   Result<> run() override {
@@ -48,15 +64,23 @@ class ClusterWait : public Command {
     const std::unique_ptr<Runtime> runtime = HELIO_TRY(Runtime::create(cluster, Permission::kView));
     // The cluster may start during the wait, and only then can a replica say what the token is.
     RefusalWatch refusals(cluster, *runtime);
-    const auto attend = [&, found = attend_founding(cluster)]() -> Result<> {
+    const std::function<Result<>()> found =
+        is_new_ ? HELIO_TRY(attend_founding_by_order(cluster)) : attend_founding(cluster);
+    const auto attend = [&]() -> Result<> {
       HELIO_TRY(refusals.check());
       HELIO_TRY(check_token_allows(cluster, runtime->transport(), Permission::kView));
       return found ? found() : Result<>();
     };
-    const Boots ready =
-        HELIO_TRY(await_ready(cluster, *runtime, any_boot(cluster.working_nodes()), timeout_s_ * 1s, attend));
+    const Result<Boots> ready =
+        await_ready(cluster, *runtime, any_boot(cluster.working_nodes()), timeout_s_ * 1s, attend);
+    if (!ready) {
+      Error error = ready.error();
+      if (const std::string why = refusal_of_replicas(cluster); !why.empty())
+        error.message += ".\nThe replicas say: " + why;
+      return std::unexpected(std::move(error));
+    }
     unmark_new(cluster);
-    fmt::print("All {} processes were ready after {:.1f} s\n", ready.size(),
+    fmt::print("All {} processes were ready after {:.1f} s\n", ready->size(),
                in_ms(clock_now() - began) / 1000);
     return {};
   }
@@ -64,6 +88,7 @@ class ClusterWait : public Command {
  private:
   ClusterOption cluster_;
   std::int64_t timeout_s_ = 60;
+  bool is_new_ = false;
 };
 
 const RegisterCommand<ClusterWait> kRegisteredClusterWait;

@@ -86,6 +86,17 @@ bool give_leave_to_found(const Cluster& cluster) {
          });
 }
 
+// Gives leave now and then, until there is a log.
+std::function<Result<>()> giving_leave(const Cluster& cluster) {
+  return [&cluster, due = clock_now() + kGiveLeaveEvery]() mutable -> Result<> {
+    if (clock_now() < due) return {};
+    const bool founded = give_leave_to_found(cluster);
+    if (founded) unmark_new(cluster);
+    due = founded ? kNever : clock_now() + kGiveLeaveEvery;
+    return {};
+  };
+}
+
 }  // namespace
 
 Result<std::string> identity_of_file(const fs::path& path) {
@@ -145,12 +156,12 @@ void keep_founding_recorded(const fs::path& folder, ClusterId id, const std::sto
 
 std::function<Result<>()> attend_founding(const Cluster& cluster) {
   if (!is_marked_new(cluster) || !can_unmark_new(cluster) || !has_original_mark(cluster)) return nullptr;
-  return [&cluster, due = clock_now() + kGiveLeaveEvery]() mutable -> Result<> {
-    if (clock_now() < due || !is_marked_new(cluster)) return {};
-    if (give_leave_to_found(cluster)) unmark_new(cluster);
-    due = clock_now() + kGiveLeaveEvery;
-    return {};
-  };
+  return [&cluster, step = giving_leave(cluster)] { return is_marked_new(cluster) ? step() : Result<>(); };
+}
+
+Result<std::function<Result<>()>> attend_founding_by_order(const Cluster& cluster) {
+  HELIO_TRY(with_member_key(cluster));
+  return giving_leave(cluster);
 }
 
 }  // namespace heliostat

@@ -2,7 +2,8 @@
 //
 // Folders get copied, so no copy may renew that right. Whoever allows a founding records it in a file that no
 // share brings along, and so none overwrites. A replica that cannot needs the leave of a command, which only
-// the mark that `cluster init` wrote can give, and no copy of it.
+// the mark that `cluster init` wrote can give, and no copy of it, unless an operator says that the cluster is
+// new.
 #pragma once
 
 #include <functional>
@@ -35,5 +36,7 @@ void keep_founding_recorded(const std::filesystem::path& folder, ClusterId id, c
 // A step to repeat while waiting for the cluster. In the folder that `cluster init` wrote, while that is
 // marked, it gives replicas with read-only shares leave to found the log, and unmarks it once they have.
 std::function<Result<>()> attend_founding(const Cluster& cluster);
+// The same on an operator's word, from any folder. Fails if that has no replica's key.
+Result<std::function<Result<>()>> attend_founding_by_order(const Cluster& cluster);
 
 }  // namespace heliostat

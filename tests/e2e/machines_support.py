@@ -45,11 +45,11 @@ class Machines:
         for host in hosts or self.hosts:
             shutil.copytree(self.folder / "machines" / host, self.share(host), dirs_exist_ok=True)
 
-    def start(self, *hosts, through=()):
+    def start(self, *hosts, through=(), options=()):
         for host in hosts or self.hosts:
             serve = [self.binary, "cluster", "serve", "--cluster", self.share(host), "--data", self.data(host)]
             with self.output(host).open("a") as output:
-                self.running[host] = subprocess.Popen([*through, *OBEY_MODES, *serve], stderr=output)
+                self.running[host] = subprocess.Popen([*through, *OBEY_MODES, *serve, *options], stderr=output)
 
     def stop(self, *hosts, rebooted=True):
         """As after a power cut, the replicas cannot vouch for their disks."""

@@ -5,6 +5,8 @@ namespace {
 
 constexpr Duration kAnswerLasts = 2s;
 constexpr Duration kLeaveLasts = 2s;
+constexpr Duration kExplainFirstAfter = 3s;
+constexpr Duration kExplainEvery = 30s;
 
 }  // namespace
 
@@ -15,7 +17,8 @@ Founding::Founding(const Fabric& fabric, const Boot& boot)
       note_members_(boot.note_members),
       leave_until_(boot.needs_leave ? kLongAgo : kNever),
       ask_every_(fabric.consensus.election_timeout / 4),
-      ask_at_(boot.now) {
+      ask_at_(boot.now),
+      explain_at_(boot.now + kExplainFirstAfter) {
   for (const SpineId spine : fabric.spines(SpineKind::kDemandAware)) heard_at_[spine] = kLongAgo;
 }
 
@@ -36,6 +39,10 @@ void Founding::advance(Time now, Raft& raft, Outbox& out) {
   const ReplicaSet members = raft.last_entry().index > 0 ? raft.latest_members().all() : noted_;
   if (std::exchange(noted_, members) != members && note_members_) note_members_(members);
   if (!seems_new_ || now < ask_at_) return;
+  if (std::string why = now < explain_at_ ? "" : why_waiting(now); !why.empty()) {
+    out.notes.push_back("no leader can be elected: " + why);
+    explain_at_ = now + kExplainEvery;
+  }
   ask_at_ = now + ask_every_;
   for (const auto& [spine, heard_at] : heard_at_) {
     if (heard_at < now - kAnswerLasts / 2) out.send(node_of(spine), RecordRequest{.events = false});
@@ -54,10 +61,9 @@ std::string Founding::why_waiting(Time now) const {
   if (!seems_new_) return "";
   if (now >= leave_until_) {
     return "the log is missing from this replica's data folder, and its share is read-only, over an hour "
-           "old, or from before its machine started. If the cluster is new, run `heliostat cluster wait` in "
-           "the folder that `cluster init` wrote, and not in a copy. If it is not new, put the data back; or "
-           "if it is gone, run `heliostat replica "
-           "force-resume`";
+           "old, or from before its machine started. If the cluster is new, run `heliostat cluster wait "
+           "--new` once. If it is not new, put the data back; or "
+           "if it is gone, run `heliostat replica force-resume`";
   }
   if (silent(now).empty()) return "";
   return fmt::format(

@@ -13,14 +13,15 @@ namespace heliostat {
 // new, and every demand-aware switch must have just said that it has never had a leader.
 //
 // A mark must not outlast the founding, so a replica takes its own away. One that cannot needs the leave of a
-// command, whose folder has a mark that can go.
+// command, whose folder has a mark that can go, or whose operator says that the cluster is new.
 class Founding {
  public:
   Founding(const Fabric& fabric, const Boot& boot);
 
   void take(Time now, SpineId spine, const Record& record);
   void give_leave(Time now);
-  // Asks the switches while that can matter, and tells `raft` what they say. Keeps the share informed.
+  // Asks the switches while that can matter, and tells `raft` what they say. Keeps the share informed,
+  // and logs what a new cluster waits for.
   void advance(Time now, Raft& raft, Outbox& out);
   // What a new cluster waits for. Empty if nothing, or if the cluster is not new.
   [[nodiscard]] std::string why_waiting(Time now) const;
@@ -38,6 +39,7 @@ class Founding {
   Time leave_until_;
   Duration ask_every_;
   Time ask_at_;
+  Time explain_at_;
   std::map<SpineId, Time> heard_at_;
 };
 
