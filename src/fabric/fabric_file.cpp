@@ -242,7 +242,18 @@ Result<Fabric> read_fabric(const TomlFile& file, const FabricFolder& folder, std
 Result<NextFabric> read_next_fabric(const TomlFile& file, const FabricFolder& folder, const Fabric& current) {
   const bool sized = file.root()["tors"].present();
   const auto tors = sized ? std::nullopt : std::optional<std::int64_t>(current.tors);
-  return NextFabric{HELIO_TRY(read_fabric(file, folder, tors, nullptr)), !sized};
+  Fabric next = HELIO_TRY(read_fabric(file, folder, tors, nullptr));
+  // `cluster init` raises these unless the file sets them, so leaving one out asks for no change.
+  const auto keep = [&](std::string_view section, std::string_view key, Duration& setting,
+                        Duration in_force) {
+    if (!file.root()[section][key].present()) setting = std::max(setting, in_force);
+  };
+  keep("consensus", "election_timeout_ms", next.consensus.election_timeout,
+       current.consensus.election_timeout);
+  keep("control", "stale_after_ms", next.control.stale_after, current.control.stale_after);
+  keep("control", "stuck_after_ms", next.control.stuck_after, current.control.stuck_after);
+  keep("control", "batch_us", next.control.batch, current.control.batch);
+  return NextFabric{std::move(next), !sized};
 }
 
 }  // namespace

@@ -99,3 +99,14 @@ def test_a_growth_does_not_wait_for_a_switch_that_is_drained_and_off(heliostat, 
     rig.healthy()
     heliostat("fabric", "apply", write_fabric(tmp_path / "larger.toml", tors=24))
     assert rig.healthy()["tors"] == 24
+
+
+def test_the_file_that_init_was_given_can_be_applied(heliostat, machines, tmp_path):
+    """`init` raises the timings that this file leaves out."""
+    machines.start()
+    heliostat("cluster", "wait")
+    before = (machines.folder / "fabric.toml").read_text()
+    heliostat("fabric", "apply", "f.toml")
+    assert (machines.folder / "fabric.toml").read_text() == before
+    (tmp_path / "f.toml").write_text(SMALL_FABRIC + "stuck_after_ms = 20\n")
+    assert "stuck_after_ms" in heliostat("fabric", "apply", "f.toml", status=2).stderr
