@@ -7,6 +7,7 @@
 
 #include "base/files.h"
 #include "cli/command.h"
+#include "runtime/system/first_process.h"
 #include "runtime/system/log.h"
 #include "runtime/system/process.h"
 
@@ -130,7 +131,8 @@ int main(int argc, char** argv) {
   heliostat::block_real_time_signals();
   heliostat::Result<> outcome;
   try {
-    outcome = heliostat::dispatch(argc, argv);
+    outcome = heliostat::leave_first_process();
+    if (outcome) outcome = heliostat::dispatch(argc, argv);
     if (outcome) outcome = heliostat::flush_output();
   } catch (const std::exception& error) {
     outcome = std::unexpected(heliostat::Error{.message = error.what()});
