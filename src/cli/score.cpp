@@ -1,8 +1,8 @@
 #include "cli/command.h"
 #include "experiment/results/result_files.h"
 #include "experiment/results/score/circuits_file.h"
+#include "experiment/sim/thread_count.h"
 #include "fabric/fabric_file.h"
-#include "runtime/system/process.h"
 
 namespace heliostat {
 namespace {
@@ -65,8 +65,7 @@ class ScoreCommand final : public Command {
   }
 
   [[nodiscard]] Result<ScoreOptions> score_options() const {
-    ScoreOptions options{
-        .threads = allowed_cores().size(), .skew = 1us * skew_us_, .window_from = 1ms * from_ms_};
+    ScoreOptions options{.threads = usable_cores(), .skew = 1us * skew_us_, .window_from = 1ms * from_ms_};
     if (to_ms_) options.window_to = 1ms * *to_ms_;
     if (options.window_to <= options.window_from) return bad_input("--to-ms must be later than --from-ms");
     if (!exclude_first_ && !exclude_last_) return options;

@@ -3,7 +3,9 @@
 #include <oneapi/tbb/info.h>
 
 #include <algorithm>
+#include <cstdint>
 #include <fstream>
+#include <string>
 
 namespace heliostat {
 namespace {
@@ -13,17 +15,41 @@ constexpr std::size_t kTorsPerThread = 128;
 // For the leader, the collectors and the switches, in windows in which every host is busy.
 constexpr std::size_t kThreadsBesideHosts = 4;
 
-}  // namespace
-
-std::size_t usable_cores(const std::filesystem::path& control_groups) {
+// The whole cores that one group's quota pays for, in version 2 of control groups or else version 1.
+std::size_t cores_paid_for(const std::filesystem::path& group) {
   std::int64_t quota = 0;  // Stays below 1 if there is none.
   std::int64_t period = 0;
-  if (!(std::ifstream(control_groups / "cpu.max") >> quota >> period)) {  // Version 2, or else 1.
-    std::ifstream(control_groups / "cpu/cpu.cfs_quota_us") >> quota;
-    std::ifstream(control_groups / "cpu/cpu.cfs_period_us") >> period;
+  if (!(std::ifstream(group / "cpu.max") >> quota >> period)) {
+    std::ifstream(group / "cpu.cfs_quota_us") >> quota;
+    std::ifstream(group / "cpu.cfs_period_us") >> period;
   }
-  const std::int64_t cores = tbb::info::default_concurrency();
-  return quota > 0 && period > 0 ? std::clamp<std::int64_t>(quota / period, 1, cores) : cores;
+  return quota > 0 && period > 0 ? std::max<std::size_t>(quota / period, 1) : SIZE_MAX;
+}
+
+// In a container, `top` may be the process's own group, and the folders below it may be missing.
+std::size_t least_on_the_way(std::filesystem::path top, const std::filesystem::path& own) {
+  std::size_t cores = cores_paid_for(top);
+  for (const std::filesystem::path& name : own.relative_path())
+    cores = std::min(cores, cores_paid_for(top /= name));
+  return cores;
+}
+
+}  // namespace
+
+std::size_t usable_cores(const std::filesystem::path& control_groups,
+                         const std::filesystem::path& membership) {
+  std::string unified;
+  std::string of_cpu;
+  // Each line is NUMBER:CONTROLLERS:GROUP. That of version 2 names no controller.
+  std::ifstream lines(membership);
+  for (std::string number, controllers, group;
+       std::getline(std::getline(std::getline(lines, number, ':'), controllers, ':'), group);) {
+    if (controllers.empty()) unified = group;
+    if (("," + controllers + ",").contains(",cpu,")) of_cpu = group;
+  }
+  return std::min({static_cast<std::size_t>(tbb::info::default_concurrency()),
+                   least_on_the_way(control_groups, unified),
+                   least_on_the_way(control_groups / "cpu", of_cpu)});
 }
 
 std::size_t thread_count(const Layout& layout, std::size_t asked, std::size_t cores) {
