@@ -4,6 +4,8 @@
     reserve_job.py --url http://127.0.0.1:PORT --token-file slurm.token --job train-7 --tors 0 1 2 3 -- sleep 5
 
 The reservation is short and is renewed while the command runs, so it soon ends by itself if this program dies.
+If the reservation is ended meanwhile, as by a higher priority, this says so and asks for it again. The command
+goes on, since it is only slower, and its exit status is this program's.
 Steps that run under one --job share its reservation. Each adds its pairs and priority, and takes back at its end
 what no other needs. Start them on one machine, as one user, since they know of each other by files in $TMPDIR.
 """
@@ -28,10 +30,18 @@ import urllib.parse
 import urllib.request
 from collections.abc import Callable, Collection, Iterator
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 # What a reservation holds, or a step needs: the Gb/s of each "SRC,DST", and the "priority". Empty for nothing.
 Terms = dict[str, float]
+
+
+class Standing(NamedTuple):
+    """A job's reservation, as the leader lists it."""
+
+    terms: Terms
+    left: float  # Seconds.
+    loss: str  # Why the job lacks circuits. Empty if it has them all.
 
 
 def most(*all_terms: Terms) -> Terms:
@@ -85,19 +95,20 @@ class Controller:
                 return next((answer for answer in answers if answer.get("outcome") == "unknown"), answers[0])
             time.sleep(min(self.patience, 1))
 
-    def standing(self, job: str, wait: float = 0) -> tuple[Terms, float] | None:
-        """The job's reservation, and the seconds that it has left. None if no leader has answered."""
+    def standing(self, job: str, wait: float = 0) -> Standing | None:
+        """None if no leader has answered."""
         until = time.monotonic() + wait
         while "reservations" not in (answer := self.ask_any("/v1/reservations")):
             if time.monotonic() >= until or answer.get("http_status") in (401, 403):
                 print(f"the job may lack circuits: {answer.get('text') or answer.get('error')}", file=sys.stderr)
                 return None
             time.sleep(0.1)
-        for own in answer["reservations"]:
-            if own["job"] == job and not own["ended"]:
-                rates = {f"{pair['src']},{pair['dst']}": pair["gbps"] for pair in own["pairs"]}
-                return rates | {"priority": own["priority"]}, own["ttl_s"]
-        return {}, 0
+        own = next((each for each in answer["reservations"] if each["job"] == job), None)
+        if own is None or own["ended"]:
+            return Standing({}, 0, f"its reservation ended, as {own['ended']}" if own else "its reservation is gone")
+        rates = {f"{pair['src']},{pair['dst']}": pair["gbps"] for pair in own["pairs"]}
+        loss = f"{own['dark']} of them are dark" if own.get("dark") else ""
+        return Standing(rates | {"priority": own["priority"]}, own["ttl_s"], loss)
 
     def post(self, path: str, body: str = "", wait: float = 0, **parameters: object) -> dict[str, Any]:
         """Every attempt has the same id, so one that a frozen replica passes on later has no effect."""
@@ -123,6 +134,7 @@ class Step:
         self.ttl = ttl
         self.found: Terms = {}  # What no step on this machine has reserved, and so none may release.
         self.has_asked = False
+        self.had_circuits = False  # At its last request.
         self.name = "reserve_job-" + hashlib.sha256(f"{os.getuid()} {job!r}".encode()).hexdigest()[:32]
         self.note = tempfile.NamedTemporaryFile("w", prefix=self.name)
         fcntl.flock(self.note, fcntl.LOCK_EX)
@@ -179,12 +191,19 @@ class Step:
         return self.controller.post("/v1/reservations", "src,dst,gbps\n" + rows, wait, job=self.job, ttl=ttl,
                                     priority=terms["priority"])
 
+    def look(self, wait: float = 0) -> Standing | None:
+        """Reports a loss since the last request, of which the next one would leave no trace."""
+        standing = self.controller.standing(self.job, wait)
+        if standing is not None and standing.loss and self.had_circuits:
+            print(f"the job has lost circuits: {standing.loss}", file=sys.stderr)
+        return standing
+
     def reserve(self, wait: float = 0) -> str:
         with self.turn(2 * wait or self.ttl / 6):
-            if (standing := self.controller.standing(self.job, wait)) is None:
+            if (standing := self.look(wait)) is None:
                 return "refused"
             dead = self.notes(running=False)
-            terms, left = self.without(dead.values(), *standing), standing[1]
+            terms, left = self.without(dead.values(), standing.terms, standing.left), standing.left
             if not self.has_asked:
                 needed, found = self.others()
                 self.found = most(found, beyond(terms, needed))
@@ -198,16 +217,17 @@ class Step:
                 os.utime(self.note.fileno(), (ends, ends))
                 for path in dead:
                     path.unlink(missing_ok=True)
-        if answer.get("outcome") != "done":
+        self.had_circuits = answer.get("outcome") == "done"
+        if not self.had_circuits:
             print(f"the job lacks circuits: {answer.get('text') or answer.get('error')}", file=sys.stderr)
         return str(answer.get("outcome", "refused"))
 
     def leave(self) -> None:
         """Whatever this leaves behind runs out by itself once no step renews it."""
         with self.turn(60 if self.has_asked else 0), self.note:
-            if not self.has_asked or (standing := self.controller.standing(self.job)) is None:
+            if not self.has_asked or (standing := self.look()) is None:
                 return
-            terms, left = standing
+            terms, left = standing.terms, standing.left
             wanted = most(self.found, self.others()[0])
             if beyond(self.without(self.notes(running=False).values(), terms, left), most(wanted, self.needs)):
                 return  # Somebody else has added to it, and may need this step's pairs too.

@@ -276,3 +276,16 @@ def test_a_step_keeps_its_circuits_when_one_on_another_machine_ends(patient, ste
     if held(patient) is None:
         raise CircuitsLost
     assert held(patient)[1].items() >= both_ways(*tors).items()
+
+
+def test_the_example_says_so_if_a_higher_priority_took_its_circuits_for_a_while(patient, tmp_path):
+    (tmp_path / "pairs.csv").write_text(PAIRS)
+    heliostat = f"{patient.binary} reservation"
+    rival = f"{heliostat} make urgent pairs.csv --ttl 600 --priority 9 && {heliostat} release urgent"
+    step = [sys.executable, EXAMPLE, "--url", patient.url(), "--token-file",
+            patient.folder / "credentials/operator.token", "--job", "ring", "--ttl", "3600", "--tors", "0", "1",
+            "--", "sh", "-c"]
+    calm, evicted = (subprocess.run([*step, command], cwd=tmp_path, capture_output=True, text=True, check=True)
+                     for command in ["true", rival])
+    assert calm.stderr == ""
+    assert "the job has lost circuits: its reservation ended, as" in evicted.stderr and "urgent" in evicted.stderr
