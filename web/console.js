@@ -73,7 +73,8 @@ function describeTor(tor, { circuits = [], ...demand }) {
 
 byId("look-up").onsubmit = (event) => {
   event.preventDefault();
-  const [src, dst, at] = ["look-src", "look-dst", "look-at"].map(typedIn);
+  const [src, dst, at] = LOOK_UP_FIELDS.map(typedIn);
+  lookedUp = [src, dst, at];
   answerIn("found", async () => {
     if (dst !== "") return [sentence((await call("GET", "explain", { src, dst, at })).text)];
     if (at !== "") throw new Error("Only a pair can be looked up in the past. Name both ToRs.");
@@ -88,14 +89,14 @@ function drawDemand({ map, ...demand }) {
   show("pairs", ...unknowns(demand), ...(demand.pairs.length > 0 ? pairsTable(demand) : [none]));
   if (!map || (drawnMap === `${map.circuits}` && byId("circuit-map").querySelector("canvas"))) return;
   drawnMap = `${map.circuits}`;
-  heatMap("circuit-map", map, {
+  keepingFocus("circuit-map", () => heatMap("circuit-map", map, {
     cells: [...map.circuits.keys()].filter((cell) => map.circuits[cell] > 0),
     none: "No circuit is lit.",
     value: (cell) => map.circuits[cell],
     describe: (cell) => plural(map.circuits[cell], "circuit"),
     format: whole,
     colour: blues,
-  });
+  }));
 }
 
 async function keepDrawingDemand() {
@@ -104,7 +105,7 @@ async function keepDrawingDemand() {
     if (shown) {
       await call("GET", "demand").then(drawDemand, (error) => {
         show("pairs", complaint(error));
-        nothing("circuit-map", "The circuits are unknown.");
+        keepingFocus("circuit-map", () => nothing("circuit-map", "The circuits are unknown."));
       });
     }
     await new Promise((wake) => setTimeout(wake, shown ? DEMAND_PERIOD_MS : PERIOD_MS / 4));
@@ -139,14 +140,15 @@ const firstRows = (header, rows) => [
 ];
 
 /** @type {(name: string, run: DryRun) => Node} */
-function dryVerdict(name, { would_end, dark, blocked, dropped_bytes, dropping_gbps, unheard_hosts }) {
+function dryVerdict(name, { would_end, waits, dark, blocked, dropped_bytes, dropping_gbps, unheard_hosts }) {
   const end = { done: "would be done", blocked: "would be BLOCKED" }[would_end] ?? "is too long to follow to its end";
   const lasting = dropping_gbps ? `, and ${rate(dropping_gbps)} from then on` : "";
   const estimate = dropped_bytes || lasting ? `About ${size(dropped_bytes)} would be dropped${lasting}` : "Nothing would be dropped";
   const unheard = unheard_hosts.length > 0 ? `, but the leader has no recent report from ${plural(unheard_hosts.length, "ToR host")}` : "";
   const drops = dropped_bytes === null ? "What would be dropped is UNKNOWN, as the leader lacks reports" : estimate + unheard;
-  const text = `Dry run: the drain of ${name} ${end}. ${plural(dark.length, "circuit")} would go dark, and ` +
-    `${plural(blocked.length, "change")} would be blocked. ${drops}.`;
+  const changes = blocked.length > 0 ? `, and ${plural(blocked.length, "change")} would be blocked` : "";
+  const text = `Dry run: the drain of ${name} ${end}${waits ? ` (${waits})` : ""}. ` +
+    `${plural(dark.length, "circuit")} would go dark${changes}. ${drops}.`;
   return would_end === "done" && dropped_bytes === 0 && !lasting && !unheard ? sentence(text) : complaint(text);
 }
 
@@ -166,8 +168,7 @@ function checkExists({ spine, tor, device }) {
 byId("drain").onsubmit = (event) => {
   event.preventDefault();
   const part = { spine: typedIn("drain-spine"), tor: typedIn("drain-tor"), device: typedIn("drain-device") };
-  const name = [part.tor && `ToR ${part.tor}`, part.device && `device ${part.device}`, part.spine && `spine ${part.spine}`]
-    .filter(Boolean).join(" on ");
+  const name = partName(part);
   answerIn("preview", async () => {
     if (name === "") throw new Error("Name a spine, a ToR or both, or else a device.");
     if (event.submitter?.id === "undrain") {

@@ -20,6 +20,8 @@ const OUTCOMES = new Map([
   ["refused", "It was not done."],
 ]);
 
+const LOOK_UP_FIELDS = ["look-src", "look-dst", "look-at"];
+
 const { replica: ownReplica, trust } = PAGE_DATA;
 const tokenField = /** @type {HTMLInputElement} */ (byId("token"));
 
@@ -38,6 +40,14 @@ let focusOnArrival = ""; // Where the focus was at the replica that sent the rea
 
 /** @type {SentRequest[]} */
 let sentRequests = []; // The reader's changes, newest first.
+/** @type {string[]} */
+let lookedUp = []; // What the fields held at the reader's last look-up.
+let lookUpOnArrival = false;
+
+// As the label of a request has it. A number is absent if it is null or empty.
+/** @type {(part: Record<"spine" | "tor" | "device", Figure | string>) => string} */
+const partName = ({ spine, tor, device }) => Object.entries({ ToR: tor, device, spine })
+  .filter(([, number]) => (number ?? "") !== "").map(([noun, number]) => `${noun} ${Number(number)}`).join(" on ");
 
 // Changes only what differs, so that focus, a click in progress and selected text outlast a redraw.
 /** @type {(parent: Node, children: Node[]) => void} */
@@ -66,12 +76,16 @@ function focusPart(...ids) {
 }
 
 // If what has the focus goes, as a dead replica's link does, the focus stays as near as it can.
-/** @type {(id: string, ...children: Content[]) => void} */
-function show(id, ...children) {
+/** @type {(nearby: string, redraw: () => void) => void} */
+function keepingFocus(nearby, redraw) {
   const [focused, part] = [document.activeElement, focusedPart()];
-  patch(byId(id), [...element("div", "", ...children).childNodes]);
-  if (focused?.isConnected === false) focusPart(part, id === "troubles" ? "headline" : id);
+  redraw();
+  if (focused?.isConnected === false && document.activeElement === document.body) focusPart(part, nearby);
 }
+
+/** @type {(id: string, ...children: Content[]) => void} */
+const show = (id, ...children) => keepingFocus(id === "troubles" ? "headline" : id,
+  () => patch(byId(id), [...element("div", "", ...children).childNodes]));
 /** @type {(id: string, header: string[], rows: Cell[][]) => void} */
 const showTable = (id, header, rows) => show(id, tableOf(header, rows));
 /** @type {(id: string, text: string) => void} */
@@ -89,7 +103,10 @@ function takeTokenFromAddress() {
   if (!token) return;
   sessionStorage.setItem("token", token);
   focusOnArrival = part;
-  sentRequests = [...new URLSearchParams(sent)].flatMap(([label, outcome]) => {
+  const brought = new URLSearchParams(sent);
+  lookUpOnArrival = brought.has(LOOK_UP_FIELDS[0]);
+  if (lookUpOnArrival) LOOK_UP_FIELDS.forEach((id) => Object.assign(byId(id), { value: brought.get(id) ?? "" }));
+  sentRequests = [...brought].flatMap(([label, outcome]) => {
     const text = OUTCOMES.get(outcome);
     return text && REQUEST_LABEL.test(label) ? [{ label, outcome, text }] : [];
   });
@@ -100,7 +117,10 @@ function takeTokenFromAddress() {
 // Another replica is another site to the browser, so all that its page should know goes in the address.
 /** @type {(url: string) => string} */
 function signedIn(url) {
-  const sent = `${new URLSearchParams(sentRequests.slice(0, MOST_REQUESTS_SHOWN).map(({ label, outcome }) => [label, outcome]))}`;
+  const sent = `${new URLSearchParams([
+    ...sentRequests.slice(0, MOST_REQUESTS_SHOWN).map(({ label, outcome }) => [label, outcome]),
+    ...lookedUp.map((value, i) => [LOOK_UP_FIELDS[i], value]),
+  ])}`;
   return `${url}/#${[sessionStorage.getItem("token"), focusedPart()].filter(Boolean).join("/")}${sent && `?${sent}`}`;
 }
 
@@ -199,9 +219,23 @@ function drawNodes(view) {
   else showTable("nodes", ["State", "Nodes"], rows);
 }
 
+// A drain goes on by itself once its answer has come, so its line follows the list.
+/** @type {(view: View) => void} */
+function followDrainRequests({ drains, leader }) {
+  if (leader === null) return;
+  for (const request of sentRequests.filter(({ label, outcome }) => outcome === "committed" && label.startsWith("Drain "))) {
+    const drain = drains.find((each) => request.label === `Drain ${partName(each)}`);
+    if (drain?.safe) Object.assign(request, { outcome: "done", text: "It is drained, and has become safe to switch off." });
+    else if (drain) Object.assign(request, { listed: true, text: `It is committed, but not yet safe to switch off: ${drain.waits}.` });
+    else if (request.listed) Object.assign(request, { outcome: "replaced", text: OUTCOMES.get("replaced") });
+  }
+  drawRequests();
+}
+
 // The notes name only the first few. Those that must not be switched off come first.
 /** @type {(view: View) => void} */
 function drawDrains({ drains }) {
+  if (drains.length === 0 && byId("drains-card").contains(document.activeElement)) focusPart("nodes");
   byId("drains-card").hidden = drains.length === 0;
   showTable("drains", ["Part", "State", "Safe to switch off"], [...drains].sort((a, b) => Number(a.safe) - Number(b.safe))
     .map(({ name, safe, waits }) => [name, badge("wary", safe ? "drained" : "draining"),
@@ -296,6 +330,11 @@ function draw(view) {
   byId("sign-in").hidden = true;
   for (const part of [drawHeader, drawTiles, drawPromises, drawReplicas, drawNodes, drawDrains, drawSwitches, drawCharts])
     part(view);
+  followDrainRequests(view);
+  if (lookUpOnArrival && view.leader !== null) {
+    lookUpOnArrival = false;
+    /** @type {HTMLFormElement} */ (byId("look-up")).requestSubmit();
+  }
   if (focusOnArrival) focusPart(focusOnArrival);
   focusOnArrival = "";
 }

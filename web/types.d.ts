@@ -74,6 +74,7 @@ interface SentRequest {
   label: string;
   outcome: string;
   text: string;
+  listed?: boolean; // The list of drains has had it.
 }
 
 interface View {
@@ -188,6 +189,7 @@ interface Demand {
 
 interface DryRun {
   would_end: string;
+  waits: string | null;
   dark: (Circuit & { gbps: number | null })[];
   blocked: { spine: number; src: number; why: string }[];
   dropped_bytes: number | null;

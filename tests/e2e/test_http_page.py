@@ -469,3 +469,62 @@ def test_it_says_when_a_list_has_more_than_it_shows(browser, heliostat, binary, 
         replay.kill()
         replay.wait()
         heliostat("down")
+
+
+def hold_up_drains(browser):
+    """Has the page's replica seem to say that every drain waits, until `held` is cleared."""
+    browser.execute_script("""
+        const [real, waits] = [fetch, "its traffic has no other room"];
+        window.held = true;
+        window.fetch = async (url, options) => {
+            const response = await real(url, options);
+            if (!window.held || !/v1.(drain|live)/.test(url)) return response;
+            const body = await response.json();
+            if (body.drains) body.drains.forEach((drain) => Object.assign(drain, { safe: false, waits }));
+            else if (body.dry_run) Object.assign(body, { would_end: "blocked", waits });
+            else Object.assign(body, { outcome: "committed", text: `it is not yet safe to switch off (${waits})` });
+            return new Response(JSON.stringify(body));
+        };""")
+
+
+def test_it_says_why_a_drain_would_wait_and_when_it_no_longer_does(browser, rig):
+    open_as_operator(browser, rig)
+    hold_up_drains(browser)
+    press(browser, "Drain…", drain_spine=7)
+    shows(browser, "#preview", r"would be BLOCKED \(its traffic has no other room\)")
+    assert "0 changes" not in text(browser, "#preview")
+    press(browser, "Drain spine 7")
+    shows(browser, "#requests", "not yet safe")
+    browser.execute_script("held = false")
+    shows(browser, "#requests", "has become safe to switch off")
+
+
+def focused_part(browser):
+    return browser.execute_script("return document.activeElement.id")
+
+
+def test_focus_outlasts_the_map_and_the_list_of_drains(browser, rig, heliostat):
+    heliostat("schedule", "pin", 6, 0, 1)
+    browser.get((rig.folder / "live.html").as_uri())
+    wait_until(lambda: browser.find_elements(By.CSS_SELECTOR, "#circuit-map canvas"))[0].send_keys(Keys.ARROW_RIGHT)
+    heliostat("schedule", "unpin", 6, 0, 1)
+    heliostat("drain", "--spine", 6)
+    shows(browser, "#circuit-map", "No circuit is lit")
+    assert focused_part(browser) == "circuit-map"
+
+    shows(browser, "#drains", "spine 6")
+    browser.execute_script("focusPart('drains')")
+    heliostat("undrain", "--spine", 6)
+    wait_until(lambda: not browser.find_element(By.ID, "drains-card").is_displayed())
+    assert focused_part(browser) == "nodes"
+
+
+def test_a_look_up_is_still_shown_at_the_next_replica(browser, rig, heliostat):
+    heliostat("schedule", "pin", 6, 3, 9)
+    browser.get((rig.folder / "live.html").as_uri())
+    shows(browser, "#headline", "^Healthy$")
+    press(browser, "Look up", look_src=3)
+    shows(browser, "#found", "has 1 circuit lit")
+    rig.kill("controller:0")
+    shows(browser, "#replicas", r"controller:0\s+missing")
+    shows(browser, "#found", "ToR 3 .* has 1 circuit lit")
