@@ -191,13 +191,13 @@ TEST_F(Single, TakesNoTornWriteForDamage) {
 
 TEST_F(Damage, UnknownVersionOfTheLog) {
   raise_version("log-0");
-  EXPECT_THAT(reopen().error().message, HasSubstr("log-0: the file has format version 8"));
+  EXPECT_THAT(reopen().error().message, HasSubstr("log-0: the file has format version 9"));
 }
 
 TEST_F(Damage, UnknownVersionOfTheSnapshot) {
   take_snapshot();
   raise_version(kSnapshotFile);
-  EXPECT_THAT(reopen().error().message, HasSubstr("snapshot: the file has format version 8"));
+  EXPECT_THAT(reopen().error().message, HasSubstr("snapshot: the file has format version 9"));
 }
 
 TEST_F(Damage, IsRememberedAcrossBootsUntilRepaired) {

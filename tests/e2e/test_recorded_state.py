@@ -114,6 +114,19 @@ def test_a_recording_by_0_7_0_opens_whole(heliostat, tmp_path, engine):
 
 
 @both_engines
+def test_a_recording_by_0_8_0_opens_whole(heliostat, tmp_path, engine):
+    """It has a job's circuits as pins."""
+    with tarfile.open(Path(__file__).parent / "stored_by_0.8.0/recording.tar.gz") as archive:
+        archive.extractall(tmp_path)
+    done = heliostat("rehearse", "--from", "rec", "--engine", engine, "--out", "r", "--json")
+    summary = json.loads(done.stdout)
+    assert "differs" not in done.stderr
+    assert summary["bytes"]["accepted"] == sum(int(row["bytes"]) for row in rows_of(tmp_path / "rec/trace.csv")) > 0
+    assert lit_at(tmp_path, 0) == {(6, 0, 1), (6, 1, 0), (6, 8, 9), (6, 9, 8)}
+    assert "drained at the start: the port of ToR 15 on spine 7" in summary["warnings"]
+
+
+@both_engines
 @pytest.mark.parametrize("equipment", ["ports = 8\n", "ports = 8\nduplex = true\n"])
 def test_no_circuit_takes_a_fibre_that_had_failed(heliostat, tmp_path, engine, equipment):
     """Bug 3043. Every fibre that could join ToR 0 to ToR 9 has failed."""

@@ -10,6 +10,9 @@ namespace {
 
 constexpr std::string_view kMagic = "HELIOLOG";
 
+// Later versions differ only in what the controller's entries may hold.
+constexpr std::uint32_t kPresentRecordsSince = 7;
+
 // The same in every version, so that a newer file can be told from a damaged one.
 struct DiskFrameHeader {
   std::array<char, kMagic.size()> magic{};
@@ -89,11 +92,12 @@ Result<std::vector<DiskFrame>> find_frames(std::string_view name, std::string_vi
 }
 
 std::optional<LogRecord> read_log_record(const DiskFrame& frame) {
-  return frame.version < kDiskVersion ? read_earlier_log_record(frame) : read_record<LogRecord>(frame);
+  return frame.version < kPresentRecordsSince ? read_earlier_log_record(frame)
+                                              : read_record<LogRecord>(frame);
 }
 std::optional<SnapshotRecord> read_snapshot_record(const DiskFrame& frame) {
-  return frame.version < kDiskVersion ? read_earlier_snapshot_record(frame)
-                                      : read_record<SnapshotRecord>(frame);
+  return frame.version < kPresentRecordsSince ? read_earlier_snapshot_record(frame)
+                                              : read_record<SnapshotRecord>(frame);
 }
 
 }  // namespace heliostat

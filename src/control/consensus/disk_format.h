@@ -12,7 +12,7 @@
 
 namespace heliostat {
 
-inline constexpr std::uint32_t kDiskVersion = 7;  // Versions 2 to 6 are still read.
+inline constexpr std::uint32_t kDiskVersion = 8;  // Versions 2 to 7 are still read.
 inline constexpr std::array<const char*, 2> kLogFiles = {"log-0", "log-1"};
 inline constexpr const char* kSnapshotFile = "snapshot";
 inline constexpr const char* kSealFile = "synced";

@@ -1,4 +1,4 @@
-// Reads the records of format versions 2 to 4, which 0.3.0 to 0.5.0 wrote.
+// Reads the records of format versions 2 to 6, which 0.3.0 to 0.7.0 wrote.
 #pragma once
 
 #include "control/consensus/disk_format.h"

@@ -120,6 +120,8 @@ Result<StoredState> decode_earlier_snapshot(std::string_view bytes, const IdLimi
 }
 
 Result<Backup> decode_earlier_backup(std::string_view bytes) {
+  // Version 6 lacks only the last field, which takes no bytes while it is empty.
+  if (bytes.starts_with('\6')) return decode<Backup>(bytes.substr(1));
   // Each of these versions ends one field before the next.
   std::string missing;
   for (const auto& [version, field] :

@@ -9,7 +9,7 @@
 namespace heliostat {
 namespace {
 
-constexpr char kBackupVersion = 6;
+constexpr char kBackupVersion = 7;
 // Leaves every count that a restore takes over room to rise.
 constexpr std::uint64_t kHighestCount = std::uint64_t{1} << 52;
 

@@ -1,9 +1,10 @@
-"""A duplex cluster's folder, with every process's data, a backup and two tokens that 0.7.0 wrote.
+"""A duplex cluster's folder, with every process's data, a backup and two tokens that 0.7.0 or 0.8.0 wrote.
 
 One archive has the requests in its logs, and the other in its snapshots. `history.json` lists them, but for renewals.
 Request 77 renewed the job `short`, which was then released. The keys were made for these tests, and guard nothing else.
 """
 
+import itertools
 import json
 import shutil
 
@@ -15,9 +16,10 @@ from stored_support import extract
 PINS = {(6, 0, 1), (6, 1, 0)}
 
 
-@pytest.fixture(params=["in-log", "in-snapshot"])
+@pytest.fixture(params=itertools.product(["0.7.0", "0.8.0"], ["in-log", "in-snapshot"]), ids="-".join)
 def folder(request, heliostat, tmp_path):
-    extract("0.7.0", f"{request.param}.tar.xz", tmp_path)
+    version, archive = request.param
+    extract(version, f"{archive}.tar.xz", tmp_path)
     delete_memos(tmp_path / "heliostat-cluster" / "data")
     yield tmp_path / "heliostat-cluster"
     heliostat("down")
