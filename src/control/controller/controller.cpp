@@ -10,9 +10,9 @@
 #include "control/controller/cluster/switch_quorum.h"
 #include "control/controller/cluster/token_guard.h"
 #include "control/controller/cluster/voter_upkeep.h"
+#include "control/controller/leader_core.h"
 #include "control/controller/live/circuit_history.h"
 #include "control/controller/live/guess_metrics.h"
-#include "control/controller/live/rollout.h"
 #include "control/controller/live/stage_times.h"
 #include "control/controller/live/waiting_room.h"
 #include "control/controller/notices/notice_handler.h"
@@ -34,22 +34,21 @@ struct LeaderState {
               const DateReader& date, const RevocationWatch& revocations)
       : term(raft.term()),
         switches(site, now, term, state, proposer),
-        rollout(site, progress_at, state, demand, switches, proposer, planners,
-                // No date has come until the voters have been heard.
-                DateReader([&keeper](Time at) { return keeper.voters_date(at).value_or(kLongAgo); })),
+        core(site, state, demand, switches, proposer, planners,
+             {.now = now,
+              .progress_at = progress_at,
+              .own_date = date,
+              // No date has come until the voters have been heard.
+              .voters_date =
+                  DateReader([&keeper](Time at) { return keeper.voters_date(at).value_or(kLongAgo); })}),
         quorum(site.fabric, now, term),
-        drains(site, state, demand, switches, rollout, proposer),
-        reservations({site, state, demand, switches}, proposer, now),
-        operators({site, state, demand, switches}, raft, quorum, rollout, drains, reservations, proposer,
-                  date, revocations),
+        operators(core, raft, quorum, proposer, revocations),
         notices(site.fabric, raft, state, switches, quorum, keeper, proposer) {}
 
   Token term;
   SwitchLinks switches;
-  Rollout rollout;
+  LeaderCore core;
   SwitchQuorum quorum;
-  DrainWatch drains;
-  ReservationKeeper reservations;
   OperatorHandler operators;
   NoticeHandler notices;
   Duration date_ahead{};  // By the last DateEntry that it proposed.
@@ -97,8 +96,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
     revocations_.disconnected(peer);
     if (peer.role == Role::kCollector) demand_.disconnected(peer.index);
     if (leader_ && peer.role == Role::kSwitch) leader_->switches.disconnected(now, SpineId(peer.index));
-    if (leader_ && peer.role == Role::kClient) leader_->operators.client_left(peer);
-    if (leader_) leader_->rollout.client_left(peer);
+    if (leader_) leader_->core.client_left(peer);
   }
 
   void sized_packets(NodeId peer, std::size_t bytes) override {
@@ -132,10 +130,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
     if (takes_office)
       leader_.emplace(site_, now, progress_at_, raft_, state_, demand_, static_cast<Proposer&>(*this),
                       notices_, planners_, date_, revocations_);
-    if (takes_office) give_orders();
-    if (takes_office) leader_->rollout.drop_misfits(now, out);
-    if (takes_office) leader_->drains.drain_absent_tors();
-    if (takes_office) leader_->drains.follow_cabling();
+    if (takes_office) leader_->core.take_office(now, out);
     if (takes_office && state_.intents().size() > kManyChanges) raft_.expect_pause(kLongJobPause);
     if (leader_) review_standing(now);
     const auto reach = [&](HostId host) { return leader_ ? leader_->switches.reach(host) : std::nullopt; };
@@ -147,17 +142,16 @@ class Controller final : public Node, private StateMachine, private Proposer {
       leader_->switches.hear_hosts(now,
                                    [&](HostId host, SpineId spine) { return demand_.has_lost(host, spine); });
       if (takes_office) publish(out);  // Switches and collectors answer while the planner starts.
-      leader_->rollout.set_cut_off(now, !leader_->quorum.refusal(now).empty());
-      const Time rollout_at = leader_->rollout.advance(now);
+      leader_->core.rollout().set_cut_off(now, !leader_->quorum.refusal(now).empty());
+      const Time rollout_at = leader_->core.plan(now);
       next = std::min(next, rollout_at);
-      leader_->notices.propose(now, turn_.staged, rollout_at, leader_->rollout.busy());
+      leader_->notices.propose(now, turn_.staged, rollout_at, leader_->core.rollout().busy());
       send_proposals(out);
-      next = std::min(next, leader_->rollout.send_rests(now, out));
-      if (leader_->drains.advance(now)) give_orders();
+      next = std::min(next, leader_->core.watch(now, out));
       const bool settled = keyring_.settle(raft_, state_, *this);
       // An accepted resume is never void, so the revocations that the switches tell of are logged first.
       if (settled && leader_->quorum.accepted(now)) raft_.confirm_resume();
-      if (settled) next = std::min(next, leader_->operators.advance(now, out));
+      if (settled) next = std::min(next, leader_->core.serve(now, leader_->operators, out));
     }
     next = std::min(next, notices_.advance(now, raft_, out));
     if (leader_) {
@@ -300,7 +294,8 @@ class Controller final : public Node, private StateMachine, private Proposer {
                                             .pair = std::move(answer->facts)});
       return true;
     }
-    if (pair != nullptr && leader_ && !leader_->rollout.can_explain(now, pair->src, pair->dst)) return false;
+    if (pair != nullptr && leader_ && !leader_->core.rollout().can_explain(now, pair->src, pair->dst))
+      return false;
     if (!demand_.forecasts().reserve()) return false;
     turn_.explained |= pair != nullptr;
     take(now, from, message, out);
@@ -342,7 +337,7 @@ class Controller final : public Node, private StateMachine, private Proposer {
       if (proposed_here) {
         times_.committed(event);
         event.guesses = demand_.count_lit(event.stage);
-        if (leader_) event.unneeded = leader_->rollout.take_unneeded(event.planned_at);
+        if (leader_) event.unneeded = leader_->core.rollout().take_unneeded(event.planned_at);
       }
       history_.add(date, event.stage);
       events_.add(std::move(event));
@@ -362,16 +357,8 @@ class Controller final : public Node, private StateMachine, private Proposer {
     if (!leader_ || leads()) return;
     leader_->operators.close(out);
     leader_->notices.close(out);
-    leader_->rollout.end_rests(out);
+    leader_->core.step_down(out);
     leader_.reset();
-  }
-
-  void give_orders() {
-    const CommittedFacts& facts = state_.facts();
-    HostOrders orders{facts.orders_id, raft_.term(), facts.orders_count, state_.ordered_drains()};
-    if (!facts.settings.empty()) orders.in_rounds = state_.fabric().planner.plans_in_rounds();
-    if (leader_) orders.waiting = leader_->drains.waiting();
-    demand_.set_orders(std::move(orders));
   }
 
   void propose(const Entry& entry) override {
@@ -449,14 +436,10 @@ class Controller final : public Node, private StateMachine, private Proposer {
     }
     if (tells_progress(entry)) progress_at_ = turn_.now;
     auto* staged = std::get_if<StageEntry>(&entry);
-    if (leader_) {
-      leader_->rollout.committed(turn_.now, entry);
-      if (staged != nullptr) leader_->switches.committed(staged->stage, *turn_.out);
-    }
+    if (leader_) leader_->core.committed(turn_.now, entry, *turn_.out);
     if (state_.facts().orders_count != orders_before) {
       settings_ = list_settings(state_.fabric());
       recent_orders_.add({state_.facts().orders_count, state_.facts().drains.parts, settings_});
-      give_orders();
     }
     if (const auto* halt = std::get_if<HaltEntry>(&entry))
       turn_.out->notes.push_back(halt_refusal(halt->reason));
@@ -533,12 +516,12 @@ class Controller final : public Node, private StateMachine, private Proposer {
       reply.text = raft_.why_unavailable();
     } else if (const auto* spare = std::get_if<SpareSwitch>(&request.body)) {
       reply.text = refusal(now);
-      if (reply.text.empty()) leader_->reservations.note_restart(now, spare->spine);
-      if (reply.text.empty()) reply.text = leader_->rollout.spare_switch(now, client, spare->spine);
+      if (reply.text.empty()) leader_->core.reservations().note_restart(now, spare->spine);
+      if (reply.text.empty()) reply.text = leader_->core.rollout().spare_switch(now, client, spare->spine);
       if (!reply.text.empty()) reply.outcome = Outcome::kRefused;
     } else if (const auto* pair = std::get_if<Explain>(&request.body)) {
-      leader_->rollout.explain(now, pair->src, pair->dst, reply);
-      reply.text += leader_->reservations.explain(now, pair->src, pair->dst);
+      leader_->core.rollout().explain(now, pair->src, pair->dst, reply);
+      reply.text += leader_->core.reservations().explain(now, pair->src, pair->dst);
       return leader_->operators.take(client, std::move(request), out, std::move(reply));
     } else {
       return leader_->operators.take(client, std::move(request), out);
@@ -599,9 +582,9 @@ class Controller final : public Node, private StateMachine, private Proposer {
       view.revocation_waits = revocations_.why_waiting(now);
       view.slow_links = succession_.lasting_delay(now);
       view.switches = leader_->switches.views();
-      view.drains = leader_->drains.views_for_status();
-      view.reservations = leader_->reservations.views(now, false);
-      leader_->rollout.describe(now, view);
+      view.drains = leader_->core.drains().views_for_status();
+      view.reservations = leader_->core.reservations().views(now, false);
+      leader_->core.rollout().describe(now, view);
     } else {
       for (const Drain& part : facts.drains.parts) view.drains.push_back({part, "only a leader can tell"});
     }

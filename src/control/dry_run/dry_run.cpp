@@ -1,11 +1,7 @@
 #include "control/dry_run/dry_run.h"
 
 #include "base/check.h"
-#include "control/controller/live/rollout.h"
-#include "control/controller/requests/equipment.h"
-#include "control/controller/requests/request_checks.h"
-#include "control/controller/requests/request_watch.h"
-#include "control/controller/reservations/reservation_keeper.h"
+#include "control/controller/leader_core.h"
 #include "control/controller/state/stored_form.h"
 #include "control/dry_run/loss_estimate.h"
 #include "control/planner/conditions.h"
@@ -46,7 +42,7 @@ DemandTable& filled(DemandTable& demand, const Site& site, const Situation& situ
   return demand;
 }
 
-class DryLeader final : private Proposer {
+class DryLeader final : private Proposer, private RequestFront {
  public:
   DryLeader(const Site& site, CommittedState& state, const Situation& situation, SteadyModel model)
       : site_(site),
@@ -57,30 +53,23 @@ class DryLeader final : private Proposer {
         links_(site, now_ - site.fabric.control.stuck_after, kDryTerm, state, *this),
         switches_(site, state, links_, situation, now_),
         loss_(site, state, filled(demand_, site, situation), switches_, model),
-        rollout_(site, now_, state, demand_, links_, *this, planners_),
-        drains_(site, state, demand_, links_, rollout_, *this),
-        watch_(state, links_, rollout_, drains_, *this),
-        reservations_({site, state, demand_, links_}, *this, now_) {}
+        core_(site, state, demand_, links_, *this, planners_, {.now = now_, .progress_at = now_}) {}
 
-  Checked<DryRun> run(OperatorRequest asked, std::function<bool()> is_out_of_time) {
+  Checked<DryRun> run(OperatorRequest request, std::function<bool()> is_out_of_time) {
     is_out_of_time_ = std::move(is_out_of_time);
-    OperatorRequest& request = open_.request = std::move(asked);
     const std::vector<HostId> unheard = unheard_hosts();
+    for (const auto& [spine, src, dst] : state_.wiring().circuits()) {
+      if (switches_.reached_by(spine, src) == dst) lit_at_start_.apply(Change{spine, src, dst});
+    }
     follow_orders();
-    rollout_.advance(now_);
-    drains_.advance(now_);
+    core_.plan(now_);
+    watch();
     if (auto* apply = std::get_if<ApplySchedule>(&request.body)) shorten_waits(*apply);
     if (const auto* drain = std::get_if<SetDrained>(&request.body)) draining_ = drain->parts();
-    watch_.note_ports(open_);
-    Entry entry = HELIO_TRY(checked_entry(request));
-    *checked_at_of(entry) = state_.facts().revision;
-    propose(entry);
-    while (state_.find_request(request.id) == nullptr) take_turn();
-    open_.phase = OpenRequest::Phase::kRollingOut;
-    if (request.force) rollout_.executor().force({.schedule = draining_.empty(), .drains = draining_});
-    if (request.force) reservations_.set_forced(draining_);
+    core_.requests().open().push_back({.client = NodeId{Role::kClient, 0}, .request = std::move(request)});
     std::optional<DryRun::End> end;
     for (; !end; end = find_end()) take_turn();
+    if (refusal_) return std::unexpected(*std::move(refusal_));
     DryRun result{.end = *end, .takes = elapsed(), .steps_left = steps_left(), .blocked = blocked()};
     if (end == DryRun::End::kBlocked) result.waits = why_waiting();
     if (end == DryRun::End::kDone) {
@@ -113,21 +102,24 @@ class DryLeader final : private Proposer {
     }
   }
 
-  Checked<Entry> checked_entry(OperatorRequest& request) {
-    if (const std::string& halted = state_.facts().halted; !halted.empty())
-      return because(Reason::kHalted, failed("{}", halt_refusal(halted)));
-    for (PathCounts counts(site_);;) {
-      counts.begin_check();
-      Checked<Entry> entry = steering_entry(site_, counts, state_, now_, request);
-      if (counts.end_check()) {
-        if (!entry) return entry;
-        HELIO_TRY(check_equipment(site_, state_, *entry));
-        HELIO_TRY(reservations_.make_way_for(now_, *entry));
-        return entry;
-      }
-      while (!counts.advance()) continue;
-    }
+  std::optional<OperatorReply> progress(Time now, OpenRequest& open, Outbox& out) override {
+    const bool has_committed = open.phase >= OpenRequest::Phase::kRollingOut;
+    if (!has_committed) progress_at_ = now;
+    // A large request has many ports to look at.
+    if (has_committed && now < look_at_) return std::nullopt;
+    // Only a check that waits for a job, and so might wait for ever, is given up.
+    has_looked_ = has_committed || (!open.counting && now > kDryStart + kBlockedAfter);
+    return core_.requests().progress(now, open, *this, out);
   }
+
+  void answer(Time /*now*/, const OpenRequest& open, OperatorReply reply, Outbox& /*out*/) override {
+    if (open.phase >= OpenRequest::Phase::kRollingOut) return;
+    const auto error =
+        reply.outcome == Outcome::kInvalid ? bad_input("{}", reply.text) : failed("{}", reply.text);
+    refusal_.emplace(error.error(), reply.reason);
+  }
+
+  [[nodiscard]] bool presumes_renewals() const override { return true; }
 
   void propose(const Entry& entry) override { log_.emplace_back(now_ + kTimeToCommit, entry); }
 
@@ -166,13 +158,11 @@ class DryLeader final : private Proposer {
   void take_turn() {
     for (; !log_.empty() && log_.front().first <= now_; log_.pop_front()) commit(log_.front().second);
     changed_ |= switches_.advance(now_);
-    Time next = std::min(rollout_.advance(now_), now_ + site_.fabric.control.report_period);
-    follow_rests();
+    Time next = std::min(core_.plan(now_), now_ + site_.fabric.control.report_period);
+    watch();
     report_drops();
-    drains_.advance(now_);
-    // Jobs are taken to go on renewing.
-    if (open_.phase >= OpenRequest::Phase::kRollingOut)
-      reservations_.advance(now_, [](const Reservation&) { return true; });
+    Outbox unsent;
+    next = std::min(next, core_.serve(now_, *this, unsent));
     // A large rollout has too many stages to estimate each, and the estimates must leave the planner most of
     // the work.
     const Time count_at = counted_at_ + site_.fabric.flight_time() / 8 * (1 + loss_work_ / (kMostWork / 100));
@@ -182,7 +172,7 @@ class DryLeader final : private Proposer {
     next = std::max(next, now_ + 1us);
     // The planner's work passes as virtual time, unless the fabric says that it is free.
     const bool is_charged = site_.fabric.rehearsal.planning_step > 0s;
-    if (rollout_.busy())
+    if (core_.rollout().busy())
       work_ += is_charged ? (next - now_) / site_.fabric.rehearsal.planning_step
                           : site_.fabric.planner.work_per_stage;
     work_ += kWorkOfTurn + static_cast<std::int64_t>(site_.fabric.tors) / 8;
@@ -190,9 +180,9 @@ class DryLeader final : private Proposer {
     now_ = next;
   }
 
-  void follow_rests() {
+  void watch() {
     Outbox out;
-    rollout_.send_rests(now_, out);
+    core_.watch(now_, out);
     for (const auto& [to, message] : out.messages) {
       const auto& rest = std::get<SwitchRest>(message);
       for (const Circuit& each : rest.circuits) {
@@ -205,7 +195,7 @@ class DryLeader final : private Proposer {
 
   // Trials go by these, as a real leader's do.
   void report_drops() {
-    if (!rollout_.may_try() || now_ < reported_at_ + site_.fabric.control.report_period) return;
+    if (!core_.rollout().may_try() || now_ < reported_at_ + site_.fabric.control.report_period) return;
     reported_at_ = now_;
     loss_.pass(now_ - std::exchange(passed_at_, now_));
     unheard_.emplace_back(now_ + kTimeToHear, loss_.overflow());
@@ -225,8 +215,8 @@ class DryLeader final : private Proposer {
     }
     const bool applied = state_.apply(kDryTerm, entry).has_value();
     HELIO_CHECK(applied);
-    rollout_.committed(now_, entry);
-    if (Outbox unsent; staged != nullptr) links_.committed(staged->stage, unsent);
+    Outbox unsent;
+    core_.committed(now_, entry, unsent);
     const bool orders = std::holds_alternative<DrainEntry>(entry) || std::holds_alternative<RoomEntry>(entry);
     if (orders) follow_orders();
     changed_ |= staged != nullptr || orders;
@@ -249,6 +239,19 @@ class DryLeader final : private Proposer {
     work_ += work;
   }
 
+  [[nodiscard]] std::int64_t lit_circuits(TorId src, TorId dst) const {
+    return std::ranges::count_if(state_.wiring().spines(),
+                                 [&](SpineId spine) { return switches_.reached_by(spine, src) == dst; });
+  }
+
+  // How many its pair had. One that has been built since is taken to have had no limit.
+  [[nodiscard]] std::int64_t lit_at_start(const Circuit& circuit) const {
+    if (!lit_at_start_.has(circuit)) return std::numeric_limits<std::int64_t>::max();
+    return std::ranges::count_if(lit_at_start_.spines(), [&](SpineId spine) {
+      return lit_at_start_.has({spine, circuit.src, circuit.dst});
+    });
+  }
+
   // A policy that runs also clears idle circuits away, which it would have done without the request.
   void note_dark(const StageEntry& entry) {
     const auto note = [&](const Circuit& circuit) {
@@ -258,10 +261,8 @@ class DryLeader final : private Proposer {
                           state_.intents().displaces({circuit.spine, circuit.dst, circuit.src}));
       if (asked) progress_at_ = now_;
       if (switches_.reached_by(circuit.spine, circuit.src) == kNoTor) return;
-      const auto lit =
-          static_cast<std::int64_t>(std::ranges::count_if(state_.wiring().spines(), [&](SpineId spine) {
-            return switches_.reached_by(spine, circuit.src) == circuit.dst;
-          }));
+      // A replacement that was lit for it shares the traffic only for a moment, and so does not count.
+      const std::int64_t lit = std::min(lit_circuits(circuit.src, circuit.dst), lit_at_start(circuit));
       const Rate relayed = switches_.rests(circuit) ? relayed_before_rest_[circuit]
                                                     : loss_.relayed_by(circuit.src, circuit.dst);
       const Rate rate = std::min((demand_.rate(circuit.src, circuit.dst) + relayed) / lit, site_.fabric.link);
@@ -285,9 +286,9 @@ class DryLeader final : private Proposer {
   }
 
   std::optional<DryRun::End> find_end() {
-    if (now_ < look_at_) return std::nullopt;
+    if (core_.requests().open().empty()) return DryRun::End::kDone;
+    if (!std::exchange(has_looked_, false)) return std::nullopt;
     look_at_ = now_ + site_.fabric.flight_time() / 2;
-    if (watch_.outcome(now_, open_)) return DryRun::End::kDone;
     if (!state_.room_waits().on_trial.empty() && !demand_.first_behind(state_.facts().orders_id))
       progress_at_ = now_;
     const ControlSettings& control = site_.fabric.control;
@@ -295,7 +296,7 @@ class DryLeader final : private Proposer {
                               (steps_left() > 0 ? longest_wait() : 0s) +
                               (has_faults() ? planning::longest_restart(control) : 0s);
     // One pass over a large schedule can outlast that, and the list would then be short.
-    if (now_ >= progress_at_ + patience && rollout_.executor().has_judged_all() &&
+    if (now_ >= progress_at_ + patience && core_.rollout().executor().has_judged_all() &&
         (!has_stages_left() || !blocked().empty()))
       return DryRun::End::kBlocked;
     return work_ < kMostWork ? std::nullopt : std::optional(DryRun::End::kTooLong);
@@ -312,15 +313,16 @@ class DryLeader final : private Proposer {
 
   // If not, the request can only be waiting for a fault to end, which here none does.
   [[nodiscard]] bool has_stages_left() const {
-    return draining_.empty() ? state_.schedule_runs() : draining_.without(drains_.waiting()) != draining_;
+    return draining_.empty() ? state_.schedule_runs()
+                             : draining_.without(core_.drains().waiting()) != draining_;
   }
 
   [[nodiscard]] std::string why_waiting() const {
-    for (const DrainView& view : drains_.views_for_status()) {
+    for (const DrainView& view : core_.drains().views_for_status()) {
       if (draining_.has(view.part) && !view.waits.empty()) return view.waits;
     }
     if (has_stages_left()) return "changes are blocked";
-    for (const auto& [spine, src, dst] : open_.awaited.ports) {
+    for (const auto& [spine, src, dst] : core_.requests().open().front().awaited.ports) {
       if (dst != kNoTor && state_.wiring().has({spine, src, dst}) && !links_.lit({spine, src, dst}))
         return fmt::format("the circuit from ToR {} to ToR {} on spine {} stays dark", src, dst, spine);
     }
@@ -341,8 +343,8 @@ class DryLeader final : private Proposer {
 
   // Pins and other drains may be blocked too, but not because of this request.
   [[nodiscard]] std::vector<BlockedChange> blocked() const {
-    BlockedChanges found = rollout_.blocked(now_, DryRun::kMostListed);
-    if (!draining_.empty()) rollout_.executor().list_blocked(now_, true, found);
+    BlockedChanges found = core_.rollout().blocked(now_, DryRun::kMostListed);
+    if (!draining_.empty()) core_.rollout().executor().list_blocked(now_, true, found);
     std::erase_if(found.listed, [&](const BlockedChange& each) {
       const auto [spine, src, dst] = each.change;
       if (draining_.empty())
@@ -369,14 +371,12 @@ class DryLeader final : private Proposer {
   SwitchLinks links_;
   IdealSwitches switches_;
   LossEstimate loss_;
-  Rollout rollout_;
-  DrainWatch drains_;
-  RequestWatch watch_;
-  ReservationKeeper reservations_;
-  OpenRequest open_;
+  LeaderCore core_;
+  std::optional<Rejection> refusal_;
   DrainSet draining_;            // Empty if the request is a schedule.
   std::vector<Duration> skips_;  // Before each step.
   Duration skipped_{};
+  Wiring lit_at_start_{site_.fabric};
   std::map<Circuit, DarkCircuit> dark_;
   std::map<Circuit, Rate> relayed_before_rest_;
   std::deque<std::pair<Time, Overflow>> unheard_;  // Each with when it reaches the leader.
@@ -387,6 +387,7 @@ class DryLeader final : private Proposer {
   Time counted_at_ = kDryStart;
   Time progress_at_ = kDryStart;
   Time look_at_ = kDryStart;
+  bool has_looked_ = false;  // At the request, in the last turn.
   std::function<bool()> is_out_of_time_;
   std::int64_t work_ = 0;
   std::int64_t loss_work_ = 0;  // A part of that.

@@ -17,7 +17,8 @@ Time swept_by_all(const Site& site, Time now) {
 
 }  // namespace
 
-void DrainOrders::advance(Time now, bool vacated, Time rested_at) {
+void DrainOrders::advance(Time now, Time rested_at) {
+  const bool vacated = !waiting_.empty() && watch_.waiting() != waiting_;
   if (std::exchange(orders_count_, state_.facts().orders_count) != state_.facts().orders_count || vacated) {
     send(now, rested_at);
   } else if (!any_in_use()) {

@@ -16,9 +16,9 @@ class DrainOrders {
   DrainOrders(const Site& site, const CommittedState& state, const DrainWatch& watch, DemandTable& demand)
       : site_(site), state_(state), watch_(watch), demand_(demand), use_(site) {}
 
-  // Call it in each of the leader's turns, after the watch, with what that returned. If the circuits that
+  // Call it in each of the leader's turns, after the watch. If the circuits that
   // have just gone were tried first, they have carried nothing since `rested_at`. Otherwise that is kNever.
-  void advance(Time now, bool vacated, Time rested_at);
+  void advance(Time now, Time rested_at);
   // Whether the hosts have yet to say that some part is clear.
   [[nodiscard]] bool any_in_use() const { return !use_.in_use().empty(); }
 

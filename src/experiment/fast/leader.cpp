@@ -38,11 +38,10 @@ Leader::Leader(const Site& site, const Experiment& experiment, Switches& switche
       state_(site.fabric),
       demand_(site),
       links_(site, elected_at_, kTerm, state_, *this),
-      rollout_(site, elected_at_, state_, demand_, links_, *this, planners_),
-      drains_(site, state_, demand_, links_, rollout_, *this),
-      requests_({site, state_, demand_, links_}, experiment, elected_at_ + kUntilSwitchesServe, rollout_,
-                drains_, *this),
-      orders_(site, state_, drains_, demand_),
+      core_(site, state_, demand_, links_, *this, planners_,
+            {.now = elected_at_, .progress_at = elected_at_}),
+      requests_(core_, experiment, elected_at_ + kUntilSwitchesServe),
+      orders_(site, state_, core_.drains(), demand_),
       notices_(costs_, experiment.notices),
       disk_(costs_.disk_sync, site.fabric.consensus.replicas == 1) {
   switches_.start(elected_at_ + kUntilSwitchesServe, requests_.any());
@@ -57,7 +56,7 @@ void Leader::take_office(Time now) {
       idle.rows.add({.src = tor, .free_buffer = site_.fabric.buffer});
     demand_.take(now, host, idle);
   }
-  drains_.drain_absent_tors();
+  core_.take_office(now, out_);
 }
 
 void Leader::expect(std::vector<ReportOnItsWay>& reports) {
@@ -129,15 +128,16 @@ Result<> Leader::tick(Time now) {
   }
   if (free_at_ > now) active_at_ = now;
   links_due_ = watch_switches(now);
-  const Time due = whole_tick(std::max(now, rollout_.advance(now)));
+  const Time due = whole_tick(std::max(now, core_.plan(now)));
   if (due != kNever && now == plan_due_ && due > now) round_ = due - now;
   plan_due_ = due;
   send_proposals(now);
-  orders_.advance(now, drains_.advance(now), rollout_.is_trying() ? switches_.rested_at() : kNever);
+  const Time rests_due = core_.watch(now, rests_);
+  orders_.advance(now, core_.rollout().is_trying() ? switches_.rested_at() : kNever);
   HELIO_TRY(requests_.advance(now));
   send_proposals(now);
   send_to_switches();
-  const Time rests_due = send_rests(now);
+  send_rests();
   try_links(now, idle_since);
   look_due_ = std::min(rests_due, requests_.turn_due());
   if (requests_.any_open() || orders_.any_in_use())
@@ -272,11 +272,10 @@ void Leader::apply(Time now, Proposal proposal) {
   if (!state_.admits(proposal.entry)) return;
   HELIO_CHECK(state_.apply(kTerm, proposal.entry));
   links_have_news_ = true;
-  rollout_.committed(now, proposal.entry);
+  core_.committed(now, proposal.entry, out_);
   if (state_.facts().epoch == before) return;
   StageCommitted event{state_.facts().epoch, now, now, now, {}, kTerm};
   if (auto* staged = std::get_if<StageEntry>(&proposal.entry)) {
-    links_.committed(staged->stage, out_);
     queue_commands(proposal.prepares);
     event.planned_at = staged->planned_at;
     event.proposed_at = staged->proposed_at;
@@ -284,7 +283,7 @@ void Leader::apply(Time now, Proposal proposal) {
     event.sync = costs_.disk_sync;
     event.reports = std::move(proposal.reports);
     event.guesses = demand_.count_lit(event.stage);
-    event.unneeded = rollout_.take_unneeded(event.planned_at);
+    event.unneeded = core_.rollout().take_unneeded(event.planned_at);
   }
   events_.emplace_back(std::move(event));
 }
@@ -321,12 +320,10 @@ void Leader::send_to_switches() {
   prepares_.clear();
 }
 
-Time Leader::send_rests(Time now) {
-  const Time due = rollout_.send_rests(now, out_);
-  for (auto& [to, message] : out_.messages)
+void Leader::send_rests() {
+  for (auto& [to, message] : rests_.messages)
     switches_.rest(send(), SpineId(to.index), std::get<SwitchRest>(std::move(message)));
-  out_.messages.clear();
-  return due;
+  rests_.messages.clear();
 }
 
 Time Leader::send() { return (free_at_ += costs_.message) + costs_.hop; }

@@ -9,9 +9,9 @@
 
 namespace heliostat::fast {
 
-// The leading replica: the real table of rows, forecaster, committed state and rollout, with its planner and
-// executor, and delays in place of the log and the network. One thread reads reports, and another does the
-// rest. Messages and planning keep them busy for as long as [rehearsal] says.
+// The leading replica: the real table of rows, forecaster, committed state and LeaderCore, and delays in
+// place of the log and the network. One thread reads reports, and another does the rest. Messages and
+// planning keep them busy for as long as [rehearsal] says.
 class Leader final : private Proposer {
  public:
   // The references outlive this.
@@ -32,7 +32,7 @@ class Leader final : private Proposer {
   Result<> run_until(Time end);
 
   // While this holds, it must hear of drops as they happen.
-  [[nodiscard]] bool may_try() const { return rollout_.may_try(); }
+  [[nodiscard]] bool may_try() const { return core_.rollout().may_try(); }
   void hear_overflow(HostId host, Overflow overflow) {
     demand_.note_overflow(host, {kBoot, ++overflows_heard_}, overflow);
   }
@@ -81,7 +81,7 @@ class Leader final : private Proposer {
   void apply(Time now, Proposal proposal);
   void queue_commands(std::span<const std::pair<SpineId, Time>> prepares);
   void send_to_switches();
-  Time send_rests(Time now);
+  void send_rests();
   // Returns when the message arrives.
   Time send();
 
@@ -93,8 +93,7 @@ class Leader final : private Proposer {
   CommittedState state_;
   DemandTable demand_;
   SwitchLinks links_;
-  Rollout rollout_;
-  DrainWatch drains_;
+  LeaderCore core_;
   Requests requests_;
   DrainOrders orders_;
   NoticeCalls notices_;
@@ -112,6 +111,7 @@ class Leader final : private Proposer {
   LogDisk disk_;
   Outbox out_;
   // For the switches, at the end of this turn.
+  Outbox rests_;
   std::vector<Command> commands_;
   std::vector<Prepare> prepares_;
   Time free_at_ = kLongAgo;
