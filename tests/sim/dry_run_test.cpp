@@ -104,6 +104,17 @@ TEST_F(DryRuns, ItGoesByTheLeadersSettings) {
             DryRun::End::kBlocked);
 }
 
+TEST_F(DryRuns, ACircuitsRateIsNotSharedWithItsReplacement) {
+  send({{0, 5, gbps(95)}});
+  wait(1s);
+  const std::vector<Circuit> before = committed();
+  ASSERT_EQ(before.size(), 1);
+  const DryRun result = foresee({.body = SetDrained{{.spine = before[0].spine}, true}}).value();
+  EXPECT_EQ(result.dark.at(0).circuit, before[0]);
+  EXPECT_GT(result.dark.at(0).rate, gbps(94));
+  EXPECT_LT(result.dark.at(0).rate, gbps(96));
+}
+
 TEST_F(DryRuns, ACircuitIsListedWithTheTrafficThatItRelays) {
   for (const Circuit& hop : {circuit(4, 0, 1), circuit(5, 1, 5)})
     ASSERT_EQ(outcome_of(connect(hop)), Outcome::kDone);
