@@ -18,9 +18,20 @@ struct HostOrders {
   // The drains whose circuits the log may still hold, and which the ToRs therefore go on using. Under one
   // `id` it only shrinks.
   DrainSet waiting;
+  // The drains that are only being tried. A host keeps none of them on its disk, and follows them only while
+  // a leader goes on giving these orders. See spec/orders.pml.
+  DrainSet on_trial;
 
   // The drains on which no circuit may be installed.
   [[nodiscard]] DrainSet closed() const { return drains.without(waiting); }
+
+  // The id that a host reports once the trial of those orders has lapsed there. A leader's ids are odd.
+  static RequestId lapsed(RequestId id) { return RequestId(id.value & ~std::uint64_t{1}); }
+  // What is left of them once their trial has lapsed.
+  [[nodiscard]] HostOrders without_trial() const {
+    if (on_trial.empty()) return *this;
+    return {lapsed(id), term, count, drains.without(on_trial), in_rounds, waiting.without(on_trial)};
+  }
 };
 
 // As in HostOrders.

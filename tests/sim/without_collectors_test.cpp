@@ -119,6 +119,18 @@ class TrialOfARotor : public WithoutCollectors {
     EXPECT_EQ(during(500ms).dropped, Bytes());
   }
 
+  // Returns once the hosts follow the trial, and before the leader has heard of a drop.
+  void begin_trial() {
+    const NodeId leading = leader().first;
+    begin(kFirstRotor);
+    wait(20ms);
+    const auto on_trial = [&] {
+      const OperatorReply reply = ask<OperatorReply>(leading, OperatorRequest{.body = ShowStatus{}});
+      return reply.status.value().drains.at(0).waits.ends_with("drops without it");
+    };
+    for (const Time limit = simulator_.now() + 5s; !on_trial();) ASSERT_LT(simulator_.now(), limit);
+  }
+
   void expect_waiting_with_no_loss() {
     EXPECT_EQ(during(1s).dropped.value, 0);
     EXPECT_THAT(drain().waits, HasSubstr("no other room"));
@@ -144,24 +156,47 @@ TEST_F(TrialOfARotor, DoesNotPassWhileTheSenderAloneHasNoCollector) {
   expect_waiting_with_no_loss();
 }
 
-// Expected to fail (bug 3295).
 TEST_F(TrialOfARotor, EndsWithoutAMajority) {
   const NodeId leading = leader().first;
-  begin(kFirstRotor);
-  wait(20ms);
-  const auto on_trial = [&] {
-    const OperatorReply reply = ask<OperatorReply>(leading, OperatorRequest{.body = ShowStatus{}});
-    return reply.status.value().drains.at(0).waits.contains("watching");
-  };
-  for (const Time limit = simulator_.now() + 5s; !on_trial();) ASSERT_LT(simulator_.now(), limit);
+  begin_trial();
   for (const NodeId id : replicas_) {
     if (id != leading) simulator_.kill(id);
   }
-  wait(7s);
-  const Bytes dropped = during(1s).dropped;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(dropped.value, 0), "dropped");
+  wait(1s);
+  EXPECT_EQ(during(7s).dropped.value, 0);
   restart_replicas();
+  wait(2s);
   expect_waiting_with_no_loss();
+}
+
+TEST_F(TrialOfARotor, EndsWhenEveryReplicaFreezes) {
+  begin_trial();
+  for (const NodeId id : replicas_) simulator_.pause(id);
+  wait(1s);
+  EXPECT_EQ(during(2s).dropped.value, 0);
+}
+
+TEST_F(TrialOfARotor, EndsWithoutCollectorsAndIsNotTakenForPassed) {
+  begin_trial();
+  kill_collectors();
+  wait(1s);
+  EXPECT_EQ(during(7s).dropped.value, 0);
+  restart_collectors();
+  wait(2s);
+  expect_waiting_with_no_loss();
+}
+
+TEST_F(WithoutCollectors, AHarmlessTrialThatHasLapsedIsMadeAgain) {
+  send({{0, -1, gbps(50)}});
+  wait(2s);
+  begin(kFirstRotor);
+  wait(300ms);
+  ASSERT_THAT(drain().waits, HasSubstr("watching"));
+  kill_collectors();
+  wait(1s);
+  restart_collectors();
+  wait(7s);
+  EXPECT_EQ(drain().waits, "");
 }
 
 }  // namespace

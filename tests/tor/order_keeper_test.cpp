@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "base/codec.h"
 #include "protocol/generation.h"
 #include "support/driver.h"
 
@@ -33,6 +34,61 @@ class KeptOrders : public testing::Test {
   HostOrders earlier_{RequestId(7), Token(2), 1};
   HostOrders later_{RequestId(8), Token(3), 2, {{{.spine = SpineId(1)}}}};
 };
+
+class OrdersWithATrial : public KeptOrders {
+ protected:
+  OrdersWithATrial() {
+    tried_.on_trial = {{{.spine = SpineId(2)}}};
+    tried_.drains.add(tried_.on_trial);
+    EXPECT_TRUE(offer(tried_));
+    keeper_.kept(out_.keep[KeptPart::kDrains].value());
+  }
+
+  HostOrders tried_{RequestId(9), Token(3), 3, later_.drains};
+};
+
+TEST_F(OrdersWithATrial, ItLastsWhileALeaderRepeatsItAndIsNeverCalledClear) {
+  for (const Time end = now_ + 5s; now_ < end; now_ += 10ms) {
+    keeper_.take(now_, {.has_orders = true}, out_);
+    ASSERT_FALSE(keeper_.expire(now_));
+  }
+  EXPECT_EQ(keeper_.closed(), tried_.drains);
+  EXPECT_EQ(keeper_.unkept(), drain_bit(1));
+  EXPECT_FALSE(keeper_.unwritten());
+}
+
+TEST_F(OrdersWithATrial, ItLapsesForGoodIfOnlyACollectorRepeatsIt) {
+  for (const Time end = now_ + 300ms; now_ < end; now_ += 10ms)
+    keeper_.take(now_, {.has_orders = true, .old_orders = true}, out_);
+  EXPECT_TRUE(keeper_.expire(now_));
+  EXPECT_EQ(keeper_.orders().id, HostOrders::lapsed(tried_.id));
+  EXPECT_FALSE(insist_on(tried_, 5s));
+  EXPECT_EQ(keeper_.closed(), later_.drains);
+}
+
+TEST_F(OrdersWithATrial, ARestartEndsItAndKeepsTheOtherDrains) {
+  const OrderKeeper next = restarted({out_.keep[KeptPart::kDrains].value()});
+  EXPECT_EQ(next.orders().id, HostOrders::lapsed(tried_.id));
+  EXPECT_EQ(next.closed(), later_.drains);
+}
+
+TEST_F(KeptOrders, WhatAnEarlierReleaseWroteIsRead) {
+  struct Orders {
+    RequestId id;
+    Token term;
+    std::uint64_t count = 0;
+    DrainSet drains;
+    std::optional<bool> in_rounds;
+    DrainSet waiting;
+  };
+  struct Stored {
+    std::uint8_t format = 1;
+    Orders orders;
+  };
+  const OrderKeeper next = restarted({encode(Stored{.orders = {later_.id, later_.term, 2, later_.drains}})});
+  EXPECT_TRUE(next.known());
+  EXPECT_EQ(next.closed(), later_.drains);
+}
 
 TEST_F(KeptOrders, EarlierOnesAreRefusedHoweverOldOursAre) {
   ASSERT_TRUE(offer(later_));

@@ -8,9 +8,15 @@ namespace {
 
 constexpr std::uint8_t kOrdersFormat = 1;
 
+// HostOrders with no trial.
 struct KeptOrders {
   std::uint8_t format = kOrdersFormat;
-  HostOrders orders;
+  RequestId id;
+  Token term;
+  std::uint64_t count = 0;
+  DrainSet drains;
+  std::optional<bool> in_rounds;
+  DrainSet waiting;
 };
 
 }  // namespace
@@ -21,11 +27,35 @@ OrderKeeper::OrderKeeper(const Site& site, const Boot& boot) : control_(site.fab
   blank_ = false;
   const Result<KeptOrders> found = decode<KeptOrders>(record.bytes, site.id_limits());
   known_ = !record.damaged && found && found->format == kOrdersFormat;
-  if (known_) orders_ = found->orders;
-  durable_ = closed_ = orders_.closed();
+  if (known_)
+    orders_ = {found->id, found->term, found->count, found->drains, found->in_rounds, found->waiting};
+  durable_ = lasting_ = closed_ = orders_.closed();
 }
 
 bool OrderKeeper::take(Time now, const ReportsHeard& heard, Outbox& out) {
+  if (heard.orders && !heard.orders->on_trial.empty() && HostOrders::lapsed(heard.orders->id) == orders_.id) {
+    ReportsHeard rest = heard;
+    rest.orders = heard.orders->without_trial();
+    return adopt(now, rest, out);
+  }
+  const RequestId before = orders_.id;
+  const bool taken = adopt(now, heard, out);
+  const bool is_repeated = heard.has_orders && !heard.cut_off && !heard.old_orders &&
+                           (!heard.orders || heard.orders->id == orders_.id);
+  if (is_repeated || orders_.id != before)
+    lapses_at_ = now + control_.quiet_after + (2 * control_.report_period);
+  return taken;
+}
+
+// The disk already holds what is left.
+bool OrderKeeper::expire(Time now) {
+  if (now < lapses_at()) return false;
+  orders_ = orders_.without_trial();
+  closed_ = lasting_;
+  return true;
+}
+
+bool OrderKeeper::adopt(Time now, const ReportsHeard& heard, Outbox& out) {
   // Any orders are later than none, and would end the care that a host takes while it has none.
   if ((blank_ || !known_) && (heard.cut_off || heard.old_orders)) return false;
   if (!heard.orders || heard.orders->id == orders_.id) {
@@ -46,8 +76,11 @@ bool OrderKeeper::take(Time now, const ReportsHeard& heard, Outbox& out) {
   taken_at_ = now;
   offered_at_ = kLongAgo;
   closed_ = orders_.closed();
-  std::erase_if(durable_.parts, [&](const Drain& part) { return !closed_.has(part); });
-  out.keep[KeptPart::kDrains] = written_ = encode(KeptOrders{.orders = orders_});
+  const HostOrders kept = orders_.without_trial();
+  lasting_ = kept.closed();
+  std::erase_if(durable_.parts, [&](const Drain& part) { return !lasting_.has(part); });
+  out.keep[KeptPart::kDrains] = written_ = encode(
+      KeptOrders{kOrdersFormat, kept.id, kept.term, kept.count, kept.drains, kept.in_rounds, kept.waiting});
   return true;
 }
 
@@ -60,7 +93,7 @@ bool OrderKeeper::insists(Time now) {
 }
 
 void OrderKeeper::kept(std::string_view bytes) {
-  if (bytes == written_) durable_ = closed_;
+  if (bytes == written_) durable_ = lasting_;
 }
 
 DrainBits OrderKeeper::unkept() const {

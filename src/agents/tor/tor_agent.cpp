@@ -63,6 +63,7 @@ Time TorAgent::tick(Time now, Outbox& out) {
   sessions_.sweep(now, out);
   sessions_.flush(now, out);  // The releases that did not have to drain.
   out.flush();
+  if (orders_.expire(now)) follow_orders(now);
   circuits_.keep_books();
   const Time driver_due = driver_->advance(now, out);
   if (std::vector<SpineId> lost = driver_->lost_spines(); lost != lost_spines_) {
@@ -82,7 +83,8 @@ Time TorAgent::tick(Time now, Outbox& out) {
   answer_recorders(now, out);
   for (const auto& [observer, request] : std::exchange(observers_, {}))
     out.send(observer, record(now, observer, request));
-  return due_ = std::max(now, std::min({driver_due, meter_due, reports_due, sessions_due}));
+  return due_ =
+             std::max(now, std::min({driver_due, meter_due, reports_due, sessions_due, orders_.lapses_at()}));
 }
 
 // An answer vouches for the rates up to now, so it waits for counters that are late. A recording counts the

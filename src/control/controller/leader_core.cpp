@@ -45,7 +45,8 @@ void LeaderCore::give_orders() {
                     .term = switches_.token(),
                     .count = facts.orders_count,
                     .drains = state.ordered_drains(),
-                    .waiting = drains_.waiting()};
+                    .waiting = drains_.waiting(),
+                    .on_trial = state.room_waits().on_trial};
   if (!facts.settings.empty()) orders.in_rounds = state.fabric().planner.plans_in_rounds();
   demand_.set_orders(std::move(orders));
 }

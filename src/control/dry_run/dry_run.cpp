@@ -240,16 +240,16 @@ class DryLeader final : private Proposer, private RequestFront {
   }
 
   [[nodiscard]] std::int64_t lit_circuits(TorId src, TorId dst) const {
-    return std::ranges::count_if(state_.wiring().spines(),
-                                 [&](SpineId spine) { return switches_.reached_by(spine, src) == dst; });
+    return static_cast<std::int64_t>(std::ranges::count_if(
+        state_.wiring().spines(), [&](SpineId spine) { return switches_.reached_by(spine, src) == dst; }));
   }
 
   // How many its pair had. One that has been built since is taken to have had no limit.
   [[nodiscard]] std::int64_t lit_at_start(const Circuit& circuit) const {
     if (!lit_at_start_.has(circuit)) return std::numeric_limits<std::int64_t>::max();
-    return std::ranges::count_if(lit_at_start_.spines(), [&](SpineId spine) {
+    return static_cast<std::int64_t>(std::ranges::count_if(lit_at_start_.spines(), [&](SpineId spine) {
       return lit_at_start_.has({spine, circuit.src, circuit.dst});
-    });
+    }));
   }
 
   // A policy that runs also clears idle circuits away, which it would have done without the request.

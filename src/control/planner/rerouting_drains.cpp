@@ -26,9 +26,7 @@ void ReroutingDrains::set(Time now, Time asked_at, const DrainSet& drains, const
   }
   if (!waits.on_trial.without(waits_.on_trial).empty()) {
     drops_.trial_began(now);
-    watched_ = {};
-    proven_at_ = kNever;
-    at_peak_ = IdVector<TorId, Duration>(board_.fabric().tors);
+    begin_watch();
   }
   waits_ = waits;
   ordered_ = drains.without(waits.awaited);
@@ -40,6 +38,12 @@ void ReroutingDrains::set(Time now, Time asked_at, const DrainSet& drains, const
     const Waiting fresh{now, asked_at, part.tor && board_.conditions().stale(*part.tor)};
     oldest_wait_ = std::min(oldest_wait_, waiting_.try_emplace(part, fresh).first->second.asked_at);
   }
+}
+
+void ReroutingDrains::begin_watch() {
+  watched_ = {};
+  proven_at_ = kNever;
+  at_peak_ = IdVector<TorId, Duration>(board_.fabric().tors);
 }
 
 // An outage that begins during the wait does not end it. Hosts take a while to notice a silent spine.
@@ -156,8 +160,10 @@ void ReroutingDrains::hear(Time now, const TrialNews& news) {
       now - std::max(std::exchange(heard_at_, now), now - (2 * board_.fabric().control.report_period));
   if (waits_.on_trial.empty() || !verdict_.parts.empty()) return;
   if (drops_.drops_more()) return fail(now);
-  // A host that has not heard of the trial still uses the parts, so its lack of drops shows nothing.
-  if (!hears_any(board_.conditions()) || overflow.lingers || news.hosts_behind) return;
+  // A host that does not follow the trial uses the parts, which empties the queues that may have been
+  // filling.
+  if (news.hosts_behind) return begin_watch();
+  if (!hears_any(board_.conditions()) || overflow.lingers) return;
   const auto may_return = [&](TorId tor) {
     return is_left_out(tor) || (peaks_.keeps_peaks(tor) && !ordered_.has({.tor = tor}));
   };

@@ -37,6 +37,7 @@ class ReroutingDrains {
     std::optional<Rate> failed_at;  // The pressure under which its last trial failed.
   };
 
+  void begin_watch();
   void look(Effort& effort);
   void judge(Time now, const DrainSet& parts, bool all_well);
   [[nodiscard]] bool was_dead_already(Time now, const Drain& part) const;

@@ -5,7 +5,7 @@ namespace heliostat {
 void DrainRelay::follow(const HostOrders& orders) {
   asks_ = false;
   version_ = {orders.term, orders.count};
-  drains_ = orders.drains;
+  drains_ = orders.drains.without(orders.on_trial);  // Nothing would end a trial that a spine had passed on.
 }
 
 bool DrainRelay::hear(std::size_t peer, DrainNews& news) {

@@ -37,6 +37,10 @@ void DrainOrders::send(Time now, Time rested_at) {
   const DrainSet added = drains.without(use_.drains());
   const DrainSet waited = std::exchange(waiting_, watch_.waiting());
   use_.set(at, drains);
+  const DrainSet tried = std::exchange(on_trial_, state_.room_waits().on_trial);
+  unkept_ = tried.without(tried.without(drains));
+  unkept_.add(on_trial_);
+  kept_at_ = on_trial_.empty() ? at + period : kNever;
   for (const Drain& part : added.parts) {
     if (!part.spine || !state_.steers(*part.spine)) use_.use(at + fabric.data_plane.frame_period, part);
   }
@@ -55,7 +59,10 @@ void DrainOrders::send(Time now, Time rested_at) {
 
 void DrainOrders::report_progress(Time now) {
   use_.expire(swept_by_all(site_, now));
-  const OrderProgress progress{.orders = state_.facts().orders_id, .drains_in_use = use_.in_use()};
+  OrderProgress progress{.orders = state_.facts().orders_id, .drains_in_use = use_.in_use()};
+  if (now >= kept_at_) unkept_ = {};
+  for (const Drain& part : unkept_.parts)
+    progress.drains_in_use.add(use_.drains().index_of(part).value_or(0));
   if (demand_.progress_of(HostId(0)) == progress) return;
   DemandUpdate update{.whole = true};
   for (const HostId host : site_.layout.all_hosts())

@@ -20,7 +20,7 @@ class DrainOrders {
   // have just gone were tried first, they have carried nothing since `rested_at`. Otherwise that is kNever.
   void advance(Time now, Time rested_at);
   // Whether the hosts have yet to say that some part is clear.
-  [[nodiscard]] bool any_in_use() const { return !use_.in_use().empty(); }
+  [[nodiscard]] bool any_in_use() const { return !use_.in_use().empty() || !unkept_.empty(); }
 
   // When the hosts next get orders.
   [[nodiscard]] Time next_due() const { return sent_.empty() ? kNever : sent_.front().at; }
@@ -38,6 +38,10 @@ class DrainOrders {
   DrainUse use_;  // For all hosts alike.
   std::uint64_t orders_count_ = 0;
   DrainSet waiting_;
+  DrainSet on_trial_;
+  // A host calls a part clear only once it has it on disk, which is after its trial.
+  DrainSet unkept_;
+  Time kept_at_ = kNever;
   std::deque<Orders> sent_;
 };
 

@@ -7,7 +7,7 @@
 namespace heliostat {
 namespace {
 
-constexpr std::size_t kOrdersKept = 48;  // A drain that is tried makes three.
+constexpr std::size_t kOrdersKept = 64;  // A drain that is tried makes four.
 
 std::string silent_user(HostId host) {
   return fmt::format("{} does not report, and may still send through it", node_of(host).name());
@@ -153,8 +153,11 @@ void DrainWatch::note_new_orders() {
   proposed_.clear();
   room_proposed_ = false;
   clearances_.clear();
-  recent_orders_.emplace_front(facts.orders_id, state_.ordered_drains());
-  if (recent_orders_.size() > kOrdersKept) recent_orders_.pop_back();
+  const DrainSet ordered = state_.ordered_drains();
+  if (const DrainSet& on_trial = state_.room_waits().on_trial; !on_trial.empty())
+    recent_orders_.emplace_front(HostOrders::lapsed(facts.orders_id), ordered.without(on_trial));
+  recent_orders_.emplace_front(facts.orders_id, ordered);
+  while (recent_orders_.size() > kOrdersKept) recent_orders_.pop_back();
 }
 
 // A host that the leader does not hear may still be sending. It is off if the spines do not hear it either,
@@ -204,10 +207,19 @@ bool DrainWatch::clears(const Word& word, const Drain& part) const {
   return false;
 }
 
+// A trial shows nothing once it has lapsed at some host, or while a halted leader has no planner to watch it.
+bool DrainWatch::trial_is_broken() const {
+  const RequestId lapsed = HostOrders::lapsed(state_.facts().orders_id);
+  return !state_.facts().halted.empty() ||
+         std::ranges::count(words_ | std::views::keys, lapsed, &Word::orders) > 0;
+}
+
 void DrainWatch::propose_room() {
   if (room_proposed_ || state_.room_waits().empty()) return;
   RoomVerdict verdict{rollout_.executor().forced_drains(), RoomState::kFound};
   std::erase_if(verdict.parts.parts, [&](const Drain& part) { return !state_.room_waits().has(part); });
+  if (verdict.parts.empty() && trial_is_broken())
+    verdict = {state_.room_waits().on_trial, RoomState::kAwaited};
   if (verdict.parts.empty()) verdict = rollout_.room_verdict();
   room_proposed_ = !verdict.parts.empty();
   if (room_proposed_) proposer_.propose(RoomEntry{std::move(verdict), orders_count_});

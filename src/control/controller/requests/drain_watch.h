@@ -61,6 +61,7 @@ class DrainWatch {
   void gather_words();
   [[nodiscard]] std::optional<std::vector<HostId>> hosts_off() const;
   [[nodiscard]] bool clears(const Word& word, const Drain& part) const;
+  [[nodiscard]] bool trial_is_broken() const;
   void propose_room();
   [[nodiscard]] std::string wait_for_room(const Drain& part) const;
   std::string wait_for_circuits(Time now, const Drain& part);
