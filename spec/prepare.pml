@@ -13,7 +13,8 @@
  *
  * With RESTS, the leader may also rest committed circuits (rests.cpp). Their ToRs keep the grants, and are told to send
  * nothing. Each message names all that are to rest, and has a number.
- * A message that comes late must not rest again what a later one has given back.
+ * A message that comes late must not rest again what a later one has given back. Nor is a number that has lapsed ever in
+ * force again, since the leader takes a status that names one as proof that its circuits have rested without a break.
  *
  * With DUPLEX, port s is the ToR of receive port s + 1. Commits and prepares name whole links, a circuit counts as lit
  * only while its reverse is, and one direction may lose its light by a fault. With N=4 a move displaces two links.
@@ -38,6 +39,7 @@ bool overdue[N];                          /* and whether the prepare's time is u
 byte rests[N];  /* The receive port of the circuit that is to rest. */
 bool told_to_rest[N];  /* Under its present grant. */
 byte rest_number;
+bool rest_lapsed;  /* That number has. */
 byte rested_under, newest_rest;  /* For the checks alone, as above. */
 bool rests_overdue;
 #define RESTS_NOW(s) (rests[s] != 0 && rests[s] == target[s])
@@ -87,7 +89,7 @@ inline end_rests() { for (i : 0 .. N - 1) { rests[i] = 0 }; rested_under = 0; re
 
 inline new_leader() {
   token++;
-  rest_number = 0; newest_rest = 0;
+  rest_number = 0; newest_rest = 0; rest_lapsed = false;
 #ifndef REST_SURVIVES_ITS_LEADER
   end_rests();
 #endif
@@ -125,11 +127,18 @@ inline prepare(s, d, t) {
 #define MAY_REST(t, n) (t == token && n >= rest_number)
 #endif
 
+#ifdef A_LAPSED_REST_RETURNS
+#define HAS_LAPSED(n) false
+#else
+#define HAS_LAPSED(n) (rest_lapsed && n == rest_number)
+#endif
+
 /* Ports rest independently, so a message here names one circuit, or none. */
 inline rest(s, d, t, n) {
   if
-  :: MAY_REST(t, n) ->
+  :: MAY_REST(t, n) && !HAS_LAPSED(n) ->
     assert(n >= newest_rest);
+    rest_lapsed = rest_lapsed && n == rest_number;
     end_rests();
     rests[s] = d; rested_under = (d != 0 -> t : 0); rest_number = n; newest_rest = n
   :: else
@@ -140,6 +149,7 @@ inline rests_lapse() {
 #ifdef RESTS_NEVER_LAPSE
   rests_overdue = true
 #else
+  rest_lapsed = rest_lapsed || rested_under != 0;
   end_rests()
 #endif
 }
@@ -311,7 +321,7 @@ inline check_every_port() {
     assert(sends_to[j] == 0 || sends_to[j] == mirror[j] && CARRIES(j));
     assert(prepared[j] == 0 || prepared_under[j] == token && !overdue[j]);
     assert(!evicted[j] || evicted_under[j] == token);
-    assert(rests[j] == 0 || rested_under == token && !rests_overdue)
+    assert(rests[j] == 0 || rested_under == token && !rests_overdue && !rest_lapsed)
   }
 }
 

@@ -70,11 +70,13 @@ struct SwitchPrepare {
 // All the committed circuits of a spine that are to rest: they stay lit and granted, but carry nothing.
 // That shows what removing them would do, and is undone within a round trip. It is no epoch, and is not
 // logged. The switch forgets it when a newer token comes, when its connection to the leader breaks, or unless
-// it is repeated within `quiet_after`.
+// it is repeated within `stuck_after`. A number that has lapsed is never in force again, so a status that
+// names one shows that its circuits have rested without a break.
 struct SwitchRest {
   Token token;               // As in a prepare.
   std::uint64_t number = 0;  // Rises when the circuits change. Ignored if the token has had a higher one.
   std::vector<Circuit> circuits;
+  bool renews = false;  // It lists no circuits, and only keeps this number in force if it is.
 
   [[nodiscard]] bool well_formed() const { return std::ranges::is_sorted(circuits); }
 };
@@ -144,7 +146,8 @@ struct SwitchStatus {
   Branch applied_on;            // That of the command which brought `applied`.
   bool blank = false;           // It began with no record of its leaders, and none has vouched for it since.
   std::uint64_t rested = 0;     // The number of the SwitchRest in force, or 0.
-  std::vector<TorId> narrow;    // Sorted. Their interfaces to this spine are so, as in Intake.
+  std::uint64_t rest_lapsed = 0;  // That of the last one whose circuits went back into use by themselves.
+  std::vector<TorId> narrow;      // Sorted. Their interfaces to this spine are so, as in Intake.
   std::vector<DeviceIdentity> identities;  // Without the devices that are known to give none.
 
   [[nodiscard]] bool well_formed() const {

@@ -1,6 +1,4 @@
 // A circuit in use rests before it goes for good, and is given back if the fabric then drops traffic.
-#include <gtest/gtest-spi.h>
-
 #include "control/dry_run/dry_run.h"
 #include "control/operator/sparing_probe.h"
 #include "emulation/link_model/steady_losses.h"
@@ -118,21 +116,35 @@ TEST_F(Trying, RestsEndAtOnceWhenEveryReplicaDies) {
 TEST_F(Trying, RestsLapseWhenEveryReplicaFreezes) {
   rest_two_circuits();
   for (const NodeId id : replicas_) simulator_.pause(id);
-  expect_back_within(site_.fabric.control.quiet_after + 30ms);
+  expect_back_within(site_.fabric.control.stuck_after + 30ms);
 }
 
-// Expected to fail: bug 3164.
-TEST_F(Trying, RestsLapseAsSoonAsPreparedCircuitsDo) {
+TEST_F(Trying, ATrialThatWasBrokenBeginsAgain) {
   rest_two_circuits();
-  for (const NodeId id : replicas_) simulator_.pause(id);
-  wait(site_.fabric.control.stuck_after + 30ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(during(100ms).by_circuit, gbps(100) * 100ms), "by_circuit");
+  const NodeId leading = leader().first;
+  // Each break is over `stuck_after`, and each rest between two is shorter than a trial.
+  for (int breaks = 0; breaks < 10; ++breaks) {
+    conditions_.cut.insert({leading, spine(4)});
+    wait(30ms);
+    conditions_.cut.clear();
+    wait(150ms);
+  }
+  EXPECT_EQ(lit(4).size(), 2);
+  EXPECT_EQ(end(drain(600ms)).outcome, Outcome::kDone);
+}
+
+TEST_F(Trying, ATrialDoesNotPassOnTheOldWordOfASilentSwitch) {
+  rest_two_circuits();
+  const NodeId leading = leader().first;
+  cut(leading, spine(4));
+  wait(200ms);
+  EXPECT_EQ(end(begin(ShowWiring{})).wiring.value().committed.size(), 2);
 }
 
 TEST_F(Trying, RestsLapseWhenTheLeaderLosesTheSwitch) {
   rest_two_circuits();
   for (const NodeId id : replicas_) cut(id, spine(4));
-  expect_back_within(site_.fabric.control.quiet_after + 30ms);
+  expect_back_within(site_.fabric.control.stuck_after + 30ms);
 }
 
 TEST_F(Trying, RestsEndWhenTheLeaderLosesItsMajority) {

@@ -114,7 +114,7 @@ void SwitchAgent::prepare(Time now, const SwitchPrepare& prepare) {
 void SwitchAgent::rest(Time now, const SwitchRest& rest) {
   if (!gate_.admitted() || rest.token != gate_.token()) return;
   mover_.rest(now, rest);
-  owes_answer_ = true;
+  owes_answer_ |= !rest.renews || now >= reported_at_ + (control_.stuck_after / 2);
 }
 
 void SwitchAgent::remember(Time began, SwitchCommand command) {

@@ -420,6 +420,7 @@ void Mover::take_news(Time now, SwitchStatus& status) {
   status.settled = unsettled_.empty() ? status.applied.epoch : Epoch(unsettled_.begin()->first.value - 1);
   status.moving = moving_;
   status.rested = rests_.number();
+  status.rest_lapsed = rests_.lapsed();
   status.lit = std::exchange(lit_, {});
   for (const auto& [holder, circuit] : stuck_) status.stuck.push_back(circuit);
   std::ranges::sort(status.stuck);

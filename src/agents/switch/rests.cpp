@@ -3,20 +3,21 @@
 namespace heliostat {
 
 void RestingCircuits::take(Time now, const SwitchRest& rest) {
-  if (rest.number < number_) return;
+  if (rest.number < number_ || rest.number == lapsed_ || (rest.renews && rest.number != number())) return;
   number_ = rest.number;
   lapses_at_ = now + lasts_;
-  replace(rest.circuits);
+  if (!rest.renews) replace(rest.circuits);
 }
 
 void RestingCircuits::leader_changed() {
-  number_ = 0;
   expire(kNever);
+  number_ = lapsed_ = 0;
 }
 
 void RestingCircuits::expire(Time now) {
   if (now < lapses_at_) return;
   lapses_at_ = kNever;
+  if (!circuits_.empty()) lapsed_ = number_;
   replace({});
 }
 

@@ -24,6 +24,8 @@ class RestingCircuits {
   [[nodiscard]] const std::vector<Circuit>& circuits() const { return circuits_; }
   // Of the message that is in force, or 0.
   [[nodiscard]] std::uint64_t number() const { return lapses_at_ == kNever ? 0 : number_; }
+  // Of the last message that lapsed while it rested anything, or 0.
+  [[nodiscard]] std::uint64_t lapsed() const { return lapsed_; }
 
  private:
   void replace(std::vector<Circuit> circuits);
@@ -32,6 +34,7 @@ class RestingCircuits {
   WorkList<TorId>& to_step_;
   std::vector<Circuit> circuits_;  // Sorted.
   std::uint64_t number_ = 0;
+  std::uint64_t lapsed_ = 0;
   Time lapses_at_ = kNever;
 };
 

@@ -12,7 +12,7 @@ IdealSwitches::IdealSwitches(const Site& site, const CommittedState& state, Swit
     switches_[spine] = {*given++, IdVector<TorId, Time>(state.fabric().tors, kLongAgo)};
     SwitchStatus& status = switches_[spine].status;
     status.boot = state.spine(spine).boot;
-    status.rested = 0;
+    status.rested = status.rest_lapsed = 0;
     status.applied_on = {};  // A dry run's log has no branches.
     // The leader takes a circuit for lit if its only fault is an end that is off.
     std::erase_if(status.failed, [&](SwitchPort port) { return off_[port.tor.value]; });
@@ -45,7 +45,7 @@ bool IdealSwitches::rest(Time now, SpineId spine, const SwitchRest& rest) {
   own.status.token = rest.token;
   own.status.rested = rest.number;
   own.report_at = now;
-  return std::exchange(own.resting, rest.circuits) != rest.circuits;
+  return !rest.renews && std::exchange(own.resting, rest.circuits) != rest.circuits;
 }
 
 void IdealSwitches::darken(Time now, const Circuit& circuit) {

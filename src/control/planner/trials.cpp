@@ -125,6 +125,7 @@ void Trials::hear(Time now, const TrialNews& news) {
   counts_late_ = news.overflow.age > board_.fabric().control.lease;
   if (resting_.empty()) return;
   if (drops_.drops_more() || starves_a_sender()) return fail();
+  begin_again(news.broken);
   if (board_.conditions().tors_unheard == 0 && !counts_late_)
     count_quiet(news.overflow.lingers ? Duration() : time, news);
   end_where([&](CrossConnect circuit, const Rest& rest) {
@@ -132,6 +133,16 @@ void Trials::hear(Time now, const TrialNews& news) {
     passed_[circuit] = now;
     return true;
   });
+}
+
+// A circuit that has been in use again has emptied the queues, which may have been filling slowly.
+void Trials::begin_again(std::span<const SpineId> spines) {
+  for (auto& [circuit, rest] : resting_) {
+    if (rest.passed || !std::ranges::binary_search(spines, board_.draft().id_of(circuit.spine))) continue;
+    const bool was_in_force = rest.watched_at != rest.since;
+    if (was_in_force)
+      rest = {.number = rest.number, .since = now_, .for_pair = rest.for_pair, .asked_at = rest.asked_at};
+  }
 }
 
 void Trials::count_quiet(Duration time, const TrialNews& news) {
@@ -167,8 +178,8 @@ void Trials::count_quiet(Duration time, const TrialNews& news) {
     const bool settled = !queues_grow && rest.growing < window_;
     const bool proven = (loaded && settled) || now_ >= rest.since + window_ + kLongestTrial;
     if (proven && rest.quiet >= window_) rest.proven_at = std::min(rest.proven_at, now_);
-    if (now_ - news.overflow.age < rest.proven_at)
-      continue;  // Some ToR has yet to count its drops until then.
+    // Each ToR must have counted its drops until then, and each switch have said that its rests went on.
+    if (now_ - std::max(news.overflow.age, news.word_age) < rest.proven_at) continue;
     rest.passed = true;
     --unproven_;
     ++limit_;

@@ -91,6 +91,7 @@ class Trials {
   [[nodiscard]] bool may_begin(CrossConnect circuit, const Request& request) const;
   void begin(CrossConnect circuit, const Request& request);
   void end_where(const std::function<bool(CrossConnect, const Rest&)>& ends);
+  void begin_again(std::span<const SpineId> spines);
   void count_quiet(Duration time, const TrialNews& news);
   [[nodiscard]] bool has_paused(TorPair pair) const;
   [[nodiscard]] bool all_send_at_peak() const;

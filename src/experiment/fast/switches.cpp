@@ -47,6 +47,7 @@ void Switches::recall_displaced(Time at) {
 void Switches::rest(Time at, SpineId spine, SwitchRest rest) {
   Spine& all = state(spine);
   begin_messages();
+  if (rest.renews) return set_timer(at, spine, kNoTor, Timer::Kind::kAnswer);
   for (const Circuit& circuit : all.rests.circuits)
     set_resting(at, circuit, std::ranges::binary_search(rest.circuits, circuit));
   for (const Circuit& circuit : rest.circuits) set_resting(at, circuit, true);

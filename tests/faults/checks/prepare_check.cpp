@@ -25,8 +25,10 @@ void PrepareCheck::received(Time now, Life to, NodeId /*from*/, const Message& m
     for (const Circuit& circuit : prepare->circuits) state.prepares.push_back({circuit, until});
   } else if (const auto* rest = std::get_if<SwitchRest>(&message)) {
     if (rest->token != state.token || rest->number < state.rest.number) return;
-    state.rest = *rest;
-    state.rests_until = now + site_.fabric.control.quiet_after * 102 / 100;
+    if (rest->renews && rest->number != state.rest.number) return;
+    if (!rest->renews) state.rest = *rest;
+    state.rests_until = now + site_.fabric.control.stuck_after * 102 / 100;
+    state.rest_is_overdue = false;
   } else if (const auto* uplink = std::get_if<Uplink>(&message)) {
     take_releases(state, *uplink);
   }
@@ -47,7 +49,7 @@ void PrepareCheck::sent(Time now, Life from, NodeId to, const Message& message) 
   if (from.node.role != Role::kSwitch) return;
   Switch& state = switches_[from];
   std::erase_if(state.prepares, [&](const Prepare& each) { return each.until < now; });
-  if (state.rests_until < now && !std::exchange(state.rest.circuits, {}).empty())
+  if (state.rests_until < now && !std::exchange(state.rest_is_overdue, true) && !state.rest.circuits.empty())
     ++coverage_.rare[Rare::kRestLapsed];
   if (const auto* downlink = std::get_if<Downlink>(&message); downlink != nullptr && !downlink->closed) {
     note_open_session(state.hosts[HostId(to.index)], *downlink);
@@ -107,7 +109,7 @@ void PrepareCheck::check_rests(Life from, Switch& state, const Downlink& downlin
   const Session session{downlink.header.receiver, downlink.header.session};
   for (const auto& [src, port] : state.ports) {
     require(!port.rests || port.session != session ||
-                std::ranges::binary_search(state.rest.circuits, port.circuit),
+                (!state.rest_is_overdue && std::ranges::binary_search(state.rest.circuits, port.circuit)),
             Check::kPrepares, "{} keeps {}->{} out of use, though no rest is in force", from.node, src,
             port.circuit.dst);
   }

@@ -48,6 +48,7 @@ class PrepareCheck : public Witness {
     std::vector<Prepare> prepares;  // Under that token.
     SwitchRest rest;                // Likewise, the newest.
     Time rests_until = kLongAgo;
+    bool rest_is_overdue = false;
     std::map<TorId, Port> ports;
     std::map<Session, std::uint64_t> next_uplink;
 

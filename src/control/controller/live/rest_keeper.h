@@ -8,7 +8,8 @@
 namespace heliostat {
 
 // One leader's part in its planners' trials: it has the switches rest what the planner lists, and tells the
-// planner what the fabric drops. A rest lasts only while it is repeated, so none outlives this for long.
+// planner what the fabric drops. A rest lasts only while it is repeated, so none outlives this by more than
+// `stuck_after`. If one lapses, the planner is told, and it is begun anew.
 class RestKeeper {
  public:
   // The arguments outlive this.
@@ -27,8 +28,11 @@ class RestKeeper {
   struct AtSpine {
     SwitchRest message;
     Time sent_at = kLongAgo;
+    Time renewed_at = kLongAgo;
+    std::uint64_t unbroken_from = 0;  // The first number that is not known to have lapsed.
   };
 
+  [[nodiscard]] Duration between_renewals() const { return control_.stuck_after / 4; }
   void take(Rests rests);
 
   const ControlSettings& control_;

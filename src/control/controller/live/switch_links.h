@@ -95,9 +95,16 @@ class SwitchLinks {
   // The switches' newest statuses, but with what the leader has concluded about their spines and ports.
   [[nodiscard]] std::vector<SwitchStatus> as_planned_by() const;
   [[nodiscard]] bool usable(SpineId spine) const { return links_[spine].usable; }
-  // As in SwitchStatus, or 0 unless the switch serves this leader.
-  [[nodiscard]] std::uint64_t rested(SpineId spine) const {
-    return usable(spine) && links_[spine].status.token == token_ ? links_[spine].status.rested : 0;
+  struct RestWord {
+    std::uint64_t in_force = 0;  // These two are as in SwitchStatus.
+    std::uint64_t lapsed = 0;
+    Time heard_at = kLongAgo;
+  };
+  // Empty unless the switch serves this leader.
+  [[nodiscard]] std::optional<RestWord> rests_at(SpineId spine) const {
+    const Link& link = links_[spine];
+    if (!link.usable || link.status.token != token_) return std::nullopt;
+    return RestWord{link.status.rested, link.status.rest_lapsed, link.heard_at};
   }
   [[nodiscard]] Token token() const { return token_; }
 
