@@ -45,6 +45,8 @@ void ReadinessProbe::receive(Time now, NodeId from, Message message, Outbox& /*o
   node.ask_at = next_question(now, node.ask_at);
   if (record->incarnation == node.excluded) return;
   answered_[from] = record->incarnation;
+  node.starting = from.role == Role::kSwitch && !record->ready && record->faults.empty() &&
+                  record->device_troubles.empty();
   const bool detours_matter = hosts_at_home_ && record->ready;
   node.unconnected = from.role != Role::kTor || detours_matter ? record->unconnected : std::vector<SpineId>();
   node.said_ready =
@@ -111,7 +113,8 @@ bool ReadinessProbe::is_ready(NodeId id, const Awaited& node) const {
   const auto is_drained = [&](SpineId spine) { return drained_.contains(node_of(spine)); };
   if (!node.said_ready && !node.unconnected.empty()) return std::ranges::all_of(node.unconnected, is_drained);
   const bool is_no_member = id.role == Role::kController && !members_.empty() && !members_.contains(id);
-  if (is_no_member || drained_.contains(id)) return answered_.contains(id) || node.excluded == Incarnation();
+  if (is_no_member || drained_.contains(id))
+    return (answered_.contains(id) && !node.starting) || node.excluded == Incarnation();
   if (hung_.contains(id) || out_of_step_.contains(id)) return false;
   return node.said_ready || (answered_.contains(id) && id == ready_but_for_drains_);
 }

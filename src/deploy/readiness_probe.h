@@ -13,7 +13,8 @@ using Boots = std::map<NodeId, Incarnation>;
 //
 // The leader's word outranks the cluster file. If any controller is awaited, so is every member, and all must
 // count towards a majority at the same time. A controller that is no member, or a drained node, need not
-// serve, nor answer unless a boot is named for it.
+// serve, nor answer unless a boot is named for it. But such a boot of a drained switch must serve, or say
+// what keeps it from that, since its undrain may come next.
 class ReadinessProbe : public Node {
  public:
   // `replicas` are all that may lead. The layout outlives the probe.
@@ -41,6 +42,7 @@ class ReadinessProbe : public Node {
     Incarnation excluded;
     Time ask_at;
     bool said_ready = false;
+    bool starting = false;             // A switch that does not serve yet, and names no reason.
     std::vector<SpineId> unconnected;  // As in its last Record.
   };
 
